@@ -1,0 +1,63 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+namespace overlay::datapath {
+
+// X(enumerator, name, description). Every dropped frame has a counter whose name starts with drop_.
+#define OVERLAY_COUNTERS(X)                                                                       \
+  X(kSentVxlan, "sent_vxlan", "Tenant frames sent in VXLAN")                                      \
+  X(kSentGeneve, "sent_geneve", "Tenant frames sent in Geneve")                                   \
+  X(kReceivedVxlan, "received_vxlan", "Tenant frames received in VXLAN")                          \
+  X(kReceivedGeneve, "received_geneve", "Tenant frames received in Geneve")                       \
+  X(kDelivered, "delivered", "Frames given to a guest")                                           \
+  X(kRelayed, "relayed", "Frames forwarded to the new host of a moving VM")                       \
+  X(kHeld, "held", "Frames that waited for a lease, a drain, a probe or a guest")                 \
+  X(kFragmented, "fragmented", "IPv4 packets without DF that were fragmented")                    \
+  X(kTagsOmitted, "tags_omitted", "Frames sent without the tag option in order to fit")           \
+  X(kTooBig, "too_big", "Frames refused with a too-big signal")                                   \
+  X(kTooBigLate, "too_big_late", "Too-big signals for frames sent before a path's MTU fell")      \
+  X(kHeaderLogOverflow, "header_log_overflow", "Large frames sent without keeping their headers") \
+  X(kControlSent, "control_sent", "Control messages sent")                                        \
+  X(kControlReceived, "control_received", "Authentic control messages received")                  \
+  X(kLaneSwitches, "lane_switches", "Lanes that changed format")                                  \
+  X(kFallbacks, "fallbacks", "Times a format stopped answering while another one answered")       \
+  X(kFences, "fences", "Unreachable formats that a peer fenced on request")                       \
+  X(kDropMalformed, "drop_malformed", "Truncated, oversize or invalid frames and headers")        \
+  X(kDropUnsupportedOption, "drop_unsupported_option", "Unknown critical or oversize options")    \
+  X(kDropFormatMismatch, "drop_format_mismatch", "Frames in a format that is closed")             \
+  X(kDropFenced, "drop_fenced", "Frames that arrived on a fenced format")                         \
+  X(kDropControlInvalid, "drop_control_invalid", "Control messages that are not authentic")       \
+  X(kDropSpoofedSource, "drop_spoofed_source", "Frames whose source MAC is not the port's")       \
+  X(kDropUnknownSource, "drop_unknown_source", "Packets from a VM or host not in the inventory")  \
+  X(kDropUnknownDestination, "drop_unknown_destination", "Frames for no VM on their network")     \
+  X(kDropPolicy, "drop_policy", "Frames denied by a tag rule")                                    \
+  X(kDropEcn, "drop_ecn", "Congestion-marked packets whose inner packet is not ECN-capable")      \
+  X(kDropHoldOverflow, "drop_hold_overflow", "Frames evicted from a full hold queue")             \
+  X(kDropHoldTimeout, "drop_hold_timeout", "Frames held for a peer that did not answer")          \
+  X(kDropPortOverflow, "drop_port_overflow", "Frames that a guest did not accept in time")        \
+  X(kDropUplink, "drop_uplink", "Packets that the uplink could not send")
+
+enum Counter : uint8_t {
+#define OVERLAY_ENUMERATOR(enumerator, name, description) enumerator,
+  OVERLAY_COUNTERS(OVERLAY_ENUMERATOR)
+#undef OVERLAY_ENUMERATOR
+      kCounterCount
+};
+
+struct CounterInfo {
+  std::string_view name;
+  std::string_view description;
+};
+
+inline constexpr std::array<CounterInfo, kCounterCount> kCounterInfo = {{
+#define OVERLAY_INFO(enumerator, name, description) {name, description},
+    OVERLAY_COUNTERS(OVERLAY_INFO)
+#undef OVERLAY_INFO
+}};
+
+using Counters = std::array<uint64_t, kCounterCount>;
+
+}  // namespace overlay::datapath

@@ -1,0 +1,130 @@
+// One worker's forwarding pipeline and peer protocol. It opens no socket, starts no thread and
+// reads time only through Clock, so the daemon and the simulation run the same code.
+//
+// With several workers, each has an Engine with the same tables, ports and assignment. One worker
+// polls a given port, and wire::select_receive_worker decides which one receives a packet.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "datapath/counters.h"
+#include "datapath/port.h"
+#include "datapath/uplink.h"
+#include "protocol/time.h"
+#include "schema/diagnostics.pb.h"
+#include "schema/tables.pb.h"
+#include "wire/control_message.h"
+
+namespace overlay::datapath {
+
+class Clock {
+ public:
+  virtual ~Clock() = default;
+  virtual protocol::Time now() = 0;
+};
+
+struct VmKey {
+  uint32_t vni;
+  wire::MacAddress mac;
+  auto operator<=>(const VmKey&) const = default;
+
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const VmKey& key) {
+    return Hash::combine(std::move(hash), key.mac ^ (uint64_t{key.vni} << 40));
+  }
+};
+
+/// Called from within Engine methods. A callback must not call the engine.
+class EngineObserver {
+ public:
+  virtual ~EngineObserver() = default;
+  /// A frame from `vm` was too big and ICMP cannot say so. `headers` holds its first 128 bytes.
+  virtual void on_too_big(VmKey vm, wire::Bytes headers, uint32_t frame_size, uint32_t ip_mtu) = 0;
+  /// The guest of a VM that is moving to this host runs here.
+  virtual void on_guest_arrived(VmKey vm) = 0;
+  /// `packet` is for another worker. Pass a copy to that worker's handle_redirected_packet().
+  virtual void on_redirect(uint32_t worker_index, const InboundPacket& packet) = 0;
+};
+
+using wire::ControlKey;
+
+struct EngineConfig {
+  wire::Ipv4Address address = 0;
+  uint32_t underlay_mtu = 1600;
+  wire::CodecTable codecs = {};
+  /// The first key signs control messages, and every key verifies them.
+  std::vector<ControlKey> control_keys;
+  /// Random for each start and each worker.
+  uint64_t incarnation = 0;
+  uint32_t worker_index = 0;
+  uint32_t worker_count = 1;
+  /// Limit on the memory for frames that wait.
+  size_t hold_capacity_bytes = size_t{16} << 20;
+};
+
+class Engine {
+ public:
+  /// Identifies a port until detach_port().
+  using PortId = uint32_t;
+
+  Engine(EngineConfig config, Clock& clock, Uplink& uplink, EngineObserver& observer);
+  ~Engine();
+
+  void apply_tables(const schema::TableUpdate& update);
+  /// Uses the assignment read from disk. It only chooses which format to ask for first: until
+  /// set_assignment(), the host accepts every format in its build and sends only under leases.
+  void restore_assignment(const schema::Assignment& assignment);
+  /// Applies a controller's answer to this process. Apply the controller's tables first.
+  void set_assignment(const schema::Assignment& assignment);
+  /// True once the last set_assignment() may be confirmed.
+  bool is_assignment_in_effect() const;
+  /// Formats for which a peer may hold a lease or that may be in flight from this host. A handover
+  /// needs a build that has all of them. Opening a format happens only within set_assignment().
+  wire::FormatSet get_open_formats() const;
+  /// True while traffic of a moving VM is being drained.
+  bool has_pending_moves() const;
+  void set_control_keys(std::vector<ControlKey> keys);
+
+  /// `port` must outlive the attachment. Frames for a local VM without a port wait for one.
+  PortId attach_port(VmKey vm, Port& port);
+  void detach_port(PortId id);
+  /// Call when the port's guest state may have changed.
+  void update_guest_state(PortId id);
+
+  /// Forwards one batch and returns its size. 0 means that the source is empty.
+  size_t poll_port(PortId id);
+  size_t poll_uplink();
+  void handle_redirected_packet(const InboundPacket& packet);
+
+  /// The time at which run_timers() has work. Any other call can move it earlier.
+  protocol::Time get_next_deadline() const;
+  void run_timers();
+
+  /// Serializes leases, lanes and held frames for a handover. The engine is unchanged, so the old
+  /// process can carry on if the handover fails.
+  std::string export_state() const;
+  /// Call after apply_tables() and attach_port(), before any poll. The state includes the
+  /// assignment. Throws std::runtime_error if it is invalid or needs a format that is not linked.
+  void import_state(const std::string& state);
+
+  const Counters& get_counters() const;
+  /// Summaries of the peers with recent traffic.
+  std::vector<schema::PeerReport> summarize_peers() const;
+  /// Starts measuring the first `lane_count` lanes to a peer in every format of the build.
+  void start_probe(wire::Ipv4Address peer, uint32_t lane_count);
+  /// False once every path of start_probe() has been measured or has timed out.
+  bool is_probing(wire::Ipv4Address peer) const;
+  /// Empty if the peer is not in the tables.
+  std::optional<schema::PeerReport> describe_peer(wire::Ipv4Address peer) const;
+  schema::TraceReport trace_frame(VmKey source, wire::Bytes frame) const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace overlay::datapath

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <span>
+
+#include "wire/bytes.h"
+
+namespace overlay::datapath {
+
+inline constexpr size_t kBatchSize = 64;
+
+enum class GuestState : uint8_t { kUnknown, kAttached, kDetached };
+
+/// A VM's network interface. Frames are complete: checksummed and at most wire::kMaxFrameSize.
+/// One worker calls receive() and release(). With several workers, any of them calls send().
+class Port {
+ public:
+  virtual ~Port() = default;
+
+  /// Fills `frames` with frames from the guest and returns their count. They may point into guest
+  /// memory and stay readable until release(). After a crash they are never returned again.
+  virtual size_t receive(std::span<wire::Bytes> frames) = 0;
+  /// Follows every receive() that returned a frame.
+  virtual void release() = 0;
+
+  /// Copies a prefix of `frames` to the guest without blocking, and returns its length. The caller
+  /// offers the rest again later. A frame that can never be delivered is counted and consumed.
+  virtual size_t send(std::span<const wire::Bytes> frames) = 0;
+
+  /// Tells a VM move whether the guest runs here. kUnknown if the port type cannot tell.
+  virtual GuestState get_guest_state() const = 0;
+};
+
+}  // namespace overlay::datapath

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <array>
+#include <span>
+
+#include "wire/format.h"
+
+namespace overlay::datapath {
+
+/// A UDP datagram whose payload is `header` followed by `body`. It is sent with DF set.
+struct OutboundPacket {
+  wire::Bytes body;
+  wire::Ipv4Address destination;
+  /// Index among this worker's lanes. It selects the source port.
+  uint8_t lane;
+  /// Selects the destination port.
+  wire::Format format;
+  uint8_t ecn;
+  uint8_t header_size;
+  /// The tunnel header and the validated inner MAC addresses.
+  std::array<uint8_t, 104> header;
+};
+
+/// A UDP datagram for a tunnel port. A checksum other than zero has been verified.
+struct InboundPacket {
+  wire::Bytes payload;
+  wire::Ipv4Address source;
+  uint16_t source_port;
+  wire::Format format;
+  uint8_t ecn;
+};
+
+/// An ICMP error about a datagram that this worker sent. It has not been validated.
+struct UplinkError {
+  enum class Kind : uint8_t { kPortUnreachable, kTooBig };
+  Kind kind;
+  wire::Ipv4Address destination;
+  uint8_t lane;
+  wire::Format format;
+  /// As much of the UDP payload as the error quotes.
+  wire::Bytes quoted_payload;
+};
+
+/// One worker's connection to the underlay.
+class Uplink {
+ public:
+  virtual ~Uplink() = default;
+
+  /// Fills `packets` and returns their count. Packets of one format keep their arrival order. They
+  /// stay readable until release().
+  virtual size_t receive(std::span<InboundPacket> packets) = 0;
+  /// Follows every receive() that returned a packet.
+  virtual void release() = 0;
+
+  /// Sends `packets`, keeping the order within each (destination, lane, format), and returns how
+  /// many of them were dropped. Trouble with one destination neither delays nor drops packets for
+  /// another.
+  virtual size_t send(std::span<const OutboundPacket> packets) = 0;
+
+  /// Returns pending ICMP errors, readable until the next call. Cheap when there are none.
+  virtual std::span<const UplinkError> receive_errors() = 0;
+
+  /// Returns a token for all packets that have arrived so far, in any format.
+  virtual uint64_t mark_backlog() = 0;
+  /// True once receive() has returned every packet that `token` covers. This takes a bounded number
+  /// of receive() calls, even under overload.
+  virtual bool is_backlog_read(uint64_t token) const = 0;
+};
+
+}  // namespace overlay::datapath

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <chrono>
+
+namespace overlay::protocol {
+
+using Duration = std::chrono::nanoseconds;
+/// A reading of the machine's monotonic clock. It stays valid across a handover.
+using Time = std::chrono::time_point<std::chrono::steady_clock, Duration>;
+
+inline constexpr Time kNever = Time::max();
+/// Earlier than any clock reading, and safe to add durations to or subtract from a reading.
+inline constexpr Time kDistantPast = Time(Duration::min() / 4);
+
+inline constexpr Duration kLeaseDuration = std::chrono::seconds(3);
+inline constexpr Duration kMaxPacketLifetime = std::chrono::seconds(2);
+
+/// Lengthens a wait so that it holds between two clocks that each drift by under 1%.
+constexpr Duration add_drift_margin(Duration duration) { return duration + duration * 21 / 1000; }
+
+/// After this long without a grant, no frame sent under a lease is still in the underlay.
+inline constexpr Duration kFormatCloseDelay = add_drift_margin(kLeaseDuration + kMaxPacketLifetime);
+
+}  // namespace overlay::protocol

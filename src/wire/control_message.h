@@ -1,0 +1,86 @@
+// Host-to-host control messages. Each travels as the inner frame of a tunnel packet on the
+// management VNI, with an IEEE local experimental EtherType.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "wire/format.h"
+
+namespace overlay::wire {
+
+/// Each request is even, and its reply is the next value.
+enum class MessageType : uint8_t {
+  kLeaseRequest = 0,
+  kLeaseReply = 1,
+  /// A drain marker or, when padded, an MTU probe.
+  kMarker = 2,
+  kMarkerReply = 3,
+  kFenceRequest = 4,
+  kFenceReply = 5,
+  kMoveFlushRequest = 6,
+  kMoveFlushReply = 7,
+  /// The sender's offered formats changed. It has no reply.
+  kStageNotice = 8,
+};
+
+constexpr bool is_reply(MessageType type) { return (static_cast<uint8_t>(type) & 1U) != 0; }
+
+/// A reading of the responder's clock. Echoing it proves that a request is recent.
+struct Cookie {
+  uint64_t incarnation = 0;
+  int64_t time_ns = 0;
+};
+
+struct ControlMessage {
+  MessageType type = MessageType::kLeaseRequest;
+  /// The format and the lane that the request is about.
+  Format format = kVxlan;
+  uint8_t lane = 0;
+  /// The path that the reply should take.
+  Format reply_format = kVxlan;
+  uint8_t reply_lane = 0;
+  /// The requester's worker.
+  uint8_t worker = 0;
+  /// In a reply: the lease, fence or flush was granted.
+  bool is_granted = false;
+  /// Formats in the build of the message's sender.
+  FormatSet build_formats = 0;
+  /// In a reply: formats that the responder grants, and formats that it still delivers.
+  FormatSet offered_formats = 0;
+  FormatSet open_formats = 0;
+  /// In a reply: the most tags that the responder accepts in the tag option.
+  uint8_t max_tag_count = 0;
+  /// Outer IP size of a padded marker, 0 for an unpadded one.
+  uint16_t probe_size = 0;
+  /// The requester's incarnation and nonce. A reply repeats them.
+  uint64_t incarnation = 0;
+  uint64_t nonce = 0;
+  /// A reply issues a cookie, and a request echoes one.
+  Cookie cookie;
+  /// The VM of a move flush.
+  uint32_t vni = 0;
+  MacAddress mac = 0;
+  /// Only in lease and marker replies: a digest of the large frames received on each lane.
+  std::array<uint64_t, kLaneCount> lane_digests = {};
+};
+
+using ControlKey = std::array<uint8_t, 32>;
+
+/// Largest unpadded message, with its Ethernet header.
+inline constexpr size_t kMaxControlFrameSize = 256;
+
+/// Writes the signed message as an Ethernet frame and returns its size. Padding may follow it.
+size_t encode_control_frame(const ControlMessage& message, Ipv4Address source,
+                            Ipv4Address destination, const ControlKey& key, MutableBytes output);
+
+/// Empty unless one of `keys` signed the message for this source and destination.
+std::optional<ControlMessage> decode_control_frame(Bytes frame, Ipv4Address source,
+                                                   Ipv4Address destination,
+                                                   std::span<const ControlKey> keys);
+
+/// Reads the type without authenticating the message, for observers of the wire.
+std::optional<MessageType> peek_message_type(Bytes frame);
+
+}  // namespace overlay::wire

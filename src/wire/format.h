@@ -1,0 +1,83 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+#include "wire/bytes.h"
+
+namespace overlay::wire {
+
+/// Tunnel formats, oldest first.
+enum Format : uint8_t { kVxlan = 0, kGeneve = 1 };
+inline constexpr size_t kFormatCount = 2;
+inline constexpr std::array<Format, kFormatCount> kFormats = {kVxlan, kGeneve};
+
+/// A bit mask of formats.
+using FormatSet = uint8_t;
+constexpr FormatSet to_set(Format format) { return 1U << format; }
+constexpr bool has_format(FormatSet formats, Format format) { return (formats >> format) & 1U; }
+inline constexpr FormatSet kAllFormats = (1U << kFormatCount) - 1;
+
+struct FormatInfo {
+  std::string_view name;
+  uint16_t udp_port;
+};
+inline constexpr std::array<FormatInfo, kFormatCount> kFormatInfo = {{
+    {"vxlan", 4789},
+    {"geneve", 6081},
+}};
+
+/// Carries control messages in every format. No tenant network has it.
+inline constexpr uint32_t kManagementVni = 0xFFFFFF;
+inline constexpr size_t kMaxTagCount = 15;
+inline constexpr size_t kMaxTunnelHeaderSize = 8 + 4 + 4 * kMaxTagCount;
+/// Outer IPv4 and UDP headers.
+inline constexpr size_t kOuterHeaderSize = 28;
+
+/// Lane `l` of worker `w` sends from UDP port kFirstLanePort + w * kLaneCount + l. The range lies
+/// above Linux's default ephemeral ports.
+inline constexpr uint16_t kFirstLanePort = 61440;
+inline constexpr size_t kLaneCount = 16;
+inline constexpr size_t kMaxWorkerCount = 8;
+
+/// The worker that must receive a packet: all lanes of one sending worker share it, in every
+/// format.
+constexpr uint32_t select_receive_worker(Ipv4Address source, uint16_t source_port,
+                                         uint32_t worker_count) {
+  return (source + source_port / uint32_t{kLaneCount}) % worker_count;
+}
+
+struct TunnelHeader {
+  uint32_t vni;
+  bool is_control;
+  /// Big-endian 32-bit tags. Empty if the packet has no tag option.
+  Bytes tags;
+  /// The inner Ethernet frame.
+  Bytes frame;
+};
+
+enum class DecodeResult : uint8_t { kOk, kMalformed, kUnsupportedOption };
+
+struct Codec {
+  /// Writes at most kMaxTunnelHeaderSize bytes and returns their count. kManagementVni yields a
+  /// control header. A format without options ignores `tags`.
+  size_t (*encode_header)(uint32_t vni, std::span<const uint32_t> tags, uint8_t* output);
+  DecodeResult (*decode_header)(Bytes udp_payload, TunnelHeader& header);
+};
+
+extern const Codec kVxlanCodec;
+extern const Codec kGeneveCodec;
+
+/// The codecs of a build, by format. Null for a format that is not linked.
+using CodecTable = std::array<const Codec*, kFormatCount>;
+
+constexpr FormatSet get_formats(const CodecTable& codecs) {
+  FormatSet formats = 0;
+  for (Format format : kFormats) {
+    formats |= codecs[format] != nullptr ? to_set(format) : 0;
+  }
+  return formats;
+}
+
+}  // namespace overlay::wire
