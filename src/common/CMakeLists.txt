@@ -1,0 +1,7 @@
+add_library(overlay_common STATIC
+  address.cc file.cc program.cc system_error.cc toml_reader.cc unix_socket.cc)
+target_link_libraries(overlay_common PUBLIC
+  CLI11::CLI11 fmt::fmt spdlog::spdlog tomlplusplus::tomlplusplus absl::strings Threads::Threads)
+
+add_library(overlay_credentials STATIC credentials.cc)
+target_link_libraries(overlay_credentials PUBLIC overlay_common PkgConfig::grpc)
