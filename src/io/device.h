@@ -1,0 +1,104 @@
+// What a worker's event loop and a handover need from ports and uplinks.
+//
+// Threads. Any thread may create, import or destroy a stopped device. Between start() and stop()
+// one worker owns it and makes every call, with two exceptions that any thread may make:
+// Port::send() and Port::get_guest_state(). Control traffic, such as vhost-user messages, is served
+// in the owner's Poller::dispatch_events(), so it never overlaps receive(), and it excludes send()
+// through the lock that send() takes once per batch. Do not call dispatch_events() between
+// receive() and release().
+//
+// Event loop. A device is either polled or armed:
+//
+//   on_readable:    disable_notifications(); add the device to the polled set
+//   each iteration: poll the set; call dispatch_events(0) every few tens of microseconds
+//   device is idle: if (enable_notifications()) remove it from the set
+//   set is empty:   dispatch_events(time until the next deadline)
+//
+// Handover.
+//
+//   1. While serving, the old process sends export_device() of each device. The new process
+//      imports it, which maps memory but touches no ring and reads no descriptor.
+//   2. The old process calls stop() on all devices of all workers. It then sends export_position()
+//      of each, preceded by a second export_device() if get_generation() has changed.
+//   3. The new process calls import_position(), and start() once the handover is committed.
+//
+// Exports change nothing, so after a failed handover the old process calls start() again.
+// Destroying a device only closes descriptors: it removes no socket file and no interface.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/file_descriptor.h"
+#include "datapath/port.h"
+#include "datapath/uplink.h"
+#include "io/poller.h"
+
+namespace overlay::io {
+
+/// Called on the owning worker. They may run within any call on the device except send(), and may
+/// call only disable_notifications() on it, so they should just record the event.
+struct DeviceCallbacks {
+  /// The device may have input or, for an uplink, errors. Spurious calls are possible.
+  std::function<void()> on_readable = [] {};
+  /// A port's guest state has changed, or a guest that could not take frames now may.
+  std::function<void()> on_state_changed = [] {};
+};
+
+struct ExportedDevice {
+  /// A versioned serialization that refers to `descriptors` by index.
+  std::string state;
+  /// Duplicates, fewer than 100.
+  std::vector<common::FileDescriptor> descriptors;
+};
+
+/// A count since this process created or imported the device. Drop counters start with drop_.
+struct DeviceCounter {
+  std::string_view name;
+  uint64_t value;
+};
+
+class Device {
+ public:
+  virtual ~Device() = default;
+
+  /// Starts serving. Treat the device as polled afterwards: input may be pending.
+  virtual void start(Poller& poller, DeviceCallbacks callbacks) = 0;
+  /// Stops serving and keeps all connections. Input accumulates, and Port::send() returns 0.
+  virtual void stop() = 0;
+
+  /// Requests on_readable for new input. Returns false if input is pending: keep polling then.
+  [[nodiscard]] virtual bool enable_notifications() = 0;
+  /// Asks the peer not to send notifications, which saves it a system call per batch.
+  virtual void disable_notifications() = 0;
+
+  virtual ExportedDevice export_device() const = 0;
+  /// Changes whenever an earlier export_device() becomes obsolete.
+  virtual uint64_t get_generation() const { return 0; }
+  /// The state that changes with every frame and is not in shared memory. Usually empty.
+  virtual std::string export_position() const { return {}; }
+  /// Throws std::runtime_error if `position` is invalid.
+  virtual void import_position(const std::string& /*position*/) {}
+
+  virtual std::vector<DeviceCounter> get_counters() const = 0;
+};
+
+class Port : public Device, public datapath::Port {
+ public:
+  /// Removes what outlives the process, such as the socket file. Call on a stopped port whose VM
+  /// has left this host, and not at exit or after a handover.
+  virtual void remove_endpoint() {}
+};
+
+class Uplink : public Device, public datapath::Uplink {
+ public:
+  /// True while send() is queueing packets because the link is full. To apply backpressure to the
+  /// guests, do not poll ports meanwhile. Keep treating the uplink as usual: receive() transmits
+  /// the queue, and on_readable announces free space.
+  virtual bool is_congested() const { return false; }
+};
+
+}  // namespace overlay::io
