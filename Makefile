@@ -1,24 +1,50 @@
 BUILD_DIRECTORY ?= build
 CMAKE_OPTIONS ?=
+JOBS ?= $(shell nproc)
+# Duration of each fuzzer's run.
+FUZZ_SECONDS ?= 10
 
-.PHONY: all build configure dependencies demo test lint clean
+CONFIGURE = cmake -S . -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache $(CMAKE_OPTIONS)
+CTEST = ctest --output-on-failure --no-tests=error --parallel $(JOBS)
+
+.PHONY: all build clean configure demo dependencies format fuzz lint test test-asan test-tsan
 
 all: build
 
 dependencies:
 	scripts/install-dependencies
 
-configure: dependencies
-	cmake -S . -B $(BUILD_DIRECTORY) -G Ninja $(CMAKE_OPTIONS)
+configure:
+	scripts/install-dependencies build
+	$(CONFIGURE) -B $(BUILD_DIRECTORY)
 
 build: configure
-	cmake --build $(BUILD_DIRECTORY)
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
 
-demo: build
+demo: configure
+	scripts/install-dependencies lab
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target $$(scripts/list-targets $(BUILD_DIRECTORY) programs)
 	$(BUILD_DIRECTORY)/bin/overlay-lab run scenarios/demo.toml
 
 test: build
-	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure
+	scripts/install-dependencies lab test
+	$(CTEST) --test-dir $(BUILD_DIRECTORY)
+
+# The unit tests under sanitizers, each in a build directory of its own.
+test-asan: SANITIZERS = address,undefined
+test-tsan: SANITIZERS = thread
+test-asan test-tsan: test-%:
+	scripts/install-dependencies build lab test
+	$(CONFIGURE) -B $(BUILD_DIRECTORY)-$* -DOVERLAY_SANITIZE=$(SANITIZERS) -DCMAKE_CXX_FLAGS=-O1 -DCMAKE_BUILD_TYPE=None
+	cmake --build $(BUILD_DIRECTORY)-$* --parallel $(JOBS) --target $$(scripts/list-targets $(BUILD_DIRECTORY)-$* unit-tests)
+	$(CTEST) --test-dir $(BUILD_DIRECTORY)-$* --label-regex unit
+
+lint: build
+	scripts/install-dependencies lint
+	scripts/lint $(BUILD_DIRECTORY)
+
+format:
+	git ls-files '*.h' '*.cc' '*.c' | xargs clang-format -i
 
 clean:
-	rm -rf $(BUILD_DIRECTORY)
+	rm -rf $(BUILD_DIRECTORY) $(addprefix $(BUILD_DIRECTORY)-,asan tsan fuzz)
