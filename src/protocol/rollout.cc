@@ -1,0 +1,326 @@
+#include "protocol/rollout.h"
+
+#include <algorithm>
+
+namespace overlay::protocol {
+namespace {
+
+using schema::Stage;
+using schema::STAGE_COMMITTED;
+using schema::STAGE_CONTRACTED;
+using schema::STAGE_LEGACY;
+using schema::STAGE_SWITCHED;
+
+std::string get_name(Stage stage) { return std::string(kStageInfo[stage].name); }
+
+/// The highest stage that can coexist with a host in `lowest`.
+Stage get_ceiling(Stage lowest) {
+  return static_cast<Stage>(std::clamp<int>(lowest + 1, STAGE_SWITCHED, STAGE_CONTRACTED));
+}
+
+/// The lowest stage that can coexist with a host in `highest`.
+Stage get_floor(Stage highest) {
+  return highest > STAGE_SWITCHED ? static_cast<Stage>(highest - 1) : STAGE_LEGACY;
+}
+
+bool lacks_geneve(const HostRollout& host) {
+  return host.build_formats != 0 && !wire::has_format(host.build_formats, wire::kGeneve);
+}
+
+Stage get_reachable_target(const HostRollout& host) {
+  return host.is_managed && !lacks_geneve(host) ? host.target : STAGE_LEGACY;
+}
+
+struct FleetBounds {
+  /// Every host has confirmed this stage or a later one, and may not be below it.
+  Stage lowest_confirmed = STAGE_CONTRACTED;
+  /// No host may be above this stage.
+  Stage highest_possible = STAGE_LEGACY;
+  /// The lowest stage that a host is assigned or is moving to.
+  Stage lowest_intended = STAGE_CONTRACTED;
+  Stage highest_target = STAGE_LEGACY;
+};
+
+FleetBounds compute_bounds(const Rollout& rollout) {
+  FleetBounds bounds;
+  for (const auto& [name, host] : rollout.hosts) {
+    bounds.lowest_confirmed =
+        std::min(bounds.lowest_confirmed, host.has_ever_confirmed ? host.lowest : STAGE_LEGACY);
+    bounds.highest_possible = std::max(bounds.highest_possible, host.highest);
+    bounds.lowest_intended =
+        std::min({bounds.lowest_intended, host.stage, get_reachable_target(host)});
+    bounds.highest_target = std::max(bounds.highest_target, host.target);
+  }
+  return bounds;
+}
+
+/// The barriers. They hold for a whole batch of assignments computed from one `bounds`: the goal is
+/// capped by the lowest intended stage, so no host moves up past a barrier that another one is
+/// about to cross downward.
+Stage select_next_stage(const HostRollout& host, const FleetBounds& bounds) {
+  const Stage goal = std::min(get_reachable_target(host), get_ceiling(bounds.lowest_intended));
+  const Stage floor = get_floor(bounds.highest_possible);
+  if (goal < host.stage) {
+    return is_enabled(Safeguard::kRollbackBarrier) ? std::min(host.stage, std::max(goal, floor))
+                                                   : goal;
+  }
+  if (goal == host.stage || !host.is_confirmed()) {
+    return host.stage;
+  }
+  const auto next = static_cast<Stage>(host.stage + 1);
+  return next >= floor && next <= get_ceiling(bounds.lowest_confirmed) ? next : host.stage;
+}
+
+void assign_stage(HostRollout& host, Stage stage, uint64_t epoch) {
+  host.stage = stage;
+  host.epoch = epoch;
+  host.lowest = std::min(host.lowest, stage);
+  host.highest = std::max(host.highest, stage);
+}
+
+template <typename RolloutType>
+auto& get_host(RolloutType& rollout, const std::string& name) {
+  const auto entry = rollout.hosts.find(name);
+  if (entry == rollout.hosts.end()) {
+    throw RolloutError("host '" + name + "' is not in the inventory");
+  }
+  return entry->second;
+}
+
+void check_unmanaged_is_allowed(const Rollout& rollout, const std::string& name) {
+  if (rollout.is_finalized || compute_bounds(rollout).highest_possible > STAGE_SWITCHED) {
+    throw RolloutError("host '" + name +
+                       "' cannot be unmanaged while any host may be above stage switched");
+  }
+}
+
+void check_target_is_allowed(const Rollout& rollout, Stage target) {
+  if (rollout.is_finalized && target != STAGE_CONTRACTED) {
+    throw RolloutError("the rollout is finalized; stage " + get_name(target) + " is unavailable");
+  }
+  if (rollout.is_recovering()) {
+    throw RolloutError("the store was restored and not every host's stage has been read back");
+  }
+}
+
+/// Whether `saved` is an assignment that this store never issued. An older one comes from a stale
+/// disk. A restored store can reuse epochs, so the stage is compared as well.
+bool is_ahead_of_store(const HostRollout& host, const schema::Assignment& saved) {
+  if (saved.epoch() >= host.epoch) {
+    return saved.epoch() > host.epoch || saved.stage() != host.stage;
+  }
+  return saved.epoch() > host.confirmed_epoch &&
+         (saved.stage() < host.lowest || saved.stage() > host.highest);
+}
+
+void mark_finalized(Rollout& rollout) {
+  rollout.is_finalized = true;
+  rollout.fleet_target = STAGE_CONTRACTED;
+  ++rollout.epoch;
+  for (auto& [name, host] : rollout.hosts) {
+    host.is_managed = true;
+    host.target = STAGE_CONTRACTED;
+    assign_stage(host, STAGE_CONTRACTED, rollout.epoch);
+  }
+}
+
+/// The backup's targets may have been reversed since, so every host stays in its current stage.
+void start_recovery(Rollout& rollout) {
+  for (auto& [name, host] : rollout.hosts) {
+    host.needs_readback = host.is_managed;
+    host.target = host.stage;
+  }
+}
+
+void read_back_assignment(Rollout& rollout, HostRollout& host, const schema::Assignment& saved) {
+  rollout.epoch = std::max(rollout.epoch, saved.epoch());
+  if (saved.finalized() && !rollout.is_finalized) {
+    mark_finalized(rollout);
+  }
+  // Only a managed host is ever assigned more than `legacy`.
+  host.is_managed = host.is_managed || saved.stage() > STAGE_LEGACY;
+  host.target = rollout.is_finalized ? STAGE_CONTRACTED : saved.stage();
+  host.confirmed_epoch = rollout.epoch;
+  assign_stage(host, host.target, ++rollout.epoch);
+}
+
+}  // namespace
+
+void Rollout::add_host(const std::string& name, bool is_managed) {
+  if (hosts.contains(name)) {
+    throw RolloutError("host '" + name + "' already exists");
+  }
+  if (!is_managed) {
+    check_unmanaged_is_allowed(*this, name);
+  }
+  const FleetBounds bounds = compute_bounds(*this);
+  const Stage stage = is_finalized ? STAGE_CONTRACTED : get_floor(bounds.highest_possible);
+  ++epoch;
+  hosts[name] = {.is_managed = is_managed,
+                 .target = std::max(fleet_target, get_floor(bounds.highest_target)),
+                 .stage = stage,
+                 .epoch = epoch,
+                 .confirmed_epoch = epoch - 1,
+                 .lowest = stage,
+                 .highest = stage};
+}
+
+void Rollout::remove_host(const std::string& name) {
+  get_host(*this, name);
+  hosts.erase(name);
+}
+
+void Rollout::set_managed(const std::string& name, bool is_managed) {
+  HostRollout& host = get_host(*this, name);
+  if (host.is_managed == is_managed) {
+    return;
+  }
+  if (!is_managed) {
+    check_unmanaged_is_allowed(*this, name);
+    host.needs_readback = false;
+  }
+  host.is_managed = is_managed;
+  assign_stage(host, STAGE_LEGACY, ++epoch);
+}
+
+void Rollout::set_fleet_target(Stage target) {
+  check_target_is_allowed(*this, target);
+  fleet_target = target;
+  for (auto& [name, host] : hosts) {
+    host.target = target;
+  }
+}
+
+void Rollout::set_target(std::span<const std::string> names, Stage target) {
+  check_target_is_allowed(*this, target);
+  Rollout updated = *this;
+  for (const std::string& name : names) {
+    get_host(updated, name).target = target;
+  }
+  for (const auto& [name, host] : updated.hosts) {
+    if (!names.empty() && (host.target > get_ceiling(target) || host.target < get_floor(target))) {
+      throw RolloutError("stage " + get_name(target) + " cannot coexist with target " +
+                         get_name(host.target) + " of host '" + name +
+                         "'; move the whole fleet instead");
+    }
+  }
+  *this = std::move(updated);
+}
+
+void Rollout::finalize() {
+  if (is_finalized) {
+    return;
+  }
+  check_target_is_allowed(*this, STAGE_CONTRACTED);
+  if (hosts.empty()) {
+    throw RolloutError("cannot finalize: the inventory has no hosts");
+  }
+  for (const auto& [name, host] : hosts) {
+    if (!host.is_confirmed() || host.stage != STAGE_CONTRACTED || host.target != STAGE_CONTRACTED) {
+      throw RolloutError("cannot finalize: host '" + name + "' has not confirmed stage contracted");
+    }
+  }
+  mark_finalized(*this);
+}
+
+JoinResult Rollout::join(const std::string& name, wire::FormatSet build_formats,
+                         const std::optional<schema::Assignment>& saved_assignment) {
+  HostRollout& host = get_host(*this, name);
+  const bool will_be_finalized =
+      is_finalized || (saved_assignment && saved_assignment->finalized());
+  if (will_be_finalized && !wire::has_format(build_formats, wire::kGeneve)) {
+    throw RolloutError("the rollout is finalized and the build on host '" + name +
+                       "' lacks Geneve; run overlayd or overlayd-geneve");
+  }
+  if (!will_be_finalized && !wire::has_format(build_formats, wire::kVxlan)) {
+    throw RolloutError("the rollout is not finalized and the build on host '" + name +
+                       "' lacks VXLAN; run overlayd, or run overlayctl finalize first");
+  }
+
+  JoinResult result;
+  if (saved_assignment &&
+      (is_ahead_of_store(host, *saved_assignment) || will_be_finalized != is_finalized)) {
+    result.detected_restore = !is_recovering();
+    if (result.detected_restore) {
+      start_recovery(*this);
+    }
+    read_back_assignment(*this, host, *saved_assignment);
+  }
+  if (host.needs_readback || result.detected_restore) {
+    host.needs_readback = false;
+    fleet_target = std::ranges::min_element(hosts, {}, [](const auto& entry) {
+                     return entry.second.target;
+                   })->second.target;
+  }
+
+  host.build_formats = build_formats;
+  if (lacks_geneve(host) && host.stage != STAGE_LEGACY) {
+    result.started_rollback = compute_bounds(*this).highest_possible > STAGE_SWITCHED;
+    assign_stage(host, STAGE_LEGACY, ++epoch);
+  }
+  if (result.started_rollback) {
+    fleet_target = std::min(fleet_target, STAGE_SWITCHED);
+    for (auto& [other_name, other] : hosts) {
+      other.target = std::min(other.target, STAGE_SWITCHED);
+    }
+  }
+  return result;
+}
+
+void Rollout::confirm(const std::string& name, const schema::Assignment& assignment) {
+  HostRollout& host = get_host(*this, name);
+  if (assignment.epoch() == host.epoch && assignment.stage() == host.stage) {
+    host.confirmed_epoch = host.epoch;
+    host.lowest = host.highest = host.stage;
+    host.has_ever_confirmed = true;
+  }
+}
+
+bool Rollout::advance() {
+  if (is_finalized || is_recovering()) {
+    return false;
+  }
+  const FleetBounds bounds = compute_bounds(*this);
+  const uint64_t next_epoch = epoch + 1;
+  for (auto& [name, host] : hosts) {
+    if (const Stage next = select_next_stage(host, bounds); next != host.stage) {
+      epoch = next_epoch;
+      assign_stage(host, next, epoch);
+    }
+  }
+  return epoch == next_epoch;
+}
+
+schema::Assignment Rollout::get_assignment(const std::string& name) const {
+  const HostRollout& host = get_host(*this, name);
+  schema::Assignment assignment;
+  assignment.set_epoch(host.epoch);
+  assignment.set_stage(host.stage);
+  assignment.set_finalized(is_finalized);
+  return assignment;
+}
+
+bool Rollout::is_recovering() const {
+  return std::ranges::any_of(hosts, [](const auto& entry) { return entry.second.needs_readback; });
+}
+
+std::vector<Blocker> Rollout::find_blockers() const {
+  const Stage highest_target = compute_bounds(*this).highest_target;
+  std::vector<Blocker> blockers;
+  for (const auto& [name, host] : hosts) {
+    if (host.needs_readback) {
+      blockers.push_back({name, BlockReason::kNeedsReadback});
+    } else if (!host.is_managed) {
+      if (highest_target > STAGE_SWITCHED || host.highest > STAGE_SWITCHED) {
+        blockers.push_back({name, BlockReason::kUnmanaged});
+      }
+    } else if (lacks_geneve(host) && host.target > STAGE_LEGACY) {
+      blockers.push_back({name, BlockReason::kLacksGeneve});
+    } else if (!host.is_confirmed()) {
+      blockers.push_back({name, BlockReason::kUnconfirmed});
+    }
+  }
+  return blockers;
+}
+
+}  // namespace overlay::protocol

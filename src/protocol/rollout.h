@@ -1,0 +1,108 @@
+// The fleet's stage state machine. It has no sockets and no clock, and its state is a plain value:
+// a controller copies it, applies events, calls advance() and stores the result in one transaction.
+// An assignment may be sent to its host only after that transaction has committed.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "protocol/stage.h"
+
+namespace overlay::protocol {
+
+/// A command or a host that the rollout's state does not permit. The state is unchanged.
+class RolloutError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+struct HostRollout {
+  bool is_managed = true;
+  /// From the latest Hello. 0: the host has never joined.
+  wire::FormatSet build_formats = 0;
+  /// The stage that the operator requested.
+  schema::Stage target = schema::STAGE_LEGACY;
+  /// The latest assignment.
+  schema::Stage stage = schema::STAGE_LEGACY;
+  uint64_t epoch = 0;
+  /// No assignment with this epoch or a lower one, other than the confirmed one, is outstanding.
+  uint64_t confirmed_epoch = 0;
+  /// The range of stages that the host may be in. A confirmation of `epoch` collapses it.
+  schema::Stage lowest = schema::STAGE_LEGACY;
+  schema::Stage highest = schema::STAGE_LEGACY;
+  bool has_ever_confirmed = false;
+  /// The store was restored from a backup, and join() has not been called for the host since.
+  bool needs_readback = false;
+
+  bool is_confirmed() const { return confirmed_epoch == epoch; }
+  bool operator==(const HostRollout&) const = default;
+};
+
+enum class BlockReason : uint8_t {
+  kNeedsReadback,
+  kUnmanaged,
+  kLacksGeneve,
+  kUnconfirmed,
+};
+
+struct Blocker {
+  std::string host;
+  BlockReason reason;
+};
+
+struct JoinResult {
+  /// A VXLAN-only build returned to a fleet above `switched`; all targets were lowered.
+  bool started_rollback = false;
+  /// The host is ahead of the store; the rollout stops until every host has been read back.
+  bool detected_restore = false;
+};
+
+struct Rollout {
+  /// The highest epoch issued to any host.
+  uint64_t epoch = 0;
+  /// The target of hosts added later.
+  schema::Stage fleet_target = schema::STAGE_LEGACY;
+  bool is_finalized = false;
+  std::map<std::string, HostRollout, std::less<>> hosts;
+
+  // Operator commands. Each throws RolloutError if it is refused.
+
+  /// Assigns the lowest stage that the other hosts permit.
+  void add_host(const std::string& name, bool is_managed);
+  /// Removes or evicts a host. It no longer blocks any barrier.
+  void remove_host(const std::string& name);
+  void set_managed(const std::string& name, bool is_managed);
+  void set_fleet_target(schema::Stage target);
+  /// Refused if the other hosts' targets cannot coexist with `target`.
+  void set_target(std::span<const std::string> names, schema::Stage target);
+  void finalize();
+
+  // Host events.
+
+  /// Call for each Hello, and for a connected host whose needs_readback is set. Idempotent. Throws
+  /// RolloutError if the build may not join. A VXLAN-only build is assigned `legacy` at once,
+  /// whatever the other hosts' stages are, because it cannot be in any other stage.
+  JoinResult join(const std::string& name, wire::FormatSet build_formats,
+                  const std::optional<schema::Assignment>& saved_assignment);
+  /// Ignores anything but the latest assignment.
+  void confirm(const std::string& name, const schema::Assignment& assignment);
+
+  /// Moves every host one step toward its target where the barriers permit. Call after any command
+  /// or event. Returns whether an assignment changed.
+  bool advance();
+
+  schema::Assignment get_assignment(const std::string& name) const;
+  bool is_recovering() const;
+  /// The hosts that the rollout is waiting for. After advance(), empty means that every managed
+  /// host has confirmed its target.
+  std::vector<Blocker> find_blockers() const;
+
+  bool operator==(const Rollout&) const = default;
+};
+
+}  // namespace overlay::protocol
