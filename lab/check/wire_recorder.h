@@ -1,0 +1,48 @@
+// What the fabric records for the checkers. Link overlay_wire_recorder.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <span>
+
+namespace overlay::check {
+
+/// What the fabric did with a packet.
+enum class WireOutcome : uint8_t {
+  /// Handed to the destination's device or ring, whether or not a process reads it.
+  kDelivered,
+  /// An extra copy, made by a rule, was handed to the destination.
+  kDuplicated,
+  /// Discarded because it exceeds the path's MTU.
+  kTooBig,
+  /// Discarded or rejected by a rule.
+  kDroppedByRule,
+  /// The destination does not exist, is down, or did not accept the packet within its lifetime.
+  kUndeliverable,
+};
+
+/// Decodes tunnel packets with its own parser and keeps one bit per test frame. Not thread-safe:
+/// each fabric thread has its own recorder and file.
+class WireRecorder {
+ public:
+  /// `clock_offset_ns` turns this machine's CLOCK_MONOTONIC into reference time. `nominal_mtu` is
+  /// the MTU of the hosts' underlay devices.
+  WireRecorder(int64_t clock_offset_ns, uint32_t nominal_mtu);
+  ~WireRecorder();
+
+  /// Call once for each UDP packet to port 4789 or 6081, control packets included, on the machine
+  /// and at the time of its final outcome. `ip_packet` starts at the outer IPv4 header. `path_mtu`
+  /// is the MTU that applied to the packet. `monotonic_ns` may be read once per batch.
+  void record_packet(std::span<const uint8_t> ip_packet, WireOutcome outcome, uint32_t path_mtu,
+                     int64_t monotonic_ns);
+
+  /// Writes the record, by convention to OUTPUT_DIRECTORY/wire-THREAD.record.
+  void write_record(const std::filesystem::path& path) const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace overlay::check
