@@ -1,0 +1,104 @@
+#include "daemon/host_state.h"
+
+namespace overlay::daemon {
+
+std::optional<std::string> find_build_conflict(wire::FormatSet build_formats,
+                                               const schema::Assignment& assignment) {
+  if (assignment.finalized() && !wire::has_format(build_formats, wire::kGeneve)) {
+    return "the rollout is finalized and this build lacks Geneve; run overlayd or overlayd-geneve";
+  }
+  if (!assignment.finalized() && !wire::has_format(build_formats, wire::kVxlan)) {
+    return "the rollout is not finalized and this build lacks VXLAN; run overlayd";
+  }
+  return std::nullopt;
+}
+
+HostState::HostState(wire::Ipv4Address address, const std::optional<SavedState>& restored)
+    : address_(address) {
+  if (restored) {
+    assignment_ = restored->assignment;
+    tables_.apply_update(restored->tables);
+  }
+}
+
+bool HostState::is_stale(const schema::ControllerMessage& message) const {
+  return message.has_assignment() && assignment_ &&
+         message.assignment().epoch() < assignment_->epoch();
+}
+
+HostState::Changes HostState::on_controller_message(const schema::ControllerMessage& message) {
+  Changes changes;
+  if (message.has_tables()) {
+    changes.tables = &message.tables();
+    tables_.apply_update(message.tables());
+    std::erase_if(arrived_vms_, [this](const auto& vm) { return !is_moving_here(vm); });
+    ++version_;
+  }
+  if (message.has_assignment() && (!has_rejoined() || message.assignment().SerializeAsString() !=
+                                                          assignment_->SerializeAsString())) {
+    changes.assignment = &message.assignment();
+    assignment_ = message.assignment();
+    assignment_version_ = ++version_;
+    report_.is_assignment_in_effect = false;
+  }
+  return changes;
+}
+
+void HostState::on_engine_report(const EngineReport& report) {
+  report_ = report;
+  applied_revision_ = tables_.get_revision();
+  settled_revision_ =
+      report.has_pending_moves ? std::min(settled_revision_, applied_revision_) : applied_revision_;
+}
+
+void HostState::on_guest_arrived(TableSet::VmIdentifier vm) {
+  if (is_moving_here(vm)) {
+    arrived_vms_.insert(vm);
+  }
+}
+
+bool HostState::is_moving_here(TableSet::VmIdentifier vm) const {
+  const auto entry = tables_.get_vms().find(vm);
+  return entry != tables_.get_vms().end() && entry->second.next_host_address() == address_;
+}
+
+std::optional<SavedState> HostState::start_save() {
+  if (pending_save_ || finished_save_.version == version_ || !assignment_ || !tables_.is_loaded()) {
+    return std::nullopt;
+  }
+  pending_save_ = Save{version_, tables_.get_revision()};
+  return SavedState{*assignment_, tables_.make_snapshot()};
+}
+
+void HostState::on_save_finished(const std::string& error) {
+  if (error.empty()) {
+    finished_save_ = pending_save_.value();
+  }
+  pending_save_.reset();
+  save_error_ = error;
+}
+
+bool HostState::is_waiting_for_engine() const {
+  return report_.has_pending_moves || (has_rejoined() && !report_.is_assignment_in_effect);
+}
+
+schema::HostStatus HostState::get_status() const {
+  schema::HostStatus status;
+  if (has_rejoined() && finished_save_.version >= assignment_version_ &&
+      report_.is_assignment_in_effect) {
+    *status.mutable_confirmed_assignment() = *assignment_;
+  }
+  status.set_applied_revision(applied_revision_);
+  status.set_saved_revision(std::min(finished_save_.revision, applied_revision_));
+  status.set_settled_revision(settled_revision_);
+  for (const auto& [vni, mac] : arrived_vms_) {
+    schema::VmKey& key = *status.add_arrived_vms();
+    key.set_vni(vni);
+    key.set_mac(mac);
+  }
+  status.set_open_formats(report_.open_formats);
+  status.set_error(save_error_);
+  return status;
+}
+
+}  // namespace overlay::daemon

@@ -1,0 +1,47 @@
+#include "daemon/table_set.h"
+
+namespace overlay::daemon {
+
+void TableSet::apply_update(const schema::TableUpdate& update) {
+  if (update.is_snapshot()) {
+    *this = TableSet();
+    is_loaded_ = true;
+  }
+  revision_ = update.revision();
+  for (const uint32_t address : update.removed_hosts()) {
+    hosts_.erase(address);
+  }
+  for (const uint32_t vni : update.removed_networks()) {
+    networks_.erase(vni);
+  }
+  for (const schema::VmKey& key : update.removed_vms()) {
+    vms_.erase({key.vni(), key.mac()});
+  }
+  for (const schema::Host& host : update.hosts()) {
+    hosts_[host.address()] = host;
+  }
+  for (const schema::Network& network : update.networks()) {
+    networks_[network.vni()] = network;
+  }
+  for (const schema::Vm& vm : update.vms()) {
+    vms_[{vm.vni(), vm.mac()}] = vm;
+  }
+}
+
+schema::TableUpdate TableSet::make_snapshot() const {
+  schema::TableUpdate snapshot;
+  snapshot.set_revision(revision_);
+  snapshot.set_is_snapshot(true);
+  for (const auto& [address, host] : hosts_) {
+    *snapshot.add_hosts() = host;
+  }
+  for (const auto& [vni, network] : networks_) {
+    *snapshot.add_networks() = network;
+  }
+  for (const auto& [identifier, vm] : vms_) {
+    *snapshot.add_vms() = vm;
+  }
+  return snapshot;
+}
+
+}  // namespace overlay::daemon

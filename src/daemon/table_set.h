@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+#include <utility>
+
+#include "schema/tables.pb.h"
+
+namespace overlay::daemon {
+
+/// The result of a snapshot and the deltas that followed it.
+class TableSet {
+ public:
+  /// (VNI, MAC)
+  using VmIdentifier = std::pair<uint32_t, uint64_t>;
+
+  void apply_update(const schema::TableUpdate& update);
+  schema::TableUpdate make_snapshot() const;
+
+  /// False until the first snapshot.
+  bool is_loaded() const { return is_loaded_; }
+  uint64_t get_revision() const { return revision_; }
+  size_t get_host_count() const { return hosts_.size(); }
+  const std::map<VmIdentifier, schema::Vm>& get_vms() const { return vms_; }
+
+ private:
+  bool is_loaded_ = false;
+  uint64_t revision_ = 0;
+  std::map<uint32_t, schema::Host> hosts_;
+  std::map<uint32_t, schema::Network> networks_;
+  std::map<VmIdentifier, schema::Vm> vms_;
+};
+
+}  // namespace overlay::daemon
