@@ -22,6 +22,13 @@ enum class WireOutcome : uint8_t {
   kUndeliverable,
 };
 
+/// A frame that is older than this when it reaches its destination host has that time recorded.
+inline constexpr int64_t kMaxPromptAge = 100'000'000;
+
+namespace records {
+class WireRecord;
+}
+
 /// Decodes tunnel packets with its own parser and keeps one bit per test frame. Not thread-safe:
 /// each fabric thread has its own recorder and file.
 class WireRecorder {
@@ -37,6 +44,7 @@ class WireRecorder {
   void record_packet(std::span<const uint8_t> ip_packet, WireOutcome outcome, uint32_t path_mtu,
                      int64_t monotonic_ns);
 
+  records::WireRecord build_record() const;
   /// Writes the record, by convention to OUTPUT_DIRECTORY/wire-THREAD.record.
   void write_record(const std::filesystem::path& path) const;
 

@@ -1,0 +1,4 @@
+overlay_add_proto(overlay_wire_record FILES wire_record.proto LIBRARIES overlay_traffic_records)
+
+add_library(overlay_wire_recorder STATIC wire_recorder.cc)
+target_link_libraries(overlay_wire_recorder PUBLIC overlay_wire_record overlay_traffic_plan)

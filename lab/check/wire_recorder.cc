@@ -1,0 +1,282 @@
+#include "lab/check/wire_recorder.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "lab/check/wire_record.pb.h"
+#include "lab/traffic/record_file.h"
+#include "lab/traffic/sequence_set.h"
+#include "lab/traffic/test_header.h"
+
+namespace overlay::check {
+namespace {
+
+using traffic::Nanoseconds;
+using traffic::TestHeader;
+using wire::Bytes;
+using wire::load_big_endian;
+
+constexpr uint32_t kManagementVni = 0xFFFFFF;
+constexpr uint32_t kVxlanFlags = 0x08000000;
+constexpr uint16_t kTransparentEthernetBridging = 0x6558;
+/// The class and the type of the option that carries tags.
+constexpr uint32_t kTagOptionId = 0xFF0101;
+constexpr size_t kFirstFragmentCacheSize = 4096;
+constexpr Nanoseconds kDelayedRunResolution = traffic::kMillisecond;
+
+struct PathKey {
+  uint32_t source_address;
+  uint32_t destination_address;
+  uint16_t source_port;
+  bool is_geneve;
+
+  bool operator==(const PathKey&) const = default;
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const PathKey& key) {
+    return Hash::combine(std::move(hash),
+                         uint64_t{key.source_address} << 32 | key.destination_address,
+                         key.source_port * 2 + key.is_geneve);
+  }
+};
+
+struct TrackKey {
+  PathKey path;
+  uint32_t channel;
+  uint32_t vni;
+  WireOutcome outcome;
+  uint64_t tag_digest;
+
+  bool operator==(const TrackKey&) const = default;
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const TrackKey& key) {
+    return Hash::combine(std::move(hash), key.path, key.tag_digest + key.channel);
+  }
+};
+
+struct Track {
+  traffic::SequenceSet sequences;
+  Nanoseconds first_time = 0;
+  Nanoseconds last_time = 0;
+  uint32_t tag_list_index = 0;
+  /// The index after that of the track's latest delayed run.
+  uint32_t delayed_run_end = 0;
+};
+
+struct TunnelPacket {
+  uint32_t vni;
+  Bytes tags;
+  Bytes frame;
+};
+
+/// Independent of the product's codecs, so that a bug in them cannot hide itself.
+std::optional<TunnelPacket> parse_tunnel_packet(Bytes payload, bool is_geneve) {
+  if (payload.size() < traffic::kBaseTunnelHeaderSize) {
+    return std::nullopt;
+  }
+  const auto first_word = load_big_endian<uint32_t>(payload.data());
+  TunnelPacket packet = {.vni = load_big_endian<uint32_t>(&payload[4]) >> 8};
+  const size_t end = traffic::kBaseTunnelHeaderSize + (is_geneve ? (payload[0] & 0x3FU) * 4 : 0);
+  const bool is_valid =
+      is_geneve ? first_word >> 30 == 0 && (first_word & 0x3FFFFF) == kTransparentEthernetBridging
+                : first_word == kVxlanFlags;
+  if (!is_valid || payload[7] != 0 || payload.size() < end + wire::kEthernetHeaderSize) {
+    return std::nullopt;
+  }
+  for (size_t offset = traffic::kBaseTunnelHeaderSize; offset < end;) {
+    const auto option_header = load_big_endian<uint32_t>(&payload[offset]);
+    const size_t data_size = (option_header & 0x1F) * 4;
+    if (offset + 4 + data_size > end) {
+      return std::nullopt;
+    }
+    if (option_header >> 8 == kTagOptionId) {
+      packet.tags = payload.subspan(offset + 4, data_size);
+    }
+    offset += 4 + data_size;
+  }
+  packet.frame = payload.subspan(end);
+  return packet;
+}
+
+uint64_t compute_tag_digest(Bytes tags) {
+  uint64_t digest = tags.size();
+  for (size_t offset = 0; offset < tags.size(); offset += 4) {
+    digest = std::rotl(digest, 29) * 0x9E3779B97F4A7C15 + load_big_endian<uint32_t>(&tags[offset]);
+  }
+  return digest;
+}
+
+template <typename Message>
+void store_path(const PathKey& path, Message& message) {
+  message.set_source_address(path.source_address);
+  message.set_destination_address(path.destination_address);
+  message.set_source_port(path.source_port);
+  message.set_is_geneve(path.is_geneve);
+}
+
+}  // namespace
+
+class WireRecorder::Implementation {
+ public:
+  Implementation(Nanoseconds clock_offset, uint32_t nominal_mtu)
+      : clock_offset_(clock_offset), nominal_mtu_(nominal_mtu) {}
+
+  void record_packet(Bytes ip_packet, WireOutcome outcome, uint32_t path_mtu,
+                     int64_t monotonic_ns) {
+    const Nanoseconds time = monotonic_ns + clock_offset_;
+    const size_t udp_offset = ip_packet.empty() ? 0 : (ip_packet[0] & 0x0FU) * 4;
+    if (udp_offset < wire::kIpv4HeaderSize ||
+        ip_packet.size() < udp_offset + wire::kUdpHeaderSize) {
+      ++malformed_packet_count_;
+      return;
+    }
+    const PathKey path = {
+        load_big_endian<uint32_t>(&ip_packet[12]), load_big_endian<uint32_t>(&ip_packet[16]),
+        load_big_endian<uint16_t>(&ip_packet[udp_offset]),
+        load_big_endian<uint16_t>(&ip_packet[udp_offset + 2]) == traffic::kGenevePort};
+    if (outcome != WireOutcome::kDuplicated) {
+      record_mtu(path, path_mtu, time);
+    }
+    const auto packet =
+        parse_tunnel_packet(ip_packet.subspan(udp_offset + wire::kUdpHeaderSize), path.is_geneve);
+    if (!packet) {
+      ++malformed_packet_count_;
+      return;
+    }
+    const std::optional<TestHeader> header = identify_frame(packet->frame);
+    if (packet->vni == kManagementVni && !header) {
+      control_packet_count_ += outcome != WireOutcome::kDuplicated;
+      return;
+    }
+    tenant_packet_counts_[path.is_geneve] += outcome != WireOutcome::kDuplicated;
+    if (header) {
+      record_frame({path, header->channel, packet->vni, outcome, compute_tag_digest(packet->tags)},
+                   *header, packet->tags, time);
+    }
+  }
+
+  records::WireRecord build_record() const {
+    records::WireRecord record;
+    for (const auto& [key, track] : tracks_) {
+      records::Track& message = *record.add_tracks();
+      store_path(key.path, message);
+      message.set_channel(key.channel);
+      message.set_outcome(static_cast<uint32_t>(key.outcome));
+      message.set_vni(key.vni);
+      const std::vector<uint32_t>& tags = tag_lists_[track.tag_list_index];
+      message.mutable_tags()->Add(tags.begin(), tags.end());
+      track.sequences.encode(*message.mutable_sequences());
+      message.set_first_ns(track.first_time);
+      message.set_last_ns(track.last_time);
+    }
+    record.mutable_delayed_runs()->Add(delayed_runs_.begin(), delayed_runs_.end());
+    for (const auto& [path, spans] : mtu_spans_) {
+      records::PathHistory& message = *record.add_paths();
+      store_path(path, message);
+      message.mutable_spans()->Add(spans.begin(), spans.end());
+    }
+    record.set_control_packet_count(control_packet_count_);
+    record.set_vxlan_packet_count(tenant_packet_counts_[0]);
+    record.set_geneve_packet_count(tenant_packet_counts_[1]);
+    record.set_malformed_packet_count(malformed_packet_count_);
+    return record;
+  }
+
+ private:
+  struct FirstFragment {
+    uint64_t key = 0;
+    std::optional<TestHeader> header;
+  };
+
+  /// A later fragment is attributed to the test header of its first fragment.
+  std::optional<TestHeader> identify_frame(Bytes frame) {
+    const auto header = traffic::read_test_header(traffic::find_test_payload(frame));
+    if (traffic::get_fragment_field(frame) == 0) {
+      return header;
+    }
+    const uint64_t key = traffic::get_fragment_key(frame);
+    FirstFragment& entry = first_fragments_[key % kFirstFragmentCacheSize];
+    if (header) {
+      entry = {key, header};
+    }
+    return entry.key == key ? entry.header : std::nullopt;
+  }
+
+  void record_mtu(const PathKey& path, uint32_t mtu, Nanoseconds time) {
+    if (mtu >= nominal_mtu_ && (mtu_spans_.empty() || !mtu_spans_.contains(path))) {
+      return;
+    }
+    std::vector<records::MtuSpan>& spans = mtu_spans_[path];
+    if (spans.empty() || spans.back().mtu() != mtu) {
+      spans.emplace_back().set_mtu(mtu);
+      spans.back().set_first_ns(time);
+    }
+    spans.back().set_last_ns(time);
+  }
+
+  void record_frame(const TrackKey& key, const TestHeader& header, Bytes tags, Nanoseconds time) {
+    const auto [entry, is_new] = tracks_.try_emplace(key);
+    Track& track = entry->second;
+    if (is_new) {
+      track.first_time = time;
+      track.tag_list_index = tag_lists_.size();
+      std::vector<uint32_t>& tag_list = tag_lists_.emplace_back();
+      for (size_t offset = 0; offset < tags.size(); offset += 4) {
+        tag_list.push_back(load_big_endian<uint32_t>(&tags[offset]));
+      }
+    }
+    track.last_time = time;
+    if (track.sequences.insert(header.sequence) && key.outcome == WireOutcome::kDelivered &&
+        time - header.send_time > kMaxPromptAge) {
+      record_delayed_frame(key, track, header.sequence, time);
+    }
+  }
+
+  void record_delayed_frame(const TrackKey& key, Track& track, uint32_t sequence,
+                            Nanoseconds time) {
+    if (track.delayed_run_end != 0) {
+      records::DelayedRun& run = delayed_runs_[track.delayed_run_end - 1];
+      if (run.first_sequence() + run.count() == sequence &&
+          time - run.time_ns() < kDelayedRunResolution) {
+        run.set_count(run.count() + 1);
+        return;
+      }
+    }
+    records::DelayedRun& run = delayed_runs_.emplace_back();
+    run.set_channel(key.channel);
+    run.set_destination_address(key.path.destination_address);
+    run.set_first_sequence(sequence);
+    run.set_count(1);
+    run.set_time_ns(time);
+    track.delayed_run_end = delayed_runs_.size();
+  }
+
+  Nanoseconds clock_offset_;
+  uint32_t nominal_mtu_;
+  absl::flat_hash_map<TrackKey, Track> tracks_;
+  absl::flat_hash_map<PathKey, std::vector<records::MtuSpan>> mtu_spans_;
+  std::deque<std::vector<uint32_t>> tag_lists_;
+  std::deque<records::DelayedRun> delayed_runs_;
+  std::array<FirstFragment, kFirstFragmentCacheSize> first_fragments_;
+  uint64_t control_packet_count_ = 0;
+  std::array<uint64_t, 2> tenant_packet_counts_ = {};
+  uint64_t malformed_packet_count_ = 0;
+};
+
+WireRecorder::WireRecorder(int64_t clock_offset_ns, uint32_t nominal_mtu)
+    : implementation_(std::make_unique<Implementation>(clock_offset_ns, nominal_mtu)) {}
+
+WireRecorder::~WireRecorder() = default;
+
+void WireRecorder::record_packet(std::span<const uint8_t> ip_packet, WireOutcome outcome,
+                                 uint32_t path_mtu, int64_t monotonic_ns) {
+  implementation_->record_packet(ip_packet, outcome, path_mtu, monotonic_ns);
+}
+
+records::WireRecord WireRecorder::build_record() const { return implementation_->build_record(); }
+
+void WireRecorder::write_record(const std::filesystem::path& path) const {
+  traffic::write_record_file(path, build_record());
+}
+
+}  // namespace overlay::check

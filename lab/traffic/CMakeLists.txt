@@ -1,0 +1,5 @@
+overlay_add_proto(overlay_traffic_records FILES records.proto)
+
+add_library(overlay_traffic_plan STATIC frame_builder.cc plan.cc sequence_set.cc workload.cc)
+target_link_libraries(overlay_traffic_plan PUBLIC
+  overlay_traffic_records overlay_common absl::flat_hash_map nlohmann_json::nlohmann_json)
