@@ -39,6 +39,10 @@ test-asan test-tsan: test-%:
 	cmake --build $(BUILD_DIRECTORY)-$* --parallel $(JOBS) --target $$(scripts/list-targets $(BUILD_DIRECTORY)-$* unit-tests)
 	$(CTEST) --test-dir $(BUILD_DIRECTORY)-$* --label-regex unit
 
+fuzz:
+	scripts/install-dependencies build test
+	CMAKE_CXX_COMPILER_LAUNCHER=ccache tests/fuzz/run $(FUZZ_SECONDS) --parallel $(JOBS)
+
 lint: build
 	scripts/install-dependencies lint
 	scripts/lint $(BUILD_DIRECTORY)
@@ -47,4 +51,4 @@ format:
 	git ls-files '*.h' '*.cc' '*.c' | xargs clang-format -i
 
 clean:
-	rm -rf $(BUILD_DIRECTORY) $(addprefix $(BUILD_DIRECTORY)-,asan tsan fuzz)
+	rm -rf $(BUILD_DIRECTORY) $(addprefix $(BUILD_DIRECTORY)-,asan tsan)

@@ -1,0 +1,89 @@
+#include "adopt/echo_prober.h"
+
+#include <netinet/ip.h>
+#include <netinet/ip_icmp.h>
+#include <poll.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <random>
+
+#include "common/system_error.h"
+#include "wire/checksum.h"
+
+namespace overlay::adopt {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr auto kRetransmitInterval = std::chrono::milliseconds(20);
+/// Holds the requests for, and the replies of, 10,000 peers.
+constexpr int kSocketBufferSize = 16 << 20;
+
+sockaddr_in make_socket_address(uint32_t address) {
+  return {.sin_family = AF_INET, .sin_addr = {htonl(address)}};
+}
+
+}  // namespace
+
+EchoProber::EchoProber(uint32_t source_address)
+    : socket_(common::check_descriptor(
+          socket(AF_INET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, IPPROTO_ICMP),
+          "open an ICMP socket")),
+      round_id_(std::random_device()()) {
+  for (const int option : {SO_SNDBUFFORCE, SO_RCVBUFFORCE}) {
+    common::check_system_call(
+        setsockopt(socket_.get(), SOL_SOCKET, option, &kSocketBufferSize, sizeof kSocketBufferSize),
+        "size the ICMP socket's buffers");
+  }
+  const sockaddr_in source = make_socket_address(source_address);
+  common::check_system_call(
+      bind(socket_.get(), reinterpret_cast<const sockaddr*>(&source), sizeof source),
+      "bind the ICMP socket");
+}
+
+std::set<uint32_t> EchoProber::probe_peers(const std::set<uint32_t>& peers,
+                                           std::chrono::nanoseconds timeout) {
+  ++round_id_;
+  std::set<uint32_t> pending_peers = peers;
+  auto retransmit_time = Clock::now();
+  for (const auto deadline = retransmit_time + timeout;
+       !pending_peers.empty() && Clock::now() < deadline;) {
+    if (Clock::now() >= retransmit_time) {
+      std::ranges::for_each(pending_peers, [this](uint32_t peer) { send_request(peer); });
+      retransmit_time = Clock::now() + kRetransmitInterval;
+    }
+    pollfd descriptor{.fd = socket_.get(), .events = POLLIN};
+    poll(&descriptor, 1, kRetransmitInterval.count());
+    receive_replies(pending_peers);
+  }
+  std::set<uint32_t> responsive_peers = peers;
+  std::erase_if(responsive_peers, [&](uint32_t peer) { return pending_peers.contains(peer); });
+  return responsive_peers;
+}
+
+void EchoProber::send_request(uint32_t peer) {
+  std::array<uint8_t, 8> request{ICMP_ECHO};
+  std::memcpy(&request[4], &round_id_, sizeof round_id_);
+  wire::store_big_endian(&request[2], wire::compute_checksum(request));
+  const sockaddr_in destination = make_socket_address(peer);
+  // A peer without a route counts as one that does not answer.
+  sendto(socket_.get(), request.data(), request.size(), 0,
+         reinterpret_cast<const sockaddr*>(&destination), sizeof destination);
+}
+
+void EchoProber::receive_replies(std::set<uint32_t>& pending_peers) {
+  struct {
+    iphdr ip;
+    icmphdr icmp;
+  } reply{};
+  for (ssize_t size = 0; (size = recv(socket_.get(), &reply, sizeof reply, 0)) >= 0;) {
+    if (size == sizeof reply && reply.ip.ihl == 5 && reply.icmp.type == ICMP_ECHOREPLY &&
+        std::memcmp(&reply.icmp.un.echo, &round_id_, sizeof round_id_) == 0) {
+      pending_peers.erase(ntohl(reply.ip.saddr));
+    }
+  }
+}
+
+}  // namespace overlay::adopt

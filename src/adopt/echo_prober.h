@@ -1,0 +1,28 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <set>
+
+#include "common/file_descriptor.h"
+
+namespace overlay::adopt {
+
+/// Exchanges ICMP echoes with peers: the only probe that a stock host answers.
+class EchoProber {
+ public:
+  explicit EchoProber(uint32_t source_address);
+
+  /// Returns the subset of `peers` that answer a new request within `timeout`.
+  std::set<uint32_t> probe_peers(const std::set<uint32_t>& peers, std::chrono::nanoseconds timeout);
+
+ private:
+  void send_request(uint32_t peer);
+  void receive_replies(std::set<uint32_t>& pending_peers);
+
+  common::FileDescriptor socket_;
+  /// The identifier and sequence number of the current round.
+  uint32_t round_id_;
+};
+
+}  // namespace overlay::adopt

@@ -1,0 +1,95 @@
+#include "adopt/fdb_sync.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "common/address.h"
+
+namespace overlay::adopt {
+namespace {
+
+std::vector<FdbChange> list_expected_entries(const NetworkView& view, const StockNetwork& network) {
+  std::vector<FdbChange> additions;
+  const auto add_entry = [&](const Link& device, uint64_t mac, std::optional<uint32_t> address) {
+    additions.push_back({.entry = {device.ifindex, mac, address}, .device_name = device.name});
+  };
+  std::set<uint32_t> flood_addresses;
+  for (const auto& [mac, address] : view.remote_address_by_mac) {
+    add_entry(network.vxlan_device, mac, address);
+    add_entry(network.vxlan_device, mac, std::nullopt);
+    if (flood_addresses.insert(address).second) {
+      add_entry(network.vxlan_device, 0, address);
+    }
+  }
+  for (const LocalVm& vm : view.local_vms) {
+    const auto port = std::ranges::find(network.guest_ports, vm.interface, &Link::name);
+    if (port != network.guest_ports.end()) {
+      add_entry(*port, vm.mac, std::nullopt);
+    }
+  }
+  return additions;
+}
+
+void plan_network(const HostView& host, const NetworkView& view, const StockNetwork& network,
+                  FdbPlan& plan) {
+  const std::set<FdbEntry> present_entries(network.fdb_entries.begin(), network.fdb_entries.end());
+  std::set<FdbEntry> expected_entries;
+  // The unicast MAC addresses whose entry an addition replaces, in the VXLAN device or the bridge.
+  std::set<std::pair<uint64_t, bool>> replaced_keys;
+  for (const FdbChange& addition : list_expected_entries(view, network)) {
+    expected_entries.insert(addition.entry);
+    if (addition.entry.mac != 0) {
+      replaced_keys.emplace(addition.entry.mac, addition.entry.remote_address.has_value());
+    }
+    if (!present_entries.contains(addition.entry)) {
+      plan.changes.push_back(addition);
+    }
+  }
+  for (const FdbEntry& entry : present_entries) {
+    const bool is_foreign = entry.remote_address && *entry.remote_address != host.address &&
+                            !host.fleet_addresses.contains(*entry.remote_address);
+    if (entry.ifindex != network.vxlan_device.ifindex || expected_entries.contains(entry) ||
+        replaced_keys.contains({entry.mac, entry.remote_address.has_value()}) ||
+        (entry.kind == FdbEntry::Kind::kLearned && !is_foreign)) {
+      continue;
+    }
+    (is_foreign ? plan.foreign_removals : plan.changes)
+        .push_back({FdbChange::Action::kRemove, entry, network.vxlan_device.name});
+  }
+}
+
+}  // namespace
+
+FdbPlan plan_fdb_changes(const HostView& view, std::span<const StockNetwork> networks) {
+  FdbPlan plan;
+  for (const StockNetwork& network : networks) {
+    if (const auto found = view.networks_by_vni.find(network.vni);
+        found != view.networks_by_vni.end()) {
+      plan_network(view, found->second, network, plan);
+    }
+  }
+  return plan;
+}
+
+void apply_fdb_changes(Netlink& netlink, std::span<const FdbChange> changes) {
+  for (const FdbChange& change : changes) {
+    if (change.action == FdbChange::Action::kAdd) {
+      netlink.add_fdb_entry(change.entry);
+    } else {
+      netlink.remove_fdb_entry(change.entry);
+    }
+  }
+}
+
+std::string format_fdb_change(const FdbChange& change) {
+  const FdbEntry& entry = change.entry;
+  const char* addition_verb = entry.mac == 0 ? "append" : "replace";
+  return fmt::format(
+      "fdb {} {} dev {} {}", change.action == FdbChange::Action::kAdd ? addition_verb : "del",
+      common::format_mac(entry.mac), change.device_name,
+      entry.remote_address ? "self permanent dst " + common::format_ipv4(*entry.remote_address)
+                           : "master static");
+}
+
+}  // namespace overlay::adopt

@@ -1,0 +1,121 @@
+#include "adopt/gate.h"
+
+#include <fcntl.h>
+#include <linux/if_tun.h>
+#include <net/if.h>
+#include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
+
+#include <atomic>
+#include <cstring>
+#include <thread>
+
+#include "common/system_error.h"
+
+namespace overlay::adopt {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr auto kDeadlineMargin = 1s;
+/// A held packet that does not reach the queue within this time was dropped on the way.
+constexpr auto kEnqueueTimeout = 200ms;
+/// Bounds the release when packets arrive faster than they are released.
+constexpr auto kReleaseTimeout = 10s;
+constexpr size_t kMaxPacketSize = 1 << 17;
+
+uint64_t get_time_ns() { return std::chrono::nanoseconds(Clock::now().time_since_epoch()).count(); }
+
+}  // namespace
+
+Gate::Gate(Netlink& netlink, Steering& steering)
+    : state_(steering.get_state()),
+      hold_queue_(common::check_descriptor(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC),
+                                           "open /dev/net/tun")) {
+  // An earlier command may have died with the gate closed.
+  std::atomic_ref(state_.gate).store(0);
+
+  ifreq request{};
+  std::string_view("ovhold%d").copy(request.ifr_name, IFNAMSIZ - 1);
+  request.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR;
+  common::check_system_call(ioctl(hold_queue_.get(), TUNSETIFF, &request), "create the hold queue");
+  // With offloads, a guest's TCP segmentation packet stays one packet.
+  common::check_system_call(
+      ioctl(hold_queue_.get(), TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6 | TUN_F_TSO_ECN),
+      "enable offloads on the hold queue");
+  const int ifindex = static_cast<int>(if_nametoindex(request.ifr_name));
+  steering.attach_hold_queue(ifindex);
+  netlink.set_queue_length(ifindex, kCapacityPackets);
+  netlink.set_link_up(ifindex, true);
+}
+
+void Gate::close_gate() {
+  state_.released_count = 0;
+  state_.close_time_ns = get_time_ns();
+  extend_deadline({});
+  std::atomic_ref(state_.gate).store(kGateClosed);
+}
+
+void Gate::extend_deadline(std::chrono::nanoseconds duration) {
+  std::atomic_ref(state_.gate_deadline_ns)
+      .store(get_time_ns() + (duration + kDeadlineMargin).count());
+}
+
+std::chrono::nanoseconds Gate::get_hold_duration() const {
+  return std::chrono::nanoseconds(state_.open_time_ns - state_.close_time_ns);
+}
+
+bool Gate::release_packet(std::span<char> buffer) {
+  const ssize_t size = read(hold_queue_.get(), buffer.data(), buffer.size());
+  if (size < 0) {
+    return false;
+  }
+  // The host's own IPv6 stack also sends on the device. Only held packets have a VLAN tag.
+  constexpr size_t kEtherTypeOffset = 10 + 2 * ETH_ALEN;  // After the virtio_net_hdr.
+  if (std::memcmp(&buffer[kEtherTypeOffset], "\x81\x00", 2) == 0) {
+    // The write returns after the classifier has passed the packet to its owner.
+    if (write(hold_queue_.get(), buffer.data(), size) < 0) {
+      spdlog::warn("release a held packet of {} bytes: {}", size, std::strerror(errno));
+    }
+    ++state_.released_count;
+  }
+  return true;
+}
+
+void Gate::release_packets() {
+  std::vector<char> buffer(kMaxPacketSize);
+  std::atomic_ref gate(state_.gate);
+  std::optional<Clock::time_point> enqueue_deadline;
+  for (const auto release_deadline = Clock::now() + kReleaseTimeout;;) {
+    extend_deadline({});
+    auto gate_value = gate.load();
+    const bool is_closed = (gate_value & kGateClosed) != 0;
+    if (is_closed && Clock::now() > release_deadline) {
+      spdlog::warn("packets arrive faster than they are released; some will be reordered");
+      gate.store(0);
+    }
+    if (release_packet(buffer)) {
+      continue;
+    }
+    if (!is_closed) {
+      return;
+    }
+    state_.open_time_ns = get_time_ns();
+    const uint64_t held_count = gate_value / kGateIncrement;
+    if (state_.released_count >= held_count) {
+      enqueue_deadline.reset();
+      gate.compare_exchange_strong(gate_value, 0);
+    } else if (!enqueue_deadline) {
+      // The classifier counts a packet before it enqueues it.
+      enqueue_deadline = Clock::now() + kEnqueueTimeout;
+    } else if (Clock::now() > *enqueue_deadline) {
+      spdlog::warn("{} held packets were dropped", held_count - state_.released_count);
+      state_.released_count = held_count;
+    } else {
+      std::this_thread::yield();
+    }
+  }
+}
+
+}  // namespace overlay::adopt

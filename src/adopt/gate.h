@@ -1,0 +1,35 @@
+// Holds the host's tenant traffic, in both directions and in arrival order, while its owner
+// changes.
+#pragma once
+
+#include <chrono>
+
+#include "adopt/steering.h"
+
+namespace overlay::adopt {
+
+class Gate {
+ public:
+  static constexpr uint32_t kCapacityPackets = 1 << 17;
+
+  /// Creates the hold queue: a TAP device that exists until this object and its forked copies end.
+  Gate(Netlink& netlink, Steering& steering);
+
+  void close_gate();
+  /// Keeps the gate closed for `duration` and a margin. Without this it opens by itself, so the
+  /// death of this process interrupts traffic only for that long.
+  void extend_deadline(std::chrono::nanoseconds duration);
+  /// Passes the held packets to the current owner, and opens the gate at an instant when none is
+  /// left. Any process that shares the hold queue may call it, also on an open gate.
+  void release_packets();
+  std::chrono::nanoseconds get_hold_duration() const;
+  uint64_t get_released_count() const { return state_.released_count; }
+
+ private:
+  bool release_packet(std::span<char> buffer);
+
+  SteeringState& state_;
+  common::FileDescriptor hold_queue_;
+};
+
+}  // namespace overlay::adopt

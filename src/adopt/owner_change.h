@@ -1,0 +1,41 @@
+// Moves the host's tenant traffic between the kernel and overlayd without loss or reordering:
+//
+//   1. Close the gate. Packets from guests and from the underlay wait in the hold queue.
+//   2. Flush the old owner. The kernel forwards synchronously; overlayd has queues.
+//   3. Drain the old paths. The two owners use different outer source ports, and a stock peer
+//      acknowledges no marker. So wait for an ICMP echo from each peer, then for the largest
+//      difference between the delays of two paths to one peer.
+//   4. Change the owner, release the held packets to it and open the gate.
+//
+// The owner changes in one store, after the drain. So releasing the packets is correct at any
+// point.
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <set>
+
+#include "adopt/steering.h"
+
+namespace overlay::adopt {
+
+struct OwnerChange {
+  SteeringOwner new_owner = kOwnerKernel;
+  uint32_t host_address = 0;
+  std::set<uint32_t> peers;
+  std::chrono::microseconds path_delay_spread{};
+  /// Returns within `timeout`. False cancels the change.
+  std::function<bool(std::chrono::milliseconds timeout)> flush_old_owner;
+};
+
+struct OwnerChangeResult {
+  /// From closing the gate to opening it. No packet was held for longer.
+  std::chrono::microseconds hold_duration{};
+  uint64_t held_packet_count = 0;
+};
+
+/// Runs the steps in a child process. If either process dies, the other releases the held packets.
+/// Throws std::runtime_error if the owner has not changed; traffic then stays with the old owner.
+OwnerChangeResult change_owner(Netlink& netlink, Steering& steering, const OwnerChange& change);
+
+}  // namespace overlay::adopt
