@@ -1,0 +1,5 @@
+overlay_add_proto(overlay_engine_state FILES engine_state.proto LIBRARIES overlay_schema)
+
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_library(overlay_protocol STATIC ${sources})
+target_link_libraries(overlay_protocol PUBLIC overlay_engine_state overlay_wire fmt::fmt)

@@ -1,0 +1,259 @@
+#include "protocol/lane.h"
+
+#include <algorithm>
+
+namespace overlay::protocol {
+namespace {
+
+using namespace std::chrono_literals;
+using wire::Format;
+using wire::kFormats;
+
+/// Markers sent without holding frames. One of them drains any lane that pauses for a round trip.
+constexpr int kFreeMarkerCount = 2;
+constexpr Duration kMinHoldBudget = 1ms;
+constexpr Duration kHoldRetryInterval = 10ms;
+/// A hold ends with the first reply, so copies that return on different lanes shorten it.
+constexpr int kHoldMarkerCount = 4;
+/// A frame is refused only on a measurement this recent. At half this age it is refreshed.
+constexpr Duration kMaxRefusalAge = 1s;
+
+}  // namespace
+
+void Lane::initialize(uint8_t index, Time now) {
+  index_ = index;
+  for (Path& path : paths_) {
+    path.last_sent = is_enabled(Safeguard::kRestartDrain) ? now : kDistantPast;
+  }
+}
+
+bool Lane::is_drained(const PeerSession& session, Format format, Time time) const {
+  const Path& path = paths_[format];
+  return std::min(path.last_sent, time) <=
+         std::max(path.drained_until, session.get_drained_until(format));
+}
+
+bool Lane::are_other_paths_empty(const PeerSession& session, Format format) const {
+  return std::ranges::all_of(kFormats, [&](Format other) {
+    return other == format || is_drained(session, other, kNever) ||
+           (has_sent_ && !is_enabled(Safeguard::kDrain));
+  });
+}
+
+bool Lane::can_send(const PeerSession& session, Time now) const {
+  return !switch_.is_holding && session.can_send(format_, now) &&
+         are_other_paths_empty(session, format_);
+}
+
+bool Lane::is_active(Time now) const {
+  return has_sent_ && std::ranges::any_of(paths_, [&](const Path& path) {
+           return now - path.last_sent < kLeaseDuration;
+         });
+}
+
+bool Lane::is_flushed(const PeerSession& session, Time time) const {
+  return std::ranges::all_of(kFormats,
+                             [&](Format format) { return is_drained(session, format, time); });
+}
+
+Lane::Fit Lane::check_size(size_t outer_size, Time now) {
+  PathMtu& mtu = paths_[format_].mtu;
+  if (outer_size <= mtu.get_limit()) {
+    return Fit::kFits;
+  }
+  const Duration age = now - mtu.get_measured_at();
+  if (!mtu.is_measured() || age > kMaxRefusalAge / 2) {
+    mtu.start_check();
+  }
+  return mtu.is_measured() && age <= kMaxRefusalAge ? Fit::kTooBig : Fit::kUnknown;
+}
+
+bool Lane::is_target_measured(const PeerSession& session, Time now) const {
+  const PathMtu& mtu = paths_[session.get_target()].mtu;
+  return session.is_stock() || switch_.is_holding ||
+         (mtu.is_measured() && now - mtu.get_measured_at() < kLeaseDuration);
+}
+
+bool Lane::select_format(const PeerSession& session, const LaneDemand& demand, Time now) {
+  const Format target = session.get_target();
+  if (format_ == target) {
+    switch_ = {};
+    return false;
+  }
+  const bool is_old_path_in_use =
+      is_active(now) && session.can_send(format_, now) && are_other_paths_empty(session, format_);
+  if (!is_old_path_in_use) {
+    switch_ = {};
+  } else if (!session.can_send(target, now)) {
+    switch_ = {};
+    return false;
+  } else {
+    switch_.is_running = true;
+    if (!is_target_measured(session, now) || !are_other_paths_empty(session, target)) {
+      if (switch_.is_holding && now >= switch_.deadline) {
+        // Over budget, and the old path still has its lease: resume on it.
+        switch_.is_holding = false;
+        ++switch_.abandoned_hold_count;
+        switch_.deadline = now + kHoldRetryInterval;
+      }
+      return false;
+    }
+  }
+  if (demand.has_unconfirmed_frames) {
+    // Their too-big signals depend on the old path's MTU, so they are settled on it first.
+    paths_[format_].mtu.start_check();
+    return false;
+  }
+  format_ = target;
+  switch_ = {};
+  return is_active(now);
+}
+
+wire::FormatSet Lane::advance_switch(const PeerSession& session, Time now, Time& deadline) {
+  if (!is_target_measured(session, now)) {
+    paths_[session.get_target()].mtu.start_check();
+    return 0;
+  }
+  const bool is_round_in_flight = paths_[format_].round_time != kNever;
+  if (!is_round_in_flight && !switch_.is_holding) {
+    if (switch_.marker_count < kFreeMarkerCount) {
+      ++switch_.marker_count;
+    } else if (now < switch_.deadline) {
+      deadline = std::min(deadline, switch_.deadline);
+      return 0;
+    } else {
+      switch_.is_holding = true;
+      const Duration budget = std::max(kMinHoldBudget, 2 * switch_.min_round_trip) *
+                              (1 << std::min<int>(switch_.abandoned_hold_count, 10));
+      switch_.deadline = now + std::min(budget, 2 * kMaxPacketLifetime);
+    }
+  }
+  if (switch_.is_holding) {
+    deadline = std::min(deadline, switch_.deadline);
+  }
+  return wire::to_set(format_);
+}
+
+Time Lane::send_markers(PeerSession& session, const LaneDemand& demand, uint16_t link_mtu, Time now,
+                        RequestSink& sink) {
+  Time deadline = kNever;
+  wire::FormatSet draining = switch_.is_running ? advance_switch(session, now, deadline) : 0;
+  if (demand.has_held_frames) {
+    draining |= wire::kAllFormats & ~wire::to_set(format_);
+  }
+  const bool needs_measurement = demand.has_held_frames || demand.has_unconfirmed_frames ||
+                                 demand.is_probed || switch_.is_running || is_active(now);
+
+  for (Format format : kFormats) {
+    Path& path = paths_[format];
+    bool needs_round = needs_measurement && path.mtu.needs_round();
+    const Time drain_time = wire::has_format(draining, format) ? kNever : demand.flush_time;
+    if (!is_drained(session, format, drain_time)) {
+      const Time silent_at = std::min(path.last_sent, drain_time) + kSilenceDuration;
+      if (now >= silent_at) {
+        session.request_reply();
+      } else {
+        needs_round = true;
+        deadline = std::min(deadline, silent_at);
+      }
+    }
+    if (!needs_round || !session.can_mark(format)) {
+      path.round_time = kNever;
+      continue;
+    }
+    if (path.round_time == kNever || now - path.round_time > 2 * kSilenceDuration) {
+      path.round_time = now;
+      path.miss_count = 0;
+      path.has_probes = path.mtu.needs_round();
+      path.mtu.on_round_start();
+      send_round(format, session, link_mtu, now, sink);
+    } else if (now >= path.round_retry_at) {
+      path.miss_count = path.miss_count % 128 + 1;
+      // Lease requests find out whether the whole format has stopped answering.
+      session.request_heartbeat(format, now);
+      send_round(format, session, link_mtu, now, sink);
+    }
+    deadline = std::min(deadline, path.round_retry_at);
+  }
+  return deadline;
+}
+
+void Lane::send_round(Format format, const PeerSession& session, uint16_t link_mtu, Time now,
+                      RequestSink& sink) {
+  Path& path = paths_[format];
+  wire::ControlMessage marker = session.make_request(wire::MessageType::kMarker, format, index_,
+                                                     path.round_time, path.miss_count);
+  path.round_retry_at = now + session.get_round_trip().get_timeout(path.miss_count);
+  if (path.has_probes) {
+    // The replies share one path, so the marker's reply comes last.
+    for (uint16_t size : path.mtu.get_probe_sizes(link_mtu)) {
+      marker.probe_size = size;
+      sink.send_request(marker, format);
+    }
+    marker.probe_size = 0;
+  }
+  const int marker_count = switch_.is_holding && !path.has_probes ? kHoldMarkerCount : 1;
+  for (int copy = 0; copy < marker_count; ++copy) {
+    sink.send_request(marker, format);
+    marker.reply_lane = (marker.reply_lane + 1) % wire::kLaneCount;
+  }
+}
+
+Lane::RoundResult Lane::on_marker_reply(const wire::ControlMessage& reply, PeerSession& session,
+                                        uint16_t link_mtu, Time now) {
+  Path& path = paths_[reply.format];
+  const Time request_time = get_request_time(reply);
+  path.drained_until = std::max(path.drained_until, request_time);
+  if (request_time != path.round_time) {
+    return RoundResult::kNone;
+  }
+  if (reply.probe_size != 0) {
+    path.mtu.on_probe_acknowledged(reply.probe_size);
+    return RoundResult::kNone;
+  }
+  path.round_time = kNever;
+  if (path.miss_count == 0) {
+    session.get_round_trip().add_sample(now - request_time);
+  }
+  if (reply.format == format_) {
+    switch_.min_round_trip = std::min(switch_.min_round_trip, now - request_time);
+  }
+  if (!path.has_probes) {
+    return RoundResult::kMarked;
+  }
+  path.mtu.on_round_complete(link_mtu, now);
+  return path.mtu.needs_round() ? RoundResult::kMarked : RoundResult::kMeasured;
+}
+
+bool Lane::has_state() const {
+  return has_sent_ ||
+         std::ranges::any_of(paths_, [](const Path& path) { return path.mtu.is_measured(); });
+}
+
+void Lane::save(state::Lane& saved) const {
+  saved.set_index(index_);
+  saved.set_format(format_);
+  saved.set_has_sent(has_sent_);
+  for (const Path& path : paths_) {
+    state::Path& saved_path = *saved.add_paths();
+    saved_path.set_last_sent(write_time(path.last_sent));
+    saved_path.set_drained_until(write_time(path.drained_until));
+    saved_path.set_mtu(path.mtu.is_measured() ? path.mtu.get_limit() : 0);
+  }
+}
+
+void Lane::restore(const state::Lane& saved, uint16_t link_mtu) {
+  check_state(saved.paths_size() == wire::kFormatCount, "path count");
+  format_ = read_format(saved.format());
+  has_sent_ = saved.has_sent();
+  for (Format format : kFormats) {
+    const state::Path& saved_path = saved.paths(format);
+    paths_[format] = {.last_sent = read_time(saved_path.last_sent()),
+                      .drained_until = read_time(saved_path.drained_until())};
+    if (saved_path.mtu() >= kBasePathMtu && saved_path.mtu() <= link_mtu) {
+      paths_[format].mtu.restore(saved_path.mtu());
+    }
+  }
+}
+
+}  // namespace overlay::protocol

@@ -1,0 +1,105 @@
+#include "protocol/path_mtu.h"
+
+#include <algorithm>
+
+namespace overlay::protocol {
+namespace {
+
+constexpr int kSearchProbeCount = 8;
+// A size is too big after 18 losses in 3 rounds: 4e-6 by chance if half of all round trips fail.
+constexpr int kConfirmationProbeCount = 6;
+constexpr int kConfirmationRoundCount = 3;
+
+}  // namespace
+
+void PathMtu::start_check() {
+  if (phase_ == Phase::kIdle) {
+    phase_ = Phase::kChecking;
+  }
+}
+
+void PathMtu::restore(uint16_t mtu) {
+  limit_ = mtu;
+  is_measured_ = true;
+}
+
+std::vector<uint16_t> PathMtu::get_probe_sizes(uint16_t link_mtu) const {
+  const auto next_size = static_cast<uint16_t>(limit_ + 1);
+  std::vector<uint16_t> sizes;
+  switch (phase_) {
+    case Phase::kIdle:
+      break;
+    case Phase::kChecking:
+      if (is_measured_ && limit_ < link_mtu) {
+        sizes = {limit_, next_size, next_size};
+      } else {
+        sizes = {link_mtu};
+      }
+      break;
+    case Phase::kSearching: {
+      const int range = upper_bound_ - limit_;
+      const int probe_count = std::min(kSearchProbeCount, range);
+      for (int index = 1; index <= probe_count; ++index) {
+        sizes.push_back(limit_ + range * index / probe_count);
+      }
+      break;
+    }
+    case Phase::kConfirming:
+      sizes.assign(kConfirmationProbeCount, next_size);
+      break;
+  }
+  return sizes;
+}
+
+void PathMtu::on_probe_acknowledged(uint16_t size) {
+  largest_acknowledged_ = std::max(largest_acknowledged_, size);
+}
+
+void PathMtu::on_round_complete(uint16_t link_mtu, Time now) {
+  const uint16_t passed = largest_acknowledged_;
+  switch (phase_) {
+    case Phase::kIdle:
+      break;
+    case Phase::kChecking:
+      if (is_measured_ && passed == limit_) {
+        finish(now);
+      } else {
+        start_search(std::max(passed, kBasePathMtu), link_mtu, link_mtu, now);
+      }
+      break;
+    case Phase::kSearching: {
+      const std::vector<uint16_t> sizes = get_probe_sizes(link_mtu);
+      const auto smallest_lost = std::ranges::upper_bound(sizes, passed);
+      start_search(std::max(passed, limit_),
+                   smallest_lost == sizes.end() ? passed : *smallest_lost - 1, link_mtu, now);
+      break;
+    }
+    case Phase::kConfirming:
+      if (passed > limit_) {
+        start_search(passed, link_mtu, link_mtu, now);
+      } else if (++confirmation_count_ == kConfirmationRoundCount) {
+        finish(now);
+      }
+      break;
+  }
+}
+
+void PathMtu::start_search(uint16_t limit, uint16_t upper_bound, uint16_t link_mtu, Time now) {
+  limit_ = std::min(limit, link_mtu);
+  upper_bound_ = upper_bound;
+  confirmation_count_ = 0;
+  is_measured_ = false;
+  if (limit_ == link_mtu) {
+    finish(now);
+  } else {
+    phase_ = limit_ < upper_bound_ ? Phase::kSearching : Phase::kConfirming;
+  }
+}
+
+void PathMtu::finish(Time now) {
+  phase_ = Phase::kIdle;
+  is_measured_ = true;
+  measured_at_ = now;
+}
+
+}  // namespace overlay::protocol

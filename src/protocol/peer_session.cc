@@ -1,0 +1,472 @@
+#include "protocol/peer_session.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace overlay::protocol {
+namespace {
+
+using namespace std::chrono_literals;
+using wire::Format;
+using wire::kFormats;
+
+/// A frame sent this close to the expiry renews the lease.
+constexpr Duration kRenewalLead = 1s;
+constexpr Duration kMinHeartbeatInterval = 20ms;
+constexpr Duration kMinSweepTimeout = 30ms;
+/// How often an unreachable format is tried while another one works.
+constexpr Duration kRetestInterval = 1s;
+
+Format get_newest(wire::FormatSet formats) {
+  return static_cast<Format>(std::bit_width(unsigned{formats}) - 1);
+}
+
+void advance(Time& time, Time candidate) { time = std::max(time, candidate); }
+
+}  // namespace
+
+PeerSession::PeerSession(Time now) {
+  for (Lease& lease : leases_) {
+    lease.last_sent = now;
+  }
+}
+
+void PeerSession::configure(const SendPolicy& policy, bool is_unmanaged, Time now) {
+  policy_ = policy;
+  is_unmanaged_ = is_unmanaged;
+  if (is_unmanaged && policy.allows_unleased &&
+      wire::has_format(policy.build_formats, wire::kVxlan)) {
+    grant_stock_lease(now, kNever);
+  } else if (is_stock_ && (!may_be_stock() || leases_[wire::kVxlan].expires_at == kNever)) {
+    is_stock_ = false;
+    offered_formats_ = wire::kAllFormats;
+    leases_[wire::kVxlan].expires_at = kDistantPast;
+  }
+}
+
+void PeerSession::grant_stock_lease(Time granted_at, Time expires_at) {
+  is_stock_ = true;
+  offered_formats_ = wire::to_set(wire::kVxlan);
+  peer_build_formats_ = 0;
+  fence_.reset();
+  for (Format format : kFormats) {
+    Lease& lease = leases_[format];
+    mark_reachable(lease);
+    lease.is_needed = lease.is_outstanding = false;
+    lease.expires_at = format == wire::kVxlan ? expires_at : kDistantPast;
+    if (format != wire::kVxlan && !lease.has_sent) {
+      advance(lease.drained_until, granted_at);
+    }
+  }
+}
+
+wire::FormatSet PeerSession::get_allowed_formats() const {
+  const bool needs_last_resort = (offered_formats_ & policy_.sent_formats) == 0;
+  return policy_.sent_formats | (needs_last_resort ? policy_.last_resort_formats : 0);
+}
+
+Format PeerSession::get_candidate() const {
+  const wire::FormatSet offered = get_allowed_formats() & offered_formats_;
+  wire::FormatSet viable = offered;
+  for (Format format : kFormats) {
+    viable &= leases_[format].is_unreachable ? ~wire::to_set(format) : wire::kAllFormats;
+  }
+  return get_newest(viable != 0 ? viable : offered != 0 ? offered : policy_.sent_formats);
+}
+
+bool PeerSession::update(Time now) {
+  bool became_unreachable = false;
+  for (Format format : kFormats) {
+    Lease& lease = leases_[format];
+    if (lease.is_outstanding && now >= lease.retry_at) {
+      became_unreachable |= handle_timeout(format, now);
+    }
+    if (is_stock_) {
+      advance(lease.drained_until, now - kSilenceDuration);
+    }
+  }
+  // A working format stays the target until a better one has been granted.
+  const Format candidate = get_candidate();
+  if (can_send(candidate, now) || !can_send(target_, now) ||
+      !wire::has_format(get_allowed_formats() & offered_formats_, target_)) {
+    target_ = candidate;
+  }
+  return became_unreachable;
+}
+
+bool PeerSession::is_answered_elsewhere(Format format) const {
+  return std::ranges::any_of(kFormats, [&](Format other) {
+    return other != format && leases_[other].answered_until > leases_[format].unanswered_since;
+  });
+}
+
+bool PeerSession::handle_timeout(Format format, Time now) {
+  Lease& lease = leases_[format];
+  lease.is_outstanding = false;
+  ++lease.miss_count;
+  if (!lease.is_sweeping) {
+    if (!lease.is_unreachable && !is_answered_elsewhere(format)) {
+      for (Format other : kFormats) {
+        request_lease(other);
+      }
+    }
+    return false;
+  }
+  lease.is_sweeping = false;
+  lease.is_unreachable = true;
+  if (get_candidate() != format && lease.last_sent > lease.drained_until) {
+    // The peer will discard frames in this format, so none may be sent without a new grant.
+    lease.expires_at = kDistantPast;
+    lease.revoked_at = now;
+    fence_ = Fence{.format = format};
+  }
+  return true;
+}
+
+void PeerSession::request_lease(Format format) {
+  if (wire::has_format(policy_.build_formats, format) &&
+      leases_[wire::kVxlan].expires_at != kNever) {
+    leases_[format].is_needed = true;
+  }
+}
+
+void PeerSession::request_heartbeat(Format format, Time now) {
+  if (now - leases_[format].requested_at >= kMinHeartbeatInterval) {
+    request_lease(format);
+  }
+}
+
+void PeerSession::on_lease_used(Format format, Time now) {
+  if (now >= get_attention_time(format)) {
+    request_lease(format);
+  }
+}
+
+Time PeerSession::get_attention_time(Format format) const {
+  const Lease& lease = leases_[format];
+  const bool is_renewable = wire::has_format(get_allowed_formats() & offered_formats_, format);
+  return lease.is_needed || !is_renewable ? lease.expires_at : lease.expires_at - kRenewalLead;
+}
+
+void PeerSession::retain_leases(wire::FormatSet used_formats) {
+  for (Format format : kFormats) {
+    if (!wire::has_format(get_allowed_formats() | used_formats, format)) {
+      leases_[format].expires_at = kDistantPast;
+    }
+  }
+}
+
+Time PeerSession::send_requests(Time now, bool is_active, bool has_held_frames, RequestSink& sink) {
+  if (!is_active) {
+    for (Lease& lease : leases_) {
+      lease.is_needed = lease.is_outstanding = lease.is_sweeping = false;
+      lease.miss_count = 0;
+      lease.unanswered_since = kNever;
+    }
+    fence_.reset();
+    return kNever;
+  }
+  if (has_held_frames || has_any_lease(now)) {
+    const Format candidate = get_candidate();
+    if (!can_send(candidate, now)) {
+      request_lease(candidate);
+    }
+    for (Format format : kFormats) {
+      if (leases_[format].is_unreachable && format > candidate &&
+          wire::has_format(get_allowed_formats() & offered_formats_, format)) {
+        request_lease(format);
+      }
+    }
+  }
+  Time deadline = send_fence_request(now, sink);
+  for (Format format : kFormats) {
+    Lease& lease = leases_[format];
+    if (lease.is_needed && !lease.is_outstanding && now >= lease.retry_at) {
+      send_lease_request(format, now, sink);
+    }
+    if (lease.is_needed) {
+      deadline = std::min(deadline, lease.retry_at);
+    }
+  }
+  return deadline;
+}
+
+void PeerSession::send_lease_request(Format format, Time now, RequestSink& sink) {
+  Lease& lease = leases_[format];
+  lease.unanswered_since = std::min(lease.unanswered_since, now);
+  lease.requested_at = now;
+  lease.is_outstanding = true;
+  lease.is_sweeping =
+      lease.miss_count > 0 && !lease.is_unreachable && is_answered_elsewhere(format);
+
+  Duration timeout = round_trip_.get_timeout(lease.miss_count);
+  if (lease.is_sweeping) {
+    timeout = std::max(timeout, kMinSweepTimeout);
+    sweep_cookie_ = cookie_;
+    for (uint8_t lane = 0; lane < wire::kLaneCount; ++lane) {
+      sink.send_request(make_request(wire::MessageType::kLeaseRequest, format, lane, now, 0),
+                        format);
+    }
+  } else {
+    const uint8_t lane = (request_lane_ + lease.miss_count) % wire::kLaneCount;
+    sink.send_request(
+        make_request(wire::MessageType::kLeaseRequest, format, lane, now, lease.miss_count),
+        format);
+    if (lease.is_unreachable && format != target_ && can_send(target_, now)) {
+      timeout = kRetestInterval;
+    }
+  }
+  lease.retry_at = now + timeout;
+
+  if (format == wire::kVxlan && may_be_stock()) {
+    // A stock host has nothing on the Geneve port, so it answers with an ICMP port-unreachable.
+    sink.send_request(make_request(wire::MessageType::kLeaseRequest, wire::kGeneve, 0, now, 0),
+                      wire::kGeneve);
+  }
+}
+
+Time PeerSession::send_fence_request(Time now, RequestSink& sink) {
+  if (!fence_) {
+    return kNever;
+  }
+  const Lease& lease = leases_[fence_->format];
+  if (!lease.is_unreachable || lease.last_sent <= lease.drained_until) {
+    fence_.reset();
+    return kNever;
+  }
+  if (now >= fence_->retry_at) {
+    const uint8_t lane = (request_lane_ + fence_->miss_count) % wire::kLaneCount;
+    wire::ControlMessage request =
+        make_request(wire::MessageType::kFenceRequest, fence_->format, lane, lease.revoked_at, 0);
+    request.cookie = sweep_cookie_;
+    sink.send_request(request, target_);
+    fence_->retry_at = now + round_trip_.get_timeout(fence_->miss_count++);
+  }
+  return fence_->retry_at;
+}
+
+wire::ControlMessage PeerSession::make_request(wire::MessageType type, Format format, uint8_t lane,
+                                               Time request_time, unsigned miss_count) const {
+  auto reply_format =
+      static_cast<Format>((reply_format_.value_or(format) + miss_count) % wire::kFormatCount);
+  if (!wire::has_format(policy_.build_formats, reply_format)) {
+    reply_format = get_newest(policy_.build_formats);
+  }
+  return {.type = type,
+          .format = format,
+          .lane = lane,
+          .reply_format = reply_format,
+          .reply_lane = static_cast<uint8_t>((reply_lane_ + miss_count / wire::kFormatCount) %
+                                             wire::kLaneCount),
+          .nonce = to_nonce(request_time),
+          .cookie = cookie_};
+}
+
+void PeerSession::mark_reachable(Lease& lease) {
+  lease.is_unreachable = lease.is_sweeping = false;
+  lease.miss_count = 0;
+  lease.unanswered_since = kNever;
+}
+
+void PeerSession::on_agent_message() {
+  has_agent_ = true;
+  if (is_stock_ && leases_[wire::kVxlan].expires_at != kNever) {
+    is_stock_ = false;
+    offered_formats_ = wire::kAllFormats;
+  }
+}
+
+void PeerSession::on_reply(const wire::ControlMessage& reply) {
+  const Time request_time = get_request_time(reply);
+  if (request_time > newest_reply_) {
+    if (reply.cookie.incarnation != cookie_.incarnation && cookie_.incarnation != 0) {
+      // The peer restarted, which explains every timeout.
+      for (Lease& lease : leases_) {
+        mark_reachable(lease);
+        lease.is_outstanding = false;
+        lease.retry_at = kDistantPast;
+      }
+    }
+    newest_reply_ = request_time;
+    cookie_ = reply.cookie;
+    reply_format_ = reply.reply_format;
+    reply_lane_ = reply.reply_lane;
+    peer_build_formats_ = reply.build_formats;
+  }
+  Lease& lease = leases_[reply.format];
+  if (request_time > lease.answered_until) {
+    lease.answered_until = request_time;
+    // While the peer fences a format it refuses leases for it, though markers pass.
+    if (request_time >= lease.unanswered_since && lease.refusal_count < 2) {
+      mark_reachable(lease);
+    }
+  }
+}
+
+void PeerSession::on_lease_reply(const wire::ControlMessage& reply, Time now) {
+  if (is_stock_) {
+    return;
+  }
+  const Time request_time = get_request_time(reply);
+  if (request_time > newest_lease_reply_) {
+    newest_lease_reply_ = request_time;
+    round_trip_.add_sample(now - request_time);
+    request_lane_ = reply.lane;
+    offered_formats_ = reply.offered_formats;
+    max_tag_count_ = reply.max_tag_count;
+  }
+  // The peer read every socket empty after the request arrived.
+  for (Format format : kFormats) {
+    Lease& lease = leases_[format];
+    advance(lease.drained_until, wire::has_format(reply.open_formats, format)
+                                     ? request_time - kSilenceDuration
+                                     : request_time);
+    if (!wire::has_format(reply.build_formats, format) && lease.requested_at <= request_time) {
+      mark_reachable(lease);
+      lease.is_needed = lease.is_outstanding = false;
+    }
+  }
+
+  Lease& lease = leases_[reply.format];
+  if (request_time <= lease.replied_until) {
+    return;
+  }
+  lease.replied_until = request_time;
+  lease.is_needed = lease.is_outstanding = false;
+  lease.retry_at = kDistantPast;
+  mark_reachable(lease);
+  if (reply.is_granted) {
+    lease.refusal_count = 0;
+    if (request_time > lease.revoked_at && wire::has_format(get_allowed_formats(), reply.format)) {
+      const Time start = is_enabled(Safeguard::kLeaseFromRequest) ? request_time : now;
+      advance(lease.expires_at, start + kLeaseDuration);
+    }
+    return;
+  }
+  // The first refusal of an offered format may only ask for a fresh cookie.
+  const bool is_offered = wire::has_format(reply.offered_formats, reply.format);
+  lease.refusal_count = is_offered ? std::min(lease.refusal_count + 1, 2) : 0;
+  lease.is_unreachable = lease.refusal_count == 2;
+  if (lease.refusal_count != 1) {
+    lease.retry_at = now + RoundTripEstimator::kMaxTimeout;
+  }
+}
+
+bool PeerSession::on_fence_reply(const wire::ControlMessage& reply) {
+  Lease& lease = leases_[reply.format];
+  if (!fence_ || fence_->format != reply.format || get_request_time(reply) != lease.revoked_at) {
+    return false;
+  }
+  fence_.reset();
+  if (reply.is_granted) {
+    advance(lease.drained_until, lease.revoked_at);
+  } else {
+    mark_reachable(lease);
+    lease.is_outstanding = false;
+    lease.retry_at = kDistantPast;
+  }
+  return reply.is_granted;
+}
+
+void PeerSession::on_port_unreachable(const wire::ControlMessage& request, Time now) {
+  const Time request_time = get_request_time(request);
+  if (may_be_stock() && request.format == wire::kGeneve) {
+    if (request_time + kLeaseDuration > leases_[wire::kVxlan].expires_at) {
+      grant_stock_lease(request_time, request_time + kLeaseDuration);
+    }
+    return;
+  }
+  Lease& lease = leases_[request.format];
+  if (!lease.is_outstanding || request_time < lease.unanswered_since) {
+    return;
+  }
+  // A real grant for the same request still counts, so a forged error costs one round trip.
+  lease.expires_at = kDistantPast;
+  if (lease.miss_count == 0) {
+    lease.retry_at = now;
+  }
+}
+
+bool PeerSession::on_stock_traffic(Time now) {
+  if (now + kLeaseDuration - kRenewalLead < leases_[wire::kVxlan].expires_at) {
+    return false;
+  }
+  grant_stock_lease(now, now + kLeaseDuration);
+  return true;
+}
+
+void PeerSession::on_sent(Format format, Time now) {
+  leases_[format].last_sent = now;
+  leases_[format].has_sent = true;
+}
+
+Time PeerSession::get_last_sent() const {
+  Time last_sent = kDistantPast;
+  for (Format format : kFormats) {
+    advance(last_sent, get_last_sent(format));
+  }
+  return last_sent;
+}
+
+bool PeerSession::has_any_lease(Time now) const {
+  return std::ranges::any_of(leases_, [&](const Lease& lease) { return now < lease.expires_at; });
+}
+
+bool PeerSession::has_disallowed_lease(Time now) const {
+  return std::ranges::any_of(kFormats, [&](Format format) {
+    return now < leases_[format].expires_at && !wire::has_format(get_allowed_formats(), format);
+  });
+}
+
+bool PeerSession::is_fallback() const {
+  const Format preferred = get_newest(policy_.sent_formats);
+  return target_ != preferred && leases_[preferred].is_unreachable &&
+         wire::has_format(offered_formats_, preferred);
+}
+
+bool PeerSession::can_mark(Format format) const {
+  return !is_stock_ && wire::has_format(policy_.build_formats, format) &&
+         (peer_build_formats_ == 0 || wire::has_format(peer_build_formats_, format));
+}
+
+void PeerSession::save(state::Session& saved) const {
+  for (const Lease& lease : leases_) {
+    state::Lease& saved_lease = *saved.add_leases();
+    // configure() renews a lease that never expires.
+    saved_lease.set_expires_at(
+        write_time(lease.expires_at == kNever ? kDistantPast : lease.expires_at));
+    saved_lease.set_revoked_at(write_time(lease.revoked_at));
+    saved_lease.set_last_sent(write_time(lease.last_sent));
+    saved_lease.set_drained_until(write_time(lease.drained_until));
+    saved_lease.set_is_unreachable(lease.is_unreachable);
+    saved_lease.set_has_sent(lease.has_sent);
+  }
+  saved.set_target(target_);
+  saved.set_offered_formats(offered_formats_);
+  saved.set_build_formats(peer_build_formats_);
+  saved.set_max_tag_count(max_tag_count_);
+  saved.set_is_stock(is_stock_);
+  saved.set_has_agent(has_agent_);
+}
+
+void PeerSession::restore(const state::Session& saved) {
+  check_state(saved.leases_size() == wire::kFormatCount, "lease count");
+  for (Format format : kFormats) {
+    const state::Lease& saved_lease = saved.leases(format);
+    const bool is_linked = wire::has_format(policy_.build_formats, format);
+    leases_[format] = {.expires_at = is_linked ? read_time(saved_lease.expires_at()) : kDistantPast,
+                       .revoked_at = read_time(saved_lease.revoked_at()),
+                       .last_sent = read_time(saved_lease.last_sent()),
+                       .drained_until = read_time(saved_lease.drained_until()),
+                       .has_sent = saved_lease.has_sent(),
+                       .is_unreachable = saved_lease.is_unreachable()};
+  }
+  target_ = read_format(saved.target());
+  offered_formats_ = saved.offered_formats();
+  peer_build_formats_ = saved.build_formats();
+  max_tag_count_ = saved.max_tag_count();
+  is_stock_ = saved.is_stock();
+  has_agent_ = saved.has_agent();
+}
+
+}  // namespace overlay::protocol

@@ -1,0 +1,135 @@
+#include "wire/control_message.h"
+
+#include <sodium.h>
+
+#include <algorithm>
+
+#include "wire/inner_frame.h"
+
+namespace overlay::wire {
+namespace {
+
+constexpr uint16_t kControlEtherType = 0x88B5;
+constexpr uint8_t kControlVersion = 1;
+// Locally administered prefix. The host's underlay address fills the other four bytes.
+constexpr MacAddress kHostMacPrefix = MacAddress{0x024F} << 32;
+constexpr size_t kVersionOffset = kEthernetHeaderSize;
+constexpr size_t kTypeOffset = kVersionOffset + 1;
+constexpr size_t kSignatureSize = 16;
+
+using Signature = std::array<uint8_t, kSignatureSize>;
+
+/// Calls `visit` on each field after the type, in wire order.
+template <typename Message, typename Visitor>
+constexpr void visit_fields(Message& message, Visitor visit) {
+  visit(message.format);
+  visit(message.lane);
+  visit(message.reply_format);
+  visit(message.reply_lane);
+  visit(message.worker);
+  visit(message.is_granted);
+  visit(message.build_formats);
+  visit(message.offered_formats);
+  visit(message.open_formats);
+  visit(message.max_tag_count);
+  visit(message.probe_size);
+  visit(message.incarnation);
+  visit(message.nonce);
+  visit(message.cookie.incarnation);
+  visit(message.cookie.time_ns);
+  if (message.type == MessageType::kLeaseReply) {
+    for (auto& digest : message.lane_digests) {
+      visit(digest);
+    }
+  } else if (message.type == MessageType::kMarkerReply) {
+    visit(message.lane_digests[message.lane % kLaneCount]);
+  } else if (message.type == MessageType::kMoveFlushRequest ||
+             message.type == MessageType::kMoveFlushReply) {
+    visit(message.vni);
+    visit(message.mac);
+  }
+}
+
+constexpr size_t get_signed_size(MessageType type) {
+  const ControlMessage message{.type = type};
+  size_t size = kTypeOffset + 1;
+  visit_fields(message, [&](const auto& field) { size += sizeof(field); });
+  return size;
+}
+static_assert(get_signed_size(MessageType::kLeaseReply) + kSignatureSize <= kMaxControlFrameSize);
+
+/// Keyed BLAKE2b. The signed bytes include the MAC addresses, and so both hosts' addresses.
+Signature compute_signature(Bytes signed_bytes, const ControlKey& key) {
+  Signature signature;
+  crypto_generichash(signature.data(), signature.size(), signed_bytes.data(), signed_bytes.size(),
+                     key.data(), key.size());
+  return signature;
+}
+
+}  // namespace
+
+size_t encode_control_frame(const ControlMessage& message, Ipv4Address source,
+                            Ipv4Address destination, const ControlKey& key, MutableBytes output) {
+  store_mac(&output[0], kHostMacPrefix | destination);
+  store_mac(&output[6], kHostMacPrefix | source);
+  store_big_endian(&output[12], kControlEtherType);
+  output[kVersionOffset] = kControlVersion;
+  output[kTypeOffset] = static_cast<uint8_t>(message.type);
+  size_t size = kTypeOffset + 1;
+  visit_fields(message, [&](const auto& field) {
+    store_big_endian(&output[size], field);
+    size += sizeof(field);
+  });
+  std::ranges::copy(compute_signature(output.first(size), key), &output[size]);
+  return size + kSignatureSize;
+}
+
+std::optional<MessageType> peek_message_type(Bytes frame) {
+  if (frame.size() <= kTypeOffset || load_big_endian<uint16_t>(&frame[12]) != kControlEtherType ||
+      frame[kVersionOffset] != kControlVersion ||
+      frame[kTypeOffset] > static_cast<uint8_t>(MessageType::kStageNotice)) {
+    return std::nullopt;
+  }
+  return static_cast<MessageType>(frame[kTypeOffset]);
+}
+
+std::optional<ControlMessage> decode_control_frame(Bytes frame, Ipv4Address source,
+                                                   Ipv4Address destination,
+                                                   std::span<const ControlKey> keys) {
+  const std::optional<MessageType> type = peek_message_type(frame);
+  if (!type) {
+    return std::nullopt;
+  }
+  const size_t signed_size = get_signed_size(*type);
+  if (frame.size() < signed_size + kSignatureSize ||
+      load_mac(&frame[0]) != (kHostMacPrefix | destination) ||
+      load_mac(&frame[6]) != (kHostMacPrefix | source)) {
+    return std::nullopt;
+  }
+  const auto is_signer = [&](const ControlKey& key) {
+    return crypto_verify_16(compute_signature(frame.first(signed_size), key).data(),
+                            &frame[signed_size]) == 0;
+  };
+  if (std::ranges::none_of(keys, is_signer)) {
+    return std::nullopt;
+  }
+
+  ControlMessage message{.type = *type};
+  size_t offset = kTypeOffset + 1;
+  visit_fields(message, [&]<typename Field>(Field& field) {
+    if constexpr (sizeof(Field) == 1) {
+      field = static_cast<Field>(frame[offset]);
+    } else {
+      field = load_big_endian<Field>(&frame[offset]);
+    }
+    offset += sizeof(Field);
+  });
+  if (message.format >= kFormatCount || message.reply_format >= kFormatCount ||
+      message.lane >= kLaneCount || message.reply_lane >= kLaneCount ||
+      message.worker >= kMaxWorkerCount) {
+    return std::nullopt;
+  }
+  return message;
+}
+
+}  // namespace overlay::wire
