@@ -47,6 +47,9 @@ enum Counter : uint8_t {
       kCounterCount
 };
 
+/// Counters that exist once per format follow each other in format order.
+constexpr size_t get_format_counter(Counter first, size_t format) { return first + format; }
+
 struct CounterInfo {
   std::string_view name;
   std::string_view description;

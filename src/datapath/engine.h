@@ -14,6 +14,7 @@
 #include "datapath/counters.h"
 #include "datapath/port.h"
 #include "datapath/uplink.h"
+#include "datapath/vm_key.h"
 #include "protocol/time.h"
 #include "schema/diagnostics.pb.h"
 #include "schema/tables.pb.h"
@@ -25,17 +26,6 @@ class Clock {
  public:
   virtual ~Clock() = default;
   virtual protocol::Time now() = 0;
-};
-
-struct VmKey {
-  uint32_t vni;
-  wire::MacAddress mac;
-  auto operator<=>(const VmKey&) const = default;
-
-  template <typename Hash>
-  friend Hash AbslHashValue(Hash hash, const VmKey& key) {
-    return Hash::combine(std::move(hash), key.mac ^ (uint64_t{key.vni} << 40));
-  }
 };
 
 /// Called from within Engine methods. A callback must not call the engine.
@@ -87,6 +77,8 @@ class Engine {
   wire::FormatSet get_open_formats() const;
   /// True while traffic of a moving VM is being drained.
   bool has_pending_moves() const;
+  /// True while any frame waits for a lease, a drain, a probe or a guest.
+  bool has_held_frames() const;
   void set_control_keys(std::vector<ControlKey> keys);
 
   /// `port` must outlive the attachment. Frames for a local VM without a port wait for one.

@@ -130,9 +130,20 @@ void PeerSession::request_lease(Format format) {
   }
 }
 
-void PeerSession::request_heartbeat(Format format, Time now) {
-  if (now - leases_[format].requested_at >= kMinHeartbeatInterval) {
-    request_lease(format);
+bool PeerSession::request_heartbeat(Format format, Time now) {
+  const Lease& lease = leases_[format];
+  if (lease.is_needed || now - lease.requested_at < kMinHeartbeatInterval) {
+    return false;
+  }
+  request_lease(format);
+  return lease.is_needed;
+}
+
+void PeerSession::on_stage_notice(Time now) {
+  Lease& lease = leases_[target_];
+  if (!lease.is_needed) {
+    request_lease(target_);
+    advance(lease.retry_at, std::min(now, lease.requested_at) + kMinHeartbeatInterval);
   }
 }
 

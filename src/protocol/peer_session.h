@@ -46,6 +46,8 @@ class PeerSession {
   void on_port_unreachable(const wire::ControlMessage& request, Time now);
   /// VXLAN arrived while may_be_stock(). Returns true if that renewed the lease.
   bool on_stock_traffic(Time now);
+  /// The peer's offer changed. A replayed notice costs one request.
+  void on_stage_notice(Time now);
   void on_sent(wire::Format format, Time now);
 
   /// Renews the lease if it is due.
@@ -54,7 +56,8 @@ class PeerSession {
   /// Asks for a lease reply in any format. It proves silent paths empty and carries lane digests.
   void request_reply() { request_lease(target_); }
   /// Asks unless a request is recent. For events that anyone can cause.
-  void request_heartbeat(wire::Format format, Time now);
+  /// Returns true if it did.
+  bool request_heartbeat(wire::Format format, Time now);
   /// Gives up leases that the policy no longer allows and that no lane uses.
   void retain_leases(wire::FormatSet used_formats);
 

@@ -50,7 +50,6 @@ class Responder {
   }
   /// Formats open to any peer, or that a VXLAN-only build could reopen.
   wire::FormatSet get_open_formats() const;
-  bool is_closing() const { return get_close_time() != kNever; }
   /// When the next format may close.
   Time get_close_time() const;
   /// Call once every packet that arrived before `time` has been processed.

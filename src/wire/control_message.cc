@@ -47,6 +47,7 @@ constexpr void visit_fields(Message& message, Visitor visit) {
              message.type == MessageType::kMoveFlushReply) {
     visit(message.vni);
     visit(message.mac);
+    visit(message.is_egress_flush);
   }
 }
 

@@ -62,6 +62,8 @@ struct ControlMessage {
   /// The VM of a move flush.
   uint32_t vni = 0;
   MacAddress mac = 0;
+  /// The flush is for the frames from the VM, not for those to it.
+  bool is_egress_flush = false;
   /// Only in lease and marker replies: a digest of the large frames received on each lane.
   std::array<uint64_t, kLaneCount> lane_digests = {};
 };

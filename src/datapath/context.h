@@ -1,0 +1,52 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "datapath/engine.h"
+#include "datapath/header_log.h"
+#include "datapath/hold_pool.h"
+#include "protocol/send_policy.h"
+
+namespace overlay::datapath {
+
+/// A frame that was refused, or dropped by a path, for its size.
+struct TooBigSignal {
+  uint32_t vni;
+  /// The frame's first bytes: as much as an ICMP error can quote, or less if that is all we have.
+  std::vector<uint8_t> headers;
+  uint32_t frame_size;
+  uint32_t max_frame_size;
+};
+
+/// What all parts of one engine share.
+struct Context {
+  Context(EngineConfig config, Clock& clock)
+      : config(std::move(config)),
+        clock(clock),
+        hold_pool(this->config.hold_capacity_bytes, counters) {
+    update_time();
+  }
+
+  /// Never yields the same time twice, so times also order events.
+  void update_time() { now = std::max(clock.now(), now + protocol::Duration(1)); }
+
+  uint16_t get_link_mtu() const { return config.underlay_mtu; }
+
+  EngineConfig config;
+  Clock& clock;
+  protocol::Time now = protocol::kDistantPast;
+  protocol::SendPolicy policy;
+  Counters counters = {};
+  HoldPool hold_pool;
+  HeaderRecordPool header_records;
+  /// Signals are raised deep inside a peer and routed once the pipeline is between batches.
+  std::vector<TooBigSignal> too_big_signals;
+  uint32_t last_signalled_broadcast_id = 0;
+  /// When a tenant frame was last sent in each format, and without a lease.
+  std::array<protocol::Time, wire::kFormatCount> last_sent = {protocol::kDistantPast,
+                                                              protocol::kDistantPast};
+  protocol::Time last_unleased = protocol::kDistantPast;
+};
+
+}  // namespace overlay::datapath

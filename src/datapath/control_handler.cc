@@ -1,0 +1,170 @@
+#include "datapath/control_handler.h"
+
+namespace overlay::datapath {
+namespace {
+
+using wire::ControlMessage;
+using wire::MessageType;
+
+/// Requests beyond this are ignored, and their senders repeat them.
+constexpr size_t kMaxDeferredRequestCount = 8192;
+
+}  // namespace
+
+ControlHandler::ControlHandler(Context& context, Transmitter& transmitter, Uplink& uplink,
+                               Tables& tables, Moves& moves, protocol::Responder& responder,
+                               EngineObserver& observer)
+    : context_(context),
+      transmitter_(transmitter),
+      uplink_(uplink),
+      tables_(tables),
+      moves_(moves),
+      responder_(responder),
+      observer_(observer) {}
+
+void ControlHandler::handle_packet(const InboundPacket& packet, wire::Bytes frame) {
+  const EngineConfig& config = context_.config;
+  Peer* peer = tables_.find_peer(packet.source);
+  if (peer == nullptr) {
+    ++context_.counters[kDropUnknownSource];
+    return;
+  }
+  const std::optional<ControlMessage> message =
+      wire::decode_control_frame(frame, packet.source, config.address, config.control_keys);
+  if (!message) {
+    ++context_.counters[kDropControlInvalid];
+    return;
+  }
+  const bool is_notice = message->type == MessageType::kStageNotice;
+  if (!wire::is_reply(message->type) && !is_notice) {
+    handle_request(*peer, packet, *message);
+    return;
+  }
+  if (message->worker != config.worker_index) {
+    if (message->worker < config.worker_count) {
+      observer_.on_redirect(message->worker, packet);
+    }
+    return;
+  }
+  ++context_.counters[kControlReceived];
+  if (is_notice) {
+    peer->on_reply(*message);
+  } else if (message->incarnation != config.incarnation ||
+             protocol::get_request_time(*message) > context_.now ||
+             protocol::get_request_time(*message) < protocol::kDistantPast) {
+    // The reply is for an earlier process.
+  } else if (message->type == MessageType::kMoveFlushReply) {
+    moves_.on_flush_reply(packet.source, *message);
+  } else {
+    peer->on_agent_message();
+    peer->on_reply(*message);
+  }
+}
+
+void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
+                                    const ControlMessage& request) {
+  // A marker proves something only about the path that it really took.
+  const size_t expected_port =
+      wire::kFirstLanePort + request.worker * wire::kLaneCount + request.lane;
+  const size_t outer_size = wire::kOuterHeaderSize + packet.payload.size();
+  if (packet.source_port != expected_port ||
+      (request.type != MessageType::kFenceRequest && request.format != packet.format) ||
+      outer_size < request.probe_size) {
+    ++context_.counters[kDropControlInvalid];
+    return;
+  }
+  ++context_.counters[kControlReceived];
+  peer.on_agent_message();
+  protocol::Responder::on_request(peer.get_inbound(), request, packet.format, context_.now);
+  ControlMessage adjusted = request;
+  if (!wire::has_format(context_.policy.build_formats, request.reply_format)) {
+    adjusted.reply_format = packet.format;
+  }
+  if (request.type == MessageType::kMarker) {
+    transmitter_.add_reply(packet.source,
+                           responder_.make_reply(peer.get_inbound(), adjusted, context_.now));
+  } else if (request.type == MessageType::kMoveFlushRequest) {
+    handle_move_flush(peer, packet, adjusted);
+  } else if (deferred_requests_.size() < kMaxDeferredRequestCount) {
+    deferred_requests_.push_back({.source = packet.source,
+                                  .request = adjusted,
+                                  .arrived_at = context_.now,
+                                  .backlog_token = uplink_.mark_backlog()});
+  }
+}
+
+void ControlHandler::handle_move_flush(Peer& peer, const InboundPacket& packet,
+                                       const ControlMessage& request) {
+  Move* move = moves_.find_outgoing(request);
+  if (move == nullptr) {
+    return;
+  }
+  if (request.is_egress_flush && !move->vm->port->is_polled) {
+    // The VM's frames are on the lanes of the worker that polls its port. Ask each in turn.
+    const EngineConfig& config = context_.config;
+    const uint32_t next_worker = (config.worker_index + 1) % config.worker_count;
+    if (next_worker !=
+        wire::select_receive_worker(packet.source, packet.source_port, config.worker_count)) {
+      observer_.on_redirect(next_worker, packet);
+      return;
+    }
+  }
+  const ControlMessage reply = responder_.make_reply(peer.get_inbound(), request, context_.now);
+  if (responder_.is_fresh(request.cookie, context_.now, move->started_at)) {
+    moves_.start_flush(*move, packet.source, reply);
+  } else {
+    transmitter_.add_reply(packet.source, reply);
+  }
+}
+
+void ControlHandler::handle_error(const UplinkError& error) {
+  Peer* peer = tables_.find_peer(error.destination);
+  if (peer == nullptr) {
+    return;
+  }
+  const EngineConfig& config = context_.config;
+  std::optional<ControlMessage> request;
+  wire::TunnelHeader header;
+  const wire::Codec* codec = transmitter_.get_control_codec(error.format);
+  if (codec != nullptr &&
+      codec->decode_header(error.quoted_payload, header) == wire::DecodeResult::kOk) {
+    request = wire::decode_control_frame(header.frame, config.address, error.destination,
+                                         config.control_keys);
+  }
+  if (request && (request->incarnation != config.incarnation || request->format != error.format)) {
+    request.reset();
+  }
+  peer->on_uplink_error(error, request);
+}
+
+bool ControlHandler::is_backlog_read(uint64_t token) const {
+  return uplink_.is_backlog_read(token) || !is_enabled(protocol::Safeguard::kArrivalOrder);
+}
+
+void ControlHandler::run_deferred() {
+  for (; !deferred_requests_.empty() && is_backlog_read(deferred_requests_.front().backlog_token);
+       deferred_requests_.pop_front()) {
+    const auto& [source, request, arrived_at, token] = deferred_requests_.front();
+    if (Peer* peer = tables_.find_peer(source)) {
+      protocol::InboundPeer& inbound = peer->get_inbound();
+      transmitter_.add_reply(
+          source, request.type == MessageType::kLeaseRequest
+                      ? responder_.answer_lease(inbound, request, arrived_at, context_.now)
+                      : responder_.answer_fence(inbound, request, context_.now));
+    }
+  }
+  if (!deferred_close_ && context_.now >= responder_.get_close_time()) {
+    deferred_close_ = {.time = context_.now, .backlog_token = uplink_.mark_backlog()};
+  }
+  if (deferred_close_ && is_backlog_read(deferred_close_->backlog_token)) {
+    responder_.close_formats(deferred_close_->time);
+    deferred_close_.reset();
+  }
+}
+
+protocol::Time ControlHandler::get_deadline() const {
+  return !deferred_requests_.empty() || deferred_close_ ? context_.now
+                                                        : responder_.get_close_time();
+}
+
+}  // namespace overlay::datapath

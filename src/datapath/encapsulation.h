@@ -1,0 +1,65 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "datapath/vm_key.h"
+#include "wire/format.h"
+
+namespace overlay::datapath {
+
+struct PrebuiltHeader {
+  /// Longer than any header, so that it can be copied whole in vector-sized steps.
+  std::array<uint8_t, 80> bytes = {};
+  uint8_t size = 0;
+};
+static_assert(sizeof(PrebuiltHeader::bytes) >= wire::kMaxTunnelHeaderSize);
+
+/// The tunnel headers for one VM's frames. The VNI and the tags come from here, never from a frame.
+/// It is immutable, so a held frame keeps the tags that its VM had when it was sent.
+struct Encapsulation {
+  Encapsulation(VmKey source, std::vector<uint32_t> tags, bool may_omit_tags,
+                const wire::CodecTable& codecs)
+      : source(source), tags(std::move(tags)), may_omit_tags(may_omit_tags) {
+    for (wire::Format format : wire::kFormats) {
+      if (const wire::Codec* codec = codecs[format]) {
+        tagged[format].size =
+            codec->encode_header(source.vni, this->tags, tagged[format].bytes.data());
+        untagged[format].size = codec->encode_header(source.vni, {}, untagged[format].bytes.data());
+      }
+    }
+  }
+
+  std::array<PrebuiltHeader, wire::kFormatCount> tagged;
+  std::array<PrebuiltHeader, wire::kFormatCount> untagged;
+  VmKey source;
+  std::vector<uint32_t> tags;
+  bool may_omit_tags;
+};
+
+/// A frame whose MAC addresses have been read once and validated. The guest can still rewrite
+/// `bytes`, so every copy takes its first 12 bytes from the two fields.
+struct ValidatedFrame {
+  wire::Bytes bytes;
+  wire::MacAddress destination;
+  wire::MacAddress source;
+
+  static constexpr size_t kAddressesSize = 12;
+
+  static ValidatedFrame from_bytes(wire::Bytes bytes) {
+    return {bytes, wire::load_mac(bytes.data()), wire::load_mac(bytes.data() + 6)};
+  }
+
+  void copy_addresses(uint8_t* output) const {
+    wire::store_mac(output, destination);
+    wire::store_mac(output + 6, source);
+  }
+
+  /// Copies the first `size` bytes, which include the addresses.
+  void copy_to(uint8_t* output, size_t size) const {
+    copy_addresses(output);
+    std::memcpy(output + kAddressesSize, bytes.data() + kAddressesSize, size - kAddressesSize);
+  }
+};
+
+}  // namespace overlay::datapath

@@ -1,0 +1,256 @@
+#include "datapath/engine.h"
+
+#include <fmt/format.h>
+#include <sodium.h>
+
+#include "datapath/engine_implementation.h"
+
+namespace overlay::datapath {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::kNever;
+using protocol::Time;
+
+constexpr protocol::Duration kExpiryInterval = 250ms;
+constexpr protocol::Duration kAssignmentCheckInterval = 20ms;
+constexpr uint32_t kMaxUnderlayMtu = 9216 + 100;
+
+EngineConfig validate_config(EngineConfig config) {
+  if (sodium_init() < 0) {
+    throw std::runtime_error("libsodium could not be initialized");
+  }
+  if (config.underlay_mtu < protocol::kBasePathMtu || config.underlay_mtu > kMaxUnderlayMtu) {
+    throw std::invalid_argument(fmt::format("underlay_mtu {} is outside {} to {}",
+                                            config.underlay_mtu, protocol::kBasePathMtu,
+                                            kMaxUnderlayMtu));
+  }
+  if (config.control_keys.empty() || wire::get_formats(config.codecs) == 0) {
+    throw std::invalid_argument("an engine needs a control key and a codec");
+  }
+  return config;
+}
+
+}  // namespace
+
+Engine::Implementation::Implementation(EngineConfig config, Clock& clock, Uplink& uplink,
+                                       EngineObserver& observer)
+    : pipeline(validate_config(std::move(config)), clock, uplink, observer) {
+  apply_assignment({}, false);
+}
+
+void Engine::Implementation::apply_assignment(const schema::Assignment& new_assignment,
+                                              bool is_from_controller) {
+  if (!schema::Stage_IsValid(new_assignment.stage())) {
+    throw std::runtime_error(fmt::format("stage {} is unknown", int{new_assignment.stage()}));
+  }
+  Context& context = pipeline.context;
+  assignment = new_assignment;
+  context.policy = protocol::make_send_policy(wire::get_formats(context.config.codecs), assignment,
+                                              is_from_controller);
+  const bool has_new_offer = is_from_controller && pipeline.responder.set_assignment(assignment);
+  for (const auto& [address, peer] : pipeline.tables.get_peers()) {
+    peer->apply_policy();
+    if (has_new_offer) {
+      peer->send_stage_notices();
+    }
+  }
+  is_in_effect = false;
+  assignment_check_at = is_from_controller ? context.now : kNever;
+}
+
+Time Engine::Implementation::get_drain_time() const {
+  const Context& context = pipeline.context;
+  const protocol::StageInfo& stage = protocol::kStageInfo[assignment.stage()];
+  Time last_sent = stage.allows_unleased ? protocol::kDistantPast : context.last_unleased;
+  for (wire::Format format : wire::kFormats) {
+    if (!wire::has_format(stage.accepted_formats | context.policy.sent_formats |
+                              context.policy.last_resort_formats,
+                          format)) {
+      last_sent = std::max(last_sent, context.last_sent[format]);
+    }
+  }
+  return last_sent + protocol::kSilenceDuration;
+}
+
+void Engine::Implementation::check_assignment() {
+  const Time now = pipeline.context.now;
+  const Time close_time = pipeline.responder.get_close_time();
+  const Time earliest = std::max(get_drain_time(), close_time == kNever ? now : close_time);
+  is_in_effect = earliest <= now && close_time == kNever &&
+                 std::ranges::none_of(pipeline.tables.get_peers(), [&](const auto& entry) {
+                   return entry.second->get_session().has_disallowed_lease(now);
+                 });
+  assignment_check_at = is_in_effect ? kNever : std::max(earliest, now + kAssignmentCheckInterval);
+}
+
+void Engine::Implementation::complete_operation() {
+  pipeline.complete_batch();
+  schedule_expiry();
+}
+
+void Engine::Implementation::schedule_expiry() {
+  if (expiry_at == kNever && !pipeline.context.hold_pool.empty()) {
+    expiry_at = pipeline.context.now + kExpiryInterval;
+  }
+}
+
+Engine::Engine(EngineConfig config, Clock& clock, Uplink& uplink, EngineObserver& observer)
+    : implementation_(
+          std::make_unique<Implementation>(std::move(config), clock, uplink, observer)) {}
+
+Engine::~Engine() = default;
+
+void Engine::apply_tables(const schema::TableUpdate& update) {
+  Pipeline& pipeline = implementation_->begin_operation();
+  pipeline.tables.apply(update, pipeline.moves);
+  pipeline.moves.forward_released_frames();
+  implementation_->complete_operation();
+}
+
+void Engine::restore_assignment(const schema::Assignment& assignment) {
+  implementation_->begin_operation();
+  implementation_->apply_assignment(assignment, !is_enabled(protocol::Safeguard::kDiskDistrust));
+  implementation_->complete_operation();
+}
+
+void Engine::set_assignment(const schema::Assignment& assignment) {
+  implementation_->begin_operation();
+  implementation_->apply_assignment(assignment, true);
+  implementation_->complete_operation();
+  implementation_->check_assignment();
+}
+
+bool Engine::is_assignment_in_effect() const { return implementation_->is_in_effect; }
+
+wire::FormatSet Engine::get_open_formats() const {
+  const Pipeline& pipeline = implementation_->pipeline;
+  const Context& context = pipeline.context;
+  return pipeline.responder.get_open_formats() | context.policy.sent_formats |
+         (implementation_->is_in_effect ? 0 : implementation_->get_recent_formats());
+}
+
+wire::FormatSet Engine::Implementation::get_recent_formats() const {
+  const Context& context = pipeline.context;
+  wire::FormatSet formats = context.policy.last_resort_formats;
+  for (wire::Format format : wire::kFormats) {
+    const auto has_lease = [&](const auto& entry) {
+      return entry.second->get_session().get_expiry(format) > context.now;
+    };
+    if (context.now - context.last_sent[format] < protocol::kSilenceDuration ||
+        std::ranges::any_of(pipeline.tables.get_peers(), has_lease)) {
+      formats |= wire::to_set(format);
+    }
+  }
+  return formats;
+}
+
+bool Engine::has_pending_moves() const { return implementation_->pipeline.moves.has_pending(); }
+
+bool Engine::has_held_frames() const {
+  return !implementation_->pipeline.context.hold_pool.empty();
+}
+
+void Engine::set_control_keys(std::vector<ControlKey> keys) {
+  if (keys.empty()) {
+    throw std::invalid_argument("an engine needs a control key");
+  }
+  implementation_->pipeline.context.config.control_keys = std::move(keys);
+}
+
+Engine::PortId Engine::attach_port(VmKey vm, Port& port) {
+  Pipeline& pipeline = implementation_->begin_operation();
+  std::vector<LocalPort*>& attached = implementation_->attached_ports;
+  LocalPort& local_port = pipeline.ports.get_or_create(vm);
+  if (local_port.device != nullptr) {
+    throw std::logic_error(fmt::format("VM {:012x} on VNI {} already has a port", vm.mac, vm.vni));
+  }
+  local_port.device = &port;
+  const auto id = static_cast<PortId>(std::ranges::find(attached, nullptr) - attached.begin());
+  attached.resize(std::max<size_t>(attached.size(), id + 1));
+  attached[id] = &local_port;
+  update_guest_state(id);
+  return id;
+}
+
+void Engine::detach_port(PortId id) {
+  LocalPort& port = *std::exchange(implementation_->attached_ports.at(id), nullptr);
+  port.device = nullptr;
+  port.is_polled = false;
+  implementation_->pipeline.ports.release(port);
+}
+
+void Engine::update_guest_state(PortId id) {
+  Pipeline& pipeline = implementation_->begin_operation();
+  const LocalPort& port = *implementation_->attached_ports.at(id);
+  if (port.vm != nullptr && port.vm->move != nullptr) {
+    pipeline.moves.on_guest_state_changed(*port.vm->move);
+  }
+  if (!port.backlog.empty()) {
+    pipeline.ports.wake();
+  }
+  implementation_->complete_operation();
+}
+
+size_t Engine::poll_port(PortId id) {
+  const size_t frame_count =
+      implementation_->pipeline.poll_port(*implementation_->attached_ports[id]);
+  implementation_->schedule_expiry();
+  return frame_count;
+}
+
+size_t Engine::poll_uplink() {
+  const size_t packet_count = implementation_->pipeline.poll_uplink();
+  implementation_->schedule_expiry();
+  return packet_count;
+}
+
+void Engine::handle_redirected_packet(const InboundPacket& packet) {
+  implementation_->begin_operation().handle_packet(packet);
+  implementation_->complete_operation();
+}
+
+Time Engine::get_next_deadline() const {
+  const Pipeline& pipeline = implementation_->pipeline;
+  const auto& timers = pipeline.schedule.timers;
+  return std::min({timers.empty() ? kNever : timers.top().first, pipeline.ports.get_retry_time(),
+                   pipeline.moves.get_deadline(), pipeline.control.get_deadline(),
+                   implementation_->expiry_at, implementation_->assignment_check_at,
+                   implementation_->resume_at});
+}
+
+void Engine::run_timers() {
+  Pipeline& pipeline = implementation_->begin_operation();
+  const Time now = pipeline.context.now;
+  if (std::exchange(implementation_->resume_at, kNever) != kNever) {
+    pipeline.moves.forward_released_frames();
+  }
+  // Before anything is sent: after a long pause, held frames may be too old to send.
+  if (now >= implementation_->expiry_at) {
+    implementation_->expiry_at = kNever;
+    pipeline.context.hold_pool.expire(now);
+  }
+  if (now >= pipeline.control.get_deadline()) {
+    pipeline.poll_uplink();
+  }
+  for (auto& timers = pipeline.schedule.timers; !timers.empty() && timers.top().first <= now;
+       timers.pop()) {
+    if (Peer* peer = pipeline.tables.find_peer(timers.top().second)) {
+      peer->on_timer(timers.top().first);
+    }
+  }
+  if (now >= pipeline.ports.get_retry_time()) {
+    pipeline.ports.retry_backlogs();
+  }
+  if (now >= pipeline.moves.get_deadline()) {
+    pipeline.moves.update();
+  }
+  implementation_->complete_operation();
+  if (now >= implementation_->assignment_check_at) {
+    implementation_->check_assignment();
+  }
+}
+
+const Counters& Engine::get_counters() const { return implementation_->pipeline.context.counters; }
+
+}  // namespace overlay::datapath

@@ -1,0 +1,70 @@
+// Engine's answers to telemetry, preflight and trace requests.
+#include "datapath/engine_implementation.h"
+
+namespace overlay::datapath {
+
+std::vector<schema::PeerReport> Engine::summarize_peers() const {
+  const Pipeline& pipeline = implementation_->begin_operation();
+  std::vector<schema::PeerReport> reports;
+  for (const auto& [address, peer] : pipeline.tables.get_peers()) {
+    if (pipeline.context.now - peer->get_session().get_last_sent() < protocol::kLeaseDuration) {
+      reports.push_back(peer->summarize());
+    }
+  }
+  return reports;
+}
+
+void Engine::start_probe(wire::Ipv4Address peer, uint32_t lane_count) {
+  if (Peer* entry = implementation_->begin_operation().tables.find_peer(peer)) {
+    entry->start_probe(lane_count);
+    implementation_->complete_operation();
+  }
+}
+
+bool Engine::is_probing(wire::Ipv4Address peer) const {
+  const Peer* entry = implementation_->pipeline.tables.find_peer(peer);
+  return entry != nullptr && entry->is_probing();
+}
+
+std::optional<schema::PeerReport> Engine::describe_peer(wire::Ipv4Address peer) const {
+  const Peer* entry = implementation_->begin_operation().tables.find_peer(peer);
+  return entry == nullptr ? std::nullopt : std::optional(entry->describe());
+}
+
+schema::TraceReport Engine::trace_frame(VmKey source, wire::Bytes frame) const {
+  const Pipeline& pipeline = implementation_->begin_operation();
+  schema::TraceReport report;
+  const auto drop = [&](Counter reason) {
+    report.set_drop_reason(std::string(kCounterInfo[reason].name));
+    return report;
+  };
+  const Vm* source_vm = pipeline.tables.find_vm(source);
+  if (source_vm == nullptr || source_vm->port == nullptr) {
+    return drop(kDropUnknownSource);
+  }
+  if (frame.size() < wire::kEthernetHeaderSize) {
+    return drop(kDropMalformed);
+  }
+  const ValidatedFrame addresses = ValidatedFrame::from_bytes(frame);
+  if (addresses.source != source.mac) {
+    return drop(kDropSpoofedSource);
+  }
+  const Vm* destination = pipeline.tables.find_vm({source.vni, addresses.destination});
+  if (destination == nullptr || destination == source_vm ||
+      (destination->peer == nullptr && destination->port == nullptr)) {
+    return drop(kDropUnknownDestination);
+  }
+  report.set_is_local(destination->peer == nullptr);
+  if (destination->peer != nullptr) {
+    report.set_lane(Peer::select_lane(wire::classify_flow(frame)));
+    report.set_outer_source_port(wire::kFirstLanePort +
+                                 pipeline.context.config.worker_index * wire::kLaneCount +
+                                 report.lane());
+    *report.mutable_peer() = destination->peer->describe();
+  }
+  report.set_is_allowed_by_policy(
+      destination->network->policy.allows(source_vm->tags, destination->tags));
+  return report.is_allowed_by_policy() ? report : drop(kDropPolicy);
+}
+
+}  // namespace overlay::datapath

@@ -1,0 +1,111 @@
+// Engine's export and import of state.
+#include <fmt/format.h>
+
+#include "datapath/engine_implementation.h"
+#include "datapath/held_frame_codec.h"
+
+namespace overlay::datapath {
+namespace {
+
+using protocol::check_state;
+using protocol::read_time;
+using protocol::write_time;
+
+constexpr uint32_t kStateVersion = 1;
+
+google::protobuf::ArenaOptions get_arena_options() {
+  google::protobuf::ArenaOptions options;
+  options.start_block_size = options.max_block_size = size_t{64} << 10;
+  return options;
+}
+
+}  // namespace
+
+std::string Engine::export_state() const {
+  const Pipeline& pipeline = implementation_->begin_operation();
+  const Context& context = pipeline.context;
+  google::protobuf::Arena arena(get_arena_options());
+  state::Engine& saved = *google::protobuf::Arena::CreateMessage<state::Engine>(&arena);
+  saved.set_version(kStateVersion);
+  saved.set_incarnation(context.config.incarnation);
+  saved.set_exported_at(write_time(context.now));
+  *saved.mutable_assignment() = implementation_->assignment;
+  saved.set_is_joined(context.policy.is_joined);
+  saved.set_open_formats(get_open_formats());
+  pipeline.responder.save(*saved.mutable_responder());
+  for (protocol::Time time : context.last_sent) {
+    saved.add_last_sent(write_time(time));
+  }
+  saved.set_last_unleased(write_time(context.last_unleased));
+  for (size_t counter = 0; counter < kCounterCount; ++counter) {
+    (*saved.mutable_counters())[std::string(kCounterInfo[counter].name)] =
+        context.counters[counter];
+  }
+
+  HeldFrameCodec codec(saved);
+  for (const auto& [address, peer] : pipeline.tables.get_peers()) {
+    if (peer->has_state()) {
+      peer->save(*saved.add_peers(), codec);
+    }
+  }
+  for (const auto& [key, port] : pipeline.ports.get_all()) {
+    state::LocalVm& saved_vm = *saved.add_local_vms();
+    saved_vm.mutable_key()->set_vni(key.vni);
+    saved_vm.mutable_key()->set_mac(key.mac);
+    saved_vm.set_is_polled(port->is_polled);
+    codec.save(port->backlog, *saved_vm.mutable_backlog());
+  }
+  pipeline.moves.save(saved, codec);
+  return saved.SerializeAsString();
+}
+
+void Engine::import_state(const std::string& state) {
+  Pipeline& pipeline = implementation_->begin_operation();
+  Context& context = pipeline.context;
+  google::protobuf::Arena arena(get_arena_options());
+  state::Engine& saved = *google::protobuf::Arena::CreateMessage<state::Engine>(&arena);
+  check_state(saved.ParseFromString(state), "encoding");
+  if (saved.version() != kStateVersion) {
+    throw std::runtime_error(fmt::format("engine state has version {}, and this build reads {}",
+                                         saved.version(), kStateVersion));
+  }
+  for (wire::Format format : wire::kFormats) {
+    if (wire::has_format(saved.open_formats() & ~context.policy.build_formats, format)) {
+      throw std::runtime_error(
+          fmt::format("{} is still open, and this build lacks it", wire::kFormatInfo[format].name));
+    }
+  }
+  check_state(saved.last_sent_size() == wire::kFormatCount, "format count");
+
+  // Replies to the predecessor's requests stay valid.
+  context.config.incarnation = saved.incarnation();
+  context.now = std::max(context.now, read_time(saved.exported_at()));
+  context.update_time();
+  std::ranges::transform(saved.last_sent(), context.last_sent.begin(), read_time);
+  context.last_unleased = read_time(saved.last_unleased());
+  for (size_t counter = 0; counter < kCounterCount; ++counter) {
+    const auto entry = saved.counters().find(std::string(kCounterInfo[counter].name));
+    context.counters[counter] = entry == saved.counters().end() ? 0 : entry->second;
+  }
+  implementation_->apply_assignment(saved.assignment(), saved.is_joined());
+  pipeline.responder.restore(saved.responder(), saved.incarnation());
+
+  HeldFrameCodec codec(context, saved);
+  for (const state::Peer& saved_peer : saved.peers()) {
+    if (Peer* peer = pipeline.tables.find_peer(saved_peer.address())) {
+      peer->restore(saved_peer, codec);
+    }
+  }
+  for (const state::LocalVm& saved_vm : saved.local_vms()) {
+    if (LocalPort* port = pipeline.ports.find({saved_vm.key().vni(), saved_vm.key().mac()})) {
+      port->is_polled = saved_vm.is_polled();
+      codec.restore(saved_vm.backlog(), port->backlog, port->key);
+    }
+  }
+  pipeline.moves.restore(saved, codec);
+  // Nothing is sent here, because the predecessor carries on if the handover fails.
+  pipeline.ports.wake();
+  implementation_->resume_at = context.now;
+}
+
+}  // namespace overlay::datapath

@@ -1,0 +1,121 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <memory>
+
+#include "datapath/counters.h"
+#include "datapath/encapsulation.h"
+#include "protocol/responder.h"
+
+namespace overlay::datapath {
+
+/// What a late too-big signal needs to know about a frame.
+struct HeaderRecord {
+  static constexpr size_t kHeadersSize = 128;
+
+  HeaderRecord* next;
+  protocol::Time sent_at;
+  /// The lane's digest after this frame.
+  uint64_t digest;
+  uint32_t vni;
+  uint16_t outer_size;
+  uint16_t frame_size;
+  /// Outer and tunnel header bytes in the smallest form that this frame may take.
+  uint16_t min_overhead;
+  std::array<uint8_t, kHeadersSize> headers;
+};
+
+/// Fixed storage for all header logs of a worker. Pages are touched only as they are first used.
+class HeaderRecordPool {
+ public:
+  static constexpr size_t kCapacity = 32768;
+
+  /// Null if every record is in use.
+  HeaderRecord* allocate() {
+    if (used_count_ == kCapacity) {
+      return nullptr;
+    }
+    return free_list_ == nullptr ? &records_[used_count_++]
+                                 : (++used_count_, std::exchange(free_list_, free_list_->next));
+  }
+
+  void free(HeaderRecord* record) {
+    record->next = std::exchange(free_list_, record);
+    --used_count_;
+  }
+
+  /// Past this point, confirmations are requested early.
+  bool is_filling() const { return used_count_ > kCapacity / 8; }
+
+ private:
+  std::unique_ptr<HeaderRecord[]> records_ =
+      std::make_unique_for_overwrite<HeaderRecord[]>(kCapacity);
+  HeaderRecord* free_list_ = nullptr;
+  size_t used_count_ = 0;
+};
+
+/// The headers of one lane's large frames, kept until their arrival is confirmed. If the path's MTU
+/// has fallen silently, they yield the too-big signals.
+///
+/// The receiver sums get_digest_weight() over the large frames that it gets and reports the sum in
+/// its replies. A sum equal to ours after some frame confirms every frame up to that one, without a
+/// probe. Other loss shifts the two sums apart, and a marker aligns them again.
+class HeaderLog {
+ public:
+  bool empty() const { return head_ == nullptr; }
+  protocol::Time get_oldest_time() const { return head_->sent_at; }
+
+  /// Returns false if an older record had to be reused, or none was available.
+  bool append(HeaderRecordPool& pool, const ValidatedFrame& frame, uint32_t vni, size_t outer_size,
+              size_t min_overhead, protocol::Time now) {
+    sent_digest_ += protocol::get_digest_weight(outer_size);
+    HeaderRecord* record = pool.allocate();
+    const bool has_capacity = record != nullptr;
+    if (!has_capacity) {
+      if (empty()) {
+        return false;
+      }
+      record = std::exchange(head_, head_->next);
+    }
+    record->sent_at = now;
+    record->digest = sent_digest_;
+    record->vni = vni;
+    record->outer_size = outer_size;
+    record->frame_size = frame.bytes.size();
+    record->min_overhead = min_overhead;
+    frame.copy_to(record->headers.data(), HeaderRecord::kHeadersSize);
+    link(record);
+    return has_capacity;
+  }
+
+  /// Frees the records that `received_digest` confirms.
+  void confirm(HeaderRecordPool& pool, uint64_t received_digest);
+  /// Settles the records before a marker sent at `marker_time`, whose round measured `path_mtu`.
+  /// Calls `on_too_big` for those that the path dropped for their size.
+  void settle(HeaderRecordPool& pool, protocol::Time marker_time, uint64_t received_digest,
+              size_t path_mtu, const std::function<void(const HeaderRecord&)>& on_too_big);
+  /// Frees the records sent before `time`, without a signal.
+  void discard_before(HeaderRecordPool& pool, protocol::Time time);
+
+  /// Moves the records of `vni` to the management VNI, where no VM can get their signals.
+  void forget_network(uint32_t vni);
+
+  void save(state::Lane& saved) const;
+  void restore(HeaderRecordPool& pool, const state::Lane& saved);
+
+ private:
+  void link(HeaderRecord* record) {
+    record->next = nullptr;
+    (empty() ? head_ : tail_->next) = record;
+    tail_ = record;
+  }
+
+  HeaderRecord* head_ = nullptr;
+  HeaderRecord* tail_ = nullptr;
+  uint64_t sent_digest_ = 0;
+  /// The receiver's digest less ours, when no frame is in flight.
+  uint64_t digest_offset_ = 0;
+};
+
+}  // namespace overlay::datapath

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "datapath/context.h"
+
+namespace overlay::datapath {
+
+/// Converts hold queues to and from a handover state. Each encapsulation is stored once.
+class HeldFrameCodec {
+ public:
+  using SavedFrames = google::protobuf::RepeatedPtrField<state::HeldFrame>;
+
+  /// For saving: adds encapsulations to `output`.
+  explicit HeldFrameCodec(state::Engine& output) : output_(&output) {}
+  /// For restoring.
+  HeldFrameCodec(Context& context, const state::Engine& input);
+
+  void save(const HoldQueue& queue, SavedFrames& saved);
+  /// `guest` is the VM that a port's backlog waits for. Other frames need an encapsulation.
+  void restore(const SavedFrames& saved, HoldQueue& queue, std::optional<VmKey> guest = {});
+
+ private:
+  state::Engine* output_ = nullptr;
+  absl::flat_hash_map<const Encapsulation*, uint32_t> source_indexes_;
+  Context* context_ = nullptr;
+  std::vector<std::shared_ptr<const Encapsulation>> sources_;
+};
+
+}  // namespace overlay::datapath

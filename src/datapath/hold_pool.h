@@ -1,0 +1,92 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <memory_resource>
+#include <vector>
+
+#include "datapath/counters.h"
+#include "datapath/encapsulation.h"
+#include "protocol/time.h"
+
+namespace overlay::datapath {
+
+/// No frame waits longer than this. It covers a round trip at the maximum packet lifetime.
+inline constexpr protocol::Duration kMaxHoldTime = std::chrono::seconds(5);
+
+/// A private copy of a frame that waits. Its bytes follow the struct.
+struct HeldFrame {
+  HeldFrame* next = nullptr;
+  protocol::Time enqueued_at;
+  /// Null for a frame that waits for a guest.
+  std::shared_ptr<const Encapsulation> encapsulation;
+  /// The VM whose share of the pool this frame uses.
+  VmKey owner;
+  /// Equal for all copies of one broadcast frame, and 0 for a unicast frame.
+  uint32_t broadcast_id = 0;
+  uint32_t size = 0;
+
+  uint8_t* data() { return reinterpret_cast<uint8_t*>(this + 1); }
+  wire::Bytes get_bytes() const { return {reinterpret_cast<const uint8_t*>(this + 1), size}; }
+};
+
+/// A FIFO of held frames. It must be cleared through its pool before it is destroyed.
+class HoldQueue {
+ public:
+  HoldQueue() = default;
+  HoldQueue(const HoldQueue&) = delete;
+  HoldQueue& operator=(const HoldQueue&) = delete;
+
+  bool empty() const { return head_ == nullptr; }
+  const HeldFrame* front() const { return head_; }
+
+ private:
+  friend class HoldPool;
+  HeldFrame* head_ = nullptr;
+  HeldFrame* tail_ = nullptr;
+  /// Position among the pool's non-empty queues.
+  uint32_t index_ = 0;
+};
+
+/// Bounds the memory of all held frames. When it is full, the VM that holds the most loses its
+/// oldest frames, so a dead peer or a stalled guest costs no other VM a frame, and costs its own VM
+/// none of those that wait one round trip for a healthy peer.
+class HoldPool {
+ public:
+  HoldPool(size_t capacity_bytes, Counters& counters);
+  ~HoldPool();
+
+  bool empty() const { return queues_.empty(); }
+
+  /// Copies a frame. The caller passes it to push() or free().
+  HeldFrame* allocate(const ValidatedFrame& frame,
+                      std::shared_ptr<const Encapsulation> encapsulation, VmKey owner,
+                      protocol::Time now);
+  void free(HeldFrame* frame);
+
+  /// May evict frames from any queue.
+  void push(HoldQueue& queue, HeldFrame* frame);
+  /// The caller passes the frame to push() or free().
+  HeldFrame* pop(HoldQueue& queue);
+
+  void clear(HoldQueue& queue, Counter reason);
+  /// Drops the matching frames of every queue.
+  void drop_if(const std::function<bool(const HeldFrame&)>& predicate, Counter reason);
+  /// Drops frames older than kMaxHoldTime, and returns unused memory.
+  void expire(protocol::Time now);
+
+ private:
+  void evict();
+  void unregister(HoldQueue& queue);
+  /// A frame that waits for a guest is dropped as port overflow, whatever `reason` is.
+  void drop(HeldFrame* frame, Counter reason);
+
+  size_t capacity_bytes_;
+  Counters& counters_;
+  size_t used_bytes_ = 0;
+  size_t peak_bytes_ = 0;
+  std::pmr::unsynchronized_pool_resource memory_;
+  std::vector<HoldQueue*> queues_;
+};
+
+}  // namespace overlay::datapath

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "datapath/context.h"
+
+namespace overlay::datapath {
+
+struct Vm;
+
+/// A local VM's side of the pipeline. It exists while the VM is in the tables or has a device.
+struct LocalPort {
+  VmKey key;
+  /// Null until the daemon attaches a device.
+  Port* device = nullptr;
+  /// Null unless the VM is local in the tables.
+  Vm* vm = nullptr;
+  /// This worker has read a frame from the device, so it is the one that polls it.
+  bool is_polled = false;
+  uint8_t staged_count = 0;
+  /// Frames that the guest has not accepted yet. They precede the staged ones.
+  HoldQueue backlog;
+  std::array<wire::Bytes, kBatchSize> staged;
+};
+
+/// Delivers frames to guests in batches. A frame that a guest cannot take yet joins its port's
+/// backlog, so delivery never blocks and a stalled guest delays no other.
+class LocalPorts {
+ public:
+  explicit LocalPorts(Context& context);
+  ~LocalPorts();
+
+  LocalPort& get_or_create(VmKey key);
+  LocalPort* find(VmKey key) const;
+  /// Destroys the port if it has neither a VM nor a device. Nothing may be staged.
+  void release(LocalPort& port);
+  const auto& get_all() const { return ports_; }
+
+  /// `frame` must stay unchanged until flush().
+  void deliver(LocalPort& port, wire::Bytes frame) {
+    if (port.staged_count == 0) {
+      staged_ports_.push_back(&port);
+    }
+    port.staged[port.staged_count++] = frame;
+    if (port.staged_count == kBatchSize) {
+      flush();
+    }
+  }
+
+  /// Copies a frame to memory that no guest can write. The copy lasts until reset_copies(), or
+  /// until the next call if the memory is full, in which case the staged frames are flushed first.
+  wire::MutableBytes copy_frame(const ValidatedFrame& frame);
+  /// Flushes, and ends the life of all copies.
+  void reset_copies();
+
+  /// Afterward, every staged frame is with its guest or in its port's backlog.
+  void flush();
+
+  /// Offers the backlogs again at once.
+  void wake();
+  protocol::Time get_retry_time() const { return retry_at_; }
+  void retry_backlogs();
+
+ private:
+  /// Returns true if the guest accepted a frame.
+  bool send_backlog(LocalPort& port);
+
+  Context& context_;
+  absl::btree_map<VmKey, std::unique_ptr<LocalPort>> ports_;
+  std::vector<LocalPort*> staged_ports_;
+  std::unique_ptr<uint8_t[]> copies_;
+  size_t copies_size_ = 0;
+  protocol::Time retry_at_ = protocol::kNever;
+  protocol::Duration retry_interval_{};
+};
+
+}  // namespace overlay::datapath

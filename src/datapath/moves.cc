@@ -1,0 +1,351 @@
+#include "datapath/moves.h"
+
+#include "datapath/held_frame_codec.h"
+
+namespace overlay::datapath {
+namespace {
+
+using namespace std::chrono_literals;
+using Phase = Move::Drain::Phase;
+
+// Drains are polled, more slowly the longer they take.
+constexpr protocol::Duration kMinPollInterval = 200us;
+constexpr protocol::Duration kMaxPollInterval = 20ms;
+
+GuestState get_guest_state(const Vm& vm) {
+  return vm.port->device == nullptr ? GuestState::kUnknown : vm.port->device->get_guest_state();
+}
+
+}  // namespace
+
+Moves::Moves(Context& context, Transmitter& transmitter, Tables& tables, EngineObserver& observer,
+             MoveForwarder& forwarder)
+    : context_(context),
+      transmitter_(transmitter),
+      tables_(tables),
+      observer_(observer),
+      forwarder_(forwarder) {}
+
+Moves::~Moves() {
+  while (!moves_.empty()) {
+    end_move(*moves_.begin()->second->vm);
+  }
+  context_.hold_pool.clear(released_, kDropUnknownDestination);
+}
+
+void Moves::on_vm_changed(Vm& vm) {
+  const bool is_retargeted = vm.previous_host != 0;
+  const wire::Ipv4Address old_host = is_retargeted ? vm.previous_host : vm.host;
+  const wire::Ipv4Address new_host = is_retargeted ? vm.host : vm.next_host;
+  if (vm.move != nullptr && (vm.move->old_host != old_host || vm.move->new_host != new_host)) {
+    if (vm.move->old_host == context_.config.address && vm.host == vm.move->new_host) {
+      relay_backlog(*vm.move);
+    }
+    end_move(vm);
+  }
+  if (new_host == 0) {
+    return;
+  }
+  if (vm.move == nullptr) {
+    vm.move = (moves_[vm.key] = std::make_unique<Move>()).get();
+    vm.move->vm = &vm;
+    vm.move->old_host = old_host;
+    vm.move->new_host = new_host;
+    vm.move->started_at = context_.now;
+  }
+  if (is_retargeted && old_host != context_.config.address) {
+    start_drain(*vm.move, vm.move->ingress);
+  }
+  if (vm.is_on_host(context_.config.address)) {
+    on_guest_state_changed(*vm.move);
+  }
+}
+
+void Moves::on_vm_removed(Vm& vm) {
+  if (vm.move != nullptr) {
+    end_move(vm);
+  }
+}
+
+void Moves::end_move(Vm& vm) {
+  for (Move::Drain* drain : {&vm.move->ingress, &vm.move->egress}) {
+    while (!drain->queue.empty()) {
+      context_.hold_pool.push(released_, context_.hold_pool.pop(drain->queue));
+    }
+  }
+  std::erase_if(jobs_, [&](const FlushJob& job) { return job.vm == vm.key; });
+  vm.move = nullptr;
+  moves_.erase(vm.key);
+}
+
+void Moves::forward_released_frames() {
+  while (!released_.empty()) {
+    HeldFrame* frame = context_.hold_pool.pop(released_);
+    forwarder_.forward_held_frame(*frame);
+    transmitter_.free_after_flush(frame);
+  }
+}
+
+void Moves::on_guest_state_changed(Move& move) {
+  if (is_relaying(move)) {
+    relay_backlog(move);
+  } else if (move.new_host == context_.config.address &&
+             get_guest_state(*move.vm) == GuestState::kAttached) {
+    on_arrival(move);
+  }
+}
+
+void Moves::on_arrival(Move& move) {
+  if (!std::exchange(move.has_arrived, true)) {
+    observer_.on_guest_arrived(move.vm->key);
+  }
+  start_drain(move, move.egress);
+}
+
+bool Moves::is_relaying(const Move& move) const {
+  return move.old_host == context_.config.address &&
+         (move.has_departed || move.vm->previous_host != 0 ||
+          get_guest_state(*move.vm) == GuestState::kDetached);
+}
+
+bool Moves::is_guest_present(const Move& move) const {
+  return move.old_host == context_.config.address
+             ? !is_relaying(move)
+             : get_guest_state(*move.vm) != GuestState::kDetached;
+}
+
+void Moves::relay_backlog(Move& move) {
+  Peer* peer = tables_.find_peer(move.new_host);
+  HoldQueue& backlog = move.vm->port->backlog;
+  while (peer != nullptr && !backlog.empty()) {
+    HeldFrame* frame = context_.hold_pool.pop(backlog);
+    const ValidatedFrame validated = ValidatedFrame::from_bytes(frame->get_bytes());
+    Vm* source = tables_.find_vm({move.vm->key.vni, validated.source});
+    // A relayed broadcast would reach the new host's other VMs a second time.
+    if (source == nullptr || validated.destination != move.vm->key.mac) {
+      ++context_.counters[kDropPortOverflow];
+      context_.hold_pool.free(frame);
+      continue;
+    }
+    ++context_.counters[kRelayed];
+    frame->encapsulation = tables_.get_encapsulation(*source);
+    frame->owner = source->key;
+    frame->enqueued_at = context_.now;
+    peer->send_held(frame);
+  }
+}
+
+void Moves::relay(Move& move, Vm& source, const ValidatedFrame& frame) {
+  Peer* peer = tables_.find_peer(move.new_host);
+  if (peer == nullptr) {
+    ++context_.counters[kDropUnknownDestination];
+    return;
+  }
+  relay_backlog(move);
+  ++context_.counters[kRelayed];
+  peer->send(tables_.get_encapsulation(source), frame);
+}
+
+bool Moves::hold_ingress(Move& move, Vm& source, const ValidatedFrame& frame) {
+  if (!move.ingress.is_running()) {
+    return false;
+  }
+  ++context_.counters[kHeld];
+  context_.hold_pool.push(move.ingress.queue,
+                          context_.hold_pool.allocate(frame, tables_.get_encapsulation(source),
+                                                      source.key, context_.now));
+  return true;
+}
+
+bool Moves::hold_egress(Move& move, const ValidatedFrame& frame) {
+  if (move.new_host != context_.config.address) {
+    return false;
+  }
+  on_arrival(move);
+  if (!move.egress.is_running()) {
+    return false;
+  }
+  ++context_.counters[kHeld];
+  context_.hold_pool.push(
+      move.egress.queue,
+      context_.hold_pool.allocate(frame, move.vm->encapsulation, move.vm->key, context_.now));
+  return true;
+}
+
+void Moves::schedule_update() { last_event_ = deadline_ = context_.now; }
+
+void Moves::start_drain(Move& move, Move::Drain& drain) {
+  if (drain.phase != Phase::kNotStarted) {
+    return;
+  }
+  // The request's time identifies the drain, so the two drains of a move need different ones.
+  context_.update_time();
+  drain.phase = &drain == &move.ingress ? Phase::kFlushing : Phase::kRequesting;
+  drain.flush = {.requested_at = context_.now};
+  drain.request_time = drain.retry_at = context_.now;
+  schedule_update();
+}
+
+void Moves::advance_drain(Move& move, Move::Drain& drain) {
+  if (!drain.is_running()) {
+    return;
+  }
+  Peer* peer = tables_.find_peer(move.old_host);
+  if (peer == nullptr || peer->is_unmanaged()) {
+    finish_drain(drain);
+    return;
+  }
+  if (drain.phase == Phase::kFlushing && peer->advance_flush(drain.flush)) {
+    drain.phase = Phase::kRequesting;
+  }
+  if (drain.phase == Phase::kRequesting && context_.now >= drain.retry_at) {
+    peer->send_move_flush(move.vm->key, &drain == &move.egress, drain.request_time, drain.cookie,
+                          drain.attempt_count);
+    drain.retry_at =
+        context_.now + peer->get_session().get_round_trip().get_timeout(drain.attempt_count++);
+  }
+}
+
+void Moves::finish_drain(Move::Drain& drain) {
+  drain.phase = Phase::kDone;
+  while (!drain.queue.empty()) {
+    context_.hold_pool.push(released_, context_.hold_pool.pop(drain.queue));
+  }
+  forward_released_frames();
+}
+
+void Moves::on_flush_reply(wire::Ipv4Address responder, const wire::ControlMessage& reply) {
+  const Vm* vm = tables_.find_vm({reply.vni, reply.mac});
+  if (vm == nullptr || vm->move == nullptr || vm->move->old_host != responder) {
+    return;
+  }
+  for (Move::Drain* drain : {&vm->move->ingress, &vm->move->egress}) {
+    if (drain->phase != Phase::kRequesting ||
+        drain->request_time != protocol::get_request_time(reply)) {
+      continue;
+    }
+    if (reply.is_granted) {
+      finish_drain(*drain);
+    } else if (reply.cookie.incarnation != drain->cookie.incarnation ||
+               reply.cookie.time_ns > drain->cookie.time_ns) {
+      // The refusal carries the cookie that the request lacked.
+      drain->cookie = reply.cookie;
+      drain->attempt_count -= std::min(drain->attempt_count, 1U);
+      drain->retry_at = context_.now;
+      schedule_update();
+    }
+  }
+}
+
+Move* Moves::find_outgoing(const wire::ControlMessage& request) const {
+  const Vm* vm = tables_.find_vm({request.vni, request.mac});
+  return vm != nullptr && vm->move != nullptr && vm->move->old_host == context_.config.address
+             ? vm->move
+             : nullptr;
+}
+
+void Moves::start_flush(Move& move, wire::Ipv4Address requester,
+                        const wire::ControlMessage& reply) {
+  for (FlushJob& job : jobs_) {
+    if (job.requester == requester && job.reply.incarnation == reply.incarnation &&
+        job.reply.nonce == reply.nonce) {
+      job.reply = reply;
+      return;
+    }
+  }
+  move.has_departed = true;
+  relay_backlog(move);
+  std::vector<Peer*> peers = {tables_.find_peer(move.new_host)};
+  if (reply.is_egress_flush) {
+    forwarder_.read_port_empty(*move.vm->port);
+    tables_.update_members(*move.vm->network);
+    std::ranges::copy_if(move.vm->network->peers, std::back_inserter(peers),
+                         [&](const Peer* peer) { return peer->may_have_frames_in_flight(); });
+  }
+  FlushJob& job = jobs_.emplace_back(FlushJob{
+      .vm = move.vm->key, .requester = requester, .reply = reply, .started_at = context_.now});
+  for (const Peer* peer : peers) {
+    if (peer != nullptr) {
+      job.peers.emplace_back(peer->get_address(), Flush{.requested_at = context_.now});
+    }
+  }
+  schedule_update();
+}
+
+bool Moves::advance_job(FlushJob& job) {
+  const wire::Ipv4Address new_host = moves_.at(job.vm)->new_host;
+  // Another peer that stays silent must not stop the VM. What was sent to it has left the underlay.
+  const bool is_overdue = context_.now - job.started_at > protocol::kSilenceDuration;
+  std::erase_if(job.peers, [&](std::pair<wire::Ipv4Address, Flush>& entry) {
+    Peer* peer = tables_.find_peer(entry.first);
+    return peer == nullptr || peer->advance_flush(entry.second) ||
+           (is_overdue && entry.first != new_host);
+  });
+  if (!job.peers.empty()) {
+    return false;
+  }
+  if (is_overdue && job.reply.is_egress_flush) {
+    context_.hold_pool.drop_if(
+        [&](const HeldFrame& frame) { return frame.encapsulation && frame.owner == job.vm; },
+        kDropHoldTimeout);
+  }
+  job.reply.is_granted = true;
+  transmitter_.add_reply(job.requester, job.reply);
+  return true;
+}
+
+bool Moves::has_pending() const {
+  return !jobs_.empty() || std::ranges::any_of(moves_, [](const auto& entry) {
+    return entry.second->ingress.is_running() || entry.second->egress.is_running();
+  });
+}
+
+void Moves::update() {
+  for (const auto& [key, move] : moves_) {
+    advance_drain(*move, move->ingress);
+    advance_drain(*move, move->egress);
+  }
+  jobs_.remove_if([&](FlushJob& job) { return advance_job(job); });
+  deadline_ = has_pending() ? context_.now + std::clamp((context_.now - last_event_) / 4,
+                                                        kMinPollInterval, kMaxPollInterval)
+                            : protocol::kNever;
+}
+
+void Moves::save(state::Engine& saved, HeldFrameCodec& codec) const {
+  for (const auto& [key, move] : moves_) {
+    state::Move& saved_move = *saved.add_moves();
+    saved_move.mutable_key()->set_vni(key.vni);
+    saved_move.mutable_key()->set_mac(key.mac);
+    saved_move.set_has_departed(move->has_departed);
+    saved_move.set_is_retargeted(move->ingress.phase == Phase::kDone);
+    saved_move.set_is_egress_released(move->egress.phase == Phase::kDone);
+    codec.save(move->ingress.queue, *saved_move.mutable_ingress());
+    codec.save(move->egress.queue, *saved_move.mutable_egress());
+  }
+}
+
+void Moves::restore(const state::Engine& saved, HeldFrameCodec& codec) {
+  for (const state::Move& saved_move : saved.moves()) {
+    const auto entry = moves_.find({saved_move.key().vni(), saved_move.key().mac()});
+    if (entry == moves_.end()) {
+      codec.restore(saved_move.ingress(), released_);
+      codec.restore(saved_move.egress(), released_);
+      continue;
+    }
+    Move& move = *entry->second;
+    move.has_departed = saved_move.has_departed();
+    const auto restore_drain = [&](Move::Drain& drain, bool is_done, const auto& frames) {
+      const bool was_running = std::exchange(drain.phase, Phase::kNotStarted) != Phase::kNotStarted;
+      codec.restore(frames, drain.queue);
+      if (is_done) {
+        drain.phase = Phase::kDone;
+      } else if (was_running || !drain.queue.empty()) {
+        start_drain(move, drain);
+      }
+    };
+    restore_drain(move.ingress, saved_move.is_retargeted(), saved_move.ingress());
+    restore_drain(move.egress, saved_move.is_egress_released(), saved_move.egress());
+  }
+}
+
+}  // namespace overlay::datapath

@@ -1,0 +1,126 @@
+// Keeps flows in order while a VM moves.
+//
+// Toward the VM: once its guest has left, the old host relays frames to the new one. A sender that
+// learns the new location holds its frames, flushes its lanes to the old host, and asks that host
+// to flush its own lanes to the new one. Then it sends directly.
+//
+// From the VM: the new host holds the guest's frames until the old host has flushed its lanes to
+// every peer in the VM's network.
+//
+// Neither step has a timeout. If the old host is dead, the controller withdraws it, after which
+// its frames are no longer accepted and nothing is left to wait for.
+#pragma once
+
+#include <list>
+
+#include "datapath/tables.h"
+
+namespace overlay::datapath {
+
+struct Move {
+  /// One exchange with the old host.
+  struct Drain {
+    enum class Phase : uint8_t { kNotStarted, kFlushing, kRequesting, kDone };
+    Phase phase = Phase::kNotStarted;
+    Flush flush;
+    protocol::Time request_time;
+    protocol::Time retry_at;
+    unsigned attempt_count = 0;
+    wire::Cookie cookie;
+    HoldQueue queue;
+
+    bool is_running() const { return phase == Phase::kFlushing || phase == Phase::kRequesting; }
+  };
+
+  Vm* vm = nullptr;
+  wire::Ipv4Address old_host = 0;
+  wire::Ipv4Address new_host = 0;
+  protocol::Time started_at;
+  /// On the old host: another host has asked for a flush, so the guest has left for good.
+  bool has_departed = false;
+  /// On the new host.
+  bool has_arrived = false;
+  /// Frames from this host's VMs to the moving VM.
+  Drain ingress;
+  /// On the new host: frames from the moving VM.
+  Drain egress;
+};
+
+/// What Moves needs from the pipeline.
+class MoveForwarder {
+ public:
+  virtual ~MoveForwarder() = default;
+  /// Routes a frame that a local VM sent earlier.
+  virtual void forward_held_frame(const HeldFrame& frame) = 0;
+  /// Forwards what the guest left in its port.
+  virtual void read_port_empty(LocalPort& port) = 0;
+};
+
+class Moves final : public VmListener {
+ public:
+  Moves(Context& context, Transmitter& transmitter, Tables& tables, EngineObserver& observer,
+        MoveForwarder& forwarder);
+  ~Moves() override;
+
+  void on_vm_changed(Vm& vm) override;
+  void on_vm_removed(Vm& vm) override;
+  /// Call after Tables::apply().
+  void forward_released_frames();
+  void on_guest_state_changed(Move& move);
+
+  /// True if this is the old host and the guest has left it.
+  bool is_relaying(const Move& move) const;
+  /// True if the guest should get a broadcast here. Both hosts receive it.
+  bool is_guest_present(const Move& move) const;
+  /// Sends a frame for the moving VM on to its new host.
+  void relay(Move& move, Vm& source, const ValidatedFrame& frame);
+  /// Returns false if the frame needs no holding.
+  bool hold_ingress(Move& move, Vm& source, const ValidatedFrame& frame);
+  bool hold_egress(Move& move, const ValidatedFrame& frame);
+
+  /// The move that `request` is about, if this is its old host.
+  Move* find_outgoing(const wire::ControlMessage& request) const;
+  /// Sends `reply`, granted, once the frames that `requester` must wait for have been delivered.
+  void start_flush(Move& move, wire::Ipv4Address requester, const wire::ControlMessage& reply);
+  void on_flush_reply(wire::Ipv4Address responder, const wire::ControlMessage& reply);
+
+  bool has_pending() const;
+  protocol::Time get_deadline() const { return deadline_; }
+  void update();
+
+  void save(state::Engine& saved, HeldFrameCodec& codec) const;
+  void restore(const state::Engine& saved, HeldFrameCodec& codec);
+
+ private:
+  struct FlushJob {
+    VmKey vm;
+    wire::Ipv4Address requester;
+    wire::ControlMessage reply;
+    protocol::Time started_at;
+    /// Peers that are not flushed yet.
+    std::vector<std::pair<wire::Ipv4Address, Flush>> peers;
+  };
+
+  void schedule_update();
+  void end_move(Vm& vm);
+  void relay_backlog(Move& move);
+  void on_arrival(Move& move);
+  void start_drain(Move& move, Move::Drain& drain);
+  void advance_drain(Move& move, Move::Drain& drain);
+  void finish_drain(Move::Drain& drain);
+  bool advance_job(FlushJob& job);
+
+  Context& context_;
+  Transmitter& transmitter_;
+  Tables& tables_;
+  EngineObserver& observer_;
+  MoveForwarder& forwarder_;
+  absl::btree_map<VmKey, std::unique_ptr<Move>> moves_;
+  std::list<FlushJob> jobs_;
+  /// Frames of ended moves. They are forwarded once the table update is complete.
+  HoldQueue released_;
+  protocol::Time deadline_ = protocol::kNever;
+  protocol::Time last_event_;
+};
+
+}  // namespace overlay::datapath

@@ -1,0 +1,497 @@
+#include "datapath/peer.h"
+
+#include <bit>
+
+namespace overlay::datapath {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::Duration;
+using protocol::kNever;
+using protocol::Lane;
+using protocol::Time;
+using wire::kLaneCount;
+using wire::MessageType;
+
+/// A busy peer is asked for a reply after this many frames, which is how a filtered port is
+/// noticed.
+constexpr uint16_t kHeartbeatFrameCount = 256;
+/// Large frames are confirmed after this many, or after this long, whichever is first. The delay
+/// leaves time to measure the path and still signal within 2 s.
+constexpr uint32_t kConfirmationFrameCount = 512;
+constexpr uint32_t kEarlyConfirmationFrameCount = 32;
+constexpr Duration kConfirmationDelay = 1200ms;
+constexpr Duration kMinHintInterval = 20ms;
+constexpr Duration kProbeTimeout = 2s;
+
+}  // namespace
+
+Peer::Peer(Context& context, Transmitter& transmitter, PeerSchedule& schedule,
+           wire::Ipv4Address address)
+    : context_(context),
+      transmitter_(transmitter),
+      address_(address),
+      heartbeat_countdown_(kHeartbeatFrameCount),
+      schedule_(schedule),
+      session_(context.now) {
+  reset_lanes(context.now);
+}
+
+void Peer::reset_lanes(Time created_at) {
+  created_at_ = created_at;
+  for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
+    lanes_[lane].lane.initialize(lane, created_at);
+  }
+}
+
+Peer::~Peer() {
+  for (LaneState& state : lanes_) {
+    context_.hold_pool.clear(state.queue, kDropUnknownDestination);
+    state.header_log.discard_before(context_.header_records, kNever);
+  }
+}
+
+void Peer::configure(const schema::Host& host) {
+  is_unmanaged_ = host.unmanaged();
+  stock_mtu_ = host.underlay_mtu() == 0
+                   ? context_.get_link_mtu()
+                   : std::clamp<uint32_t>(host.underlay_mtu(), 576, context_.get_link_mtu());
+  apply_policy();
+}
+
+void Peer::apply_policy() {
+  session_.configure(context_.policy, is_unmanaged_, context_.now);
+  may_be_stock_ = session_.may_be_stock();
+  attention_times_.fill(protocol::kDistantPast);
+  if (session_.has_any_lease(context_.now) || timer_deadline_ != kNever) {
+    schedule_now();
+  }
+}
+
+void Peer::schedule_now() {
+  if (!is_ready_) {
+    is_ready_ = true;
+    schedule_.ready.push_back(address_);
+  }
+}
+
+void Peer::on_timer(Time deadline) {
+  if (deadline == timer_deadline_) {
+    timer_deadline_ = kNever;
+    schedule_now();
+  }
+}
+
+void Peer::enqueue(uint8_t lane, HeldFrame* frame) {
+  // Behind other held frames, this one changes nothing that service() acts on.
+  if (lanes_[lane].queue.empty()) {
+    schedule_now();
+  }
+  admissions_[lane].max_outer_size = 0;
+  context_.hold_pool.push(lanes_[lane].queue, frame);
+}
+
+void Peer::send_held(HeldFrame* frame) {
+  enqueue(select_lane(wire::classify_flow(frame->get_bytes())), frame);
+}
+
+void Peer::on_batch_sent() {
+  const Time now = context_.now;
+  for (; unstamped_lanes_ != 0; unstamped_lanes_ &= unstamped_lanes_ - 1) {
+    Lane& lane = lanes_[std::countr_zero(unstamped_lanes_)].lane;
+    lane.on_sent(now);
+    session_.on_sent(lane.get_format(), now);
+    context_.last_sent[lane.get_format()] = now;
+  }
+  if (session_.is_stock()) {
+    context_.last_unleased = now;
+  }
+}
+
+void Peer::log_large_frame(uint8_t lane, const Encapsulation& encapsulation,
+                           const ValidatedFrame& frame, size_t outer_size) {
+  if (session_.is_stock()) {
+    return;
+  }
+  const wire::Format format = admissions_[lane].format;
+  const PrebuiltHeader& smallest =
+      (encapsulation.may_omit_tags ? encapsulation.untagged : encapsulation.tagged)[format];
+  HeaderLog& log = lanes_[lane].header_log;
+  if (log.empty() && timer_deadline_ > context_.now + kConfirmationDelay) {
+    schedule_now();
+  }
+  if (!log.append(context_.header_records, frame, encapsulation.source.vni, outer_size,
+                  wire::kOuterHeaderSize + smallest.size, context_.now)) {
+    ++context_.counters[kHeaderLogOverflow];
+  }
+  if (++large_frames_since_request_ >= (context_.header_records.is_filling()
+                                            ? kEarlyConfirmationFrameCount
+                                            : kConfirmationFrameCount)) {
+    large_frames_since_request_ = 0;
+    session_.request_lease(format);
+    schedule_now();
+  }
+}
+
+void Peer::on_heartbeat_due(wire::Format format) {
+  heartbeat_countdown_ = kHeartbeatFrameCount;
+  if (session_.request_heartbeat(format, context_.now)) {
+    schedule_now();
+  }
+}
+
+void Peer::on_stock_traffic() {
+  if (session_.on_stock_traffic(context_.now)) {
+    schedule_now();
+  }
+}
+
+void Peer::on_agent_message() {
+  const bool was_stock = session_.is_stock();
+  session_.on_agent_message();
+  may_be_stock_ = false;
+  if (was_stock != session_.is_stock()) {
+    schedule_now();
+  }
+}
+
+void Peer::send_request(const wire::ControlMessage& request, wire::Format via) {
+  wire::ControlMessage message = request;
+  message.incarnation = context_.config.incarnation;
+  message.worker = context_.config.worker_index;
+  if (message.type == MessageType::kLeaseRequest) {
+    heartbeat_countdown_ = kHeartbeatFrameCount;
+    large_frames_since_request_ = 0;
+  }
+  transmitter_.add_control_message(address_, message.lane, via, message);
+}
+
+void Peer::send_move_flush(VmKey vm, bool is_egress, Time request_time, const wire::Cookie& cookie,
+                           unsigned attempt) {
+  auto format = static_cast<wire::Format>((session_.get_target() + attempt) % wire::kFormatCount);
+  if (!wire::has_format(context_.policy.build_formats, format)) {
+    format = static_cast<wire::Format>(std::countr_zero(context_.policy.build_formats));
+  }
+  wire::ControlMessage request =
+      session_.make_request(MessageType::kMoveFlushRequest, format,
+                            attempt / wire::kFormatCount % kLaneCount, request_time, attempt / 3);
+  request.cookie = cookie;
+  request.vni = vm.vni;
+  request.mac = vm.mac;
+  request.is_egress_flush = is_egress;
+  send_request(request, format);
+}
+
+void Peer::send_stage_notices() {
+  for (uint8_t worker = 0; worker < inbound_.workers.size(); ++worker) {
+    const auto& last_heard = inbound_.workers[worker].last_heard;
+    const auto newest = std::ranges::max_element(last_heard);
+    const auto format = static_cast<wire::Format>(newest - last_heard.begin());
+    if (context_.now - *newest < protocol::kLeaseDuration) {
+      const bool is_linked = wire::has_format(context_.policy.build_formats, format);
+      transmitter_.add_control_message(address_, 0, is_linked ? format : session_.get_target(),
+                                       {.type = MessageType::kStageNotice, .worker = worker});
+    }
+  }
+}
+
+void Peer::on_reply(const wire::ControlMessage& reply) {
+  switch (reply.type) {
+    case MessageType::kLeaseReply:
+      on_lease_reply(reply);
+      break;
+    case MessageType::kMarkerReply:
+      on_marker_reply(reply);
+      break;
+    case MessageType::kFenceReply:
+      context_.counters[kFences] += session_.on_fence_reply(reply) ? 1 : 0;
+      break;
+    default:
+      session_.on_stage_notice(context_.now);
+      break;
+  }
+  // A probe's reply only adds to its round.
+  if (reply.probe_size == 0) {
+    schedule_now();
+  }
+}
+
+void Peer::on_lease_reply(const wire::ControlMessage& reply) {
+  session_.on_reply(reply);
+  session_.on_lease_reply(reply, context_.now);
+  // A frame this much older than the request is not merely on a slower path.
+  const Time overdue_before =
+      protocol::get_request_time(reply) - session_.get_round_trip().get_timeout(0);
+  for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
+    LaneState& state = lanes_[lane];
+    state.header_log.confirm(context_.header_records, reply.lane_digests[lane]);
+    if (!state.header_log.empty() && state.header_log.get_oldest_time() < overdue_before) {
+      state.lane.start_mtu_check(state.lane.get_format());
+    }
+  }
+}
+
+void Peer::on_marker_reply(const wire::ControlMessage& reply) {
+  session_.on_reply(reply);
+  LaneState& state = lanes_[reply.lane];
+  const Lane::RoundResult result =
+      state.lane.on_marker_reply(reply, session_, context_.get_link_mtu(), context_.now);
+  if (result == Lane::RoundResult::kNone || reply.format != state.lane.get_format()) {
+    return;
+  }
+  const uint64_t digest = reply.lane_digests[reply.lane];
+  state.header_log.confirm(context_.header_records, digest);
+  if (result != Lane::RoundResult::kMeasured) {
+    return;
+  }
+  const uint16_t mtu = state.lane.get_mtu(reply.format).get_limit();
+  state.header_log.settle(
+      context_.header_records, protocol::get_request_time(reply), digest, mtu,
+      [&](const HeaderRecord& record) {
+        ++context_.counters[kTooBigLate];
+        context_.too_big_signals.push_back(
+            {.vni = record.vni,
+             .headers = {record.headers.begin(), record.headers.end()},
+             .frame_size = record.frame_size,
+             .max_frame_size = static_cast<uint32_t>(mtu - record.min_overhead)});
+      });
+}
+
+void Peer::on_uplink_error(const UplinkError& error,
+                           const std::optional<wire::ControlMessage>& request) {
+  if (error.kind == UplinkError::Kind::kTooBig) {
+    LaneState& state = lanes_[error.lane % kLaneCount];
+    if (!state.header_log.empty() && error.format == state.lane.get_format() &&
+        context_.now - state.lane.get_mtu(error.format).get_measured_at() > kMinHintInterval) {
+      state.lane.start_mtu_check(error.format);
+      schedule_now();
+    }
+  } else if (request && request->type == MessageType::kLeaseRequest) {
+    session_.on_port_unreachable(*request, context_.now);
+    schedule_now();
+  } else if (session_.request_heartbeat(error.format, context_.now)) {
+    schedule_now();
+  }
+}
+
+protocol::LaneDemand Peer::get_demand(uint8_t lane) const {
+  return {.has_held_frames = !lanes_[lane].queue.empty(),
+          .has_unconfirmed_frames = !lanes_[lane].header_log.empty(),
+          .is_probed = lane < probed_lane_count_,
+          .flush_time = flush_time_};
+}
+
+uint16_t Peer::get_size_limit(uint8_t lane) const {
+  const Lane& state = lanes_[lane].lane;
+  return session_.is_stock() ? stock_mtu_ : state.get_mtu(state.get_format()).get_limit();
+}
+
+Lane::Fit Peer::check_size(uint8_t lane, size_t outer_size) {
+  if (session_.is_stock()) {
+    return outer_size <= stock_mtu_ ? Lane::Fit::kFits : Lane::Fit::kTooBig;
+  }
+  return lanes_[lane].lane.check_size(outer_size, context_.now);
+}
+
+void Peer::release_frames(uint8_t lane) {
+  LaneState& state = lanes_[lane];
+  const wire::Format format = state.lane.get_format();
+  admissions_[lane].format = format;
+  while (!state.queue.empty() && state.lane.can_send(session_, context_.now)) {
+    const HeldFrame& head = *state.queue.front();
+    const Encapsulation& encapsulation = *head.encapsulation;
+    const auto check_header = [&](const PrebuiltHeader& header) {
+      return check_size(lane, wire::kOuterHeaderSize + header.size + head.size);
+    };
+    const bool accepts_tags = encapsulation.tags.size() <= session_.get_max_tag_count();
+    const PrebuiltHeader* header =
+        &(accepts_tags ? encapsulation.tagged : encapsulation.untagged)[format];
+    Lane::Fit fit = check_header(*header);
+    if (fit == Lane::Fit::kTooBig && encapsulation.may_omit_tags) {
+      header = &encapsulation.untagged[format];
+      fit = check_header(*header);
+      context_.counters[kTagsOmitted] += fit == Lane::Fit::kFits ? 1 : 0;
+    }
+    if (fit == Lane::Fit::kUnknown) {
+      return;
+    }
+    session_.on_lease_used(format, context_.now);
+    HeldFrame* frame = context_.hold_pool.pop(state.queue);
+    if (fit == Lane::Fit::kFits) {
+      transmit(lane, encapsulation, *header, ValidatedFrame::from_bytes(frame->get_bytes()),
+               wire::classify_flow(frame->get_bytes()).ecn);
+    } else {
+      handle_oversize_frame(lane, *frame, *header);
+    }
+    transmitter_.free_after_flush(frame);
+  }
+}
+
+void Peer::handle_oversize_frame(uint8_t lane, const HeldFrame& frame,
+                                 const PrebuiltHeader& header) {
+  const wire::Bytes bytes = frame.get_bytes();
+  const uint32_t max_frame_size = get_size_limit(lane) - wire::kOuterHeaderSize - header.size;
+  if (wire::is_fragmentable(bytes)) {
+    ++context_.counters[kFragmented];
+    const uint8_t ecn = wire::classify_flow(bytes).ecn;
+    wire::fragment_ipv4(bytes, max_frame_size, [&](wire::Bytes fragment) {
+      HeldFrame* copy = context_.hold_pool.allocate(ValidatedFrame::from_bytes(fragment), nullptr,
+                                                    frame.owner, context_.now);
+      transmit(lane, *frame.encapsulation, header, ValidatedFrame::from_bytes(copy->get_bytes()),
+               ecn);
+      transmitter_.free_after_flush(copy);
+    });
+    return;
+  }
+  if (frame.broadcast_id != 0 && std::exchange(context_.last_signalled_broadcast_id,
+                                               frame.broadcast_id) == frame.broadcast_id) {
+    return;
+  }
+  ++context_.counters[kTooBig];
+  const wire::Bytes quoted = bytes.first(std::min(bytes.size(), wire::kMaxTooBigReplySize));
+  context_.too_big_signals.push_back({.vni = frame.encapsulation->source.vni,
+                                      .headers = {quoted.begin(), quoted.end()},
+                                      .frame_size = frame.size,
+                                      .max_frame_size = max_frame_size});
+}
+
+Time Peer::request_confirmation(uint8_t lane) {
+  LaneState& state = lanes_[lane];
+  if (state.header_log.empty()) {
+    return kNever;
+  }
+  const Time oldest = state.header_log.get_oldest_time();
+  if (context_.now < oldest + kConfirmationDelay) {
+    return oldest + kConfirmationDelay;
+  }
+  if (!state.lane.get_mtu(state.lane.get_format()).needs_round()) {
+    session_.request_lease(state.lane.get_format());
+  }
+  return oldest + kMaxHoldTime + Duration(1);
+}
+
+void Peer::service() {
+  is_ready_ = false;
+  // Lane decisions need true last-sent times.
+  if (unstamped_lanes_ != 0) {
+    transmitter_.flush();
+  }
+  context_.counters[kFallbacks] += session_.update(context_.now) ? 1 : 0;
+  if (context_.now >= probe_started_at_ + kProbeTimeout) {
+    probed_lane_count_ = 0;
+  }
+  wire::FormatSet used_formats = 0;
+  for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
+    LaneState& state = lanes_[lane];
+    // Frames on a path that does not answer were not lost for their size.
+    const wire::Format format = state.lane.get_format();
+    const bool is_path_dead = session_.is_unreachable(format) || !session_.can_mark(format);
+    state.header_log.discard_before(context_.header_records,
+                                    is_path_dead ? kNever : context_.now - kMaxHoldTime);
+    context_.counters[kLaneSwitches] +=
+        state.lane.select_format(session_, get_demand(lane), context_.now) ? 1 : 0;
+    used_formats |= wire::to_set(state.lane.get_format());
+    release_frames(lane);
+  }
+  session_.retain_leases(used_formats);
+  if (unstamped_lanes_ != 0) {
+    transmitter_.flush();
+  }
+
+  // Requests are stamped later than every frame before them.
+  context_.update_time();
+  const Time now = context_.now;
+  Time deadline = probed_lane_count_ != 0 ? probe_started_at_ + kProbeTimeout : kNever;
+  bool is_active = now - session_.get_last_sent() < protocol::kLeaseDuration;
+  if (now - flush_time_ > kMaxHoldTime) {
+    flush_time_ = protocol::kDistantPast;
+  }
+  for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
+    const protocol::LaneDemand demand = get_demand(lane);
+    Lane& state = lanes_[lane].lane;
+    deadline =
+        std::min({deadline, request_confirmation(lane),
+                  state.send_markers(session_, demand, context_.get_link_mtu(), now, *this)});
+    is_active |= demand.has_held_frames || demand.has_unconfirmed_frames || demand.is_probed ||
+                 !state.is_flushed(session_, flush_time_);
+  }
+  deadline = std::min(deadline, session_.send_requests(now, is_active, has_held_frames(), *this));
+  // A lane that waits for a switch falls back to the target when its old lease ends.
+  for (wire::Format format : wire::kFormats) {
+    if (has_held_frames() && session_.get_expiry(format) > now) {
+      deadline = std::min(deadline, session_.get_expiry(format));
+    }
+  }
+  update_admissions();
+  if (deadline < timer_deadline_) {
+    timer_deadline_ = deadline;
+    schedule_.timers.emplace(deadline, address_);
+  }
+}
+
+void Peer::update_admissions() {
+  for (wire::Format format : wire::kFormats) {
+    attention_times_[format] = session_.get_attention_time(format);
+  }
+  const bool accepts_all_tags = session_.get_max_tag_count() >= wire::kMaxTagCount;
+  for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
+    const LaneState& state = lanes_[lane];
+    const bool is_open =
+        accepts_all_tags && state.queue.empty() && state.lane.can_send(session_, context_.now);
+    admissions_[lane] = {.max_outer_size = is_open ? get_size_limit(lane) : uint16_t{0},
+                         .format = state.lane.get_format()};
+  }
+}
+
+bool Peer::has_held_frames() const {
+  return std::ranges::any_of(lanes_, [](const LaneState& state) { return !state.queue.empty(); });
+}
+
+bool Peer::may_have_frames_in_flight() const {
+  const Time last_sent = std::max(session_.get_last_sent(), created_at_);
+  return has_held_frames() || context_.now - last_sent < protocol::kSilenceDuration;
+}
+
+void Peer::forget_network(uint32_t vni) {
+  if (context_.now - session_.get_last_sent() <= kMaxHoldTime) {
+    for (LaneState& state : lanes_) {
+      state.header_log.forget_network(vni);
+    }
+  }
+}
+
+bool Peer::advance_flush(Flush& flush) {
+  if (flush.sent_at == kNever) {
+    const auto holds_earlier_frame = [&](const LaneState& state) {
+      return !state.queue.empty() && state.queue.front()->enqueued_at <= flush.requested_at;
+    };
+    if (std::ranges::any_of(lanes_, holds_earlier_frame)) {
+      return false;
+    }
+    transmitter_.flush();
+    flush.sent_at = context_.now;
+  }
+  // A stock host acknowledges nothing.
+  const bool is_flushed =
+      session_.is_stock() || std::ranges::all_of(lanes_, [&](const LaneState& state) {
+        return state.lane.is_flushed(session_, flush.sent_at);
+      });
+  if (!is_flushed && flush_time_ < flush.sent_at) {
+    flush_time_ = context_.now;
+    schedule_now();
+  }
+  return is_flushed;
+}
+
+void Peer::start_probe(uint32_t lane_count) {
+  probed_lane_count_ = lane_count == 0 ? kLaneCount : std::min<size_t>(lane_count, kLaneCount);
+  probe_started_at_ = context_.now;
+  for (wire::Format format : wire::kFormats) {
+    for (uint8_t lane = 0; lane < probed_lane_count_; ++lane) {
+      lanes_[lane].lane.start_mtu_check(format);
+    }
+  }
+  schedule_now();
+}
+
+}  // namespace overlay::datapath

@@ -1,0 +1,203 @@
+#pragma once
+
+#include <queue>
+
+#include "datapath/transmitter.h"
+#include "protocol/lane.h"
+#include "protocol/responder.h"
+#include "wire/inner_frame.h"
+
+namespace overlay::datapath {
+
+class HeldFrameCodec;
+
+/// Peers whose service() is due now or later. Entries name peers by address, so they can outlive
+/// them.
+struct PeerSchedule {
+  using Timer = std::pair<protocol::Time, wire::Ipv4Address>;
+  std::vector<wire::Ipv4Address> ready;
+  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers;
+};
+
+/// Proves that every frame given to a peer before some time has been delivered.
+struct Flush {
+  protocol::Time requested_at;
+  /// When the last of those frames had left the hold queues.
+  protocol::Time sent_at = protocol::kNever;
+};
+
+/// The frames toward one host. send() is the fast path: two comparisons admit a frame. Any other
+/// frame joins its lane's hold queue, and service() decides its fate with the protocol state.
+class Peer final : private protocol::RequestSink {
+ public:
+  Peer(Context& context, Transmitter& transmitter, PeerSchedule& schedule,
+       wire::Ipv4Address address);
+  ~Peer() override;
+
+  /// Call when the host's entry or the context's policy changes.
+  void configure(const schema::Host& host);
+  void apply_policy();
+
+  wire::Ipv4Address get_address() const { return address_; }
+  bool is_unmanaged() const { return is_unmanaged_; }
+  protocol::InboundPeer& get_inbound() { return inbound_; }
+  const protocol::PeerSession& get_session() const { return session_; }
+
+  static uint8_t select_lane(const wire::FlowInfo& flow) { return flow.hash % wire::kLaneCount; }
+
+  void send(const std::shared_ptr<const Encapsulation>& encapsulation, const ValidatedFrame& frame,
+            uint32_t broadcast_id = 0) {
+    const wire::FlowInfo flow = wire::classify_flow(frame.bytes);
+    const uint8_t lane = select_lane(flow);
+    const Admission admission = admissions_[lane];
+    const PrebuiltHeader& header = encapsulation->tagged[admission.format];
+    if (wire::kOuterHeaderSize + header.size + frame.bytes.size() <= admission.max_outer_size &&
+        context_.now < attention_times_[admission.format]) [[likely]] {
+      transmit(lane, *encapsulation, header, frame, flow.ecn);
+    } else {
+      HeldFrame* held =
+          context_.hold_pool.allocate(frame, encapsulation, encapsulation->source, context_.now);
+      held->broadcast_id = broadcast_id;
+      ++context_.counters[kHeld];
+      enqueue(lane, held);
+    }
+  }
+
+  /// Takes a frame that has waited elsewhere. It has an encapsulation.
+  void send_held(HeldFrame* frame);
+
+  /// Accounts for a tenant packet from the peer. Returns false if its format is fenced.
+  bool on_frame_received(const InboundPacket& packet) {
+    const uint16_t lane = packet.source_port - wire::kFirstLanePort;
+    if (may_be_stock_ && packet.format == wire::kVxlan) [[unlikely]] {
+      on_stock_traffic();
+    }
+    if (lane / wire::kLaneCount >= inbound_.workers.size()) {
+      return true;
+    }
+    protocol::InboundLanes& lanes = inbound_.workers[lane / wire::kLaneCount];
+    if (wire::has_format(lanes.fenced_formats, packet.format)) {
+      return false;
+    }
+    const size_t outer_size = wire::kOuterHeaderSize + packet.payload.size();
+    if (outer_size > protocol::kBasePathMtu) {
+      lanes.digests[lane % wire::kLaneCount] += protocol::get_digest_weight(outer_size);
+    }
+    return true;
+  }
+
+  void on_batch_sent();
+  void on_agent_message();
+  /// Takes a lease, marker or fence reply to this worker, or a stage notice.
+  void on_reply(const wire::ControlMessage& reply);
+  /// `request` is the quoted message if it is ours and authentic. Otherwise the error is a hint.
+  void on_uplink_error(const UplinkError& error,
+                       const std::optional<wire::ControlMessage>& request);
+  /// Tells the peer's recent senders to ask again, because the offered formats changed.
+  void send_stage_notices();
+  /// Sends a move flush request on a path that works. Each `attempt` tries another.
+  void send_move_flush(VmKey vm, bool is_egress, protocol::Time request_time,
+                       const wire::Cookie& cookie, unsigned attempt);
+
+  /// Runs the protocol, releases held frames and schedules the next call.
+  void service();
+  /// Schedules service() unless an earlier timer has replaced this one.
+  void on_timer(protocol::Time deadline);
+
+  /// Call until it returns true.
+  bool advance_flush(Flush& flush);
+  bool has_held_frames() const;
+  bool may_have_frames_in_flight() const;
+  /// Keeps the frames of a deleted network from causing signals on a successor with its VNI.
+  void forget_network(uint32_t vni);
+
+  void start_probe(uint32_t lane_count);
+  bool is_probing() const;
+  schema::PeerReport summarize() const;
+  schema::PeerReport describe() const;
+
+  /// False if the peer is as a restart would leave it.
+  bool has_state() const;
+  void save(state::Peer& saved, HeldFrameCodec& codec) const;
+  void restore(const state::Peer& saved, HeldFrameCodec& codec);
+
+ private:
+  /// What send() may do on a lane without service().
+  struct Admission {
+    /// 0 while the lane is blocked or has held frames.
+    uint16_t max_outer_size = 0;
+    wire::Format format = wire::kVxlan;
+  };
+
+  struct LaneState {
+    HeaderLog header_log;
+    HoldQueue queue;
+    protocol::Lane lane;
+  };
+
+  void transmit(uint8_t lane, const Encapsulation& encapsulation, const PrebuiltHeader& header,
+                const ValidatedFrame& frame, uint8_t ecn) {
+    const wire::Format format = admissions_[lane].format;
+    transmitter_.add_frame(address_, lane, format, header, frame, ecn);
+    if (unstamped_lanes_ == 0) {
+      transmitter_.notify_after_flush(*this);
+    }
+    unstamped_lanes_ |= 1U << lane;
+    const size_t outer_size = wire::kOuterHeaderSize + header.size + frame.bytes.size();
+    if (outer_size > protocol::kBasePathMtu) {
+      log_large_frame(lane, encapsulation, frame, outer_size);
+    }
+    if (--heartbeat_countdown_ == 0) [[unlikely]] {
+      on_heartbeat_due(format);
+    }
+    transmitter_.flush_if_full();
+  }
+
+  void send_request(const wire::ControlMessage& request, wire::Format via) override;
+  void reset_lanes(protocol::Time created_at);
+  void schedule_now();
+  void enqueue(uint8_t lane, HeldFrame* frame);
+  void log_large_frame(uint8_t lane, const Encapsulation& encapsulation,
+                       const ValidatedFrame& frame, size_t outer_size);
+  void on_heartbeat_due(wire::Format format);
+  void on_stock_traffic();
+  void on_lease_reply(const wire::ControlMessage& reply);
+  void on_marker_reply(const wire::ControlMessage& reply);
+  protocol::LaneDemand get_demand(uint8_t lane) const;
+  /// The MTU of the lane's current path, or a lower bound.
+  uint16_t get_size_limit(uint8_t lane) const;
+  protocol::Lane::Fit check_size(uint8_t lane, size_t outer_size);
+  /// Sends, fragments or refuses the frames at the head of a lane, until one has to wait.
+  void release_frames(uint8_t lane);
+  void handle_oversize_frame(uint8_t lane, const HeldFrame& frame, const PrebuiltHeader& header);
+  /// Returns when the lane's unconfirmed frames next need attention.
+  protocol::Time request_confirmation(uint8_t lane);
+  void update_admissions();
+
+  // Read for every frame.
+  Context& context_;
+  Transmitter& transmitter_;
+  wire::Ipv4Address address_;
+  uint16_t heartbeat_countdown_;
+  /// Lanes with a frame in the transmitter's current batch.
+  uint16_t unstamped_lanes_ = 0;
+  std::array<protocol::Time, wire::kFormatCount> attention_times_ = {};
+  std::array<Admission, wire::kLaneCount> admissions_;
+  protocol::InboundPeer inbound_;
+  bool may_be_stock_ = false;
+
+  bool is_unmanaged_ = false;
+  bool is_ready_ = false;
+  uint8_t probed_lane_count_ = 0;
+  uint16_t stock_mtu_ = 0;
+  uint32_t large_frames_since_request_ = 0;
+  PeerSchedule& schedule_;
+  protocol::Time created_at_;
+  protocol::Time timer_deadline_ = protocol::kNever;
+  protocol::Time flush_time_ = protocol::kDistantPast;
+  protocol::Time probe_started_at_ = protocol::kDistantPast;
+  protocol::PeerSession session_;
+  std::array<LaneState, wire::kLaneCount> lanes_;
+};
+
+}  // namespace overlay::datapath

@@ -1,0 +1,52 @@
+// Peer's part of a handover.
+#include "datapath/held_frame_codec.h"
+#include "datapath/peer.h"
+
+namespace overlay::datapath {
+
+bool Peer::has_state() const {
+  const auto is_recent = [&](protocol::Time time) {
+    return context_.now - time < protocol::kFormatCloseDelay;
+  };
+  const auto has_recent_request = [&](const protocol::InboundLanes& lanes) {
+    return std::ranges::any_of(lanes.last_heard, is_recent);
+  };
+  return has_held_frames() || is_recent(session_.get_last_sent()) ||
+         std::ranges::any_of(inbound_.workers, has_recent_request);
+}
+
+void Peer::save(state::Peer& saved, HeldFrameCodec& codec) const {
+  saved.set_address(address_);
+  saved.set_created_at(protocol::write_time(created_at_));
+  session_.save(*saved.mutable_session());
+  inbound_.save(saved);
+  for (const LaneState& state : lanes_) {
+    if (state.lane.has_state() || !state.queue.empty()) {
+      state::Lane& saved_lane = *saved.add_lanes();
+      state.lane.save(saved_lane);
+      state.header_log.save(saved_lane);
+      codec.save(state.queue, *saved_lane.mutable_frames());
+    }
+  }
+}
+
+void Peer::restore(const state::Peer& saved, HeldFrameCodec& codec) {
+  reset_lanes(protocol::read_time(saved.created_at()));
+  session_.restore(saved.session());
+  inbound_.restore(saved);
+  bool needs_service = false;
+  for (const state::Lane& saved_lane : saved.lanes()) {
+    protocol::check_state(saved_lane.index() < wire::kLaneCount, "lane index");
+    LaneState& state = lanes_[saved_lane.index()];
+    state.lane.restore(saved_lane, context_.get_link_mtu());
+    state.header_log.restore(context_.header_records, saved_lane);
+    codec.restore(saved_lane.frames(), state.queue);
+    needs_service |= !state.queue.empty() || !state.header_log.empty();
+  }
+  apply_policy();
+  if (needs_service) {
+    schedule_now();
+  }
+}
+
+}  // namespace overlay::datapath

@@ -1,0 +1,301 @@
+#include "datapath/pipeline.h"
+
+namespace overlay::datapath {
+namespace {
+
+/// A guest that has left wrote at most one ring of frames. One that still writes is not waited for.
+constexpr int kMaxDepartedBatchCount = 64;
+constexpr uint8_t kEcnCongestionExperienced = 3;
+constexpr uint8_t kEcnCapable1 = 1;
+
+bool has_valid_size(wire::Bytes frame) {
+  return frame.size() >= wire::kEthernetHeaderSize && frame.size() <= wire::kMaxFrameSize;
+}
+
+}  // namespace
+
+Pipeline::Pipeline(EngineConfig config, Clock& clock, Uplink& uplink, EngineObserver& observer)
+    : context(std::move(config), clock),
+      transmitter(context, uplink),
+      ports(context),
+      tables(context, transmitter, schedule, ports),
+      responder(wire::get_formats(context.config.codecs), context.config.incarnation, context.now),
+      moves(context, transmitter, tables, observer, *this),
+      control(context, transmitter, uplink, tables, moves, responder, observer),
+      uplink_(uplink),
+      observer_(observer) {}
+
+size_t Pipeline::poll_port(LocalPort& port) {
+  const size_t frame_count = forward_port_batch(port);
+  if (frame_count != 0) {
+    complete_batch();
+  }
+  return frame_count;
+}
+
+size_t Pipeline::forward_port_batch(LocalPort& port) {
+  std::array<wire::Bytes, kBatchSize> frames;
+  const size_t frame_count = port.device->receive(frames);
+  if (frame_count == 0) {
+    return 0;
+  }
+  context.update_time();
+  port.is_polled = true;
+  Vm* source = port.vm;
+  for (wire::Bytes bytes : std::span(frames).first(frame_count)) {
+    if (source == nullptr || !has_valid_size(bytes)) [[unlikely]] {
+      ++context.counters[source == nullptr ? kDropUnknownSource : kDropMalformed];
+      continue;
+    }
+    const ValidatedFrame frame = ValidatedFrame::from_bytes(bytes);
+    if (frame.source != source->key.mac) [[unlikely]] {
+      ++context.counters[kDropSpoofedSource];
+    } else if (source->move == nullptr || !moves.hold_egress(*source->move, frame)) [[likely]] {
+      forward(*source, frame);
+    }
+  }
+  transmitter.flush();
+  port.device->release();
+  return frame_count;
+}
+
+void Pipeline::read_port_empty(LocalPort& port) {
+  for (int batch = 0; batch < kMaxDepartedBatchCount && port.device != nullptr && port.is_polled;
+       ++batch) {
+    if (forward_port_batch(port) == 0) {
+      break;
+    }
+  }
+}
+
+void Pipeline::forward_held_frame(const HeldFrame& frame) {
+  if (Vm* source = tables.find_vm(frame.encapsulation->source)) {
+    tables.get_encapsulation(*source);
+    forward(*source, ValidatedFrame::from_bytes(frame.get_bytes()));
+  } else {
+    ++context.counters[kDropUnknownSource];
+  }
+}
+
+inline void Pipeline::forward(Vm& source, const ValidatedFrame& frame) {
+  if (wire::is_multicast(frame.destination)) [[unlikely]] {
+    broadcast(source, frame);
+    return;
+  }
+  Vm* destination = tables.find_vm({source.key.vni, frame.destination});
+  if (destination == nullptr || destination == &source) [[unlikely]] {
+    ++context.counters[kDropUnknownDestination];
+  } else if (destination->move != nullptr) [[unlikely]] {
+    forward_to_moving_vm(source, *destination, frame);
+  } else if (destination->peer != nullptr) {
+    destination->peer->send(source.encapsulation, frame);
+  } else if (destination->port != nullptr) {
+    deliver(source, {}, *destination, ports.copy_frame(frame));
+  } else {
+    ++context.counters[kDropUnknownDestination];
+  }
+}
+
+void Pipeline::forward_to_moving_vm(Vm& source, Vm& destination, const ValidatedFrame& frame) {
+  Move& move = *destination.move;
+  if (moves.hold_ingress(move, source, frame)) {
+    return;
+  }
+  if (moves.is_relaying(move)) {
+    ports.flush();
+    moves.relay(move, source, frame);
+  } else if (destination.peer != nullptr) {
+    destination.peer->send(source.encapsulation, frame);
+  } else if (destination.port != nullptr) {
+    deliver(source, {}, destination, ports.copy_frame(frame));
+  } else {
+    ++context.counters[kDropUnknownDestination];
+  }
+}
+
+void Pipeline::broadcast(Vm& source, const ValidatedFrame& frame) {
+  Network& network = *source.network;
+  tables.update_members(network);
+  if (network.local_vms.size() > 1) {
+    deliver_broadcast(source, {}, ports.copy_frame(frame));
+  }
+  broadcast_count_ = std::max(broadcast_count_ + 1, 1U);
+  for (Peer* peer : network.peers) {
+    peer->send(source.encapsulation, frame, broadcast_count_);
+  }
+}
+
+inline void Pipeline::deliver(const Vm& source, wire::Bytes tags, const Vm& destination,
+                              wire::Bytes frame) {
+  const Policy& policy = destination.network->policy;
+  if (!policy.allows_all()) {
+    std::array<uint32_t, wire::kMaxTagCount> option_tags;
+    const size_t tag_count = std::min(tags.size() / sizeof(uint32_t), option_tags.size());
+    for (size_t index = 0; index < tag_count; ++index) {
+      option_tags[index] = wire::load_big_endian<uint32_t>(&tags[index * sizeof(uint32_t)]);
+    }
+    if (!policy.allows(
+            tags.empty() ? Policy::Tags(source.tags) : Policy::Tags(option_tags.data(), tag_count),
+            destination.tags)) {
+      ++context.counters[kDropPolicy];
+      return;
+    }
+  }
+  ports.deliver(*destination.port, frame);
+}
+
+void Pipeline::deliver_broadcast(const Vm& source, wire::Bytes tags, wire::Bytes frame) {
+  tables.update_members(*source.network);
+  for (const Vm* destination : source.network->local_vms) {
+    if (destination != &source &&
+        (destination->move == nullptr || moves.is_guest_present(*destination->move))) {
+      deliver(source, tags, *destination, frame);
+    }
+  }
+}
+
+size_t Pipeline::poll_uplink() {
+  std::array<InboundPacket, kBatchSize> packets;
+  const size_t packet_count = uplink_.receive(packets);
+  const std::span<const UplinkError> errors = uplink_.receive_errors();
+  if (packet_count == 0 && errors.empty() && control.get_deadline() > context.now) {
+    return 0;
+  }
+  context.update_time();
+  for (const UplinkError& error : errors) {
+    control.handle_error(error);
+  }
+  if (packet_count != 0) {
+    for (const InboundPacket& packet : std::span(packets).first(packet_count)) {
+      handle_packet(packet);
+    }
+    ports.flush();
+    // Relayed frames point into the uplink's buffers.
+    transmitter.flush();
+    uplink_.release();
+  }
+  control.run_deferred();
+  complete_batch();
+  return packet_count;
+}
+
+void Pipeline::handle_packet(const InboundPacket& packet) {
+  const wire::Codec* codec = context.config.codecs[packet.format];
+  if (codec == nullptr) [[unlikely]] {
+    ++context.counters[kDropFormatMismatch];
+    return;
+  }
+  wire::TunnelHeader header;
+  const wire::DecodeResult result = codec->decode_header(packet.payload, header);
+  if (result != wire::DecodeResult::kOk || !has_valid_size(header.frame)) [[unlikely]] {
+    ++context.counters[result == wire::DecodeResult::kUnsupportedOption ? kDropUnsupportedOption
+                                                                        : kDropMalformed];
+  } else if (header.is_control || header.vni == wire::kManagementVni) [[unlikely]] {
+    // A marker's reply promises that the frames before it are with their guests.
+    ports.flush();
+    control.handle_packet(packet, header.frame);
+  } else {
+    receive_frame(packet, header);
+  }
+}
+
+inline void Pipeline::receive_frame(const InboundPacket& packet, const wire::TunnelHeader& header) {
+  ValidatedFrame frame = ValidatedFrame::from_bytes(header.frame);
+  Vm* source = tables.find_vm({header.vni, frame.source});
+  const bool is_broadcast = wire::is_multicast(frame.destination);
+  Vm* destination = is_broadcast ? nullptr : tables.find_vm({header.vni, frame.destination});
+
+  Peer* peer = source != nullptr && source->host == packet.source ? source->peer : nullptr;
+  if (peer == nullptr) [[unlikely]] {
+    const bool is_relayed = destination != nullptr && destination->move != nullptr &&
+                            destination->move->old_host == packet.source;
+    if (source != nullptr && (is_relayed || source->is_on_host(packet.source))) {
+      peer = tables.find_peer(packet.source);
+    }
+    if (peer == nullptr) {
+      ++context.counters[kDropUnknownSource];
+      return;
+    }
+  }
+  if (!responder.accepts(peer->get_inbound(), packet.format)) [[unlikely]] {
+    ++context.counters[kDropFormatMismatch];
+    return;
+  }
+  if (!peer->on_frame_received(packet)) [[unlikely]] {
+    ++context.counters[kDropFenced];
+    return;
+  }
+  ++context.counters[get_format_counter(kReceivedVxlan, packet.format)];
+  if (!is_broadcast && (destination == nullptr || destination->port == nullptr)) [[unlikely]] {
+    ++context.counters[kDropUnknownDestination];
+    return;
+  }
+  // Only these two outer values can change the inner packet.
+  if (packet.ecn == kEcnCongestionExperienced || packet.ecn == kEcnCapable1) [[unlikely]] {
+    transmitter.flush();
+    const wire::MutableBytes copy = ports.copy_frame(frame);
+    if (!wire::apply_outer_ecn(packet.ecn, copy)) {
+      ++context.counters[kDropEcn];
+      return;
+    }
+    frame.bytes = copy;
+  }
+
+  if (is_broadcast) [[unlikely]] {
+    deliver_broadcast(*source, header.tags, frame.bytes);
+  } else if (destination->move != nullptr && moves.is_relaying(*destination->move)) [[unlikely]] {
+    ports.flush();
+    moves.relay(*destination->move, *source, frame);
+  } else {
+    deliver(*source, header.tags, *destination, frame.bytes);
+  }
+}
+
+void Pipeline::route_too_big_signal(const TooBigSignal& signal) {
+  const ValidatedFrame frame = ValidatedFrame::from_bytes(signal.headers);
+  Vm* source = tables.find_vm({signal.vni, frame.source});
+  if (source == nullptr) {
+    return;
+  }
+  const uint32_t link_header_size = wire::get_link_header_size(frame.bytes);
+  const uint32_t ip_mtu = signal.max_frame_size - std::min(link_header_size, signal.max_frame_size);
+  std::array<uint8_t, wire::kMaxTooBigReplySize> buffer;
+  const size_t reply_size = wire::build_too_big_reply(frame.bytes, ip_mtu, buffer);
+  if (reply_size == 0) {
+    observer_.on_too_big(
+        source->key, frame.bytes.first(std::min(frame.bytes.size(), HeaderRecord::kHeadersSize)),
+        signal.frame_size, ip_mtu);
+    return;
+  }
+  const ValidatedFrame reply = ValidatedFrame::from_bytes(wire::Bytes(buffer).first(reply_size));
+  Vm* destination = tables.find_vm({signal.vni, frame.destination});
+  if (source->port != nullptr &&
+      (source->move == nullptr || moves.is_guest_present(*source->move))) {
+    // The reply is this host's, not the destination's, so no tag rule applies to it.
+    ports.deliver(*source->port, ports.copy_frame(reply));
+  } else if (destination != nullptr) {
+    // The frame was relayed, or its sender has moved since.
+    tables.get_encapsulation(*destination);
+    forward(*destination, reply);
+    transmitter.flush();
+  }
+}
+
+void Pipeline::complete_batch() {
+  while (!schedule.ready.empty() || !context.too_big_signals.empty()) {
+    // Servicing a peer can append to the list.
+    for (size_t index = 0; index < schedule.ready.size(); ++index) {
+      if (Peer* peer = tables.find_peer(schedule.ready[index])) {
+        peer->service();
+      }
+    }
+    schedule.ready.clear();
+    for (const TooBigSignal& signal : std::exchange(context.too_big_signals, {})) {
+      route_too_big_signal(signal);
+    }
+  }
+  transmitter.flush();
+  ports.reset_copies();
+}
+
+}  // namespace overlay::datapath

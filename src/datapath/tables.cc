@@ -1,0 +1,214 @@
+#include "datapath/tables.h"
+
+#include <set>
+
+namespace overlay::datapath {
+
+Tables::Tables(Context& context, Transmitter& transmitter, PeerSchedule& schedule,
+               LocalPorts& ports)
+    : context_(context), transmitter_(transmitter), schedule_(schedule), ports_(ports) {}
+
+void Tables::apply(const schema::TableUpdate& update, VmListener& listener) {
+  const schema::TableUpdate snapshot_removals =
+      update.is_snapshot() ? get_removals(update) : schema::TableUpdate();
+  const schema::TableUpdate& removals = update.is_snapshot() ? snapshot_removals : update;
+  remove_entries(removals, listener);
+
+  bool have_peers_changed = !removals.removed_hosts().empty();
+  for (const schema::Host& host : update.hosts()) {
+    if (host.address() == context_.config.address) {
+      continue;
+    }
+    std::unique_ptr<Peer>& peer = peers_[host.address()];
+    if (!peer) {
+      peer = std::make_unique<Peer>(context_, transmitter_, schedule_, host.address());
+      have_peers_changed = true;
+    }
+    peer->configure(host);
+  }
+  if (have_peers_changed) {
+    link_peers();
+  }
+  for (const schema::Network& network : update.networks()) {
+    set_network(network, listener);
+  }
+  for (const schema::Vm& vm : update.vms()) {
+    set_vm(vm, listener);
+  }
+}
+
+schema::TableUpdate Tables::get_removals(const schema::TableUpdate& snapshot) const {
+  std::set<wire::Ipv4Address> addresses;
+  std::set<uint32_t> vnis;
+  std::set<VmKey> keys;
+  for (const schema::Host& host : snapshot.hosts()) {
+    addresses.insert(host.address());
+  }
+  for (const schema::Network& network : snapshot.networks()) {
+    vnis.insert(network.vni());
+  }
+  for (const schema::Vm& vm : snapshot.vms()) {
+    keys.insert({vm.vni(), vm.mac()});
+  }
+
+  schema::TableUpdate removals;
+  for (const auto& [address, peer] : peers_) {
+    if (!addresses.contains(address)) {
+      removals.add_removed_hosts(address);
+    }
+  }
+  for (const auto& [vni, network] : networks_) {
+    if (!vnis.contains(vni)) {
+      removals.add_removed_networks(vni);
+    }
+    for (const auto& [mac, vm] : network->vms) {
+      if (!keys.contains(vm->key)) {
+        schema::VmKey& key = *removals.add_removed_vms();
+        key.set_vni(vni);
+        key.set_mac(mac);
+      }
+    }
+  }
+  return removals;
+}
+
+void Tables::remove_entries(const schema::TableUpdate& update, VmListener& listener) {
+  for (const schema::VmKey& key : update.removed_vms()) {
+    if (Vm* vm = find_vm({key.vni(), key.mac()})) {
+      remove_vm(*vm, listener);
+    }
+  }
+  for (uint32_t vni : update.removed_networks()) {
+    remove_network(vni, listener);
+  }
+  for (wire::Ipv4Address address : update.removed_hosts()) {
+    peers_.erase(address);
+  }
+}
+
+void Tables::set_network(const schema::Network& entry, VmListener& listener) {
+  if (entry.vni() >= wire::kManagementVni) {
+    return;
+  }
+  // Another name on a known VNI is another tenant: this host missed the deletion.
+  if (const auto known = networks_.find(entry.vni());
+      known != networks_.end() && known->second->name != entry.name()) {
+    remove_network(entry.vni(), listener);
+  }
+  std::unique_ptr<Network>& network = networks_[entry.vni()];
+  if (!network) {
+    network = std::make_unique<Network>();
+  }
+  network->name = entry.name();
+  network->policy = Policy(entry);
+  if (std::exchange(network->may_omit_tags, entry.omit_tags_to_fit()) != entry.omit_tags_to_fit()) {
+    for (const auto& [mac, vm] : network->vms) {
+      vm->encapsulation = nullptr;
+      set_local(*vm, vm->port != nullptr);
+    }
+  }
+}
+
+void Tables::remove_network(uint32_t vni, VmListener& listener) {
+  const auto entry = networks_.find(vni);
+  if (entry == networks_.end()) {
+    return;
+  }
+  for (Network& network = *entry->second; !network.vms.empty();) {
+    remove_vm(*network.vms.begin()->second, listener);
+  }
+  networks_.erase(entry);
+  // The VNI may be given to another tenant, so nothing of this one may leave later.
+  context_.hold_pool.drop_if([&](const HeldFrame& frame) { return frame.owner.vni == vni; },
+                             kDropUnknownDestination);
+  for (const auto& [address, peer] : peers_) {
+    peer->forget_network(vni);
+  }
+}
+
+void Tables::set_vm(const schema::Vm& entry, VmListener& listener) {
+  const auto network_entry = networks_.find(entry.vni());
+  if (network_entry == networks_.end() || entry.tags_size() > int{wire::kMaxTagCount}) {
+    return;
+  }
+  Network& network = *network_entry->second;
+  std::unique_ptr<Vm>& vm = network.vms[entry.mac()];
+  if (!vm) {
+    vm = std::make_unique<Vm>();
+    vm->key = {entry.vni(), entry.mac()};
+    vm->network = &network;
+    vm_index_[vm->key] = vm.get();
+  }
+  if (!std::ranges::equal(vm->tags, entry.tags())) {
+    vm->tags.assign(entry.tags().begin(), entry.tags().end());
+    vm->encapsulation = nullptr;
+  }
+  vm->host = entry.host_address();
+  vm->next_host = entry.next_host_address();
+  vm->previous_host = entry.previous_host_address();
+  vm->peer = find_peer(vm->host);
+  network.are_members_current = false;
+
+  const bool is_local = vm->is_on_host(context_.config.address);
+  set_local(*vm, is_local || vm->port != nullptr);
+  listener.on_vm_changed(*vm);
+  set_local(*vm, is_local);
+}
+
+void Tables::remove_vm(Vm& vm, VmListener& listener) {
+  listener.on_vm_removed(vm);
+  set_local(vm, false);
+  vm_index_.erase(vm.key);
+  vm.network->are_members_current = false;
+  vm.network->vms.erase(wire::MacAddress(vm.key.mac));
+}
+
+void Tables::set_local(Vm& vm, bool is_local) {
+  if (is_local) {
+    vm.port = &ports_.get_or_create(vm.key);
+    vm.port->vm = &vm;
+    get_encapsulation(vm);
+  } else if (vm.port != nullptr) {
+    vm.port->vm = nullptr;
+    ports_.release(*std::exchange(vm.port, nullptr));
+  }
+}
+
+void Tables::link_peers() {
+  for (const auto& [vni, network] : networks_) {
+    network->are_members_current = false;
+    for (const auto& [mac, vm] : network->vms) {
+      vm->peer = find_peer(vm->host);
+    }
+  }
+}
+
+void Tables::update_members(Network& network) const {
+  if (std::exchange(network.are_members_current, true)) {
+    return;
+  }
+  network.local_vms.clear();
+  std::set<wire::Ipv4Address> addresses;
+  for (const auto& [mac, vm] : network.vms) {
+    if (vm->port != nullptr) {
+      network.local_vms.push_back(vm.get());
+    }
+    addresses.insert({vm->host, vm->next_host, vm->previous_host});
+  }
+  network.peers.clear();
+  for (wire::Ipv4Address address : addresses) {
+    if (Peer* peer = find_peer(address)) {
+      network.peers.push_back(peer);
+    }
+  }
+}
+
+const std::shared_ptr<const Encapsulation>& Tables::get_encapsulation(Vm& vm) const {
+  if (!vm.encapsulation) {
+    vm.encapsulation = std::make_shared<Encapsulation>(vm.key, vm.tags, vm.network->may_omit_tags,
+                                                       context_.config.codecs);
+  }
+  return vm.encapsulation;
+}
+
+}  // namespace overlay::datapath

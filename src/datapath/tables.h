@@ -1,0 +1,99 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "datapath/local_ports.h"
+#include "datapath/peer.h"
+#include "datapath/policy.h"
+
+namespace overlay::datapath {
+
+struct Network;
+struct Move;
+
+struct Vm {
+  /// Where frames for the VM go: one of these two, or neither if its host is unknown. A VM that is
+  /// moving to or from this host has both, and `move` decides.
+  Peer* peer = nullptr;
+  LocalPort* port = nullptr;
+  /// Null unless the VM is moving.
+  Move* move = nullptr;
+  Network* network = nullptr;
+  /// Built for local VMs, and on demand for sources of relayed frames.
+  std::shared_ptr<const Encapsulation> encapsulation;
+  VmKey key;
+  wire::Ipv4Address host = 0;
+  wire::Ipv4Address next_host = 0;
+  wire::Ipv4Address previous_host = 0;
+  std::vector<uint32_t> tags;
+
+  bool is_on_host(wire::Ipv4Address address) const {
+    return address == host || (address != 0 && (address == next_host || address == previous_host));
+  }
+};
+
+struct Network {
+  Policy policy;
+  bool may_omit_tags = false;
+  std::string name;
+  absl::btree_map<wire::MacAddress, std::unique_ptr<Vm>> vms;
+  /// Receivers of a broadcast, derived from `vms` by Tables::update_members().
+  bool are_members_current = false;
+  std::vector<Vm*> local_vms;
+  std::vector<Peer*> peers;
+};
+
+/// Lets moves follow the tables.
+class VmListener {
+ public:
+  virtual ~VmListener() = default;
+  /// The entry has its new hosts and peer, but still its port from before.
+  virtual void on_vm_changed(Vm& vm) = 0;
+  virtual void on_vm_removed(Vm& vm) = 0;
+};
+
+/// The hosts, networks and VMs that this host knows. Iteration is in key order, so that a
+/// simulation is deterministic.
+class Tables {
+ public:
+  Tables(Context& context, Transmitter& transmitter, PeerSchedule& schedule, LocalPorts& ports);
+
+  /// No packet or frame may be batched.
+  void apply(const schema::TableUpdate& update, VmListener& listener);
+
+  Vm* find_vm(VmKey key) const {
+    const auto entry = vm_index_.find(key);
+    return entry == vm_index_.end() ? nullptr : entry->second;
+  }
+
+  Peer* find_peer(wire::Ipv4Address address) const {
+    const auto entry = peers_.find(address);
+    return entry == peers_.end() ? nullptr : entry->second.get();
+  }
+
+  const auto& get_peers() const { return peers_; }
+  void update_members(Network& network) const;
+  const std::shared_ptr<const Encapsulation>& get_encapsulation(Vm& vm) const;
+
+ private:
+  /// Lists what a snapshot removes.
+  schema::TableUpdate get_removals(const schema::TableUpdate& snapshot) const;
+  void remove_entries(const schema::TableUpdate& update, VmListener& listener);
+  void set_network(const schema::Network& entry, VmListener& listener);
+  void set_vm(const schema::Vm& entry, VmListener& listener);
+  void remove_network(uint32_t vni, VmListener& listener);
+  void remove_vm(Vm& vm, VmListener& listener);
+  void set_local(Vm& vm, bool is_local);
+  void link_peers();
+
+  Context& context_;
+  Transmitter& transmitter_;
+  PeerSchedule& schedule_;
+  LocalPorts& ports_;
+  absl::btree_map<wire::Ipv4Address, std::unique_ptr<Peer>> peers_;
+  absl::btree_map<uint32_t, std::unique_ptr<Network>> networks_;
+  absl::flat_hash_map<VmKey, Vm*> vm_index_;
+};
+
+}  // namespace overlay::datapath
