@@ -1,0 +1,5 @@
+"""The actions of a timeline. Importing a module registers its actions in step.ACTIONS."""
+
+from . import control_flow, host_faults, rollout, tenants, underlay_faults
+
+__all__ = ["control_flow", "host_faults", "rollout", "tenants", "underlay_faults"]

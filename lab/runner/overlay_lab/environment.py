@@ -1,0 +1,101 @@
+"""What every part of a running lab shares."""
+
+import asyncio
+import dataclasses
+import time
+from collections.abc import Awaitable, Iterable
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, TypeVar
+
+from .fleet import Fleet
+from .json_socket import JsonObject
+from .machines import Machines
+from .processes import Supervisor
+from .schema import UnderlayTable
+
+T = TypeVar("T")
+
+
+@dataclass
+class Options:
+    """The command-line options that are not part of the scenario."""
+
+    bin_directory: Path
+    seed: int
+    report_path: Path | None = None
+    output_directory: Path | None = None
+    capture: bool = False
+    hugepages: bool = False
+    log_level: str = "info"
+    generator_count: int | None = None
+    machine_addresses: list[str] = field(default_factory=list)
+    machine_index: int = 0
+    port: int = 7100
+    is_control_dedicated: bool = False
+
+
+@dataclass
+class Environment:
+    options: Options
+    fleet: Fleet
+    underlay: UnderlayTable
+    machines: Machines
+    supervisor: Supervisor
+    output_directory: Path
+    clock_offset_ns: int = 0
+    clock_error_ns: int = 0
+    origin_ns: int | None = None
+    history: list[JsonObject] = field(default_factory=list)
+    start_ns: int = field(default_factory=time.monotonic_ns)
+
+    def get_time_ns(self) -> int:
+        """Returns the reference time, which is machine 0's monotonic clock."""
+        return time.monotonic_ns() + self.clock_offset_ns
+
+    def get_program(self, name: str) -> Path:
+        return self.options.bin_directory / name
+
+    def get_machine_index(self, name: str) -> int:
+        """Hosts are spread in contiguous blocks; the control plane is on machine 0."""
+        if name not in self.fleet.hosts:
+            return 0
+        first = int(self.options.is_control_dedicated)
+        return first + (self.fleet.hosts[name].index * (self.machines.count - first)
+                        // len(self.fleet.hosts))
+
+    def select_local(self, names: Iterable[str]) -> list[str]:
+        return [name for name in names if self.get_machine_index(name) == self.machines.index]
+
+    def add_record(self, record_type: str, time_ns: int, **keys: Any) -> JsonObject:
+        """Appends an event of this machine to the history that overlay-check reads."""
+        record = {"type": record_type, "time_ns": time_ns, **keys}
+        self.history.append(record)
+        return record
+
+    def print_progress(self, message: str) -> None:
+        """Prefixes the seconds since traffic started, or before that since the lab started."""
+        if self.origin_ns is None:
+            prefix = f"start {(time.monotonic_ns() - self.start_ns) / 1e9:5.1f}"
+        else:
+            prefix = f"{(self.get_time_ns() - self.origin_ns) / 1e9:11.1f}"
+        print(f"[{prefix} s] {message}", flush=True)
+
+
+async def gather_all(awaitables: Iterable[Awaitable[T]], limit: int | None = None) -> list[T]:
+    """Awaits all items concurrently, at most `limit` at a time."""
+    items = list(awaitables)
+    semaphore = asyncio.Semaphore(limit or max(1, len(items)))
+
+    async def await_item(item: Awaitable[T]) -> T:
+        async with semaphore:
+            return await item
+
+    return list(await asyncio.gather(*map(await_item, items)))
+
+
+def to_json_object(table: Any, *omitted_keys: str) -> JsonObject:
+    """Converts a dataclass, without the fields that are None at any depth."""
+    result: JsonObject = dataclasses.asdict(
+        table, dict_factory=lambda items: {key: value for key, value in items if value is not None})
+    return {key: value for key, value in result.items() if key not in omitted_keys}

@@ -1,0 +1,9 @@
+"""Errors that are reported to the user without a traceback."""
+
+
+class LabError(Exception):
+    """The run cannot continue. The message names the cause."""
+
+
+class ScenarioError(LabError):
+    """The scenario file is invalid. The message starts with its name and the line number."""

@@ -1,0 +1,55 @@
+"""The inventory that the operator intends at each moment of the run."""
+
+import copy
+from collections.abc import Iterable
+
+from .fleet import Fleet
+from .schema import Network, Vm
+from .toml_writer import format_table
+
+
+class Inventory:
+    """Starts as the fleet. Every machine applies the timeline's changes to its own copy."""
+
+    def __init__(self, fleet: Fleet, underlay_mtu: int) -> None:
+        self._fleet = fleet
+        self._underlay_mtu = underlay_mtu
+        self.hosts = {name: copy.copy(host) for name, host in fleet.hosts.items()}
+        self.networks = {name: copy.copy(network) for name, network in fleet.networks.items()}
+        self.vms = {name: copy.copy(vm) for name, vm in fleet.vms.items()}
+        self.unmanaged_hosts = {name for name, host in self.hosts.items() if host.build == "stock"}
+
+    def list_vms(self, host_names: Iterable[str]) -> list[Vm]:
+        names = set(host_names)
+        return [vm for vm in self.vms.values() if vm.present and vm.host in names]
+
+    def get_port_type(self, vm: Vm) -> str:
+        return "adopted" if self.hosts[vm.host].build == "stock" else vm.port
+
+    def format_file(self) -> str:
+        tables = ["version = 1\n\n"]
+        for host in self.hosts.values():
+            if host.present:
+                is_managed = host.name not in self.unmanaged_hosts
+                tables.append(format_table(
+                    {"name": host.name, "address": host.address, "rack": host.rack,
+                     "managed": is_managed,
+                     "underlay_mtu": None if is_managed else self._underlay_mtu}, "[[host]]"))
+        tables += [self._format_network(item) for item in self.networks.values() if item.present]
+        tables += [self._format_vm(vm) for vm in self.vms.values() if vm.present]
+        return "".join(tables)
+
+    @staticmethod
+    def _format_network(network: Network) -> str:
+        rules = [{"source_tag": rule.source_tag, "destination_tag": rule.destination_tag,
+                  "action": "allow" if rule.allow else "deny"} for rule in network.rules]
+        return format_table({"name": network.name, "vni": network.vni, "rules": rules or None,
+                             "default": "deny" if network.default_deny else None,
+                             "omit_tags_to_fit": network.omit_tags_to_fit or None}, "[[network]]")
+
+    def _format_vm(self, vm: Vm) -> str:
+        port_type = self.get_port_type(vm)
+        interface = None if port_type == "vhost-user" else self._fleet.interfaces[vm.name]
+        return format_table({"name": vm.name, "network": vm.network, "host": vm.host,
+                             "mac": vm.mac, "ip": vm.ip, "tags": vm.tags or None, "mtu": vm.mtu,
+                             "port": port_type, "interface": interface}, "[[vm]]")

@@ -1,0 +1,115 @@
+"""This machine's share of a running fleet, and the order in which it starts."""
+
+import asyncio
+import contextlib
+import json
+import time
+from collections.abc import Iterable
+from pathlib import Path
+
+from . import sandbox
+from .control_plane import ControlPlane, StageSampler
+from .disks import Disk
+from .environment import Environment, gather_all
+from .errors import LabError
+from .fabric import Fabric
+from .guest_devices import GuestDevices
+from .hosts import HostNode
+from .inventory import Inventory
+from .measures import Measures
+from .nodes import Node
+from .processes import run_command
+from .traffic import Traffic
+
+HOST_DISK_MIB = 32
+SHARED_DISK_MIB_PER_HOST = 8
+
+
+class Lab:
+    def __init__(self, environment: Environment) -> None:
+        self.environment = environment
+        self.inventory = Inventory(environment.fleet, environment.underlay.mtu)
+        self.control_plane = ControlPlane(environment, self.inventory)
+        self.sampler = StageSampler(environment, self.control_plane)
+        self.fabric = Fabric(environment)
+        self.traffic = Traffic(environment, self.inventory)
+        self.guest_devices = GuestDevices(environment, self.inventory)
+        self.measures = Measures()
+        self.hosts: dict[str, HostNode] = {}
+
+    def get_local_hosts(self, names: Iterable[str]) -> list[HostNode]:
+        return [self.hosts[name] for name in names if name in self.hosts]
+
+    def get_local_nodes(self, names: Iterable[str]) -> list[Node]:
+        nodes: dict[str, Node] = {**self.hosts, **self.control_plane.nodes}
+        return [nodes[name] for name in names if name in nodes]
+
+    async def start(self, own_disk_hosts: set[str], fake_clock_hosts: set[str]) -> None:
+        """Returns once every present host is live and every guest is connected."""
+        environment = self.environment
+        fleet, machines = environment.fleet, environment.machines
+        for name in environment.select_local([*fleet.hosts, *fleet.control_addresses]):
+            sandbox.create_namespace(name)
+        await asyncio.gather(self._create_hosts(own_disk_hosts, fake_clock_hosts),
+                             self.control_plane.create_credentials(), self.fabric.start())
+        environment.print_progress(f"underlay ready for {len(self.hosts)} hosts on this machine")
+        present_hosts = [name for name in self.hosts if fleet.hosts[name].present]
+        await self.guest_devices.create_devices(self.inventory.list_vms(present_hosts))
+        if machines.is_leader:
+            await self.control_plane.start()
+        await machines.exchange("control-plane-ready")
+        environment.print_progress("etcd and controllers ready, inventory applied")
+        start_s = time.monotonic()
+        await self.start_hosts(present_hosts)
+        await machines.exchange("hosts-ready")
+        self.measures.cold_start_s = time.monotonic() - start_s
+        environment.print_progress(f"hosts ready after {self.measures.cold_start_s:.1f} s")
+        await self.traffic.attach_vms(self.inventory.list_vms(present_hosts))
+        await self.traffic.wait_until_connected(len(present_hosts))
+        await machines.exchange("guests-connected")
+        environment.print_progress("guests connected")
+
+    async def _create_hosts(self, own_disk_hosts: set[str], fake_clock_hosts: set[str]) -> None:
+        environment = self.environment
+        names = environment.select_local(environment.fleet.hosts)
+        disk_directory = sandbox.WORK_DIRECTORY / "disks"
+        shared_disk = Disk(disk_directory / "shared")
+        disks = {name: Disk(disk_directory / name) for name in names if name in own_disk_hosts}
+        await shared_disk.create(512 + SHARED_DISK_MIB_PER_HOST * len(names))
+        await gather_all((disk.create(HOST_DISK_MIB) for disk in disks.values()), limit=8)
+        for name in names:
+            self.hosts[name] = HostNode(environment, environment.fleet.hosts[name], disks.get(name),
+                                        shared_disk.directory, name in fake_clock_hosts)
+
+    async def start_hosts(self, names: list[str]) -> None:
+        hosts = self.get_local_hosts(names)
+        await gather_all(host.start() for host in hosts)
+        await self.synchronize_stock_hosts()
+        for host in hosts:
+            if host.is_stock:
+                host.record_live()
+        await self.traffic.watch_events([host.name for host in hosts])
+
+    async def synchronize_stock_hosts(self) -> None:
+        """Programs the forwarding entries of this machine's stock hosts."""
+        await gather_all(self.run_overlay_adopt(host, "sync") for host in self.hosts.values()
+                         if host.is_stock and self.inventory.hosts[host.name].present)
+
+    async def run_overlay_adopt(self, host: HostNode, command: str, *options: str | Path) -> None:
+        result = await run_command(
+            [self.environment.get_program("overlay-adopt"), command, "--host", host.name, *options],
+            host.name, self.control_plane.operator_environment)
+        log_path = self.environment.supervisor.log_directory / f"{host.name}.log"
+        with log_path.open("a") as log:
+            log.write(result.stdout + result.stderr)
+        result.require_success()
+
+    async def save_host_statuses(self) -> None:
+        """Writes each running host's own view next to its log, for diagnosis only."""
+        async def save_status(host: HostNode) -> None:
+            path = self.environment.supervisor.log_directory / f"{host.name}.status.json"
+            with contextlib.suppress(LabError, TimeoutError):
+                async with asyncio.timeout(2):
+                    path.write_text(json.dumps(await host.query_daemon("status"), indent=1))
+
+        await gather_all(map(save_status, self.hosts.values()), limit=16)
