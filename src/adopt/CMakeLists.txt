@@ -8,7 +8,7 @@ set_source_files_properties(steering.cc PROPERTIES OBJECT_DEPENDS ${steering_obj
   COMPILE_DEFINITIONS STEERING_OBJECT_PATH="${steering_object}")
 
 add_library(overlay_adopt STATIC
-  adoption.cc daemon_client.cc echo_prober.cc fdb_sync.cc gate.cc gro.cc netlink.cc
+  adoption.cc daemon_client.cc echo_prober.cc fdb_sync.cc gate.cc gro.cc host_view.cc netlink.cc
   owner_change.cc preconditions.cc steering.cc stock_host.cc)
 target_link_libraries(overlay_adopt PUBLIC
   overlay_admin overlay_common nlohmann_json::nlohmann_json PkgConfig::bpf PkgConfig::netlink)

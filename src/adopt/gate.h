@@ -10,7 +10,8 @@ namespace overlay::adopt {
 
 class Gate {
  public:
-  static constexpr uint32_t kCapacityPackets = 1 << 17;
+  /// The longest transmit queue that Linux accepts.
+  static constexpr uint32_t kCapacityPackets = 32767;
 
   /// Creates the hold queue: a TAP device that exists until this object and its forked copies end.
   Gate(Netlink& netlink, Steering& steering);

@@ -1,0 +1,263 @@
+// The classifier and the gate on a real bridge. The test holds the descriptors of the guest, of the
+// underlay and of overlayd, and reads afterwards which owner got each numbered packet.
+#include "adopt/owner_change.h"
+
+#include <arpa/inet.h>
+#include <gmock/gmock.h>
+#include <linux/if_tun.h>
+#include <net/if.h>
+#include <sys/ioctl.h>
+#include <sys/uio.h>
+
+#include <atomic>
+#include <csignal>
+#include <numeric>
+#include <thread>
+
+#include "adopt/gate.h"
+#include "tests/adopt/private_network.h"
+#include "tests/wire/packet_builder.h"
+
+namespace overlay::adopt {
+namespace {
+
+using namespace std::chrono_literals;
+using common::FileDescriptor;
+using overlay::testing::Buffer;
+using overlay::testing::PacketBuilder;
+using ::testing::IsEmpty;
+using Sequences = std::vector<uint32_t>;
+
+constexpr uint32_t kHostAddress = 0xC0000201;
+constexpr uint32_t kPeerAddress = 0xC0000202;
+constexpr uint64_t kUplinkMac = 0x020000000099;
+constexpr uint64_t kGuestMac = 0x02000000000A;
+constexpr uint64_t kRemoteMac = 0x02000000000B;
+constexpr uint16_t kReceivePort = 14789;
+constexpr uint32_t kMarker = 0x5EC0FFEE;
+constexpr uint32_t kMaxPacketCount = 32000;
+
+/// virtio_net_hdr, whose Linux header does not compile as C++.
+struct OffloadHeader {
+  uint8_t flags, gso_type;
+  uint16_t header_size, segment_size, checksum_start, checksum_offset;
+};
+
+FileDescriptor create_tap(std::string_view name) {
+  auto tap = common::check_descriptor(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC), "tun");
+  ifreq request{};
+  name.copy(request.ifr_name, IFNAMSIZ - 1);
+  request.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR;
+  common::check_system_call(ioctl(tap.get(), TUNSETIFF, &request), "TUNSETIFF");
+  return tap;
+}
+
+void write_frame(const FileDescriptor& tap, const Buffer& frame, OffloadHeader header = {}) {
+  std::array<iovec, 2> parts{
+      {{&header, sizeof header}, {const_cast<uint8_t*>(frame.data()), frame.size()}}};
+  ASSERT_GT(writev(tap.get(), parts.data(), parts.size()), 0);
+}
+
+std::vector<Buffer> read_packets(const FileDescriptor& source) {
+  std::vector<Buffer> packets;
+  Buffer buffer(1 << 17);
+  for (ssize_t size = 0; (size = read(source.get(), buffer.data(), buffer.size())) > 0;) {
+    packets.emplace_back(buffer.begin(), buffer.begin() + size);
+  }
+  return packets;
+}
+
+/// A payload that ends with kMarker and `sequence`, at whatever depth it is encapsulated.
+PacketBuilder make_payload(uint32_t sequence) {
+  Buffer payload(8);
+  wire::store_big_endian(payload.data(), kMarker);
+  wire::store_big_endian(payload.data() + 4, sequence);
+  return PacketBuilder(0).add_bytes(payload).add_udp().add_ipv4();
+}
+
+Buffer make_vxlan_packet(uint32_t sequence, Buffer vni = {0, 0, 7}) {
+  return make_payload(sequence)
+      .add_ethernet(kGuestMac, kRemoteMac)
+      .add_bytes({8, 0, 0, 0, vni[0], vni[1], vni[2], 0})
+      .add_udp(50000, kVxlanUdpPort)
+      .add_ipv4({.source = kPeerAddress, .destination = kHostAddress})
+      .add_ethernet(kUplinkMac)
+      .build();
+}
+
+Sequences read_sequences(const FileDescriptor& source) {
+  Sequences sequences;
+  for (const Buffer& packet : read_packets(source)) {
+    const uint8_t* trailer = packet.data() + packet.size() - 8;
+    if (wire::load_big_endian<uint32_t>(trailer) == kMarker) {
+      sequences.push_back(wire::load_big_endian<uint32_t>(trailer + 4));
+    }
+  }
+  return sequences;
+}
+
+class OwnerChangeTest : public PrivateNetworkTest {
+ protected:
+  void SetUp() override {
+    run_shell(R"(
+      ip link set uplink address 02:00:00:00:00:99 mtu 1600 txqueuelen 32767 up
+      ip address add 192.0.2.1/24 dev uplink
+      ip neighbour add 192.0.2.2 lladdr 02:00:00:00:00:98 dev uplink
+      ip link add br7 up type bridge
+      ip link add vx7 master br7 up type vxlan id 7 dstport 4789 local 192.0.2.1 remote 192.0.2.2
+      ip link set guest master br7 txqueuelen 32767 up
+      ip link set relay txqueuelen 32767 up)");
+    const int buffer_size = 256 << 20;
+    setsockopt(socket_.get(), SOL_SOCKET, SO_RCVBUFFORCE, &buffer_size, sizeof buffer_size);
+    const sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(kReceivePort)};
+    ASSERT_EQ(bind(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+    steering_.get_state().host_address = htonl(kHostAddress);
+    steering_.get_state().receive_port = htons(kReceivePort);
+    steering_.attach_uplink(if_nametoindex("uplink"));
+    steering_.attach_guest(if_nametoindex("guest"), if_nametoindex("relay"));
+  }
+
+  OwnerChangeResult run_change(SteeringOwner new_owner, std::function<bool()> flush) {
+    return change_owner(netlink_, steering_,
+                        {.new_owner = new_owner,
+                         .host_address = kHostAddress,
+                         .path_delay_spread = 2ms,
+                         .flush_old_owner = [&](auto) { return flush(); }});
+  }
+
+  /// Runs `action` while numbered packets flow in both directions, and returns their sequence.
+  Sequences run_under_traffic(const std::function<void()>& action) {
+    std::atomic<uint32_t> sent_count = 0;
+    std::jthread sender([&](const std::stop_token& stop) {
+      for (; !stop.stop_requested() && sent_count < kMaxPacketCount; ++sent_count) {
+        write_frame(guest_, make_payload(sent_count).add_ethernet(kRemoteMac, kGuestMac).build());
+        write_frame(uplink_, make_vxlan_packet(sent_count));
+        std::this_thread::sleep_for(100us);
+      }
+    });
+    const auto wait_for_packets = [&] {
+      for (const uint32_t goal = std::min(sent_count + 100, kMaxPacketCount); sent_count < goal;) {
+        std::this_thread::sleep_for(1ms);
+      }
+    };
+    wait_for_packets();
+    action();
+    wait_for_packets();
+    sender.request_stop();
+    sender.join();
+    Sequences sequences(sent_count);
+    std::iota(sequences.begin(), sequences.end(), 0);
+    return sequences;
+  }
+
+  static void expect_split(const Sequences& expected, const FileDescriptor& old_owner,
+                           const FileDescriptor& new_owner) {
+    Sequences actual = read_sequences(old_owner);
+    const Sequences remainder = read_sequences(new_owner);
+    EXPECT_THAT(actual, ::testing::Not(IsEmpty()));
+    EXPECT_THAT(remainder, ::testing::Not(IsEmpty()));
+    actual.insert(actual.end(), remainder.begin(), remainder.end());
+    EXPECT_EQ(actual, expected);
+  }
+
+  FileDescriptor guest_ = create_tap("guest");
+  FileDescriptor relay_ = create_tap("relay");
+  FileDescriptor uplink_ = create_tap("uplink");
+  FileDescriptor socket_{socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
+  Steering steering_ = Steering::load_program();
+};
+
+TEST_F(OwnerChangeTest, TakeOverSplitsEachDirectionAtOnePacket) {
+  const Sequences sent = run_under_traffic([&] { run_change(kOwnerDaemon, [] { return true; }); });
+  expect_split(sent, uplink_, relay_);
+  expect_split(sent, guest_, socket_);
+}
+
+TEST_F(OwnerChangeTest, HandBackSplitsEachDirectionAtOnePacket) {
+  steering_.set_owner(kOwnerDaemon);
+  const Sequences sent = run_under_traffic([&] { run_change(kOwnerKernel, [] { return true; }); });
+  expect_split(sent, relay_, uplink_);
+  expect_split(sent, socket_, guest_);
+}
+
+TEST_F(OwnerChangeTest, ChildKilledWithClosedGateLeavesEveryPacketToOldOwner) {
+  const auto kill_child = [] {
+    std::this_thread::sleep_for(20ms);
+    return raise(SIGKILL) == 0;
+  };
+  const Sequences sent = run_under_traffic(
+      [&] { EXPECT_THROW(run_change(kOwnerDaemon, kill_child), std::runtime_error); });
+  EXPECT_EQ(read_sequences(uplink_), sent);
+  EXPECT_EQ(read_sequences(guest_), sent);
+  EXPECT_THAT(read_sequences(relay_), IsEmpty());
+}
+
+TEST_F(OwnerChangeTest, FailedFlushLeavesEveryPacketToOldOwner) {
+  steering_.set_owner(kOwnerDaemon);
+  const Sequences sent = run_under_traffic(
+      [&] { EXPECT_THROW(run_change(kOwnerKernel, [] { return false; }), std::runtime_error); });
+  EXPECT_EQ(read_sequences(relay_), sent);
+  EXPECT_EQ(read_sequences(socket_), sent);
+}
+
+TEST_F(OwnerChangeTest, AbandonedGateOpensAtItsDeadline) {
+  Gate(netlink_, steering_).close_gate();
+  std::this_thread::sleep_for(1100ms);
+  write_frame(uplink_, make_vxlan_packet(5));
+  EXPECT_EQ(read_sequences(guest_), Sequences{5});
+}
+
+TEST_F(OwnerChangeTest, ClosedGateHoldsTenantPacketsAndPassesControlMessages) {
+  Gate gate(netlink_, steering_);
+  gate.close_gate();
+  gate.extend_deadline(60s);
+  write_frame(uplink_, make_vxlan_packet(1));
+  write_frame(uplink_, make_vxlan_packet(2, {0xFF, 0xFF, 0xFF}));
+  EXPECT_EQ(read_sequences(socket_), Sequences{2});
+  EXPECT_THAT(read_sequences(guest_), IsEmpty());
+  gate.release_packets();
+  EXPECT_EQ(read_sequences(guest_), Sequences{1});
+}
+
+TEST_F(OwnerChangeTest, HeldOffloadPacketsAndVlanFramesEqualThoseThatPassDirectly) {
+  steering_.set_owner(kOwnerDaemon);
+  const auto exchange_frames = [&](Gate* gate) {
+    Buffer tcp_header(20);
+    tcp_header[12] = 5 << 4;
+    PacketBuilder tcp = PacketBuilder(10000).add_bytes(tcp_header).add_ipv4({.protocol = 6});
+    write_frame(guest_, PacketBuilder(tcp).add_ethernet(kRemoteMac, kGuestMac).build(),
+                {1, 1, 54, 1000, 34, 16});
+    write_frame(guest_, tcp.add_vlan(9).add_ethernet(kRemoteMac, kGuestMac).build(),
+                {1, 1, 58, 1000, 38, 16});
+    write_frame(guest_, make_payload(1).add_vlan(9).add_ethernet(kRemoteMac, kGuestMac).build());
+    if (gate != nullptr) {
+      gate->release_packets();
+    }
+    std::vector<Buffer> packets = read_packets(relay_);
+    std::erase_if(packets, [](const Buffer& packet) {
+      return wire::load_mac(&packet[sizeof(OffloadHeader)]) != kRemoteMac;
+    });
+    return packets;
+  };
+  const std::vector<Buffer> expected = exchange_frames(nullptr);
+  EXPECT_EQ(expected.size(), 21);
+  Gate gate(netlink_, steering_);
+  gate.close_gate();
+  gate.extend_deadline(60s);
+  EXPECT_EQ(exchange_frames(&gate), expected);
+  EXPECT_GE(gate.get_released_count(), 3);
+}
+
+TEST_F(OwnerChangeTest, LaterProcessFindsTheStateThroughTheFilters) {
+  steering_.set_owner(kOwnerDaemon);
+  const std::vector<Link> links = netlink_.list_links();
+  const std::optional<Steering> found = Steering::find_attached(links);
+  EXPECT_TRUE(found && found->get_owner() == kOwnerDaemon);
+  for (const Link& link : links) {
+    Steering::detach_device(link.ifindex);
+  }
+  EXPECT_FALSE(Steering::find_attached(links));
+}
+
+}  // namespace
+}  // namespace overlay::adopt
