@@ -1,0 +1,55 @@
+# Lanes: order and size per path
+
+## Problem
+
+Changing the destination port changes the ECMP path, so a format switch reorders flows. A host has
+50,000 flows and keeps no state for them.
+
+## The flow hash leaves out the ports
+
+Fragments and whole packets of one flow must share a lane, and a later fragment has no ports. Hashing
+ports only for TCP or only with DF set still splits a flow that mixes both kinds. So the hash covers the
+addresses alone. The cost is that one pair of addresses uses one underlay path. The gain, besides order,
+is that most pairs of hosts use few of their 16 lanes, so there are fewer paths to probe.
+
+## Arrival order across formats
+
+A paused receiver has a backlog on both ports. "Silent for 2 s" proves that a path is empty, but not that
+its frames were delivered.
+
+| Option | Verdict |
+|---|---|
+| Merge by socket timestamps | Wall-clock time, and a cost for every packet. |
+| One socket for both ports (`sk_lookup`, raw socket) | Needs privileges, and a raw socket loses GRO. |
+| Answer lease requests only after reading every socket empty | Chosen. |
+
+Silence then counts only once a request sent 2 s after the last frame has been answered. An idle pair
+needs that request anyway, so the proof is free, and the receive path needs no ordering logic.
+
+## A filtered port or a slow one
+
+A sender cannot tell a filtered port from a delay jump within a few round trips, and fencing a slow
+path discards frames. So the receiver decides: the sender repeats its request on all 16 lanes, and the
+receiver refuses the fence if any arrived. A wrong fence needs all 16 lanes slow while the other format is
+fast. With half of the paths slow that is 2^-16. With three of four slow it is 1%, which we accept and
+document. The alternative, waiting 2 s for silence, makes every filtered port a 2 s outage.
+
+## Late too-big signals without a probe per path
+
+A probe per path per 1.5 s would confirm large frames, but a host in a 400-host network has 6,400 paths.
+On paper that was up to 40% of Miravel's 7,500 frames/s per host. Instead the receiver sums the count and
+bytes of large frames per lane, and lease replies carry the sums. A count alone is not enough, because a
+duplicated small frame could hide a dropped large one. A probe is sent only when the sums differ, and the
+difference also says how many of the newest frames were dropped, so frames that did arrive get no signal.
+
+## One slow path
+
+Every frame that the fast path does not admit goes through the lane's hold queue, even one that is only
+too big or due to renew the lease. It costs a copy, and in exchange a single function decides the fate of
+a frame and order cannot be broken by a special case.
+
+## Sharing the hold pool
+
+A fixed share per port fails when one VM talks to a dead peer and a healthy one: the dead peer's frames
+fill the share, and the one-round-trip holds for the healthy peer are dropped. So there is one pool, and
+overflow evicts the oldest frames of the VM that holds the most.

@@ -1,0 +1,34 @@
+# Leases for every frame to a managed peer
+
+## Problem
+
+A sender must not use a format that its peer has closed, whatever either of them missed. The starting
+design used leases with one exception: unleased VXLAN under a permission from the controller, which
+expires unless refreshed.
+
+## Options
+
+| Option | Cost |
+|---|---|
+| Unleased VXLAN under a refreshed permission | A second safety argument with its own timer. Controller traffic to idle hosts. An eviction has to wait out the permission. When every controller is lost, the whole fleet moves to leases at once, on a code path that was not in use before. |
+| Leases always | Two packets per active pair every 2 s at `legacy` too, which is what `switched` costs anyway. The first frame to an idle peer waits a round trip. A one-way partition stops both directions. |
+
+We chose leases always. The first option was not built. It also saves less than it seems: a restarted
+sender needs a reply from the peer to drain the other format, and large frames need one to be confirmed.
+Only unmanaged peers get unleased VXLAN, and `committed` is the stage that ends that.
+
+## Details that mattered
+
+- **The nonce is the request's send time.** The engine's clock never repeats a reading, and replies are
+  authenticated, so a reply says by itself when its lease ends and which frames it proves delivered. There
+  is no table of outstanding requests, a late reply still counts, and a replayed one changes nothing. The
+  retry timeout can be capped at 200 ms even when the round trip is longer.
+- **The requester picks the reply's path.** With replies in the request's format, a port filtered only in
+  the reverse direction would look dead in the forward direction, and be fenced while it carried frames.
+- **A stage notice.** Without it a peer learns of a changed offer at its next renewal, up to 2 s later,
+  which is the whole budget for a rollback.
+- **The start gate is a wait, not an announcement.** The design also allowed a shortcut in which all peers
+  acknowledge. That needs current tables and a million messages at 1,000 hosts, to save 5 s in a rare
+  case. Instead each process records its open formats in the runtime directory, so a crash or a planned
+  downgrade waits for nothing. Without a record we wait the full time and do not count machine uptime: a
+  deleted runtime directory looks the same as a fresh boot.
