@@ -5,6 +5,7 @@ import json
 import shutil
 import signal
 import sysconfig
+from collections.abc import Sequence
 from pathlib import Path
 
 from .control_plane import CONTROLLER_PORT
@@ -24,6 +25,8 @@ EXIT_BUILD_REFUSED = 3
 EXIT_HANDOVER_REFUSED = 4
 STOCK_VXLAN_RECEIVE_PORT = 14789
 GATEWAY_MAC = "02:00:a9:fe:00:01"
+# The new process's request to freeze, and its last system call before it commits.
+HANDOVER_SYSTEM_CALLS = {"prepared": ("sendmsg", 2), "frozen": ("rt_sigpending", 2)}
 
 
 class HostNode(Node):
@@ -98,10 +101,10 @@ class HostNode(Node):
         self._clock_offset_s += step_s
         self._write_clock_offset()
 
-    def _spawn(self, build: str, *options: str) -> Process:
+    def _spawn(self, build: str, *options: str, wrapper: Sequence[str] = ()) -> Process:
         environment = self.environment
         return environment.supervisor.start_process(
-            self.name, [environment.get_program(build), "--config", self.files.config,
+            self.name, [*wrapper, environment.get_program(build), "--config", self.files.config,
                         "--log-level", environment.options.log_level, *options],
             self.name, self._process_environment)
 
@@ -170,8 +173,14 @@ class HostNode(Node):
         if old_process.is_running or old_process.exit_code.result() != 0:
             raise LabError(f"after a handover the old process of {old_process.describe_failure()}")
 
-    async def abort_handover(self, build: str, delay_s: float) -> None:
-        """Kills the new process `delay_s` after its start. The old one must keep serving."""
-        process = self._spawn(build, "--handover")
-        await asyncio.sleep(delay_s)
-        await process.stop(signal.SIGKILL)
+    async def abort_handover(self, build: str, phase: str) -> None:
+        """Has strace kill the new process in `phase`. The old one must keep serving."""
+        call, number = HANDOVER_SYSTEM_CALLS[phase]
+        process = self._spawn(build, "--handover", wrapper=[
+            "strace", "--follow-forks", "--seccomp-bpf", "--output=/dev/null", f"--trace={call}",
+            f"--inject={call}:signal=KILL:when={number}"])
+        process.is_exit_expected = True
+        await asyncio.wait([process.exit_code], timeout=READY_TIMEOUT_S)
+        if process.is_running or process.exit_code.result() != -signal.SIGKILL:
+            raise LabError(f"expected a kill at {call} number {number}, but "
+                           f"{process.describe_failure()}")

@@ -3,8 +3,9 @@
 from dataclasses import dataclass
 
 from ..errors import LabError
-from ..schema import Count
+from ..schema import Count, Stage
 from ..toml_reader import InvalidValue
+from .rollout import SetStage
 from .step import AnyStep, Context, Step, Validation, register_action, run_sequence
 
 
@@ -55,3 +56,15 @@ class RandomSequence(Sequence):
 
     async def run(self, context: Context) -> None:
         await run_sequence(context.random.choices(self.steps, k=self.count), context)
+
+
+@register_action("each_stage")
+@dataclass(kw_only=True)
+class EachStage(Sequence):
+    """For each of `stages`: runs `steps`, then commands that stage while background steps last."""
+
+    stages: list[Stage]
+
+    async def run(self, context: Context) -> None:
+        for stage in self.stages:
+            await run_sequence([*self.steps, SetStage(action="stage", stage=stage)], context)

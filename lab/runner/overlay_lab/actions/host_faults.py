@@ -143,19 +143,19 @@ def _open_upgrade_record(context: Context, host: HostNode) -> JsonObject:
 class Upgrade(HostStep):
     build: Build
     expect_refusal: bool = False
-    kill_after_ms: Annotated[float, Range(0, 10_000)] | None = None
+    kill_at: Literal["prepared", "frozen"] | None = None
 
     def describe_action(self) -> str:
         outcome = (", expecting a refusal" if self.expect_refusal else
-                   ", killing the new process" if self.kill_after_ms is not None else "")
+                   f", killing the new process once {self.kill_at}" if self.kill_at else "")
         return f"hand over to {self.build}{outcome}"
 
     async def run_on_host(self, context: Context, host: HostNode) -> None:
         record = _open_upgrade_record(context, host)
         if self.expect_refusal:
             await host.require_refusal(self.build, is_handover=True)
-        elif self.kill_after_ms is not None:
-            await host.abort_handover(self.build, self.kill_after_ms / 1000)
+        elif self.kill_at:
+            await host.abort_handover(self.build, self.kill_at)
         else:
             await host.hand_over(self.build)
         record["end_ns"] = context.environment.get_time_ns()
