@@ -4,6 +4,7 @@ A field's annotation is its schema: bool, int, float, str, Literal, list, dict, 
 dataclass, or Annotated with a Range. A field named `from_` reads the key `from`.
 """
 
+import contextlib
 import dataclasses
 import difflib
 import math
@@ -80,7 +81,7 @@ class Document:
         return ScenarioError(f"{location}: {key}: {error}" if key else f"{location}: {error}")
 
     def _find_line(self, path: KeyPath) -> int:
-        """Returns the first line of the statement that defines `path`.
+        """Returns the line that defines `path`.
 
         tomllib keeps no positions, so this bisects for the shortest prefix that holds the key.
         """
@@ -96,12 +97,12 @@ class Document:
 
 
 def _parse_through_line(lines: list[str], line_count: int) -> dict[str, Any]:
-    """Parses `line_count` lines and the remainder of a statement that they leave incomplete."""
+    """Parses `line_count` lines, closing an array that they leave open or else reading on."""
     while True:
-        try:
-            return tomllib.loads("\n".join(lines[:line_count]) + "\n")
-        except tomllib.TOMLDecodeError:
-            line_count += 1
+        for suffix in ("\n", "\n]"):
+            with contextlib.suppress(tomllib.TOMLDecodeError):
+                return tomllib.loads("\n".join(lines[:line_count]) + suffix)
+        line_count += 1
 
 
 def _contains_path(value: Any, path: KeyPath) -> bool:
