@@ -27,8 +27,9 @@ def format_vm(name, extra=""):
 
 
 @pytest.mark.parametrize("path", SCENARIOS, ids=lambda path: path.name)
-def test_shipped_scenario_is_valid(path):
-    assert load_scenario(path, 1).table.timeline
+def test_shipped_scenario_is_valid_and_listed(path):
+    assert load_scenario(path, 1).table.description
+    assert f"`{path.name}`" in (ROOT / "docs" / "lab.md").read_text()
 
 
 def test_every_action_is_documented():
