@@ -51,7 +51,7 @@ struct DeviceCallbacks {
 struct ExportedDevice {
   /// A versioned serialization that refers to `descriptors` by index.
   std::string state;
-  /// Duplicates, fewer than 100.
+  /// Duplicates, at most 200.
   std::vector<common::FileDescriptor> descriptors;
 };
 
@@ -67,7 +67,8 @@ class Device {
 
   /// Starts serving. Treat the device as polled afterwards: input may be pending.
   virtual void start(Poller& poller, DeviceCallbacks callbacks) = 0;
-  /// Stops serving and keeps all connections. Input accumulates, and Port::send() returns 0.
+  /// Stops serving and keeps all connections. Input accumulates, Port::send() accepts nothing, and
+  /// Uplink::send() drops everything. A new device is in the same state.
   virtual void stop() = 0;
 
   /// Requests on_readable for new input. Returns false if input is pending: keep polling then.

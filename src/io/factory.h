@@ -28,6 +28,9 @@ std::unique_ptr<Port> import_tap_port(ExportedDevice exported);
 struct UdpUplinkConfig {
   /// Sends runs of equal-size datagrams with UDP_SEGMENT, and receives with UDP_GRO.
   bool segmentation_offload = true;
+  /// The local port of the VXLAN socket. It differs on a host whose kernel VXLAN device still owns
+  /// the standard port. Packets are always sent to the standard port.
+  uint16_t vxlan_receive_port = wire::kFormatInfo[wire::kVxlan].udp_port;
 };
 
 /// What an uplink needs in order to build Ethernet, IPv4 and UDP headers itself.

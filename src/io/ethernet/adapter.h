@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "io/export.h"
+#include "io/link.h"
+
+namespace overlay::io::ethernet {
+
+/// A network adapter: the links that all workers of an Ethernet uplink share.
+class Adapter {
+ public:
+  virtual ~Adapter() = default;
+
+  virtual void export_state(state::EthernetUplink& state, ExportWriter& writer) const = 0;
+  /// Called when this process starts serving.
+  virtual void activate() {}
+
+  wire::MacAddress mac = 0;
+  /// Worker `i % worker_count` owns link `i`.
+  std::vector<std::unique_ptr<Link>> links;
+  /// Worker `w` sends on link `w % transmit_link_count`. Further links only receive.
+  size_t transmit_link_count = 0;
+};
+
+/// Each opens new links if `reader` is null.
+std::unique_ptr<Adapter> make_vhost_user_adapter(const UplinkConfig& config, ExportReader* reader);
+std::unique_ptr<Adapter> make_xdp_adapter(const UplinkConfig& config, ExportReader* reader);
+
+}  // namespace overlay::io::ethernet

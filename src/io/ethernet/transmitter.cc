@@ -1,0 +1,321 @@
+#include "io/ethernet/transmitter.h"
+
+#include <ctime>
+
+#include "io/copy.h"
+
+namespace overlay::io::ethernet {
+namespace {
+
+using datapath::OutboundPacket;
+using protocol::Time;
+using namespace std::chrono_literals;
+
+constexpr size_t kOuterSize = wire::kEthernetHeaderSize + wire::kOuterHeaderSize;
+constexpr size_t kMinFrameSize = 60;
+constexpr size_t kMaxBacklogBytes = size_t{8} << 20;
+constexpr size_t kMaxBytesPerNeighbor = size_t{256} << 10;
+/// Beyond this total, each next hop may still queue kMinBytesPerNeighbor.
+constexpr size_t kMaxUnresolvedBytes = size_t{4} << 20;
+constexpr size_t kMinBytesPerNeighbor = size_t{4} << 10;
+constexpr size_t kMaxNeighborCount = 65536;
+/// A known MAC address stays in use while it is being refreshed.
+constexpr auto kNeighborLifetime = 30s;
+constexpr auto kRefreshRetryInterval = 1s;
+constexpr auto kIcmpInterval = 200us;
+constexpr int kIcmpBurstSize = 1000;
+
+/// The monotonic clock at the resolution of the kernel's tick, which is cheaper to read.
+Time read_coarse_clock() {
+  timespec reading;
+  ::clock_gettime(CLOCK_MONOTONIC_COARSE, &reading);
+  return Time(std::chrono::seconds(reading.tv_sec) + std::chrono::nanoseconds(reading.tv_nsec));
+}
+
+uint32_t get_frame_size(const OutboundPacket& packet) {
+  return kOuterSize + packet.header_size + packet.body.size();
+}
+
+void export_queue(const FrameQueue& queue, wire::Ipv4Address next_hop,
+                  state::EthernetPosition& position) {
+  for (size_t index = 0; index < queue.get_frame_count(); ++index) {
+    state::QueuedFrame& entry = *position.add_outbound();
+    entry.set_frame(queue.get_frame(index).data(), queue.get_frame(index).size());
+    entry.set_queued_at_ns(queue.get_queue_time(index).time_since_epoch().count());
+    entry.set_next_hop(next_hop);
+  }
+}
+
+}  // namespace
+
+Transmitter::Transmitter(const EthernetConfig& config, HostIdentity host, uint32_t worker_index,
+                         Link& link)
+    : config_(config),
+      host_(host),
+      first_port_(wire::kFirstLanePort + worker_index * wire::kLaneCount),
+      link_(link) {
+  if (config.prefix_length > 32) {
+    throw std::runtime_error("the uplink's prefix length exceeds 32");
+  }
+}
+
+inline void Transmitter::write_frame(const OutboundPacket& packet, wire::MacAddress mac,
+                                     uint8_t* output) const {
+  const wire::Bytes header(packet.header.data(), packet.header_size);
+  const uint16_t payload_size = header.size() + packet.body.size();
+  const uint16_t source_port = first_port_ + packet.lane;
+  const uint16_t destination_port = wire::kFormatInfo[packet.format].udp_port;
+  output = wire::write_ethernet_header(output, mac, host_.mac, wire::kEtherTypeIpv4);
+  output = wire::write_ipv4_header(
+      output, {.source = host_.address,
+               .destination = packet.destination,
+               .total_size = static_cast<uint16_t>(wire::kOuterHeaderSize + payload_size),
+               .traffic_class = packet.ecn});
+  uint8_t* payload = wire::write_udp_header(output, source_port, destination_port, payload_size);
+  copy_bytes(copy_bytes(payload, header), packet.body);
+  if (packet.format == wire::kGeneve && config_.geneve_checksum) {
+    // Summing the sources avoids loads that would wait for the stores above.
+    const uint32_t udp_size = wire::kUdpHeaderSize + payload_size;
+    wire::Checksum checksum;
+    checksum.add_ipv4_pseudo_header(host_.address, packet.destination, wire::kProtocolUdp, udp_size)
+        .add_word(source_port + destination_port + udp_size);
+    if (header.size() % 2 == 0) [[likely]] {
+      checksum.add_bytes(header).add_bytes(packet.body);
+    } else {
+      checksum.add_bytes({payload, payload_size});
+    }
+    wire::store_big_endian(payload - sizeof(uint16_t), wire::finish_udp_checksum(checksum));
+  }
+}
+
+size_t Transmitter::send_packets(std::span<const OutboundPacket> packets) {
+  flush_backlog();
+  const uint64_t earlier_drop_count = link_drop_count_ + unresolved_drop_count_;
+  const Time now = config_.next_hop_mac ? Time() : read_coarse_clock();
+  Batch batch;
+  for (const OutboundPacket& packet : packets) {
+    const wire::MacAddress mac =
+        config_.next_hop_mac ? *config_.next_hop_mac : resolve_or_queue(packet, now);
+    if (mac == 0) [[unlikely]] {
+      continue;
+    }
+    batch.packets[batch.count] = &packet;
+    batch.macs[batch.count] = mac;
+    batch.sizes[batch.count] = get_frame_size(packet);
+    if (++batch.count == batch.packets.size()) {
+      send_batch(batch);
+      batch.count = 0;
+    }
+  }
+  send_batch(batch);
+  return link_drop_count_ + unresolved_drop_count_ - earlier_drop_count;
+}
+
+void Transmitter::send_batch(const Batch& batch) {
+  std::array<uint8_t*, datapath::kBatchSize> buffers;
+  size_t index = 0;
+  while (index < batch.count && backlog_.is_empty()) {
+    const size_t count =
+        link_.reserve_frames({&batch.sizes[index], batch.count - index}, &buffers[index]);
+    if (count == 0) {
+      break;
+    }
+    for (const size_t end = index + count; index < end; ++index) {
+      write_frame(*batch.packets[index], batch.macs[index], buffers[index]);
+    }
+    link_.commit_frames();
+    is_link_down_ = false;
+  }
+  for (; index < batch.count; ++index) {
+    if (uint8_t* output = append_to_backlog(batch.sizes[index], read_coarse_clock())) {
+      write_frame(*batch.packets[index], batch.macs[index], output);
+    }
+  }
+}
+
+uint8_t* Transmitter::append_to_backlog(size_t size, Time time) {
+  if (backlog_.get_byte_count() + size > kMaxBacklogBytes) {
+    ++link_drop_count_;
+    return nullptr;
+  }
+  return backlog_.append_frame(size, time);
+}
+
+void Transmitter::send_backlog() {
+  const Time limit = read_coarse_clock() - kMaxQueueTime;
+  while (true) {
+    if (const size_t expired_count = backlog_.remove_older_than(limit)) {
+      link_drop_count_ += expired_count;
+      is_link_down_ = true;
+    }
+    std::array<wire::Bytes, datapath::kBatchSize> frames;
+    const size_t count = std::min(frames.size(), backlog_.get_frame_count());
+    for (size_t index = 0; index < count; ++index) {
+      frames[index] = backlog_.get_frame(index);
+    }
+    const size_t sent_count = link_.send_frames(std::span(frames).first(count));
+    if (sent_count == 0) {
+      return;
+    }
+    backlog_.remove_oldest(sent_count);
+    is_link_down_ = false;
+  }
+}
+
+wire::Ipv4Address Transmitter::get_next_hop(wire::Ipv4Address destination) const {
+  const bool is_on_link =
+      uint64_t{destination ^ host_.address} >> (32 - config_.prefix_length) == 0;
+  return is_on_link ? destination : config_.gateway;
+}
+
+wire::MacAddress Transmitter::resolve_or_queue(const OutboundPacket& packet, Time now) {
+  const wire::Ipv4Address next_hop = get_next_hop(packet.destination);
+  if (const auto entry = neighbors_.find(next_hop); entry != neighbors_.end()) [[likely]] {
+    if (now >= entry->second.refresh_time) [[unlikely]] {
+      entry->second.refresh_time = now + kRefreshRetryInterval;
+      send_arp_request(next_hop);
+    }
+    return entry->second.mac;
+  }
+  if (next_hop == 0) {
+    ++unresolved_drop_count_;
+    return 0;
+  }
+  const auto [entry, is_new] = unresolved_.try_emplace(next_hop);
+  if (is_new) {
+    send_arp_request(next_hop);
+  }
+  const size_t limit =
+      unresolved_byte_count_ < kMaxUnresolvedBytes ? kMaxBytesPerNeighbor : kMinBytesPerNeighbor;
+  if (entry->second.get_byte_count() >= limit) {
+    ++unresolved_drop_count_;
+  } else {
+    write_frame(packet, 0, entry->second.append_frame(get_frame_size(packet), now));
+    unresolved_byte_count_ += get_frame_size(packet);
+  }
+  return 0;
+}
+
+void Transmitter::learn_neighbor(const ArpPacket& packet) {
+  const wire::Ipv4Address address = packet.sender_address;
+  const bool is_relevant =
+      neighbors_.contains(address) || unresolved_.contains(address) ||
+      (packet.target_address == host_.address && neighbors_.size() < kMaxNeighborCount);
+  if (!is_relevant || address == 0 || packet.sender_mac == 0 ||
+      wire::is_multicast(packet.sender_mac)) {
+    return;
+  }
+  const Time now = read_coarse_clock();
+  neighbors_[address] = {packet.sender_mac, now + kNeighborLifetime};
+  auto entry = unresolved_.extract(address);
+  if (!entry) {
+    return;
+  }
+  FrameQueue& queue = entry.mapped();
+  unresolved_byte_count_ -= queue.get_byte_count();
+  unresolved_drop_count_ += queue.remove_older_than(now - kMaxQueueTime);
+  for (; !queue.is_empty(); queue.remove_oldest(1)) {
+    if (uint8_t* output = append_to_backlog(queue.get_frame(0).size(), queue.get_queue_time(0))) {
+      copy_bytes(output, queue.get_frame(0));
+      wire::store_mac(output, packet.sender_mac);
+    }
+  }
+  flush_backlog();
+}
+
+void Transmitter::run_timers() {
+  flush_backlog();
+  const Time limit = read_coarse_clock() - kMaxQueueTime;
+  unresolved_byte_count_ = 0;
+  for (auto entry = unresolved_.begin(); entry != unresolved_.end();) {
+    unresolved_drop_count_ += entry->second.remove_older_than(limit);
+    unresolved_byte_count_ += entry->second.get_byte_count();
+    if (entry->second.is_empty()) {
+      unresolved_.erase(entry++);
+    } else {
+      send_arp_request((entry++)->first);
+    }
+  }
+}
+
+void Transmitter::send_arp(wire::MacAddress destination, const ArpPacket& packet) {
+  if (uint8_t* output = append_to_backlog(kMinFrameSize, read_coarse_clock())) {
+    write_arp_packet(
+        wire::write_ethernet_header(output, destination, host_.mac, wire::kEtherTypeArp), packet);
+    flush_backlog();
+  }
+}
+
+void Transmitter::send_arp_request(wire::Ipv4Address address) {
+  ++arp_request_count_;
+  send_arp(wire::kBroadcastMac, {kArpRequest, host_.mac, host_.address, 0, address});
+}
+
+void Transmitter::send_arp_reply(const ArpPacket& request) {
+  send_arp(request.sender_mac,
+           {kArpReply, host_.mac, host_.address, request.sender_mac, request.sender_address});
+}
+
+void Transmitter::send_port_unreachable(wire::MacAddress source_mac, wire::Ipv4Address source,
+                                        wire::Bytes packet) {
+  constexpr size_t kHeadersSize = wire::kIpv4HeaderSize + wire::kIcmpHeaderSize;
+  constexpr size_t kMaxReplySize = 576;
+  const Time now = read_coarse_clock();
+  if (now < next_icmp_time_) {
+    return;
+  }
+  next_icmp_time_ = std::max(next_icmp_time_, now - kIcmpBurstSize * kIcmpInterval) + kIcmpInterval;
+  const wire::Bytes quote = packet.first(std::min(packet.size(), kMaxReplySize - kHeadersSize));
+  const uint16_t total_size = kHeadersSize + quote.size();
+  uint8_t* output = append_to_backlog(wire::kEthernetHeaderSize + total_size, now);
+  if (output == nullptr) {
+    return;
+  }
+  output = wire::write_ethernet_header(output, source_mac, host_.mac, wire::kEtherTypeIpv4);
+  uint8_t* icmp =
+      wire::write_ipv4_header(output, {host_.address, source, wire::kProtocolIcmp, total_size});
+  icmp[0] = wire::kIcmpUnreachable;
+  icmp[1] = wire::kIcmpCodePortUnreachable;
+  const uint8_t* end = copy_bytes(icmp + wire::kIcmpHeaderSize, quote);
+  wire::store_big_endian(icmp + 2, wire::compute_checksum({icmp, end}));
+  flush_backlog();
+}
+
+void Transmitter::export_position(state::EthernetPosition& position) const {
+  for (const auto& [address, neighbor] : neighbors_) {
+    position.add_neighbor_addresses(address);
+    position.add_neighbor_macs(neighbor.mac);
+  }
+  export_queue(backlog_, 0, position);
+  for (const auto& [next_hop, queue] : unresolved_) {
+    export_queue(queue, next_hop, position);
+  }
+}
+
+void Transmitter::import_position(const state::EthernetPosition& position) {
+  const Time refresh_time = read_coarse_clock() + kNeighborLifetime;
+  const int count = std::min(position.neighbor_addresses_size(), position.neighbor_macs_size());
+  neighbors_.reserve(count);
+  for (int index = 0; index < count; ++index) {
+    neighbors_[position.neighbor_addresses(index)] = {position.neighbor_macs(index), refresh_time};
+  }
+  for (const state::QueuedFrame& entry : position.outbound()) {
+    const size_t size = entry.frame().size();
+    if (size < wire::kEthernetHeaderSize || size > kMaxLinkFrameSize) {
+      throw std::runtime_error("the exported position of the uplink has a frame of invalid size");
+    }
+    FrameQueue& queue = entry.next_hop() == 0 ? backlog_ : unresolved_[entry.next_hop()];
+    entry.frame().copy(reinterpret_cast<char*>(queue.append_frame(
+                           size, Time(protocol::Duration(entry.queued_at_ns())))),
+                       size);
+    unresolved_byte_count_ += entry.next_hop() == 0 ? 0 : size;
+  }
+}
+
+void Transmitter::append_counters(std::vector<DeviceCounter>& counters) const {
+  add_counter(counters, "arp_requests", arp_request_count_);
+  add_counter(counters, "drop_link_full", link_drop_count_);
+  add_counter(counters, "drop_unresolved_neighbor", unresolved_drop_count_);
+}
+
+}  // namespace overlay::io::ethernet

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "io/arp.h"
+#include "io/ethernet/frame_queue.h"
+#include "io/factory.h"
+#include "io/link.h"
+#include "io/state.pb.h"
+#include "wire/headers.h"
+
+namespace overlay::io::ethernet {
+
+struct HostIdentity {
+  wire::MacAddress mac;
+  wire::Ipv4Address address;
+};
+
+/// One worker's sending side: it writes the outer headers, resolves next hops with ARP, and queues
+/// what must wait for a reply or for space on the link.
+class Transmitter {
+ public:
+  /// Shorter than protocol::kMaxPacketLifetime, on which the order of frames depends.
+  static constexpr protocol::Duration kMaxQueueTime = std::chrono::seconds(1);
+  /// Call run_timers() at this interval while has_queued_frames().
+  static constexpr protocol::Duration kTimerInterval = std::chrono::milliseconds(100);
+
+  Transmitter(const EthernetConfig& config, HostIdentity host, uint32_t worker_index, Link& link);
+
+  /// Returns the number of packets dropped now. Queued packets that expire are only counted.
+  size_t send_packets(std::span<const datapath::OutboundPacket> packets);
+  void send_arp_reply(const ArpPacket& request);
+  /// Answers the IPv4 packet `packet`, which came from `source_mac`.
+  void send_port_unreachable(wire::MacAddress source_mac, wire::Ipv4Address source,
+                             wire::Bytes packet);
+  void learn_neighbor(const ArpPacket& packet);
+
+  /// Sends frames that wait for the link.
+  void flush_backlog() {
+    if (!backlog_.is_empty()) [[unlikely]] {
+      send_backlog();
+    }
+  }
+  /// A link that has taken nothing for kMaxQueueTime is down, and must not block local traffic.
+  bool is_congested() const { return !backlog_.is_empty() && !is_link_down_; }
+  bool has_queued_frames() const { return !backlog_.is_empty() || !unresolved_.empty(); }
+  void run_timers();
+
+  void export_position(state::EthernetPosition& position) const;
+  void import_position(const state::EthernetPosition& position);
+  void append_counters(std::vector<DeviceCounter>& counters) const;
+
+ private:
+  struct Neighbor {
+    wire::MacAddress mac;
+    protocol::Time refresh_time;
+  };
+
+  struct Batch {
+    std::array<const datapath::OutboundPacket*, datapath::kBatchSize> packets;
+    std::array<wire::MacAddress, datapath::kBatchSize> macs;
+    std::array<uint32_t, datapath::kBatchSize> sizes;
+    size_t count = 0;
+  };
+
+  void send_batch(const Batch& batch);
+  void write_frame(const datapath::OutboundPacket& packet, wire::MacAddress mac,
+                   uint8_t* output) const;
+  wire::Ipv4Address get_next_hop(wire::Ipv4Address destination) const;
+  /// 0 if the packet has been queued for an ARP reply, or dropped.
+  wire::MacAddress resolve_or_queue(const datapath::OutboundPacket& packet, protocol::Time now);
+  void send_arp(wire::MacAddress destination, const ArpPacket& packet);
+  void send_arp_request(wire::Ipv4Address address);
+  /// Null if the backlog is full, which counts as a drop.
+  uint8_t* append_to_backlog(size_t size, protocol::Time time);
+  void send_backlog();
+
+  EthernetConfig config_;
+  HostIdentity host_;
+  uint16_t first_port_;
+  Link& link_;
+
+  absl::flat_hash_map<wire::Ipv4Address, Neighbor> neighbors_;
+  /// Frames without a destination MAC address, by next hop.
+  absl::flat_hash_map<wire::Ipv4Address, FrameQueue> unresolved_;
+  size_t unresolved_byte_count_ = 0;
+  FrameQueue backlog_;
+  bool is_link_down_ = false;
+  protocol::Time next_icmp_time_ = protocol::kDistantPast;
+
+  uint64_t link_drop_count_ = 0;
+  uint64_t unresolved_drop_count_ = 0;
+  uint64_t arp_request_count_ = 0;
+};
+
+}  // namespace overlay::io::ethernet

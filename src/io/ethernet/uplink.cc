@@ -1,0 +1,454 @@
+// The uplink that builds and parses Ethernet, IPv4 and UDP itself.
+//
+// A link delivers whatever the network sends it, so a worker passes packets that belong to another
+// worker through that worker's mailbox. One path always takes the same link and the same mailbox,
+// which keeps its order.
+//
+// A backlog token must cover all links and mailboxes. Tokens come from one shared counter. A worker
+// that sees a new token marks its own links, reads them up to those marks, and then posts the token
+// to every mailbox, behind the packets.
+#include "io/ethernet/uplink.h"
+
+#include <sys/timerfd.h>
+
+#include "common/system_error.h"
+#include "io/error_list.h"
+#include "io/ethernet/adapter.h"
+#include "io/ethernet/mailbox.h"
+#include "io/ethernet/transmitter.h"
+
+namespace overlay::io::ethernet {
+namespace {
+
+using datapath::InboundPacket;
+using wire::load_big_endian;
+
+struct SharedState {
+  UplinkConfig config;
+  std::unique_ptr<Adapter> adapter;
+  std::vector<Mailbox> mailboxes;
+  std::atomic<uint64_t> latest_token = 0;
+};
+
+const EthernetConfig& get_ethernet_config(const UplinkConfig& config) {
+  const auto* xdp = std::get_if<XdpUplinkConfig>(&config.device);
+  return xdp != nullptr ? xdp->ethernet : std::get<VhostUserUplinkConfig>(config.device).ethernet;
+}
+
+class EthernetUplink final : public Uplink {
+ public:
+  EthernetUplink(std::shared_ptr<SharedState> shared, uint32_t worker_index);
+
+  void start(Poller& poller, DeviceCallbacks callbacks) override;
+  void stop() override;
+  bool enable_notifications() override;
+  void disable_notifications() override;
+  ExportedDevice export_device() const override;
+  uint64_t get_generation() const override;
+  std::string export_position() const override;
+  void import_position(const std::string& position) override;
+  std::vector<DeviceCounter> get_counters() const override;
+  bool is_congested() const override { return transmitter_.is_congested(); }
+
+  size_t receive(std::span<InboundPacket> packets) override;
+  void release() override;
+  size_t send(std::span<const datapath::OutboundPacket> packets) override;
+  std::span<const datapath::UplinkError> receive_errors() override { return errors_.take_errors(); }
+  uint64_t mark_backlog() override;
+  bool is_backlog_read(uint64_t token) const override;
+
+ private:
+  enum class Origin : bool { kLink, kMailbox };
+
+  size_t receive_from_link(Link& link, std::span<InboundPacket> packets);
+  size_t receive_from_mailbox(std::span<InboundPacket> packets);
+  /// Returns true if `frame` is a tunnel packet for this worker.
+  bool parse_frame(wire::Bytes frame, Origin origin, InboundPacket& packet);
+  void handle_other_frame(wire::Bytes frame, Origin origin);
+  void handle_arp(wire::Bytes frame, Origin origin);
+  void handle_icmp(wire::Bytes frame, wire::Bytes icmp);
+  void advance_backlog_marks();
+  /// Without `is_forced`, skips workers for which no frame is staged.
+  void post_staged_frames(bool is_forced);
+  void schedule_timer();
+  Mailbox& get_mailbox() const { return shared_->mailboxes[worker_index_]; }
+
+  std::shared_ptr<SharedState> shared_;
+  uint32_t worker_index_;
+  uint32_t worker_count_;
+  wire::FormatSet formats_;
+  HostIdentity host_;
+  std::vector<Link*> links_;
+  Link& transmit_link_;
+  Transmitter transmitter_;
+  ErrorList errors_;
+  uint64_t invalid_count_ = 0;
+
+  /// Indexes `links_`. One past their end is the mailbox.
+  size_t next_source_ = 0;
+  Link* unreleased_link_ = nullptr;
+  /// By worker: frames that await a post to its mailbox.
+  std::vector<FrameQueue> staged_frames_;
+  FrameQueue taken_frames_;
+
+  /// The token to which `link_marks_` belong, and the latest one whose marks have been read.
+  uint64_t marked_token_ = 0;
+  uint64_t read_token_ = 0;
+  std::vector<uint64_t> link_marks_;
+  /// The other workers' tokens that follow `taken_frames_`, and those that precede them.
+  Mailbox::Tokens taken_tokens_ = {};
+  Mailbox::Tokens read_tokens_ = {};
+
+  common::FileDescriptor timer_;
+  bool is_timer_scheduled_ = false;
+  DeviceCallbacks callbacks_;
+  /// Empty while the uplink is stopped.
+  std::vector<Poller::Watch> watches_;
+};
+
+EthernetUplink::EthernetUplink(std::shared_ptr<SharedState> shared, uint32_t worker_index)
+    : shared_(std::move(shared)),
+      worker_index_(worker_index),
+      worker_count_(shared_->config.worker_count),
+      formats_(shared_->config.formats),
+      host_{shared_->adapter->mac, shared_->config.address},
+      transmit_link_(
+          *shared_->adapter->links[worker_index % shared_->adapter->transmit_link_count]),
+      transmitter_(get_ethernet_config(shared_->config), host_, worker_index, transmit_link_),
+      staged_frames_(worker_count_),
+      timer_(common::check_descriptor(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC),
+                                      "create timerfd")) {
+  const auto& links = shared_->adapter->links;
+  for (size_t index = worker_index; index < links.size(); index += worker_count_) {
+    links_.push_back(links[index].get());
+  }
+  link_marks_.resize(links_.size());
+}
+
+void EthernetUplink::start(Poller& poller, DeviceCallbacks callbacks) {
+  callbacks_ = std::move(callbacks);
+  if (worker_index_ == 0) {
+    shared_->adapter->activate();
+  }
+  for (Link* link : links_) {
+    link->start(poller, {callbacks_.on_readable, callbacks_.on_readable});
+  }
+  watches_.push_back(poller.watch_descriptor(get_mailbox().get_descriptor(), Poller::Trigger::kEdge,
+                                             callbacks_.on_readable));
+  watches_.push_back(poller.watch_descriptor(timer_.get(), Poller::Trigger::kEdge, [this] {
+    is_timer_scheduled_ = false;
+    transmitter_.run_timers();
+    schedule_timer();
+    callbacks_.on_readable();
+  }));
+  schedule_timer();
+}
+
+void EthernetUplink::stop() {
+  watches_.clear();
+  for (Link* link : links_) {
+    link->stop();
+  }
+}
+
+void EthernetUplink::schedule_timer() {
+  if (transmitter_.has_queued_frames() && !is_timer_scheduled_) [[unlikely]] {
+    const itimerspec timeout = {.it_value = {0, Transmitter::kTimerInterval.count()}};
+    common::check_system_call(::timerfd_settime(timer_.get(), 0, &timeout, nullptr), "set timerfd");
+    is_timer_scheduled_ = true;
+  }
+}
+
+bool EthernetUplink::enable_notifications() {
+  // Only the owner of a link hears that it has space again.
+  const bool owns_transmit_link = worker_index_ < shared_->adapter->transmit_link_count;
+  if (is_congested() && (!owns_transmit_link || !transmit_link_.request_space_notification())) {
+    return false;
+  }
+  return std::ranges::all_of(links_, &Link::enable_notifications) && taken_frames_.is_empty() &&
+         get_mailbox().enable_notifications() && read_token_ == shared_->latest_token;
+}
+
+void EthernetUplink::disable_notifications() {
+  std::ranges::for_each(links_, &Link::disable_notifications);
+}
+
+size_t EthernetUplink::send(std::span<const datapath::OutboundPacket> packets) {
+  if (watches_.empty()) {
+    return packets.size();
+  }
+  const bool was_congested = is_congested();
+  const size_t drop_count = transmitter_.send_packets(packets);
+  schedule_timer();
+  if (is_congested() && !was_congested) [[unlikely]] {
+    callbacks_.on_readable();  // An armed uplink has not asked to hear of free space.
+  }
+  return drop_count;
+}
+
+size_t EthernetUplink::receive(std::span<InboundPacket> packets) {
+  transmitter_.flush_backlog();
+  packets = packets.first(std::min(packets.size(), datapath::kBatchSize));
+  const size_t source_count = links_.size() + (worker_count_ > 1 ? 1 : 0);
+  size_t count = 0;
+  for (size_t attempt = 0; attempt < source_count && count == 0; ++attempt) {
+    next_source_ = next_source_ + 1 < source_count ? next_source_ + 1 : 0;
+    count = next_source_ < links_.size() ? receive_from_link(*links_[next_source_], packets)
+                                         : receive_from_mailbox(packets);
+  }
+  advance_backlog_marks();
+  schedule_timer();
+  return count;
+}
+
+inline bool EthernetUplink::parse_frame(wire::Bytes frame, Origin origin, InboundPacket& packet) {
+  const wire::Bytes ip_packet = frame.subspan(wire::kEthernetHeaderSize);
+  const std::optional<wire::UdpDatagram> datagram =
+      load_big_endian<uint16_t>(&frame[12]) == wire::kEtherTypeIpv4
+          ? wire::parse_ipv4_udp(ip_packet)
+          : std::nullopt;
+  if (!datagram || datagram->ip.destination != host_.address) [[unlikely]] {
+    handle_other_frame(frame, origin);
+    return false;
+  }
+  const std::optional<wire::Format> format = find_format(datagram->destination_port);
+  if (!format || !wire::has_format(formats_, *format)) [[unlikely]] {
+    if (format) {
+      transmitter_.send_port_unreachable(wire::load_mac(&frame[6]), datagram->ip.source,
+                                         ip_packet.first(datagram->ip.total_size));
+    }
+    return false;
+  }
+  if (worker_count_ > 1 && origin == Origin::kLink) {
+    const uint32_t worker_index =
+        wire::select_receive_worker(datagram->ip.source, datagram->source_port, worker_count_);
+    if (worker_index != worker_index_) {
+      staged_frames_[worker_index].append_copy(frame);
+      return false;
+    }
+  }
+  packet = {datagram->payload, datagram->ip.source, datagram->source_port, *format,
+            static_cast<uint8_t>(datagram->ip.traffic_class & wire::kEcnMask)};
+  return true;
+}
+
+size_t EthernetUplink::receive_from_link(Link& link, std::span<InboundPacket> packets) {
+  if (worker_count_ > 1 && std::ranges::any_of(shared_->mailboxes, &Mailbox::is_full)) {
+    return 0;
+  }
+  std::array<wire::Bytes, datapath::kBatchSize> frames;
+  const size_t frame_count = link.receive(std::span(frames).first(packets.size()));
+  if (frame_count == 0) {
+    return 0;
+  }
+  size_t count = 0;
+  for (const wire::Bytes frame : std::span(frames).first(frame_count)) {
+    count += parse_frame(frame, Origin::kLink, packets[count]) ? 1 : 0;
+  }
+  post_staged_frames(false);
+  unreleased_link_ = &link;
+  if (count == 0) {
+    release();
+  }
+  return count;
+}
+
+size_t EthernetUplink::receive_from_mailbox(std::span<InboundPacket> packets) {
+  if (taken_frames_.is_empty()) {
+    get_mailbox().take_frames(taken_frames_, taken_tokens_);
+  }
+  size_t count = 0;
+  for (; count < packets.size() && !taken_frames_.is_empty(); taken_frames_.remove_oldest(1)) {
+    count += parse_frame(taken_frames_.get_frame(0), Origin::kMailbox, packets[count]) ? 1 : 0;
+  }
+  if (taken_frames_.is_empty()) {
+    read_tokens_ = taken_tokens_;
+  }
+  return count;
+}
+
+void EthernetUplink::release() {
+  if (unreleased_link_ != nullptr) {
+    std::exchange(unreleased_link_, nullptr)->release();
+  }
+}
+
+void EthernetUplink::handle_other_frame(wire::Bytes frame, Origin origin) {
+  const auto ether_type = load_big_endian<uint16_t>(&frame[12]);
+  if (ether_type == wire::kEtherTypeArp) {
+    handle_arp(frame, origin);
+  }
+  if (ether_type != wire::kEtherTypeIpv4) {
+    return;
+  }
+  const wire::Bytes packet = frame.subspan(wire::kEthernetHeaderSize);
+  const std::optional<wire::Ipv4Header> ip = wire::parse_ipv4_header(packet);
+  if (!ip || ip->total_size > packet.size()) {
+    ++invalid_count_;
+  } else if (ip->destination == host_.address && ip->protocol == wire::kProtocolIcmp) {
+    handle_icmp(frame, packet.first(ip->total_size).subspan(ip->header_size));
+  } else if (ip->destination == host_.address && ip->protocol == wire::kProtocolUdp) {
+    ++invalid_count_;
+  }
+}
+
+void EthernetUplink::handle_arp(wire::Bytes frame, Origin origin) {
+  const std::optional<ArpPacket> arp = parse_arp_packet(frame.subspan(wire::kEthernetHeaderSize));
+  if (!arp || arp->sender_address == host_.address) {
+    return;
+  }
+  transmitter_.learn_neighbor(*arp);
+  if (origin == Origin::kMailbox) {
+    return;
+  }
+  if (arp->operation == kArpRequest && arp->target_address == host_.address) {
+    transmitter_.send_arp_reply(*arp);
+  }
+  for (uint32_t index = 0; index < worker_count_; ++index) {
+    if (index != worker_index_) {
+      staged_frames_[index].append_copy(frame);
+    }
+  }
+}
+
+void EthernetUplink::handle_icmp(wire::Bytes frame, wire::Bytes icmp) {
+  if (icmp.size() < wire::kIcmpHeaderSize || wire::compute_checksum(icmp) != 0) {
+    ++invalid_count_;
+    return;
+  }
+  const wire::Bytes quote = icmp.subspan(wire::kIcmpHeaderSize);
+  const std::optional<wire::Ipv4Header> ip = wire::parse_ipv4_header(quote);
+  if (!ip || ip->source != host_.address || ip->protocol != wire::kProtocolUdp ||
+      quote.size() < ip->header_size + wire::kUdpHeaderSize) {
+    return;
+  }
+  const wire::Bytes udp = quote.subspan(ip->header_size);
+  const uint16_t port_index = load_big_endian<uint16_t>(udp.data()) - wire::kFirstLanePort;
+  const uint32_t worker_index = port_index / wire::kLaneCount;
+  if (worker_index == worker_index_) {
+    errors_.add_error({icmp[0], icmp[1], ip->destination, load_big_endian<uint16_t>(&udp[2]),
+                       static_cast<uint8_t>(port_index % wire::kLaneCount),
+                       udp.subspan(wire::kUdpHeaderSize)});
+  } else if (worker_index < worker_count_) {
+    staged_frames_[worker_index].append_copy(frame);
+  }
+}
+
+void EthernetUplink::post_staged_frames(bool is_forced) {
+  for (uint32_t index = 0; index < worker_count_; ++index) {
+    if (index != worker_index_ && (is_forced || !staged_frames_[index].is_empty())) {
+      shared_->mailboxes[index].post_frames(staged_frames_[index], worker_index_, read_token_);
+    }
+  }
+}
+
+uint64_t EthernetUplink::mark_backlog() {
+  const uint64_t token = ++shared_->latest_token;
+  post_staged_frames(true);  // Wakes the other workers.
+  advance_backlog_marks();
+  if (!is_backlog_read(token)) {
+    callbacks_.on_readable();
+  }
+  return token;
+}
+
+void EthernetUplink::advance_backlog_marks() {
+  const uint64_t latest_token = shared_->latest_token;
+  while (read_token_ != latest_token) {
+    if (marked_token_ == read_token_) {
+      marked_token_ = latest_token;
+      std::ranges::transform(links_, link_marks_.begin(), &Link::mark_backlog);
+    }
+    if (!std::ranges::equal(links_, link_marks_, &Link::is_backlog_read)) {
+      return;
+    }
+    read_token_ = marked_token_;
+    post_staged_frames(true);
+  }
+}
+
+bool EthernetUplink::is_backlog_read(uint64_t token) const {
+  for (uint32_t index = 0; index < worker_count_; ++index) {
+    if ((index == worker_index_ ? read_token_ : read_tokens_[index]) < token) {
+      return false;
+    }
+  }
+  return true;
+}
+
+ExportedDevice EthernetUplink::export_device() const {
+  ExportWriter writer;
+  state::EthernetUplink& state = *writer.get_state().mutable_ethernet_uplink();
+  *state.mutable_identity() = make_identity(shared_->config);
+  if (worker_index_ == 0) {
+    shared_->adapter->export_state(state, writer);
+  }
+  return writer.finish_export();
+}
+
+uint64_t EthernetUplink::get_generation() const {
+  uint64_t generation = 0;
+  for (const auto& link : shared_->adapter->links) {
+    generation += link->get_generation();
+  }
+  return generation;
+}
+
+std::string EthernetUplink::export_position() const {
+  state::EthernetPosition position;
+  transmitter_.export_position(position);
+  for (FrameQueue queue : {taken_frames_, get_mailbox().copy_frames()}) {
+    for (; !queue.is_empty(); queue.remove_oldest(1)) {
+      position.add_inbound(queue.get_frame(0).data(), queue.get_frame(0).size());
+    }
+  }
+  return position.SerializeAsString();
+}
+
+void EthernetUplink::import_position(const std::string& position) {
+  state::EthernetPosition state;
+  if (!state.ParseFromString(position)) {
+    throw std::runtime_error("the exported position of the Ethernet uplink is malformed");
+  }
+  transmitter_.import_position(state);
+  for (const std::string& frame : state.inbound()) {
+    if (frame.size() < wire::kEthernetHeaderSize || worker_count_ == 1) {
+      throw std::runtime_error("the exported position of the uplink has an invalid inbound frame");
+    }
+    taken_frames_.append_copy({reinterpret_cast<const uint8_t*>(frame.data()), frame.size()});
+  }
+}
+
+std::vector<DeviceCounter> EthernetUplink::get_counters() const {
+  std::vector<DeviceCounter> counters = {{"drop_invalid_packet", invalid_count_}};
+  transmitter_.append_counters(counters);
+  for (const Link* link : links_) {
+    link->append_counters(counters);
+  }
+  return counters;
+}
+
+}  // namespace
+
+std::vector<std::unique_ptr<Uplink>> make_uplinks(const UplinkConfig& config,
+                                                  std::vector<ExportedDevice> exported) {
+  std::optional<ExportReader> reader;
+  if (!exported.empty()) {
+    reader.emplace(std::move(exported[0]), state::Device::kEthernetUplink);
+    check_identity(reader->get_state().ethernet_uplink().identity(), config);
+  }
+  const auto make_adapter = std::holds_alternative<XdpUplinkConfig>(config.device)
+                                ? make_xdp_adapter
+                                : make_vhost_user_adapter;
+  auto shared = std::make_shared<SharedState>();
+  shared->config = config;
+  shared->adapter = make_adapter(config, reader ? &*reader : nullptr);
+  shared->mailboxes = std::vector<Mailbox>(config.worker_count);
+  std::vector<std::unique_ptr<Uplink>> uplinks;
+  for (uint32_t index = 0; index < config.worker_count; ++index) {
+    uplinks.push_back(std::make_unique<EthernetUplink>(shared, index));
+  }
+  return uplinks;
+}
+
+}  // namespace overlay::io::ethernet

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+
+namespace overlay::io {
+
+struct Unmapper {
+  size_t size = 0;
+  void operator()(uint8_t* address) const;
+};
+
+/// A readable and writable memory mapping.
+using Mapping = std::unique_ptr<uint8_t, Unmapper>;
+
+/// Each throws std::system_error.
+Mapping map_shared_file(int descriptor, size_t size, uint64_t offset = 0);
+/// Pages take no memory until they are written.
+Mapping map_private_memory(size_t size);
+
+}  // namespace overlay::io

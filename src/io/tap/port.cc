@@ -1,0 +1,234 @@
+#include <fcntl.h>
+#include <linux/if_tun.h>
+#include <sys/ioctl.h>
+#include <sys/uio.h>
+
+#include <atomic>
+
+#include "common/system_error.h"
+#include "io/export.h"
+#include "io/interface_request.h"
+#include "io/mapping.h"
+#include "io/tap/coalescer.h"
+#include "io/tap/segmenter.h"
+#include "wire/inner_frame.h"
+
+namespace overlay::io {
+namespace {
+
+using tap::OffloadHeader;
+
+/// A 64 KiB IP packet with its offload and link headers.
+constexpr size_t kMaxPacketSize = (size_t{64} << 10) + 64;
+/// A batch reads no further packet once it has filled this much of the buffer.
+constexpr size_t kReadLimit = 2 * kMaxPacketSize;
+/// Leaves room for segments behind a packet that was read just below the limit.
+constexpr size_t kBufferSize = kReadLimit + 2 * kMaxPacketSize + wire::kMaxFrameSize;
+/// Frames that the kernel queues while the worker is busy or a handover is under way.
+constexpr int kQueueLength = 8192;
+
+class TapPort final : public Port {
+ public:
+  TapPort(std::string interface, common::FileDescriptor device, bool is_created)
+      : interface_(std::move(interface)), device_(std::move(device)), is_created_(is_created) {}
+
+  void start(Poller& poller, DeviceCallbacks callbacks) override {
+    watch_ = poller.watch_descriptor(device_.get(), Poller::Trigger::kLevel, callbacks.on_readable);
+    is_started_ = true;
+  }
+  void stop() override {
+    is_started_ = false;
+    watch_ = {};
+  }
+  bool enable_notifications() override { return !segmenter_; }
+  void disable_notifications() override {}
+  void remove_endpoint() override {
+    if (is_created_) {
+      ::ioctl(device_.get(), TUNSETPERSIST, 0);
+    }
+  }
+
+  ExportedDevice export_device() const override;
+  std::string export_position() const override;
+  void import_position(const std::string& position) override;
+  std::vector<DeviceCounter> get_counters() const override {
+    return {{"drop_invalid_frame", invalid_count_}, {"drop_write_failed", write_failure_count_}};
+  }
+
+  size_t receive(std::span<wire::Bytes> frames) override;
+  void release() override {}
+  size_t send(std::span<const wire::Bytes> frames) override;
+  datapath::GuestState get_guest_state() const override { return datapath::GuestState::kUnknown; }
+
+ private:
+  /// Returns the frame, or nothing if the packet is invalid or has become `segmenter_`'s.
+  wire::Bytes accept_packet(wire::MutableBytes packet);
+
+  std::string interface_;
+  common::FileDescriptor device_;
+  bool is_created_;
+  std::atomic<bool> is_started_ = false;
+  Poller::Watch watch_;
+  Mapping buffer_ = map_private_memory(kBufferSize);
+
+  /// Set while `segmented_packet_`, which lies in `buffer_`, has segments left.
+  std::optional<tap::Segmenter> segmenter_;
+  wire::Bytes segmented_packet_;
+  size_t segment_index_ = 0;
+
+  uint64_t invalid_count_ = 0;
+  std::atomic<uint64_t> write_failure_count_ = 0;
+};
+
+size_t TapPort::receive(std::span<wire::Bytes> frames) {
+  size_t offset = segmenter_ ? std::to_address(segmented_packet_.end()) - buffer_.get() : 0;
+  size_t count = 0;
+  for (size_t read_count = 0; count < frames.size();) {
+    uint8_t* output = buffer_.get() + offset;
+    if (segmenter_ && offset + wire::kMaxFrameSize <= kBufferSize) {
+      const size_t size = segmenter_->write_segment(segment_index_++, output);
+      frames[count++] = {output, size};
+      offset += size;
+      if (segment_index_ == segmenter_->get_segment_count()) {
+        segmenter_.reset();
+      }
+      continue;
+    }
+    if (segmenter_ || offset >= kReadLimit || read_count++ == frames.size()) {
+      break;
+    }
+    const ssize_t size = ::read(device_.get(), output, kMaxPacketSize);
+    if (size < 0 && errno == EBADFD) {
+      watch_ = {};  // The interface was deleted, and the descriptor would stay ready forever.
+    }
+    if (size <= 0) {
+      break;
+    }
+    offset += size;
+    if (const wire::Bytes frame = accept_packet({output, output + size}); !frame.empty()) {
+      frames[count++] = frame;
+    }
+  }
+  return count;
+}
+
+wire::Bytes TapPort::accept_packet(wire::MutableBytes packet) {
+  OffloadHeader header;
+  if (packet.size() >= sizeof(header) + wire::kEthernetHeaderSize &&
+      packet.size() < kMaxPacketSize) {
+    std::memcpy(&header, packet.data(), sizeof(header));
+    const wire::MutableBytes frame = packet.subspan(sizeof(header));
+    if (header.segmentation_type != tap::kSegmentationNone) {
+      segmenter_ = tap::Segmenter::parse_packet(header, frame);
+      segmented_packet_ = packet;
+      segment_index_ = 0;
+    } else if (frame.size() <= wire::kMaxFrameSize && tap::complete_checksum(header, frame)) {
+      return frame;
+    }
+  }
+  invalid_count_ += segmenter_ ? 0 : 1;
+  return {};
+}
+
+size_t TapPort::send(std::span<const wire::Bytes> frames) {
+  size_t sent_count = 0;
+  while (is_started_ && sent_count < frames.size()) {
+    const auto batch =
+        frames.subspan(sent_count, std::min(frames.size() - sent_count, datapath::kBatchSize));
+    tap::CoalescedPacket packet;
+    const size_t count = tap::coalesce_frames(batch, packet);
+    if (count == 1) {
+      packet.offload = {};
+    }
+    std::array<iovec, 2 + datapath::kBatchSize> vectors;
+    vectors[0] = {&packet.offload, sizeof(packet.offload)};
+    vectors[1] = {packet.headers.data(), packet.offload.header_size};
+    for (size_t index = 0; index < count; ++index) {
+      const wire::Bytes payload = batch[index].subspan(packet.offload.header_size);
+      vectors[2 + index] = {const_cast<uint8_t*>(payload.data()), payload.size()};
+    }
+    if (::writev(device_.get(), vectors.data(), 2 + count) < 0) {
+      if (errno == EAGAIN || errno == EIO) {
+        break;  // EIO means that the interface is down.
+      }
+      write_failure_count_ += count;
+    }
+    sent_count += count;
+  }
+  return sent_count;
+}
+
+ExportedDevice TapPort::export_device() const {
+  ExportWriter writer;
+  state::TapPort& state = *writer.get_state().mutable_tap_port();
+  state.set_interface(interface_);
+  state.set_device(writer.add_descriptor(device_));
+  state.set_created(is_created_);
+  return writer.finish_export();
+}
+
+std::string TapPort::export_position() const {
+  state::TapPosition position;
+  if (segmenter_) {
+    position.set_packet(segmented_packet_.data(), segmented_packet_.size());
+    position.set_segment_index(segment_index_);
+  }
+  return position.SerializeAsString();
+}
+
+void TapPort::import_position(const std::string& position) {
+  segmenter_.reset();
+  if (position.empty()) {
+    return;
+  }
+  state::TapPosition state;
+  if (state.ParseFromString(position) && state.packet().size() < kMaxPacketSize) {
+    std::ranges::copy(state.packet(), buffer_.get());
+    accept_packet({buffer_.get(), state.packet().size()});
+  }
+  if (!segmenter_ || state.segment_index() >= segmenter_->get_segment_count()) {
+    segmenter_.reset();
+    throw std::runtime_error("the exported position of TAP port " + interface_ + " is malformed");
+  }
+  segment_index_ = state.segment_index();
+}
+
+void configure_new_interface(const std::string& interface) {
+  ifreq request = make_interface_request(interface);
+  request.ifr_qlen = kQueueLength;
+  request = run_interface_request(SIOCGIFFLAGS, run_interface_request(SIOCSIFTXQLEN, request));
+  request.ifr_flags |= IFF_UP;
+  run_interface_request(SIOCSIFFLAGS, request);
+}
+
+}  // namespace
+
+std::unique_ptr<Port> create_tap_port(const std::string& interface) {
+  ifreq request = make_interface_request(interface);
+  const std::string operation = "attach to TAP device " + interface;
+  const bool is_created = ::if_nametoindex(interface.c_str()) == 0;
+  common::FileDescriptor device = common::check_descriptor(
+      ::open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC), "open /dev/net/tun");
+  const auto control_device = [&](unsigned long command, auto argument) {
+    common::check_system_call(::ioctl(device.get(), command, argument), operation);
+  };
+  request.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR;
+  control_device(TUNSETIFF, &request);
+  const int header_size = sizeof(OffloadHeader);
+  control_device(TUNSETVNETHDRSZ, &header_size);
+  control_device(TUNSETOFFLOAD, 0UL | TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6 | TUN_F_TSO_ECN);
+  if (is_created) {
+    configure_new_interface(interface);
+    control_device(TUNSETPERSIST, 1UL);
+  }
+  return std::make_unique<TapPort>(interface, std::move(device), is_created);
+}
+
+std::unique_ptr<Port> import_tap_port(ExportedDevice exported) {
+  ExportReader reader(std::move(exported), state::Device::kTapPort);
+  const state::TapPort& state = reader.get_state().tap_port();
+  return std::make_unique<TapPort>(state.interface(), reader.take_descriptor(state.device()),
+                                   state.created());
+}
+
+}  // namespace overlay::io

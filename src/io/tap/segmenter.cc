@@ -1,0 +1,91 @@
+#include "io/tap/segmenter.h"
+
+#include "io/copy.h"
+#include "io/tap/ip_size.h"
+#include "wire/headers.h"
+#include "wire/inner_frame.h"
+
+namespace overlay::io::tap {
+
+using wire::load_big_endian;
+using wire::store_big_endian;
+
+bool complete_checksum(const OffloadHeader& header, wire::MutableBytes frame) {
+  if ((header.flags & kNeedsChecksum) == 0) {
+    return true;
+  }
+  const size_t field_offset = size_t{header.checksum_start} + header.checksum_offset;
+  if (field_offset + sizeof(uint16_t) > frame.size()) {
+    return false;
+  }
+  // 0xFFFF in place of 0 is required for UDP and equivalent for TCP.
+  store_big_endian(
+      frame.data() + field_offset,
+      wire::finish_udp_checksum(wire::Checksum().add_bytes(frame.subspan(header.checksum_start))));
+  return true;
+}
+
+std::optional<Segmenter> Segmenter::parse_packet(const OffloadHeader& header, wire::Bytes frame) {
+  const uint8_t type = header.segmentation_type & ~kSegmentationEcn;
+  if ((type != kSegmentationTcpIpv4 && type != kSegmentationTcpIpv6) ||
+      (header.flags & kNeedsChecksum) == 0 || header.segment_size == 0 ||
+      header.checksum_start + kTcpHeaderSize > frame.size()) {
+    return std::nullopt;
+  }
+  const wire::LinkHeader link = wire::parse_link_header(frame);
+  Segmenter segmenter;
+  segmenter.is_ipv4_ = type == kSegmentationTcpIpv4;
+  segmenter.ip_offset_ = link.size;
+  segmenter.tcp_offset_ = header.checksum_start;
+  segmenter.segment_size_ = header.segment_size;
+  const size_t min_ip_size = segmenter.is_ipv4_ ? wire::kIpv4HeaderSize : wire::kIpv6HeaderSize;
+  const size_t tcp_size = (frame[header.checksum_start + kTcpDataOffsetOffset] >> 4) * 4;
+  const size_t headers_size = header.checksum_start + tcp_size;
+  if (link.ether_type != (segmenter.is_ipv4_ ? wire::kEtherTypeIpv4 : wire::kEtherTypeIpv6) ||
+      link.size + min_ip_size > header.checksum_start || tcp_size < kTcpHeaderSize ||
+      headers_size >= frame.size() ||
+      std::min(frame.size(), headers_size + header.segment_size) > wire::kMaxFrameSize) {
+    return std::nullopt;
+  }
+  segmenter.headers_ = frame.first(headers_size);
+  segmenter.payload_ = frame.subspan(headers_size);
+  return segmenter;
+}
+
+size_t Segmenter::write_segment(size_t segment_index, uint8_t* output) const {
+  const size_t offset = segment_index * segment_size_;
+  const wire::Bytes payload =
+      payload_.subspan(offset, std::min(segment_size_, payload_.size() - offset));
+  const size_t frame_size = copy_bytes(copy_bytes(output, headers_), payload) - output;
+
+  uint8_t* ip = output + ip_offset_;
+  if (is_ipv4_) {
+    uint8_t* identification = ip + kIpv4IdentificationOffset;
+    store_big_endian<uint16_t>(identification,
+                               load_big_endian<uint16_t>(identification) + segment_index);
+  }
+  store_ip_size({ip, output + tcp_offset_}, is_ipv4_, frame_size - ip_offset_);
+
+  uint8_t* tcp = output + tcp_offset_;
+  store_big_endian<uint32_t>(tcp + kTcpSequenceOffset,
+                             load_big_endian<uint32_t>(tcp + kTcpSequenceOffset) + offset);
+  if (segment_index > 0) {
+    tcp[kTcpFlagsOffset] &= ~kTcpWindowReduced;
+  }
+  if (segment_index + 1 < get_segment_count()) {
+    tcp[kTcpFlagsOffset] &= ~(kTcpFin | kTcpPush);
+  }
+  // The checksum field holds the pseudo-header's sum with the whole packet's length. Adding the
+  // complement of that length removes it.
+  const uint32_t tcp_header_size = headers_.size() - tcp_offset_;
+  store_big_endian(tcp + kTcpChecksumOffset,
+                   wire::Checksum()
+                       .add_word(~static_cast<uint32_t>(tcp_header_size + payload_.size()))
+                       .add_word(tcp_header_size + payload.size())
+                       .add_bytes({tcp, tcp_header_size})
+                       .add_bytes(payload)
+                       .finish());
+  return frame_size;
+}
+
+}  // namespace overlay::io::tap

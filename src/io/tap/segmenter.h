@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+
+#include "io/tap/offload_header.h"
+#include "wire/bytes.h"
+
+namespace overlay::io::tap {
+
+/// Finishes the checksum that `header` asks for, if any. Returns false if it is outside `frame`.
+bool complete_checksum(const OffloadHeader& header, wire::MutableBytes frame);
+
+/// Splits a TCP packet into checksummed frames, as a NIC with segmentation offload does.
+class Segmenter {
+ public:
+  /// Empty unless `frame` is a TCP packet whose segments are at most wire::kMaxFrameSize.
+  static std::optional<Segmenter> parse_packet(const OffloadHeader& header, wire::Bytes frame);
+
+  size_t get_segment_count() const { return (payload_.size() + segment_size_ - 1) / segment_size_; }
+  /// Returns the size of the frame.
+  size_t write_segment(size_t segment_index, uint8_t* output) const;
+
+ private:
+  Segmenter() = default;
+
+  wire::Bytes headers_;
+  wire::Bytes payload_;
+  size_t ip_offset_ = 0;
+  size_t tcp_offset_ = 0;
+  size_t segment_size_ = 0;
+  bool is_ipv4_ = false;
+};
+
+}  // namespace overlay::io::tap

@@ -1,0 +1,136 @@
+#include "io/udp/receiver.h"
+
+#include <linux/sock_diag.h>
+#include <netinet/udp.h>
+
+#include "common/system_error.h"
+#include "wire/headers.h"
+
+namespace overlay::io::udp {
+namespace {
+
+/// Less than the socket memory of an empty datagram.
+constexpr uint32_t kBacklogUnitSize = 256;
+
+uint32_t get_later_position(uint32_t first, uint32_t second) {
+  return static_cast<int32_t>(first - second) > 0 ? first : second;
+}
+
+}  // namespace
+
+Receiver::Receiver(common::FileDescriptor socket, wire::Format format)
+    : socket_(std::move(socket)), format_(format) {
+  messages_.reserve(kMessageCount);
+  for (size_t index = 0; index < kMessageCount; ++index) {
+    Slot& slot = slots_[index];
+    slot.vector = {buffers_.get() + index * kBufferSize, kBufferSize};
+    headers_[index].msg_hdr = {.msg_name = &slot.source,
+                               .msg_namelen = sizeof(slot.source),
+                               .msg_iov = &slot.vector,
+                               .msg_iovlen = 1,
+                               .msg_control = slot.control.data(),
+                               .msg_controllen = slot.control.size()};
+  }
+}
+
+size_t Receiver::receive(std::span<datapath::InboundPacket> packets) {
+  if (!has_buffered_packets()) {
+    read_socket();
+  }
+  size_t count = 0;
+  while (count < packets.size() && has_buffered_packets()) {
+    auto& [packet, segment_size] = messages_[next_message_];
+    const size_t size = std::min(segment_size, packet.payload.size());
+    packets[count] = packet;
+    packets[count++].payload = packet.payload.first(size);
+    packet.payload = packet.payload.subspan(size);
+    next_message_ += packet.payload.empty() ? 1 : 0;
+  }
+  if (!has_buffered_packets()) {
+    position_ = read_position_;
+  }
+  return count;
+}
+
+void Receiver::read_socket() {
+  messages_.clear();
+  next_message_ = 0;
+  const int count = ::recvmmsg(socket_.get(), headers_.data(), kMessageCount, 0, nullptr);
+  const bool is_empty = count < 0 ? errno == EAGAIN : count < static_cast<int>(kMessageCount);
+  for (int index = 0; index < count; ++index) {
+    messages_.push_back(parse_message(headers_[index]));
+    read_position_ += 1 + headers_[index].msg_len / kBacklogUnitSize;
+    headers_[index].msg_hdr.msg_controllen = slots_[index].control.size();
+  }
+  marked_position_ = get_later_position(marked_position_, read_position_);
+  if (is_empty) {
+    read_position_ = marked_position_;
+  }
+}
+
+Receiver::Message Receiver::parse_message(mmsghdr& header) const {
+  const auto& source = *static_cast<const sockaddr_in*>(header.msg_hdr.msg_name);
+  const auto* data = static_cast<const uint8_t*>(header.msg_hdr.msg_iov->iov_base);
+  Message message = {
+      {{data, header.msg_len}, ntohl(source.sin_addr.s_addr), ntohs(source.sin_port), format_, 0},
+      header.msg_len};
+  for (cmsghdr* control = CMSG_FIRSTHDR(&header.msg_hdr); control != nullptr;
+       control = CMSG_NXTHDR(&header.msg_hdr, control)) {
+    if (control->cmsg_level == IPPROTO_IP && control->cmsg_type == IP_TOS) {
+      message.packet.ecn = *CMSG_DATA(control) & wire::kEcnMask;
+    } else if (control->cmsg_level == IPPROTO_UDP && control->cmsg_type == UDP_GRO) {
+      int segment_size = 0;
+      std::memcpy(&segment_size, CMSG_DATA(control), sizeof(segment_size));
+      message.segment_size = segment_size > 0 ? segment_size : header.msg_len;
+    }
+  }
+  return message;
+}
+
+uint32_t Receiver::get_memory_statistic(int index) const {
+  std::array<uint32_t, SK_MEMINFO_VARS> values = {};
+  socklen_t size = sizeof(values);
+  common::check_system_call(
+      ::getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, values.data(), &size),
+      "read socket memory statistics");
+  return values[index];
+}
+
+uint32_t Receiver::mark_backlog() {
+  const uint32_t queued_size = get_memory_statistic(SK_MEMINFO_RMEM_ALLOC);
+  const uint32_t token = read_position_ + (queued_size + kBacklogUnitSize - 1) / kBacklogUnitSize;
+  marked_position_ = get_later_position(marked_position_, token);
+  return token;
+}
+
+uint64_t Receiver::get_overflow_count() const { return get_memory_statistic(SK_MEMINFO_DROPS); }
+
+void Receiver::export_buffered_packets(state::UdpPosition& position) const {
+  for (size_t index = next_message_; index < messages_.size(); ++index) {
+    const auto& [packet, segment_size] = messages_[index];
+    state::UdpMessage& message = *position.add_messages();
+    message.set_payload(packet.payload.data(), packet.payload.size());
+    message.set_segment_size(segment_size);
+    message.set_source(packet.source);
+    message.set_source_port(packet.source_port);
+    message.set_format(packet.format);
+    message.set_ecn(packet.ecn);
+  }
+}
+
+void Receiver::import_buffered_packets(const state::UdpPosition& position) {
+  messages_.clear();
+  next_message_ = 0;
+  for (const state::UdpMessage& message : position.messages()) {
+    if (message.format() == format_ && message.segment_size() > 0) {
+      const wire::Bytes payload(reinterpret_cast<const uint8_t*>(message.payload().data()),
+                                message.payload().size());
+      messages_.push_back({{payload, message.source(), static_cast<uint16_t>(message.source_port()),
+                            format_, static_cast<uint8_t>(message.ecn() & wire::kEcnMask)},
+                           message.segment_size()});
+      marked_position_ = get_later_position(marked_position_, ++read_position_);
+    }
+  }
+}
+
+}  // namespace overlay::io::udp

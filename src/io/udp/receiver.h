@@ -1,0 +1,79 @@
+#pragma once
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <vector>
+
+#include "common/file_descriptor.h"
+#include "datapath/uplink.h"
+#include "io/mapping.h"
+#include "io/state.pb.h"
+
+namespace overlay::io::udp {
+
+/// Reads one tunnel port's socket in batches, and splits datagrams that GRO has coalesced.
+class Receiver {
+ public:
+  Receiver(common::FileDescriptor socket, wire::Format format);
+  Receiver(const Receiver&) = delete;
+  Receiver& operator=(const Receiver&) = delete;
+
+  /// The packets stay readable until the next call.
+  size_t receive(std::span<datapath::InboundPacket> packets);
+  /// True if packets have been read from the socket but not yet returned.
+  bool has_buffered_packets() const { return next_message_ < messages_.size(); }
+
+  uint32_t mark_backlog();
+  bool is_backlog_read(uint32_t token) const {
+    return static_cast<int32_t>(position_ - token) >= 0;
+  }
+
+  /// Appends the buffered packets to `position`.
+  void export_buffered_packets(state::UdpPosition& position) const;
+  /// Takes this format's packets from `position`, which must outlive their reception.
+  void import_buffered_packets(const state::UdpPosition& position);
+
+  const common::FileDescriptor& get_socket() const { return socket_; }
+  uint64_t get_overflow_count() const;
+
+ private:
+  static constexpr size_t kMessageCount = 32;
+  static constexpr size_t kBufferSize = (size_t{64} << 10) + 2048 + 64;  // Staggers cache sets.
+
+  /// What remains of a datagram or of a run of coalesced datagrams.
+  struct Message {
+    datapath::InboundPacket packet;
+    size_t segment_size;
+  };
+
+  struct Slot {
+    iovec vector;
+    sockaddr_in source;
+    alignas(cmsghdr) std::array<char, 2 * CMSG_SPACE(sizeof(int))> control;
+  };
+
+  void read_socket();
+  Message parse_message(mmsghdr& header) const;
+  uint32_t get_memory_statistic(int index) const;
+
+  common::FileDescriptor socket_;
+  wire::Format format_;
+  Mapping buffers_ = map_private_memory(kMessageCount * kBufferSize);
+  std::array<Slot, kMessageCount> slots_;
+  std::array<mmsghdr, kMessageCount> headers_;
+  std::vector<Message> messages_;
+  size_t next_message_ = 0;
+
+  // Backlog positions count the socket memory of datagrams, in 256-byte units and modulo 2^32.
+  // Reading underestimates it, so a token is never reached early.
+  /// Covers the packets that receive() has returned.
+  uint32_t position_ = 0;
+  /// Also covers the buffered packets.
+  uint32_t read_position_ = 0;
+  /// The greatest token, or `read_position_` if that is greater.
+  uint32_t marked_position_ = 0;
+};
+
+}  // namespace overlay::io::udp

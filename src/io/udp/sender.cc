@@ -1,0 +1,154 @@
+#include "io/udp/sender.h"
+
+#include <netinet/udp.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <tuple>
+
+#include "io/udp/socket.h"
+
+namespace overlay::io::udp {
+namespace {
+
+using datapath::OutboundPacket;
+
+constexpr size_t kMaxSegmentCount = 64;
+constexpr size_t kMaxDatagramSize = 65535 - wire::kOuterHeaderSize;
+
+size_t get_payload_size(const OutboundPacket& packet) {
+  return packet.header_size + packet.body.size();
+}
+
+template <typename Value>
+void append_control(msghdr& message, int level, int type, Value value) {
+  auto* control =
+      reinterpret_cast<cmsghdr*>(static_cast<char*>(message.msg_control) + message.msg_controllen);
+  control->cmsg_len = CMSG_LEN(sizeof(value));
+  control->cmsg_level = level;
+  control->cmsg_type = type;
+  std::memcpy(CMSG_DATA(control), &value, sizeof(value));
+  message.msg_controllen += CMSG_SPACE(sizeof(value));
+}
+
+/// Returns the length of the prefix that was sent, which is 0 only if the first message is refused.
+///
+/// Each ICMP error, about any peer, makes the socket's next send fail once without sending. Such a
+/// failure has the same errno as a real one, but does not repeat unless further errors arrive.
+size_t send_messages(int socket, std::span<mmsghdr> messages) {
+  constexpr int kMaxAttemptCount = 16;
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    const int count = ::sendmmsg(socket, messages.data(), messages.size(), 0);
+    if (count > 0) {
+      return count;
+    }
+    if (errno == EAGAIN || errno == ENOBUFS || errno == EFAULT || errno == EINVAL) {
+      break;  // No ICMP error has these codes.
+    }
+  }
+  return 0;
+}
+
+}  // namespace
+
+size_t Sender::send(std::span<const OutboundPacket> packets) {
+  size_t drop_count = 0;
+  while (!packets.empty()) {
+    std::array<const OutboundPacket*, kMaxPacketCount> storage;
+    const auto sorted = std::span(storage).first(std::min(packets.size(), storage.size()));
+    for (size_t index = 0; index < sorted.size(); ++index) {
+      sorted[index] = &packets[index];
+    }
+    packets = packets.subspan(sorted.size());
+    // The address of a packet keeps the order within a lane and destination, across formats too.
+    std::ranges::sort(sorted, [](const OutboundPacket* first, const OutboundPacket* second) {
+      return std::tie(first->lane, first->destination, first) <
+             std::tie(second->lane, second->destination, second);
+    });
+    for (auto begin = sorted.begin(); begin != sorted.end();) {
+      const auto end = std::find_if(begin, sorted.end(), [&](const OutboundPacket* packet) {
+        return packet->lane != (*begin)->lane;
+      });
+      drop_count += send_lane({begin, end});
+      begin = end;
+    }
+  }
+  return drop_count;
+}
+
+size_t Sender::send_lane(Packets packets) {
+  const int socket = sockets_[packets[0]->lane].get();
+  size_t message_count = 0;
+  for (size_t offset = 0; offset < packets.size(); ++message_count) {
+    const Packets run = packets.subspan(offset, count_segments(packets.subspan(offset)));
+    messages_[message_count] = build_message(run, slots_[message_count], &vectors_[2 * offset]);
+    offset += run.size();
+  }
+  size_t drop_count = 0;
+  for (size_t index = 0; index < message_count;) {
+    const size_t sent_count = send_messages(socket, {&messages_[index], message_count - index});
+    index += sent_count;
+    if (sent_count == 0) {
+      const Packets run = slots_[index++].packets;
+      drop_count += run.size() == 1 ? 1 : send_separately(socket, run);
+    }
+  }
+  return drop_count;
+}
+
+size_t Sender::count_segments(Packets packets) const {
+  const OutboundPacket& first = *packets[0];
+  const size_t segment_size = get_payload_size(first);
+  if (!segmentation_offload_ || segment_size == 0) {
+    return 1;
+  }
+  const size_t limit =
+      std::min({packets.size(), kMaxSegmentCount, kMaxDatagramSize / segment_size});
+  size_t count = 1;
+  // Only the last segment may be shorter.
+  while (count < limit && get_payload_size(*packets[count - 1]) == segment_size) {
+    const OutboundPacket& next = *packets[count];
+    if (next.destination != first.destination || next.format != first.format ||
+        next.ecn != first.ecn || get_payload_size(next) > segment_size) {
+      break;
+    }
+    ++count;
+  }
+  return count;
+}
+
+mmsghdr Sender::build_message(Packets packets, Slot& slot, iovec* vectors) {
+  const OutboundPacket& first = *packets[0];
+  slot.packets = packets;
+  slot.destination =
+      make_socket_address(first.destination, wire::kFormatInfo[first.format].udp_port);
+  msghdr message = {.msg_name = &slot.destination,
+                    .msg_namelen = sizeof(slot.destination),
+                    .msg_iov = vectors,
+                    .msg_iovlen = 2 * packets.size(),
+                    .msg_control = slot.control.data()};
+  for (const OutboundPacket* packet : packets) {
+    *vectors++ = {const_cast<uint8_t*>(packet->header.data()), packet->header_size};
+    *vectors++ = {const_cast<uint8_t*>(packet->body.data()), packet->body.size()};
+  }
+  if (first.ecn != 0) {
+    append_control<int>(message, IPPROTO_IP, IP_TOS, first.ecn);
+  }
+  if (packets.size() > 1) {
+    append_control<uint16_t>(message, IPPROTO_UDP, UDP_SEGMENT, get_payload_size(first));
+  }
+  return {message, 0};
+}
+
+size_t Sender::send_separately(int socket, Packets packets) {
+  size_t drop_count = 0;
+  for (size_t index = 0; index < packets.size(); ++index) {
+    Slot slot;
+    std::array<iovec, 2> vectors;
+    mmsghdr message = build_message(packets.subspan(index, 1), slot, vectors.data());
+    drop_count += 1 - send_messages(socket, {&message, 1});
+  }
+  return drop_count;
+}
+
+}  // namespace overlay::io::udp

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <array>
+
+#include "common/file_descriptor.h"
+#include "datapath/uplink.h"
+
+namespace overlay::io::udp {
+
+using LaneSockets = std::array<common::FileDescriptor, wire::kLaneCount>;
+
+/// Sends a batch with one sendmmsg() per lane, and one message per run of packets that the kernel
+/// can segment.
+class Sender {
+ public:
+  Sender(const LaneSockets& sockets, bool segmentation_offload)
+      : sockets_(sockets), segmentation_offload_(segmentation_offload) {}
+
+  /// Returns the number of packets that were dropped.
+  size_t send(std::span<const datapath::OutboundPacket> packets);
+
+ private:
+  static constexpr size_t kMaxPacketCount = 128;
+  using Packets = std::span<const datapath::OutboundPacket* const>;
+
+  struct Slot {
+    Packets packets;
+    sockaddr_in destination;
+    alignas(cmsghdr) std::array<char, 2 * CMSG_SPACE(sizeof(int))> control;
+  };
+
+  size_t send_lane(Packets packets);
+  size_t count_segments(Packets packets) const;
+  static mmsghdr build_message(Packets packets, Slot& slot, iovec* vectors);
+  /// Sends a run that the kernel has refused as a whole.
+  static size_t send_separately(int socket, Packets packets);
+
+  const LaneSockets& sockets_;
+  bool segmentation_offload_;
+  std::array<Slot, kMaxPacketCount> slots_;
+  std::array<mmsghdr, kMaxPacketCount> messages_;
+  std::array<iovec, 2 * kMaxPacketCount> vectors_;
+};
+
+}  // namespace overlay::io::udp

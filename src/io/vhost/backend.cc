@@ -1,0 +1,226 @@
+#include "io/vhost/backend.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/unix_socket.h"
+#include "io/vhost/interrupt.h"
+
+namespace overlay::io::vhost {
+
+Backend::Backend(const std::filesystem::path& socket_path, size_t max_frame_size)
+    : socket_path_(socket_path),
+      max_frame_size_(max_frame_size),
+      listener_(common::listen_unix(socket_path, SOCK_STREAM | SOCK_NONBLOCK)) {
+  prepare_interrupts();
+}
+
+Backend::Backend(const state::VhostBackend& state, ExportReader& reader, size_t max_frame_size)
+    : socket_path_(state.socket_path()),
+      max_frame_size_(max_frame_size),
+      listener_(reader.take_descriptor(state.listener())) {
+  prepare_interrupts();
+  if (!state.has_session()) {
+    return;
+  }
+  try {
+    session_.emplace(state.session(), reader);
+    for (uint32_t index = 0; index < kQueueCount; ++index) {
+      if (session_->is_queue_running(index)) {
+        Virtqueue::prefault_rings(session_->get_memory(), session_->get_queue(index));
+      }
+    }
+  } catch (const ProtocolError& error) {
+    // A guest that has truncated its memory must not block the handover of the others.
+    report_error(error);
+    session_.reset();
+  }
+  is_attached_ = are_queues_running();
+}
+
+void Backend::export_state(state::VhostBackend& state, ExportWriter& writer) const {
+  const std::lock_guard lock(mutex_);
+  state.set_socket_path(socket_path_);
+  state.set_listener(writer.add_descriptor(listener_));
+  if (session_) {
+    session_->export_state(*state.mutable_session(), writer);
+  }
+}
+
+void Backend::start(Poller& poller, DeviceCallbacks callbacks) {
+  poller_ = &poller;
+  callbacks_ = std::move(callbacks);
+  watch_socket();
+  reconfigure_queues([] {});
+}
+
+void Backend::stop() {
+  const std::lock_guard lock(mutex_);
+  destroy_queues();
+  socket_watch_ = {};
+  poller_ = nullptr;
+}
+
+void Backend::watch_socket() {
+  socket_watch_ = poller_->watch_descriptor(
+      session_ ? session_->get_connection() : listener_.get(), Poller::Trigger::kLevel,
+      [this] { session_ ? serve_message() : accept_connection(); });
+}
+
+void Backend::accept_connection() {
+  common::FileDescriptor connection(::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
+  if (connection) {
+    const std::lock_guard lock(mutex_);
+    ++generation_;
+    ++connection_count_;
+    session_.emplace(std::move(connection));
+    watch_socket();
+  }
+}
+
+// Serves one message per dispatch, so that a front end cannot occupy the worker.
+void Backend::serve_message() {
+  reconfigure_queues([this] {
+    ++generation_;
+    const Session::ReadResult result = session_->read_message();
+    if (result == Session::ReadResult::kClosed) {
+      end_session();
+    } else if (result == Session::ReadResult::kComplete) {
+      session_->handle_message();
+    }
+  });
+  if (transmit_queue_) {
+    // An earlier process may have died between publishing buffers and announcing them.
+    transmit_queue_->send_interrupt();
+  }
+  if (const std::lock_guard lock(mutex_); receive_queue_) {
+    receive_queue_->send_interrupt();
+  }
+  callbacks_.on_readable();
+  callbacks_.on_state_changed();
+}
+
+void Backend::reconfigure_queues(const std::function<void()>& change) {
+  const std::lock_guard lock(mutex_);
+  destroy_queues();
+  try {
+    change();
+    create_queues();
+  } catch (const std::runtime_error& error) {
+    report_error(error);
+    destroy_queues();
+    end_session();
+  }
+  is_attached_ = are_queues_running();
+}
+
+void Backend::create_queues() {
+  if (!session_) {
+    return;
+  }
+  // A kick descriptor is edge-triggered and never read, because a read could block.
+  const auto watch_kicks = [&](uint32_t queue_index, const std::function<void()>& callback) {
+    kick_watches_[queue_index] = poller_->watch_descriptor(
+        session_->get_queue(queue_index).kick.get(), Poller::Trigger::kEdge, callback);
+  };
+  if (session_->is_queue_running(kReceiveQueue)) {
+    receive_queue_.emplace(session_->get_memory(), session_->get_queue(kReceiveQueue),
+                           session_->get_features(), receive_counters_);
+    watch_kicks(kReceiveQueue, callbacks_.on_state_changed);
+  }
+  if (session_->is_queue_running(kTransmitQueue)) {
+    transmit_queue_.emplace(session_->get_memory(), session_->get_queue(kTransmitQueue),
+                            session_->get_features(), transmit_counters_, max_frame_size_);
+    watch_kicks(kTransmitQueue, callbacks_.on_readable);
+  }
+}
+
+void Backend::destroy_queues() {
+  kick_watches_ = {};
+  if (receive_queue_) {
+    session_->get_queue(kReceiveQueue).base_index = receive_queue_->get_position();
+  }
+  if (transmit_queue_) {
+    session_->get_queue(kTransmitQueue).base_index = transmit_queue_->get_position();
+  }
+  receive_queue_.reset();
+  transmit_queue_.reset();
+}
+
+void Backend::end_session() {
+  socket_watch_ = {};
+  // Another process may hold a duplicate of the connection, from a handover that is under way.
+  ::shutdown(session_->get_connection(), SHUT_RDWR);
+  session_.reset();
+  watch_socket();
+}
+
+void Backend::report_error(const std::exception& error) {
+  if (std::has_single_bit(++protocol_error_count_)) {
+    spdlog::warn("{}: closing the vhost-user connection (error {}): {}", socket_path_.string(),
+                 protocol_error_count_, error.what());
+  }
+}
+
+bool Backend::are_queues_running() const {
+  return session_ && session_->is_queue_running(kReceiveQueue) &&
+         session_->is_queue_running(kTransmitQueue);
+}
+
+bool Backend::enable_notifications() {
+  return !transmit_queue_ ||
+         (transmit_queue_->enable_kicks() && transmit_queue_->count_pending() == 0);
+}
+
+void Backend::disable_notifications() {
+  if (transmit_queue_) {
+    transmit_queue_->disable_kicks();
+  }
+}
+
+uint64_t Backend::mark_backlog() {
+  return transmit_queue_ ? transmit_counters_.consumed_buffers + transmit_queue_->count_pending()
+                         : 0;
+}
+
+bool Backend::is_backlog_read(uint64_t token) const {
+  return !transmit_queue_ || transmit_counters_.consumed_buffers >= token ||
+         transmit_queue_->is_drained();
+}
+
+size_t Backend::reserve_frames(std::span<const uint32_t> frame_sizes, uint8_t** buffers) {
+  mutex_.lock();
+  const size_t count = receive_queue_ ? receive_queue_->reserve_frames(frame_sizes, buffers) : 0;
+  if (count == 0) {
+    if (receive_queue_) {
+      receive_queue_->commit_frames();
+    }
+    mutex_.unlock();
+  }
+  return count;
+}
+
+void Backend::commit_frames() {
+  receive_queue_->disable_kicks();
+  receive_queue_->commit_frames();
+  mutex_.unlock();
+}
+
+bool Backend::request_space_notification() {
+  const std::lock_guard lock(mutex_);
+  return !receive_queue_ || receive_queue_->enable_kicks();
+}
+
+void Backend::append_counters(std::vector<DeviceCounter>& counters) const {
+  const std::lock_guard lock(mutex_);
+  const QueueCounters& input = transmit_counters_;
+  const QueueCounters& output = receive_counters_;
+  add_counter(counters, "connections", connection_count_);
+  add_counter(counters, "protocol_errors", protocol_error_count_);
+  add_counter(counters, "corrupt_rings", input.corrupt_rings + output.corrupt_rings);
+  add_counter(counters, "interrupts", input.interrupts + output.interrupts);
+  add_counter(counters, "drop_invalid_buffer", input.invalid_buffers);
+  add_counter(counters, "drop_oversize_frame", input.oversize_frames);
+  add_counter(counters, "drop_buffer_too_small", output.oversize_frames);
+}
+
+}  // namespace overlay::io::vhost

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <mutex>
+
+#include "io/copy.h"
+#include "io/link.h"
+#include "io/vhost/receive_queue.h"
+#include "io/vhost/session.h"
+#include "io/vhost/transmit_queue.h"
+
+namespace overlay::io::vhost {
+
+/// A virtio-net device on a listening vhost-user socket. It serves one front end at a time, and
+/// further connections wait in the listen queue.
+///
+/// The queues are derived from the session: they are destroyed before each control message and
+/// rebuilt from guest memory after it. A handover or a reconnection takes the same path.
+class Backend final : public Link {
+ public:
+  Backend(const std::filesystem::path& socket_path, size_t max_frame_size);
+  Backend(const state::VhostBackend& state, ExportReader& reader, size_t max_frame_size);
+  void export_state(state::VhostBackend& state, ExportWriter& writer) const;
+
+  void start(Poller& poller, DeviceCallbacks callbacks) override;
+  void stop() override;
+  bool enable_notifications() override;
+  void disable_notifications() override;
+  uint64_t get_generation() const override { return generation_; }
+  void append_counters(std::vector<DeviceCounter>& counters) const override;
+
+  size_t receive(std::span<wire::Bytes> frames) override {
+    return transmit_queue_ ? transmit_queue_->read_frames(frames) : 0;
+  }
+  void release() override { transmit_queue_->release_frames(); }
+  uint64_t mark_backlog() override;
+  bool is_backlog_read(uint64_t token) const override;
+
+  size_t reserve_frames(std::span<const uint32_t> frame_sizes, uint8_t** buffers) override;
+  void commit_frames() override;
+  bool request_space_notification() override;
+
+  /// True while both queues run. Any thread may call it.
+  bool is_attached() const { return is_attached_; }
+  bool take_announcement_request() { return session_ && session_->take_announcement_request(); }
+  const std::filesystem::path& get_socket_path() const { return socket_path_; }
+
+ private:
+  void watch_socket();
+  void accept_connection();
+  void serve_message();
+  /// Runs `change` without the queues and rebuilds them. If either throws, the session ends.
+  void reconfigure_queues(const std::function<void()>& change);
+  void create_queues();
+  void destroy_queues();
+  void end_session();
+  void report_error(const std::exception& error);
+  bool are_queues_running() const;
+
+  std::filesystem::path socket_path_;
+  size_t max_frame_size_;
+  common::FileDescriptor listener_;
+  std::optional<Session> session_;
+  std::atomic<uint64_t> generation_ = 0;
+  std::atomic<bool> is_attached_ = false;
+  uint64_t connection_count_ = 0;
+  uint64_t protocol_error_count_ = 0;
+
+  Poller* poller_ = nullptr;
+  DeviceCallbacks callbacks_;
+  Poller::Watch socket_watch_;
+  std::array<Poller::Watch, kQueueCount> kick_watches_;
+
+  std::optional<TransmitQueue> transmit_queue_;
+  QueueCounters transmit_counters_;
+
+  /// Guards the receive queue, which all workers write, and changes to the session.
+  alignas(kCacheLineSize) mutable std::mutex mutex_;
+  std::optional<ReceiveQueue> receive_queue_;
+  QueueCounters receive_counters_;
+};
+
+}  // namespace overlay::io::vhost

@@ -1,0 +1,100 @@
+#include "io/arp.h"
+#include "io/factory.h"
+#include "io/vhost/backend.h"
+#include "wire/headers.h"
+
+namespace overlay::io {
+namespace {
+
+using Announcement = std::array<uint8_t, 60>;
+
+/// The RARP request (RFC 903) with which hypervisors announce a migrated guest.
+Announcement make_announcement(wire::MacAddress mac) {
+  constexpr uint16_t kEtherTypeRarp = 0x8035;
+  constexpr uint16_t kReverseRequest = 3;
+  Announcement frame = {};
+  write_arp_packet(
+      wire::write_ethernet_header(frame.data(), wire::kBroadcastMac, mac, kEtherTypeRarp),
+      {.operation = kReverseRequest, .sender_mac = mac, .target_mac = mac});
+  return frame;
+}
+
+class VhostUserPort final : public Port {
+ public:
+  VhostUserPort(const std::filesystem::path& socket_path, wire::MacAddress mac)
+      : backend_(socket_path, wire::kMaxFrameSize), mac_(mac) {}
+
+  VhostUserPort(const state::VhostUserPort& state, ExportReader& reader)
+      : backend_(state.backend(), reader, wire::kMaxFrameSize), mac_(state.mac()) {}
+
+  void start(Poller& poller, DeviceCallbacks callbacks) override {
+    backend_.start(poller, std::move(callbacks));
+  }
+  void stop() override { backend_.stop(); }
+  bool enable_notifications() override { return backend_.enable_notifications(); }
+  void disable_notifications() override { backend_.disable_notifications(); }
+  uint64_t get_generation() const override { return backend_.get_generation(); }
+  void remove_endpoint() override { ::unlink(backend_.get_socket_path().c_str()); }
+
+  ExportedDevice export_device() const override {
+    ExportWriter writer;
+    state::VhostUserPort& state = *writer.get_state().mutable_vhost_user_port();
+    state.set_mac(mac_);
+    backend_.export_state(*state.mutable_backend(), writer);
+    return writer.finish_export();
+  }
+
+  std::vector<DeviceCounter> get_counters() const override {
+    std::vector<DeviceCounter> counters;
+    backend_.append_counters(counters);
+    return counters;
+  }
+
+  size_t receive(std::span<wire::Bytes> frames) override {
+    is_announcing_ = backend_.take_announcement_request();
+    if (is_announcing_) [[unlikely]] {
+      frames[0] = announcement_;
+      return 1;
+    }
+    return backend_.receive(frames);
+  }
+
+  void release() override {
+    if (!is_announcing_) {
+      backend_.release();
+    }
+  }
+
+  size_t send(std::span<const wire::Bytes> frames) override {
+    size_t sent_count = backend_.send_frames(frames);
+    if (sent_count < frames.size() && !backend_.request_space_notification()) {
+      sent_count += backend_.send_frames(frames.subspan(sent_count));
+    }
+    return sent_count;
+  }
+
+  datapath::GuestState get_guest_state() const override {
+    return backend_.is_attached() ? datapath::GuestState::kAttached
+                                  : datapath::GuestState::kDetached;
+  }
+
+ private:
+  vhost::Backend backend_;
+  wire::MacAddress mac_;
+  Announcement announcement_ = make_announcement(mac_);
+  bool is_announcing_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Port> create_vhost_user_port(const std::filesystem::path& socket_path,
+                                             wire::MacAddress mac) {
+  return std::make_unique<VhostUserPort>(socket_path, mac);
+}
+
+std::unique_ptr<Port> import_vhost_user_port(ExportedDevice exported) {
+  ExportReader reader(std::move(exported), state::Device::kVhostUserPort);
+  return std::make_unique<VhostUserPort>(reader.get_state().vhost_user_port(), reader);
+}
+
+}  // namespace overlay::io

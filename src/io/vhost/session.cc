@@ -1,0 +1,260 @@
+#include "io/vhost/session.h"
+
+#include <fmt/format.h>
+
+#include <cstring>
+
+#include "common/system_error.h"
+#include "common/unix_socket.h"
+
+namespace overlay::io::vhost {
+namespace {
+
+// A front end that reconnects keeps the features that it negotiated, so never remove one.
+constexpr uint64_t kOfferedFeatures =
+    kFeatureMergeableBuffers | kFeatureGuestAnnounce | kFeatureLogAll | kFeatureAnyLayout |
+    kFeatureIndirectDescriptors | kFeatureProtocolFeatures | kFeatureVersion1 | kFeatureInOrder;
+constexpr uint64_t kOfferedProtocolFeatures =
+    kProtocolFeatureLogFile | kProtocolFeatureRarp | kProtocolFeatureReplyAck;
+
+uint64_t check_features(uint64_t features, uint64_t offered_features) {
+  if ((features & ~offered_features) != 0) {
+    throw ProtocolError(
+        fmt::format("feature bits {:#x} were not offered", features & ~offered_features));
+  }
+  return features;
+}
+
+}  // namespace
+
+Session::Session(const state::VhostSession& state, ExportReader& reader)
+    : connection_(reader.take_descriptor(state.connection())),
+      message_(state.partial_message().begin(), state.partial_message().end()),
+      features_(check_features(state.features(), kOfferedFeatures)),
+      protocol_features_(check_features(state.protocol_features(), kOfferedProtocolFeatures)) {
+  for (const uint32_t reference : state.partial_message_descriptors()) {
+    message_descriptors_.push_back(reader.take_descriptor(reference));
+  }
+  memory_.import_state(state, reader);
+  for (int index = 0; index < state.queues_size(); ++index) {
+    const state::Virtqueue& queue = state.queues(index);
+    get_queue(index) = {
+        .size = queue.size(),
+        .descriptor_address = queue.descriptor_address(),
+        .available_address = queue.available_address(),
+        .used_address = queue.used_address(),
+        .log_address = queue.has_log_address() ? std::optional(queue.log_address()) : std::nullopt,
+        .base_index = static_cast<uint16_t>(queue.base_index()),
+        .enabled = queue.enabled(),
+        .kick = reader.take_optional_descriptor(queue.kick()),
+        .call = reader.take_optional_descriptor(queue.call()),
+    };
+  }
+}
+
+void Session::export_state(state::VhostSession& state, ExportWriter& writer) const {
+  state.set_connection(writer.add_descriptor(connection_));
+  state.set_features(features_);
+  state.set_protocol_features(protocol_features_);
+  state.mutable_partial_message()->assign(message_.begin(), message_.end());
+  for (const common::FileDescriptor& descriptor : message_descriptors_) {
+    state.add_partial_message_descriptors(writer.add_descriptor(descriptor));
+  }
+  memory_.export_state(state, writer);
+  for (const QueueConfig& config : queues_) {
+    state::Virtqueue& queue = *state.add_queues();
+    queue.set_size(config.size);
+    queue.set_descriptor_address(config.descriptor_address);
+    queue.set_available_address(config.available_address);
+    queue.set_used_address(config.used_address);
+    if (config.log_address) {
+      queue.set_log_address(*config.log_address);
+    }
+    queue.set_base_index(config.base_index);
+    queue.set_enabled(config.enabled);
+    queue.set_kick(writer.add_descriptor(config.kick));
+    queue.set_call(writer.add_descriptor(config.call));
+  }
+}
+
+QueueConfig& Session::get_queue(uint64_t queue_index) {
+  if (queue_index >= kQueueCount) {
+    throw ProtocolError(
+        fmt::format("queue {} does not exist: the device has one queue pair", queue_index));
+  }
+  return queues_[queue_index];
+}
+
+bool Session::is_queue_running(uint32_t queue_index) const {
+  const QueueConfig& queue = queues_[queue_index];
+  return queue.kick && (queue.enabled || (features_ & kFeatureProtocolFeatures) == 0);
+}
+
+MessageHeader Session::get_header() const {
+  MessageHeader header;
+  std::memcpy(&header, message_.data(), sizeof(header));
+  if ((header.flags & kFlagVersionMask) != kFlagVersion || header.payload_size > kMaxPayloadSize) {
+    throw ProtocolError(fmt::format("request {} has invalid flags {:#x} or payload size {}",
+                                    static_cast<uint32_t>(header.request), header.flags,
+                                    header.payload_size));
+  }
+  return header;
+}
+
+template <typename Value>
+Value Session::get_payload(size_t offset) const {
+  if (sizeof(MessageHeader) + offset + sizeof(Value) > message_.size()) {
+    throw ProtocolError(fmt::format("the payload of request {} is shorter than {} bytes",
+                                    static_cast<uint32_t>(get_header().request),
+                                    offset + sizeof(Value)));
+  }
+  Value value;
+  std::memcpy(&value, message_.data() + sizeof(MessageHeader) + offset, sizeof(value));
+  return value;
+}
+
+common::FileDescriptor Session::take_descriptor(size_t index) {
+  if (index >= message_descriptors_.size()) {
+    throw ProtocolError(fmt::format("request {} lacks descriptor {}",
+                                    static_cast<uint32_t>(get_header().request), index));
+  }
+  return std::move(message_descriptors_[index]);
+}
+
+Session::ReadResult Session::read_message() {
+  while (true) {
+    const bool has_header = message_.size() >= sizeof(MessageHeader);
+    const size_t expected_size =
+        sizeof(MessageHeader) + (has_header ? get_header().payload_size : 0);
+    if (message_.size() >= expected_size) {
+      return ReadResult::kComplete;
+    }
+    std::array<uint8_t, kMaxPayloadSize> buffer;
+    const ssize_t size = common::receive_with_descriptors(
+        connection_.get(), std::span(buffer).first(expected_size - message_.size()),
+        message_descriptors_, MSG_DONTWAIT);
+    if (size < 0 && errno == EAGAIN) {
+      return ReadResult::kIncomplete;
+    }
+    if (size == 0 || (size < 0 && errno == ECONNRESET)) {
+      return ReadResult::kClosed;
+    }
+    common::check_system_call(size, "receive request");
+    if (message_descriptors_.size() > kMaxRegionCount) {
+      throw ProtocolError(fmt::format("a request has more than {} descriptors", kMaxRegionCount));
+    }
+    message_.insert(message_.end(), buffer.begin(), buffer.begin() + size);
+  }
+}
+
+void Session::handle_message() {
+  const MessageHeader header = get_header();
+  const std::optional<uint64_t> reply = apply_request(header.request);
+  if (reply || (header.flags & kFlagNeedReply) != 0) {
+    send_reply(header.request, reply.value_or(0));
+  }
+  message_.clear();
+  message_descriptors_.clear();
+}
+
+std::optional<uint64_t> Session::apply_request(Request request) {
+  switch (request) {
+    case Request::kGetFeatures:
+      return kOfferedFeatures;
+    case Request::kSetFeatures:
+      features_ = check_features(get_payload<uint64_t>(), kOfferedFeatures);
+      break;
+    case Request::kGetProtocolFeatures:
+      return kOfferedProtocolFeatures;
+    case Request::kSetProtocolFeatures:
+      protocol_features_ = check_features(get_payload<uint64_t>(), kOfferedProtocolFeatures);
+      break;
+    case Request::kGetQueueCount:
+      return 1;
+    case Request::kSetOwner:
+    case Request::kSetLogDescriptor:
+    case Request::kSetRingError:
+      break;
+    case Request::kResetOwner:
+      queues_ = {};
+      break;
+    case Request::kSetMemoryTable:
+      set_memory_table();
+      break;
+    case Request::kSetLogBase:
+      memory_.set_log(get_payload<LogDescription>(), take_descriptor(0));
+      return 0;
+    case Request::kSetRingSize:
+      get_queue(get_payload<RingState>().queue_index).size = get_payload<RingState>().value;
+      break;
+    case Request::kSetRingAddresses:
+      set_ring_addresses();
+      break;
+    case Request::kSetRingBase:
+      get_queue(get_payload<RingState>().queue_index).base_index = get_payload<RingState>().value;
+      break;
+    case Request::kGetRingBase: {
+      const uint32_t queue_index = get_payload<RingState>().queue_index;
+      QueueConfig& queue = get_queue(queue_index);
+      queue.kick.reset();
+      return std::bit_cast<uint64_t>(RingState{queue_index, queue.base_index});
+    }
+    case Request::kSetRingKick:
+    case Request::kSetRingCall:
+      set_ring_descriptor(request);
+      break;
+    case Request::kSetRingEnable:
+      get_queue(get_payload<RingState>().queue_index).enabled = get_payload<RingState>().value != 0;
+      break;
+    case Request::kSendRarp:
+      is_announcement_requested_ = true;
+      break;
+    default:
+      throw ProtocolError(
+          fmt::format("request {} is not supported", static_cast<uint32_t>(request)));
+  }
+  return std::nullopt;
+}
+
+void Session::set_memory_table() {
+  const auto region_count = get_payload<uint32_t>();
+  memory_.clear_regions();
+  for (size_t index = 0; index < region_count; ++index) {
+    memory_.add_region(
+        get_payload<RegionDescription>(kRegionTableOffset + index * sizeof(RegionDescription)),
+        take_descriptor(index));
+  }
+}
+
+void Session::set_ring_addresses() {
+  const auto addresses = get_payload<RingAddresses>();
+  QueueConfig& queue = get_queue(addresses.queue_index);
+  queue.descriptor_address = addresses.descriptor_address;
+  queue.available_address = addresses.available_address;
+  queue.used_address = addresses.used_address;
+  queue.log_address =
+      (addresses.flags & kRingFlagLog) != 0 ? std::optional(addresses.log_address) : std::nullopt;
+}
+
+void Session::set_ring_descriptor(Request request) {
+  const auto payload = get_payload<uint64_t>();
+  QueueConfig& queue = get_queue(payload & kRingIndexMask);
+  if (request == Request::kSetRingKick) {
+    queue.kick = take_descriptor(0);
+  } else {
+    queue.call = (payload & kRingNoDescriptor) != 0 ? common::FileDescriptor() : take_descriptor(0);
+  }
+}
+
+void Session::send_reply(Request request, uint64_t value) const {
+  const MessageHeader header = {request, kFlagVersion | kFlagReply, sizeof(value)};
+  std::array<uint8_t, sizeof(header) + sizeof(value)> reply;
+  std::memcpy(reply.data(), &header, sizeof(header));
+  std::memcpy(reply.data() + sizeof(header), &value, sizeof(value));
+  if (common::send_with_descriptors(connection_.get(), reply, {}, MSG_DONTWAIT) !=
+      std::ssize(reply)) {
+    throw ProtocolError("the front end does not read its replies");
+  }
+}
+
+}  // namespace overlay::io::vhost

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "io/vhost/virtqueue.h"
+
+namespace overlay::io::vhost {
+
+/// One front end's connection, and the configuration that it has sent. It accesses no ring.
+class Session {
+ public:
+  explicit Session(common::FileDescriptor connection) : connection_(std::move(connection)) {}
+  Session(const state::VhostSession& state, ExportReader& reader);
+  void export_state(state::VhostSession& state, ExportWriter& writer) const;
+
+  enum class ReadResult : uint8_t { kIncomplete, kComplete, kClosed };
+  /// Reads toward the next message without blocking. Throws if its header is invalid.
+  ReadResult read_message();
+  /// Applies and answers a complete message. No Virtqueue may refer to the session meanwhile.
+  /// Throws if the message is invalid.
+  void handle_message();
+
+  int get_connection() const { return connection_.get(); }
+  uint64_t get_features() const { return features_; }
+  const GuestMemory& get_memory() const { return memory_; }
+  QueueConfig& get_queue(uint64_t queue_index);
+  /// True if the queue is started and enabled.
+  bool is_queue_running(uint32_t queue_index) const;
+  /// True once after each VHOST_USER_SEND_RARP.
+  bool take_announcement_request() { return std::exchange(is_announcement_requested_, false); }
+
+ private:
+  MessageHeader get_header() const;
+  template <typename Value>
+  Value get_payload(size_t offset = 0) const;
+  common::FileDescriptor take_descriptor(size_t index);
+  /// Returns the reply, if the request has one of its own.
+  std::optional<uint64_t> apply_request(Request request);
+  void set_memory_table();
+  void set_ring_addresses();
+  void set_ring_descriptor(Request request);
+  void send_reply(Request request, uint64_t value) const;
+
+  common::FileDescriptor connection_;
+  std::vector<uint8_t> message_;
+  std::vector<common::FileDescriptor> message_descriptors_;
+  uint64_t features_ = 0;
+  uint64_t protocol_features_ = 0;
+  GuestMemory memory_;
+  std::array<QueueConfig, kQueueCount> queues_;
+  bool is_announcement_requested_ = false;
+};
+
+}  // namespace overlay::io::vhost

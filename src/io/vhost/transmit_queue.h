@@ -1,0 +1,41 @@
+#pragma once
+
+#include <span>
+
+#include "io/vhost/frame_arena.h"
+#include "io/vhost/virtqueue.h"
+
+namespace overlay::io::vhost {
+
+/// Reads the frames that a guest transmits, in place where they are contiguous.
+///
+/// A crash between read_frames() and release_frames() must neither replay the batch nor leak its
+/// buffers. So read_frames() writes the batch's used elements and records its end in the used
+/// ring's avail_event field, which has no other use without VIRTIO_F_EVENT_IDX. The next process
+/// finds the record and only publishes the used index.
+class TransmitQueue : public Virtqueue {
+ public:
+  /// Frames longer than `max_frame_size` are counted and dropped.
+  TransmitQueue(const GuestMemory& memory, const QueueConfig& config, uint64_t features,
+                QueueCounters& counters, size_t max_frame_size);
+
+  /// Returns up to datapath::kBatchSize frames, each with at least an Ethernet header.
+  size_t read_frames(std::span<wire::Bytes> frames);
+  void release_frames() { publish_used(); }
+
+  /// The number of buffers that the guest has made available and read_frames() has not reached.
+  size_t count_pending() { return count_available(kMaxQueueSize); }
+  /// True if every buffer that was available at the last look has been read.
+  bool is_drained() const { return next_index_ == available_index_; }
+
+ private:
+  uint16_t& get_consumed_index() { return *reinterpret_cast<uint16_t*>(used_ + index_mask_ + 1); }
+  void complete_interrupted_batch();
+  /// Empty if the chain is dropped.
+  wire::Bytes read_chain(uint16_t head);
+
+  size_t max_frame_size_;
+  FrameArena arena_;
+};
+
+}  // namespace overlay::io::vhost

@@ -1,0 +1,190 @@
+#include "io/vhost/virtqueue.h"
+
+#include <fmt/format.h>
+#include <sys/mman.h>
+
+#include <cstring>
+
+#include "io/vhost/interrupt.h"
+
+namespace overlay::io::vhost {
+namespace {
+
+struct Rings {
+  wire::MutableBytes descriptors;
+  wire::MutableBytes available;
+  wire::MutableBytes used;
+};
+
+size_t get_used_ring_size(size_t queue_size) {
+  return sizeof(RingHeader) + queue_size * sizeof(UsedElement) + sizeof(uint16_t);
+}
+
+Rings locate_rings(const GuestMemory& memory, const QueueConfig& config) {
+  if (!std::has_single_bit(config.size) || config.size > kMaxQueueSize) {
+    throw ProtocolError(
+        fmt::format("queue size {} is not a power of two up to {}", config.size, kMaxQueueSize));
+  }
+  const auto locate_ring = [&](uint64_t address, size_t size, size_t alignment) {
+    uint8_t* data = memory.translate_frontend_address(address, size);
+    if (data == nullptr || reinterpret_cast<uintptr_t>(data) % alignment != 0) {
+      throw ProtocolError(
+          fmt::format("the ring at {:#x} is misaligned or outside the guest's memory", address));
+    }
+    return wire::MutableBytes(data, size);
+  };
+  return {
+      locate_ring(config.descriptor_address, config.size * sizeof(Descriptor), 16),
+      locate_ring(config.available_address, sizeof(RingHeader) + config.size * sizeof(uint16_t), 2),
+      locate_ring(config.used_address, get_used_ring_size(config.size), 4),
+  };
+}
+
+/// Orders a store to a ring before a load from another, against the guest's matching barrier.
+void order_store_before_load() {
+#ifdef __SANITIZE_THREAD__
+  __sync_synchronize();
+#else
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+#endif
+}
+
+}  // namespace
+
+Virtqueue::Virtqueue(const GuestMemory& memory, const QueueConfig& config, uint64_t features,
+                     QueueCounters& counters)
+    : memory_(memory),
+      counters_(counters),
+      index_mask_(config.size - 1),
+      net_header_size_((features & (kFeatureVersion1 | kFeatureMergeableBuffers)) != 0
+                           ? kNetHeaderSize
+                           : kLegacyNetHeaderSize),
+      is_logging_((features & kFeatureLogAll) != 0),
+      call_descriptor_(config.call.get()),
+      log_address_(is_logging_ ? config.log_address : std::nullopt) {
+  const Rings rings = locate_rings(memory, config);
+  descriptors_ = reinterpret_cast<const Descriptor*>(rings.descriptors.data());
+  available_header_ = reinterpret_cast<const RingHeader*>(rings.available.data());
+  available_ = reinterpret_cast<const uint16_t*>(available_header_ + 1);
+  used_header_ = reinterpret_cast<RingHeader*>(rings.used.data());
+  used_ = reinterpret_cast<UsedElement*>(used_header_ + 1);
+  available_index_ = next_index_ = used_index_ = load_once(used_header_->index);
+  store_used_flags(kSuppressNotifications);
+}
+
+void Virtqueue::prefault_rings(const GuestMemory& memory, const QueueConfig& config) {
+  const Rings rings = locate_rings(memory, config);
+  for (const wire::MutableBytes ring : {rings.descriptors, rings.available, rings.used}) {
+    const size_t padding = reinterpret_cast<uintptr_t>(ring.data()) % ::getpagesize();
+    ::madvise(ring.data() - padding, padding + ring.size(), MADV_POPULATE_WRITE);
+  }
+}
+
+bool Virtqueue::enable_kicks() {
+  set_used_flags(0);
+  order_store_before_load();
+  const uint16_t known_index = available_index_;
+  refresh_available_index();
+  return available_index_ == known_index;
+}
+
+void Virtqueue::send_interrupt() {
+  if (call_descriptor_ >= 0) {
+    ++counters_.interrupts;
+    signal_interrupt(call_descriptor_);
+  }
+}
+
+void Virtqueue::refresh_available_index() {
+  if (is_corrupt_) [[unlikely]] {
+    return;
+  }
+  available_index_ = __atomic_load_n(&available_header_->index, __ATOMIC_ACQUIRE);
+  if (static_cast<uint16_t>(available_index_ - next_index_) > index_mask_ + 1) [[unlikely]] {
+    mark_corrupt();
+  }
+}
+
+void Virtqueue::mark_corrupt() {
+  ++counters_.corrupt_rings;
+  is_corrupt_ = true;
+  available_index_ = next_index_;
+}
+
+void Virtqueue::store_used_flags(uint16_t flags) {
+  used_flags_ = flags;
+  store_once(used_header_->flags, flags);
+  log_used_ring();
+}
+
+void Virtqueue::log_used_ring() const {
+  if (log_address_) [[unlikely]] {
+    memory_.log_write(*log_address_, get_used_ring_size(index_mask_ + 1));
+  }
+}
+
+void Virtqueue::publish_used() {
+  if (used_index_ == next_index_) {
+    return;
+  }
+  used_index_ = next_index_;
+  __atomic_store_n(&used_header_->index, used_index_, __ATOMIC_RELEASE);
+  log_used_ring();
+  order_store_before_load();
+  if ((load_once(available_header_->flags) & kSuppressNotifications) == 0) {
+    send_interrupt();
+  }
+}
+
+bool Virtqueue::append_buffer(uint64_t address, uint32_t size) {
+  // A buffer can continue in an adjacent region.
+  for (size_t region_count = 0; size != 0 && region_count < kMaxRegionCount; ++region_count) {
+    cached_range_ = memory_.find_range(address);
+    if (cached_range_.size == 0) {
+      return false;
+    }
+    const uint64_t offset = address - cached_range_.guest_address;
+    const uint32_t segment_size = std::min<uint64_t>(size, cached_range_.size - offset);
+    segments_.push_back({cached_range_.data + offset, segment_size, address});
+    address += segment_size;
+    size -= segment_size;
+  }
+  return size == 0;
+}
+
+bool Virtqueue::append_chain(uint16_t head, uint16_t direction, size_t& descriptor_budget) {
+  const uint8_t* indirect_table = nullptr;
+  size_t table_size = index_mask_ + 1;
+  for (size_t index = head; index < table_size && descriptor_budget > 0;) {
+    --descriptor_budget;
+    Descriptor descriptor;
+    if (indirect_table == nullptr) {
+      descriptor = load_descriptor(descriptors_[index]);
+    } else {
+      // An indirect table need not be aligned. The barrier stops the compiler from loading again.
+      std::memcpy(&descriptor, indirect_table + index * sizeof(Descriptor), sizeof(Descriptor));
+      asm volatile("" : "+m"(descriptor));
+    }
+    if ((descriptor.flags & kDescriptorIndirect) != 0) {
+      if (indirect_table != nullptr) {
+        return false;
+      }
+      indirect_table = memory_.find_range(descriptor.address)
+                           .translate_buffer(descriptor.address, descriptor.size);
+      table_size = indirect_table == nullptr ? 0 : descriptor.size / sizeof(Descriptor);
+      index = 0;
+      continue;
+    }
+    if ((descriptor.flags & kDescriptorWrite) != direction ||
+        !append_buffer(descriptor.address, descriptor.size)) {
+      return false;
+    }
+    if ((descriptor.flags & kDescriptorNext) == 0) {
+      return true;
+    }
+    index = descriptor.next;
+  }
+  return false;
+}
+
+}  // namespace overlay::io::vhost

@@ -1,0 +1,142 @@
+// The device's side of a split virtqueue. The guest can rewrite the rings at any moment, so each
+// value is loaded once and then validated.
+//
+// Buffers are used in the order in which they became available. Between batches the used index is
+// therefore the whole position of a queue, and a new process resumes from guest memory alone.
+#pragma once
+
+#include <atomic>
+#include <optional>
+#include <vector>
+
+#include "io/vhost/guest_memory.h"
+
+namespace overlay::io::vhost {
+
+template <typename Value>
+Value load_once(const Value& value) {
+  return __atomic_load_n(&value, __ATOMIC_RELAXED);
+}
+
+template <typename Value>
+void store_once(Value& destination, Value value) {
+  __atomic_store_n(&destination, value, __ATOMIC_RELAXED);
+}
+
+/// What the front end has said about a queue.
+struct QueueConfig {
+  uint32_t size = 0;
+  uint64_t descriptor_address = 0;
+  uint64_t available_address = 0;
+  uint64_t used_address = 0;
+  /// The guest-physical address under which writes to the used ring are logged.
+  std::optional<uint64_t> log_address;
+  /// Only reported back, for a queue that is stopped.
+  uint16_t base_index = 0;
+  bool enabled = false;
+  /// A queue is started while it has a kick descriptor.
+  common::FileDescriptor kick;
+  common::FileDescriptor call;
+};
+
+struct QueueCounters {
+  uint64_t consumed_buffers = 0;
+  uint64_t invalid_buffers = 0;
+  uint64_t oversize_frames = 0;
+  uint64_t corrupt_rings = 0;
+  uint64_t interrupts = 0;
+};
+
+class Virtqueue {
+ public:
+  /// Bounds the work that a guest can demand per frame.
+  static constexpr size_t kMaxDescriptorsPerFrame = 128;
+
+  /// Throws ProtocolError if a ring is misaligned or outside `memory`.
+  Virtqueue(const GuestMemory& memory, const QueueConfig& config, uint64_t features,
+            QueueCounters& counters);
+
+  /// Creates the page table entries of the rings without accessing them.
+  static void prefault_rings(const GuestMemory& memory, const QueueConfig& config);
+
+  uint16_t get_position() const { return used_index_; }
+  /// Requests kicks. Returns false if buffers have become available since the last look.
+  bool enable_kicks();
+  void disable_kicks() { set_used_flags(kSuppressNotifications); }
+  void send_interrupt();
+
+ protected:
+  struct Segment {
+    uint8_t* data;
+    uint32_t size;
+    uint64_t guest_address;
+  };
+
+  /// Reads the guest's index only if fewer than `requested_count` buffers are known to be there.
+  size_t count_available(size_t requested_count) {
+    if (static_cast<uint16_t>(available_index_ - next_index_) < requested_count) {
+      refresh_available_index();
+    }
+    return std::min<size_t>(requested_count, static_cast<uint16_t>(available_index_ - next_index_));
+  }
+
+  uint16_t load_head(uint16_t index) const { return load_once(available_[index & index_mask_]); }
+
+  static Descriptor load_descriptor(const Descriptor& source) {
+    return {load_once(source.address), load_once(source.size), load_once(source.flags),
+            load_once(source.next)};
+  }
+
+  /// Skips a store that changes nothing, so that the cache line stays shared with the guest.
+  void write_used_element(uint16_t index, uint32_t head, uint32_t written_size) {
+    UsedElement& element = used_[index & index_mask_];
+    if (load_once(element.head) != head || load_once(element.written_size) != written_size) {
+      store_once(element.head, head);
+      store_once(element.written_size, written_size);
+    }
+  }
+
+  /// Appends the buffers of a descriptor chain to `segments_`, and charges `descriptor_budget`.
+  /// `direction` is kDescriptorWrite or 0. Returns false if the chain is invalid or over budget.
+  bool append_chain(uint16_t head, uint16_t direction, size_t& descriptor_budget);
+
+  /// Returns all buffers before `next_index_` to the guest.
+  void publish_used();
+  /// Ignores further buffers until the front end configures the queue again.
+  void mark_corrupt();
+
+  const GuestMemory& memory_;
+  QueueCounters& counters_;
+  const Descriptor* descriptors_;
+  const uint16_t* available_;
+  UsedElement* used_;
+  /// The region of the latest buffer that took the slow path. The fast path tries only this one.
+  AddressRange cached_range_;
+  uint16_t index_mask_;
+  uint16_t available_index_;
+  uint16_t next_index_;
+  uint16_t used_index_;
+  uint32_t net_header_size_;
+  bool is_logging_;
+  bool is_corrupt_ = false;
+  std::vector<Segment> segments_;
+
+ private:
+  void refresh_available_index();
+  void set_used_flags(uint16_t flags) {
+    if (flags != used_flags_) {
+      store_used_flags(flags);
+    }
+  }
+  void store_used_flags(uint16_t flags);
+  void log_used_ring() const;
+  bool append_buffer(uint64_t address, uint32_t size);
+
+  const RingHeader* available_header_;
+  RingHeader* used_header_;
+  uint16_t used_flags_ = 0;
+  int call_descriptor_;
+  std::optional<uint64_t> log_address_;
+};
+
+}  // namespace overlay::io::vhost

@@ -1,0 +1,55 @@
+#include "io/xdp/control_socket.h"
+
+#include <linux/if_ether.h>
+#include <linux/if_packet.h>
+
+#include "io/socket_option.h"
+#include "wire/headers.h"
+
+namespace overlay::io::xdp {
+
+common::FileDescriptor ControlSocket::open_socket(uint32_t interface_index) {
+  constexpr uint32_t kIp = wire::kEthernetHeaderSize;
+  common::FileDescriptor socket = common::check_descriptor(
+      ::socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "create packet socket");
+  attach_socket_filter(socket.get(), SO_ATTACH_FILTER,
+                       {
+                           BPF_STMT(BPF_LD | BPF_H | BPF_ABS, kIp - 2),
+                           BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, wire::kEtherTypeArp, 6, 0),
+                           BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, wire::kEtherTypeIpv4, 0, 6),
+                           BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kIp + 9),
+                           BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, wire::kProtocolIcmp, 0, 4),
+                           BPF_STMT(BPF_LDX | BPF_B | BPF_MSH, kIp),
+                           BPF_STMT(BPF_LD | BPF_B | BPF_IND, kIp),
+                           BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, wire::kIcmpUnreachable, 0, 1),
+                           BPF_STMT(BPF_RET | BPF_K, UINT16_MAX),
+                           BPF_STMT(BPF_RET | BPF_K, 0),
+                       });
+  set_socket_option(socket.get(), SOL_PACKET, PACKET_IGNORE_OUTGOING, 1);
+  const sockaddr_ll address = {AF_PACKET, wire::swap_big_endian<uint16_t>(ETH_P_ALL),
+                               static_cast<int>(interface_index)};
+  common::check_system_call(
+      ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
+      "bind packet socket");
+  return socket;
+}
+
+void ControlSocket::start(Poller& poller, DeviceCallbacks callbacks) {
+  watch_ = poller.watch_descriptor(socket_.get(), Poller::Trigger::kLevel,
+                                   [this, on_readable = std::move(callbacks.on_readable)] {
+                                     is_readable_ = true;
+                                     on_readable();
+                                   });
+}
+
+size_t ControlSocket::receive(std::span<wire::Bytes> frames) {
+  const ssize_t size = is_readable_ ? ::recv(socket_.get(), frame_.data(), frame_.size(), 0) : -1;
+  is_readable_ = size >= static_cast<ssize_t>(wire::kEthernetHeaderSize);
+  if (!is_readable_) {
+    return 0;
+  }
+  frames[0] = std::span(frame_).first(size);
+  return 1;
+}
+
+}  // namespace overlay::io::xdp
