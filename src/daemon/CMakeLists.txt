@@ -6,3 +6,25 @@ overlay_add_proto(overlay_daemon_schema FILES admin.proto state.proto LIBRARIES 
 
 add_library(overlay_admin STATIC admin_channel.cc)
 target_link_libraries(overlay_admin PUBLIC overlay_common overlay_daemon_schema)
+
+add_library(overlay_daemon STATIC
+  admin_server.cc command_runner.cc config.cc controller_client.cc daemon.cc data_plane.cc
+  event_loop.cc event_stream.cc handover.cc handover_source.cc handover_target.cc
+  metrics_server.cc port_table.cc signals.cc start_gate.cc state_file.cc status_report.cc
+  task_queue.cc worker.cc)
+target_link_libraries(overlay_daemon PUBLIC
+  overlay_admin overlay_credentials overlay_datapath overlay_host_state overlay_io
+  nlohmann_json::nlohmann_json prometheus-cpp::core
+  PkgConfig::httplib PkgConfig::systemd PkgConfig::xxhash)
+
+add_library(overlay_daemon_main OBJECT main.cc)
+target_link_libraries(overlay_daemon_main PUBLIC overlay_daemon)
+
+function(overlay_add_daemon name codecs_file)
+  add_executable(${name} ${codecs_file})
+  target_link_libraries(${name} PRIVATE overlay_daemon_main ${ARGN})
+endfunction()
+
+overlay_add_daemon(overlayd codecs_both.cc overlay_vxlan overlay_geneve)
+overlay_add_daemon(overlayd-vxlan codecs_vxlan.cc overlay_vxlan)
+overlay_add_daemon(overlayd-geneve codecs_geneve.cc overlay_geneve)

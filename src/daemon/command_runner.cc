@@ -1,0 +1,120 @@
+#include "daemon/command_runner.h"
+
+#include <algorithm>
+
+namespace overlay::daemon {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr protocol::Duration kProbeCheckInterval = 50ms;
+/// The result then holds the paths measured so far. A controller waits 10 s.
+constexpr protocol::Duration kProbeTimeout = 8s;
+constexpr size_t kMaxProbeCount = 16;
+
+schema::CommandResult make_result(const schema::Command& command, const std::string& error = {}) {
+  schema::CommandResult result;
+  result.set_id(command.id());
+  result.set_error(error);
+  return result;
+}
+
+}  // namespace
+
+CommandRunner::CommandRunner(EventLoop& loop, const HostResources& host, ResultCallback on_result)
+    : host_(host), on_result_(std::move(on_result)), timer_(loop, [this] { finish_probes(); }) {}
+
+void CommandRunner::start_command(const schema::Command& command) {
+  if (!host_.data_plane) {
+    on_result_(make_result(command, "the host is not live yet"));
+  } else if (command.has_trace()) {
+    on_result_(trace_frame(command));
+  } else if (!command.has_probe()) {
+    on_result_(make_result(command, "overlayd " OVERLAY_VERSION " does not know this command"));
+  } else if (probes_.size() == kMaxProbeCount) {
+    on_result_(make_result(command, fmt::format("{} probes are in progress", kMaxProbeCount)));
+  } else {
+    start_probe(command);
+  }
+}
+
+void CommandRunner::start_probe(const schema::Command& command) {
+  const uint32_t requested_count = command.probe().lane_count();
+  const uint32_t lane_count = requested_count == 0
+                                  ? wire::kLaneCount
+                                  : std::min<uint32_t>(requested_count, wire::kLaneCount);
+  // One peer for each task, so that forwarding continues between them.
+  for (const wire::Ipv4Address peer : command.probe().peer_addresses()) {
+    host_.data_plane->run_on_workers(
+        [&](Worker& worker) { worker.get_engine().start_probe(peer, lane_count); });
+  }
+  probes_.push_back({command, get_monotonic_time() + kProbeTimeout});
+  timer_.start(kProbeCheckInterval);
+}
+
+void CommandRunner::finish_probes() {
+  std::erase_if(probes_, [this](const Probe& probe) {
+    if (get_monotonic_time() < probe.deadline && is_probing(probe.command.probe())) {
+      return false;
+    }
+    on_result_(describe_peers(probe.command));
+    return true;
+  });
+  if (!probes_.empty()) {
+    timer_.start(kProbeCheckInterval);
+  }
+}
+
+bool CommandRunner::is_probing(const schema::ProbeCommand& probe) const {
+  std::atomic<bool> is_any_probing = false;
+  host_.data_plane->run_on_workers([&](Worker& worker) {
+    if (std::ranges::any_of(probe.peer_addresses(), [&](wire::Ipv4Address peer) {
+          return worker.get_engine().is_probing(peer);
+        })) {
+      is_any_probing = true;
+    }
+  });
+  return is_any_probing;
+}
+
+// The paths of all workers are listed together, numbered by the offset of their source port.
+schema::CommandResult CommandRunner::describe_peers(const schema::Command& command) const {
+  schema::CommandResult result = make_result(command);
+  for (const wire::Ipv4Address peer : command.probe().peer_addresses()) {
+    const auto reports = host_.data_plane->collect_from_workers(
+        [&](Worker& worker) { return worker.get_engine().describe_peer(peer); });
+    if (!reports.front()) {
+      continue;
+    }
+    schema::PeerReport& total = *result.add_peers() = *reports.front();
+    for (size_t index = 1; index < reports.size(); ++index) {
+      merge_peer_summary(total, reports[index].value());
+      for (schema::PathReport path : reports[index]->paths()) {
+        path.set_lane(path.lane() + index * wire::kLaneCount);
+        *total.add_paths() = std::move(path);
+      }
+    }
+  }
+  return result;
+}
+
+schema::CommandResult CommandRunner::trace_frame(const schema::Command& command) const {
+  const schema::TraceCommand& trace = command.trace();
+  const datapath::VmKey source = {trace.source().vni(), trace.source().mac()};
+  const auto& ports = host_.data_plane->get_ports().get_entries();
+  const auto port = ports.find(source);
+  if (port == ports.end()) {
+    return make_result(command, "the source VM has no port on this host");
+  }
+  const wire::Bytes frame(reinterpret_cast<const uint8_t*>(trace.frame().data()),
+                          trace.frame().size());
+  schema::CommandResult result = make_result(command);
+  host_.data_plane->run_on_workers([&](Worker& worker) {
+    if (worker.get_index() == port->second.worker_index) {
+      *result.mutable_trace() = worker.get_engine().trace_frame(source, frame);
+    }
+  });
+  return result;
+}
+
+}  // namespace overlay::daemon

@@ -1,0 +1,40 @@
+// Runs a controller's probe and trace commands on the workers.
+#pragma once
+
+#include <list>
+
+#include "daemon/event_loop.h"
+#include "daemon/host_resources.h"
+
+namespace overlay::daemon {
+
+class CommandRunner {
+ public:
+  using ResultCallback = std::function<void(schema::CommandResult)>;
+
+  CommandRunner(EventLoop& loop, const HostResources& host, ResultCallback on_result);
+
+  /// Every command gets one result.
+  void start_command(const schema::Command& command);
+  /// Forgets the commands of a stream that has ended, because the next one may reuse their IDs.
+  void cancel_commands() { probes_.clear(); }
+
+ private:
+  struct Probe {
+    schema::Command command;
+    protocol::Time deadline;
+  };
+
+  void start_probe(const schema::Command& command);
+  void finish_probes();
+  bool is_probing(const schema::ProbeCommand& probe) const;
+  schema::CommandResult describe_peers(const schema::Command& command) const;
+  schema::CommandResult trace_frame(const schema::Command& command) const;
+
+  const HostResources& host_;
+  ResultCallback on_result_;
+  std::list<Probe> probes_;
+  EventLoop::Timer timer_;
+};
+
+}  // namespace overlay::daemon

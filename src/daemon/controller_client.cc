@@ -1,0 +1,195 @@
+#include "daemon/controller_client.h"
+
+#include <grpc/support/cpu.h>
+#include <grpcpp/create_channel.h>
+
+#include <random>
+
+// gRPC 1.51 sizes its thread pool and its per-CPU tables by this function, and has no setting for
+// them. On 32 cores that is 32 idle threads in a process with one stream, so the executable
+// interposes the symbol. See journal/daemon-footprint.md.
+extern "C" unsigned gpr_cpu_num_cores() { return 1; }
+extern "C" unsigned gpr_cpu_current_cpu() { return 0; }
+
+namespace overlay::daemon {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A replica that accepts the connection but does not answer is left after this long. The timeout
+/// doubles, so that an overloaded replica still gets to finish a handshake.
+constexpr std::chrono::milliseconds kMinAnswerTimeout = 2s;
+constexpr std::chrono::milliseconds kMaxAnswerTimeout = 16s;
+/// A replica that stops answering pings is left after the sum of these.
+constexpr std::chrono::milliseconds kPingInterval = 2s;
+constexpr std::chrono::milliseconds kPingTimeout = 3s;
+/// The delay after a stream ends or every replica has failed. Each is drawn from 50% to 100%.
+constexpr std::chrono::milliseconds kMinBackoff = 100ms;
+constexpr std::chrono::milliseconds kMaxBackoff = 2s;
+/// A stream that ends sooner does not reset the backoff.
+constexpr std::chrono::milliseconds kStableStreamDuration = 1s;
+constexpr int kMaxMessageSize = 256 << 20;
+
+}  // namespace
+
+ControllerClient::ControllerClient(const ControllerConfig& config, schema::Hello hello,
+                                   Callbacks callbacks)
+    : config_(config),
+      callbacks_(std::move(callbacks)),
+      answer_timeout_(kMinAnswerTimeout),
+      hello_(std::move(hello)),
+      thread_([this] { run_attempts(); }) {}
+
+ControllerClient::~ControllerClient() {
+  {
+    const std::lock_guard lock(mutex_);
+    should_exit_ = true;
+  }
+  close_stream();
+  condition_.notify_all();
+  thread_.join();
+}
+
+void ControllerClient::set_hello(schema::Hello hello) {
+  const std::lock_guard lock(mutex_);
+  hello_ = std::move(hello);
+}
+
+void ControllerClient::send_message(schema::HostMessage message) {
+  const std::lock_guard lock(mutex_);
+  if (!message.has_result()) {
+    std::erase_if(unsent_messages_,
+                  [&](const auto& unsent) { return unsent.kind_case() == message.kind_case(); });
+  }
+  unsent_messages_.push_back(std::move(message));
+  condition_.notify_all();
+}
+
+void ControllerClient::close_stream() {
+  const std::lock_guard lock(mutex_);
+  if (context_ != nullptr) {
+    context_->TryCancel();
+  }
+}
+
+void ControllerClient::run_attempts() {
+  ::pthread_setname_np(::pthread_self(), "controller");
+  std::minstd_rand generator(std::random_device{}());
+  const size_t endpoint_count = config_.endpoints.size();
+  std::chrono::milliseconds backoff = kMinBackoff;
+  size_t failure_count = 0;
+  for (size_t index = generator();; ++index) {
+    const std::string& endpoint = config_.endpoints[index % endpoint_count];
+    const auto start_time = std::chrono::steady_clock::now();
+    callbacks_.on_closed(endpoint, run_stream(endpoint));
+
+    std::unique_lock lock(mutex_);
+    const bool was_stable = std::exchange(joined_stream_, nullptr) != nullptr &&
+                            std::chrono::steady_clock::now() - start_time > kStableStreamDuration;
+    if (was_stable) {
+      backoff = kMinBackoff;
+      answer_timeout_ = kMinAnswerTimeout;
+    }
+    if (was_stable || ++failure_count == endpoint_count) {
+      failure_count = 0;
+      condition_.wait_for(lock, backoff * std::uniform_real_distribution(0.5, 1.0)(generator),
+                          [this] { return should_exit_; });
+      backoff = std::min(2 * backoff, kMaxBackoff);
+    }
+    if (should_exit_) {
+      return;
+    }
+  }
+}
+
+// The TLS files are read for each attempt, so a renewed certificate needs no restart.
+std::shared_ptr<grpc::Channel> ControllerClient::create_channel(const std::string& endpoint) const {
+  grpc::ChannelArguments arguments;
+  arguments.SetSslTargetNameOverride(config_.server_name);
+  arguments.SetMaxReceiveMessageSize(kMaxMessageSize);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kPingInterval.count());
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kPingTimeout.count());
+  arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  arguments.SetInt(GRPC_ARG_ENABLE_CHANNELZ, 0);
+  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
+  return grpc::CreateCustomChannel("dns:///" + endpoint,
+                                   common::load_channel_credentials(config_.tls_files), arguments);
+}
+
+grpc::Status ControllerClient::run_stream(const std::string& endpoint) {
+  std::unique_ptr<schema::HostApi::Stub> stub;
+  try {
+    stub = schema::HostApi::NewStub(create_channel(endpoint));
+  } catch (const std::system_error& error) {
+    return {grpc::StatusCode::UNAUTHENTICATED, error.what()};
+  }
+  grpc::ClientContext context;
+  std::unique_lock lock(mutex_);
+  if (should_exit_) {
+    return grpc::Status::CANCELLED;
+  }
+  context_ = &context;
+  has_timed_out_ = false;
+  std::thread writer(&ControllerClient::run_writer, this,
+                     std::chrono::steady_clock::now() + answer_timeout_);
+  lock.unlock();
+
+  const std::unique_ptr<Stream> stream = stub->Join(&context);
+  schema::HostMessage hello;
+  lock.lock();
+  *hello.mutable_hello() = hello_;
+  lock.unlock();
+  schema::ControllerMessage message;
+  if (stream->Write(hello) && stream->Read(&message)) {
+    lock.lock();
+    joined_stream_ = stream.get();
+    unsent_messages_.clear();
+    lock.unlock();
+    condition_.notify_all();
+    callbacks_.on_joined(endpoint);
+    do {
+      callbacks_.on_message(std::exchange(message, {}));
+    } while (stream->Read(&message));
+  }
+
+  lock.lock();
+  context_ = nullptr;
+  lock.unlock();
+  condition_.notify_all();
+  writer.join();
+  grpc::Status status = stream->Finish();
+  if (has_timed_out_) {
+    status = {grpc::StatusCode::DEADLINE_EXCEEDED,
+              fmt::format("no answer within {} ms", answer_timeout_.count())};
+    answer_timeout_ = std::min(2 * answer_timeout_, kMaxAnswerTimeout);
+  }
+  return status;
+}
+
+void ControllerClient::run_writer(std::chrono::steady_clock::time_point answer_deadline) {
+  std::unique_lock lock(mutex_);
+  if (!condition_.wait_until(lock, answer_deadline,
+                             [this] { return context_ == nullptr || joined_stream_ != nullptr; })) {
+    has_timed_out_ = true;
+    context_->TryCancel();
+    return;
+  }
+  Stream* stream = joined_stream_;
+  while (true) {
+    condition_.wait(lock, [this] { return context_ == nullptr || !unsent_messages_.empty(); });
+    if (context_ == nullptr) {
+      return;
+    }
+    const schema::HostMessage message = std::move(unsent_messages_.front());
+    unsent_messages_.pop_front();
+    lock.unlock();
+    if (!stream->Write(message)) {
+      return;
+    }
+    lock.lock();
+  }
+}
+
+}  // namespace overlay::daemon

@@ -1,0 +1,428 @@
+#include "daemon/daemon.h"
+
+#include <malloc.h>
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "common/unix_socket.h"
+#include "daemon/exit_status.h"
+#include "daemon/format_names.h"
+#include "daemon/handover_target.h"
+#include "daemon/signals.h"
+
+namespace overlay::daemon {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint32_t kHostApiVersion = 1;
+/// The disk may be stale, so a starting host gives the controllers this long to answer before it
+/// forwards from the saved tables.
+constexpr protocol::Duration kRejoinTimeout = 500ms;
+/// Telemetry, and retries of failed saves and ports.
+constexpr protocol::Duration kPeriodicInterval = 1s;
+/// While a stage or a move is taking effect, the engines are asked at doubling intervals.
+constexpr protocol::Duration kMinReportInterval = 2ms;
+constexpr protocol::Duration kMaxReportInterval = 100ms;
+constexpr protocol::Duration kFlushTimeout = 6s;
+
+}  // namespace
+
+Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode mode, Task on_ready)
+    : config_(config),
+      codecs_(codecs),
+      on_ready_(std::move(on_ready)),
+      incarnation_(generate_incarnation()),
+      signals_(open_signal_descriptor()),
+      keys_(load_control_keys(config.control_key_file)),
+      signal_watch_(loop_.watch_descriptor(signals_.get(), [this] { handle_signal(); })),
+      notifications_([this] {
+        loop_.post_task([this] {
+          collect_notifications();
+          host_.events->write_queues();
+          send_status();
+        });
+      }),
+      metrics_server_(start_metrics_server()),
+      gate_(config.runtime_directory),
+      host_(mode == StartMode::kHandover ? take_over_host(get_dependencies(), loop_) : open_host()),
+      state_file_(config),
+      handover_(
+          config, loop_, host_, gate_,
+          {.collect_notifications = [this] { collect_notifications(); },
+           .on_aborted = [this] { loop_.post_task([this] { handle_controller_messages(); }); }}),
+      admin_server_(loop_, host_.admin_listener.get(),
+                    {.on_request = std::bind_front(&Daemon::handle_admin_request, this),
+                     .on_connection_closed = [this] { handover_.on_connection_closed(); }}),
+      commands_(loop_, host_,
+                [this](schema::CommandResult result) {
+                  schema::HostMessage message;
+                  *message.mutable_result() = std::move(result);
+                  controller_.send_message(std::move(message));
+                }),
+      gate_timer_(loop_, [this] { become_live_if_allowed(); }),
+      rejoin_timer_(loop_, [this] { become_live_if_allowed(); }),
+      report_timer_(loop_, [this] { refresh_engine_report(); }),
+      periodic_timer_(loop_, [this] { run_periodic_work(); }),
+      controller_(config.controller, make_hello(), make_controller_callbacks()) {
+  periodic_timer_.start(kPeriodicInterval);
+  if (host_.data_plane) {
+    host_.events->write_queues();
+    announce_ready();
+    return;
+  }
+  if (const auto delay = gate_.compute_delay(config.uplink.formats); delay > 0s) {
+    spdlog::info("waiting {} ms, until no peer can hold a lease for a format that this build lacks",
+                 delay / 1ms);
+    gate_timer_.start(delay);
+  }
+  rejoin_timer_.start(kRejoinTimeout);
+}
+
+HostResources Daemon::open_host() const {
+  common::FileDescriptor lock = lock_runtime_directory(config_.runtime_directory);
+  const std::optional<SavedState> saved = StateFile(config_).load_state();
+  // A stale disk can miss `finalize`, but cannot invent it.
+  if (saved && saved->assignment.finalized()) {
+    if (const auto conflict = find_build_conflict(config_.uplink.formats, saved->assignment)) {
+      throw ExitError(kExitBuildRefused, *conflict);
+    }
+  }
+  return {.lock = std::move(lock),
+          .admin_listener = common::listen_unix(config_.runtime_directory / "admin.sock",
+                                                SOCK_SEQPACKET | SOCK_NONBLOCK),
+          .events = std::make_unique<EventStream>(
+              loop_, common::listen_unix(config_.runtime_directory / "events.sock",
+                                         SOCK_STREAM | SOCK_NONBLOCK)),
+          .state = {config_.uplink.address, saved}};
+}
+
+std::unique_ptr<MetricsServer> Daemon::start_metrics_server() {
+  if (!config_.metrics_address) {
+    return nullptr;
+  }
+  return std::make_unique<MetricsServer>(*config_.metrics_address, loop_,
+                                         [this] { return format_metrics(get_status_sources()); });
+}
+
+ControllerClient::Callbacks Daemon::make_controller_callbacks() {
+  return {.on_joined =
+              [this](const std::string& endpoint) {
+                loop_.post_task([this, endpoint] { on_stream_joined(endpoint); });
+              },
+          .on_message =
+              [this](schema::ControllerMessage message) {
+                loop_.post_task([this, message = std::move(message)]() mutable {
+                  controller_messages_.push_back(std::move(message));
+                  handle_controller_messages();
+                });
+              },
+          .on_closed =
+              [this](const std::string& endpoint, const grpc::Status& status) {
+                loop_.post_task([this, endpoint, status] { on_stream_closed(endpoint, status); });
+              }};
+}
+
+schema::Hello Daemon::make_hello() const {
+  schema::Hello hello;
+  hello.set_api_version(kHostApiVersion);
+  hello.set_host_name(config_.name);
+  hello.set_address(config_.uplink.address);
+  hello.set_incarnation(incarnation_);
+  hello.set_build_formats(config_.uplink.formats);
+  hello.set_software_version(OVERLAY_VERSION);
+  hello.set_underlay_mtu(config_.underlay_mtu);
+  hello.set_table_revision(host_.state.get_tables().get_revision());
+  if (const auto& assignment = host_.state.get_assignment()) {
+    *hello.mutable_saved_assignment() = *assignment;
+  }
+  return hello;
+}
+
+schema::HostStatus Daemon::get_host_status() const {
+  schema::HostStatus status = host_.state.get_status();
+  if (status.error().empty() && host_.data_plane) {
+    status.set_error(host_.data_plane->get_ports().get_error());
+  }
+  return status;
+}
+
+StatusSources Daemon::get_status_sources() const {
+  return {config_, host_, get_host_status(), controller_endpoint_};
+}
+
+bool Daemon::may_become_live() const {
+  const HostState& state = host_.state;
+  if (gate_timer_.is_pending() || !state.get_tables().is_loaded() || !state.get_assignment()) {
+    return false;
+  }
+  const bool has_tried_controllers =
+      !rejoin_timer_.is_pending() || endpoint_errors_.size() == config_.controller.endpoints.size();
+  return state.has_rejoined() ||
+         (has_tried_controllers && !is_absent_from_inventory_ &&
+          !find_build_conflict(config_.uplink.formats, *state.get_assignment()));
+}
+
+void Daemon::become_live_if_allowed() {
+  if (host_.data_plane || !may_become_live()) {
+    return;
+  }
+  const HostState& state = host_.state;
+  const schema::Assignment& assignment = state.get_assignment().value();
+  gate_.record_open_formats(config_.uplink.formats);
+  host_.data_plane =
+      std::make_unique<DataPlane>(get_dependencies(), io::create_uplinks(config_.uplink));
+  const schema::TableUpdate snapshot = state.get_tables().make_snapshot();
+  host_.data_plane->apply_changes({.tables = &snapshot}, state.get_tables());
+  host_.data_plane->start_forwarding([&](Worker& worker) {
+    worker.get_engine().restore_assignment(assignment);
+    if (state.has_rejoined()) {
+      worker.get_engine().set_assignment(assignment);
+    }
+  });
+  host_.data_plane->get_ports().remove_stale_sockets();
+  announce_ready();
+}
+
+void Daemon::announce_ready() {
+  on_ready_();
+  spdlog::info("live with {} ports, at table revision {}{}",
+               host_.data_plane->get_ports().get_entries().size(),
+               host_.state.get_tables().get_revision(),
+               host_.state.has_rejoined() ? "" : ", before reaching a controller");
+  report_interval_ = {};
+  refresh_engine_report();
+}
+
+void Daemon::on_stream_joined(const std::string& endpoint) {
+  spdlog::info("joined controller {}", endpoint);
+  controller_endpoint_ = endpoint;
+  endpoint_errors_.clear();
+  is_absent_from_inventory_ = false;
+  sent_status_.reset();
+  sent_telemetry_hash_.reset();
+}
+
+void Daemon::on_stream_closed(const std::string& endpoint, const grpc::Status& status) {
+  if (status.error_code() == grpc::StatusCode::FAILED_PRECONDITION) {
+    throw ExitError(kExitBuildRefused, fmt::format("controller {} refused this build: {}", endpoint,
+                                                   status.error_message()));
+  }
+  const std::string error = status.ok() ? "the stream ended" : status.error_message();
+  if (std::exchange(endpoint_errors_[endpoint], error) != error) {
+    spdlog::warn("controller {}: {}", endpoint, error);
+  }
+  is_absent_from_inventory_ |= status.error_code() == grpc::StatusCode::NOT_FOUND;
+  controller_endpoint_.clear();
+  // The next stream starts with a snapshot and the assignment.
+  controller_messages_.clear();
+  commands_.cancel_commands();
+  become_live_if_allowed();
+}
+
+void Daemon::handle_controller_messages() {
+  if (handover_.is_active()) {
+    return;
+  }
+  for (const schema::ControllerMessage& message : std::exchange(controller_messages_, {})) {
+    if (!controller_endpoint_.empty()) {
+      handle_controller_message(message);
+    }
+  }
+  controller_.set_hello(make_hello());
+  start_save();
+  become_live_if_allowed();
+  report_interval_ = {};
+  refresh_engine_report();
+}
+
+void Daemon::handle_controller_message(const schema::ControllerMessage& message) {
+  const schema::Assignment& assignment = message.assignment();
+  if (host_.state.is_stale(message) || !schema::Stage_IsValid(assignment.stage())) {
+    spdlog::warn("leaving controller {}: its assignment (epoch {}, stage {}) is stale or unknown",
+                 std::exchange(controller_endpoint_, {}), assignment.epoch(),
+                 int{assignment.stage()});
+    controller_.close_stream();
+    return;
+  }
+  const HostState::Changes changes = host_.state.on_controller_message(message);
+  if (changes.assignment != nullptr) {
+    spdlog::info("assigned stage {} at epoch {}{}", get_stage_info(assignment).name,
+                 assignment.epoch(), assignment.finalized() ? ", finalized" : "");
+  }
+  if (host_.data_plane) {
+    if (changes.assignment != nullptr) {
+      gate_.record_open_formats(config_.uplink.formats);
+    }
+    host_.data_plane->apply_changes(changes, host_.state.get_tables());
+  }
+  if (message.has_command()) {
+    commands_.start_command(message.command());
+  }
+}
+
+void Daemon::start_save() {
+  if (handover_.is_active()) {
+    return;
+  }
+  if (std::optional<SavedState> state = host_.state.start_save()) {
+    state_file_.start_save(*std::move(state), [this](const std::string& error) {
+      loop_.post_task([this, error] { on_save_finished(error); });
+    });
+  }
+}
+
+void Daemon::on_save_finished(const std::string& error) {
+  if (!error.empty() && error != host_.state.get_status().error()) {
+    spdlog::error("{}", error);
+  }
+  host_.state.on_save_finished(error);
+  send_status();
+  handover_.on_save_finished();
+  if (error.empty()) {
+    start_save();
+  }
+  if (!host_.state.is_saving()) {
+    // Snapshots are much larger than anything else that the process allocates.
+    ::malloc_trim(0);
+  }
+}
+
+void Daemon::refresh_engine_report() {
+  if (host_.data_plane) {
+    const EngineReport report = host_.data_plane->get_engine_report();
+    host_.state.on_engine_report(report);
+    if (!handover_.is_active()) {
+      gate_.record_open_formats(report.open_formats);
+    }
+    if (host_.state.is_waiting_for_engine()) {
+      report_interval_ = std::clamp(2 * report_interval_, kMinReportInterval, kMaxReportInterval);
+      report_timer_.start(report_interval_);
+    }
+  }
+  send_status();
+}
+
+void Daemon::send_status() {
+  if (controller_endpoint_.empty() || !host_.state.has_rejoined() ||
+      !controller_messages_.empty()) {
+    return;
+  }
+  schema::HostMessage message;
+  *message.mutable_status() = get_host_status();
+  if (std::string encoded = message.SerializeAsString(); encoded != sent_status_) {
+    sent_status_ = std::move(encoded);
+    controller_.send_message(std::move(message));
+  }
+}
+
+void Daemon::send_telemetry() {
+  schema::HostMessage message;
+  schema::HostTelemetry& telemetry = *message.mutable_telemetry();
+  for (schema::PeerReport& peer : host_.data_plane->summarize_peers()) {
+    *telemetry.add_peers() = std::move(peer);
+  }
+  // A protobuf map has no stable encoding, so the counters are hashed separately.
+  std::string content = telemetry.SerializeAsString();
+  for (const auto& [name, value] : host_.data_plane->collect_counters()) {
+    (*telemetry.mutable_counters())[name] = value;
+    fmt::format_to(std::back_inserter(content), "{},", value);
+  }
+  const size_t hash = std::hash<std::string>()(content);
+  if (std::exchange(sent_telemetry_hash_, hash) != hash) {
+    controller_.send_message(std::move(message));
+  }
+}
+
+void Daemon::run_periodic_work() {
+  periodic_timer_.start(kPeriodicInterval);
+  start_save();
+  if (!host_.data_plane) {
+    return;
+  }
+  if (!handover_.is_active() && host_.data_plane->get_ports().may_lack_ports()) {
+    host_.data_plane->apply_changes({}, host_.state.get_tables());
+  }
+  refresh_engine_report();
+  if (!controller_endpoint_.empty()) {
+    send_telemetry();
+  }
+}
+
+void Daemon::collect_notifications() {
+  const WorkerNotifications::Batch batch = notifications_.take_batch();
+  const auto& vms = host_.state.get_tables().get_vms();
+  for (const TooBigEvent& event : batch.too_big_events) {
+    const auto vm = vms.find({event.vm.vni, event.vm.mac});
+    host_.events->queue_event(
+        format_too_big_event(event, vm != vms.end() ? vm->second.name() : ""));
+  }
+  host_.events->count_lost_events(batch.lost_event_count);
+  for (const datapath::VmKey vm : batch.arrived_vms) {
+    host_.state.on_guest_arrived({vm.vni, vm.mac});
+  }
+}
+
+void Daemon::handle_admin_request(const admin::Request& request,
+                                  const AdminConnection& connection) {
+  admin::Response response;
+  switch (request.kind_case()) {
+    case admin::Request::kPrepare:
+      return handover_.handle_prepare(request.prepare(), connection);
+    case admin::Request::kFreeze:
+      return handover_.handle_freeze(request.freeze(), connection);
+    case admin::Request::kFlush:
+      return start_flush(connection);
+    case admin::Request::kGetStatus:
+      refresh_engine_report();
+      response.set_status_json(format_status_json(get_status_sources()));
+      break;
+    case admin::Request::kReloadKeys:
+      reload_control_keys();
+      break;
+    case admin::Request::KIND_NOT_SET:
+      response.set_error("overlayd " OVERLAY_VERSION " does not know this request");
+  }
+  send_response(connection, response);
+}
+
+void Daemon::start_flush(const AdminConnection& connection) {
+  if (!host_.data_plane) {
+    throw std::runtime_error("the host is not live yet");
+  }
+  const auto pending_count = std::make_shared<std::atomic<uint32_t>>(config_.uplink.worker_count);
+  const protocol::Time deadline = get_monotonic_time() + kFlushTimeout;
+  host_.data_plane->run_on_workers([&](Worker& worker) {
+    worker.start_flush(deadline, [this, pending_count, connection] {
+      if (--*pending_count == 0) {
+        loop_.post_task([connection] { send_response(connection, {}); });
+      }
+    });
+  });
+}
+
+void Daemon::reload_control_keys() {
+  keys_ = load_control_keys(config_.control_key_file);
+  if (host_.data_plane) {
+    host_.data_plane->run_on_workers(
+        [this](Worker& worker) { worker.get_engine().set_control_keys(keys_); });
+  }
+  spdlog::info("loaded {} control keys", keys_.size());
+}
+
+void Daemon::handle_signal() {
+  const int number = read_signal(signals_.get());
+  if (number == SIGTERM || number == SIGINT) {
+    throw ExitError(0, fmt::format("stopping on signal {}", number));
+  }
+  if (number == SIGHUP) {
+    try {
+      reload_control_keys();
+    } catch (const common::InputError& error) {
+      spdlog::error("keeping the previous control keys: {}", error.what());
+    }
+  }
+}
+
+}  // namespace overlay::daemon

@@ -1,0 +1,92 @@
+// The control thread: it connects the controller, the disk, the admin socket and the workers.
+#pragma once
+
+#include <deque>
+
+#include "daemon/admin_server.h"
+#include "daemon/command_runner.h"
+#include "daemon/controller_client.h"
+#include "daemon/handover_source.h"
+#include "daemon/metrics_server.h"
+#include "daemon/state_file.h"
+#include "daemon/status_report.h"
+
+namespace overlay::daemon {
+
+class Daemon {
+ public:
+  enum class StartMode : bool { kColdStart, kHandover };
+
+  /// `on_ready` runs once the host is live.
+  Daemon(const Config& config, const wire::CodecTable& codecs, StartMode mode, Task on_ready);
+
+  /// Ends by throwing ExitError, or another exception on a failure.
+  [[noreturn]] void run_forever() { loop_.run_forever(); }
+
+ private:
+  HostResources open_host() const;
+  DataPlane::Dependencies get_dependencies() { return {config_, codecs_, keys_, notifications_}; }
+  std::unique_ptr<MetricsServer> start_metrics_server();
+  ControllerClient::Callbacks make_controller_callbacks();
+  schema::Hello make_hello() const;
+  schema::HostStatus get_host_status() const;
+  StatusSources get_status_sources() const;
+
+  bool may_become_live() const;
+  void become_live_if_allowed();
+  void announce_ready();
+
+  void on_stream_joined(const std::string& endpoint);
+  void on_stream_closed(const std::string& endpoint, const grpc::Status& status);
+  void handle_controller_messages();
+  void handle_controller_message(const schema::ControllerMessage& message);
+  void start_save();
+  void on_save_finished(const std::string& error);
+  void refresh_engine_report();
+  void send_status();
+  void send_telemetry();
+  void run_periodic_work();
+
+  void collect_notifications();
+  void handle_admin_request(const admin::Request& request, const AdminConnection& connection);
+  void start_flush(const AdminConnection& connection);
+  void reload_control_keys();
+  void handle_signal();
+
+  const Config& config_;
+  const wire::CodecTable codecs_;
+  const Task on_ready_;
+  const uint64_t incarnation_;
+  common::FileDescriptor signals_;
+  std::vector<wire::ControlKey> keys_;
+  mutable EventLoop loop_;
+  io::Poller::Watch signal_watch_;
+  WorkerNotifications notifications_;
+  std::unique_ptr<MetricsServer> metrics_server_;
+  StartGate gate_;
+  // Nothing below may fail for a reason that could have been found before a handover commits.
+  HostResources host_;
+  StateFile state_file_;
+  HandoverSource handover_;
+  AdminServer admin_server_;
+  CommandRunner commands_;
+
+  /// Empty while there is no usable stream.
+  std::string controller_endpoint_;
+  /// The last failure of each endpoint since the host last joined.
+  std::map<std::string, std::string> endpoint_errors_;
+  bool is_absent_from_inventory_ = false;
+  /// Messages wait here during a handover.
+  std::deque<schema::ControllerMessage> controller_messages_;
+  std::optional<std::string> sent_status_;
+  std::optional<size_t> sent_telemetry_hash_;
+  protocol::Duration report_interval_{};
+
+  EventLoop::Timer gate_timer_;
+  EventLoop::Timer rejoin_timer_;
+  EventLoop::Timer report_timer_;
+  EventLoop::Timer periodic_timer_;
+  ControllerClient controller_;
+};
+
+}  // namespace overlay::daemon

@@ -1,0 +1,180 @@
+#include "daemon/data_plane.h"
+
+#include <sys/random.h>
+
+#include <barrier>
+#include <future>
+
+#include "common/system_error.h"
+
+namespace overlay::daemon {
+
+uint64_t generate_incarnation() {
+  uint64_t incarnation = 0;
+  common::check_system_call(::getrandom(&incarnation, sizeof(incarnation), 0), "getrandom");
+  return incarnation;
+}
+
+void merge_peer_summary(schema::PeerReport& total, const schema::PeerReport& part) {
+  total.set_address(part.address());
+  total.set_active_formats(total.active_formats() | part.active_formats());
+  total.set_is_fallback(total.is_fallback() || part.is_fallback());
+  if (part.min_path_mtu() != 0 &&
+      (total.min_path_mtu() == 0 || part.min_path_mtu() < total.min_path_mtu())) {
+    total.set_min_path_mtu(part.min_path_mtu());
+  }
+}
+
+DataPlane::DataPlane(const Dependencies& dependencies,
+                     std::vector<std::unique_ptr<io::Uplink>> uplinks)
+    : ports_(dependencies.config) {
+  const Config& config = dependencies.config;
+  for (uint32_t index = 0; index < uplinks.size(); ++index) {
+    datapath::EngineConfig engine_config = {.address = config.uplink.address,
+                                            .underlay_mtu = config.underlay_mtu,
+                                            .codecs = dependencies.codecs,
+                                            .control_keys = dependencies.control_keys,
+                                            .incarnation = generate_incarnation(),
+                                            .worker_index = index,
+                                            .worker_count = config.uplink.worker_count,
+                                            .hold_capacity_bytes = config.hold_capacity_bytes};
+    workers_.push_back(std::make_unique<Worker>(config, std::move(engine_config),
+                                                std::move(uplinks[index]),
+                                                dependencies.notifications, workers_));
+  }
+}
+
+DataPlane::~DataPlane() {
+  stop_forwarding();
+  for (const auto& worker : workers_) {
+    worker->join_thread();
+  }
+}
+
+void DataPlane::run_on_workers(const WorkerFunction& function) {
+  std::vector<std::future<void>> results;
+  for (const auto& worker : workers_) {
+    auto task = std::make_shared<std::packaged_task<void()>>([&] { function(*worker); });
+    results.push_back(task->get_future());
+    worker->post_task([task] { (*task)(); });
+  }
+  for (const auto& result : results) {
+    result.wait();
+  }
+  for (auto& result : results) {
+    result.get();
+  }
+}
+
+void DataPlane::attach_port(Worker& worker, datapath::VmKey vm) const {
+  const PortTable::Entry& entry = ports_.get_entries().at(vm);
+  worker.attach_port(vm, *entry.port, entry.worker_index == worker.get_index());
+}
+
+void DataPlane::apply_changes(HostState::Changes changes, const TableSet& tables) {
+  // A new port may reuse the socket path or the interface of an obsolete one.
+  if (const auto obsolete_ports = ports_.find_obsolete_ports(tables); !obsolete_ports.empty()) {
+    run_on_workers([&](Worker& worker) {
+      for (const datapath::VmKey vm : obsolete_ports) {
+        worker.detach_port(vm);
+      }
+    });
+    for (const datapath::VmKey vm : obsolete_ports) {
+      ports_.remove_port(vm);
+    }
+  }
+  const std::vector<datapath::VmKey> created_ports = ports_.create_missing_ports(tables);
+  run_on_workers([&](Worker& worker) {
+    if (changes.tables != nullptr) {
+      worker.get_engine().apply_tables(*changes.tables);
+    }
+    for (const datapath::VmKey vm : created_ports) {
+      attach_port(worker, vm);
+    }
+    if (changes.assignment != nullptr) {
+      worker.get_engine().set_assignment(*changes.assignment);
+    }
+  });
+}
+
+void DataPlane::import_port(const schema::Vm& vm, io::ExportedDevice exported,
+                            uint32_t worker_index) {
+  if (worker_index >= workers_.size()) {
+    throw std::runtime_error(fmt::format("VM '{}' has worker index {}", vm.name(), worker_index));
+  }
+  const datapath::VmKey key = {vm.vni(), vm.mac()};
+  if (ports_.get_entries().contains(key)) {
+    for (const auto& worker : workers_) {
+      worker->detach_port(key);
+    }
+  }
+  ports_.import_port(vm, std::move(exported), worker_index);
+  for (const auto& worker : workers_) {
+    attach_port(*worker, key);
+  }
+}
+
+void DataPlane::start_forwarding(const WorkerFunction& on_started) {
+  run_on_workers([&](Worker& worker) {
+    worker.start_forwarding();
+    on_started(worker);
+  });
+}
+
+void DataPlane::stop_forwarding(const WorkerFunction& on_stopped) {
+  std::barrier barrier(static_cast<ptrdiff_t>(workers_.size()));
+  run_on_workers([&](Worker& worker) {
+    barrier.arrive_and_wait();
+    worker.handle_redirected_packets();
+    barrier.arrive_and_wait();
+    worker.stop_forwarding();
+    barrier.arrive_and_wait();
+    on_stopped(worker);
+  });
+}
+
+EngineReport DataPlane::get_engine_report() {
+  EngineReport total = {.is_assignment_in_effect = true};
+  for (const EngineReport& report : collect_from_workers([](Worker& worker) {
+         const datapath::Engine& engine = worker.get_engine();
+         return EngineReport{engine.is_assignment_in_effect(), engine.has_pending_moves(),
+                             engine.get_open_formats()};
+       })) {
+    total.is_assignment_in_effect &= report.is_assignment_in_effect;
+    total.has_pending_moves |= report.has_pending_moves;
+    total.open_formats |= report.open_formats;
+  }
+  return total;
+}
+
+CounterMap DataPlane::collect_counters() {
+  CounterMap total;
+  for (const CounterMap& counters : collect_from_workers([](Worker& worker) {
+         CounterMap counters;
+         worker.add_counters(counters);
+         return counters;
+       })) {
+    for (const auto& [name, value] : counters) {
+      total[name] += value;
+    }
+  }
+  return total;
+}
+
+std::vector<schema::PeerReport> DataPlane::summarize_peers() {
+  std::map<wire::Ipv4Address, schema::PeerReport> totals;
+  for (const auto& summaries :
+       collect_from_workers([](Worker& worker) { return worker.get_engine().summarize_peers(); })) {
+    for (const schema::PeerReport& summary : summaries) {
+      merge_peer_summary(totals[summary.address()], summary);
+    }
+  }
+  std::vector<schema::PeerReport> peers;
+  peers.reserve(totals.size());
+  for (auto& [address, total] : totals) {
+    peers.push_back(std::move(total));
+  }
+  return peers;
+}
+
+}  // namespace overlay::daemon

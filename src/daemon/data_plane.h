@@ -1,0 +1,68 @@
+// The workers and their ports, as the control thread sees them. Every method returns once all
+// workers have done their part.
+#pragma once
+
+#include <functional>
+
+#include "daemon/host_state.h"
+#include "daemon/port_table.h"
+#include "daemon/worker.h"
+
+namespace overlay::daemon {
+
+uint64_t generate_incarnation();
+
+/// Adds one worker's summary fields to those of the others.
+void merge_peer_summary(schema::PeerReport& total, const schema::PeerReport& part);
+
+class DataPlane {
+ public:
+  using WorkerFunction = std::function<void(Worker&)>;
+
+  struct Dependencies {
+    const Config& config;
+    wire::CodecTable codecs;
+    const std::vector<wire::ControlKey>& control_keys;
+    WorkerNotifications& notifications;
+  };
+
+  /// The workers start out stopped, and without ports.
+  DataPlane(const Dependencies& dependencies, std::vector<std::unique_ptr<io::Uplink>> uplinks);
+  ~DataPlane();
+
+  /// Runs `function` on every worker's thread at once, and passes an exception on.
+  void run_on_workers(const WorkerFunction& function);
+  /// Returns the results by worker index. They must not be bool.
+  template <typename Function>
+  auto collect_from_workers(Function function) {
+    std::vector<std::invoke_result_t<Function, Worker&>> results(workers_.size());
+    run_on_workers([&](Worker& worker) { results[worker.get_index()] = function(worker); });
+    return results;
+  }
+  /// For use while the workers are stopped.
+  const Worker::Group& get_workers() const { return workers_; }
+  const PortTable& get_ports() const { return ports_; }
+
+  /// Gives the engines `changes`, and makes the ports match `tables`, which includes the changes.
+  /// Without changes, it retries ports that could not be created.
+  void apply_changes(HostState::Changes changes, const TableSet& tables);
+  /// For use while the workers are stopped. Replaces any earlier port of the VM.
+  void import_port(const schema::Vm& vm, io::ExportedDevice exported, uint32_t worker_index);
+
+  /// `on_started` runs on each worker before its first poll.
+  void start_forwarding(const WorkerFunction& on_started = [](Worker&) {});
+  /// `on_stopped` runs on each worker once all have stopped, with no packet between two of them.
+  void stop_forwarding(const WorkerFunction& on_stopped = [](Worker&) {});
+
+  EngineReport get_engine_report();
+  CounterMap collect_counters();
+  std::vector<schema::PeerReport> summarize_peers();
+
+ private:
+  void attach_port(Worker& worker, datapath::VmKey vm) const;
+
+  PortTable ports_;
+  Worker::Group workers_;
+};
+
+}  // namespace overlay::daemon

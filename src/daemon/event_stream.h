@@ -1,0 +1,58 @@
+// RUNTIME_DIRECTORY/events.sock: JSON lines for every subscriber. An event that cannot be queued is
+// counted in a "lost" event at its position in the stream.
+#pragma once
+
+#include <list>
+#include <string>
+
+#include "daemon/admin_channel.h"
+#include "daemon/event_loop.h"
+#include "daemon/worker_notifications.h"
+
+namespace overlay::daemon {
+
+/// Returns one line, with its newline.
+std::string format_too_big_event(const TooBigEvent& event, const std::string& vm_name);
+
+class EventStream {
+ public:
+  static constexpr size_t kMaxQueueSize = size_t{4} << 20;
+
+  /// `listener` is non-blocking.
+  EventStream(EventLoop& loop, common::FileDescriptor listener);
+
+  int get_listener() const { return listener_.get(); }
+
+  /// Both take effect in write_queues().
+  void queue_event(std::string_view line);
+  void count_lost_events(uint64_t event_count);
+  void write_queues();
+
+  void export_queues(admin::FrozenState& state, DescriptorList& descriptors) const;
+  /// Writes nothing until write_queues().
+  void import_queues(const admin::FrozenState& state, DescriptorList& descriptors);
+
+ private:
+  struct Queue {
+    /// Absent for the one queue that exists while nobody is subscribed.
+    common::FileDescriptor socket;
+    io::Poller::Watch watch;
+    /// Whole lines, but for the rest of a line that was written in part.
+    std::string unsent;
+    /// Events that followed `unsent`.
+    uint64_t lost_count = 0;
+  };
+
+  void accept_subscribers();
+  void subscribe_queue(Queue& queue, common::FileDescriptor socket);
+  void close_queue(Queue& queue);
+
+  EventLoop& loop_;
+  common::FileDescriptor listener_;
+  io::Poller::Watch listener_watch_;
+  /// Never empty.
+  std::list<Queue> queues_;
+  EventLoop::Timer retry_timer_;
+};
+
+}  // namespace overlay::daemon

@@ -1,0 +1,235 @@
+#include "daemon/handover_source.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/syscall.h>
+#include <systemd/sd-daemon.h>
+
+#include <csignal>
+
+#include "daemon/exit_status.h"
+#include "daemon/format_names.h"
+
+namespace overlay::daemon {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Controller messages wait while the new process prepares.
+constexpr std::chrono::milliseconds kPrepareTimeout = 2s;
+constexpr std::chrono::milliseconds kMaxFreezeTimeout = 1s;
+/// A hung process would keep the lock and the tunnel ports from a restart after a crash.
+constexpr std::chrono::milliseconds kKillDelay = 5s;
+
+void set_vm_key(schema::VmKey& key, datapath::VmKey vm) {
+  key.set_vni(vm.vni);
+  key.set_mac(vm.mac);
+}
+
+}  // namespace
+
+HandoverSource::HandoverSource(const Config& config, EventLoop& loop, HostResources& host,
+                               StartGate& gate, Callbacks callbacks)
+    : config_(config),
+      host_(host),
+      gate_(gate),
+      callbacks_(std::move(callbacks)),
+      prepare_timer_(loop,
+                     [this] {
+                       abort_attempt(fmt::format("it was not ready to freeze within {} ms",
+                                                 kPrepareTimeout.count()));
+                     }),
+      kill_timer_(loop, [this] { kill_hung_processes(); }) {}
+
+std::optional<HandoverSource::Refusal> HandoverSource::find_refusal(
+    const admin::PrepareRequest& request) const {
+  if (is_active()) {
+    return Refusal{"another handover is in progress", true};
+  }
+  if (request.host_name() != config_.name || request.address() != config_.uplink.address ||
+      request.worker_count() != config_.uplink.worker_count) {
+    return Refusal{fmt::format(
+        "a handover cannot change name = \"{}\", address = \"{}\" or workers = {}; restart instead",
+        config_.name, common::format_ipv4(config_.uplink.address), config_.uplink.worker_count)};
+  }
+  if (!host_.data_plane) {
+    return Refusal{"the running process is not live yet", true};
+  }
+  const schema::Assignment& assignment = host_.state.get_assignment().value();
+  if (auto conflict = find_build_conflict(request.build_formats(), assignment)) {
+    return Refusal{*std::move(conflict)};
+  }
+  const wire::FormatSet missing_formats =
+      host_.data_plane->get_engine_report().open_formats & ~request.build_formats();
+  if (missing_formats == 0) {
+    return std::nullopt;
+  }
+  const std::string names = fmt::to_string(fmt::join(get_format_names(missing_formats), ", "));
+  const protocol::StageInfo& stage = get_stage_info(assignment);
+  if ((stage.accepted_formats & missing_formats) != 0) {
+    return Refusal{fmt::format(
+        "the new build lacks {}, which stage {} accepts; move this host to stage legacy first",
+        names, stage.name)};
+  }
+  return Refusal{fmt::format("the new build lacks {}, which is still open: {}", names,
+                             host_.state.has_rejoined() ? "peers may hold leases for it"
+                                                        : "the host has not reached a controller"),
+                 true};
+}
+
+void HandoverSource::handle_prepare(const admin::PrepareRequest& request,
+                                    const AdminConnection& connection) {
+  if (const auto refusal = find_refusal(request)) {
+    send_error(connection, refusal->reason, refusal->is_retryable);
+    return;
+  }
+  gate_.record_open_formats((config_.uplink.formats | request.build_formats()) & wire::kAllFormats);
+
+  common::FileDescriptor decision_memory = HandoverDecision::create_memory();
+  auto attempt = std::make_unique<Attempt>(decision_memory.get());
+  const pid_t pid = get_peer_credentials(connection.lock()->get_descriptor()).pid;
+  attempt->process = {connection, pid, common::FileDescriptor(::syscall(SYS_pidfd_open, pid, 0))};
+
+  admin::Response response;
+  admin::Preparation& preparation = *response.mutable_preparation();
+  DescriptorList descriptors;
+  *preparation.mutable_assignment() = host_.state.get_assignment().value();
+  *preparation.mutable_tables() = host_.state.get_tables().make_snapshot();
+  preparation.set_lock_descriptor(descriptors.add_duplicate(host_.lock.get()));
+  preparation.set_admin_listener_descriptor(descriptors.add_duplicate(host_.admin_listener.get()));
+  preparation.set_event_listener_descriptor(
+      descriptors.add_duplicate(host_.events->get_listener()));
+  preparation.set_decision_descriptor(descriptors.add(std::move(decision_memory)));
+  export_devices(*attempt, preparation, descriptors);
+  if (send_response(connection, response, descriptors)) {
+    spdlog::info("preparing a handover to process {}", pid);
+    attempt_ = std::move(attempt);
+    prepare_timer_.start(kPrepareTimeout);
+  }
+}
+
+// One device for each task, so that forwarding continues between them.
+void HandoverSource::export_devices(Attempt& attempt, admin::Preparation& preparation,
+                                    DescriptorList& descriptors) const {
+  for (auto& [generation, uplink] : host_.data_plane->collect_from_workers([](Worker& worker) {
+         return std::pair(worker.get_uplink().get_generation(),
+                          worker.get_uplink().export_device());
+       })) {
+    attempt.uplink_generations.push_back(generation);
+    *preparation.add_uplinks() = encode_device(std::move(uplink), descriptors);
+  }
+  for (const auto& item : host_.data_plane->get_ports().get_entries()) {
+    const PortTable::Entry& entry = item.second;
+    admin::Port& port = *preparation.add_ports();
+    set_vm_key(*port.mutable_vm(), item.first);
+    port.set_worker_index(entry.worker_index);
+    host_.data_plane->run_on_workers([&](const Worker& worker) {
+      if (worker.get_index() == entry.worker_index) {
+        attempt.port_generations[item.first] = entry.port->get_generation();
+        *port.mutable_device() = encode_device(entry.port->export_device(), descriptors);
+      }
+    });
+  }
+}
+
+void HandoverSource::handle_freeze(const admin::FreezeRequest& request,
+                                   const AdminConnection& connection) {
+  if (!is_active() || attempt_->process.connection.lock() != connection.lock()) {
+    send_error(connection, "the running process has aborted the handover", true);
+    return;
+  }
+  attempt_->freeze_timeout =
+      std::min(std::chrono::milliseconds(request.timeout_ms()), kMaxFreezeTimeout);
+  on_save_finished();
+}
+
+// A save that finished after the commit could replace a newer one that the new process confirmed.
+void HandoverSource::on_save_finished() {
+  if (is_active() && attempt_->freeze_timeout && !host_.state.is_saving()) {
+    freeze();
+  }
+}
+
+void HandoverSource::on_connection_closed() {
+  if (is_active() && attempt_->process.connection.expired()) {
+    abort_attempt("it closed the connection");
+  }
+}
+
+void HandoverSource::freeze() {
+  admin::Response response;
+  admin::FrozenState& state = *response.mutable_frozen_state();
+  for (uint32_t index = 0; index < config_.uplink.worker_count; ++index) {
+    state.add_engine_states();
+  }
+  const std::chrono::milliseconds timeout = attempt_->freeze_timeout.value();
+  state.set_freeze_time_ns(get_monotonic_time().time_since_epoch().count());
+  std::string failure;
+  try {
+    host_.data_plane->stop_forwarding([&](Worker& worker) {
+      state.set_engine_states(worker.get_index(), worker.get_engine().export_state());
+    });
+    send_frozen_state(response);
+    failure = attempt_->process.connection.lock()->wait_until_readable(timeout)
+                  ? "it gave up"
+                  : fmt::format("it did not commit within {} ms", timeout.count());
+  } catch (const std::runtime_error& error) {
+    failure = error.what();
+  }
+  if (!attempt_->decision.try_abort()) {
+    ::sd_notifyf(0, "MAINPID=%d", attempt_->process.pid);
+    throw ExitError(0, fmt::format("handed over to process {}", attempt_->process.pid));
+  }
+  host_.data_plane->start_forwarding();
+  host_.events->write_queues();
+  abort_attempt(failure);
+}
+
+void HandoverSource::send_frozen_state(admin::Response& response) const {
+  admin::FrozenState& state = *response.mutable_frozen_state();
+  DescriptorList descriptors;
+  for (const auto& worker : host_.data_plane->get_workers()) {
+    if (worker->get_uplink().get_generation() !=
+        attempt_->uplink_generations[worker->get_index()]) {
+      throw std::runtime_error("the uplink reconnected during the handover");
+    }
+    state.add_uplink_positions(worker->get_uplink().export_position());
+  }
+  for (const auto& [vm, entry] : host_.data_plane->get_ports().get_entries()) {
+    admin::Port& port = *state.add_ports();
+    set_vm_key(*port.mutable_vm(), vm);
+    port.set_worker_index(entry.worker_index);
+    if (entry.port->get_generation() != attempt_->port_generations.at(vm)) {
+      *port.mutable_device() = encode_device(entry.port->export_device(), descriptors);
+    }
+    port.set_position(entry.port->export_position());
+  }
+  callbacks_.collect_notifications();
+  host_.events->export_queues(state, descriptors);
+  *state.mutable_arrived_vms() = host_.state.get_status().arrived_vms();
+  attempt_->process.connection.lock()->send_message(response, descriptors);
+}
+
+void HandoverSource::abort_attempt(const std::string& reason) {
+  spdlog::warn("aborted the handover to process {}: {}", attempt_->process.pid, reason);
+  prepare_timer_.cancel();
+  if (attempt_->freeze_timeout) {
+    send_error(attempt_->process.connection, "the running process aborted: " + reason, true);
+  }
+  std::erase_if(aborted_processes_,
+                [](const NewProcess& process) { return process.connection.expired(); });
+  aborted_processes_.push_back(std::move(attempt_->process));
+  kill_timer_.start(kKillDelay);
+  attempt_.reset();
+  callbacks_.on_aborted();
+}
+
+void HandoverSource::kill_hung_processes() {
+  for (const NewProcess& process : std::exchange(aborted_processes_, {})) {
+    if (!process.connection.expired()) {
+      spdlog::warn("killing process {}, which hangs in an aborted handover", process.pid);
+      ::syscall(SYS_pidfd_send_signal, process.pidfd.get(), SIGKILL, nullptr, 0);
+    }
+  }
+}
+
+}  // namespace overlay::daemon

@@ -1,0 +1,77 @@
+// The old process's side of a handover. The protocol is described in handover.h.
+#pragma once
+
+#include <list>
+
+#include "daemon/admin_server.h"
+#include "daemon/handover.h"
+#include "daemon/host_resources.h"
+#include "daemon/start_gate.h"
+
+namespace overlay::daemon {
+
+class HandoverSource {
+ public:
+  struct Callbacks {
+    /// Moves the workers' notifications into the host's state and event queues.
+    Task collect_notifications;
+    /// An attempt has ended, and this process still serves.
+    Task on_aborted;
+  };
+
+  HandoverSource(const Config& config, EventLoop& loop, HostResources& host, StartGate& gate,
+                 Callbacks callbacks);
+
+  /// While true, the tables, the ports, the assignment, the gate's record and the state file must
+  /// not change, apart from a save that is already in progress.
+  bool is_active() const { return attempt_ != nullptr; }
+
+  /// Once the new process serves, any of these throws ExitError with status 0.
+  void handle_prepare(const admin::PrepareRequest& request, const AdminConnection& connection);
+  void handle_freeze(const admin::FreezeRequest& request, const AdminConnection& connection);
+  void on_save_finished();
+  void on_connection_closed();
+
+ private:
+  struct NewProcess {
+    AdminConnection connection;
+    pid_t pid = 0;
+    common::FileDescriptor pidfd;
+  };
+
+  struct Attempt {
+    explicit Attempt(int decision_memory) : decision(decision_memory) {}
+
+    HandoverDecision decision;
+    NewProcess process;
+    std::vector<uint64_t> uplink_generations;
+    std::map<datapath::VmKey, uint64_t> port_generations;
+    /// Set once the new process has asked for the freeze.
+    std::optional<std::chrono::milliseconds> freeze_timeout;
+  };
+
+  struct Refusal {
+    std::string reason;
+    bool is_retryable = false;
+  };
+
+  std::optional<Refusal> find_refusal(const admin::PrepareRequest& request) const;
+  void export_devices(Attempt& attempt, admin::Preparation& preparation,
+                      DescriptorList& descriptors) const;
+  void freeze();
+  void send_frozen_state(admin::Response& response) const;
+  void abort_attempt(const std::string& reason);
+  void kill_hung_processes();
+
+  const Config& config_;
+  HostResources& host_;
+  StartGate& gate_;
+  Callbacks callbacks_;
+  std::unique_ptr<Attempt> attempt_;
+  /// Processes of aborted attempts. Until they close the connection, they hold this host's sockets.
+  std::list<NewProcess> aborted_processes_;
+  EventLoop::Timer prepare_timer_;
+  EventLoop::Timer kill_timer_;
+};
+
+}  // namespace overlay::daemon

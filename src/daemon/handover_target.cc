@@ -1,0 +1,154 @@
+#include "daemon/handover_target.h"
+
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "daemon/exit_status.h"
+#include "daemon/handover.h"
+#include "daemon/signals.h"
+
+namespace overlay::daemon {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Longer than kFormatCloseDelay, so that a downgrade can follow a stage change at once.
+constexpr std::chrono::milliseconds kRetryDuration = 12s;
+constexpr std::chrono::milliseconds kRetryInterval = 100ms;
+constexpr std::chrono::milliseconds kResponseTimeout = 10s;
+/// A new process that hangs in the freeze stops traffic for this long. It doubles after each
+/// attempt that ran out of it, so that a handover also completes on an overloaded machine.
+constexpr std::chrono::milliseconds kFirstFreezeTimeout = 20ms;
+
+class RetryableError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+admin::Response call_old_process(AdminChannel& channel, const admin::Request& request,
+                                 DescriptorList& descriptors) {
+  admin::Response response = channel.call_daemon(request, kResponseTimeout, &descriptors);
+  if (response.is_retryable()) {
+    throw RetryableError(response.error());
+  }
+  if (!response.error().empty()) {
+    throw std::runtime_error(response.error());
+  }
+  return response;
+}
+
+void import_port(HostResources& host, const admin::Port& port, DescriptorList& descriptors) {
+  host.data_plane->import_port(
+      host.state.get_tables().get_vms().at({port.vm().vni(), port.vm().mac()}),
+      decode_device(port.device(), descriptors), port.worker_index());
+}
+
+HostResources import_preparation(const DataPlane::Dependencies& dependencies, EventLoop& loop,
+                                 const admin::Preparation& preparation,
+                                 DescriptorList& descriptors) {
+  std::vector<io::ExportedDevice> uplinks;
+  for (const admin::Device& uplink : preparation.uplinks()) {
+    uplinks.push_back(decode_device(uplink, descriptors));
+  }
+  const io::UplinkConfig& uplink_config = dependencies.config.uplink;
+  HostResources host = {
+      .lock = descriptors.take(preparation.lock_descriptor()),
+      .admin_listener = descriptors.take(preparation.admin_listener_descriptor()),
+      .events = std::make_unique<EventStream>(
+          loop, descriptors.take(preparation.event_listener_descriptor())),
+      .state = {uplink_config.address, SavedState{preparation.assignment(), preparation.tables()}},
+      .data_plane = std::make_unique<DataPlane>(
+          dependencies, io::import_uplinks(uplink_config, std::move(uplinks)))};
+  for (const auto& worker : host.data_plane->get_workers()) {
+    worker->get_engine().apply_tables(preparation.tables());
+  }
+  for (const admin::Port& port : preparation.ports()) {
+    import_port(host, port, descriptors);
+  }
+  return host;
+}
+
+void import_frozen_state(HostResources& host, const admin::FrozenState& state,
+                         DescriptorList& descriptors) {
+  for (const admin::Port& port : state.ports()) {
+    if (port.has_device()) {
+      import_port(host, port, descriptors);
+    }
+    const datapath::VmKey vm = {port.vm().vni(), port.vm().mac()};
+    host.data_plane->get_ports().get_entries().at(vm).port->import_position(port.position());
+  }
+  const Worker::Group& workers = host.data_plane->get_workers();
+  if (std::cmp_not_equal(state.engine_states_size(), workers.size()) ||
+      std::cmp_not_equal(state.uplink_positions_size(), workers.size())) {
+    throw std::runtime_error("the frozen state is for a different number of workers");
+  }
+  for (const auto& worker : workers) {
+    worker->get_uplink().import_position(state.uplink_positions(worker->get_index()));
+    worker->get_engine().import_state(state.engine_states(worker->get_index()));
+  }
+  host.events->import_queues(state, descriptors);
+  for (const schema::VmKey& vm : state.arrived_vms()) {
+    host.state.on_guest_arrived({vm.vni(), vm.mac()});
+  }
+}
+
+HostResources attempt_handover(const DataPlane::Dependencies& dependencies, EventLoop& loop,
+                               std::chrono::milliseconds& freeze_timeout) {
+  const Config& config = dependencies.config;
+  AdminChannel channel = AdminChannel::connect_to_daemon(config.runtime_directory);
+  admin::Request request;
+  request.mutable_prepare()->set_host_name(config.name);
+  request.mutable_prepare()->set_address(config.uplink.address);
+  request.mutable_prepare()->set_build_formats(config.uplink.formats);
+  request.mutable_prepare()->set_worker_count(config.uplink.worker_count);
+  DescriptorList descriptors;
+  const admin::Response prepared = call_old_process(channel, request, descriptors);
+  spdlog::info("handover: loading the tables and devices of the running process");
+  HandoverDecision decision(descriptors.take(prepared.preparation().decision_descriptor()).get());
+  HostResources host = import_preparation(dependencies, loop, prepared.preparation(), descriptors);
+
+  spdlog::info("handover: requesting the freeze");
+  request.mutable_freeze()->set_timeout_ms(freeze_timeout.count());
+  const admin::Response frozen = call_old_process(channel, request, descriptors);
+  import_frozen_state(host, frozen.frozen_state(), descriptors);
+  if (is_termination_pending()) {
+    throw std::runtime_error("interrupted by a signal");
+  }
+  if (!decision.try_commit()) {
+    throw RetryableError(fmt::format("not ready within the {} ms freeze",
+                                     std::exchange(freeze_timeout, 2 * freeze_timeout).count()));
+  }
+  host.data_plane->start_forwarding();
+  const protocol::Time freeze_time(protocol::Duration(frozen.frozen_state().freeze_time_ns()));
+  spdlog::info("handover: committed; forwarding paused for {} us",
+               (get_monotonic_time() - freeze_time) / 1us);
+  return host;
+}
+
+}  // namespace
+
+HostResources take_over_host(const DataPlane::Dependencies& dependencies, EventLoop& loop) {
+  const protocol::Time deadline = get_monotonic_time() + kRetryDuration;
+  std::chrono::milliseconds freeze_timeout = kFirstFreezeTimeout;
+  std::string last_error;
+  while (get_monotonic_time() < deadline && !is_termination_pending()) {
+    try {
+      return attempt_handover(dependencies, loop, freeze_timeout);
+    } catch (const RetryableError& error) {
+      if (std::exchange(last_error, error.what()) != error.what()) {
+        spdlog::info("handover: retrying: {}", last_error);
+      }
+      // The old process reports whatever the discarded engines observed.
+      dependencies.notifications.take_batch();
+    } catch (const std::exception& error) {
+      last_error = error.what();
+      break;
+    }
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+  throw ExitError(kExitHandoverFailed,
+                  "handover failed: " + (last_error.empty() ? "interrupted" : last_error));
+}
+
+}  // namespace overlay::daemon

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <memory>
+
+#include "daemon/data_plane.h"
+#include "daemon/event_stream.h"
+#include "daemon/host_state.h"
+
+namespace overlay::daemon {
+
+/// Everything that belongs to the one process that serves a host, and passes on in a handover.
+struct HostResources {
+  common::FileDescriptor lock;
+  common::FileDescriptor admin_listener;
+  std::unique_ptr<EventStream> events;
+  HostState state;
+  /// Null until the host is live.
+  std::unique_ptr<DataPlane> data_plane;
+};
+
+}  // namespace overlay::daemon

@@ -1,0 +1,175 @@
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/wait.h>
+#include <systemd/sd-daemon.h>
+
+#include "common/file.h"
+#include "common/program.h"
+#include "common/system_error.h"
+#include "daemon/build_codecs.h"
+#include "daemon/daemon.h"
+#include "daemon/exit_status.h"
+#include "daemon/format_names.h"
+
+namespace overlay::daemon {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::chrono::milliseconds kAdminTimeout = 5s;
+
+std::string get_program_name() {
+  const wire::FormatSet formats = wire::get_formats(kBuildCodecs);
+  return formats == wire::kAllFormats
+             ? "overlayd"
+             : fmt::format("overlayd-{}", fmt::join(get_format_names(formats), "-"));
+}
+
+void check_credential_files(const Config& config) {
+  load_control_keys(config.control_key_file);
+  const common::TlsFiles& files = config.controller.tls_files;
+  for (const auto& path : {files.ca_file, files.certificate_file, files.key_file}) {
+    try {
+      if (common::read_file(path).find("-----BEGIN ") == std::string::npos) {
+        throw common::InputError(fmt::format("{} is not a PEM file", path.string()));
+      }
+    } catch (const std::system_error& error) {
+      throw common::InputError(error.what());
+    }
+  }
+}
+
+/// Continues in a child process. The parent exits with 0 once a byte is written to the returned
+/// descriptor, or else with the child's status.
+common::FileDescriptor detach_process() {
+  std::array<int, 2> ends = {};
+  common::check_system_call(::pipe2(ends.data(), O_CLOEXEC), "pipe");
+  const common::FileDescriptor reader(ends[0]);
+  common::FileDescriptor writer(ends[1]);
+  const pid_t child = common::check_system_call(::fork(), "fork");
+  if (child == 0) {
+    ::setsid();
+    return writer;
+  }
+  writer.reset();
+  char byte = 0;
+  if (::read(reader.get(), &byte, 1) == 1) {
+    std::_Exit(0);
+  }
+  int status = 0;
+  ::waitpid(child, &status, 0);
+  std::_Exit(WIFEXITED(status) ? WEXITSTATUS(status) : common::kExitFailure);
+}
+
+int run_daemon(const Config& config, Daemon::StartMode mode, bool should_detach) {
+  check_credential_files(config);
+  common::raise_descriptor_limit();
+  common::FileDescriptor parent = should_detach ? detach_process() : common::FileDescriptor();
+  try {
+    Daemon(config, kBuildCodecs, mode, [&parent] {
+      ::sd_notify(0, "READY=1");
+      if (parent) {
+        [[maybe_unused]] const ssize_t ignored_size = ::write(parent.get(), "1", 1);
+        parent.reset();
+      }
+    }).run_forever();
+  } catch (const ExitError& error) {
+    spdlog::log(error.get_exit_status() == 0 ? spdlog::level::info : spdlog::level::err, "{}",
+                error.what());
+    return error.get_exit_status();
+  }
+}
+
+admin::Response call_running_daemon(const Config& config, const admin::Request& request) {
+  admin::Response response =
+      AdminChannel::connect_to_daemon(config.runtime_directory).call_daemon(request, kAdminTimeout);
+  if (!response.error().empty()) {
+    throw std::runtime_error(response.error());
+  }
+  return response;
+}
+
+std::string request_status(const Config& config) {
+  admin::Request request;
+  request.mutable_get_status();
+  return call_running_daemon(config, request).status_json();
+}
+
+void print_report(const std::string& json, bool is_json) {
+  fmt::print("{}", is_json ? json + "\n" : format_status_text(json));
+}
+
+void request_key_reload(const Config& config) {
+  admin::Request request;
+  request.mutable_reload_keys();
+  call_running_daemon(config, request);
+}
+
+void pass_stock_host_gate(const std::filesystem::path& runtime_directory) {
+  constexpr wire::FormatSet kStockFormats = wire::to_set(wire::kVxlan);
+  const common::FileDescriptor lock = lock_runtime_directory(runtime_directory);
+  StartGate gate(runtime_directory);
+  const protocol::Duration delay = gate.compute_delay(kStockFormats);
+  spdlog::info("waiting {} ms, until no peer can hold a Geneve lease for this host", delay / 1ms);
+  std::this_thread::sleep_for(delay);
+  gate.record_open_formats(kStockFormats);
+}
+
+int run_command_line(int argc, char** argv) {
+  CLI::App app("The tunnel endpoint of one host", get_program_name());
+  app.fallthrough()->require_subcommand(0, 1);
+  std::string config_file = kDefaultConfigFile;
+  app.add_option("--config", config_file, "The configuration file")->capture_default_str();
+  bool is_handover = false;
+  bool should_detach = false;
+  bool is_json = false;
+  CLI::Option* handover =
+      app.add_flag("--handover", is_handover, "Take over from the running process");
+  app.add_flag("--detach", should_detach,
+               "Continue in the background once the handover has succeeded")
+      ->needs(handover);
+
+  CLI::App* status = app.add_subcommand("status", "Print the state of the running process");
+  status->add_flag("--json", is_json, "Print JSON");
+  CLI::App* saved_state = app.add_subcommand("saved-state", "Print what the state file holds");
+  saved_state->add_flag("--json", is_json, "Print JSON");
+  CLI::App* reload_keys =
+      app.add_subcommand("reload-keys", "Make the running process read the control key file again");
+  CLI::App* check = app.add_subcommand("check", "Validate the configuration and its key files");
+  CLI::App* gate =
+      app.add_subcommand("gate", "Wait until a stock kernel VXLAN host may carry traffic");
+  std::string runtime_directory = kDefaultRuntimeDirectory;
+  gate->add_option("--runtime-directory", runtime_directory, "The one that overlayd last used")
+      ->capture_default_str();
+
+  return common::run_program(app, argc, argv, [&] {
+    if (is_handover && !app.get_subcommands().empty()) {
+      throw common::InputError("--handover cannot be combined with a subcommand");
+    }
+    if (*gate) {
+      pass_stock_host_gate(runtime_directory);
+      return 0;
+    }
+    const Config config = load_config(config_file, wire::get_formats(kBuildCodecs));
+    if (*status) {
+      print_report(request_status(config), is_json);
+    } else if (*saved_state) {
+      print_report(format_saved_state_json(StateFile(config).load_state()), is_json);
+    } else if (*reload_keys) {
+      request_key_reload(config);
+    } else if (*check) {
+      check_credential_files(config);
+      fmt::print("{} is valid\n", config_file);
+    } else {
+      return run_daemon(config,
+                        is_handover ? Daemon::StartMode::kHandover : Daemon::StartMode::kColdStart,
+                        should_detach);
+    }
+    return 0;
+  });
+}
+
+}  // namespace
+}  // namespace overlay::daemon
+
+int main(int argc, char** argv) { return overlay::daemon::run_command_line(argc, argv); }

@@ -1,0 +1,58 @@
+// The ports of this host's VMs, and the worker that owns each. Control thread only.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "daemon/config.h"
+#include "daemon/table_set.h"
+#include "datapath/engine.h"
+#include "io/device.h"
+
+namespace overlay::daemon {
+
+class PortTable {
+ public:
+  struct Entry {
+    schema::Vm vm;
+    std::unique_ptr<io::Port> port;
+    uint32_t worker_index = 0;
+  };
+
+  explicit PortTable(const Config& config);
+
+  const std::map<datapath::VmKey, Entry>& get_entries() const { return entries_; }
+  /// Why the last create_missing_ports() could not create a port. Empty if it created all.
+  const std::string& get_error() const { return error_; }
+
+  /// False once create_missing_ports() has run without an error.
+  bool may_lack_ports() const { return may_lack_ports_; }
+
+  /// Ports whose VM has left this host or needs a different device.
+  std::vector<datapath::VmKey> find_obsolete_ports(const TableSet& tables) const;
+  /// The port must be detached. Also removes its socket file or interface.
+  void remove_port(datapath::VmKey vm);
+  /// Returns the VMs whose ports it created.
+  std::vector<datapath::VmKey> create_missing_ports(const TableSet& tables);
+  /// Adds or replaces the port of `vm` with one from the previous process.
+  void import_port(const schema::Vm& vm, io::ExportedDevice exported, uint32_t worker_index);
+  /// Removes the socket files of VMs that left while no process ran.
+  void remove_stale_sockets() const;
+
+ private:
+  bool is_local(const schema::Vm& vm) const;
+  std::filesystem::path get_socket_path(const schema::Vm& vm) const;
+  std::unique_ptr<io::Port> create_port(const schema::Vm& vm) const;
+  uint32_t select_worker(const schema::Vm& vm) const;
+  void record_workers();
+
+  const Config& config_;
+  std::map<datapath::VmKey, Entry> entries_;
+  /// By VM name. Each worker has its own lanes, so a port that changed its worker in a restart
+  /// would change paths without a drain.
+  std::map<std::string, uint32_t> recorded_workers_;
+  std::string error_;
+  bool may_lack_ports_ = true;
+};
+
+}  // namespace overlay::daemon

@@ -1,0 +1,97 @@
+#include "daemon/state_file.h"
+
+#include <spdlog/spdlog.h>
+#include <xxhash.h>
+
+#include "common/file.h"
+#include "daemon/state.pb.h"
+
+namespace overlay::daemon {
+namespace {
+
+constexpr std::string_view kMagic = "OVLSTATE";
+constexpr uint32_t kVersion = 1;
+constexpr size_t kVersionOffset = 8;
+constexpr size_t kChecksumOffset = 12;
+constexpr size_t kHeaderSize = 20;
+
+uint64_t compute_checksum(std::string_view content) {
+  return XXH3_64bits(content.data() + kHeaderSize, content.size() - kHeaderSize);
+}
+
+/// Makes the entries of new directories durable as well.
+void create_directories_durably(const std::filesystem::path& directory) {
+  if (!std::filesystem::exists(directory)) {
+    create_directories_durably(directory.parent_path());
+    std::filesystem::create_directory(directory);
+    common::sync_directory(directory.parent_path());
+  }
+}
+
+}  // namespace
+
+SavedState StateFile::decode_state(std::string_view content) const {
+  if (content.size() < kHeaderSize || !content.starts_with(kMagic)) {
+    throw std::runtime_error("it has no valid header");
+  }
+  const auto* header = reinterpret_cast<const uint8_t*>(content.data());
+  if (const auto version = wire::load_big_endian<uint32_t>(header + kVersionOffset);
+      version != kVersion) {
+    throw std::runtime_error(fmt::format("its version is {}, expected {}", version, kVersion));
+  }
+  StateRecord record;
+  if (wire::load_big_endian<uint64_t>(header + kChecksumOffset) != compute_checksum(content) ||
+      !record.ParseFromArray(header + kHeaderSize, content.size() - kHeaderSize)) {
+    throw std::runtime_error("its checksum does not match");
+  }
+  if (record.host_name() != config_.name || record.address() != config_.uplink.address) {
+    throw std::runtime_error(fmt::format("it belongs to host '{}' at {}", record.host_name(),
+                                         common::format_ipv4(record.address())));
+  }
+  return {record.assignment(), std::move(*record.mutable_tables())};
+}
+
+std::optional<SavedState> StateFile::load_state() const {
+  try {
+    if (std::filesystem::exists(get_path())) {
+      return decode_state(common::read_file(get_path()));
+    }
+    spdlog::info("{} does not exist", get_path().string());
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("ignoring {}: {}", get_path().string(), error.what());
+  }
+  return std::nullopt;
+}
+
+void StateFile::save_state(SavedState state) const {
+  StateRecord record;
+  record.set_host_name(config_.name);
+  record.set_address(config_.uplink.address);
+  *record.mutable_assignment() = std::move(state.assignment);
+  *record.mutable_tables() = std::move(state.tables);
+
+  std::string content(kMagic);
+  content.resize(kHeaderSize);
+  record.AppendToString(&content);
+  auto* header = reinterpret_cast<uint8_t*>(content.data());
+  wire::store_big_endian(header + kVersionOffset, kVersion);
+  wire::store_big_endian(header + kChecksumOffset, compute_checksum(content));
+
+  create_directories_durably(config_.state_directory);
+  common::write_file_atomically(get_path(), content, 0600);
+}
+
+void StateFile::start_save(SavedState state, std::function<void(const std::string&)> on_finished) {
+  pending_save_ = std::async(std::launch::async, [this, state = std::move(state),
+                                                  on_finished = std::move(on_finished)]() mutable {
+    std::string error;
+    try {
+      save_state(std::move(state));
+    } catch (const std::system_error& cause) {
+      error = fmt::format("cannot save the state: {}", cause.what());
+    }
+    on_finished(error);
+  });
+}
+
+}  // namespace overlay::daemon

@@ -1,0 +1,221 @@
+#include "daemon/status_report.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include <nlohmann/json.hpp>
+
+#include "daemon/format_names.h"
+
+namespace overlay::daemon {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+Json describe_assignment(const schema::Assignment& assignment) {
+  return {{"epoch", assignment.epoch()},
+          {"stage", get_stage_info(assignment).name},
+          {"finalized", assignment.finalized()}};
+}
+
+Json describe_ports(const PortTable& ports) {
+  static constexpr std::array kTypeNames = {"vhost-user", "tap", "adopted"};
+  static constexpr std::array kGuestStateNames = {"unknown", "attached", "detached"};
+  Json result = Json::array();
+  for (const auto& [key, entry] : ports.get_entries()) {
+    result.push_back(
+        {{"vm", entry.vm.name()},
+         {"vni", key.vni},
+         {"mac", common::format_mac(key.mac)},
+         {"type", kTypeNames.at(entry.vm.port_type())},
+         {"worker", entry.worker_index},
+         {"guest", kGuestStateNames.at(static_cast<size_t>(entry.port->get_guest_state()))}});
+  }
+  return result;
+}
+
+Json describe_peers(const std::vector<schema::PeerReport>& peers) {
+  Json result = Json::array();
+  for (const schema::PeerReport& peer : peers) {
+    result.push_back({{"address", common::format_ipv4(peer.address())},
+                      {"active_formats", get_format_names(peer.active_formats())},
+                      {"is_fallback", peer.is_fallback()},
+                      {"min_path_mtu", peer.min_path_mtu()}});
+  }
+  return result;
+}
+
+std::string format_value(const Json& value) {
+  if (!value.is_structured()) {
+    return value.is_string() ? value.get<std::string>() : value.dump();
+  }
+  std::vector<std::string> parts;
+  for (const auto& item : value.items()) {
+    parts.push_back((value.is_object() ? item.key() + "=" : "") + format_value(item.value()));
+  }
+  return fmt::to_string(fmt::join(parts, value.is_object() ? " " : ","));
+}
+
+class MetricList {
+ public:
+  using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+  void add_family(const std::string& name, std::string_view help,
+                  prometheus::MetricType type = prometheus::MetricType::Gauge) {
+    families_.push_back({"overlayd_" + name, std::string(help), type, {}});
+  }
+
+  /// Adds to the last family.
+  void add_sample(double value, Labels labels = {}) {
+    prometheus::ClientMetric& metric = families_.back().metric.emplace_back();
+    metric.label = std::move(labels);
+    metric.counter.value = metric.gauge.value = value;
+  }
+
+  void add_gauge(const std::string& name, std::string_view help, double value, Labels labels = {}) {
+    add_family(name, help);
+    add_sample(value, std::move(labels));
+  }
+
+  std::string serialize_families() const {
+    return prometheus::TextSerializer().Serialize(families_);
+  }
+
+ private:
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+void add_counter_metrics(const CounterMap& counters, MetricList& metrics) {
+  constexpr std::string_view kDropPrefix = "drop_";
+  metrics.add_family("drops_total", "Dropped frames and packets, by reason",
+                     prometheus::MetricType::Counter);
+  for (const auto& [name, value] : counters) {
+    if (name.starts_with(kDropPrefix)) {
+      metrics.add_sample(value, {{"reason", name.substr(kDropPrefix.size())}});
+    }
+  }
+  for (const auto& [name, value] : counters) {
+    if (!name.starts_with(kDropPrefix)) {
+      const auto* info =
+          std::ranges::find(datapath::kCounterInfo, name, &datapath::CounterInfo::name);
+      metrics.add_family(name + "_total",
+                         info != datapath::kCounterInfo.end()
+                             ? info->description
+                             : "A counter of the ports or the uplink",
+                         prometheus::MetricType::Counter);
+      metrics.add_sample(value);
+    }
+  }
+}
+
+void add_peer_metrics(const std::vector<schema::PeerReport>& peers, MetricList& metrics) {
+  metrics.add_family("active_peers", "Peers that were recently sent tenant frames, by format");
+  for (const wire::Format format : wire::kFormats) {
+    metrics.add_sample(std::ranges::count_if(peers,
+                                             [&](const schema::PeerReport& peer) {
+                                               return has_format(peer.active_formats(), format);
+                                             }),
+                       {{"format", std::string(wire::kFormatInfo[format].name)}});
+  }
+  metrics.add_gauge("fallback_peers", "Peers that do not answer in the preferred format",
+                    std::ranges::count_if(peers, &schema::PeerReport::is_fallback));
+}
+
+}  // namespace
+
+std::string format_status_json(const StatusSources& sources) {
+  const auto& [config, host, status, controller_endpoint] = sources;
+  const auto& assignment = host.state.get_assignment();
+  const auto* udp_config = std::get_if<io::UdpUplinkConfig>(&config.uplink.device);
+  DataPlane* data_plane = host.data_plane.get();
+  const Json document = {
+      {"name", config.name},
+      {"address", common::format_ipv4(config.uplink.address)},
+      {"pid", ::getpid()},
+      {"version", OVERLAY_VERSION},
+      {"formats", get_format_names(config.uplink.formats)},
+      {"vxlan_receive_port", udp_config != nullptr ? udp_config->vxlan_receive_port
+                                                   : wire::kFormatInfo[wire::kVxlan].udp_port},
+      {"is_live", data_plane != nullptr},
+      {"is_connected", !controller_endpoint.empty()},
+      {"controller", controller_endpoint},
+      {"assignment", assignment ? describe_assignment(*assignment) : Json()},
+      {"confirmed_assignment", status.has_confirmed_assignment()
+                                   ? describe_assignment(status.confirmed_assignment())
+                                   : Json()},
+      {"open_formats", get_format_names(status.open_formats())},
+      {"applied_revision", status.applied_revision()},
+      {"saved_revision", status.saved_revision()},
+      {"error", status.error()},
+      {"ports", data_plane != nullptr ? describe_ports(data_plane->get_ports()) : Json::array()},
+      {"peers",
+       data_plane != nullptr ? describe_peers(data_plane->summarize_peers()) : Json::array()},
+      {"counters", data_plane != nullptr ? data_plane->collect_counters() : CounterMap()}};
+  return document.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+std::string format_saved_state_json(const std::optional<SavedState>& saved) {
+  const schema::TableUpdate& tables =
+      saved ? saved->tables : schema::TableUpdate::default_instance();
+  return Json{{"assignment", saved ? describe_assignment(saved->assignment) : Json()},
+              {"revision", tables.revision()},
+              {"host_count", tables.hosts_size()},
+              {"network_count", tables.networks_size()},
+              {"vm_count", tables.vms_size()}}
+      .dump();
+}
+
+std::string format_status_text(const std::string& status_json) {
+  const Json document = Json::parse(status_json);
+  std::string text;
+  for (const auto& [key, value] : document.items()) {
+    const bool is_counters = key == "counters";
+    if (!is_counters && key != "ports" && key != "peers") {
+      text += fmt::format("{:<22}{}\n", key, format_value(value));
+      continue;
+    }
+    text += key + "\n";
+    for (const auto& [name, element] : value.items()) {
+      if (!is_counters) {
+        text += fmt::format("  {}\n", format_value(element));
+      } else if (element != 0) {
+        text += fmt::format("  {:<28}{}\n", name, format_value(element));
+      }
+    }
+  }
+  return text;
+}
+
+std::string format_metrics(const StatusSources& sources) {
+  const auto& [config, host, status, controller_endpoint] = sources;
+  MetricList metrics;
+  metrics.add_gauge(
+      "build_info", "The host's name and build", 1,
+      {{"host", config.name},
+       {"version", OVERLAY_VERSION},
+       {"formats", fmt::to_string(fmt::join(get_format_names(config.uplink.formats), ","))}});
+  metrics.add_gauge("live", "1 if the host forwards", host.data_plane != nullptr);
+  metrics.add_gauge("controller_connected", "1 if the host has a controller",
+                    !controller_endpoint.empty());
+  metrics.add_gauge("assignment_confirmed", "1 if the assigned stage is saved and in effect",
+                    status.has_confirmed_assignment());
+  metrics.add_gauge("error", "1 if the state cannot be saved or a port cannot be created",
+                    !status.error().empty());
+  metrics.add_gauge("applied_revision", "The table revision in effect", status.applied_revision());
+  metrics.add_gauge("saved_revision", "The table revision on disk", status.saved_revision());
+  if (const auto& assignment = host.state.get_assignment()) {
+    metrics.add_family("stage", "1 for the assigned stage");
+    for (const protocol::StageInfo& stage : protocol::kStageInfo) {
+      metrics.add_sample(&stage == &get_stage_info(*assignment),
+                         {{"stage", std::string(stage.name)}});
+    }
+  }
+  if (host.data_plane) {
+    metrics.add_gauge("ports", "VM ports", host.data_plane->get_ports().get_entries().size());
+    add_peer_metrics(host.data_plane->summarize_peers(), metrics);
+    add_counter_metrics(host.data_plane->collect_counters(), metrics);
+  }
+  return metrics.serialize_families();
+}
+
+}  // namespace overlay::daemon

@@ -1,0 +1,26 @@
+// The daemon's state as the status command and the metrics endpoint present it.
+#pragma once
+
+#include <string>
+
+#include "daemon/host_resources.h"
+
+namespace overlay::daemon {
+
+struct StatusSources {
+  const Config& config;
+  const HostResources& host;
+  schema::HostStatus status;
+  /// Empty while the host has no controller.
+  std::string controller_endpoint;
+};
+
+/// The fields are listed in docs/overlayd.md.
+std::string format_status_json(const StatusSources& sources);
+std::string format_saved_state_json(const std::optional<SavedState>& saved);
+/// Takes the result of either function above.
+std::string format_status_text(const std::string& status_json);
+/// The Prometheus text format.
+std::string format_metrics(const StatusSources& sources);
+
+}  // namespace overlay::daemon

@@ -1,0 +1,356 @@
+#include "daemon/worker.h"
+
+#include <pthread.h>
+
+#include <algorithm>
+
+#include "common/system_error.h"
+#include "daemon/event_loop.h"
+
+namespace overlay::daemon {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::Duration;
+
+/// While busy: how often to look for events, which bounds the delay of a port that was idle.
+constexpr Duration kDispatchInterval = 40us;
+/// While busy: a device without input for this long goes back to notifications.
+constexpr Duration kIdleDuration = 200us;
+/// While coalescing: the same, in intervals.
+constexpr int kIdleIntervalCount = 8;
+/// This many batches cover the largest ring, so a guest that never pauses cannot delay a flush.
+constexpr uint32_t kFlushPollCount = 32768 / datapath::kBatchSize;
+constexpr Duration kFlushCheckInterval = 100us;
+
+void add_device_counters(const io::Device& device, CounterMap& counters) {
+  for (const auto& [name, value] : device.get_counters()) {
+    counters[std::string(name)] += value;
+  }
+}
+
+void pin_thread(std::thread& thread, uint16_t cpu) {
+  cpu_set_t cpus;
+  CPU_ZERO(&cpus);
+  CPU_SET(cpu, &cpus);
+  if (const int error = ::pthread_setaffinity_np(thread.native_handle(), sizeof(cpus), &cpus)) {
+    common::throw_system_error(fmt::format("pin a worker to CPU {}", cpu), error);
+  }
+}
+
+}  // namespace
+
+Worker::Worker(const Config& config, datapath::EngineConfig engine_config,
+               std::unique_ptr<io::Uplink> uplink, WorkerNotifications& notifications,
+               const Group& group)
+    : index_(engine_config.worker_index),
+      coalesce_interval_(config.coalesce_interval),
+      notifications_(notifications),
+      group_(group),
+      uplink_(std::move(uplink)),
+      engine_(std::move(engine_config), *this, *uplink_, *this),
+      uplink_source_{.device = uplink_.get()},
+      poll_budget_(config.busy_poll_duration),
+      thread_([this] { run_loop(); }) {
+  ::pthread_setname_np(thread_.native_handle(), fmt::format("worker-{}", index_).c_str());
+  try {
+    if (!config.worker_cpus.empty()) {
+      pin_thread(thread_, config.worker_cpus[index_]);
+    }
+  } catch (const std::system_error&) {
+    join_thread();
+    throw;
+  }
+}
+
+Worker::~Worker() { join_thread(); }
+
+void Worker::join_thread() {
+  if (thread_.joinable()) {
+    post_task([this] { should_exit_ = true; });
+    thread_.join();
+  }
+}
+
+protocol::Time Worker::now() { return get_monotonic_time(); }
+
+void Worker::on_too_big(datapath::VmKey vm, wire::Bytes headers, uint32_t frame_size,
+                        uint32_t ip_mtu) {
+  TooBigEvent event = {.vm = vm, .frame_size = frame_size, .ip_mtu = ip_mtu};
+  event.header_size = std::min(headers.size(), event.headers.size());
+  std::copy_n(headers.begin(), event.header_size, event.headers.begin());
+  notifications_.add_too_big_event(event);
+}
+
+void Worker::on_guest_arrived(datapath::VmKey vm) { notifications_.add_arrived_vm(vm); }
+
+void Worker::on_redirect(uint32_t worker_index, const datapath::InboundPacket& packet) {
+  Worker& target = *group_[worker_index];
+  if (target.redirects_.push_packet(packet)) {
+    target.post_task([&target] { target.handle_redirected_packets(); });
+  }
+}
+
+void Worker::handle_redirected_packets() {
+  if (is_forwarding_) {
+    redirects_.drain_packets([this](const datapath::InboundPacket& packet) {
+      engine_.handle_redirected_packet(packet);
+    });
+  }
+}
+
+void Worker::attach_port(datapath::VmKey vm, io::Port& port, bool is_owner) {
+  PortSlot& slot = ports_[vm];
+  slot.device = &port;
+  slot.vm = vm;
+  slot.id = engine_.attach_port(vm, port);
+  slot.is_owner = is_owner;
+  if (is_forwarding_ && is_owner) {
+    start_port(slot);
+  }
+}
+
+void Worker::detach_port(datapath::VmKey vm) {
+  PortSlot& slot = ports_.at(vm);
+  engine_.detach_port(slot.id);
+  if (slot.is_owner) {
+    if (is_forwarding_) {
+      slot.device->stop();
+    }
+    add_device_counters(*slot.device, detached_port_counters_);
+    std::erase(polled_ports_, &slot);
+  }
+  ports_.erase(vm);
+}
+
+void Worker::start_port(PortSlot& slot) {
+  slot.device->start(poller_,
+                     {.on_readable = [this, &slot] { start_polling_port(slot); },
+                      .on_state_changed = [this, &slot] { changed_ports_.push_back(slot.vm); }});
+  start_polling_port(slot);
+  // Frames may be waiting for this port in any engine.
+  changed_ports_.push_back(slot.vm);
+}
+
+void Worker::start_forwarding() {
+  is_forwarding_ = true;
+  round_time_ = now();
+  uplink_->start(poller_, {.on_readable = [this] { start_polling(uplink_source_); }});
+  start_polling(uplink_source_);
+  for (auto& [vm, slot] : ports_) {
+    if (slot.is_owner) {
+      start_port(slot);
+    }
+  }
+  // Workers that started earlier may have announced these while this one ignored them.
+  handle_redirected_packets();
+  for (const auto& [vm, slot] : ports_) {
+    if (!slot.is_owner) {
+      engine_.update_guest_state(slot.id);
+    }
+  }
+}
+
+void Worker::stop_forwarding() {
+  if (!std::exchange(is_forwarding_, false)) {
+    return;
+  }
+  uplink_->stop();
+  uplink_source_.is_polled = false;
+  for (auto& [vm, slot] : ports_) {
+    if (slot.is_owner) {
+      slot.device->stop();
+      slot.is_polled = false;
+    }
+  }
+  polled_ports_.clear();
+}
+
+void Worker::run_loop() {
+  while (!should_exit_) {
+    if (is_forwarding_) {
+      run_iteration();
+    } else {
+      poller_.dispatch_events(Duration::max());
+    }
+  }
+}
+
+void Worker::run_iteration() {
+  const protocol::Time previous_round_time = std::exchange(round_time_, now());
+  publish_guest_states();
+  const size_t frame_count = poll_devices();
+  if (frame_count > 0) {
+    poll_budget_.on_frames(frame_count);
+  } else {
+    poll_budget_.on_idle(round_time_ - previous_round_time);
+  }
+  if (round_time_ >= engine_.get_next_deadline()) {
+    engine_.run_timers();
+    // A timer may have started waiting for the uplink's backlog, which only a poll advances.
+    poll_uplink();
+  }
+  if (!flushes_.empty()) {
+    finish_flushes();
+  }
+  wait_for_input(frame_count);
+}
+
+size_t Worker::poll_uplink() {
+  const size_t packet_count = engine_.poll_uplink();
+  if (packet_count > 0) {
+    uplink_source_.last_input_time = round_time_;
+  }
+  return packet_count;
+}
+
+// Each port gets one batch per round. The uplink gets one for each port batch, because it carries
+// the input of all ports and drops packets when it is full, whereas a guest waits.
+size_t Worker::poll_devices() {
+  size_t uplink_count = uplink_source_.is_polled ? poll_uplink() : 0;
+  size_t frame_count = uplink_count;
+  for (size_t index = 0; index < polled_ports_.size(); ++index) {
+    if (uplink_->is_congested()) {
+      // The next round starts with the ports that this one did not reach.
+      std::rotate(polled_ports_.begin(), polled_ports_.begin() + index, polled_ports_.end());
+      break;
+    }
+    PortSlot& slot = *polled_ports_[index];
+    const size_t port_count = engine_.poll_port(slot.id);
+    if (port_count == 0) {
+      slot.flush_polls_left = 0;
+      continue;
+    }
+    slot.flush_polls_left -= slot.flush_polls_left > 0 ? 1 : 0;
+    slot.last_input_time = round_time_;
+    frame_count += port_count;
+    if (uplink_count >= datapath::kBatchSize) {
+      uplink_count = poll_uplink();
+      frame_count += uplink_count;
+    }
+  }
+  return frame_count;
+}
+
+// Tasks run in dispatch_events() and may stop the worker, so that call comes last.
+void Worker::wait_for_input(size_t frame_count) {
+  const bool is_coalescing = coalesce_interval_ > Duration{};
+  if (frame_count >= datapath::kBatchSize || (!is_coalescing && poll_budget_.allows_polling())) {
+    if (round_time_ - last_dispatch_time_ >= kDispatchInterval) {
+      last_dispatch_time_ = round_time_;
+      arm_idle_devices(std::max(kIdleDuration, kIdleIntervalCount * coalesce_interval_));
+      poller_.dispatch_events(Duration{});
+    }
+    return;
+  }
+
+  arm_idle_devices(kIdleIntervalCount * coalesce_interval_);
+  const bool has_polled_device =
+      uplink_source_.is_polled || (!polled_ports_.empty() && !uplink_->is_congested());
+  const protocol::Time deadline = engine_.get_next_deadline();
+  const protocol::Time wait_start_time = now();
+  Duration timeout =
+      deadline == protocol::kNever ? Duration::max() : std::max(deadline - wait_start_time, 0ns);
+  if (!changed_ports_.empty()) {
+    timeout = {};
+  } else if (!flushes_.empty()) {
+    timeout = std::min(timeout, kFlushCheckInterval);
+  }
+  if (has_polled_device) {
+    std::this_thread::sleep_for(std::min(timeout, coalesce_interval_));
+    timeout = {};
+  }
+  poller_.dispatch_events(timeout);
+  last_dispatch_time_ = now();
+  poll_budget_.on_idle(last_dispatch_time_ - wait_start_time);
+}
+
+void Worker::arm_idle_devices(Duration idle_duration) {
+  if (uplink_source_.is_polled) {
+    arm_if_idle(uplink_source_, idle_duration);
+  }
+  std::erase_if(polled_ports_, [&](PortSlot* slot) {
+    return slot->flush_polls_left == 0 && arm_if_idle(*slot, idle_duration);
+  });
+}
+
+bool Worker::arm_if_idle(Source& source, Duration idle_duration) const {
+  if (round_time_ - source.last_input_time < idle_duration) {
+    return false;
+  }
+  source.is_polled = !source.device->enable_notifications();
+  return !source.is_polled;
+}
+
+void Worker::start_polling(Source& source) const {
+  source.device->disable_notifications();
+  source.is_polled = true;
+}
+
+void Worker::start_polling_port(PortSlot& slot) {
+  if (!slot.is_polled) {
+    polled_ports_.push_back(&slot);
+  }
+  start_polling(slot);
+}
+
+void Worker::publish_guest_states() {
+  if (changed_ports_.empty()) {
+    return;
+  }
+  for (const datapath::VmKey vm : std::exchange(changed_ports_, {})) {
+    update_guest_state(vm);
+    for (const auto& worker : group_) {
+      if (worker.get() != this) {
+        worker->post_task([worker = worker.get(), vm] { worker->update_guest_state(vm); });
+      }
+    }
+  }
+}
+
+void Worker::update_guest_state(datapath::VmKey vm) {
+  if (const auto entry = ports_.find(vm); is_forwarding_ && entry != ports_.end()) {
+    engine_.update_guest_state(entry->second.id);
+  }
+}
+
+void Worker::start_flush(protocol::Time deadline, Task on_flushed) {
+  flushes_.push_back({deadline, uplink_->mark_backlog(), std::move(on_flushed)});
+  for (auto& [vm, slot] : ports_) {
+    if (slot.is_owner) {
+      slot.flush_polls_left = kFlushPollCount;
+      start_polling_port(slot);
+    }
+  }
+}
+
+void Worker::finish_flushes() {
+  poll_uplink();
+  const bool is_idle = !engine_.has_held_frames() && !uplink_->is_congested() &&
+                       std::ranges::none_of(polled_ports_, &PortSlot::flush_polls_left);
+  std::erase_if(flushes_, [&](const Flush& flush) {
+    const bool is_flushed = is_idle && uplink_->is_backlog_read(flush.backlog_token);
+    if (is_flushed) {
+      flush.on_flushed();
+    }
+    return is_flushed || round_time_ >= flush.deadline;
+  });
+}
+
+void Worker::add_counters(CounterMap& counters) const {
+  for (size_t index = 0; index < datapath::kCounterCount; ++index) {
+    counters[std::string(datapath::kCounterInfo[index].name)] += engine_.get_counters()[index];
+  }
+  counters["drop_redirect_overflow"] += redirects_.get_drop_count();
+  add_device_counters(*uplink_, counters);
+  for (const auto& [vm, slot] : ports_) {
+    if (slot.is_owner) {
+      add_device_counters(*slot.device, counters);
+    }
+  }
+  for (const auto& [name, value] : detached_port_counters_) {
+    counters[name] += value;
+  }
+}
+
+}  // namespace overlay::daemon

@@ -1,0 +1,123 @@
+// One forwarding thread: an engine, its uplink and the ports that it owns. It never touches the
+// disk or the controller.
+//
+// Any thread may call post_task(). The other methods belong to the worker's thread, except that
+// the control thread may use get_engine() while the worker is stopped.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <thread>
+
+#include "daemon/config.h"
+#include "daemon/poll_budget.h"
+#include "daemon/redirect_queue.h"
+#include "daemon/task_queue.h"
+#include "daemon/worker_notifications.h"
+#include "datapath/engine.h"
+#include "io/device.h"
+
+namespace overlay::daemon {
+
+using CounterMap = std::map<std::string, uint64_t, std::less<>>;
+
+class Worker final : private datapath::Clock, private datapath::EngineObserver {
+ public:
+  using Group = std::vector<std::unique_ptr<Worker>>;
+
+  /// Starts the thread, which only runs tasks until start_forwarding(). `group` holds every worker
+  /// of the process, by index.
+  Worker(const Config& config, datapath::EngineConfig engine_config,
+         std::unique_ptr<io::Uplink> uplink, WorkerNotifications& notifications,
+         const Group& group);
+  ~Worker() override;
+
+  void post_task(Task task) { tasks_.post_task(std::move(task)); }
+  /// Control thread. The worker must be stopped.
+  void join_thread();
+
+  uint32_t get_index() const { return index_; }
+  datapath::Engine& get_engine() { return engine_; }
+  io::Uplink& get_uplink() { return *uplink_; }
+
+  /// Every worker attaches every port, and its owner also polls it.
+  void attach_port(datapath::VmKey vm, io::Port& port, bool is_owner);
+  void detach_port(datapath::VmKey vm);
+
+  void start_forwarding();
+  /// Call once no worker polls any more, and before any of them stops.
+  void handle_redirected_packets();
+  void stop_forwarding();
+
+  /// Calls `on_flushed` once the input that is pending now has been forwarded, unless that takes
+  /// until `deadline`.
+  void start_flush(protocol::Time deadline, Task on_flushed);
+  void add_counters(CounterMap& counters) const;
+
+ private:
+  /// A device is either polled or has its notifications enabled.
+  struct Source {
+    io::Device* device = nullptr;
+    bool is_polled = false;
+    protocol::Time last_input_time;
+  };
+
+  struct PortSlot : Source {
+    datapath::VmKey vm{};
+    datapath::Engine::PortId id = 0;
+    bool is_owner = false;
+    uint32_t flush_polls_left = 0;
+  };
+
+  struct Flush {
+    protocol::Time deadline;
+    uint64_t backlog_token;
+    Task on_flushed;
+  };
+
+  protocol::Time now() override;
+  void on_too_big(datapath::VmKey vm, wire::Bytes headers, uint32_t frame_size,
+                  uint32_t ip_mtu) override;
+  void on_guest_arrived(datapath::VmKey vm) override;
+  void on_redirect(uint32_t worker_index, const datapath::InboundPacket& packet) override;
+
+  void run_loop();
+  void run_iteration();
+  size_t poll_devices();
+  size_t poll_uplink();
+  void wait_for_input(size_t frame_count);
+  void arm_idle_devices(protocol::Duration idle_duration);
+  bool arm_if_idle(Source& source, protocol::Duration idle_duration) const;
+  void start_polling(Source& source) const;
+  void start_polling_port(PortSlot& slot);
+  void start_port(PortSlot& slot);
+  void publish_guest_states();
+  void update_guest_state(datapath::VmKey vm);
+  void finish_flushes();
+
+  const uint32_t index_;
+  const protocol::Duration coalesce_interval_;
+  WorkerNotifications& notifications_;
+  const Group& group_;
+  io::Poller poller_;
+  TaskQueue tasks_{poller_};
+  RedirectQueue redirects_;
+  std::unique_ptr<io::Uplink> uplink_;
+  datapath::Engine engine_;
+
+  Source uplink_source_;
+  std::map<datapath::VmKey, PortSlot> ports_;
+  std::vector<PortSlot*> polled_ports_;
+  std::vector<datapath::VmKey> changed_ports_;
+  std::vector<Flush> flushes_;
+  CounterMap detached_port_counters_;
+  PollBudget poll_budget_;
+  /// The time of the last round of polls.
+  protocol::Time round_time_;
+  protocol::Time last_dispatch_time_;
+  bool is_forwarding_ = false;
+  bool should_exit_ = false;
+  std::thread thread_;
+};
+
+}  // namespace overlay::daemon
