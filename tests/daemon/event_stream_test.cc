@@ -1,0 +1,102 @@
+#include "daemon/event_stream.h"
+
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "common/unix_socket.h"
+#include "tests/common/temporary_directory.h"
+
+namespace overlay::daemon {
+namespace {
+
+using namespace std::chrono_literals;
+
+class EventStreamTest : public ::testing::Test {
+ protected:
+  void publish_events(uint32_t event_count) {
+    for (uint32_t index = 0; index < event_count; ++index) {
+      stream_.queue_event(
+          format_too_big_event({.frame_size = next_number_++, .header_size = 128}, "web"));
+    }
+    stream_.write_queues();
+  }
+
+  void run_loop_once() {
+    EventLoop::Timer timer(loop_, [] {});
+    timer.start(2ms);
+    loop_.run_once();
+  }
+
+  /// Reads until the stream has accounted for every published event, checks that each is delivered
+  /// or counted at its position, and returns the number that were lost.
+  uint64_t read_events(const common::FileDescriptor& socket, uint64_t position = 0) {
+    uint64_t lost_count = 0;
+    std::string text;
+    const protocol::Time deadline = get_monotonic_time() + 60s;
+    while (position < next_number_ && get_monotonic_time() < deadline) {
+      run_loop_once();
+      std::array<char, 65536> buffer;
+      const ssize_t size = ::recv(socket.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+      text.append(buffer.data(), std::max<ssize_t>(size, 0));
+      for (size_t end = 0; (end = text.find('\n')) != std::string::npos; text.erase(0, end + 1)) {
+        const auto event = nlohmann::json::parse(text.substr(0, end));
+        if (event["type"] == "lost") {
+          lost_count += event["count"].get<uint64_t>();
+          position += event["count"].get<uint64_t>();
+        } else {
+          EXPECT_EQ(event["frame_size"], position++);
+        }
+      }
+    }
+    EXPECT_EQ(position, next_number_);
+    return lost_count;
+  }
+
+  common::TemporaryDirectory directory_;
+  std::filesystem::path path_ = directory_.get_path() / "events.sock";
+  EventLoop loop_;
+  EventStream stream_{loop_, common::listen_unix(path_, SOCK_STREAM | SOCK_NONBLOCK)};
+  uint32_t next_number_ = 0;
+};
+
+TEST_F(EventStreamTest, EventsWithoutSubscriberGoToNextOne) {
+  publish_events(3);
+  EXPECT_EQ(read_events(common::connect_unix(path_)), 0U);
+  run_loop_once();
+  publish_events(2);
+  EXPECT_EQ(read_events(common::connect_unix(path_), 3), 0U);
+}
+
+TEST_F(EventStreamTest, StalledSubscriberIsToldItsLossAndDelaysNoOther) {
+  const common::FileDescriptor stalled = common::connect_unix(path_);
+  const common::FileDescriptor reading = common::connect_unix(path_);
+  run_loop_once();
+  for (int round = 0; round < 4; ++round) {
+    const uint32_t position = next_number_;
+    publish_events(5000);
+    EXPECT_EQ(read_events(reading, position), 0U);
+  }
+  EXPECT_GT(read_events(stalled), 0U);
+}
+
+TEST_F(EventStreamTest, HalfClosedSubscriberKeepsReceiving) {
+  const common::FileDescriptor socket = common::connect_unix(path_);
+  ::shutdown(socket.get(), SHUT_WR);
+  run_loop_once();
+  run_loop_once();
+  publish_events(1);
+  EXPECT_EQ(read_events(socket), 0U);
+}
+
+TEST(EventFormatTest, NameStaysText) {
+  const std::string name = "a\"\n{}\\";
+  const auto event = nlohmann::json::parse(
+      format_too_big_event({.vm = {7, 0x02}, .header_size = 2, .headers = {0x0A, 0xFF}}, name));
+  EXPECT_EQ(event["vm"], name);
+  EXPECT_EQ(event["mac"], "00:00:00:00:00:02");
+  EXPECT_EQ(event["headers"], "0aff");
+}
+
+}  // namespace
+}  // namespace overlay::daemon

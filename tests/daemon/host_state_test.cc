@@ -1,0 +1,148 @@
+#include "daemon/host_state.h"
+
+#include <gtest/gtest.h>
+
+namespace overlay::daemon {
+namespace {
+
+constexpr wire::Ipv4Address kAddress = 1;
+constexpr EngineReport kInEffect = {.is_assignment_in_effect = true};
+
+schema::ControllerMessage make_assignment(uint64_t epoch) {
+  schema::ControllerMessage message;
+  message.mutable_assignment()->set_epoch(epoch);
+  return message;
+}
+
+schema::ControllerMessage make_answer(uint64_t epoch, uint64_t revision) {
+  schema::ControllerMessage message = make_assignment(epoch);
+  message.mutable_tables()->set_revision(revision);
+  message.mutable_tables()->set_is_snapshot(true);
+  return message;
+}
+
+SavedState make_saved_state(uint64_t epoch) {
+  const schema::ControllerMessage message = make_answer(epoch, 1);
+  return {message.assignment(), message.tables()};
+}
+
+void complete_save(HostState& state) {
+  ASSERT_TRUE(state.start_save());
+  state.on_save_finished("");
+}
+
+/// 0 if nothing is confirmed.
+uint64_t get_confirmed_epoch(const HostState& state) {
+  return state.get_status().confirmed_assignment().epoch();
+}
+
+TEST(HostStateTest, ConfirmsOnlyAfterSaveAndEffect) {
+  HostState state(kAddress, std::nullopt);
+  state.on_controller_message(make_answer(1, 10));
+  state.on_engine_report(kInEffect);
+  EXPECT_EQ(get_confirmed_epoch(state), 0U);
+  complete_save(state);
+  EXPECT_EQ(get_confirmed_epoch(state), 1U);
+
+  state.on_controller_message(make_assignment(2));
+  complete_save(state);
+  EXPECT_EQ(get_confirmed_epoch(state), 0U) << "the last report was about epoch 1";
+  state.on_engine_report(kInEffect);
+  EXPECT_EQ(get_confirmed_epoch(state), 2U);
+}
+
+TEST(HostStateTest, EarlierSaveDoesNotConfirmLaterAssignment) {
+  HostState state(kAddress, std::nullopt);
+  state.on_controller_message(make_answer(1, 10));
+  ASSERT_TRUE(state.start_save());
+  state.on_controller_message(make_answer(2, 11));
+  state.on_engine_report(kInEffect);
+  EXPECT_FALSE(state.start_save());
+  state.on_save_finished("");
+  EXPECT_EQ(get_confirmed_epoch(state), 0U);
+  EXPECT_EQ(state.get_status().saved_revision(), 10U);
+  EXPECT_EQ(state.start_save().value().assignment.epoch(), 2U);
+}
+
+TEST(HostStateTest, FailedSaveIsReportedAndRepeated) {
+  HostState state(kAddress, std::nullopt);
+  state.on_controller_message(make_answer(1, 10));
+  state.on_engine_report(kInEffect);
+  ASSERT_TRUE(state.start_save());
+  state.on_save_finished("disk full");
+  EXPECT_EQ(state.get_status().error(), "disk full");
+  EXPECT_EQ(get_confirmed_epoch(state), 0U);
+  complete_save(state);
+  EXPECT_EQ(state.get_status().error(), "");
+  EXPECT_EQ(get_confirmed_epoch(state), 1U);
+  EXPECT_FALSE(state.start_save());
+}
+
+TEST(HostStateTest, RestoredAssignmentIsAppliedAndSavedAgainBeforeConfirmation) {
+  HostState state(kAddress, make_saved_state(5));
+  state.on_engine_report(kInEffect);
+  EXPECT_EQ(get_confirmed_epoch(state), 0U);
+  const schema::ControllerMessage message = make_assignment(5);
+  EXPECT_NE(state.on_controller_message(message).assignment, nullptr);
+  state.on_engine_report(kInEffect);
+  EXPECT_EQ(get_confirmed_epoch(state), 0U);
+  complete_save(state);
+
+  EXPECT_EQ(state.on_controller_message(message).assignment, nullptr);
+  EXPECT_EQ(get_confirmed_epoch(state), 5U);
+}
+
+TEST(HostStateTest, LowerEpochIsStale) {
+  const HostState state(kAddress, make_saved_state(5));
+  EXPECT_TRUE(state.is_stale(make_assignment(4)));
+  EXPECT_FALSE(state.is_stale(make_assignment(5)));
+  EXPECT_FALSE(state.is_stale({}));
+}
+
+TEST(HostStateTest, AssignmentWithoutTablesIsNotSaved) {
+  HostState state(kAddress, std::nullopt);
+  state.on_controller_message(make_assignment(1));
+  EXPECT_FALSE(state.start_save());
+}
+
+TEST(HostStateTest, MoveHoldsSettledRevisionAndReportsArrival) {
+  HostState state(kAddress, std::nullopt);
+  state.on_controller_message(make_answer(1, 10));
+  state.on_engine_report({});
+  schema::ControllerMessage delta;
+  delta.mutable_tables()->set_revision(11);
+  schema::Vm& vm = *delta.mutable_tables()->add_vms();
+  vm.set_next_host_address(kAddress);
+  state.on_controller_message(delta);
+  state.on_guest_arrived({0, 0});
+  state.on_engine_report({.has_pending_moves = true});
+  EXPECT_EQ(state.get_status().applied_revision(), 11U);
+  EXPECT_EQ(state.get_status().settled_revision(), 10U);
+  EXPECT_EQ(state.get_status().arrived_vms_size(), 1);
+
+  vm.clear_next_host_address();
+  state.on_controller_message(delta);
+  state.on_engine_report({});
+  EXPECT_EQ(state.get_status().settled_revision(), 11U);
+  EXPECT_EQ(state.get_status().arrived_vms_size(), 0);
+}
+
+TEST(TableSetTest, RemovalsPrecedeAdditionsAndSnapshotReplacesAll) {
+  TableSet tables;
+  schema::TableUpdate update;
+  update.add_networks()->set_vni(1);
+  update.add_networks()->set_vni(2);
+  tables.apply_update(update);
+  update.mutable_networks()->RemoveLast();
+  update.add_removed_networks(1);
+  update.add_removed_networks(2);
+  tables.apply_update(update);
+  ASSERT_EQ(tables.make_snapshot().networks_size(), 1);
+  EXPECT_EQ(tables.make_snapshot().networks(0).vni(), 1U);
+
+  tables.apply_update(make_answer(1, 3).tables());
+  EXPECT_EQ(tables.make_snapshot().networks_size(), 0);
+}
+
+}  // namespace
+}  // namespace overlay::daemon

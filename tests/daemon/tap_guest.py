@@ -1,0 +1,82 @@
+"""Guests on TAP ports, and a numbered stream of frames between two of them."""
+import socket
+import struct
+import threading
+import time
+
+ETHER_TYPE = 0x88B6
+SO_RCVBUFFORCE = 33
+
+
+class Guest:
+    def __init__(self, interface, mac):
+        self.mac = mac.to_bytes(6, "big")
+        self.socket = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, 0)
+        self.socket.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 64 << 20)
+        self.socket.bind((interface, ETHER_TYPE))
+
+    def send_number(self, destination, number, frame_size=64):
+        header = destination.mac + self.mac + struct.pack("!HI", ETHER_TYPE, number)
+        self.socket.send(header.ljust(frame_size, b"\0"))
+
+    def receive_number(self, timeout):
+        """Returns None if no frame arrives within `timeout` seconds."""
+        self.socket.settimeout(timeout)
+        try:
+            return struct.unpack_from("!I", self.socket.recv(2048), 14)[0]
+        except TimeoutError:
+            return None
+
+
+class FrameStream:
+    """Sends throughout a `with` block, then requires every frame exactly once and in order."""
+
+    # A TAP device queues 1,000 frames, so the sender waits when this many are undelivered.
+    WINDOW = 200
+
+    def __init__(self, source, destination):
+        self.source = source
+        self.destination = destination
+        self.sent_count = 0
+        self.received = []
+        self.is_sending = True
+        self.thread = threading.Thread(target=self.exchange_frames)
+
+    def exchange_frames(self):
+        deadline = time.monotonic() + 120
+        while self.is_sending and time.monotonic() < deadline:
+            if self.sent_count - len(self.received) < self.WINDOW:
+                self.source.send_number(self.destination, self.sent_count)
+                self.sent_count += 1
+            self.receive_frames(0.0005)
+
+    def receive_frames(self, timeout):
+        while len(self.received) < self.sent_count:
+            number = self.destination.receive_number(timeout)
+            if number is None:
+                return
+            self.received.append(number)
+
+    def wait_for_progress(self):
+        """Returns once a frame that was sent after the call has arrived."""
+        expected_count = self.sent_count + 20
+        deadline = time.monotonic() + 20
+        while len(self.received) < expected_count:
+            assert time.monotonic() < deadline, f"stalled at frame {len(self.received)}"
+            time.sleep(0.005)
+
+    def __enter__(self):
+        self.thread.start()
+        return self
+
+    def __exit__(self, error_type, *_):
+        try:
+            if error_type is None:
+                self.wait_for_progress()
+        finally:
+            self.is_sending = False
+            self.thread.join()
+        if error_type is None:
+            self.receive_frames(10)
+            assert self.received == list(range(self.sent_count))
+            assert self.destination.receive_number(0.05) is None

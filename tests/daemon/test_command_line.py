@@ -1,0 +1,124 @@
+"""Configuration, status, metrics, key rotation and the executables themselves."""
+import os
+import signal
+import socket
+import subprocess
+import urllib.request
+
+import pytest
+from daemon import admin_pb2
+from daemon_fleet import BIN_DIRECTORY, TIMEOUT, wait_until
+from tap_guest import FrameStream
+
+
+@pytest.mark.parametrize("build, expected", [
+    ("overlayd", {"Vxlan", "Geneve"}), ("overlayd-vxlan", {"Vxlan"}),
+    ("overlayd-geneve", {"Geneve"})])
+def test_build_links_only_its_codecs(build, expected):
+    symbols = subprocess.check_output(["nm", "-C", BIN_DIRECTORY / build], text=True)
+    assert {name for name in ("Vxlan", "Geneve") if f"wire::k{name}Codec" in symbols} == expected
+    version = subprocess.check_output([BIN_DIRECTORY / build, "--version"], text=True)
+    assert version.startswith(f"{build} ")
+
+
+@pytest.mark.parametrize("words, expected", [
+    ("overlayd st", "status"), ("overlayd --config a.toml status --j", "--json")])
+def test_completion_follows_subcommands(words, expected):
+    script = subprocess.check_output([BIN_DIRECTORY / "overlayd", "--completion"], text=True)
+    script += f"""COMP_WORDS=({words}); COMP_CWORD={len(words.split()) - 1}
+        _complete_overlayd; echo "${{COMPREPLY[@]}}" """
+    assert subprocess.check_output(["bash", "-c", script], text=True).strip() == expected
+
+
+@pytest.mark.parametrize("setting, cause", [
+    ("worker = 2", "unknown key 'worker'"),
+    ("workers = 9", "'workers' must be an integer from 1 to 8, not 9"),
+    ("worker_cpus = [0, 1]", "one CPU below 1024 for each of the 1 workers"),
+    ("metrics_address = '9470'", "'metrics_address' must be HOST:PORT"),
+    ("uplink = {type = 'udp', interface = 'eth0'}", "unknown key 'interface'"),
+    ("name = 'again'", "redefine")])
+def test_invalid_setting_names_file_line_and_cause(fleet, setting, cause):
+    host = fleet.add_host(setting)
+    result = host.run_command()
+    assert result.returncode == 2
+    assert f"{host.config_path}:6: " in result.stderr and cause in result.stderr
+
+
+def test_files_saved_on_windows_are_accepted(fleet):
+    host = fleet.add_host()
+    for path in host.config_path, fleet.directory / "control.key":
+        path.write_bytes(b"\xef\xbb\xbf# note\r\n\r\n" + path.read_bytes().replace(b"\n", b"\r\n"))
+    assert host.run_command("check").returncode == 0
+
+
+def test_second_process_is_refused_and_first_keeps_its_sockets(fleet):
+    host = fleet.add_host()
+    host.start_daemon()
+    for arguments in [], ["gate", "--runtime-directory", host.runtime_directory]:
+        result = host.run_command(*arguments)
+        assert result.returncode == 1 and "another overlayd holds" in result.stderr
+    assert host.get_status()["pid"] == host.process.handle.pid
+
+
+def test_status_and_metrics_show_forwarded_frames(fleet):
+    first, second = fleet.add_host("metrics_address = '127.0.0.1:7481'"), fleet.add_host()
+    first.start_daemon()
+    second.start_daemon()
+    with FrameStream(first.open_guest(), second.open_guest()) as stream:
+        pass
+    assert first.get_status()["counters"]["sent_vxlan"] == stream.sent_count
+    assert "vm=vm-1 vni=7 mac=02:00:00:00:00:01 type=tap" in first.run_command("status").stdout
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    metrics = opener.open("http://127.0.0.1:7481/metrics", timeout=TIMEOUT).read().decode()
+    assert f"\noverlayd_sent_vxlan_total {stream.sent_count}\n" in metrics
+    assert '\noverlayd_stage{stage="legacy"} 1\n' in metrics
+    subprocess.run(["promtool", "check", "metrics"], input=metrics, text=True, check=True)
+
+
+def test_key_rotation_loses_nothing_and_invalid_file_changes_nothing(fleet):
+    first, second = fleet.start_pair()
+    key_path = fleet.directory / "control.key"
+    old_key, new_key = key_path.read_text().strip(), os.urandom(32).hex()
+    with FrameStream(first.open_guest(), second.open_guest()) as stream:
+        key_path.write_text(f"{old_key}\nshort\n")
+        result = first.run_command("reload-keys")
+        assert result.returncode == 1 and "control.key:2: " in result.stderr
+        for keys in [old_key, new_key], [new_key, old_key], [new_key]:
+            key_path.write_text("\n".join(keys))
+            for host in first, second:
+                assert host.run_command("reload-keys").returncode == 0
+                stream.wait_for_progress()
+
+    # A fresh process knows only the new key, so its lease shows that the other host has it too.
+    first.process.kill()
+    first.start_daemon()
+    with FrameStream(first.open_guest(), second.open_guest()):
+        pass
+
+
+def test_sighup_reloads_keys(fleet):
+    first, second = fleet.start_pair()
+    (fleet.directory / "control.key").write_text(os.urandom(32).hex())
+    first.process.handle.send_signal(signal.SIGHUP)
+    wait_until(lambda: "loaded 1 control keys" in first.process.read_log())
+    first.open_guest().send_number(second.open_guest(), 0)
+    wait_until(lambda: second.get_status()["counters"]["drop_control_invalid"] > 0)
+
+
+def test_flush_answers_only_after_held_frame_has_left(fleet):
+    first, second = fleet.start_pair()
+    source, destination = first.open_guest(), second.open_guest()
+    second.process.handle.send_signal(signal.SIGSTOP)
+    source.send_number(destination, 5)
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as connection:
+        connection.connect(str(first.runtime_directory / "admin.sock"))
+        connection.send(b"\x02" + admin_pb2.Request(version=1, flush={}).SerializeToString())
+        connection.settimeout(0.2)
+        try:
+            with pytest.raises(TimeoutError):
+                connection.recv(4096)
+        finally:
+            second.process.handle.send_signal(signal.SIGCONT)
+        connection.settimeout(TIMEOUT)
+        assert connection.recv(4096) == b"\x02"
+    assert destination.receive_number(TIMEOUT) == 5

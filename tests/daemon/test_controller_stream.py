@@ -1,0 +1,111 @@
+"""What a host does with a controller's answers, and without them."""
+import socket
+import subprocess
+
+import grpc
+from daemon_fleet import ENDPOINTS, VNI, wait_until
+from tap_guest import ETHER_TYPE, FrameStream
+
+
+def test_host_leaves_silent_replica_and_forwards_throughout(fleet):
+    first, second = fleet.start_pair()
+    with FrameStream(first.open_guest(), second.open_guest()):
+        with socket.create_server(("127.0.0.1", 7401)) as silent_replica:
+            fleet.controller.stop_replicas()
+            silent_replica.settimeout(30)
+            connections = [silent_replica.accept()[0] for _ in fleet.hosts]
+            fleet.controller.assign_stage("committed")
+            fleet.controller.start_replica(ENDPOINTS[0])
+            fleet.wait_until_confirmed()
+            for connection in connections:
+                connection.close()
+    assert "no answer within" in first.process.read_log()
+
+
+def test_older_epoch_is_not_applied(fleet):
+    host = fleet.add_host()
+    fleet.controller.assign_stage("switched")
+    host.start_daemon()
+    fleet.wait_until_confirmed()
+    fleet.controller.sessions[host.name].send_message(
+        assignment={"epoch": 1, "stage": "STAGE_LEGACY"}, tables={"is_snapshot": True})
+    wait_until(lambda: fleet.controller.join_count == 2)
+    assert fleet.controller.sessions[host.name].hello.saved_assignment.epoch == 2
+    assert "assigned stage legacy" not in host.process.read_log()
+    assert len(host.get_status()["ports"]) == 1
+
+
+def test_refused_build_exits_with_the_reason(fleet):
+    fleet.controller.refusal = (grpc.StatusCode.FAILED_PRECONDITION, "the rollout is finalized")
+    process = fleet.add_host().launch_process(build="overlayd-vxlan")
+    assert process.wait_for_exit() == 3
+    assert "refused this build: the rollout is finalized" in process.read_log()
+
+
+def test_host_absent_from_inventory_retries(fleet):
+    fleet.controller.refusal = (grpc.StatusCode.NOT_FOUND, "no such host")
+    process = fleet.add_host().launch_process()
+    wait_until(lambda: fleet.controller.join_count >= 2)
+    fleet.controller.refusal = None
+    process.wait_until_ready()
+
+
+def test_full_disk_withholds_confirmation_until_space_returns(fleet):
+    host = fleet.add_host()
+    disk = host.state_path.parent
+    disk.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16k", "tmpfs", disk], check=True)
+    try:
+        host.start_daemon()
+        fleet.wait_until_confirmed()
+        (disk / "filler").write_bytes(bytes(12 << 10))
+        fleet.controller.assign_stage("expanded")
+        wait_until(lambda: "No space left" in fleet.controller.get_status(host.name).error)
+        assert not fleet.controller.get_status(host.name).HasField("confirmed_assignment")
+        assert host.read_json("saved-state")["assignment"]["stage"] == "legacy"
+
+        (disk / "filler").unlink()
+        fleet.wait_until_confirmed()
+        assert host.read_json("saved-state")["assignment"]["stage"] == "expanded"
+    finally:
+        subprocess.run(["umount", "--lazy", disk], check=True)
+
+
+def test_ports_follow_tables_and_failed_port_spares_the_others(fleet):
+    host = fleet.add_host()
+    host.start_daemon()
+    vms = fleet.controller.tables.vms
+    for index, name in enumerate(["../outside", "web"]):
+        vms.add(name=name, vni=VNI, mac=0x020000000100 + index, host_address=host.address)
+    fleet.controller.publish_tables()
+    wait_until(lambda: "'../outside'" in fleet.controller.get_status(host.name).error)
+    assert (host.runtime_directory / "ports" / "web.sock").is_socket()
+    assert not (host.runtime_directory / "outside.sock").exists()
+
+    del vms[1:]
+    fleet.controller.publish_tables()
+    wait_until(lambda: fleet.controller.get_status(host.name).saved_revision == 3)
+    assert fleet.controller.get_status(host.name).error == ""
+    assert list((host.runtime_directory / "ports").iterdir()) == []
+
+
+def test_probe_trace_and_telemetry_describe_the_peer(fleet):
+    first, second = fleet.start_pair(settings="workers = 2")
+    source, destination = first.open_guest(), second.open_guest()
+    session = fleet.controller.sessions[first.name]
+    frame = destination.mac + source.mac + ETHER_TYPE.to_bytes(2, "big") + bytes(50)
+    with FrameStream(source, destination):
+        wait_until(lambda: session.telemetry.counters.get("sent_geneve"))
+        session.send_message(
+            command={"id": 1, "probe": {"peer_addresses": [second.address], "lane_count": 2}})
+        session.send_message(
+            command={"id": 2, "trace": {"source": {"vni": VNI, "mac": first.mac}, "frame": frame}})
+        session.send_message(command={"id": 3})
+        wait_until(lambda: len(session.results) == 3)
+    assert [peer.address for peer in session.telemetry.peers] == [second.address]
+    measured_paths = {(path.lane, path.format) for path in session.results[1].peers[0].paths
+                      if path.path_mtu == 1600}
+    assert measured_paths >= {(lane, index) for lane in (0, 1, 16, 17) for index in (0, 1)}
+    assert session.results[2].trace.peer.address == second.address
+    assert session.results[2].trace.is_allowed_by_policy
+    assert "does not know" in session.results[3].error

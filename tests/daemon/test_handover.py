@@ -1,0 +1,145 @@
+"""Binary upgrades under traffic, and new processes that die or hang in them."""
+import json
+import os
+import signal
+import subprocess
+
+import pytest
+from daemon_fleet import wait_until
+from tap_guest import FrameStream
+
+# System calls of the new process, as (name, occurrence).
+STEPS = {
+    "prepare": ("recvmsg", 1),
+    "freeze": ("sendmsg", 2),
+    "commit": ("rt_sigpending", 2),
+}
+
+
+def inject_fault(step, fault):
+    name, occurrence = STEPS[step]
+    return ["env", "ASAN_OPTIONS=detect_leaks=0", "strace", "-D", "-o", "/dev/null", "-e",
+            f"trace={name}", "-e", f"inject={name}:{fault}:when={occurrence}"]
+
+
+def open_streams(first, second):
+    return (FrameStream(first.open_guest(), second.open_guest()),
+            FrameStream(second.open_guest(), first.open_guest()))
+
+
+def assert_refused(host, build, reason):
+    result = host.run_command("--handover", build=build)
+    assert result.returncode == 4 and reason in result.stderr
+    assert host.get_status()["pid"] == host.process.handle.pid
+
+
+@pytest.mark.parametrize("worker_count", [1, 3])
+def test_repeated_handovers_without_controller_lose_nothing(fleet, worker_count):
+    first, second = fleet.start_pair(settings=f"workers = {worker_count}")
+    fleet.controller.stop_replicas()
+    outbound, inbound = open_streams(first, second)
+    with outbound, inbound:
+        for host in [first, second] * 3:
+            outbound.wait_for_progress()
+            previous_process = host.process
+            host.hand_over()
+            assert previous_process.receive_notification() == f"MAINPID={host.process.handle.pid}"
+
+
+def test_each_build_takes_over_only_where_the_stage_allows(fleet):
+    first, second = fleet.start_pair()
+    outbound, inbound = open_streams(first, second)
+    with outbound, inbound:
+        assert_refused(first, "overlayd-vxlan", "lacks geneve, which stage switched accepts")
+        assert_refused(first, "overlayd-geneve", "not finalized")
+        fleet.controller.assign_stage("legacy")
+        wait_until(lambda: first.get_status()["assignment"]["stage"] == "legacy")
+        first.hand_over("overlayd-vxlan")
+        inbound.wait_for_progress()
+        first.hand_over("overlayd")
+        for stage in "expanded", "switched", "committed", "contracted":
+            fleet.wait_until_confirmed()
+            fleet.controller.assign_stage(stage)
+        fleet.wait_until_confirmed()
+        fleet.controller.assign_stage("contracted", finalized=True)
+        fleet.wait_until_confirmed()
+        assert_refused(first, "overlayd-vxlan", "the rollout is finalized")
+        first.hand_over("overlayd-geneve")
+        inbound.wait_for_progress()
+        first.hand_over("overlayd")
+
+
+def test_new_process_that_dies_leaves_old_one_serving(fleet):
+    first, second = fleet.start_pair()
+    outbound, inbound = open_streams(first, second)
+    with outbound, inbound:
+        for count, step in enumerate(STEPS, 1):
+            process = first.launch_process("--handover", wrapper=inject_fault(step, "signal=KILL"))
+            assert process.wait_for_exit() == -signal.SIGKILL
+            wait_until(lambda: first.process.read_log().count("aborted the handover") >= count)
+            assert first.get_status()["pid"] == first.process.handle.pid
+            outbound.wait_for_progress()
+        first.hand_over()
+
+
+@pytest.mark.parametrize("step", ["prepare", "commit"])
+def test_new_process_that_hangs_is_abandoned_and_killed(fleet, step):
+    first, second = fleet.start_pair()
+    outbound, inbound = open_streams(first, second)
+    with outbound, inbound:
+        process = first.launch_process("--handover", wrapper=inject_fault(step, "signal=STOP"))
+        wait_until(lambda: "preparing a handover" in first.process.read_log())
+        fleet.controller.assign_stage("committed")
+        fleet.wait_until_confirmed()
+        outbound.wait_for_progress()
+        assert process.wait_for_exit() == -signal.SIGKILL
+
+
+def test_new_process_that_wakes_after_the_abort_does_not_serve_stale_state(fleet):
+    first, second = fleet.start_pair()
+    outbound, inbound = open_streams(first, second)
+    with outbound, inbound:
+        first.hand_over(wrapper=inject_fault("commit", "delay_enter=300ms"))
+    assert "retrying: not ready within" in first.process.read_log()
+
+
+def test_terminated_new_process_does_not_commit(fleet):
+    host = fleet.add_host()
+    host.start_daemon()
+    process = host.launch_process("--handover", wrapper=inject_fault("freeze", "signal=TERM"))
+    assert process.wait_for_exit() == 4
+    assert host.get_status()["pid"] == host.process.handle.pid
+
+
+def test_events_and_subscriber_carry_over(fleet):
+    first, second = fleet.start_pair(settings="underlay_mtu = 1300")
+    subprocess.run(["ip", "link", "set", first.interface, "mtu", "1500"], check=True)
+    source, destination = first.open_guest(), second.open_guest()
+    source.send_number(destination, 0, frame_size=1400)
+    wait_until(lambda: first.get_status()["counters"]["too_big"])
+    first.hand_over()
+    with first.subscribe_to_events() as events:
+        for frame_size in 1400, 1401:
+            event = json.loads(events.readline())
+            assert (event["vm"], event["frame_size"], event["ip_mtu"]) == ("vm-1", frame_size, 1250)
+            assert event["headers"].startswith((destination.mac + source.mac).hex())
+            first.hand_over()
+            source.send_number(destination, 0, frame_size=1401)
+
+
+def test_changed_worker_count_is_refused(fleet):
+    host = fleet.add_host("workers = 2")
+    host.start_daemon()
+    host.config_path.write_text(host.config_path.read_text().replace("workers = 2", ""))
+    assert_refused(host, "overlayd", "workers = 2")
+
+
+def test_detached_handover_returns_the_result(fleet):
+    host = fleet.add_host()
+    assert host.launch_process("--handover", "--detach").wait_for_exit() == 4
+    host.start_daemon()
+    assert host.launch_process("--handover", "--detach").wait_for_exit() == 0
+    pid = host.get_status()["pid"]
+    assert host.process.wait_for_exit() == 0
+    os.kill(pid, signal.SIGTERM)
+    wait_until(lambda: host.run_command("status").returncode == 1)

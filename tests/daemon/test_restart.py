@@ -1,0 +1,105 @@
+"""Starts after a crash: saved tables, bad disks and the start gate."""
+import shutil
+import socket
+import time
+
+import pytest
+from daemon_fleet import ENDPOINTS, wait_until
+from tap_guest import FrameStream
+
+# lease_duration + max_packet_lifetime
+GATE_SECONDS = 5
+
+
+def is_port_bound(address, port):
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
+        try:
+            probe.bind((socket.inet_ntoa(address.to_bytes(4, "big")), port))
+        except OSError:
+            return True
+    return False
+
+
+def test_crashed_host_forwards_from_disk_without_controller(fleet):
+    first, second = fleet.start_pair()
+    fleet.controller.stop_replicas()
+    first.process.kill()
+    first.start_daemon()
+    with FrameStream(first.open_guest(), second.open_guest()):
+        pass
+    with FrameStream(second.open_guest(), first.open_guest()):
+        pass
+    status = first.get_status()
+    assert status["assignment"]["stage"] == "switched" and status["confirmed_assignment"] is None
+
+
+@pytest.mark.parametrize("damage", ["empty", "corrupt", "foreign"])
+def test_host_without_valid_disk_is_not_live_until_it_rejoins(fleet, damage):
+    first, second = fleet.start_pair()
+    fleet.controller.stop_replicas()
+    first.process.kill()
+    if damage == "empty":
+        shutil.rmtree(first.state_path.parent)
+    elif damage == "corrupt":
+        first.state_path.write_bytes(first.state_path.read_bytes().replace(b"vm-1", b"vm-9"))
+    else:
+        shutil.copy(second.state_path, first.state_path)
+    process = first.launch_process()
+    wait_until(lambda: "controller 127" in process.read_log())
+    assert process.receive_notification(1) is None
+    assert not first.get_status()["is_live"] and not is_port_bound(first.address, 4789)
+
+    fleet.controller.start_replica(ENDPOINTS[1])
+    process.wait_until_ready()
+    assert not fleet.controller.sessions[first.name].hello.HasField("saved_assignment")
+    assert is_port_bound(first.address, 4789)
+
+
+def test_vxlan_build_waits_at_gate_only_while_geneve_may_be_leased(fleet):
+    first, second = fleet.start_pair()
+    first.process.kill()
+    fleet.controller.assign_stage("legacy")
+    start_time = time.monotonic()
+    process = first.launch_process(build="overlayd-vxlan")
+    wait_until(lambda: "assigned stage" in process.read_log())
+    is_exposed = is_port_bound(first.address, 4789) or fleet.controller.is_confirmed(first.name)
+    assert not is_exposed or time.monotonic() - start_time >= GATE_SECONDS
+    process.wait_until_ready()
+    assert time.monotonic() - start_time >= GATE_SECONDS
+
+    process.kill()
+    first.start_daemon("overlayd-vxlan")
+    assert "waiting" not in first.process.read_log()
+    with FrameStream(second.open_guest(), first.open_guest()):
+        pass
+
+
+def test_stock_host_gate_waits_once(fleet):
+    host = fleet.add_host()
+    host.start_daemon()
+    host.process.kill()
+    arguments = ["gate", "--runtime-directory", host.runtime_directory]
+    start_time = time.monotonic()
+    assert host.run_command(*arguments).returncode == 0
+    assert time.monotonic() - start_time >= GATE_SECONDS
+    assert "waiting 0 ms" in host.run_command(*arguments).stderr
+
+
+def test_saved_finalize_decides_which_build_runs_without_controller(fleet):
+    host = fleet.add_host()
+    fleet.controller.assign_stage("contracted")
+    host.start_daemon()
+    wait_until(lambda: fleet.controller.get_status(host.name).saved_revision)
+    unfinalized_disk = host.state_path.read_bytes()
+    fleet.controller.assign_stage("contracted", finalized=True)
+    fleet.wait_until_confirmed()
+    fleet.controller.stop_replicas()
+    host.process.kill()
+
+    result = host.run_command(build="overlayd-vxlan")
+    assert result.returncode == 3 and "finalized" in result.stderr
+    host.start_daemon("overlayd-geneve")
+    host.process.kill()
+
+    host.state_path.write_bytes(unfinalized_disk)
+    assert host.launch_process(build="overlayd-geneve").receive_notification(1.5) is None
