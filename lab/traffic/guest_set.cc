@@ -1,0 +1,292 @@
+#include "lab/traffic/guest_set.h"
+
+#include <absl/strings/escaping.h>
+
+#include "lab/traffic/frame_builder.h"
+#include "lab/traffic/poller.h"
+
+namespace overlay::traffic {
+namespace {
+
+constexpr Nanoseconds kMinRetryInterval = 2 * kMillisecond;
+constexpr Nanoseconds kMaxRetryInterval = 100 * kMillisecond;
+/// After this long, a detach no longer waits for a backend that is paused.
+constexpr Nanoseconds kStopTimeout = 2 * kSecond;
+/// Fits the largest too-big message and an ordinary broadcast.
+constexpr uint32_t kMinBufferSize = 1514;
+
+struct QueueSizing {
+  /// The queue holds the guest's traffic for this long.
+  double seconds;
+  uint32_t minimum;
+  uint32_t maximum;
+};
+/// Transmit buffers cost memory only when they are used. Receive buffers are all used in turn.
+constexpr QueueSizing kTransmitSizing = {1.0, 256, 32768};
+constexpr QueueSizing kReceiveSizing = {0.05, 64, 4096};
+
+uint32_t get_queue_size(const QueueSizing& sizing, double fps, uint32_t burst_frame_count) {
+  return std::bit_ceil(static_cast<uint32_t>(std::clamp<double>(
+      fps * sizing.seconds + 2.0 * burst_frame_count, sizing.minimum, sizing.maximum)));
+}
+
+}  // namespace
+
+GuestSet::GuestSet(const Plan& plan, const ReferenceClock& clock, Sender& sender,
+                   Receiver& receiver, int epoll_descriptor, bool use_hugepages)
+    : plan_(plan),
+      clock_(clock),
+      sender_(sender),
+      receiver_(receiver),
+      epoll_descriptor_(epoll_descriptor),
+      use_hugepages_(use_hugepages),
+      guests_(plan.vms.size()),
+      transmit_loads_(plan.vms.size()),
+      receive_loads_(plan.vms.size()) {
+  for (const Channel& channel : plan.channels) {
+    const auto add_load = [&](Load& load) {
+      load.fps += channel.get_fps();
+      load.burst_frame_count = std::max(load.burst_frame_count, channel.burst_size);
+    };
+    add_load(transmit_loads_[channel.source_vm]);
+    if (channel.destination_vm != kNoIndex) {
+      add_load(receive_loads_[channel.destination_vm]);
+      continue;
+    }
+    for (const uint32_t vm : plan.networks[plan.vms[channel.source_vm].network].vms) {
+      add_load(receive_loads_[vm]);
+    }
+  }
+}
+
+void GuestSet::attach_guest(const Json& port) {
+  reject_unknown_keys(port, "a port",
+                      {"vm", "host", "socket", "tap", "interface", "namespace", "state"});
+  const uint32_t vm = plan_.vm_names.get_index(port.at("vm"));
+  const uint32_t host = plan_.host_names.get_index(port.at("host"));
+  Guest& guest = guests_[vm];
+  if (guest.port) {
+    throw common::InputError(fmt::format("VM '{}' is already attached", plan_.vms[vm].name));
+  }
+  records::GuestState state;
+  std::string state_bytes;
+  if (!absl::Base64Unescape(port.value("state", ""), &state_bytes) ||
+      !state.ParseFromString(state_bytes)) {
+    throw common::InputError("state is not the reply of a detach");
+  }
+  guest.port = open_port(vm, port, state);
+  guest.host = host;
+  guest.is_stalled = guest.has_connected = false;
+  guest.is_moved = port.contains("state");
+  guest.resume_time = state.resume_ns();
+  guest.detach_time = kNever;
+  ++attached_count_;
+  receiver_.import_vm(state);
+  if (guest.port->get_driver() != nullptr) {
+    on_socket_ready(vm);
+    return;
+  }
+  for (const std::string& frame : state.unsent_frames()) {
+    guest.port->send({reinterpret_cast<const uint8_t*>(frame.data()), frame.size()});
+  }
+  start_sending(vm);
+}
+
+void GuestSet::begin_detach(uint32_t vm) {
+  Guest& guest = get_attached_guest(vm);
+  sender_.stop_vm(vm);
+  guest.detach_time = clock_.now();
+  if (virtio::NetDriver* driver = guest.port->get_driver()) {
+    driver->begin_stop();
+  }
+}
+
+std::optional<std::string> GuestSet::try_finish_detach(uint32_t vm) {
+  Guest& guest = get_attached_guest(vm);
+  virtio::NetDriver* driver = guest.port->get_driver();
+  if (driver != nullptr && !driver->is_stopped()) {
+    if (clock_.now() < guest.detach_time + kStopTimeout) {
+      return std::nullopt;
+    }
+    driver->force_stop();
+  }
+  while (receive_batch(vm) > 0) {
+  }
+  records::GuestState state;
+  state.set_resume_ns(guest.detach_time + 1);
+  receiver_.export_vm(vm, state);
+  if (driver != nullptr) {
+    const virtio::RingSnapshot snapshot = driver->take_snapshot();
+    state.set_receive_position(snapshot.receive_position);
+    state.set_transmit_position(snapshot.transmit_position);
+    for (const auto& frame : snapshot.unsent_frames) {
+      state.add_unsent_frames(frame.data(), frame.size());
+    }
+  }
+  overflow_count_ += guest.port->take_overflow_count();
+  guest.port.reset();
+  --attached_count_;
+  return absl::Base64Escape(state.SerializeAsString());
+}
+
+void GuestSet::set_stalled(uint32_t vm, bool is_stalled) {
+  get_attached_guest(vm).is_stalled = is_stalled;
+  on_frames_ready(vm);
+}
+
+void GuestSet::on_frames_ready(uint32_t vm) {
+  Guest& guest = guests_[vm];
+  if (guest.port && !guest.is_readable) {
+    guest.is_readable = true;
+    guest.port->set_interrupts_enabled(false);
+    readable_vms_.push_back(vm);
+  }
+}
+
+void GuestSet::on_socket_ready(uint32_t vm) {
+  Guest& guest = guests_[vm];
+  if (!guest.port || guest.port->get_driver() == nullptr) {
+    return;
+  }
+  virtio::NetDriver& driver = *guest.port->get_driver();
+  driver.service_connection();
+  if (driver.is_running()) {
+    if (!guest.has_connected) {
+      start_sending(vm);
+    }
+    // A backend that crashed may have delivered frames without an interrupt.
+    on_frames_ready(vm);
+  } else if (!guest.is_connecting) {
+    guest.is_connecting = true;
+    guest.retry_interval = kMinRetryInterval;
+    guest.retry_time = clock_.now() + kMinRetryInterval;
+    next_retry_time_ = std::min(next_retry_time_, guest.retry_time);
+    connecting_vms_.push_back(vm);
+    on_frames_ready(vm);
+  }
+}
+
+void GuestSet::poll_guests() {
+  std::erase_if(readable_vms_, [&](uint32_t vm) {
+    Guest& guest = guests_[vm];
+    if (guest.port && !guest.is_stalled) {
+      if (receive_batch(vm) == kReceiveBatchSize) {
+        return false;
+      }
+      guest.port->set_interrupts_enabled(true);
+      if (receive_batch(vm) > 0) {
+        guest.port->set_interrupts_enabled(false);
+        return false;
+      }
+    }
+    guest.is_readable = false;
+    return true;
+  });
+  if (next_retry_time_ != kNever && clock_.now() >= next_retry_time_) {
+    retry_connections();
+  }
+}
+
+size_t GuestSet::count_connected() const {
+  return std::ranges::count_if(guests_, [](const Guest& guest) {
+    return guest.port &&
+           (guest.port->get_driver() == nullptr || guest.port->get_driver()->is_running());
+  });
+}
+
+void GuestSet::add_to_record(records::GuestRecord& record) {
+  for (uint32_t vm = 0; vm < guests_.size(); ++vm) {
+    if (const Guest& guest = guests_[vm]; guest.port) {
+      while (receive_batch(vm) == kReceiveBatchSize) {
+      }
+      overflow_count_ += guest.port->take_overflow_count();
+      if (!guest.has_connected) {
+        record.add_unconnected_vms(vm);
+      }
+    }
+  }
+  record.set_overflow_count(overflow_count_);
+}
+
+GuestSet::Guest& GuestSet::get_attached_guest(uint32_t vm) {
+  if (!guests_[vm].port) {
+    throw common::InputError(fmt::format("VM '{}' is not attached", plan_.vms[vm].name));
+  }
+  return guests_[vm];
+}
+
+std::unique_ptr<GuestPort> GuestSet::open_port(uint32_t vm, const Json& port,
+                                               const records::GuestState& state) const {
+  const uint64_t receive_token = make_token(EventSource::kGuestFrames, vm);
+  if (!port.contains("socket")) {
+    const bool is_tap = port.contains("tap");
+    const DevicePortConfig config = {port.at("namespace").get<std::string>(),
+                                     port.at(is_tap ? "tap" : "interface"), epoll_descriptor_,
+                                     receive_token};
+    return is_tap ? open_tap_port(config) : open_packet_port(config);
+  }
+  const Load& transmit = transmit_loads_[vm];
+  const Load& receive = receive_loads_[vm];
+  virtio::NetDriverConfig config = {
+      .socket_path = port["socket"].get<std::string>(),
+      .receive_queue_size = get_queue_size(kReceiveSizing, receive.fps, receive.burst_frame_count),
+      .transmit_queue_size =
+          get_queue_size(kTransmitSizing, transmit.fps, transmit.burst_frame_count),
+      .max_frame_size = std::max(plan_.max_frame_size, kMinBufferSize),
+      .use_hugepages = use_hugepages_,
+      .epoll_descriptor = epoll_descriptor_,
+      .receive_token = receive_token,
+      .socket_token = make_token(EventSource::kGuestSocket, vm),
+      .snapshot = {static_cast<uint16_t>(state.receive_position()),
+                   static_cast<uint16_t>(state.transmit_position())}};
+  for (const std::string& frame : state.unsent_frames()) {
+    config.snapshot.unsent_frames.emplace_back(frame.begin(), frame.end());
+  }
+  return open_vhost_user_port(config);
+}
+
+void GuestSet::start_sending(uint32_t vm) {
+  Guest& guest = guests_[vm];
+  guest.has_connected = true;
+  if (guest.is_moved) {
+    guest.port->send(build_announcement(plan_.vms[vm].mac));
+    guest.port->flush();
+  }
+  sender_.start_vm(vm, guest.host, *guest.port, std::max(clock_.now(), guest.resume_time));
+}
+
+void GuestSet::retry_connections() {
+  const Nanoseconds now = clock_.now();
+  next_retry_time_ = kNever;
+  std::erase_if(connecting_vms_, [&](uint32_t vm) {
+    Guest& guest = guests_[vm];
+    const virtio::NetDriver* driver = guest.port ? guest.port->get_driver() : nullptr;
+    if (driver == nullptr || driver->is_running()) {
+      guest.is_connecting = false;
+      return true;
+    }
+    if (guest.retry_time <= now) {
+      guest.retry_interval = std::min(guest.retry_interval * 9 / 8, kMaxRetryInterval);
+      guest.retry_time = now + guest.retry_interval;
+      on_socket_ready(vm);
+    }
+    next_retry_time_ = std::min(next_retry_time_, std::max(guest.retry_time, now + kMillisecond));
+    return false;
+  });
+}
+
+size_t GuestSet::receive_batch(uint32_t vm) {
+  GuestPort& port = *guests_[vm].port;
+  std::array<wire::Bytes, kReceiveBatchSize> frames;
+  const size_t count = port.receive(frames);
+  if (count > 0) {
+    const Nanoseconds now = clock_.now();
+    for (const wire::Bytes frame : std::span(frames).first(count)) {
+      receiver_.handle_frame(vm, frame, now);
+    }
+    port.release();
+  }
+  return count;
+}
+
+}  // namespace overlay::traffic
