@@ -1,0 +1,281 @@
+#include "tests/simulation/controller.h"
+
+#include "tests/simulation/world.h"
+
+namespace overlay::simulation {
+namespace {
+
+constexpr Duration kMovePollInterval = 5ms;
+constexpr Duration kSkipTimeout = 5s;
+
+void set_tags(schema::Vm& vm, const VmSpec& spec) {
+  vm.mutable_tags()->Assign(spec.tag_history.back().begin(), spec.tag_history.back().end());
+}
+
+}  // namespace
+
+Controller::Controller(World& world) : world_(world) {
+  const Fleet& fleet = world.fleet;
+  schema::TableUpdate snapshot;
+  snapshot.set_is_snapshot(true);
+  snapshot.set_revision(1);
+  for (int host = 0; host < fleet.get_host_count(); ++host) {
+    rollout_.add_host(get_host_name(host), !fleet.hosts[host].starts_unmanaged);
+    *snapshot.add_hosts() = describe_host(host);
+  }
+  for (const NetworkSpec& spec : fleet.networks) {
+    schema::Network& network = *snapshot.add_networks();
+    network.set_vni(spec.vni);
+    network.set_omit_tags_to_fit(spec.omits_tags_to_fit);
+    if (spec.has_policy) {
+      network.add_rules()->set_source_tag(kDeniedTag);
+    }
+  }
+  for (const VmSpec& spec : fleet.vms) {
+    schema::Vm& vm = *snapshot.add_vms();
+    vm.set_vni(fleet.networks[spec.network].vni);
+    vm.set_mac(spec.mac);
+    vm.set_host_address(get_host_address(spec.initial_host));
+    set_tags(vm, spec);
+  }
+  tables_.apply_update(snapshot);
+}
+
+schema::Host Controller::describe_host(int host) const {
+  schema::Host entry;
+  entry.set_name(get_host_name(host));
+  entry.set_address(get_host_address(host));
+  entry.set_unmanaged(!rollout_.hosts.at(entry.name()).is_managed);
+  return entry;
+}
+
+bool Controller::change_rollout(const std::function<void(protocol::Rollout&)>& command) {
+  try {
+    command(rollout_);
+  } catch (const protocol::RolloutError& error) {
+    world_.scheduler.trace("controller refuses: {}", error.what());
+    return false;
+  }
+  rollout_.advance();
+  for (int host = 0; host < world_.fleet.get_host_count(); ++host) {
+    const std::string name = get_host_name(host);
+    const schema::Assignment assignment = rollout_.get_assignment(name);
+    world_.stage_checker.on_assignment_issued(host, assignment.stage(),
+                                              rollout_.hosts.at(name).build_formats);
+    Stream& stream = streams_[host];
+    if (stream.has_joined && assignment.SerializeAsString() != stream.sent_assignment) {
+      schema::ControllerMessage message;
+      if (stream.sent_assignment.empty()) {
+        *message.mutable_tables() = tables_.make_snapshot();
+      }
+      *message.mutable_assignment() = assignment;
+      stream.sent_assignment = assignment.SerializeAsString();
+      send_message(host, message);
+    }
+  }
+  return true;
+}
+
+void Controller::set_managed(int host) {
+  change_rollout(
+      [&](protocol::Rollout& rollout) { rollout.set_managed(get_host_name(host), true); });
+  schema::TableUpdate update;
+  *update.add_hosts() = describe_host(host);
+  publish_update(update);
+}
+
+schema::Vm Controller::get_vm(int vm) const {
+  return tables_.get_vms().at({world_.fleet.get_vni(vm), world_.fleet.vms[vm].mac});
+}
+
+void Controller::publish_tags(int vm) {
+  schema::Vm entry = get_vm(vm);
+  set_tags(entry, world_.fleet.vms[vm]);
+  publish_vm(entry);
+}
+
+void Controller::publish_vm(const schema::Vm& vm) {
+  schema::TableUpdate update;
+  *update.add_vms() = vm;
+  publish_update(update);
+}
+
+void Controller::publish_update(schema::TableUpdate update) {
+  update.set_revision(tables_.get_revision() + 1);
+  tables_.apply_update(update);
+  schema::ControllerMessage message;
+  *message.mutable_tables() = std::move(update);
+  for (int host = 0; host < world_.fleet.get_host_count(); ++host) {
+    if (streams_[host].has_joined) {
+      send_message(host, message);
+    }
+  }
+}
+
+void Controller::start_move(int vm, int new_host) {
+  const int old_host = world_.guests[vm]->get_host();
+  if (move_ || new_host == old_host) {
+    return;
+  }
+  schema::Vm entry = get_vm(vm);
+  entry.set_next_host_address(get_host_address(new_host));
+  publish_vm(entry);
+  move_revision_ = tables_.get_revision();
+  world_.scheduler.trace("vm{} moves from h{} to h{}: phase 1 is revision {}", vm, old_host,
+                         new_host, move_revision_);
+  world_.history.has_moved[vm] = true;
+  move_ = {.vm = vm,
+           .old_host = old_host,
+           .new_host = new_host,
+           .revision = move_revision_,
+           .step_start = world_.scheduler.now()};
+  advance_move();
+}
+
+bool Controller::wait_for_hosts(const Move& move,
+                                uint64_t (schema::HostStatus::*revision)() const) {
+  std::vector<int> lagging_hosts;
+  for (int host = 0; host < world_.fleet.get_host_count(); ++host) {
+    if ((streams_[host].status.*revision)() < move.revision) {
+      if (streams_[host].has_joined || world_.scheduler.now() < move.step_start + kSkipTimeout) {
+        return false;
+      }
+      lagging_hosts.push_back(host);
+    }
+  }
+  for (int host : lagging_hosts) {
+    world_.scheduler.trace("the move skips h{}", host);
+    world_.history.has_stale_tables[host].set_value(world_.scheduler.now(), true);
+  }
+  return true;
+}
+
+void Controller::advance_move() {
+  Move& move = move_.value();
+  Scheduler& scheduler = world_.scheduler;
+  schema::Vm entry = get_vm(move.vm);
+  if (move.step == Move::Step::kAuthorizing &&
+      wait_for_hosts(move, &schema::HostStatus::applied_revision)) {
+    move.step = Move::Step::kMigrating;
+    world_.start_bursts(move.old_host);
+    scheduler.run_after(scheduler.random.draw_duration(100us, 20ms), [this, move] {
+      world_.guests[move.vm]->set_host(kNoHost);
+      world_.scheduler.run_after(world_.scheduler.random.draw_duration(10us, 300ms), [this, move] {
+        world_.guests[move.vm]->set_host(move.new_host);
+        world_.start_bursts(move.new_host);
+      });
+    });
+  } else if (move.step == Move::Step::kMigrating &&
+             streams_[move.new_host].status.applied_revision() >= move.revision &&
+             streams_[move.new_host].status.arrived_vms_size() != 0) {
+    entry.set_previous_host_address(entry.host_address());
+    entry.set_host_address(entry.next_host_address());
+    entry.clear_next_host_address();
+    publish_vm(entry);
+    move.step = Move::Step::kSettling;
+    move.revision = move_revision_ = tables_.get_revision();
+    move.step_start = scheduler.now();
+    scheduler.trace("vm{}: phase 2 is revision {}", move.vm, move.revision);
+  } else if (move.step == Move::Step::kSettling &&
+             wait_for_hosts(move, &schema::HostStatus::settled_revision)) {
+    entry.clear_previous_host_address();
+    publish_vm(entry);
+    move_revision_ = tables_.get_revision();
+    scheduler.trace("vm{}: the old host is withdrawn in revision {}", move.vm, move_revision_);
+    ++scheduler.statistics["moves"];
+    move_.reset();
+    return;
+  }
+  scheduler.run_after(kMovePollInterval, [this] { advance_move(); });
+}
+
+void Controller::on_host_live(int host) {
+  world_.history.has_stale_tables[host].set_value(
+      world_.scheduler.now(), world_.hosts[host]->get_table_revision() < move_revision_);
+}
+
+void Controller::on_tables_applied(int host) {
+  if (world_.hosts[host]->get_table_revision() >= move_revision_) {
+    world_.history.has_stale_tables[host].set_value(world_.scheduler.now(), false);
+  }
+}
+
+void Controller::disconnect_host(int host, Duration duration) {
+  close_stream(host);
+  streams_[host].blocked_until = world_.scheduler.now() + duration;
+}
+
+void Controller::delay_stream(int host, Duration duration) {
+  streams_[host].last_arrival =
+      std::max(streams_[host].last_arrival, world_.scheduler.now() + duration);
+}
+
+void Controller::close_stream(int host) {
+  Stream& stream = streams_[host];
+  stream = {.id = stream.id + 1, .blocked_until = stream.blocked_until};
+}
+
+void Controller::accept_hosts() {
+  for (int host = 0; host < world_.fleet.get_host_count(); ++host) {
+    Stream& stream = streams_[host];
+    if (stream.is_open || world_.scheduler.now() < stream.blocked_until) {
+      continue;
+    }
+    if (const std::optional<schema::Hello> hello = world_.hosts[host]->make_hello()) {
+      stream.is_open = true;
+      transmit(host, [this, host, hello = *hello] { join_host(host, hello); });
+    }
+  }
+}
+
+void Controller::join_host(int host, const schema::Hello& hello) {
+  const bool is_accepted = change_rollout([&](protocol::Rollout& rollout) {
+    const protocol::JoinResult result = rollout.join(
+        get_host_name(host), hello.build_formats(),
+        hello.has_saved_assignment() ? std::optional(hello.saved_assignment()) : std::nullopt);
+    if (result.detected_restore) {
+      world_.scheduler.fail("P4 false restore", "host {} joined with {}", host,
+                            hello.ShortDebugString());
+    }
+    world_.scheduler.statistics["automatic rollbacks"] += result.started_rollback;
+    streams_[host].has_joined = true;
+  });
+  if (!is_accepted) {
+    disconnect_host(host, 1s);
+  }
+}
+
+void Controller::transmit(int host, std::function<void()> action) {
+  Stream& stream = streams_[host];
+  stream.last_arrival =
+      std::max(stream.last_arrival,
+               world_.scheduler.now() + world_.scheduler.random.draw_duration(100us, 20ms));
+  world_.scheduler.run_at(stream.last_arrival,
+                          [&stream, id = stream.id, action = std::move(action)] {
+                            if (stream.id == id) {
+                              action();
+                            }
+                          });
+}
+
+void Controller::send_message(int host, const schema::ControllerMessage& message) {
+  transmit(host, [this, host, message] { world_.hosts[host]->on_controller_message(message); });
+}
+
+void Controller::send_status(int host, const schema::HostStatus& status) {
+  if (!streams_[host].is_open) {
+    return;
+  }
+  transmit(host, [this, host, status] {
+    world_.scheduler.trace("controller hears h{}: {}", host, status.ShortDebugString());
+    streams_[host].status = status;
+    if (status.has_confirmed_assignment()) {
+      world_.stage_checker.on_confirmation_received(host, status.confirmed_assignment().stage());
+      change_rollout([&](protocol::Rollout& rollout) {
+        rollout.confirm(get_host_name(host), status.confirmed_assignment());
+      });
+    }
+  });
+}
+
+}  // namespace overlay::simulation

@@ -1,0 +1,91 @@
+// The controller: the product's Rollout, the tables, the steps of a VM move, and a stream to each
+// host that delays messages and may break.
+#pragma once
+
+#include <array>
+
+#include "daemon/table_set.h"
+#include "protocol/rollout.h"
+#include "schema/host_api.pb.h"
+#include "tests/simulation/fleet.h"
+
+namespace overlay::simulation {
+
+struct World;
+
+class Controller {
+ public:
+  explicit Controller(World& world);
+
+  // The operator.
+
+  /// Applies `command` and sends what follows from it. Returns false if the rollout refuses it.
+  bool change_rollout(const std::function<void(protocol::Rollout&)>& command);
+  const protocol::Rollout& get_rollout() const { return rollout_; }
+  static std::string get_host_name(int host) { return fmt::format("h{}", host); }
+  void set_managed(int host);
+  /// Publishes the VM's current tags.
+  void publish_tags(int vm);
+  /// Does nothing if another move is in progress.
+  void start_move(int vm, int new_host);
+  bool is_moving() const { return move_.has_value(); }
+
+  // Faults.
+
+  void disconnect_host(int host, Duration duration);
+  void delay_stream(int host, Duration duration);
+
+  // The hosts.
+
+  /// Lets every host without a stream try to open one.
+  void accept_hosts();
+  void close_stream(int host);
+  void send_status(int host, const schema::HostStatus& status);
+  void on_host_live(int host);
+  void on_tables_applied(int host);
+
+ private:
+  struct Stream {
+    uint64_t id = 0;
+    bool is_open = false;
+    bool has_joined = false;
+    Instant blocked_until = kLongAgo;
+    /// Messages in both directions arrive in order, none before this time.
+    Instant last_arrival = kLongAgo;
+    schema::HostStatus status;
+    std::string sent_assignment;
+  };
+
+  struct Move {
+    enum class Step : uint8_t { kAuthorizing, kMigrating, kSettling };
+    int vm;
+    int old_host;
+    int new_host;
+    Step step = Step::kAuthorizing;
+    uint64_t revision = 0;
+    Instant step_start{};
+  };
+
+  /// Runs `action` at the other end of the stream, unless the stream closes first.
+  void transmit(int host, std::function<void()> action);
+  void send_message(int host, const schema::ControllerMessage& message);
+  void join_host(int host, const schema::Hello& hello);
+  schema::Host describe_host(int host) const;
+  schema::Vm get_vm(int vm) const;
+  void publish_vm(const schema::Vm& vm);
+  void publish_update(schema::TableUpdate update);
+  void advance_move();
+  /// True once each host's `revision` field has reached the move's, or the host has been absent for
+  /// the skip timeout. Skipped hosts are recorded as stale.
+  bool wait_for_hosts(const Move& move, uint64_t (schema::HostStatus::*revision)() const);
+
+  World& world_;
+  protocol::Rollout rollout_;
+  daemon::TableSet tables_;
+  std::array<Stream, kMaxHostCount> streams_;
+  std::optional<Move> move_;
+  /// The newest revision that a move published.
+  uint64_t move_revision_ = 0;
+};
+
+}  // namespace overlay::simulation

@@ -1,0 +1,251 @@
+#include "tests/simulation/delivery_checker.h"
+
+#include "tests/simulation/size_checker.h"
+#include "tests/simulation/world.h"
+#include "wire/headers.h"
+
+namespace overlay::simulation {
+namespace {
+
+constexpr Duration kHoldTimeout = 5s;
+constexpr Duration kMinHoldTimeout = kHoldTimeout * 98 / 100;
+/// A pair that is connected for this long must forward what it holds: it may have to wait out the
+/// packet lifetime, and then needs a lease and an MTU.
+constexpr Duration kRecoveryTime = 3s;
+
+}  // namespace
+
+FrameId DeliveryChecker::add_frame(int flow, size_t packet_size) {
+  const Fleet& fleet = world_.fleet;
+  const FlowSpec& spec = fleet.flows[flow];
+  FrameRecord& frame = frames_.emplace_back(FrameRecord{.flow = flow, .packet_size = packet_size});
+  for (int vm = 0; vm < std::ssize(fleet.vms) && !fleet.is_denied(spec.source_vm); ++vm) {
+    const bool is_addressed =
+        spec.destination_vm == kBroadcast ? vm != spec.source_vm : vm == spec.destination_vm;
+    if (is_addressed && fleet.vms[vm].network == fleet.vms[spec.source_vm].network) {
+      frame.copies.push_back({vm});
+    }
+  }
+  return frames_.size() - 1;
+}
+
+FrameRecord& DeliveryChecker::get_frame(FrameId id) {
+  if (id >= frames_.size()) {
+    world_.scheduler.fail("P6 corrupted", "no guest sent frame {}", id);
+  }
+  return frames_[id];
+}
+
+void DeliveryChecker::on_frame_taken(int host, FrameId id) {
+  FrameRecord& frame = get_frame(id);
+  world_.scheduler.trace("h{} takes frame {} of flow {}, {} IP bytes", host, id, frame.flow,
+                         frame.packet_size);
+  frame.taken_at = frame.read_at[host] = world_.scheduler.now();
+  frame.is_held[host] = true;
+}
+
+void DeliveryChecker::on_packet_sent(const Packet& packet, const wire::TunnelHeader& header) {
+  const FrameId id = packet.frame_id.value();
+  FrameRecord& frame = get_frame(id);
+  const FlowSpec& flow = world_.fleet.flows[frame.flow];
+  const VmSpec& vm = world_.fleet.vms[flow.source_vm];
+  if (flow.destination_vm != kBroadcast &&
+      header.frame.size() == wire::kEthernetHeaderSize + frame.packet_size) {
+    frame.is_held[packet.source] = false;
+  }
+  if (!world_.hosts[packet.source]->is_unmanaged()) {
+    flow_lanes_[frame.flow] |= 1U << packet.source_port % wire::kLaneCount;
+  }
+  if (header.vni != world_.fleet.get_vni(flow.source_vm)) {
+    world_.scheduler.fail("P2 wrong network", "frame {} was sent with VNI {}", id, header.vni);
+  }
+  std::vector<uint32_t> tags;
+  for (size_t offset = 0; offset < header.tags.size(); offset += 4) {
+    tags.push_back(wire::load_big_endian<uint32_t>(&header.tags[offset]));
+  }
+  const bool may_omit_tags =
+      packet.format == wire::kVxlan ||
+      (world_.fleet.networks[vm.network].omits_tags_to_fit && frame.packet_size > 1000);
+  if (!(tags.empty() && may_omit_tags) && std::ranges::count(vm.tag_history, tags) == 0) {
+    world_.scheduler.fail("P6 wrong tag", "frame {} was sent with {} tags that its VM never had",
+                          id, tags.size());
+  }
+}
+
+void DeliveryChecker::on_packet_too_big(const Packet& packet) {
+  if (packet.frame_id) {
+    get_frame(*packet.frame_id).size_loss = {world_.scheduler.now(), packet.source,
+                                             packet.destination};
+  }
+}
+
+void DeliveryChecker::on_packet_read(const Packet& packet) {
+  if (!packet.frame_id) {
+    return;
+  }
+  const Instant now = world_.scheduler.now();
+  FrameRecord& frame = get_frame(*packet.frame_id);
+  frame.read_at[packet.destination] = now;
+  frame.is_held[packet.destination] = true;
+  // The format was blocked behind this packet, so the sender may have had it fenced.
+  if (world_.history.pairs[packet.source][packet.destination].is_blocked[packet.format].has_value(
+          frame.read_at[packet.source].value(), now, true) &&
+      world_.history.pairs[packet.source][packet.destination].is_degraded.has_value(
+          frame.read_at[packet.source].value(), now, true)) {
+    excuse_packet(packet, "excused: straggler on a blocked format");
+  }
+}
+
+void DeliveryChecker::excuse_packet(const Packet& packet, const char* excuse) {
+  if (packet.frame_id) {
+    for (FrameRecord::Copy& copy : get_frame(*packet.frame_id).copies) {
+      if (world_.history.has_moved[copy.vm] ||
+          world_.fleet.vms[copy.vm].initial_host == packet.destination) {
+        copy.excuse = excuse;
+      }
+    }
+  }
+}
+
+void DeliveryChecker::on_host_killed(int host) {
+  for (FrameRecord& frame : frames_) {
+    if (std::exchange(frame.is_held[host], false)) {
+      for (FrameRecord::Copy& copy : frame.copies) {
+        copy.excuse = "excused: killed host";
+      }
+    }
+  }
+}
+
+void DeliveryChecker::on_counter_raised(int host, datapath::Counter counter, uint64_t increase) {
+  using namespace datapath;
+  const std::string_view name = kCounterInfo[counter].name;
+  world_.scheduler.statistics[name] += increase;
+  if (name.starts_with("drop_")) {
+    world_.scheduler.trace("h{} counts {} {}", host, increase, name);
+  }
+  if (counter == kDropHoldTimeout || counter == kDropPortOverflow) {
+    timeout_times_[host].push_back(world_.scheduler.now());
+  } else if (counter == kDropFormatMismatch) {
+    world_.scheduler.fail("P1 format mismatch", "host {} dropped a frame in a closed format", host);
+  } else if (counter == kDropMalformed || counter == kDropUnsupportedOption ||
+             counter == kDropSpoofedSource || counter == kDropHoldOverflow) {
+    world_.scheduler.fail("P6 lost", "host {} counted {}", host, name);
+  }
+}
+
+void DeliveryChecker::on_guest_received(int vm, wire::Bytes bytes) {
+  Scheduler& scheduler = world_.scheduler;
+  if (const std::optional<TooBigSignal> signal = parse_too_big_signal(bytes)) {
+    on_too_big_signal(vm, *signal);
+    return;
+  }
+  const FrameId id = read_frame_id(bytes);
+  FrameRecord& frame = get_frame(id);
+  scheduler.trace("vm{} receives frame {}", vm, id);
+  const auto copy = std::ranges::find(frame.copies, vm, &FrameRecord::Copy::vm);
+  if (copy == frame.copies.end()) {
+    scheduler.fail("P2 wrong VM", "frame {} of flow {} reached vm{}", id, frame.flow, vm);
+  }
+  const std::optional<FramePart> part =
+      match_frame_part(build_test_frame(world_.fleet, frame.flow, id, frame.packet_size), bytes);
+  if (!part) {
+    scheduler.fail("P6 corrupted", "frame {} reached vm{} with other contents", id, vm);
+  }
+  if (copy->is_delivered) {
+    scheduler.fail("P6 duplicated", "frame {} of flow {} reached vm{} twice", id, frame.flow, vm);
+  }
+  const std::pair position(id, part->offset);
+  const auto [last, is_first] = last_received_.try_emplace({frame.flow, vm}, position);
+  if (!is_first && position <= last->second) {
+    scheduler.fail("P3 reordered", "frame {} of flow {} reached vm{} after frame {}", id,
+                   frame.flow, vm, last->second.first);
+  }
+  last->second = position;
+  copy->received_size += part->size;
+  copy->is_delivered = part->is_last && copy->received_size == part->offset + part->size;
+}
+
+void DeliveryChecker::on_too_big_signal(int vm, TooBigSignal signal) {
+  FrameRecord& frame = get_frame(signal.id);
+  world_.scheduler.trace("vm{} is told that frame {} exceeds MTU {}", vm, signal.id, signal.ip_mtu);
+  if (vm != world_.fleet.flows[frame.flow].source_vm) {
+    world_.scheduler.fail("P2 wrong VM", "the signal for frame {} reached vm{}", signal.id, vm);
+  }
+  check_too_big_signal(world_, frame, signal, flow_lanes_[frame.flow]);
+  frame.has_too_big_signal = true;
+}
+
+bool DeliveryChecker::has_timed_out(const FrameRecord& frame, int vm, int host) const {
+  const History& history = world_.history;
+  const Instant start = frame.read_at[host].value();
+  const Instant end = start + kMinHoldTimeout;
+  if (timeout_times_[host].empty() || timeout_times_[host].back() < end) {
+    return false;
+  }
+  const auto is_unusable = [&](int source, int destination) {
+    const PairHistory& pair = history.pairs[source][destination];
+    return !pair.is_connected.has_value(start, end, true, kRecoveryTime) ||
+           pair.is_degraded.has_value(start, end, true);
+  };
+  // Frames of a VM that has moved also wait for a flush through its previous host.
+  const bool involves_move =
+      history.has_moved[vm] || history.has_moved[world_.fleet.flows[frame.flow].source_vm];
+  for (int source = 0; source < world_.fleet.get_host_count(); ++source) {
+    for (int destination = 0; destination < world_.fleet.get_host_count(); ++destination) {
+      const bool is_needed =
+          involves_move || (source == host && destination == world_.fleet.vms[vm].initial_host);
+      if (is_needed && is_unusable(source, destination)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+const char* DeliveryChecker::find_excuse(const FrameRecord& frame,
+                                         const FrameRecord::Copy& copy) const {
+  if (copy.excuse != nullptr) {
+    return copy.excuse;
+  }
+  const History& history = world_.history;
+  const bool involves_move =
+      history.has_moved[copy.vm] || history.has_moved[world_.fleet.flows[frame.flow].source_vm];
+  for (int host = 0; host < world_.fleet.get_host_count(); ++host) {
+    if (const std::optional<Instant> read_at = frame.read_at[host]) {
+      if (frame.is_held[host] && has_timed_out(frame, copy.vm, host)) {
+        return "excused: held through an outage";
+      }
+      if (involves_move &&
+          history.has_stale_tables[host].has_value(*read_at, *read_at + kHoldTimeout, true)) {
+        return "excused: stale tables";
+      }
+    }
+  }
+  return nullptr;
+}
+
+void DeliveryChecker::check_all_frames() const {
+  auto& statistics = world_.scheduler.statistics;
+  for (size_t id = 0; id < frames_.size(); ++id) {
+    const FrameRecord& frame = frames_[id];
+    if (!frame.taken_at) {
+      world_.scheduler.fail("P6 lost", "no host took frame {} of flow {}", id, frame.flow);
+    }
+    for (const FrameRecord::Copy& copy : frame.copies) {
+      if (copy.is_delivered || frame.has_too_big_signal) {
+        ++statistics[copy.is_delivered ? "frames delivered" : "frames refused as too big"];
+      } else if (const char* excuse = find_excuse(frame, copy)) {
+        ++statistics[excuse];
+      } else if (frame.size_loss) {
+        check_silent_size_loss(world_, frame, id);
+        ++statistics["excused: too big during an outage"];
+      } else {
+        world_.scheduler.fail("P6 lost", "frame {} of flow {}, taken at {:.6f}, never reached vm{}",
+                              id, frame.flow, to_seconds(*frame.taken_at), copy.vm);
+      }
+    }
+  }
+}
+
+}  // namespace overlay::simulation

@@ -1,0 +1,52 @@
+// Accounts for every tenant frame: P1 (format), P2 (isolation), P3 (order) and P6 (delivered once,
+// intact, with its tags). It judges by what guests and the underlay saw. The engine's counters can
+// add a violation, and they never excuse a loss without a fault in the History.
+#pragma once
+
+#include <limits>
+#include <map>
+
+#include "datapath/counters.h"
+#include "tests/simulation/frame_record.h"
+#include "tests/simulation/packet.h"
+
+namespace overlay::simulation {
+
+struct World;
+
+class DeliveryChecker {
+ public:
+  explicit DeliveryChecker(World& world) : world_(world) {}
+
+  bool has_free_id() const { return frames_.size() < std::numeric_limits<FrameId>::max(); }
+  FrameId add_frame(int flow, size_t packet_size);
+  void on_frame_taken(int host, FrameId id);
+  void on_packet_sent(const Packet& packet, const wire::TunnelHeader& header);
+  void on_packet_too_big(const Packet& packet);
+  void on_packet_read(const Packet& packet);
+  /// `excuse` is a string literal.
+  void excuse_packet(const Packet& packet, const char* excuse);
+  void on_host_killed(int host);
+  void on_counter_raised(int host, datapath::Counter counter, uint64_t increase);
+  void on_guest_received(int vm, wire::Bytes bytes);
+  void on_too_big_signal(int vm, TooBigSignal signal);
+  /// Call once nothing is in flight.
+  void check_all_frames() const;
+
+ private:
+  FrameRecord& get_frame(FrameId id);
+  /// Null if nothing explains why the copy is missing.
+  const char* find_excuse(const FrameRecord& frame, const FrameRecord::Copy& copy) const;
+  bool has_timed_out(const FrameRecord& frame, int vm, int host) const;
+
+  World& world_;
+  std::vector<FrameRecord> frames_;
+  /// The last (frame ID, fragment offset), by (flow, receiving VM).
+  std::map<std::pair<int, int>, std::pair<FrameId, size_t>> last_received_;
+  /// The bit mask of lanes that each flow was seen on.
+  std::map<int, uint32_t> flow_lanes_;
+  /// When each host reported that it dropped a frame that had waited too long.
+  std::array<std::vector<Instant>, kMaxHostCount> timeout_times_;
+};
+
+}  // namespace overlay::simulation

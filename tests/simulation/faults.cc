@@ -1,0 +1,316 @@
+#include "tests/simulation/faults.h"
+
+namespace overlay::simulation {
+namespace {
+
+using protocol::Rollout;
+
+constexpr wire::FormatSet kVxlanOnly = wire::to_set(wire::kVxlan);
+constexpr wire::FormatSet kGeneveOnly = wire::to_set(wire::kGeneve);
+
+int draw_host(World& world) {
+  return world.scheduler.random.draw_integer(0, world.fleet.get_host_count() - 1);
+}
+
+int draw_vm(World& world) {
+  return world.scheduler.random.draw_integer(0, world.fleet.vms.size() - 1);
+}
+
+/// Two different hosts, usually the ends of a flow.
+std::pair<int, int> draw_pair(World& world) {
+  Random& random = world.scheduler.random;
+  const FlowSpec& flow = random.draw_element(world.fleet.flows);
+  int source = world.guests[flow.source_vm]->get_host();
+  int destination =
+      flow.destination_vm == kBroadcast ? kNoHost : world.guests[flow.destination_vm]->get_host();
+  while (source == destination || source == kNoHost || destination == kNoHost) {
+    source = draw_host(world);
+    destination = draw_host(world);
+  }
+  world.start_bursts(source);
+  return random.draw_chance(0.3) ? std::pair(destination, source) : std::pair(source, destination);
+}
+
+/// Half of all faults outlast a lease.
+Duration draw_fault_duration(World& world) {
+  Random& random = world.scheduler.random;
+  return random.draw_chance(0.5) ? random.draw_duration(1ms, 3s)
+                                 : random.draw_duration(3s, kMaxFaultDuration);
+}
+
+wire::FormatSet draw_build(World& world, double other_build_share) {
+  if (!world.scheduler.random.draw_chance(other_build_share)) {
+    return wire::kAllFormats;
+  }
+  return world.controller.get_rollout().is_finalized ? kGeneveOnly : kVxlanOnly;
+}
+
+bool has_unmanaged_host(const World& world) {
+  return !world.controller.get_rollout().hosts.begin()->second.is_managed;
+}
+
+/// Applies `change(1)` now and `change(-1)` after `duration`.
+void change_temporarily(World& world, Duration duration, const std::function<void(int)>& change) {
+  change(1);
+  world.record_connectivity();
+  world.scheduler.run_after(duration, [&world, change] {
+    change(-1);
+    world.record_connectivity();
+  });
+}
+
+void change_fleet_stage(World& world) {
+  const auto stage = static_cast<schema::Stage>(
+      world.scheduler.random.draw_choice({0, 1, 1, 2, 2, 2, 3, 4, 4, 4}));
+  world.scheduler.trace("target: stage {}", static_cast<int>(stage));
+  world.controller.change_rollout([&](Rollout& rollout) { rollout.set_fleet_target(stage); });
+}
+
+/// Commands for one host, reversed faster than its paths drain.
+void toggle_host_stage(World& world) {
+  Random& random = world.scheduler.random;
+  const std::string name = Controller::get_host_name(draw_host(world));
+  Duration delay{};
+  for (int remaining = random.draw_integer(1, 5); remaining > 0; --remaining) {
+    const auto stage =
+        static_cast<schema::Stage>(remaining % 2 == 0 ? random.draw_integer(0, 1) : 2);
+    world.scheduler.run_after(delay, [&world, name, stage] {
+      world.controller.change_rollout([&](Rollout& rollout) {
+        rollout.set_target({&name, 1}, stage);
+      });
+    });
+    delay += random.draw_duration(1ms, 500ms);
+  }
+}
+
+void finalize_rollout(World& world) {
+  // The operator removes every VXLAN-only binary first.
+  if (std::ranges::none_of(
+          world.hosts, [](const auto& host) { return host->get_build_formats() == kVxlanOnly; })) {
+    world.controller.change_rollout([](Rollout& rollout) { rollout.finalize(); });
+  }
+}
+
+enum class Crash : uint8_t { kKill, kPowerLoss, kOtherBuild, kStaleDisk, kEmptyDisk };
+
+template <Crash kCrash>
+void restart_host(World& world) {
+  Random& random = world.scheduler.random;
+  const int index = draw_host(world);
+  Host& host = *world.hosts[index];
+  if (!host.has_process()) {
+    return;
+  }
+  if (kCrash == Crash::kKill || random.draw_chance(kCrash == Crash::kPowerLoss ? 0 : 0.7)) {
+    host.kill_process();
+  } else {
+    host.lose_power();
+  }
+  if (kCrash == Crash::kStaleDisk) {
+    host.revert_disk();
+  } else if (kCrash == Crash::kEmptyDisk) {
+    host.erase_disk();
+  }
+  if (random.draw_chance(0.4)) {
+    world.controller.disconnect_host(index, draw_fault_duration(world));
+  }
+  const Duration downtime =
+      random.draw_chance(0.7) ? random.draw_duration(100us, 100ms) : draw_fault_duration(world);
+  world.scheduler.run_after(downtime, [&world, &host] {
+    host.start_process(draw_build(world, kCrash == Crash::kOtherBuild ? 0.8 : 0));
+  });
+}
+
+void pause_host(World& world) {
+  const int index = draw_host(world);
+  world.start_bursts(index);
+  const Duration duration = draw_fault_duration(world);
+  world.scheduler.run_after(world.scheduler.random.draw_duration(10us, 20ms),
+                            [&world, index, duration] {
+                              Host& host = *world.hosts[index];
+                              if (host.has_process() && !host.is_suspended()) {
+                                world.scheduler.trace("h{} pauses", index);
+                                host.pause_process(duration);
+                              }
+                            });
+}
+
+void hand_over_host(World& world) {
+  const int index = draw_host(world);
+  world.start_bursts(index);
+  world.scheduler.run_after(world.scheduler.random.draw_duration(10us, 20ms), [&world, index] {
+    const wire::FormatSet build_formats = draw_build(world, 0.4);
+    world.hosts[index]->hand_over(build_formats, world.scheduler.random.draw_chance(0.2));
+  });
+}
+
+void fill_disk(World& world) {
+  Host& host = *world.hosts[draw_host(world)];
+  host.fill_disk(draw_fault_duration(world));
+}
+
+void block_formats(World& world, wire::FormatSet formats) {
+  const std::pair<int, int> pair = draw_pair(world);
+  const bool is_two_way = world.scheduler.random.draw_chance(0.5);
+  change_temporarily(
+      world, draw_fault_duration(world), [&world, pair, is_two_way, formats](int step) {
+        world.scheduler.trace("block h{}>h{}, both ways {}, formats {}: {:+}", pair.first,
+                              pair.second, is_two_way, formats, step);
+        for (wire::Format format : wire::kFormats) {
+          if (wire::has_format(formats, format)) {
+            world.underlay.get_link(pair.first, pair.second).block_counts[format] += step;
+            world.underlay.get_link(pair.second, pair.first).block_counts[format] +=
+                is_two_way ? step : 0;
+          }
+        }
+      });
+}
+
+void partition_pair(World& world) { block_formats(world, wire::kAllFormats); }
+
+void filter_port(World& world) {
+  block_formats(world, world.scheduler.random.draw_choice({kVxlanOnly, kGeneveOnly, kGeneveOnly}));
+}
+
+void raise_delay(World& world) {
+  Random& random = world.scheduler.random;
+  const std::pair<int, int> pair = draw_pair(world);
+  const int route = random.draw_integer(0, kRouteCount - 1);
+  // With the base delay and the jitter, the longest stays within the packet lifetime.
+  const Duration delay = random.draw_chance(0.1) ? 1950ms : random.draw_duration(20ms, 800ms);
+  change_temporarily(world, draw_fault_duration(world), [&world, pair, route, delay](int step) {
+    world.scheduler.trace("delay h{}>h{} route {} by {:.3f}: {:+}", pair.first, pair.second, route,
+                          to_seconds(delay), step);
+    world.underlay.get_link(pair.first, pair.second).routes[route].extra_delay =
+        step > 0 ? delay : Duration{};
+  });
+}
+
+void lose_control_packets(World& world) {
+  const std::pair<int, int> pair = draw_pair(world);
+  const double share = world.scheduler.random.draw_choice({0.02, 0.1, 0.25});
+  change_temporarily(world, draw_fault_duration(world), [&world, pair, share](int step) {
+    world.scheduler.trace("control loss h{}>h{} of {}: {:+}", pair.first, pair.second, share, step);
+    Link& link = world.underlay.get_link(pair.first, pair.second);
+    link.control_loss_share = link.control_duplication_share = step > 0 ? share : 0;
+  });
+}
+
+template <void (Underlay::*kSend)()>
+void send_forged_packets(World& world) {
+  for (int count = 0; count < 40; ++count) {
+    world.scheduler.run_after(world.scheduler.random.draw_duration(1ms, 5s),
+                              [&world] { (world.underlay.*kSend)(); });
+  }
+}
+
+void change_mtu(World& world) {
+  Random& random = world.scheduler.random;
+  const auto [source, destination] = draw_pair(world);
+  const int route = random.draw_integer(0, kRouteCount - 1);
+  const uint32_t mtu = random.draw_chance(0.4)
+                           ? world.fleet.underlay_mtu
+                           : random.draw_integer(1200, world.fleet.underlay_mtu);
+  if (!world.fleet.hosts[0].starts_unmanaged) {
+    world.scheduler.trace("MTU h{}>h{} route {}: {}", source, destination, route, mtu);
+    world.underlay.get_link(source, destination)
+        .routes[route]
+        .mtu.set_value(world.scheduler.now(), mtu);
+  }
+}
+
+void disconnect_controller(World& world) {
+  const bool is_total = world.scheduler.random.draw_chance(0.5);
+  const int selected_host = draw_host(world);
+  const Duration duration = draw_fault_duration(world);
+  for (int host = 0; host < world.fleet.get_host_count(); ++host) {
+    if (is_total || host == selected_host) {
+      world.scheduler.trace("h{} loses the controller for {:.3f}", host, to_seconds(duration));
+      world.controller.disconnect_host(host, duration);
+    }
+  }
+}
+
+void delay_controller(World& world) {
+  const int host = draw_host(world);
+  world.controller.delay_stream(host, draw_fault_duration(world));
+}
+
+void stall_guest(World& world) {
+  const int vm = draw_vm(world);
+  const Instant now = world.scheduler.now();
+  const Duration duration = world.scheduler.random.draw_duration(1ms, 2s);
+  // Stalls that follow each other could add up to the hold timeout.
+  if (!world.history.is_guest_stalled[vm].has_value(now - 5s, now, true)) {
+    world.scheduler.trace("vm{} stalls for {:.3f}", vm, to_seconds(duration));
+    world.guests[vm]->stall(duration);
+  }
+}
+
+void move_vm(World& world) {
+  const FlowSpec& flow = world.scheduler.random.draw_element(world.fleet.flows);
+  const bool moves_source =
+      flow.destination_vm == kBroadcast || world.scheduler.random.draw_chance(0.5);
+  const int vm = moves_source ? flow.source_vm : flow.destination_vm;
+  if (!has_unmanaged_host(world)) {
+    world.controller.start_move(vm, draw_host(world));
+  }
+}
+
+void change_tags(World& world) {
+  const int vm = draw_vm(world);
+  auto& tag_history = world.fleet.vms[vm].tag_history;
+  if (std::vector<uint32_t> tags = tag_history.back(); !tags.empty()) {
+    tags.resize(world.scheduler.random.draw_integer(1, wire::kMaxTagCount),
+                1000 + tag_history.size());
+    tag_history.push_back(tags);
+    world.controller.publish_tags(vm);
+  }
+}
+
+void adopt_first_host(World& world) { adopt_host(world, 0); }
+
+constexpr Fault kFaults[] = {
+    {"stage", change_fleet_stage},
+    {"toggle", toggle_host_stage},
+    {"finalize", finalize_rollout},
+    {"adopt", adopt_first_host},
+    {"kill", restart_host<Crash::kKill>},
+    {"power-loss", restart_host<Crash::kPowerLoss>},
+    {"other-build", restart_host<Crash::kOtherBuild>},
+    {"stale-disk", restart_host<Crash::kStaleDisk>},
+    {"empty-disk", restart_host<Crash::kEmptyDisk>},
+    {"full-disk", fill_disk},
+    {"pause", pause_host},
+    {"handover", hand_over_host},
+    {"partition", partition_pair},
+    {"filter", filter_port},
+    {"delay", raise_delay},
+    {"control-loss", lose_control_packets},
+    {"replay", send_forged_packets<&Underlay::replay_control_packet>},
+    {"forged-icmp", send_forged_packets<&Underlay::forge_icmp_error>},
+    {"mtu", change_mtu},
+    {"controller-loss", disconnect_controller},
+    {"controller-lag", delay_controller},
+    {"stall", stall_guest},
+    {"move", move_vm},
+    {"tags", change_tags},
+};
+
+}  // namespace
+
+std::span<const Fault> get_faults() { return kFaults; }
+
+void adopt_host(World& world, int host) {
+  if (!world.hosts[host]->is_unmanaged()) {
+    return;
+  }
+  world.hosts[host]->kill_process();
+  // The kernel's source ports are not lanes, so only time can drain them.
+  world.scheduler.run_after(protocol::kMaxPacketLifetime, [&world, host] {
+    world.controller.set_managed(host);
+    world.hosts[host]->start_process(wire::kAllFormats);
+  });
+}
+
+}  // namespace overlay::simulation

@@ -1,0 +1,24 @@
+// Faults and operator commands. Each fault ends by itself.
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "tests/simulation/world.h"
+
+namespace overlay::simulation {
+
+/// No fault lasts longer.
+inline constexpr Duration kMaxFaultDuration = 12s;
+
+struct Fault {
+  std::string_view name;
+  void (*inject)(World& world);
+};
+
+std::span<const Fault> get_faults();
+
+/// Stops kernel VXLAN on an unmanaged host and starts overlayd there.
+void adopt_host(World& world, int host);
+
+}  // namespace overlay::simulation

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "tests/simulation/fleet.h"
+
+namespace overlay::simulation {
+
+/// What happened to one tenant frame.
+struct FrameRecord {
+  /// One for each VM that must receive the frame.
+  struct Copy {
+    int vm;
+    size_t received_size = 0;
+    bool is_delivered = false;
+    /// Why the copy may be missing. Null if it may not.
+    const char* excuse = nullptr;
+  };
+  /// A path dropped the frame for its size.
+  struct SizeLoss {
+    Instant time;
+    int source;
+    int destination;
+  };
+
+  int flow;
+  size_t packet_size;
+  std::vector<Copy> copies;
+  /// When a host took the frame from its guest.
+  std::optional<Instant> taken_at;
+  /// When each host first read the frame, and whether the host may still hold it.
+  std::array<std::optional<Instant>, kMaxHostCount> read_at = {};
+  std::array<bool, kMaxHostCount> is_held = {};
+  std::optional<SizeLoss> size_loss;
+  bool has_too_big_signal = false;
+};
+
+}  // namespace overlay::simulation

@@ -1,0 +1,78 @@
+// What was really true of the environment, over time. The checkers excuse nothing else.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "tests/simulation/fleet.h"
+
+namespace overlay::simulation {
+
+template <typename Value>
+class Timeline {
+ public:
+  explicit Timeline(Value initial = {}) : changes_{{kLongAgo, initial}} {}
+
+  const Value& get_value() const { return changes_.back().value; }
+  void set_value(Instant now, Value value) {
+    if (value != get_value()) {
+      changes_.push_back({now, value});
+    }
+  }
+
+  /// Whether `predicate(value, duration)` holds for a value and its time within [start, end].
+  template <typename Predicate>
+  bool has_period(Instant start, Instant end, Predicate predicate) const {
+    Instant period_end = kEndOfTime;
+    for (auto change = changes_.rbegin(); change != changes_.rend() && period_end >= start;
+         period_end = (change++)->time) {
+      if (change->time <= end &&
+          predicate(change->value, std::min(end, period_end) - std::max(start, change->time))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /// Whether the value was `expected` for `min_duration` without a break, within [start, end].
+  bool has_value(Instant start, Instant end, Value expected, Duration min_duration = {}) const {
+    return has_period(start, end, [&](const Value& value, Duration duration) {
+      return value == expected && duration >= min_duration;
+    });
+  }
+
+ private:
+  struct Change {
+    Instant time;
+    Value value;
+  };
+  std::vector<Change> changes_;
+};
+
+/// One direction between two hosts.
+struct PairHistory {
+  /// Both hosts serve, and the underlay passes a format that their stages allow, and the replies.
+  Timeline<bool> is_connected;
+  /// Delay or control loss is raised in either direction.
+  Timeline<bool> is_degraded;
+  std::array<Timeline<bool>, wire::kFormatCount> is_blocked;
+};
+
+struct History {
+  explicit History(const Fleet& fleet)
+      : guest_host(fleet.vms.size()),
+        is_guest_stalled(fleet.vms.size()),
+        has_moved(fleet.vms.size()) {}
+
+  std::array<std::array<PairHistory, kMaxHostCount>, kMaxHostCount> pairs;
+  /// The host forwards from tables that a move has outdated: they came from its disk, or the
+  /// controller stopped waiting for it.
+  std::array<Timeline<bool>, kMaxHostCount> has_stale_tables;
+  std::array<Timeline<bool>, kMaxHostCount> is_unmanaged;
+  /// By VM. kNoHost while the guest is stopped for a move.
+  std::vector<Timeline<int>> guest_host;
+  std::vector<Timeline<bool>> is_guest_stalled;
+  std::vector<bool> has_moved;
+};
+
+}  // namespace overlay::simulation

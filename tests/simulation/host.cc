@@ -1,0 +1,341 @@
+#include "tests/simulation/host.h"
+
+#include "protocol/stage.h"
+#include "tests/simulation/world.h"
+
+namespace overlay::simulation {
+namespace {
+
+constexpr Duration kStatusPollInterval = 50ms;
+
+}  // namespace
+
+Host::Host(World& world, int index)
+    : world_(world), index_(index), clock_(world.scheduler, world.fleet.hosts[index].clock_rate) {
+  for (uint32_t worker = 0; worker < world.fleet.hosts[index].worker_count; ++worker) {
+    sockets_.push_back(std::make_unique<Sockets>(world, index, worker));
+  }
+  if (world.fleet.hosts[index].starts_unmanaged) {
+    stock_host_ = std::make_unique<StockHost>(world, index);
+    world.history.is_unmanaged[index] = Timeline<bool>(true);
+  }
+}
+
+void Host::run_in_process(Duration delay, std::function<void()> action) {
+  world_.scheduler.run_after(delay, [this, process_id = process_id_, action = std::move(action)] {
+    if (process_id != process_id_) {
+      return;
+    }
+    if (is_suspended_) {
+      suspended_actions_.push_back(action);
+    } else {
+      action();
+    }
+  });
+}
+
+void Host::start_process(wire::FormatSet build_formats) {
+  world_.scheduler.trace("h{} starts build {}, disk: {}", index_, build_formats,
+                         get_disk() ? get_disk()->assignment.ShortDebugString() : "empty");
+  build_formats_ = build_formats;
+  state_.emplace(get_host_address(index_), get_disk() ? std::optional(*get_disk()) : std::nullopt);
+  has_passed_gate_ = false;
+  const Duration delay = protocol::get_start_delay(build_formats, recorded_open_formats_);
+  run_in_process(clock_.to_instant(clock_.now() + delay) - world_.scheduler.now(), [this] {
+    has_passed_gate_ = true;
+    start_if_ready();
+  });
+}
+
+void Host::start_if_ready() {
+  const std::optional<schema::Assignment>& assignment = state_->get_assignment();
+  if (!workers_.empty() || !has_passed_gate_ || !state_->get_tables().is_loaded() || !assignment ||
+      daemon::find_build_conflict(build_formats_, *assignment)) {
+    return;
+  }
+  world_.scheduler.trace("h{} is live", index_);
+  workers_ = create_workers(build_formats_);
+  for (const auto& worker : workers_) {
+    if (state_->has_rejoined()) {
+      worker->get_engine().set_assignment(*assignment);
+    } else {
+      worker->get_engine().restore_assignment(*assignment);
+    }
+    worker->wake();
+  }
+  world_.controller.on_host_live(index_);
+  world_.record_connectivity();
+  world_.start_bursts(index_);
+  update_status();
+}
+
+std::vector<std::shared_ptr<Worker>> Host::create_workers(wire::FormatSet build_formats) {
+  std::vector<std::shared_ptr<Worker>> workers;
+  const schema::TableUpdate snapshot = state_->get_tables().make_snapshot();
+  for (uint32_t index = 0; index < sockets_.size(); ++index) {
+    Worker& worker = *workers.emplace_back(
+        std::make_shared<Worker>(world_, *this, index, build_formats, *sockets_[index]));
+    worker.get_engine().apply_tables(snapshot);
+    worker.update_ports(state_->get_tables());
+  }
+  return workers;
+}
+
+void Host::kill_process() {
+  world_.scheduler.trace("h{} is killed", index_);
+  ++process_id_;
+  stock_host_.reset();
+  workers_.clear();
+  state_.reset();
+  status_.Clear();
+  is_suspended_ = is_status_poll_scheduled_ = false;
+  suspended_actions_.clear();
+  close_sockets(wire::kAllFormats, false);
+  world_.history.is_unmanaged[index_].set_value(world_.scheduler.now(), false);
+  world_.delivery_checker.on_host_killed(index_);
+  world_.controller.close_stream(index_);
+  world_.record_connectivity();
+}
+
+void Host::close_sockets(wire::FormatSet formats, bool is_planned) {
+  for (const auto& sockets : sockets_) {
+    for (wire::Format format : wire::kFormats) {
+      if (!wire::has_format(formats, format)) {
+        continue;
+      }
+      for (const Packet& packet : sockets->close_socket(format)) {
+        if (is_planned && packet.frame_id) {
+          world_.scheduler.fail("P1 format mismatch",
+                                "a handover on host {} closed the socket that held frame {}",
+                                index_, *packet.frame_id);
+        }
+        world_.delivery_checker.excuse_packet(packet, "excused: killed host");
+      }
+    }
+  }
+}
+
+void Host::lose_power() {
+  kill_process();
+  clock_.reboot();
+  recorded_open_formats_.reset();
+}
+
+void Host::revert_disk() {
+  if (!disk_history_.empty()) {
+    disk_history_.resize(world_.scheduler.random.draw_integer(1, disk_history_.size()));
+  }
+}
+
+void Host::fill_disk(Duration duration) { disk_full_until_ = world_.scheduler.now() + duration; }
+
+void Host::pause_process(Duration duration) {
+  is_suspended_ = true;
+  world_.record_connectivity();
+  world_.scheduler.run_after(duration, [this, process_id = process_id_] {
+    if (process_id == process_id_) {
+      resume_process();
+    }
+  });
+}
+
+void Host::resume_process() {
+  world_.scheduler.trace("h{} resumes", index_);
+  is_suspended_ = false;
+  for (auto& action : std::exchange(suspended_actions_, {})) {
+    action();
+  }
+  for (const auto& worker : workers_) {
+    worker->wake();
+  }
+  world_.record_connectivity();
+}
+
+bool Host::hand_over(wire::FormatSet build_formats, bool fails) {
+  if (workers_.empty() || is_suspended_ || (get_open_formats() & ~build_formats) != 0 ||
+      daemon::find_build_conflict(build_formats, state_->get_assignment().value())) {
+    return false;
+  }
+  world_.scheduler.trace("h{} hands over to build {}, fails: {}", index_, build_formats, fails);
+  std::vector<std::string> states;
+  for (const auto& worker : workers_) {
+    worker->drain_redirected_packets();
+  }
+  for (const auto& worker : workers_) {
+    states.push_back(worker->get_engine().export_state());
+  }
+  is_suspended_ = true;
+  world_.scheduler.run_after(world_.scheduler.random.draw_duration(100us, 10ms),
+                             [=, this, process_id = process_id_] {
+                               if (process_id != process_id_) {
+                                 return;
+                               }
+                               if (!fails) {
+                                 finish_handover(build_formats, states);
+                               }
+                               resume_process();
+                             });
+  return true;
+}
+
+void Host::finish_handover(wire::FormatSet build_formats, const std::vector<std::string>& states) {
+  ++process_id_;
+  suspended_actions_.clear();
+  is_status_poll_scheduled_ = false;
+  world_.controller.close_stream(index_);
+  close_sockets(build_formats_ & ~build_formats, true);
+  build_formats_ = build_formats;
+  const daemon::SavedState inherited = {state_->get_assignment().value(),
+                                        state_->get_tables().make_snapshot()};
+  state_.emplace(get_host_address(index_), inherited);
+  workers_ = create_workers(build_formats);
+  for (size_t index = 0; index < workers_.size(); ++index) {
+    workers_[index]->import_state(states[index]);
+  }
+  ++world_.scheduler.statistics["handovers"];
+  update_status();
+}
+
+void Host::receive_packet(Packet packet) {
+  if (stock_host_) {
+    stock_host_->receive_packet(packet);
+    return;
+  }
+  const uint32_t worker = wire::select_receive_worker(get_host_address(packet.source),
+                                                      packet.source_port, workers_.size());
+  sockets_[worker]->add_packet(std::move(packet));
+  workers_[worker]->wake();
+}
+
+void Host::receive_icmp_error(datapath::UplinkError::Kind kind, const Packet& packet) {
+  const size_t worker = (packet.source_port - wire::kFirstLanePort) / wire::kLaneCount;
+  if (worker < workers_.size()) {
+    sockets_[worker]->add_error(kind, packet);
+    workers_[worker]->wake();
+  }
+}
+
+void Host::on_guest_frame(int vm) {
+  if (stock_host_) {
+    stock_host_->forward_guest_frames(vm);
+  } else if (!workers_.empty()) {
+    workers_[get_polling_worker(vm)]->wake();
+  }
+}
+
+void Host::on_guest_state_changed(int vm) {
+  run_in_process(world_.scheduler.random.draw_duration(1us, 1ms), [this, vm] {
+    for (const auto& worker : workers_) {
+      worker->update_guest_state(vm);
+    }
+  });
+}
+
+void Host::on_guest_arrived(datapath::VmKey vm) {
+  run_in_process(10us, [this, vm] {
+    state_->on_guest_arrived({vm.vni, vm.mac});
+    update_status();
+  });
+}
+
+std::optional<schema::Hello> Host::make_hello() {
+  if (!state_ || is_suspended_) {
+    return std::nullopt;
+  }
+  schema::Hello hello;
+  hello.set_build_formats(build_formats_);
+  if (const std::optional<schema::Assignment>& assignment = state_->get_assignment()) {
+    *hello.mutable_saved_assignment() = *assignment;
+  }
+  sent_status_.clear();
+  return hello;
+}
+
+void Host::on_controller_message(const schema::ControllerMessage& message) {
+  run_in_process({}, [this, message] {
+    if (state_->is_stale(message)) {
+      world_.controller.close_stream(index_);
+      return;
+    }
+    const daemon::HostState::Changes changes = state_->on_controller_message(message);
+    world_.scheduler.trace(
+        "h{} applies revision {}, assignment {}", index_, state_->get_tables().get_revision(),
+        changes.assignment ? changes.assignment->ShortDebugString() : "unchanged");
+    for (const auto& worker : workers_) {
+      if (changes.tables != nullptr) {
+        worker->get_engine().apply_tables(*changes.tables);
+        worker->update_ports(state_->get_tables());
+      }
+      if (changes.assignment != nullptr) {
+        worker->get_engine().set_assignment(*changes.assignment);
+      }
+      worker->wake();
+    }
+    start_if_ready();
+    world_.controller.on_tables_applied(index_);
+    world_.record_connectivity();
+    world_.start_bursts(index_);
+    update_status();
+  });
+}
+
+wire::FormatSet Host::get_open_formats() const {
+  wire::FormatSet formats = 0;
+  for (const auto& worker : workers_) {
+    formats |= worker->get_engine().get_open_formats();
+  }
+  return formats;
+}
+
+void Host::update_status() {
+  if (!workers_.empty()) {
+    daemon::EngineReport report = {.is_assignment_in_effect = true,
+                                   .open_formats = get_open_formats()};
+    for (const auto& worker : workers_) {
+      report.is_assignment_in_effect &= worker->get_engine().is_assignment_in_effect();
+      report.has_pending_moves |= worker->get_engine().has_pending_moves();
+    }
+    recorded_open_formats_ = report.open_formats;
+    state_->on_engine_report(report);
+  }
+  if (std::optional<daemon::SavedState> saved = state_->start_save()) {
+    const bool is_full = world_.scheduler.now() < disk_full_until_;
+    run_in_process(is_full ? 500ms : world_.scheduler.random.draw_duration(100us, 100ms),
+                   [this, is_full, saved = std::move(*saved)] {
+                     if (!is_full) {
+                       disk_history_.push_back(saved);
+                     }
+                     state_->on_save_finished(is_full ? "the disk is full" : "");
+                     update_status();
+                   });
+  }
+  if (state_->is_waiting_for_engine() && !std::exchange(is_status_poll_scheduled_, true)) {
+    run_in_process(kStatusPollInterval, [this] {
+      is_status_poll_scheduled_ = false;
+      update_status();
+    });
+  }
+  status_ = state_->get_status();
+  if (std::string serialized = status_.SerializeAsString(); serialized != sent_status_) {
+    sent_status_ = std::move(serialized);
+    world_.stage_checker.on_status_reported(index_);
+    world_.controller.send_status(index_, status_);
+  }
+}
+
+wire::FormatSet Host::get_bound_formats() const {
+  return stock_host_ || !workers_.empty() ? build_formats_ : 0;
+}
+
+bool Host::sends_port_unreachable() const {
+  return stock_host_ || world_.fleet.hosts[index_].sends_port_unreachable;
+}
+
+std::optional<schema::Stage> Host::get_stage() const {
+  if (!state_ || !state_->has_rejoined()) {
+    return std::nullopt;
+  }
+  return state_->get_assignment().value().stage();
+}
+
+}  // namespace overlay::simulation

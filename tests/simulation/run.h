@@ -1,0 +1,30 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/safeguard.h"
+#include "tests/simulation/scheduler.h"
+
+namespace overlay::simulation {
+
+struct RunOptions {
+  protocol::Safeguard disabled_safeguard = protocol::Safeguard::kNone;
+  /// The faults to draw from. Empty: all.
+  std::vector<std::string> fault_names;
+  bool is_tracing = false;
+};
+
+struct RunResult {
+  std::optional<Violation> violation;
+  /// The faults that the seed selected.
+  std::string fault_names;
+  uint64_t digest;
+  std::map<std::string_view, uint64_t> statistics;
+};
+
+/// Starts a fleet, injects faults under traffic, finishes the rollout and accounts for every frame.
+RunResult run_seed(uint64_t seed, const RunOptions& options);
+
+}  // namespace overlay::simulation

@@ -1,0 +1,198 @@
+#include "tests/simulation/underlay.h"
+
+#include "tests/simulation/world.h"
+
+namespace overlay::simulation {
+namespace {
+
+using ErrorKind = datapath::UplinkError::Kind;
+
+constexpr size_t kMaxRecordedPacketCount = 256;
+/// What a 576-byte ICMP error leaves of the UDP payload.
+constexpr size_t kMaxQuoteSize = 520;
+
+std::string describe_packet(const Packet& packet, const wire::TunnelHeader& header) {
+  const std::string path =
+      fmt::format("h{}>h{} {}/{} size {}", packet.source, packet.destination,
+                  wire::kFormatInfo[packet.format].name, packet.source_port - wire::kFirstLanePort,
+                  packet.get_outer_size());
+  if (packet.frame_id) {
+    return fmt::format("{} frame {}", path, *packet.frame_id);
+  }
+  const auto message =
+      wire::decode_control_frame(header.frame, get_host_address(packet.source),
+                                 get_host_address(packet.destination), {&kControlKey, 1});
+  if (!message) {
+    return path + " invalid control message";
+  }
+  constexpr std::string_view kTypeNames[] = {"lease", "marker", "fence", "flush", "notice"};
+  const auto type = static_cast<size_t>(message->type) / 2;
+  std::string text =
+      fmt::format("{} {}{} about {}/{} nonce {}", path,
+                  type < std::size(kTypeNames) ? kTypeNames[type] : "other",
+                  wire::is_reply(message->type) ? "-reply" : "",
+                  wire::kFormatInfo[message->format].name, message->lane, message->nonce);
+  if (wire::is_reply(message->type)) {
+    text += fmt::format(" granted {} offered {} open {} probe {}", message->is_granted,
+                        message->offered_formats, message->open_formats, message->probe_size);
+  }
+  return text;
+}
+
+}  // namespace
+
+wire::FormatSet Link::get_blocked_formats() const {
+  wire::FormatSet formats = 0;
+  for (wire::Format format : wire::kFormats) {
+    formats |= block_counts[format] > 0 ? wire::to_set(format) : 0;
+  }
+  return formats;
+}
+
+Duration Link::get_max_extra_delay() const {
+  return std::ranges::max(routes, {}, &Route::extra_delay).extra_delay;
+}
+
+Underlay::Underlay(World& world) : world_(world) {
+  Random& random = world.scheduler.random;
+  const Duration max_delay = random.draw_choice<Duration>({500us, 5ms, 30ms});
+  const double small_mtu_share = random.draw_choice({0.0, 0.3});
+  for (auto& row : links_) {
+    for (Link& link : row) {
+      for (Route& route : link.routes) {
+        // A stock host cannot be probed, so its paths must have the configured MTU.
+        const bool is_small =
+            random.draw_chance(small_mtu_share) && !world.fleet.hosts[0].starts_unmanaged;
+        route = {
+            .delay = random.draw_duration(max_delay / 20, max_delay),
+            .mtu = Timeline<uint32_t>(is_small ? random.draw_integer(1200, world.fleet.underlay_mtu)
+                                               : world.fleet.underlay_mtu),
+            .sends_icmp = random.draw_chance(0.5)};
+      }
+      for (auto& paths : link.paths) {
+        for (Link::Path& path : paths) {
+          path.route = random.draw_integer(0, kRouteCount - 1);
+        }
+      }
+    }
+  }
+}
+
+void Underlay::send_packet(Packet packet) {
+  Scheduler& scheduler = world_.scheduler;
+  wire::TunnelHeader header = {};
+  if (packet.destination < 0 || packet.destination >= world_.fleet.get_host_count() ||
+      packet.destination == packet.source ||
+      kAllCodecs[packet.format]->decode_header(packet.payload, header) != wire::DecodeResult::kOk) {
+    scheduler.fail("P6 corrupted", "host {} sent an invalid packet to host {}", packet.source,
+                   packet.destination);
+  }
+  // A too-big signal crosses the underlay when it follows a moved VM.
+  const bool is_tenant_frame = !header.is_control && !parse_too_big_signal(header.frame);
+  if (is_tenant_frame) {
+    packet.frame_id = read_frame_id(header.frame);
+  }
+  if (scheduler.is_tracing()) {
+    scheduler.trace("send {}", describe_packet(packet, header));
+  }
+  Link& link = get_link(packet.source, packet.destination);
+  link.paths[packet.format][packet.source_port - wire::kFirstLanePort].last_sent = scheduler.now();
+  if (is_tenant_frame) {
+    world_.stage_checker.on_frame_sent(packet);
+    world_.delivery_checker.on_packet_sent(packet, header);
+  } else if (header.is_control) {
+    ++control_packet_count_;
+    if (recorded_packets_.size() < kMaxRecordedPacketCount) {
+      recorded_packets_.push_back(packet);
+    } else if (scheduler.random.draw_chance(0.1)) {
+      scheduler.random.draw_element(recorded_packets_) = packet;
+    }
+    if (scheduler.random.draw_chance(link.control_loss_share)) {
+      scheduler.trace("lost: control loss");
+      return;
+    }
+    if (scheduler.random.draw_chance(link.control_duplication_share)) {
+      forward_packet(packet);
+    }
+  }
+  forward_packet(std::move(packet));
+}
+
+void Underlay::forward_packet(Packet packet) {
+  Scheduler& scheduler = world_.scheduler;
+  Link& link = get_link(packet.source, packet.destination);
+  Link::Path& path = link.paths[packet.format][packet.source_port - wire::kFirstLanePort];
+  const Route& route = link.routes[path.route];
+  if (link.block_counts[packet.format] > 0) {
+    scheduler.trace("lost: blocked");
+    world_.delivery_checker.excuse_packet(packet, "excused: blocked path");
+    return;
+  }
+  if (packet.get_outer_size() > route.mtu.get_value()) {
+    scheduler.trace("lost: MTU {}", route.mtu.get_value());
+    world_.delivery_checker.on_packet_too_big(packet);
+    if (route.sends_icmp) {
+      send_icmp_error(ErrorKind::kTooBig, std::move(packet), route.delay);
+    }
+    return;
+  }
+  const Duration jitter(scheduler.random.draw_integer(0, route.delay.count() / 8));
+  path.last_arrival =
+      std::max(path.last_arrival, scheduler.now() + route.delay + route.extra_delay + jitter);
+  scheduler.run_at(path.last_arrival, [this, packet = std::move(packet)]() mutable {
+    deliver_packet(std::move(packet));
+  });
+}
+
+void Underlay::deliver_packet(Packet packet) {
+  Host& host = *world_.hosts[packet.destination];
+  if (wire::has_format(host.get_bound_formats(), packet.format)) {
+    host.receive_packet(std::move(packet));
+    return;
+  }
+  if (host.get_bound_formats() != 0 && packet.frame_id) {
+    world_.scheduler.fail("P1 format mismatch",
+                          "frame {} reached live host {}, whose build lacks {}", *packet.frame_id,
+                          packet.destination, wire::kFormatInfo[packet.format].name);
+  }
+  world_.delivery_checker.excuse_packet(packet, "excused: receiver not live");
+  if (host.sends_port_unreachable()) {
+    Link& link = get_link(packet.destination, packet.source);
+    if (link.get_blocked_formats() != wire::kAllFormats) {
+      send_icmp_error(ErrorKind::kPortUnreachable, std::move(packet), link.routes[0].delay);
+    }
+  }
+}
+
+void Underlay::send_icmp_error(ErrorKind kind, Packet packet, Duration delay) {
+  packet.payload.resize(std::min(packet.payload.size(), kMaxQuoteSize));
+  world_.scheduler.run_after(delay, [this, kind, packet = std::move(packet)] {
+    world_.hosts[packet.source]->receive_icmp_error(kind, packet);
+  });
+}
+
+void Underlay::replay_control_packet() {
+  if (!recorded_packets_.empty()) {
+    const Packet& packet = world_.scheduler.random.draw_element(recorded_packets_);
+    if (world_.scheduler.is_tracing()) {
+      wire::TunnelHeader header = {};
+      kAllCodecs[packet.format]->decode_header(packet.payload, header);
+      world_.scheduler.trace("replay {}", describe_packet(packet, header));
+    }
+    forward_packet(packet);
+  }
+}
+
+void Underlay::forge_icmp_error() {
+  Random& random = world_.scheduler.random;
+  if (!recorded_packets_.empty()) {
+    Packet packet = random.draw_element(recorded_packets_);
+    if (random.draw_chance(0.3)) {
+      random.draw_element(packet.payload) ^= 0x55;
+    }
+    send_icmp_error(random.draw_choice({ErrorKind::kPortUnreachable, ErrorKind::kTooBig}),
+                    std::move(packet), {});
+  }
+}
+
+}  // namespace overlay::simulation

@@ -1,0 +1,155 @@
+#include "tests/simulation/worker.h"
+
+#include "tests/simulation/world.h"
+
+namespace overlay::simulation {
+namespace {
+
+constexpr int kMaxOverduePollCount = 1000;
+
+datapath::EngineConfig make_engine_config(World& world, int host, uint32_t worker,
+                                          wire::FormatSet build_formats) {
+  datapath::EngineConfig config = {.address = get_host_address(host),
+                                   .underlay_mtu = world.fleet.underlay_mtu,
+                                   .control_keys = {kControlKey},
+                                   .incarnation = world.scheduler.random.draw_bits(),
+                                   .worker_index = worker,
+                                   .worker_count = world.fleet.hosts[host].worker_count};
+  for (wire::Format format : wire::kFormats) {
+    config.codecs[format] = wire::has_format(build_formats, format) ? kAllCodecs[format] : nullptr;
+  }
+  return config;
+}
+
+}  // namespace
+
+Worker::Worker(World& world, Host& host, uint32_t index, wire::FormatSet build_formats,
+               Sockets& sockets)
+    : world_(world),
+      host_(host),
+      index_(index),
+      sockets_(sockets),
+      engine_(make_engine_config(world, host.get_index(), index, build_formats), host.get_clock(),
+              sockets, *this) {}
+
+void Worker::update_ports(const daemon::TableSet& tables) {
+  const wire::Ipv4Address address = get_host_address(host_.get_index());
+  for (const auto& [key, entry] : tables.get_vms()) {
+    const int vm = world_.fleet.find_vm(entry.vni(), entry.mac());
+    const bool is_local = entry.host_address() == address || entry.next_host_address() == address ||
+                          entry.previous_host_address() == address;
+    if (is_local && !attachments_.contains(vm)) {
+      auto port = std::make_unique<GuestPort>(world_, vm, host_.get_index());
+      const datapath::Engine::PortId id = engine_.attach_port({entry.vni(), entry.mac()}, *port);
+      attachments_[vm] = {std::move(port), id};
+    } else if (!is_local && attachments_.contains(vm)) {
+      engine_.detach_port(attachments_[vm].id);
+      attachments_.erase(vm);
+    }
+  }
+}
+
+void Worker::update_guest_state(int vm) {
+  if (const auto entry = attachments_.find(vm); entry != attachments_.end()) {
+    engine_.update_guest_state(entry->second.id);
+    wake();
+  }
+}
+
+void Worker::import_state(const std::string& state) {
+  engine_.import_state(state);
+  reported_counters_ = engine_.get_counters();
+}
+
+void Worker::drain_redirected_packets() {
+  for (auto& [packet, payload] : std::exchange(redirected_packets_, {})) {
+    packet.payload = payload;
+    engine_.handle_redirected_packet(packet);
+  }
+}
+
+void Worker::wake() {
+  const Duration max_latency = world_.fleet.hosts[host_.get_index()].max_poll_latency;
+  run_at(world_.scheduler.now() +
+         Duration(world_.scheduler.random.draw_integer(1, max_latency.count())));
+}
+
+void Worker::run_at(Instant time) {
+  if (time >= next_poll_) {
+    return;
+  }
+  next_poll_ = time;
+  world_.scheduler.run_at(time, [weak_worker = weak_from_this()] {
+    const std::shared_ptr<Worker> worker = weak_worker.lock();
+    if (worker && worker->next_poll_ <= worker->world_.scheduler.now()) {
+      worker->next_poll_ = kEndOfTime;
+      if (!worker->host_.is_suspended()) {
+        worker->poll_once();
+      }
+    }
+  });
+}
+
+void Worker::poll_once() {
+  HostClock& clock = host_.get_clock();
+  drain_redirected_packets();
+  size_t work_count = 0;
+  // After a pause, timers and frames may run before the backlog is read.
+  const bool reads_uplink_first = world_.scheduler.random.draw_chance(0.5);
+  if (reads_uplink_first && sockets_.is_readable()) {
+    work_count += engine_.poll_uplink();
+  }
+  for (auto& [vm, attachment] : attachments_) {
+    if (host_.get_polling_worker(vm) == index_ && attachment.port->has_frames()) {
+      work_count += engine_.poll_port(attachment.id);
+    }
+  }
+  if (engine_.get_next_deadline() <= clock.now()) {
+    engine_.run_timers();
+  }
+  if (!reads_uplink_first && sockets_.is_readable()) {
+    work_count += engine_.poll_uplink();
+  }
+  report_counters();
+
+  const protocol::Time deadline = engine_.get_next_deadline();
+  overdue_poll_count_ = work_count == 0 && deadline <= clock.now() ? overdue_poll_count_ + 1 : 0;
+  if (overdue_poll_count_ > kMaxOverduePollCount) {
+    world_.scheduler.fail("busy loop", "run_timers() on host {} never moves the deadline",
+                          host_.get_index());
+  }
+  if (work_count != 0 || deadline <= clock.now()) {
+    wake();
+  } else if (deadline != protocol::kNever) {
+    run_at(clock.to_instant(deadline));
+  }
+}
+
+void Worker::report_counters() {
+  const datapath::Counters& counters = engine_.get_counters();
+  for (size_t counter = 0; counter < counters.size(); ++counter) {
+    if (counters[counter] > reported_counters_[counter]) {
+      world_.delivery_checker.on_counter_raised(host_.get_index(),
+                                                static_cast<datapath::Counter>(counter),
+                                                counters[counter] - reported_counters_[counter]);
+    }
+  }
+  reported_counters_ = counters;
+}
+
+void Worker::on_too_big(datapath::VmKey vm, wire::Bytes headers, uint32_t /*frame_size*/,
+                        uint32_t ip_mtu) {
+  world_.delivery_checker.on_too_big_signal(world_.fleet.find_vm(vm.vni, vm.mac),
+                                            {read_frame_id(headers), ip_mtu});
+}
+
+void Worker::on_guest_arrived(datapath::VmKey vm) { host_.on_guest_arrived(vm); }
+
+void Worker::on_redirect(uint32_t worker_index, const datapath::InboundPacket& packet) {
+  Worker& worker = host_.get_worker(worker_index);
+  worker.redirected_packets_.push_back(
+      {packet, Buffer(packet.payload.begin(), packet.payload.end())});
+  worker.wake();
+}
+
+}  // namespace overlay::simulation

@@ -1,0 +1,85 @@
+#include "tests/simulation/world.h"
+
+namespace overlay::simulation {
+namespace {
+
+bool is_connected(World& world, int source, int destination) {
+  const Host& sender = *world.hosts[source];
+  const Host& receiver = *world.hosts[destination];
+  if (!sender.is_serving() || !receiver.is_serving()) {
+    return false;
+  }
+  const wire::FormatSet blocked =
+      world.underlay.get_link(source, destination).get_blocked_formats();
+  const wire::FormatSet blocked_back =
+      world.underlay.get_link(destination, source).get_blocked_formats();
+  if (source == destination || (blocked | blocked_back) == 0) {
+    return true;  // P1: whatever the stages and builds are.
+  }
+  const std::optional<schema::Stage> sender_stage = sender.get_stage();
+  const std::optional<schema::Stage> receiver_stage = receiver.get_stage();
+  if (!sender_stage || !receiver_stage) {
+    return false;
+  }
+  const wire::FormatSet shared = sender.get_build_formats() & receiver.get_build_formats();
+  const wire::FormatSet usable = shared & protocol::kStageInfo[*sender_stage].sent_formats &
+                                 protocol::kStageInfo[*receiver_stage].accepted_formats;
+  return (usable & ~blocked) != 0 && (shared & ~blocked_back) != 0;
+}
+
+bool is_degraded(const Link& link) {
+  return link.get_max_extra_delay() > 100ms || link.control_loss_share > 0.1;
+}
+
+}  // namespace
+
+World::World(uint64_t seed, bool is_tracing) : scheduler(seed, is_tracing) {
+  for (int vm = 0; vm < std::ssize(fleet.vms); ++vm) {
+    guests.push_back(std::make_unique<Guest>(*this, vm));
+    scheduler.trace("vm{}: network {}, h{}, {} tags", vm, fleet.vms[vm].network,
+                    fleet.vms[vm].initial_host, fleet.vms[vm].tag_history[0].size());
+  }
+  for (int host = 0; host < fleet.get_host_count(); ++host) {
+    hosts.push_back(std::make_unique<Host>(*this, host));
+    const HostSpec& spec = fleet.hosts[host];
+    scheduler.trace("h{}: {} workers, clock rate {}, poll latency {:.6f}, unmanaged {}", host,
+                    spec.worker_count, spec.clock_rate, to_seconds(spec.max_poll_latency),
+                    spec.starts_unmanaged);
+  }
+  for (int flow = 0; flow < std::ssize(fleet.flows); ++flow) {
+    const FlowSpec& spec = fleet.flows[flow];
+    scheduler.trace("flow {}: vm{} to vm{}, kind {}", flow, spec.source_vm, spec.destination_vm,
+                    static_cast<int>(spec.kind));
+  }
+}
+
+void World::record_connectivity() {
+  for (int source = 0; source < fleet.get_host_count(); ++source) {
+    for (int destination = 0; destination < fleet.get_host_count(); ++destination) {
+      PairHistory& pair = history.pairs[source][destination];
+      const Link& link = underlay.get_link(source, destination);
+      pair.is_connected.set_value(scheduler.now(), is_connected(*this, source, destination));
+      pair.is_degraded.set_value(
+          scheduler.now(),
+          is_degraded(link) || is_degraded(underlay.get_link(destination, source)));
+      for (wire::Format format : wire::kFormats) {
+        pair.is_blocked[format].set_value(scheduler.now(), link.block_counts[format] > 0);
+      }
+    }
+  }
+}
+
+void World::start_bursts(int host) {
+  for (int flow = 0; flow < std::ssize(fleet.flows); ++flow) {
+    const FlowSpec& spec = fleet.flows[flow];
+    const bool uses_host = spec.destination_vm == kBroadcast ||
+                           guests[spec.source_vm]->get_host() == host ||
+                           guests[spec.destination_vm]->get_host() == host;
+    if (uses_host && scheduler.random.draw_chance(0.3)) {
+      scheduler.run_after({},
+                          [this, flow] { guests[fleet.flows[flow].source_vm]->start_burst(flow); });
+    }
+  }
+}
+
+}  // namespace overlay::simulation

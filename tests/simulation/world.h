@@ -1,0 +1,33 @@
+#pragma once
+
+#include "tests/simulation/controller.h"
+#include "tests/simulation/delivery_checker.h"
+#include "tests/simulation/history.h"
+#include "tests/simulation/host.h"
+#include "tests/simulation/stage_checker.h"
+#include "tests/simulation/underlay.h"
+
+namespace overlay::simulation {
+
+/// Everything in one run.
+struct World {
+  World(uint64_t seed, bool is_tracing);
+
+  /// Adds the current state of every pair to the history. Call after anything that changes it.
+  void record_connectivity();
+  /// Makes some flows from and to `host` busy, because that is when a change on it can hurt.
+  void start_bursts(int host);
+
+  Scheduler scheduler;
+  Fleet fleet{scheduler.random};
+  History history{fleet};
+  DeliveryChecker delivery_checker{*this};
+  StageChecker stage_checker{*this};
+  Underlay underlay{*this};
+  Controller controller{*this};
+  std::vector<std::unique_ptr<Guest>> guests;
+  std::vector<std::unique_ptr<Host>> hosts;
+  bool has_traffic = true;
+};
+
+}  // namespace overlay::simulation
