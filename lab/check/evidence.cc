@@ -1,0 +1,168 @@
+#include "lab/check/evidence.h"
+
+#include "lab/check/tolerances.h"
+#include "lab/traffic/record_file.h"
+
+namespace overlay::check {
+
+const Reception& ChannelEvidence::get_reception(uint32_t vm) const {
+  static const Reception kNothing;
+  const auto entry = receptions.find(vm);
+  return entry == receptions.end() ? kNothing : entry->second;
+}
+
+Evidence::Evidence(const Plan& plan) : channels(plan.channels.size()), plan_(plan) {
+  for (uint32_t host = 0; host < plan.hosts.size(); ++host) {
+    hosts_by_address_[plan.hosts[host].address] = host;
+  }
+}
+
+void Evidence::add_guest_record(const traffic::records::GuestRecord& record) {
+  if (record.plan_digest() != plan_.digest) {
+    throw common::InputError("a generator's result belongs to another plan");
+  }
+  if (origin != kNever && record.origin_ns() != origin) {
+    throw common::InputError(
+        fmt::format("generators have the origins {} and {}", origin, record.origin_ns()));
+  }
+  origin = record.origin_ns();
+  stop_time = std::max(stop_time, record.stop_ns());
+  const auto& lags =
+      lag_tables_.emplace_back(record.max_lag_us().begin(), record.max_lag_us().end());
+  for (const uint32_t lag_us : lags) {
+    max_generator_lag = std::max(max_generator_lag, lag_us * kMicrosecond);
+  }
+  for (const auto& message : record.transmissions()) {
+    ChannelEvidence& channel = channels.at(message.channel());
+    channel.transmissions.push_back(
+        {message.host(), SequenceSet(message.sent()), SequenceSet(message.skipped()), &lags});
+    channel.sent.insert_all(channel.transmissions.back().sent);
+  }
+  for (const auto& message : record.receptions()) {
+    Reception& reception = channels.at(message.channel()).receptions[message.vm()];
+    reception.received.insert_all(SequenceSet(message.received()));
+    reception.duplicated.insert_all(SequenceSet(message.duplicated()));
+    reception.reordered.insert_all(SequenceSet(message.reordered()));
+    reception.corrupted.insert_all(SequenceSet(message.corrupted()));
+  }
+  for (const auto& message : record.signals()) {
+    channels.at(message.channel())
+        .signals.push_back({message.vm(), message.ip_mtu(), SequenceSet(message.signalled()),
+                            SequenceSet(message.late()), message.max_delay_ns()});
+  }
+  for (const auto& message : record.latencies()) {
+    std::vector<uint16_t> codes(message.codes().size() / sizeof(uint16_t));
+    std::memcpy(codes.data(), message.codes().data(), codes.size() * sizeof(uint16_t));
+    std::vector<uint16_t>& merged = channels.at(message.channel()).latency_codes;
+    merged.resize(std::max(merged.size(), codes.size()));
+    for (size_t sequence = 0; sequence < codes.size(); ++sequence) {
+      merged[sequence] = std::max(merged[sequence], codes[sequence]);
+    }
+  }
+  unidentified_count += record.unidentified_count();
+  std::ranges::copy(record.unidentified_examples(), std::back_inserter(unidentified_examples));
+  std::ranges::copy(record.unconnected_vms(), std::back_inserter(unconnected_vms));
+  guest_overflow_count += record.overflow_count();
+  lost_event_count += record.lost_event_count();
+  generator_cpu_seconds += record.cpu_seconds();
+}
+
+void Evidence::add_wire_record(const records::WireRecord& record) {
+  for (const records::Track& message : record.tracks()) {
+    Track track = {find_host(message.source_address()),
+                   find_host(message.destination_address()),
+                   static_cast<uint16_t>(message.source_port()),
+                   message.is_geneve() ? kGeneve : kVxlan,
+                   static_cast<WireOutcome>(message.outcome()),
+                   message.vni(),
+                   Tags(message.tags().begin(), message.tags().end()),
+                   SequenceSet(message.sequences()),
+                   {message.first_ns(), message.last_ns()}};
+    if (message.channel() >= channels.size() || track.source_host == kNoIndex ||
+        track.destination_host == kNoIndex) {
+      malformed_packet_count += track.sequences.count();
+    } else {
+      channels[message.channel()].tracks.push_back(std::move(track));
+    }
+  }
+  for (const records::DelayedRun& run : record.delayed_runs()) {
+    if (run.channel() < channels.size()) {
+      channels[run.channel()]
+          .delayed_runs[{find_host(run.destination_address()), run.first_sequence()}] = {
+          run.count(), run.time_ns()};
+    }
+  }
+  for (const records::PathHistory& path : record.paths()) {
+    auto& spans =
+        path_spans[{find_host(path.source_address()), find_host(path.destination_address())}];
+    for (const records::MtuSpan& span : path.spans()) {
+      spans.push_back({static_cast<uint16_t>(path.source_port()),
+                       path.is_geneve() ? kGeneve : kVxlan,
+                       span.mtu(),
+                       {span.first_ns(), span.last_ns()}});
+    }
+  }
+  tenant_packet_counts[kVxlan] += record.vxlan_packet_count();
+  tenant_packet_counts[kGeneve] += record.geneve_packet_count();
+  control_packet_count += record.control_packet_count();
+  malformed_packet_count += record.malformed_packet_count();
+}
+
+Interval Evidence::get_send_time(const Channel& channel, uint32_t sequence) const {
+  const Nanoseconds due_time = channel.get_due_time(sequence);
+  const size_t index = due_time / traffic::kLagInterval;
+  Nanoseconds lag = 0;
+  for (const Transmission& transmission : channels[channel.index].transmissions) {
+    if (index < transmission.max_lag_us->size() &&
+        (transmission.sent.contains(sequence) || transmission.skipped.contains(sequence))) {
+      lag = (*transmission.max_lag_us)[index] * kMicrosecond;
+    }
+  }
+  return {origin + due_time, origin + due_time + lag};
+}
+
+Interval Evidence::get_arrival_time(const Channel& channel, const Track& track,
+                                    uint32_t sequence) const {
+  if (!track.sequences.find_first(sequence + 1)) {
+    return {track.interval.end, track.interval.end};
+  }
+  const auto& runs = channels[channel.index].delayed_runs;
+  if (auto entry = runs.upper_bound({track.destination_host, sequence}); entry != runs.begin()) {
+    const auto& [key, run] = *--entry;
+    if (key.first == track.destination_host && sequence - key.second < run.count) {
+      return {run.time, run.time + kMillisecond};
+    }
+  }
+  const Interval send_time = get_send_time(channel, sequence);
+  const Nanoseconds start = std::max(send_time.start, track.interval.start);
+  // The fabric records the times of delayed frames only if it delivered them.
+  const Nanoseconds end = track.outcome == WireOutcome::kDelivered
+                              ? std::min(send_time.end + kMaxPromptAge, track.interval.end)
+                              : track.interval.end;
+  return {start, std::max(start, end)};
+}
+
+uint32_t Evidence::find_host(uint32_t address) const {
+  const auto entry = hosts_by_address_.find(address);
+  return entry == hosts_by_address_.end() ? kNoIndex : entry->second;
+}
+
+void shorten_outages(const Plan& plan, const Evidence& evidence, History& history) {
+  for (const Channel& channel : plan.channels) {
+    for (const Track& track : evidence.channels[channel.index].tracks) {
+      for (Outage& outage : history.hosts[track.source_host].outages) {
+        if (track.outcome != WireOutcome::kDelivered || outage.interval.start < evidence.origin) {
+          continue;
+        }
+        const Nanoseconds stopped_time = outage.interval.start + kStopTime;
+        if (const auto sequence = track.sequences.find_first(
+                channel.find_sequence_at(stopped_time - evidence.origin))) {
+          outage.interval.end = std::min(outage.interval.end,
+                                         evidence.get_arrival_time(channel, track, *sequence).end);
+        }
+      }
+    }
+  }
+}
+
+}  // namespace overlay::check

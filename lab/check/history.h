@@ -1,0 +1,158 @@
+// What the runner did to the fleet, and when. lab/check/README.md defines the records.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <optional>
+
+#include "lab/check/interval.h"
+#include "lab/traffic/plan.h"
+
+namespace overlay::check {
+
+using traffic::Json;
+using traffic::Plan;
+using traffic::Tags;
+
+enum Format : uint8_t { kVxlan, kGeneve };
+inline constexpr std::array<std::string_view, 2> kFormatNames = {"vxlan", "geneve"};
+
+enum Stage : uint8_t { kLegacy, kExpanded, kSwitched, kCommitted, kContracted };
+inline constexpr std::array<std::string_view, 5> kStageNames = {"legacy", "expanded", "switched",
+                                                                "committed", "contracted"};
+
+enum class Build : uint8_t { kBothFormats, kVxlanOnly, kGeneveOnly, kStock };
+inline constexpr std::array<std::string_view, 4> kBuildNames = {"overlayd", "overlayd-vxlan",
+                                                                "overlayd-geneve", "stock"};
+constexpr bool has_format(Build build, Format format) {
+  return build == Build::kBothFormats || (build == Build::kGeneveOnly) == (format == kGeneve);
+}
+
+/// By host index.
+using HostSet = std::vector<bool>;
+using HostList = absl::InlinedVector<uint32_t, 2>;
+
+struct Outage {
+  Interval interval;
+  std::string cause;
+};
+
+/// `value` may be in effect during `interval`. Neighbors overlap while a change is under way.
+template <typename Value>
+struct Period {
+  Interval interval;
+  Value value;
+};
+
+struct StageSample {
+  Nanoseconds time;
+  Stage assigned;
+  Stage confirmed;
+  std::optional<uint64_t> confirmed_epoch;
+};
+
+struct SavedStage {
+  Nanoseconds time;
+  Stage stage;
+  std::optional<uint64_t> epoch;
+};
+
+struct HostHistory {
+  std::vector<Outage> outages;
+  std::vector<Period<Build>> builds;
+  std::vector<Interval> upgrades;
+  std::vector<Interval> controller_faults;
+  std::vector<StageSample> samples;
+  std::vector<SavedStage> saved_stages;
+  /// The targets of the operator's commands.
+  std::vector<Period<Stage>> targets = {{{}, kLegacy}};
+  Nanoseconds eviction_time = kNever;
+};
+
+struct Presence {
+  /// Around the inventory change. It is in the distant past for a VM of the initial fleet.
+  Interval addition;
+  Nanoseconds removal_time = kNever;
+};
+
+struct VmHistory {
+  std::vector<Presence> presences;
+  std::vector<Period<uint32_t>> locations;
+  std::vector<Interval> moves;
+  std::vector<Period<Tags>> tags;
+  std::vector<Interval> stalls;
+};
+
+struct PairFault {
+  enum Type : uint8_t { kPartition, kPortFilter, kPacketLoss, kDuplication, kDelay };
+  static constexpr std::array<std::string_view, 5> kTypeNames = {
+      "partition", "port_filter", "packet_loss", "duplication", "delay"};
+
+  Type type;
+  Interval interval;
+  HostSet sources;
+  HostSet destinations;
+  Format format = kVxlan;
+  Nanoseconds delay = 0;
+
+  /// Leases and markers need both directions, so a fault in either one concerns the pair.
+  bool affects_pair(uint32_t first, uint32_t second) const {
+    return first != second &&
+           ((sources[first] && destinations[second]) || (sources[second] && destinations[first]));
+  }
+};
+
+struct StageCommand {
+  Nanoseconds time;
+  Stage stage;
+  HostSet hosts;
+  bool is_rollback = false;
+};
+
+struct StageRange {
+  Stage lowest;
+  Stage highest;
+};
+
+struct History {
+  std::vector<HostHistory> hosts;
+  std::vector<VmHistory> vms;
+  std::vector<PairFault> pair_faults;
+  std::vector<Interval> mtu_changes;
+  std::vector<Interval> store_restores;
+  std::vector<StageCommand> stage_commands;
+
+  /// The hosts that may run the VM or relay its frames during `interval`.
+  HostList find_hosts(uint32_t vm, const Interval& interval) const;
+  /// An outage that overlaps `interval`, or null.
+  const Outage* find_outage(uint32_t host, const Interval& interval) const;
+  const PairFault* find_pair_fault(PairFault::Type type, uint32_t first, uint32_t second,
+                                   const Interval& interval) const;
+  /// True if either host was down, or the pair had any fault, during `interval`.
+  bool has_fault(uint32_t first, uint32_t second, const Interval& interval) const;
+  /// How long before a fault a frame sent in `interval` may have been sent and still be affected.
+  Nanoseconds get_in_flight_time(uint32_t first, uint32_t second, const Interval& interval) const;
+  /// When an inventory change that ended at `time` must be in effect on `host`.
+  Nanoseconds get_settle_time(uint32_t host, Nanoseconds time) const;
+  StageRange get_stage_range(uint32_t host, const Interval& interval) const;
+  /// The tag lists that one of `observers` may hold for `vm` during `interval`.
+  absl::InlinedVector<const Tags*, 2> find_tags(uint32_t vm, const HostList& observers,
+                                                const Interval& interval) const;
+
+  /// True if `predicate` holds for a build that the host may run during `interval`.
+  template <typename Predicate>
+  bool may_run(uint32_t host, const Interval& interval, Predicate predicate) const {
+    return std::ranges::any_of(hosts[host].builds, [&](const Period<Build>& period) {
+      return period.interval.overlaps(interval) && predicate(period.value);
+    });
+  }
+  bool may_have_format(uint32_t host, Format format, const Interval& interval) const {
+    return may_run(host, interval, [&](Build build) { return has_format(build, format); });
+  }
+};
+
+/// `text` holds one JSON record per line. Throws common::InputError with the line number.
+History parse_history(const Plan& plan, std::string_view text);
+
+}  // namespace overlay::check

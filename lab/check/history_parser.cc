@@ -1,0 +1,231 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
+#include "lab/check/history.h"
+#include "lab/check/tolerances.h"
+
+namespace overlay::check {
+namespace {
+
+using traffic::find_choice;
+
+constexpr std::array<std::string_view, 4> kOutageCauses = {"kill", "power_loss", "stop", "pause"};
+
+/// Ends the last period when `change` ends, and starts the next one when `change` starts.
+template <typename Value>
+void add_period(std::vector<Period<Value>>& periods, const Interval& change, Value value) {
+  if (!periods.empty()) {
+    periods.back().interval.end = change.end;
+  }
+  periods.push_back({{change.start, kNever}, std::move(value)});
+}
+
+/// Applies records in the order of their times.
+class HistoryBuilder {
+ public:
+  explicit HistoryBuilder(const Plan& plan) : plan_(plan) {
+    history_.hosts.resize(plan.hosts.size());
+    for (const traffic::Vm& vm : plan.vms) {
+      VmHistory& history = history_.vms.emplace_back();
+      history.locations = {{{}, vm.host}};
+      history.tags = {{{}, vm.tags}};
+      if (vm.is_present) {
+        history.presences = {{{-kNever, -kNever}}};
+      }
+    }
+  }
+
+  void add_record(const Json& record) {
+    traffic::reject_unknown_keys(
+        record, "a record",
+        {"type", "time_ns", "end_ns", "note", "host", "hosts", "sources", "destinations", "vm",
+         "build", "cause", "format", "delay_ms", "tags", "stage", "assigned", "confirmed", "epoch",
+         "confirmed_epoch"});
+    const std::string type = record.at("type");
+    const Interval interval = {record.at("time_ns"),
+                               find_number<Nanoseconds>(record, "end_ns").value_or(kNever)};
+    if (std::ranges::find(PairFault::kTypeNames, type) != PairFault::kTypeNames.end()) {
+      add_pair_fault(type, record, interval);
+    } else if (type == "mtu_change") {
+      history_.mtu_changes.push_back(interval);
+    } else if (type == "store_restored") {
+      history_.store_restores.push_back(interval);
+    } else if (type == "stage_command") {
+      add_stage_command(record, interval.start);
+    } else if (type == "upgrade" || type == "controller_fault") {
+      const HostSet hosts = read_hosts(record, "hosts");
+      for (uint32_t index = 0; index < hosts.size(); ++index) {
+        HostHistory& host = history_.hosts[index];
+        if (hosts[index]) {
+          (type == "upgrade" ? host.upgrades : host.controller_faults).push_back(interval);
+        }
+      }
+    } else if (type != "note" && !add_vm_record(type, record, interval) &&
+               !add_host_record(type, record, interval.start)) {
+      throw common::InputError(fmt::format("'{}' is not a record type", type));
+    }
+  }
+
+  History take_history() {
+    for (uint32_t host = 0; host < history_.hosts.size(); ++host) {
+      if (history_.hosts[host].builds.empty() && history_.hosts[host].outages.empty()) {
+        throw common::InputError(
+            fmt::format("host '{}' has no host_live record", plan_.hosts[host].name));
+      }
+    }
+    return std::move(history_);
+  }
+
+ private:
+  template <typename Number>
+  static std::optional<Number> find_number(const Json& record, const char* key) {
+    return record.contains(key) && !record[key].is_null() ? std::optional(record[key].get<Number>())
+                                                          : std::nullopt;
+  }
+
+  template <typename Choice, typename Names>
+  static Choice read_choice(const Json& record, const char* key, const Names& names) {
+    return static_cast<Choice>(find_choice(names, record.at(key).get<std::string>(), key));
+  }
+
+  static Stage read_stage(const Json& record, const char* key) {
+    return read_choice<Stage>(record, key, kStageNames);
+  }
+
+  HostSet read_hosts(const Json& record, const char* key) const {
+    HostSet hosts(plan_.hosts.size(), !record.contains(key));
+    for (const Json& name : record.value(key, Json::array())) {
+      hosts[plan_.host_names.get_index(name)] = true;
+    }
+    return hosts;
+  }
+
+  void add_pair_fault(const std::string& type, const Json& record, const Interval& interval) {
+    PairFault fault = {
+        static_cast<PairFault::Type>(find_choice(PairFault::kTypeNames, type, "type")), interval,
+        read_hosts(record, "sources"), read_hosts(record, "destinations")};
+    if (fault.type == PairFault::kPortFilter) {
+      fault.format = read_choice<Format>(record, "format", kFormatNames);
+    } else if (fault.type == PairFault::kDelay) {
+      fault.delay = static_cast<Nanoseconds>(record.at("delay_ms").get<double>() * kMillisecond);
+    }
+    history_.pair_faults.push_back(std::move(fault));
+  }
+
+  void add_stage_command(const Json& record, Nanoseconds time) {
+    StageCommand command = {time, read_stage(record, "stage"), read_hosts(record, "hosts")};
+    for (uint32_t host = 0; host < command.hosts.size(); ++host) {
+      if (auto& targets = history_.hosts[host].targets; command.hosts[host]) {
+        command.is_rollback |= command.stage < targets.back().value;
+        add_period(targets, {time, time}, command.stage);
+      }
+    }
+    history_.stage_commands.push_back(std::move(command));
+  }
+
+  bool add_vm_record(const std::string& type, const Json& record, const Interval& interval) {
+    const auto get_vm = [&]() -> VmHistory& {
+      return history_.vms[plan_.vm_names.get_index(record.at("vm"))];
+    };
+    if (type == "guest_stall") {
+      get_vm().stalls.push_back(interval);
+    } else if (type == "vm_added") {
+      get_vm().presences.push_back({interval});
+    } else if (type == "vm_removed") {
+      if (get_vm().presences.empty()) {
+        throw common::InputError(fmt::format("VM {} was never present", record["vm"].dump()));
+      }
+      get_vm().presences.back().removal_time = interval.start;
+    } else if (type == "vm_moved") {
+      // The old host relays frames until the last sender has retargeted.
+      add_period(get_vm().locations, interval.widen(0, kStageEffectTime),
+                 plan_.host_names.get_index(record.at("host")));
+      get_vm().moves.push_back(interval);
+    } else if (type == "tags_changed") {
+      add_period(get_vm().tags, interval, record.at("tags").get<Tags>());
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  bool add_host_record(const std::string& type, const Json& record, Nanoseconds time) {
+    const auto get_host = [&]() -> HostHistory& {
+      return history_.hosts[plan_.host_names.get_index(record.at("host"))];
+    };
+    if (type == "host_live") {
+      add_live_record(get_host(), read_choice<Build>(record, "build", kBuildNames), time);
+    } else if (type == "host_down") {
+      std::vector<Outage>& outages = get_host().outages;
+      if (!outages.empty()) {
+        outages.back().interval.end = std::min(outages.back().interval.end, time);
+      }
+      outages.push_back(
+          {{time, kNever},
+           std::string(kOutageCauses[read_choice<size_t>(record, "cause", kOutageCauses)])});
+    } else if (type == "stage_sample") {
+      get_host().samples.push_back({time, read_stage(record, "assigned"),
+                                    read_stage(record, "confirmed"),
+                                    find_number<uint64_t>(record, "confirmed_epoch")});
+    } else if (type == "saved_stage") {
+      get_host().saved_stages.push_back(
+          {time, read_stage(record, "stage"), find_number<uint64_t>(record, "epoch")});
+    } else if (type == "host_evicted") {
+      get_host().eviction_time = time;
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  static void add_live_record(HostHistory& host, Build build, Nanoseconds time) {
+    // The new build took over at some time during the outage or the upgrade.
+    Interval change = {time, time};
+    if (!host.outages.empty() && host.outages.back().interval.end == kNever) {
+      host.outages.back().interval.end = time;
+      change = {host.outages.back().interval.start, host.outages.back().interval.start};
+    } else if (host.builds.empty()) {
+      host.outages.push_back({{-kNever, time}, "start"});
+      change.start = -kNever;
+    } else if (!host.upgrades.empty()) {
+      change.start = host.upgrades.back().start;
+    }
+    add_period(host.builds, change, build);
+  }
+
+  const Plan& plan_;
+  History history_;
+};
+
+}  // namespace
+
+History parse_history(const Plan& plan, std::string_view text) {
+  struct Line {
+    Nanoseconds time;
+    size_t number;
+    Json record;
+  };
+  size_t line_number = 0;
+  HistoryBuilder builder(plan);
+  try {
+    std::vector<Line> lines;
+    for (const absl::string_view line :
+         absl::StrSplit(absl::string_view(text.data(), text.size()), '\n')) {
+      ++line_number;
+      if (!absl::StripAsciiWhitespace(line).empty()) {
+        Json record = Json::parse(line);
+        lines.push_back({record.at("time_ns"), line_number, std::move(record)});
+      }
+    }
+    std::ranges::stable_sort(lines, {}, &Line::time);
+    for (const Line& line : lines) {
+      line_number = line.number;
+      builder.add_record(line.record);
+    }
+  } catch (const std::exception& error) {
+    throw common::InputError(fmt::format("history line {}: {}", line_number, error.what()));
+  }
+  return builder.take_history();
+}
+
+}  // namespace overlay::check

@@ -1,0 +1,375 @@
+#include "lab/check/metrics.h"
+
+#include "lab/check/tolerances.h"
+#include "lab/traffic/record_file.h"
+
+namespace overlay::check {
+namespace {
+
+constexpr Nanoseconds kSwitchWindow = 50 * kMillisecond;
+/// The steady latency is taken this close to an event, so clock drift does not matter.
+constexpr Nanoseconds kSteadyWindow = 2 * kSecond;
+/// The same statistic this long before each switch shows the noise of the machine.
+constexpr Nanoseconds kControlOffset = 500 * kMillisecond;
+constexpr uint32_t kSteadySampleCount = 200;
+constexpr uint32_t kMinSteadySampleCount = 5;
+/// Slower channels would measure their own frame interval instead of the time to reachability.
+constexpr double kMinReachabilityFps = 50;
+
+using HostPair = std::pair<uint32_t, uint32_t>;
+
+class Distribution {
+ public:
+  void add_sample(Nanoseconds value) { samples_.push_back(value); }
+
+  Json summarize(Nanoseconds unit) {
+    const auto get_quantile = [&](double quantile) {
+      if (samples_.empty()) {
+        return 0.0;
+      }
+      const auto rank = static_cast<size_t>(std::ceil(quantile * samples_.size())) - 1;
+      std::ranges::nth_element(samples_, samples_.begin() + rank);
+      return static_cast<double>(samples_[rank] / kMicrosecond * kMicrosecond) / unit;
+    };
+    return {{"p50", get_quantile(0.5)},
+            {"p99", get_quantile(0.99)},
+            {"p999", get_quantile(0.999)},
+            {"max", get_quantile(1)},
+            {"samples", samples_.size()}};
+  }
+
+ private:
+  std::vector<Nanoseconds> samples_;
+};
+
+/// The latencies of one channel.
+class LatencySeries {
+ public:
+  LatencySeries(const Run& run, const Channel& channel)
+      : run_(run), channel_(channel), codes_(run.evidence.channels[channel.index].latency_codes) {
+    for (const Track& track : run.evidence.channels[channel.index].tracks) {
+      if (track.format == kGeneve && !codes_.empty()) {
+        geneve_frames_.insert_all(track.sequences);
+      }
+    }
+  }
+
+  /// Adds, for each frame that was due in `interval`, its latency less that of its path.
+  void add_extra_delays(const Interval& interval, Distribution& distribution) const {
+    std::array<std::optional<Nanoseconds>, 2> steady_latencies;
+    for (uint32_t sequence = find_sequence(interval.start), end = find_sequence(interval.end);
+         sequence < end; ++sequence) {
+      if (codes_[sequence] == 0) {
+        continue;
+      }
+      const bool is_geneve = geneve_frames_.contains(sequence);
+      std::optional<Nanoseconds>& steady = steady_latencies[is_geneve];
+      if (!steady) {
+        steady = find_median(interval.widen(kSteadyWindow, kSteadyWindow), is_geneve);
+      }
+      if (!steady) {
+        steady = find_median(Interval(), is_geneve);
+      }
+      if (steady) {
+        distribution.add_sample(
+            std::max<Nanoseconds>(traffic::decode_latency(codes_[sequence]) - *steady, 0));
+      }
+    }
+  }
+
+  /// When the first delivered frame that was due from `time` on arrived.
+  std::optional<Nanoseconds> find_first_arrival(Nanoseconds time) const {
+    for (uint32_t sequence = find_sequence(time); sequence < codes_.size(); ++sequence) {
+      if (codes_[sequence] != 0) {
+        return run_.evidence.get_due_time(channel_, sequence) +
+               traffic::decode_latency(codes_[sequence]);
+      }
+    }
+    return std::nullopt;
+  }
+
+  std::optional<Nanoseconds> find_median(const Interval& interval, bool is_geneve) const {
+    const uint32_t first = find_sequence(interval.start);
+    const uint32_t end = find_sequence(interval.end);
+    std::vector<uint16_t> codes;
+    for (uint32_t sequence = first; sequence < end;
+         sequence += (end - first) / kSteadySampleCount + 1) {
+      if (codes_[sequence] != 0 && geneve_frames_.contains(sequence) == is_geneve) {
+        codes.push_back(codes_[sequence]);
+      }
+    }
+    if (codes.size() < kMinSteadySampleCount) {
+      return std::nullopt;
+    }
+    std::ranges::nth_element(codes, codes.begin() + codes.size() / 2);
+    return traffic::decode_latency(codes[codes.size() / 2]);
+  }
+
+ private:
+  uint32_t find_sequence(Nanoseconds time) const {
+    return std::min<size_t>(channel_.find_sequence_at(time - run_.evidence.origin), codes_.size());
+  }
+
+  const Run& run_;
+  const Channel& channel_;
+  const std::vector<uint16_t>& codes_;
+  SequenceSet geneve_frames_;
+};
+
+/// A lane changed format between two frames.
+struct Transition {
+  HostPair hosts;
+  uint16_t source_port;
+  Format new_format;
+  /// From the last frame in the old format to the first in the new one.
+  Interval interval;
+};
+
+/// Returns the format changes of all lanes, except those around a fault of their pair.
+std::vector<Transition> find_transitions(const Run& run) {
+  struct FormatRun {
+    HostPair hosts;
+    uint32_t first;
+    uint32_t end;
+    const Track* track;
+  };
+  std::vector<Transition> transitions;
+  for (const Channel& channel : run.plan.channels) {
+    std::vector<FormatRun> runs;
+    for (const Track& track : run.evidence.channels[channel.index].tracks) {
+      track.sequences.visit_runs([&](uint32_t first, uint32_t end) {
+        runs.push_back({{track.source_host, track.destination_host}, first, end, &track});
+      });
+    }
+    std::ranges::sort(runs, {},
+                      [](const FormatRun& run) { return std::pair(run.hosts, run.first); });
+    for (size_t index = 1; index < runs.size(); ++index) {
+      const FormatRun& previous = runs[index - 1];
+      const FormatRun& next = runs[index];
+      if (previous.hosts == next.hosts && previous.track->format != next.track->format) {
+        transitions.push_back({next.hosts,
+                               next.track->source_port,
+                               next.track->format,
+                               {run.evidence.get_due_time(channel, previous.end - 1),
+                                run.evidence.get_due_time(channel, next.first)}});
+      }
+    }
+  }
+  // The channels of one lane see one switch at different times. The earliest one has its time.
+  const auto get_lane = [](const Transition& transition) {
+    return std::tuple(transition.hosts, transition.source_port, transition.new_format);
+  };
+  std::ranges::sort(transitions, {}, [&](const Transition& transition) {
+    return std::pair(get_lane(transition), transition.interval.end);
+  });
+  std::vector<Transition> merged;
+  for (const Transition& transition : transitions) {
+    if (!merged.empty() && get_lane(merged.back()) == get_lane(transition) &&
+        transition.interval.overlaps(merged.back().interval)) {
+      merged.back().interval.start =
+          std::max(merged.back().interval.start, transition.interval.start);
+    } else {
+      merged.push_back(transition);
+    }
+  }
+  std::erase_if(merged, [&](const Transition& transition) {
+    return run.history.has_fault(transition.hosts.first, transition.hosts.second,
+                                 transition.interval.widen(kReconnectTime, kInFlightTime));
+  });
+  return merged;
+}
+
+std::vector<Interval> merge_intervals(std::vector<Interval> intervals) {
+  std::ranges::sort(intervals, {}, &Interval::start);
+  std::vector<Interval> merged;
+  for (const Interval& interval : intervals) {
+    if (!merged.empty() && merged.back().overlaps(interval)) {
+      merged.back().end = std::max(merged.back().end, interval.end);
+    } else {
+      merged.push_back(interval);
+    }
+  }
+  return merged;
+}
+
+/// Milliseconds from the command until a status showed all its hosts at the stage, or null.
+Json measure_confirmation(const Run& run, const StageCommand& command, Nanoseconds end) {
+  Nanoseconds latest = command.time;
+  for (uint32_t host = 0; host < command.hosts.size(); ++host) {
+    const HostHistory& history = run.history.hosts[host];
+    if (!command.hosts[host] || history.eviction_time < end) {
+      continue;
+    }
+    std::optional<Nanoseconds> time;
+    for (const StageSample& sample : history.samples) {
+      if (sample.time <= command.time || (!time && sample.time < end)) {
+        time = sample.confirmed == command.stage ? std::optional(sample.time) : std::nullopt;
+      }
+    }
+    if (!time) {
+      return nullptr;
+    }
+    latest = std::max(latest, *time);
+  }
+  return static_cast<double>(latest - command.time) / kMillisecond;
+}
+
+/// Milliseconds from the command until its hosts sent their last frame in the old format, or null.
+Json measure_wire_change(const std::vector<Transition>& transitions, const StageCommand& command,
+                         Nanoseconds end) {
+  std::optional<Nanoseconds> latest;
+  for (const Transition& transition : transitions) {
+    if (command.hosts[transition.hosts.first] &&
+        (transition.new_format == kGeneve) == (command.stage >= kSwitched) &&
+        transition.interval.end >= command.time && transition.interval.end < end) {
+      latest = std::max(latest.value_or(command.time), transition.interval.start);
+    }
+  }
+  return latest ? Json(static_cast<double>(*latest - command.time) / kMillisecond) : Json();
+}
+
+void add_stage_changes(const Run& run, const std::vector<Transition>& transitions, Json& report) {
+  const std::vector<StageCommand>& commands = run.history.stage_commands;
+  report["stage_changes"] = Json::array();
+  for (size_t index = 0; index < commands.size(); ++index) {
+    const StageCommand& command = commands[index];
+    const Nanoseconds end = index + 1 < commands.size() ? commands[index + 1].time : kNever;
+    const Json confirmed_ms = measure_confirmation(run, command, end);
+    const Json wire_ms = measure_wire_change(transitions, command, end);
+    report["stage_changes"].push_back(
+        {{"at_s", static_cast<double>(command.time - run.evidence.origin) / kSecond},
+         {"stage", kStageNames[command.stage]},
+         {"is_rollback", command.is_rollback},
+         {"confirmed_ms", confirmed_ms},
+         {"wire_ms", wire_ms}});
+    if (const Json& rollback_ms = wire_ms.is_null() ? confirmed_ms : wire_ms;
+        command.is_rollback && !rollback_ms.is_null()) {
+      report["rollback_ms"] = std::max(report.value("rollback_ms", 0.0), rollback_ms.get<double>());
+    }
+  }
+}
+
+/// Collects the delay distributions, one channel at a time.
+class DelayMeter {
+ public:
+  DelayMeter(const Run& run, const std::vector<Transition>& transitions) : run_(run) {
+    for (const Transition& transition : transitions) {
+      const Nanoseconds time = transition.interval.end;
+      switch_windows_[transition.hosts].push_back({time - kSwitchWindow, time + kSwitchWindow});
+    }
+    for (auto& [hosts, windows] : switch_windows_) {
+      windows = merge_intervals(std::move(windows));
+    }
+  }
+
+  void add_channel(const Channel& channel) {
+    const LatencySeries series(run_, channel);
+    for (const auto& [source_period, source] : run_.history.vms[channel.source_vm].locations) {
+      for (const auto& [period, destination] : run_.history.vms[channel.destination_vm].locations) {
+        add_host_pair(
+            series, {source, destination},
+            {std::max(source_period.start, period.start), std::min(source_period.end, period.end)});
+      }
+    }
+    for (const uint32_t vm : {channel.source_vm, channel.destination_vm}) {
+      if (channel.get_fps() >= kMinReachabilityFps) {
+        add_reachability(series, channel, run_.history.vms[vm]);
+      }
+    }
+    for (const bool is_geneve : {false, true}) {
+      if (const auto median = series.find_median(Interval(), is_geneve)) {
+        median_latencies_.add_sample(*median);
+      }
+    }
+  }
+
+  void add_to_report(Json& report) {
+    report["switch_extra_delay_us"] = switch_delays_.summarize(kMicrosecond);
+    report["steady_extra_delay_us"] = control_delays_.summarize(kMicrosecond);
+    report["channel_median_latency_us"] = median_latencies_.summarize(kMicrosecond);
+    const auto add_if_measured = [&](const char* key, Distribution& distribution,
+                                     Nanoseconds unit) {
+      if (const Json summary = distribution.summarize(unit); summary["samples"] != 0) {
+        report[key] = summary;
+      }
+    };
+    add_if_measured("upgrade_gap_us", upgrade_delays_, kMicrosecond);
+    add_if_measured("new_vm_reachable_ms", new_vm_times_, kMillisecond);
+    add_if_measured("moved_vm_reachable_ms", moved_vm_times_, kMillisecond);
+  }
+
+ private:
+  void add_host_pair(const LatencySeries& series, const HostPair& hosts, const Interval& period) {
+    const auto is_measurable = [&](const Interval& window) {
+      return period.contains(window) &&
+             !run_.history.has_fault(hosts.first, hosts.second,
+                                     window.widen(kReconnectTime, kInFlightTime));
+    };
+    if (const auto entry = switch_windows_.find(hosts); entry != switch_windows_.end()) {
+      for (const Interval& window : entry->second) {
+        const Interval control = {window.start - kControlOffset - 2 * kSwitchWindow,
+                                  window.start - kControlOffset};
+        if (period.contains(window)) {
+          series.add_extra_delays(window, switch_delays_);
+        }
+        if (is_measurable(control)) {
+          series.add_extra_delays(control, control_delays_);
+        }
+      }
+    }
+    std::vector<Interval> upgrades = run_.history.hosts[hosts.first].upgrades;
+    std::ranges::copy(run_.history.hosts[hosts.second].upgrades, std::back_inserter(upgrades));
+    for (const Interval& upgrade : merge_intervals(std::move(upgrades))) {
+      if (is_measurable(upgrade)) {
+        series.add_extra_delays(upgrade.widen(0, kSwitchWindow), upgrade_delays_);
+      }
+    }
+  }
+
+  void add_reachability(const LatencySeries& series, const Channel& channel, const VmHistory& vm) {
+    const auto add_sample = [&](Nanoseconds time, Distribution& distribution) {
+      // A channel that was not being sent at that time says nothing.
+      const auto sent = run_.evidence.channels[channel.index].sent.find_first(
+          channel.find_sequence_at(time - run_.evidence.origin));
+      const auto arrival = series.find_first_arrival(time);
+      if (sent && arrival && run_.evidence.get_due_time(channel, *sent) < time + kSettleTime) {
+        distribution.add_sample(*arrival - time);
+      }
+    };
+    for (const Presence& presence : vm.presences) {
+      if (presence.addition.start > run_.evidence.origin) {
+        add_sample(presence.addition.start, new_vm_times_);
+      }
+    }
+    for (const Interval& move : vm.moves) {
+      add_sample(move.end, moved_vm_times_);
+    }
+  }
+
+  const Run& run_;
+  absl::flat_hash_map<HostPair, std::vector<Interval>> switch_windows_;
+  Distribution switch_delays_;
+  Distribution control_delays_;
+  Distribution upgrade_delays_;
+  Distribution median_latencies_;
+  Distribution new_vm_times_;
+  Distribution moved_vm_times_;
+};
+
+}  // namespace
+
+Json measure_timing(const Run& run) {
+  const std::vector<Transition> transitions = find_transitions(run);
+  Json report = {{"lane_switches", transitions.size()}};
+  add_stage_changes(run, transitions, report);
+  DelayMeter meter(run, transitions);
+  for (const Channel& channel : run.plan.channels) {
+    if (channel.is_latency_sampled) {
+      meter.add_channel(channel);
+    }
+  }
+  meter.add_to_report(report);
+  return report;
+}
+
+}  // namespace overlay::check

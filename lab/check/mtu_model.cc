@@ -1,0 +1,161 @@
+#include "lab/check/mtu_model.h"
+
+#include "lab/check/tolerances.h"
+
+namespace overlay::check {
+namespace {
+
+/// Frames that are further apart say nothing about the format between them.
+constexpr Nanoseconds kMaxNeighborDistance = kSecond;
+
+bool is_same_path(const PathSpan& first, const PathSpan& second) {
+  return first.source_port == second.source_port && first.format == second.format;
+}
+
+template <typename List>
+void add_unique(List& list, uint32_t value) {
+  if (std::ranges::find(list, value) == list.end()) {
+    list.push_back(value);
+  }
+}
+
+}  // namespace
+
+MtuModel::MtuModel(const Run& run) : run_(run), spans_(run.evidence.path_spans) {
+  for (auto& [hosts, spans] : spans_) {
+    extend_spans(spans);
+  }
+}
+
+void MtuModel::extend_spans(std::vector<PathSpan>& spans) const {
+  std::ranges::sort(spans, {}, [](const PathSpan& span) {
+    return std::tuple(span.source_port, span.format, span.interval.start);
+  });
+  std::vector<PathSpan> extended;
+  for (PathSpan span : spans) {
+    if (extended.empty() || !is_same_path(extended.back(), span)) {
+      // Until a recorded change, the path may have had the nominal MTU.
+      const bool follows_change = std::ranges::any_of(
+          run_.history.mtu_changes,
+          [&](const Interval& change) { return change.start <= span.interval.start; });
+      extended.push_back({span.source_port,
+                          span.format,
+                          follows_change ? run_.plan.underlay_mtu : span.mtu,
+                          {-kNever, -kNever}});
+    }
+    PathSpan& previous = extended.back();
+    if (previous.mtu == span.mtu) {
+      previous.interval.end = std::max(previous.interval.end, span.interval.end);
+      continue;
+    }
+    // The MTU changed between the two packets, and during a recorded change if there is one.
+    const Interval gap = {std::min(previous.interval.end, span.interval.start),
+                          span.interval.start};
+    Interval change = {kNever, -kNever};
+    for (const Interval& recorded : run_.history.mtu_changes) {
+      if (recorded.widen(0, kInFlightTime).overlaps(gap)) {
+        change = {std::min(change.start, recorded.start), std::max(change.end, recorded.end)};
+      }
+    }
+    change = change.start == kNever ? gap : change;
+    previous.interval.end = std::max(previous.interval.end, std::min(change.end, gap.end));
+    span.interval.start = std::min(change.start, gap.end);
+    extended.push_back(span);
+  }
+  for (size_t index = 0; index < extended.size(); ++index) {
+    if (index + 1 == extended.size() || !is_same_path(extended[index], extended[index + 1])) {
+      extended[index].interval.end = kNever;
+    }
+  }
+  spans = std::move(extended);
+}
+
+MtuModel::Limits MtuModel::find_limits(const Channel& channel, uint32_t sequence, uint32_t receiver,
+                                       const Interval& interval) const {
+  const History& history = run_.history;
+  const bool omits_tags =
+      run_.plan.networks[run_.plan.vms[channel.source_vm].network].omits_tags_to_fit;
+  Limits limits;
+  for (const uint32_t source : history.find_hosts(channel.source_vm, interval)) {
+    for (const uint32_t destination : history.find_hosts(receiver, interval)) {
+      const auto formats = find_formats(channel, sequence, source, destination, interval);
+      for (const Format format : {kVxlan, kGeneve}) {
+        if (source == destination || !formats[format]) {
+          continue;
+        }
+        for (const uint32_t mtu : find_path_mtus(channel, source, destination, format, interval)) {
+          for (const Tags* tags : history.find_tags(channel.source_vm, {source}, interval)) {
+            add_unique(limits, mtu - get_tunnel_overhead(format, omits_tags ? 0 : tags->size()));
+          }
+        }
+      }
+    }
+  }
+  return limits;
+}
+
+MtuModel::Limits MtuModel::find_path_mtus(const Channel& channel, uint32_t source_host,
+                                          uint32_t destination_host, Format format,
+                                          const Interval& interval) const {
+  const uint32_t device_mtu = std::min(run_.plan.hosts[source_host].underlay_mtu,
+                                       run_.plan.hosts[destination_host].underlay_mtu);
+  const auto entry = spans_.find(std::pair(source_host, destination_host));
+  if (entry == spans_.end()) {
+    return {device_mtu};
+  }
+  // A channel that never crossed the fabric could be on any lane.
+  Limits ports;
+  for (const Track& track : run_.evidence.channels[channel.index].tracks) {
+    if (track.source_host == source_host && track.destination_host == destination_host) {
+      add_unique(ports, track.source_port);
+    }
+  }
+  Limits mtus;
+  Limits reduced_ports;
+  for (const PathSpan& span : entry->second) {
+    if (span.format == format && span.interval.overlaps(interval) &&
+        (ports.empty() || std::ranges::find(ports, span.source_port) != ports.end())) {
+      add_unique(mtus, std::min(span.mtu, device_mtu));
+      add_unique(reduced_ports, span.source_port);
+    }
+  }
+  if (ports.empty() || reduced_ports.size() < ports.size()) {
+    add_unique(mtus, device_mtu);
+  }
+  return mtus;
+}
+
+std::array<bool, 2> MtuModel::find_formats(const Channel& channel, uint32_t sequence,
+                                           uint32_t source_host, uint32_t destination_host,
+                                           const Interval& interval) const {
+  const Nanoseconds due_time = channel.get_due_time(sequence);
+  std::array<bool, 2> formats = {};
+  bool has_earlier_neighbor = false;
+  bool has_later_neighbor = false;
+  for (const Track& track : run_.evidence.channels[channel.index].tracks) {
+    if (track.source_host != source_host || track.destination_host != destination_host) {
+      continue;
+    }
+    const auto is_neighbor = [&](const std::optional<uint32_t>& other) {
+      return other && std::abs(channel.get_due_time(*other) - due_time) <= kMaxNeighborDistance;
+    };
+    const bool is_earlier = is_neighbor(track.sequences.find_last_below(sequence));
+    const bool is_later = is_neighbor(track.sequences.find_first(sequence));
+    has_earlier_neighbor |= is_earlier;
+    has_later_neighbor |= is_later;
+    formats[track.format] |= is_earlier || is_later;
+  }
+  const History& history = run_.history;
+  const StageRange stages = history.get_stage_range(source_host, interval);
+  if (has_earlier_neighbor && has_later_neighbor && stages.lowest == stages.highest) {
+    return formats;
+  }
+  for (const Format format : {kVxlan, kGeneve}) {
+    formats[format] |= (format == kVxlan || stages.highest >= kSwitched) &&
+                       history.may_have_format(source_host, format, interval) &&
+                       history.may_have_format(destination_host, format, interval);
+  }
+  return formats;
+}
+
+}  // namespace overlay::check

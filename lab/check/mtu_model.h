@@ -1,0 +1,43 @@
+// How large a frame could be, from the MTUs that packets met in the fabric.
+#pragma once
+
+#include "lab/check/evidence.h"
+
+namespace overlay::check {
+
+class MtuModel {
+ public:
+  /// Sizes of the largest inner IP packet.
+  using Limits = absl::InlinedVector<uint32_t, 8>;
+
+  explicit MtuModel(const Run& run);
+
+  /// Every limit that may have applied to the frame on its way to `receiver` during `interval`. It
+  /// has several while the format, the tags or the path's MTU change, and none within one host.
+  Limits find_limits(const Channel& channel, uint32_t sequence, uint32_t receiver,
+                     const Interval& interval) const;
+  /// Every MTU that the channel's path in `format` may have had during `interval`.
+  Limits find_path_mtus(const Channel& channel, uint32_t source_host, uint32_t destination_host,
+                        Format format, const Interval& interval) const;
+
+ private:
+  std::array<bool, 2> find_formats(const Channel& channel, uint32_t sequence, uint32_t source_host,
+                                   uint32_t destination_host, const Interval& interval) const;
+  void extend_spans(std::vector<PathSpan>& spans) const;
+
+  const Run& run_;
+  /// As Evidence::path_spans, but each interval is all the time that the MTU may have applied.
+  absl::flat_hash_map<std::pair<uint32_t, uint32_t>, std::vector<PathSpan>> spans_;
+};
+
+/// The bytes that the tunnel adds to an inner IP packet.
+constexpr uint32_t get_tunnel_overhead(Format format, size_t tag_count) {
+  constexpr uint32_t kBaseOverhead = 20 + 8 + 8 + 14;
+  return kBaseOverhead + (format == kGeneve && tag_count > 0 ? 4 + 4 * tag_count : 0);
+}
+
+inline uint32_t get_ip_size(const Channel& channel, uint32_t sequence) {
+  return channel.get_shape(sequence).size - wire::kEthernetHeaderSize;
+}
+
+}  // namespace overlay::check

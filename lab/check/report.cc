@@ -1,0 +1,202 @@
+#include "lab/check/report.h"
+
+#include "lab/check/checkers.h"
+#include "lab/check/metrics.h"
+#include "lab/check/tolerances.h"
+
+namespace overlay::check {
+namespace {
+
+constexpr int kReportVersion = 1;
+constexpr std::array<std::string_view, 6> kPromiseNames = {"format", "isolation", "order",
+                                                           "stage",  "size",      "no outage"};
+constexpr size_t kMaxPrintedDetailCount = 6;
+
+std::vector<std::string> find_void_reasons(const Run& run, const Accounting& accounting) {
+  const Evidence& evidence = run.evidence;
+  std::vector<std::string> reasons;
+  const auto add_if_any = [&](uint64_t count, std::string_view description) {
+    if (count > 0) {
+      reasons.push_back(fmt::format("{} {}", count, description));
+    }
+  };
+  add_if_any(evidence.fabric_overflow_count, "packets overflowed the fabric");
+  add_if_any(evidence.guest_overflow_count, "frames overflowed the guests' own sockets");
+  add_if_any(evidence.lost_event_count, "too-big events were not read in time");
+  add_if_any(evidence.unconnected_vms.size(), "guests never connected to their hosts");
+  add_if_any(std::ranges::count_if(run.plan.channels,
+                                   [&](const Channel& channel) {
+                                     return !run.history.vms[channel.source_vm].presences.empty() &&
+                                            evidence.channels[channel.index].transmissions.empty();
+                                   }),
+             "channels are in no generator's result");
+  const uint64_t offered_count = accounting.sent_count + accounting.shortfall_count;
+  if (accounting.shortfall_count > kMaxShortfall * offered_count) {
+    reasons.push_back(fmt::format(
+        "{} of {} frames were not sent, because a ring was full or a generator was late (by up to "
+        "{} ms)",
+        accounting.shortfall_count, offered_count, evidence.max_generator_lag / kMillisecond));
+  }
+  if (accounting.delivered_count == 0) {
+    reasons.emplace_back("no frame was delivered");
+  }
+  return reasons;
+}
+
+/// The lowest stage that a host of the fleet last confirmed.
+Stage get_final_stage(const History& history) {
+  Stage stage = kContracted;
+  for (const HostHistory& host : history.hosts) {
+    if (host.eviction_time == kNever) {
+      stage = std::min(stage, host.samples.empty() ? kLegacy : host.samples.back().confirmed);
+    }
+  }
+  return stage;
+}
+
+void add_frame_counts(const Run& run, const Accounting& accounting, Json& report) {
+  absl::btree_map<Fate, uint64_t> fate_counts;
+  std::map<std::string, uint64_t> excused_counts;
+  for (const MissingFrames& frames : accounting.missing) {
+    fate_counts[frames.explanation.fate] += frames.sequences.count();
+    if (frames.explanation.fate == Fate::kExcused) {
+      excused_counts[std::string(frames.explanation.cause)] += frames.sequences.count();
+    }
+  }
+  std::map<std::string, uint64_t> signal_counts;
+  uint64_t signal_count = 0;
+  for (const ChannelEvidence& channel : run.evidence.channels) {
+    for (const Signals& signals : channel.signals) {
+      signal_counts[std::to_string(signals.ip_mtu)] += signals.signalled.count();
+      signal_count += signals.signalled.count();
+    }
+  }
+  const Evidence& evidence = run.evidence;
+  const double seconds =
+      std::max(static_cast<double>(evidence.stop_time - evidence.origin) / kSecond, 1e-3);
+  const uint64_t skipped_count = accounting.shortfall_count + accounting.excused_skip_count;
+  report.update({
+      {"traffic_seconds", seconds},
+      {"offered_fps", std::llround((accounting.sent_count + skipped_count) / seconds)},
+      {"frames_sent", accounting.sent_count},
+      {"frames_short_of_rate", accounting.shortfall_count},
+      {"frames_skipped_in_outage", accounting.excused_skip_count},
+      {"frames_expected", accounting.expected_count},
+      {"frames_delivered", accounting.delivered_count},
+      {"frames_refused", fate_counts[Fate::kRefused]},
+      {"frames_filtered", fate_counts[Fate::kFiltered]},
+      {"frames_without_vm", fate_counts[Fate::kNoVm]},
+      {"excused_loss", fate_counts[Fate::kExcused]},
+      {"excused_loss_by_fault", excused_counts},
+      {"too_big_signals", signal_count},
+      {"too_big_signals_by_mtu", signal_counts},
+      {"frames_by_format",
+       {{"vxlan", evidence.tenant_packet_counts[kVxlan]},
+        {"geneve", evidence.tenant_packet_counts[kGeneve]}}},
+      {"control_packets", evidence.control_packet_count},
+      {"generator_max_lag_ms", static_cast<double>(evidence.max_generator_lag) / kMillisecond},
+      {"generator_cpu_seconds", evidence.generator_cpu_seconds},
+  });
+}
+
+/// Returns true if every promise held.
+bool add_violations(const Findings& findings, Json& report) {
+  std::array<uint64_t, kPromiseNames.size()> promise_counts = {};
+  report["details"] = Json::object();
+  for (size_t index = 0; index < kViolationCount; ++index) {
+    const auto violation = static_cast<Violation>(index);
+    const std::string name(kViolationInfo[index].name);
+    report["violations"][name] = findings.get_count(violation);
+    promise_counts[kViolationInfo[index].promise - 1] += findings.get_count(violation);
+    for (const auto& [time, text] : findings.get_details(violation)) {
+      report["details"][name].push_back(text);
+    }
+  }
+  for (size_t index = 0; index < promise_counts.size(); ++index) {
+    report["promises"][fmt::format("P{}", index + 1)] = promise_counts[index] == 0;
+  }
+  return std::ranges::max(promise_counts) == 0;
+}
+
+std::string format_promise(const Json& report, size_t promise) {
+  const bool has_held = report["promises"][fmt::format("P{}", promise)];
+  std::string text = fmt::format("P{} {:<10} {}\n", promise, kPromiseNames[promise - 1],
+                                 has_held ? "held" : "VIOLATED");
+  for (const ViolationInfo& info : kViolationInfo) {
+    const std::string name(info.name);
+    if (info.promise != promise || report["violations"][name] == 0) {
+      continue;
+    }
+    text += fmt::format("  {}: {}\n", name, report["violations"][name].dump());
+    const Json& details = report["details"][name];
+    for (size_t index = 0; index < std::min(details.size(), kMaxPrintedDetailCount); ++index) {
+      text += fmt::format("    {}\n", details[index].get<std::string>());
+    }
+  }
+  return text;
+}
+
+}  // namespace
+
+Json judge_run(const Plan& plan, History history, const Evidence& evidence) {
+  shorten_outages(plan, evidence, history);
+  const Run run = {plan, history, evidence};
+  const MtuModel mtu_model(run);
+  const Accounting accounting = account_for_frames(run, mtu_model);
+  Findings findings(run);
+  check_format(accounting, findings);
+  check_isolation(run, findings);
+  check_order(run, findings);
+  check_stage(run, findings);
+  check_size(run, mtu_model, accounting, findings);
+  check_delivery(run, mtu_model, accounting, findings);
+
+  Json report = measure_timing(run);
+  report.update({{"version", kReportVersion},
+                 {"hosts", plan.hosts.size()},
+                 {"vms", plan.vms.size()},
+                 {"networks", plan.networks.size()},
+                 {"channels", plan.channels.size()},
+                 {"origin_ns", evidence.origin},
+                 {"final_stage", kStageNames[get_final_stage(history)]},
+                 {"void_reasons", find_void_reasons(run, accounting)}});
+  add_frame_counts(run, accounting, report);
+  const bool has_held = add_violations(findings, report);
+  report["verdict"] = !has_held ? "failed" : report["void_reasons"].empty() ? "passed" : "void";
+  return report;
+}
+
+std::string format_report(const Json& report) {
+  const auto get_text = [&](const char* key) { return report[key].dump(); };
+  std::string text = fmt::format(
+      "{} hosts, {} VMs, {} frames/s, final stage {}\n"
+      "{} frames sent for {} receptions: {} delivered, {} refused as too big, {} filtered, {} "
+      "without a VM, {} lost to faults {}\n",
+      get_text("hosts"), get_text("vms"), get_text("offered_fps"),
+      report["final_stage"].get<std::string>(), get_text("frames_sent"),
+      get_text("frames_expected"), get_text("frames_delivered"), get_text("frames_refused"),
+      get_text("frames_filtered"), get_text("frames_without_vm"), get_text("excused_loss"),
+      get_text("excused_loss_by_fault"));
+  for (size_t promise = 1; promise <= kPromiseNames.size(); ++promise) {
+    text += format_promise(report, promise);
+  }
+  for (const char* key : {"switch_extra_delay_us", "steady_extra_delay_us", "upgrade_gap_us",
+                          "new_vm_reachable_ms", "moved_vm_reachable_ms"}) {
+    if (report.contains(key) && report[key]["samples"] != 0) {
+      const Json& summary = report[key];
+      text += fmt::format("{}: p50 {:g}, p99 {:g}, p99.9 {:g}, max {:g} ({} samples)\n", key,
+                          summary["p50"].get<double>(), summary["p99"].get<double>(),
+                          summary["p999"].get<double>(), summary["max"].get<double>(),
+                          summary["samples"].dump());
+    }
+  }
+  if (report.contains("rollback_ms")) {
+    text += fmt::format("rollback_ms: {:.1f}\n", report["rollback_ms"].get<double>());
+  }
+  for (const Json& reason : report["void_reasons"]) {
+    text += fmt::format("void: {}\n", reason.get<std::string>());
+  }
+  return text + fmt::format("verdict: {}\n", report["verdict"].get<std::string>());
+}
+
+}  // namespace overlay::check

@@ -1,0 +1,169 @@
+#include <absl/container/btree_set.h>
+
+#include "lab/check/checkers.h"
+#include "lab/check/tolerances.h"
+
+namespace overlay::check {
+namespace {
+
+class StageChecker {
+ public:
+  StageChecker(const Run& run, Findings& findings)
+      : run_(run), hosts_(run.history.hosts), findings_(findings) {
+    for (const HostHistory& host : hosts_) {
+      for (const StageSample& sample : host.samples) {
+        status_times_.insert(sample.time);
+      }
+    }
+  }
+
+  void check_hosts() {
+    for (uint32_t host = 0; host < hosts_.size(); ++host) {
+      const std::vector<StageSample>& samples = hosts_[host].samples;
+      for (size_t index = 1; index < samples.size(); ++index) {
+        if (!is_store_restored(samples[index].time)) {
+          check_barriers(host, samples[index - 1], samples[index]);
+          check_confirmation(host, index);
+        }
+      }
+      for (const SavedStage& saved : hosts_[host].saved_stages) {
+        check_saved_stage(host, saved);
+      }
+    }
+  }
+
+  /// A host sends Geneve only after an operator has asked for `switched` or later.
+  void check_wire() {
+    for (const Channel& channel : run_.plan.channels) {
+      for (const Track& track : run_.evidence.channels[channel.index].tracks) {
+        const Interval before = {-kNever, track.interval.start + kInFlightTime};
+        if (track.format == kGeneve &&
+            run_.history.get_stage_range(track.source_host, before).highest < kSwitched) {
+          findings_.add_frames(kUnconfirmedStage, channel, channel.destination_vm, track.sequences,
+                               "sent in Geneve by a host that was never switched");
+        }
+      }
+    }
+  }
+
+ private:
+  void add_violation(uint32_t host, Nanoseconds time, const std::string& cause) {
+    findings_.add_violation(kUnconfirmedStage, 1, time, [&] {
+      return fmt::format("{} at {}: {}", run_.plan.hosts[host].name, format_time(run_, time),
+                         cause);
+    });
+  }
+
+  /// A restored store shows old values until the hosts' state has been read back in.
+  bool is_store_restored(Nanoseconds time) const {
+    return std::ranges::any_of(run_.history.store_restores, [&](const Interval& restore) {
+      return restore.widen(0, kRejoinTime).overlaps({time, time});
+    });
+  }
+
+  StageSample get_sample(uint32_t host, Nanoseconds time) const {
+    const std::vector<StageSample>& samples = hosts_[host].samples;
+    const auto next = std::ranges::upper_bound(samples, time, {}, &StageSample::time);
+    return next == samples.begin() ? StageSample{-kNever, kLegacy, kLegacy} : *std::prev(next);
+  }
+
+  Nanoseconds get_previous_status_time(Nanoseconds time) const {
+    const auto current = status_times_.lower_bound(time);
+    return current == status_times_.begin() ? -kNever : *std::prev(current);
+  }
+
+  /// An assignment was made between two statuses, so either of them may show its precondition. If
+  /// the operator reversed a command between them, neither has to.
+  void check_barriers(uint32_t host, const StageSample& previous, const StageSample& sample) {
+    if (sample.assigned == previous.assigned) {
+      return;
+    }
+    const Interval gap = {get_previous_status_time(sample.time), sample.time};
+    const bool is_forward = sample.assigned > previous.assigned;
+    if (std::ranges::any_of(run_.history.stage_commands, [&](const StageCommand& command) {
+          return command.is_rollback == is_forward && gap.contains({command.time, command.time});
+        })) {
+      return;
+    }
+    const auto is_blocking = [&](uint32_t other, Nanoseconds time) {
+      const StageSample state = get_sample(other, time);
+      if (is_forward) {
+        return (sample.assigned >= kCommitted || (sample.assigned == kSwitched && other == host)) &&
+               state.confirmed + 1 < sample.assigned;
+      }
+      return sample.assigned <= kSwitched &&
+             state.assigned > std::max<int>(sample.assigned + 1, kSwitched);
+    };
+    for (uint32_t other = 0; other < hosts_.size(); ++other) {
+      if (hosts_[other].eviction_time > gap.end && is_blocking(other, gap.start) &&
+          is_blocking(other, gap.end)) {
+        const StageSample state = get_sample(other, gap.end);
+        add_violation(host, sample.time,
+                      fmt::format("assigned {} while {} was assigned {} and had confirmed {}",
+                                  kStageNames[sample.assigned], run_.plan.hosts[other].name,
+                                  kStageNames[state.assigned], kStageNames[state.confirmed]));
+        return;
+      }
+    }
+  }
+
+  /// A host that was down ever since before a stage was assigned cannot have confirmed it.
+  void check_confirmation(uint32_t host, size_t index) {
+    const std::vector<StageSample>& samples = hosts_[host].samples;
+    const StageSample& sample = samples[index];
+    if (sample.confirmed <= samples[index - 1].confirmed) {
+      return;
+    }
+    while (index > 0 && samples[index - 1].assigned >= sample.confirmed) {
+      --index;
+    }
+    const Interval pending = {get_previous_status_time(samples[index].time), sample.time};
+    for (const Outage& outage : hosts_[host].outages) {
+      if (outage.interval.start > -kNever &&
+          outage.interval.contains(pending.widen(kStopTime, kReconnectTime))) {
+        add_violation(
+            host, sample.time,
+            fmt::format("shown as having confirmed {}, but down since {}",
+                        kStageNames[sample.confirmed], format_time(run_, outage.interval.start)));
+      }
+    }
+  }
+
+  void check_saved_stage(uint32_t host, const SavedStage& saved) {
+    const StageSample sample = get_sample(host, saved.time);
+    // Without epochs, the disk may hold any stage on the way from the confirmed one to a target.
+    StageRange range = {std::min(sample.confirmed, sample.assigned),
+                        std::max(sample.confirmed, sample.assigned)};
+    for (const auto& [period, target] : hosts_[host].targets) {
+      if (period.overlaps({sample.time, saved.time})) {
+        range = {std::min(range.lowest, target), std::max(range.highest, target)};
+      }
+    }
+    const bool is_stale =
+        saved.epoch && sample.confirmed_epoch
+            ? *saved.epoch < *sample.confirmed_epoch ||
+                  (*saved.epoch == *sample.confirmed_epoch && saved.stage != sample.confirmed)
+            : saved.stage < range.lowest || saved.stage > range.highest;
+    if (is_stale) {
+      add_violation(host, saved.time,
+                    fmt::format("its disk holds {} (epoch {}), but it confirmed {} (epoch {})",
+                                kStageNames[saved.stage], saved.epoch.value_or(0),
+                                kStageNames[sample.confirmed], sample.confirmed_epoch.value_or(0)));
+    }
+  }
+
+  const Run& run_;
+  const std::vector<HostHistory>& hosts_;
+  Findings& findings_;
+  absl::btree_set<Nanoseconds> status_times_;
+};
+
+}  // namespace
+
+void check_stage(const Run& run, Findings& findings) {
+  StageChecker checker(run, findings);
+  checker.check_hosts();
+  checker.check_wire();
+}
+
+}  // namespace overlay::check

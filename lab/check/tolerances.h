@@ -1,0 +1,33 @@
+// Every tolerance of the checkers. docs/checkers.md explains each.
+#pragma once
+
+#include "lab/check/interval.h"
+
+namespace overlay::check {
+
+/// A frame sent this long before a fault may still be inside a host when the fault begins.
+inline constexpr Nanoseconds kInFlightTime = 250 * kMillisecond;
+/// On a slow path a frame can wait for a lease, a drain and a probe: this many one-way delays.
+inline constexpr int kInFlightDelayCount = 8;
+/// After a pause or a stall, the queues that filled meanwhile are still full for this long.
+inline constexpr Nanoseconds kQueueRecoveryTime = 100 * kMillisecond;
+/// A restarted host must read its guests' rings again within this time.
+inline constexpr Nanoseconds kReconnectTime = kSecond;
+/// A killed or paused process has certainly stopped this long after the runner's record.
+inline constexpr Nanoseconds kStopTime = kSecond;
+/// A change of VMs or tags must have reached every connected host after this time.
+inline constexpr Nanoseconds kSettleTime = 2 * kSecond;
+/// A host retries its controller connection within this time.
+inline constexpr Nanoseconds kRejoinTime = 5 * kSecond;
+/// The product holds a frame for a peer or a guest at most this long.
+inline constexpr Nanoseconds kMaxHoldTime = 5 * kSecond;
+/// No frame may be sent into a filtered port after its lease has run out.
+inline constexpr Nanoseconds kLeaseDuration = 3 * kSecond;
+/// A stage can still show on the wire this long after it was left.
+inline constexpr Nanoseconds kStageEffectTime = 6 * kSecond;
+/// A too-big signal may reflect an MTU that is this old.
+inline constexpr Nanoseconds kMaxMtuAge = 2 * kSecond;
+/// A run that failed to offer more than this share of its frames is void.
+inline constexpr double kMaxShortfall = 0.01;
+
+}  // namespace overlay::check
