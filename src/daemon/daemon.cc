@@ -22,6 +22,8 @@ constexpr uint32_t kHostApiVersion = 1;
 constexpr protocol::Duration kRejoinTimeout = 500ms;
 /// Telemetry, and retries of failed saves and ports.
 constexpr protocol::Duration kPeriodicInterval = 1s;
+/// This long after the last packet every lease has expired, so the engines' reports stay the same.
+constexpr protocol::Duration kIdleDuration = protocol::kFormatCloseDelay + 3 * kPeriodicInterval;
 /// While a stage or a move is taking effect, the engines are asked at doubling intervals.
 constexpr protocol::Duration kMinReportInterval = 2ms;
 constexpr protocol::Duration kMaxReportInterval = 100ms;
@@ -343,9 +345,13 @@ void Daemon::run_periodic_work() {
   }
   if (!handover_.is_active() && host_.data_plane->get_ports().may_lack_ports()) {
     host_.data_plane->apply_changes({}, host_.state.get_tables());
+    send_status();
   }
-  refresh_engine_report();
-  if (!controller_endpoint_.empty()) {
+  const bool is_idle = host_.data_plane->is_idle_for(kIdleDuration);
+  if (!is_idle) {
+    refresh_engine_report();
+  }
+  if (!controller_endpoint_.empty() && (!is_idle || !sent_telemetry_hash_)) {
     send_telemetry();
   }
 }

@@ -6,6 +6,7 @@
 #include <future>
 
 #include "common/system_error.h"
+#include "daemon/event_loop.h"
 
 namespace overlay::daemon {
 
@@ -131,6 +132,12 @@ void DataPlane::stop_forwarding(const WorkerFunction& on_stopped) {
     barrier.arrive_and_wait();
     on_stopped(worker);
   });
+}
+
+bool DataPlane::is_idle_for(protocol::Duration duration) const {
+  const protocol::Time start_time = get_monotonic_time() - duration;
+  return std::ranges::all_of(
+      workers_, [&](const auto& worker) { return worker->get_last_activity_time() < start_time; });
 }
 
 EngineReport DataPlane::get_engine_report() {

@@ -54,6 +54,8 @@ class DataPlane {
   /// `on_stopped` runs on each worker once all have stopped, with no packet between two of them.
   void stop_forwarding(const WorkerFunction& on_stopped = [](Worker&) {});
 
+  /// True if no worker has handled a packet or a timer for `duration`. It wakes none of them.
+  bool is_idle_for(protocol::Duration duration) const;
   EngineReport get_engine_report();
   CounterMap collect_counters();
   std::vector<schema::PeerReport> summarize_peers();

@@ -134,7 +134,7 @@ void Worker::start_port(PortSlot& slot) {
 
 void Worker::start_forwarding() {
   is_forwarding_ = true;
-  round_time_ = now();
+  last_activity_time_ = round_time_ = now();
   uplink_->start(poller_, {.on_readable = [this] { start_polling(uplink_source_); }});
   start_polling(uplink_source_);
   for (auto& [vm, slot] : ports_) {
@@ -182,13 +182,13 @@ void Worker::run_iteration() {
   const size_t frame_count = poll_devices();
   if (frame_count > 0) {
     poll_budget_.on_frames(frame_count);
+    last_activity_time_.store(round_time_, std::memory_order_relaxed);
   } else {
     poll_budget_.on_idle(round_time_ - previous_round_time);
   }
   if (round_time_ >= engine_.get_next_deadline()) {
     engine_.run_timers();
-    // A timer may have started waiting for the uplink's backlog, which only a poll advances.
-    poll_uplink();
+    last_activity_time_.store(round_time_, std::memory_order_relaxed);
   }
   if (!flushes_.empty()) {
     finish_flushes();

@@ -5,6 +5,7 @@
 // the control thread may use get_engine() while the worker is stopped.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <thread>
@@ -35,6 +36,11 @@ class Worker final : private datapath::Clock, private datapath::EngineObserver {
   void post_task(Task task) { tasks_.post_task(std::move(task)); }
   /// Control thread. The worker must be stopped.
   void join_thread();
+
+  /// Any thread. The last time that the worker handled a packet or a timer.
+  protocol::Time get_last_activity_time() const {
+    return last_activity_time_.load(std::memory_order_relaxed);
+  }
 
   uint32_t get_index() const { return index_; }
   datapath::Engine& get_engine() { return engine_; }
@@ -115,6 +121,7 @@ class Worker final : private datapath::Clock, private datapath::EngineObserver {
   /// The time of the last round of polls.
   protocol::Time round_time_;
   protocol::Time last_dispatch_time_;
+  std::atomic<protocol::Time> last_activity_time_;
   bool is_forwarding_ = false;
   bool should_exit_ = false;
   std::thread thread_;

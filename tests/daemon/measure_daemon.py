@@ -67,7 +67,7 @@ def test_footprint(fleet):
     pid = host.process.handle.pid
     print_memory("\nafter the start", pid)
     contact_every_peer(host)
-    time.sleep(10)
+    time.sleep(20)
     print_memory("after a broadcast to every peer", pid)
     cpu_seconds = read_cpu_seconds(pid)
     time.sleep(IDLE_SECONDS)
