@@ -10,6 +10,7 @@
 #include "io/interface_request.h"
 #include "io/mapping.h"
 #include "io/tap/coalescer.h"
+#include "io/tap/interface.h"
 #include "io/tap/segmenter.h"
 #include "wire/inner_frame.h"
 
@@ -24,8 +25,6 @@ constexpr size_t kMaxPacketSize = (size_t{64} << 10) + 64;
 constexpr size_t kReadLimit = 2 * kMaxPacketSize;
 /// Leaves room for segments behind a packet that was read just below the limit.
 constexpr size_t kBufferSize = kReadLimit + 2 * kMaxPacketSize + wire::kMaxFrameSize;
-/// Frames that the kernel queues while the worker is busy or a handover is under way.
-constexpr int kQueueLength = 8192;
 
 class TapPort final : public Port {
  public:
@@ -193,20 +192,12 @@ void TapPort::import_position(const std::string& position) {
   segment_index_ = state.segment_index();
 }
 
-void configure_new_interface(const std::string& interface) {
-  ifreq request = make_interface_request(interface);
-  request.ifr_qlen = kQueueLength;
-  request = run_interface_request(SIOCGIFFLAGS, run_interface_request(SIOCSIFTXQLEN, request));
-  request.ifr_flags |= IFF_UP;
-  run_interface_request(SIOCSIFFLAGS, request);
-}
-
 }  // namespace
 
 std::unique_ptr<Port> create_tap_port(const std::string& interface) {
   ifreq request = make_interface_request(interface);
   const std::string operation = "attach to TAP device " + interface;
-  const bool is_created = ::if_nametoindex(interface.c_str()) == 0;
+  const bool is_new = ::if_nametoindex(interface.c_str()) == 0;
   common::FileDescriptor device = common::check_descriptor(
       ::open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC), "open /dev/net/tun");
   const auto control_device = [&](unsigned long command, auto argument) {
@@ -217,11 +208,11 @@ std::unique_ptr<Port> create_tap_port(const std::string& interface) {
   const int header_size = sizeof(OffloadHeader);
   control_device(TUNSETVNETHDRSZ, &header_size);
   control_device(TUNSETOFFLOAD, 0UL | TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6 | TUN_F_TSO_ECN);
-  if (is_created) {
-    configure_new_interface(interface);
+  if (is_new) {
+    tap::configure_new_interface(interface);
     control_device(TUNSETPERSIST, 1UL);
   }
-  return std::make_unique<TapPort>(interface, std::move(device), is_created);
+  return std::make_unique<TapPort>(interface, std::move(device), tap::is_own_interface(interface));
 }
 
 std::unique_ptr<Port> import_tap_port(ExportedDevice exported) {

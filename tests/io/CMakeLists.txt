@@ -1,0 +1,20 @@
+add_library(io_test_support STATIC test_guest.cc)
+target_link_libraries(io_test_support PUBLIC overlay_io)
+
+overlay_add_test(io_test
+  SOURCES offload_test.cc poller_test.cc vhost_fault_test.cc vhost_port_test.cc vhost_uplink_test.cc
+  LIBRARIES io_test_support)
+# These create network namespaces, which needs root.
+overlay_add_test(io_kernel_test
+  SOURCES kernel_uplink_test.cc tap_port_test.cc
+  LIBRARIES io_test_support)
+overlay_add_test(io_testpmd_test SOURCES testpmd_test.cc LIBRARIES io_test_support)
+set_tests_properties(io_kernel_test io_testpmd_test PROPERTIES LABELS system PROCESSORS 2)
+
+# FuzzedDataProvider.h comes with clang.
+if(CMAKE_CXX_COMPILER_ID STREQUAL "Clang")
+  include(${PROJECT_SOURCE_DIR}/tests/fuzz/fuzzer.cmake)
+  foreach(name ethernet_uplink offload vhost_message vhost_ring)
+    overlay_add_fuzzer(${name}_fuzzer SOURCES ${name}_fuzzer.cc LIBRARIES io_test_support)
+  endforeach()
+endif()

@@ -1,0 +1,248 @@
+// Two hosts on a veth pair. The peer always has the UDP uplink, so the kernel checks what the
+// AF_XDP uplink sends.
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "tests/io/network_namespace.h"
+#include "tests/io/support.h"
+
+namespace overlay::testing {
+namespace {
+
+constexpr wire::Ipv4Address kHost = 0x0A000002;
+constexpr wire::Ipv4Address kPeer = 0x0A000001;
+
+enum class UplinkType : uint8_t { kUdp, kUdpWithoutOffload, kXdp };
+constexpr std::array kTypeNames = {"Udp", "UdpWithoutOffload", "Xdp"};
+
+class KernelUplinkTest : public ::testing::TestWithParam<UplinkType> {
+ protected:
+  KernelUplinkTest() {
+    // veth queues a packet on the sending CPU, so only one CPU makes it a FIFO path.
+    cpu_set_t cpus = {};
+    CPU_SET(::sched_getcpu(), &cpus);
+    common::check_system_call(::sched_setaffinity(0, sizeof(cpus), &cpus), "set CPU affinity");
+    const auto configure_interface = [](const char* address) {
+      return fmt::format("ip link set lo up; ip address add {}/16 dev wire; ip link set wire up\n",
+                         address);
+    };
+    peer_namespace_.run_shell(fmt::format(
+        "ip link add wire mtu 1600 numtxqueues 2 numrxqueues 2 type veth peer name wire mtu 1600 "
+        "numtxqueues 2 numrxqueues 2 netns {}\n{}",
+        host_namespace_.get_path(), configure_interface("10.0.0.1")));
+    host_namespace_.run_shell(configure_interface("10.0.0.2"));
+    if (GetParam() == UplinkType::kXdp) {
+      // With checksum offload, veth would hand XDP packets whose checksum is unfinished.
+      peer_namespace_.run_shell("ethtool -K wire tx off >/dev/null");
+      config_.device = io::XdpUplinkConfig{"wire"};
+    } else {
+      config_.device = io::UdpUplinkConfig{GetParam() == UplinkType::kUdp};
+    }
+  }
+
+  void start_hosts() {
+    peer_namespace_.enter();
+    peer_ = start_uplinks(io::create_uplinks(peer_config_), poller_);
+    host_namespace_.enter();
+    host_ = start_uplinks(io::create_uplinks(config_), poller_);
+    // The links come up asynchronously, and the first exchange resolves the neighbors.
+    std::vector<ReceivedPacket> received;
+    send_packet(*host_[0], make_outbound(payload_, kPeer));
+    ASSERT_TRUE(wait_until(poller_, [&] {
+      poll_workers(host_, received);
+      poll_workers(peer_, received);
+      return !received.empty();
+    }));
+    send_packet(*peer_[0], make_outbound(payload_, kHost));
+    receive_packets(host_, 1);
+  }
+
+  static void poll_workers(const Uplinks& uplinks, std::vector<ReceivedPacket>& received) {
+    for (uint32_t index = 0; index < uplinks.size(); ++index) {
+      const size_t first = received.size();
+      receive_batch(*uplinks[index], received);
+      for (const ReceivedPacket& packet : std::span(received).subspan(first)) {
+        EXPECT_EQ(wire::select_receive_worker(packet.source, packet.source_port, uplinks.size()),
+                  index);
+      }
+    }
+  }
+
+  std::vector<ReceivedPacket> receive_packets(const Uplinks& uplinks, size_t count) {
+    std::vector<ReceivedPacket> received;
+    EXPECT_TRUE(wait_until(poller_, [&] {
+      poll_workers(uplinks, received);
+      return received.size() >= count;
+    })) << received.size();
+    return received;
+  }
+
+  /// Sends runs of equal and unequal sizes on all lanes, and checks each path's packets.
+  void expect_delivery(const Uplinks& senders, const Uplinks& receivers, wire::Ipv4Address source,
+                       wire::Ipv4Address destination) {
+    constexpr uint32_t kCount = 700;
+    std::map<std::pair<uint16_t, wire::Format>, std::vector<ReceivedPacket>> expected;
+    for (size_t worker = 0; worker < senders.size(); ++worker) {
+      std::vector<Buffer> payloads(kCount);
+      std::vector<datapath::OutboundPacket> packets;
+      for (uint32_t index = 0; index < kCount; ++index) {
+        const uint8_t lane = index < 300 ? 3 : index % wire::kLaneCount;
+        const wire::Format format = wire::kFormats[index / 110 % 2];
+        const uint8_t ecn = index / 90 % 4;
+        const uint16_t port = wire::kFirstLanePort + worker * wire::kLaneCount + lane;
+        payloads[index] = make_frame(index < 80 || index % 7 != 0 ? 1572 : 21 + index, index);
+        packets.push_back(make_outbound(payloads[index], destination, format, lane, ecn));
+        expected[{port, format}].push_back({payloads[index], source, port, format, ecn});
+      }
+      ASSERT_EQ(senders[worker]->send(packets), 0);
+    }
+    decltype(expected) actual;
+    for (const ReceivedPacket& packet : receive_packets(receivers, kCount * senders.size())) {
+      actual[{packet.source_port, packet.format}].push_back(packet);
+    }
+    EXPECT_TRUE(actual == expected);
+  }
+
+  /// Sends `count` numbered packets of one size from the peer, and returns their payloads.
+  std::vector<Buffer> send_run(uint32_t count, wire::Format format = wire::kVxlan) {
+    std::vector<Buffer> payloads(count);
+    std::vector<datapath::OutboundPacket> packets;
+    for (uint32_t index = 0; index < count; ++index) {
+      payloads[index] = make_frame(100, index);
+      packets.push_back(make_outbound(payloads[index], kHost, format));
+    }
+    EXPECT_EQ(peer_[0]->send(packets), 0);
+    return payloads;
+  }
+
+  datapath::UplinkError receive_error(io::Uplink& uplink) {
+    std::span<const datapath::UplinkError> errors;
+    std::vector<ReceivedPacket> received;
+    if (!wait_until(poller_, [&] {
+          receive_batch(uplink, received);
+          return !(errors = uplink.receive_errors()).empty();
+        })) {
+      throw std::runtime_error("no ICMP error arrived");
+    }
+    return errors[0];
+  }
+
+  const Buffer payload_ = make_frame(100);
+  NetworkNamespace peer_namespace_;
+  NetworkNamespace host_namespace_;
+  io::Poller poller_;
+  io::UplinkConfig config_ = {.address = kHost};
+  io::UplinkConfig peer_config_ = {.address = kPeer};
+  Uplinks peer_;
+  Uplinks host_;
+};
+
+TEST_P(KernelUplinkTest, KeepsPayloadEcnAndOrderOfEachPath) {
+  start_hosts();
+  expect_delivery(host_, peer_, kHost, kPeer);
+  expect_delivery(peer_, host_, kPeer, kHost);
+}
+
+TEST_P(KernelUplinkTest, SteersEachPacketToItsWorker) {
+  config_.worker_count = 3;
+  peer_config_.worker_count = 4;
+  start_hosts();
+  expect_delivery(peer_, host_, kPeer, kHost);
+}
+
+TEST_P(KernelUplinkTest, DeadNeighborsDelayNoOtherPeer) {
+  start_hosts();
+  const Buffer large = make_frame(1500);
+  for (wire::Ipv4Address dead = kHost + 1; dead < kHost + 50; ++dead) {
+    host_[0]->send(std::vector(200, make_outbound(large, dead)));
+  }
+  EXPECT_EQ(send_packet(*host_[0], make_outbound(payload_, kPeer)), 0);
+  EXPECT_EQ(receive_packets(peer_, 1).at(0).payload, payload_);
+}
+
+TEST_P(KernelUplinkTest, PortUnreachableIsReportedAndFailsNoOtherPacket) {
+  peer_config_.formats = wire::to_set(wire::kVxlan);
+  start_hosts();
+  for (int index = 0; index < 5; ++index) {
+    const std::array packets = {make_outbound(payload_, kPeer, wire::kGeneve, 9),
+                                make_outbound(payload_, kPeer, wire::kVxlan, 9),
+                                make_outbound(payload_, kPeer, wire::kGeneve, 9)};
+    EXPECT_EQ(host_[0]->send(packets), 0);
+  }
+  EXPECT_EQ(receive_packets(peer_, 5).size(), 5);
+  const datapath::UplinkError error = receive_error(*host_[0]);
+  EXPECT_EQ(error.kind, datapath::UplinkError::Kind::kPortUnreachable);
+  EXPECT_EQ(error.destination, kPeer);
+  EXPECT_EQ(error.lane, 9);
+  EXPECT_EQ(error.format, wire::kGeneve);
+  EXPECT_EQ(to_buffer(error.quoted_payload), payload_);
+}
+
+TEST_P(KernelUplinkTest, DropsOnlyThePacketsAboveTheMtu) {
+  start_hosts();
+  const Buffer large = make_frame(1700);
+  const std::array packets = {make_outbound(large, kPeer), make_outbound(large, kPeer),
+                              make_outbound(payload_, kPeer)};
+  host_[0]->send(packets);
+  EXPECT_EQ(receive_packets(peer_, 1).at(0).payload, payload_);
+  EXPECT_EQ(get_counter(*host_[0], "drop_send_failed"), 2);
+}
+
+TEST_P(KernelUplinkTest, BacklogTokenIsReachedLateEnoughAndUnderOverload) {
+  start_hosts();
+  send_run(300);
+  send_run(300, wire::kGeneve);
+  const uint64_t token = host_[0]->mark_backlog();
+  std::vector<ReceivedPacket> received;
+  for (int round = 0; !host_[0]->is_backlog_read(token); ++round) {
+    ASSERT_LT(round, 2000);
+    send_run(17);
+    receive_batch(*host_[0], received, 16);
+  }
+  EXPECT_EQ(std::ranges::count(received, wire::kGeneve, &ReceivedPacket::format), 300);
+  EXPECT_GE(std::ranges::count(received, wire::kVxlan, &ReceivedPacket::format), 300);
+}
+
+TEST_P(KernelUplinkTest, HandoverLosesNothingAndFollowsTheNewBuildsFormats) {
+  config_.formats = wire::to_set(wire::kVxlan);
+  start_hosts();
+  send_packet(*peer_[0], make_outbound(payload_, kHost, wire::kGeneve));
+  EXPECT_EQ(receive_error(*peer_[0]).format, wire::kGeneve);
+  const std::vector<Buffer> expected = send_run(200);
+  std::vector<ReceivedPacket> received;
+  ASSERT_TRUE(wait_until(poller_, [&] {
+    receive_batch(*host_[0], received, 7);
+    return !received.empty();
+  }));
+
+  config_.formats = wire::kAllFormats;
+  hand_over(host_, config_, poller_);
+  std::ranges::copy(receive_packets(host_, 200 - received.size()), std::back_inserter(received));
+  std::vector<Buffer> payloads;
+  std::ranges::transform(received, std::back_inserter(payloads), &ReceivedPacket::payload);
+  EXPECT_EQ(payloads, expected);
+  expect_delivery(host_, peer_, kHost, kPeer);
+  expect_delivery(peer_, host_, kPeer, kHost);
+
+  config_.formats = wire::to_set(wire::kGeneve);
+  hand_over(host_, config_, poller_);
+  send_packet(*peer_[0], make_outbound(payload_, kHost, wire::kVxlan));
+  EXPECT_EQ(receive_error(*peer_[0]).format, wire::kVxlan);
+}
+
+TEST_P(KernelUplinkTest, RestartsOnTheSameAddressButNotTwice) {
+  start_hosts();
+  EXPECT_THROW(io::create_uplinks(config_), std::system_error);
+  host_.clear();
+  host_ = start_uplinks(io::create_uplinks(config_), poller_);
+  expect_delivery(peer_, host_, kPeer, kHost);
+}
+
+INSTANTIATE_TEST_SUITE_P(Types, KernelUplinkTest,
+                         ::testing::Values(UplinkType::kUdp, UplinkType::kUdpWithoutOffload,
+                                           UplinkType::kXdp),
+                         [](const auto& info) { return kTypeNames[info.index]; });
+
+}  // namespace
+}  // namespace overlay::testing

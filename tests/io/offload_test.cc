@@ -1,0 +1,96 @@
+#include <gtest/gtest.h>
+
+#include "tests/io/tcp_packet.h"
+
+namespace overlay::testing {
+namespace {
+
+class OffloadTest : public ::testing::TestWithParam<bool> {
+ protected:
+  static std::vector<Buffer> make_segments(size_t payload_size, uint8_t flags = tap::kTcpAck) {
+    const TcpPacket packet(GetParam(), payload_size, 1001, flags);
+    return segment_packet(packet.header, packet.frame);
+  }
+};
+
+TEST_P(OffloadTest, SegmentsHaveCorrectHeadersAndChecksums) {
+  constexpr uint8_t kAck = tap::kTcpAck;
+  const TcpPacket packet(GetParam(), 2500, 1001,
+                         kAck | tap::kTcpPush | tap::kTcpFin | tap::kTcpWindowReduced);
+  const std::vector<Buffer> frames = segment_packet(packet.header, packet.frame);
+  const Buffer expected_flags = {kAck | tap::kTcpWindowReduced, kAck,
+                                 kAck | tap::kTcpPush | tap::kTcpFin};
+  ASSERT_EQ(frames.size(), 3);
+  Buffer payload;
+  for (size_t index = 0; index < frames.size(); ++index) {
+    const wire::Bytes ip = wire::Bytes(frames[index]).subspan(wire::kEthernetHeaderSize);
+    const wire::Bytes tcp = wire::Bytes(frames[index]).subspan(packet.header.checksum_start);
+    if (packet.is_ipv4) {
+      const auto header = wire::parse_ipv4_header(ip).value();
+      EXPECT_EQ(header.total_size, ip.size());
+      EXPECT_EQ(header.identification, 0x1234 + index);
+    } else {
+      EXPECT_EQ(wire::parse_ipv6_header(ip).value().payload_size, tcp.size());
+    }
+    EXPECT_EQ(packet.sum_pseudo_header(tcp.size()).add_bytes(tcp).finish(), 0);
+    EXPECT_EQ(wire::load_big_endian<uint32_t>(&tcp[tap::kTcpSequenceOffset]),
+              static_cast<uint32_t>(TcpPacket::kFirstSequenceNumber + payload.size()));
+    EXPECT_EQ(tcp[tap::kTcpFlagsOffset], expected_flags[index]);
+    payload.insert(payload.end(), tcp.begin() + TcpPacket::kTcpHeaderSize, tcp.end());
+  }
+  EXPECT_EQ(payload, PacketBuilder(2500).build());
+}
+
+TEST_P(OffloadTest, SegmenterRefusesInconsistentHeaders) {
+  const TcpPacket packet(GetParam(), 20000, 1000);
+  using Change = void (*)(tap::OffloadHeader&);
+  for (const Change change : std::initializer_list<Change>{
+           [](auto& header) { header.segment_size = 0; },
+           [](auto& header) { header.segment_size = wire::kMaxFrameSize; },
+           [](auto& header) { header.flags = 0; },
+           [](auto& header) { header.checksum_start = 20; },
+           [](auto& header) { header.checksum_start = 65535; },
+           [](auto& header) { header.segmentation_type ^= 5; },
+           [](auto& header) { header.segmentation_type = 3; },
+       }) {
+    tap::OffloadHeader header = packet.header;
+    change(header);
+    EXPECT_FALSE(tap::Segmenter::parse_packet(header, packet.frame));
+  }
+}
+
+TEST_P(OffloadTest, CompletesAChecksumOnlyWithinTheFrame) {
+  TcpPacket packet(GetParam(), 333, 0);
+  ASSERT_TRUE(tap::complete_checksum(packet.header, packet.frame));
+  const wire::Bytes tcp = wire::Bytes(packet.frame).subspan(packet.header.checksum_start);
+  EXPECT_EQ(packet.sum_pseudo_header(tcp.size()).add_bytes(tcp).finish(), 0);
+  packet.header.checksum_offset = tcp.size() - 1;
+  EXPECT_FALSE(tap::complete_checksum(packet.header, packet.frame));
+}
+
+TEST_P(OffloadTest, CoalescingIsTheInverseOfSegmentation) {
+  const std::vector<Buffer> frames = make_segments(60000, tap::kTcpAck | tap::kTcpPush);
+  EXPECT_EQ(coalesce_and_segment(frames), frames);
+}
+
+TEST_P(OffloadTest, CoalescingStopsBeforeAnyChangedByte) {
+  const std::vector<Buffer> frames = make_segments(4004);
+  for (size_t offset = 0; offset < frames[2].size(); ++offset) {
+    std::vector<Buffer> changed = frames;
+    changed[2][offset] ^= 0x08;
+    ASSERT_EQ(coalesce_and_segment(changed).size(), 2) << "offset " << offset;
+  }
+}
+
+TEST_P(OffloadTest, CoalescingStopsAtAGapAndAtFin) {
+  std::vector<Buffer> frames = make_segments(4004, tap::kTcpAck | tap::kTcpFin);
+  EXPECT_EQ(coalesce_and_segment(frames).size(), 3);
+  frames.erase(frames.begin() + 1);
+  EXPECT_EQ(coalesce_and_segment(frames).size(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(IpVersions, OffloadTest, ::testing::Bool(),
+                         [](const auto& info) { return info.param ? "Ipv4" : "Ipv6"; });
+
+}  // namespace
+}  // namespace overlay::testing

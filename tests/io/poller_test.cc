@@ -1,0 +1,45 @@
+#include "io/poller.h"
+
+#include <gtest/gtest.h>
+#include <sys/eventfd.h>
+
+#include "common/file_descriptor.h"
+
+namespace overlay::io {
+namespace {
+
+TEST(PollerTest, LevelTriggerRepeatsAndEdgeTriggerDoesNot) {
+  Poller poller;
+  const common::FileDescriptor level(::eventfd(1, 0));
+  const common::FileDescriptor edge(::eventfd(1, 0));
+  int level_count = 0;
+  int edge_count = 0;
+  const auto level_watch =
+      poller.watch_descriptor(level.get(), Poller::Trigger::kLevel, [&] { ++level_count; });
+  const auto edge_watch =
+      poller.watch_descriptor(edge.get(), Poller::Trigger::kEdge, [&] { ++edge_count; });
+  EXPECT_EQ(poller.dispatch_events({}), 2);
+  EXPECT_EQ(poller.dispatch_events(protocol::Duration::max()), 1);
+  EXPECT_EQ(level_count, 2);
+  EXPECT_EQ(edge_count, 1);
+}
+
+TEST(PollerTest, SkipsAWatchThatAnEarlierCallbackDestroyed) {
+  Poller poller;
+  const common::FileDescriptor first(::eventfd(1, 0));
+  const common::FileDescriptor second(::eventfd(1, 0));
+  std::vector<Poller::Watch> watches;
+  int call_count = 0;
+  for (const int descriptor : {first.get(), second.get()}) {
+    watches.push_back(poller.watch_descriptor(descriptor, Poller::Trigger::kLevel, [&] {
+      watches.clear();
+      ++call_count;
+    }));
+  }
+  poller.dispatch_events({});
+  EXPECT_EQ(call_count, 1);
+  EXPECT_EQ(poller.dispatch_events(std::chrono::microseconds(100)), 0);
+}
+
+}  // namespace
+}  // namespace overlay::io

@@ -1,0 +1,88 @@
+// Arbitrary descriptor rings. Guest memory is one page, so a stray access leaves the mapping.
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include "io/vhost/receive_queue.h"
+#include "io/vhost/transmit_queue.h"
+#include "tests/fuzz/check.h"
+#include "tests/io/test_guest.h"
+
+using namespace overlay;
+using namespace overlay::testing;
+
+namespace {
+
+/// The region is the middle of the page. The bytes around it must never change.
+constexpr size_t kPageSize = 4096;
+constexpr size_t kMargin = 1024;
+constexpr size_t kRegionSize = kPageSize - 2 * kMargin;
+constexpr uint8_t kMarginByte = 0xA5;
+
+void exercise_transmit_queue(vhost::TransmitQueue queue, wire::Bytes region) {
+  for (int round = 0; round < 3; ++round) {
+    std::array<wire::Bytes, 5> frames;
+    for (const wire::Bytes frame : std::span(frames).first(queue.read_frames(frames))) {
+      FUZZ_CHECK(frame.size() >= wire::kEthernetHeaderSize && frame.size() <= wire::kMaxFrameSize);
+      const size_t offset = reinterpret_cast<uintptr_t>(frame.data()) -
+                            reinterpret_cast<uintptr_t>(region.data()) + kMargin;
+      FUZZ_CHECK(offset >= kPageSize ||
+                 (offset >= kMargin && offset + frame.size() <= kMargin + kRegionSize));
+      FUZZ_CHECK(to_buffer(frame).size() == frame.size());  // ASan checks a copied frame.
+    }
+    queue.release_frames();
+    queue.enable_kicks();
+  }
+}
+
+void exercise_receive_queue(vhost::ReceiveQueue queue, std::span<const uint32_t> sizes) {
+  for (int round = 0; round < 3; ++round) {
+    std::vector<uint8_t*> buffers(sizes.size());
+    const size_t count = queue.reserve_frames(sizes, buffers.data());
+    FUZZ_CHECK(count <= sizes.size());
+    for (size_t index = 0; index < count; ++index) {
+      std::memset(buffers[index], round, sizes[index]);
+    }
+    queue.commit_frames();
+  }
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  static const common::FileDescriptor file = create_memory_file(kPageSize);
+  static const common::FileDescriptor log_file = create_memory_file(1);
+  static const vhost::GuestMemory memory = [] {
+    vhost::GuestMemory created;
+    created.add_region({0, kRegionSize, 0, kMargin}, common::duplicate_descriptor(file.get()));
+    created.set_log({1, 0}, common::duplicate_descriptor(log_file.get()));
+    return created;
+  }();
+  uint8_t* region = memory.find_range(0).data;
+  std::memset(region - kMargin, kMarginByte, kPageSize);
+  std::memset(region, 0, kRegionSize);
+
+  FuzzedDataProvider input(data, size);
+  const auto features = input.ConsumeIntegral<uint64_t>();
+  const bool is_transmit = input.ConsumeBool();
+  std::array<uint32_t, 4> sizes;
+  for (uint32_t& frame_size : sizes) {
+    frame_size = input.ConsumeIntegralInRange<uint32_t>(14, io::kMaxLinkFrameSize);
+  }
+  const vhost::QueueConfig config = {.size = 1U << input.ConsumeIntegralInRange(0, 3),
+                                     .descriptor_address = 32,
+                                     .available_address = 0,
+                                     .used_address = 160,
+                                     .log_address = input.ConsumeIntegral<uint64_t>()};
+  input.ConsumeData(region, kRegionSize);
+
+  vhost::QueueCounters counters;
+  if (is_transmit) {
+    exercise_transmit_queue({memory, config, features, counters, wire::kMaxFrameSize},
+                            {region, kRegionSize});
+  } else {
+    exercise_receive_queue({memory, config, features, counters}, sizes);
+  }
+  FUZZ_CHECK(std::count(region - kMargin, region, kMarginByte) == kMargin);
+  FUZZ_CHECK(std::count(region + kRegionSize, region + kRegionSize + kMargin, kMarginByte) ==
+             kMargin);
+  return 0;
+}
