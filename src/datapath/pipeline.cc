@@ -190,9 +190,6 @@ void Pipeline::handle_packet(const InboundPacket& packet) {
   if (result != wire::DecodeResult::kOk || !has_valid_size(header.frame)) [[unlikely]] {
     ++context.counters[result == wire::DecodeResult::kUnsupportedOption ? kDropUnsupportedOption
                                                                         : kDropMalformed];
-  } else if ((armed_count_ != 0 || header.vni == wire::kManagementVni) &&
-             hold_packet(packet, header)) {
-    ++context.counters[kHeld];
   } else if (header.is_control || header.vni == wire::kManagementVni) [[unlikely]] {
     // A marker's reply promises that the frames before it are with their guests.
     ports.flush();
@@ -200,64 +197,6 @@ void Pipeline::handle_packet(const InboundPacket& packet) {
   } else {
     receive_frame(packet, header);
   }
-}
-
-bool Pipeline::hold_packet(const InboundPacket& packet, const wire::TunnelHeader& header) {
-  const std::pair key(packet.source, packet.source_port);
-  if (header.vni == wire::kManagementVni) {
-    if (wire::peek_message_type(header.frame) != wire::MessageType::kMarker) {
-      return false;
-    }
-    const auto marker = wire::decode_control_frame(
-        header.frame, packet.source, context.config.address, context.config.control_keys);
-    if (!marker) {
-      return false;
-    }
-    ReceiverHold& hold = receiver_holds_[key];
-    const bool is_new = marker->incarnation != hold.incarnation || marker->nonce > hold.nonce;
-    if (is_new && (marker->hold_action != 0 || packet.format != hold.format)) {
-      if (marker->hold_action != 0 || marker->incarnation != hold.incarnation) {
-        release_hold(hold);
-        hold.incarnation = marker->incarnation;
-        hold.nonce = marker->nonce;
-      }
-      if (marker->hold_action == 1) {
-        hold.format = packet.format;
-        hold.is_armed = true;
-        hold.expires_at = context.now + 2 * protocol::kSilenceDuration;
-        ++armed_count_;
-      }
-    }
-    if (marker->hold_action == 1) {
-      return false;
-    }
-  }
-  const auto entry = receiver_holds_.find(key);
-  if (entry == receiver_holds_.end() || !entry->second.is_armed ||
-      entry->second.format != packet.format) {
-    return false;
-  }
-  if (context.now >= entry->second.expires_at) {
-    release_hold(entry->second);
-    return false;
-  }
-  entry->second.packets.emplace_back(packet,
-                                     std::vector(packet.payload.begin(), packet.payload.end()));
-  return true;
-}
-
-void Pipeline::release_hold(ReceiverHold& hold) {
-  if (!std::exchange(hold.is_armed, false)) {
-    return;
-  }
-  --armed_count_;
-  auto packets = std::exchange(hold.packets, {});
-  for (auto& [packet, payload] : packets) {
-    packet.payload = payload;
-    handle_packet(packet);
-  }
-  ports.flush();
-  transmitter.flush();
 }
 
 inline void Pipeline::receive_frame(const InboundPacket& packet, const wire::TunnelHeader& header) {

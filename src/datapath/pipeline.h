@@ -47,21 +47,6 @@ class Pipeline final : private MoveForwarder {
   void deliver_broadcast(const Vm& source, wire::Bytes tags, wire::Bytes frame);
   void route_too_big_signal(const TooBigSignal& signal);
 
-  /// A lane whose new path waits for the end marker on its old one.
-  struct ReceiverHold {
-    wire::Format format = wire::kVxlan;
-    bool is_armed = false;
-    uint64_t incarnation = 0;
-    uint64_t nonce = 0;
-    protocol::Time expires_at;
-    std::vector<std::pair<InboundPacket, std::vector<uint8_t>>> packets;
-  };
-  /// Returns true if the packet was held.
-  bool hold_packet(const InboundPacket& packet, const wire::TunnelHeader& header);
-  void release_hold(ReceiverHold& hold);
-
-  absl::btree_map<std::pair<wire::Ipv4Address, uint16_t>, ReceiverHold> receiver_holds_;
-  size_t armed_count_ = 0;
   Uplink& uplink_;
   EngineObserver& observer_;
   uint32_t broadcast_count_ = 0;

@@ -42,7 +42,7 @@ bool Lane::are_other_paths_empty(const PeerSession& session, Format format) cons
 
 bool Lane::can_send(const PeerSession& session, Time now) const {
   return !switch_.is_holding && session.can_send(format_, now) &&
-         (is_receiver_holding_ || are_other_paths_empty(session, format_));
+         are_other_paths_empty(session, format_);
 }
 
 bool Lane::is_active(Time now) const {
@@ -76,19 +76,6 @@ bool Lane::is_target_measured(const PeerSession& session, Time now) const {
 
 bool Lane::select_format(const PeerSession& session, const LaneDemand& demand, Time now) {
   const Format target = session.get_target();
-  if (is_receiver_holding_) {
-    if (!are_other_paths_empty(session, format_)) {
-      return false;
-    }
-    is_receiver_holding_ = false;
-  }
-  if (switch_.is_armed && format_ != target && session.can_send(target, now)) {
-    paths_[format_].round_time = kNever;
-    format_ = target;
-    switch_ = {};
-    is_receiver_holding_ = true;
-    return true;
-  }
   if (format_ == target) {
     switch_ = {};
     return false;
@@ -127,11 +114,6 @@ wire::FormatSet Lane::advance_switch(const PeerSession& session, Time now, Time&
     paths_[session.get_target()].mtu.start_check();
     return 0;
   }
-  if (switch_.is_arming ||
-      (switch_.marker_count == kFreeMarkerCount && paths_[format_].round_time == kNever)) {
-    switch_.is_arming = true;
-    return 0;
-  }
   const bool is_round_in_flight = paths_[format_].round_time != kNever;
   if (!is_round_in_flight && !switch_.is_holding) {
     if (switch_.marker_count < kFreeMarkerCount) {
@@ -156,7 +138,7 @@ Time Lane::send_markers(PeerSession& session, const LaneDemand& demand, uint16_t
                         RequestSink& sink) {
   Time deadline = kNever;
   wire::FormatSet draining = switch_.is_running ? advance_switch(session, now, deadline) : 0;
-  if (demand.has_held_frames || is_receiver_holding_) {
+  if (demand.has_held_frames) {
     draining |= wire::kAllFormats & ~wire::to_set(format_);
   }
   const bool needs_measurement = demand.has_held_frames || demand.has_unconfirmed_frames ||
@@ -164,8 +146,7 @@ Time Lane::send_markers(PeerSession& session, const LaneDemand& demand, uint16_t
 
   for (Format format : kFormats) {
     Path& path = paths_[format];
-    bool needs_round =
-        (needs_measurement && path.mtu.needs_round()) || (switch_.is_arming && format != format_);
+    bool needs_round = needs_measurement && path.mtu.needs_round();
     const Time drain_time = wire::has_format(draining, format) ? kNever : demand.flush_time;
     if (!is_drained(session, format, drain_time)) {
       const Time silent_at = std::min(path.last_sent, drain_time) + kSilenceDuration;
@@ -202,9 +183,6 @@ void Lane::send_round(Format format, const PeerSession& session, uint16_t link_m
   Path& path = paths_[format];
   wire::ControlMessage marker = session.make_request(wire::MessageType::kMarker, format, index_,
                                                      path.round_time, path.miss_count);
-  if (format != format_) {
-    marker.hold_action = is_receiver_holding_ ? 2 : switch_.is_arming ? 1 : 0;
-  }
   path.round_retry_at = now + session.get_round_trip().get_timeout(path.miss_count);
   if (path.has_probes) {
     // The replies share one path, so the marker's reply comes last.
@@ -214,7 +192,7 @@ void Lane::send_round(Format format, const PeerSession& session, uint16_t link_m
     }
     marker.probe_size = 0;
   }
-  const int marker_count = marker.hold_action == 2 && !path.has_probes ? kHoldMarkerCount : 1;
+  const int marker_count = switch_.is_holding && !path.has_probes ? kHoldMarkerCount : 1;
   for (int copy = 0; copy < marker_count; ++copy) {
     sink.send_request(marker, format);
     marker.reply_lane = (marker.reply_lane + 1) % wire::kLaneCount;
@@ -234,7 +212,6 @@ Lane::RoundResult Lane::on_marker_reply(const wire::ControlMessage& reply, PeerS
     return RoundResult::kNone;
   }
   path.round_time = kNever;
-  switch_.is_armed |= switch_.is_arming && reply.hold_action == 1;
   if (path.miss_count == 0) {
     session.get_round_trip().add_sample(now - request_time);
   }

@@ -77,8 +77,6 @@ class Lane {
   struct Switch {
     bool is_running = false;
     bool is_holding = false;
-    bool is_arming = false;
-    bool is_armed = false;
     uint8_t marker_count = 0;
     uint8_t abandoned_hold_count = 0;
     Duration min_round_trip = kMaxPacketLifetime;
@@ -97,8 +95,6 @@ class Lane {
   wire::Format format_ = wire::kVxlan;
   uint8_t index_ = 0;
   bool has_sent_ = false;
-  /// The receiver holds the current path's packets until the end marker on the old path.
-  bool is_receiver_holding_ = false;
   std::array<Path, wire::kFormatCount> paths_;
   Switch switch_;
 };

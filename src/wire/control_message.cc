@@ -33,7 +33,6 @@ constexpr void visit_fields(Message& message, Visitor visit) {
   visit(message.open_formats);
   visit(message.max_tag_count);
   visit(message.probe_size);
-  visit(message.hold_action);
   visit(message.incarnation);
   visit(message.nonce);
   visit(message.cookie.incarnation);

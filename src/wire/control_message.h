@@ -54,8 +54,6 @@ struct ControlMessage {
   uint8_t max_tag_count = 0;
   /// Outer IP size of a padded marker, 0 for an unpadded one.
   uint16_t probe_size = 0;
-  /// In a marker: 1 asks the receiver to hold this path's packets, and 2 ends the hold of its lane.
-  uint8_t hold_action = 0;
   /// The requester's incarnation and nonce. A reply repeats them.
   uint64_t incarnation = 0;
   uint64_t nonce = 0;

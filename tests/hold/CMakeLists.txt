@@ -1,2 +1,0 @@
-add_executable(hold-comparison hold_comparison.cc)
-target_link_libraries(hold-comparison overlay_datapath overlay_vxlan overlay_geneve)
