@@ -1,5 +1,6 @@
 #include "common/program.h"
 
+#include <fcntl.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
@@ -75,6 +76,9 @@ void raise_descriptor_limit() {
   check_system_call(::getrlimit(RLIMIT_NOFILE, &limit), "get RLIMIT_NOFILE");
   limit.rlim_cur = limit.rlim_max;
   check_system_call(::setrlimit(RLIMIT_NOFILE, &limit), "set RLIMIT_NOFILE");
+  constexpr rlim_t kPreallocatedCount = 16384;
+  const int highest_index = static_cast<int>(std::min(limit.rlim_cur, kPreallocatedCount)) - 1;
+  const FileDescriptor highest(::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, highest_index));
 }
 
 }  // namespace overlay::common

@@ -21,7 +21,9 @@ inline constexpr int kExitInvalidInput = 2;
 /// the result of `body`. An exception is printed as "NAME: error: TEXT" and becomes an exit status.
 int run_program(CLI::App& app, int argc, char** argv, const std::function<int()>& body);
 
-/// Raises the soft limit on open descriptors to the hard limit.
+/// Raises the soft limit on open descriptors to the hard limit, and preallocates the descriptor
+/// table. Call it before starting threads: with several, each growth of the table stalls the caller
+/// for an RCU grace period, which is tens of milliseconds.
 void raise_descriptor_limit();
 
 }  // namespace overlay::common

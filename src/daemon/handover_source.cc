@@ -35,7 +35,10 @@ HandoverSource::HandoverSource(const Config& config, EventLoop& loop, HostResour
       callbacks_(std::move(callbacks)),
       prepare_timer_(loop,
                      [this] {
-                       abort_attempt(fmt::format("it was not ready to freeze within {} ms",
+                       abort_attempt(fmt::format("{} within {} ms",
+                                                 attempt_->freeze_timeout
+                                                     ? "a write of the state file did not finish"
+                                                     : "it was not ready to freeze",
                                                  kPrepareTimeout.count()));
                      }),
       kill_timer_(loop, [this] { kill_hung_processes(); }) {}

@@ -33,6 +33,9 @@ HostState::Changes HostState::on_controller_message(const schema::ControllerMess
     tables_.apply_update(message.tables());
     std::erase_if(arrived_vms_, [this](const auto& vm) { return !is_moving_here(vm); });
     ++version_;
+    if (message.tables().is_snapshot()) {
+      forget_revisions();
+    }
   }
   if (message.has_assignment() && (!has_rejoined() || message.assignment().SerializeAsString() !=
                                                           assignment_->SerializeAsString())) {
@@ -44,11 +47,20 @@ HostState::Changes HostState::on_controller_message(const schema::ControllerMess
   return changes;
 }
 
+// A snapshot may come from a restored store, where the same revisions mean different tables.
+void HostState::forget_revisions() {
+  applied_revision_ = settled_revision_ = finished_save_.revision = 0;
+  if (pending_save_) {
+    pending_save_->revision = 0;
+  }
+}
+
 void HostState::on_engine_report(const EngineReport& report) {
   report_ = report;
   applied_revision_ = tables_.get_revision();
-  settled_revision_ =
-      report.has_pending_moves ? std::min(settled_revision_, applied_revision_) : applied_revision_;
+  if (!report.has_pending_moves) {
+    settled_revision_ = applied_revision_;
+  }
 }
 
 void HostState::on_guest_arrived(TableSet::VmIdentifier vm) {

@@ -78,6 +78,7 @@ class HostState {
     uint64_t revision = 0;
   };
 
+  void forget_revisions();
   bool is_moving_here(TableSet::VmIdentifier vm) const;
 
   wire::Ipv4Address address_;

@@ -63,8 +63,8 @@ common::FileDescriptor detach_process() {
 
 int run_daemon(const Config& config, Daemon::StartMode mode, bool should_detach) {
   check_credential_files(config);
-  common::raise_descriptor_limit();
   common::FileDescriptor parent = should_detach ? detach_process() : common::FileDescriptor();
+  common::raise_descriptor_limit();
   try {
     Daemon(config, kBuildCodecs, mode, [&parent] {
       ::sd_notify(0, "READY=1");

@@ -55,7 +55,9 @@ TEST(HostStateTest, EarlierSaveDoesNotConfirmLaterAssignment) {
   HostState state(kAddress, std::nullopt);
   state.on_controller_message(make_answer(1, 10));
   ASSERT_TRUE(state.start_save());
-  state.on_controller_message(make_answer(2, 11));
+  schema::ControllerMessage delta = make_assignment(2);
+  delta.mutable_tables()->set_revision(11);
+  state.on_controller_message(delta);
   state.on_engine_report(kInEffect);
   EXPECT_FALSE(state.start_save());
   state.on_save_finished("");
@@ -90,6 +92,17 @@ TEST(HostStateTest, RestoredAssignmentIsAppliedAndSavedAgainBeforeConfirmation) 
 
   EXPECT_EQ(state.on_controller_message(message).assignment, nullptr);
   EXPECT_EQ(get_confirmed_epoch(state), 5U);
+}
+
+TEST(HostStateTest, SaveFromBeforeSnapshotVouchesForNoRevision) {
+  HostState state(kAddress, std::nullopt);
+  state.on_controller_message(make_answer(1, 10));
+  complete_save(state);
+  state.on_controller_message(make_answer(1, 8));
+  state.on_engine_report(kInEffect);
+  EXPECT_EQ(state.get_status().saved_revision(), 0U);
+  complete_save(state);
+  EXPECT_EQ(state.get_status().saved_revision(), 8U);
 }
 
 TEST(HostStateTest, LowerEpochIsStale) {
