@@ -1,0 +1,43 @@
+#include "tests/check/simulated_run.h"
+
+namespace overlay::check {
+namespace {
+
+using Metrics = SimulatedRun;
+
+TEST_F(Metrics, SwitchDelayExcludesThePathsOwnLatencyAndDistantFrames) {
+  add_record("stage_command", 2, {{"stage", "switched"}});
+  add_record("stage_command", 6, {{"stage", "expanded"}});
+  judge([](Frame& frame) {
+    frame.format = frame.is_sent_between(3, 6.305) ? kGeneve : kVxlan;
+    frame.latency = (frame.format == kGeneve ? 500 : 100) * kMicrosecond;
+    frame.latency += frame.sequence == 301 ? 700 * kMicrosecond : 0;
+    frame.latency += frame.sequence == 400 ? 5 * kMillisecond : 0;
+  });
+  EXPECT_EQ(report_["lane_switches"], 2);
+  EXPECT_EQ(report_["switch_extra_delay_us"]["p50"], 0);
+  EXPECT_EQ(report_["switch_extra_delay_us"]["max"], 700);
+  EXPECT_EQ(report_["switch_extra_delay_us"]["samples"], 20);
+  EXPECT_EQ(report_["rollback_ms"], 300);
+  EXPECT_FALSE(report_.contains("upgrade_gap_us"));
+}
+
+TEST_F(Metrics, UpgradeGapIsTheLargestExtraDelayDuringTheUpgrade) {
+  add_interval("upgrade", 4, 4.2, {{"hosts", {"h1"}}});
+  add_interval("upgrade", 7, 7.2, {{"hosts", {"h2"}}});
+  judge([](Frame& frame) {
+    frame.latency += frame.sequence == 410 ? 3 * kMillisecond : 0;
+    frame.latency += frame.sequence == 710 ? 6 * kMillisecond : 0;
+  });
+  EXPECT_EQ(report_["upgrade_gap_us"]["max"], 3000);
+}
+
+TEST_F(Metrics, NewVmIsReachableWhenItsFirstFrameArrives) {
+  document_["vms"][1]["present"] = false;
+  add_interval("vm_added", 3, 3.05, {{"vm", "b"}});
+  judge([](Frame& frame) { frame.delivery_count = frame.is_sent_between(3.115, 10); });
+  EXPECT_DOUBLE_EQ(report_["new_vm_reachable_ms"]["max"], 120.1);
+}
+
+}  // namespace
+}  // namespace overlay::check

@@ -1,0 +1,368 @@
+// Feeds the checkers of P1, P2, P3, P5 and P6 each kind of violation, and its excused counterpart.
+#include <gmock/gmock.h>
+
+#include "tests/check/simulated_run.h"
+
+namespace overlay::check {
+namespace {
+
+using enum WireOutcome;
+using testing::HasSubstr;
+
+constexpr uint32_t kVmC = 2;
+constexpr uint32_t kVmX = 3;
+
+auto drop_between(double start_s, double end_s, const std::vector<WireOutcome>& crossings) {
+  return [=](Frame& frame) {
+    if (frame.is_sent_between(start_s, end_s)) {
+      frame.drop(crossings);
+    }
+  };
+}
+
+template <typename Change>
+auto change_frame(uint32_t sequence, Change change) {
+  return [=](Frame& frame) {
+    if (frame.sequence == sequence) {
+      change(frame);
+    }
+  };
+}
+
+using Verdict = SimulatedRun;
+
+TEST_F(Verdict, CleanRunPassesWithEveryFrameCounted) {
+  EXPECT_EQ(judge(), Counts());
+  EXPECT_EQ(report_["verdict"], "passed");
+  EXPECT_EQ(report_["frames_sent"], 1000);
+  EXPECT_EQ(report_["frames_delivered"], 1000);
+  EXPECT_EQ(report_["offered_fps"], 100);
+  EXPECT_EQ(report_["frames_by_format"], (Json{{"vxlan", 1000}, {"geneve", 0}}));
+}
+
+TEST_F(Verdict, FabricOverflowVoidsTheRun) {
+  fabric_overflow_count_ = 1;
+  judge();
+  EXPECT_EQ(report_["verdict"], "void");
+}
+
+TEST_F(Verdict, ShortfallVoidsTheRun) {
+  judge([](Frame& frame) { frame.is_skipped = frame.sequence % 50 == 0; });
+  EXPECT_EQ(report_["verdict"], "void");
+  EXPECT_EQ(report_["frames_short_of_rate"], 20);
+}
+
+TEST_F(Verdict, FullRingOfADeadHostIsNoShortfall) {
+  add_outage("h0", 2, 6);
+  judge([](Frame& frame) { frame.is_skipped = frame.is_sent_between(3, 6); });
+  EXPECT_EQ(report_["verdict"], "passed");
+}
+
+TEST_F(Verdict, UnknownHistoryRecordNamesItsLine) {
+  add_record("host_exploded", 1);
+  EXPECT_THAT([&] { judge(); }, testing::ThrowsMessage<common::InputError>(HasSubstr("line 4")));
+}
+
+class FormatPromise : public SimulatedRun {
+ protected:
+  FormatPromise() { add_record("stage_command", -0.5, {{"stage", "switched"}}); }
+};
+
+TEST_F(FormatPromise, GeneveToALiveVxlanBuildIsAMismatch) {
+  add_outage("h1", 2, 2.995, "overlayd-vxlan");
+  const Counts counts = judge([](Frame& frame) {
+    frame.format = frame.is_sent_between(0, 3.495) ? kGeneve : kVxlan;
+    drop_between(2, 3.495, {kDelivered})(frame);
+  });
+  EXPECT_EQ(counts, (Counts{{"format_mismatch", 50}}));
+  EXPECT_EQ(report_["excused_loss"], 100);
+}
+
+TEST_F(FormatPromise, RestartDoesNotExcuseHeldFramesSentAfterIt) {
+  add_outage("h1", 2, 3, "overlayd-vxlan");
+  const Counts counts = judge([](Frame& frame) {
+    if (frame.is_sent_between(2, 2.5)) {
+      frame.format = kGeneve;
+      frame.wire_delay = to_time(3.01) - frame.send_time;
+      frame.drop({kDelivered});
+    }
+  });
+  EXPECT_EQ(counts, (Counts{{"format_mismatch", 50}}));
+}
+
+TEST_F(FormatPromise, HostIsLiveOnceItCarriesAFrame) {
+  document_["streams"].push_back(
+      {{"name", "back"}, {"source", "b"}, {"destination", "a"}, {"fps", 100}});
+  add_outage("h1", 2, 9, "overlayd-vxlan");
+  const Counts counts = judge([](Frame& frame) {
+    if (frame.channel->index == 1) {
+      drop_between(2, 4, {})(frame);
+    } else if (frame.is_sent_between(5, 6)) {
+      frame.format = kGeneve;
+      frame.drop({kDelivered});
+    }
+  });
+  EXPECT_EQ(counts, (Counts{{"format_mismatch", 100}}));
+}
+
+TEST_F(FormatPromise, VxlanLostAtAContractedHostIsAMismatch) {
+  add_record("stage_command", 1, {{"stage", "contracted"}});
+  EXPECT_EQ(judge(drop_between(5, 6, {kDelivered})), (Counts{{"format_mismatch", 100}}));
+}
+
+TEST_F(FormatPromise, PortFilterExcusesDropsOnlyForOneLease) {
+  add_record("port_filter", 2, {{"format", "geneve"}});
+  const auto drop_geneve_until = [](double end_s) {
+    return [=](Frame& frame) {
+      frame.format = frame.is_sent_between(0, end_s) ? kGeneve : kVxlan;
+      drop_between(2, end_s, {kDroppedByRule})(frame);
+    };
+  };
+  add_record("stage_command", -20, {{"stage", "switched"}});
+  EXPECT_EQ(judge(drop_geneve_until(2.5)), Counts());
+  EXPECT_EQ(report_["excused_loss_by_fault"]["port_filter"], 50);
+  EXPECT_EQ(judge(drop_geneve_until(6.255)), (Counts{{"format_mismatch", 100}}));
+}
+
+using IsolationPromise = SimulatedRun;
+
+TEST_F(IsolationPromise, FrameAtAVmWithTheSameAddressesIsCrossNetwork) {
+  const Counts counts = judge(change_frame(5, [](Frame& frame) { frame.receiver = kVmX; }));
+  EXPECT_EQ(counts, (Counts{{"cross_network", 1}, {"unexplained_loss", 1}}));
+}
+
+TEST_F(IsolationPromise, WrongVniOnTheWireIsCrossNetwork) {
+  EXPECT_EQ(judge(change_frame(5, [](Frame& frame) { frame.vni = 0xFFFFFF; })),
+            (Counts{{"cross_network", 1}}));
+}
+
+TEST_F(IsolationPromise, SpoofedFrameMustNotArrive) {
+  get_stream()["kind"] = "spoofed";
+  EXPECT_EQ(judge(drop_between(0.02, 10, {})), (Counts{{"spoof_delivered", 2}}));
+  EXPECT_EQ(report_["frames_filtered"], 998);
+}
+
+TEST_F(IsolationPromise, DeniedFrameMustNotArriveOnceATagChangeHasSettled) {
+  document_["networks"][0]["rules"] = {{{"source_tag", 9}, {"allow", false}}};
+  add_interval("tags_changed", 2, 2.005, {{"vm", "a"}, {"tags", {9}}});
+  EXPECT_EQ(judge(drop_between(2.1, 10, {})), Counts());
+  EXPECT_EQ(judge(drop_between(5.005, 10, {})), (Counts{{"policy_bypass", 100}}));
+  EXPECT_EQ(judge(drop_between(1, 10, {})), (Counts{{"unexplained_loss", 75}}));
+}
+
+using OrderPromise = SimulatedRun;
+
+TEST_F(OrderPromise, LateFrameOfAFlowIsReorderedEvenDuringAFault) {
+  add_interval("partition", 0, 10);
+  EXPECT_EQ(judge(change_frame(5, [](Frame& frame) { frame.latency = 15 * kMillisecond; })),
+            (Counts{{"reordered", 1}}));
+}
+
+TEST_F(OrderPromise, FramesOfDifferentFlowsMayPassEachOther) {
+  get_stream()["flows"] = 50000;
+  EXPECT_EQ(judge(change_frame(5, [](Frame& frame) { frame.latency = 15 * kMillisecond; })),
+            Counts());
+}
+
+/// Sweeps IP sizes from 1,501 to 1,600. VXLAN carries 1,550, and Geneve with one tag 1,542.
+class SizePromise : public SimulatedRun {
+ protected:
+  SizePromise() { get_stream()["sweep"] = {1515, 1614}; }
+
+  static auto refuse_above(uint32_t limit, uint32_t signalled_mtu) {
+    return [=](Frame& frame) {
+      if (frame.bytes.size() - 14 > limit) {
+        frame.refuse(signalled_mtu);
+      }
+    };
+  }
+
+  /// The path's MTU falls to 1,560 at 5 s, and the host notices at 6 s.
+  static auto fall_silently(std::optional<Nanoseconds> signal_delay) {
+    return [=](Frame& frame) {
+      const uint32_t known_limit = frame.is_sent_between(0, 6) ? 1550 : 1510;
+      frame.path_mtu = frame.is_sent_between(0, 5) ? 1600 : 1560;
+      if (frame.bytes.size() - 14 > known_limit) {
+        frame.refuse(known_limit);
+      } else if (frame.bytes.size() + 36 > frame.path_mtu) {
+        frame.drop({kTooBig});
+        frame.signalled_mtu = signal_delay ? std::optional(1510) : std::nullopt;
+        frame.latency = signal_delay.value_or(0);
+      }
+    };
+  }
+};
+
+TEST_F(SizePromise, ExactSignalsPass) {
+  EXPECT_EQ(judge(refuse_above(1550, 1550)), Counts());
+  EXPECT_EQ(report_["too_big_signals"], 500);
+  EXPECT_EQ(report_["frames_refused"], 500);
+}
+
+TEST_F(SizePromise, RefusalOfAFrameThatFitsByOneByteIsFalse) {
+  EXPECT_EQ(judge(refuse_above(1549, 1549)), (Counts{{"false_too_big", 10}}));
+}
+
+TEST_F(SizePromise, SignalWhoseMtuDoesNotPassIsFalse) {
+  EXPECT_EQ(judge(refuse_above(1550, 1551)), (Counts{{"false_too_big", 500}}));
+}
+
+TEST_F(SizePromise, GeneveLimitIsFalseWhileTheLaneUsesVxlan) {
+  EXPECT_EQ(judge(refuse_above(1542, 1542)), (Counts{{"false_too_big", 80}}));
+}
+
+TEST_F(SizePromise, SignalForADeliveredFrameIsFalse) {
+  const Counts counts = judge([](Frame& frame) {
+    refuse_above(1550, 1550)(frame);
+    frame.delivery_count += frame.sequence == 60;
+  });
+  EXPECT_EQ(counts, (Counts{{"false_too_big", 1}}));
+}
+
+TEST_F(SizePromise, PacketWithoutDfMustBeFragmented) {
+  get_stream()["kind"] = "ipv4_no_df";
+  EXPECT_EQ(judge(refuse_above(1550, 1550)), (Counts{{"false_too_big", 500}}));
+}
+
+TEST_F(SizePromise, OversizeFrameWithoutSignalIsSilent) {
+  const Counts counts = judge([](Frame& frame) {
+    refuse_above(1550, 1550)(frame);
+    frame.signalled_mtu = frame.sequence == 60 ? std::nullopt : frame.signalled_mtu;
+  });
+  EXPECT_EQ(counts, (Counts{{"silent_too_big", 1}}));
+}
+
+TEST_F(SizePromise, FramesLostToAFallingMtuNeedASignalWithinTwoSeconds) {
+  add_interval("mtu_change", 4.99, 5);
+  EXPECT_EQ(judge(fall_silently(kSecond)), Counts());
+  EXPECT_EQ(judge(fall_silently(3 * kSecond)), (Counts{{"silent_too_big", 40}}));
+  EXPECT_EQ(judge(fall_silently(std::nullopt)), (Counts{{"silent_too_big", 40}}));
+}
+
+TEST_F(SizePromise, SignalIsFalseTwoSecondsAfterTheMtuRose) {
+  add_interval("mtu_change", 2.995, 2.996);
+  const auto notice_rise_at = [](double time_s) {
+    return [=](Frame& frame) {
+      frame.path_mtu = frame.is_sent_between(0, 3) ? 1560 : 1600;
+      const uint32_t limit = frame.is_sent_between(0, time_s) ? 1510 : 1550;
+      refuse_above(limit, limit)(frame);
+    };
+  };
+  EXPECT_EQ(judge(notice_rise_at(5)), Counts());
+  EXPECT_EQ(judge(notice_rise_at(6)), (Counts{{"false_too_big", 40}}));
+}
+
+using DeliveryPromise = SimulatedRun;
+
+TEST_F(DeliveryPromise, LostFrameIsUnexplainedAndDescribed) {
+  EXPECT_EQ(judge(drop_between(9.985, 10, {kDelivered})), (Counts{{"unexplained_loss", 1}}));
+  EXPECT_THAT(format_report(report_), HasSubstr("a@h0 > b@h1"));
+  EXPECT_THAT(format_report(report_), HasSubstr("vxlan h0:61440>h1 delivered by 9.99"));
+}
+
+TEST_F(DeliveryPromise, OutageExcusesOnlyItsOwnInterval) {
+  add_outage("h1", 3.005, 4.005);
+  EXPECT_EQ(judge(drop_between(2.005, 5.005, {})), (Counts{{"unexplained_loss", 175}}));
+  EXPECT_EQ(report_["excused_loss_by_fault"], (Json{{"kill", 125}}));
+}
+
+TEST_F(DeliveryPromise, FaultsOfOtherHostsAndOfControllersExcuseNothing) {
+  add_outage("h2", 3, 4);
+  add_interval("partition", 3, 4, {{"sources", {"h0"}}, {"destinations", {"h2"}}});
+  add_interval("controller_fault", 3, 4);
+  add_interval("upgrade", 3, 4);
+  add_interval("vm_moved", 3, 4, {{"vm", "a"}, {"host", "h1"}});
+  add_interval("guest_stall", 3, 4, {{"vm", "c"}});
+  EXPECT_EQ(judge(drop_between(3, 4, {kDelivered})), (Counts{{"unexplained_loss", 100}}));
+}
+
+TEST_F(DeliveryPromise, SenderCrashDoesNotExcuseFramesThatCrossed) {
+  add_outage("h0", 3, 3.5);
+  EXPECT_EQ(judge(drop_between(2.9, 3, {})), Counts());
+  EXPECT_EQ(judge(drop_between(2.9, 3, {kDelivered})), (Counts{{"unexplained_loss", 10}}));
+}
+
+TEST_F(DeliveryPromise, PacketLossExcusesOnlyWhatTheFabricDropped) {
+  add_interval("packet_loss", 0, 5);
+  EXPECT_EQ(judge(drop_between(3, 4, {kDroppedByRule})), Counts());
+  EXPECT_EQ(judge(drop_between(3, 4, {kDelivered})), (Counts{{"unexplained_loss", 100}}));
+  EXPECT_EQ(judge(drop_between(6, 7, {kDroppedByRule})), (Counts{{"unexplained_loss", 100}}));
+}
+
+TEST_F(DeliveryPromise, PartitionInEitherDirectionAndStallExcuseLoss) {
+  add_interval("partition", 3, 4, {{"sources", {"h1"}}, {"destinations", {"h0"}}});
+  add_interval("guest_stall", 6, 7, {{"vm", "b"}});
+  EXPECT_EQ(judge(drop_between(3, 4, {})), Counts());
+  EXPECT_EQ(judge(drop_between(6, 7, {kDelivered})), Counts());
+  EXPECT_EQ(report_["excused_loss_by_fault"], (Json{{"guest_stall", 100}}));
+}
+
+TEST_F(DeliveryPromise, RingThatStaysFullOnALiveHostIsLoss) {
+  add_outage("h0", 2, 3);
+  const Counts counts = judge([](Frame& frame) { frame.is_skipped = frame.is_sent_between(2, 8); });
+  EXPECT_EQ(counts, (Counts{{"unexplained_loss", 600}}));
+}
+
+TEST_F(DeliveryPromise, BroadcastMustReachEveryOtherVm) {
+  get_stream().erase("destination");
+  get_stream()["kind"] = "broadcast";
+  EXPECT_EQ(judge(change_frame(5, [](Frame& frame) { frame.receiver = kVmC; })),
+            (Counts{{"unexplained_loss", 1000}}));
+  EXPECT_EQ(report_["frames_expected"], 2000);
+}
+
+TEST_F(DeliveryPromise, NewVmMustStayReachableAndMustNotTakeLong) {
+  document_["vms"][1]["present"] = false;
+  add_interval("vm_added", 3, 3.005, {{"vm", "b"}});
+  EXPECT_EQ(judge(drop_between(0, 3.5, {})), Counts());
+  EXPECT_EQ(report_["frames_without_vm"], 350);
+  EXPECT_EQ(judge(drop_between(0, 6.005, {})), (Counts{{"unexplained_loss", 100}}));
+  const Counts counts = judge([](Frame& frame) {
+    drop_between(0, 3.5, {})(frame);
+    drop_between(3.595, 3.605, {})(frame);
+  });
+  EXPECT_EQ(counts, (Counts{{"unexplained_loss", 1}}));
+}
+
+TEST_F(DeliveryPromise, DuplicateIsExcusedOnlyIfTheFabricMadeIt) {
+  add_interval("duplication", 0, 10);
+  const Counts counts = judge([](Frame& frame) {
+    frame.delivery_count = frame.sequence < 3 ? 2 : 1;
+    if (frame.sequence < 2) {
+      frame.crossings.push_back(kDuplicated);
+    }
+  });
+  EXPECT_EQ(counts, (Counts{{"duplicated", 1}}));
+}
+
+TEST_F(DeliveryPromise, ChangedPayloadAndTruncationAreCorruption) {
+  EXPECT_EQ(judge(change_frame(5, [](Frame& frame) { frame.bytes.back() ^= 1; })),
+            (Counts{{"corrupted", 1}}));
+  EXPECT_EQ(judge(change_frame(5, [](Frame& frame) { frame.bytes.pop_back(); })),
+            (Counts{{"corrupted", 1}}));
+}
+
+TEST_F(DeliveryPromise, DamagedTestHeaderIsCorruptionAndLoss) {
+  EXPECT_EQ(judge(change_frame(5, [](Frame& frame) { frame.bytes[46] ^= 1; })),
+            (Counts{{"corrupted", 1}, {"unexplained_loss", 1}}));
+}
+
+TEST_F(FormatPromise, WrongMissingAndStaleTagsAreReported) {
+  const auto send_tags_from = [](double start_s, const Tags& tags) {
+    return [=](Frame& frame) {
+      frame.format = kGeneve;
+      frame.tags = frame.is_sent_between(start_s, 10) ? tags : frame.tags;
+    };
+  };
+  EXPECT_EQ(judge(send_tags_from(9, {8})), (Counts{{"wrong_tag", 100}}));
+  document_["networks"][0]["omit_tags_to_fit"] = true;
+  EXPECT_EQ(judge(send_tags_from(9, {})), (Counts{{"wrong_tag", 100}}));
+  get_stream()["sizes"] = {{{"size", 1564}}};
+  EXPECT_EQ(judge(send_tags_from(0, {})), Counts());
+  add_interval("tags_changed", 2, 2.005, {{"vm", "a"}, {"tags", {8}}});
+  EXPECT_EQ(judge(send_tags_from(3, {8})), Counts());
+  EXPECT_EQ(judge(send_tags_from(5.005, {8})), (Counts{{"wrong_tag", 100}}));
+}
+
+}  // namespace
+}  // namespace overlay::check

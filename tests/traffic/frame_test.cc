@@ -1,0 +1,84 @@
+// Test frames against the receiver, and against the product's fragmentation and ICMP.
+#include <gtest/gtest.h>
+
+#include "lab/traffic/frame_builder.h"
+#include "lab/traffic/receiver.h"
+#include "tests/traffic/two_vm_plan.h"
+#include "wire/inner_frame.h"
+
+namespace overlay::traffic {
+namespace {
+
+Plan make_plan(std::string_view kind, int size) {
+  Json document = make_two_vm_document();
+  add_stream(document, {{"kind", kind}, {"fps", 1}, {"flows", 100}, {"sizes", {{{"size", size}}}}});
+  return parse_plan(document);
+}
+
+std::vector<uint8_t> make_frame(const Plan& plan, uint32_t sequence) {
+  std::vector<uint8_t> frame(kMaxFrameSize);
+  frame.resize(build_frame(plan.channels[0], sequence, 1, frame.data()));
+  return frame;
+}
+
+TEST(TestFrame, EveryChangedByteOfEveryKindIsNoticed) {
+  for (const std::string_view kind : kFrameKindNames) {
+    for (const int size : {1, 131}) {
+      const Plan plan = make_plan(kind, size);
+      std::vector<uint8_t> frame = make_frame(plan, 7);
+      const auto count_intact = [&] {
+        Receiver receiver(plan);
+        receiver.handle_frame(1, frame, 2);
+        return receiver.get_violation_count() == 0 ? receiver.get_received_count() : 0;
+      };
+      ASSERT_EQ(count_intact(), 1) << kind;
+      for (uint8_t& byte : frame) {
+        byte ^= 0x10;
+        ASSERT_EQ(count_intact(), 0) << kind << " byte " << &byte - frame.data();
+        byte ^= 0x10;
+      }
+    }
+  }
+}
+
+TEST(TestFrame, GuestFragmentsThatAreFragmentedAgainAreReassembled) {
+  const Plan plan = make_plan("fragments", 3001);
+  Receiver receiver(plan);
+  for (const auto& fragment : split_frame(make_frame(plan, 1))) {
+    wire::fragment_ipv4(fragment, 600,
+                        [&](wire::Bytes piece) { receiver.handle_frame(1, piece, 2); });
+  }
+  EXPECT_EQ(receiver.get_received_count(), 1);
+  EXPECT_EQ(receiver.get_violation_count(), 0);
+}
+
+TEST(TestFrame, ReorderedFragmentsAreNotDelivered) {
+  const Plan plan = make_plan("fragments", 200);
+  Receiver receiver(plan);
+  const auto fragments = split_frame(make_frame(plan, 1));
+  receiver.handle_frame(1, fragments[1], 2);
+  receiver.handle_frame(1, fragments[0], 2);
+  EXPECT_EQ(receiver.get_received_count(), 0);
+}
+
+TEST(TestFrame, IcmpIsASignalOnlyWithACorrectChecksum) {
+  for (const char* kind : {"ipv4", "ipv6", "tunnel"}) {
+    const Plan plan = make_plan(kind, 1514);
+    std::vector<uint8_t> reply(wire::kMaxTooBigReplySize);
+    reply.resize(wire::build_too_big_reply(std::span<const uint8_t>(make_frame(plan, 3)).first(128),
+                                           1486, reply));
+    Receiver receiver(plan);
+    receiver.handle_frame(0, reply, 2);
+    reply.back() ^= 1;
+    receiver.handle_frame(0, reply, 2);
+    records::GuestRecord record;
+    receiver.add_to_record(record);
+    ASSERT_EQ(record.signals_size(), 1) << kind;
+    EXPECT_EQ(record.signals(0).ip_mtu(), 1486);
+    EXPECT_EQ(SequenceSet(record.signals(0).signalled()).find_first(0), 3);
+    EXPECT_EQ(record.unidentified_count(), 1);
+  }
+}
+
+}  // namespace
+}  // namespace overlay::traffic
