@@ -1,2 +1,5 @@
 overlay_add_proto(overlay_schema FILES tables.proto diagnostics.proto)
 overlay_add_proto(overlay_host_api GRPC FILES host_api.proto LIBRARIES overlay_schema)
+overlay_add_proto(overlay_control_schema FILES inventory.proto waves.proto LIBRARIES overlay_schema)
+overlay_add_proto(overlay_operator_api GRPC FILES operator_api.proto LIBRARIES overlay_control_schema)
+overlay_add_proto(overlay_store_schema FILES store.proto LIBRARIES overlay_operator_api overlay_host_api)

@@ -1,0 +1,350 @@
+#include "inventory/edit.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <span>
+
+#include "inventory/validation.h"
+
+namespace overlay::inventory {
+namespace {
+
+using schema::InventoryEdit;
+
+/// The inventory's messages have no map fields, so their encoding is deterministic.
+template <typename Message>
+bool is_equal(const Message& left, const Message& right) {
+  return left.SerializeAsString() == right.SerializeAsString();
+}
+
+template <typename Entry>
+const Entry& require_entry(const Entry* entry, std::string_view entry_type,
+                           const std::string& name) {
+  if (entry == nullptr) {
+    reject_entry(entry_type, name, "not in the inventory");
+  }
+  return *entry;
+}
+
+void set_single_location(schema::Vm& vm, uint32_t address) {
+  vm.set_host_address(address);
+  vm.clear_next_host_address();
+  vm.clear_previous_host_address();
+}
+
+class ChangePlanner {
+ public:
+  ChangePlanner(const Inventory& inventory, uint64_t revision, ReplaceMode mode)
+      : inventory_(inventory), revision_(revision), is_recovery_(mode == ReplaceMode::kRecovery) {}
+
+  schema::InventoryChange plan(const InventoryEdit& edit) && {
+    plan_edit(edit);
+    validate_change(inventory_, change_);
+    if (change_.ByteSizeLong() != 0 || is_recovery_) {
+      change_.set_revision(revision_);
+    }
+    return std::move(change_);
+  }
+
+ private:
+  void plan_edit(const InventoryEdit& edit) {
+    switch (edit.kind_case()) {
+      case InventoryEdit::kReplace:
+        is_replacement_ = true;
+        write_spec(edit.replace());
+        return remove_unlisted_entries();
+      case InventoryEdit::kAdd:
+        return write_spec(edit.add());
+      case InventoryEdit::kRemoveHosts:
+        return remove_hosts(edit.remove_hosts());
+      case InventoryEdit::kSetManaged: {
+        schema::Host host = get_host(inventory_, edit.set_managed().name()).host;
+        host.set_unmanaged(!edit.set_managed().value());
+        return write_host(host);
+      }
+      case InventoryEdit::kRemoveNetwork:
+        return remove_network(edit.remove_network());
+      case InventoryEdit::kSetOmitTagsToFit: {
+        schema::Network network = get_network(edit.set_omit_tags_to_fit().name()).network;
+        network.set_omit_tags_to_fit(edit.set_omit_tags_to_fit().value());
+        return write_network(network);
+      }
+      case InventoryEdit::kRemoveVm:
+        return change_.add_removed_vms(get_vm(inventory_, edit.remove_vm()).name());
+      case InventoryEdit::kSetTags: {
+        schema::Vm vm = get_vm(inventory_, edit.set_tags().name());
+        *vm.mutable_tags() = edit.set_tags().tags();
+        return write_vm(std::move(vm));
+      }
+      case InventoryEdit::kMoveVm: {
+        schema::Vm vm = get_vm(inventory_, edit.move_vm().name());
+        relocate_vm(vm, get_host(inventory_, edit.move_vm().host()).host, edit.move_vm().is_cold());
+        return write_vm(std::move(vm));
+      }
+      case InventoryEdit::KIND_NOT_SET:
+        break;
+    }
+    throw RequestError(RequestError::kInvalid, "this controller does not support the edit");
+  }
+
+  const NetworkEntry& get_network(const std::string& name) const {
+    return require_entry(inventory_.find_network(name), "network", name);
+  }
+
+  void write_host(const schema::Host& host) {
+    const HostEntry* current = inventory_.find_host(host.name());
+    if (current == nullptr || !is_equal(current->host, host)) {
+      *change_.add_hosts() = host;
+    }
+  }
+
+  void write_network(const schema::Network& network) {
+    const NetworkEntry* current = inventory_.find_network(network.vni());
+    if (current != nullptr && current->network.name() != network.name() && !is_recovery_) {
+      reject_entry("network", network.name(),
+                   fmt::format("VNI {} belongs to network '{}'; remove that network first",
+                               network.vni(), current->network.name()),
+                   RequestError::kRefused);
+    }
+    if (is_recovery_ && inventory_.get_quarantines().contains(network.vni())) {
+      change_.add_released_vnis(network.vni());
+    }
+    if (current == nullptr || !is_equal(current->network, network)) {
+      *change_.add_networks() = network;
+    }
+  }
+
+  void write_vm(schema::Vm vm) {
+    const schema::Vm* current = inventory_.find_vm(vm.name());
+    if (current == nullptr || !is_equal(*current, vm)) {
+      *change_.add_vms() = std::move(vm);
+    }
+  }
+
+  /// Rejects a duplicate, and an existing entry unless the spec replaces the inventory.
+  void check_is_new(std::string_view entry_type, const std::string& name, bool is_first,
+                    bool is_in_inventory) const {
+    if (!is_first) {
+      reject_entry(entry_type, name, "the name is used twice");
+    }
+    if (is_in_inventory && !is_replacement_) {
+      reject_entry(entry_type, name, "already in the inventory", RequestError::kRefused);
+    }
+  }
+
+  void write_spec(const schema::InventorySpec& spec) {
+    for (const schema::Host& host : spec.hosts()) {
+      validate_host(host);
+      check_is_new("host", host.name(), listed_hosts_.emplace(host.name(), &host).second,
+                   inventory_.find_host(host.name()) != nullptr);
+      write_host(host);
+    }
+    for (const schema::Network& network : spec.networks()) {
+      validate_network(network);
+      check_is_new("network", network.name(),
+                   listed_networks_.emplace(network.name(), &network).second,
+                   inventory_.find_network(network.name()) != nullptr);
+      if (const auto [owner, is_first] = listed_vnis_.emplace(network.vni(), &network); !is_first) {
+        reject_entry(
+            "network", network.name(),
+            fmt::format("VNI {} belongs to network '{}'", network.vni(), owner->second->name()));
+      }
+      write_network(network);
+    }
+    for (const schema::VmSpec& vm_spec : spec.vms()) {
+      const std::string& name = vm_spec.vm().name();
+      check_is_new("vm", name, listed_vms_.insert(name).second,
+                   inventory_.find_vm(name) != nullptr);
+      write_vm(resolve_vm(vm_spec));
+    }
+  }
+
+  /// Looks `name` up in the spec, and then in the inventory unless the spec replaces it.
+  template <typename Message>
+  const Message& resolve_name(const absl::flat_hash_map<std::string, const Message*>& listed,
+                              const Message* current, std::string_view entry_type,
+                              const std::string& name, const schema::Vm& vm) const {
+    if (const auto entry = listed.find(name); entry != listed.end()) {
+      return *entry->second;
+    }
+    if (current == nullptr || is_replacement_) {
+      reject_entry("vm", vm.name(),
+                   fmt::format("{} '{}' is not in the inventory", entry_type,
+                               absl::CEscape(name.substr(0, 80))));
+    }
+    return *current;
+  }
+
+  schema::Vm resolve_vm(const schema::VmSpec& spec) {
+    schema::Vm vm = spec.vm();
+    const HostEntry* current_host = inventory_.find_host(spec.host());
+    const NetworkEntry* current_network = inventory_.find_network(spec.network());
+    const schema::Host& host = resolve_name(
+        listed_hosts_, current_host ? &current_host->host : nullptr, "host", spec.host(), vm);
+    vm.set_vni(resolve_name(listed_networks_, current_network ? &current_network->network : nullptr,
+                            "network", spec.network(), vm)
+                   .vni());
+    set_single_location(vm, host.address());
+
+    const schema::Vm* current = inventory_.find_vm(vm.name());
+    const auto is_host_kept = [&](uint32_t address) {
+      return listed_hosts_.contains(inventory_.find_host(address)->host.name());
+    };
+    if (current != nullptr && !is_recovery_ && current->vni() == vm.vni() &&
+        current->mac() == vm.mac() && std::ranges::all_of(get_locations(*current), is_host_kept)) {
+      vm.set_host_address(current->host_address());
+      vm.set_next_host_address(current->next_host_address());
+      vm.set_previous_host_address(current->previous_host_address());
+      relocate_vm(vm, host, /*is_cold=*/false);
+    }
+    return vm;
+  }
+
+  void relocate_vm(schema::Vm& vm, const schema::Host& destination, bool is_cold) {
+    if (!is_cold && get_final_location(vm) == destination.address()) {
+      return;
+    }
+    const bool is_cancellation = vm.host_address() == destination.address();
+    // An unmanaged host cannot report the guest's arrival.
+    if (is_cold || is_cancellation || destination.unmanaged()) {
+      return set_single_location(vm, destination.address());
+    }
+    if (get_locations(vm).size() > 1) {
+      reject_entry("vm", vm.name(), "its previous move has not finished",
+                   RequestError::kRetryLater);
+    }
+    vm.set_next_host_address(destination.address());
+    schema::Move& move = *change_.add_moves();
+    move.set_vm_name(vm.name());
+    move.set_revision(revision_);
+  }
+
+  void remove_unlisted_entries() {
+    for (const auto& [name, entry] : inventory_.get_hosts()) {
+      if (!listed_hosts_.contains(name)) {
+        change_.add_removed_hosts(name);
+      }
+    }
+    for (const auto& [vni, entry] : inventory_.get_networks()) {
+      if (!listed_vnis_.contains(vni)) {
+        change_.add_removed_networks(vni);
+      }
+    }
+    for (const auto& [name, vm] : inventory_.get_vms()) {
+      if (!listed_vms_.contains(name)) {
+        change_.add_removed_vms(name);
+      }
+    }
+  }
+
+  void remove_hosts(const InventoryEdit::RemoveHosts& removal) {
+    AddressSet addresses;
+    for (const std::string& name : removal.names()) {
+      const HostEntry& entry = get_host(inventory_, name);
+      if (!removal.with_vms() && !entry.vnis.empty()) {
+        reject_entry("host", name, "it has VMs; move or remove them, or evict the host",
+                     RequestError::kRefused);
+      }
+      if (addresses.insert(entry.host.address()).second) {
+        change_.add_removed_hosts(name);
+      }
+    }
+    for (const auto& [name, vm] : inventory_.get_vms()) {
+      auto remaining = get_locations(vm);
+      const size_t location_count = remaining.size();
+      remaining.erase(std::remove_if(remaining.begin(), remaining.end(),
+                                     [&](uint32_t address) { return addresses.contains(address); }),
+                      remaining.end());
+      if (remaining.empty() || remaining.front() == vm.previous_host_address()) {
+        change_.add_removed_vms(name);
+      } else if (remaining.size() < location_count) {
+        set_single_location(*change_.add_vms() = vm, remaining.front());
+      }
+    }
+  }
+
+  void remove_network(const InventoryEdit::RemoveNetwork& removal) {
+    const NetworkEntry& entry = get_network(removal.name());
+    if (!removal.with_vms() && !entry.vms_by_mac.empty()) {
+      reject_entry("network", removal.name(), "it has VMs; remove them, or pass --with-vms",
+                   RequestError::kRefused);
+    }
+    change_.add_removed_networks(entry.network.vni());
+    for (const auto& [mac, vm] : entry.vms_by_mac) {
+      change_.add_removed_vms(vm->name());
+    }
+  }
+
+  const Inventory& inventory_;
+  const uint64_t revision_;
+  const bool is_recovery_;
+  bool is_replacement_ = false;
+  absl::flat_hash_map<std::string, const schema::Host*> listed_hosts_;
+  absl::flat_hash_map<std::string, const schema::Network*> listed_networks_;
+  absl::flat_hash_map<uint32_t, const schema::Network*> listed_vnis_;
+  absl::flat_hash_set<std::string> listed_vms_;
+  schema::InventoryChange change_;
+};
+
+}  // namespace
+
+schema::InventoryChange plan_change(const Inventory& inventory, const InventoryEdit& edit,
+                                    uint64_t revision, ReplaceMode mode) {
+  return ChangePlanner(inventory, revision, mode).plan(edit);
+}
+
+std::string describe_names(std::string_view noun, const std::vector<std::string>& names) {
+  constexpr size_t kMaxListedCount = 5;
+  const auto listed = std::span(names).first(std::min(names.size(), kMaxListedCount));
+  return fmt::format("{} {}{} ({}{})", names.size(), noun, names.size() == 1 ? "" : "s",
+                     fmt::join(listed, ", "), listed.size() < names.size() ? ", ..." : "");
+}
+
+std::string describe_change(const Inventory& inventory, const schema::InventoryChange& change) {
+  // By verb and noun.
+  std::map<std::pair<std::string_view, std::string_view>, std::vector<std::string>> groups;
+  for (const schema::Host& host : change.hosts()) {
+    groups[{inventory.find_host(host.name()) ? "changed" : "added", "host"}].push_back(host.name());
+  }
+  for (const schema::Network& network : change.networks()) {
+    groups[{inventory.find_network(network.vni()) ? "changed" : "added", "network"}].push_back(
+        network.name());
+  }
+  for (const schema::Vm& vm : change.vms()) {
+    const schema::Vm* current = inventory.find_vm(vm.name());
+    std::string_view verb = "added";
+    if (current != nullptr && get_final_location(*current) == get_final_location(vm)) {
+      verb = "changed";
+    } else if (current != nullptr) {
+      verb = vm.next_host_address() != 0 ? "started moving" : "relocated";
+    }
+    groups[{verb, "VM"}].push_back(vm.name());
+  }
+  for (const std::string& name : change.removed_hosts()) {
+    groups[{"removed", "host"}].push_back(name);
+  }
+  for (const uint32_t vni : change.removed_networks()) {
+    groups[{"removed", "network"}].push_back(inventory.find_network(vni)->network.name());
+  }
+  for (const std::string& name : change.removed_vms()) {
+    groups[{"removed", "VM"}].push_back(name);
+  }
+  std::vector<std::string> parts;
+  parts.reserve(groups.size());
+  for (const auto& [key, names] : groups) {
+    parts.push_back(fmt::format("{} {}", key.first, describe_names(key.second, names)));
+  }
+  return parts.empty() ? "no change to the inventory" : fmt::to_string(fmt::join(parts, "; "));
+}
+
+const HostEntry& get_host(const Inventory& inventory, const std::string& name) {
+  return require_entry(inventory.find_host(name), "host", name);
+}
+
+const schema::Vm& get_vm(const Inventory& inventory, const std::string& name) {
+  return require_entry(inventory.find_vm(name), "vm", name);
+}
+
+}  // namespace overlay::inventory

@@ -1,0 +1,276 @@
+#include "inventory/inventory.h"
+
+#include <algorithm>
+
+namespace overlay::inventory {
+namespace {
+
+template <typename Map, typename Key>
+const typename Map::mapped_type* find_value(const Map& map, const Key& key) {
+  const auto entry = map.find(key);
+  return entry == map.end() ? nullptr : &entry->second;
+}
+
+schema::VniHistory make_history(const NetworkEntry& entry, uint64_t removal_revision) {
+  schema::VniHistory history;
+  history.set_vni(entry.network.vni());
+  history.set_removal_revision(removal_revision);
+  history.mutable_host_addresses()->Add(entry.all_time_members.begin(),
+                                        entry.all_time_members.end());
+  return history;
+}
+
+}  // namespace
+
+absl::InlinedVector<uint32_t, 2> get_locations(const schema::Vm& vm) {
+  absl::InlinedVector<uint32_t, 2> locations = {vm.host_address()};
+  for (const uint32_t address : {vm.next_host_address(), vm.previous_host_address()}) {
+    if (address != 0) {
+      locations.push_back(address);
+    }
+  }
+  return locations;
+}
+
+uint32_t get_final_location(const schema::Vm& vm) {
+  return vm.next_host_address() != 0 ? vm.next_host_address() : vm.host_address();
+}
+
+void Inventory::apply_change(const schema::InventoryChange& change, DirtyKeys& dirty_keys) {
+  revision_ = std::max(revision_, change.revision());
+  for (const std::string& name : change.removed_vms()) {
+    erase_vm(name, dirty_keys);
+    moves_.erase(name);
+  }
+  for (const schema::Vm& vm : change.vms()) {
+    erase_vm(vm.name(), dirty_keys);
+  }
+  for (const uint32_t vni : change.removed_networks()) {
+    erase_network(vni, dirty_keys);
+  }
+  for (const std::string& name : change.removed_hosts()) {
+    const uint32_t address = hosts_.at(name).host.address();
+    dirty_keys.hosts.insert(address);
+    hosts_by_address_.erase(address);
+    hosts_.erase(name);
+  }
+  for (const uint32_t vni : change.released_vnis()) {
+    quarantines_.erase(vni);
+  }
+
+  for (const schema::Host& host : change.hosts()) {
+    HostEntry& entry = hosts_[host.name()];
+    entry.host = host;
+    hosts_by_address_[host.address()] = &entry;
+    dirty_keys.hosts.insert(host.address());
+  }
+  for (const schema::Network& network : change.networks()) {
+    schema::Network& stored = networks_[network.vni()].network;
+    vnis_by_name_.erase(stored.name());
+    stored = network;
+    dirty_keys.networks[network.vni()].is_record_dirty = true;
+  }
+  for (const schema::Network& network : change.networks()) {
+    vnis_by_name_[network.name()] = network.vni();
+  }
+  for (const schema::Vm& vm : change.vms()) {
+    insert_vm(vm, dirty_keys);
+  }
+  for (const schema::Move& move : change.moves()) {
+    moves_[move.vm_name()] = move;
+  }
+  for (const schema::VniHistory& history : change.histories()) {
+    if (history.removal_revision() != 0) {
+      quarantines_[history.vni()] = history;
+    } else {
+      networks_.at(history.vni())
+          .all_time_members.insert(history.host_addresses().begin(),
+                                   history.host_addresses().end());
+    }
+  }
+}
+
+void Inventory::insert_vm(const schema::Vm& vm, DirtyKeys& dirty_keys) {
+  const schema::Vm& stored = vms_[vm.name()] = vm;
+  NetworkEntry& network = networks_.at(vm.vni());
+  network.vms_by_mac[vm.mac()] = &stored;
+  const auto locations = get_locations(vm);
+  for (const uint32_t address : locations) {
+    HostEntry& host = *hosts_by_address_.at(address);
+    ++network.port_counts[address];
+    network.all_time_members.insert(address);
+    host.vnis.insert(vm.vni());
+    if (!vm.interface().empty()) {
+      host.interfaces[vm.interface()] = &stored;
+    }
+  }
+  if (locations.size() == 1) {
+    moves_.erase(vm.name());
+  }
+  dirty_keys.networks[vm.vni()].macs.insert(vm.mac());
+}
+
+void Inventory::erase_vm(const std::string& name, DirtyKeys& dirty_keys) {
+  const auto entry = vms_.find(name);
+  if (entry == vms_.end()) {
+    return;
+  }
+  const schema::Vm& vm = entry->second;
+  NetworkEntry& network = networks_.at(vm.vni());
+  network.vms_by_mac.erase(vm.mac());
+  for (const uint32_t address : get_locations(vm)) {
+    HostEntry& host = *hosts_by_address_.at(address);
+    host.interfaces.erase(vm.interface());
+    if (--network.port_counts[address] == 0) {
+      network.port_counts.erase(address);
+      host.vnis.erase(vm.vni());
+    }
+  }
+  dirty_keys.networks[vm.vni()].macs.insert(vm.mac());
+  vms_.erase(entry);
+}
+
+void Inventory::erase_network(uint32_t vni, DirtyKeys& dirty_keys) {
+  const NetworkEntry& entry = networks_.at(vni);
+  if (!entry.all_time_members.empty()) {
+    quarantines_[vni] = make_history(entry, revision_);
+  }
+  dirty_keys.networks[vni].is_record_dirty = true;
+  vnis_by_name_.erase(entry.network.name());
+  networks_.erase(vni);
+}
+
+schema::InventoryChange Inventory::make_snapshot() const {
+  schema::InventoryChange snapshot;
+  snapshot.set_revision(revision_);
+  for (const auto& [name, entry] : hosts_) {
+    *snapshot.add_hosts() = entry.host;
+  }
+  for (const auto& [vni, entry] : networks_) {
+    *snapshot.add_networks() = entry.network;
+    if (entry.all_time_members.size() != entry.port_counts.size()) {
+      *snapshot.add_histories() = make_history(entry, 0);
+    }
+  }
+  for (const auto& [name, vm] : vms_) {
+    *snapshot.add_vms() = vm;
+  }
+  for (const auto& [name, move] : moves_) {
+    *snapshot.add_moves() = move;
+  }
+  for (const auto& [vni, history] : quarantines_) {
+    *snapshot.add_histories() = history;
+  }
+  return snapshot;
+}
+
+schema::InventorySpec Inventory::make_spec() const {
+  schema::InventorySpec spec;
+  for (const auto& [name, entry] : hosts_) {
+    *spec.add_hosts() = entry.host;
+  }
+  for (const auto& [vni, entry] : networks_) {
+    *spec.add_networks() = entry.network;
+  }
+  for (const auto& [name, vm] : vms_) {
+    schema::VmSpec& vm_spec = *spec.add_vms();
+    *vm_spec.mutable_vm() = vm;
+    vm_spec.set_network(networks_.at(vm.vni()).network.name());
+    vm_spec.set_host(hosts_by_address_.at(get_final_location(vm))->host.name());
+  }
+  std::sort(spec.mutable_networks()->pointer_begin(), spec.mutable_networks()->pointer_end(),
+            [](const auto* left, const auto* right) { return left->name() < right->name(); });
+  std::sort(
+      spec.mutable_vms()->pointer_begin(), spec.mutable_vms()->pointer_end(),
+      [](const auto* left, const auto* right) { return left->vm().name() < right->vm().name(); });
+  return spec;
+}
+
+std::set<std::string> Inventory::find_affected_hosts(const schema::InventoryChange& change) const {
+  std::set<std::string> names;
+  AddressSet addresses;
+  absl::flat_hash_set<uint32_t> vnis(change.removed_networks().begin(),
+                                     change.removed_networks().end());
+  const auto add_networks_of_host = [&](const std::string& name) {
+    if (const HostEntry* host = find_host(name)) {
+      vnis.insert(host->vnis.begin(), host->vnis.end());
+    }
+  };
+  const auto add_network_of_vm = [&](const std::string& name) {
+    if (const schema::Vm* vm = find_vm(name)) {
+      vnis.insert(vm->vni());
+    }
+  };
+  std::ranges::for_each(change.removed_hosts(), add_networks_of_host);
+  std::ranges::for_each(change.removed_vms(), add_network_of_vm);
+  for (const schema::Host& host : change.hosts()) {
+    names.insert(host.name());
+    add_networks_of_host(host.name());
+  }
+  for (const schema::Network& network : change.networks()) {
+    vnis.insert(network.vni());
+  }
+  for (const schema::Vm& vm : change.vms()) {
+    add_network_of_vm(vm.name());
+    vnis.insert(vm.vni());
+    const auto locations = get_locations(vm);
+    addresses.insert(locations.begin(), locations.end());
+  }
+  for (const uint32_t vni : vnis) {
+    if (const NetworkEntry* network = find_network(vni)) {
+      for (const auto& [address, port_count] : network->port_counts) {
+        addresses.insert(address);
+      }
+    }
+  }
+  for (const uint32_t address : addresses) {
+    if (const HostEntry* host = find_host(address)) {
+      names.insert(host->host.name());
+    }
+  }
+  for (const std::string& name : change.removed_hosts()) {
+    names.erase(name);
+  }
+  return names;
+}
+
+AddressSet Inventory::find_peers(const HostEntry& host) const {
+  AddressSet peers;
+  for (const uint32_t vni : host.vnis) {
+    for (const auto& [address, port_count] : networks_.at(vni).port_counts) {
+      peers.insert(address);
+    }
+  }
+  peers.erase(host.host.address());
+  return peers;
+}
+
+const HostEntry* Inventory::find_host(const std::string& name) const {
+  return find_value(hosts_, name);
+}
+
+const HostEntry* Inventory::find_host(uint32_t address) const {
+  const auto* host = find_value(hosts_by_address_, address);
+  return host != nullptr ? *host : nullptr;
+}
+
+const NetworkEntry* Inventory::find_network(const std::string& name) const {
+  const uint32_t* vni = find_value(vnis_by_name_, name);
+  return vni != nullptr ? find_network(*vni) : nullptr;
+}
+
+const NetworkEntry* Inventory::find_network(uint32_t vni) const {
+  return find_value(networks_, vni);
+}
+
+const schema::Vm* Inventory::find_vm(const std::string& name) const {
+  return find_value(vms_, name);
+}
+
+const schema::Vm* Inventory::find_vm(uint32_t vni, uint64_t mac) const {
+  const NetworkEntry* network = find_network(vni);
+  const auto* vm = network != nullptr ? find_value(network->vms_by_mac, mac) : nullptr;
+  return vm != nullptr ? *vm : nullptr;
+}
+
+}  // namespace overlay::inventory

@@ -1,0 +1,102 @@
+// The hosts, networks and VMs of the fleet, indexed so that a change costs time in proportion to
+// its own size.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
+#include <absl/container/node_hash_map.h>
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "schema/inventory.pb.h"
+
+namespace overlay::inventory {
+
+using AddressSet = absl::flat_hash_set<uint32_t>;
+
+struct HostEntry {
+  schema::Host host;
+  /// The networks that have a port on the host.
+  std::set<uint32_t> vnis;
+  /// The VM that uses each TAP or adopted interface.
+  absl::flat_hash_map<std::string, const schema::Vm*> interfaces;
+};
+
+struct NetworkEntry {
+  schema::Network network;
+  std::map<uint64_t, const schema::Vm*> vms_by_mac;
+  /// By host address. Only member hosts are listed.
+  absl::flat_hash_map<uint32_t, uint32_t> port_counts;
+  /// Current and former members. An absent host may still hold a network that it has left.
+  AddressSet all_time_members;
+};
+
+/// The keys that a series of changes wrote or removed.
+struct DirtyKeys {
+  struct Network {
+    bool is_record_dirty = false;
+    std::set<uint64_t> macs;
+  };
+  absl::flat_hash_map<uint32_t, Network> networks;
+  AddressSet hosts;
+
+  bool is_empty() const { return networks.empty() && hosts.empty(); }
+};
+
+/// The addresses of the one or two hosts that have the VM's port.
+absl::InlinedVector<uint32_t, 2> get_locations(const schema::Vm& vm);
+/// The host on which the VM will be once any move has finished.
+uint32_t get_final_location(const schema::Vm& vm);
+
+class Inventory {
+ public:
+  Inventory() = default;
+  // The indexes hold pointers into the entries, which a move preserves and a copy would not.
+  Inventory(Inventory&&) = default;
+  Inventory& operator=(Inventory&&) = default;
+
+  /// `change` must have passed validate_change(). Adds the keys that it touches to `dirty_keys`.
+  void apply_change(const schema::InventoryChange& change, DirtyKeys& dirty_keys);
+  /// The change that turns an empty inventory into this one.
+  schema::InventoryChange make_snapshot() const;
+  /// Sorted by name. A moving VM is listed on its new host.
+  schema::InventorySpec make_spec() const;
+  /// The names of the hosts whose tables `change` alters, sorted.
+  std::set<std::string> find_affected_hosts(const schema::InventoryChange& change) const;
+  /// The other hosts that share a network with `host`.
+  AddressSet find_peers(const HostEntry& host) const;
+
+  uint64_t get_revision() const { return revision_; }
+  const auto& get_hosts() const { return hosts_; }
+  const auto& get_networks() const { return networks_; }
+  const auto& get_vms() const { return vms_; }
+  const auto& get_moves() const { return moves_; }
+  const auto& get_quarantines() const { return quarantines_; }
+
+  // Each returns null if there is no such entry.
+  const HostEntry* find_host(const std::string& name) const;
+  const HostEntry* find_host(uint32_t address) const;
+  const NetworkEntry* find_network(const std::string& name) const;
+  const NetworkEntry* find_network(uint32_t vni) const;
+  const schema::Vm* find_vm(const std::string& name) const;
+  const schema::Vm* find_vm(uint32_t vni, uint64_t mac) const;
+
+ private:
+  void insert_vm(const schema::Vm& vm, DirtyKeys& dirty_keys);
+  void erase_vm(const std::string& name, DirtyKeys& dirty_keys);
+  void erase_network(uint32_t vni, DirtyKeys& dirty_keys);
+
+  uint64_t revision_ = 0;
+  std::map<std::string, HostEntry> hosts_;
+  absl::flat_hash_map<uint32_t, HostEntry*> hosts_by_address_;
+  absl::node_hash_map<uint32_t, NetworkEntry> networks_;
+  absl::flat_hash_map<std::string, uint32_t> vnis_by_name_;
+  absl::node_hash_map<std::string, schema::Vm> vms_;
+  std::map<std::string, schema::Move> moves_;
+  std::map<uint32_t, schema::VniHistory> quarantines_;
+};
+
+}  // namespace overlay::inventory

@@ -1,0 +1,185 @@
+#include "inventory/inventory_file.h"
+
+#include <absl/strings/escaping.h>
+
+#include "common/address.h"
+#include "common/file.h"
+#include "common/toml_reader.h"
+#include "inventory/edit.h"
+#include "inventory/validation.h"
+#include "wire/format.h"
+
+namespace overlay::inventory {
+namespace {
+
+using common::TomlReader;
+
+constexpr uint32_t kFileVersion = 1;
+constexpr size_t kMaxFileSize = size_t{64} << 20;
+const std::vector<std::string_view> kVerdictNames = {"deny", "allow"};
+
+void read_host(TomlReader& table, schema::Host& host) {
+  host.set_name(table.get<std::string>("name"));
+  host.set_address(table.get_ipv4("address"));
+  host.set_rack(table.get<std::string>("rack", ""));
+  host.set_unmanaged(!table.get<bool>("managed", true));
+  host.set_underlay_mtu(table.get_integer<uint32_t>("underlay_mtu", kMinUnderlayMtu, kMaxMtu, 0));
+}
+
+void read_network(TomlReader& table, schema::Network& network) {
+  network.set_name(table.get<std::string>("name"));
+  network.set_vni(table.get_integer<uint32_t>("vni", 1, wire::kManagementVni - 1));
+  network.set_default_deny(table.get_choice("default", kVerdictNames, 1) == 0);
+  network.set_omit_tags_to_fit(table.get<bool>("omit_tags_to_fit", false));
+  for (TomlReader& rule_table : table.get_tables("rules")) {
+    schema::Rule& rule = *network.add_rules();
+    rule.set_allow(rule_table.get_choice("action", kVerdictNames) == 1);
+    if (const auto tag = rule_table.find<uint32_t>("source_tag")) {
+      rule.set_source_tag(*tag);
+    }
+    if (const auto tag = rule_table.find<uint32_t>("destination_tag")) {
+      rule.set_destination_tag(*tag);
+    }
+    rule_table.reject_unknown_keys();
+  }
+}
+
+void read_vm(TomlReader& table, schema::VmSpec& spec) {
+  schema::Vm& vm = *spec.mutable_vm();
+  vm.set_name(table.get<std::string>("name"));
+  spec.set_network(table.get<std::string>("network"));
+  spec.set_host(table.get<std::string>("host"));
+  vm.set_mac(table.get_mac("mac"));
+  for (const uint32_t tag : table.get_array<uint32_t>("tags")) {
+    vm.add_tags(tag);
+  }
+  vm.set_port_type(static_cast<schema::PortType>(table.get_choice("port", kPortTypeNames, 0)));
+  vm.set_interface(table.get<std::string>("interface", ""));
+  vm.set_guest_mtu(table.get_integer<uint32_t>("mtu", kMinGuestMtu, kMaxMtu, kDefaultGuestMtu));
+  vm.set_ip(table.get<std::string>("ip", ""));
+}
+
+/// Appends `key = "value"` unless the value is empty.
+void append_string(std::string& text, std::string_view key, const std::string& value) {
+  if (value.empty()) {
+    return;
+  }
+  text += fmt::format("{} = \"", key);
+  for (const char character : value) {
+    const auto code = static_cast<uint8_t>(character);
+    const bool needs_escape = code < 0x20 || code == 0x7F || character == '"' || character == '\\';
+    text += needs_escape ? fmt::format("\\u{:04X}", code) : std::string(1, character);
+  }
+  text += "\"\n";
+}
+
+void append_host(std::string& text, const schema::Host& host) {
+  text += "\n[[host]]\n";
+  append_string(text, "name", host.name());
+  append_string(text, "address", common::format_ipv4(host.address()));
+  append_string(text, "rack", host.rack());
+  text += host.unmanaged() ? "managed = false\n" : "";
+  text += host.underlay_mtu() != 0 ? fmt::format("underlay_mtu = {}\n", host.underlay_mtu()) : "";
+}
+
+void append_network(std::string& text, const schema::Network& network) {
+  text += "\n[[network]]\n";
+  append_string(text, "name", network.name());
+  text += fmt::format("vni = {}\n", network.vni());
+  text += network.default_deny() ? "default = \"deny\"\n" : "";
+  text += network.omit_tags_to_fit() ? "omit_tags_to_fit = true\n" : "";
+  if (network.rules().empty()) {
+    return;
+  }
+  text += "rules = [\n";
+  for (const schema::Rule& rule : network.rules()) {
+    text += fmt::format(
+        "  {{ {}{}action = \"{}\" }},\n",
+        rule.has_source_tag() ? fmt::format("source_tag = {}, ", rule.source_tag()) : "",
+        rule.has_destination_tag() ? fmt::format("destination_tag = {}, ", rule.destination_tag())
+                                   : "",
+        kVerdictNames[rule.allow() ? 1 : 0]);
+  }
+  text += "]\n";
+}
+
+void append_vm(std::string& text, const schema::VmSpec& spec) {
+  const schema::Vm& vm = spec.vm();
+  text += "\n[[vm]]\n";
+  append_string(text, "name", vm.name());
+  append_string(text, "network", spec.network());
+  append_string(text, "host", spec.host());
+  append_string(text, "mac", common::format_mac(vm.mac()));
+  text += vm.tags().empty() ? "" : fmt::format("tags = [{}]\n", fmt::join(vm.tags(), ", "));
+  if (vm.port_type() != schema::PORT_TYPE_VHOST_USER) {
+    append_string(text, "port", std::string(kPortTypeNames.at(vm.port_type())));
+  }
+  append_string(text, "interface", vm.interface());
+  if (vm.guest_mtu() != 0 && vm.guest_mtu() != kDefaultGuestMtu) {
+    text += fmt::format("mtu = {}\n", vm.guest_mtu());
+  }
+  append_string(text, "ip", vm.ip());
+}
+
+}  // namespace
+
+std::string InventoryFile::format_location(const std::string& entry) const {
+  const auto line = entry_lines.find(entry);
+  return line == entry_lines.end() ? file_name : fmt::format("{}:{}", file_name, line->second);
+}
+
+InventoryFile parse_inventory_file(const std::filesystem::path& path) {
+  try {
+    return parse_inventory(common::read_file(path, kMaxFileSize), path.string());
+  } catch (const std::system_error& error) {
+    throw common::InputError(error.what());
+  }
+}
+
+InventoryFile parse_inventory(std::string_view text, const std::string& file_name) {
+  const toml::table document = common::parse_toml(text, file_name);
+  TomlReader root(document);
+  root.get_integer<uint32_t>("version", kFileVersion, kFileVersion, kFileVersion);
+
+  InventoryFile file = {.file_name = file_name};
+  schema::InventoryEdit edit;
+  schema::InventorySpec& spec = *edit.mutable_replace();
+  const auto read_entries = [&](std::string_view entry_type, const auto& read_entry) {
+    for (TomlReader& element : root.get_tables(entry_type)) {
+      TomlReader table = std::move(element);
+      read_entry(table);
+      table.reject_unknown_keys();
+      const std::string entry = fmt::format("{} {}", entry_type, table.get<std::string>("name"));
+      file.entry_lines[entry] = table.get_raw_table().source().begin.line;
+    }
+  };
+  read_entries("host", [&](TomlReader& table) { read_host(table, *spec.add_hosts()); });
+  read_entries("network", [&](TomlReader& table) { read_network(table, *spec.add_networks()); });
+  read_entries("vm", [&](TomlReader& table) { read_vm(table, *spec.add_vms()); });
+  root.reject_unknown_keys();
+
+  try {
+    plan_change(Inventory(), edit, 1);
+  } catch (const RequestError& error) {
+    throw common::InputError(
+        fmt::format("{}: {}", file.format_location(error.get_entry()), error.what()));
+  }
+  file.spec = std::move(spec);
+  return file;
+}
+
+std::string format_inventory(const schema::InventorySpec& spec) {
+  std::string text = fmt::format("version = {}\n", kFileVersion);
+  for (const schema::Host& host : spec.hosts()) {
+    append_host(text, host);
+  }
+  for (const schema::Network& network : spec.networks()) {
+    append_network(text, network);
+  }
+  for (const schema::VmSpec& vm : spec.vms()) {
+    append_vm(text, vm);
+  }
+  return text;
+}
+
+}  // namespace overlay::inventory

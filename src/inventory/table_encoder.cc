@@ -1,0 +1,149 @@
+#include "inventory/table_encoder.h"
+
+namespace overlay::inventory {
+namespace {
+
+void add_removed_vm(schema::TableUpdate& update, uint32_t vni, uint64_t mac) {
+  schema::VmKey& key = *update.add_removed_vms();
+  key.set_vni(vni);
+  key.set_mac(mac);
+}
+
+}  // namespace
+
+TableEncoder::TableEncoder(const Inventory& inventory) : inventory_(inventory) {
+  for (const auto& [name, move] : inventory.get_moves()) {
+    if (move.is_withdrawn_at_destination()) {
+      const schema::Vm& vm = *inventory.find_vm(name);
+      distinct_views_.emplace(vm.vni(), vm.host_address());
+    }
+  }
+}
+
+std::string TableEncoder::encode_snapshot(const HostEntry& host, SentKeys& sent_keys) {
+  schema::TableUpdate header;
+  header.set_revision(inventory_.get_revision());
+  header.set_is_snapshot(true);
+  std::string output = header.SerializeAsString();
+  const uint32_t address = host.host.address();
+  sent_keys = {.vnis = host.vnis, .hosts = {address}};
+  append_host(address, output);
+  for (const uint32_t vni : host.vnis) {
+    append_network(vni, nullptr, address, sent_keys, output);
+  }
+  return output;
+}
+
+std::optional<std::string> TableEncoder::encode_delta(const HostEntry& host,
+                                                      const DirtyKeys& dirty_keys,
+                                                      SentKeys& sent_keys) {
+  std::string output;
+  schema::TableUpdate header;
+  for (const uint32_t address : dirty_keys.hosts) {
+    if (!sent_keys.hosts.contains(address)) {
+      continue;
+    }
+    if (inventory_.find_host(address) != nullptr) {
+      append_host(address, output);
+    } else {
+      header.add_removed_hosts(address);
+      sent_keys.hosts.erase(address);
+    }
+  }
+
+  std::erase_if(sent_keys.vnis, [&](uint32_t vni) {
+    if (host.vnis.contains(vni)) {
+      return false;
+    }
+    header.add_removed_networks(vni);
+    std::set<uint64_t> macs = dirty_keys.networks.at(vni).macs;
+    if (const NetworkEntry* network = inventory_.find_network(vni)) {
+      for (const auto& [mac, vm] : network->vms_by_mac) {
+        macs.insert(mac);
+      }
+    }
+    for (const uint64_t mac : macs) {
+      add_removed_vm(header, vni, mac);
+    }
+    return true;
+  });
+
+  for (const uint32_t vni : host.vnis) {
+    if (const auto dirty = dirty_keys.networks.find(vni); dirty != dirty_keys.networks.end()) {
+      const bool is_new = sent_keys.vnis.insert(vni).second;
+      append_network(vni, is_new ? nullptr : &dirty->second, host.host.address(), sent_keys,
+                     output);
+    }
+  }
+
+  if (output.empty() && header.ByteSizeLong() == 0) {
+    return std::nullopt;
+  }
+  header.set_revision(inventory_.get_revision());
+  header.AppendToString(&output);
+  return output;
+}
+
+TableEncoder::Fragment TableEncoder::encode_network(const NetworkEntry& network,
+                                                    const DirtyKeys::Network* dirty,
+                                                    uint32_t receiver_address) const {
+  schema::TableUpdate update;
+  AddressSet addresses;
+  const auto add_vm = [&](const schema::Vm& vm) {
+    schema::Vm& copy = *update.add_vms() = vm;
+    if (vm.previous_host_address() != 0 && vm.host_address() == receiver_address &&
+        inventory_.get_moves().at(vm.name()).is_withdrawn_at_destination()) {
+      copy.clear_previous_host_address();
+    }
+    const auto locations = get_locations(vm);
+    addresses.insert(locations.begin(), locations.end());
+  };
+  if (dirty == nullptr || dirty->is_record_dirty) {
+    *update.add_networks() = network.network;
+  }
+  if (dirty == nullptr) {
+    for (const auto& [mac, vm] : network.vms_by_mac) {
+      add_vm(*vm);
+    }
+  } else {
+    for (const uint64_t mac : dirty->macs) {
+      if (const auto vm = network.vms_by_mac.find(mac); vm != network.vms_by_mac.end()) {
+        add_vm(*vm->second);
+      } else {
+        add_removed_vm(update, network.network.vni(), mac);
+      }
+    }
+  }
+  return {update.SerializeAsString(), {addresses.begin(), addresses.end()}};
+}
+
+void TableEncoder::append_network(uint32_t vni, const DirtyKeys::Network* dirty,
+                                  uint32_t receiver_address, SentKeys& sent_keys,
+                                  std::string& output) {
+  FragmentCache unshared_cache;
+  FragmentCache& shared_cache = dirty == nullptr ? whole_networks_ : network_deltas_;
+  FragmentCache& cache =
+      distinct_views_.contains({vni, receiver_address}) ? unshared_cache : shared_cache;
+  const auto [entry, is_new] = cache.try_emplace(vni);
+  if (is_new) {
+    entry->second = encode_network(*inventory_.find_network(vni), dirty, receiver_address);
+  }
+  output += entry->second.encoding;
+  for (const uint32_t address : entry->second.host_addresses) {
+    if (sent_keys.hosts.insert(address).second) {
+      append_host(address, output);
+    }
+  }
+}
+
+void TableEncoder::append_host(uint32_t address, std::string& output) {
+  const auto [entry, is_new] = encoded_hosts_.try_emplace(address);
+  if (is_new) {
+    schema::TableUpdate update;
+    *update.add_hosts() = inventory_.find_host(address)->host;
+    entry->second = update.SerializeAsString();
+  }
+  output += entry->second;
+}
+
+}  // namespace overlay::inventory

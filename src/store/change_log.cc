@@ -1,0 +1,242 @@
+#include "store/change_log.h"
+
+#include <absl/random/random.h>
+#include <fmt/format.h>
+
+#include <limits>
+
+namespace overlay::store {
+namespace {
+
+/// Audit events are kept for at least this many transactions.
+constexpr uint64_t kAuditRetentionCount = 1'000'000;
+/// A replica that is at most this far behind a checkpoint continues without a reset.
+constexpr uint64_t kLogRetentionCount = 100;
+
+uint64_t generate_token() {
+  thread_local absl::BitGen generator;
+  return absl::Uniform<uint64_t>(generator);
+}
+
+/// Sorts by sequence number.
+std::string format_position(LogPosition position) {
+  return fmt::format("{:016x}-{:016x}", position.sequence, position.token);
+}
+
+schema::LogEntry parse_entry(const etcd::KeyValue& key_value) {
+  schema::LogEntry entry;
+  if (!entry.ParseFromString(key_value.value())) {
+    throw IncompatibleStore(fmt::format("etcd key {} is not a log entry", key_value.key()));
+  }
+  if (entry.schema_version() != kSchemaVersion) {
+    throw IncompatibleStore(
+        fmt::format("etcd key {} has schema version {}; this controller supports version {}",
+                    key_value.key(), entry.schema_version(), kSchemaVersion));
+  }
+  return entry;
+}
+
+}  // namespace
+
+std::string ChangeLog::get_log_key(uint64_t sequence) const {
+  return fmt::format("{}log/{:016x}", prefix_, sequence);
+}
+
+std::string ChangeLog::get_chunk_prefix(uint64_t sequence) const {
+  return fmt::format("{}chunk/{:016x}/", prefix_, sequence);
+}
+
+std::string ChangeLog::get_chunk_prefix(const schema::LogEntry& entry) const {
+  return fmt::format("{}{:016x}/", get_chunk_prefix(entry.sequence()), entry.token());
+}
+
+/// Sorts newest first, because etcd applies a limit cheaply only in ascending key order.
+std::string ChangeLog::get_audit_key(uint64_t sequence) const {
+  return fmt::format("{}audit/{:016x}", prefix_, std::numeric_limits<uint64_t>::max() - sequence);
+}
+
+etcd::Compare ChangeLog::compare_head(LogPosition position) const {
+  etcd::Compare compare;
+  compare.set_key(get_head_key());
+  if (position.sequence == 0) {
+    compare.set_version(0);
+  } else {
+    compare.set_target(etcd::Compare::VALUE);
+    compare.set_value(format_position(position));
+  }
+  return compare;
+}
+
+LogUpdate ChangeLog::read_after(LogPosition position) {
+  etcd::TxnRequest request;
+  *request.add_compare() = compare_head(position);
+  if (position.sequence != 0) {
+    *request.add_failure() =
+        make_range(get_log_key(position.sequence), get_prefix_end(prefix_ + "log/"));
+  }
+  const etcd::TxnResponse response = client_.run_transaction(request);
+  LogUpdate update = {.position = position, .etcd_revision = response.header().revision()};
+  if (response.succeeded()) {
+    return update;
+  }
+  if (position.sequence == 0) {
+    return read_from_checkpoint();
+  }
+  const auto& key_values = response.responses(0).range().kvs();
+  if (key_values.empty() || parse_entry(key_values[0]).token() != position.token) {
+    return read_from_checkpoint();
+  }
+  for (int index = 1; index < key_values.size(); ++index) {
+    read_entry(parse_entry(key_values[index]), update);
+  }
+  return update;
+}
+
+LogUpdate ChangeLog::read_from_checkpoint() {
+  etcd::TxnRequest request;
+  *request.add_success() = make_range(prefix_ + "checkpoint");
+  *request.add_success() = make_range(prefix_ + "log/", get_prefix_end(prefix_ + "log/"));
+  const etcd::TxnResponse response = client_.run_transaction(request);
+  LogUpdate update = {.is_reset = true, .etcd_revision = response.header().revision()};
+  for (const etcd::KeyValue& checkpoint : response.responses(0).range().kvs()) {
+    read_entry(parse_entry(checkpoint), update);
+  }
+  for (const etcd::KeyValue& key_value : response.responses(1).range().kvs()) {
+    const schema::LogEntry entry = parse_entry(key_value);
+    if (entry.sequence() > update.position.sequence + 1) {
+      throw IncompatibleStore(
+          fmt::format("etcd key {} is missing", get_log_key(update.position.sequence + 1)));
+    }
+    if (entry.sequence() > update.position.sequence) {
+      read_entry(entry, update);
+    } else if (entry.sequence() == update.position.sequence) {
+      // The checkpoint's own token only names its chunks.
+      update.position.token = entry.token();
+    }
+  }
+  return update;
+}
+
+void ChangeLog::read_entry(const schema::LogEntry& entry, LogUpdate& update) {
+  std::string payload = entry.payload();
+  if (entry.chunk_count() > 0) {
+    etcd::TxnRequest request;
+    const std::string chunk_prefix = get_chunk_prefix(entry);
+    *request.add_success() = make_range(chunk_prefix, get_prefix_end(chunk_prefix));
+    const etcd::TxnResponse response = client_.run_transaction(request);
+    const auto& chunks = response.responses(0).range().kvs();
+    if (static_cast<uint32_t>(chunks.size()) != entry.chunk_count()) {
+      throw StoreUnavailable(fmt::format("a newer checkpoint deleted {}", chunk_prefix));
+    }
+    for (const etcd::KeyValue& chunk : chunks) {
+      payload += chunk.value();
+    }
+  }
+  if (!update.changes.emplace_back().ParseFromString(payload)) {
+    throw IncompatibleStore(fmt::format("log entry {} is corrupt", entry.sequence()));
+  }
+  update.position = {entry.sequence(), entry.token()};
+}
+
+schema::LogEntry ChangeLog::prepare_entry(LogPosition position, const schema::StateChange& change) {
+  schema::LogEntry entry;
+  entry.set_schema_version(kSchemaVersion);
+  entry.set_sequence(position.sequence);
+  entry.set_token(position.token);
+  std::string payload = change.SerializeAsString();
+  // An inline payload shares its request with the audit events.
+  if (payload.size() <= kMaxValueSize / 4) {
+    entry.set_payload(std::move(payload));
+    return entry;
+  }
+  for (size_t offset = 0; offset < payload.size(); offset += kMaxValueSize) {
+    etcd::TxnRequest request;
+    *request.add_success() =
+        make_put(fmt::format("{}{:08x}", get_chunk_prefix(entry), entry.chunk_count()),
+                 payload.substr(offset, kMaxValueSize));
+    client_.run_transaction(request);
+    entry.set_chunk_count(entry.chunk_count() + 1);
+  }
+  return entry;
+}
+
+std::optional<LogPosition> ChangeLog::append(LogPosition position,
+                                             const schema::StateChange& change,
+                                             schema::v1::AuditLog audit_log) {
+  const LogPosition next = {position.sequence + 1, generate_token()};
+  const schema::LogEntry entry = prepare_entry(next, change);
+  etcd::TxnRequest request;
+  *request.add_compare() = compare_head(position);
+  *request.add_success() = make_put(get_head_key(), format_position(next));
+  *request.add_success() = make_put(get_log_key(next.sequence), entry.SerializeAsString());
+  if (position.sequence == 0) {
+    *request.add_success() = make_put(prefix_ + "checkpoint-position", format_position({}));
+  }
+  if (!audit_log.events().empty()) {
+    for (schema::v1::AuditEvent& event : *audit_log.mutable_events()) {
+      event.set_sequence(next.sequence);
+    }
+    *request.add_success() = make_put(get_audit_key(next.sequence), audit_log.SerializeAsString());
+  }
+  *request.add_failure() = make_range(get_log_key(next.sequence));
+
+  const etcd::TxnResponse response = client_.run_transaction(request);
+  if (response.succeeded()) {
+    return next;
+  }
+  // The comparison also fails if an attempt that timed out on another member has committed.
+  const auto& successor = response.responses(0).range().kvs();
+  const bool is_own_entry = !successor.empty() && parse_entry(successor[0]).token() == next.token;
+  return is_own_entry ? std::optional(next) : std::nullopt;
+}
+
+void ChangeLog::write_checkpoint(LogPosition position, const schema::StateChange& snapshot) {
+  etcd::TxnRequest request;
+  etcd::Compare& is_newer = *request.add_compare();
+  is_newer.set_key(prefix_ + "checkpoint-position");
+  is_newer.set_target(etcd::Compare::VALUE);
+  is_newer.set_result(etcd::Compare::LESS);
+  is_newer.set_value(format_position({.sequence = position.sequence}));
+
+  // The entry at `position` must still be in the log: the store may have been restored since.
+  etcd::TxnRequest read;
+  *read.add_success() = make_range(get_log_key(position.sequence));
+  const etcd::TxnResponse response = client_.run_transaction(read);
+  const auto& entries = response.responses(0).range().kvs();
+  if (entries.empty() || parse_entry(entries[0]).token() != position.token) {
+    return;
+  }
+  etcd::Compare& is_same_history = *request.add_compare();
+  is_same_history.set_key(entries[0].key());
+  is_same_history.set_target(etcd::Compare::VALUE);
+  is_same_history.set_value(entries[0].value());
+
+  const schema::LogEntry entry = prepare_entry({position.sequence, generate_token()}, snapshot);
+  *request.add_success() = make_put(is_newer.key(), is_newer.value());
+  *request.add_success() = make_put(prefix_ + "checkpoint", entry.SerializeAsString());
+  if (position.sequence > kLogRetentionCount) {
+    const uint64_t first_kept = position.sequence - kLogRetentionCount;
+    *request.add_success() = make_delete(get_log_key(0), get_log_key(first_kept));
+    *request.add_success() = make_delete(get_chunk_prefix(0), get_chunk_prefix(first_kept));
+  }
+  if (position.sequence > kAuditRetentionCount) {
+    *request.add_success() =
+        make_delete(get_audit_key(position.sequence - kAuditRetentionCount), get_audit_key(0));
+  }
+  client_.run_transaction(request);
+}
+
+schema::v1::AuditLog ChangeLog::read_audit_log(uint32_t limit) {
+  etcd::TxnRequest request;
+  *request.add_success() = make_range(prefix_ + "audit/", get_prefix_end(prefix_ + "audit/"));
+  request.mutable_success(0)->mutable_range()->set_limit(limit);
+  const etcd::TxnResponse response = client_.run_transaction(request);
+  const auto& key_values = response.responses(0).range().kvs();
+  schema::v1::AuditLog audit_log;
+  for (auto key_value = key_values.rbegin(); key_value != key_values.rend(); ++key_value) {
+    audit_log.MergeFromString(key_value->value());
+  }
+  return audit_log;
+}
+
+}  // namespace overlay::store
