@@ -12,6 +12,9 @@ constexpr Duration kMinHoldTimeout = kHoldTimeout * 98 / 100;
 /// A pair that is connected for this long must forward what it holds: it may have to wait out the
 /// packet lifetime, and then needs a lease and an MTU.
 constexpr Duration kRecoveryTime = 3s;
+/// Covers a lease and two MTU searches on the slowest paths, and is less than the packet lifetime.
+constexpr Duration kMaxDelay = 1500ms;
+constexpr const char* kBroadcastAcrossMove = "excused: broadcast across a move";
 
 }  // namespace
 
@@ -53,6 +56,7 @@ void DeliveryChecker::on_packet_sent(const Packet& packet, const wire::TunnelHea
       header.frame.size() == wire::kEthernetHeaderSize + frame.packet_size) {
     frame.is_held[packet.source] = false;
   }
+  frame.max_outer_size = std::max(frame.max_outer_size, packet.get_outer_size());
   if (!world_.hosts[packet.source]->is_unmanaged()) {
     flow_lanes_[frame.flow] |= 1U << packet.source_port % wire::kLaneCount;
   }
@@ -72,10 +76,10 @@ void DeliveryChecker::on_packet_sent(const Packet& packet, const wire::TunnelHea
   }
 }
 
-void DeliveryChecker::on_packet_too_big(const Packet& packet) {
+void DeliveryChecker::on_packet_too_big(const Packet& packet, int route) {
   if (packet.frame_id) {
     get_frame(*packet.frame_id).size_loss = {world_.scheduler.now(), packet.source,
-                                             packet.destination};
+                                             packet.destination, route, packet.get_outer_size()};
   }
 }
 
@@ -128,8 +132,8 @@ void DeliveryChecker::on_counter_raised(int host, datapath::Counter counter, uin
     timeout_times_[host].push_back(world_.scheduler.now());
   } else if (counter == kDropFormatMismatch) {
     world_.scheduler.fail("P1 format mismatch", "host {} dropped a frame in a closed format", host);
-  } else if (counter == kDropMalformed || counter == kDropUnsupportedOption ||
-             counter == kDropSpoofedSource || counter == kDropHoldOverflow) {
+  } else if (counter == kDropUnsupportedOption || counter == kDropSpoofedSource ||
+             counter == kDropHoldOverflow) {
     world_.scheduler.fail("P6 lost", "host {} counted {}", host, name);
   }
 }
@@ -152,6 +156,10 @@ void DeliveryChecker::on_guest_received(int vm, wire::Bytes bytes) {
   if (!part) {
     scheduler.fail("P6 corrupted", "frame {} reached vm{} with other contents", id, vm);
   }
+  if (is_broadcast_across_move(frame, vm, scheduler.now())) {
+    copy->excuse = kBroadcastAcrossMove;
+    return;
+  }
   if (copy->is_delivered) {
     scheduler.fail("P6 duplicated", "frame {} of flow {} reached vm{} twice", id, frame.flow, vm);
   }
@@ -162,8 +170,31 @@ void DeliveryChecker::on_guest_received(int vm, wire::Bytes bytes) {
                    frame.flow, vm, last->second.first);
   }
   last->second = position;
+  check_delay(frame, id, vm);
   copy->received_size += part->size;
   copy->is_delivered = part->is_last && copy->received_size == part->offset + part->size;
+}
+
+void DeliveryChecker::check_delay(const FrameRecord& frame, FrameId id, int vm) const {
+  const History& history = world_.history;
+  const Instant start = frame.taken_at.value();
+  const Instant now = world_.scheduler.now();
+  const int source_vm = world_.fleet.flows[frame.flow].source_vm;
+  if (now - start <= kMaxDelay || history.has_moved[vm] || history.has_moved[source_vm] ||
+      history.is_guest_stalled[vm].has_value(start, now, true)) {
+    return;
+  }
+  const int source = world_.fleet.vms[source_vm].initial_host;
+  const int destination = world_.fleet.vms[vm].initial_host;
+  const PairHistory& pair = history.pairs[source][destination];
+  const auto was_true = [&](const Timeline<bool>& timeline) {
+    return timeline.has_value(start - kRecoveryTime, now, true);
+  };
+  if (!pair.is_connected.has_value(start, now, false) && !was_true(pair.is_degraded) &&
+      std::ranges::none_of(pair.is_blocked, was_true) &&
+      std::ranges::none_of(history.pairs[destination][source].is_blocked, was_true)) {
+    world_.scheduler.fail("P6 delayed", "frame {} was taken at {:.6f}", id, to_seconds(start));
+  }
 }
 
 void DeliveryChecker::on_too_big_signal(int vm, TooBigSignal signal) {
@@ -174,6 +205,12 @@ void DeliveryChecker::on_too_big_signal(int vm, TooBigSignal signal) {
   }
   check_too_big_signal(world_, frame, signal, flow_lanes_[frame.flow]);
   frame.has_too_big_signal = true;
+}
+
+bool DeliveryChecker::is_broadcast_across_move(const FrameRecord& frame, int vm,
+                                               Instant end) const {
+  return world_.fleet.flows[frame.flow].destination_vm == kBroadcast &&
+         world_.history.guest_host[vm].has_value(frame.taken_at.value(), end, kNoHost);
 }
 
 bool DeliveryChecker::has_timed_out(const FrameRecord& frame, int vm, int host) const {
@@ -216,6 +253,13 @@ const char* DeliveryChecker::find_excuse(const FrameRecord& frame,
       if (frame.is_held[host] && has_timed_out(frame, copy.vm, host)) {
         return "excused: held through an outage";
       }
+      // A guest that was stalled may have left with the frame still waiting for it.
+      const bool was_stalled =
+          history.is_guest_stalled[copy.vm].has_value(*read_at, *read_at + 10ms, true);
+      if (is_broadcast_across_move(frame, copy.vm,
+                                   *read_at + (was_stalled ? kHoldTimeout : 10ms))) {
+        return kBroadcastAcrossMove;
+      }
       if (involves_move &&
           history.has_stale_tables[host].has_value(*read_at, *read_at + kHoldTimeout, true)) {
         return "excused: stale tables";
@@ -239,7 +283,7 @@ void DeliveryChecker::check_all_frames() const {
         ++statistics[excuse];
       } else if (frame.size_loss) {
         check_silent_size_loss(world_, frame, id);
-        ++statistics["excused: too big during an outage"];
+        ++statistics["excused: too big during an outage or a brief MTU drop"];
       } else {
         world_.scheduler.fail("P6 lost", "frame {} of flow {}, taken at {:.6f}, never reached vm{}",
                               id, frame.flow, to_seconds(*frame.taken_at), copy.vm);

@@ -22,7 +22,7 @@ class DeliveryChecker {
   FrameId add_frame(int flow, size_t packet_size);
   void on_frame_taken(int host, FrameId id);
   void on_packet_sent(const Packet& packet, const wire::TunnelHeader& header);
-  void on_packet_too_big(const Packet& packet);
+  void on_packet_too_big(const Packet& packet, int route);
   void on_packet_read(const Packet& packet);
   /// `excuse` is a string literal.
   void excuse_packet(const Packet& packet, const char* excuse);
@@ -37,6 +37,11 @@ class DeliveryChecker {
   FrameRecord& get_frame(FrameId id);
   /// Null if nothing explains why the copy is missing.
   const char* find_excuse(const FrameRecord& frame, const FrameRecord::Copy& copy) const;
+  /// True for a broadcast that was under way while the VM changed hosts. Both hosts get a copy and
+  /// neither knows what the other did with it.
+  bool is_broadcast_across_move(const FrameRecord& frame, int vm, Instant end) const;
+  /// Fails if the frame took longer than kMaxDelay although nothing was wrong meanwhile.
+  void check_delay(const FrameRecord& frame, FrameId id, int vm) const;
   bool has_timed_out(const FrameRecord& frame, int vm, int host) const;
 
   World& world_;

@@ -23,6 +23,8 @@ struct FrameRecord {
     Instant time;
     int source;
     int destination;
+    int route;
+    size_t outer_size;
   };
 
   int flow;
@@ -33,6 +35,8 @@ struct FrameRecord {
   /// When each host first read the frame, and whether the host may still hold it.
   std::array<std::optional<Instant>, kMaxHostCount> read_at = {};
   std::array<bool, kMaxHostCount> is_held = {};
+  /// The largest outer packet that carried the frame.
+  size_t max_outer_size = 0;
   std::optional<SizeLoss> size_loss;
   bool has_too_big_signal = false;
 };

@@ -1,3 +1,5 @@
+#include <malloc.h>
+
 #include <CLI/CLI.hpp>
 #include <atomic>
 #include <mutex>
@@ -104,6 +106,9 @@ int run_program(int argument_count, char** argument_values) {
     arguments.options.disabled_safeguard = safeguards.at(disabled_safeguard);
   }
 
+  // Each engine reserves megabytes that it rarely touches. Mapping them anew would dominate a run.
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  mallopt(M_TRIM_THRESHOLD, 1 << 30);
   const Summary summary = run_seeds(arguments);
   for (const auto& [name, value] : summary.statistics) {
     fmt::print("{:>14} {}\n", value, name);

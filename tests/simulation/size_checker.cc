@@ -37,9 +37,13 @@ bool is_explained_by_link(World& world, const FrameRecord& frame, uint32_t ip_mt
       for (const std::vector<uint32_t>& tags : vm.tag_history) {
         const size_t overhead = get_overhead(
             format, world.fleet.networks[vm.network].omits_tags_to_fit ? 0 : tags.size());
-        if (link.routes[path.route].mtu.has_period(start, now, [&](uint32_t mtu, Duration) {
-              return frame.packet_size + overhead > mtu && ip_mtu + overhead <= mtu;
-            })) {
+        const size_t outer_size = std::max(frame.packet_size + overhead, frame.max_outer_size);
+        const Timeline<uint32_t>& path_mtu = link.routes[path.route].mtu;
+        if (ip_mtu + overhead < outer_size &&
+            path_mtu.has_period(start, now,
+                                [&](uint32_t mtu, Duration) { return outer_size > mtu; }) &&
+            path_mtu.has_period(start, now,
+                                [&](uint32_t mtu, Duration) { return ip_mtu + overhead <= mtu; })) {
           return true;
         }
       }
@@ -91,11 +95,16 @@ void check_too_big_signal(World& world, const FrameRecord& frame, TooBigSignal s
   }
 }
 
-void check_silent_size_loss(const World& world, const FrameRecord& frame, FrameId id) {
+void check_silent_size_loss(World& world, const FrameRecord& frame, FrameId id) {
   const FrameRecord::SizeLoss& loss = frame.size_loss.value();
-  if (!has_outage(
-          world, loss,
-          loss.time + (is_degraded(world, loss) ? kDegradedSignalTimeout : kSignalTimeout))) {
+  const Instant deadline =
+      loss.time + (is_degraded(world, loss) ? kDegradedSignalTimeout : kSignalTimeout);
+  const bool has_mtu_risen = world.underlay.get_link(loss.source, loss.destination)
+                                 .routes[loss.route]
+                                 .mtu.has_period(loss.time, deadline, [&](uint32_t mtu, Duration) {
+                                   return mtu >= loss.outer_size;
+                                 });
+  if (!has_mtu_risen && !has_outage(world, loss, deadline)) {
     world.scheduler.fail("P5 silent",
                          "frame {} was dropped from h{} to h{} at {:.6f} and got no signal", id,
                          loss.source, loss.destination, to_seconds(loss.time));

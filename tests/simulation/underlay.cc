@@ -11,6 +11,14 @@ constexpr size_t kMaxRecordedPacketCount = 256;
 /// What a 576-byte ICMP error leaves of the UDP payload.
 constexpr size_t kMaxQuoteSize = 520;
 
+/// A VXLAN-only build tests for a stock host by sending a VXLAN control message to the Geneve port.
+bool decode_packet(const Packet& packet, wire::TunnelHeader& header) {
+  return kAllCodecs[packet.format]->decode_header(packet.payload, header) ==
+             wire::DecodeResult::kOk ||
+         (wire::kVxlanCodec.decode_header(packet.payload, header) == wire::DecodeResult::kOk &&
+          header.is_control);
+}
+
 std::string describe_packet(const Packet& packet, const wire::TunnelHeader& header) {
   const std::string path =
       fmt::format("h{}>h{} {}/{} size {}", packet.source, packet.destination,
@@ -82,8 +90,7 @@ void Underlay::send_packet(Packet packet) {
   Scheduler& scheduler = world_.scheduler;
   wire::TunnelHeader header = {};
   if (packet.destination < 0 || packet.destination >= world_.fleet.get_host_count() ||
-      packet.destination == packet.source ||
-      kAllCodecs[packet.format]->decode_header(packet.payload, header) != wire::DecodeResult::kOk) {
+      packet.destination == packet.source || !decode_packet(packet, header)) {
     scheduler.fail("P6 corrupted", "host {} sent an invalid packet to host {}", packet.source,
                    packet.destination);
   }
@@ -130,7 +137,7 @@ void Underlay::forward_packet(Packet packet) {
   }
   if (packet.get_outer_size() > route.mtu.get_value()) {
     scheduler.trace("lost: MTU {}", route.mtu.get_value());
-    world_.delivery_checker.on_packet_too_big(packet);
+    world_.delivery_checker.on_packet_too_big(packet, path.route);
     if (route.sends_icmp) {
       send_icmp_error(ErrorKind::kTooBig, std::move(packet), route.delay);
     }
@@ -176,7 +183,7 @@ void Underlay::replay_control_packet() {
     const Packet& packet = world_.scheduler.random.draw_element(recorded_packets_);
     if (world_.scheduler.is_tracing()) {
       wire::TunnelHeader header = {};
-      kAllCodecs[packet.format]->decode_header(packet.payload, header);
+      decode_packet(packet, header);
       world_.scheduler.trace("replay {}", describe_packet(packet, header));
     }
     forward_packet(packet);
