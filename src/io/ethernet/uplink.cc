@@ -283,12 +283,14 @@ void EthernetUplink::handle_other_frame(wire::Bytes frame, Origin origin) {
   }
   const wire::Bytes packet = frame.subspan(wire::kEthernetHeaderSize);
   const std::optional<wire::Ipv4Header> ip = wire::parse_ipv4_header(packet);
-  if (!ip || ip->total_size > packet.size()) {
+  if (ip && ip->destination != host_.address) {
+    return;
+  }
+  // parse_frame() has refused any UDP datagram that arrives here.
+  if (!ip || ip->total_size > packet.size() || ip->protocol == wire::kProtocolUdp) {
     ++invalid_count_;
-  } else if (ip->destination == host_.address && ip->protocol == wire::kProtocolIcmp) {
+  } else if (ip->protocol == wire::kProtocolIcmp) {
     handle_icmp(frame, packet.first(ip->total_size).subspan(ip->header_size));
-  } else if (ip->destination == host_.address && ip->protocol == wire::kProtocolUdp) {
-    ++invalid_count_;
   }
 }
 

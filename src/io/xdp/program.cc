@@ -25,10 +25,10 @@ class Assembler {
   /// `destination` = `source` + `offset`.
   void emit_address(uint8_t destination, uint8_t source, int32_t offset) {
     emit(BPF_ALU64 | BPF_MOV | BPF_X, destination, source, 0, 0);
-    emit(BPF_ALU64 | BPF_ADD | BPF_K, destination, 0, 0, offset);
+    emit(BPF_ALU64 | BPF_ADD, destination, 0, 0, offset);
   }
   void emit_map_argument(int map) {
-    emit(BPF_LD | BPF_DW | BPF_IMM, BPF_REG_1, BPF_PSEUDO_MAP_FD, 0, map);
+    emit(BPF_LD | BPF_DW, BPF_REG_1, BPF_PSEUDO_MAP_FD, 0, map);
     emit(0, 0, 0, 0, 0);
   }
   /// A conditional jump to the end, which passes the packet to the kernel.
