@@ -33,14 +33,14 @@ Peer::Peer(Context& context, Transmitter& transmitter, PeerSchedule& schedule,
       address_(address),
       heartbeat_countdown_(kHeartbeatFrameCount),
       schedule_(schedule),
-      session_(context.now) {
+      session_(context.policy.build_formats, context.now) {
   reset_lanes(context.now);
 }
 
 void Peer::reset_lanes(Time created_at) {
   created_at_ = created_at;
   for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
-    lanes_[lane].lane.initialize(lane, created_at);
+    lanes_[lane].lane.initialize(lane, context_.policy.build_formats, created_at);
   }
 }
 

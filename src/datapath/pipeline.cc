@@ -260,17 +260,23 @@ void Pipeline::route_too_big_signal(const TooBigSignal& signal) {
   const uint32_t link_header_size = wire::get_link_header_size(frame.bytes);
   const uint32_t ip_mtu = signal.max_frame_size - std::min(link_header_size, signal.max_frame_size);
   std::array<uint8_t, wire::kMaxTooBigReplySize> buffer;
-  const size_t reply_size = wire::build_too_big_reply(frame.bytes, ip_mtu, buffer);
+  const wire::Bytes headers =
+      frame.bytes.first(std::min(frame.bytes.size(), HeaderRecord::kHeadersSize));
+  const bool is_guest_here =
+      source->port != nullptr && (source->move == nullptr || moves.is_guest_present(*source->move));
+  // A reply that crosses the underlay must itself fit any path. A tag rule or the end of the move
+  // can still drop it, so it gets an event too.
+  const size_t reply_size =
+      wire::build_too_big_reply(is_guest_here ? frame.bytes : headers, ip_mtu, buffer);
+  if (reply_size == 0 || !is_guest_here) {
+    observer_.on_too_big(source->key, headers, signal.frame_size, ip_mtu);
+  }
   if (reply_size == 0) {
-    observer_.on_too_big(
-        source->key, frame.bytes.first(std::min(frame.bytes.size(), HeaderRecord::kHeadersSize)),
-        signal.frame_size, ip_mtu);
     return;
   }
   const ValidatedFrame reply = ValidatedFrame::from_bytes(wire::Bytes(buffer).first(reply_size));
   Vm* destination = tables.find_vm({signal.vni, frame.destination});
-  if (source->port != nullptr &&
-      (source->move == nullptr || moves.is_guest_present(*source->move))) {
+  if (is_guest_here) {
     // The reply is this host's, not the destination's, so no tag rule applies to it.
     ports.deliver(*source->port, ports.copy_frame(reply));
   } else if (destination != nullptr) {

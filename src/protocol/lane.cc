@@ -20,10 +20,12 @@ constexpr Duration kMaxRefusalAge = 1s;
 
 }  // namespace
 
-void Lane::initialize(uint8_t index, Time now) {
+void Lane::initialize(uint8_t index, wire::FormatSet build_formats, Time now) {
   index_ = index;
-  for (Path& path : paths_) {
-    path.last_sent = is_enabled(Safeguard::kRestartDrain) ? now : kDistantPast;
+  for (Format format : kFormats) {
+    paths_[format].last_sent = is_enabled(Safeguard::kRestartDrain)
+                                   ? get_inherited_send_time(build_formats, format, now)
+                                   : kDistantPast;
   }
 }
 
@@ -128,7 +130,8 @@ wire::FormatSet Lane::advance_switch(const PeerSession& session, Time now, Time&
       switch_.deadline = now + std::min(budget, 2 * kMaxPacketLifetime);
     }
   }
-  if (switch_.is_holding) {
+  // A hold outlasts its deadline while the drained path's large frames are being settled.
+  if (switch_.is_holding && now < switch_.deadline) {
     deadline = std::min(deadline, switch_.deadline);
   }
   return wire::to_set(format_);

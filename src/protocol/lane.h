@@ -28,7 +28,7 @@ class Lane {
   enum class RoundResult : uint8_t { kNone, kMarked, kMeasured };
 
   /// Frames of an earlier process may be on every path until `now`.
-  void initialize(uint8_t index, Time now);
+  void initialize(uint8_t index, wire::FormatSet build_formats, Time now);
 
   wire::Format get_format() const { return format_; }
   const PathMtu& get_mtu(wire::Format format) const { return paths_[format].mtu; }

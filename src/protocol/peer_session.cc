@@ -25,9 +25,9 @@ void advance(Time& time, Time candidate) { time = std::max(time, candidate); }
 
 }  // namespace
 
-PeerSession::PeerSession(Time now) {
-  for (Lease& lease : leases_) {
-    lease.last_sent = now;
+PeerSession::PeerSession(wire::FormatSet build_formats, Time now) {
+  for (Format format : kFormats) {
+    leases_[format].last_sent = get_inherited_send_time(build_formats, format, now);
   }
 }
 
@@ -105,7 +105,8 @@ bool PeerSession::handle_timeout(Format format, Time now) {
   lease.is_outstanding = false;
   ++lease.miss_count;
   if (!lease.is_sweeping) {
-    if (!lease.is_unreachable && !is_answered_elsewhere(format)) {
+    // With no format left to use, what the peer offers may have changed, and only another can say.
+    if (lease.is_unreachable ? get_candidate() == format : !is_answered_elsewhere(format)) {
       for (Format other : kFormats) {
         request_lease(other);
       }

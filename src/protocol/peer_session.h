@@ -13,6 +13,13 @@ namespace overlay::protocol {
 /// After this long, a packet has left the underlay.
 inline constexpr Duration kSilenceDuration = add_drift_margin(kMaxPacketLifetime);
 
+/// The latest time at which an earlier process may have sent in `format`. A build starts only once
+/// the formats that it lacks have left the underlay.
+constexpr Time get_inherited_send_time(wire::FormatSet build_formats, wire::Format format,
+                                       Time now) {
+  return wire::has_format(build_formats, format) ? now : now - kSilenceDuration;
+}
+
 /// The sender's view of one peer: its leases, the format that lanes should use, and the proofs that
 /// cover all lanes of a format at once.
 ///
@@ -25,7 +32,7 @@ inline constexpr Duration kSilenceDuration = add_drift_margin(kMaxPacketLifetime
 class PeerSession {
  public:
   /// Frames of an earlier process may be in flight in every format until `now`.
-  explicit PeerSession(Time now);
+  PeerSession(wire::FormatSet build_formats, Time now);
 
   void configure(const SendPolicy& policy, bool is_unmanaged, Time now);
 
