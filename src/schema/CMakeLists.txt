@@ -3,3 +3,6 @@ overlay_add_proto(overlay_host_api GRPC FILES host_api.proto LIBRARIES overlay_s
 overlay_add_proto(overlay_control_schema FILES inventory.proto waves.proto LIBRARIES overlay_schema)
 overlay_add_proto(overlay_operator_api GRPC FILES operator_api.proto LIBRARIES overlay_control_schema)
 overlay_add_proto(overlay_store_schema FILES store.proto LIBRARIES overlay_operator_api overlay_host_api)
+
+add_library(overlay_message_json STATIC message_json.cc)
+target_link_libraries(overlay_message_json PUBLIC nlohmann_json::nlohmann_json protobuf::libprotobuf)

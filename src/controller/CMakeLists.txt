@@ -1,0 +1,16 @@
+file(READ dashboard/index.html dashboard_html)
+file(READ dashboard/dashboard.css dashboard_css)
+file(READ dashboard/dashboard.js dashboard_js)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS
+  dashboard/index.html dashboard/dashboard.css dashboard/dashboard.js)
+configure_file(dashboard/assets.h.in
+  ${PROJECT_BINARY_DIR}/generated/controller/dashboard_assets.h @ONLY)
+
+add_executable(overlay-controller
+  command_broker.cc dashboard.cc fleet_state.cc health_monitor.cc host_directory.cc
+  host_sessions.cc host_stream.cc http_server.cc inventory_driver.cc main.cc metrics.cc
+  mtu_check.cc operator_commands.cc operator_service.cc preflight.cc replica.cc status.cc trace.cc
+  waves.cc)
+target_link_libraries(overlay-controller PRIVATE
+  overlay_credentials overlay_inventory overlay_message_json overlay_protocol overlay_store
+  absl::time OpenSSL::Crypto PkgConfig::httplib PkgConfig::systemd prometheus-cpp::core)

@@ -1,0 +1,133 @@
+#include "controller/command_broker.h"
+
+#include <absl/random/random.h>
+#include <fmt/format.h>
+
+namespace overlay::controller {
+namespace {
+
+const std::string kCommandKeyPrefix = "command/";
+const std::string kResultKeyPrefix = "result/";
+
+schema::ProbeSummary summarize_probe(const schema::PeerReport& peer) {
+  schema::ProbeSummary summary;
+  summary.set_address(peer.address());
+  summary.mutable_path_mtus()->Resize(wire::kFormatCount, 0);
+  for (const schema::PathReport& path : peer.paths()) {
+    if (path.format() >= wire::kFormatCount) {
+      continue;
+    }
+    uint32_t& mtu = summary.mutable_path_mtus()->at(static_cast<int>(path.format()));
+    if (path.path_mtu() == 0) {
+      summary.set_silent_formats(summary.silent_formats() | 1U << path.format());
+    } else if (mtu == 0 || path.path_mtu() < mtu) {
+      mtu = path.path_mtu();
+    }
+  }
+  return summary;
+}
+
+}  // namespace
+
+std::map<std::string, schema::RemoteResult> CommandBroker::run_commands(
+    std::map<std::string, schema::Command> commands_by_host, Clock::duration timeout) {
+  absl::BitGen generator;
+  std::map<std::string, std::string> hosts_by_id;
+  store::EphemeralStore::Values values;
+  std::unique_lock lock(mutex_);
+  for (auto& [host_name, command] : commands_by_host) {
+    command.set_id(absl::Uniform<uint64_t>(generator));
+    const std::string id = std::to_string(command.id());
+    schema::RemoteCommand remote;
+    remote.set_host_name(host_name);
+    *remote.mutable_command() = std::move(command);
+    values[kCommandKeyPrefix + id] = remote.SerializeAsString();
+    hosts_by_id[id] = host_name;
+    awaited_results_[id];
+  }
+  set_values_(std::exchange(values, {}));
+  has_result_.wait_for(lock, timeout, [&] {
+    return is_cancelled_ || std::ranges::all_of(hosts_by_id, [&](const auto& entry) {
+             return awaited_results_[entry.first].has_value();
+           });
+  });
+
+  schema::RemoteResult timeout_result;
+  timeout_result.set_error(fmt::format("no answer within {} s", timeout / std::chrono::seconds(1)));
+  std::map<std::string, schema::RemoteResult> results;
+  for (const auto& [id, host_name] : hosts_by_id) {
+    results[host_name] = std::move(awaited_results_.extract(id).mapped()).value_or(timeout_result);
+    values[kCommandKeyPrefix + id] = std::nullopt;
+  }
+  set_values_(std::move(values));
+  if (is_cancelled_) {
+    throw store::StoreUnavailable("the controller is stopping");
+  }
+  return results;
+}
+
+void CommandBroker::cancel_commands() {
+  const std::scoped_lock lock(mutex_);
+  is_cancelled_ = true;
+  has_result_.notify_all();
+}
+
+void CommandBroker::apply_updates(const std::vector<store::EphemeralStore::Update>& updates,
+                                  bool is_snapshot) {
+  const std::scoped_lock lock(mutex_);
+  std::set<std::string> withdrawn_ids;
+  if (is_snapshot) {
+    for (const auto& [id, host_name] : forwarded_commands_) {
+      withdrawn_ids.insert(id);
+    }
+  }
+  for (const store::EphemeralStore::Update& update : updates) {
+    const std::string id = update.key.substr(update.key.find('/') + 1);
+    if (update.key.starts_with(kCommandKeyPrefix) && update.value) {
+      withdrawn_ids.erase(id);
+      forward_command(id, *update.value);
+    } else if (update.key.starts_with(kCommandKeyPrefix)) {
+      withdrawn_ids.insert(id);
+    } else if (update.key.starts_with(kResultKeyPrefix) && update.value &&
+               awaited_results_.contains(id)) {
+      awaited_results_[id].emplace().ParseFromString(*update.value);
+      has_result_.notify_all();
+    }
+  }
+  for (const std::string& id : withdrawn_ids) {
+    if (forwarded_commands_.erase(id) != 0) {
+      set_values_({{kResultKeyPrefix + id, std::nullopt}});
+    }
+  }
+}
+
+void CommandBroker::forward_command(const std::string& id, const std::string& value) {
+  schema::RemoteCommand remote;
+  const auto stream = remote.ParseFromString(value) ? find_stream_(remote.host_name()) : nullptr;
+  if (stream != nullptr && forwarded_commands_.emplace(id, remote.host_name()).second) {
+    schema::ControllerMessage message;
+    *message.mutable_command() = remote.command();
+    stream->send(std::move(message));
+  }
+}
+
+void CommandBroker::on_command_result(const std::string& host_name, schema::CommandResult result) {
+  const std::string id = std::to_string(result.id());
+  schema::RemoteResult remote;
+  remote.set_error(result.error());
+  for (const schema::PeerReport& peer : result.peers()) {
+    *remote.add_probes() = summarize_probe(peer);
+  }
+  *remote.mutable_trace() = std::move(*result.mutable_trace());
+  if (const size_t size = remote.ByteSizeLong(); size > store::kMaxValueSize / 2) {
+    remote.Clear();
+    remote.set_error(fmt::format("the result of {} bytes is too large", size));
+  }
+  const std::scoped_lock lock(mutex_);
+  if (const auto command = forwarded_commands_.find(id);
+      command != forwarded_commands_.end() && command->second == host_name) {
+    set_values_({{kResultKeyPrefix + id, remote.SerializeAsString()}});
+  }
+}
+
+}  // namespace overlay::controller

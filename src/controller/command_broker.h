@@ -1,0 +1,46 @@
+// Runs probe and trace commands on hosts, whichever replica they are connected to. The requester
+// publishes a command key, the host's replica answers with a result key, and each withdraws its key
+// once it is no longer needed.
+#pragma once
+
+#include <condition_variable>
+
+#include "controller/fleet_state.h"
+#include "controller/host_stream.h"
+#include "store/ephemeral_store.h"
+
+namespace overlay::controller {
+
+/// Thread-safe.
+class CommandBroker {
+ public:
+  using FindStream = std::function<std::shared_ptr<HostStream>(const std::string& host_name)>;
+  using SetValues = std::function<void(store::EphemeralStore::Values)>;
+
+  CommandBroker(FindStream find_stream, SetValues set_values)
+      : find_stream_(std::move(find_stream)), set_values_(std::move(set_values)) {}
+
+  /// Blocks, and returns a result for every host. One that did not answer in time has an error.
+  std::map<std::string, schema::RemoteResult> run_commands(
+      std::map<std::string, schema::Command> commands_by_host, Clock::duration timeout);
+  /// Makes every current and later run_commands() throw StoreUnavailable.
+  void cancel_commands();
+
+  void apply_updates(const std::vector<store::EphemeralStore::Update>& updates, bool is_snapshot);
+  void on_command_result(const std::string& host_name, schema::CommandResult result);
+
+ private:
+  void forward_command(const std::string& id, const std::string& value);
+
+  const FindStream find_stream_;
+  const SetValues set_values_;
+  std::mutex mutex_;
+  std::condition_variable has_result_;
+  bool is_cancelled_ = false;
+  /// By command ID, in decimal.
+  std::map<std::string, std::optional<schema::RemoteResult>> awaited_results_;
+  /// The host to which this replica forwarded each command that is still published.
+  std::map<std::string, std::string> forwarded_commands_;
+};
+
+}  // namespace overlay::controller

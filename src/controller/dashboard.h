@@ -1,0 +1,10 @@
+#pragma once
+
+#include "controller/replica.h"
+
+namespace overlay::controller {
+
+/// The data that dashboard/dashboard.js draws, as described in docs/controller.md.
+std::string make_dashboard_json(Replica& replica);
+
+}  // namespace overlay::controller

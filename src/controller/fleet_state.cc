@@ -1,0 +1,155 @@
+#include "controller/fleet_state.h"
+
+#include <absl/time/clock.h>
+#include <fmt/format.h>
+#include <google/protobuf/util/message_differencer.h>
+
+#include "inventory/edit.h"
+
+namespace overlay::controller {
+namespace {
+
+using google::protobuf::util::MessageDifferencer;
+
+constexpr size_t kMaxRequestCount = 256;
+
+schema::HostRecord encode_host(const std::string& name, const protocol::HostRollout& host) {
+  schema::HostRecord record;
+  record.set_name(name);
+  record.set_is_managed(host.is_managed);
+  record.set_build_formats(host.build_formats);
+  record.set_target(host.target);
+  record.set_stage(host.stage);
+  record.set_epoch(host.epoch);
+  record.set_confirmed_epoch(host.confirmed_epoch);
+  record.set_lowest(host.lowest);
+  record.set_highest(host.highest);
+  record.set_has_ever_confirmed(host.has_ever_confirmed);
+  record.set_needs_readback(host.needs_readback);
+  return record;
+}
+
+protocol::HostRollout decode_host(const schema::HostRecord& record) {
+  return {.is_managed = record.is_managed(),
+          .build_formats = static_cast<wire::FormatSet>(record.build_formats()),
+          .target = record.target(),
+          .stage = record.stage(),
+          .epoch = record.epoch(),
+          .confirmed_epoch = record.confirmed_epoch(),
+          .lowest = record.lowest(),
+          .highest = record.highest(),
+          .has_ever_confirmed = record.has_ever_confirmed(),
+          .needs_readback = record.needs_readback()};
+}
+
+schema::FleetRecord encode_fleet(const protocol::Rollout& rollout, uint64_t lost_revision) {
+  schema::FleetRecord record;
+  record.set_epoch(rollout.epoch);
+  record.set_fleet_target(rollout.fleet_target);
+  record.set_is_finalized(rollout.is_finalized);
+  record.set_lost_revision(lost_revision);
+  return record;
+}
+
+}  // namespace
+
+void FleetState::apply_change(const schema::StateChange& change, inventory::DirtyKeys& dirty_keys) {
+  inventory.apply_change(change.inventory(), dirty_keys);
+  if (change.has_fleet()) {
+    rollout.epoch = change.fleet().epoch();
+    rollout.fleet_target = change.fleet().fleet_target();
+    rollout.is_finalized = change.fleet().is_finalized();
+    lost_revision = change.fleet().lost_revision();
+  }
+  for (const std::string& name : change.removed_hosts()) {
+    rollout.hosts.erase(name);
+    processes.erase(name);
+  }
+  for (const schema::HostRecord& record : change.hosts()) {
+    rollout.hosts[record.name()] = decode_host(record);
+  }
+  for (const schema::HostProcess& process : change.processes()) {
+    processes[process.name()] = process;
+  }
+  if (change.has_plan()) {
+    plan = change.plan();
+  }
+  requests.insert(requests.end(), change.requests().begin(), change.requests().end());
+  while (requests.size() > kMaxRequestCount) {
+    requests.pop_front();
+  }
+}
+
+schema::StateChange FleetState::make_snapshot() const {
+  schema::StateChange snapshot;
+  *snapshot.mutable_inventory() = inventory.make_snapshot();
+  *snapshot.mutable_fleet() = encode_fleet(rollout, lost_revision);
+  for (const auto& [name, host] : rollout.hosts) {
+    *snapshot.add_hosts() = encode_host(name, host);
+  }
+  for (const auto& [name, process] : processes) {
+    *snapshot.add_processes() = process;
+  }
+  *snapshot.mutable_plan() = plan;
+  snapshot.mutable_requests()->Add(requests.begin(), requests.end());
+  return snapshot;
+}
+
+Decision::Decision(const FleetState& current_state)
+    : state(current_state),
+      rollout(state.rollout),
+      plan(state.plan),
+      lost_revision(state.lost_revision) {}
+
+uint64_t Decision::get_next_revision() const {
+  if (state.lost_revision == 0) {
+    return state.inventory.get_revision() + 1;
+  }
+  // Absent hosts may hold revisions above any that was reported, so leave a gap.
+  constexpr uint64_t kRecoveryGap = 1'000'000'000;
+  return (state.lost_revision / kRecoveryGap + 1) * kRecoveryGap;
+}
+
+void Decision::record_event(std::string action, std::string detail) {
+  api::AuditEvent& event = *audit_log.add_events();
+  event.set_time(absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::Now(), absl::UTCTimeZone()));
+  event.set_actor(actor);
+  event.set_action(std::move(action));
+  event.set_detail(std::move(detail));
+}
+
+bool Decision::finish() {
+  rollout.advance();
+  std::map<schema::Stage, std::vector<std::string>> assigned_hosts;
+  for (const auto& [name, host] : rollout.hosts) {
+    const auto previous = state.rollout.hosts.find(name);
+    const bool is_new = previous == state.rollout.hosts.end();
+    if (is_new || previous->second != host) {
+      *change.add_hosts() = encode_host(name, host);
+    }
+    if (is_new || previous->second.epoch != host.epoch) {
+      assigned_hosts[host.stage].push_back(name);
+    }
+  }
+  for (const auto& [name, host] : state.rollout.hosts) {
+    if (!rollout.hosts.contains(name)) {
+      change.add_removed_hosts(name);
+    }
+  }
+  actor = "controller";
+  for (const auto& [stage, names] : assigned_hosts) {
+    record_event("assign", fmt::format("stage {} to {} in epoch {}", get_stage_name(stage),
+                                       inventory::describe_names("host", names), rollout.epoch));
+  }
+
+  const schema::FleetRecord fleet = encode_fleet(rollout, lost_revision);
+  if (!MessageDifferencer::Equals(fleet, encode_fleet(state.rollout, state.lost_revision))) {
+    *change.mutable_fleet() = fleet;
+  }
+  if (!MessageDifferencer::Equals(plan, state.plan)) {
+    *change.mutable_plan() = plan;
+  }
+  return change.ByteSizeLong() != 0;
+}
+
+}  // namespace overlay::controller

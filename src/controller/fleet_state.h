@@ -1,0 +1,56 @@
+// The state that the change log replicates, and the decisions that extend it.
+#pragma once
+
+#include <deque>
+
+#include "inventory/inventory.h"
+#include "protocol/rollout.h"
+#include "store/change_log.h"
+
+namespace overlay::controller {
+
+namespace api = schema::v1;
+using Clock = std::chrono::steady_clock;
+
+inline std::string get_stage_name(schema::Stage stage) {
+  return std::string(protocol::kStageInfo.at(stage).name);
+}
+
+struct FleetState {
+  store::LogPosition position;
+  inventory::Inventory inventory;
+  protocol::Rollout rollout;
+  std::map<std::string, schema::HostProcess> processes;
+  schema::WavePlan plan;
+  /// See FleetRecord.lost_revision. While it is set, no tables are sent.
+  uint64_t lost_revision = 0;
+  /// The latest operator requests, oldest first.
+  std::deque<schema::RequestRecord> requests;
+
+  void apply_change(const schema::StateChange& change, inventory::DirtyKeys& dirty_keys);
+  schema::StateChange make_snapshot() const;
+};
+
+/// The draft of one etcd transaction. It commits only if `state` is still the store's latest state;
+/// otherwise it is discarded and made again, so making it must have no other effect.
+struct Decision {
+  explicit Decision(const FleetState& current_state);
+
+  /// The revision for this decision's inventory change.
+  uint64_t get_next_revision() const;
+  void record_event(std::string action, std::string detail);
+  /// Takes the steps that the rollout's barriers permit, and completes `change`. Returns false if
+  /// there is nothing to commit.
+  bool finish();
+
+  const FleetState& state;
+  protocol::Rollout rollout;
+  schema::WavePlan plan;
+  uint64_t lost_revision;
+  /// Callers write the inventory, the processes and the requests. finish() writes the rest.
+  schema::StateChange change;
+  std::string actor = "controller";
+  api::AuditLog audit_log;
+};
+
+}  // namespace overlay::controller

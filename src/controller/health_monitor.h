@@ -1,0 +1,43 @@
+// Follows the hosts' presence and counters over time, on this replica's monotonic clock.
+#pragma once
+
+#include "controller/fleet_state.h"
+#include "controller/host_directory.h"
+
+namespace overlay::controller {
+
+class HealthMonitor {
+ public:
+  /// Call several times a second while the store is available.
+  void update(const FleetState& state, const HostDirectory& directory, Clock::time_point now);
+  /// Call when the store is unavailable: hosts are then absent through no fault of their own.
+  void reset_absences() { absences_.clear(); }
+
+  /// Zero for a connected or unmanaged host.
+  Clock::duration get_absence(const std::string& host_name) const;
+  /// Per second, over the whole fleet.
+  double get_too_big_rate() const;
+  /// Describes the first of the plan's gates that fails.
+  std::optional<std::string> find_failed_gate(const schema::WavePlan& plan) const;
+
+ private:
+  struct HostTotals {
+    uint64_t incarnation = 0;
+    uint64_t mismatch_count = 0;
+    uint64_t too_big_count = 0;
+  };
+
+  void update_counters(const HostMessages<schema::HostCounters>& counters);
+
+  Clock::time_point update_time_;
+  std::map<std::string, Clock::duration> absences_;
+  absl::flat_hash_map<std::string, HostTotals> host_totals_;
+  /// The WavePlan.period that the mismatches belong to.
+  uint64_t period_ = 0;
+  std::map<std::string, uint64_t> mismatch_counts_;
+  std::map<std::string, uint64_t> fallback_counts_;
+  uint64_t too_big_count_ = 0;
+  std::deque<std::pair<Clock::time_point, uint64_t>> too_big_samples_;
+};
+
+}  // namespace overlay::controller

@@ -1,0 +1,109 @@
+#include "controller/host_directory.h"
+
+namespace overlay::controller {
+namespace {
+
+using Update = store::EphemeralStore::Update;
+
+/// Returns whether the update's key has `key_prefix`.
+template <typename Message>
+bool apply_update(const Update& update, const std::string& key_prefix,
+                  HostMessages<Message>& messages) {
+  if (!update.key.starts_with(key_prefix)) {
+    return false;
+  }
+  const std::string name = update.key.substr(key_prefix.size());
+  if (auto message = std::make_shared<Message>();
+      update.value && message->ParseFromString(*update.value)) {
+    messages[name] = std::move(message);
+  } else {
+    messages.erase(name);
+  }
+  return true;
+}
+
+}  // namespace
+
+bool HostDirectory::apply_updates(const std::vector<Update>& updates, bool is_snapshot) {
+  const std::scoped_lock lock(mutex_);
+  if (is_snapshot) {
+    replicas_.clear();
+  }
+  bool is_presence_changed = is_snapshot;
+  for (const Update& update : updates) {
+    Replica& replica = replicas_[update.replica_id];
+    apply_update(update, kCountersKeyPrefix, replica.counters);
+    apply_update(update, kPeersKeyPrefix, replica.peers);
+    is_presence_changed |= apply_update(update, kPresenceKeyPrefix, replica.shards);
+    if (schema::ReplicaProgress progress;
+        update.key == kProgressKey && progress.ParseFromString(update.value.value_or(""))) {
+      replica.published_revision = progress.published_revision();
+      is_presence_changed = true;
+    }
+  }
+  std::erase_if(replicas_, [](const auto& entry) {
+    const Replica& replica = entry.second;
+    return replica.published_revision == 0 && replica.shards.empty() && replica.counters.empty() &&
+           replica.peers.empty();
+  });
+  if (is_presence_changed) {
+    rebuild_presence();
+  }
+  return is_presence_changed;
+}
+
+void HostDirectory::rebuild_presence() {
+  auto presence = std::make_shared<Presence>();
+  presence->reserve(presence_->size());
+  for (const auto& [replica_id, replica] : replicas_) {
+    const uint64_t published_revision = replica.published_revision;
+    for (const auto& [shard_name, shard] : replica.shards) {
+      for (const schema::HostPresence& host : shard->hosts()) {
+        const auto raise_revision = [&](uint64_t revision) -> uint64_t {
+          if (host.sent_revision() == 0) {
+            return 0;
+          }
+          return revision < host.sent_revision() ? revision : published_revision;
+        };
+        HostProgress& progress = (*presence)[host.name()];
+        if (host.join_order() >= progress.join_order) {
+          progress = {replica_id,
+                      host.join_order(),
+                      raise_revision(host.applied_revision()),
+                      raise_revision(host.saved_revision()),
+                      raise_revision(host.settled_revision()),
+                      host.error()};
+        }
+      }
+    }
+  }
+  presence_ = std::move(presence);
+}
+
+std::shared_ptr<const Presence> HostDirectory::get_presence() const {
+  const std::scoped_lock lock(mutex_);
+  return presence_;
+}
+
+template <typename Message>
+HostMessages<Message> HostDirectory::collect_messages(HostMessages<Message> Replica::*field) const {
+  const std::scoped_lock lock(mutex_);
+  HostMessages<Message> result;
+  for (const auto& [name, progress] : *presence_) {
+    const HostMessages<Message>& messages = replicas_.at(progress.replica_id).*field;
+    if (const auto message = messages.find(name); message != messages.end()) {
+      result.insert(*message);
+    }
+  }
+  return result;
+}
+
+HostMessages<schema::HostCounters> HostDirectory::get_counters() const {
+  return collect_messages(&Replica::counters);
+}
+
+HostMessages<schema::HostPeers> HostDirectory::get_peers() const {
+  return collect_messages(&Replica::peers);
+}
+
+}  // namespace overlay::controller

@@ -1,0 +1,66 @@
+// What all replicas observe of their hosts, decoded from the ephemeral store.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+
+#include "schema/store.pb.h"
+#include "store/ephemeral_store.h"
+
+namespace overlay::controller {
+
+// Keys in the ephemeral store. The progress key sorts after the presence keys, so it is never
+// written before them.
+inline const std::string kPresenceKeyPrefix = "presence/";
+inline const std::string kProgressKey = "progress";
+inline const std::string kCountersKeyPrefix = "counters/";
+inline const std::string kPeersKeyPrefix = "peers/";
+
+/// In HostPeers.formats.
+inline constexpr uint32_t kFallbackFlag = 128;
+
+/// A host receives only the changes that affect it. Its revisions here are raised to the replica's
+/// latest one if it has everything that the replica sent it, so they compare with any revision.
+struct HostProgress {
+  std::string replica_id;
+  int64_t join_order = 0;
+  uint64_t applied_revision = 0;
+  uint64_t saved_revision = 0;
+  uint64_t settled_revision = 0;
+  std::string error;
+};
+
+/// The connected hosts, by name.
+using Presence = absl::flat_hash_map<std::string, HostProgress>;
+template <typename Message>
+using HostMessages = absl::flat_hash_map<std::string, std::shared_ptr<const Message>>;
+
+/// Thread-safe. Each getter returns an immutable copy that lists only connected hosts.
+class HostDirectory {
+ public:
+  /// Returns whether the presence changed.
+  bool apply_updates(const std::vector<store::EphemeralStore::Update>& updates, bool is_snapshot);
+
+  std::shared_ptr<const Presence> get_presence() const;
+  HostMessages<schema::HostCounters> get_counters() const;
+  HostMessages<schema::HostPeers> get_peers() const;
+
+ private:
+  struct Replica {
+    uint64_t published_revision = 0;
+    HostMessages<schema::PresenceShard> shards;
+    HostMessages<schema::HostCounters> counters;
+    HostMessages<schema::HostPeers> peers;
+  };
+
+  void rebuild_presence();
+  template <typename Message>
+  HostMessages<Message> collect_messages(HostMessages<Message> Replica::*field) const;
+
+  mutable std::mutex mutex_;
+  std::map<std::string, Replica> replicas_;
+  std::shared_ptr<const Presence> presence_ = std::make_shared<Presence>();
+};
+
+}  // namespace overlay::controller

@@ -1,0 +1,308 @@
+#include "controller/host_sessions.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/address.h"
+#include "controller/host_directory.h"
+#include "controller/waves.h"
+#include "inventory/validation.h"
+
+namespace overlay::controller {
+namespace {
+
+/// With the progress key, all shards fit one etcd transaction.
+constexpr size_t kShardCount = 64;
+constexpr size_t kMaxErrorLength = 300;
+constexpr size_t kMaxCounterCount = 128;
+
+size_t select_shard(const std::string& host_name) {
+  return std::hash<std::string>()(host_name) % kShardCount;
+}
+
+/// Does not split a UTF-8 sequence, because protobuf refuses invalid strings.
+std::string truncate_text(const std::string& text, size_t max_length) {
+  size_t length = std::min(text.size(), max_length);
+  while (length < text.size() && length > 0 && (text[length] & 0xC0) == 0x80) {
+    --length;
+  }
+  return text.substr(0, length);
+}
+
+void join_rollout(const schema::Hello& hello, const std::optional<schema::Assignment>& saved,
+                  Decision& decision) {
+  const protocol::JoinResult result =
+      decision.rollout.join(hello.host_name(), hello.build_formats(), saved);
+  if (result.detected_restore) {
+    const std::string cause = fmt::format(
+        "host '{}' holds an assignment that the store lacks; reading back every host's stage",
+        hello.host_name());
+    decision.record_event("detect-restore", cause);
+    stop_waves(decision, cause);
+  }
+  if (result.started_rollback) {
+    const std::string cause = fmt::format(
+        "host '{}' returned with a VXLAN-only build; every target is lowered to switched",
+        hello.host_name());
+    decision.record_event("automatic-rollback", cause);
+    stop_waves(decision, cause);
+  }
+}
+
+grpc::Status decide_join(const schema::Hello& hello, Decision& decision) {
+  const FleetState& state = decision.state;
+  if (hello.table_revision() > state.inventory.get_revision()) {
+    if (decision.lost_revision == 0) {
+      decision.record_event(
+          "detect-restore",
+          fmt::format("host '{}' holds revision {} but the store is at {}; tables are withheld "
+                      "until the current inventory is applied",
+                      hello.host_name(), hello.table_revision(), state.inventory.get_revision()));
+    }
+    decision.lost_revision = std::max(decision.lost_revision, hello.table_revision());
+  }
+  const inventory::HostEntry* entry = state.inventory.find_host(hello.host_name());
+  if (entry == nullptr) {
+    return {grpc::NOT_FOUND, fmt::format("host '{}' is not in the inventory", hello.host_name())};
+  }
+  if (entry->host.address() != hello.address()) {
+    return {grpc::NOT_FOUND,
+            fmt::format("host '{}' has address {} in the inventory, not {}", hello.host_name(),
+                        common::format_ipv4(entry->host.address()),
+                        common::format_ipv4(hello.address()))};
+  }
+  try {
+    join_rollout(
+        hello,
+        hello.has_saved_assignment() ? std::optional(hello.saved_assignment()) : std::nullopt,
+        decision);
+  } catch (const protocol::RolloutError& error) {
+    return {grpc::FAILED_PRECONDITION, error.what()};
+  }
+  schema::HostProcess process;
+  process.set_name(hello.host_name());
+  process.set_incarnation(hello.incarnation());
+  process.set_software_version(hello.software_version());
+  process.set_underlay_mtu(hello.underlay_mtu());
+  const auto current = state.processes.find(hello.host_name());
+  if (current == state.processes.end() ||
+      current->second.SerializeAsString() != process.SerializeAsString()) {
+    *decision.change.add_processes() = std::move(process);
+  }
+  return grpc::Status::OK;
+}
+
+/// False if the host was removed, or another of its processes has joined since.
+bool is_current_process(const FleetState& state, const schema::Hello& hello) {
+  const auto process = state.processes.find(hello.host_name());
+  return process != state.processes.end() && process->second.incarnation() == hello.incarnation() &&
+         state.rollout.hosts.at(hello.host_name()).build_formats == hello.build_formats();
+}
+
+schema::HostCounters summarize_counters(const schema::Hello& hello,
+                                        const schema::HostTelemetry& telemetry) {
+  schema::HostCounters summary;
+  summary.set_incarnation(hello.incarnation());
+  for (const auto& [name, value] : telemetry.counters()) {
+    if (value != 0 && inventory::is_valid_name(name) &&
+        summary.counters().size() < kMaxCounterCount) {
+      (*summary.mutable_counters())[name] = value;
+    }
+  }
+  summary.set_fallback_count(
+      std::ranges::count_if(telemetry.peers(), &schema::PeerReport::is_fallback));
+  return summary;
+}
+
+schema::HostPeers summarize_peers(schema::HostTelemetry& telemetry) {
+  auto& peers = *telemetry.mutable_peers();
+  std::sort(peers.pointer_begin(), peers.pointer_end(),
+            [](const auto* left, const auto* right) { return left->address() < right->address(); });
+  schema::HostPeers summary;
+  for (int index = 0; index < std::min<int>(peers.size(), inventory::kMaxHostCount); ++index) {
+    const schema::PeerReport& peer = peers[index];
+    summary.add_addresses(peer.address());
+    summary.add_formats((peer.active_formats() & wire::kAllFormats) |
+                        (peer.is_fallback() ? kFallbackFlag : 0));
+    summary.add_path_mtus(peer.min_path_mtu());
+  }
+  return summary;
+}
+
+}  // namespace
+
+void HostSessions::collect_reports() {
+  const std::scoped_lock lock(mutex_);
+  for (auto entry = sessions_.begin(); entry != sessions_.end();) {
+    auto& [name, session] = *entry;
+    if (auto status = session.stream->take_status()) {
+      session.status = *std::move(status);
+      mark_presence_dirty(name);
+    }
+    if (session.stream->is_closed()) {
+      spdlog::debug("host '{}' disconnected", name);
+      mark_presence_dirty(name);
+      departed_hosts_.push_back(name);
+      entry = sessions_.erase(entry);
+    } else {
+      ++entry;
+    }
+  }
+}
+
+std::vector<grpc::Status> HostSessions::decide_joins(const Streams& candidates,
+                                                     Decision& decision) {
+  std::vector<grpc::Status> statuses;
+  for (const auto& stream : candidates) {
+    statuses.push_back(stream->is_closed() ? grpc::Status::CANCELLED
+                                           : decide_join(stream->get_hello(), decision));
+  }
+  return statuses;
+}
+
+void HostSessions::admit(std::shared_ptr<HostStream> stream, int64_t join_order) {
+  const std::string name = stream->get_hello().host_name();
+  spdlog::debug("host '{}' joined", name);
+  const std::scoped_lock lock(mutex_);
+  Session& session = sessions_[name];
+  if (session.stream != nullptr) {
+    session.stream->close({grpc::ABORTED, "the host has opened a newer stream"});
+  }
+  session = {.stream = std::move(stream), .join_order = join_order};
+  mark_presence_dirty(name);
+  sent_sequence_.reset();
+}
+
+void HostSessions::decide_reports(Decision& decision) const {
+  for (const auto& [name, session] : sessions_) {
+    const auto host = decision.rollout.hosts.find(name);
+    if (host == decision.rollout.hosts.end() ||
+        (host->second.is_confirmed() && !host->second.needs_readback) ||
+        !is_current_process(decision.state, session.stream->get_hello())) {
+      continue;
+    }
+    if (host->second.needs_readback) {
+      // Its Hello was already compared with this store, and everything since came from it.
+      try {
+        join_rollout(session.stream->get_hello(), std::nullopt, decision);
+      } catch (const protocol::RolloutError& error) {
+        spdlog::debug("{}", error.what());
+      }
+    }
+    if (session.status.has_confirmed_assignment()) {
+      decision.rollout.confirm(name, session.status.confirmed_assignment());
+    }
+  }
+}
+
+bool HostSessions::has_vm_arrived(const std::string& host_name, const schema::Vm& vm,
+                                  uint64_t move_revision) const {
+  const auto session = sessions_.find(host_name);
+  return session != sessions_.end() && session->second.status.applied_revision() >= move_revision &&
+         std::ranges::any_of(session->second.status.arrived_vms(), [&](const schema::VmKey& key) {
+           return key.vni() == vm.vni() && key.mac() == vm.mac();
+         });
+}
+
+void HostSessions::send_updates(const FleetState& state, inventory::DirtyKeys& dirty_keys) {
+  if (std::exchange(sent_sequence_, state.position.sequence) == state.position.sequence) {
+    return;
+  }
+  const bool can_send_tables = state.lost_revision == 0;
+  inventory::TableEncoder encoder(state.inventory);
+  for (auto& [name, session] : sessions_) {
+    const schema::Hello& hello = session.stream->get_hello();
+    if (!is_current_process(state, hello)) {
+      session.stream->close({grpc::ABORTED, "the host was removed or has joined again"});
+      continue;
+    }
+    const inventory::HostEntry& host = *state.inventory.find_host(name);
+    std::optional<std::string> tables;
+    if (can_send_tables && session.sent_revision == 0) {
+      tables = encoder.encode_snapshot(host, session.sent_keys);
+    } else if (can_send_tables && !dirty_keys.is_empty()) {
+      tables = encoder.encode_delta(host, dirty_keys, session.sent_keys);
+    }
+
+    schema::ControllerMessage message;
+    if (const schema::Assignment assignment = state.rollout.get_assignment(name);
+        assignment.epoch() != session.sent_assignment.epoch()) {
+      *message.mutable_assignment() = session.sent_assignment = assignment;
+    }
+    if (tables) {
+      // An unknown field is serialized verbatim, which avoids parsing the encoded tables.
+      *message.GetReflection()->MutableUnknownFields(&message)->AddLengthDelimited(
+          schema::ControllerMessage::kTablesFieldNumber) = *std::move(tables);
+      session.sent_revision = state.inventory.get_revision();
+      mark_presence_dirty(name);
+    }
+    if (message.ByteSizeLong() != 0) {
+      session.stream->send(std::move(message));
+    }
+  }
+  if (can_send_tables) {
+    dirty_keys = {};
+    published_revision_ = state.inventory.get_revision();
+  }
+}
+
+void HostSessions::publish_presence(store::EphemeralStore& ephemeral_store) {
+  std::map<size_t, schema::PresenceShard> shards;
+  for (const size_t index : std::exchange(dirty_shards_, {})) {
+    shards[index];
+  }
+  for (const auto& [name, session] : sessions_) {
+    if (const auto shard = shards.find(select_shard(name)); shard != shards.end()) {
+      schema::HostPresence& host = *shard->second.add_hosts();
+      host.set_name(name);
+      host.set_join_order(session.join_order);
+      host.set_sent_revision(session.sent_revision);
+      host.set_applied_revision(session.status.applied_revision());
+      host.set_saved_revision(session.status.saved_revision());
+      host.set_settled_revision(session.status.settled_revision());
+      host.set_error(truncate_text(session.status.error(), kMaxErrorLength));
+    }
+  }
+  store::EphemeralStore::Values values;
+  for (const auto& [index, shard] : shards) {
+    values[kPresenceKeyPrefix + std::to_string(index)] = shard.SerializeAsString();
+  }
+  schema::ReplicaProgress progress;
+  progress.set_published_revision(published_revision_);
+  values[kProgressKey] = progress.SerializeAsString();
+  ephemeral_store.set_values(std::move(values), store::EphemeralStore::kUrgent);
+}
+
+void HostSessions::publish_telemetry(store::EphemeralStore& ephemeral_store) {
+  store::EphemeralStore::Values values;
+  for (const std::string& name : std::exchange(departed_hosts_, {})) {
+    values[kCountersKeyPrefix + name] = values[kPeersKeyPrefix + name] = std::nullopt;
+  }
+  for (const auto& [name, session] : sessions_) {
+    if (auto telemetry = session.stream->take_telemetry()) {
+      values[kCountersKeyPrefix + name] =
+          summarize_counters(session.stream->get_hello(), *telemetry).SerializeAsString();
+      values[kPeersKeyPrefix + name] = summarize_peers(*telemetry).SerializeAsString();
+    }
+  }
+  ephemeral_store.set_values(std::move(values), store::EphemeralStore::kBackground);
+}
+
+void HostSessions::close_all(const grpc::Status& status) {
+  for (const auto& [name, session] : sessions_) {
+    session.stream->close(status);
+  }
+  collect_reports();
+  sent_sequence_.reset();
+}
+
+std::shared_ptr<HostStream> HostSessions::find_stream(const std::string& host_name) const {
+  const std::scoped_lock lock(mutex_);
+  const auto session = sessions_.find(host_name);
+  return session != sessions_.end() ? session->second.stream : nullptr;
+}
+
+void HostSessions::mark_presence_dirty(const std::string& host_name) {
+  dirty_shards_.insert(select_shard(host_name));
+}
+
+}  // namespace overlay::controller

@@ -1,0 +1,64 @@
+// The hosts that are connected to this replica: their admission, their reports and what they are
+// sent. Used from the replica's decision thread, except for find_stream().
+#pragma once
+
+#include "controller/fleet_state.h"
+#include "controller/host_stream.h"
+#include "inventory/table_encoder.h"
+#include "store/ephemeral_store.h"
+
+namespace overlay::controller {
+
+class HostSessions {
+ public:
+  using Streams = std::vector<std::shared_ptr<HostStream>>;
+
+  /// Drops closed sessions and takes the others' latest status.
+  void collect_reports();
+
+  /// Records the joins of `candidates`, and returns for each one OK or its refusal. The state must
+  /// have been read from etcd after their Hello arrived, or they could be moved backward.
+  static std::vector<grpc::Status> decide_joins(const Streams& candidates, Decision& decision);
+  /// Call once the decision that joined `stream` has committed.
+  void admit(std::shared_ptr<HostStream> stream, int64_t join_order);
+
+  /// Records confirmations, and readbacks after a restore.
+  void decide_reports(Decision& decision) const;
+  /// Whether the guest of `vm` has arrived on `host_name` since the move of `move_revision` began.
+  bool has_vm_arrived(const std::string& host_name, const schema::Vm& vm,
+                      uint64_t move_revision) const;
+
+  /// Brings every host up to `state`, which must be committed. Clears `dirty_keys` once sent.
+  void send_updates(const FleetState& state, inventory::DirtyKeys& dirty_keys);
+  /// Call after send_updates().
+  void publish_presence(store::EphemeralStore& ephemeral_store);
+  void publish_telemetry(store::EphemeralStore& ephemeral_store);
+  void close_all(const grpc::Status& status);
+
+  /// Thread-safe. Null if the host is not connected to this replica.
+  std::shared_ptr<HostStream> find_stream(const std::string& host_name) const;
+
+ private:
+  struct Session {
+    std::shared_ptr<HostStream> stream;
+    int64_t join_order = 0;
+    schema::HostStatus status;
+    schema::Assignment sent_assignment;
+    /// 0: no snapshot has been sent.
+    uint64_t sent_revision = 0;
+    inventory::SentKeys sent_keys;
+  };
+
+  void mark_presence_dirty(const std::string& host_name);
+
+  /// Held to change the set of sessions, and by find_stream().
+  mutable std::mutex mutex_;
+  std::map<std::string, Session> sessions_;
+  uint64_t published_revision_ = 0;
+  /// The log position up to which send_updates() has nothing to do.
+  std::optional<uint64_t> sent_sequence_;
+  std::set<size_t> dirty_shards_;
+  std::vector<std::string> departed_hosts_;
+};
+
+}  // namespace overlay::controller

@@ -1,0 +1,84 @@
+// The transport of one host's Join call: authentication, an ordered send queue and the latest
+// status. It knows nothing of the fleet.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "schema/host_api.grpc.pb.h"
+
+namespace overlay::controller {
+
+class HostStream;
+
+/// Called from gRPC's threads. No call may block.
+class HostStreamListener {
+ public:
+  virtual ~HostStreamListener() = default;
+  /// The host has proven that it is the one that its Hello names.
+  virtual void on_hello(std::shared_ptr<HostStream> stream) = 0;
+  /// The stream has a new status or new telemetry, or it has closed.
+  virtual void on_stream_changed() = 0;
+  virtual void on_command_result(const std::string& host_name, schema::CommandResult result) = 0;
+};
+
+/// Thread-safe.
+class HostStream : public grpc::ServerBidiReactor<schema::HostMessage, schema::ControllerMessage> {
+ public:
+  /// The stream keeps itself alive until gRPC has finished with it.
+  static HostStream* start(grpc::CallbackServerContext& context, HostStreamListener& listener);
+
+  /// Constant after on_hello().
+  const schema::Hello& get_hello() const { return hello_; }
+  /// Each returns what arrived last since the previous call.
+  std::optional<schema::HostStatus> take_status();
+  std::optional<schema::HostTelemetry> take_telemetry();
+  bool is_closed() const;
+
+  /// Closes the stream if the host has fallen too far behind; it then gets a new snapshot.
+  void send(schema::ControllerMessage message);
+  void close(grpc::Status status);
+
+ private:
+  HostStream(grpc::CallbackServerContext& context, HostStreamListener& listener)
+      : context_(context), listener_(listener) {}
+
+  void OnReadDone(bool is_ok) override;
+  void OnWriteDone(bool is_ok) override;
+  void OnDone() override;
+  grpc::Status check_message() const;
+  /// Requires the lock.
+  void start_close(grpc::Status status);
+
+  grpc::CallbackServerContext& context_;
+  HostStreamListener& listener_;
+  std::shared_ptr<HostStream> self_;
+  schema::HostMessage incoming_;
+  schema::Hello hello_;
+  bool has_hello_ = false;
+
+  mutable std::mutex mutex_;
+  std::optional<schema::HostStatus> status_;
+  std::optional<schema::HostTelemetry> telemetry_;
+  /// The front message is being written.
+  std::deque<schema::ControllerMessage> outgoing_;
+  /// Once set, Finish() has been called or follows the write in progress.
+  std::optional<grpc::Status> close_status_;
+};
+
+class HostService : public schema::HostApi::CallbackService {
+ public:
+  explicit HostService(HostStreamListener& listener) : listener_(listener) {}
+
+  grpc::ServerBidiReactor<schema::HostMessage, schema::ControllerMessage>* Join(
+      grpc::CallbackServerContext* context) override {
+    return HostStream::start(*context, listener_);
+  }
+
+ private:
+  HostStreamListener& listener_;
+};
+
+}  // namespace overlay::controller

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <filesystem>
+
+#include "common/address.h"
+#include "controller/replica.h"
+
+namespace httplib {
+class Server;
+}
+
+namespace overlay::controller {
+
+/// Serves the dashboard and /metrics, read-only, from its own threads. Every request needs the
+/// dashboard token, as a bearer token or as the password of Basic authentication.
+class HttpServer {
+ public:
+  HttpServer(Replica& replica, const common::Endpoint& endpoint,
+             const std::filesystem::path& credentials_directory);
+  ~HttpServer();
+
+ private:
+  std::unique_ptr<httplib::Server> server_;
+  std::future<bool> listener_;
+};
+
+}  // namespace overlay::controller

@@ -1,0 +1,35 @@
+// The inventory changes that the controllers make by themselves: the steps of VM moves and the end
+// of VNI quarantines.
+#pragma once
+
+#include "controller/health_monitor.h"
+#include "controller/host_sessions.h"
+
+namespace overlay::controller {
+
+class InventoryDriver {
+ public:
+  struct Observations {
+    const HostSessions& sessions;
+    const Presence& presence;
+    const HealthMonitor& health;
+    Clock::time_point now;
+  };
+
+  void decide(Decision& decision, const Observations& observations);
+
+ private:
+  /// When this replica first saw a condition hold, by the VM's name or the VNI, and the revision.
+  using StartTimes = std::map<std::pair<std::string, uint64_t>, Clock::time_point>;
+
+  /// Carries the key's start time over to `timers`, and returns the time since.
+  Clock::duration get_age(const StartTimes::key_type& key, Clock::time_point now,
+                          StartTimes& timers) const;
+  void decide_moves(Decision& decision, const Observations& observations, StartTimes& timers) const;
+  void decide_quarantines(Decision& decision, const Observations& observations,
+                          StartTimes& timers) const;
+
+  StartTimes timers_;
+};
+
+}  // namespace overlay::controller

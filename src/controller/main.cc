@@ -1,0 +1,168 @@
+#include <grpcpp/server_builder.h>
+#include <spdlog/spdlog.h>
+#include <systemd/sd-daemon.h>
+
+#include <csignal>
+
+#include "common/address.h"
+#include "common/credentials.h"
+#include "common/program.h"
+#include "controller/http_server.h"
+#include "controller/identity.h"
+#include "controller/operator_service.h"
+
+namespace overlay::controller {
+namespace {
+
+/// Holds the largest inventory that the limits permit.
+constexpr int kMaxRequestSize = 128 << 20;
+
+struct Options {
+  std::string listen_endpoint = "127.0.0.1:7400";
+  std::string http_endpoint;
+  std::string credentials_directory = "/etc/overlay/controller";
+  std::vector<std::string> etcd_endpoints = {"127.0.0.1:2379"};
+  std::string etcd_ca_file;
+  std::string etcd_certificate_file;
+  std::string etcd_key_file;
+  bool allows_etcd_plaintext = false;
+  ReplicaOptions replica = {.key_prefix = "/overlay/"};
+};
+
+void add_options(CLI::App& app, Options& options) {
+  const CLI::Validator is_endpoint(
+      [](const std::string& text) {
+        return common::parse_endpoint(text) ? "" : "'" + text + "' is not HOST:PORT";
+      },
+      "HOST:PORT");
+  app.set_config("--config", "", "TOML file whose keys are these options without --");
+  app.allow_config_extras(CLI::config_extras_mode::error);
+  app.add_option("--listen", options.listen_endpoint, "Host API and operator API")
+      ->check(is_endpoint)
+      ->capture_default_str();
+  app.add_option("--http-listen", options.http_endpoint,
+                 "Dashboard and metrics: HTTP on loopback, HTTPS elsewhere")
+      ->check(is_endpoint);
+  app.add_option("--credentials", options.credentials_directory,
+                 "The controller directory from overlayctl credentials")
+      ->capture_default_str();
+  app.add_option("--etcd", options.etcd_endpoints, "etcd members")
+      ->delimiter(',')
+      ->check(is_endpoint)
+      ->capture_default_str();
+  auto* ca = app.add_option("--etcd-ca-file", options.etcd_ca_file, "CA of etcd's certificates");
+  auto* certificate = app.add_option("--etcd-certificate-file", options.etcd_certificate_file,
+                                     "Client certificate for etcd");
+  auto* key = app.add_option("--etcd-key-file", options.etcd_key_file, "Client key for etcd");
+  ca->needs(certificate);
+  certificate->needs(key);
+  key->needs(ca);
+  app.add_flag("--etcd-plaintext", options.allows_etcd_plaintext,
+               "Permit etcd without TLS off loopback");
+  app.add_option("--etcd-prefix", options.replica.key_prefix, "Prefix of all etcd keys")
+      ->capture_default_str();
+  app.add_flag_callback(
+      "--no-etcd-compaction", [&] { options.replica.compacts_history = false; },
+      "Leave the compaction of etcd's history to its other users");
+}
+
+std::shared_ptr<grpc::ChannelCredentials> load_etcd_credentials(const Options& options) {
+  if (!options.etcd_ca_file.empty()) {
+    return common::load_channel_credentials(
+        {options.etcd_ca_file, options.etcd_certificate_file, options.etcd_key_file});
+  }
+  for (const std::string& text : options.etcd_endpoints) {
+    const auto endpoint = common::parse_endpoint(text);
+    if (!options.allows_etcd_plaintext && !(endpoint && common::is_loopback(*endpoint))) {
+      throw common::InputError(fmt::format(
+          "etcd member {} is not on loopback; pass --etcd-ca-file, --etcd-certificate-file and "
+          "--etcd-key-file, or --etcd-plaintext",
+          text));
+    }
+  }
+  return grpc::InsecureChannelCredentials();
+}
+
+std::unique_ptr<grpc::Server> start_server(
+    const std::string& endpoint, const std::shared_ptr<grpc::ServerCredentials>& credentials,
+    HostService& host_service, OperatorService& operator_service) {
+  grpc::ServerBuilder builder;
+  builder.AddListeningPort(endpoint, credentials);
+  builder.RegisterService(&host_service);
+  builder.RegisterService(&operator_service);
+  builder.SetMaxReceiveMessageSize(kMaxRequestSize);
+  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+  // A silent host counts as absent within 7 s.
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, 3000);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 4000);
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
+  // Bandwidth probing adds a ping exchange to every burst of small status messages.
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_BDP_PROBE, 0);
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, 4 << 20);
+  std::unique_ptr<grpc::Server> server = builder.BuildAndStart();
+  if (server == nullptr) {
+    throw std::runtime_error(fmt::format(
+        "cannot listen on {}: the address is unavailable or the credentials are invalid",
+        endpoint));
+  }
+  return server;
+}
+
+int run_controller(const Options& options) {
+  sigset_t stop_signals;
+  sigemptyset(&stop_signals);
+  sigaddset(&stop_signals, SIGTERM);
+  sigaddset(&stop_signals, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+  common::raise_descriptor_limit();
+
+  const std::filesystem::path directory = options.credentials_directory;
+  const auto server_credentials = common::load_server_credentials(
+      {directory / kCaFileName, directory / kCertificateFileName, directory / kKeyFileName});
+  store::EtcdClient client(options.etcd_endpoints, load_etcd_credentials(options));
+  Replica replica(client, options.replica);
+  std::optional<HttpServer> http_server;
+  if (const auto endpoint = common::parse_endpoint(options.http_endpoint)) {
+    http_server.emplace(replica, *endpoint, directory);
+  }
+  HostService host_service(replica);
+  OperatorService operator_service(replica);
+  const auto server =
+      start_server(options.listen_endpoint, server_credentials, host_service, operator_service);
+
+  std::exception_ptr failure;
+  std::jthread decision_thread([&](const std::stop_token& stop_token) {
+    try {
+      replica.run(stop_token, [&] {
+        spdlog::info("serving on {}", options.listen_endpoint);
+        sd_notify(0, "READY=1");
+      });
+    } catch (...) {
+      failure = std::current_exception();
+      ::kill(::getpid(), SIGTERM);
+    }
+  });
+  int signal_number = 0;
+  sigwait(&stop_signals, &signal_number);
+  decision_thread.request_stop();
+  decision_thread.join();
+  replica.get_broker().cancel_commands();
+  server->Shutdown(std::chrono::system_clock::now() + std::chrono::milliseconds(200));
+  if (failure) {
+    std::rethrow_exception(failure);
+  }
+  return 0;
+}
+
+}  // namespace
+}  // namespace overlay::controller
+
+int main(int argc, char** argv) {
+  CLI::App app("Serves tables and stages to hosts, and the operator API, from etcd",
+               "overlay-controller");
+  overlay::controller::Options options;
+  overlay::controller::add_options(app, options);
+  return overlay::common::run_program(app, argc, argv,
+                                      [&] { return overlay::controller::run_controller(options); });
+}

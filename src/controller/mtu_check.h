@@ -1,0 +1,21 @@
+// Finds the VMs that a change would leave with a smaller usable MTU, from the underlay MTUs that
+// the hosts are configured with. Preflight repeats this with measured paths.
+#pragma once
+
+#include "controller/fleet_state.h"
+#include "inventory/mtu.h"
+
+namespace overlay::controller {
+
+uint32_t get_underlay_mtu(const FleetState& state, uint32_t host_address);
+/// The smallest underlay MTU among the network's hosts.
+uint32_t get_underlay_mtu(const FleetState& state, const inventory::NetworkEntry& network);
+
+/// For the VMs on `host_addresses`, if those hosts change from VXLAN to Geneve.
+inventory::MtuReductions check_switch_mtu(const FleetState& state,
+                                          const inventory::AddressSet& host_addresses);
+/// For existing VMs that `change` alters and whose host has target `switched` or later.
+inventory::MtuReductions check_change_mtu(const FleetState& state,
+                                          const schema::InventoryChange& change);
+
+}  // namespace overlay::controller

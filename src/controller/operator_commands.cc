@@ -1,0 +1,297 @@
+#include "controller/operator_commands.h"
+
+#include <fmt/format.h>
+
+#include "controller/mtu_check.h"
+#include "controller/waves.h"
+#include "inventory/edit.h"
+#include "inventory/request_error.h"
+
+namespace overlay::controller {
+namespace {
+
+using inventory::RequestError;
+
+schema::Stage validate_stage(schema::Stage stage) {
+  if (!schema::Stage_IsValid(stage)) {
+    throw RequestError(RequestError::kInvalid,
+                       fmt::format("stage {} is unknown", static_cast<int>(stage)));
+  }
+  return stage;
+}
+
+std::vector<std::string> select_hosts(const inventory::Inventory& inventory,
+                                      const api::HostSelector& selector) {
+  std::set<std::string> names;
+  std::set<std::string> unmatched_racks(selector.racks().begin(), selector.racks().end());
+  for (const std::string& name : selector.hosts()) {
+    names.insert(inventory::get_host(inventory, name).host.name());
+  }
+  for (const auto& [name, entry] : inventory.get_hosts()) {
+    if (selector.is_all() || std::ranges::count(selector.racks(), entry.host.rack()) > 0) {
+      names.insert(name);
+      unmatched_racks.erase(entry.host.rack());
+    }
+  }
+  if (!unmatched_racks.empty()) {
+    throw RequestError(RequestError::kInvalid,
+                       fmt::format("no host is in rack '{:.80}'", *unmatched_racks.begin()));
+  }
+  if (names.empty() && !selector.is_all()) {
+    throw RequestError(RequestError::kInvalid, "no host is selected");
+  }
+  return {names.begin(), names.end()};
+}
+
+class CommandHandler {
+ public:
+  CommandHandler(const api::ChangeRequest& request, Decision& decision)
+      : request_(request), decision_(decision), state_(decision.state) {}
+
+  api::ChangeResponse run(const HealthMonitor& health) && {
+    response_.set_revision(state_.inventory.get_revision());
+    response_.set_is_dry_run(request_.is_dry_run());
+    dispatch(health);
+    response_.set_is_changed(decision_.change.has_inventory() ||
+                             decision_.rollout != state_.rollout ||
+                             decision_.plan.state() != state_.plan.state() ||
+                             decision_.plan.period() != state_.plan.period());
+    if (!decision_.audit_log.events().empty()) {
+      response_.set_summary(decision_.audit_log.events(0).detail());
+    }
+    if (!response_.mtu_reductions().empty() && !request_.is_dry_run()) {
+      decision_.record_event("accept-mtu-reduction", describe_reductions());
+    }
+    return std::move(response_);
+  }
+
+ private:
+  void dispatch(const HealthMonitor& health) {
+    switch (request_.kind_case()) {
+      case api::ChangeRequest::kEdit:
+        return edit_inventory(request_.edit());
+      case api::ChangeRequest::kSetStage:
+        return set_stage(request_.set_stage());
+      case api::ChangeRequest::kRollBack:
+        return roll_back(request_.roll_back());
+      case api::ChangeRequest::kFinalize:
+        require_readback();
+        require_no_waves();
+        decision_.rollout.finalize();
+        return decision_.record_event("finalize", "VXLAN is retired; no rollback is possible");
+      case api::ChangeRequest::kStartRollout:
+        require_readback();
+        start_waves(decision_, request_.start_rollout(), health.get_too_big_rate());
+        return check_switch(get_all_hosts(), request_.start_rollout().target());
+      case api::ChangeRequest::kPauseRollout:
+        return pause_waves(decision_, "paused by " + decision_.actor);
+      case api::ChangeRequest::kResumeRollout:
+        return resume_waves(decision_, request_.resume_rollout());
+      case api::ChangeRequest::kAbortRollout:
+        return abort_waves(decision_, "aborted by " + decision_.actor);
+      case api::ChangeRequest::KIND_NOT_SET:
+        break;
+    }
+    throw RequestError(RequestError::kInvalid, "this controller does not support the request");
+  }
+
+  std::vector<std::string> get_all_hosts() const {
+    api::HostSelector selector;
+    selector.set_is_all(true);
+    return select_hosts(state_.inventory, selector);
+  }
+
+  void require_readback() const {
+    std::vector<std::string> names;
+    for (const auto& [name, host] : state_.rollout.hosts) {
+      if (host.needs_readback) {
+        names.push_back(name);
+      }
+    }
+    if (!names.empty()) {
+      throw RequestError(
+          RequestError::kRetryLater,
+          fmt::format("the store was restored, and {} must first rejoin or be evicted",
+                      inventory::describe_names("host", names)));
+    }
+  }
+
+  void require_no_waves() const {
+    if (is_active(state_.plan)) {
+      throw RequestError(RequestError::kRefused,
+                         fmt::format("a rollout in waves is {}; let it complete or abort it",
+                                     get_state_name(state_.plan)));
+    }
+  }
+
+  std::string describe_reductions() const {
+    constexpr int kMaxListedCount = 10;
+    const int count = response_.mtu_reductions_size();
+    std::vector<std::string> lines;
+    lines.reserve(kMaxListedCount + 1);
+    for (int index = 0; index < std::min(count, kMaxListedCount); ++index) {
+      lines.push_back(inventory::describe_mtu_reduction(response_.mtu_reductions(index)));
+    }
+    if (count > kMaxListedCount) {
+      lines.push_back(fmt::format("and {} more networks", count - kMaxListedCount));
+    }
+    return fmt::to_string(fmt::join(lines, "\n"));
+  }
+
+  void require_acceptance(const inventory::MtuReductions& reductions) {
+    for (const auto& [name, reduction] : reductions.get_networks()) {
+      *response_.add_mtu_reductions() = reduction;
+    }
+    if (!response_.mtu_reductions().empty() && !request_.accepts_mtu_reduction() &&
+        !request_.is_dry_run()) {
+      throw RequestError(RequestError::kRefused,
+                         "this shrinks tenants' usable MTU; pass --accept-mtu-reduction to "
+                         "proceed\n" +
+                             describe_reductions());
+    }
+  }
+
+  void check_switch(const std::vector<std::string>& names, schema::Stage target) {
+    inventory::AddressSet addresses;
+    for (const std::string& name : names) {
+      if (state_.rollout.hosts.at(name).target < schema::STAGE_SWITCHED &&
+          target >= schema::STAGE_SWITCHED) {
+        addresses.insert(state_.inventory.find_host(name)->host.address());
+      }
+    }
+    if (!addresses.empty()) {
+      require_acceptance(check_switch_mtu(state_, addresses));
+    }
+  }
+
+  void edit_inventory(const schema::InventoryEdit& edit) {
+    const bool is_eviction = edit.has_remove_hosts() && edit.remove_hosts().with_vms();
+    const bool is_recovery = state_.lost_revision != 0;
+    if (is_recovery && !edit.has_replace()) {
+      throw RequestError(RequestError::kRefused,
+                         "the store was restored and its inventory is older than the hosts' "
+                         "tables; apply the current inventory file first");
+    }
+    schema::InventoryChange change = inventory::plan_change(
+        state_.inventory, edit, decision_.get_next_revision(),
+        is_recovery ? inventory::ReplaceMode::kRecovery : inventory::ReplaceMode::kNormal);
+    decision_.record_event(is_eviction ? "evict" : "change-inventory",
+                           inventory::describe_change(state_.inventory, change));
+    if (change.revision() == 0) {
+      return;
+    }
+    if (!is_recovery) {
+      require_acceptance(check_change_mtu(state_, change));
+    }
+    for (const std::string& name : change.removed_hosts()) {
+      decision_.rollout.remove_host(name);
+    }
+    for (const schema::Host& host : change.hosts()) {
+      update_rollout_host(host);
+    }
+    if (is_recovery) {
+      // Every host's tables were withheld.
+      for (const auto& [name, host] : decision_.rollout.hosts) {
+        response_.add_affected_hosts(name);
+      }
+    } else {
+      set_affected_hosts(state_.inventory.find_affected_hosts(change));
+    }
+    response_.set_revision(change.revision());
+    decision_.lost_revision = 0;
+    *decision_.change.mutable_inventory() = std::move(change);
+  }
+
+  void update_rollout_host(const schema::Host& host) {
+    try {
+      if (decision_.rollout.hosts.contains(host.name())) {
+        decision_.rollout.set_managed(host.name(), !host.unmanaged());
+      } else {
+        decision_.rollout.add_host(host.name(), !host.unmanaged());
+      }
+    } catch (const protocol::RolloutError& error) {
+      throw RequestError(RequestError::kRefused, error.what(), "host " + host.name());
+    }
+  }
+
+  void set_affected_hosts(const auto& names) {
+    response_.mutable_affected_hosts()->Assign(names.begin(), names.end());
+  }
+
+  void set_stage(const api::ChangeRequest::SetStage& command) {
+    const schema::Stage target = validate_stage(command.stage());
+    const std::vector<std::string> names = select_hosts(state_.inventory, command.selector());
+    require_readback();
+    require_no_waves();
+    if (command.selector().is_all()) {
+      decision_.rollout.set_fleet_target(target);
+    } else {
+      decision_.rollout.set_target(names, target);
+    }
+    check_switch(names, target);
+    set_affected_hosts(names);
+    response_.set_target(get_stage_name(target));
+    decision_.record_event("set-stage", fmt::format("target {} for {}", get_stage_name(target),
+                                                    inventory::describe_names("host", names)));
+  }
+
+  void roll_back(const api::ChangeRequest::RollBack& command) {
+    require_readback();
+    if (state_.rollout.is_finalized) {
+      throw RequestError(RequestError::kRefused, "the rollout is finalized and cannot roll back");
+    }
+    schema::Stage highest_target = state_.rollout.fleet_target;
+    for (const auto& [name, host] : state_.rollout.hosts) {
+      highest_target = std::max(highest_target, host.target);
+    }
+    const auto stage = command.has_stage()
+                           ? validate_stage(command.stage())
+                           : static_cast<schema::Stage>(std::max(highest_target - 1, 0));
+    decision_.rollout.fleet_target = std::min(decision_.rollout.fleet_target, stage);
+    std::vector<std::string> names;
+    for (auto& [name, host] : decision_.rollout.hosts) {
+      if (std::max(host.target, host.highest) > stage) {
+        host.target = std::min(host.target, stage);
+        names.push_back(name);
+      }
+    }
+    set_affected_hosts(names);
+    decision_.record_event("rollback", fmt::format("back to {} for {}", get_stage_name(stage),
+                                                   inventory::describe_names("host", names)));
+    stop_waves(decision_, "rolled back by " + decision_.actor);
+  }
+
+  const api::ChangeRequest& request_;
+  Decision& decision_;
+  const FleetState& state_;
+  api::ChangeResponse response_;
+};
+
+}  // namespace
+
+api::ChangeResponse decide_request(const api::ChangeRequest& request, const HealthMonitor& health,
+                                   Decision& decision) {
+  for (const schema::RequestRecord& record : decision.state.requests) {
+    if (request.request_id() != 0 && record.request_id() == request.request_id()) {
+      return record.response();
+    }
+  }
+  Decision scratch(decision.state);
+  scratch.actor = decision.actor;
+  api::ChangeResponse response;
+  try {
+    response = CommandHandler(request, request.is_dry_run() ? scratch : decision).run(health);
+  } catch (const protocol::RolloutError& error) {
+    throw RequestError(RequestError::kRefused, error.what());
+  }
+  if (!request.is_dry_run()) {
+    // Recorded even if nothing changed: a delayed copy could otherwise undo a later command.
+    schema::RequestRecord& record = *decision.change.add_requests();
+    record.set_request_id(request.request_id());
+    *record.mutable_response() = response;
+    record.mutable_response()->clear_mtu_reductions();
+  }
+  return response;
+}
+
+}  // namespace overlay::controller

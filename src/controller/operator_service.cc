@@ -1,0 +1,138 @@
+#include "controller/operator_service.h"
+
+#include "controller/authentication.h"
+#include "controller/identity.h"
+#include "controller/preflight.h"
+#include "controller/status.h"
+#include "controller/trace.h"
+#include "inventory/request_error.h"
+
+namespace overlay::controller {
+namespace {
+
+using namespace std::chrono_literals;
+using inventory::RequestError;
+
+constexpr auto kMaxWaitTime = 5000ms;
+constexpr auto kWaitPollInterval = 4ms;
+constexpr auto kMaxChangeTime = 60s;
+constexpr uint32_t kMaxAuditCount = 100'000;
+
+/// Authenticates the operator, calls `handle` with its name and converts exceptions to statuses.
+grpc::Status serve_call(const grpc::ServerContext& context,
+                        const std::function<void(const std::string& operator_name)>& handle) {
+  const std::optional<std::string> name = find_client_name(context, kOperatorUriPrefix);
+  if (!name) {
+    return {grpc::PERMISSION_DENIED, "the operator API needs an operator's certificate"};
+  }
+  try {
+    handle(*name);
+    return grpc::Status::OK;
+  } catch (const RequestError& error) {
+    // Indexed by RequestError::Kind.
+    constexpr std::array kCodes = {grpc::INVALID_ARGUMENT, grpc::FAILED_PRECONDITION,
+                                   grpc::ABORTED};
+    return {kCodes[error.get_kind()], error.what(), error.get_entry()};
+  } catch (const store::StoreUnavailable& error) {
+    return {grpc::UNAVAILABLE, error.what()};
+  } catch (const std::exception& error) {
+    return {grpc::INTERNAL, error.what()};
+  }
+}
+
+}  // namespace
+
+grpc::Status OperatorService::MakeChange(grpc::ServerContext* context,
+                                         const api::ChangeRequest* request,
+                                         api::ChangeResponse* response) {
+  return serve_call(*context, [&](const std::string& operator_name) {
+    const Clock::duration timeout = std::min<Clock::duration>(
+        context->deadline() - std::chrono::system_clock::now(), kMaxChangeTime);
+    *response = replica_.make_change(*request, operator_name, Clock::now() + timeout);
+  });
+}
+
+grpc::Status OperatorService::Wait(grpc::ServerContext* context, const api::WaitRequest* request,
+                                   api::WaitResponse* response) {
+  return serve_call(*context, [&](const std::string&) {
+    const Clock::time_point deadline =
+        Clock::now() + std::min(std::chrono::milliseconds(request->timeout_ms()), kMaxWaitTime);
+    replica_.synchronize();
+    api::WaitRequest resolved = *request;
+    if (request->has_revision() && request->revision() == 0) {
+      resolved.set_revision(replica_.read_state(
+          [](const FleetState& state) { return state.inventory.get_revision(); }));
+    }
+    std::shared_ptr<const Presence> presence;
+    std::optional<uint64_t> sequence;
+    while (true) {
+      replica_.read_state([&](const FleetState& state) {
+        auto current_presence = replica_.get_directory().get_presence();
+        if (current_presence != presence || state.position.sequence != sequence) {
+          presence = std::move(current_presence);
+          sequence = state.position.sequence;
+          *response = check_wait_conditions(state, *presence, resolved);
+        }
+      });
+      if (response->is_done() || !response->failure().empty() || Clock::now() >= deadline ||
+          context->IsCancelled()) {
+        return;
+      }
+      std::this_thread::sleep_for(kWaitPollInterval);
+    }
+  });
+}
+
+grpc::Status OperatorService::GetStatus(grpc::ServerContext* context, const api::StatusRequest*,
+                                        api::FleetStatus* response) {
+  return serve_call(*context, [&](const std::string&) {
+    bool is_current = replica_.is_store_available();
+    try {
+      if (is_current) {
+        replica_.synchronize();
+      }
+    } catch (const store::StoreUnavailable&) {
+      is_current = false;
+    }
+    *response = replica_.read_state([&](const FleetState& state) {
+      return make_status(state, *replica_.get_directory().get_presence(), is_current);
+    });
+  });
+}
+
+grpc::Status OperatorService::GetInventory(grpc::ServerContext* context,
+                                           const api::InventoryRequest*,
+                                           schema::InventorySpec* response) {
+  return serve_call(*context, [&](const std::string&) {
+    replica_.synchronize();
+    *response =
+        replica_.read_state([](const FleetState& state) { return state.inventory.make_spec(); });
+  });
+}
+
+grpc::Status OperatorService::GetAuditLog(grpc::ServerContext* context,
+                                          const api::AuditRequest* request,
+                                          api::AuditLog* response) {
+  return serve_call(*context, [&](const std::string&) {
+    *response = replica_.get_log().read_audit_log(std::clamp(request->limit(), 1U, kMaxAuditCount));
+  });
+}
+
+grpc::Status OperatorService::RunPreflight(grpc::ServerContext* context,
+                                           const api::PreflightRequest* request,
+                                           api::PreflightReport* response) {
+  return serve_call(*context, [&](const std::string&) {
+    replica_.synchronize();
+    *response = run_preflight(replica_, *request);
+  });
+}
+
+grpc::Status OperatorService::Trace(grpc::ServerContext* context, const api::TraceRequest* request,
+                                    api::TraceResponse* response) {
+  return serve_call(*context, [&](const std::string&) {
+    replica_.synchronize();
+    *response = run_trace(replica_, *request);
+  });
+}
+
+}  // namespace overlay::controller

@@ -1,0 +1,315 @@
+#include "controller/replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include "controller/operator_commands.h"
+#include "inventory/request_error.h"
+
+namespace overlay::controller {
+namespace {
+
+using namespace std::chrono_literals;
+using store::StoreUnavailable;
+
+/// The resolution of the timers for moves, quarantines, bake time and health.
+constexpr auto kTickInterval = 100ms;
+/// Bounds the CPU time that a steady stream of reports can take.
+constexpr auto kMinPassInterval = 2ms;
+/// The head watch only lowers the latency; this poll guarantees progress.
+constexpr auto kPollInterval = 500ms;
+/// After this long without etcd, hosts are sent away to find a replica that has it.
+constexpr auto kStoreLossTimeout = 3s;
+constexpr auto kCompactionInterval = 60s;
+constexpr size_t kMaxAttemptCount = 100;
+/// A checkpoint follows this many bytes of log, with each entry counted as at least kMinEntrySize.
+constexpr size_t kCheckpointLogSize = size_t{8} << 20;
+constexpr size_t kMinEntrySize = 4096;
+
+}  // namespace
+
+Replica::Replica(store::EtcdClient& client, const ReplicaOptions& options)
+    : client_(client),
+      options_(options),
+      log_(client, options.key_prefix),
+      broker_(std::bind_front(&HostSessions::find_stream, &sessions_),
+              [this](store::EphemeralStore::Values values) {
+                ephemeral_store_.set_values(std::move(values), store::EphemeralStore::kUrgent);
+              }),
+      ephemeral_store_(client, options.key_prefix,
+                       [this](const auto& updates, bool is_snapshot) {
+                         broker_.apply_updates(updates, is_snapshot);
+                         if (directory_.apply_updates(updates, is_snapshot)) {
+                           on_stream_changed();
+                         }
+                       }),
+      head_watcher_(client, log_.get_head_key(), [this](const auto&, bool) {
+        update_inbox([](Inbox& inbox) { inbox.is_head_changed = true; });
+      }) {}
+
+void Replica::run(const std::stop_token& stop_token, const std::function<void()>& on_ready) {
+  std::once_flag ready_flag;
+  Inbox inbox;
+  std::exception_ptr fatal_error;
+  while (!stop_token.stop_requested() && !fatal_error) {
+    std::unique_lock lock(inbox_mutex_);
+    is_inbox_signalled_.wait_for(lock, stop_token, kTickInterval,
+                                 [&] { return inbox_.is_signalled; });
+    inbox = std::exchange(inbox_, {});
+    lock.unlock();
+    const Clock::time_point start_time = Clock::now();
+    try {
+      process_inbox(inbox);
+      std::call_once(ready_flag, on_ready);
+    } catch (const StoreUnavailable& error) {
+      fail_inbox(inbox, error.what());
+      on_store_failure(error.what());
+      std::this_thread::sleep_until(start_time + kTickInterval);
+    } catch (...) {
+      fatal_error = std::current_exception();
+    }
+    std::this_thread::sleep_until(start_time + kMinPassInterval);
+  }
+
+  const std::string cause = "the controller is stopping";
+  const std::scoped_lock lock(inbox_mutex_);
+  is_stopped_ = true;
+  fail_inbox(inbox, cause);
+  fail_inbox(inbox_, cause);
+  sessions_.close_all({grpc::UNAVAILABLE, cause});
+  if (fatal_error) {
+    std::rethrow_exception(fatal_error);
+  }
+}
+
+void Replica::process_inbox(Inbox& inbox) {
+  if (inbox.is_head_changed || !inbox.tasks.empty() || !inbox.candidates.empty() ||
+      !is_store_available_ || Clock::now() - read_time_ >= kPollInterval) {
+    read_log();
+  }
+  if (highest_revision_ > std::max(state_.inventory.get_revision(), state_.lost_revision)) {
+    commit_decision([&](Decision& decision) {
+      if (highest_revision_ > std::max(state_.inventory.get_revision(), state_.lost_revision)) {
+        decision.lost_revision = highest_revision_;
+        decision.record_event(
+            "detect-restore",
+            fmt::format("the inventory went from revision {} back to {}; tables are withheld until "
+                        "the current inventory is applied",
+                        highest_revision_, state_.inventory.get_revision()));
+      }
+    });
+  }
+  // Hosts first: their Hello may reveal a restore, which operator commands must not overlook.
+  sessions_.collect_reports();
+  admit_candidates(inbox.candidates);
+  inbox.candidates.clear();
+  for (; !inbox.tasks.empty(); inbox.tasks.pop_front()) {
+    Task& task = inbox.tasks.front();
+    try {
+      task.run();
+      task.completion.set_value();
+    } catch (const inventory::RequestError&) {
+      task.completion.set_exception(std::current_exception());
+    }
+  }
+  sessions_.send_updates(state_, dirty_keys_);
+
+  run_periodic_work(Clock::now());
+  commit_decision([&](Decision& decision) {
+    sessions_.decide_reports(decision);
+    inventory_driver_.decide(decision,
+                             {sessions_, *directory_.get_presence(), health_, Clock::now()});
+    wave_driver_.decide(decision, health_, Clock::now());
+  });
+  sessions_.send_updates(state_, dirty_keys_);
+  sessions_.publish_presence(ephemeral_store_);
+}
+
+void Replica::admit_candidates(const HostSessions::Streams& candidates) {
+  if (candidates.empty()) {
+    return;
+  }
+  std::vector<grpc::Status> statuses;
+  commit_decision(
+      [&](Decision& decision) { statuses = HostSessions::decide_joins(candidates, decision); });
+  for (size_t index = 0; index < candidates.size(); ++index) {
+    if (statuses[index].ok()) {
+      sessions_.admit(candidates[index], etcd_revision_);
+      continue;
+    }
+    const bool is_build_refused = statuses[index].error_code() == grpc::FAILED_PRECONDITION;
+    spdlog::log(is_build_refused ? spdlog::level::warn : spdlog::level::debug, "refused a join: {}",
+                statuses[index].error_message());
+    candidates[index]->close(statuses[index]);
+  }
+}
+
+void Replica::fail_inbox(Inbox& inbox, const std::string& cause) {
+  for (Task& task : std::exchange(inbox.tasks, {})) {
+    task.completion.set_exception(std::make_exception_ptr(StoreUnavailable(cause)));
+  }
+  for (const auto& stream : std::exchange(inbox.candidates, {})) {
+    stream->close({grpc::UNAVAILABLE, cause});
+  }
+}
+
+void Replica::on_store_failure(const std::string& cause) {
+  const bool is_first_attempt = read_time_ == Clock::time_point();
+  if (is_first_attempt) {
+    read_time_ = Clock::now();
+  }
+  if (is_store_available_.exchange(false) || is_first_attempt) {
+    spdlog::warn("the store is unavailable: {}", cause);
+  }
+  health_.reset_absences();
+  wave_driver_.reset_timer();
+  if (Clock::now() - read_time_ >= kStoreLossTimeout) {
+    sessions_.close_all({grpc::UNAVAILABLE, cause});
+    sessions_.publish_presence(ephemeral_store_);
+  }
+}
+
+void Replica::read_log() {
+  const store::LogUpdate update = log_.read_after(state_.position);
+  read_time_ = Clock::now();
+  etcd_revision_ = update.etcd_revision;
+  if (!is_store_available_.exchange(true)) {
+    spdlog::info("the store is available at sequence {}", update.position.sequence);
+  }
+  if (update.is_reset || !update.changes.empty()) {
+    const std::scoped_lock lock(state_mutex_);
+    if (update.is_reset) {
+      sessions_.close_all({grpc::UNAVAILABLE, "the controller reloaded the store"});
+      state_ = FleetState();
+      log_size_since_checkpoint_ = 0;
+      compactable_revision_ = 0;
+      inventory_driver_ = {};
+    }
+    for (const schema::StateChange& change : update.changes) {
+      apply_change(change, update.position);
+    }
+    if (update.is_reset) {
+      dirty_keys_ = {};
+    }
+  }
+}
+
+void Replica::apply_change(const schema::StateChange& change, store::LogPosition position) {
+  // An apply that ends a recovery starts a new history, whatever revisions came before.
+  if (state_.lost_revision != 0 && change.inventory().revision() != 0) {
+    highest_revision_ = 0;
+  }
+  state_.apply_change(change, dirty_keys_);
+  state_.position = position;
+  highest_revision_ = std::max(highest_revision_, state_.inventory.get_revision());
+  log_size_since_checkpoint_ += std::max(change.ByteSizeLong(), kMinEntrySize);
+}
+
+void Replica::commit_decision(const std::function<void(Decision&)>& decide) {
+  for (size_t attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    Decision decision(state_);
+    decide(decision);
+    if (!decision.finish()) {
+      return;
+    }
+    if (const auto position = log_.append(state_.position, decision.change, decision.audit_log)) {
+      for (const api::AuditEvent& event : decision.audit_log.events()) {
+        spdlog::info("{} by {}: {}", event.action(), event.actor(), event.detail());
+      }
+      ++commit_count_;
+      const std::scoped_lock lock(state_mutex_);
+      return apply_change(decision.change, *position);
+    }
+    ++conflict_count_;
+    read_log();
+    sessions_.send_updates(state_, dirty_keys_);
+  }
+  throw StoreUnavailable(fmt::format("{} transactions in a row conflicted", kMaxAttemptCount));
+}
+
+void Replica::run_periodic_work(Clock::time_point now) {
+  if (now - health_time_ < kTickInterval) {
+    return;
+  }
+  health_time_ = now;
+  health_.update(state_, directory_, now);
+  sessions_.publish_telemetry(ephemeral_store_);
+  if (!maintenance_.valid() || maintenance_.wait_for(0s) == std::future_status::ready) {
+    start_maintenance(now);
+  }
+}
+
+void Replica::start_maintenance(Clock::time_point now) {
+  std::function<void()> job;
+  if (log_size_since_checkpoint_ >= kCheckpointLogSize) {
+    log_size_since_checkpoint_ = 0;
+    job = [this, position = state_.position,
+           snapshot = std::make_shared<schema::StateChange>(state_.make_snapshot())] {
+      log_.write_checkpoint(position, *snapshot);
+    };
+  } else if (options_.compacts_history && now - compaction_time_ >= kCompactionInterval) {
+    compaction_time_ = now;
+    if (const int64_t revision = std::exchange(compactable_revision_, etcd_revision_)) {
+      job = [this, revision] { client_.compact_history(revision); };
+    }
+  }
+  if (job) {
+    maintenance_ = std::async(std::launch::async, [job = std::move(job)] {
+      try {
+        job();
+      } catch (const std::exception& error) {
+        spdlog::warn("store maintenance failed: {}", error.what());
+      }
+    });
+  }
+}
+
+void Replica::update_inbox(const std::function<void(Inbox&)>& update) {
+  const std::scoped_lock lock(inbox_mutex_);
+  update(inbox_);
+  if (is_stopped_) {
+    fail_inbox(inbox_, "the controller is stopping");
+  } else if (!std::exchange(inbox_.is_signalled, true)) {
+    is_inbox_signalled_.notify_one();
+  }
+}
+
+void Replica::run_task(std::function<void()> run) {
+  Task task = {.run = std::move(run)};
+  std::future<void> completion = task.completion.get_future();
+  update_inbox([&](Inbox& inbox) { inbox.tasks.push_back(std::move(task)); });
+  completion.get();
+}
+
+api::ChangeResponse Replica::make_change(const api::ChangeRequest& request,
+                                         const std::string& actor, Clock::time_point deadline) {
+  api::ChangeResponse response;
+  run_task([&] {
+    commit_decision([&](Decision& decision) {
+      if (Clock::now() > deadline) {
+        throw inventory::RequestError(inventory::RequestError::kRetryLater,
+                                      "the request expired before it could commit");
+      }
+      decision.actor = actor;
+      response = decide_request(request, health_, decision);
+    });
+  });
+  return response;
+}
+
+void Replica::synchronize() {
+  run_task([] {});
+}
+
+void Replica::on_hello(std::shared_ptr<HostStream> stream) {
+  update_inbox([&](Inbox& inbox) { inbox.candidates.push_back(std::move(stream)); });
+}
+
+void Replica::on_stream_changed() {
+  update_inbox([](Inbox&) {});
+}
+
+void Replica::on_command_result(const std::string& host_name, schema::CommandResult result) {
+  broker_.on_command_result(host_name, std::move(result));
+}
+
+}  // namespace overlay::controller

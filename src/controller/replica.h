@@ -1,0 +1,117 @@
+// One controller replica. A single thread reads the change log, makes every decision and sends the
+// results to the hosts. Each pass of its loop batches whatever arrived during the previous one, so
+// a thousand confirmations take a few transactions.
+#pragma once
+
+#include <atomic>
+#include <future>
+#include <shared_mutex>
+
+#include "controller/command_broker.h"
+#include "controller/inventory_driver.h"
+#include "controller/waves.h"
+
+namespace overlay::controller {
+
+struct ReplicaOptions {
+  std::string key_prefix;
+  bool compacts_history = true;
+};
+
+class Replica : public HostStreamListener {
+ public:
+  Replica(store::EtcdClient& client, const ReplicaOptions& options);
+
+  /// The decision thread. Calls `on_ready` once the store has been read. Throws IncompatibleStore.
+  void run(const std::stop_token& stop_token, const std::function<void()>& on_ready);
+
+  // The remaining functions are thread-safe.
+
+  /// Blocks until the request has committed. Throws RequestError or StoreUnavailable.
+  api::ChangeResponse make_change(const api::ChangeRequest& request, const std::string& actor,
+                                  Clock::time_point deadline);
+  /// Blocks until the state includes everything committed before the call. Throws StoreUnavailable.
+  void synchronize();
+  /// Calls `read` with the current state, which is locked against changes meanwhile.
+  auto read_state(const auto& read) const {
+    const std::shared_lock lock(state_mutex_);
+    return read(state_);
+  }
+
+  const HostDirectory& get_directory() const { return directory_; }
+  CommandBroker& get_broker() { return broker_; }
+  store::ChangeLog& get_log() { return log_; }
+  bool is_store_available() const { return is_store_available_; }
+  uint64_t get_commit_count() const { return commit_count_; }
+  uint64_t get_conflict_count() const { return conflict_count_; }
+
+  void on_hello(std::shared_ptr<HostStream> stream) override;
+  void on_stream_changed() override;
+  void on_command_result(const std::string& host_name, schema::CommandResult result) override;
+
+ private:
+  struct Task {
+    /// Runs on the decision thread, after a linearizable read.
+    std::function<void()> run;
+    std::promise<void> completion;
+  };
+  struct Inbox {
+    std::deque<Task> tasks;
+    HostSessions::Streams candidates;
+    bool is_head_changed = false;
+    bool is_signalled = false;
+  };
+
+  void update_inbox(const std::function<void(Inbox&)>& update);
+  void run_task(std::function<void()> run);
+  void process_inbox(Inbox& inbox);
+  void fail_inbox(Inbox& inbox, const std::string& cause);
+  void on_store_failure(const std::string& cause);
+  void read_log();
+  void apply_change(const schema::StateChange& change, store::LogPosition position);
+  /// Calls `decide` again after each conflict.
+  void commit_decision(const std::function<void(Decision&)>& decide);
+  void admit_candidates(const HostSessions::Streams& candidates);
+  void run_periodic_work(Clock::time_point now);
+  void start_maintenance(Clock::time_point now);
+
+  store::EtcdClient& client_;
+  const ReplicaOptions options_;
+  store::ChangeLog log_;
+
+  std::mutex inbox_mutex_;
+  std::condition_variable_any is_inbox_signalled_;
+  Inbox inbox_;
+  bool is_stopped_ = false;
+
+  /// The decision thread is the only writer, and reads without the lock.
+  mutable std::shared_mutex state_mutex_;
+  FleetState state_;
+  std::atomic<bool> is_store_available_ = false;
+  std::atomic<uint64_t> commit_count_ = 0;
+  std::atomic<uint64_t> conflict_count_ = 0;
+
+  // Used by the decision thread only.
+  inventory::DirtyKeys dirty_keys_;
+  /// The highest inventory revision that this process has seen, in any history of the store.
+  uint64_t highest_revision_ = 0;
+  int64_t etcd_revision_ = 0;
+  int64_t compactable_revision_ = 0;
+  size_t log_size_since_checkpoint_ = 0;
+  Clock::time_point read_time_;
+  Clock::time_point health_time_;
+  Clock::time_point compaction_time_ = Clock::now();
+  HealthMonitor health_;
+  InventoryDriver inventory_driver_;
+  WaveDriver wave_driver_;
+  std::future<void> maintenance_;
+
+  HostSessions sessions_;
+  HostDirectory directory_;
+  CommandBroker broker_;
+  // Last, because their threads use the other members.
+  store::EphemeralStore ephemeral_store_;
+  store::EtcdWatcher head_watcher_;
+};
+
+}  // namespace overlay::controller

@@ -1,0 +1,280 @@
+#include "controller/status.h"
+
+#include <fmt/format.h>
+
+#include "common/address.h"
+#include "controller/waves.h"
+
+namespace overlay::controller {
+namespace {
+
+using protocol::BlockReason;
+using protocol::HostRollout;
+
+api::Blocker make_blocker(const std::string& host, const std::string& reason,
+                          const std::string& detail) {
+  api::Blocker blocker;
+  blocker.set_host(host);
+  blocker.set_reason(reason);
+  blocker.set_detail(detail);
+  return blocker;
+}
+
+/// Explains why a host has not done what `omission` says.
+api::Blocker explain_delay(const std::string& name, const Presence& presence,
+                           const std::string& omission) {
+  const auto progress = presence.find(name);
+  if (progress == presence.end()) {
+    return make_blocker(name, "absent", "is not connected and " + omission);
+  }
+  if (!progress->second.error.empty()) {
+    return make_blocker(name, "error", omission + ": " + progress->second.error);
+  }
+  return make_blocker(name, "unconfirmed", omission);
+}
+
+api::Blocker explain_blocker(const FleetState& state, const Presence& presence,
+                             const protocol::Blocker& blocker) {
+  switch (blocker.reason) {
+    case BlockReason::kNeedsReadback:
+      return make_blocker(blocker.host, "needs_readback",
+                          "has not rejoined since the store was restored");
+    case BlockReason::kUnmanaged:
+      return make_blocker(blocker.host, "unmanaged", "must be adopted before stage committed");
+    case BlockReason::kLacksGeneve:
+      return make_blocker(blocker.host, "lacks_geneve", "runs a VXLAN-only build");
+    case BlockReason::kUnconfirmed:
+      break;
+  }
+  const HostRollout& host = state.rollout.hosts.at(blocker.host);
+  return explain_delay(
+      blocker.host, presence,
+      fmt::format("has not confirmed stage {} (epoch {})", get_stage_name(host.stage), host.epoch));
+}
+
+api::HostState make_host_state(const FleetState& state, const Presence& presence,
+                               const schema::Host& record) {
+  const HostRollout& host = state.rollout.hosts.at(record.name());
+  api::HostState result;
+  result.set_name(record.name());
+  result.set_address(common::format_ipv4(record.address()));
+  result.set_rack(record.rack());
+  result.set_is_managed(host.is_managed);
+  for (const wire::Format format : wire::kFormats) {
+    if (wire::has_format(host.build_formats, format)) {
+      result.add_formats(std::string(wire::kFormatInfo[format].name));
+    }
+  }
+  result.set_target(get_stage_name(host.target));
+  result.set_assigned_stage(get_stage_name(host.stage));
+  result.set_epoch(host.epoch);
+  result.set_confirmed_epoch(host.has_ever_confirmed ? host.confirmed_epoch : 0);
+  result.set_is_confirmed(host.is_confirmed());
+  result.set_confirmed_stage(host.is_confirmed() ? get_stage_name(host.stage) : "");
+  result.set_lowest_stage(get_stage_name(host.lowest));
+  result.set_highest_stage(get_stage_name(host.highest));
+  if (const auto process = state.processes.find(record.name()); process != state.processes.end()) {
+    result.set_software_version(process->second.software_version());
+  }
+  if (const auto progress = presence.find(record.name()); progress != presence.end()) {
+    result.set_is_connected(true);
+    result.set_applied_revision(progress->second.applied_revision);
+    result.set_error(progress->second.error);
+  }
+  return result;
+}
+
+api::WaveStatus make_wave_status(const schema::WavePlan& plan) {
+  api::WaveStatus status;
+  status.set_state(get_state_name(plan));
+  if (plan.state() != schema::WavePlan::STATE_NONE) {
+    status.set_reason(plan.reason());
+    status.set_target(get_stage_name(plan.options().target()));
+    status.set_wave_number(plan.wave_index() + 1);
+    status.set_wave_count(plan.waves_size());
+    status.set_wave_name(plan.waves(static_cast<int>(plan.wave_index())).name());
+    status.set_baked_ms(plan.baked_ms());
+    status.set_bake_ms(plan.options().bake_ms());
+  }
+  return status;
+}
+
+void add_next_stage_blockers(const FleetState& state, const Presence& presence,
+                             schema::Stage next_stage, api::FleetStatus& status) {
+  status.set_next_stage(get_stage_name(next_stage));
+  for (const auto& [name, host] : state.rollout.hosts) {
+    const auto progress = presence.find(name);
+    std::optional<api::Blocker> blocker;
+    if (!host.is_managed) {
+      if (next_stage > schema::STAGE_SWITCHED) {
+        blocker = explain_blocker(state, presence, {name, BlockReason::kUnmanaged});
+      }
+    } else if (host.build_formats == wire::to_set(wire::kVxlan)) {
+      blocker = explain_blocker(state, presence, {name, BlockReason::kLacksGeneve});
+    } else if (host.lowest < next_stage &&
+               (progress == presence.end() || !progress->second.error.empty())) {
+      blocker = explain_delay(name, presence, "cannot confirm stage " + status.next_stage());
+    }
+    if (blocker) {
+      *status.add_next_stage_blockers() = *std::move(blocker);
+    }
+  }
+}
+
+class WaitChecker {
+ public:
+  WaitChecker(const FleetState& state, const Presence& presence, const api::WaitRequest& request)
+      : state_(state), presence_(presence), request_(request) {}
+
+  api::WaitResponse check() && {
+    if (request_.hosts().empty()) {
+      for (const auto& [name, host] : state_.rollout.hosts) {
+        check_host(name, host);
+      }
+    }
+    for (const std::string& name : request_.hosts()) {
+      if (const auto host = state_.rollout.hosts.find(name); host != state_.rollout.hosts.end()) {
+        check_host(name, host->second);
+      }
+    }
+    for (const std::string& name : request_.confirming_hosts()) {
+      const auto host = state_.rollout.hosts.find(name);
+      if (host != state_.rollout.hosts.end() && !host->second.is_confirmed() &&
+          presence_.contains(name)) {
+        add_blocker(explain_blocker(state_, presence_, {name, BlockReason::kUnconfirmed}));
+      }
+    }
+    if (request_.needs_moves()) {
+      check_moves();
+    }
+    if (request_.needs_waves()) {
+      check_waves();
+    }
+    if (awaits_rollout_) {
+      for (const protocol::Blocker& blocker : state_.rollout.find_blockers()) {
+        add_blocker(explain_blocker(state_, presence_, blocker));
+      }
+    }
+    response_.set_is_done(!awaits_rollout_ && response_.blockers().empty() &&
+                          response_.failure().empty());
+    return std::move(response_);
+  }
+
+ private:
+  void add_blocker(api::Blocker blocker) {
+    if (blocking_hosts_.insert(blocker.host()).second) {
+      *response_.add_blockers() = std::move(blocker);
+    }
+  }
+
+  void check_host(const std::string& name, const HostRollout& host) {
+    const auto progress = presence_.find(name);
+    const bool is_connected = progress != presence_.end();
+    // An unmanaged host that runs overlayd, as during an adoption, is waited for.
+    if (!is_connected && (!host.is_managed || request_.skips_absent_hosts())) {
+      return;
+    }
+    if (request_.has_revision() && state_.lost_revision != 0 && !request_.skips_absent_hosts()) {
+      response_.set_failure("the store was restored; apply the current inventory file");
+    } else if (request_.has_revision() && state_.lost_revision == 0 &&
+               (!is_connected || progress->second.applied_revision < request_.revision())) {
+      add_blocker(explain_delay(name, presence_,
+                                fmt::format("has not applied revision {}", request_.revision())));
+    }
+    if (!request_.needs_targets()) {
+      return;
+    }
+    if (request_.has_expected_target() && host.target != request_.expected_target()) {
+      response_.set_failure(
+          fmt::format("the target of host '{}' was changed to {}; overlayctl audit shows the cause",
+                      name, get_stage_name(host.target)));
+    }
+    // An unmanaged host meets every target that can coexist with it.
+    const bool is_at_target =
+        host.is_managed ? host.is_confirmed() && host.stage == host.target && !host.needs_readback
+                        : host.target <= schema::STAGE_SWITCHED;
+    awaits_rollout_ = awaits_rollout_ || !is_at_target;
+  }
+
+  void check_moves() {
+    for (const auto& [name, move] : state_.inventory.get_moves()) {
+      const schema::Vm& vm = *state_.inventory.find_vm(name);
+      add_blocker(make_blocker(
+          state_.inventory.find_host(inventory::get_final_location(vm))->host.name(), "moving",
+          fmt::format("vm '{}' {}", name,
+                      vm.next_host_address() != 0 ? "has not arrived" : "is still being drained")));
+    }
+  }
+
+  void check_waves() {
+    const schema::WavePlan& plan = state_.plan;
+    if (plan.state() == schema::WavePlan::STATE_RUNNING) {
+      awaits_rollout_ = true;
+    } else if (plan.state() != schema::WavePlan::STATE_COMPLETED) {
+      response_.set_failure(
+          fmt::format("the rollout is {}: {}", get_state_name(plan), plan.reason()));
+    }
+  }
+
+  const FleetState& state_;
+  const Presence& presence_;
+  const api::WaitRequest& request_;
+  bool awaits_rollout_ = false;
+  absl::flat_hash_set<std::string> blocking_hosts_;
+  api::WaitResponse response_;
+};
+
+}  // namespace
+
+api::FleetStatus make_status(const FleetState& state, const Presence& presence,
+                             bool is_store_available) {
+  api::FleetStatus status;
+  status.set_revision(state.inventory.get_revision());
+  status.set_epoch(state.rollout.epoch);
+  status.set_target(get_stage_name(state.rollout.fleet_target));
+  status.set_is_finalized(state.rollout.is_finalized);
+  status.set_is_recovering(state.rollout.is_recovering());
+  status.set_is_inventory_stale(state.lost_revision != 0);
+  status.set_is_store_available(is_store_available);
+  status.set_host_count(state.inventory.get_hosts().size());
+  status.set_network_count(state.inventory.get_networks().size());
+  status.set_vm_count(state.inventory.get_vms().size());
+  for (const auto& [name, move] : state.inventory.get_moves()) {
+    status.add_moving_vms(name);
+  }
+  for (const auto& [vni, history] : state.inventory.get_quarantines()) {
+    status.add_quarantined_vnis(vni);
+  }
+  for (const auto& [name, entry] : state.inventory.get_hosts()) {
+    *status.add_hosts() = make_host_state(state, presence, entry.host);
+  }
+  status.set_connected_host_count(
+      std::ranges::count_if(status.hosts(), &api::HostState::is_connected));
+  for (const protocol::Blocker& blocker : state.rollout.find_blockers()) {
+    *status.add_blockers() = explain_blocker(state, presence, blocker);
+  }
+  status.set_is_settled(status.blockers().empty());
+  *status.mutable_rollout() = make_wave_status(state.plan);
+
+  std::optional<schema::Stage> lowest;
+  std::optional<schema::Stage> lowest_managed;
+  for (const auto& [name, host] : state.rollout.hosts) {
+    lowest = std::min(lowest.value_or(host.lowest), host.lowest);
+    if (host.is_managed) {
+      lowest_managed = std::min(lowest_managed.value_or(host.lowest), host.lowest);
+    }
+  }
+  status.set_stage(get_stage_name(lowest.value_or(schema::STAGE_LEGACY)));
+  if (const int next = lowest_managed.value_or(schema::STAGE_LEGACY) + 1;
+      schema::Stage_IsValid(next)) {
+    add_next_stage_blockers(state, presence, static_cast<schema::Stage>(next), status);
+  }
+  return status;
+}
+
+api::WaitResponse check_wait_conditions(const FleetState& state, const Presence& presence,
+                                        const api::WaitRequest& request) {
+  return WaitChecker(state, presence, request).check();
+}
+
+}  // namespace overlay::controller

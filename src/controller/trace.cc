@@ -1,0 +1,139 @@
+#include "controller/trace.h"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+#include <net/ethernet.h>
+#include <netinet/ip.h>
+#include <netinet/ip6.h>
+
+#include "inventory/edit.h"
+#include "inventory/mtu.h"
+#include "inventory/request_error.h"
+
+namespace overlay::controller {
+namespace {
+
+using inventory::RequestError;
+
+constexpr auto kTraceTimeout = std::chrono::seconds(8);
+/// IEEE 802's first local experimental EtherType.
+constexpr uint16_t kNonIpEtherType = 0x88B5;
+constexpr size_t kMinFrameSize = 60;
+
+void append_big_endian(std::string& frame, uint64_t value, int byte_count) {
+  for (int shift = (byte_count - 1) * 8; shift >= 0; shift -= 8) {
+    frame.push_back(static_cast<char>(value >> shift));
+  }
+}
+
+template <typename Header>
+void append_ip_header(std::string& frame, uint16_t ether_type, const Header& header) {
+  append_big_endian(frame, ether_type, 2);
+  frame.append(reinterpret_cast<const char*>(&header), sizeof(header));
+}
+
+/// An IP header without a payload if both VMs have an address of one family, else a non-IP frame.
+std::string build_frame(const schema::Vm& source, const schema::Vm& destination, bool& is_non_ip) {
+  std::string frame;
+  append_big_endian(frame, destination.mac(), ETH_ALEN);
+  append_big_endian(frame, source.mac(), ETH_ALEN);
+  const auto parse_addresses = [&](int family, void* source_address, void* destination_address) {
+    return ::inet_pton(family, source.ip().c_str(), source_address) == 1 &&
+           ::inet_pton(family, destination.ip().c_str(), destination_address) == 1;
+  };
+  is_non_ip = false;
+  if (iphdr ipv4 = {}; parse_addresses(AF_INET, &ipv4.saddr, &ipv4.daddr)) {
+    ipv4.version = 4;
+    ipv4.ihl = sizeof(ipv4) / 4;
+    ipv4.tot_len = htons(sizeof(ipv4));
+    ipv4.ttl = IPDEFTTL;
+    ipv4.protocol = IPPROTO_NONE;
+    append_ip_header(frame, ETHERTYPE_IP, ipv4);
+  } else if (ip6_hdr ipv6 = {}; parse_addresses(AF_INET6, &ipv6.ip6_src, &ipv6.ip6_dst)) {
+    ipv6.ip6_vfc = 6 << 4;
+    ipv6.ip6_nxt = IPPROTO_NONE;
+    ipv6.ip6_hlim = IPDEFTTL;
+    append_ip_header(frame, ETHERTYPE_IPV6, ipv6);
+  } else {
+    is_non_ip = true;
+    append_big_endian(frame, kNonIpEtherType, 2);
+  }
+  frame.resize(std::max(frame.size(), kMinFrameSize));
+  return frame;
+}
+
+std::string get_format_name(uint32_t format) {
+  return format < wire::kFormatCount ? std::string(wire::kFormatInfo[format].name)
+                                     : std::to_string(format);
+}
+
+/// `tag_count` is the number of tags that a frame of the largest size carries.
+void add_report(const schema::TraceReport& report, size_t tag_count, api::TraceResponse& response) {
+  const std::string delivery = report.is_local() ? "local" : "forwarded";
+  response.set_verdict(report.drop_reason().empty() ? delivery : report.drop_reason());
+  response.set_is_allowed_by_policy(report.is_allowed_by_policy());
+  response.set_lane(report.lane());
+  response.set_outer_source_port(report.outer_source_port());
+  response.set_round_trip_us(report.peer().round_trip_us());
+  for (const schema::LeaseReport& lease : report.peer().leases()) {
+    api::TraceResponse::Lease& result = *response.add_leases();
+    result.set_format(get_format_name(lease.format()));
+    result.set_remaining_ms(lease.remaining_ms());
+    result.set_is_unreachable(lease.is_unreachable());
+  }
+  for (const schema::PathReport& path : report.peer().paths()) {
+    if (path.lane() == report.lane() && path.is_current()) {
+      const uint32_t overhead =
+          inventory::get_overhead(static_cast<wire::Format>(path.format()), tag_count);
+      response.set_format(get_format_name(path.format()));
+      response.set_path_mtu(path.path_mtu());
+      response.set_inner_mtu(std::max(path.path_mtu(), overhead) - overhead);
+    }
+  }
+}
+
+}  // namespace
+
+api::TraceResponse run_trace(Replica& replica, const api::TraceRequest& request) {
+  api::TraceResponse response;
+  schema::Command command;
+  size_t tag_count = 0;
+  replica.read_state([&](const FleetState& state) {
+    const schema::Vm& source = inventory::get_vm(state.inventory, request.source_vm());
+    const schema::Vm& destination = inventory::get_vm(state.inventory, request.destination_vm());
+    const schema::Network& network = state.inventory.find_network(source.vni())->network;
+    response.set_network(network.name());
+    response.set_vni(network.vni());
+    response.set_source_host(state.inventory.find_host(source.host_address())->host.name());
+    response.set_destination_host(
+        state.inventory.find_host(destination.host_address())->host.name());
+    if (source.vni() != destination.vni()) {
+      return response.set_verdict("different_networks");
+    }
+    tag_count = network.omit_tags_to_fit() ? 0 : source.tags_size();
+    bool is_non_ip = false;
+    command.mutable_trace()->mutable_source()->set_vni(source.vni());
+    command.mutable_trace()->mutable_source()->set_mac(source.mac());
+    command.mutable_trace()->set_frame(build_frame(source, destination, is_non_ip));
+    response.set_is_non_ip(is_non_ip);
+  });
+  if (!command.has_trace()) {
+    return response;
+  }
+
+  const std::string host_name = response.source_host();
+  if (!replica.get_directory().get_presence()->contains(host_name)) {
+    throw RequestError(RequestError::kRefused,
+                       fmt::format("the source host '{}' is not connected", host_name));
+  }
+  const schema::RemoteResult result =
+      replica.get_broker().run_commands({{host_name, command}}, kTraceTimeout).at(host_name);
+  if (!result.error().empty()) {
+    throw RequestError(RequestError::kRefused,
+                       fmt::format("host '{}': {}", host_name, result.error()));
+  }
+  add_report(result.trace(), tag_count, response);
+  return response;
+}
+
+}  // namespace overlay::controller

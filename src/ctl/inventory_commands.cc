@@ -1,0 +1,325 @@
+// The commands that read or edit the inventory.
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <nlohmann/json.hpp>
+
+#include "common/address.h"
+#include "common/file.h"
+#include "common/toml_reader.h"
+#include "ctl/command_context.h"
+#include "ctl/credentials.h"
+#include "inventory/inventory_file.h"
+#include "inventory/validation.h"
+
+namespace overlay::ctl {
+namespace {
+
+using common::InputError;
+using Json = nlohmann::ordered_json;
+
+/// The values of all inventory commands. One invocation runs one command.
+struct Arguments {
+  std::string file;
+  std::string name;
+  std::vector<std::string> names;
+  std::string address;
+  std::string rack;
+  bool is_unmanaged = false;
+  uint32_t underlay_mtu = 0;
+  uint32_t vni = 0;
+  std::string default_verdict = "allow";
+  std::vector<std::string> rules;
+  bool omits_tags_to_fit = false;
+  bool with_vms = false;
+  std::string network;
+  std::string host;
+  std::string mac;
+  std::vector<std::string> tags;
+  std::string port_type = "vhost-user";
+  std::string interface;
+  uint32_t guest_mtu = inventory::kDefaultGuestMtu;
+  std::string ip;
+  bool is_cold = false;
+  bool allows_empty = false;
+  CredentialsRequest credentials;
+};
+
+uint32_t parse_tag(const std::string& text) {
+  uint32_t tag = 0;
+  if (text.starts_with("0x") ? !absl::SimpleHexAtoi(text, &tag) : !absl::SimpleAtoi(text, &tag)) {
+    throw InputError(fmt::format("tag '{}' is not an integer from 0 to 4294967295", text));
+  }
+  return tag;
+}
+
+schema::Rule parse_rule(const std::string& text) {
+  const std::vector<std::string> fields = absl::StrSplit(absl::AsciiStrToLower(text), ':');
+  if (fields.size() != 3 || (fields[0] != "allow" && fields[0] != "deny")) {
+    throw InputError(fmt::format("rule '{}' is not allow|deny:SOURCE_TAG:DESTINATION_TAG", text));
+  }
+  schema::Rule rule;
+  rule.set_allow(fields[0] == "allow");
+  if (fields[1] != "any") {
+    rule.set_source_tag(parse_tag(fields[1]));
+  }
+  if (fields[2] != "any") {
+    rule.set_destination_tag(parse_tag(fields[2]));
+  }
+  return rule;
+}
+
+template <typename Value>
+Value require_value(const std::optional<Value>& value, const std::string& text,
+                    std::string_view expected) {
+  if (!value) {
+    throw InputError(fmt::format("'{}' is not {}", text, expected));
+  }
+  return *value;
+}
+
+/// The same keys as in the TOML form.
+Json convert_inventory(const std::string& text) {
+  std::ostringstream json;
+  json << toml::json_formatter(common::parse_toml(text, "export"));
+  return Json::parse(json.str());
+}
+
+void print_output(const CommandContext& context, const Json& json, const std::string& text) {
+  common::write_all(STDOUT_FILENO, context.is_json() ? json.dump() + "\n" : text,
+                    "standard output");
+}
+
+class InventoryCommands {
+ public:
+  InventoryCommands(CommandContext& context, std::shared_ptr<Arguments> arguments)
+      : context_(context), arguments_(std::move(arguments)) {}
+
+  void add_file_commands(CLI::App& app) {
+    CLI::App& apply = context_.add_change_command(
+        app, "apply", "Make the inventory equal to a file, all or nothing",
+        [&context = context_, arguments = arguments_](api::ChangeRequest& request) {
+          inventory::InventoryFile file = inventory::parse_inventory_file(arguments->file);
+          if (file.spec.hosts().empty() && !arguments->allows_empty) {
+            throw InputError(fmt::format(
+                "{} lists no host and would remove the whole fleet; pass --allow-empty to do so",
+                arguments->file));
+          }
+          *request.mutable_edit()->mutable_replace() = std::move(file.spec);
+          context.locate_entry =
+              std::bind_front(&inventory::InventoryFile::format_location, std::move(file));
+        });
+    apply.add_option("file", arguments_->file, "Inventory file")->required();
+    apply.add_flag("--allow-empty", arguments_->allows_empty, "Accept a file without hosts");
+
+    context_
+        .add_command(app, "check", "Validate an inventory file",
+                     [&context = context_, arguments = arguments_] {
+                       const auto spec = inventory::parse_inventory_file(arguments->file).spec;
+                       print_output(
+                           context,
+                           {{"host_count", spec.hosts_size()},
+                            {"network_count", spec.networks_size()},
+                            {"vm_count", spec.vms_size()}},
+                           fmt::format("valid: {} hosts, {} networks, {} VMs\n", spec.hosts_size(),
+                                       spec.networks_size(), spec.vms_size()));
+                     })
+        .add_option("file", arguments_->file, "Inventory file")
+        ->required();
+
+    context_.add_command(app, "export", "Print the inventory", [&context = context_] {
+      const std::string text = inventory::format_inventory(context.get_client().get_inventory());
+      print_output(context, context.is_json() ? convert_inventory(text) : Json(), text);
+    });
+  }
+
+  void add_credentials_command(CLI::App& app) {
+    CLI::App& command = context_.add_command(
+        app, "credentials", "Create the missing credentials of a fleet",
+        [&context = context_, arguments = arguments_] {
+          CredentialsRequest& request = arguments->credentials;
+          request.directory = arguments->name;
+          if (!arguments->file.empty()) {
+            const inventory::InventoryFile file = inventory::parse_inventory_file(arguments->file);
+            for (const schema::Host& host : file.spec.hosts()) {
+              request.host_names.push_back(host.name());
+            }
+          }
+          const std::vector<std::string> created = generate_credentials(request);
+          print_output(
+              context, {{"created", created}},
+              fmt::format("created {} credentials in {}\n", created.size(), arguments->name));
+        });
+    CredentialsRequest& request = arguments_->credentials;
+    command.add_option("directory", arguments_->name, "Output directory")->required();
+    command.add_option("--inventory", arguments_->file, "Issue one for each host in this file");
+    add_list_option(command, "--host", request.host_names, "Issue one for each of these hosts");
+    add_list_option(command, "--operator", request.operator_names, "Operators other than admin");
+    add_list_option(command, "--controller-name", request.controller_names,
+                    "Further DNS names or IPv4 addresses of the controllers");
+  }
+
+  void add_host_commands(CLI::App& app) {
+    CLI::App& group = CommandContext::add_group(app, "host", "Edit one host");
+    CLI::App& add =
+        add_edit(group, "add", "Add a host", [](const Arguments& arguments, auto& edit) {
+          schema::Host& host = *edit.mutable_add()->add_hosts();
+          host.set_name(arguments.name);
+          host.set_address(require_value(common::parse_ipv4(arguments.address), arguments.address,
+                                         "an IPv4 address"));
+          host.set_rack(arguments.rack);
+          host.set_unmanaged(arguments.is_unmanaged);
+          host.set_underlay_mtu(arguments.underlay_mtu);
+        });
+    add.add_option("--address", arguments_->address, "Underlay IPv4 address")->required();
+    add.add_option("--rack", arguments_->rack, "Rack name");
+    add.add_flag("--unmanaged", arguments_->is_unmanaged, "A stock kernel VXLAN host");
+    add.add_option("--underlay-mtu", arguments_->underlay_mtu, "MTU toward an unmanaged host");
+
+    add_edit(group, "remove", "Remove a host that has no VMs",
+             [](const Arguments& arguments, auto& edit) {
+               edit.mutable_remove_hosts()->add_names(arguments.name);
+             });
+    for (const bool is_managed : {true, false}) {
+      add_edit(group, is_managed ? "manage" : "unmanage",
+               is_managed ? "Mark a host as running overlayd" : "Mark a host as stock kernel VXLAN",
+               [is_managed](const Arguments& arguments, auto& edit) {
+                 edit.mutable_set_managed()->set_name(arguments.name);
+                 edit.mutable_set_managed()->set_value(is_managed);
+               });
+    }
+
+    context_
+        .add_change_command(app, "evict", "Remove hosts and their VMs, so that they block nothing",
+                            [arguments = arguments_](api::ChangeRequest& request) {
+                              auto& removal = *request.mutable_edit()->mutable_remove_hosts();
+                              removal.mutable_names()->Assign(arguments->names.begin(),
+                                                              arguments->names.end());
+                              removal.set_with_vms(true);
+                            })
+        .add_option("names", arguments_->names, "Hosts")
+        ->delimiter(',')
+        ->required();
+  }
+
+  void add_network_commands(CLI::App& app) {
+    CLI::App& group = CommandContext::add_group(app, "network", "Edit one network");
+    CLI::App& add =
+        add_edit(group, "add", "Add a network", [](const Arguments& arguments, auto& edit) {
+          schema::Network& network = *edit.mutable_add()->add_networks();
+          network.set_name(arguments.name);
+          network.set_vni(arguments.vni);
+          network.set_default_deny(arguments.default_verdict == "deny");
+          network.set_omit_tags_to_fit(arguments.omits_tags_to_fit);
+          for (const std::string& rule : arguments.rules) {
+            *network.add_rules() = parse_rule(rule);
+          }
+        });
+    add.add_option("--vni", arguments_->vni, "Virtual network identifier")->required();
+    add.add_option("--default", arguments_->default_verdict, "Verdict if no rule matches")
+        ->transform(CLI::IsMember({"allow", "deny"}, CLI::ignore_case));
+    add_list_option(add, "--rule", arguments_->rules,
+                    "allow|deny:SOURCE_TAG:DESTINATION_TAG, where a tag may be 'any'");
+    const std::string omit_help =
+        "Send a frame that fits only without its tags as optionless Geneve";
+    add.add_flag("--omit-tags-to-fit", arguments_->omits_tags_to_fit, omit_help);
+
+    add_edit(group, "set", "Change a network's setting",
+             [](const Arguments& arguments, auto& edit) {
+               edit.mutable_set_omit_tags_to_fit()->set_name(arguments.name);
+               edit.mutable_set_omit_tags_to_fit()->set_value(arguments.omits_tags_to_fit);
+             })
+        .add_option("--omit-tags-to-fit", arguments_->omits_tags_to_fit, omit_help)
+        ->required();
+    add_edit(group, "remove", "Remove a network and quarantine its VNI",
+             [](const Arguments& arguments, auto& edit) {
+               edit.mutable_remove_network()->set_name(arguments.name);
+               edit.mutable_remove_network()->set_with_vms(arguments.with_vms);
+             })
+        .add_flag("--with-vms", arguments_->with_vms, "Remove its VMs too");
+  }
+
+  void add_vm_commands(CLI::App& app) {
+    CLI::App& group = CommandContext::add_group(app, "vm", "Edit one VM");
+    CLI::App& add = add_edit(group, "add", "Add a VM", [](const Arguments& arguments, auto& edit) {
+      schema::VmSpec& spec = *edit.mutable_add()->add_vms();
+      spec.set_network(arguments.network);
+      spec.set_host(arguments.host);
+      schema::Vm& vm = *spec.mutable_vm();
+      vm.set_name(arguments.name);
+      vm.set_mac(require_value(common::parse_mac(arguments.mac), arguments.mac, "a MAC address"));
+      for (const std::string& tag : arguments.tags) {
+        vm.add_tags(parse_tag(tag));
+      }
+      vm.set_port_type(static_cast<schema::PortType>(
+          std::ranges::find(inventory::kPortTypeNames, arguments.port_type) -
+          inventory::kPortTypeNames.begin()));
+      vm.set_interface(arguments.interface);
+      vm.set_guest_mtu(arguments.guest_mtu);
+      vm.set_ip(arguments.ip);
+    });
+    add.add_option("--network", arguments_->network, "Network name")->required();
+    add.add_option("--host", arguments_->host, "Host name")->required();
+    add.add_option("--mac", arguments_->mac, "MAC address")->required();
+    add_list_option(add, "--tags", arguments_->tags, "At most 15 tags");
+    add.add_option("--port", arguments_->port_type, "Port type")
+        ->transform(CLI::IsMember(std::vector<std::string>(inventory::kPortTypeNames.begin(),
+                                                           inventory::kPortTypeNames.end()),
+                                  CLI::ignore_case));
+    add.add_option("--interface", arguments_->interface, "Device of a tap or adopted port");
+    add.add_option("--mtu", arguments_->guest_mtu, "The guest's MTU")->capture_default_str();
+    add.add_option("--ip", arguments_->ip, "The guest's IP address, for trace");
+
+    add_edit(group, "set-tags", "Replace a VM's tags",
+             [](const Arguments& arguments, auto& edit) {
+               edit.mutable_set_tags()->set_name(arguments.name);
+               for (const std::string& tag : arguments.tags) {
+                 edit.mutable_set_tags()->add_tags(parse_tag(tag));
+               }
+             })
+        .add_option("tags", arguments_->tags, "At most 15 tags")
+        ->delimiter(',');
+    CLI::App& move = add_edit(group, "move", "Authorize a VM's move to another host",
+                              [](const Arguments& arguments, auto& edit) {
+                                edit.mutable_move_vm()->set_name(arguments.name);
+                                edit.mutable_move_vm()->set_host(arguments.host);
+                                edit.mutable_move_vm()->set_is_cold(arguments.is_cold);
+                              });
+    move.add_option("host", arguments_->host, "The new host")->required();
+    move.add_flag("--cold", arguments_->is_cold, "Relocate a stopped VM in one step");
+    add_edit(group, "remove", "Remove a VM",
+             [](const Arguments& arguments, auto& edit) { edit.set_remove_vm(arguments.name); });
+  }
+
+ private:
+  /// Adds a command whose first argument is the name of the entry.
+  CLI::App& add_edit(CLI::App& group, const std::string& name, const std::string& description,
+                     std::function<void(const Arguments&, schema::InventoryEdit&)> fill_edit) {
+    CLI::App& command =
+        context_.add_change_command(group, name, description,
+                                    [arguments = arguments_, fill_edit = std::move(fill_edit),
+                                     entry_type = group.get_name()](api::ChangeRequest& request) {
+                                      inventory::validate_name(entry_type, arguments->name);
+                                      fill_edit(*arguments, *request.mutable_edit());
+                                    });
+    command.add_option("name", arguments_->name, "Name of the " + group.get_name())->required();
+    return command;
+  }
+
+  CommandContext& context_;
+  const std::shared_ptr<Arguments> arguments_;
+};
+
+}  // namespace
+
+void add_inventory_commands(CLI::App& app, CommandContext& context) {
+  InventoryCommands commands(context, std::make_shared<Arguments>());
+  commands.add_credentials_command(app);
+  commands.add_file_commands(app);
+  commands.add_host_commands(app);
+  commands.add_network_commands(app);
+  commands.add_vm_commands(app);
+}
+
+}  // namespace overlay::ctl

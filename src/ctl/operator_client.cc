@@ -1,0 +1,206 @@
+#include "ctl/operator_client.h"
+
+#include <absl/random/random.h>
+
+#include <thread>
+
+#include "common/address.h"
+#include "common/credentials.h"
+#include "controller/identity.h"
+
+namespace overlay::ctl {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kRetryInterval = 100ms;
+constexpr auto kConnectTimeout = 2s;
+constexpr auto kShortCallTimeout = 5s;
+constexpr auto kLongCallTimeout = 45s;
+constexpr auto kWaitSlice = 2000ms;
+constexpr double kMaxTimeoutSeconds = 365 * 24 * 3600;
+constexpr int kMaxListedBlockerCount = 20;
+
+std::shared_ptr<grpc::ChannelCredentials> load_credentials(const std::filesystem::path& directory) {
+  try {
+    return common::load_channel_credentials({directory / controller::kCaFileName,
+                                             directory / controller::kCertificateFileName,
+                                             directory / controller::kKeyFileName});
+  } catch (const std::system_error& error) {
+    throw common::InputError(
+        fmt::format("{}; set --credentials to an operator's directory", error.what()));
+  }
+}
+
+std::string describe_blockers(const api::WaitResponse& response) {
+  std::string text;
+  for (int index = 0; index < std::min(response.blockers_size(), kMaxListedBlockerCount); ++index) {
+    const api::Blocker& blocker = response.blockers(index);
+    text += fmt::format("\n  {} ({}): {}", blocker.host(), blocker.reason(), blocker.detail());
+  }
+  if (response.blockers_size() > kMaxListedBlockerCount) {
+    text += fmt::format("\n  and {} more hosts", response.blockers_size() - kMaxListedBlockerCount);
+  }
+  return text;
+}
+
+}  // namespace
+
+void add_client_options(CLI::App& app, ClientOptions& options) {
+  app.add_option("--controller", options.endpoints, "Controller replicas, as HOST:PORT,...")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->envname("OVERLAY_CONTROLLER")
+      ->capture_default_str();
+  app.add_option("--credentials", options.credentials_directory,
+                 "An operator's directory from overlayctl credentials")
+      ->envname("OVERLAY_CREDENTIALS")
+      ->capture_default_str();
+  app.add_option("--timeout", options.timeout_seconds, "Seconds for the whole command")
+      ->check(CLI::Range(0.001, kMaxTimeoutSeconds).description(""))
+      ->capture_default_str();
+}
+
+OperatorClient::OperatorClient(const ClientOptions& options)
+    : options_(options), credentials_(load_credentials(options.credentials_directory)) {
+  for (const std::string& endpoint : options.endpoints) {
+    if (!common::parse_endpoint(endpoint)) {
+      throw common::InputError(fmt::format("controller '{}' is not HOST:PORT", endpoint));
+    }
+  }
+  reset_deadline();
+}
+
+void OperatorClient::reset_deadline() {
+  deadline_ = Clock::now() + std::chrono::duration_cast<Clock::duration>(
+                                 std::chrono::duration<double>(options_.timeout_seconds));
+}
+
+void OperatorClient::connect() {
+  grpc::ChannelArguments arguments;
+  arguments.SetSslTargetNameOverride(std::string(controller::kServerName));
+  arguments.SetMaxReceiveMessageSize(-1);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  // A shared subchannel would carry the reconnect backoff over from the previous attempt.
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+  // Despite its name, this is the timeout of a connection attempt.
+  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, kConnectTimeout / 1ms);
+  channel_ = grpc::CreateCustomChannel(options_.endpoints[replica_index_], credentials_, arguments);
+}
+
+void OperatorClient::select_next_replica() {
+  channel_.reset();
+  replica_index_ = (replica_index_ + 1) % options_.endpoints.size();
+}
+
+template <typename Request, typename Response>
+Response OperatorClient::call(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&,
+                                                           Response*),
+                              const Request& request, Clock::duration attempt_timeout) {
+  std::map<std::string, std::string> errors;
+  do {
+    if (channel_ == nullptr) {
+      connect();
+    }
+    grpc::ClientContext context;
+    context.set_deadline(std::chrono::system_clock::now() +
+                         std::min(attempt_timeout, deadline_ - Clock::now()));
+    Response response;
+    const grpc::Status status =
+        (*api::OperatorApi::NewStub(channel_).*method)(&context, request, &response);
+    if (status.ok()) {
+      return response;
+    }
+    const grpc::StatusCode code = status.error_code();
+    if (code != grpc::UNAVAILABLE && code != grpc::DEADLINE_EXCEEDED && code != grpc::CANCELLED &&
+        code != grpc::UNKNOWN) {
+      throw CallError(status);
+    }
+    std::string& error = errors[options_.endpoints[replica_index_]];
+    error = error.empty() || code != grpc::DEADLINE_EXCEEDED ? status.error_message() : error;
+    select_next_replica();
+    if (errors.size() == options_.endpoints.size()) {
+      std::this_thread::sleep_for(kRetryInterval);
+    }
+  } while (Clock::now() < deadline_);
+
+  std::string message = fmt::format("no controller answered within {} s", options_.timeout_seconds);
+  for (const auto& [endpoint, error] : errors) {
+    message += fmt::format("\n  {}: {}", endpoint, error);
+  }
+  throw CallError({grpc::UNAVAILABLE, message});
+}
+
+api::ChangeResponse OperatorClient::make_change(api::ChangeRequest request, bool retries_refusal) {
+  request.set_request_id(absl::Uniform<uint64_t>(absl::BitGen()));
+  const Clock::duration timeout =
+      request.edit().has_replace() ? kLongCallTimeout : kShortCallTimeout;
+  while (true) {
+    try {
+      return call(&Stub::MakeChange, request, timeout);
+    } catch (const CallError& error) {
+      if (!retries_refusal || error.get_status().error_code() != grpc::ABORTED ||
+          Clock::now() + 3 * kRetryInterval >= deadline_) {
+        throw;
+      }
+    }
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
+void OperatorClient::wait_until(api::WaitRequest request) {
+  // The last slice ends early enough for its answer, which names the blockers, to arrive.
+  constexpr auto kAnswerMargin = 200ms;
+  std::optional<api::WaitResponse> response;
+  do {
+    request.set_timeout_ms(
+        std::clamp<int64_t>((deadline_ - kAnswerMargin - Clock::now()) / 1ms, 0, kWaitSlice / 1ms));
+    try {
+      response = call(&Stub::Wait, request, kShortCallTimeout);
+    } catch (const CallError& error) {
+      if (!response || error.get_status().error_code() != grpc::UNAVAILABLE) {
+        throw;
+      }
+    }
+    if (response->is_done()) {
+      return;
+    }
+    if (!response->failure().empty()) {
+      throw WaitError(response->failure());
+    }
+  } while (Clock::now() + kAnswerMargin < deadline_);
+  throw WaitError(fmt::format("not in effect within {} s{}", options_.timeout_seconds,
+                              describe_blockers(*response)));
+}
+
+api::FleetStatus OperatorClient::get_status() {
+  api::FleetStatus status;
+  for (size_t attempt = 0; attempt < options_.endpoints.size(); ++attempt) {
+    status = call(&Stub::GetStatus, api::StatusRequest(), 2 * kShortCallTimeout);
+    if (status.is_store_available()) {
+      break;
+    }
+    select_next_replica();
+  }
+  return status;
+}
+
+schema::InventorySpec OperatorClient::get_inventory() {
+  return call(&Stub::GetInventory, api::InventoryRequest(), kLongCallTimeout);
+}
+
+api::AuditLog OperatorClient::get_audit_log(uint32_t limit) {
+  api::AuditRequest request;
+  request.set_limit(limit);
+  return call(&Stub::GetAuditLog, request, 2 * kShortCallTimeout);
+}
+
+api::PreflightReport OperatorClient::run_preflight(const api::PreflightRequest& request) {
+  return call(&Stub::RunPreflight, request, kLongCallTimeout);
+}
+
+api::TraceResponse OperatorClient::trace(const api::TraceRequest& request) {
+  return call(&Stub::Trace, request, 2 * kShortCallTimeout);
+}
+
+}  // namespace overlay::ctl

@@ -1,0 +1,79 @@
+// A client of the operator API that fails over between replicas.
+#pragma once
+
+#include <grpcpp/grpcpp.h>
+
+#include <CLI/CLI.hpp>
+#include <chrono>
+
+#include "schema/operator_api.grpc.pb.h"
+
+namespace overlay::ctl {
+
+namespace api = schema::v1;
+
+struct ClientOptions {
+  std::vector<std::string> endpoints = {"127.0.0.1:7400"};
+  std::string credentials_directory = "/etc/overlay/operator";
+  /// Limits all calls of one client together.
+  double timeout_seconds = 60;
+};
+
+/// Adds --controller, --credentials and --timeout.
+void add_client_options(CLI::App& app, ClientOptions& options);
+
+/// A call that failed. The status codes are described in operator_api.proto.
+class CallError : public std::runtime_error {
+ public:
+  explicit CallError(grpc::Status status)
+      : std::runtime_error(status.error_message()), status_(std::move(status)) {}
+  const grpc::Status& get_status() const { return status_; }
+
+ private:
+  grpc::Status status_;
+};
+
+/// An accepted change did not take effect. The text names the blockers.
+class WaitError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+/// Every call throws CallError.
+class OperatorClient {
+ public:
+  explicit OperatorClient(const ClientOptions& options);
+
+  /// Takes effect at most once. `retries_refusal` repeats a refusal that ends by itself.
+  api::ChangeResponse make_change(api::ChangeRequest request, bool retries_refusal = false);
+  /// Returns once the conditions hold, or throws WaitError.
+  void wait_until(api::WaitRequest request);
+  /// Prefers a replica that reaches etcd.
+  api::FleetStatus get_status();
+  schema::InventorySpec get_inventory();
+  api::AuditLog get_audit_log(uint32_t limit);
+  api::PreflightReport run_preflight(const api::PreflightRequest& request);
+  api::TraceResponse trace(const api::TraceRequest& request);
+
+  /// Starts the timeout again.
+  void reset_deadline();
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  using Stub = api::OperatorApi::Stub;
+
+  /// Tries the replicas in turn, each for `attempt_timeout`, until one answers.
+  template <typename Request, typename Response>
+  Response call(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Response*),
+                const Request& request, Clock::duration attempt_timeout);
+  void connect();
+  void select_next_replica();
+
+  const ClientOptions options_;
+  const std::shared_ptr<grpc::ChannelCredentials> credentials_;
+  Clock::time_point deadline_;
+  size_t replica_index_ = 0;
+  std::shared_ptr<grpc::Channel> channel_;
+};
+
+}  // namespace overlay::ctl
