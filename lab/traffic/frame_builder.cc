@@ -27,6 +27,20 @@ const uint8_t* get_payload(const FrameShape& shape) {
   return &kPayloadBytes[shape.payload_key % kPayloadOffsetCount];
 }
 
+/// memcmp() loads a whole vector even for a few bytes, which fetches the cache line after the
+/// frame.
+bool are_bytes_equal(const uint8_t* first, const uint8_t* second, size_t size) {
+  constexpr size_t kVectorSize = 32;
+  if (size >= kVectorSize) {
+    return std::memcmp(first, second, size) == 0;
+  }
+  uint8_t difference = 0;
+  for (size_t index = 0; index < size; ++index) {
+    difference |= first[index] ^ second[index];
+  }
+  return difference == 0;
+}
+
 wire::Ipv6Address make_ipv6_address(uint32_t ipv4_address) {
   wire::Ipv6Address address = {0xFD};
   wire::store_big_endian(&address[12], ipv4_address);
@@ -139,8 +153,8 @@ bool is_frame_intact(const Channel& channel, const TestHeader& header, wire::Byt
   }
   std::array<uint8_t, kMaxHeadersSize> expected;
   const size_t size = write_headers(channel, header, shape, expected.data());
-  return std::memcmp(frame.data(), expected.data(), size) == 0 &&
-         std::memcmp(frame.data() + size, get_payload(shape), shape.size - size) == 0;
+  return are_bytes_equal(frame.data(), expected.data(), size) &&
+         are_bytes_equal(frame.data() + size, get_payload(shape), shape.size - size);
 }
 
 std::array<std::vector<uint8_t>, 2> split_frame(wire::Bytes frame) {

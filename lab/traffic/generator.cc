@@ -13,6 +13,11 @@ namespace overlay::traffic {
 namespace {
 
 constexpr size_t kMaxEventCount = 256;
+/// Sending pauses after this many batches, so that receiving keeps up under overload.
+constexpr size_t kMaxSendBatchCount = 4;
+/// Above this rate an interrupt and a wake-up per frame would cost more than the frame itself.
+constexpr double kPollingFps = 100'000;
+constexpr Nanoseconds kDefaultPollInterval = 100 * kMicrosecond;
 constexpr Nanoseconds kMaxSleep = kSecond;
 /// How often a command that is not yet in effect is looked at without an event.
 constexpr Nanoseconds kPendingReplyInterval = 10 * kMillisecond;
@@ -46,8 +51,8 @@ Generator::Generator(const Plan& plan, GeneratorOptions options)
 void Generator::run_until_finished() {
   while (!is_finished_) {
     wait_for_events();
-    guests_.poll_guests();
-    sender_.send_due_frames();
+    send_due_frames();
+    guests_.poll_guests(get_poll_interval() > 0);
     event_streams_.retry_connections();
     if (pending_reply_count_ > 0) {
       for (auto entry = clients_.begin(); entry != clients_.end();) {
@@ -58,9 +63,28 @@ void Generator::run_until_finished() {
   std::filesystem::remove(options_.control_socket);
 }
 
+Nanoseconds Generator::get_poll_interval() const {
+  return options_.poll_interval.value_or(
+      guests_.get_attached_fps() >= kPollingFps ? kDefaultPollInterval : 0);
+}
+
+void Generator::send_due_frames() {
+  round_start_time_ = clock_.now();
+  for (size_t count = 0;
+       count < kMaxSendBatchCount && sender_.get_next_due_time() <= round_start_time_; ++count) {
+    sender_.send_due_frames();
+  }
+}
+
 void Generator::wait_for_events() {
-  const Nanoseconds deadline = std::min({sender_.get_next_due_time(), guests_.get_next_deadline(),
-                                         event_streams_.get_next_deadline()});
+  const Nanoseconds next_round_time = round_start_time_ + get_poll_interval();
+  Nanoseconds send_time = sender_.get_next_due_time();
+  if (send_time > round_start_time_) {
+    send_time =
+        guests_.has_polled_guests() ? next_round_time : std::max(send_time, next_round_time);
+  }
+  const Nanoseconds deadline =
+      std::min({send_time, guests_.get_next_deadline(), event_streams_.get_next_deadline()});
   const Nanoseconds timeout = std::clamp<Nanoseconds>(
       deadline - clock_.now(), 0, pending_reply_count_ > 0 ? kPendingReplyInterval : kMaxSleep);
   const timespec interval = {timeout / kSecond, timeout % kSecond};

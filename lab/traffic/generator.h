@@ -12,6 +12,8 @@ struct GeneratorOptions {
   std::filesystem::path control_socket;
   std::filesystem::path result_file;
   Nanoseconds clock_offset = 0;
+  /// The shortest time between two rounds of sending and polling. By default it follows the rate.
+  std::optional<Nanoseconds> poll_interval;
   bool use_hugepages = false;
 };
 
@@ -32,6 +34,8 @@ class Generator {
     PendingReply pending_reply;
   };
 
+  Nanoseconds get_poll_interval() const;
+  void send_due_frames();
   void wait_for_events();
   void dispatch_event(uint64_t token);
   void accept_clients();
@@ -53,6 +57,7 @@ class Generator {
   EventStreams event_streams_;
   /// By socket descriptor.
   std::map<int, Client> clients_;
+  Nanoseconds round_start_time_ = 0;
   size_t pending_reply_count_ = 0;
   bool is_finished_ = false;
 };

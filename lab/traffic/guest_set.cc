@@ -1,5 +1,6 @@
 #include "lab/traffic/guest_set.h"
 
+#include <absl/container/inlined_vector.h>
 #include <absl/strings/escaping.h>
 
 #include "lab/traffic/frame_builder.h"
@@ -14,6 +15,11 @@ constexpr Nanoseconds kMaxRetryInterval = 100 * kMillisecond;
 constexpr Nanoseconds kStopTimeout = 2 * kSecond;
 /// Fits the largest too-big message and an ordinary broadcast.
 constexpr uint32_t kMinBufferSize = 1514;
+
+/// While the generator polls, a guest gets interrupts again only after this long without a frame.
+constexpr Nanoseconds kPollLingerTime = 100 * kMillisecond;
+constexpr size_t kPrefetchGroupSize = 64;
+constexpr size_t kMaxBatchesPerPoll = 8;
 
 struct QueueSizing {
   /// The queue holds the guest's traffic for this long.
@@ -75,14 +81,16 @@ void GuestSet::attach_guest(const Json& port) {
     throw common::InputError("state is not the reply of a detach");
   }
   guest.port = open_port(vm, port, state);
+  guest.driver = guest.port->get_driver();
   guest.host = host;
   guest.is_stalled = guest.has_connected = false;
   guest.is_moved = port.contains("state");
   guest.resume_time = state.resume_ns();
   guest.detach_time = kNever;
   ++attached_count_;
+  attached_fps_ += transmit_loads_[vm].fps + receive_loads_[vm].fps;
   receiver_.import_vm(state);
-  if (guest.port->get_driver() != nullptr) {
+  if (guest.driver != nullptr) {
     on_socket_ready(vm);
     return;
   }
@@ -96,14 +104,14 @@ void GuestSet::begin_detach(uint32_t vm) {
   Guest& guest = get_attached_guest(vm);
   sender_.stop_vm(vm);
   guest.detach_time = clock_.now();
-  if (virtio::NetDriver* driver = guest.port->get_driver()) {
+  if (virtio::NetDriver* driver = guest.driver) {
     driver->begin_stop();
   }
 }
 
 std::optional<std::string> GuestSet::try_finish_detach(uint32_t vm) {
   Guest& guest = get_attached_guest(vm);
-  virtio::NetDriver* driver = guest.port->get_driver();
+  virtio::NetDriver* driver = guest.driver;
   if (driver != nullptr && !driver->is_stopped()) {
     if (clock_.now() < guest.detach_time + kStopTimeout) {
       return std::nullopt;
@@ -125,7 +133,9 @@ std::optional<std::string> GuestSet::try_finish_detach(uint32_t vm) {
   }
   overflow_count_ += guest.port->take_overflow_count();
   guest.port.reset();
+  guest.driver = nullptr;
   --attached_count_;
+  attached_fps_ -= transmit_loads_[vm].fps + receive_loads_[vm].fps;
   return absl::Base64Escape(state.SerializeAsString());
 }
 
@@ -145,10 +155,10 @@ void GuestSet::on_frames_ready(uint32_t vm) {
 
 void GuestSet::on_socket_ready(uint32_t vm) {
   Guest& guest = guests_[vm];
-  if (!guest.port || guest.port->get_driver() == nullptr) {
+  if (guest.driver == nullptr) {
     return;
   }
-  virtio::NetDriver& driver = *guest.port->get_driver();
+  virtio::NetDriver& driver = *guest.driver;
   driver.service_connection();
   if (driver.is_running()) {
     if (!guest.has_connected) {
@@ -166,22 +176,32 @@ void GuestSet::on_socket_ready(uint32_t vm) {
   }
 }
 
-void GuestSet::poll_guests() {
+void GuestSet::poll_guests(bool is_polling) {
+  const Nanoseconds now = clock_.now();
+  const Nanoseconds linger_time = is_polling ? kPollLingerTime : 0;
+  has_backlog_ = false;
+  for (size_t first = 0; first < readable_vms_.size(); first += kPrefetchGroupSize) {
+    poll_group(std::span(readable_vms_)
+                   .subspan(first, std::min(kPrefetchGroupSize, readable_vms_.size() - first)),
+               now);
+  }
   std::erase_if(readable_vms_, [&](uint32_t vm) {
     Guest& guest = guests_[vm];
     if (guest.port && !guest.is_stalled) {
-      if (receive_batch(vm) == kReceiveBatchSize) {
+      if (guest.driver != nullptr && now - guest.last_receive_time < linger_time) {
         return false;
       }
       guest.port->set_interrupts_enabled(true);
       if (receive_batch(vm) > 0) {
         guest.port->set_interrupts_enabled(false);
+        has_backlog_ = true;
         return false;
       }
     }
     guest.is_readable = false;
     return true;
   });
+  has_backlog_ |= !is_polling && !readable_vms_.empty();
   if (next_retry_time_ != kNever && clock_.now() >= next_retry_time_) {
     retry_connections();
   }
@@ -189,8 +209,7 @@ void GuestSet::poll_guests() {
 
 size_t GuestSet::count_connected() const {
   return std::ranges::count_if(guests_, [](const Guest& guest) {
-    return guest.port &&
-           (guest.port->get_driver() == nullptr || guest.port->get_driver()->is_running());
+    return guest.port && (guest.driver == nullptr || guest.driver->is_running());
   });
 }
 
@@ -255,12 +274,36 @@ void GuestSet::start_sending(uint32_t vm) {
   sender_.start_vm(vm, guest.host, *guest.port, std::max(clock_.now(), guest.resume_time));
 }
 
+void GuestSet::poll_group(std::span<const uint32_t> vms, Nanoseconds now) {
+  for (const uint32_t vm : vms) {
+    if (guests_[vm].driver != nullptr) {
+      guests_[vm].driver->prefetch_receive_ring();
+    }
+  }
+  absl::InlinedVector<uint32_t, kPrefetchGroupSize> ready_vms;
+  for (const uint32_t vm : vms) {
+    const Guest& guest = guests_[vm];
+    if (guest.port && !guest.is_stalled &&
+        (guest.driver == nullptr || guest.driver->prefetch_received_frames())) {
+      ready_vms.push_back(vm);
+    }
+  }
+  for (const uint32_t vm : ready_vms) {
+    guests_[vm].last_receive_time = now;
+    size_t batch_count = 1;
+    while (receive_batch(vm) == kReceiveBatchSize && batch_count < kMaxBatchesPerPoll) {
+      ++batch_count;
+    }
+    has_backlog_ |= batch_count == kMaxBatchesPerPoll;
+  }
+}
+
 void GuestSet::retry_connections() {
   const Nanoseconds now = clock_.now();
   next_retry_time_ = kNever;
   std::erase_if(connecting_vms_, [&](uint32_t vm) {
     Guest& guest = guests_[vm];
-    const virtio::NetDriver* driver = guest.port ? guest.port->get_driver() : nullptr;
+    const virtio::NetDriver* driver = guest.driver;
     if (driver == nullptr || driver->is_running()) {
       guest.is_connecting = false;
       return true;

@@ -20,10 +20,14 @@ class GuestSet {
 
   void on_frames_ready(uint32_t vm);
   void on_socket_ready(uint32_t vm);
-  /// Reads one batch from each guest with frames, and retries connections that are due.
-  void poll_guests();
+  /// Reads the guests' frames, and retries connections that are due. With `is_polling`, busy guests
+  /// keep their interrupts disabled, and the caller calls again soon while has_polled_guests().
+  void poll_guests(bool is_polling);
+  bool has_polled_guests() const { return !readable_vms_.empty(); }
   /// When poll_guests() has work.
-  Nanoseconds get_next_deadline() const { return readable_vms_.empty() ? next_retry_time_ : 0; }
+  Nanoseconds get_next_deadline() const { return has_backlog_ ? 0 : next_retry_time_; }
+  /// The planned frames per second that the attached guests send and receive.
+  double get_attached_fps() const { return attached_fps_; }
 
   size_t get_attached_count() const { return attached_count_; }
   size_t count_connected() const;
@@ -33,6 +37,9 @@ class GuestSet {
  private:
   struct Guest {
     std::unique_ptr<GuestPort> port;
+    /// Null unless the port is a vhost-user port.
+    virtio::NetDriver* driver = nullptr;
+    Nanoseconds last_receive_time = 0;
     /// In readable_vms_, with interrupts disabled.
     bool is_readable = false;
     bool is_stalled = false;
@@ -56,6 +63,7 @@ class GuestSet {
   std::unique_ptr<GuestPort> open_port(uint32_t vm, const Json& port,
                                        const records::GuestState& state) const;
   void start_sending(uint32_t vm);
+  void poll_group(std::span<const uint32_t> vms, Nanoseconds now);
   void retry_connections();
   size_t receive_batch(uint32_t vm);
 
@@ -72,6 +80,8 @@ class GuestSet {
   std::vector<uint32_t> readable_vms_;
   std::vector<uint32_t> connecting_vms_;
   Nanoseconds next_retry_time_ = kNever;
+  bool has_backlog_ = false;
+  double attached_fps_ = 0;
   size_t attached_count_ = 0;
   uint64_t overflow_count_ = 0;
 };

@@ -13,6 +13,12 @@ int main(int argc, char** argv) {
   app.add_option("--result", options.result_file, "Output file for overlay-check")->required();
   app.add_option("--clock-offset-ns", options.clock_offset,
                  "Added to CLOCK_MONOTONIC to get reference time");
+  app.add_option_function<uint32_t>(
+         "--poll-interval-us",
+         [&](uint32_t interval_us) { options.poll_interval = interval_us * traffic::kMicrosecond; },
+         "Send and poll at most this often; 0 uses interrupts (default: 100 above 100,000 "
+         "frames/s, else 0)")
+      ->check(CLI::Range(0, 10000));
   app.add_flag("--hugepages", options.use_hugepages, "Back guest memory with 2 MiB pages");
   return common::run_program(app, argc, argv, [&] {
     common::raise_descriptor_limit();

@@ -23,6 +23,7 @@ Sender::Sender(const Plan& plan, const ReferenceClock& clock)
 void Sender::start_vm(uint32_t vm, uint32_t host, GuestPort& port, Nanoseconds time) {
   for (const uint32_t channel : plan_.vms[vm].channels) {
     states_[channel].port = &port;
+    states_[channel].driver = port.get_driver();
     states_[channel].transmission =
         &transmissions_.emplace_back(Transmission{{}, {}, channel, host});
     restart_channel(channel, time);
@@ -70,29 +71,14 @@ void Sender::send_due_frames() {
     return;
   }
   const Nanoseconds first_due_time = timers_.top().due_time;
-  Nanoseconds last_due_time = first_due_time;
-  uint32_t frame_count = 0;
-  while (frame_count < kSendBatchSize && !timers_.empty() && timers_.top().due_time <= horizon) {
-    Timer timer = timers_.top();
-    timers_.pop();
-    ChannelState& state = states_[timer.channel];
-    if (timer.generation != state.generation) {
-      continue;
+  const Nanoseconds last_due_time = collect_due_bursts(horizon);
+  for (const Burst& burst : due_bursts_) {
+    if (virtio::NetDriver* driver = states_[burst.channel->index].driver) {
+      driver->prefetch_transmit(burst.channel->burst_size);
     }
-    const Channel& channel = plan_.channels[timer.channel];
-    last_due_time = timer.due_time;
-    if (now - origin_ - timer.due_time > kMaxLag) {
-      const uint32_t first = state.next_burst * channel.burst_size;
-      state.transmission->skipped.insert_range(first, first + channel.burst_size);
-      skipped_count_ += channel.burst_size;
-    } else {
-      send_burst(channel, state, now);
-    }
-    frame_count += channel.burst_size;
-    timer.due_time = channel.get_burst_time(++state.next_burst);
-    if (timer.due_time < channel.stop_time) {
-      timers_.push(timer);
-    }
+  }
+  for (const Burst& burst : due_bursts_) {
+    send_burst(burst, now);
   }
   for (GuestPort* port : unflushed_ports_) {
     port->flush();
@@ -136,10 +122,38 @@ void Sender::restart_channel(uint32_t channel_index, Nanoseconds time) {
   }
 }
 
-void Sender::send_burst(const Channel& channel, ChannelState& state, Nanoseconds now) {
-  const uint32_t first = state.next_burst * channel.burst_size;
-  for (uint32_t sequence = first; sequence < first + channel.burst_size; ++sequence) {
-    if (send_frame(channel, *state.port, sequence, now)) {
+Nanoseconds Sender::collect_due_bursts(Nanoseconds horizon) {
+  due_bursts_.clear();
+  Nanoseconds last_due_time = 0;
+  uint32_t frame_count = 0;
+  while (frame_count < kSendBatchSize && !timers_.empty() && timers_.top().due_time <= horizon) {
+    Timer timer = timers_.top();
+    timers_.pop();
+    ChannelState& state = states_[timer.channel];
+    if (timer.generation != state.generation) {
+      continue;
+    }
+    __builtin_prefetch(state.driver);
+    __builtin_prefetch(state.transmission);
+    const Channel& channel = plan_.channels[timer.channel];
+    due_bursts_.push_back({&channel, state.next_burst * channel.burst_size, timer.due_time});
+    frame_count += channel.burst_size;
+    last_due_time = timer.due_time;
+    timer.due_time = channel.get_burst_time(++state.next_burst);
+    if (timer.due_time < channel.stop_time) {
+      timers_.push(timer);
+    }
+  }
+  return last_due_time;
+}
+
+void Sender::send_burst(const Burst& burst, Nanoseconds now) {
+  const Channel& channel = *burst.channel;
+  ChannelState& state = states_[channel.index];
+  const bool is_timely = now - origin_ - burst.due_time <= kMaxLag;
+  const uint32_t end = burst.first_sequence + channel.burst_size;
+  for (uint32_t sequence = burst.first_sequence; sequence < end; ++sequence) {
+    if (is_timely && send_frame(channel, *state.port, sequence, now)) {
       state.transmission->sent.insert(sequence);
       ++sent_count_;
     } else {

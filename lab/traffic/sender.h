@@ -42,6 +42,7 @@ class Sender {
   struct ChannelState {
     /// Null unless the source VM runs here.
     GuestPort* port = nullptr;
+    virtio::NetDriver* driver = nullptr;
     Transmission* transmission = nullptr;
     uint32_t next_burst = 0;
     /// Timers of other generations are stale.
@@ -56,8 +57,16 @@ class Sender {
     bool operator>(const Timer& other) const { return due_time > other.due_time; }
   };
 
+  struct Burst {
+    const Channel* channel;
+    uint32_t first_sequence;
+    Nanoseconds due_time;
+  };
+
   void restart_channel(uint32_t channel_index, Nanoseconds time);
-  void send_burst(const Channel& channel, ChannelState& state, Nanoseconds now);
+  /// Fills due_bursts_, and returns the due time of the last one.
+  Nanoseconds collect_due_bursts(Nanoseconds horizon);
+  void send_burst(const Burst& burst, Nanoseconds now);
   bool send_frame(const Channel& channel, GuestPort& port, uint32_t sequence, Nanoseconds now);
   void record_lag(Nanoseconds due_time, Nanoseconds lag);
 
@@ -69,6 +78,7 @@ class Sender {
   std::vector<bool> paused_streams_;
   std::deque<Transmission> transmissions_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
+  std::vector<Burst> due_bursts_;
   std::vector<GuestPort*> unflushed_ports_;
   std::vector<uint32_t> max_lag_us_;
   uint64_t sent_count_ = 0;

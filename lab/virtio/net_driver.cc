@@ -21,9 +21,17 @@ constexpr size_t kPageSize = 4096;
 constexpr size_t kHugepageSize = size_t{2} << 20;
 constexpr size_t kCacheLineSize = 64;
 /// Buffers added at once when none is free. It bounds how often the used index is read.
-constexpr uint32_t kBufferGrowthCount = 8;
+constexpr uint32_t kBufferGrowthCount = 16;
+constexpr uint16_t kMaxPrefetchedFrameCount = 8;
 
 size_t round_up(size_t size, size_t unit) { return (size + unit - 1) / unit * unit; }
+
+/// The hardware prefetcher follows a longer frame by itself.
+void prefetch_frame(const uint8_t* frame, size_t size) {
+  for (size_t offset = 0; offset < std::min(size, 4 * kCacheLineSize); offset += kCacheLineSize) {
+    __builtin_prefetch(frame + offset);
+  }
+}
 
 common::FileDescriptor create_event_descriptor() {
   return common::check_descriptor(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "create eventfd");
@@ -136,7 +144,7 @@ size_t NetDriver::receive(std::span<std::span<const uint8_t>> frames) {
     const uint32_t length =
         std::clamp(element.length, kNetHeaderSize, kNetHeaderSize + max_frame_size_);
     frame = {get_receive_buffer(index) + kFrameOffset, length - kNetHeaderSize};
-    __builtin_prefetch(frame.data());
+    prefetch_frame(frame.data(), frame.size());
     receive_queue_.push_available(index);
   }
   return count;
@@ -149,6 +157,30 @@ void NetDriver::release() {
   if (receive_queue_.publish_available() && receive_queue_.load_used_index() == previous_end) {
     ::eventfd_write(receive_kick_.get(), 1);
   }
+}
+
+void NetDriver::prefetch_transmit(size_t frame_count) {
+  transmit_queue_.prefetch_available();
+  transmit_queue_.prefetch_used();
+  for (const uint16_t index :
+       std::span(free_buffers_).last(std::min(frame_count, free_buffers_.size()))) {
+    prefetch_for_write(get_transmit_buffer(index) + kFrameOffset);
+    __builtin_prefetch(&transmit_queue_.get_descriptor(index));
+  }
+}
+
+bool NetDriver::prefetch_received_frames() {
+  const uint16_t count = std::min(receive_queue_.count_used(), kMaxPrefetchedFrameCount);
+  for (uint16_t offset = 0; offset < count; ++offset) {
+    const Virtqueue::UsedElement element = receive_queue_.peek_used(offset);
+    prefetch_frame(get_receive_buffer(element.descriptor_index & (receive_queue_.get_size() - 1)) +
+                       kFrameOffset,
+                   element.length - kNetHeaderSize);
+  }
+  if (count > 0) {
+    receive_queue_.prefetch_available();
+  }
+  return count > 0;
 }
 
 void NetDriver::begin_stop() {

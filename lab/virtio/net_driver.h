@@ -87,6 +87,12 @@ class NetDriver {
     receive_queue_.set_interrupts_enabled(is_enabled);
   }
 
+  /// A caller that serves many devices calls these for all of them first, so that their cache
+  /// misses overlap. The last one returns true if a frame is waiting.
+  void prefetch_transmit(size_t frame_count);
+  void prefetch_receive_ring() const { receive_queue_.prefetch_used(); }
+  bool prefetch_received_frames();
+
   /// Starts stopping the device for a move. service_connection() completes it.
   void begin_stop();
   /// Completes the stop without the backend's answer.

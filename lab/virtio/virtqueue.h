@@ -7,6 +7,15 @@
 
 namespace overlay::virtio {
 
+/// Takes a cache line from the other core's cache. The builtin does so only with -mprfchw.
+inline void prefetch_for_write(const void* address) {
+#ifdef __x86_64__
+  asm volatile("prefetchw %0" : : "m"(*static_cast<const char*>(address)));
+#else
+  __builtin_prefetch(address, 1);
+#endif
+}
+
 class Virtqueue {
  public:
   struct Descriptor {
@@ -68,6 +77,20 @@ class Virtqueue {
   }
   uint16_t count_used() const { return load_used_index() - next_used_; }
   UsedElement pop_used() { return reinterpret_cast<UsedElement*>(used_ + 1)[next_used_++ & mask_]; }
+
+  UsedElement peek_used(uint16_t offset) const {
+    return reinterpret_cast<UsedElement*>(used_ + 1)[(next_used_ + offset) & mask_];
+  }
+
+  /// Each requests the cache lines that the next push, or the next pop, will touch.
+  void prefetch_available() const {
+    prefetch_for_write(available_);
+    prefetch_for_write(&reinterpret_cast<uint16_t*>(available_ + 1)[next_available_ & mask_]);
+  }
+  void prefetch_used() const {
+    __builtin_prefetch(used_);
+    __builtin_prefetch(&reinterpret_cast<UsedElement*>(used_ + 1)[next_used_ & mask_]);
+  }
 
   void set_interrupts_enabled(bool is_enabled) {
     std::atomic_ref(available_->flags).store(is_enabled ? 0 : kNoNotification);
