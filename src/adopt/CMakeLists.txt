@@ -8,7 +8,11 @@ set_source_files_properties(steering.cc PROPERTIES OBJECT_DEPENDS ${steering_obj
   COMPILE_DEFINITIONS STEERING_OBJECT_PATH="${steering_object}")
 
 add_library(overlay_adopt STATIC
-  adoption.cc daemon_client.cc echo_prober.cc fdb_sync.cc gate.cc gro.cc host_view.cc netlink.cc
-  owner_change.cc preconditions.cc steering.cc stock_host.cc)
+  adoption.cc daemon_client.cc echo_prober.cc fdb_sync.cc gate.cc gro.cc host_view.cc import.cc
+  netlink.cc owner_change.cc preconditions.cc steering.cc stock_host.cc)
 target_link_libraries(overlay_adopt PUBLIC
-  overlay_admin overlay_common nlohmann_json::nlohmann_json PkgConfig::bpf PkgConfig::netlink)
+  overlay_admin overlay_common overlay_inventory nlohmann_json::nlohmann_json
+  PkgConfig::bpf PkgConfig::netlink)
+
+add_executable(overlay-adopt commands.cc main.cc)
+target_link_libraries(overlay-adopt PRIVATE overlay_adopt overlay_operator_client)

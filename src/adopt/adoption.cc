@@ -115,19 +115,13 @@ class Adoption {
   }
 
   std::vector<Link> select_uplinks() const {
-    const auto holder = std::ranges::find_if(links_, [&](const Link& link) {
-      return std::ranges::count(link.addresses, view_.address) > 0;
-    });
-    const std::string address = common::format_ipv4(view_.address);
-    if (holder == links_.end()) {
-      throw RefusalError("no device of this machine has the host's address " + address);
-    }
+    const Link& holder = get_address_holder(links_, view_.address);
     if (options_.uplink_names.empty()) {
-      if (holder->name == "lo") {
-        throw RefusalError(address +
+      if (holder.name == "lo") {
+        throw RefusalError(common::format_ipv4(view_.address) +
                            " is on lo; name each device that receives VXLAN with --uplink");
       }
-      return {*holder};
+      return {holder};
     }
     std::vector<Link> uplinks;
     for (const std::string& name : options_.uplink_names) {

@@ -6,17 +6,12 @@
 #include <filesystem>
 #include <functional>
 #include <optional>
-#include <stdexcept>
 
 #include "adopt/host_view.h"
 #include "adopt/owner_change.h"
+#include "adopt/refusal_error.h"
 
 namespace overlay::adopt {
-
-/// A precondition does not hold, and nothing has changed.
-struct RefusalError : std::runtime_error {
-  using std::runtime_error::runtime_error;
-};
 
 struct AdoptionOptions {
   std::filesystem::path runtime_directory = "/run/overlayd";

@@ -5,7 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "adopt/adoption.h"
+#include "adopt/refusal_error.h"
 #include "common/address.h"
 #include "daemon/admin_channel.h"
 

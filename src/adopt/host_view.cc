@@ -1,6 +1,10 @@
 #include "adopt/host_view.h"
 
 #include <algorithm>
+#include <unordered_map>
+
+#include "common/toml_reader.h"
+#include "schema/inventory.pb.h"
 
 namespace overlay::adopt {
 
@@ -23,6 +27,35 @@ const LocalVm* HostView::find_adopted_vm(uint32_t vni, const std::string& interf
   }
   const auto vm = std::ranges::find(network->second.local_vms, interface, &LocalVm::interface);
   return vm == network->second.local_vms.end() ? nullptr : &*vm;
+}
+
+HostView build_host_view(const schema::InventorySpec& inventory, const std::string& host_name) {
+  HostView view;
+  std::unordered_map<std::string, uint32_t> address_by_host;
+  for (const schema::Host& host : inventory.hosts()) {
+    address_by_host[host.name()] = host.address();
+    view.fleet_addresses.insert(host.address());
+  }
+  if (!address_by_host.contains(host_name)) {
+    throw common::InputError("the inventory has no host '" + host_name + "'");
+  }
+  view.address = address_by_host[host_name];
+
+  std::unordered_map<std::string, NetworkView*> network_by_name;
+  for (const schema::Network& network : inventory.networks()) {
+    network_by_name[network.name()] = &view.networks_by_vni[network.vni()];
+  }
+  for (const schema::VmSpec& spec : inventory.vms()) {
+    NetworkView& network = *network_by_name.at(spec.network());
+    const schema::Vm& vm = spec.vm();
+    if (spec.host() == host_name) {
+      const bool is_adopted = vm.port_type() == schema::PORT_TYPE_ADOPTED;
+      network.local_vms.push_back({vm.name(), vm.mac(), is_adopted ? vm.interface() : ""});
+    } else {
+      network.remote_address_by_mac[vm.mac()] = address_by_host.at(spec.host());
+    }
+  }
+  return view;
 }
 
 }  // namespace overlay::adopt

@@ -4,9 +4,10 @@
 
 #include <algorithm>
 #include <set>
-#include <stdexcept>
 
+#include "adopt/refusal_error.h"
 #include "adopt/steering_maps.h"
+#include "common/address.h"
 
 namespace overlay::adopt {
 namespace {
@@ -14,24 +15,27 @@ namespace {
 StockNetwork read_network(const Link& vxlan_device, const VxlanSettings& settings,
                           std::span<const Link> links, std::span<const FdbEntry> fdb_entries) {
   if (settings.has_extensions) {
-    throw std::runtime_error(fmt::format(
+    throw RefusalError(fmt::format(
         "VXLAN device {} uses external, gbp or gpe mode; expected one fixed VNI per device",
         vxlan_device.name));
   }
   const auto bridge = std::ranges::find(links, vxlan_device.master_ifindex, &Link::ifindex);
   if (bridge == links.end() || bridge->kind != "bridge") {
-    throw std::runtime_error(
+    throw RefusalError(
         fmt::format("VXLAN device {} is not a port of a Linux bridge", vxlan_device.name));
   }
-  StockNetwork network{.vni = settings.vni, .bridge = *bridge, .vxlan_device = vxlan_device};
+  StockNetwork network{.vni = settings.vni,
+                       .local_address = settings.local_address,
+                       .bridge = *bridge,
+                       .vxlan_device = vxlan_device};
   std::set<int> port_ifindexes{vxlan_device.ifindex};
   for (const Link& link : links) {
     if (link.master_ifindex != bridge->ifindex || link.ifindex == vxlan_device.ifindex) {
       continue;
     }
     if (link.vxlan) {
-      throw std::runtime_error(fmt::format("bridge {} has two VXLAN devices, {} and {}",
-                                           bridge->name, vxlan_device.name, link.name));
+      throw RefusalError(fmt::format("bridge {} has two VXLAN devices, {} and {}", bridge->name,
+                                     vxlan_device.name, link.name));
     }
     network.guest_ports.push_back(link);
     port_ifindexes.insert(link.ifindex);
@@ -56,6 +60,16 @@ std::vector<StockNetwork> find_stock_networks(std::span<const Link> links,
   }
   std::ranges::sort(networks, {}, &StockNetwork::vni);
   return networks;
+}
+
+const Link& get_address_holder(std::span<const Link> links, uint32_t address) {
+  const auto holder = std::ranges::find_if(
+      links, [&](const Link& link) { return std::ranges::count(link.addresses, address) > 0; });
+  if (holder == links.end()) {
+    throw RefusalError("no device of this machine has the host's address " +
+                       common::format_ipv4(address));
+  }
+  return *holder;
 }
 
 }  // namespace overlay::adopt

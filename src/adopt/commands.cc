@@ -1,0 +1,152 @@
+#include "adopt/commands.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "adopt/fdb_sync.h"
+#include "adopt/import.h"
+#include "common/address.h"
+#include "common/file.h"
+#include "common/toml_reader.h"
+#include "inventory/inventory_file.h"
+
+namespace overlay::adopt {
+namespace {
+
+void print_output(std::string_view text) {
+  common::write_all(STDOUT_FILENO, text, "standard output");
+}
+
+ImportOptions parse_import_options(const Arguments& arguments) {
+  ImportOptions options{.host_name = arguments.host_name,
+                        .address = common::parse_ipv4(arguments.address)};
+  if (!arguments.address.empty() && !options.address) {
+    throw common::InputError(fmt::format("--address {}: not an IPv4 address", arguments.address));
+  }
+  for (const std::string& assignment : arguments.mac_assignments) {
+    const size_t separator = assignment.rfind('=');
+    const auto mac = common::parse_mac(assignment.substr(separator + 1));
+    if (separator == std::string::npos || !mac ||
+        !options.mac_by_interface.emplace(assignment.substr(0, separator), *mac).second) {
+      throw common::InputError(
+          fmt::format("--mac {}: expected INTERFACE=MAC, once for each interface", assignment));
+    }
+  }
+  return options;
+}
+
+void warn_of_foreign_entries(const FdbPlan& plan) {
+  std::set<uint32_t> addresses;
+  for (const FdbChange& removal : plan.foreign_removals) {
+    addresses.insert(removal.entry.remote_address.value_or(0));
+  }
+  for (const uint32_t address : addresses) {
+    spdlog::warn("the kernel forwards to {}, which is not a host in the inventory",
+                 common::format_ipv4(address));
+  }
+}
+
+void sync_entries(const Arguments& arguments) {
+  const HostView view =
+      build_host_view(arguments.inventory_path.empty()
+                          ? ctl::OperatorClient(arguments.client).get_inventory()
+                          : inventory::parse_inventory_file(arguments.inventory_path).spec,
+                      arguments.host_name);
+  Netlink netlink;
+  const std::vector<Link> links = netlink.list_links();
+  get_address_holder(links, view.address);
+  FdbPlan plan = plan_fdb_changes(view, find_stock_networks(links, netlink.list_fdb_entries()));
+  if (arguments.adoption.is_forced) {
+    std::ranges::move(plan.foreign_removals, std::back_inserter(plan.changes));
+  } else {
+    warn_of_foreign_entries(plan);
+  }
+  if (arguments.is_dry_run) {
+    for (const FdbChange& change : plan.changes) {
+      print_output(format_fdb_change(change) + "\n");
+    }
+  } else if (!plan.changes.empty()) {
+    apply_fdb_changes(netlink, plan.changes);
+    spdlog::info("changed {} forwarding entries", plan.changes.size());
+  }
+}
+
+void set_host_managed(const Arguments& arguments, bool is_managed) {
+  ctl::OperatorClient client(arguments.client);
+  ctl::api::ChangeRequest request;
+  request.mutable_edit()->mutable_set_managed()->set_name(arguments.host_name);
+  request.mutable_edit()->mutable_set_managed()->set_value(is_managed);
+  ctl::api::WaitRequest wait;
+  wait.set_revision(client.make_change(request, /*retries_refusal=*/true).revision());
+  wait.set_skips_absent_hosts(true);
+  wait.add_confirming_hosts(arguments.host_name);
+  client.wait_until(wait);
+}
+
+void run_adoption_command(const Arguments& arguments, decltype(take_over_host) command,
+                          std::string_view owner_name) {
+  const HostView view =
+      build_host_view(ctl::OperatorClient(arguments.client).get_inventory(), arguments.host_name);
+  AdoptionOptions options = arguments.adoption;
+  options.set_managed = [&](bool is_managed) { set_host_managed(arguments, is_managed); };
+  const std::optional<OwnerChangeResult> result = command(view, options);
+  const auto [hold_duration, packet_count] = result.value_or(OwnerChangeResult{});
+  if (arguments.is_json) {
+    const nlohmann::json output{{"is_changed", result.has_value()},
+                                {"hold_us", hold_duration.count()},
+                                {"held_packets", packet_count}};
+    print_output(output.dump() + "\n");
+  } else if (result) {
+    print_output(fmt::format("{} forwards for {}; {} packets were held for at most {} us\n",
+                             owner_name, arguments.host_name, packet_count, hold_duration.count()));
+  } else {
+    print_output(fmt::format("{} already forwards for {}\n", owner_name, arguments.host_name));
+  }
+}
+
+}  // namespace
+
+void run_import(const Arguments& arguments) {
+  const ImportOptions options = parse_import_options(arguments);
+  schema::InventorySpec spec;
+  if (!arguments.inventory_path.empty()) {
+    spec = inventory::parse_inventory_file(arguments.inventory_path).spec;
+  }
+  Netlink netlink;
+  const std::vector<Link> links = netlink.list_links();
+  const std::vector<StockNetwork> networks = find_stock_networks(links, netlink.list_fdb_entries());
+  import_host(options, links, networks, spec);
+  const std::string text = inventory::format_inventory(spec);
+  // Finds the conflicts between hosts, such as one MAC address twice in a network.
+  inventory::parse_inventory(text, "the imported inventory");
+  warn_of_foreign_entries(plan_fdb_changes(build_host_view(spec, options.host_name), networks));
+  print_output(text);
+}
+
+void run_sync(const Arguments& arguments) {
+  if (!arguments.interval_seconds) {
+    sync_entries(arguments);
+    return;
+  }
+  while (true) {
+    try {
+      sync_entries(arguments);
+    } catch (const std::runtime_error& error) {
+      spdlog::error("{}", error.what());
+    }
+    std::this_thread::sleep_for(std::chrono::duration<double>(*arguments.interval_seconds));
+  }
+}
+
+void run_take_over(const Arguments& arguments) {
+  run_adoption_command(arguments, take_over_host, "overlayd");
+}
+
+void run_hand_back(const Arguments& arguments) {
+  run_adoption_command(arguments, hand_back_host, "the kernel");
+}
+
+}  // namespace overlay::adopt

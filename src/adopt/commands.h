@@ -1,0 +1,32 @@
+// The commands of overlay-adopt, described in docs/adoption.md.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "adopt/adoption.h"
+#include "ctl/operator_client.h"
+
+namespace overlay::adopt {
+
+struct Arguments {
+  std::string host_name;
+  ctl::ClientOptions client;
+  /// --merge of import, and --inventory of sync.
+  std::string inventory_path;
+  std::string address;
+  /// Each is INTERFACE=MAC.
+  std::vector<std::string> mac_assignments;
+  bool is_dry_run = false;
+  std::optional<double> interval_seconds;
+  bool is_json = false;
+  AdoptionOptions adoption;
+};
+
+void run_import(const Arguments& arguments);
+void run_sync(const Arguments& arguments);
+void run_take_over(const Arguments& arguments);
+void run_hand_back(const Arguments& arguments);
+
+}  // namespace overlay::adopt

@@ -1,0 +1,25 @@
+// Describes a stock host in the inventory.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "adopt/stock_host.h"
+#include "schema/inventory.pb.h"
+
+namespace overlay::adopt {
+
+struct ImportOptions {
+  std::string host_name;
+  std::optional<uint32_t> address;
+  std::map<std::string, uint64_t> mac_by_interface;
+};
+
+/// Adds the host, its networks and its VMs to `inventory`. An entry that exists keeps its name and
+/// what the kernel does not know, such as tags. Throws common::InputError if a value is ambiguous.
+void import_host(const ImportOptions& options, std::span<const Link> links,
+                 std::span<const StockNetwork> networks, schema::InventorySpec& inventory);
+
+}  // namespace overlay::adopt

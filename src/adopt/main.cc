@@ -1,0 +1,112 @@
+#include <fmt/format.h>
+#include <grpc/support/log.h>
+#include <spdlog/spdlog.h>
+
+#include "adopt/commands.h"
+#include "common/program.h"
+
+namespace overlay::adopt {
+namespace {
+
+constexpr int kExitRefused = 3;
+constexpr int kExitNotInEffect = 4;
+/// max_packet_lifetime: no two paths differ by more.
+constexpr uint32_t kMaxPathDelaySpreadUs = 2'000'000;
+
+class CommandLine {
+ public:
+  explicit CommandLine(CLI::App& app) : app_(app) {
+    app.fallthrough();
+    app.require_subcommand(1);
+    ctl::add_client_options(app, arguments_.client);
+    add_import_options(
+        add_command("import", "Print this host's networks and VMs as an inventory", run_import));
+    add_sync_options(
+        add_command("sync", "Make the kernel's forwarding entries match the inventory", run_sync));
+    add_adoption_options(add_command("take-over", "Give the traffic to overlayd", run_take_over));
+    add_adoption_options(add_command("hand-back", "Give the traffic to the kernel", run_hand_back));
+  }
+
+  int run_selected_command() const {
+    try {
+      selected_command_(arguments_);
+      return 0;
+    } catch (const RefusalError& error) {
+      return report_error(error, kExitRefused);
+    } catch (const ctl::WaitError& error) {
+      return report_error(error, kExitNotInEffect);
+    } catch (const ctl::CallError& error) {
+      const grpc::StatusCode code = error.get_status().error_code();
+      const bool is_refused = code == grpc::FAILED_PRECONDITION || code == grpc::ABORTED ||
+                              code == grpc::PERMISSION_DENIED;
+      return report_error(error, is_refused ? kExitRefused : common::kExitFailure);
+    }
+  }
+
+ private:
+  using Command = void (*)(const Arguments&);
+
+  static int report_error(const std::exception& error, int exit_status) {
+    fmt::print(stderr, "overlay-adopt: error: {}\n", error.what());
+    return exit_status;
+  }
+
+  CLI::App& add_command(const std::string& name, const std::string& description, Command run) {
+    CLI::App& command = *app_.add_subcommand(name, description);
+    command.callback([this, run] { selected_command_ = run; });
+    command.add_option("--host", arguments_.host_name, "This host's name in the inventory")
+        ->required();
+    return command;
+  }
+
+  void add_import_options(CLI::App& command) {
+    command.add_option("--address", arguments_.address,
+                       "Underlay IPv4 address (default: that of the VXLAN devices)");
+    command.add_option("--mac", arguments_.mac_assignments,
+                       "INTERFACE=MAC of a guest that the bridge has no entry for");
+    command.add_option("--merge", arguments_.inventory_path, "An inventory file to extend");
+  }
+
+  void add_sync_options(CLI::App& command) {
+    command.add_option("--inventory", arguments_.inventory_path,
+                       "Read this file instead of asking a controller");
+    command.add_flag("--dry-run", arguments_.is_dry_run,
+                     "Print the changes as input for `bridge -batch` and make none");
+    command.add_option("--interval", arguments_.interval_seconds, "Repeat after this many seconds")
+        ->check(CLI::Range(0.1, 86400.0));
+    command.add_flag("--force", arguments_.adoption.is_forced,
+                     "Also remove the entries that lead outside the inventory");
+  }
+
+  void add_adoption_options(CLI::App& command) {
+    AdoptionOptions& options = arguments_.adoption;
+    command.add_option("--runtime-directory", options.runtime_directory, "As in overlayd.toml")
+        ->capture_default_str();
+    command.add_option(
+        "--uplink", options.uplink_names,
+        "A device on which VXLAN arrives (default: the one with the host's address)");
+    command
+        .add_option("--path-delay-spread-us", options.path_delay_spread_us,
+                    "Largest difference between the delays of two paths to one peer")
+        ->check(CLI::Range(0U, kMaxPathDelaySpreadUs))
+        ->capture_default_str();
+    command.add_flag("--force", options.is_forced, "Proceed although some traffic will be cut off");
+    command.add_flag("--json", arguments_.is_json, "Print JSON");
+  }
+
+  CLI::App& app_;
+  Arguments arguments_;
+  Command selected_command_ = nullptr;
+};
+
+}  // namespace
+}  // namespace overlay::adopt
+
+int main(int argc, char** argv) {
+  // The error of a failed call repeats what gRPC would log for each attempt.
+  gpr_set_log_function([](gpr_log_func_args* entry) { spdlog::debug("gRPC: {}", entry->message); });
+  CLI::App app("Moves a host between kernel VXLAN and overlayd while its VMs run", "overlay-adopt");
+  overlay::adopt::CommandLine command_line(app);
+  return overlay::common::run_program(app, argc, argv,
+                                      [&] { return command_line.run_selected_command(); });
+}

@@ -1,0 +1,169 @@
+// Import, forwarding entries and preconditions, against real bridges and VXLAN devices.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "adopt/fdb_sync.h"
+#include "adopt/import.h"
+#include "adopt/preconditions.h"
+#include "inventory/inventory_file.h"
+#include "tests/adopt/private_network.h"
+
+namespace overlay::adopt {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::ThrowsMessage;
+using ::testing::UnorderedElementsAre;
+
+std::string format_vm(std::string_view name, std::string_view host, int mac_suffix,
+                      std::string_view keys = "") {
+  return fmt::format(
+      "[[vm]]\nname = '{}'\nnetwork = 'shop'\nhost = '{}'\nmac = '02:00:00:00:00:{:02x}'\n{}\n",
+      name, host, mac_suffix, keys);
+}
+
+schema::InventorySpec parse_fleet(const std::string& vms) {
+  return inventory::parse_inventory(R"(
+    host = [{ name = "local", address = "192.0.2.1", managed = false },
+            { name = "east", address = "192.0.2.2" }, { name = "west", address = "192.0.2.3" }]
+    network = [{ name = "shop", vni = 7 }]
+    )" + vms,
+                                    "fleet.toml")
+      .spec;
+}
+
+class StockHostTest : public PrivateNetworkTest {
+ protected:
+  void SetUp() override {
+    run_shell(R"(
+      ip tuntap add uplink mode tap
+      ip link set uplink mtu 1600 up
+      ip address add 192.0.2.1/24 dev uplink
+      ip link add br7 up type bridge
+      ip link add vx7 master br7 mtu 1450 up type vxlan id 7 dstport 4789 local 192.0.2.1 nolearning
+      ip tuntap add vnet0 mode tap
+      ip link set vnet0 master br7 up
+      bridge fdb add 02:00:00:00:00:01 dev vnet0 master static)");
+  }
+
+  schema::InventorySpec run_import(schema::InventorySpec spec = {}, ImportOptions options = {}) {
+    options.host_name = "local";
+    import_host(options, netlink_.list_links(), read_networks(), spec);
+    return inventory::parse_inventory(inventory::format_inventory(spec), "imported").spec;
+  }
+
+  HostView build_view(const std::string& remote_vms) {
+    return build_host_view(parse_fleet(local_vm_ + remote_vms), "local");
+  }
+
+  /// Applies the plan, checks that nothing is left to do, and returns the plan as text.
+  std::vector<std::string> run_sync(const HostView& view) {
+    const std::vector<FdbChange> changes = plan_fdb_changes(view, read_networks()).changes;
+    apply_fdb_changes(netlink_, changes);
+    EXPECT_THAT(plan_fdb_changes(view, read_networks()).changes, IsEmpty());
+    std::vector<std::string> lines;
+    std::ranges::transform(changes, std::back_inserter(lines), format_fdb_change);
+    return lines;
+  }
+
+  const std::string local_vm_ =
+      format_vm("web", "local", 1, "port = 'adopted'\ninterface = 'vnet0'\ntags = [5]");
+};
+
+TEST_F(StockHostTest, ImportDescribesHostNetworkAndVm) {
+  run_shell("ip link add other type vxlan id 8 dstport 8472");
+  const auto expected = inventory::parse_inventory(R"(
+    host = [{ name = "local", address = "192.0.2.1", managed = false, underlay_mtu = 1600 }]
+    network = [{ name = "vni-7", vni = 7 }]
+    [[vm]]
+    name = "local-vnet0"
+    network = "vni-7"
+    host = "local"
+    mac = "02:00:00:00:00:01"
+    port = "adopted"
+    interface = "vnet0"
+    mtu = 1450)",
+                                                   "expected")
+                            .spec;
+  EXPECT_EQ(run_import().DebugString(), expected.DebugString());
+}
+
+TEST_F(StockHostTest, ImportKeepsWhatTheInventorySaysOfKnownEntries) {
+  const schema::InventorySpec known = parse_fleet(format_vm("db", "east", 2) + local_vm_);
+  EXPECT_EQ(inventory::format_inventory(run_import(known)), inventory::format_inventory(known));
+}
+
+TEST_F(StockHostTest, ImportNeedsOneMacAddressOnEachPort) {
+  run_shell("ip tuntap add 'silent+1' mode tap; ip link set 'silent+1' master br7");
+  EXPECT_THAT([&] { run_import(); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("0 MAC addresses on port silent+1")));
+  const ImportOptions options{.mac_by_interface = {{"silent+1", 0x020000000009}}};
+  EXPECT_THAT(inventory::format_inventory(run_import({}, options)), HasSubstr("local-silent_1"));
+  run_shell("bridge fdb add 02:00:00:00:00:08 dev vnet0 master static");
+  EXPECT_THAT([&] { run_import({}, options); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("2 MAC addresses on port vnet0")));
+}
+
+TEST_F(StockHostTest, MetadataDeviceIsRefused) {
+  run_shell("ip link add shared type vxlan external dstport 4789");
+  EXPECT_THAT([&] { read_networks(); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("shared uses external")));
+}
+
+TEST_F(StockHostTest, SyncFollowsAdditionMoveAndRemoval) {
+  EXPECT_THAT(run_sync(build_view(format_vm("db", "east", 2))),
+              ElementsAre("fdb replace 02:00:00:00:00:02 dev vx7 self permanent dst 192.0.2.2",
+                          "fdb replace 02:00:00:00:00:02 dev vx7 master static",
+                          "fdb append 00:00:00:00:00:00 dev vx7 self permanent dst 192.0.2.2"));
+  EXPECT_THAT(run_sync(build_view(format_vm("db", "west", 2))),
+              ElementsAre("fdb replace 02:00:00:00:00:02 dev vx7 self permanent dst 192.0.2.3",
+                          "fdb append 00:00:00:00:00:00 dev vx7 self permanent dst 192.0.2.3",
+                          "fdb del 00:00:00:00:00:00 dev vx7 self permanent dst 192.0.2.2"));
+  EXPECT_THAT(
+      run_sync(build_view("")),
+      UnorderedElementsAre("fdb del 02:00:00:00:00:02 dev vx7 self permanent dst 192.0.2.3",
+                           "fdb del 02:00:00:00:00:02 dev vx7 master static",
+                           "fdb del 00:00:00:00:00:00 dev vx7 self permanent dst 192.0.2.3"));
+}
+
+TEST_F(StockHostTest, PrintedChangesAreInputForBridgeBatch) {
+  for (const std::string& vms : {format_vm("db", "east", 2), std::string()}) {
+    std::string script = "bridge -batch - <<END\n";
+    for (const FdbChange& change : plan_fdb_changes(build_view(vms), read_networks()).changes) {
+      script += format_fdb_change(change) + "\n";
+    }
+    run_shell(script + "END");
+    EXPECT_THAT(run_sync(build_view(vms)), IsEmpty());
+  }
+}
+
+TEST_F(StockHostTest, EntryToUnknownHostSurvivesSyncAndBlocksTakeOver) {
+  run_shell("bridge fdb append 00:00:00:00:00:00 dev vx7 self permanent dst 192.0.2.77");
+  EXPECT_THAT(run_sync(build_view("")), IsEmpty());
+  EXPECT_THAT(list_take_over_problems(build_view(""), read_networks()),
+              ElementsAre(HasSubstr("192.0.2.77, which is not a host")));
+}
+
+TEST_F(StockHostTest, TakeOverNamesTheTrafficThatItWouldCutOff) {
+  EXPECT_THAT(list_take_over_problems(build_view(""), read_networks()), IsEmpty());
+  run_shell(R"(
+    ip address add 10.0.0.254/24 dev br7
+    bridge fdb add 02:00:00:00:00:08 dev vnet0 master static
+    ip tuntap add vnet1 mode tap
+    ip link set vnet1 master br7)");
+  EXPECT_THAT(list_take_over_problems(build_view(""), read_networks()),
+              UnorderedElementsAre(HasSubstr("10.0.0.254"), HasSubstr("02:00:00:00:00:08"),
+                                   HasSubstr("port vnet1")));
+}
+
+TEST_F(StockHostTest, HandBackNamesTheTrafficThatItWouldCutOff) {
+  EXPECT_THAT(list_hand_back_problems(build_view(""), read_networks()), IsEmpty());
+  run_shell("ip link delete vx7");
+  EXPECT_THAT(list_hand_back_problems(build_view(format_vm("native", "local", 3)), read_networks()),
+              UnorderedElementsAre(HasSubstr("VNI 7 of VM web"), HasSubstr("VM native")));
+}
+
+}  // namespace
+}  // namespace overlay::adopt

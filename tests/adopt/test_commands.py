@@ -1,0 +1,128 @@
+"""overlay-adopt on a running stock fleet. The lab's checkers account for every frame."""
+
+import itertools
+import json
+import tomllib
+
+import pytest
+
+from running_lab import BIN_DIRECTORY, start_lab, wait_until
+
+PROGRAM = BIN_DIRECTORY / "overlay-adopt"
+SCENARIO = """
+[fleet]
+hosts = 3
+vms = 5
+networks = 2
+controllers = 1
+build = "stock"
+[underlay]
+paths = [{ delay_us = 50 }, { delay_us = 500 }, { delay_us = 1000 }, { delay_us = 1500 }]
+[background]
+fps = 6000
+flows_per_host = 100
+kinds = { ipv4 = 80, ipv6 = 12, non_ip = 4, broadcast = 4 }
+[expect]
+max_excused_loss = 0
+"""
+
+
+@pytest.fixture
+def lab(tmp_path):
+    with start_lab(tmp_path, SCENARIO) as running_lab:
+        yield running_lab
+
+
+def build_command(lab, command, host="h0"):
+    return [PROGRAM, command, "--host", host, "--json", "--runtime-directory",
+            lab.info["hosts"][host]["runtime_directory"]]
+
+
+def change_owner(lab, command, host="h0"):
+    return json.loads(lab.run_command(host, *build_command(lab, command, host)).stdout)
+
+
+def read_host_state(lab, host="h0"):
+    """Returns whether it is managed, has the classifier, has GRO and has a VXLAN device up."""
+    hosts = json.loads(lab.run_overlayctl("status", "--json"))["hosts"]
+    devices = lab.run_shell(host, "tc filter show dev eth0 ingress; ethtool -k eth0; "
+                                  "ip -details link show up type vxlan")
+    return (next(entry["is_managed"] for entry in hosts if entry["name"] == host),
+            "overlay_steer" in devices, "generic-receive-offload: on" in devices,
+            "dstport 4789" in devices)
+
+
+STATE_AFTER = {"take-over": (True, True, True, False), "hand-back": (False, False, True, True)}
+OPPOSITE = {"take-over": "hand-back", "hand-back": "take-over"}
+
+
+def test_import_of_every_host_gives_the_fleets_inventory(lab):
+    text = ""
+    for host in lab.info["hosts"]:
+        text = lab.run_command(host, PROGRAM, "import", "--host", host, "--merge", "/dev/stdin",
+                               input_text=text).stdout
+    inventory = tomllib.loads(text)
+    assert {host["name"]: host["address"] for host in inventory["host"]} == {
+        name: host["address"] for name, host in lab.info["hosts"].items()}
+    assert {(vm["host"], vm["interface"], vm["mac"], vm["network"]) for vm in inventory["vm"]} == {
+        (vm["host"], vm["interface"], vm["mac"], f"vni-{vm['vni']}")
+        for vm in lab.info["vms"].values()}
+
+
+def test_repeated_sync_follows_the_controllers_inventory(lab):
+    lab.start_command("h1", PROGRAM, "sync", "--host", "h1", "--interval", "0.1")
+    mac = "02:00:00:00:09:09"
+    lab.run_overlayctl("vm", "add", "new", "--network", "n0", "--host", "h2", "--mac", mac)
+    address = lab.info["hosts"]["h2"]["address"]
+    wait_until(lambda: any(entry["mac"] == mac and entry.get("dst") == address for entry
+                           in json.loads(lab.run_shell("h1", "bridge -json fdb"))), "it is added")
+    lab.run_overlayctl("vm", "remove", "new")
+    wait_until(lambda: mac not in lab.run_shell("h1", "bridge fdb"), "it is removed")
+    lab.stop()
+
+
+def test_commands_are_idempotent_and_refusals_change_nothing(lab):
+    bridge = f"br{next(vm['vni'] for vm in lab.info['vms'].values() if vm['host'] == 'h0')}"
+    lab.run_shell("h0", f"ip tuntap add unlisted mode tap; ip link set unlisted master {bridge}")
+    refusal = lab.run_command("h0", *build_command(lab, "take-over"), check=False)
+    assert refusal.returncode == 3 and "port unlisted" in refusal.stderr
+    lab.run_shell("h0", "ip link delete unlisted")
+    refusal = lab.run_command("h1", *build_command(lab, "take-over"), check=False)
+    assert refusal.returncode == 3 and "no device of this machine" in refusal.stderr
+    assert read_host_state(lab) == STATE_AFTER["hand-back"]
+
+    for command in STATE_AFTER:
+        assert [change_owner(lab, command)["is_changed"] for _ in range(2)] == [True, False]
+        assert read_host_state(lab) == STATE_AFTER[command]
+
+    lab.run_step(action="adopt", hosts="all")
+    lab.run_step(action="stage", stage="committed")
+    assert lab.run_command("h0", *build_command(lab, "hand-back"), check=False).returncode == 3
+    assert read_host_state(lab) == STATE_AFTER["take-over"]
+    lab.stop()
+
+
+@pytest.mark.parametrize("command", STATE_AFTER)
+def test_kill_at_any_step_loses_nothing_and_either_command_recovers(lab, command):
+    """Every change to the kernel is an ioctl or a netlink message; wait4 falls within the hold."""
+    # With a managed peer, the flush also has to wait for leases.
+    change_owner(lab, "take-over", "h1")
+    recoveries = itertools.cycle(STATE_AFTER)
+    kill_count = 0
+    for system_call in ("sendmsg", "sendto", "ioctl", "wait4"):
+        for number in itertools.count(1):
+            change_owner(lab, OPPOSITE[command])
+            result = lab.run_command(
+                "h0", "strace", "--output=/dev/null", f"--trace={system_call}",
+                f"--inject={system_call}:signal=KILL:when={number}", *build_command(lab, command),
+                check=False)
+            if result.returncode == 0:
+                break
+            assert result.returncode == -9, result.stderr
+            kill_count += 1
+            recovery = next(recoveries)
+            change_owner(lab, recovery)
+            assert read_host_state(lab) == STATE_AFTER[recovery], (system_call, number)
+    print(kill_count, "kills")
+    assert kill_count > 20
+    lab.stop()

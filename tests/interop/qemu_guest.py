@@ -1,0 +1,82 @@
+"""A Linux guest in QEMU with the settings of docs/qemu.md, under software emulation."""
+
+import json
+import socket
+import subprocess
+import uuid
+from pathlib import Path
+
+from running_lab import BIN_DIRECTORY, TIMEOUT_S, wait_until
+
+SOURCE_DIRECTORY = Path(__file__).parent
+IMAGE_DIRECTORY = BIN_DIRECTORY.parent / "guest"
+
+
+class QemuGuest:
+    def __init__(self, lab, directory, vm_name, host, is_incoming=False):
+        subprocess.run(["flock", BIN_DIRECTORY, SOURCE_DIRECTORY / "guest" / "build-image",
+                        IMAGE_DIRECTORY], check=True)
+        vm = lab.info["vms"][vm_name]
+        prefix = directory / uuid.uuid4().hex[:6]
+        console_path, monitor_path = prefix.with_suffix(".console"), prefix.with_suffix(".qmp")
+        self._migration_uri = f"unix:{prefix}.migration"
+        if "interface" in vm:
+            backend = ["-netdev", f"tap,id=net0,ifname={vm['interface']},script=no,downscript=no"]
+        else:
+            path = f"{lab.info['hosts'][host]['runtime_directory']}/ports/{vm_name}.sock"
+            backend = ["-chardev", f"socket,id=port0,path={path},reconnect=1",
+                       "-netdev", "vhost-user,id=net0,chardev=port0"]
+        lab.start_command(
+            host, "qemu-system-x86_64", "-nodefaults", "-display", "none", "-no-reboot",
+            "-object", "memory-backend-memfd,id=memory,size=192M,share=on",
+            "-machine", "pc,accel=tcg,memory-backend=memory", *backend,
+            "-device", f"virtio-net-pci,netdev=net0,mac={vm['mac']},romfile=",
+            "-kernel", IMAGE_DIRECTORY / "vmlinuz", "-initrd", IMAGE_DIRECTORY / "initramfs.cpio",
+            "-append", f"console=ttyS0 quiet panic=-1 no_timer_check guest_address={vm['ip']}/24",
+            "-serial", f"file:{console_path}", "-qmp", f"unix:{monitor_path},server=on,wait=off",
+            *(["-incoming", self._migration_uri] if is_incoming else []))
+        connection = socket.socket(socket.AF_UNIX)
+        connection.settimeout(TIMEOUT_S)
+        wait_until(lambda: connection.connect_ex(str(monitor_path)) == 0, "QEMU's monitor listens")
+        self._monitor = connection.makefile("rw")
+        self._execute_command("qmp_capabilities")
+        if not is_incoming:
+            wait_until(lambda: b"guest ready" in console_path.read_bytes(), "the guest has booted")
+
+    def _execute_command(self, command, **arguments):
+        print(json.dumps({"execute": command, "arguments": arguments}), file=self._monitor,
+              flush=True)
+        for reply in map(json.loads, self._monitor):
+            assert "error" not in reply, reply
+            if "return" in reply:
+                return reply["return"]
+        assert command == "quit", "QEMU has exited"
+
+    def migrate_to(self, destination):
+        """Ends this QEMU afterwards, and returns its migration statistics."""
+        self._execute_command("migrate", uri=destination._migration_uri)
+        wait_until(lambda: self._execute_command("query-migrate")["status"]
+                   in ("completed", "failed"), "the migration has ended")
+        statistics = self._execute_command("query-migrate")
+        assert statistics["status"] == "completed", statistics
+        self._execute_command("quit")
+        return statistics
+
+
+class EchoTransfer:
+    """One TCP connection from a namespace VM to the guest. Every echoed byte is verified."""
+
+    def __init__(self, lab, client, server):
+        self._process = lab.start_command(
+            client, "/usr/bin/python3", SOURCE_DIRECTORY / "tcp_echo_client.py",
+            lab.info["vms"][server]["ip"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+
+    def read_verified_count(self):
+        print(file=self._process.stdin, flush=True)
+        line = self._process.stdout.readline()
+        assert line, "the TCP transfer has failed"
+        return int(line)
+
+    def wait_for_progress(self):
+        goal = self.read_verified_count() + 2_000_000
+        wait_until(lambda: self.read_verified_count() > goal, "2 MB more are verified")

@@ -1,0 +1,103 @@
+"""Linux TCP and ping between TAP guests, and a stock kernel VXLAN host, during a cutover."""
+
+import json
+import re
+import subprocess
+
+from running_lab import STAGES, format_vm, start_lab, wait_until
+
+# Every lane has a slower path in one format than in the other, unless both select the same one.
+UNEQUAL_PATHS = "[underlay]\npaths = [%s]\n" % ", ".join(
+    f"{{ delay_us = {50 + 300 * index} }}" for index in range(16))
+NETWORK = '[[networks]]\nname = "tenant"\nvni = 7\n'
+
+
+class IperfTransfer:
+    """A bidirectional transfer. Its window fits every queue, so congestion drops nothing."""
+
+    def __init__(self, lab, client, server):
+        self._lab = lab
+        self._vms = (client, server)
+        lab.start_command(server, "iperf3", "--server", stdout=subprocess.DEVNULL)
+        wait_until(lambda: "5201" in lab.run_shell(server, "ss -Hltn"), "iperf3 listens")
+        self._client = lab.start_command(
+            client, "iperf3", "--client", lab.info["vms"][server]["ip"], "--bidir", "--time=0",
+            "--window=64K", "--bitrate=50M", stdout=subprocess.DEVNULL)
+
+    def _read_received_bytes(self, vm):
+        assert self._client.poll() is None, "iperf3 has exited"
+        sockets = self._lab.run_shell(vm, "ss -Htni")
+        return max(map(int, re.findall(r"bytes_received:(\d+)", sockets)), default=0)
+
+    def wait_for_progress(self):
+        for vm in self._vms:
+            goal = self._read_received_bytes(vm) + 1_000_000
+            wait_until(lambda: self._read_received_bytes(vm) > goal, f"{vm} receives 1 MB more")
+
+    def sum_counter(self, name):
+        return sum(self._lab.read_kernel_counter(vm, name) for vm in self._vms)
+
+    def count_resets(self):
+        return self.sum_counter("TcpOutRsts") + self.sum_counter("TcpEstabResets")
+
+
+def send_ping(lab, source, destination, packet_size):
+    return lab.run_command(source, "ping", "-c1", "-W10", "-Mdo", f"-s{packet_size - 28}",
+                           lab.info["vms"][destination]["ip"], check=False)
+
+
+def test_tcp_has_no_reset_and_no_out_of_order_segment_through_the_cutover(tmp_path):
+    scenario = "[fleet]\nhosts = 2\ncontrollers = 1\n" + UNEQUAL_PATHS + NETWORK + format_vm(
+        "a", "h0", "192.168.7.1", tags=[1, 2]) + format_vm("b", "h1", "192.168.7.2", tags=[3])
+    with start_lab(tmp_path, scenario) as lab:
+        transfer = IperfTransfer(lab, "a", "b")
+        transfer.wait_for_progress()
+        # With the rollback, each lane moves once from its slower path to its faster one.
+        for stage in ["expanded", "switched", *STAGES]:
+            lab.run_step(action="stage", stage=stage)
+            transfer.wait_for_progress()
+        assert transfer.count_resets() == 0
+        assert transfer.sum_counter("TcpExtTCPOFOQueue") == 0
+        assert transfer.sum_counter("TcpInCsumErrors") == 0
+        report = lab.stop()
+    assert report["final_stage"] == "contracted"
+    assert min(report["frames_by_format"].values()) > 1000
+
+
+def test_64_tag_bytes_signal_mtu_1486_and_tcp_carries_on(tmp_path):
+    scenario = "[fleet]\nhosts = 2\ncontrollers = 1\n" + UNEQUAL_PATHS + NETWORK + "".join(
+        format_vm(name, host, f"192.168.7.{number}", tags=range(15))
+        for number, (name, host) in enumerate([("a", "h0"), ("b", "h1"), ("pinger", "h0")], 1))
+    with start_lab(tmp_path, scenario) as lab:
+        transfer = IperfTransfer(lab, "a", "b")
+        transfer.wait_for_progress()
+        assert send_ping(lab, "pinger", "b", 1500).returncode == 0
+        lab.run_step(action="stage", stage="contracted")
+        assert "Frag needed and DF set (mtu = 1486)" in send_ping(lab, "pinger", "b", 1500).stdout
+        assert send_ping(lab, "pinger", "b", 1486).returncode == 0
+        transfer.wait_for_progress()
+        assert "pmtu:1486" in lab.run_shell("a", "ss -Htni")
+        assert transfer.count_resets() == 0
+        lab.stop()
+
+
+def test_stock_host_exchanges_tcp_with_a_switched_host_and_blocks_committed(tmp_path):
+    scenario = ('[fleet]\nhosts = 3\ncontrollers = 1\n[[hosts]]\nselect = "h2"\nbuild = "stock"\n'
+                + UNEQUAL_PATHS + NETWORK + format_vm("a", "h0", "192.168.7.1", tags=range(15))
+                + format_vm("b", "h1", "192.168.7.2") + format_vm("stock", "h2", "192.168.7.3"))
+    with start_lab(tmp_path, scenario) as lab:
+        transfer = IperfTransfer(lab, "a", "stock")
+        transfer.wait_for_progress()
+        lab.run_step(action="stage", stage="switched", hosts="h0-h1")
+        transfer.wait_for_progress()
+        wait_until(lambda: "mtu = 1486" in send_ping(lab, "a", "b", 1500).stdout,
+                   "h0 sends Geneve to h1")
+        assert send_ping(lab, "a", "stock", 1500).returncode == 0
+        assert transfer.count_resets() == 0
+        assert transfer.sum_counter("TcpExtTCPOFOQueue") == 0
+        assert lab.read_kernel_counter("h2", "UdpInCsumErrors") == 0
+
+        lab.run_step(action="stage", stage="committed", wait=False)
+        blockers = json.loads(lab.run_overlayctl("status", "--json"))["blockers"]
+        assert ("h2", "unmanaged") in [(entry["host"], entry["reason"]) for entry in blockers]
+        lab.stop()
