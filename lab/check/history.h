@@ -50,6 +50,8 @@ struct StageSample {
   Stage assigned;
   Stage confirmed;
   std::optional<uint64_t> confirmed_epoch;
+  /// No status showed which stage `confirmed_epoch` stands for.
+  bool is_confirmed_inferred = false;
 };
 
 struct SavedStage {

@@ -164,9 +164,7 @@ class HistoryBuilder {
           {{time, kNever},
            std::string(kOutageCauses[read_choice<size_t>(record, "cause", kOutageCauses)])});
     } else if (type == "stage_sample") {
-      get_host().samples.push_back({time, read_stage(record, "assigned"),
-                                    read_stage(record, "confirmed"),
-                                    find_number<uint64_t>(record, "confirmed_epoch")});
+      add_sample(get_host().samples, record, time);
     } else if (type == "saved_stage") {
       get_host().saved_stages.push_back(
           {time, read_stage(record, "stage"), find_number<uint64_t>(record, "epoch")});
@@ -176,6 +174,24 @@ class HistoryBuilder {
       return false;
     }
     return true;
+  }
+
+  static void add_sample(std::vector<StageSample>& samples, const Json& record, Nanoseconds time) {
+    StageSample sample = {time, read_stage(record, "assigned"), kLegacy,
+                          find_number<uint64_t>(record, "confirmed_epoch")};
+    if (!record.at("confirmed").get<std::string>().empty()) {
+      sample.confirmed = read_stage(record, "confirmed");
+    } else if (!samples.empty() && samples.back().confirmed_epoch == sample.confirmed_epoch) {
+      sample.confirmed = samples.back().confirmed;
+      sample.is_confirmed_inferred = samples.back().is_confirmed_inferred;
+    } else {
+      // The host confirmed an assignment between two polls: at best the step before this one.
+      const Stage previous = samples.empty() ? kLegacy : samples.back().confirmed;
+      sample.confirmed =
+          static_cast<Stage>(std::clamp<int>(previous, sample.assigned - 1, sample.assigned + 1));
+      sample.is_confirmed_inferred = true;
+    }
+    samples.push_back(sample);
   }
 
   static void add_live_record(HostHistory& host, Build build, Nanoseconds time) {

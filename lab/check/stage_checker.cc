@@ -142,7 +142,8 @@ class StageChecker {
     const bool is_stale =
         saved.epoch && sample.confirmed_epoch
             ? *saved.epoch < *sample.confirmed_epoch ||
-                  (*saved.epoch == *sample.confirmed_epoch && saved.stage != sample.confirmed)
+                  (*saved.epoch == *sample.confirmed_epoch && !sample.is_confirmed_inferred &&
+                   saved.stage != sample.confirmed)
             : saved.stage < range.lowest || saved.stage > range.highest;
     if (is_stale) {
       add_violation(host, saved.time,

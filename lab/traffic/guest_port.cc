@@ -22,7 +22,7 @@ using common::check_system_call;
 using common::FileDescriptor;
 
 /// Large enough that a generator which waits for a CPU loses nothing.
-constexpr int kTapQueueLength = 65536;
+constexpr int kTapQueueLength = 32767;
 constexpr int kPacketSocketBufferSize = 64 << 20;
 
 class VhostUserPort final : public GuestPort {
