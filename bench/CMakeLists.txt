@@ -1,0 +1,10 @@
+add_executable(bench-generator
+  generator/frame_device.cc generator/guest_group.cc generator/main.cc generator/mirror.cc)
+target_link_libraries(bench-generator PRIVATE
+  overlay_common overlay_virtio overlay_wire absl::strings nlohmann_json::nlohmann_json)
+
+add_executable(bench-copy-limit tools/copy_limit.cc)
+target_link_libraries(bench-copy-limit PRIVATE overlay_common)
+
+add_executable(bench-tap-relay tools/tap_relay.cc)
+target_link_libraries(bench-tap-relay PRIVATE overlay_common)

@@ -1,0 +1,149 @@
+#include "bench/generator/guest_group.h"
+
+#include <algorithm>
+#include <random>
+#include <utility>
+
+#include "bench/generator/addressing.h"
+#include "wire/headers.h"
+
+namespace overlay::bench {
+namespace {
+
+using wire::load_big_endian;
+
+constexpr size_t kScheduleSize = 1 << 20;
+constexpr size_t kPatternOffsetCount = 256;
+constexpr size_t kFlowIndexOffset = 42;
+constexpr size_t kSequenceOffset = kFlowIndexOffset + 2;
+constexpr size_t kHeaderSize = kSequenceOffset + 4;
+
+struct FrameHeader {
+  wire::MacAddress destination;
+  wire::MacAddress source;
+  uint16_t flow_index;
+  uint32_t sequence;
+  uint16_t frame_size;
+};
+
+/// Every flow has its own address pair and source port.
+[[gnu::always_inline]] inline void write_header(uint8_t* output, const FrameHeader& header) {
+  const uint16_t ip_size = header.frame_size - wire::kEthernetHeaderSize;
+  output =
+      wire::write_ethernet_header(output, header.destination, header.source, wire::kEtherTypeIpv4);
+  output = wire::write_ipv4_header(output, {.source = 0xAC100000U + header.flow_index % 251,
+                                            .destination = 0xAC110000U + header.flow_index,
+                                            .total_size = ip_size});
+  output = wire::write_udp_header(output, 10000 + header.flow_index % 50000, 9,
+                                  ip_size - wire::kIpv4HeaderSize - wire::kUdpHeaderSize);
+  wire::store_big_endian(output, header.flow_index);
+  wire::store_big_endian(output + 2, header.sequence);
+}
+
+size_t get_pattern_offset(uint32_t flow_index, uint32_t sequence) {
+  return (flow_index + sequence) % kPatternOffsetCount;
+}
+
+}  // namespace
+
+GuestGroup::GuestGroup(std::vector<Guest> guests, const WorkloadOptions& options)
+    : guests_(std::move(guests)),
+      window_(options.window),
+      flows_(options.flow_count),
+      pattern_(kMaxFrameSize + kPatternOffsetCount) {
+  std::mt19937_64 random(options.seed);
+  std::ranges::generate(pattern_, std::ref(random));
+
+  // Each flow goes to the parity of peers that has less traffic so far, which halves the traffic
+  // between the formats of a mixed fleet.
+  std::vector<double> weights;
+  std::array<double, 2> parity_weights = {};
+  for (Flow& flow : flows_) {
+    const double weight = weights.emplace_back(1.0 / static_cast<double>(weights.size() + 1));
+    const uint32_t parity = options.peer_count > 1 && parity_weights[1] < parity_weights[0];
+    parity_weights[parity] += weight;
+    flow.peer_index = random() % ((options.peer_count + 1 - parity) / 2) * 2 + parity;
+    flow.guest_index = random() % guests_.size();
+  }
+  std::discrete_distribution<uint16_t> draw_flow(weights.begin(), weights.end());
+  for (size_t index = 0; index < kScheduleSize; ++index) {
+    schedule_.push_back({index < flows_.size() ? static_cast<uint16_t>(index) : draw_flow(random),
+                         options.frame_sizes[random() % options.frame_sizes.size()]});
+  }
+  std::ranges::shuffle(schedule_, random);
+}
+
+void GuestGroup::send_frames() {
+  if (in_flight_count_ + kBatchSize > window_) {
+    return;
+  }
+  size_t count = 0;
+  for (; count < kBatchSize; ++count) {
+    const auto [flow_index, frame_size] = schedule_[schedule_position_];
+    Flow& flow = flows_[flow_index];
+    const Guest& guest = guests_[flow.guest_index];
+    uint8_t* frame = guest.device->reserve_frame();
+    if (frame == nullptr) {
+      break;
+    }
+    const uint32_t sequence = flow.next_sent_sequence++;
+    write_header(frame, {get_remote_mac(flow.peer_index), get_local_mac(guest.vm_index), flow_index,
+                         sequence, frame_size});
+    std::memcpy(frame + kHeaderSize, &pattern_[get_pattern_offset(flow_index, sequence)],
+                frame_size - kHeaderSize);
+    guest.device->commit_frame(frame_size);
+    schedule_position_ = (schedule_position_ + 1) % kScheduleSize;
+  }
+  for (const Guest& guest : guests_) {
+    guest.device->flush();
+  }
+  in_flight_count_ += count;
+  sent_count.add(count);
+}
+
+void GuestGroup::receive_frames() {
+  std::array<wire::Bytes, kBatchSize> frames;
+  for (size_t guest_index = 0; guest_index < guests_.size(); ++guest_index) {
+    FrameDevice& device = *guests_[guest_index].device;
+    const size_t count = device.receive(frames);
+    if (count == 0) {
+      continue;
+    }
+    invalid_count.add(std::ranges::count_if(std::span(frames).first(count), [&](wire::Bytes frame) {
+      return !check_frame(guest_index, frame);
+    }));
+    device.release();
+    in_flight_count_ -= std::min<size_t>(count, in_flight_count_);
+    received_count.add(count);
+  }
+}
+
+void GuestGroup::reset_window() {
+  in_flight_count_ = 0;
+  for (Flow& flow : flows_) {
+    flow.next_received_sequence = flow.next_sent_sequence;
+  }
+}
+
+bool GuestGroup::check_frame(size_t guest_index, wire::Bytes frame) {
+  if (frame.size() < kHeaderSize) {
+    return false;
+  }
+  const auto flow_index = load_big_endian<uint16_t>(&frame[kFlowIndexOffset]);
+  if (flow_index >= flows_.size() || flows_[flow_index].guest_index != guest_index) {
+    return false;
+  }
+  Flow& flow = flows_[flow_index];
+  const uint32_t sequence = std::exchange(flow.next_received_sequence,
+                                          load_big_endian<uint32_t>(&frame[kSequenceOffset]) + 1);
+  std::array<uint8_t, kHeaderSize> expected;
+  write_header(expected.data(),
+               {get_local_mac(guests_[guest_index].vm_index), get_remote_mac(flow.peer_index),
+                flow_index, sequence, static_cast<uint16_t>(frame.size())});
+  return std::memcmp(frame.data(), expected.data(), kHeaderSize) == 0 &&
+         std::memcmp(frame.data() + kHeaderSize,
+                     &pattern_[get_pattern_offset(flow_index, sequence)],
+                     frame.size() - kHeaderSize) == 0;
+}
+
+}  // namespace overlay::bench

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <vector>
+
+#include "bench/generator/frame_device.h"
+
+namespace overlay::bench {
+
+struct Guest {
+  uint16_t vm_index = 0;
+  FrameDevice* device = nullptr;
+};
+
+struct WorkloadOptions {
+  uint64_t seed = 0;
+  uint32_t flow_count = 0;
+  uint32_t peer_count = 0;
+  /// Frames in flight. No queue on the way is shorter, so any loss is the switch's fault.
+  uint32_t window = 0;
+  /// Each frame's size is drawn from this list.
+  std::vector<uint16_t> frame_sizes;
+};
+
+/// The VMs of one thread. They send frames of Zipf-distributed flows and check every byte and the
+/// order of the frames that the mirror returns.
+class alignas(128) GuestGroup {
+ public:
+  GuestGroup(std::vector<Guest> guests, const WorkloadOptions& options);
+
+  void send_frames();
+  void receive_frames();
+  /// Gives up on the frames in flight, so that the next frame of each flow is expected.
+  void reset_window();
+
+  SharedCounter sent_count;
+  SharedCounter received_count;
+  /// Frames that were corrupted, misdelivered, repeated or out of order, or that followed a gap.
+  SharedCounter invalid_count;
+
+ private:
+  struct Flow {
+    uint32_t next_sent_sequence = 0;
+    uint32_t next_received_sequence = 0;
+    uint16_t guest_index = 0;
+    uint16_t peer_index = 0;
+  };
+  struct ScheduleEntry {
+    uint16_t flow_index;
+    uint16_t frame_size;
+  };
+
+  bool check_frame(size_t guest_index, wire::Bytes frame);
+
+  std::vector<Guest> guests_;
+  uint32_t window_;
+  uint32_t in_flight_count_ = 0;
+  std::vector<Flow> flows_;
+  std::vector<ScheduleEntry> schedule_;
+  size_t schedule_position_ = 0;
+  /// A frame's payload is a part of this, selected by its flow and sequence number.
+  std::vector<uint8_t> pattern_;
+};
+
+}  // namespace overlay::bench

@@ -1,0 +1,233 @@
+// Saturates one switch with a bounded number of frames in flight, and prints what it forwarded and
+// the CPU time that took as one JSON object.
+#include <absl/strings/escaping.h>
+#include <pthread.h>
+
+#include <deque>
+#include <iostream>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "bench/generator/guest_group.h"
+#include "bench/generator/mirror.h"
+#include "common/program.h"
+#include "common/system_error.h"
+
+namespace overlay::bench {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+using Seconds = std::chrono::duration<double>;
+
+struct Options {
+  std::vector<std::string> guests;
+  std::vector<std::string> uplinks;
+  std::vector<uint16_t> cpus;
+  std::vector<pid_t> host_pids;
+  std::string control_key = std::string(64, '0');
+  uint32_t guest_thread_count = 1;
+  double warm_up_seconds = 1;
+  double seconds = 2;
+  WorkloadOptions workload{
+      .seed = 1, .flow_count = 50000, .peer_count = 2, .window = 1024, .frame_sizes = {64}};
+  bool use_hugepages = false;
+};
+
+/// Totals by name.
+using Sample = std::map<std::string, double>;
+
+double read_cpu_seconds(pid_t pid) {
+  clockid_t clock = 0;
+  timespec time{};
+  if (clock_getcpuclockid(pid, &clock) != 0 || clock_gettime(clock, &time) != 0) {
+    throw std::runtime_error("process " + std::to_string(pid) + " of the host has exited");
+  }
+  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
+}
+
+template <typename Condition>
+bool wait_until(Condition condition, Clock::duration timeout) {
+  for (const auto deadline = Clock::now() + timeout; !condition();
+       std::this_thread::sleep_for(1ms)) {
+    if (Clock::now() > deadline) {
+      return false;
+    }
+  }
+  return true;
+}
+
+class Generator {
+ public:
+  explicit Generator(const Options& options) : options_(options), uplinks_(options.uplinks.size()) {
+    const uint32_t window = options.workload.window;
+    wire::ControlKey key{};
+    std::ranges::copy(absl::HexStringToBytes(options.control_key.substr(0, 2 * key.size())),
+                      key.begin());
+    for (size_t index = 0; index < uplinks_.size(); ++index) {
+      // Control packets come on top of the window.
+      uplinks_[index].device =
+          open_device(options.uplinks[index], {std::bit_ceil(2 * window), options.use_hugepages});
+      devices_.push_back(uplinks_[index].device.get());
+      mirrors_.emplace_back(uplinks_, index, key);
+    }
+    const size_t group_count = std::min<size_t>(options.guest_thread_count, options.guests.size());
+    WorkloadOptions workload = options.workload;
+    workload.flow_count /= group_count;
+    workload.window /= group_count;
+    for (size_t group = 0; group < group_count; ++group, ++workload.seed) {
+      std::vector<Guest> guests;
+      for (size_t index = group; index < options.guests.size(); index += group_count) {
+        guest_devices_.push_back(open_device(
+            options.guests[index], {std::bit_ceil(2 * workload.window), options.use_hugepages}));
+        devices_.push_back(guest_devices_.back().get());
+        guests.push_back({static_cast<uint16_t>(index), devices_.back()});
+      }
+      groups_.emplace_back(std::move(guests), workload);
+    }
+  }
+
+  Sample run_benchmark() {
+    const auto are_connected = [this] {
+      return std::ranges::count_if(devices_, &FrameDevice::try_connect) == std::ssize(devices_);
+    };
+    if (!wait_until(are_connected, 20s)) {
+      throw std::runtime_error("the switch did not accept every vhost-user connection within 20 s");
+    }
+    // A switch may drop its first frames while its ports come up.
+    for (int attempt = 0; attempt < 10; ++attempt) {
+      if (run_phase(Seconds(0.05), 300ms)["lost_frames"] == 0) {
+        break;
+      }
+    }
+    run_phase(Seconds(options_.warm_up_seconds), 2s);
+    return run_phase(Seconds(options_.seconds), 2s);
+  }
+
+ private:
+  /// Rates cover `duration`. Lost and invalid frames also cover the time until all have returned.
+  Sample run_phase(Seconds duration, Clock::duration drain_timeout) {
+    for (GuestGroup& group : groups_) {
+      group.reset_window();
+    }
+    is_sending_ = true;
+    const Sample start = take_sample();
+    std::vector<std::jthread> threads;
+    for (size_t index = 0; index < get_thread_count(); ++index) {
+      threads.emplace_back([this, index](const std::stop_token& stop) { run_thread(index, stop); });
+    }
+    std::this_thread::sleep_for(duration);
+    Sample result = take_sample(start);
+    is_sending_ = false;
+    const auto count_missing = [&] {
+      Sample sample = take_sample(start);
+      return sample["sent_frames"] - sample["received_frames"];
+    };
+    wait_until([&] { return idle_thread_count_ == threads.size() && count_missing() <= 0; },
+               drain_timeout);
+    threads.clear();
+    idle_thread_count_ = 0;
+    result["lost_frames"] = count_missing();
+    result["invalid_frames"] = take_sample(start)["invalid_frames"];
+    return result;
+  }
+
+  size_t get_thread_count() const {
+    return std::min(options_.cpus.size(), mirrors_.size() + groups_.size());
+  }
+
+  /// With too few CPUs, a thread serves several mirrors and guest groups.
+  void run_thread(size_t thread_index, const std::stop_token& stop) {
+    cpu_set_t cpus;
+    CPU_ZERO(&cpus);
+    CPU_SET(options_.cpus[thread_index], &cpus);
+    pthread_setaffinity_np(pthread_self(), sizeof(cpus), &cpus);
+    for (bool is_sending = true; !stop.stop_requested();) {
+      if (is_sending && !is_sending_.load(std::memory_order_relaxed)) {
+        is_sending = false;
+        ++idle_thread_count_;
+      }
+      for (size_t index = thread_index; index < mirrors_.size() + groups_.size();
+           index += get_thread_count()) {
+        if (index < mirrors_.size()) {
+          mirrors_[index].reflect_packets();
+          continue;
+        }
+        GuestGroup& group = groups_[index - mirrors_.size()];
+        if (is_sending) {
+          group.send_frames();
+        }
+        group.receive_frames();
+      }
+    }
+  }
+
+  /// Returns the totals less `baseline`.
+  Sample take_sample(const Sample& baseline = {}) const {
+    Sample sample = {{"seconds", Seconds(Clock::now().time_since_epoch()).count()}};
+    for (const pid_t pid : options_.host_pids) {
+      sample["host_cpu_seconds"] += read_cpu_seconds(pid);
+    }
+    for (const FrameDevice* device : devices_) {
+      sample["host_cpu_seconds"] += device->host_time_ns.get() * 1e-9;
+      sample["system_call_seconds"] += device->host_time_ns.get() * 1e-9;
+    }
+    for (const GuestGroup& group : groups_) {
+      sample["sent_frames"] += group.sent_count.get();
+      sample["received_frames"] += group.received_count.get();
+      sample["invalid_frames"] += group.invalid_count.get();
+    }
+    for (const Mirror& mirror : mirrors_) {
+      sample["vxlan_frames"] += mirror.frame_counts[wire::kVxlan].get();
+      sample["geneve_frames"] += mirror.frame_counts[wire::kGeneve].get();
+      sample["control_packets"] += mirror.control_count.get();
+      sample["invalid_frames"] += mirror.invalid_count.get();
+    }
+    for (const auto& [name, value] : baseline) {
+      sample[name] -= value;
+    }
+    return sample;
+  }
+
+  const Options& options_;
+  std::vector<UplinkQueue> uplinks_;
+  std::vector<std::unique_ptr<FrameDevice>> guest_devices_;
+  std::vector<FrameDevice*> devices_;
+  std::deque<Mirror> mirrors_;
+  std::deque<GuestGroup> groups_;
+  std::atomic<bool> is_sending_ = false;
+  std::atomic<size_t> idle_thread_count_ = 0;
+};
+
+void add_options(CLI::App& app, Options& options) {
+  app.add_option("--guests", options.guests, "Device of each local VM")->required();
+  app.add_option("--uplinks", options.uplinks, "Device of each uplink queue")
+      ->required()
+      ->expected(1, 8);
+  app.add_option("--cpus", options.cpus, "CPUs for the generator's threads")->required();
+  app.add_option("--host-pids", options.host_pids, "Processes whose CPU time is the host's");
+  app.add_option("--control-key", options.control_key, "overlayd's control key, in hexadecimal");
+  app.add_option("--guest-threads", options.guest_thread_count)->check(CLI::Range(1, 64));
+  app.add_option("--warm-up-seconds", options.warm_up_seconds)->check(CLI::Range(0.0, 600.0));
+  app.add_option("--seconds", options.seconds)->check(CLI::Range(0.01, 600.0));
+  app.add_option("--seed", options.workload.seed);
+  app.add_option("--flows", options.workload.flow_count)->check(CLI::Range(64, 65535));
+  app.add_option("--peers", options.workload.peer_count)->check(CLI::Range(1, 65535));
+  app.add_option("--window", options.workload.window, "Frames in flight")
+      ->check(CLI::Range(64, 16384));
+  app.add_option("--sizes", options.workload.frame_sizes)->check(CLI::Range(60, 1514));
+  app.add_flag("--hugepages", options.use_hugepages);
+}
+
+}  // namespace
+}  // namespace overlay::bench
+
+int main(int argc, char** argv) {
+  CLI::App app("Traffic generator of bench/compare", "bench-generator");
+  overlay::bench::Options options;
+  overlay::bench::add_options(app, options);
+  return overlay::common::run_program(app, argc, argv, [&] {
+    std::cout << nlohmann::json(overlay::bench::Generator(options).run_benchmark()) << "\n";
+    return 0;
+  });
+}

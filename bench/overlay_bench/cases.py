@@ -1,0 +1,82 @@
+"""The rows of the comparison."""
+
+import dataclasses
+from typing import Any, Literal
+
+# 7 small, 4 medium and 1 full-size frame: the simple IMIX.
+SIZE_MIX = (64,) * 7 + (594,) * 4 + (1514,)
+
+
+@dataclasses.dataclass(frozen=True)
+class Setup:
+    """One switch under one workload."""
+
+    switch: Literal["overlayd", "ovs", "kernel", "copy-limit"] = "overlayd"
+    uplink: Literal["vhost-user", "udp", "af-xdp"] = "vhost-user"
+    port: Literal["vhost-user", "tap"] = "vhost-user"
+    frame_sizes: tuple[int, ...] = (64,)
+    vm_count: int = 2
+    peer_count: int = 2
+    is_mixed: bool = True
+    worker_count: int = 1
+    guest_thread_count: int = 2
+    is_tcp_stream: bool = False
+    # Runs the build that --baseline names.
+    is_baseline: bool = False
+    # Open vSwitch's fastest settings for this workload; journal/benchmark.md has the search.
+    ovs_settings: tuple[str, ...] = ("emc-insert-inv-prob=0",)
+
+    def replace(self, **changes: Any) -> "Setup":
+        return dataclasses.replace(self, **changes)
+
+
+@dataclasses.dataclass(frozen=True)
+class Case:
+    name: str
+    peer_name: str
+    ours: Setup
+    peer: Setup
+
+
+def _compare_with_ovs(name: str, ours: Setup) -> Case:
+    peer_name = "OVS afxdp" if ours.uplink == "af-xdp" else "OVS-DPDK"
+    return Case(name, peer_name, ours, ours.replace(switch="ovs"))
+
+
+def _compare_with_kernel(name: str, ours: Setup) -> Case:
+    return Case(name, "kernel VXLAN", ours, ours.replace(switch="kernel", port="tap"))
+
+
+def _compare_with_copy_limit(name: str, ours: Setup) -> Case:
+    return Case(name, "copy limit", ours, ours.replace(switch="copy-limit", is_mixed=False))
+
+
+def list_cases() -> list[Case]:
+    small = Setup()
+    mix = small.replace(frame_sizes=SIZE_MIX)
+    large = small.replace(frame_sizes=(1400,))
+    wide = small.replace(vm_count=35, peer_count=400)
+    single = small.replace(peer_count=1, is_mixed=False)
+    # The kernel has no Geneve to compare with.
+    udp_single = single.replace(uplink="udp")
+    udp_wide = wide.replace(uplink="udp", is_mixed=False)
+    parallel = small.replace(vm_count=8, peer_count=8, guest_thread_count=8)
+    return [
+        _compare_with_ovs("vhost-64", small),
+        _compare_with_ovs("vhost-size-mix", mix),
+        _compare_with_ovs("vhost-1400", large),
+        _compare_with_ovs("vhost-400-peers", wide),
+        _compare_with_copy_limit("roofline-64", small),
+        _compare_with_copy_limit("roofline-size-mix", mix),
+        _compare_with_copy_limit("roofline-1400", large),
+        _compare_with_copy_limit("roofline-400-peers", wide),
+        _compare_with_kernel("udp-1-peer", udp_single),
+        _compare_with_kernel("udp-400-peers", udp_wide),
+        _compare_with_kernel("udp-1-peer-tap-ports", udp_single.replace(port="tap")),
+        _compare_with_kernel("udp-400-peers-tap-ports", udp_wide.replace(port="tap")),
+        _compare_with_ovs("af-xdp-1-peer", single.replace(uplink="af-xdp")),
+        _compare_with_ovs("af-xdp-400-peers", wide.replace(uplink="af-xdp")),
+        _compare_with_kernel("tcp-stream", udp_single.replace(port="tap", is_tcp_stream=True)),
+        Case("mixed-formats", "overlayd, all VXLAN", small, small.replace(is_mixed=False)),
+        Case("4-workers", "overlayd, 1 worker", parallel.replace(worker_count=4), parallel),
+    ]

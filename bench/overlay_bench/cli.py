@@ -1,0 +1,165 @@
+"""Runs the selected cases and writes the report."""
+
+import argparse
+import asyncio
+import contextlib
+import dataclasses
+import json
+import os
+import statistics
+import sys
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+from overlay_lab import sandbox
+from overlay_lab.errors import LabError
+
+from .cases import Case, Setup, list_cases
+from .frame_rate import measure_frame_rate
+from .tcp_stream import measure_tcp_stream
+from .trial import Measurement, Settings, Trial
+
+HUGEPAGE_COUNT_PATH = Path("/proc/sys/vm/nr_hugepages")
+# 2 MiB pages for Open vSwitch's memory pools and the generator's rings.
+HUGEPAGE_COUNT = 1024
+SETUP_TIMEOUT_S = 60
+
+
+def _parse_arguments(root_directory: Path) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        prog="bench/compare", description="Compares overlayd's loss-free frames per second per "
+        "core with other switches. It needs root. docs/performance.md describes the method.")
+    parser.add_argument("--report", type=Path, help="write the results to this JSON file")
+    parser.add_argument("--quick", action="store_true", help="run only the first case")
+    parser.add_argument("--case", action="append", metavar="NAME",
+                        choices=[case.name for case in list_cases()],
+                        help="run only this case; may be repeated. Names: %(choices)s")
+    parser.add_argument("--repeats", type=int, default=3, help="runs of each side (%(default)s)")
+    parser.add_argument("--seconds", type=float, default=2, help="length of a run (%(default)s)")
+    parser.add_argument("--window", type=int, default=1024,
+                        help="frames in flight for each worker (%(default)s)")
+    parser.add_argument("--cpus", type=int, nargs="+", default=sorted(os.sched_getaffinity(0)),
+                        metavar="CPU", help="the switch gets the last, the generator those before")
+    parser.add_argument("--bin-directory", type=Path, default=root_directory / "build" / "bin")
+    parser.add_argument("--baseline", type=Path, metavar="BIN_DIRECTORY",
+                        help="compare with this build of overlayd instead of each case's peer")
+    parser.add_argument("--only", choices=["ours", "peer"], help="run only one side")
+    parser.add_argument("--ovs-setting", action="append", metavar="SETTING",
+                        help="replace Open vSwitch's tuning: KEY=VALUE for other_config, or an "
+                        "ovs-appctl command; may be repeated")
+    parser.add_argument("--profile", type=Path, metavar="DIRECTORY",
+                        help="write a perf record of each run there")
+    arguments = parser.parse_args()
+    if arguments.repeats < 1 or len(arguments.cpus) < 2:
+        parser.error("--repeats must be at least 1, and --cpus must list at least 2 CPUs")
+    for path in (arguments.bin_directory / "bench-generator",
+                 (arguments.baseline or arguments.bin_directory) / "overlayd"):
+        if not path.exists():
+            parser.error(f"{path} does not exist; run make first")
+    if arguments.report and not arguments.report.resolve().parent.is_dir():
+        parser.error(f"the directory of {arguments.report} does not exist")
+    return arguments
+
+
+def _select_cases(arguments: argparse.Namespace) -> Iterator[Case]:
+    cases = [case for case in list_cases() if case.name in (arguments.case or [case.name])]
+    for case in cases[:1] if arguments.quick else cases:
+        if arguments.baseline:
+            yield Case(case.name, "baseline", case.ours, case.ours.replace(is_baseline=True))
+        elif arguments.ovs_setting:
+            yield dataclasses.replace(
+                case, peer=case.peer.replace(ovs_settings=tuple(arguments.ovs_setting)))
+        else:
+            yield case
+
+
+async def _run_trial(settings: Settings, setup: Setup, seed: int) -> Measurement:
+    if setup.worker_count >= len(settings.cpus):
+        raise LabError(f"{setup.worker_count} workers need more than {len(settings.cpus)} CPUs")
+    measure = measure_tcp_stream if setup.is_tcp_stream else measure_frame_rate
+    timeout_s = SETUP_TIMEOUT_S + 2 * settings.seconds
+    async with Trial(settings, setup, seed) as trial:
+        try:
+            return await asyncio.wait_for(measure(trial), timeout_s)
+        except TimeoutError as error:
+            raise LabError(f"the run did not end within {timeout_s:.0f} s") from error
+        except LabError as error:
+            raise LabError("\n".join([str(error), *trial.failures])) from error
+
+
+def _summarize_runs(side: str, runs: Sequence[Measurement]) -> dict[str, Any]:
+    return {f"{side}_fps_per_core": statistics.median(run.fps_per_core for run in runs),
+            f"{side}_fps": statistics.median(run.fps for run in runs),
+            f"{side}_runs": [{"fps_per_core": run.fps_per_core, "cores": run.core_count,
+                              **run.details} for run in runs]}
+
+
+async def _run_case(settings: Settings, case: Case, arguments: argparse.Namespace
+                    ) -> dict[str, Any]:
+    """Runs the two sides alternately. Each repeat has its own traffic, the same for both."""
+    setups = {side: setup for side, setup in (("ours", case.ours), ("peer", case.peer))
+              if arguments.only in (None, side)}
+    runs: dict[str, list[Measurement]] = {side: [] for side in setups}
+    row: dict[str, Any] = {"case": case.name, "peer": case.peer_name, "ours_fps_per_core": None,
+                           "peer_fps_per_core": None, "ratio": None}
+    for repeat in range(arguments.repeats):
+        for side, setup in setups.items():
+            label = f"{case.name}, {'overlayd' if side == 'ours' else case.peer_name}"
+            try:
+                run = await _run_trial(settings, setup, seed=100 * (repeat + 1))
+            except LabError as error:
+                print(f"{label}: FAILED: {error}", flush=True)
+                return {**row, "error": f"{label}: {error}"}
+            runs[side].append(run)
+            print(f"{label}: {run.fps_per_core / 1e6:.3f} M frames/s per core "
+                  f"({run.fps / 1e6:.3f} M on {run.core_count:.2f} cores)", flush=True)
+    for side in setups:
+        row.update(_summarize_runs(side, runs[side]))
+    if not arguments.only:
+        row["ratio"] = row["ours_fps_per_core"] / row["peer_fps_per_core"]
+        row["throughput_ratio"] = row["ours_fps"] / row["peer_fps"]
+        print(f"{case.name}: {row['ratio']:.2f}x {case.peer_name} per core, "
+              f"{row['throughput_ratio']:.2f}x in total\n", flush=True)
+    return row
+
+
+def _run_cases(arguments: argparse.Namespace) -> int:
+    settings = Settings(arguments.bin_directory.resolve(),
+                        arguments.baseline and arguments.baseline.resolve(), arguments.cpus,
+                        arguments.seconds, arguments.window, arguments.profile)
+    if arguments.profile:
+        arguments.profile.mkdir(parents=True, exist_ok=True)
+    rows = []
+    for case in _select_cases(arguments):
+        rows.append(asyncio.run(_run_case(settings, case, arguments)))
+        if arguments.report:
+            report = {"version": 1, "cpu_count": len(settings.cpus), "rows": rows}
+            arguments.report.write_text(json.dumps(report, indent=2) + "\n")
+    return int(any("error" in row for row in rows))
+
+
+@contextlib.contextmanager
+def _reserve_hugepages() -> Iterator[None]:
+    def add_hugepages(count: int) -> int:
+        initial_count = int(HUGEPAGE_COUNT_PATH.read_text())
+        HUGEPAGE_COUNT_PATH.write_text(str(max(0, initial_count + count)))
+        return int(HUGEPAGE_COUNT_PATH.read_text()) - initial_count
+
+    added_count = add_hugepages(HUGEPAGE_COUNT)
+    try:
+        if added_count < HUGEPAGE_COUNT:
+            raise LabError(f"the kernel reserved {added_count} of {HUGEPAGE_COUNT} hugepages")
+        yield
+    finally:
+        add_hugepages(-added_count)
+
+
+def main(root_directory: Path) -> int:
+    arguments = _parse_arguments(root_directory)
+    try:
+        with _reserve_hugepages():
+            return sandbox.run_in_sandbox(lambda: _run_cases(arguments))
+    except (LabError, PermissionError) as error:
+        print(f"bench/compare: error: {error}", file=sys.stderr)
+        return 1

@@ -1,0 +1,58 @@
+"""Measures one switch with bench-generator."""
+
+import json
+from pathlib import Path
+
+from overlay_lab.errors import LabError
+
+from .kernel_switch import start_kernel_vxlan
+from .overlay_switch import start_overlayd
+from .ovs_switch import start_ovs
+from .trial import Attachments, Measurement, Trial
+
+FORMAT_SHARE_TOLERANCE = 0.02
+
+
+async def _start_copy_limit(trial: Trial) -> Attachments:
+    paths = [trial.directory / f"port{index}" for index in range(1 + trial.setup.vm_count)]
+    await trial.start_tool("copy-limit", [
+        "taskset", "--cpu-list", str(trial.switch_cpus[0]),
+        trial.settings.bin_directory / "bench-copy-limit", *paths])
+    uplink, *guests = (f"vhost-user:{path}" for path in paths)
+    return Attachments(guests, [uplink])
+
+
+SWITCH_STARTERS = {"overlayd": start_overlayd, "ovs": start_ovs, "kernel": start_kernel_vxlan,
+                   "copy-limit": _start_copy_limit}
+
+
+def _list_generator_arguments(trial: Trial, attachments: Attachments) -> list[str | Path]:
+    setup, settings = trial.setup, trial.settings
+    options = {"--guests": attachments.guests, "--uplinks": attachments.uplinks,
+               "--cpus": trial.generator_cpus, "--sizes": setup.frame_sizes,
+               "--host-pids": [process.pid for process in trial.processes],
+               "--guest-threads": [setup.guest_thread_count], "--peers": [setup.peer_count],
+               "--window": [settings.window * setup.worker_count], "--seed": [trial.seed],
+               "--seconds": [settings.seconds], "--warm-up-seconds": [settings.seconds / 3]}
+    return [settings.bin_directory / "bench-generator", "--hugepages", *attachments.options,
+            *(str(word) for name, values in options.items() if values for word in (name, *values))]
+
+
+def check_sample(sample: dict[str, float], is_mixed: bool) -> None:
+    """Raises LabError unless every frame returned intact and in the intended formats."""
+    if sample["lost_frames"] or sample["invalid_frames"] or not sample["received_frames"]:
+        raise LabError(f"{sample['received_frames']:.0f} frames returned, "
+                       f"{sample['lost_frames']:.0f} were lost and "
+                       f"{sample['invalid_frames']:.0f} were invalid")
+    share = sample["geneve_frames"] / (sample["geneve_frames"] + sample["vxlan_frames"])
+    expected_share = 0.5 if is_mixed else 0
+    if abs(share - expected_share) > FORMAT_SHARE_TOLERANCE:
+        raise LabError(f"{share:.1%} of the frames were Geneve, expected {expected_share:.0%}")
+
+
+async def measure_frame_rate(trial: Trial) -> Measurement:
+    attachments = await SWITCH_STARTERS[trial.setup.switch](trial)
+    sample = json.loads(await trial.run_profiled(*_list_generator_arguments(trial, attachments)))
+    check_sample(sample, trial.setup.is_mixed)
+    return Measurement(2 * sample["received_frames"] / sample["seconds"],
+                       sample["host_cpu_seconds"] / sample["seconds"], sample)

@@ -1,0 +1,41 @@
+"""Linux bridges and VXLAN devices with static forwarding entries."""
+
+from collections.abc import Mapping
+from pathlib import Path
+
+from overlay_lab import sandbox
+from overlay_lab.processes import run_ip_commands
+
+from . import addressing
+from .trial import UPLINK_INTERFACE, Attachments, Trial, list_tap_commands
+
+
+async def add_kernel_network(namespace: str, vm_index: int, local_address: str, local_mac: str,
+                             hosts_by_mac: Mapping[str, str]) -> str:
+    """Creates one VM's network, and returns the name of its TAP device."""
+    tap, bridge, tunnel = (f"{prefix}{vm_index}" for prefix in ("vm", "bridge", "vxlan"))
+    with sandbox.enter_namespace(namespace):
+        for switch in Path("/proc/sys/net/bridge").glob("bridge-nf-call-*"):
+            switch.write_text("0")
+    await run_ip_commands(namespace, [
+        f"link add {bridge} up type bridge mcast_snooping 0", *list_tap_commands(tap),
+        f"link add {tunnel} type vxlan id {addressing.FIRST_VNI + vm_index} dstport 4789 "
+        f"local {local_address} nolearning noudpcsum",
+        *(f"link set {name} master {bridge} up" for name in (tap, tunnel))])
+    await run_ip_commands(namespace, [
+        *(f"link set dev {name} learning off" for name in (tap, tunnel)),
+        f"fdb add {local_mac} dev {tap} master static",
+        *(f"fdb add {mac} dev {tunnel} {entry} static" for mac, address in hosts_by_mac.items()
+          for entry in ("master", f"self dst {address}"))], "bridge")
+    return tap
+
+
+async def start_kernel_vxlan(trial: Trial) -> Attachments:
+    uplink = await trial.create_tap_uplink()
+    await trial.add_underlay_routes(UPLINK_INTERFACE)
+    hosts_by_mac = {addressing.get_remote_mac(peer): addressing.get_peer_address(peer)
+                    for peer in range(trial.setup.peer_count)}
+    taps = [await add_kernel_network(trial.namespace, vm, addressing.HOST_ADDRESS,
+                                     addressing.get_local_mac(vm), hosts_by_mac)
+            for vm in range(trial.setup.vm_count)]
+    return Attachments([f"tap:{tap}" for tap in taps], [uplink])

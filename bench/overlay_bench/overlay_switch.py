@@ -1,0 +1,120 @@
+"""overlayd, with a real controller and etcd."""
+
+import dataclasses
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+from overlay_lab.processes import run_ip_commands
+from overlay_lab.toml_writer import format_table
+
+from . import addressing
+from .trial import TAP_QUEUE_LENGTH, UPLINK_INTERFACE, Attachments, Trial
+
+CONTROLLER_PORT = 7400
+
+
+@dataclasses.dataclass(frozen=True)
+class OverlayFleet:
+    """The control plane runs in the trial's first namespace."""
+
+    trial: Trial
+
+    def get_program(self, name: str) -> Path:
+        settings = self.trial.settings
+        is_baseline = self.trial.setup.is_baseline and settings.baseline_directory
+        return (is_baseline or settings.bin_directory) / name
+
+    @property
+    def credentials(self) -> Path:
+        return self.trial.directory / "credentials"
+
+    async def start_control_plane(self, inventory: str, host_names: Sequence[str]) -> None:
+        trial = self.trial
+        await trial.run_program(self.get_program("overlayctl"), "credentials", self.credentials,
+                                "--host", ",".join(host_names))
+        await trial.start_service("etcd", [
+            "etcd", "--data-dir", trial.directory / "etcd", "--heartbeat-interval", "20",
+            "--election-timeout", "100"])
+        await trial.start_service("controller", [
+            self.get_program("overlay-controller"), "--listen", f"0.0.0.0:{CONTROLLER_PORT}",
+            "--credentials", self.credentials / "controller"])
+        inventory_path = trial.directory / "inventory.toml"
+        inventory_path.write_text(inventory)
+        await self.run_overlayctl("apply", inventory_path, "--accept-mtu-reduction")
+
+    async def run_overlayctl(self, *arguments: str | Path) -> None:
+        await self.trial.run_program(self.get_program("overlayctl"), "--credentials",
+                                     self.credentials / "operator", *arguments)
+
+    async def start_host(self, name: str, namespace: str, settings: Mapping[str, Any],
+                         uplink: Mapping[str, Any], controller_address: str) -> None:
+        directory = self.trial.directory
+        credentials = self.credentials / "hosts" / name
+        config_path = directory / f"{name}.toml"
+        config_path.write_text(
+            format_table({"name": name, "control_key_file": credentials / "control.key",
+                          "state_directory": directory / f"{name}-state",
+                          "runtime_directory": directory / name, **settings})
+            + format_table({"endpoints": [f"{controller_address}:{CONTROLLER_PORT}"],
+                            "ca_file": credentials / "ca.pem",
+                            "certificate_file": credentials / "certificate.pem",
+                            "key_file": credentials / "key.pem"}, "[controller]")
+            + format_table(uplink, "[uplink]"))
+        await self.trial.start_service(
+            name, [self.get_program("overlayd"), "--config", config_path], namespace)
+
+
+def _format_inventory(trial: Trial) -> str:
+    setup = trial.setup
+    tables = [format_table({"name": "host", "address": addressing.HOST_ADDRESS}, "[[host]]")]
+    tables += [format_table({"name": f"peer{peer}", "address": addressing.get_peer_address(peer)},
+                            "[[host]]") for peer in range(setup.peer_count)]
+    for vm in range(setup.vm_count):
+        shared = {"network": f"n{vm}", "tags": addressing.TAGS}
+        tables.append(format_table({"name": f"n{vm}", "vni": addressing.FIRST_VNI + vm},
+                                   "[[network]]"))
+        tables.append(format_table(
+            {"name": f"vm{vm}", "host": "host", "mac": addressing.get_local_mac(vm), **shared,
+             "port": setup.port, "interface": f"vm{vm}" if setup.port == "tap" else None},
+            "[[vm]]"))
+        tables += [format_table({"name": f"vm{vm}-{peer}", "host": f"peer{peer}", **shared,
+                                 "mac": addressing.get_remote_mac(peer)}, "[[vm]]")
+                   for peer in range(setup.peer_count)]
+    return "".join(tables)
+
+
+async def _create_uplink(trial: Trial) -> tuple[dict[str, Any], list[str]]:
+    """Returns overlayd's [uplink] table and the generator's attachments."""
+    kind = trial.setup.uplink
+    # Open vSwitch sends no UDP checksum either.
+    ethernet = {"type": kind, "next_hop_mac": addressing.GATEWAY_MAC, "geneve_checksum": False}
+    if kind == "vhost-user":
+        paths = [trial.directory / f"uplink{index}" for index in range(trial.setup.worker_count)]
+        return {**ethernet, "socket_paths": paths}, [f"vhost-user:{path}" for path in paths]
+    attachment = await trial.create_tap_uplink()
+    await trial.add_underlay_routes(UPLINK_INTERFACE)
+    table = {"type": kind} if kind == "udp" else {**ethernet, "interface": UPLINK_INTERFACE}
+    return table, [attachment]
+
+
+async def start_overlayd(trial: Trial) -> Attachments:
+    setup = trial.setup
+    fleet = OverlayFleet(trial)
+    uplink, uplink_attachments = await _create_uplink(trial)
+    await fleet.start_control_plane(_format_inventory(trial), ["host"])
+    await fleet.start_host("host", trial.namespace,
+                           {"address": addressing.HOST_ADDRESS, "workers": setup.worker_count,
+                            "worker_cpus": trial.switch_cpus}, uplink, "127.0.0.1")
+    if setup.is_mixed:
+        await fleet.run_overlayctl("stage", "switched", "--hosts", "host", "--wait",
+                                   "--accept-mtu-reduction")
+    names = [f"vm{index}" for index in range(setup.vm_count)]
+    if setup.port == "tap":
+        await run_ip_commands(trial.namespace,
+                              [f"link set {name} txqueuelen {TAP_QUEUE_LENGTH}" for name in names])
+        guests = [f"packet:{name}" for name in names]
+    else:
+        guests = [f"vhost-user:{trial.directory}/host/ports/{name}.sock" for name in names]
+    key = (fleet.credentials / "hosts" / "host" / "control.key").read_text().split()[-1]
+    return Attachments(guests, uplink_attachments, ["--control-key", key])
