@@ -166,11 +166,13 @@ class StageSampler:
     async def sample_status(self, timeout_s: float) -> JsonObject:
         status = self.status = await self._control_plane.get_status(timeout_s)
         time_ns = self._environment.get_time_ns()
-        for host in status["hosts"]:
+        managed_hosts = [host for host in status["hosts"] if host["is_managed"]]
+        for index, host in enumerate(managed_hosts):
             sample = {"host": host["name"], "assigned": host["assigned_stage"],
                       "confirmed": host["confirmed_stage"], "epoch": host["epoch"],
                       "confirmed_epoch": host["confirmed_epoch"]}
-            if host["is_managed"] and sample != self._samples.get(host["name"]):
+            # The first host is always recorded, which gives the checker the time of every poll.
+            if index == 0 or sample != self._samples.get(host["name"]):
                 self._samples[host["name"]] = sample
                 self._environment.add_record("stage_sample", time_ns, **sample)
         return status

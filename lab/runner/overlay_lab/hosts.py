@@ -1,6 +1,7 @@
 """A host's overlayd: configuration, start, stop and handover, with their liveness records."""
 
 import asyncio
+import contextlib
 import json
 import shutil
 import signal
@@ -40,6 +41,7 @@ class HostNode(Node):
         self.is_stock = host.build == "stock"
         self.build = "overlayd" if self.is_stock else host.build
         self._clock_offset_s = 0.0
+        self._disk_recovery: asyncio.Task[None] | None = None
         self._process_environment: dict[str, str] = {}
         self.files.runtime_directory.mkdir(parents=True)
         state_directory = disk.directory if disk else shared_directory / host.name
@@ -59,7 +61,8 @@ class HostNode(Node):
                 "underlay_mtu": self.environment.underlay.mtu,
                 "state_directory": state_directory,
                 "runtime_directory": self.files.runtime_directory,
-                "workers": fleet.table.workers, "busy_poll_us": fleet.table.busy_poll_us}),
+                "workers": fleet.table.workers, "busy_poll_us": fleet.table.busy_poll_us,
+                "coalesce_us": fleet.table.coalesce_us}),
             format_table({
                 "endpoints": endpoints[rotation:] + endpoints[:rotation],
                 "server_name": "overlay-controller", "ca_file": credentials / "ca.pem",
@@ -145,8 +148,23 @@ class HostNode(Node):
             [self.environment.get_program("overlayd"), "--config", self.files.config, command,
              "--json"], self.name)))
 
+    def mark_disk_damaged(self) -> None:
+        """The disk need not hold a confirmed stage until the host confirms one again."""
+        async def wait_for_confirmation() -> None:
+            while True:
+                await asyncio.sleep(0.2)
+                with contextlib.suppress(LabError):
+                    if (await self.query_daemon("status"))["confirmed_assignment"]:
+                        return
+
+        if self._disk_recovery is not None:
+            self._disk_recovery.cancel()
+        self._disk_recovery = asyncio.create_task(wait_for_confirmation())
+
     async def record_saved_stage(self) -> None:
         """Reads the disk of the stopped host. A disk without an assignment means legacy."""
+        if self._disk_recovery is not None and not self._disk_recovery.done():
+            return
         assignment = (await self.query_daemon("saved-state"))["assignment"]
         assignment = assignment or {"stage": "legacy", "epoch": 0}
         self.environment.add_record("saved_stage", self.environment.get_time_ns(), host=self.name,

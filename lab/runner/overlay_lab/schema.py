@@ -52,6 +52,7 @@ class FleetTable:
     uplink: Uplink = "udp"
     workers: Annotated[int, Range(1, 8)] = 1
     busy_poll_us: Annotated[int, Range(0, 1_000_000)] | None = None
+    coalesce_us: Annotated[int, Range(0, 10_000)] | None = None
     controllers: Annotated[int, Range(1, 9)] = 2
     etcd_members: Annotated[int, Range(1, 7)] = 1
 

@@ -74,6 +74,8 @@ class Outage(Fault):
             seed = f"{context.environment.options.seed}/{context.key}/{node.name}"
             node.get_disk().corrupt_files(random.Random(seed))
         if isinstance(node, HostNode):
+            if self.disk != "intact":
+                node.mark_disk_damaged()
             if self.refused_build:
                 await node.require_refusal(self.refused_build, is_handover=False)
             node.build = self.build or node.build
