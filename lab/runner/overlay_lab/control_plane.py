@@ -169,10 +169,19 @@ class StageSampler:
         managed_hosts = [host for host in status["hosts"] if host["is_managed"]]
         for index, host in enumerate(managed_hosts):
             sample = {"host": host["name"], "assigned": host["assigned_stage"],
-                      "confirmed": host["confirmed_stage"], "epoch": host["epoch"],
-                      "confirmed_epoch": host["confirmed_epoch"]}
+                      "epoch": host["epoch"], **self._get_confirmation(host)}
             # The first host is always recorded, which gives the checker the time of every poll.
             if index == 0 or sample != self._samples.get(host["name"]):
                 self._samples[host["name"]] = sample
                 self._environment.add_record("stage_sample", time_ns, **sample)
         return status
+
+    def _get_confirmation(self, host: JsonObject) -> JsonObject:
+        """The status names the confirmed stage only while it is the assigned one."""
+        if host["is_confirmed"]:
+            return {"confirmed": host["confirmed_stage"], "confirmed_epoch": host["epoch"]}
+        previous = self._samples.get(host["name"], {})
+        if previous.get("confirmed_epoch") == host["confirmed_epoch"]:
+            return {key: previous[key] for key in ("confirmed", "confirmed_epoch")}
+        is_descending = host["assigned_stage"] == host["lowest_stage"]
+        return {"confirmed": host["highest_stage" if is_descending else "lowest_stage"]}

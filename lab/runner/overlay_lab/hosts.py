@@ -195,7 +195,7 @@ class HostNode(Node):
         """Has strace kill the new process in `phase`. The old one must keep serving."""
         call, number = HANDOVER_SYSTEM_CALLS[phase]
         process = self._spawn(build, "--handover", wrapper=[
-            "strace", "--follow-forks", "--seccomp-bpf", "--output=/dev/null", f"--trace={call}",
+            "strace", "--daemonize", "--output=/dev/null", f"--trace={call}",
             f"--inject={call}:signal=KILL:when={number}"])
         process.is_exit_expected = True
         await asyncio.wait([process.exit_code], timeout=READY_TIMEOUT_S)

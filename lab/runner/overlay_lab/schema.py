@@ -175,6 +175,7 @@ class BackgroundTable:
     peers_per_vm: Count | None = None
     skew: Annotated[float, Range(0, 4)] | None = None
     kinds: KindWeights | None = None
+    poll_interval_us: Annotated[int, Range(0, 100_000)] | None = None
 
 
 @dataclass

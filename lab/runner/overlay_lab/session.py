@@ -117,7 +117,7 @@ class Session:
         await lab.traffic.start(table.background, table.streams, max(table.duration_s, 30))
         await lab.start(own_disk_hosts, scenario.validation.fake_clock_hosts)
         if self._machines.is_leader:
-            await lab.control_plane.check_overlayctl("wait")
+            await lab.control_plane.check_overlayctl("wait", "--connected")
         await run_sequence(table.setup, self._context)
         await self._context.synchronize()
         if table.idle_measurement_s:

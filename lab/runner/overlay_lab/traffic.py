@@ -17,7 +17,7 @@ from .processes import Process
 from .schema import BackgroundTable, Stream, Vm
 
 VMS_PER_GENERATOR = 3000
-FPS_PER_GENERATOR = 250_000
+FPS_PER_GENERATOR = 400_000
 CONNECT_TIMEOUT_S = 60
 STATUS_KEYS = ("attached", "connected", "event_streams_connected", "frames_sent", "frames_skipped",
                "frames_received", "too_big_signals", "violations")
@@ -46,7 +46,10 @@ class Traffic:
         count = max(math.ceil(len(self._inventory.list_vms(hosts)) / VMS_PER_GENERATOR),
                     environment.options.generator_count or math.ceil(fps / FPS_PER_GENERATOR), 1)
         count = min(count, len(hosts))
-        self._sockets = await gather_all(map(self._start_generator, range(count)))
+        options = ["--hugepages"] if environment.options.hugepages else []
+        if background and background.poll_interval_us is not None:
+            options.append(f"--poll-interval-us={background.poll_interval_us}")
+        self._sockets = await gather_all(self._start_generator(i, options) for i in range(count))
         self._sockets_by_host = {name: self._sockets[i % count] for i, name in enumerate(hosts)}
 
     def _build_plan(self, background: BackgroundTable | None, streams: list[Stream],
@@ -66,10 +69,10 @@ class Traffic:
             "streams": [to_json_object(stream) for stream in streams],
         }
         if background:
-            plan["background"] = to_json_object(background)
+            plan["background"] = to_json_object(background, "poll_interval_us")
         return plan
 
-    async def _start_generator(self, index: int) -> JsonSocket:
+    async def _start_generator(self, index: int, options: list[str]) -> JsonSocket:
         environment = self._environment
         name = f"traffic{index}"
         socket_path = sandbox.WORK_DIRECTORY / f"{name}.sock"
@@ -77,8 +80,7 @@ class Traffic:
         process = environment.supervisor.start_lab_tool(name, [
             environment.get_program("overlay-traffic"), "--plan", self.plan_path,
             "--control", socket_path, "--result", result_path,
-            f"--clock-offset-ns={environment.clock_offset_ns}",
-            *(["--hugepages"] if environment.options.hugepages else [])], None)
+            f"--clock-offset-ns={environment.clock_offset_ns}", *options], None)
         self.processes.append(process)
         self.result_paths.append(result_path)
         await process.wait_until_ready()
