@@ -129,7 +129,7 @@ void DeliveryChecker::on_counter_raised(int host, datapath::Counter counter, uin
     world_.scheduler.trace("h{} counts {} {}", host, increase, name);
   }
   if (counter == kDropHoldTimeout || counter == kDropPortOverflow) {
-    timeout_times_[host].push_back(world_.scheduler.now());
+    last_timeouts_[host] = world_.scheduler.now();
   } else if (counter == kDropFormatMismatch) {
     world_.scheduler.fail("P1 format mismatch", "host {} dropped a frame in a closed format", host);
   } else if (counter == kDropUnsupportedOption || counter == kDropSpoofedSource ||
@@ -165,11 +165,12 @@ void DeliveryChecker::on_guest_received(int vm, wire::Bytes bytes) {
   }
   const std::pair position(id, part->offset);
   const auto [last, is_first] = last_received_.try_emplace({frame.flow, vm}, position);
-  if (!is_first && position <= last->second) {
+  if (!is_first && position <= last->second && !has_met_stale_tables(frame, vm) &&
+      !has_met_stale_tables(frames_[last->second.first], vm)) {
     scheduler.fail("P3 reordered", "frame {} of flow {} reached vm{} after frame {}", id,
                    frame.flow, vm, last->second.first);
   }
-  last->second = position;
+  last->second = std::max(last->second, position);
   check_delay(frame, id, vm);
   copy->received_size += part->size;
   copy->is_delivered = part->is_last && copy->received_size == part->offset + part->size;
@@ -213,16 +214,35 @@ bool DeliveryChecker::is_broadcast_across_move(const FrameRecord& frame, int vm,
          world_.history.guest_host[vm].has_value(frame.taken_at.value(), end, kNoHost);
 }
 
+bool DeliveryChecker::has_met_stale_tables(const FrameRecord& frame, int vm) const {
+  const History& history = world_.history;
+  if (!history.has_moved[vm] && !history.has_moved[world_.fleet.flows[frame.flow].source_vm]) {
+    return false;
+  }
+  for (int host = 0; host < world_.fleet.get_host_count(); ++host) {
+    const std::optional<Instant> read_at = frame.read_at[host];
+    if (read_at &&
+        history.has_stale_tables[host].has_value(*read_at, *read_at + kHoldTimeout, true)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 bool DeliveryChecker::has_timed_out(const FrameRecord& frame, int vm, int host) const {
   const History& history = world_.history;
   const Instant start = frame.read_at[host].value();
-  const Instant end = start + kMinHoldTimeout;
-  if (timeout_times_[host].empty() || timeout_times_[host].back() < end) {
+  // A source VM that has left is not kept waiting for frames that its old host still holds.
+  const bool has_source_left =
+      history.guest_host[world_.fleet.flows[frame.flow].source_vm].has_value(
+          start, start + kHoldTimeout, kNoHost);
+  const Instant end = start + (has_source_left ? protocol::kMaxPacketLifetime : kMinHoldTimeout);
+  if (last_timeouts_[host].value_or(kLongAgo) < end) {
     return false;
   }
   const auto is_unusable = [&](int source, int destination) {
     const PairHistory& pair = history.pairs[source][destination];
-    return !pair.is_connected.has_value(start, end, true, kRecoveryTime) ||
+    return !pair.is_connected.has_value(start, end, true, std::min(kRecoveryTime, end - start)) ||
            pair.is_degraded.has_value(start, end, true);
   };
   // Frames of a VM that has moved also wait for a flush through its previous host.
@@ -232,7 +252,9 @@ bool DeliveryChecker::has_timed_out(const FrameRecord& frame, int vm, int host) 
     for (int destination = 0; destination < world_.fleet.get_host_count(); ++destination) {
       const bool is_needed =
           involves_move || (source == host && destination == world_.fleet.vms[vm].initial_host);
-      if (is_needed && is_unusable(source, destination)) {
+      if (is_needed &&
+          (is_unusable(source, destination) ||
+           (involves_move && history.has_stale_tables[source].has_value(start, end, true)))) {
         return true;
       }
     }
@@ -246,8 +268,6 @@ const char* DeliveryChecker::find_excuse(const FrameRecord& frame,
     return copy.excuse;
   }
   const History& history = world_.history;
-  const bool involves_move =
-      history.has_moved[copy.vm] || history.has_moved[world_.fleet.flows[frame.flow].source_vm];
   for (int host = 0; host < world_.fleet.get_host_count(); ++host) {
     if (const std::optional<Instant> read_at = frame.read_at[host]) {
       if (frame.is_held[host] && has_timed_out(frame, copy.vm, host)) {
@@ -260,13 +280,9 @@ const char* DeliveryChecker::find_excuse(const FrameRecord& frame,
                                    *read_at + (was_stalled ? kHoldTimeout : 10ms))) {
         return kBroadcastAcrossMove;
       }
-      if (involves_move &&
-          history.has_stale_tables[host].has_value(*read_at, *read_at + kHoldTimeout, true)) {
-        return "excused: stale tables";
-      }
     }
   }
-  return nullptr;
+  return has_met_stale_tables(frame, copy.vm) ? "excused: stale tables" : nullptr;
 }
 
 void DeliveryChecker::check_all_frames() const {

@@ -42,6 +42,8 @@ class DeliveryChecker {
   bool is_broadcast_across_move(const FrameRecord& frame, int vm, Instant end) const;
   /// Fails if the frame took longer than kMaxDelay although nothing was wrong meanwhile.
   void check_delay(const FrameRecord& frame, FrameId id, int vm) const;
+  /// True if one of the frame's VMs has moved and a host that handled the frame did not know.
+  bool has_met_stale_tables(const FrameRecord& frame, int vm) const;
   bool has_timed_out(const FrameRecord& frame, int vm, int host) const;
 
   World& world_;
@@ -50,8 +52,8 @@ class DeliveryChecker {
   std::map<std::pair<int, int>, std::pair<FrameId, size_t>> last_received_;
   /// The bit mask of lanes that each flow was seen on.
   std::map<int, uint32_t> flow_lanes_;
-  /// When each host reported that it dropped a frame that had waited too long.
-  std::array<std::vector<Instant>, kMaxHostCount> timeout_times_;
+  /// When each host last reported that it dropped a frame that had waited too long.
+  std::array<std::optional<Instant>, kMaxHostCount> last_timeouts_;
 };
 
 }  // namespace overlay::simulation

@@ -8,8 +8,20 @@ using protocol::Rollout;
 constexpr wire::FormatSet kVxlanOnly = wire::to_set(wire::kVxlan);
 constexpr wire::FormatSet kGeneveOnly = wire::to_set(wire::kGeneve);
 
+/// Most faults hit the ends of the first flow, so that they overlap.
+const FlowSpec& draw_flow(World& world) {
+  Random& random = world.scheduler.random;
+  return random.draw_chance(0.6) ? world.fleet.flows.front()
+                                 : random.draw_element(world.fleet.flows);
+}
+
 int draw_host(World& world) {
-  return world.scheduler.random.draw_integer(0, world.fleet.get_host_count() - 1);
+  Random& random = world.scheduler.random;
+  const FlowSpec& flow = draw_flow(world);
+  const int vm = random.draw_choice(
+      {flow.source_vm, flow.source_vm, flow.destination_vm, flow.destination_vm, kBroadcast});
+  const int host = vm == kBroadcast ? kNoHost : world.guests[vm]->get_host();
+  return host != kNoHost ? host : random.draw_integer(0, world.fleet.get_host_count() - 1);
 }
 
 int draw_vm(World& world) {
@@ -19,7 +31,7 @@ int draw_vm(World& world) {
 /// Two different hosts, usually the ends of a flow.
 std::pair<int, int> draw_pair(World& world) {
   Random& random = world.scheduler.random;
-  const FlowSpec& flow = random.draw_element(world.fleet.flows);
+  const FlowSpec& flow = draw_flow(world);
   int source = world.guests[flow.source_vm]->get_host();
   int destination =
       flow.destination_vm == kBroadcast ? kNoHost : world.guests[flow.destination_vm]->get_host();
@@ -125,7 +137,7 @@ void pause_host(World& world) {
   const int index = draw_host(world);
   world.start_bursts(index);
   const Duration duration = draw_fault_duration(world);
-  world.scheduler.run_after(world.scheduler.random.draw_duration(10us, 20ms),
+  world.scheduler.run_after(world.scheduler.random.draw_duration(100ns, 20ms),
                             [&world, index, duration] {
                               Host& host = *world.hosts[index];
                               if (host.has_process() && !host.is_suspended()) {
@@ -175,15 +187,20 @@ void filter_port(World& world) {
 void raise_delay(World& world) {
   Random& random = world.scheduler.random;
   const std::pair<int, int> pair = draw_pair(world);
-  const int route = random.draw_integer(0, kRouteCount - 1);
+  const int route_mask = random.draw_integer(1, (1 << kRouteCount) - 1);
   // With the base delay and the jitter, the longest stays within the packet lifetime.
   const Duration delay = random.draw_chance(0.1) ? 1950ms : random.draw_duration(20ms, 800ms);
-  change_temporarily(world, draw_fault_duration(world), [&world, pair, route, delay](int step) {
-    world.scheduler.trace("delay h{}>h{} route {} by {:.3f}: {:+}", pair.first, pair.second, route,
-                          to_seconds(delay), step);
-    world.underlay.get_link(pair.first, pair.second).routes[route].extra_delay =
-        step > 0 ? delay : Duration{};
-  });
+  change_temporarily(
+      world, draw_fault_duration(world), [&world, pair, route_mask, delay](int step) {
+        world.scheduler.trace("delay h{}>h{} routes {:03b} by {:.3f}: {:+}", pair.first,
+                              pair.second, route_mask, to_seconds(delay), step);
+        for (int route = 0; route < kRouteCount; ++route) {
+          if ((route_mask >> route & 1) != 0) {
+            world.underlay.get_link(pair.first, pair.second).routes[route].extra_delay =
+                step > 0 ? delay : Duration{};
+          }
+        }
+      });
 }
 
 void lose_control_packets(World& world) {
@@ -248,7 +265,7 @@ void stall_guest(World& world) {
 }
 
 void move_vm(World& world) {
-  const FlowSpec& flow = world.scheduler.random.draw_element(world.fleet.flows);
+  const FlowSpec& flow = draw_flow(world);
   const bool moves_source =
       flow.destination_vm == kBroadcast || world.scheduler.random.draw_chance(0.5);
   const int vm = moves_source ? flow.source_vm : flow.destination_vm;

@@ -8,19 +8,23 @@ namespace {
 using protocol::Rollout;
 
 constexpr Duration kReconnectInterval = 100ms;
+constexpr Duration kTriggerTimeout = 1s;
 constexpr Duration kRolloutTimeout = kMaxFaultDuration + 60s;
 
 /// Each seed uses a few kinds of fault, because rare interactions show only when the other kinds
-/// leave them alone. Stage changes are always among them.
+/// leave them alone. Stage changes are usually among them.
 std::vector<Fault> select_faults(Random& random, const std::vector<std::string>& allowed_names) {
   const double share = allowed_names.empty() ? random.draw_choice({0.1, 0.2, 0.5}) : 0.8;
   std::vector<Fault> faults;
   for (const Fault& fault : get_faults()) {
     const bool is_allowed =
         allowed_names.empty() || std::ranges::count(allowed_names, fault.name) != 0;
-    if (fault.name == "stage" || (random.draw_chance(share) && is_allowed)) {
+    if (random.draw_chance(fault.name == "stage" ? 0.7 : share) && is_allowed) {
       faults.push_back(fault);
     }
+  }
+  if (faults.empty()) {
+    faults.push_back(get_faults().front());
   }
   return faults;
 }
@@ -51,11 +55,24 @@ void inject_faults(World& world, std::vector<Fault>& faults) {
   Random& random = world.scheduler.random;
   const Duration max_gap = random.draw_choice<Duration>({1s, 3s, 8s});
   for (int count = random.draw_integer(5, 40); count > 0; --count) {
-    const Fault& fault = random.draw_element(faults);
-    world.scheduler.trace("fault: {}", fault.name);
-    fault.inject(world);
-    world.scheduler.advance(random.draw_duration(max_gap / 200, max_gap));
+    const auto inject_fault = [&world, fault = random.draw_element(faults)] {
+      world.scheduler.trace("fault: {}", fault.name);
+      fault.inject(world);
+    };
+    if (random.draw_chance(0.3)) {
+      // The middle of an exchange is too short to hit by chance.
+      using enum wire::MessageType;
+      world.underlay.run_after_message(
+          random.draw_choice({kLeaseRequest, kLeaseReply, kMarker, kMarkerReply, kFenceRequest,
+                              kMoveFlushRequest}),
+          kTriggerTimeout, inject_fault);
+    } else {
+      inject_fault();
+    }
+    world.scheduler.advance(
+        random.draw_duration(random.draw_chance(0.3) ? 100us : max_gap / 30, max_gap));
   }
+  world.scheduler.advance(kTriggerTimeout);
 }
 
 /// Takes one step toward a finalized fleet of Geneve-only builds. Returns true once it is there.

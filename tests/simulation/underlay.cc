@@ -109,6 +109,9 @@ void Underlay::send_packet(Packet packet) {
     world_.delivery_checker.on_packet_sent(packet, header);
   } else if (header.is_control) {
     ++control_packet_count_;
+    while (auto trigger = triggers_.extract(wire::peek_message_type(header.frame).value())) {
+      scheduler.run_after({}, std::move(trigger.mapped()));
+    }
     if (recorded_packets_.size() < kMaxRecordedPacketCount) {
       recorded_packets_.push_back(packet);
     } else if (scheduler.random.draw_chance(0.1)) {
@@ -176,6 +179,17 @@ void Underlay::send_icmp_error(ErrorKind kind, Packet packet, Duration delay) {
   world_.scheduler.run_after(delay, [this, kind, packet = std::move(packet)] {
     world_.hosts[packet.source]->receive_icmp_error(kind, packet);
   });
+}
+
+void Underlay::run_after_message(wire::MessageType type, Duration timeout,
+                                 std::function<void()> action) {
+  const auto run_once = [pending = std::make_shared<std::function<void()>>(std::move(action))] {
+    if (*pending) {
+      std::exchange(*pending, nullptr)();
+    }
+  };
+  triggers_.emplace(type, run_once);
+  world_.scheduler.run_after(timeout, run_once);
 }
 
 void Underlay::replay_control_packet() {

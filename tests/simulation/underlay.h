@@ -52,6 +52,8 @@ class Underlay {
   void replay_control_packet();
   /// Gives a host an ICMP error that quotes an earlier control message or garbage.
   void forge_icmp_error();
+  /// Runs `action` just after the next control message of `type` is sent, or after `timeout`.
+  void run_after_message(wire::MessageType type, Duration timeout, std::function<void()> action);
   uint64_t get_control_packet_count() const { return control_packet_count_; }
 
  private:
@@ -61,6 +63,8 @@ class Underlay {
 
   World& world_;
   std::array<std::array<Link, kMaxHostCount>, kMaxHostCount> links_;
+  /// Actions that wait for a message type. Each does nothing after its first call.
+  std::multimap<wire::MessageType, std::function<void()>> triggers_;
   std::vector<Packet> recorded_packets_;
   uint64_t control_packet_count_ = 0;
 };

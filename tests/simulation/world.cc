@@ -75,7 +75,7 @@ void World::start_bursts(int host) {
     const bool uses_host = spec.destination_vm == kBroadcast ||
                            guests[spec.source_vm]->get_host() == host ||
                            guests[spec.destination_vm]->get_host() == host;
-    if (uses_host && scheduler.random.draw_chance(0.3)) {
+    if (uses_host && scheduler.random.draw_chance(flow == 0 ? 0.6 : 0.2)) {
       scheduler.run_after({},
                           [this, flow] { guests[fleet.flows[flow].source_vm]->start_burst(flow); });
     }
