@@ -86,8 +86,13 @@ class SignalChecker {
     const bool was_delivered =
         channel_.destination_vm != kNoIndex &&
         evidence_.get_reception(channel_.destination_vm).received.contains(sequence);
+    const bool was_dropped_for_size =
+        std::ranges::any_of(evidence_.tracks, [&](const Track& track) {
+          return track.outcome == WireOutcome::kTooBig && track.sequences.contains(sequence);
+        });
     // After an MTU falls, a sender cannot always tell which of its last frames still passed.
-    if ((was_delivered || traffic::is_fragmentable_kind(channel_.kind)) &&
+    if ((was_delivered ||
+         (traffic::is_fragmentable_kind(channel_.kind) && !was_dropped_for_size)) &&
         std::ranges::none_of(run_.history.mtu_changes, [&](const Interval& change) {
           return change.overlaps(get_waiting_time(sequence).widen(kMaxMtuAge, 0));
         })) {

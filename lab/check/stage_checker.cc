@@ -67,6 +67,18 @@ class StageChecker {
     return next == samples.begin() ? StageSample{-kNever, kLegacy, kLegacy} : *std::prev(next);
   }
 
+  /// A stock host is in the fleet without being in the status. A host that joins later is in
+  /// neither.
+  bool is_member(uint32_t host, const Interval& interval) const {
+    const HostHistory& history = hosts_[host];
+    const bool has_sample = !history.samples.empty() && history.samples[0].time <= interval.start;
+    return history.eviction_time > interval.end &&
+           (has_sample || (run_.history.find_outage(host, interval) == nullptr &&
+                           run_.history.may_run(host, interval, [](Build build) {
+                             return build == Build::kStock;
+                           })));
+  }
+
   Nanoseconds get_previous_status_time(Nanoseconds time) const {
     const auto current = status_times_.lower_bound(time);
     return current == status_times_.begin() ? -kNever : *std::prev(current);
@@ -95,8 +107,7 @@ class StageChecker {
              state.assigned > std::max<int>(sample.assigned + 1, kSwitched);
     };
     for (uint32_t other = 0; other < hosts_.size(); ++other) {
-      if (hosts_[other].eviction_time > gap.end && is_blocking(other, gap.start) &&
-          is_blocking(other, gap.end)) {
+      if (is_member(other, gap) && is_blocking(other, gap.start) && is_blocking(other, gap.end)) {
         const StageSample state = get_sample(other, gap.end);
         add_violation(host, sample.time,
                       fmt::format("assigned {} while {} was assigned {} and had confirmed {}",
