@@ -97,6 +97,11 @@ class StageChecker {
         })) {
       return;
     }
+    // A host that returns without Geneve is at `legacy` whatever the fleet's stage.
+    if (!is_forward &&
+        run_.history.may_run(host, gap, [](Build build) { return !has_format(build, kGeneve); })) {
+      return;
+    }
     const auto is_blocking = [&](uint32_t other, Nanoseconds time) {
       const StageSample state = get_sample(other, time);
       if (is_forward) {

@@ -49,6 +49,17 @@ TEST_F(StagePromise, RollbackWaitsForContractedHosts) {
   add_fleet_status(1, "contracted");
   add_sample(2, "h0", "switched", "contracted");
   EXPECT_EQ(judge(), one_violation_);
+  add_outage("h0", 1.5, 7, "overlayd-vxlan");
+  EXPECT_EQ(judge(), Counts());
+}
+
+TEST_F(StagePromise, PendingConfirmationOfAnotherHostStillBlocks) {
+  add_fleet_status(1, "expanded");
+  add_sample(2, "h0", "switched", "switched");
+  add_sample(2, "h1", "switched", "switched");
+  add_sample(2, "h2", "switched", "");
+  add_sample(3, "h0", "committed", "");
+  EXPECT_EQ(judge(), one_violation_);
 }
 
 TEST_F(StagePromise, DeadHostCannotConfirm) {
