@@ -6,6 +6,7 @@ import contextlib
 import dataclasses
 import json
 import os
+import signal
 import statistics
 import sys
 from collections.abc import Iterator, Sequence
@@ -125,6 +126,9 @@ async def _run_case(settings: Settings, case: Case, arguments: argparse.Namespac
 
 
 def _run_cases(arguments: argparse.Namespace) -> int:
+    # Process 1 of a PID namespace ignores a signal that has no handler.
+    for number in sandbox.STOP_SIGNALS:
+        signal.signal(number, lambda received, _: os._exit(128 + received))
     settings = Settings(arguments.bin_directory.resolve(),
                         arguments.baseline and arguments.baseline.resolve(), arguments.cpus,
                         arguments.seconds, arguments.window, arguments.profile)
