@@ -19,6 +19,8 @@ def pytest_configure(config):
     subprocess.run(["mount", "--make-rprivate", "/"], check=True)
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     Path("/proc/sys/net/ipv6/conf/default/disable_ipv6").write_text("1")
+    suppressions_path = Path(__file__).resolve().with_name("tsan-suppressions.txt")
+    os.environ.setdefault("TSAN_OPTIONS", f"suppressions={suppressions_path}")
 
     module_directory = tempfile.TemporaryDirectory(prefix="overlay-protos-")
     config.add_cleanup(module_directory.cleanup)
