@@ -17,9 +17,9 @@ using namespace std::chrono_literals;
 constexpr std::chrono::milliseconds kRetryDuration = 12s;
 constexpr std::chrono::milliseconds kRetryInterval = 100ms;
 constexpr std::chrono::milliseconds kResponseTimeout = 10s;
-/// A new process that hangs in the freeze stops traffic for this long. It doubles after each
-/// attempt that ran out of it, so that a handover also completes on an overloaded machine.
-constexpr std::chrono::milliseconds kFirstFreezeTimeout = 20ms;
+/// A new process that hangs in the freeze stops traffic for this long. It grows by half after
+/// each attempt that ran out of it, so that a handover also completes on an overloaded machine.
+constexpr std::chrono::milliseconds kFirstFreezeTimeout = 5ms;
 
 class RetryableError : public std::runtime_error {
  public:
@@ -116,8 +116,9 @@ HostResources attempt_handover(const DataPlane::Dependencies& dependencies, Even
     throw std::runtime_error("interrupted by a signal");
   }
   if (!decision.try_commit()) {
-    throw RetryableError(fmt::format("not ready within the {} ms freeze",
-                                     std::exchange(freeze_timeout, 2 * freeze_timeout).count()));
+    throw RetryableError(
+        fmt::format("not ready within the {} ms freeze",
+                    std::exchange(freeze_timeout, freeze_timeout * 3 / 2).count()));
   }
   host.data_plane->start_forwarding();
   const protocol::Time freeze_time(protocol::Duration(frozen.frozen_state().freeze_time_ns()));
