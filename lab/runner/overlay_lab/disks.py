@@ -1,5 +1,6 @@
 """Disks: ext4 on a loop device over an unlinked file, so that fsync and power loss are real."""
 
+import asyncio
 import errno
 import fcntl
 import os
@@ -35,7 +36,7 @@ class Disk:
                              "nodiscard,lazy_itable_init,lazy_journal_init", self._image_path])
         await self._mount()
         self.directory.mkdir()
-        self._sync_directory(self._mount_point)
+        await asyncio.to_thread(self._sync_directory, self._mount_point)
 
     async def _mount(self) -> None:
         await check_command(["mount", "--no-canonicalize", "-t", "ext4", "-o",
@@ -51,6 +52,10 @@ class Disk:
 
     async def discard_unsynced_writes(self) -> None:
         """Shuts the file system down without flushing, then replays its journal."""
+        await asyncio.to_thread(self._shut_down)
+        await self._mount()
+
+    def _shut_down(self) -> None:
         descriptor = os.open(self._mount_point, os.O_RDONLY)
         try:
             fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN,
@@ -58,7 +63,6 @@ class Disk:
         finally:
             os.close(descriptor)
         linux.umount(self._mount_point)
-        await self._mount()
 
     def erase(self) -> None:
         shutil.rmtree(self.directory)

@@ -135,8 +135,8 @@ class HostNode(Node):
             shutil.rmtree(self.files.runtime_directory)
             self.files.runtime_directory.mkdir()
 
-    def pause(self) -> None:
-        self._record_down("pause")
+    def pause(self, cause: str = "pause") -> None:
+        self._record_down(cause)
         super().pause()
 
     def resume(self) -> None:

@@ -38,7 +38,7 @@ class Node(abc.ABC):
         if cause == "power_loss" and self.disk is not None:
             await self.disk.discard_unsynced_writes()
 
-    def pause(self) -> None:
+    def pause(self, cause: str = "pause") -> None:
         self.get_process().send_signal(signal.SIGSTOP)
 
     def resume(self) -> None:

@@ -45,7 +45,7 @@ class Outage(Fault):
         if self.action == "power_loss":
             # A machine without power sends no ICMP error and no TCP reset.
             for node in nodes:
-                node.pause()
+                node.pause(self.action)
             await context.synchronize()
             await context.lab.fabric.set_rule(
                 rule_id, {"sources": names, "both_directions": True}, {"drop": True})
