@@ -58,7 +58,7 @@ struct ValidatedFrame {
   /// Copies the first `size` bytes, which include the addresses.
   void copy_to(uint8_t* output, size_t size) const {
     copy_addresses(output);
-    std::memcpy(output + kAddressesSize, bytes.data() + kAddressesSize, size - kAddressesSize);
+    std::memmove(output + kAddressesSize, bytes.data() + kAddressesSize, size - kAddressesSize);
   }
 };
 

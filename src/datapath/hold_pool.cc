@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "wire/inner_frame.h"
+#include "wire/directed_copy.h"
 
 namespace overlay::datapath {
 namespace {
@@ -37,6 +37,18 @@ HeldFrame* HoldPool::allocate(const ValidatedFrame& frame,
   used_bytes_ += get_allocation_size(*held);
   peak_bytes_ = std::max(peak_bytes_, used_bytes_);
   return held;
+}
+
+HeldFrame* HoldPool::allocate_for(wire::MacAddress destination, const ValidatedFrame& frame,
+                                  const std::shared_ptr<const Encapsulation>& encapsulation,
+                                  protocol::Time now) {
+  if (!wire::is_multicast(frame.destination)) {
+    return allocate(frame, encapsulation, encapsulation->source, now);
+  }
+  std::array<uint8_t, wire::kMaxFrameSize + wire::kDirectedTrailerSize> buffer;
+  frame.copy_to(buffer.data(), frame.bytes.size());
+  const wire::Bytes copy = wire::make_directed_copy(buffer, frame.bytes.size(), destination);
+  return allocate(ValidatedFrame::from_bytes(copy), encapsulation, encapsulation->source, now);
 }
 
 void HoldPool::free(HeldFrame* frame) {

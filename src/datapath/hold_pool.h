@@ -62,6 +62,10 @@ class HoldPool {
   HeldFrame* allocate(const ValidatedFrame& frame,
                       std::shared_ptr<const Encapsulation> encapsulation, VmKey owner,
                       protocol::Time now);
+  /// Copies a frame for the VM `destination`, as a directed copy if it has a group address.
+  HeldFrame* allocate_for(wire::MacAddress destination, const ValidatedFrame& frame,
+                          const std::shared_ptr<const Encapsulation>& encapsulation,
+                          protocol::Time now);
   void free(HeldFrame* frame);
 
   /// May evict frames from any queue.

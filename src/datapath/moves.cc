@@ -1,5 +1,7 @@
 #include "datapath/moves.h"
 
+#include <set>
+
 #include "datapath/held_frame_codec.h"
 
 namespace overlay::datapath {
@@ -14,6 +16,11 @@ constexpr protocol::Duration kMaxPollInterval = 20ms;
 
 GuestState get_guest_state(const Vm& vm) {
   return vm.port->device == nullptr ? GuestState::kUnknown : vm.port->device->get_guest_state();
+}
+
+/// A stock host cannot restore a directed copy, and gets each broadcast from its sender.
+bool can_relay(const Peer& peer, const ValidatedFrame& frame) {
+  return !peer.is_unmanaged() || !wire::is_multicast(frame.destination);
 }
 
 }  // namespace
@@ -121,29 +128,25 @@ void Moves::relay_backlog(Move& move) {
     HeldFrame* frame = context_.hold_pool.pop(backlog);
     const ValidatedFrame validated = ValidatedFrame::from_bytes(frame->get_bytes());
     Vm* source = tables_.find_vm({move.vm->key.vni, validated.source});
-    // A relayed broadcast would reach the new host's other VMs a second time.
-    if (source == nullptr || validated.destination != move.vm->key.mac) {
+    if (source != nullptr && can_relay(*peer, validated)) {
+      ++context_.counters[kRelayed];
+      peer->send_to(move.vm->key.mac, tables_.get_encapsulation(*source), validated);
+    } else {
       ++context_.counters[kDropPortOverflow];
-      context_.hold_pool.free(frame);
-      continue;
     }
-    ++context_.counters[kRelayed];
-    frame->encapsulation = tables_.get_encapsulation(*source);
-    frame->owner = source->key;
-    frame->enqueued_at = context_.now;
-    peer->send_held(frame);
+    context_.hold_pool.free(frame);
   }
 }
 
 void Moves::relay(Move& move, Vm& source, const ValidatedFrame& frame) {
   Peer* peer = tables_.find_peer(move.new_host);
-  if (peer == nullptr) {
+  if (peer == nullptr || !can_relay(*peer, frame)) {
     ++context_.counters[kDropUnknownDestination];
     return;
   }
   relay_backlog(move);
   ++context_.counters[kRelayed];
-  peer->send(tables_.get_encapsulation(source), frame);
+  peer->send_to(move.vm->key.mac, tables_.get_encapsulation(source), frame);
 }
 
 bool Moves::hold_ingress(Move& move, Vm& source, const ValidatedFrame& frame) {
@@ -151,9 +154,9 @@ bool Moves::hold_ingress(Move& move, Vm& source, const ValidatedFrame& frame) {
     return false;
   }
   ++context_.counters[kHeld];
-  context_.hold_pool.push(move.ingress.queue,
-                          context_.hold_pool.allocate(frame, tables_.get_encapsulation(source),
-                                                      source.key, context_.now));
+  context_.hold_pool.push(move.ingress.queue, context_.hold_pool.allocate_for(
+                                                  move.vm->key.mac, frame,
+                                                  tables_.get_encapsulation(source), context_.now));
   return true;
 }
 
@@ -258,9 +261,15 @@ void Moves::start_flush(Move& move, wire::Ipv4Address requester,
   std::vector<Peer*> peers = {tables_.find_peer(move.new_host)};
   if (reply.is_egress_flush) {
     forwarder_.read_port_empty(*move.vm->port);
-    tables_.update_members(*move.vm->network);
-    std::ranges::copy_if(move.vm->network->peers, std::back_inserter(peers),
-                         [&](const Peer* peer) { return peer->may_have_frames_in_flight(); });
+    std::set<wire::Ipv4Address> addresses;
+    for (const auto& [mac, vm] : move.vm->network->vms) {
+      addresses.insert({vm->host, vm->next_host, vm->previous_host});
+    }
+    for (wire::Ipv4Address address : addresses) {
+      if (Peer* peer = tables_.find_peer(address); peer && peer->may_have_frames_in_flight()) {
+        peers.push_back(peer);
+      }
+    }
   }
   FlushJob& job = jobs_.emplace_back(FlushJob{
       .vm = move.vm->key, .requester = requester, .reply = reply, .started_at = context_.now});

@@ -51,7 +51,7 @@ class MoveForwarder {
  public:
   virtual ~MoveForwarder() = default;
   /// Routes a frame that a local VM sent earlier.
-  virtual void forward_held_frame(const HeldFrame& frame) = 0;
+  virtual void forward_held_frame(HeldFrame& frame) = 0;
   /// Forwards what the guest left in its port.
   virtual void read_port_empty(LocalPort& port) = 0;
 };
@@ -70,7 +70,7 @@ class Moves final : public VmListener {
 
   /// True if this is the old host and the guest has left it.
   bool is_relaying(const Move& move) const;
-  /// True if the guest should get a broadcast here. Both hosts receive it.
+  /// True unless the guest is known to run on the other host or on neither.
   bool is_guest_present(const Move& move) const;
   /// Sends a frame for the moving VM on to its new host.
   void relay(Move& move, Vm& source, const ValidatedFrame& frame);

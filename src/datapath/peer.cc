@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "wire/directed_copy.h"
+
 namespace overlay::datapath {
 namespace {
 
@@ -91,8 +93,14 @@ void Peer::enqueue(uint8_t lane, HeldFrame* frame) {
   context_.hold_pool.push(lanes_[lane].queue, frame);
 }
 
-void Peer::send_held(HeldFrame* frame) {
-  enqueue(select_lane(wire::classify_flow(frame->get_bytes())), frame);
+void Peer::send_to(wire::MacAddress destination,
+                   const std::shared_ptr<const Encapsulation>& encapsulation,
+                   const ValidatedFrame& frame, uint32_t broadcast_id) {
+  HeldFrame* held =
+      context_.hold_pool.allocate_for(destination, frame, encapsulation, context_.now);
+  held->broadcast_id = broadcast_id;
+  // The lane is that of the original, which the flow's other frames take.
+  enqueue(select_lane(wire::classify_flow(frame.bytes)), held);
 }
 
 void Peer::on_batch_sent() {
@@ -331,7 +339,7 @@ void Peer::handle_oversize_frame(uint8_t lane, const HeldFrame& frame,
                                  const PrebuiltHeader& header) {
   const wire::Bytes bytes = frame.get_bytes();
   const uint32_t max_frame_size = get_size_limit(lane) - wire::kOuterHeaderSize - header.size;
-  if (wire::is_fragmentable(bytes)) {
+  if (wire::is_fragmentable(bytes) && !wire::has_directed_trailer(bytes)) {
     ++context_.counters[kFragmented];
     const uint8_t ecn = wire::classify_flow(bytes).ecn;
     wire::fragment_ipv4(bytes, max_frame_size, [&](wire::Bytes fragment) {

@@ -63,8 +63,10 @@ class Peer final : private protocol::RequestSink {
     }
   }
 
-  /// Takes a frame that has waited elsewhere. It has an encapsulation.
-  void send_held(HeldFrame* frame);
+  /// Sends a frame to one VM, even if it has a group address.
+  void send_to(wire::MacAddress destination,
+               const std::shared_ptr<const Encapsulation>& encapsulation,
+               const ValidatedFrame& frame, uint32_t broadcast_id = 0);
 
   /// Accounts for a tenant packet from the peer. Returns false if its format is fenced.
   bool on_frame_received(const InboundPacket& packet) {

@@ -1,5 +1,7 @@
 #include "datapath/pipeline.h"
 
+#include "wire/directed_copy.h"
+
 namespace overlay::datapath {
 namespace {
 
@@ -68,12 +70,22 @@ void Pipeline::read_port_empty(LocalPort& port) {
   }
 }
 
-void Pipeline::forward_held_frame(const HeldFrame& frame) {
-  if (Vm* source = tables.find_vm(frame.encapsulation->source)) {
-    tables.get_encapsulation(*source);
-    forward(*source, ValidatedFrame::from_bytes(frame.get_bytes()));
-  } else {
+void Pipeline::forward_held_frame(HeldFrame& frame) {
+  Vm* source = tables.find_vm(frame.encapsulation->source);
+  if (source == nullptr) {
     ++context.counters[kDropUnknownSource];
+    return;
+  }
+  tables.get_encapsulation(*source);
+  if (!wire::is_directed_copy(frame.get_bytes())) {
+    forward(*source, ValidatedFrame::from_bytes(frame.get_bytes()));
+    return;
+  }
+  const wire::RestoredCopy copy = wire::restore_directed_copy({frame.data(), frame.size});
+  if (Vm* destination = tables.find_vm({source->key.vni, copy.vm})) {
+    forward_to_vm(*source, *destination, ValidatedFrame::from_bytes(copy.frame));
+  } else {
+    ++context.counters[kDropUnknownDestination];
   }
 }
 
@@ -86,7 +98,7 @@ inline void Pipeline::forward(Vm& source, const ValidatedFrame& frame) {
   if (destination == nullptr || destination == &source) [[unlikely]] {
     ++context.counters[kDropUnknownDestination];
   } else if (destination->move != nullptr) [[unlikely]] {
-    forward_to_moving_vm(source, *destination, frame);
+    forward_to_vm(source, *destination, frame);
   } else if (destination->peer != nullptr) {
     destination->peer->send(source.encapsulation, frame);
   } else if (destination->port != nullptr) {
@@ -96,16 +108,17 @@ inline void Pipeline::forward(Vm& source, const ValidatedFrame& frame) {
   }
 }
 
-void Pipeline::forward_to_moving_vm(Vm& source, Vm& destination, const ValidatedFrame& frame) {
-  Move& move = *destination.move;
-  if (moves.hold_ingress(move, source, frame)) {
+void Pipeline::forward_to_vm(Vm& source, Vm& destination, const ValidatedFrame& frame,
+                             uint32_t broadcast_id) {
+  Move* move = destination.move;
+  if (move != nullptr && moves.hold_ingress(*move, source, frame)) {
     return;
   }
-  if (moves.is_relaying(move)) {
+  if (move != nullptr && moves.is_relaying(*move)) {
     ports.flush();
-    moves.relay(move, source, frame);
+    moves.relay(*move, source, frame);
   } else if (destination.peer != nullptr) {
-    destination.peer->send(source.encapsulation, frame);
+    destination.peer->send_to(destination.key.mac, source.encapsulation, frame, broadcast_id);
   } else if (destination.port != nullptr) {
     deliver(source, {}, destination, ports.copy_frame(frame));
   } else {
@@ -122,6 +135,11 @@ void Pipeline::broadcast(Vm& source, const ValidatedFrame& frame) {
   broadcast_count_ = std::max(broadcast_count_ + 1, 1U);
   for (Peer* peer : network.peers) {
     peer->send(source.encapsulation, frame, broadcast_count_);
+  }
+  for (Vm* destination : network.directed_vms) {
+    if (destination != &source) {
+      forward_to_vm(source, *destination, frame, broadcast_count_);
+    }
   }
 }
 
@@ -148,9 +166,31 @@ void Pipeline::deliver_broadcast(const Vm& source, wire::Bytes tags, wire::Bytes
   tables.update_members(*source.network);
   for (const Vm* destination : source.network->local_vms) {
     if (destination != &source &&
-        (destination->move == nullptr || moves.is_guest_present(*destination->move))) {
+        (destination->move == nullptr || (!tables.is_in_relayed_move(*destination) &&
+                                          moves.is_guest_present(*destination->move)))) {
       deliver(source, tags, *destination, frame);
     }
+  }
+}
+
+void Pipeline::receive_broadcast(Vm& source, wire::Bytes tags, const ValidatedFrame& frame) {
+  deliver_broadcast(source, tags, frame.bytes);
+  // The sender does not know of these moves, so the old host serves their VMs.
+  for (const Vm* destination : source.network->directed_vms) {
+    if (destination != &source && destination->move != nullptr &&
+        destination->move->old_host == context.config.address) {
+      receive_for_vm(source, tags, *destination, frame);
+    }
+  }
+}
+
+inline void Pipeline::receive_for_vm(Vm& source, wire::Bytes tags, const Vm& destination,
+                                     const ValidatedFrame& frame) {
+  if (destination.move != nullptr && moves.is_relaying(*destination.move)) [[unlikely]] {
+    ports.flush();
+    moves.relay(*destination.move, source, frame);
+  } else {
+    deliver(source, tags, destination, frame.bytes);
   }
 }
 
@@ -170,8 +210,6 @@ size_t Pipeline::poll_uplink() {
       handle_packet(packet);
     }
     ports.flush();
-    // Relayed frames point into the uplink's buffers.
-    transmitter.flush();
     uplink_.release();
   }
   control.run_deferred();
@@ -201,9 +239,15 @@ void Pipeline::handle_packet(const InboundPacket& packet) {
 
 inline void Pipeline::receive_frame(const InboundPacket& packet, const wire::TunnelHeader& header) {
   ValidatedFrame frame = ValidatedFrame::from_bytes(header.frame);
+  wire::MacAddress destination_mac = frame.destination;
+  if (wire::is_multicast(frame.source)) [[unlikely]] {
+    const wire::RestoredCopy copy = wire::restore_directed_copy(ports.copy_frame(frame));
+    frame = ValidatedFrame::from_bytes(copy.frame);
+    destination_mac = copy.vm;
+  }
   Vm* source = tables.find_vm({header.vni, frame.source});
-  const bool is_broadcast = wire::is_multicast(frame.destination);
-  Vm* destination = is_broadcast ? nullptr : tables.find_vm({header.vni, frame.destination});
+  const bool is_broadcast = wire::is_multicast(destination_mac);
+  Vm* destination = is_broadcast ? nullptr : tables.find_vm({header.vni, destination_mac});
 
   Peer* peer = source != nullptr && source->host == packet.source ? source->peer : nullptr;
   if (peer == nullptr) [[unlikely]] {
@@ -232,7 +276,6 @@ inline void Pipeline::receive_frame(const InboundPacket& packet, const wire::Tun
   }
   // Only these two outer values can change the inner packet.
   if (packet.ecn == kEcnCongestionExperienced || packet.ecn == kEcnCapable1) [[unlikely]] {
-    transmitter.flush();
     const wire::MutableBytes copy = ports.copy_frame(frame);
     if (!wire::apply_outer_ecn(packet.ecn, copy)) {
       ++context.counters[kDropEcn];
@@ -242,16 +285,16 @@ inline void Pipeline::receive_frame(const InboundPacket& packet, const wire::Tun
   }
 
   if (is_broadcast) [[unlikely]] {
-    deliver_broadcast(*source, header.tags, frame.bytes);
-  } else if (destination->move != nullptr && moves.is_relaying(*destination->move)) [[unlikely]] {
-    ports.flush();
-    moves.relay(*destination->move, *source, frame);
+    receive_broadcast(*source, header.tags, frame);
   } else {
-    deliver(*source, header.tags, *destination, frame.bytes);
+    receive_for_vm(*source, header.tags, *destination, frame);
   }
 }
 
-void Pipeline::route_too_big_signal(const TooBigSignal& signal) {
+void Pipeline::route_too_big_signal(TooBigSignal& signal) {
+  if (wire::is_directed_copy(signal.headers)) {
+    wire::restore_directed_copy(signal.headers, false);
+  }
   const ValidatedFrame frame = ValidatedFrame::from_bytes(signal.headers);
   Vm* source = tables.find_vm({signal.vni, frame.source});
   if (source == nullptr) {
@@ -296,7 +339,7 @@ void Pipeline::complete_batch() {
       }
     }
     schedule.ready.clear();
-    for (const TooBigSignal& signal : std::exchange(context.too_big_signals, {})) {
+    for (TooBigSignal& signal : std::exchange(context.too_big_signals, {})) {
       route_too_big_signal(signal);
     }
   }

@@ -33,19 +33,26 @@ class Pipeline final : private MoveForwarder {
   ControlHandler control;
 
  private:
-  void forward_held_frame(const HeldFrame& frame) override;
+  void forward_held_frame(HeldFrame& frame) override;
   void read_port_empty(LocalPort& port) override;
 
   /// Forwards one batch from a port, and leaves peers that need service scheduled.
   size_t forward_port_batch(LocalPort& port);
   void forward(Vm& source, const ValidatedFrame& frame);
-  void forward_to_moving_vm(Vm& source, Vm& destination, const ValidatedFrame& frame);
+  /// The slow path to one VM: it is moving, or the frame has a group address.
+  void forward_to_vm(Vm& source, Vm& destination, const ValidatedFrame& frame,
+                     uint32_t broadcast_id = 0);
   void broadcast(Vm& source, const ValidatedFrame& frame);
   void receive_frame(const InboundPacket& packet, const wire::TunnelHeader& header);
   /// Applies the policy. `tags` is the tag option, or empty to use the inventory's tags.
   void deliver(const Vm& source, wire::Bytes tags, const Vm& destination, wire::Bytes frame);
+  /// Delivers to the local VMs that are not in a relayed move.
   void deliver_broadcast(const Vm& source, wire::Bytes tags, wire::Bytes frame);
-  void route_too_big_signal(const TooBigSignal& signal);
+  void receive_broadcast(Vm& source, wire::Bytes tags, const ValidatedFrame& frame);
+  void receive_for_vm(Vm& source, wire::Bytes tags, const Vm& destination,
+                      const ValidatedFrame& frame);
+
+  void route_too_big_signal(TooBigSignal& signal);
 
   Uplink& uplink_;
   EngineObserver& observer_;

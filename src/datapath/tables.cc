@@ -24,6 +24,7 @@ void Tables::apply(const schema::TableUpdate& update, VmListener& listener) {
       peer = std::make_unique<Peer>(context_, transmitter_, schedule_, host.address());
       have_peers_changed = true;
     }
+    have_peers_changed |= peer->is_unmanaged() != host.unmanaged();
     peer->configure(host);
   }
   if (have_peers_changed) {
@@ -183,21 +184,37 @@ void Tables::link_peers() {
   }
 }
 
+bool Tables::is_in_relayed_move(const Vm& vm) const {
+  const auto has_agent = [&](wire::Ipv4Address address) {
+    const Peer* peer = find_peer(address);
+    return address == context_.config.address || (peer != nullptr && !peer->is_unmanaged());
+  };
+  return vm.move != nullptr && has_agent(vm.host) && has_agent(vm.next_host | vm.previous_host);
+}
+
 void Tables::update_members(Network& network) const {
   if (std::exchange(network.are_members_current, true)) {
     return;
   }
-  network.local_vms.clear();
   std::set<wire::Ipv4Address> addresses;
+  std::set<wire::Ipv4Address> directed_addresses;
+  for (const auto& [mac, vm] : network.vms) {
+    (is_in_relayed_move(*vm) ? directed_addresses : addresses)
+        .insert({vm->host, vm->next_host, vm->previous_host});
+  }
+  network.local_vms.clear();
+  network.directed_vms.clear();
   for (const auto& [mac, vm] : network.vms) {
     if (vm->port != nullptr) {
       network.local_vms.push_back(vm.get());
     }
-    addresses.insert({vm->host, vm->next_host, vm->previous_host});
+    if (is_in_relayed_move(*vm) || (vm->peer != nullptr && directed_addresses.contains(vm->host))) {
+      network.directed_vms.push_back(vm.get());
+    }
   }
   network.peers.clear();
   for (wire::Ipv4Address address : addresses) {
-    if (Peer* peer = find_peer(address)) {
+    if (Peer* peer = find_peer(address); peer != nullptr && !directed_addresses.contains(address)) {
       network.peers.push_back(peer);
     }
   }

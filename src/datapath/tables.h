@@ -42,6 +42,9 @@ struct Network {
   bool are_members_current = false;
   std::vector<Vm*> local_vms;
   std::vector<Peer*> peers;
+  /// VMs that get a copy of their own: those in a relayed move, and those that share a remote host
+  /// with one. Their hosts are not in `peers`.
+  std::vector<Vm*> directed_vms;
 };
 
 /// Lets moves follow the tables.
@@ -73,6 +76,9 @@ class Tables {
   }
 
   const auto& get_peers() const { return peers_; }
+  /// True if the VM moves between two hosts that run overlayd. Its broadcasts then take the path of
+  /// its unicast frames, so it gets each once and in order.
+  bool is_in_relayed_move(const Vm& vm) const;
   void update_members(Network& network) const;
   const std::shared_ptr<const Encapsulation>& get_encapsulation(Vm& vm) const;
 
