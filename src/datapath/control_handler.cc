@@ -81,8 +81,12 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
     adjusted.reply_format = packet.format;
   }
   if (request.type == MessageType::kMarker) {
-    transmitter_.add_reply(packet.source,
-                           responder_.make_reply(peer.get_inbound(), adjusted, context_.now));
+    // A moved VM's next frames may reach another worker, which cannot queue them behind this one's
+    // backlog. The marker is repeated.
+    if (context_.config.worker_count == 1 || !moves_.has_backlog_from(packet.source)) {
+      transmitter_.add_reply(packet.source,
+                             responder_.make_reply(peer.get_inbound(), adjusted, context_.now));
+    }
   } else if (request.type == MessageType::kMoveFlushRequest) {
     handle_move_flush(peer, packet, adjusted);
   } else if (deferred_requests_.size() < kMaxDeferredRequestCount) {

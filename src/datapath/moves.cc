@@ -240,6 +240,24 @@ void Moves::on_flush_reply(wire::Ipv4Address responder, const wire::ControlMessa
   }
 }
 
+bool Moves::has_backlog_from(wire::Ipv4Address old_host) const {
+  for (const auto& [key, move] : moves_) {
+    if (move->old_host != old_host) {
+      continue;
+    }
+    tables_.update_members(*move->vm->network);
+    for (const Vm* vm : move->vm->network->local_vms) {
+      for (const HeldFrame* frame = vm->port->backlog.front(); frame != nullptr;
+           frame = frame->next) {
+        if (ValidatedFrame::from_bytes(frame->get_bytes()).source == key.mac) {
+          return true;
+        }
+      }
+    }
+  }
+  return false;
+}
+
 Move* Moves::find_outgoing(const wire::ControlMessage& request) const {
   const Vm* vm = tables_.find_vm({request.vni, request.mac});
   return vm != nullptr && vm->move != nullptr && vm->move->old_host == context_.config.address
@@ -283,20 +301,28 @@ void Moves::start_flush(Move& move, wire::Ipv4Address requester,
 
 bool Moves::advance_job(FlushJob& job) {
   const wire::Ipv4Address new_host = moves_.at(job.vm)->new_host;
-  // Another peer that stays silent must not stop the VM. What was sent to it has left the underlay.
-  const bool is_overdue = context_.now - job.started_at > protocol::kSilenceDuration;
-  std::erase_if(job.peers, [&](std::pair<wire::Ipv4Address, Flush>& entry) {
-    Peer* peer = tables_.find_peer(entry.first);
-    return peer == nullptr || peer->advance_flush(entry.second) ||
-           (is_overdue && entry.first != new_host);
-  });
-  if (!job.peers.empty()) {
-    return false;
-  }
-  if (is_overdue && job.reply.is_egress_flush) {
+  // Another peer that stays silent must not stop the VM. What is still held for it is dropped, and
+  // what was sent to it leaves the underlay in time.
+  if (job.reply.is_egress_flush && job.dropped_at == protocol::kNever &&
+      context_.now - job.started_at > protocol::kSilenceDuration) {
+    job.dropped_at = context_.now;
     context_.hold_pool.drop_if(
         [&](const HeldFrame& frame) { return frame.encapsulation && frame.owner == job.vm; },
         kDropHoldTimeout);
+  }
+  const auto has_left_underlay = [&](const Peer& peer, const Flush& flush) {
+    const protocol::Time last_sent =
+        std::min({peer.get_session().get_last_sent(), flush.sent_at, job.dropped_at});
+    return job.dropped_at != protocol::kNever &&
+           context_.now - last_sent > protocol::kSilenceDuration;
+  };
+  std::erase_if(job.peers, [&](std::pair<wire::Ipv4Address, Flush>& entry) {
+    Peer* peer = tables_.find_peer(entry.first);
+    return peer == nullptr || peer->advance_flush(entry.second) ||
+           (entry.first != new_host && has_left_underlay(*peer, entry.second));
+  });
+  if (!job.peers.empty()) {
+    return false;
   }
   job.reply.is_granted = true;
   transmitter_.add_reply(job.requester, job.reply);

@@ -78,6 +78,9 @@ class Moves final : public VmListener {
   bool hold_ingress(Move& move, Vm& source, const ValidatedFrame& frame);
   bool hold_egress(Move& move, const ValidatedFrame& frame);
 
+  /// True if a guest here has yet to take a frame from a VM that is leaving `old_host`.
+  bool has_backlog_from(wire::Ipv4Address old_host) const;
+
   /// The move that `request` is about, if this is its old host.
   Move* find_outgoing(const wire::ControlMessage& request) const;
   /// Sends `reply`, granted, once the frames that `requester` must wait for have been delivered.
@@ -97,6 +100,8 @@ class Moves final : public VmListener {
     wire::Ipv4Address requester;
     wire::ControlMessage reply;
     protocol::Time started_at;
+    /// When the VM's frames that were still held were dropped.
+    protocol::Time dropped_at = protocol::kNever;
     /// Peers that are not flushed yet.
     std::vector<std::pair<wire::Ipv4Address, Flush>> peers;
   };

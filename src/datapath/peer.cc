@@ -26,6 +26,12 @@ constexpr Duration kConfirmationDelay = 1200ms;
 constexpr Duration kMinHintInterval = 20ms;
 constexpr Duration kProbeTimeout = 2s;
 
+/// When a running MTU search last advanced. On a slow path it outlasts kMaxHoldTime.
+Time get_measurement_progress(const Lane& lane) {
+  return lane.get_mtu(lane.get_format()).needs_round() ? lane.get_marked_until()
+                                                       : protocol::kDistantPast;
+}
+
 }  // namespace
 
 Peer::Peer(Context& context, Transmitter& transmitter, PeerSchedule& schedule,
@@ -167,6 +173,7 @@ void Peer::send_request(const wire::ControlMessage& request, wire::Format via) {
   wire::ControlMessage message = request;
   message.incarnation = context_.config.incarnation;
   message.worker = context_.config.worker_index;
+  message.offered_formats = context_.policy.sent_formats | context_.policy.last_resort_formats;
   if (message.type == MessageType::kLeaseRequest) {
     heartbeat_countdown_ = kHeartbeatFrameCount;
     large_frames_since_request_ = 0;
@@ -294,11 +301,11 @@ uint16_t Peer::get_size_limit(uint8_t lane) const {
   return session_.is_stock() ? stock_mtu_ : state.get_mtu(state.get_format()).get_limit();
 }
 
-Lane::Fit Peer::check_size(uint8_t lane, size_t outer_size) {
+Lane::Fit Peer::check_size(uint8_t lane, size_t outer_size, Time enqueued_at) {
   if (session_.is_stock()) {
     return outer_size <= stock_mtu_ ? Lane::Fit::kFits : Lane::Fit::kTooBig;
   }
-  return lanes_[lane].lane.check_size(outer_size, context_.now);
+  return lanes_[lane].lane.check_size(outer_size, enqueued_at, context_.now);
 }
 
 void Peer::release_frames(uint8_t lane) {
@@ -309,7 +316,7 @@ void Peer::release_frames(uint8_t lane) {
     const HeldFrame& head = *state.queue.front();
     const Encapsulation& encapsulation = *head.encapsulation;
     const auto check_header = [&](const PrebuiltHeader& header) {
-      return check_size(lane, wire::kOuterHeaderSize + header.size + head.size);
+      return check_size(lane, wire::kOuterHeaderSize + header.size + head.size, head.enqueued_at);
     };
     const bool accepts_tags = encapsulation.tags.size() <= session_.get_max_tag_count();
     const PrebuiltHeader* header =
@@ -375,7 +382,7 @@ Time Peer::request_confirmation(uint8_t lane) {
   if (!state.lane.get_mtu(state.lane.get_format()).needs_round()) {
     session_.request_lease(state.lane.get_format());
   }
-  return oldest + kMaxHoldTime + Duration(1);
+  return std::max(oldest, get_measurement_progress(state.lane)) + kMaxHoldTime + Duration(1);
 }
 
 void Peer::service() {
@@ -394,8 +401,10 @@ void Peer::service() {
     // Frames on a path that does not answer were not lost for their size.
     const wire::Format format = state.lane.get_format();
     const bool is_path_dead = session_.is_unreachable(format) || !session_.can_mark(format);
-    state.header_log.discard_before(context_.header_records,
-                                    is_path_dead ? kNever : context_.now - kMaxHoldTime);
+    const Time expiry = context_.now - kMaxHoldTime;
+    if (is_path_dead || get_measurement_progress(state.lane) < expiry) {
+      state.header_log.discard_before(context_.header_records, is_path_dead ? kNever : expiry);
+    }
     context_.counters[kLaneSwitches] +=
         state.lane.select_format(session_, get_demand(lane), context_.now) ? 1 : 0;
     used_formats |= wire::to_set(state.lane.get_format());
@@ -461,10 +470,8 @@ bool Peer::may_have_frames_in_flight() const {
 }
 
 void Peer::forget_network(uint32_t vni) {
-  if (context_.now - session_.get_last_sent() <= kMaxHoldTime) {
-    for (LaneState& state : lanes_) {
-      state.header_log.forget_network(vni);
-    }
+  for (LaneState& state : lanes_) {
+    state.header_log.forget_network(vni);
   }
 }
 

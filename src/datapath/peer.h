@@ -168,7 +168,7 @@ class Peer final : private protocol::RequestSink {
   protocol::LaneDemand get_demand(uint8_t lane) const;
   /// The MTU of the lane's current path, or a lower bound.
   uint16_t get_size_limit(uint8_t lane) const;
-  protocol::Lane::Fit check_size(uint8_t lane, size_t outer_size);
+  protocol::Lane::Fit check_size(uint8_t lane, size_t outer_size, protocol::Time enqueued_at);
   /// Sends, fragments or refuses the frames at the head of a lane, until one has to wait.
   void release_frames(uint8_t lane);
   void handle_oversize_frame(uint8_t lane, const HeldFrame& frame, const PrebuiltHeader& header);

@@ -15,7 +15,8 @@ constexpr Duration kMinHoldBudget = 1ms;
 constexpr Duration kHoldRetryInterval = 10ms;
 /// A hold ends with the first reply, so copies that return on different lanes shorten it.
 constexpr int kHoldMarkerCount = 4;
-/// A frame is refused only on a measurement this recent. At half this age it is refreshed.
+/// A frame is refused only on a measurement this recent, or newer than the frame. At half this age
+/// it is refreshed.
 constexpr Duration kMaxRefusalAge = 1s;
 
 }  // namespace
@@ -43,7 +44,7 @@ bool Lane::are_other_paths_empty(const PeerSession& session, Format format) cons
 }
 
 bool Lane::can_send(const PeerSession& session, Time now) const {
-  return !switch_.is_holding && session.can_send(format_, now) &&
+  return !switch_.is_holding && session.can_send(format_, now) && !session.is_sweeping(format_) &&
          are_other_paths_empty(session, format_);
 }
 
@@ -58,7 +59,7 @@ bool Lane::is_flushed(const PeerSession& session, Time time) const {
                              [&](Format format) { return is_drained(session, format, time); });
 }
 
-Lane::Fit Lane::check_size(size_t outer_size, Time now) {
+Lane::Fit Lane::check_size(size_t outer_size, Time enqueued_at, Time now) {
   PathMtu& mtu = paths_[format_].mtu;
   if (outer_size <= mtu.get_limit()) {
     return Fit::kFits;
@@ -67,7 +68,8 @@ Lane::Fit Lane::check_size(size_t outer_size, Time now) {
   if (!mtu.is_measured() || age > kMaxRefusalAge / 2) {
     mtu.start_check();
   }
-  return mtu.is_measured() && age <= kMaxRefusalAge ? Fit::kTooBig : Fit::kUnknown;
+  const bool is_current = age <= kMaxRefusalAge || mtu.get_measured_at() >= enqueued_at;
+  return mtu.is_measured() && is_current ? Fit::kTooBig : Fit::kUnknown;
 }
 
 bool Lane::is_target_measured(const PeerSession& session, Time now) const {
@@ -224,7 +226,7 @@ Lane::RoundResult Lane::on_marker_reply(const wire::ControlMessage& reply, PeerS
   if (!path.has_probes) {
     return RoundResult::kMarked;
   }
-  path.mtu.on_round_complete(link_mtu, now);
+  path.mtu.on_round_complete(link_mtu, request_time);
   return path.mtu.needs_round() ? RoundResult::kMarked : RoundResult::kMeasured;
 }
 

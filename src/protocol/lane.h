@@ -32,6 +32,8 @@ class Lane {
 
   wire::Format get_format() const { return format_; }
   const PathMtu& get_mtu(wire::Format format) const { return paths_[format].mtu; }
+  /// When the newest acknowledged marker on the current path was sent.
+  Time get_marked_until() const { return paths_[format_].drained_until; }
   bool can_send(const PeerSession& session, Time now) const;
   /// True if the lane has carried a frame within a lease duration.
   bool is_active(Time now) const;
@@ -39,7 +41,7 @@ class Lane {
   bool is_flushed(const PeerSession& session, Time time) const;
 
   /// Judges an outer IP size on the current path, and starts a measurement where one is due.
-  Fit check_size(size_t outer_size, Time now);
+  Fit check_size(size_t outer_size, Time enqueued_at, Time now);
   void start_mtu_check(wire::Format format) { paths_[format].mtu.start_check(); }
 
   void on_sent(Time now) {

@@ -55,51 +55,51 @@ void PathMtu::on_probe_acknowledged(uint16_t size) {
   largest_acknowledged_ = std::max(largest_acknowledged_, size);
 }
 
-void PathMtu::on_round_complete(uint16_t link_mtu, Time now) {
+void PathMtu::on_round_complete(uint16_t link_mtu, Time sent_at) {
   const uint16_t passed = largest_acknowledged_;
   switch (phase_) {
     case Phase::kIdle:
       break;
     case Phase::kChecking:
       if (is_measured_ && passed == limit_) {
-        finish(now);
+        finish(sent_at);
       } else {
-        start_search(std::max(passed, kBasePathMtu), link_mtu, link_mtu, now);
+        start_search(std::max(passed, kBasePathMtu), link_mtu, link_mtu, sent_at);
       }
       break;
     case Phase::kSearching: {
       const std::vector<uint16_t> sizes = get_probe_sizes(link_mtu);
       const auto smallest_lost = std::ranges::upper_bound(sizes, passed);
       start_search(std::max(passed, limit_),
-                   smallest_lost == sizes.end() ? passed : *smallest_lost - 1, link_mtu, now);
+                   smallest_lost == sizes.end() ? passed : *smallest_lost - 1, link_mtu, sent_at);
       break;
     }
     case Phase::kConfirming:
       if (passed > limit_) {
-        start_search(passed, link_mtu, link_mtu, now);
+        start_search(passed, link_mtu, link_mtu, sent_at);
       } else if (++confirmation_count_ == kConfirmationRoundCount) {
-        finish(now);
+        finish(sent_at);
       }
       break;
   }
 }
 
-void PathMtu::start_search(uint16_t limit, uint16_t upper_bound, uint16_t link_mtu, Time now) {
+void PathMtu::start_search(uint16_t limit, uint16_t upper_bound, uint16_t link_mtu, Time sent_at) {
   limit_ = std::min(limit, link_mtu);
   upper_bound_ = upper_bound;
   confirmation_count_ = 0;
   is_measured_ = false;
   if (limit_ == link_mtu) {
-    finish(now);
+    finish(sent_at);
   } else {
     phase_ = limit_ < upper_bound_ ? Phase::kSearching : Phase::kConfirming;
   }
 }
 
-void PathMtu::finish(Time now) {
+void PathMtu::finish(Time sent_at) {
   phase_ = Phase::kIdle;
   is_measured_ = true;
-  measured_at_ = now;
+  measured_at_ = sent_at;
 }
 
 }  // namespace overlay::protocol

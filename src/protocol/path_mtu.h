@@ -18,7 +18,7 @@ class PathMtu {
   uint16_t get_limit() const { return limit_; }
   /// True if get_limit() is the MTU and not only a lower bound.
   bool is_measured() const { return is_measured_; }
-  /// When the last measurement ended.
+  /// When the last probes of the last measurement were sent.
   Time get_measured_at() const { return measured_at_; }
   bool needs_round() const { return phase_ != Phase::kIdle; }
 
@@ -31,7 +31,7 @@ class PathMtu {
   std::vector<uint16_t> get_probe_sizes(uint16_t link_mtu) const;
   void on_round_start() { largest_acknowledged_ = 0; }
   void on_probe_acknowledged(uint16_t size);
-  void on_round_complete(uint16_t link_mtu, Time now);
+  void on_round_complete(uint16_t link_mtu, Time sent_at);
 
  private:
   enum class Phase : uint8_t {
@@ -44,8 +44,8 @@ class PathMtu {
     kConfirming,
   };
 
-  void start_search(uint16_t limit, uint16_t upper_bound, uint16_t link_mtu, Time now);
-  void finish(Time now);
+  void start_search(uint16_t limit, uint16_t upper_bound, uint16_t link_mtu, Time sent_at);
+  void finish(Time sent_at);
 
   Time measured_at_ = kDistantPast;
   uint16_t limit_ = kBasePathMtu;

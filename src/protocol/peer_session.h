@@ -85,6 +85,9 @@ class PeerSession {
   bool has_any_lease(Time now) const;
   bool has_disallowed_lease(Time now) const;
   bool is_unreachable(wire::Format format) const { return leases_[format].is_unreachable; }
+  /// Frames wait meanwhile: one sent behind the sweep could pass a path that has just recovered and
+  /// then be fenced.
+  bool is_sweeping(wire::Format format) const { return leases_[format].is_sweeping; }
   bool is_fallback() const;
   /// True if a marker in `format` can be expected to be answered.
   bool can_mark(wire::Format format) const;

@@ -102,7 +102,7 @@ void Responder::on_request(InboundPeer& peer, const ControlMessage& request, For
 }
 
 bool Responder::is_exception_offered(const ControlMessage& request) const {
-  return allows_exception_ && request.build_formats == wire::to_set(wire::kVxlan);
+  return allows_exception_ && request.offered_formats == wire::to_set(wire::kVxlan);
 }
 
 bool Responder::is_fresh(const wire::Cookie& cookie, Time now, Time earliest) const {

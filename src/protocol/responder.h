@@ -26,7 +26,7 @@ struct InboundLanes {
 struct InboundPeer {
   /// By the peer's worker index, up to the highest that has sent a request.
   std::vector<InboundLanes> workers;
-  /// The peer runs a VXLAN-only build and was granted VXLAN at the contracted stage.
+  /// The peer can send only VXLAN and was granted VXLAN at the contracted stage.
   bool has_vxlan_exception = false;
 
   InboundLanes& get_worker(uint8_t worker, Time now);

@@ -47,7 +47,8 @@ struct ControlMessage {
   bool is_granted = false;
   /// Formats in the build of the message's sender.
   FormatSet build_formats = 0;
-  /// In a reply: formats that the responder grants, and formats that it still delivers.
+  /// In a reply: formats that the responder grants, and formats that it still delivers. In a
+  /// request, `offered_formats` holds those that the requester may send.
   FormatSet offered_formats = 0;
   FormatSet open_formats = 0;
   /// In a reply: the most tags that the responder accepts in the tag option.
