@@ -42,6 +42,20 @@ bytes of large frames per lane, and lease replies carry the sums. A count alone 
 duplicated small frame could hide a dropped large one. A probe is sent only when the sums differ, and the
 difference also says how many of the newest frames were dropped, so frames that did arrive get no signal.
 
+That first digest left a hole, which the lab found: a lone large frame was dropped, the MTU rose again
+within the 1.2 s confirmation delay, the probe passed, and the frame got no signal (4 frames in one run).
+A shorter delay only narrows the hole, and 50 ms would cost about 10% in control packets. Signalling every
+unconfirmed frame would name up to 512 delivered ones for each loss. The digest is now a sum of hashes of
+each frame's first 128 bytes, so the difference identifies exactly which run of frames was lost. Those that
+fit the path again get an event marked as suspected.
+
+## Broadcasts to a moving VM
+
+At first both hosts of a move got each broadcast and delivered it if the guest was there. The lab lost
+one: it reached the old host after the guest had left, and the new host before it had arrived. Relaying the
+host-wide copy needs per-sender cutover state on both hosts, and breaks when two VMs move at once. Instead
+each VM on the two hosts gets a copy addressed to it, which then needs nothing beyond the unicast rules.
+
 ## One slow path
 
 Every frame that the fast path does not admit goes through the lane's hold queue, even one that is only

@@ -17,6 +17,8 @@ struct TooBigSignal {
   std::vector<uint8_t> headers;
   uint32_t frame_size;
   uint32_t max_frame_size;
+  /// The frame was lost, but it fits the path now.
+  bool is_suspected = false;
 };
 
 /// What all parts of one engine share.

@@ -19,6 +19,7 @@ namespace overlay::datapath {
   X(kTagsOmitted, "tags_omitted", "Frames sent without the tag option in order to fit")           \
   X(kTooBig, "too_big", "Frames refused with a too-big signal")                                   \
   X(kTooBigLate, "too_big_late", "Too-big signals for frames sent before a path's MTU fell")      \
+  X(kTooBigSuspected, "too_big_suspected", "Large frames lost on a path that carries them now")   \
   X(kHeaderLogOverflow, "header_log_overflow", "Large frames sent without keeping their headers") \
   X(kControlSent, "control_sent", "Control messages sent")                                        \
   X(kControlReceived, "control_received", "Authentic control messages received")                  \

@@ -1,18 +1,69 @@
 #include "datapath/header_log.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
+#include <optional>
+#include <set>
+#include <span>
+#include <vector>
 
 namespace overlay::datapath {
+namespace {
 
-using protocol::get_digest_weight;
+using Records = std::vector<const HeaderRecord*>;
+
+/// Bounds the work of one search. Sizes are tried from the largest down.
+constexpr size_t kMaxThresholdCount = 64;
+
+Records select_larger(const Records& records, size_t size) {
+  Records selected;
+  std::ranges::copy_if(records, std::back_inserter(selected),
+                       [&](const HeaderRecord* record) { return record->outer_size > size; });
+  return selected;
+}
+
+/// The newest run of consecutive records whose hashes add up to `sum`.
+std::optional<Records> find_run(const Records& records, uint64_t sum) {
+  absl::flat_hash_map<uint64_t, size_t> suffix_starts = {{0, records.size()}};
+  uint64_t suffix_sum = 0;
+  for (size_t start = records.size(); start-- > 0;) {
+    suffix_sum += records[start]->get_hash();
+    if (const auto end = suffix_starts.find(suffix_sum - sum); end != suffix_starts.end()) {
+      return Records(records.begin() + start, records.begin() + end->second);
+    }
+    suffix_starts.emplace(suffix_sum, start);
+  }
+  return std::nullopt;
+}
+
+/// A low MTU drops every frame above some size for some time. Returns the frames of that pattern
+/// that account exactly for `missing_sum`.
+std::optional<Records> find_size_loss(const Records& records, uint64_t missing_sum,
+                                      size_t path_mtu) {
+  std::set<size_t, std::greater<>> sizes;
+  for (const HeaderRecord* record : records) {
+    sizes.insert(record->outer_size - 1);
+  }
+  std::vector<size_t> thresholds = {path_mtu, 0};
+  std::copy_n(sizes.begin(), std::min(sizes.size(), kMaxThresholdCount),
+              std::back_inserter(thresholds));
+  for (size_t threshold : thresholds) {
+    if (std::optional<Records> run = find_run(select_larger(records, threshold), missing_sum)) {
+      return run;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
 
 void HeaderLog::confirm(HeaderRecordPool& pool, uint64_t received_digest) {
-  const uint64_t digest = received_digest - digest_offset_;
   const HeaderRecord* match = head_;
-  while (match != nullptr && static_cast<int64_t>(match->digest - digest) < 0) {
+  while (match != nullptr && match->digest != received_digest - digest_offset_) {
     match = match->next;
   }
-  if (match == nullptr || match->digest != digest) {
+  if (match == nullptr) {
     return;
   }
   for (const HeaderRecord* end = match->next; head_ != end;) {
@@ -23,27 +74,17 @@ void HeaderLog::confirm(HeaderRecordPool& pool, uint64_t received_digest) {
 void HeaderLog::settle(HeaderRecordPool& pool, protocol::Time marker_time, uint64_t received_digest,
                        size_t path_mtu,
                        const std::function<void(const HeaderRecord&)>& on_too_big) {
+  Records records;
   const HeaderRecord* end = head_;
-  uint64_t oversize_weight = 0;
   for (; end != nullptr && end->sent_at < marker_time; end = end->next) {
-    oversize_weight += end->outer_size > path_mtu ? get_digest_weight(end->outer_size) : 0;
+    records.push_back(end);
   }
-  const uint64_t marker_digest =
-      end == nullptr ? sent_digest_ : end->digest - get_digest_weight(end->outer_size);
-  const uint64_t missing_weight = marker_digest - (received_digest - digest_offset_);
-
-  // The oversize frames sent before the MTU fell did arrive. If the newest ones account exactly for
-  // what is missing, only those were dropped. Otherwise any of them may have been.
-  const HeaderRecord* first_dropped = head_;
-  for (; first_dropped != end && oversize_weight != missing_weight;
-       first_dropped = first_dropped->next) {
-    if (first_dropped->outer_size > path_mtu) {
-      oversize_weight -= get_digest_weight(first_dropped->outer_size);
-    }
-  }
-  for (const HeaderRecord* record = oversize_weight == missing_weight ? first_dropped : head_;
-       record != end; record = record->next) {
-    if (record->outer_size > path_mtu) {
+  const uint64_t marker_digest = end == nullptr ? sent_digest_ : end->digest - end->get_hash();
+  const uint64_t missing_sum = marker_digest - (received_digest - digest_offset_);
+  if (missing_sum != 0) {
+    // If other loss hides the pattern, any oversize frame may have been dropped.
+    for (const HeaderRecord* record : find_size_loss(records, missing_sum, path_mtu)
+                                          .value_or(select_larger(records, path_mtu))) {
       on_too_big(*record);
     }
   }

@@ -6,13 +6,14 @@
 
 #include "datapath/counters.h"
 #include "datapath/encapsulation.h"
-#include "protocol/responder.h"
+#include "protocol/state_fields.h"
+#include "wire/frame_digest.h"
 
 namespace overlay::datapath {
 
 /// What a late too-big signal needs to know about a frame.
 struct HeaderRecord {
-  static constexpr size_t kHeadersSize = 128;
+  static constexpr size_t kHeadersSize = wire::kDigestedSize;
 
   HeaderRecord* next;
   protocol::Time sent_at;
@@ -24,6 +25,8 @@ struct HeaderRecord {
   /// Outer and tunnel header bytes in the smallest form that this frame may take.
   uint16_t min_overhead;
   std::array<uint8_t, kHeadersSize> headers;
+
+  uint64_t get_hash() const { return wire::hash_large_frame(headers.data(), outer_size); }
 };
 
 /// Fixed storage for all header logs of a worker. Pages are touched only as they are first used.
@@ -58,9 +61,9 @@ class HeaderRecordPool {
 /// The headers of one lane's large frames, kept until their arrival is confirmed. If the path's MTU
 /// has fallen silently, they yield the too-big signals.
 ///
-/// The receiver sums get_digest_weight() over the large frames that it gets and reports the sum in
-/// its replies. A sum equal to ours after some frame confirms every frame up to that one, without a
-/// probe. Other loss shifts the two sums apart, and a marker aligns them again.
+/// The receiver sums wire::hash_large_frame() over the large frames that it gets and reports the
+/// sum in its replies. A sum equal to ours after some frame confirms every frame up to that one,
+/// without a probe. Other loss shifts the two sums apart, and a marker aligns them again.
 class HeaderLog {
  public:
   bool empty() const { return head_ == nullptr; }
@@ -69,22 +72,23 @@ class HeaderLog {
   /// Returns false if an older record had to be reused, or none was available.
   bool append(HeaderRecordPool& pool, const ValidatedFrame& frame, uint32_t vni, size_t outer_size,
               size_t min_overhead, protocol::Time now) {
-    sent_digest_ += protocol::get_digest_weight(outer_size);
     HeaderRecord* record = pool.allocate();
     const bool has_capacity = record != nullptr;
     if (!has_capacity) {
       if (empty()) {
+        sent_digest_ += wire::hash_large_frame(frame.bytes.data(), outer_size);
         return false;
       }
       record = std::exchange(head_, head_->next);
     }
     record->sent_at = now;
-    record->digest = sent_digest_;
     record->vni = vni;
     record->outer_size = outer_size;
     record->frame_size = frame.bytes.size();
     record->min_overhead = min_overhead;
     frame.copy_to(record->headers.data(), HeaderRecord::kHeadersSize);
+    sent_digest_ += record->get_hash();
+    record->digest = sent_digest_;
     link(record);
     return has_capacity;
   }
@@ -92,7 +96,7 @@ class HeaderLog {
   /// Frees the records that `received_digest` confirms.
   void confirm(HeaderRecordPool& pool, uint64_t received_digest);
   /// Settles the records before a marker sent at `marker_time`, whose round measured `path_mtu`.
-  /// Calls `on_too_big` for those that the path dropped for their size.
+  /// Calls `on_too_big` for those that the path may have dropped for their size.
   void settle(HeaderRecordPool& pool, protocol::Time marker_time, uint64_t received_digest,
               size_t path_mtu, const std::function<void(const HeaderRecord&)>& on_too_big);
   /// Frees the records sent before `time`, without a signal.

@@ -260,16 +260,17 @@ void Peer::on_marker_reply(const wire::ControlMessage& reply) {
     return;
   }
   const uint16_t mtu = state.lane.get_mtu(reply.format).get_limit();
-  state.header_log.settle(
-      context_.header_records, protocol::get_request_time(reply), digest, mtu,
-      [&](const HeaderRecord& record) {
-        ++context_.counters[kTooBigLate];
-        context_.too_big_signals.push_back(
-            {.vni = record.vni,
-             .headers = {record.headers.begin(), record.headers.end()},
-             .frame_size = record.frame_size,
-             .max_frame_size = static_cast<uint32_t>(mtu - record.min_overhead)});
-      });
+  state.header_log.settle(context_.header_records, protocol::get_request_time(reply), digest, mtu,
+                          [&](const HeaderRecord& record) {
+                            const bool is_suspected = record.outer_size <= mtu;
+                            ++context_.counters[is_suspected ? kTooBigSuspected : kTooBigLate];
+                            context_.too_big_signals.push_back(
+                                {.vni = record.vni,
+                                 .headers = {record.headers.begin(), record.headers.end()},
+                                 .frame_size = record.frame_size,
+                                 .max_frame_size = static_cast<uint32_t>(mtu - record.min_overhead),
+                                 .is_suspected = is_suspected});
+                          });
 }
 
 void Peer::on_uplink_error(const UplinkError& error,

@@ -69,7 +69,7 @@ class Peer final : private protocol::RequestSink {
                const ValidatedFrame& frame, uint32_t broadcast_id = 0);
 
   /// Accounts for a tenant packet from the peer. Returns false if its format is fenced.
-  bool on_frame_received(const InboundPacket& packet) {
+  bool on_frame_received(const InboundPacket& packet, wire::Bytes frame) {
     const uint16_t lane = packet.source_port - wire::kFirstLanePort;
     if (may_be_stock_ && packet.format == wire::kVxlan) [[unlikely]] {
       on_stock_traffic();
@@ -82,8 +82,8 @@ class Peer final : private protocol::RequestSink {
       return false;
     }
     const size_t outer_size = wire::kOuterHeaderSize + packet.payload.size();
-    if (outer_size > protocol::kBasePathMtu) {
-      lanes.digests[lane % wire::kLaneCount] += protocol::get_digest_weight(outer_size);
+    if (outer_size > protocol::kBasePathMtu && frame.size() >= wire::kDigestedSize) {
+      lanes.digests[lane % wire::kLaneCount] += wire::hash_large_frame(frame.data(), outer_size);
     }
     return true;
   }

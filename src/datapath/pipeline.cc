@@ -265,7 +265,7 @@ inline void Pipeline::receive_frame(const InboundPacket& packet, const wire::Tun
     ++context.counters[kDropFormatMismatch];
     return;
   }
-  if (!peer->on_frame_received(packet)) [[unlikely]] {
+  if (!peer->on_frame_received(packet, header.frame)) [[unlikely]] {
     ++context.counters[kDropFenced];
     return;
   }
@@ -305,6 +305,10 @@ void Pipeline::route_too_big_signal(TooBigSignal& signal) {
   std::array<uint8_t, wire::kMaxTooBigReplySize> buffer;
   const wire::Bytes headers =
       frame.bytes.first(std::min(frame.bytes.size(), HeaderRecord::kHeadersSize));
+  if (signal.is_suspected) {
+    observer_.on_suspected_too_big(source->key, headers, signal.frame_size, ip_mtu);
+    return;
+  }
   const bool is_guest_here =
       source->port != nullptr && (source->move == nullptr || moves.is_guest_present(*source->move));
   // A reply that crosses the underlay must itself fit any path. A tag rule or the end of the move

@@ -9,10 +9,6 @@
 
 namespace overlay::protocol {
 
-/// The contribution of one frame larger than kBasePathMtu to its lane's digest: a count and a byte
-/// sum. Frames that a path drops for their size cannot be balanced by the smaller ones it passes.
-constexpr uint64_t get_digest_weight(size_t outer_size) { return (uint64_t{1} << 32) + outer_size; }
-
 /// The receiver's view of one worker of a peer.
 struct InboundLanes {
   wire::FormatSet fenced_formats = 0;

@@ -21,7 +21,7 @@ inline MacAddress get_implied_group(Bytes frame) {
       packet[16] >> 4 == 0xE) {
     return 0x01005E000000 | (load_big_endian<uint32_t>(&packet[16]) & 0x7FFFFF);
   }
-  if (link.ether_type == kEtherTypeIpv6 && packet.size() >= kIpv6HeaderSize) {
+  if (link.ether_type == kEtherTypeIpv6 && packet.size() >= kIpv6HeaderSize && packet[24] == 0xFF) {
     return 0x333300000000 | load_big_endian<uint32_t>(&packet[36]);
   }
   return 0xFFFFFFFFFFFF;
