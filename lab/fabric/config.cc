@@ -83,6 +83,7 @@ Config parse_config(const nlohmann::json& document) {
     reader.throw_invalid("ring_size", "must be a power of two");
   }
   config.spin_ns = reader.find_duration_ns("spin_us", kMicrosecond).value_or(0);
+  config.poll_interval_ns = reader.find_duration_ns("poll_interval_us", kMicrosecond).value_or(0);
   config.link_batch_ns =
       reader.find_duration_ns("link_batch_us", kMicrosecond).value_or(500 * kMicrosecond);
   config.ring_wait_ns = reader.find_duration_ns("ring_wait_ms", kMillisecond).value_or(kSecond);

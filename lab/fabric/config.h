@@ -54,7 +54,12 @@ struct Config {
   uint32_t mtu = 0;
   uint32_t tap_queue_length = 0;
   uint32_t ring_size = 0;
+  /// Off by default because it costs a core per thread. Turn it on to measure delays below 100 us,
+  /// where a timer's wakeup latency matters: see journal/fabric.md.
   int64_t spin_ns = 0;
+  /// Off by default because it adds up to twice its value to a path's delay. It saves most wakeups,
+  /// so turn it on for large fleets and high rates: see journal/fabric.md.
+  int64_t poll_interval_ns = 0;
   int64_t link_batch_ns = 0;
   int64_t ring_wait_ns = 0;
   int64_t clock_offset_ns = 0;

@@ -20,7 +20,6 @@ using common::FileDescriptor;
 
 /// A batch of this size fills one packet of a link with a 60,000-byte MTU.
 constexpr size_t kFullBatchSize = 57'000;
-constexpr size_t kInputCapacity = 256 << 10;
 constexpr int64_t kSendRetryNs = 200 * kMicrosecond;
 constexpr int kConnectTimeoutSeconds = 120;
 

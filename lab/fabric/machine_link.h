@@ -11,6 +11,8 @@ namespace overlay::fabric {
 /// cross it in batches, in order and without loss.
 class MachineLink {
  public:
+  static constexpr size_t kInputCapacity = 256 << 10;
+
   MachineLink(common::FileDescriptor socket, int64_t batch_ns);
 
   int get_descriptor() const { return socket_.get(); }

@@ -4,6 +4,9 @@
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
+
+#include <thread>
 
 #include "common/system_error.h"
 
@@ -19,6 +22,15 @@ constexpr size_t kBatchCapacity = 16 << 10;
 constexpr int64_t kReconnectIntervalNs = 20 * kMillisecond;
 constexpr int64_t kMinBacklogRetryNs = 50 * kMicrosecond;
 constexpr int64_t kMaxBacklogRetryNs = 2 * kMillisecond;
+/// A real network keeps its delays however busy the hosts are.
+constexpr int kNiceness = -10;
+
+/// Another core wrote `bytes`. Requesting all cache lines at once overlaps their transfers.
+void prefetch_bytes(wire::Bytes bytes) {
+  for (size_t offset = 0; offset < bytes.size(); offset += 64) {
+    __builtin_prefetch(&bytes[offset], 0, 2);
+  }
+}
 
 }  // namespace
 
@@ -57,13 +69,16 @@ Worker::Worker(WorkerContext& context, uint32_t index,
 
 void Worker::run_loop() {
   prctl(PR_SET_TIMERSLACK, 1);
+  setpriority(PRIO_PROCESS, gettid(), kNiceness);
   std::array<uint64_t, kMaxEventCount> tokens{};
   int64_t deadline_ns = 0;
   while (!is_stop_requested_) {
     const size_t event_count = wait_for_events(deadline_ns, tokens);
     // The mutex is not fair, so a busy loop would otherwise starve pause_and_run().
     is_pause_requested_.wait(true);
-    const std::lock_guard lock(iteration_mutex_);
+    std::unique_lock lock(iteration_mutex_);
+    const int64_t next_poll_ns = get_time_ns() + config_.poll_interval_ns;
+    has_unread_input_ = event_count == tokens.size();
     deliver_due_records();
     for (const uint64_t token : std::span(tokens).first(event_count)) {
       handle_event(token);
@@ -77,6 +92,11 @@ void Worker::run_loop() {
       link.flush_records(now_ns_);
     }
     deadline_ns = get_deadline_ns();
+    lock.unlock();
+    if (!has_unread_input_ && now_ns_ < next_poll_ns) {
+      // Nothing can wake this sleep, so senders pay for no interrupt and batches grow.
+      std::this_thread::sleep_for(std::chrono::nanoseconds(next_poll_ns - now_ns_));
+    }
   }
 }
 
@@ -226,17 +246,20 @@ void Worker::read_tap(EndpointIndex endpoint) {
   for (size_t count = 0; count < kReadBatchSize; ++count) {
     const wire::Bytes frame = ports_[endpoint]->tap->read_frame(buffer);
     if (frame.empty()) {
-      break;
+      return;
     }
     receive_frame(endpoint, Attachment::kTap, frame);
   }
+  has_unread_input_ = true;
 }
 
 size_t Worker::read_ring(EndpointIndex endpoint) {
   virtio::NetDriver& driver = *ports_[endpoint]->driver;
   std::array<wire::Bytes, kReadBatchSize> frames;
   const size_t count = driver.receive(frames);
+  has_unread_input_ |= count == frames.size();
   if (count > 0) {
+    std::ranges::for_each(std::span(frames).first(count), prefetch_bytes);
     now_ns_ = get_time_ns();
     for (const wire::Bytes frame : std::span(frames).first(count)) {
       receive_frame(endpoint, Attachment::kVhostUser, frame);
@@ -259,7 +282,9 @@ void Worker::poll_rings() {
 }
 
 void Worker::read_link(uint32_t machine_index) {
-  visit_records(links_[machine_index].receive_records(), [&](const RecordView& record) {
+  const wire::Bytes records = links_[machine_index].receive_records();
+  has_unread_input_ |= records.size() > MachineLink::kInputCapacity / 2;
+  visit_records(records, [&](const RecordView& record) {
     RecordHeader header = record.get_header();
     if (header.destination >= ports_.size() || !config_.is_local(header.destination)) {
       throw std::runtime_error(
@@ -308,6 +333,7 @@ void Worker::take_posted_batches() {
 
 void Worker::enqueue_batch(RecordBatch batch) {
   const auto owner = std::make_shared<const RecordBatch>(std::move(batch));
+  prefetch_bytes(*owner);
   visit_records(*owner, [&](const RecordView& record) {
     const wire::Bytes bytes = record.get_bytes();
     if (held_size_ + bytes.size() > config_.queue_limit_bytes) {

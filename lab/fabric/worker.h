@@ -106,6 +106,8 @@ class Worker : private RouterOutput {
   check::WireRecorder recorder_;
 
   int64_t now_ns_ = 0;
+  /// A read of this iteration filled its buffer.
+  bool has_unread_input_ = false;
   int64_t reconnect_deadline_ns_ = 0;
   int64_t backlog_deadline_ns_ = kNever;
   /// Ports whose ring has interrupts disabled, and ports with frames to publish or a backlog.
