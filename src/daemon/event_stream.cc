@@ -29,11 +29,12 @@ void append_lost_event(std::string& unsent, uint64_t& lost_count) {
 std::string format_too_big_event(const TooBigEvent& event, const std::string& vm_name) {
   return fmt::format(
       R"({}"type":"too_big","vm":{},"vni":{},"mac":"{}","frame_size":{},"ip_mtu":{},)"
-      R"("headers":"{:02x}"}})"
+      R"("headers":"{:02x}"{}}})"
       "\n",
       kLinePrefix, nlohmann::json(vm_name).dump(), event.vm.vni, common::format_mac(event.vm.mac),
       event.frame_size, event.ip_mtu,
-      fmt::join(std::span(event.headers).first(event.header_size), ""));
+      fmt::join(std::span(event.headers).first(event.header_size), ""),
+      event.is_suspected ? R"(,"suspected":true)" : "");
 }
 
 EventStream::EventStream(EventLoop& loop, common::FileDescriptor listener)

@@ -29,6 +29,14 @@ void add_device_counters(const io::Device& device, CounterMap& counters) {
   }
 }
 
+TooBigEvent make_event(datapath::VmKey vm, wire::Bytes headers, uint32_t frame_size,
+                       uint32_t ip_mtu) {
+  TooBigEvent event = {.vm = vm, .frame_size = frame_size, .ip_mtu = ip_mtu};
+  event.header_size = std::min(headers.size(), event.headers.size());
+  std::copy_n(headers.begin(), event.header_size, event.headers.begin());
+  return event;
+}
+
 void pin_thread(std::thread& thread, uint16_t cpu) {
   cpu_set_t cpus;
   CPU_ZERO(&cpus);
@@ -76,9 +84,13 @@ protocol::Time Worker::now() { return get_monotonic_time(); }
 
 void Worker::on_too_big(datapath::VmKey vm, wire::Bytes headers, uint32_t frame_size,
                         uint32_t ip_mtu) {
-  TooBigEvent event = {.vm = vm, .frame_size = frame_size, .ip_mtu = ip_mtu};
-  event.header_size = std::min(headers.size(), event.headers.size());
-  std::copy_n(headers.begin(), event.header_size, event.headers.begin());
+  notifications_.add_too_big_event(make_event(vm, headers, frame_size, ip_mtu));
+}
+
+void Worker::on_suspected_too_big(datapath::VmKey vm, wire::Bytes headers, uint32_t frame_size,
+                                  uint32_t ip_mtu) {
+  TooBigEvent event = make_event(vm, headers, frame_size, ip_mtu);
+  event.is_suspected = true;
   notifications_.add_too_big_event(event);
 }
 

@@ -15,6 +15,7 @@ struct TooBigEvent {
   uint32_t ip_mtu;
   uint32_t header_size;
   std::array<uint8_t, 128> headers;
+  bool is_suspected;
 };
 
 /// A bounded queue from the workers to the control thread.

@@ -96,6 +96,9 @@ TEST(EventFormatTest, NameStaysText) {
   EXPECT_EQ(event["vm"], name);
   EXPECT_EQ(event["mac"], "00:00:00:00:00:02");
   EXPECT_EQ(event["headers"], "0aff");
+  EXPECT_FALSE(event.contains("suspected"));
+  EXPECT_EQ(nlohmann::json::parse(format_too_big_event({.is_suspected = true}, name))["suspected"],
+            true);
 }
 
 }  // namespace
