@@ -22,7 +22,11 @@ Only unmanaged peers get unleased VXLAN, and `committed` is the stage that ends 
 - **The nonce is the request's send time.** The engine's clock never repeats a reading, and replies are
   authenticated, so a reply says by itself when its lease ends and which frames it proves delivered. There
   is no table of outstanding requests, a late reply still counts, and a replayed one changes nothing. The
-  retry timeout can be capped at 200 ms even when the round trip is longer.
+  retry timeout can be capped at 200 ms even when one peer's round trip is longer.
+- **That cap alone was a wrong guess.** With 1,000 hosts on an overloaded machine, round trips passed 200 ms
+  and never recovered: 4.7 M lease requests against 167,000 tenant frames in 63 s. Most pairs there send one
+  frame and never get a sample of their own. The timeout now has a floor of four times the host's recent
+  round trip over all peers, which lifts the cap when everything is slow and not when one peer is dead.
 - **The requester picks the reply's path.** With replies in the request's format, a port filtered only in
   the reverse direction would look dead in the forward direction, and be fenced while it carried frames.
 - **A stage notice.** Without it a peer learns of a changed offer at its next renewal, up to 2 s later,

@@ -6,6 +6,7 @@
 #include "datapath/engine.h"
 #include "datapath/header_log.h"
 #include "datapath/hold_pool.h"
+#include "protocol/round_trip.h"
 #include "protocol/send_policy.h"
 
 namespace overlay::datapath {
@@ -39,6 +40,7 @@ struct Context {
   Clock& clock;
   protocol::Time now = protocol::kDistantPast;
   protocol::SendPolicy policy;
+  protocol::HostRoundTrip round_trip;
   Counters counters = {};
   HoldPool hold_pool;
   HeaderRecordPool header_records;

@@ -204,8 +204,8 @@ void Moves::advance_drain(Move& move, Move::Drain& drain) {
   if (drain.phase == Phase::kRequesting && context_.now >= drain.retry_at) {
     peer->send_move_flush(move.vm->key, &drain == &move.egress, drain.request_time, drain.cookie,
                           drain.attempt_count);
-    drain.retry_at =
-        context_.now + peer->get_session().get_round_trip().get_timeout(drain.attempt_count++);
+    drain.retry_at = context_.now + peer->get_session().get_round_trip().get_timeout(
+                                        drain.attempt_count++, context_.now);
   }
 }
 

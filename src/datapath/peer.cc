@@ -41,7 +41,7 @@ Peer::Peer(Context& context, Transmitter& transmitter, PeerSchedule& schedule,
       address_(address),
       heartbeat_countdown_(kHeartbeatFrameCount),
       schedule_(schedule),
-      session_(context.policy.build_formats, context.now) {
+      session_(context.policy.build_formats, context.round_trip, context.now) {
   reset_lanes(context.now);
 }
 
@@ -236,7 +236,7 @@ void Peer::on_lease_reply(const wire::ControlMessage& reply) {
   session_.on_lease_reply(reply, context_.now);
   // A frame this much older than the request is not merely on a slower path.
   const Time overdue_before =
-      protocol::get_request_time(reply) - session_.get_round_trip().get_timeout(0);
+      protocol::get_request_time(reply) - session_.get_round_trip().get_timeout(0, context_.now);
   for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
     LaneState& state = lanes_[lane];
     state.header_log.confirm(context_.header_records, reply.lane_digests[lane]);

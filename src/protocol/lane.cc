@@ -188,7 +188,7 @@ void Lane::send_round(Format format, const PeerSession& session, uint16_t link_m
   Path& path = paths_[format];
   wire::ControlMessage marker = session.make_request(wire::MessageType::kMarker, format, index_,
                                                      path.round_time, path.miss_count);
-  path.round_retry_at = now + session.get_round_trip().get_timeout(path.miss_count);
+  path.round_retry_at = now + session.get_round_trip().get_timeout(path.miss_count, now);
   if (path.has_probes) {
     // The replies share one path, so the marker's reply comes last.
     for (uint16_t size : path.mtu.get_probe_sizes(link_mtu)) {
@@ -218,7 +218,7 @@ Lane::RoundResult Lane::on_marker_reply(const wire::ControlMessage& reply, PeerS
   }
   path.round_time = kNever;
   if (path.miss_count == 0) {
-    session.get_round_trip().add_sample(now - request_time);
+    session.get_round_trip().add_sample(now - request_time, now);
   }
   if (reply.format == format_) {
     switch_.min_round_trip = std::min(switch_.min_round_trip, now - request_time);

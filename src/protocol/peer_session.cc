@@ -25,7 +25,8 @@ void advance(Time& time, Time candidate) { time = std::max(time, candidate); }
 
 }  // namespace
 
-PeerSession::PeerSession(wire::FormatSet build_formats, Time now) {
+PeerSession::PeerSession(wire::FormatSet build_formats, HostRoundTrip& host_round_trip, Time now)
+    : round_trip_(host_round_trip) {
   for (Format format : kFormats) {
     leases_[format].last_sent = get_inherited_send_time(build_formats, format, now);
   }
@@ -211,7 +212,7 @@ void PeerSession::send_lease_request(Format format, Time now, RequestSink& sink)
   lease.is_sweeping =
       lease.miss_count > 0 && !lease.is_unreachable && is_answered_elsewhere(format);
 
-  Duration timeout = round_trip_.get_timeout(lease.miss_count);
+  Duration timeout = round_trip_.get_timeout(lease.miss_count, now);
   if (lease.is_sweeping) {
     timeout = std::max(timeout, kMinSweepTimeout);
     sweep_cookie_ = cookie_;
@@ -252,7 +253,7 @@ Time PeerSession::send_fence_request(Time now, RequestSink& sink) {
         make_request(wire::MessageType::kFenceRequest, fence_->format, lane, lease.revoked_at, 0);
     request.cookie = sweep_cookie_;
     sink.send_request(request, target_);
-    fence_->retry_at = now + round_trip_.get_timeout(fence_->miss_count++);
+    fence_->retry_at = now + round_trip_.get_timeout(fence_->miss_count++, now);
   }
   return fence_->retry_at;
 }
@@ -322,7 +323,10 @@ void PeerSession::on_lease_reply(const wire::ControlMessage& reply, Time now) {
   const Time request_time = get_request_time(reply);
   if (request_time > newest_lease_reply_) {
     newest_lease_reply_ = request_time;
-    round_trip_.add_sample(now - request_time);
+    // A paused peer answers all retransmissions at once, and only the first is a sample.
+    if (leases_[reply.format].is_needed) {
+      round_trip_.add_sample(now - request_time, now);
+    }
     request_lane_ = reply.lane;
     offered_formats_ = reply.offered_formats;
     max_tag_count_ = reply.max_tag_count;

@@ -32,7 +32,7 @@ constexpr Time get_inherited_send_time(wire::FormatSet build_formats, wire::Form
 class PeerSession {
  public:
   /// Frames of an earlier process may be in flight in every format until `now`.
-  PeerSession(wire::FormatSet build_formats, Time now);
+  PeerSession(wire::FormatSet build_formats, HostRoundTrip& host_round_trip, Time now);
 
   void configure(const SendPolicy& policy, bool is_unmanaged, Time now);
 

@@ -6,14 +6,39 @@
 
 namespace overlay::protocol {
 
-/// A smoothed round-trip time and the retransmission timeout derived from it, as in RFC 6298.
+/// The recent round-trip time over all peers of a worker. When the host or its uplink is
+/// overloaded every reply is late, and each peer must back off before it has a sample of its own.
+class HostRoundTrip {
+ public:
+  void add_sample(Duration sample, Time now) {
+    smoothed_ = get_smoothed(now);
+    smoothed_ += (std::min(sample, kMaxSample) - smoothed_) / 16;
+    sampled_at_ = now;
+  }
+
+  Duration get_smoothed(Time now) const {
+    return now - sampled_at_ < kMaxPacketLifetime ? smoothed_ : Duration{};
+  }
+
+ private:
+  /// Limits the weight of one paused peer.
+  static constexpr Duration kMaxSample = std::chrono::milliseconds(500);
+
+  Duration smoothed_{};
+  Time sampled_at_ = kDistantPast;
+};
+
+/// One peer's smoothed round-trip time and the retransmission timeout from it, as in RFC 6298.
 class RoundTripEstimator {
  public:
-  /// Late replies still count, so the timeout need not exceed the round-trip time. This cap bounds
-  /// how long a restarted peer goes unnoticed.
+  /// Late replies still count, so the timeout need not exceed one slow peer's round-trip time. This
+  /// cap bounds how long a restarted peer goes unnoticed. It yields when all peers are slow.
   static constexpr Duration kMaxTimeout = std::chrono::milliseconds(200);
 
-  void add_sample(Duration sample) {
+  explicit RoundTripEstimator(HostRoundTrip& host) : host_(host) {}
+
+  void add_sample(Duration sample, Time now) {
+    host_.add_sample(sample, now);
     sample = std::min(sample, kMaxTimeout);
     if (smoothed_ == Duration{}) {
       smoothed_ = sample;
@@ -26,17 +51,20 @@ class RoundTripEstimator {
 
   Duration get_smoothed() const { return smoothed_; }
 
-  Duration get_timeout(unsigned miss_count) const {
-    const Duration base = smoothed_ == Duration{}
-                              ? kInitialTimeout
-                              : std::max(kMinTimeout, smoothed_ + 4 * variation_);
-    return std::min(base * (1 << std::min(miss_count, 8U)), kMaxTimeout);
+  Duration get_timeout(unsigned miss_count, Time now) const {
+    const Duration host_timeout = 4 * host_.get_smoothed(now);
+    const Duration peer_timeout = smoothed_ == Duration{}
+                                      ? kInitialTimeout
+                                      : std::max(kMinTimeout, smoothed_ + 4 * variation_);
+    return std::min(std::max(peer_timeout, host_timeout) * (1 << std::min(miss_count, 8U)),
+                    std::max(kMaxTimeout, host_timeout));
   }
 
  private:
   static constexpr Duration kMinTimeout = std::chrono::milliseconds(10);
   static constexpr Duration kInitialTimeout = std::chrono::milliseconds(25);
 
+  HostRoundTrip& host_;
   Duration smoothed_{};
   Duration variation_{};
 };
