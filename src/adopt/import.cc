@@ -58,18 +58,6 @@ uint64_t select_mac(const ImportOptions& options, const StockNetwork& network, c
   return macs.front();
 }
 
-/// A device name may hold characters that a VM name may not.
-std::string make_vm_name(const std::string& host_name, const std::string& interface) {
-  std::string name = host_name + "-" + interface;
-  std::ranges::replace_if(
-      name,
-      [](char character) {
-        return !inventory::is_valid_name(std::string{'a', character});
-      },
-      '_');
-  return name;
-}
-
 void import_network(const ImportOptions& options, const StockNetwork& stock_network,
                     schema::InventorySpec& inventory) {
   schema::Network& network = find_or_add_entry(
@@ -84,7 +72,7 @@ void import_network(const ImportOptions& options, const StockNetwork& stock_netw
     });
     schema::Vm& vm = *spec.mutable_vm();
     if (vm.name().empty()) {
-      vm.set_name(make_vm_name(options.host_name, port.name));
+      vm.set_name(options.host_name + "-" + port.name);
       vm.set_guest_mtu(std::min(port.mtu, stock_network.vxlan_device.mtu));
     }
     spec.set_host(options.host_name);

@@ -96,11 +96,11 @@ TEST_F(StockHostTest, ImportKeepsWhatTheInventorySaysOfKnownEntries) {
 }
 
 TEST_F(StockHostTest, ImportNeedsOneMacAddressOnEachPort) {
-  run_shell("ip tuntap add 'silent+1' mode tap; ip link set 'silent+1' master br7");
+  run_shell("ip tuntap add silent mode tap; ip link set silent master br7");
   EXPECT_THAT([&] { run_import(); },
-              ThrowsMessage<std::runtime_error>(HasSubstr("0 MAC addresses on port silent+1")));
-  const ImportOptions options{.mac_by_interface = {{"silent+1", 0x020000000009}}};
-  EXPECT_THAT(inventory::format_inventory(run_import({}, options)), HasSubstr("local-silent_1"));
+              ThrowsMessage<std::runtime_error>(HasSubstr("0 MAC addresses on port silent")));
+  const ImportOptions options{.mac_by_interface = {{"silent", 0x020000000009}}};
+  EXPECT_THAT(inventory::format_inventory(run_import({}, options)), HasSubstr("local-silent"));
   run_shell("bridge fdb add 02:00:00:00:00:08 dev vnet0 master static");
   EXPECT_THAT([&] { run_import({}, options); },
               ThrowsMessage<std::runtime_error>(HasSubstr("2 MAC addresses on port vnet0")));
