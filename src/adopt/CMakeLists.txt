@@ -9,7 +9,7 @@ set_source_files_properties(steering.cc PROPERTIES OBJECT_DEPENDS ${steering_obj
 
 add_library(overlay_adopt STATIC
   adoption.cc daemon_client.cc echo_prober.cc fdb_sync.cc gate.cc gro.cc host_view.cc import.cc
-  netlink.cc owner_change.cc preconditions.cc steering.cc stock_host.cc)
+  ingress_hook.cc netlink.cc owner_change.cc preconditions.cc steering.cc stock_host.cc)
 target_link_libraries(overlay_adopt PUBLIC
   overlay_admin overlay_common overlay_inventory nlohmann_json::nlohmann_json
   PkgConfig::bpf PkgConfig::netlink)

@@ -65,7 +65,8 @@ class Adoption {
       check_problems(list_take_over_problems(view_, networks_));
     }
     const uint16_t receive_port = query_receive_port(options_.runtime_directory, view_.address);
-    Steering& steering = steering_ ? *steering_ : steering_.emplace(Steering::load_program());
+    Steering& steering =
+        steering_ ? *steering_ : steering_.emplace(Steering::load_program(options_.ingress_hook));
     steering.get_state().host_address = htonl(view_.address);
     steering.get_state().receive_port = htons(receive_port);
     attach_devices(steering);
@@ -98,7 +99,7 @@ class Adoption {
     }
     restore_gro(steering.get_state());
     for (const Link& link : links_) {
-      Steering::detach_device(link.ifindex);
+      detach_classifier(link.ifindex);
     }
     return result;
   }

@@ -18,6 +18,7 @@ struct AdoptionOptions {
   /// The devices on which VXLAN arrives. Empty selects the one that has the host's address.
   std::vector<std::string> uplink_names;
   uint32_t path_delay_spread_us = 2000;
+  IngressHook ingress_hook = IngressHook::kTcx;
   /// Proceeds although some traffic will be cut off.
   bool is_forced = false;
   /// Records in the inventory whether the host is managed, and waits until that is in effect.

@@ -141,6 +141,21 @@ void run_sync(const Arguments& arguments) {
   }
 }
 
+void run_status(const Arguments& arguments) {
+  const std::vector<Link> links = Netlink().list_links();
+  const std::optional<Steering> steering = Steering::find_attached(links);
+  const char* owner = steering && steering->get_owner() == kOwnerDaemon ? "overlayd" : "kernel";
+  std::vector<std::string> devices;
+  for (const Link& link : links) {
+    if (find_classifier(link.ifindex)) {
+      devices.push_back(link.name);
+    }
+  }
+  print_output(arguments.is_json
+                   ? nlohmann::json{{"owner", owner}, {"devices", devices}}.dump() + "\n"
+                   : fmt::format("owner: {}\ndevices: {}\n", owner, fmt::join(devices, " ")));
+}
+
 void run_take_over(const Arguments& arguments) {
   run_adoption_command(arguments, take_over_host, "overlayd");
 }

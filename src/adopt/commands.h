@@ -26,6 +26,7 @@ struct Arguments {
 
 void run_import(const Arguments& arguments);
 void run_sync(const Arguments& arguments);
+void run_status(const Arguments& arguments);
 void run_take_over(const Arguments& arguments);
 void run_hand_back(const Arguments& arguments);
 

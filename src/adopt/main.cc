@@ -19,11 +19,19 @@ class CommandLine {
     app.fallthrough();
     app.require_subcommand(1);
     ctl::add_client_options(app, arguments_.client);
+    app.add_flag("--json", arguments_.is_json,
+                 "Print the result of take-over, hand-back or status as JSON");
     add_import_options(
         add_command("import", "Print this host's networks and VMs as an inventory", run_import));
     add_sync_options(
         add_command("sync", "Make the kernel's forwarding entries match the inventory", run_sync));
-    add_adoption_options(add_command("take-over", "Give the traffic to overlayd", run_take_over));
+    CLI::App& take_over = add_command("take-over", "Give the traffic to overlayd", run_take_over);
+    add_adoption_options(take_over);
+    take_over.add_flag_callback(
+        "--clsact", [this] { arguments_.adoption.ingress_hook = IngressHook::kClsact; },
+        "For Linux before 6.6. Adding the clsact qdisc to a device drops some of its packets");
+    app.add_subcommand("status", "Print who forwards, and the devices that have the classifier")
+        ->callback([this] { selected_command_ = run_status; });
     add_adoption_options(add_command("hand-back", "Give the traffic to the kernel", run_hand_back));
   }
 
@@ -91,7 +99,6 @@ class CommandLine {
         ->check(CLI::Range(0U, kMaxPathDelaySpreadUs))
         ->capture_default_str();
     command.add_flag("--force", options.is_forced, "Proceed although some traffic will be cut off");
-    command.add_flag("--json", arguments_.is_json, "Print JSON");
   }
 
   CLI::App& app_;

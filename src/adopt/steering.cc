@@ -27,30 +27,12 @@ namespace {
 using common::check_descriptor;
 using common::check_system_call;
 
-constexpr uint32_t kFilterHandle = 0x4f56;
-constexpr uint32_t kFilterPriority = 1;
-
 // libbpf also prints the expected failures, such as a query on a device without a filter.
 int log_libbpf_message(libbpf_print_level, const char* format, va_list arguments) {
   std::array<char, 4096> text{};
   vsnprintf(text.data(), text.size(), format, arguments);
   spdlog::debug("{}", text.data());
   return 0;
-}
-
-bpf_tc_hook make_hook(int ifindex) {
-  libbpf_set_print(log_libbpf_message);
-  return {.sz = sizeof(bpf_tc_hook), .ifindex = ifindex, .attach_point = BPF_TC_INGRESS};
-}
-
-bpf_tc_opts make_filter() {
-  return {.sz = sizeof(bpf_tc_opts), .handle = kFilterHandle, .priority = kFilterPriority};
-}
-
-std::optional<uint32_t> find_program_id(int ifindex) {
-  const bpf_tc_hook hook = make_hook(ifindex);
-  bpf_tc_opts filter = make_filter();
-  return bpf_tc_query(&hook, &filter) == 0 ? std::optional(filter.prog_id) : std::nullopt;
 }
 
 common::FileDescriptor open_map(int program, std::string_view name) {
@@ -88,7 +70,7 @@ Steering::Steering(common::FileDescriptor program)
                [](SteeringState* state) { munmap(state, sizeof *state); });
 }
 
-Steering Steering::load_program() {
+Steering Steering::load_program(IngressHook hook) {
   libbpf_set_print(log_libbpf_message);
   const std::unique_ptr<bpf_object, decltype(&bpf_object__close)> object(
       bpf_object__open_mem(steering_object_begin, steering_object_end - steering_object_begin,
@@ -100,13 +82,15 @@ Steering Steering::load_program() {
   Steering steering(common::duplicate_descriptor(
       bpf_program__fd(bpf_object__next_program(object.get(), nullptr))));
   steering.state_->version = kSteeringVersion;
+  steering.state_->ingress_hook = static_cast<uint8_t>(hook);
   return steering;
 }
 
 std::optional<Steering> Steering::find_attached(std::span<const Link> links) {
+  libbpf_set_print(log_libbpf_message);
   for (const Link& link : links) {
-    if (const auto id = find_program_id(link.ifindex)) {
-      Steering steering(check_descriptor(bpf_prog_get_fd_by_id(*id), "open the classifier"));
+    if (common::FileDescriptor program = find_classifier(link.ifindex)) {
+      Steering steering(std::move(program));
       if (steering.state_->version != kSteeringVersion) {
         throw std::runtime_error(fmt::format("the classifier on {} has version {}, expected {}",
                                              link.name, steering.state_->version,
@@ -117,8 +101,6 @@ std::optional<Steering> Steering::find_attached(std::span<const Link> links) {
   }
   return std::nullopt;
 }
-
-bool Steering::is_attached(int ifindex) { return find_program_id(ifindex).has_value(); }
 
 void Steering::attach_uplink(int ifindex) {
   attach_device(ifindex, {.role = kRoleUplink, .tag = assign_tag(ifindex)});
@@ -135,15 +117,6 @@ void Steering::attach_guest(int guest_ifindex, int relay_ifindex) {
 void Steering::attach_hold_queue(int ifindex) {
   attach_device(ifindex, {.role = kRoleHoldQueue});
   state_->hold_queue_ifindex = ifindex;
-}
-
-void Steering::detach_device(int ifindex) {
-  const bpf_tc_hook hook = make_hook(ifindex);
-  const bpf_tc_opts filter = make_filter();
-  if (is_attached(ifindex)) {
-    check_system_call(bpf_tc_detach(&hook, &filter),
-                      fmt::format("detach the classifier from device {}", ifindex));
-  }
 }
 
 void Steering::remove_stale_devices(std::span<const Link> links) {
@@ -165,16 +138,9 @@ SteeringOwner Steering::get_owner() const {
 void Steering::set_owner(SteeringOwner owner) { std::atomic_ref(state_->owner).store(owner); }
 
 void Steering::attach_device(int ifindex, SteeringDevice device) {
-  const std::string operation = fmt::format("attach the classifier to device {}", ifindex);
-  check_system_call(bpf_map_update_elem(device_map_.get(), &ifindex, &device, BPF_ANY), operation);
-  bpf_tc_hook hook = make_hook(ifindex);
-  if (const int result = bpf_tc_hook_create(&hook); result != -EEXIST) {
-    check_system_call(result, operation);
-  }
-  bpf_tc_opts filter = make_filter();
-  filter.prog_fd = program_.get();
-  filter.flags = BPF_TC_F_REPLACE;
-  check_system_call(bpf_tc_attach(&hook, &filter), operation);
+  check_system_call(bpf_map_update_elem(device_map_.get(), &ifindex, &device, BPF_ANY),
+                    fmt::format("configure the classifier for device {}", ifindex));
+  attach_classifier(program_.get(), ifindex, static_cast<IngressHook>(state_->ingress_hook));
 }
 
 uint32_t Steering::assign_tag(int ifindex) {

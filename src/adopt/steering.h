@@ -1,11 +1,13 @@
-// Loads, finds and configures the classifier in steering.bpf.c. Its tc filters keep it and its maps
-// in the kernel, so no process and no file is needed to keep a host adopted or to resume a command.
+// Loads, finds and configures the classifier in steering.bpf.c. Its attachments keep it and its
+// maps in the kernel, so no process and no file is needed to keep a host adopted or to resume a
+// command.
 #pragma once
 
 #include <memory>
 #include <optional>
 #include <span>
 
+#include "adopt/ingress_hook.h"
 #include "adopt/netlink.h"
 #include "adopt/steering_maps.h"
 #include "common/file_descriptor.h"
@@ -15,16 +17,14 @@ namespace overlay::adopt {
 class Steering {
  public:
   /// Loads a classifier that is attached to no device. The owner is the kernel.
-  static Steering load_program();
+  static Steering load_program(IngressHook hook);
   /// Returns the classifier that is attached to one of `links`.
   static std::optional<Steering> find_attached(std::span<const Link> links);
-  static bool is_attached(int ifindex);
 
   /// Each of these replaces the earlier role of the device.
   void attach_uplink(int ifindex);
   void attach_guest(int guest_ifindex, int relay_ifindex);
   void attach_hold_queue(int ifindex);
-  static void detach_device(int ifindex);
   /// Frees the map entries of devices that are not in `links`.
   void remove_stale_devices(std::span<const Link> links);
 

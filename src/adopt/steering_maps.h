@@ -44,6 +44,8 @@ struct SteeringState {
   __be32 host_address;
   /// The UDP port on which overlayd receives VXLAN.
   __be16 receive_port;
+  /// An IngressHook.
+  __u8 ingress_hook;
   /// The uplinks on which a command has turned GRO off, so that its successor can restore it.
   __u32 suspended_gro_ifindexes[kMaxUplinkCount];
 };

@@ -96,7 +96,8 @@ Sequences read_sequences(const FileDescriptor& source) {
   return sequences;
 }
 
-class OwnerChangeTest : public PrivateNetworkTest {
+class OwnerChangeTest : public PrivateNetworkTest,
+                        public ::testing::WithParamInterface<IngressHook> {
  protected:
   void SetUp() override {
     run_shell(R"(
@@ -113,6 +114,10 @@ class OwnerChangeTest : public PrivateNetworkTest {
     ASSERT_EQ(bind(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
     steering_.get_state().host_address = htonl(kHostAddress);
     steering_.get_state().receive_port = htons(kReceivePort);
+    attach_devices();
+  }
+
+  void attach_devices() {
     steering_.attach_uplink(if_nametoindex("uplink"));
     steering_.attach_guest(if_nametoindex("guest"), if_nametoindex("relay"));
   }
@@ -164,23 +169,23 @@ class OwnerChangeTest : public PrivateNetworkTest {
   FileDescriptor relay_ = create_tap("relay");
   FileDescriptor uplink_ = create_tap("uplink");
   FileDescriptor socket_{socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
-  Steering steering_ = Steering::load_program();
+  Steering steering_ = Steering::load_program(GetParam());
 };
 
-TEST_F(OwnerChangeTest, TakeOverSplitsEachDirectionAtOnePacket) {
+TEST_P(OwnerChangeTest, TakeOverSplitsEachDirectionAtOnePacket) {
   const Sequences sent = run_under_traffic([&] { run_change(kOwnerDaemon, [] { return true; }); });
   expect_split(sent, uplink_, relay_);
   expect_split(sent, guest_, socket_);
 }
 
-TEST_F(OwnerChangeTest, HandBackSplitsEachDirectionAtOnePacket) {
+TEST_P(OwnerChangeTest, HandBackSplitsEachDirectionAtOnePacket) {
   steering_.set_owner(kOwnerDaemon);
   const Sequences sent = run_under_traffic([&] { run_change(kOwnerKernel, [] { return true; }); });
   expect_split(sent, relay_, uplink_);
   expect_split(sent, socket_, guest_);
 }
 
-TEST_F(OwnerChangeTest, ChildKilledWithClosedGateLeavesEveryPacketToOldOwner) {
+TEST_P(OwnerChangeTest, ChildKilledWithClosedGateLeavesEveryPacketToOldOwner) {
   const auto kill_child = [] {
     std::this_thread::sleep_for(20ms);
     return raise(SIGKILL) == 0;
@@ -192,7 +197,7 @@ TEST_F(OwnerChangeTest, ChildKilledWithClosedGateLeavesEveryPacketToOldOwner) {
   EXPECT_THAT(read_sequences(relay_), IsEmpty());
 }
 
-TEST_F(OwnerChangeTest, FailedFlushLeavesEveryPacketToOldOwner) {
+TEST_P(OwnerChangeTest, FailedFlushLeavesEveryPacketToOldOwner) {
   steering_.set_owner(kOwnerDaemon);
   const Sequences sent = run_under_traffic(
       [&] { EXPECT_THROW(run_change(kOwnerKernel, [] { return false; }), std::runtime_error); });
@@ -200,14 +205,14 @@ TEST_F(OwnerChangeTest, FailedFlushLeavesEveryPacketToOldOwner) {
   EXPECT_EQ(read_sequences(socket_), sent);
 }
 
-TEST_F(OwnerChangeTest, AbandonedGateOpensAtItsDeadline) {
+TEST_P(OwnerChangeTest, AbandonedGateOpensAtItsDeadline) {
   Gate(netlink_, steering_).close_gate();
   std::this_thread::sleep_for(1100ms);
   write_frame(uplink_, make_vxlan_packet(5));
   EXPECT_EQ(read_sequences(guest_), Sequences{5});
 }
 
-TEST_F(OwnerChangeTest, ClosedGateHoldsTenantPacketsAndPassesControlMessages) {
+TEST_P(OwnerChangeTest, ClosedGateHoldsTenantPacketsAndPassesControlMessages) {
   Gate gate(netlink_, steering_);
   gate.close_gate();
   gate.extend_deadline(60s);
@@ -219,7 +224,7 @@ TEST_F(OwnerChangeTest, ClosedGateHoldsTenantPacketsAndPassesControlMessages) {
   EXPECT_EQ(read_sequences(guest_), Sequences{1});
 }
 
-TEST_F(OwnerChangeTest, HeldOffloadPacketsAndVlanFramesEqualThoseThatPassDirectly) {
+TEST_P(OwnerChangeTest, HeldOffloadPacketsAndVlanFramesEqualThoseThatPassDirectly) {
   steering_.set_owner(kOwnerDaemon);
   const auto exchange_frames = [&](Gate* gate) {
     Buffer tcp_header(20);
@@ -248,16 +253,32 @@ TEST_F(OwnerChangeTest, HeldOffloadPacketsAndVlanFramesEqualThoseThatPassDirectl
   EXPECT_GE(gate.get_released_count(), 3);
 }
 
-TEST_F(OwnerChangeTest, LaterProcessFindsTheStateThroughTheFilters) {
+TEST_P(OwnerChangeTest, LaterProcessFindsTheStateThroughTheAttachments) {
   steering_.set_owner(kOwnerDaemon);
   const std::vector<Link> links = netlink_.list_links();
   const std::optional<Steering> found = Steering::find_attached(links);
   EXPECT_TRUE(found && found->get_owner() == kOwnerDaemon);
   for (const Link& link : links) {
-    Steering::detach_device(link.ifindex);
+    detach_classifier(link.ifindex);
   }
   EXPECT_FALSE(Steering::find_attached(links));
 }
+
+// SetUp() has added the clsact qdiscs, so this holds for both hooks.
+TEST_P(OwnerChangeTest, DetachingAndAttachingUnderTrafficLosesNothing) {
+  const Sequences sent = run_under_traffic([&] {
+    for (int round = 0; round < 3; ++round) {
+      detach_classifier(if_nametoindex("uplink"));
+      detach_classifier(if_nametoindex("guest"));
+      attach_devices();
+    }
+  });
+  EXPECT_EQ(read_sequences(uplink_), sent);
+  EXPECT_EQ(read_sequences(guest_), sent);
+}
+
+INSTANTIATE_TEST_SUITE_P(BothHooks, OwnerChangeTest,
+                         ::testing::Values(IngressHook::kTcx, IngressHook::kClsact));
 
 }  // namespace
 }  // namespace overlay::adopt

@@ -45,10 +45,10 @@ def change_owner(lab, command, host="h0"):
 def read_host_state(lab, host="h0"):
     """Returns whether it is managed, has the classifier, has GRO and has a VXLAN device up."""
     hosts = json.loads(lab.run_overlayctl("status", "--json"))["hosts"]
-    devices = lab.run_shell(host, "tc filter show dev eth0 ingress; ethtool -k eth0; "
+    devices = lab.run_shell(host, f"{PROGRAM} status; ethtool -k eth0; "
                                   "ip -details link show up type vxlan")
     return (next(entry["is_managed"] for entry in hosts if entry["name"] == host),
-            "overlay_steer" in devices, "generic-receive-offload: on" in devices,
+            "devices: eth0" in devices, "generic-receive-offload: on" in devices,
             "dstport 4789" in devices)
 
 

@@ -22,8 +22,15 @@ def wait_until(predicate, description):
     return result
 
 
-def format_vm(name, host, ip, guest="namespace", tags=(), network="tenant"):
-    return (f'[[vms]]\nname = "{name}"\nnetwork = "{network}"\nhost = "{host}"\nip = "{ip}"\n'
+def format_fleet(host_count):
+    """Checked background traffic runs beside the VMs of the network "tenant"."""
+    return (f"[fleet]\nhosts = {host_count}\nvms = {host_count}\nnetworks = 1\ncontrollers = 1\n"
+            "[background]\nfps = 200\n"
+            '[[networks]]\nname = "tenant"\nvni = 7\n')
+
+
+def format_vm(name, host, ip, guest="namespace", tags=()):
+    return (f'[[vms]]\nname = "{name}"\nnetwork = "tenant"\nhost = "{host}"\nip = "{ip}"\n'
             f'guest = "{guest}"\ntags = {list(tags)}\n')
 
 
@@ -79,9 +86,9 @@ def start_lab(directory, scenario, *options):
     (directory / "scenario.toml").write_text(scenario)
     with log_path.open("w") as log:
         process = subprocess.Popen(
-            [BIN_DIRECTORY / "overlay-lab", "up", directory / "scenario.toml", "--name", name,
-             "--report", directory / "report.json", "--output-directory", directory / "output",
-             *options], stdout=log, stderr=log)
+            ["setpriv", "--pdeathsig=KILL", BIN_DIRECTORY / "overlay-lab", "up",
+             directory / "scenario.toml", "--name", name, "--report", directory / "report.json",
+             "--output-directory", directory / "output", *options], stdout=log, stderr=log)
     try:
         wait_until(lambda: "The fleet is up" in log_path.read_text() or process.poll() is not None,
                    "the fleet is up")

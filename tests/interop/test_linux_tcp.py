@@ -4,12 +4,11 @@ import json
 import re
 import subprocess
 
-from running_lab import STAGES, format_vm, start_lab, wait_until
+from running_lab import STAGES, format_fleet, format_vm, start_lab, wait_until
 
 # Every lane has a slower path in one format than in the other, unless both select the same one.
 UNEQUAL_PATHS = "[underlay]\npaths = [%s]\n" % ", ".join(
     f"{{ delay_us = {50 + 300 * index} }}" for index in range(16))
-NETWORK = '[[networks]]\nname = "tenant"\nvni = 7\n'
 
 
 class IperfTransfer:
@@ -47,7 +46,7 @@ def send_ping(lab, source, destination, packet_size):
 
 
 def test_tcp_has_no_reset_and_no_out_of_order_segment_through_the_cutover(tmp_path):
-    scenario = "[fleet]\nhosts = 2\ncontrollers = 1\n" + UNEQUAL_PATHS + NETWORK + format_vm(
+    scenario = format_fleet(2) + UNEQUAL_PATHS + format_vm(
         "a", "h0", "192.168.7.1", tags=[1, 2]) + format_vm("b", "h1", "192.168.7.2", tags=[3])
     with start_lab(tmp_path, scenario) as lab:
         transfer = IperfTransfer(lab, "a", "b")
@@ -65,7 +64,7 @@ def test_tcp_has_no_reset_and_no_out_of_order_segment_through_the_cutover(tmp_pa
 
 
 def test_64_tag_bytes_signal_mtu_1486_and_tcp_carries_on(tmp_path):
-    scenario = "[fleet]\nhosts = 2\ncontrollers = 1\n" + UNEQUAL_PATHS + NETWORK + "".join(
+    scenario = format_fleet(2) + UNEQUAL_PATHS + "".join(
         format_vm(name, host, f"192.168.7.{number}", tags=range(15))
         for number, (name, host) in enumerate([("a", "h0"), ("b", "h1"), ("pinger", "h0")], 1))
     with start_lab(tmp_path, scenario) as lab:
@@ -82,8 +81,8 @@ def test_64_tag_bytes_signal_mtu_1486_and_tcp_carries_on(tmp_path):
 
 
 def test_stock_host_exchanges_tcp_with_a_switched_host_and_blocks_committed(tmp_path):
-    scenario = ('[fleet]\nhosts = 3\ncontrollers = 1\n[[hosts]]\nselect = "h2"\nbuild = "stock"\n'
-                + UNEQUAL_PATHS + NETWORK + format_vm("a", "h0", "192.168.7.1", tags=range(15))
+    scenario = (format_fleet(3) + '[[hosts]]\nselect = "h2"\nbuild = "stock"\n'
+                + UNEQUAL_PATHS + format_vm("a", "h0", "192.168.7.1", tags=range(15))
                 + format_vm("b", "h1", "192.168.7.2") + format_vm("stock", "h2", "192.168.7.3"))
     with start_lab(tmp_path, scenario) as lab:
         transfer = IperfTransfer(lab, "a", "stock")

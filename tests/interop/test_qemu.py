@@ -3,11 +3,11 @@
 import json
 
 from qemu_guest import EchoTransfer, QemuGuest
-from running_lab import STAGES, format_vm, start_lab
+from running_lab import STAGES, format_fleet, format_vm, start_lab
 
 
 def format_scenario(host_builds):
-    return ('[fleet]\nhosts = 3\ncontrollers = 1\n[[networks]]\nname = "tenant"\nvni = 7\n'
+    return (format_fleet(3) +
             "[underlay]\npaths = [{ delay_us = 50 }, { delay_us = 400 }, { delay_us = 900 }]\n"
             + "".join(f'[[hosts]]\nselect = "{host}"\nbuild = "{build}"\n'
                       for host, build in host_builds.items())

@@ -3,15 +3,14 @@
 import re
 import subprocess
 
-from running_lab import format_vm, start_lab, wait_until
+from running_lab import format_fleet, format_vm, start_lab, wait_until
 
 TAGS = [0x0A0B0C0D, 7]
 TAG_DATA = "".join(f"{tag:08x}" for tag in TAGS)
 FULL_TAG_DATA = "".join(f"{tag:08x}" for tag in range(15))
 PING_COUNT = 20
-SCENARIO = ('[fleet]\nhosts = 3\ncontrollers = 1\n[[hosts]]\nselect = "h2"\npresent = false\n'
-            '[[networks]]\nname = "tenant"\nvni = 7\n'
-            'rules = [{ source_tag = 666, allow = false }]\n'
+SCENARIO = (format_fleet(3) + 'rules = [{ source_tag = 666, allow = false }]\n'
+            '[[hosts]]\nselect = "h2"\npresent = false\n'
             + format_vm("a", "h0", "192.168.7.1", tags=TAGS)
             + format_vm("b", "h1", "192.168.7.2", tags=range(15)))
 
