@@ -8,3 +8,6 @@ target_link_libraries(bench-copy-limit PRIVATE overlay_common)
 
 add_executable(bench-tap-relay tools/tap_relay.cc)
 target_link_libraries(bench-tap-relay PRIVATE overlay_common)
+
+add_executable(bench-packing tools/packing.cc)
+target_link_libraries(bench-packing PRIVATE overlay_common)
