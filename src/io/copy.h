@@ -35,15 +35,24 @@ template <size_t kBlockSize>
 
 enum class Access : uint8_t { kRead = 0, kWrite = 1 };
 
-/// Prefetches the start of a buffer. The hardware prefetcher follows a longer copy.
+/// How much of each frame is prefetched for a whole batch at once. The rest follows shortly before
+/// the frame is copied, because a core can track only so many cache misses.
+inline constexpr size_t kFrameHeadSize = 2 * kCacheLineSize;
+
+/// Has no branch, because sizes are unpredictable. `size` is not 0.
 template <Access kAccess>
-[[gnu::always_inline]] inline void prefetch_buffer(const uint8_t* data, size_t size) {
-  constexpr size_t kMaxPrefetchSize = 3 * kCacheLineSize;
-  const uintptr_t end = reinterpret_cast<uintptr_t>(data) + std::min(size, kMaxPrefetchSize);
-  for (uintptr_t line = reinterpret_cast<uintptr_t>(data) & ~(kCacheLineSize - 1); line < end;
-       line += kCacheLineSize) {
-    __builtin_prefetch(reinterpret_cast<const void*>(line), static_cast<int>(kAccess));
+[[gnu::always_inline]] inline void prefetch_frame_head(const uint8_t* data, size_t size) {
+  __builtin_prefetch(data, static_cast<int>(kAccess));
+  __builtin_prefetch(data + std::min(size - 1, kCacheLineSize), static_cast<int>(kAccess));
+  __builtin_prefetch(data + std::min(size - 1, kFrameHeadSize), static_cast<int>(kAccess));
+}
+
+template <Access kAccess>
+[[gnu::always_inline]] inline void prefetch_frame_tail(const uint8_t* data, size_t size) {
+  for (size_t offset = kFrameHeadSize + kCacheLineSize; offset < size; offset += kCacheLineSize) {
+    __builtin_prefetch(data + offset, static_cast<int>(kAccess));
   }
+  __builtin_prefetch(data + size - 1, static_cast<int>(kAccess));
 }
 
 }  // namespace overlay::io

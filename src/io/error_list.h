@@ -11,12 +11,12 @@
 namespace overlay::io {
 
 inline std::optional<wire::Format> find_format(uint16_t udp_port) {
+  // No branch depends on which format matches, which is unpredictable in a mixed fleet.
+  uint32_t matches = 0;
   for (const wire::Format format : wire::kFormats) {
-    if (wire::kFormatInfo[format].udp_port == udp_port) {
-      return format;
-    }
+    matches |= uint32_t{wire::kFormatInfo[format].udp_port == udp_port} << format;
   }
-  return std::nullopt;
+  return matches == 0 ? std::nullopt : std::optional(wire::Format(std::countr_zero(matches)));
 }
 
 /// ICMP errors that wait for Uplink::receive_errors(). The protocol never depends on ICMP, so

@@ -2,13 +2,10 @@
 
 #include <algorithm>
 
-#include "io/copy.h"
-
 namespace overlay::io {
 
 size_t Link::send_frames(std::span<const wire::Bytes> frames) {
   std::array<uint32_t, datapath::kBatchSize> sizes;
-  std::array<uint8_t*, datapath::kBatchSize> buffers;
   size_t sent_count = 0;
   while (sent_count < frames.size()) {
     const wire::Bytes* batch = &frames[sent_count];
@@ -16,15 +13,13 @@ size_t Link::send_frames(std::span<const wire::Bytes> frames) {
     for (size_t index = 0; index < batch_size; ++index) {
       sizes[index] = batch[index].size();
     }
-    const size_t count = reserve_frames(std::span(sizes).first(batch_size), buffers.data());
-    if (count == 0) {
+    const size_t count = write_frames(
+        std::span(sizes).first(batch_size), [&](size_t index) { return batch[index]; },
+        [&](size_t index, uint8_t* buffer) { copy_bytes(buffer, batch[index]); });
+    sent_count += count;
+    if (count < batch_size) {
       break;
     }
-    for (size_t index = 0; index < count; ++index) {
-      copy_bytes(buffers[index], batch[index]);
-    }
-    commit_frames();
-    sent_count += count;
   }
   return sent_count;
 }

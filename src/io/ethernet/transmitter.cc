@@ -53,6 +53,7 @@ Transmitter::Transmitter(const EthernetConfig& config, HostIdentity host, uint32
     : config_(config),
       host_(host),
       first_port_(wire::kFirstLanePort + worker_index * wire::kLaneCount),
+      checksummed_formats_(config.geneve_checksum ? wire::to_set(wire::kGeneve) : 0),
       link_(link) {
   if (config.prefix_length > 32) {
     throw std::runtime_error("the uplink's prefix length exceeds 32");
@@ -72,8 +73,15 @@ inline void Transmitter::write_frame(const OutboundPacket& packet, wire::MacAddr
                .total_size = static_cast<uint16_t>(wire::kOuterHeaderSize + payload_size),
                .traffic_class = packet.ecn});
   uint8_t* payload = wire::write_udp_header(output, source_port, destination_port, payload_size);
-  copy_bytes(copy_bytes(payload, header), packet.body);
-  if (packet.format == wire::kGeneve && config_.geneve_checksum) {
+  // Header sizes alternate unpredictably in a mixed fleet. The body overwrites the excess.
+  constexpr size_t kHeaderCopySize = 48;
+  if (header.size() <= kHeaderCopySize && payload_size >= kHeaderCopySize) [[likely]] {
+    std::memcpy(payload, header.data(), kHeaderCopySize);
+  } else {
+    copy_bytes(payload, header);
+  }
+  copy_bytes(payload + header.size(), packet.body);
+  if (wire::has_format(checksummed_formats_, packet.format)) {
     // Summing the sources avoids loads that would wait for the stores above.
     const uint32_t udp_size = wire::kUdpHeaderSize + payload_size;
     wire::Checksum checksum;
@@ -111,22 +119,15 @@ size_t Transmitter::send_packets(std::span<const OutboundPacket> packets) {
   return link_drop_count_ + unresolved_drop_count_ - earlier_drop_count;
 }
 
-void Transmitter::send_batch(const Batch& batch) {
-  std::array<uint8_t*, datapath::kBatchSize> buffers;
-  size_t index = 0;
-  while (index < batch.count && backlog_.is_empty()) {
-    const size_t count =
-        link_.reserve_frames({&batch.sizes[index], batch.count - index}, &buffers[index]);
-    if (count == 0) {
-      break;
-    }
-    for (const size_t end = index + count; index < end; ++index) {
-      write_frame(*batch.packets[index], batch.macs[index], buffers[index]);
-    }
-    link_.commit_frames();
-    is_link_down_ = false;
-  }
-  for (; index < batch.count; ++index) {
+[[gnu::flatten]] void Transmitter::send_batch(const Batch& batch) {
+  const size_t sent_count = link_.write_frames(
+      std::span(batch.sizes).first(backlog_.is_empty() ? batch.count : 0),
+      [&](size_t index) { return batch.packets[index]->body; },
+      [&](size_t index, uint8_t* buffer) {
+        write_frame(*batch.packets[index], batch.macs[index], buffer);
+      });
+  is_link_down_ = is_link_down_ && sent_count == 0;
+  for (size_t index = sent_count; index < batch.count; ++index) {
     if (uint8_t* output = append_to_backlog(batch.sizes[index], read_coarse_clock())) {
       write_frame(*batch.packets[index], batch.macs[index], output);
     }

@@ -78,6 +78,7 @@ class Transmitter {
   EthernetConfig config_;
   HostIdentity host_;
   uint16_t first_port_;
+  wire::FormatSet checksummed_formats_;
   Link& link_;
 
   absl::flat_hash_map<wire::Ipv4Address, Neighbor> neighbors_;

@@ -201,7 +201,8 @@ size_t EthernetUplink::receive(std::span<InboundPacket> packets) {
   return count;
 }
 
-inline bool EthernetUplink::parse_frame(wire::Bytes frame, Origin origin, InboundPacket& packet) {
+[[gnu::flatten]] inline bool EthernetUplink::parse_frame(wire::Bytes frame, Origin origin,
+                                                         InboundPacket& packet) {
   const wire::Bytes ip_packet = frame.subspan(wire::kEthernetHeaderSize);
   const std::optional<wire::UdpDatagram> datagram =
       load_big_endian<uint16_t>(&frame[12]) == wire::kEtherTypeIpv4
@@ -273,7 +274,7 @@ void EthernetUplink::release() {
   }
 }
 
-void EthernetUplink::handle_other_frame(wire::Bytes frame, Origin origin) {
+[[gnu::noinline]] void EthernetUplink::handle_other_frame(wire::Bytes frame, Origin origin) {
   const auto ether_type = load_big_endian<uint16_t>(&frame[12]);
   if (ether_type == wire::kEtherTypeArp) {
     handle_arp(frame, origin);

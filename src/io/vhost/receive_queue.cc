@@ -22,25 +22,42 @@ ReceiveQueue::ReceiveQueue(const GuestMemory& memory, const QueueConfig& config,
       can_merge_buffers_((features & kFeatureMergeableBuffers) != 0) {}
 
 size_t ReceiveQueue::reserve_frames(std::span<const uint32_t> frame_sizes, uint8_t** buffers) {
-  const bool can_write_in_place = !is_logging_ && net_header_size_ == kNetHeaderSize;
-  count_available(frame_sizes.size());
-  size_t count = 0;
+  size_t count = reserve_in_place(frame_sizes, buffers);
+  // Once a frame has needed the slow path, the rest of its batch takes it too.
   for (; count < frame_sizes.size() && next_index_ != available_index_; ++count) {
-    const uint32_t size = kNetHeaderSize + frame_sizes[count];
-    const uint16_t head = load_head(next_index_);
-    const Descriptor descriptor = load_descriptor(descriptors_[head & index_mask_]);
-    uint8_t* data = cached_range_.translate_buffer(descriptor.address, size);
-    if (can_write_in_place && head <= index_mask_ && descriptor.flags == kDescriptorWrite &&
-        descriptor.size >= size && data != nullptr) [[likely]] {
-      buffers[count] = data + kNetHeaderSize;
-      prefetch_buffer<Access::kWrite>(buffers[count], frame_sizes[count]);
-      __builtin_prefetch(data);
-      headers_[header_count_++] = data;
-      write_used_element(next_index_++, head, size);
-    } else if (buffers[count] = reserve_chains(frame_sizes[count]); buffers[count] == nullptr) {
+    if (buffers[count] = reserve_chains(frame_sizes[count]); buffers[count] == nullptr) {
       break;
     }
   }
+  return count;
+}
+
+size_t ReceiveQueue::reserve_in_place(std::span<const uint32_t> frame_sizes, uint8_t** buffers) {
+  const size_t limit = count_available(frame_sizes.size());
+  if (limit == 0 || is_logging_ || net_header_size_ != kNetHeaderSize) {
+    return 0;
+  }
+  std::array<uint16_t, datapath::kBatchSize> heads;
+  load_heads(limit, heads.data());
+  const size_t first_index = next_index_;
+  size_t count = 0;
+  for (; count < limit; ++count) {
+    const uint32_t size = kNetHeaderSize + frame_sizes[count];
+    const uint16_t head = heads[count];
+    const Descriptor descriptor = load_descriptor(descriptors_[head & index_mask_]);
+    uint8_t* data = translate_buffer(descriptor.address, size);
+    if (head > index_mask_ || descriptor.flags != kDescriptorWrite || descriptor.size < size ||
+        data == nullptr) [[unlikely]] {
+      break;
+    }
+    buffers[count] = data + kNetHeaderSize;
+    prefetch_frame_head<Access::kWrite>(data + kNetHeaderSize, size - kNetHeaderSize);
+    __builtin_prefetch(data);
+    headers_[count] = data;
+    write_used_element(first_index + count, head, size);
+  }
+  header_count_ = count;
+  next_index_ += count;
   return count;
 }
 

@@ -30,6 +30,8 @@ class ReceiveQueue : public Virtqueue {
     uint16_t buffer_count;
   };
 
+  /// Stops at the first frame that does not fit into one descriptor.
+  size_t reserve_in_place(std::span<const uint32_t> frame_sizes, uint8_t** buffers);
   /// Null if the frame must wait for buffers.
   uint8_t* reserve_chains(uint32_t frame_size);
   void scatter_frame(const ScatteredFrame& scattered);

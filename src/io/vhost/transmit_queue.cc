@@ -37,14 +37,16 @@ size_t TransmitQueue::read_frames(std::span<wire::Bytes> frames) {
   const uint16_t end_index = next_index_ + buffer_count;
   size_t frame_count = 0;
   uint16_t index = next_index_;
-  for (; index != end_index; ++index) {
-    const uint16_t head = load_head(index);
+  std::array<uint16_t, datapath::kBatchSize> heads;
+  load_heads(buffer_count, heads.data());
+  for (const uint16_t* next_head = heads.data(); index != end_index; ++index) {
+    const uint16_t head = *next_head++;
     const Descriptor descriptor = load_descriptor(descriptors_[head & index_mask_]);
-    const uint8_t* data = cached_range_.translate_buffer(descriptor.address, descriptor.size);
+    const uint8_t* data = translate_buffer(descriptor.address, descriptor.size);
     if (head <= index_mask_ && descriptor.flags == 0 && data != nullptr &&
         descriptor.size - min_buffer_size <= size_range) [[likely]] {
       const wire::Bytes frame(data + net_header_size_, descriptor.size - net_header_size_);
-      prefetch_buffer<Access::kRead>(frame.data(), frame.size());
+      prefetch_frame_head<Access::kRead>(frame.data(), frame.size());
       frames[frame_count++] = frame;
     } else if (arena_.is_full()) {
       break;
@@ -83,7 +85,7 @@ wire::Bytes TransmitQueue::read_chain(uint16_t head) {
     return {};
   }
   if (segments_.back().size == frame_size) {
-    prefetch_buffer<Access::kRead>(segments_.back().data, frame_size);
+    prefetch_frame_head<Access::kRead>(segments_.back().data, frame_size);
     return {segments_.back().data, frame_size};
   }
   uint8_t* frame = arena_.allocate_frame(frame_size);

@@ -9,6 +9,7 @@
 #include <optional>
 #include <vector>
 
+#include "io/copy.h"
 #include "io/vhost/guest_memory.h"
 
 namespace overlay::io::vhost {
@@ -87,12 +88,37 @@ class Virtqueue {
             load_once(source.next)};
   }
 
-  /// Skips a store that changes nothing, so that the cache line stays shared with the guest.
+  /// Null unless one region contains the whole buffer.
+  uint8_t* translate_buffer(uint64_t address, uint64_t size) {
+    if (address - cached_range_.guest_address >= cached_range_.size) [[unlikely]] {
+      cached_range_ = memory_.find_range(address);
+    }
+    return cached_range_.translate_buffer(address, size);
+  }
+
   void write_used_element(uint16_t index, uint32_t head, uint32_t written_size) {
-    UsedElement& element = used_[index & index_mask_];
-    if (load_once(element.head) != head || load_once(element.written_size) != written_size) {
-      store_once(element.head, head);
-      store_once(element.written_size, written_size);
+    used_[index & index_mask_] = {head, written_size};
+  }
+
+  /// Loads the next `count` heads, and prefetches their descriptors and used elements. The guest's
+  /// core owns these cache lines, so their transfers must overlap.
+  void load_heads(size_t count, uint16_t* heads) const {
+    constexpr size_t kHeadsPerLine = kCacheLineSize / sizeof(uint16_t);
+    constexpr size_t kElementsPerLine = kCacheLineSize / sizeof(UsedElement);
+    for (size_t offset = 0; offset < count + kHeadsPerLine - 1; offset += kHeadsPerLine) {
+      __builtin_prefetch(&available_[(next_index_ + std::min(offset, count - 1)) & index_mask_]);
+    }
+    for (size_t offset = 0; offset < count + kElementsPerLine - 1; offset += kElementsPerLine) {
+      __builtin_prefetch(&used_[(next_index_ + std::min(offset, count - 1)) & index_mask_], 1);
+    }
+    const uint16_t* available = available_;
+    const Descriptor* descriptors = descriptors_;
+    const size_t first_index = next_index_;
+    const size_t mask = index_mask_;
+    for (size_t offset = 0; offset < count; ++offset) {
+      const uint16_t head = load_once(available[(first_index + offset) & mask]);
+      __builtin_prefetch(&descriptors[head & mask]);
+      heads[offset] = head;
     }
   }
 
@@ -110,7 +136,7 @@ class Virtqueue {
   const Descriptor* descriptors_;
   const uint16_t* available_;
   UsedElement* used_;
-  /// The region of the latest buffer that took the slow path. The fast path tries only this one.
+  /// The region of the latest buffer.
   AddressRange cached_range_;
   uint16_t index_mask_;
   uint16_t available_index_;

@@ -111,7 +111,7 @@ size_t Socket::receive(std::span<wire::Bytes> frames) {
   for (uint32_t offset = 0; offset < unreleased_count_; ++offset) {
     const xdp_desc& descriptor = receive_ring_[first_index + offset];
     frames[offset] = {memory_.get() + descriptor.addr, descriptor.len};
-    prefetch_buffer<Access::kRead>(frames[offset].data(), descriptor.len);
+    prefetch_frame_head<Access::kRead>(frames[offset].data(), descriptor.len);
   }
   if (unreleased_count_ == 0 && fill_ring_.needs_wakeup()) {
     ::recv(socket_.get(), nullptr, 0, MSG_DONTWAIT);
