@@ -70,9 +70,8 @@ class MissingFrame {
       return {Fate::kExcused, *excuse};
     }
     if (crossings_.empty()) {
-      return may_be_too_big()
-                 ? Explanation{Fate::kSilentTooBig, "too big for the path, and no signal came"}
-                 : Explanation{Fate::kUnexplained, "lost inside the sending host"};
+      return may_be_too_big() ? explain_missing_signal("too big for the path, and no signal came")
+                              : Explanation{Fate::kUnexplained, "lost inside the sending host"};
     }
     if (std::ranges::any_of(crossings_,
                             [&](const Track* track) { return may_be_closed(*track); })) {
@@ -139,7 +138,14 @@ class MissingFrame {
     if (const Excuse excuse = find_partition(track.source_host, track.destination_host, waiting)) {
       return {Fate::kExcused, *excuse};
     }
-    return {Fate::kSilentTooBig, "dropped by the path's MTU, and no signal came"};
+    return explain_missing_signal("dropped by the path's MTU, and no signal came");
+  }
+
+  /// An ICMP signal is a frame for the sender, which it can lose while it is stalled.
+  Explanation explain_missing_signal(std::string_view cause) const {
+    return history_.is_stalled(channel_.source_vm, send_time_.widen(0, traffic::kMaxSignalDelay))
+               ? Explanation{Fate::kExcused, "guest_stall"}
+               : Explanation{Fate::kSilentTooBig, cause};
   }
 
   Explanation explain_rule_drop(const Track& track) const {
@@ -212,10 +218,8 @@ class MissingFrame {
         last_seen = get_arrival_time(*track).widen(0, flight_time_.end - send_time_.end);
       }
     }
-    for (const Interval& stall : history_.vms[receiver_].stalls) {
-      if (stall.widen(0, kQueueRecoveryTime).overlaps(last_seen)) {
-        return "guest_stall";
-      }
+    if (history_.is_stalled(receiver_, last_seen)) {
+      return "guest_stall";
     }
     if (const Excuse excuse = find_excuse_at(holders, last_seen)) {
       return excuse;

@@ -15,6 +15,13 @@ Evidence::Evidence(const Plan& plan) : channels(plan.channels.size()), plan_(pla
   for (uint32_t host = 0; host < plan.hosts.size(); ++host) {
     hosts_by_address_[plan.hosts[host].address] = host;
   }
+  for (const Channel& channel : plan.channels) {
+    if (traffic::is_fragmentable_kind(channel.kind)) {
+      fragmentable_channels_.insert(
+          {{plan.networks[plan.vms[channel.source_vm].network].vni, channel.source_mac},
+           channel.index});
+    }
+  }
 }
 
 void Evidence::add_guest_record(const traffic::records::GuestRecord& record) {
@@ -69,21 +76,10 @@ void Evidence::add_guest_record(const traffic::records::GuestRecord& record) {
 
 void Evidence::add_wire_record(const records::WireRecord& record) {
   for (const records::Track& message : record.tracks()) {
-    Track track = {find_host(message.source_address()),
-                   find_host(message.destination_address()),
-                   static_cast<uint16_t>(message.source_port()),
-                   message.is_geneve() ? kGeneve : kVxlan,
-                   static_cast<WireOutcome>(message.outcome()),
-                   message.vni(),
-                   Tags(message.tags().begin(), message.tags().end()),
-                   SequenceSet(message.sequences()),
-                   {message.first_ns(), message.last_ns()}};
-    if (message.channel() >= channels.size() || track.source_host == kNoIndex ||
-        track.destination_host == kNoIndex) {
-      malformed_packet_count += track.sequences.count();
-    } else {
-      channels[message.channel()].tracks.push_back(std::move(track));
-    }
+    add_track(message.channel(), decode_track(message));
+  }
+  for (const records::DroppedFragment& fragment : record.dropped_fragments()) {
+    add_dropped_fragment(fragment);
   }
   for (const records::DelayedRun& run : record.delayed_runs()) {
     if (run.channel() < channels.size()) {
@@ -140,6 +136,59 @@ Interval Evidence::get_arrival_time(const Channel& channel, const Track& track,
                               ? std::min(send_time.end + kMaxPromptAge, track.interval.end)
                               : track.interval.end;
   return {start, std::max(start, end)};
+}
+
+Track Evidence::decode_track(const records::Track& message) const {
+  return {find_host(message.source_address()),
+          find_host(message.destination_address()),
+          static_cast<uint16_t>(message.source_port()),
+          message.is_geneve() ? kGeneve : kVxlan,
+          static_cast<WireOutcome>(message.outcome()),
+          message.vni(),
+          Tags(message.tags().begin(), message.tags().end()),
+          SequenceSet(message.sequences()),
+          {message.first_ns(), message.last_ns()}};
+}
+
+void Evidence::add_track(uint32_t channel, Track track) {
+  if (channel >= channels.size() || track.source_host == kNoIndex ||
+      track.destination_host == kNoIndex) {
+    malformed_packet_count += track.sequences.count();
+    return;
+  }
+  const auto get_key = [](const Track& other) {
+    return std::tie(other.source_host, other.destination_host, other.source_port, other.format,
+                    other.outcome, other.vni, other.tags);
+  };
+  std::vector<Track>& tracks = channels[channel].tracks;
+  const auto existing = std::ranges::find(tracks, get_key(track), get_key);
+  if (existing == tracks.end()) {
+    tracks.push_back(std::move(track));
+    return;
+  }
+  existing->sequences.insert_all(track.sequences);
+  existing->interval = {std::min(existing->interval.start, track.interval.start),
+                        std::max(existing->interval.end, track.interval.end)};
+}
+
+void Evidence::add_dropped_fragment(const records::DroppedFragment& fragment) {
+  const Nanoseconds time = fragment.track().last_ns() - origin;
+  const auto [first, end] =
+      fragmentable_channels_.equal_range({fragment.track().vni(), fragment.source_mac()});
+  for (auto entry = first; entry != end; ++entry) {
+    const Channel& channel = plan_.channels[entry->second];
+    // The latest frame with this identification that was due before the drop.
+    const uint32_t latest = channel.find_sequence_at(time + kMillisecond);
+    const uint16_t age = channel.get_ip_identification(latest) - fragment.identification();
+    if (channel.source_ip == fragment.source_ip() &&
+        channel.destination_ip == fragment.destination_ip() && age <= latest &&
+        channel.get_due_time(latest - age) > time - kStageEffectTime &&
+        channels[channel.index].sent.contains(latest - age)) {
+      Track track = decode_track(fragment.track());
+      track.sequences.insert(latest - age);
+      add_track(channel.index, std::move(track));
+    }
+  }
 }
 
 uint32_t Evidence::find_host(uint32_t address) const {

@@ -84,6 +84,7 @@ class Evidence {
 
   /// Throws common::InputError for a record of another plan or another origin.
   void add_guest_record(const traffic::records::GuestRecord& record);
+  /// Call it after the last add_guest_record().
   void add_wire_record(const records::WireRecord& record);
 
   Nanoseconds get_due_time(const Channel& channel, uint32_t sequence) const {
@@ -112,10 +113,15 @@ class Evidence {
   double generator_cpu_seconds = 0;
 
  private:
+  Track decode_track(const records::Track& message) const;
+  void add_track(uint32_t channel, Track track);
+  void add_dropped_fragment(const records::DroppedFragment& fragment);
   uint32_t find_host(uint32_t address) const;
 
   const Plan& plan_;
   absl::flat_hash_map<uint32_t, uint32_t> hosts_by_address_;
+  /// By VNI and source MAC address.
+  absl::btree_multimap<std::pair<uint32_t, uint64_t>, uint32_t> fragmentable_channels_;
   std::deque<std::vector<uint32_t>> lag_tables_;
 };
 

@@ -23,12 +23,13 @@ std::string describe_crossings(const Run& run, const Channel& channel, const Hos
     if (track.sequences.contains(sequence) && crossings.size() < kMaxDescribedTrackCount &&
         (channel.destination_vm != kNoIndex ||
          std::ranges::find(hosts, track.destination_host) != hosts.end())) {
+      const Interval arrival = run.evidence.get_arrival_time(channel, track, sequence);
+      const bool is_time_known = arrival.end - arrival.start <= kMillisecond;
       crossings.push_back(fmt::format(
-          "{} {}:{}>{} {} by {}", kFormatNames[track.format],
-          run.plan.hosts[track.source_host].name, track.source_port,
-          run.plan.hosts[track.destination_host].name,
+          "{} {}:{}>{} {}{}", kFormatNames[track.format], run.plan.hosts[track.source_host].name,
+          track.source_port, run.plan.hosts[track.destination_host].name,
           kOutcomeNames.at(static_cast<size_t>(track.outcome)),
-          format_time(run, run.evidence.get_arrival_time(channel, track, sequence).end)));
+          is_time_known ? " at " + format_time(run, arrival.start) : ""));
     }
   }
   return crossings.empty() ? "not on the wire" : fmt::to_string(fmt::join(crossings, ", "));
@@ -55,27 +56,29 @@ void Findings::add_violation(Violation violation, uint64_t count, Nanoseconds ti
 
 void Findings::add_frames(Violation violation, const Channel& channel, uint32_t receiver,
                           const SequenceSet& sequences, std::string_view cause) {
-  const std::optional<uint32_t> first = sequences.find_first(0);
-  if (!first) {
-    return;
+  if (const std::optional<uint32_t> first = sequences.find_first(0)) {
+    add_violation(violation, sequences.count(), run_.evidence.get_due_time(channel, *first),
+                  [&] { return describe_frames(run_, channel, receiver, sequences, cause); });
   }
-  const Interval time = run_.evidence.get_send_time(channel, *first);
-  const uint64_t count = sequences.count();
-  add_violation(violation, count, time.start, [&] {
-    const uint32_t last = sequences.find_last_below(kNoIndex).value_or(*first);
-    const bool has_receiver = receiver != kNoIndex;
-    return fmt::format(
-        "{} frames, {} to {}, {} > {} ({} {}, channel {}): {}; first is #{}, {} bytes, {}", count,
-        format_time(run_, time.start), format_time(run_, run_.evidence.get_due_time(channel, last)),
-        describe_vm(run_, channel.source_vm, time),
-        has_receiver ? describe_vm(run_, receiver, time) : "all",
-        channel.stream == kNoIndex ? "background" : run_.plan.streams[channel.stream].name,
-        traffic::kFrameKindNames[static_cast<size_t>(channel.kind)], channel.index, cause, *first,
-        channel.get_shape(*first).size,
-        describe_crossings(run_, channel,
-                           has_receiver ? run_.history.find_hosts(receiver, time) : HostList(),
-                           *first));
-  });
+}
+
+std::string describe_frames(const Run& run, const Channel& channel, uint32_t receiver,
+                            const SequenceSet& sequences, std::string_view cause) {
+  const uint32_t first = sequences.find_first(0).value_or(0);
+  const uint32_t last = sequences.find_last_below(kNoIndex).value_or(0);
+  const Interval time = run.evidence.get_send_time(channel, first);
+  const bool has_receiver = receiver != kNoIndex;
+  return fmt::format(
+      "{} frames, {} to {}, {} > {} ({} {}, channel {}): {}; first is #{}, {} bytes, {}",
+      sequences.count(), format_time(run, time.start),
+      format_time(run, run.evidence.get_due_time(channel, last)),
+      describe_vm(run, channel.source_vm, time),
+      has_receiver ? describe_vm(run, receiver, time) : "all",
+      channel.stream == kNoIndex ? "background" : run.plan.streams[channel.stream].name,
+      traffic::kFrameKindNames[static_cast<size_t>(channel.kind)], channel.index, cause, first,
+      channel.get_shape(first).size,
+      describe_crossings(
+          run, channel, has_receiver ? run.history.find_hosts(receiver, time) : HostList(), first));
 }
 
 }  // namespace overlay::check

@@ -67,6 +67,10 @@ class Findings {
   std::array<Details, kViolationCount> details_;
 };
 
+/// Names the VMs, the hosts and the times of `sequences`, and how the first one crossed the fabric.
+std::string describe_frames(const Run& run, const Channel& channel, uint32_t receiver,
+                            const SequenceSet& sequences, std::string_view cause);
+
 /// Seconds since the origin, such as "12.345 s".
 std::string format_time(const Run& run, Nanoseconds time);
 

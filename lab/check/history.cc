@@ -24,6 +24,12 @@ const Outage* History::find_outage(uint32_t host, const Interval& interval) cons
   return nullptr;
 }
 
+bool History::is_stalled(uint32_t vm, const Interval& interval) const {
+  return std::ranges::any_of(vms[vm].stalls, [&](const Interval& stall) {
+    return stall.widen(0, kQueueRecoveryTime).overlaps(interval);
+  });
+}
+
 const PairFault* History::find_pair_fault(PairFault::Type type, uint32_t first, uint32_t second,
                                           const Interval& interval) const {
   for (const PairFault& fault : pair_faults) {

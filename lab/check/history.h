@@ -129,6 +129,7 @@ struct History {
   HostList find_hosts(uint32_t vm, const Interval& interval) const;
   /// An outage that overlaps `interval`, or null.
   const Outage* find_outage(uint32_t host, const Interval& interval) const;
+  bool is_stalled(uint32_t vm, const Interval& interval) const;
   const PairFault* find_pair_fault(PairFault::Type type, uint32_t first, uint32_t second,
                                    const Interval& interval) const;
   /// True if either host was down, or the pair had any fault, during `interval`.

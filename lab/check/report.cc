@@ -10,6 +10,7 @@ namespace {
 constexpr int kReportVersion = 1;
 constexpr std::array<std::string_view, 6> kPromiseNames = {"format", "isolation", "order",
                                                            "stage",  "size",      "no outage"};
+constexpr size_t kMaxExcusedDetailCount = 30;
 constexpr size_t kMaxPrintedDetailCount = 6;
 
 std::vector<std::string> find_void_reasons(const Run& run, const Accounting& accounting) {
@@ -54,6 +55,24 @@ Stage get_final_stage(const History& history) {
   return stage;
 }
 
+/// Describes the largest groups of excused frames, so that a reader can judge the excuses.
+std::vector<std::string> describe_excused_loss(const Run& run, const Accounting& accounting) {
+  absl::btree_multimap<uint64_t, const MissingFrames*, std::greater<>> groups;
+  for (const MissingFrames& frames : accounting.missing) {
+    if (frames.explanation.fate == Fate::kExcused) {
+      groups.emplace(frames.sequences.count(), &frames);
+    }
+  }
+  std::vector<std::string> descriptions;
+  for (const auto& [count, frames] : groups) {
+    if (descriptions.size() < kMaxExcusedDetailCount) {
+      descriptions.push_back(describe_frames(run, *frames->channel, frames->receiver,
+                                             frames->sequences, frames->explanation.cause));
+    }
+  }
+  return descriptions;
+}
+
 void add_frame_counts(const Run& run, const Accounting& accounting, Json& report) {
   absl::btree_map<Fate, uint64_t> fate_counts;
   std::map<std::string, uint64_t> excused_counts;
@@ -88,6 +107,7 @@ void add_frame_counts(const Run& run, const Accounting& accounting, Json& report
       {"frames_without_vm", fate_counts[Fate::kNoVm]},
       {"excused_loss", fate_counts[Fate::kExcused]},
       {"excused_loss_by_fault", excused_counts},
+      {"excused_loss_details", describe_excused_loss(run, accounting)},
       {"too_big_signals", signal_count},
       {"too_big_signals_by_mtu", signal_counts},
       {"frames_by_format",

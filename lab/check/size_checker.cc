@@ -128,8 +128,7 @@ class SignalChecker {
   bool is_delay_excused(uint32_t sequence) const {
     const Interval waiting =
         run_.evidence.get_send_time(channel_, sequence).widen(0, traffic::kMaxSignalDelay);
-    return std::ranges::any_of(run_.history.vms[channel_.source_vm].stalls,
-                               [&](const Interval& stall) { return stall.overlaps(waiting); }) ||
+    return run_.history.is_stalled(channel_.source_vm, waiting) ||
            std::ranges::any_of(receivers_,
                                [&](uint32_t receiver) { return has_fault(receiver, waiting); });
   }

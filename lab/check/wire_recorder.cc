@@ -22,7 +22,6 @@ constexpr uint32_t kVxlanFlags = 0x08000000;
 constexpr uint16_t kTransparentEthernetBridging = 0x6558;
 /// The class and the type of the option that carries tags.
 constexpr uint32_t kTagOptionId = 0xFF0101;
-constexpr size_t kFirstFragmentCacheSize = 4096;
 constexpr Nanoseconds kDelayedRunResolution = traffic::kMillisecond;
 
 struct PathKey {
@@ -98,6 +97,14 @@ std::optional<TunnelPacket> parse_tunnel_packet(Bytes payload, bool is_geneve) {
   return packet;
 }
 
+std::vector<uint32_t> decode_tags(Bytes bytes) {
+  std::vector<uint32_t> tags;
+  for (size_t offset = 0; offset < bytes.size(); offset += 4) {
+    tags.push_back(load_big_endian<uint32_t>(&bytes[offset]));
+  }
+  return tags;
+}
+
 uint64_t compute_tag_digest(Bytes tags) {
   uint64_t digest = tags.size();
   for (size_t offset = 0; offset < tags.size(); offset += 4) {
@@ -143,7 +150,8 @@ class WireRecorder::Implementation {
       ++malformed_packet_count_;
       return;
     }
-    const std::optional<TestHeader> header = identify_frame(packet->frame);
+    const std::optional<TestHeader> header =
+        traffic::read_test_header(traffic::find_test_payload(packet->frame));
     if (packet->vni == kManagementVni && !header) {
       control_packet_count_ += outcome != WireOutcome::kDuplicated;
       return;
@@ -152,6 +160,9 @@ class WireRecorder::Implementation {
     if (header) {
       record_frame({path, header->channel, packet->vni, outcome, compute_tag_digest(packet->tags)},
                    *header, packet->tags, time);
+    } else if ((traffic::get_fragment_field(packet->frame) & wire::kFragmentOffsetMask) != 0 &&
+               outcome != WireOutcome::kDelivered && outcome != WireOutcome::kDuplicated) {
+      record_dropped_fragment(path, *packet, outcome, time);
     }
   }
 
@@ -170,6 +181,7 @@ class WireRecorder::Implementation {
       message.set_last_ns(track.last_time);
     }
     record.mutable_delayed_runs()->Add(delayed_runs_.begin(), delayed_runs_.end());
+    record.mutable_dropped_fragments()->Add(dropped_fragments_.begin(), dropped_fragments_.end());
     for (const auto& [path, spans] : mtu_spans_) {
       records::PathHistory& message = *record.add_paths();
       store_path(path, message);
@@ -183,23 +195,22 @@ class WireRecorder::Implementation {
   }
 
  private:
-  struct FirstFragment {
-    uint64_t key = 0;
-    std::optional<TestHeader> header;
-  };
-
-  /// A later fragment is attributed to the test header of its first fragment.
-  std::optional<TestHeader> identify_frame(Bytes frame) {
-    const auto header = traffic::read_test_header(traffic::find_test_payload(frame));
-    if (traffic::get_fragment_field(frame) == 0) {
-      return header;
-    }
-    const uint64_t key = traffic::get_fragment_key(frame);
-    FirstFragment& entry = first_fragments_[key % kFirstFragmentCacheSize];
-    if (header) {
-      entry = {key, header};
-    }
-    return entry.key == key ? entry.header : std::nullopt;
+  void record_dropped_fragment(const PathKey& path, const TunnelPacket& packet, WireOutcome outcome,
+                               Nanoseconds time) {
+    records::DroppedFragment& fragment = dropped_fragments_.emplace_back();
+    records::Track& track = *fragment.mutable_track();
+    store_path(path, track);
+    track.set_outcome(static_cast<uint32_t>(outcome));
+    track.set_vni(packet.vni);
+    const std::vector<uint32_t> tags = decode_tags(packet.tags);
+    track.mutable_tags()->Add(tags.begin(), tags.end());
+    track.set_first_ns(time);
+    track.set_last_ns(time);
+    const uint8_t* ip = &packet.frame[wire::kEthernetHeaderSize];
+    fragment.set_source_mac(wire::load_mac(&packet.frame[6]));
+    fragment.set_source_ip(load_big_endian<uint32_t>(ip + 12));
+    fragment.set_destination_ip(load_big_endian<uint32_t>(ip + 16));
+    fragment.set_identification(load_big_endian<uint16_t>(ip + 4));
   }
 
   void record_mtu(const PathKey& path, uint32_t mtu, Nanoseconds time) {
@@ -220,10 +231,7 @@ class WireRecorder::Implementation {
     if (is_new) {
       track.first_time = time;
       track.tag_list_index = tag_lists_.size();
-      std::vector<uint32_t>& tag_list = tag_lists_.emplace_back();
-      for (size_t offset = 0; offset < tags.size(); offset += 4) {
-        tag_list.push_back(load_big_endian<uint32_t>(&tags[offset]));
-      }
+      tag_lists_.push_back(decode_tags(tags));
     }
     track.last_time = time;
     if (track.sequences.insert(header.sequence) && key.outcome == WireOutcome::kDelivered &&
@@ -257,7 +265,7 @@ class WireRecorder::Implementation {
   absl::flat_hash_map<PathKey, std::vector<records::MtuSpan>> mtu_spans_;
   std::deque<std::vector<uint32_t>> tag_lists_;
   std::deque<records::DelayedRun> delayed_runs_;
-  std::array<FirstFragment, kFirstFragmentCacheSize> first_fragments_;
+  std::deque<records::DroppedFragment> dropped_fragments_;
   uint64_t control_packet_count_ = 0;
   std::array<uint64_t, 2> tenant_packet_counts_ = {};
   uint64_t malformed_packet_count_ = 0;

@@ -98,6 +98,8 @@ struct Channel {
   }
   uint32_t find_sequence_at(Nanoseconds time) const { return find_burst_at(time) * burst_size; }
 
+  uint16_t get_ip_identification(uint32_t sequence) const { return seed + sequence; }
+
   FrameShape get_shape(uint32_t sequence) const {
     const uint64_t bits = mix_bits(seed + sequence);
     const size_t size_index =

@@ -86,7 +86,7 @@ size_t write_headers(const Channel& channel, const TestHeader& header, const Fra
         {.source = channel.source_ip,
          .destination = channel.destination_ip,
          .total_size = ip_size,
-         .identification = static_cast<uint16_t>(channel.seed + header.sequence),
+         .identification = channel.get_ip_identification(header.sequence),
          .fragment_field = is_fragmentable_kind(channel.kind) ? uint16_t{0} : wire::kDontFragment});
   }
   if (is_ip) {
@@ -159,7 +159,8 @@ bool is_frame_intact(const Channel& channel, const TestHeader& header, wire::Byt
 
 std::array<std::vector<uint8_t>, 2> split_frame(wire::Bytes frame) {
   const size_t payload_size = frame.size() - kIpv4PayloadOffset;
-  const size_t first_size = payload_size / 16 * 8;
+  // The first is the larger one, so a too-big signal for the packet quotes the test header.
+  const size_t first_size = (payload_size + 15) / 16 * 8;
   return {build_fragment(frame, 0, first_size, false),
           build_fragment(frame, first_size, payload_size - first_size, true)};
 }

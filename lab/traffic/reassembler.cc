@@ -3,6 +3,16 @@
 #include "lab/traffic/test_header.h"
 
 namespace overlay::traffic {
+namespace {
+
+/// Equal for the fragments of one packet.
+uint64_t get_fragment_key(wire::Bytes frame) {
+  const uint8_t* packet = &frame[wire::kEthernetHeaderSize];
+  return mix_bits(mix_bits(wire::load_big_endian<uint64_t>(packet + 12)) ^
+                  (wire::load_mac(&frame[6]) << 16 | wire::load_big_endian<uint16_t>(packet + 4)));
+}
+
+}  // namespace
 
 wire::Bytes Reassembler::add_fragment(uint32_t vm, wire::Bytes frame) {
   constexpr size_t kPayloadOffset = wire::kEthernetHeaderSize + wire::kIpv4HeaderSize;

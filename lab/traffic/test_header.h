@@ -100,11 +100,4 @@ inline uint16_t get_fragment_field(wire::Bytes frame) {
          (wire::kMoreFragments | wire::kFragmentOffsetMask);
 }
 
-/// Equal for the fragments of one packet.
-inline uint64_t get_fragment_key(wire::Bytes frame) {
-  const uint8_t* packet = &frame[wire::kEthernetHeaderSize];
-  return mix_bits(mix_bits(wire::load_big_endian<uint64_t>(packet + 12)) ^
-                  (wire::load_mac(&frame[6]) << 16 | wire::load_big_endian<uint16_t>(packet + 4)));
-}
-
 }  // namespace overlay::traffic

@@ -1,6 +1,7 @@
 // Feeds the checkers of P1, P2, P3, P5 and P6 each kind of violation, and its excused counterpart.
 #include <gmock/gmock.h>
 
+#include "lab/traffic/frame_builder.h"
 #include "tests/check/simulated_run.h"
 
 namespace overlay::check {
@@ -257,7 +258,7 @@ using DeliveryPromise = SimulatedRun;
 TEST_F(DeliveryPromise, LostFrameIsUnexplainedAndDescribed) {
   EXPECT_EQ(judge(drop_between(9.985, 10, {kDelivered})), (Counts{{"unexplained_loss", 1}}));
   EXPECT_THAT(format_report(report_), HasSubstr("a@h0 > b@h1"));
-  EXPECT_THAT(format_report(report_), HasSubstr("vxlan h0:61440>h1 delivered by 9.99"));
+  EXPECT_THAT(format_report(report_), HasSubstr("vxlan h0:61440>h1 delivered at 9.99"));
 }
 
 TEST_F(DeliveryPromise, OutageExcusesOnlyItsOwnInterval) {
@@ -287,6 +288,20 @@ TEST_F(DeliveryPromise, PacketLossExcusesOnlyWhatTheFabricDropped) {
   EXPECT_EQ(judge(drop_between(3, 4, {kDroppedByRule})), Counts());
   EXPECT_EQ(judge(drop_between(3, 4, {kDelivered})), (Counts{{"unexplained_loss", 100}}));
   EXPECT_EQ(judge(drop_between(6, 7, {kDroppedByRule})), (Counts{{"unexplained_loss", 100}}));
+}
+
+TEST_F(DeliveryPromise, DroppedLaterFragmentExcusesOnlyItsOwnPacket) {
+  get_stream()["kind"] = "fragments";
+  add_interval("packet_loss", 0, 5);
+  const Counts counts = judge([](Frame& frame) {
+    if (frame.sequence == 301 || frame.sequence == 303) {
+      auto fragments = traffic::split_frame(frame.bytes);
+      frame.bytes = fragments[0];
+      frame.dropped_fragment = frame.sequence == 301 ? fragments[1] : std::vector<uint8_t>();
+    }
+  });
+  EXPECT_EQ(counts, (Counts{{"unexplained_loss", 1}}));
+  EXPECT_EQ(report_["excused_loss"], 1);
 }
 
 TEST_F(DeliveryPromise, PartitionInEitherDirectionAndStallExcuseLoss) {

@@ -103,6 +103,11 @@ SimulatedRun::Counts SimulatedRun::judge(const std::function<void(Frame&)>& trea
         continue;
       }
       events.emplace(frame.send_time + frame.wire_delay, [&, frame] {
+        if (Frame fragment = frame; !frame.dropped_fragment.empty()) {
+          fragment.bytes = frame.dropped_fragment;
+          recorder.record_packet(encapsulate(plan, fragment), WireOutcome::kDroppedByRule,
+                                 frame.path_mtu, frame.send_time);
+        }
         for (const WireOutcome outcome : frame.crossings) {
           recorder.record_packet(encapsulate(plan, frame), outcome, frame.path_mtu,
                                  frame.send_time + frame.wire_delay);

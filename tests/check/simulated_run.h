@@ -33,6 +33,8 @@ struct Frame {
   Nanoseconds latency = kLatency;
   bool is_skipped = false;
   std::vector<WireOutcome> crossings = {WireOutcome::kDelivered};
+  /// The guest's second fragment, which the fabric drops while the first one crosses.
+  std::vector<uint8_t> dropped_fragment;
   int delivery_count = 1;
   /// The MTU of a too-big event for the sender.
   std::optional<uint32_t> signalled_mtu;
