@@ -49,7 +49,7 @@ class MissingFrame {
     if (get_verdicts(run_, channel_, receiver_, flight_time_).may_deny) {
       return {Fate::kFiltered};
     }
-    if (channel_.destination_vm == kNoIndex && is_signalled() && may_be_too_big()) {
+    if (channel_.destination_vm == kNoIndex && is_signalled(false) && may_be_too_big()) {
       return {Fate::kRefused};
     }
     // The wire shows these causes, so no fault nearby excuses them.
@@ -58,7 +58,7 @@ class MissingFrame {
         return {Fate::kFormatMismatch, "reached a live host whose build lacks the format"};
       }
       if (track->outcome == WireOutcome::kTooBig) {
-        return explain_size_drop(*track);
+        return is_signalled(true) ? Explanation{Fate::kRefused} : explain_size_drop(*track);
       }
     }
     for (const Track* track : crossings_) {
@@ -85,9 +85,9 @@ class MissingFrame {
     return run_.evidence.get_arrival_time(channel_, track, sequence_);
   }
 
-  bool is_signalled() const {
+  bool is_signalled(bool is_suspected) const {
     return std::ranges::any_of(evidence_.signals, [&](const Signals& signals) {
-      return signals.signalled.contains(sequence_);
+      return signals.is_suspected == is_suspected && signals.signalled.contains(sequence_);
     });
   }
 
@@ -310,7 +310,8 @@ Accounting account_for_frames(const Run& run, const MtuModel& mtu_model) {
 
       absl::btree_map<Explanation, SequenceSet> groups;
       for (const Signals& signals : evidence.signals) {
-        if (channel.destination_vm != kNoIndex && signals.vm == channel.source_vm) {
+        if (channel.destination_vm != kNoIndex && signals.vm == channel.source_vm &&
+            !signals.is_suspected) {
           groups[{Fate::kRefused}].insert_all(missing.intersect(signals.signalled));
           missing.remove_all(signals.signalled);
         }

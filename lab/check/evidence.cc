@@ -11,6 +11,12 @@ const Reception& ChannelEvidence::get_reception(uint32_t vm) const {
   return entry == receptions.end() ? kNothing : entry->second;
 }
 
+bool ChannelEvidence::was_dropped_for_size(uint32_t sequence) const {
+  return std::ranges::any_of(tracks, [&](const Track& track) {
+    return track.outcome == WireOutcome::kTooBig && track.sequences.contains(sequence);
+  });
+}
+
 Evidence::Evidence(const Plan& plan) : channels(plan.channels.size()), plan_(plan) {
   for (uint32_t host = 0; host < plan.hosts.size(); ++host) {
     hosts_by_address_[plan.hosts[host].address] = host;
@@ -55,7 +61,8 @@ void Evidence::add_guest_record(const traffic::records::GuestRecord& record) {
   for (const auto& message : record.signals()) {
     channels.at(message.channel())
         .signals.push_back({message.vm(), message.ip_mtu(), SequenceSet(message.signalled()),
-                            SequenceSet(message.late()), message.max_delay_ns()});
+                            SequenceSet(message.late()), message.max_delay_ns(),
+                            message.is_suspected()});
   }
   for (const auto& message : record.latencies()) {
     std::vector<uint16_t> codes(message.codes().size() / sizeof(uint16_t));

@@ -36,6 +36,7 @@ struct Signals {
   SequenceSet signalled;
   SequenceSet late;
   Nanoseconds max_delay;
+  bool is_suspected;
 };
 
 struct Track {
@@ -68,6 +69,7 @@ struct ChannelEvidence {
   std::vector<uint16_t> latency_codes;
 
   const Reception& get_reception(uint32_t vm) const;
+  bool was_dropped_for_size(uint32_t sequence) const;
 };
 
 struct PathSpan {

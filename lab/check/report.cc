@@ -86,8 +86,9 @@ void add_frame_counts(const Run& run, const Accounting& accounting, Json& report
   uint64_t signal_count = 0;
   for (const ChannelEvidence& channel : run.evidence.channels) {
     for (const Signals& signals : channel.signals) {
-      signal_counts[std::to_string(signals.ip_mtu)] += signals.signalled.count();
-      signal_count += signals.signalled.count();
+      const uint64_t count = signals.signalled.count();
+      signal_counts[signals.is_suspected ? "suspected" : std::to_string(signals.ip_mtu)] += count;
+      signal_count += signals.is_suspected ? 0 : count;
     }
   }
   const Evidence& evidence = run.evidence;

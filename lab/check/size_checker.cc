@@ -32,7 +32,8 @@ class SignalChecker {
     }
     SequenceSet late;
     signals_.late.visit_members([&](uint32_t sequence) {
-      if (!is_delay_excused(sequence)) {
+      if (!is_delay_excused(sequence) &&
+          (!signals_.is_suspected || evidence_.was_dropped_for_size(sequence))) {
         late.insert(sequence);
       }
     });
@@ -74,6 +75,12 @@ class SignalChecker {
     if (signals_.vm != channel_.source_vm || !evidence_.sent.contains(sequence)) {
       return "its VM did not send the frame";
     }
+    const bool was_delivered =
+        channel_.destination_vm != kNoIndex &&
+        evidence_.get_reception(channel_.destination_vm).received.contains(sequence);
+    if (signals_.is_suspected) {
+      return find_suspicion_error(sequence, was_delivered);
+    }
     // Limits change slowly, and a large run has millions of signals.
     const Nanoseconds due_time = channel_.get_due_time(sequence);
     if (due_time >= limits_expiry_time_ || !judge_size(sequence).empty()) {
@@ -83,13 +90,7 @@ class SignalChecker {
     if (const std::string_view error = judge_size(sequence); !error.empty()) {
       return error;
     }
-    const bool was_delivered =
-        channel_.destination_vm != kNoIndex &&
-        evidence_.get_reception(channel_.destination_vm).received.contains(sequence);
-    const bool was_dropped_for_size =
-        std::ranges::any_of(evidence_.tracks, [&](const Track& track) {
-          return track.outcome == WireOutcome::kTooBig && track.sequences.contains(sequence);
-        });
+    const bool was_dropped_for_size = evidence_.was_dropped_for_size(sequence);
     // After an MTU falls, a sender cannot always tell which of its last frames still passed.
     if ((was_delivered ||
          (traffic::is_fragmentable_kind(channel_.kind) && !was_dropped_for_size)) &&
@@ -100,6 +101,18 @@ class SignalChecker {
                            : "a packet without DF was refused instead of fragmented";
     }
     return {};
+  }
+
+  /// A suspected signal claims only that the frame was lost. Unless the fabric dropped the frame
+  /// for its size, it explains nothing, and the frame needs another explanation.
+  std::string_view find_suspicion_error(uint32_t sequence, bool was_delivered) const {
+    if (was_delivered) {
+      return "it suspects the loss of a frame that was delivered";
+    }
+    return std::ranges::any_of(find_limits(sequence),
+                               [&](uint32_t limit) { return signals_.ip_mtu <= limit; })
+               ? ""
+               : "a frame of that MTU does not pass";
   }
 
   std::string_view judge_size(uint32_t sequence) const {

@@ -109,7 +109,7 @@ void Receiver::handle_event(std::string_view line, Nanoseconds now) {
   if (header && (get_fragment_field(view_bytes(frame)) != 0 ||
                  event.at("frame_size") ==
                      plan_.channels[header->channel].get_shape(header->sequence).size)) {
-    record_signal(vm, *header, event.at("ip_mtu"), now);
+    record_signal(vm, *header, event.at("ip_mtu"), event.value("suspected", false), now);
   } else {
     record_unidentified(vm, "a too-big event that matches no frame", view_bytes(frame));
   }
@@ -157,6 +157,7 @@ void Receiver::add_to_record(records::GuestRecord& record) const {
     message.set_channel(std::get<0>(key));
     message.set_vm(std::get<1>(key));
     message.set_ip_mtu(std::get<2>(key));
+    message.set_is_suspected(std::get<3>(key));
     signals.signalled.encode(*message.mutable_signalled());
     signals.late.encode(*message.mutable_late());
     message.set_max_delay_ns(signals.max_delay);
@@ -230,15 +231,15 @@ void Receiver::handle_icmp(uint32_t vm, wire::Bytes frame, Nanoseconds now) {
   }
   const auto header = read_header(payload, now);
   if (header && message->is_valid && wire::load_mac(frame.data()) == plan_.vms[vm].mac) {
-    record_signal(vm, *header, message->ip_mtu, now);
+    record_signal(vm, *header, message->ip_mtu, false, now);
   } else {
     record_unidentified(vm, "a too-big message that a guest would discard", frame);
   }
 }
 
 void Receiver::record_signal(uint32_t vm, const TestHeader& header, uint32_t ip_mtu,
-                             Nanoseconds now) {
-  Signals& signals = signals_[{header.channel, vm, ip_mtu}];
+                             bool is_suspected, Nanoseconds now) {
+  Signals& signals = signals_[{header.channel, vm, ip_mtu, is_suspected}];
   const Nanoseconds delay = now - header.send_time;
   signals.max_delay = std::max(signals.max_delay, delay);
   if (signals.signalled.insert(header.sequence)) {

@@ -50,15 +50,16 @@ class Receiver {
   std::optional<TestHeader> read_header(wire::Bytes payload, Nanoseconds now) const;
   void handle_test_frame(uint32_t vm, const TestHeader& header, wire::Bytes frame, Nanoseconds now);
   void handle_icmp(uint32_t vm, wire::Bytes frame, Nanoseconds now);
-  void record_signal(uint32_t vm, const TestHeader& header, uint32_t ip_mtu, Nanoseconds now);
+  void record_signal(uint32_t vm, const TestHeader& header, uint32_t ip_mtu, bool is_suspected,
+                     Nanoseconds now);
   void record_unidentified(uint32_t vm, std::string_view description, wire::Bytes bytes);
 
   const Plan& plan_;
   absl::node_hash_map<ReceptionKey, Reception> receptions_;
   /// By channel: the entry of receptions_ for its destination VM, or null.
   std::vector<Reception*> destination_receptions_;
-  /// By channel, VM and MTU.
-  absl::flat_hash_map<std::tuple<uint32_t, uint32_t, uint32_t>, Signals> signals_;
+  /// By channel, VM, MTU and whether the cause is only suspected.
+  absl::flat_hash_map<std::tuple<uint32_t, uint32_t, uint32_t, bool>, Signals> signals_;
   Reassembler reassembler_;
   std::vector<std::string> unidentified_examples_;
   uint64_t unidentified_count_ = 0;

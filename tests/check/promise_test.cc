@@ -253,6 +253,26 @@ TEST_F(SizePromise, SignalIsFalseTwoSecondsAfterTheMtuRose) {
   EXPECT_EQ(judge(notice_rise_at(6)), (Counts{{"false_too_big", 40}}));
 }
 
+TEST_F(SizePromise, SuspectedSignalExplainsOnlyAFrameDroppedForItsSize) {
+  add_interval("mtu_change", 5.295, 5.296);
+  add_interval("mtu_change", 5.305, 5.306);
+  const auto suspect_frame = [](WireOutcome outcome, int delivery_count) {
+    return [=](Frame& frame) {
+      refuse_above(1550, 1550)(frame);
+      if (frame.sequence == 530) {
+        frame.refuse(1550);
+        frame.is_suspected = true;
+        frame.path_mtu = 1560;
+        frame.crossings = {outcome};
+        frame.delivery_count = delivery_count;
+      }
+    };
+  };
+  EXPECT_EQ(judge(suspect_frame(kTooBig, 0)), Counts());
+  EXPECT_EQ(judge(suspect_frame(kDelivered, 0)), (Counts{{"unexplained_loss", 1}}));
+  EXPECT_EQ(judge(suspect_frame(kDelivered, 1)), (Counts{{"false_too_big", 1}}));
+}
+
 using DeliveryPromise = SimulatedRun;
 
 TEST_F(DeliveryPromise, LostFrameIsUnexplainedAndDescribed) {

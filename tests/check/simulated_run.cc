@@ -34,6 +34,7 @@ std::string format_too_big_event(const Plan& plan, const Frame& frame, uint32_t 
               {"vm", plan.vms[frame.channel->source_vm].name},
               {"frame_size", frame.bytes.size()},
               {"ip_mtu", mtu},
+              {"suspected", frame.is_suspected},
               {"headers", fmt::format("{:02x}", fmt::join(headers, ""))}}
       .dump();
 }

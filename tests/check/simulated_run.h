@@ -38,6 +38,7 @@ struct Frame {
   int delivery_count = 1;
   /// The MTU of a too-big event for the sender.
   std::optional<uint32_t> signalled_mtu;
+  bool is_suspected = false;
 
   bool is_sent_between(double start_s, double end_s) const {
     return send_time >= to_time(start_s) && send_time < to_time(end_s);
