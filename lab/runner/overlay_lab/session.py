@@ -218,6 +218,7 @@ class Session:
     async def _finish(self, failure: str | None) -> JsonObject:
         lab = self._lab
         await lab.traffic.send_to_all("stop")
+        self._environment.print_progress("traffic stopped; waiting for frames in flight")
         await self._drain_traffic()
         final_stage = None
         if self._machines.is_leader:
@@ -228,6 +229,7 @@ class Session:
         if self._environment.options.output_directory is not None:
             await lab.save_host_statuses()
         await self._context.synchronize()
+        self._environment.print_progress("judging")
         await lab.traffic.finish()
         await self._context.synchronize()
         lab.fabric.process.is_exit_expected = True
