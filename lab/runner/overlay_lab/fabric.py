@@ -35,11 +35,10 @@ class Fabric:
         addresses = {name: host.address for name, host in environment.fleet.hosts.items()}
         addresses |= environment.fleet.control_addresses
         config = {
-            "version": 1, "seed": environment.options.seed, "mtu": underlay.mtu,
+            "version": 1, "seed": environment.options.seed,
             "control_socket": str(self._socket_path), "output_directory": str(self._directory),
-            "thread_count": underlay.threads, "spin_us": underlay.spin_us,
-            "clock_offset_ns": environment.clock_offset_ns,
-            "paths": [to_json_object(path) for path in underlay.paths],
+            "thread_count": underlay.threads, "clock_offset_ns": environment.clock_offset_ns,
+            **to_json_object(underlay, "threads", "on_link"),
             "endpoints": [self._build_endpoint(*item) for item in addresses.items()],
         }
         if environment.options.capture:
@@ -82,10 +81,9 @@ class Fabric:
         return dict((await self._socket.send_command("get_counters"))["counters"])
 
     async def stop(self) -> JsonObject:
-        """Returns the summary."""
+        """Returns the summary, without waiting for the kernel to remove the TAP devices."""
         self.process.is_exit_expected = True
         await self._socket.send_command("stop")
-        await self.process.wait_for_exit()
         return dict(json.loads((self._directory / "summary.json").read_text()))
 
     def list_wire_records(self) -> list[Path]:

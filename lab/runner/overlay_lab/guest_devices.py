@@ -1,13 +1,19 @@
 """Kernel devices of VMs: TAP ports, guest namespaces, and the bridges of stock hosts."""
 
+import asyncio
+import json
+
 from . import sandbox
 from .environment import Environment, gather_all
+from .errors import LabError
 from .inventory import Inventory
 from .processes import check_command, run_ip_commands
 from .schema import Vm
 
 VXLAN_OVERHEAD_BYTES = 50
 PORT_MTU = 9202
+BRIDGE_TIMEOUT_S = 30
+POLL_INTERVAL_S = 0.1
 
 
 def get_guest_namespace(vm_name: str) -> str:
@@ -59,6 +65,22 @@ class GuestDevices:
         return [f"link add br{vni} up type bridge stp_state 0 mcast_snooping 0",
                 f"link add vxlan{vni} mtu {mtu} master br{vni} up type vxlan id {vni} "
                 f"dstport 4789 local {address} nolearning"]
+
+    async def wait_until_forwarding(self) -> None:
+        """A bridge port forwards up to a second after its guest has opened the TAP device."""
+        async def wait_for_host(host_name: str) -> None:
+            interfaces = {self._environment.fleet.interfaces[vm.name]
+                          for vm in self._inventory.list_vms([host_name]) if vm.guest != "external"}
+            for _ in range(int(BRIDGE_TIMEOUT_S / POLL_INTERVAL_S)):
+                ports = json.loads(await check_command(["bridge", "-json", "link"], host_name))
+                if all(port["state"] == "forwarding" for port in ports
+                       if port["ifname"] in interfaces):
+                    return
+                await asyncio.sleep(POLL_INTERVAL_S)
+            raise LabError(f"a bridge port on {host_name} is not forwarding after "
+                           f"{BRIDGE_TIMEOUT_S} s")
+
+        await gather_all(map(wait_for_host, {host_name for host_name, _ in self._bridges}), 16)
 
     @staticmethod
     async def _configure_guest(vm: Vm) -> None:

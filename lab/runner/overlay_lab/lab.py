@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import signal
 import time
 from collections.abc import Iterable
 from pathlib import Path
@@ -22,6 +23,7 @@ from .processes import run_command
 from .traffic import Traffic
 
 HOST_DISK_MIB = 32
+MAX_SAVED_STATUSES = 64
 SHARED_DISK_MIB_PER_HOST = 8
 
 
@@ -66,6 +68,7 @@ class Lab:
         environment.print_progress(f"hosts ready after {self.measures.cold_start_s:.1f} s")
         await self.traffic.attach_vms(self.inventory.list_vms(present_hosts))
         await self.traffic.wait_until_connected(len(present_hosts))
+        await self.guest_devices.wait_until_forwarding()
         await machines.exchange("guests-connected")
         environment.print_progress("guests connected")
 
@@ -112,4 +115,11 @@ class Lab:
                 async with asyncio.timeout(2):
                     path.write_text(json.dumps(await host.query_daemon("status"), indent=1))
 
-        await gather_all(map(save_status, self.hosts.values()), limit=16)
+        await gather_all(map(save_status, list(self.hosts.values())[:MAX_SAVED_STATUSES]), 16)
+
+    def kill_nodes(self) -> None:
+        """Frees the CPUs for the checkers."""
+        for node in self.get_local_nodes([*self.hosts, *self.control_plane.nodes]):
+            if node.process is not None:
+                node.process.is_exit_expected = True
+                node.process.send_signal(signal.SIGKILL)

@@ -16,6 +16,7 @@ FrameKind = Literal["ipv4", "ipv4_no_df", "ipv6", "non_ip", "broadcast", "multic
                     "tunnel", "spoofed"]
 
 Seconds = Annotated[float, Range(0, 86400)]
+Microseconds = Annotated[int, Range(0, 10_000)]
 Share = Annotated[float, Range(0, 1)]
 Weight = Annotated[float, Range(0)]
 Count = Annotated[int, Range(1, 1_000_000)]
@@ -45,14 +46,15 @@ class FleetTable:
     vms: Annotated[int, Range(0, 200_000)] = 0
     networks: Annotated[int, Range(0, 200_000)] = 0
     spanning_networks: Annotated[int, Range(0, 100)] = 1
-    policy_share: Share = 0.1
+    policy_share: Microseconds = Annotated[int, Range(0, 10_000)]
+Share = 0.1
     max_tags: Annotated[int, Range(0, MAX_TAG_COUNT)] = MAX_TAG_COUNT
     rack_size: Annotated[int, Range(1, 250)] = 4
     build: InitialBuild = "overlayd"
     uplink: Uplink = "udp"
     workers: Annotated[int, Range(1, 8)] = 1
     busy_poll_us: Annotated[int, Range(0, 1_000_000)] | None = None
-    coalesce_us: Annotated[int, Range(0, 10_000)] | None = None
+    coalesce_us: Microseconds | None = None
     controllers: Annotated[int, Range(1, 9)] = 2
     etcd_members: Annotated[int, Range(1, 7)] = 1
 
@@ -140,7 +142,10 @@ class UnderlayTable:
     paths: list[UnderlayPath] = field(default_factory=lambda: [UnderlayPath()])
     on_link: bool = False
     threads: Annotated[int, Range(1, 32)] = 1
-    spin_us: Annotated[int, Range(0, 10_000)] = 0
+    spin_us: Microseconds | None = None
+    poll_interval_us: Microseconds | None = None
+    link_batch_us: Microseconds | None = None
+    ring_size: Annotated[int, Range(64, 32768)] | None = None
 
     def __post_init__(self) -> None:
         if not 1 <= len(self.paths) <= MAX_PATH_COUNT:
@@ -175,7 +180,7 @@ class BackgroundTable:
     peers_per_vm: Count | None = None
     skew: Annotated[float, Range(0, 4)] | None = None
     kinds: KindWeights | None = None
-    poll_interval_us: Annotated[int, Range(0, 100_000)] | None = None
+    poll_interval_us: Microseconds | None = None
 
 
 @dataclass

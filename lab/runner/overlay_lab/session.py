@@ -230,10 +230,12 @@ class Session:
             await lab.save_host_statuses()
         await self._context.synchronize()
         self._environment.print_progress("judging")
+        lab.fabric.process.is_exit_expected = True
         await lab.traffic.finish()
         await self._context.synchronize()
-        lab.fabric.process.is_exit_expected = True
-        report = await judge_run(lab, self._scenario, await lab.fabric.stop(), final_stage, failure)
+        summary = await lab.fabric.stop()
+        lab.kill_nodes()
+        report = await judge_run(lab, self._scenario, summary, final_stage, failure)
         self._machines.expect_close()
         if report is not None:
             self._machines.announce("report", report)
