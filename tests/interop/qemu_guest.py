@@ -26,11 +26,12 @@ class QemuGuest:
             path = f"{lab.info['hosts'][host]['runtime_directory']}/ports/{vm_name}.sock"
             backend = ["-chardev", f"socket,id=port0,path={path},reconnect=1",
                        "-netdev", "vhost-user,id=net0,chardev=port0"]
-        lab.start_command(
+        process = lab.start_command(
             host, "qemu-system-x86_64", "-nodefaults", "-display", "none", "-no-reboot",
             "-object", "memory-backend-memfd,id=memory,size=192M,share=on",
             "-machine", "pc,accel=tcg,memory-backend=memory", *backend,
-            "-device", f"virtio-net-pci,netdev=net0,mac={vm['mac']},romfile=",
+            # Without KVM, QEMU 7.2 crashes when a vhost-user guest unmasks an MSI-X vector.
+            "-device", f"virtio-net-pci,netdev=net0,mac={vm['mac']},romfile=,vectors=0",
             "-kernel", IMAGE_DIRECTORY / "vmlinuz", "-initrd", IMAGE_DIRECTORY / "initramfs.cpio",
             "-append", f"console=ttyS0 quiet panic=-1 no_timer_check guest_address={vm['ip']}/24",
             "-serial", f"file:{console_path}", "-qmp", f"unix:{monitor_path},server=on,wait=off",
@@ -41,7 +42,9 @@ class QemuGuest:
         self._monitor = connection.makefile("rw")
         self._execute_command("qmp_capabilities")
         if not is_incoming:
-            wait_until(lambda: b"guest ready" in console_path.read_bytes(), "the guest has booted")
+            wait_until(lambda: b"guest ready" in console_path.read_bytes()
+                       or process.poll() is not None, "the guest has booted")
+            assert process.returncode is None
 
     def _execute_command(self, command, **arguments):
         print(json.dumps({"execute": command, "arguments": arguments}), file=self._monitor,
