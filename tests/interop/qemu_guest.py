@@ -10,6 +10,9 @@ from running_lab import BIN_DIRECTORY, TIMEOUT_S, wait_until
 
 SOURCE_DIRECTORY = Path(__file__).parent
 IMAGE_DIRECTORY = BIN_DIRECTORY.parent / "guest"
+# Without KVM, QEMU 7.2 loses guest writes in a migration if the size is a multiple of 256 KiB,
+# with any network backend (journal/real-guests.md).
+MEMORY_KIB = 192 * 1024 + 8
 
 
 class QemuGuest:
@@ -28,7 +31,7 @@ class QemuGuest:
                        "-netdev", "vhost-user,id=net0,chardev=port0"]
         process = lab.start_command(
             host, "qemu-system-x86_64", "-nodefaults", "-display", "none", "-no-reboot",
-            "-object", "memory-backend-memfd,id=memory,size=192M,share=on",
+            "-object", f"memory-backend-memfd,id=memory,size={MEMORY_KIB}K,share=on",
             "-machine", "pc,accel=tcg,memory-backend=memory", *backend,
             # Without KVM, QEMU 7.2 crashes when a vhost-user guest unmasks an MSI-X vector.
             "-device", f"virtio-net-pci,netdev=net0,mac={vm['mac']},romfile=,vectors=0",

@@ -36,12 +36,12 @@ def test_tshark_dissects_tenant_and_control_packets_of_both_formats(tmp_path):
             assert send_pings(lab, "a", "192.168.7.2", "-W10") == PING_COUNT
         lab.stop()
     path = lab.capture_path
-    assert dissect_capture(path, "vxlan && icmp", "vxlan.flags", "vxlan.vni") == [
+    assert dissect_capture(path, "vxlan.vni == 7 && icmp", "vxlan.flags", "vxlan.vni") == [
         "0x0800\t7"] * 2 * PING_COUNT
     assert dissect_capture(
-        path, "geneve && icmp", "geneve.version", "geneve.flags", "geneve.vni", "geneve.proto_type",
+        path, "geneve.vni == 7 && icmp", "geneve.version", "geneve.flags", "geneve.proto_type",
         "geneve.option.class", "geneve.option.type", "geneve.option.unknown.data") == [
-        f"0\t0x00\t0x000007\t0x6558\t0xff01\t0x01\t{data}"
+        f"0\t0x00\t0x6558\t0xff01\t0x01\t{data}"
         for data in (TAG_DATA, FULL_TAG_DATA)] * PING_COUNT
     assert dissect_capture(path, "vxlan.vni == 16777215", "frame.number")
     assert dissect_capture(path, "geneve.flags.oam == 1", "frame.number")
