@@ -216,6 +216,10 @@ class MissingFrame {
       if (!was_relayed) {
         holders.push_back(track->destination_host);
         last_seen = get_arrival_time(*track).widen(0, flight_time_.end - send_time_.end);
+        if (track->outcome == WireOutcome::kUndeliverable) {
+          // The packet waited for the host's ring from its arrival until the fabric discarded it.
+          last_seen.start = send_time_.start;
+        }
       }
     }
     if (history_.is_stalled(receiver_, last_seen)) {
