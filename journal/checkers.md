@@ -1,0 +1,58 @@
+# Accounting for every frame without a log
+
+## Problem
+
+The largest run sends 450 million frames from up to 40 machines. Each must get a fate, and a lost one
+needs its send time and size, or no excuse can be narrow. A log of 16 bytes at the sender, the fabric
+and the receiver would be 21 GB.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Counts and a hash per channel | Tiny, but cannot say which frame is missing or when it was sent. |
+| Gap lists with the neighbors' timestamps | A channel with one frame per second gives a window of seconds, and the size of a lost frame is unknown. |
+| A send log in memory, queried with the receivers' gaps | Exact, but needs a second round between all machines. |
+| Frames as a pure function of their number, and sets of numbers | Chosen. One bit per frame in memory, run lengths on disk, one round. |
+
+The due time, size, flow and payload of frame *n* come from the seed. A sender adds only how late it
+was in each 10 ms of the schedule. A moved VM needs no sequence state, because the schedule says where
+it continues.
+
+The same function removed the per-flow state. 50 million flows would cost 200 MB and a cache miss per
+frame. A frame that is in order within its channel is in order within its flow, and for any other the
+receiver recomputes the flows of the later frames that it has.
+
+The fabric keeps the same sets per (channel, path, format, tags, outcome). Loss under a lossy path is
+then excused frame by frame, and a time window is needed only for frames that never reached the wire.
+It records a time only for frames older than 100 ms. Those are the held frames, which a restarted host
+could otherwise drop in the wrong format under the excuse of its own outage.
+
+Latency is the one per-frame record: 2 bytes, for at most 16 million frames. Receivers do not know when
+a pair switches, so they cannot keep only the interesting ones.
+
+## Wrong guesses
+
+- The recorder attributed a later fragment through a cache of first fragments. The fabric drops at the
+  source and delivers after the path's delay, so the dropped second fragment comes first, possibly on
+  another machine: 87 false violations in one run. The checker now solves the IP identification for
+  the sequence number.
+- A pending assignment has no confirmed stage in the status, and a host can pass two stages between
+  polls. Barriers are therefore checked exactly only against hosts whose confirmed epoch did not move,
+  which includes every absent host.
+- The backward barrier flagged a VXLAN-only host that returns at `contracted`, and the forward barrier a
+  host that had not joined yet. Both are allowed by design.
+- ICMP signals to a stalled guest are frames for that guest, and are lost with the others.
+
+## Generator speed
+
+One generator against a polling two-port switch, on a shared 32-vCPU EPYC VM, single runs:
+
+| Case | Interrupts | Polling and prefetch |
+|---|---|---|
+| 1,000 VMs, 250,000 frames/s, size mix | 0.89 core | 0.54 at 100 µs, 0.38 at 500 µs |
+| 1,000 VMs, saturated | 0.56 M frames/s | 1.05 M frames/s |
+
+Polling and prefetching were measured only together. With two VMs and 64-byte frames, 38% of the time
+was in `memcmp`: comparing a 2-byte payload loads a whole vector, which fetches the cold cache line after
+the frame. A byte loop for short payloads raised 4.0 to 7.3 M frames/s.
