@@ -9,8 +9,8 @@ configure_file(dashboard/assets.h.in
 add_executable(overlay-controller
   command_broker.cc dashboard.cc fleet_state.cc health_monitor.cc host_directory.cc
   host_sessions.cc host_stream.cc http_server.cc inventory_driver.cc main.cc metrics.cc
-  mtu_check.cc operator_commands.cc operator_service.cc preflight.cc replica.cc status.cc trace.cc
-  waves.cc)
+  mtu_check.cc operator_commands.cc operator_service.cc options.cc preflight.cc replica.cc
+  status.cc trace.cc waves.cc)
 target_link_libraries(overlay-controller PRIVATE
   overlay_credentials overlay_inventory overlay_message_json overlay_protocol overlay_store
   absl::time OpenSSL::Crypto PkgConfig::httplib PkgConfig::systemd prometheus-cpp::core)

@@ -10,61 +10,13 @@
 #include "controller/http_server.h"
 #include "controller/identity.h"
 #include "controller/operator_service.h"
+#include "controller/options.h"
 
 namespace overlay::controller {
 namespace {
 
 /// Holds the largest inventory that the limits permit.
 constexpr int kMaxRequestSize = 128 << 20;
-
-struct Options {
-  std::string listen_endpoint = "127.0.0.1:7400";
-  std::string http_endpoint;
-  std::string credentials_directory = "/etc/overlay/controller";
-  std::vector<std::string> etcd_endpoints = {"127.0.0.1:2379"};
-  std::string etcd_ca_file;
-  std::string etcd_certificate_file;
-  std::string etcd_key_file;
-  bool allows_etcd_plaintext = false;
-  ReplicaOptions replica = {.key_prefix = "/overlay/"};
-};
-
-void add_options(CLI::App& app, Options& options) {
-  const CLI::Validator is_endpoint(
-      [](const std::string& text) {
-        return common::parse_endpoint(text) ? "" : "'" + text + "' is not HOST:PORT";
-      },
-      "HOST:PORT");
-  app.set_config("--config", "", "TOML file whose keys are these options without --");
-  app.allow_config_extras(CLI::config_extras_mode::error);
-  app.add_option("--listen", options.listen_endpoint, "Host API and operator API")
-      ->check(is_endpoint)
-      ->capture_default_str();
-  app.add_option("--http-listen", options.http_endpoint,
-                 "Dashboard and metrics: HTTP on loopback, HTTPS elsewhere")
-      ->check(is_endpoint);
-  app.add_option("--credentials", options.credentials_directory,
-                 "The controller directory from overlayctl credentials")
-      ->capture_default_str();
-  app.add_option("--etcd", options.etcd_endpoints, "etcd members")
-      ->delimiter(',')
-      ->check(is_endpoint)
-      ->capture_default_str();
-  auto* ca = app.add_option("--etcd-ca-file", options.etcd_ca_file, "CA of etcd's certificates");
-  auto* certificate = app.add_option("--etcd-certificate-file", options.etcd_certificate_file,
-                                     "Client certificate for etcd");
-  auto* key = app.add_option("--etcd-key-file", options.etcd_key_file, "Client key for etcd");
-  ca->needs(certificate);
-  certificate->needs(key);
-  key->needs(ca);
-  app.add_flag("--etcd-plaintext", options.allows_etcd_plaintext,
-               "Permit etcd without TLS off loopback");
-  app.add_option("--etcd-prefix", options.replica.key_prefix, "Prefix of all etcd keys")
-      ->capture_default_str();
-  app.add_flag_callback(
-      "--no-etcd-compaction", [&] { options.replica.compacts_history = false; },
-      "Leave the compaction of etcd's history to its other users");
-}
 
 std::shared_ptr<grpc::ChannelCredentials> load_etcd_credentials(const Options& options) {
   if (!options.etcd_ca_file.empty()) {
@@ -121,7 +73,7 @@ int run_controller(const Options& options) {
   const auto server_credentials = common::load_server_credentials(
       {directory / kCaFileName, directory / kCertificateFileName, directory / kKeyFileName});
   store::EtcdClient client(options.etcd_endpoints, load_etcd_credentials(options));
-  Replica replica(client, options.replica);
+  Replica replica(client, {options.etcd_prefix, !options.skips_etcd_compaction});
   std::optional<HttpServer> http_server;
   if (const auto endpoint = common::parse_endpoint(options.http_endpoint)) {
     http_server.emplace(replica, *endpoint, directory);
@@ -163,6 +115,8 @@ int main(int argc, char** argv) {
                "overlay-controller");
   overlay::controller::Options options;
   overlay::controller::add_options(app, options);
-  return overlay::common::run_program(app, argc, argv,
-                                      [&] { return overlay::controller::run_controller(options); });
+  return overlay::common::run_program(app, argc, argv, [&] {
+    overlay::controller::complete_options(app, options);
+    return overlay::controller::run_controller(options);
+  });
 }

@@ -174,15 +174,17 @@ void OperatorClient::wait_until(api::WaitRequest request) {
 }
 
 api::FleetStatus OperatorClient::get_status() {
-  api::FleetStatus status;
-  for (size_t attempt = 0; attempt < options_.endpoints.size(); ++attempt) {
-    status = call(&Stub::GetStatus, api::StatusRequest(), 2 * kShortCallTimeout);
-    if (status.is_store_available()) {
-      break;
+  // Outlasts a leader election in etcd, and leaves the last attempt time to finish.
+  const Clock::time_point retry_deadline =
+      Clock::now() + std::min<Clock::duration>(kShortCallTimeout, (deadline_ - Clock::now()) / 2);
+  while (true) {
+    api::FleetStatus status = call(&Stub::GetStatus, api::StatusRequest(), 2 * kShortCallTimeout);
+    if (status.is_store_available() || Clock::now() >= retry_deadline) {
+      return status;
     }
     select_next_replica();
+    std::this_thread::sleep_for(kRetryInterval);
   }
-  return status;
 }
 
 schema::InventorySpec OperatorClient::get_inventory() {

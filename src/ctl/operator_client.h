@@ -48,7 +48,7 @@ class OperatorClient {
   api::ChangeResponse make_change(api::ChangeRequest request, bool retries_refusal = false);
   /// Returns once the conditions hold, or throws WaitError.
   void wait_until(api::WaitRequest request);
-  /// Prefers a replica that reaches etcd.
+  /// Returns a replica's last known state if none reaches etcd within 5 s.
   api::FleetStatus get_status();
   schema::InventorySpec get_inventory();
   api::AuditLog get_audit_log(uint32_t limit);

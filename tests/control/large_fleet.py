@@ -1,0 +1,54 @@
+"""A fleet of the target shape, whose hosts run in one mock_fleet process."""
+import collections
+import contextlib
+import json
+import random
+import subprocess
+
+from control_environment import BIN_DIRECTORY
+
+
+def make_large_inventory(host_count):
+    """Has 35 VMs and 22.5 networks for each host. Network n0 has one VM on every host."""
+    generator = random.Random(1)
+    network_count = host_count * 45 // 2
+    placements = [(0, host) for host in range(host_count)]
+    placements += [(network, generator.randrange(host_count))
+                   for network in range(1, network_count)]
+    while len(placements) < 35 * host_count:
+        network = 1 + int((network_count - 1) * generator.random() ** 3)
+        placements.append((network, generator.randrange(host_count)))
+    return {
+        "hosts": [{"name": f"h{index:04}", "address": f"198.18.{index // 250}.{index % 250 + 1}",
+                   "rack": f"r{index // 40:02}"} for index in range(host_count)],
+        "networks": [{"name": f"n{index}", "vni": index + 1} for index in range(network_count)],
+        "vms": [{"name": f"vm-{index}", "network": f"n{network}", "host": f"h{host:04}",
+                 "mac": f"{0x020000000000 + index:012x}", "ip": f"10.0.{index >> 8}.{index & 255}",
+                 "tags": generator.sample(range(1 << 32), generator.randrange(5))}
+                for index, (network, host) in enumerate(placements)],
+    }
+
+
+def count_table_entries(inventory):
+    """Returns the number of VM entries in all hosts' tables together."""
+    hosts_by_network = collections.defaultdict(list)
+    for vm in inventory["vms"]:
+        hosts_by_network[vm["network"]].append(vm["host"])
+    return sum(len(hosts) * len(set(hosts)) for hosts in hosts_by_network.values())
+
+
+class MockFleet(contextlib.AbstractContextManager):
+    def __init__(self, cluster, inventory_path, *options):
+        self._process = subprocess.Popen(
+            [BIN_DIRECTORY / "../tests/bin/mock_fleet", "--inventory", inventory_path,
+             "--credentials", cluster.credentials, "--controller",
+             ",".join(controller.endpoint for controller in cluster.controllers), *options],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+
+    def get_totals(self):
+        print(file=self._process.stdin, flush=True)
+        return json.loads(self._process.stdout.readline())
+
+    def __exit__(self, *exception):
+        self._process.kill()
+        self._process.communicate()

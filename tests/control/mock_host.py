@@ -1,0 +1,192 @@
+"""The host side of the host API, without a datapath.
+
+Each host checks every assignment that it receives against the stages that the other hosts are
+really in, and every table update for consistency. It records failures in Cluster.violations.
+"""
+import ipaddress
+import itertools
+import queue
+import threading
+
+import grpc
+from schema import host_api_pb2, tables_pb2
+
+STAGES = ["legacy", "expanded", "switched", "committed", "contracted"]
+VXLAN, GENEVE = 1, 2
+INCARNATIONS = itertools.count(1)
+
+
+def parse_address(text):
+    return int(ipaddress.IPv4Address(text))
+
+
+def open_channel(endpoint, directory):
+    credentials = grpc.ssl_channel_credentials(
+        *[(directory / name).read_bytes() for name in ["ca.pem", "key.pem", "certificate.pem"]])
+    return grpc.secure_channel(endpoint, credentials, [
+        ("grpc.ssl_target_name_override", "overlay-controller"),
+        ("grpc.use_local_subchannel_pool", 1), ("grpc.min_reconnect_backoff_ms", 2000),
+        ("grpc.keepalive_time_ms", 1000), ("grpc.keepalive_timeout_ms", 2000),
+        ("grpc.http2.max_pings_without_data", 0)])
+
+
+def start_join(channel, messages):
+    return channel.stream_stream(
+        "/overlay.schema.HostApi/Join", host_api_pb2.HostMessage.SerializeToString,
+        host_api_pb2.ControllerMessage.FromString)(messages)
+
+
+class MockHost:
+    def __init__(self, cluster, name, address, endpoints):
+        self.cluster = cluster
+        self.name = name
+        self.address = parse_address(address)
+        self.endpoints = endpoints
+        self.formats = VXLAN | GENEVE
+        self.underlay_mtu = 1600
+        # Each flag, if false, withholds one kind of progress report.
+        self.confirms = self.applies = self.saves = self.settles = True
+        self.answer_command = lambda command: host_api_pb2.CommandResult()
+        self.status = host_api_pb2.HostStatus()
+        self.assignment = None
+        self.assignments = []
+        self.updates = []
+        self.revision = 0
+        self.hosts, self.networks, self.vms = {}, {}, {}
+        self.endpoint = None
+        self.error = None
+        self._outgoing = queue.Queue()
+        self._call = None
+        self._thread = None
+        self._is_stopped = threading.Event()
+
+    @property
+    def stage(self):
+        """The stage that is in effect, or None."""
+        is_confirmed = self.status.HasField("confirmed_assignment")
+        return STAGES[self.status.confirmed_assignment.stage] if is_confirmed else None
+
+    def find_vm(self, name):
+        with self.cluster.lock:
+            return next((vm for vm in self.vms.values() if vm.name == name), None)
+
+    def get_vm_names(self):
+        with self.cluster.lock:
+            return sorted(vm.name for vm in self.vms.values())
+
+    def start(self, formats=None):
+        self.formats = formats or self.formats
+        self.error = None
+        self._is_stopped.clear()
+        self._thread = threading.Thread(target=self._run, args=[next(INCARNATIONS)])
+        self._thread.start()
+        return self
+
+    def stop(self):
+        with self.cluster.lock:
+            self._is_stopped.set()
+            if self._call:
+                self._call.cancel()
+        if self._thread:
+            self._thread.join()
+
+    def update(self, **attributes):
+        """Sets attributes and reports whatever progress they permit."""
+        with self.cluster.lock:
+            self.__dict__.update(attributes)
+            if self.confirms and self.assignment:
+                self.status.confirmed_assignment.CopyFrom(self.assignment)
+            for is_enabled, field in [(self.applies, "applied"), (self.saves, "saved"),
+                                      (self.settles, "settled")]:
+                if is_enabled:
+                    setattr(self.status, f"{field}_revision", self.revision)
+            self._outgoing.put(host_api_pb2.HostMessage(status=self.status))
+
+    def report_arrival(self, vm_name):
+        with self.cluster.lock:
+            vm = self.find_vm(vm_name)
+            self.status.arrived_vms.add(vni=vm.vni, mac=vm.mac)
+            self.update()
+
+    def send_telemetry(self, peers=(), **counters):
+        self._outgoing.put(
+            host_api_pb2.HostMessage(telemetry={"counters": counters, "peers": peers}))
+
+    def make_hello(self, incarnation):
+        return host_api_pb2.HostMessage(hello={
+            "api_version": 1, "host_name": self.name, "address": self.address,
+            "incarnation": incarnation, "build_formats": self.formats, "software_version": "mock",
+            "saved_assignment": self.assignment, "underlay_mtu": self.underlay_mtu,
+            "table_revision": self.revision})
+
+    def _run(self, incarnation):
+        for endpoint in itertools.cycle(self.endpoints):
+            with open_channel(endpoint, self.cluster.credentials / "hosts" / self.name) as channel:
+                with self.cluster.lock:
+                    if self._is_stopped.is_set():
+                        return
+                    self._outgoing = queue.Queue()
+                    self._outgoing.put(self.make_hello(incarnation))
+                    self._call = start_join(channel, iter(self._outgoing.get, None))
+                try:
+                    for message in self._call:
+                        with self.cluster.lock:
+                            self.endpoint = endpoint
+                            self._handle_message(message)
+                except grpc.RpcError as error:
+                    self.error = (error.code(), error.details())
+                self.endpoint = None
+                self._outgoing.put(None)
+            self._is_stopped.wait(0.1)
+
+    def _require(self, condition, description):
+        if not condition:
+            self.cluster.violations.append(f"{self.name}: {description}")
+
+    def _handle_message(self, message):
+        if message.HasField("tables"):
+            self._apply_tables(message.tables)
+        if message.HasField("assignment"):
+            self._check_assignment(message.assignment)
+            self.assignment = message.assignment
+            self.assignments.append(STAGES[message.assignment.stage])
+        if message.HasField("command"):
+            result = self.answer_command(message.command)
+            result.id = message.command.id
+            self._outgoing.put(host_api_pb2.HostMessage(result=result))
+        self.update()
+
+    def _check_assignment(self, assignment):
+        if self.assignment:
+            self._require(assignment.epoch > self.assignment.epoch or assignment == self.assignment,
+                          f"epoch {assignment.epoch} follows {self.assignment.epoch}")
+        if self.formats == VXLAN or (self.assignment and self.assignment.stage == assignment.stage):
+            return
+        for other in self.cluster.hosts.values():
+            if other.stage and other.formats != VXLAN:
+                low, high = sorted([assignment.stage, STAGES.index(other.stage)])
+                self._require(high <= tables_pb2.STAGE_SWITCHED or high - low <= 1,
+                              f"{STAGES[assignment.stage]} while {other.name} is {other.stage}")
+
+    def _apply_tables(self, update):
+        self._require(update.revision >= self.revision,
+                      f"revision {update.revision} follows {self.revision}")
+        self.revision = update.revision
+        self.updates.append(update)
+        if update.is_snapshot:
+            self.hosts, self.networks, self.vms = {}, {}, {}
+        for table, keys in [(self.hosts, update.removed_hosts),
+                            (self.networks, update.removed_networks),
+                            (self.vms, [(key.vni, key.mac) for key in update.removed_vms])]:
+            for key in keys:
+                table.pop(key, None)
+        self.hosts.update((host.address, host) for host in update.hosts)
+        self.networks.update((network.vni, network) for network in update.networks)
+        self.vms.update(((vm.vni, vm.mac), vm) for vm in update.vms)
+        own_vnis = set()
+        for vm in self.vms.values():
+            locations = {vm.host_address, vm.next_host_address, vm.previous_host_address} - {0}
+            self._require(vm.vni in self.networks and locations <= self.hosts.keys(),
+                          f"vm {vm.name} refers to a missing network or host")
+            own_vnis |= {vm.vni} if self.address in locations else set()
+        self._require(own_vnis == self.networks.keys(), "holds a network without a port on it")

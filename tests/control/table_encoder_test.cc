@@ -1,0 +1,111 @@
+#include "inventory/table_encoder.h"
+
+#include <fmt/format.h>
+
+#include <random>
+
+#include "inventory/request_error.h"
+#include "tests/control/inventory_fixture.h"
+
+namespace overlay::inventory {
+namespace {
+
+/// A host's tables, with each entry in its encoded form.
+struct Tables {
+  std::map<uint32_t, std::string> hosts;
+  std::map<uint32_t, std::string> networks;
+  std::map<std::pair<uint32_t, uint64_t>, std::string> vms;
+  SentKeys sent_keys;
+
+  void apply_update(const std::string& encoding) {
+    schema::TableUpdate update;
+    ASSERT_TRUE(update.ParseFromString(encoding));
+    for (const uint32_t address : update.removed_hosts()) {
+      hosts.erase(address);
+    }
+    for (const uint32_t vni : update.removed_networks()) {
+      networks.erase(vni);
+    }
+    for (const schema::VmKey& key : update.removed_vms()) {
+      vms.erase({key.vni(), key.mac()});
+    }
+    for (const schema::Host& host : update.hosts()) {
+      hosts[host.address()] = host.SerializeAsString();
+    }
+    for (const schema::Network& network : update.networks()) {
+      networks[network.vni()] = network.SerializeAsString();
+    }
+    for (const schema::Vm& vm : update.vms()) {
+      vms[{vm.vni(), vm.mac()}] = vm.SerializeAsString();
+    }
+  }
+};
+
+std::string generate_edit(std::mt19937& generator) {
+  const std::string vm = fmt::format("name: 'v{}'", generator() % 12);
+  const uint32_t host_number = generator() % 5;
+  const uint32_t network_number = generator() % 4;
+  const std::string host = fmt::format("'h{}'", host_number);
+  const std::string network = fmt::format("'n{}'", network_number);
+  const std::string flag = generator() % 2 == 0 ? "true" : "false";
+  const std::string add_vm =
+      fmt::format("add {{ vms {{ vm {{ {} mac: {} guest_mtu: 1500 }} network: {} host: {} }} }}",
+                  vm, 2 + generator() % 6, network, host);
+  const std::vector<std::string> edits = {
+      add_vm,
+      add_vm,
+      add_vm,
+      fmt::format("add {{ hosts {{ name: {} address: {} }} }}", host, 0x0A000001 + host_number),
+      fmt::format("add {{ networks {{ name: {} vni: {} }} }}", network, 10 + generator() % 100000),
+      fmt::format("move_vm {{ {} host: {} is_cold: {} }}", vm, host, flag),
+      fmt::format("set_tags {{ {} tags: {} }}", vm, generator() % 3),
+      fmt::format("set_managed {{ name: {} value: {} }}", host, flag),
+      fmt::format("set_omit_tags_to_fit {{ name: {} value: {} }}", network, flag),
+      "remove_vm" + vm.substr(vm.find(':')),
+      fmt::format("remove_hosts {{ names: {} with_vms: {} }}", host, generator() % 8 == 0),
+      fmt::format("remove_network {{ name: {} with_vms: {} }}", network, generator() % 8 == 0)};
+  return edits[generator() % edits.size()];
+}
+
+using TableEncoderTest = InventoryFixture;
+
+TEST_F(TableEncoderTest, DeltasOfRandomEditsAddUpToTheSnapshot) {
+  std::mt19937 generator(1);
+  std::map<std::string, Tables> tables_by_host;
+  size_t delta_count = 0;
+  for (int step = 0; step < 20'000; ++step) {
+    try {
+      apply_edit(generate_edit(generator));
+    } catch (const RequestError&) {
+      continue;
+    }
+    std::erase_if(tables_by_host,
+                  [&](const auto& entry) { return inventory_.find_host(entry.first) == nullptr; });
+    if (generator() % 2 == 0) {
+      continue;
+    }
+    TableEncoder encoder(inventory_);
+    for (const auto& [name, host] : inventory_.get_hosts()) {
+      Tables expected;
+      expected.apply_update(encoder.encode_snapshot(host, expected.sent_keys));
+      const auto [entry, is_new] = tables_by_host.try_emplace(name, expected);
+      Tables& actual = entry->second;
+      if (const auto delta =
+              is_new ? std::nullopt : encoder.encode_delta(host, dirty_keys_, actual.sent_keys)) {
+        actual.apply_update(*delta);
+        ++delta_count;
+      }
+      ASSERT_EQ(actual.vms, expected.vms) << "step " << step;
+      ASSERT_EQ(actual.networks, expected.networks) << "step " << step;
+      ASSERT_TRUE(std::ranges::includes(actual.hosts, expected.hosts)) << "step " << step;
+      for (const auto& [address, encoding] : actual.hosts) {
+        ASSERT_NE(inventory_.find_host(address), nullptr) << "step " << step;
+      }
+    }
+    dirty_keys_ = {};
+  }
+  EXPECT_GT(delta_count, 1000);
+}
+
+}  // namespace
+}  // namespace overlay::inventory

@@ -1,0 +1,99 @@
+"""Rollouts in waves, and their health gates."""
+import time
+
+import pytest
+from control_cluster import wait_until
+
+START = ["rollout", "start", "--skip-preflight"]
+
+
+def get_rollout(cluster):
+    return cluster.get_status()["rollout"]
+
+
+def wait_for_state(cluster, state):
+    wait_until(lambda: get_rollout(cluster)["state"] == state)
+    return get_rollout(cluster)
+
+
+def get_started_waves(cluster):
+    return [event["detail"] for event in cluster.read_json("audit")["events"]
+            if event["action"] == "start-wave"]
+
+
+def test_canary_racks_and_fleet_stages_each_bake(cluster):
+    start_time = time.monotonic()
+    cluster.run_ctl(*START, "--to", "contracted", "--canary-hosts", "h3", "--by-rack", "--bake",
+                    "500ms", "--wait")
+    assert time.monotonic() - start_time >= 5 * 0.5
+    assert get_started_waves(cluster) == [
+        "wave 1 of 5 (canary) to stage switched", "wave 2 of 5 (rack r1) to stage switched",
+        "wave 3 of 5 (rack r2) to stage switched", "wave 4 of 5 (all hosts) to stage committed",
+        "wave 5 of 5 (all hosts) to stage contracted"]
+    assert set(cluster.get_stages().values()) == {"contracted"}
+
+
+def test_pause_holds_the_next_wave_and_the_plan_survives_restarts(cluster):
+    cluster.hosts["h1"].update(confirms=False)
+    cluster.run_ctl(*START, "--percent", "50,100", "--bake", "0s")
+    cluster.run_ctl("rollout", "pause")
+    assert "is paused" in cluster.run_ctl("stage", "switched", "--all", status=3)
+    assert "is paused" in cluster.run_ctl(*START, status=3)
+    for controller in cluster.controllers:
+        controller.kill()
+        controller.start()
+    cluster.hosts["h1"].update(confirms=True)
+    cluster.run_ctl("wait")
+    time.sleep(0.5)
+    assert list(cluster.get_stages().values()) == ["switched", "legacy", "legacy", "legacy"]
+    cluster.run_ctl("rollout", "resume", "--wait")
+    assert set(cluster.get_stages().values()) == {"switched"}
+    assert len(get_started_waves(cluster)) == 3
+
+
+def test_abort_returns_to_the_earlier_targets(cluster):
+    cluster.run_ctl("stage", "expanded", "--hosts", "h2", "--wait")
+    cluster.run_ctl(*START, "--canary", 3, "--bake", "1h")
+    cluster.run_ctl("wait")
+    assert list(cluster.get_stages().values()) == ["switched"] * 3 + ["legacy"]
+    cluster.run_ctl("rollout", "abort", "--wait")
+    assert list(cluster.get_stages().values()) == ["legacy", "expanded", "legacy", "legacy"]
+    assert "is aborted" in cluster.run_ctl("rollout", "resume", status=3)
+
+
+def report_baseline(cluster, host):
+    host.send_telemetry(drop_format_mismatch=5, too_big=100000)
+    for index in range(len(cluster.controllers)):
+        wait_until(lambda: 'reason="format_mismatch"} 5' in cluster.fetch_page("/metrics", index))
+
+
+@pytest.mark.parametrize("telemetry, expected", [
+    ({"drop_format_mismatch": 6}, "format mismatches: 1, above the limit of 0, on 1 host (h2)"),
+    ({"too_big": 200000}, "too-big signals"),
+    ({"peers": [{"address": 1, "is_fallback": True}]}, "fallbacks to VXLAN: 1"),
+])
+def test_failed_gate_pauses(cluster, telemetry, expected):
+    report_baseline(cluster, cluster.hosts["h2"])
+    cluster.run_ctl(*START, "--bake", "10s")
+    wait_until(lambda: get_rollout(cluster)["baked_ms"] > 0)
+    cluster.hosts["h2"].send_telemetry(**telemetry)
+    assert expected in wait_for_state(cluster, "paused")["reason"]
+    baked_ms = get_rollout(cluster)["baked_ms"]
+    cluster.run_ctl("rollout", "resume", "--max-fallbacks", 1, "--max-too-big-rate", 1000000)
+    wait_until(lambda: get_rollout(cluster)["baked_ms"] > baked_ms)
+
+
+def test_lost_host_rolls_back_when_asked(cluster):
+    cluster.run_ctl(*START, "--bake", "1h", "--on-failure", "rollback")
+    cluster.run_ctl("wait")
+    assert cluster.hosts["h1"].stage == "switched"
+    cluster.hosts["h4"].stop()
+    assert "lost hosts: 1" in wait_for_state(cluster, "aborted")["reason"]
+    wait_until(lambda: cluster.hosts["h1"].stage == "legacy")
+
+
+def test_invalid_options_start_nothing(cluster):
+    for options, expected in [("--percent 50,20", "must ascend"), ("--bake 5", "not a duration"),
+                              ("--to legacy", "above legacy"), ("--canary-hosts h9", "'h9'")]:
+        assert expected in cluster.run_ctl(*START, *options.split(), status=2)
+    assert get_rollout(cluster)["state"] == "none"
