@@ -72,7 +72,7 @@ void HeaderLog::confirm(HeaderRecordPool& pool, uint64_t received_digest) {
 }
 
 void HeaderLog::settle(HeaderRecordPool& pool, protocol::Time marker_time, uint64_t received_digest,
-                       size_t path_mtu,
+                       uint64_t receiver_incarnation, size_t path_mtu,
                        const std::function<void(const HeaderRecord&)>& on_too_big) {
   Records records;
   const HeaderRecord* end = head_;
@@ -81,10 +81,14 @@ void HeaderLog::settle(HeaderRecordPool& pool, protocol::Time marker_time, uint6
   }
   const uint64_t marker_digest = end == nullptr ? sent_digest_ : end->digest - end->get_hash();
   const uint64_t missing_sum = marker_digest - (received_digest - digest_offset_);
+  // A restarted receiver has lost its digest.
+  const bool is_comparable =
+      std::exchange(receiver_incarnation_, receiver_incarnation) == receiver_incarnation;
   if (missing_sum != 0) {
-    // If other loss hides the pattern, any oversize frame may have been dropped.
-    for (const HeaderRecord* record : find_size_loss(records, missing_sum, path_mtu)
-                                          .value_or(select_larger(records, path_mtu))) {
+    const std::optional<Records> lost =
+        is_comparable ? find_size_loss(records, missing_sum, path_mtu) : std::nullopt;
+    // Without an exact match, any oversize frame may have been dropped.
+    for (const HeaderRecord* record : lost.value_or(select_larger(records, path_mtu))) {
       on_too_big(*record);
     }
   }
@@ -109,6 +113,7 @@ void HeaderLog::forget_network(uint32_t vni) {
 void HeaderLog::save(state::Lane& saved) const {
   saved.set_sent_digest(sent_digest_);
   saved.set_digest_offset(digest_offset_);
+  saved.set_receiver_incarnation(receiver_incarnation_);
   for (const HeaderRecord* record = head_; record != nullptr; record = record->next) {
     state::HeaderRecord& saved_record = *saved.add_records();
     saved_record.set_vni(record->vni);
@@ -124,6 +129,7 @@ void HeaderLog::save(state::Lane& saved) const {
 void HeaderLog::restore(HeaderRecordPool& pool, const state::Lane& saved) {
   sent_digest_ = saved.sent_digest();
   digest_offset_ = saved.digest_offset();
+  receiver_incarnation_ = saved.receiver_incarnation();
   for (const state::HeaderRecord& saved_record : saved.records()) {
     protocol::check_state(saved_record.headers().size() == HeaderRecord::kHeadersSize,
                           "header record");

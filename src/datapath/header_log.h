@@ -98,7 +98,8 @@ class HeaderLog {
   /// Settles the records before a marker sent at `marker_time`, whose round measured `path_mtu`.
   /// Calls `on_too_big` for those that the path may have dropped for their size.
   void settle(HeaderRecordPool& pool, protocol::Time marker_time, uint64_t received_digest,
-              size_t path_mtu, const std::function<void(const HeaderRecord&)>& on_too_big);
+              uint64_t receiver_incarnation, size_t path_mtu,
+              const std::function<void(const HeaderRecord&)>& on_too_big);
   /// Frees the records sent before `time`, without a signal.
   void discard_before(HeaderRecordPool& pool, protocol::Time time);
 
@@ -120,6 +121,7 @@ class HeaderLog {
   uint64_t sent_digest_ = 0;
   /// The receiver's digest less ours, when no frame is in flight.
   uint64_t digest_offset_ = 0;
+  uint64_t receiver_incarnation_ = 0;
 };
 
 }  // namespace overlay::datapath

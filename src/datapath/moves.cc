@@ -217,6 +217,17 @@ void Moves::finish_drain(Move::Drain& drain) {
   forward_released_frames();
 }
 
+void Moves::restart_ingress_drains(const Move& move) {
+  // The VM's last frames may only now have reached the host that relays them.
+  for (const auto& [key, other] : moves_) {
+    if (other.get() != &move && key.vni == move.vm->key.vni &&
+        other->ingress.phase != Phase::kNotStarted) {
+      other->ingress.phase = Phase::kNotStarted;
+      start_drain(*other, other->ingress);
+    }
+  }
+}
+
 void Moves::on_flush_reply(wire::Ipv4Address responder, const wire::ControlMessage& reply) {
   const Vm* vm = tables_.find_vm({reply.vni, reply.mac});
   if (vm == nullptr || vm->move == nullptr || vm->move->old_host != responder) {
@@ -228,6 +239,9 @@ void Moves::on_flush_reply(wire::Ipv4Address responder, const wire::ControlMessa
       continue;
     }
     if (reply.is_granted) {
+      if (drain == &vm->move->egress) {
+        restart_ingress_drains(*vm->move);
+      }
       finish_drain(*drain);
     } else if (reply.cookie.incarnation != drain->cookie.incarnation ||
                reply.cookie.time_ns > drain->cookie.time_ns) {
@@ -276,27 +290,41 @@ void Moves::start_flush(Move& move, wire::Ipv4Address requester,
   }
   move.has_departed = true;
   relay_backlog(move);
-  std::vector<Peer*> peers = {tables_.find_peer(move.new_host)};
   if (reply.is_egress_flush) {
     forwarder_.read_port_empty(*move.vm->port);
-    std::set<wire::Ipv4Address> addresses;
-    for (const auto& [mac, vm] : move.vm->network->vms) {
-      addresses.insert({vm->host, vm->next_host, vm->previous_host});
-    }
-    for (wire::Ipv4Address address : addresses) {
-      if (Peer* peer = tables_.find_peer(address); peer && peer->may_have_frames_in_flight()) {
-        peers.push_back(peer);
+  }
+  jobs_.push_back(
+      {.vm = move.vm->key, .requester = requester, .reply = reply, .started_at = context_.now});
+  schedule_update();
+}
+
+bool Moves::holds_ingress_from(VmKey vm) const {
+  for (const auto& [key, move] : moves_) {
+    for (const HeldFrame* frame = move->ingress.queue.front(); frame != nullptr;
+         frame = frame->next) {
+      if (frame->owner == vm) {
+        return true;
       }
     }
   }
-  FlushJob& job = jobs_.emplace_back(FlushJob{
-      .vm = move.vm->key, .requester = requester, .reply = reply, .started_at = context_.now});
-  for (const Peer* peer : peers) {
-    if (peer != nullptr) {
-      job.peers.emplace_back(peer->get_address(), Flush{.requested_at = context_.now});
+  return false;
+}
+
+void Moves::list_peers(FlushJob& job) {
+  const Move& move = *moves_.at(job.vm);
+  std::set<wire::Ipv4Address> addresses = {move.new_host};
+  if (job.reply.is_egress_flush) {
+    for (const auto& [mac, vm] : move.vm->network->vms) {
+      addresses.insert({vm->host, vm->next_host, vm->previous_host});
     }
   }
-  schedule_update();
+  for (wire::Ipv4Address address : addresses) {
+    const Peer* peer = tables_.find_peer(address);
+    if (peer != nullptr && (address == move.new_host || peer->may_have_frames_in_flight())) {
+      job.peers.emplace_back(address, Flush{.requested_at = context_.now});
+    }
+  }
+  job.has_listed_peers = true;
 }
 
 bool Moves::advance_job(FlushJob& job) {
@@ -309,6 +337,14 @@ bool Moves::advance_job(FlushJob& job) {
     context_.hold_pool.drop_if(
         [&](const HeldFrame& frame) { return frame.encapsulation && frame.owner == job.vm; },
         kDropHoldTimeout);
+  }
+  if (!job.has_listed_peers) {
+    if (job.reply.is_egress_flush && holds_ingress_from(job.vm)) {
+      return false;
+    }
+    // Frames released just now are still batched, and so are not yet in flight.
+    transmitter_.flush();
+    list_peers(job);
   }
   const auto has_left_underlay = [&](const Peer& peer, const Flush& flush) {
     const protocol::Time last_sent =

@@ -102,6 +102,7 @@ class Moves final : public VmListener {
     protocol::Time started_at;
     /// When the VM's frames that were still held were dropped.
     protocol::Time dropped_at = protocol::kNever;
+    bool has_listed_peers = false;
     /// Peers that are not flushed yet.
     std::vector<std::pair<wire::Ipv4Address, Flush>> peers;
   };
@@ -113,6 +114,11 @@ class Moves final : public VmListener {
   void start_drain(Move& move, Move::Drain& drain);
   void advance_drain(Move& move, Move::Drain& drain);
   void finish_drain(Move::Drain& drain);
+  /// Repeats the drains toward the network's other moving VMs.
+  void restart_ingress_drains(const Move& move);
+  /// True if a frame from `vm` waits for another VM's move.
+  bool holds_ingress_from(VmKey vm) const;
+  void list_peers(FlushJob& job);
   bool advance_job(FlushJob& job);
 
   Context& context_;

@@ -260,8 +260,8 @@ void Peer::on_marker_reply(const wire::ControlMessage& reply) {
     return;
   }
   const uint16_t mtu = state.lane.get_mtu(reply.format).get_limit();
-  state.header_log.settle(context_.header_records, protocol::get_request_time(reply), digest, mtu,
-                          [&](const HeaderRecord& record) {
+  state.header_log.settle(context_.header_records, protocol::get_request_time(reply), digest,
+                          reply.cookie.incarnation, mtu, [&](const HeaderRecord& record) {
                             const bool is_suspected = record.outer_size <= mtu;
                             ++context_.counters[is_suspected ? kTooBigSuspected : kTooBigLate];
                             context_.too_big_signals.push_back(

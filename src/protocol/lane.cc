@@ -186,8 +186,8 @@ Time Lane::send_markers(PeerSession& session, const LaneDemand& demand, uint16_t
 void Lane::send_round(Format format, const PeerSession& session, uint16_t link_mtu, Time now,
                       RequestSink& sink) {
   Path& path = paths_[format];
-  wire::ControlMessage marker = session.make_request(wire::MessageType::kMarker, format, index_,
-                                                     path.round_time, path.miss_count);
+  wire::ControlMessage marker =
+      session.make_request(wire::MessageType::kMarker, format, index_, now, path.miss_count);
   path.round_retry_at = now + session.get_round_trip().get_timeout(path.miss_count, now);
   if (path.has_probes) {
     // The replies share one path, so the marker's reply comes last.
@@ -209,7 +209,7 @@ Lane::RoundResult Lane::on_marker_reply(const wire::ControlMessage& reply, PeerS
   Path& path = paths_[reply.format];
   const Time request_time = get_request_time(reply);
   path.drained_until = std::max(path.drained_until, request_time);
-  if (request_time != path.round_time) {
+  if (request_time < path.round_time) {
     return RoundResult::kNone;
   }
   if (reply.probe_size != 0) {
@@ -217,9 +217,7 @@ Lane::RoundResult Lane::on_marker_reply(const wire::ControlMessage& reply, PeerS
     return RoundResult::kNone;
   }
   path.round_time = kNever;
-  if (path.miss_count == 0) {
-    session.get_round_trip().add_sample(now - request_time, now);
-  }
+  session.get_round_trip().add_sample(now - request_time, now);
   if (reply.format == format_) {
     switch_.min_round_trip = std::min(switch_.min_round_trip, now - request_time);
   }

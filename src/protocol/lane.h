@@ -67,7 +67,7 @@ class Lane {
     Time last_sent;
     /// The newest acknowledged marker.
     Time drained_until = kDistantPast;
-    /// The round in flight. A retransmission keeps its time, so a late reply completes it.
+    /// When the round in flight began. A reply to any of its transmissions completes it.
     Time round_time = kNever;
     Time round_retry_at;
     PathMtu mtu;
