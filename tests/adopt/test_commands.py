@@ -1,7 +1,10 @@
 """overlay-adopt on a running stock fleet. The lab's checkers account for every frame."""
 
+import collections
 import itertools
 import json
+import re
+import signal
 import tomllib
 
 import pytest
@@ -102,27 +105,36 @@ def test_commands_are_idempotent_and_refusals_change_nothing(lab):
     lab.stop()
 
 
+def list_steps(lab, command):
+    """Returns the system calls that change the kernel or fall within the hold, by their number."""
+    trace = lab.run_command("h0", "strace", "--trace=bpf,sendmsg,ioctl,wait4",
+                            *build_command(lab, command)).stderr
+    counts = collections.Counter()
+    steps = []
+    for line in trace.splitlines():
+        system_call = line.partition("(")[0]
+        counts[system_call] += 1
+        if re.search(r"BPF_PROG_(AT|DE)TACH|RTM_(NEW|SET)|TUNSETIFF|SIOCETHTOOL|^wait4", line):
+            steps.append((system_call, counts[system_call]))
+    return steps
+
+
 @pytest.mark.parametrize("command", STATE_AFTER)
 def test_kill_at_any_step_loses_nothing_and_either_command_recovers(lab, command):
-    """Every change to the kernel is an ioctl or a netlink message; wait4 falls within the hold."""
     # With a managed peer, the flush also has to wait for leases.
     change_owner(lab, "take-over", "h1")
-    recoveries = itertools.cycle(STATE_AFTER)
-    kill_count = 0
-    for system_call in ("sendmsg", "sendto", "ioctl", "wait4"):
-        for number in itertools.count(1):
-            change_owner(lab, OPPOSITE[command])
-            result = lab.run_command(
-                "h0", "strace", "--output=/dev/null", f"--trace={system_call}",
-                f"--inject={system_call}:signal=KILL:when={number}", *build_command(lab, command),
-                check=False)
-            if result.returncode == 0:
-                break
-            assert result.returncode == -9, result.stderr
-            kill_count += 1
-            recovery = next(recoveries)
-            change_owner(lab, recovery)
-            assert read_host_state(lab) == STATE_AFTER[recovery], (system_call, number)
-    print(kill_count, "kills")
-    assert kill_count > 20
+    for preparation in (command, OPPOSITE[command]):
+        change_owner(lab, preparation)
+    steps = list_steps(lab, command)
+    assert len(steps) >= 10
+    for (system_call, number), recovery in zip(steps, itertools.cycle(STATE_AFTER)):
+        change_owner(lab, OPPOSITE[command])
+        result = lab.run_command(
+            "h0", "strace", "--output=/dev/null", f"--trace={system_call}",
+            f"--inject={system_call}:signal=KILL:when={number}", *build_command(lab, command),
+            check=False)
+        assert result.returncode == -signal.SIGKILL, (system_call, number, result.stderr)
+        change_owner(lab, recovery)
+        assert read_host_state(lab) == STATE_AFTER[recovery], (system_call, number)
+    print(len(steps), "kills")
     lab.stop()
