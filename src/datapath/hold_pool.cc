@@ -99,23 +99,29 @@ void HoldPool::clear(HoldQueue& queue, Counter reason) {
   }
 }
 
-void HoldPool::drop_if(const std::function<bool(const HeldFrame&)>& predicate, Counter reason) {
+void HoldPool::drop_if(HoldQueue& queue, const Predicate& predicate, Counter reason) {
+  if (queue.empty()) {
+    return;
+  }
+  for (HeldFrame** link = &queue.head_; *link != nullptr;) {
+    HeldFrame* frame = *link;
+    if (predicate(*frame)) {
+      *link = frame->next;
+      drop(frame, reason);
+    } else {
+      queue.tail_ = frame;
+      link = &frame->next;
+    }
+  }
+  if (queue.empty()) {
+    unregister(queue);
+  }
+}
+
+void HoldPool::drop_if(const Predicate& predicate, Counter reason) {
   // Backward, because an emptied queue is replaced by the last one.
   for (size_t index = queues_.size(); index-- > 0;) {
-    HoldQueue& queue = *queues_[index];
-    for (HeldFrame** link = &queue.head_; *link != nullptr;) {
-      HeldFrame* frame = *link;
-      if (predicate(*frame)) {
-        *link = frame->next;
-        drop(frame, reason);
-      } else {
-        queue.tail_ = frame;
-        link = &frame->next;
-      }
-    }
-    if (queue.empty()) {
-      unregister(queue);
-    }
+    drop_if(*queues_[index], predicate, reason);
   }
 }
 

@@ -53,6 +53,8 @@ class HoldQueue {
 /// none of those that wait one round trip for a healthy peer.
 class HoldPool {
  public:
+  using Predicate = std::function<bool(const HeldFrame&)>;
+
   HoldPool(size_t capacity_bytes, Counters& counters);
   ~HoldPool();
 
@@ -75,7 +77,8 @@ class HoldPool {
 
   void clear(HoldQueue& queue, Counter reason);
   /// Drops the matching frames of every queue.
-  void drop_if(const std::function<bool(const HeldFrame&)>& predicate, Counter reason);
+  void drop_if(const Predicate& predicate, Counter reason);
+  void drop_if(HoldQueue& queue, const Predicate& predicate, Counter reason);
   /// Drops frames older than kMaxHoldTime, and returns unused memory.
   void expire(protocol::Time now);
 

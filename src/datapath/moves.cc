@@ -327,16 +327,31 @@ void Moves::list_peers(FlushJob& job) {
   job.has_listed_peers = true;
 }
 
+bool Moves::is_silent(const Peer& peer, const FlushJob& job) const {
+  return context_.now - std::max(job.started_at, peer.get_session().get_answered_until()) >
+         protocol::kSilenceDuration;
+}
+
+void Moves::drop_frames_for_silent_peers(const FlushJob& job) {
+  const auto is_from_vm = [&](const HeldFrame& frame) { return frame.owner == job.vm; };
+  for (const auto& [address, flush] : job.peers) {
+    if (Peer* peer = tables_.find_peer(address); peer != nullptr && is_silent(*peer, job)) {
+      peer->drop_held_frames(is_from_vm);
+    }
+  }
+  for (const auto& [key, move] : moves_) {
+    const Peer* peer = tables_.find_peer(move->old_host);
+    if (peer != nullptr && is_silent(*peer, job)) {
+      context_.hold_pool.drop_if(move->ingress.queue, is_from_vm, kDropHoldTimeout);
+    }
+  }
+}
+
 bool Moves::advance_job(FlushJob& job) {
-  const wire::Ipv4Address new_host = moves_.at(job.vm)->new_host;
   // Another peer that stays silent must not stop the VM. What is still held for it is dropped, and
   // what was sent to it leaves the underlay in time.
-  if (job.reply.is_egress_flush && job.dropped_at == protocol::kNever &&
-      context_.now - job.started_at > protocol::kSilenceDuration) {
-    job.dropped_at = context_.now;
-    context_.hold_pool.drop_if(
-        [&](const HeldFrame& frame) { return frame.encapsulation && frame.owner == job.vm; },
-        kDropHoldTimeout);
+  if (job.reply.is_egress_flush) {
+    drop_frames_for_silent_peers(job);
   }
   if (!job.has_listed_peers) {
     if (job.reply.is_egress_flush && holds_ingress_from(job.vm)) {
@@ -346,11 +361,10 @@ bool Moves::advance_job(FlushJob& job) {
     transmitter_.flush();
     list_peers(job);
   }
+  const wire::Ipv4Address new_host = moves_.at(job.vm)->new_host;
   const auto has_left_underlay = [&](const Peer& peer, const Flush& flush) {
-    const protocol::Time last_sent =
-        std::min({peer.get_session().get_last_sent(), flush.sent_at, job.dropped_at});
-    return job.dropped_at != protocol::kNever &&
-           context_.now - last_sent > protocol::kSilenceDuration;
+    const protocol::Time last_sent = std::min(peer.get_session().get_last_sent(), flush.sent_at);
+    return is_silent(peer, job) && context_.now - last_sent > protocol::kSilenceDuration;
   };
   std::erase_if(job.peers, [&](std::pair<wire::Ipv4Address, Flush>& entry) {
     Peer* peer = tables_.find_peer(entry.first);

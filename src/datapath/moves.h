@@ -100,8 +100,6 @@ class Moves final : public VmListener {
     wire::Ipv4Address requester;
     wire::ControlMessage reply;
     protocol::Time started_at;
-    /// When the VM's frames that were still held were dropped.
-    protocol::Time dropped_at = protocol::kNever;
     bool has_listed_peers = false;
     /// Peers that are not flushed yet.
     std::vector<std::pair<wire::Ipv4Address, Flush>> peers;
@@ -119,6 +117,10 @@ class Moves final : public VmListener {
   /// True if a frame from `vm` waits for another VM's move.
   bool holds_ingress_from(VmKey vm) const;
   void list_peers(FlushJob& job);
+  /// Drops what an egress flush would wait for in vain.
+  void drop_frames_for_silent_peers(const FlushJob& job);
+  /// True if the peer has answered nothing for a packet lifetime while `job` ran.
+  bool is_silent(const Peer& peer, const FlushJob& job) const;
   bool advance_job(FlushJob& job);
 
   Context& context_;

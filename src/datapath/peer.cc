@@ -470,6 +470,12 @@ bool Peer::may_have_frames_in_flight() const {
   return has_held_frames() || context_.now - last_sent < protocol::kSilenceDuration;
 }
 
+void Peer::drop_held_frames(const HoldPool::Predicate& predicate) {
+  for (LaneState& state : lanes_) {
+    context_.hold_pool.drop_if(state.queue, predicate, kDropHoldTimeout);
+  }
+}
+
 void Peer::forget_network(uint32_t vni) {
   for (LaneState& state : lanes_) {
     state.header_log.forget_network(vni);

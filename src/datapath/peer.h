@@ -110,6 +110,7 @@ class Peer final : private protocol::RequestSink {
   bool advance_flush(Flush& flush);
   bool has_held_frames() const;
   bool may_have_frames_in_flight() const;
+  void drop_held_frames(const HoldPool::Predicate& predicate);
   /// Keeps the frames of a deleted network from causing signals on a successor with its VNI.
   void forget_network(uint32_t vni);
 

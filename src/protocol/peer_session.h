@@ -82,6 +82,8 @@ class PeerSession {
     return leases_[format].has_sent ? leases_[format].last_sent : kDistantPast;
   }
   Time get_last_sent() const;
+  /// When the newest request that was answered was sent.
+  Time get_answered_until() const { return newest_reply_; }
   bool has_any_lease(Time now) const;
   bool has_disallowed_lease(Time now) const;
   bool is_unreachable(wire::Format format) const { return leases_[format].is_unreachable; }
