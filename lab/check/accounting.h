@@ -22,7 +22,9 @@ struct Explanation {
   Fate fate;
   /// For kExcused, the type of the fault. For a violation, what was observed.
   std::string_view cause;
-  auto operator<=>(const Explanation&) const = default;
+  bool operator<(const Explanation& other) const {
+    return std::tie(fate, cause) < std::tie(other.fate, other.cause);
+  }
 };
 
 struct MissingFrames {

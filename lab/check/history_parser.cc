@@ -67,10 +67,10 @@ class HistoryBuilder {
   }
 
   History take_history() {
-    for (uint32_t host = 0; host < history_.hosts.size(); ++host) {
-      if (history_.hosts[host].builds.empty() && history_.hosts[host].outages.empty()) {
-        throw common::InputError(
-            fmt::format("host '{}' has no host_live record", plan_.hosts[host].name));
+    for (const traffic::Vm& vm : plan_.vms) {
+      if (vm.is_present && history_.hosts[vm.host].builds.empty()) {
+        throw common::InputError(fmt::format("host '{}' runs VM '{}' but has no host_live record",
+                                             plan_.hosts[vm.host].name, vm.name));
       }
     }
     return std::move(history_);

@@ -29,7 +29,7 @@ class Distribution {
       }
       const auto rank = static_cast<size_t>(std::ceil(quantile * samples_.size())) - 1;
       std::ranges::nth_element(samples_, samples_.begin() + rank);
-      return static_cast<double>(samples_[rank] / kMicrosecond * kMicrosecond) / unit;
+      return static_cast<double>(samples_[rank] - samples_[rank] % kMicrosecond) / unit;
     };
     return {{"p50", get_quantile(0.5)},
             {"p99", get_quantile(0.99)},

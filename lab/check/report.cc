@@ -205,8 +205,8 @@ std::string format_report(const Json& report) {
                           "new_vm_reachable_ms", "moved_vm_reachable_ms"}) {
     if (report.contains(key) && report[key]["samples"] != 0) {
       const Json& summary = report[key];
-      text += fmt::format("{}: p50 {:g}, p99 {:g}, p99.9 {:g}, max {:g} ({} samples)\n", key,
-                          summary["p50"].get<double>(), summary["p99"].get<double>(),
+      text += fmt::format("{}: p50 {:.0f}, p99 {:.0f}, p99.9 {:.0f}, max {:.0f} ({} samples)\n",
+                          key, summary["p50"].get<double>(), summary["p99"].get<double>(),
                           summary["p999"].get<double>(), summary["max"].get<double>(),
                           summary["samples"].dump());
     }
