@@ -140,11 +140,32 @@ TEST_F(VhostUplinkTest, QueuesInOrderWhileTheRingIsFull) {
                                                 make_frame(60, 2), make_frame(60, 3)));
 }
 
+TEST_F(VhostUplinkTest, QueuesAFullSizePacketForEveryLaneOfAThousandPeers) {
+  start_host();
+  const Buffer payload = make_frame(1572);
+  EXPECT_EQ(uplinks_[0]->send(std::vector(1000 * wire::kLaneCount, make_outbound(payload, kPeer))),
+            0);
+}
+
+TEST_F(VhostUplinkTest, AsksToBePolledWhenASendLeavesItCongested) {
+  start_host();
+  int readable_count = 0;
+  uplinks_[0]->stop();
+  uplinks_[0]->start(poller_, {[&] { ++readable_count; }});
+  send_packet(*uplinks_[0], make_outbound(payload_, kPeer));
+  ASSERT_TRUE(uplinks_[0]->enable_notifications());
+  // The next send takes this buffer, which withdraws the request for a kick.
+  network_.post_buffers(1);
+  readable_count = 0;
+  send_packet(*uplinks_[0], make_outbound(payload_, kPeer));
+  EXPECT_EQ(readable_count, 1);
+}
+
 TEST_F(VhostUplinkTest, DeadLinkExpiresItsQueueAndStopsBlockingPorts) {
   start_host();
   send_packet(*uplinks_[0], make_outbound(payload_, kPeer));
   ASSERT_TRUE(wait_until(poller_, [&] { return !uplinks_[0]->is_congested(); }));
-  EXPECT_EQ(get_counter(*uplinks_[0], "drop_link_full"), 1);
+  EXPECT_EQ(get_counter(*uplinks_[0], "drop_link_timeout"), 1);
   send_packet(*uplinks_[0], make_outbound(payload_, kPeer));
   EXPECT_FALSE(uplinks_[0]->is_congested());
 }

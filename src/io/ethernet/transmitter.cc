@@ -13,7 +13,8 @@ using namespace std::chrono_literals;
 
 constexpr size_t kOuterSize = wire::kEthernetHeaderSize + wire::kOuterHeaderSize;
 constexpr size_t kMinFrameSize = 60;
-constexpr size_t kMaxBacklogBytes = size_t{8} << 20;
+/// A full-size packet on every lane to 1,000 peers takes 26 MB.
+constexpr size_t kMaxBacklogBytes = size_t{64} << 20;
 constexpr size_t kMaxBytesPerNeighbor = size_t{256} << 10;
 /// Beyond this total, each next hop may still queue kMinBytesPerNeighbor.
 constexpr size_t kMaxUnresolvedBytes = size_t{4} << 20;
@@ -146,7 +147,7 @@ void Transmitter::send_backlog() {
   const Time limit = read_coarse_clock() - kMaxQueueTime;
   while (true) {
     if (const size_t expired_count = backlog_.remove_older_than(limit)) {
-      link_drop_count_ += expired_count;
+      link_timeout_count_ += expired_count;
       is_link_down_ = true;
     }
     std::array<wire::Bytes, datapath::kBatchSize> frames;
@@ -226,6 +227,9 @@ void Transmitter::learn_neighbor(const ArpPacket& packet) {
 
 void Transmitter::run_timers() {
   flush_backlog();
+  if (backlog_.is_empty()) {
+    backlog_ = {};  // Frees the memory of a burst.
+  }
   const Time limit = read_coarse_clock() - kMaxQueueTime;
   unresolved_byte_count_ = 0;
   for (auto entry = unresolved_.begin(); entry != unresolved_.end();) {
@@ -316,6 +320,7 @@ void Transmitter::import_position(const state::EthernetPosition& position) {
 void Transmitter::append_counters(std::vector<DeviceCounter>& counters) const {
   add_counter(counters, "arp_requests", arp_request_count_);
   add_counter(counters, "drop_link_full", link_drop_count_);
+  add_counter(counters, "drop_link_timeout", link_timeout_count_);
   add_counter(counters, "drop_unresolved_neighbor", unresolved_drop_count_);
 }
 

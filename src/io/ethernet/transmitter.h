@@ -90,6 +90,7 @@ class Transmitter {
   protocol::Time next_icmp_time_ = protocol::kDistantPast;
 
   uint64_t link_drop_count_ = 0;
+  uint64_t link_timeout_count_ = 0;
   uint64_t unresolved_drop_count_ = 0;
   uint64_t arp_request_count_ = 0;
 };

@@ -177,11 +177,10 @@ size_t EthernetUplink::send(std::span<const datapath::OutboundPacket> packets) {
   if (watches_.empty()) {
     return packets.size();
   }
-  const bool was_congested = is_congested();
   const size_t drop_count = transmitter_.send_packets(packets);
   schedule_timer();
-  if (is_congested() && !was_congested) [[unlikely]] {
-    callbacks_.on_readable();  // An armed uplink has not asked to hear of free space.
+  if (is_congested()) [[unlikely]] {
+    callbacks_.on_readable();  // The next enable_notifications() asks to hear of free space.
   }
   return drop_count;
 }
