@@ -43,6 +43,9 @@ a pair switches, so they cannot keep only the interesting ones.
 - The backward barrier flagged a VXLAN-only host that returns at `contracted`, and the forward barrier a
   host that had not joined yet. Both are allowed by design.
 - ICMP signals to a stalled guest are frames for that guest, and are lost with the others.
+- The 2 s limit on a too-big signal was applied to every frame. It is the requirement for frames that a
+  fallen MTU dropped. A frame that waited 3.4 s for a move and a probe, at 400 ms round trips and 30%
+  control loss, and was then refused, falls under the 5 s hold limit instead.
 
 ## Generator speed
 

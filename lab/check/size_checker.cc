@@ -32,8 +32,11 @@ class SignalChecker {
     }
     SequenceSet late;
     signals_.late.visit_members([&](uint32_t sequence) {
-      if (!is_delay_excused(sequence) &&
-          (!signals_.is_suspected || evidence_.was_dropped_for_size(sequence))) {
+      // A frame that never left its host may first wait there as long as any other frame.
+      const bool was_held_too_long =
+          !signals_.is_suspected && signals_.max_delay > kMaxHoldTime + kInFlightTime;
+      if ((evidence_.was_dropped_for_size(sequence) || was_held_too_long) &&
+          !is_delay_excused(sequence)) {
         late.insert(sequence);
       }
     });

@@ -240,6 +240,17 @@ TEST_F(SizePromise, FramesLostToAFallingMtuNeedASignalWithinTwoSeconds) {
   EXPECT_EQ(judge(fall_silently(std::nullopt)), (Counts{{"silent_too_big", 40}}));
 }
 
+TEST_F(SizePromise, HeldFrameNeedsItsSignalWithinTheHoldLimit) {
+  const auto signal_after = [](Nanoseconds delay) {
+    return [=](Frame& frame) {
+      refuse_above(1550, 1550)(frame);
+      frame.latency = frame.sequence == 60 ? delay : kLatency;
+    };
+  };
+  EXPECT_EQ(judge(signal_after(4 * kSecond)), Counts());
+  EXPECT_EQ(judge(signal_after(6 * kSecond)), (Counts{{"silent_too_big", 1}}));
+}
+
 TEST_F(SizePromise, SignalIsFalseTwoSecondsAfterTheMtuRose) {
   add_interval("mtu_change", 2.995, 2.996);
   const auto notice_rise_at = [](double time_s) {
