@@ -254,6 +254,20 @@ TEST_F(VhostUplinkTest, BacklogTokenCoversPacketsOnAnotherWorkersLink) {
   EXPECT_THAT(received_[0], IsEmpty());
 }
 
+TEST_F(VhostUplinkTest, BacklogTokenSurvivesAStopAndAControlMessage) {
+  start_host();
+  network_.transmit_frame(make_datagram(payload_));
+  uplinks_[0]->stop();
+  const uint64_t token = uplinks_[0]->mark_backlog();
+  uplinks_[0]->start(poller_, {});
+  uplinks_[0]->mark_backlog();
+  network_.synchronize_backend();
+  uplinks_[0]->mark_backlog();
+  EXPECT_FALSE(uplinks_[0]->is_backlog_read(token));
+  EXPECT_THAT(poll_workers(), SizeIs(1));
+  EXPECT_TRUE(uplinks_[0]->is_backlog_read(token));
+}
+
 TEST_F(VhostUplinkTest, HandoverKeepsNeighborsAndQueuedFrames) {
   config_.worker_count = 2;
   start_host({});

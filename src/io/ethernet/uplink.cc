@@ -356,7 +356,8 @@ uint64_t EthernetUplink::mark_backlog() {
 
 void EthernetUplink::advance_backlog_marks() {
   const uint64_t latest_token = shared_->latest_token;
-  while (read_token_ != latest_token) {
+  // A stopped link cannot see its backlog.
+  while (read_token_ != latest_token && !watches_.empty()) {
     if (marked_token_ == read_token_) {
       marked_token_ = latest_token;
       std::ranges::transform(links_, link_marks_.begin(), &Link::mark_backlog);

@@ -128,7 +128,7 @@ void Receiver::import_buffered_packets(const state::UdpPosition& position) {
       messages_.push_back({{payload, message.source(), static_cast<uint16_t>(message.source_port()),
                             format_, static_cast<uint8_t>(message.ecn() & wire::kEcnMask)},
                            message.segment_size()});
-      marked_position_ = get_later_position(marked_position_, ++read_position_);
+      position_ = read_position_ - 1;  // Earlier tokens cover these packets too.
     }
   }
 }

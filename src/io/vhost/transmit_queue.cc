@@ -9,6 +9,7 @@ TransmitQueue::TransmitQueue(const GuestMemory& memory, const QueueConfig& confi
                              uint64_t features, QueueCounters& counters, size_t max_frame_size)
     : Virtqueue(memory, config, features, counters), max_frame_size_(max_frame_size) {
   complete_interrupted_batch();
+  count_pending();  // The first look, for is_drained().
 }
 
 void TransmitQueue::complete_interrupted_batch() {
