@@ -16,8 +16,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A replica that accepts the connection but does not answer is left after this long. The timeout
-/// doubles, so that an overloaded replica still gets to finish a handshake.
+/// A replica that does not finish the handshake is left after this long. The timeout doubles, so
+/// that an overloaded replica still gets to finish one. After the handshake the maximum is added:
+/// pings find a hung replica, and leaving a busy one would only add to the load.
 constexpr std::chrono::milliseconds kMinAnswerTimeout = 2s;
 constexpr std::chrono::milliseconds kMaxAnswerTimeout = 16s;
 /// A replica that stops answering pings is left after the sum of these.
@@ -119,12 +120,13 @@ std::shared_ptr<grpc::Channel> ControllerClient::create_channel(const std::strin
 }
 
 grpc::Status ControllerClient::run_stream(const std::string& endpoint) {
-  std::unique_ptr<schema::HostApi::Stub> stub;
+  std::shared_ptr<grpc::Channel> channel;
   try {
-    stub = schema::HostApi::NewStub(create_channel(endpoint));
+    channel = create_channel(endpoint);
   } catch (const std::system_error& error) {
     return {grpc::StatusCode::UNAUTHENTICATED, error.what()};
   }
+  const auto stub = schema::HostApi::NewStub(channel);
   grpc::ClientContext context;
   std::unique_lock lock(mutex_);
   if (should_exit_) {
@@ -132,8 +134,7 @@ grpc::Status ControllerClient::run_stream(const std::string& endpoint) {
   }
   context_ = &context;
   has_timed_out_ = false;
-  std::thread writer(&ControllerClient::run_writer, this,
-                     std::chrono::steady_clock::now() + answer_timeout_);
+  std::thread writer([this, channel] { run_writer(*channel); });
   lock.unlock();
 
   const std::unique_ptr<Stream> stream = stub->Join(&context);
@@ -161,17 +162,21 @@ grpc::Status ControllerClient::run_stream(const std::string& endpoint) {
   writer.join();
   grpc::Status status = stream->Finish();
   if (has_timed_out_) {
-    status = {grpc::StatusCode::DEADLINE_EXCEEDED,
-              fmt::format("no answer within {} ms", answer_timeout_.count())};
+    status = {grpc::StatusCode::DEADLINE_EXCEEDED, "no answer in time"};
     answer_timeout_ = std::min(2 * answer_timeout_, kMaxAnswerTimeout);
   }
   return status;
 }
 
-void ControllerClient::run_writer(std::chrono::steady_clock::time_point answer_deadline) {
+// Also enforces the timeouts, because the synchronous calls above have none.
+void ControllerClient::run_writer(grpc::Channel& channel) {
   std::unique_lock lock(mutex_);
-  if (!condition_.wait_until(lock, answer_deadline,
-                             [this] { return context_ == nullptr || joined_stream_ != nullptr; })) {
+  const auto wait_for_answer = [&](std::chrono::milliseconds timeout) {
+    return condition_.wait_for(lock, timeout,
+                               [this] { return context_ == nullptr || joined_stream_ != nullptr; });
+  };
+  if (!wait_for_answer(answer_timeout_) &&
+      (channel.GetState(false) != GRPC_CHANNEL_READY || !wait_for_answer(kMaxAnswerTimeout))) {
     has_timed_out_ = true;
     context_->TryCancel();
     return;

@@ -1,6 +1,7 @@
 // Keeps one Join stream open to some controller replica, on threads of its own.
 #pragma once
 
+#include <grpcpp/channel.h>
 #include <grpcpp/client_context.h>
 
 #include <condition_variable>
@@ -39,7 +40,7 @@ class ControllerClient {
 
   void run_attempts();
   grpc::Status run_stream(const std::string& endpoint);
-  void run_writer(std::chrono::steady_clock::time_point answer_deadline);
+  void run_writer(grpc::Channel& channel);
   std::shared_ptr<grpc::Channel> create_channel(const std::string& endpoint) const;
 
   const ControllerConfig& config_;

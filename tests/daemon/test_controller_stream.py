@@ -19,7 +19,7 @@ def test_host_leaves_silent_replica_and_forwards_throughout(fleet):
             fleet.wait_until_confirmed()
             for connection in connections:
                 connection.close()
-    assert "no answer within" in first.process.read_log()
+    assert "no answer in time" in first.process.read_log()
 
 
 def test_older_epoch_is_not_applied(fleet):
