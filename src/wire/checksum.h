@@ -7,13 +7,20 @@
 
 namespace overlay::wire {
 
-/// Accumulates byte ranges and big-endian words. Only the last range may have an odd size.
+/// Accumulates byte ranges and big-endian words. A range has at most 512 KiB, and only the last may
+/// have an odd size.
 class Checksum {
  public:
   Checksum& add_bytes(Bytes bytes) {
     // The one's-complement sum is independent of byte order, so words are added as they are stored.
     const uint8_t* data = bytes.data();
     size_t size = bytes.size();
+    if (size >= kBlockSize) {
+      const size_t blocks_size = size - size % kBlockSize;
+      sum_ += sum_blocks(data, blocks_size);
+      data += blocks_size;
+      size -= blocks_size;
+    }
     uint64_t low_sum = 0;
     uint64_t high_sum = 0;
     for (; size >= 8; data += 8, size -= 8) {
@@ -55,6 +62,28 @@ class Checksum {
   }
 
  private:
+  static constexpr size_t kBlockSize = 32;
+
+  /// Each 32-bit element may overflow, because the separate sum of its high halves tells how much
+  /// of it came from the low halves.
+  static uint64_t sum_blocks(const uint8_t* data, size_t size) {
+    using Vector = uint32_t __attribute__((vector_size(kBlockSize / 2)));
+    Vector word_sums[2] = {};
+    Vector high_sums[2] = {};
+    for (size_t offset = 0; offset < size; offset += kBlockSize) {
+#pragma GCC unroll 2
+      for (size_t half = 0; half < 2; ++half) {
+        Vector words;
+        std::memcpy(&words, data + offset + half * sizeof(words), sizeof(words));
+        word_sums[half] += words;
+        high_sums[half] += words >> 16;
+      }
+    }
+    const Vector high_sum = high_sums[0] + high_sums[1];
+    const Vector sums = word_sums[0] + word_sums[1] - (high_sum << 16) + high_sum;
+    return uint64_t{sums[0]} + sums[1] + sums[2] + sums[3];
+  }
+
   uint64_t sum_ = 0;
 };
 

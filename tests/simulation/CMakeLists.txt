@@ -12,3 +12,26 @@ target_link_libraries(overlay-simulation PRIVATE
   absl::flat_hash_map CLI11::CLI11 fmt::fmt Threads::Threads)
 set_target_properties(overlay-simulation PROPERTIES
   RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
+
+function(add_simulation_test name)
+  add_test(NAME simulation_${name} COMMAND overlay-simulation --jobs 2 ${ARGN})
+  set_tests_properties(simulation_${name} PROPERTIES LABELS simulation PROCESSORS 2 TIMEOUT 900)
+endfunction()
+
+add_simulation_test(seeds --count 800)
+add_simulation_test(determinism --count 40 --check-determinism)
+
+# Each test stops at the first seed that breaks the promise, and fails if none does.
+function(add_safeguard_test safeguard violation)
+  add_simulation_test(without_${safeguard}
+    --disable ${safeguard} --expect ${violation} --count 5000 ${ARGN})
+endfunction()
+
+add_safeguard_test(drain "P3 reordered")
+add_safeguard_test(restart-drain "P3 reordered")
+add_safeguard_test(arrival-order "P3 reordered" --faults pause,toggle,unread-grant)
+add_safeguard_test(start-gate "P1 format mismatch")
+add_safeguard_test(disk-distrust "P4 trusted disk")
+add_safeguard_test(close-delay "P1 format mismatch")
+add_safeguard_test(rollback-barrier "P4 rollback barrier")
+add_safeguard_test(lease-from-request "P1 format mismatch" --faults stage,unread-grant)

@@ -117,71 +117,77 @@ void Controller::start_move(int vm, int new_host) {
   if (move_ || new_host == old_host) {
     return;
   }
+  world_.scheduler.trace("vm{} moves from h{} to h{}", vm, old_host, new_host);
+  world_.history.has_moved[vm] = true;
+  move_ = {.vm = vm, .old_host = old_host, .new_host = new_host};
   schema::Vm entry = get_vm(vm);
   entry.set_next_host_address(get_host_address(new_host));
-  publish_vm(entry);
-  move_revision_ = tables_.get_revision();
-  world_.scheduler.trace("vm{} moves from h{} to h{}: phase 1 is revision {}", vm, old_host,
-                         new_host, move_revision_);
-  world_.history.has_moved[vm] = true;
-  move_ = {.vm = vm,
-           .old_host = old_host,
-           .new_host = new_host,
-           .revision = move_revision_,
-           .step_start = world_.scheduler.now()};
+  start_step(Move::Step::kAuthorizing, entry);
   advance_move();
 }
 
-bool Controller::wait_for_hosts(const Move& move,
+void Controller::start_step(Move::Step step, const schema::Vm& entry) {
+  Move& move = move_.value();
+  move.step = step;
+  move.step_start = world_.scheduler.now();
+  publish_vm(entry);
+  move_revision_ = tables_.get_revision();
+  world_.scheduler.trace("vm{}: move step {} is revision {}", move.vm, static_cast<int>(step),
+                         move_revision_);
+}
+
+bool Controller::is_gone(int host) const {
+  return !streams_[host].has_joined &&
+         world_.scheduler.now() >=
+             std::max(move_.value().step_start, streams_[host].absent_since) + kSkipTimeout;
+}
+
+bool Controller::wait_for_hosts(std::span<const int> hosts,
                                 uint64_t (schema::HostStatus::*revision)() const) {
-  std::vector<int> lagging_hosts;
-  for (int host = 0; host < world_.fleet.get_host_count(); ++host) {
-    if ((streams_[host].status.*revision)() < move.revision) {
-      if (streams_[host].has_joined || world_.scheduler.now() < move.step_start + kSkipTimeout) {
-        return false;
-      }
-      lagging_hosts.push_back(host);
-    }
+  const auto is_behind = [&](int host) {
+    return (streams_[host].status.*revision)() < move_revision_;
+  };
+  // Nobody can settle without the old host.
+  const bool is_abandoned =
+      move_.value().step == Move::Step::kSettling && is_gone(move_.value().old_host);
+  if (!is_abandoned &&
+      std::ranges::any_of(hosts, [&](int host) { return is_behind(host) && !is_gone(host); })) {
+    return false;
   }
-  for (int host : lagging_hosts) {
-    world_.scheduler.trace("the move skips h{}", host);
-    world_.history.has_stale_tables[host].set_value(world_.scheduler.now(), true);
+  for (int host : hosts) {
+    if (is_behind(host)) {
+      world_.scheduler.trace("the move skips h{}", host);
+      world_.history.has_stale_tables[host].set_value(world_.scheduler.now(), true);
+    }
   }
   return true;
 }
 
 void Controller::advance_move() {
+  using enum Move::Step;
+  using schema::HostStatus;
+  constexpr std::array<int, kMaxHostCount> kHosts = {0, 1, 2, 3};
+  const auto all_hosts = std::span(kHosts).first(world_.fleet.get_host_count());
   Move& move = move_.value();
   Scheduler& scheduler = world_.scheduler;
+  const HostStatus& new_host_status = streams_[move.new_host].status;
   schema::Vm entry = get_vm(move.vm);
-  if (move.step == Move::Step::kAuthorizing &&
-      wait_for_hosts(move, &schema::HostStatus::applied_revision)) {
-    move.step = Move::Step::kMigrating;
+  if (move.step == kAuthorizing && wait_for_hosts(all_hosts, &HostStatus::applied_revision)) {
+    move.step = kMigrating;
     world_.start_bursts(move.old_host);
-    scheduler.run_after(scheduler.random.draw_duration(100us, 20ms), [this, move] {
-      world_.guests[move.vm]->set_host(kNoHost);
-      world_.scheduler.run_after(world_.scheduler.random.draw_duration(10us, 300ms), [this, move] {
-        world_.guests[move.vm]->set_host(move.new_host);
-        world_.start_bursts(move.new_host);
-      });
-    });
-  } else if (move.step == Move::Step::kMigrating &&
-             streams_[move.new_host].status.applied_revision() >= move.revision &&
-             streams_[move.new_host].status.arrived_vms_size() != 0) {
+    world_.guests[move.vm]->migrate(move.new_host);
+  } else if (move.step == kMigrating && new_host_status.applied_revision() >= move_revision_ &&
+             new_host_status.arrived_vms_size() != 0) {
     entry.set_previous_host_address(entry.host_address());
     entry.set_host_address(entry.next_host_address());
     entry.clear_next_host_address();
-    publish_vm(entry);
-    move.step = Move::Step::kSettling;
-    move.revision = move_revision_ = tables_.get_revision();
-    move.step_start = scheduler.now();
-    scheduler.trace("vm{}: phase 2 is revision {}", move.vm, move.revision);
-  } else if (move.step == Move::Step::kSettling &&
-             wait_for_hosts(move, &schema::HostStatus::settled_revision)) {
+    start_step(kSettling, entry);
+  } else if (move.step == kSettling && wait_for_hosts(all_hosts, &HostStatus::settled_revision)) {
+    start_step(kWithdrawing, entry);
+  } else if (move.step == kWithdrawing &&
+             wait_for_hosts({&move.new_host, 1}, &HostStatus::applied_revision)) {
     entry.clear_previous_host_address();
-    publish_vm(entry);
-    move_revision_ = tables_.get_revision();
-    scheduler.trace("vm{}: the old host is withdrawn in revision {}", move.vm, move_revision_);
+    start_step(kFinished, entry);
     ++scheduler.statistics["moves"];
     move_.reset();
     return;
@@ -212,7 +218,9 @@ void Controller::delay_stream(int host, Duration duration) {
 
 void Controller::close_stream(int host) {
   Stream& stream = streams_[host];
-  stream = {.id = stream.id + 1, .blocked_until = stream.blocked_until};
+  stream = {.id = stream.id + 1,
+            .blocked_until = stream.blocked_until,
+            .absent_since = stream.has_joined ? world_.scheduler.now() : stream.absent_since};
 }
 
 void Controller::accept_hosts() {
@@ -258,7 +266,14 @@ void Controller::transmit(int host, std::function<void()> action) {
                           });
 }
 
-void Controller::send_message(int host, const schema::ControllerMessage& message) {
+void Controller::send_message(int host, schema::ControllerMessage message) {
+  // The old host is withdrawn from the new host's tables first.
+  if (move_ && move_->step == Move::Step::kWithdrawing && host == move_->new_host &&
+      message.has_tables()) {
+    for (schema::Vm& vm : *message.mutable_tables()->mutable_vms()) {
+      vm.clear_previous_host_address();
+    }
+  }
   transmit(host, [this, host, message] { world_.hosts[host]->on_controller_message(message); });
 }
 

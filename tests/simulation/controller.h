@@ -50,6 +50,7 @@ class Controller {
     bool is_open = false;
     bool has_joined = false;
     Instant blocked_until = kLongAgo;
+    Instant absent_since{};
     /// Messages in both directions arrive in order, none before this time.
     Instant last_arrival = kLongAgo;
     schema::HostStatus status;
@@ -57,27 +58,29 @@ class Controller {
   };
 
   struct Move {
-    enum class Step : uint8_t { kAuthorizing, kMigrating, kSettling };
+    enum class Step : uint8_t { kAuthorizing, kMigrating, kSettling, kWithdrawing, kFinished };
     int vm;
     int old_host;
     int new_host;
     Step step = Step::kAuthorizing;
-    uint64_t revision = 0;
     Instant step_start{};
   };
 
   /// Runs `action` at the other end of the stream, unless the stream closes first.
   void transmit(int host, std::function<void()> action);
-  void send_message(int host, const schema::ControllerMessage& message);
+  void send_message(int host, schema::ControllerMessage message);
   void join_host(int host, const schema::Hello& hello);
   schema::Host describe_host(int host) const;
   schema::Vm get_vm(int vm) const;
   void publish_vm(const schema::Vm& vm);
   void publish_update(schema::TableUpdate update);
   void advance_move();
-  /// True once each host's `revision` field has reached the move's, or the host has been absent for
-  /// the skip timeout. Skipped hosts are recorded as stale.
-  bool wait_for_hosts(const Move& move, uint64_t (schema::HostStatus::*revision)() const);
+  void start_step(Move::Step step, const schema::Vm& entry);
+  /// True if `host` has been absent for the skip timeout during the current step.
+  bool is_gone(int host) const;
+  /// True once each host in `hosts` is gone or its `revision` field has reached the move's. Skipped
+  /// hosts are recorded as stale.
+  bool wait_for_hosts(std::span<const int> hosts, uint64_t (schema::HostStatus::*revision)() const);
 
   World& world_;
   protocol::Rollout rollout_;

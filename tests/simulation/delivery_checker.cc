@@ -14,7 +14,6 @@ constexpr Duration kMinHoldTimeout = kHoldTimeout * 98 / 100;
 constexpr Duration kRecoveryTime = 3s;
 /// Covers a lease and two MTU searches on the slowest paths, and is less than the packet lifetime.
 constexpr Duration kMaxDelay = 1500ms;
-constexpr const char* kBroadcastAcrossMove = "excused: broadcast across a move";
 
 }  // namespace
 
@@ -102,7 +101,9 @@ void DeliveryChecker::on_packet_read(const Packet& packet) {
 
 void DeliveryChecker::excuse_packet(const Packet& packet, const char* excuse) {
   if (packet.frame_id) {
-    for (FrameRecord::Copy& copy : get_frame(*packet.frame_id).copies) {
+    FrameRecord& frame = get_frame(*packet.frame_id);
+    frame.was_dropped = true;
+    for (FrameRecord::Copy& copy : frame.copies) {
       if (world_.history.has_moved[copy.vm] ||
           world_.fleet.vms[copy.vm].initial_host == packet.destination) {
         copy.excuse = excuse;
@@ -156,8 +157,9 @@ void DeliveryChecker::on_guest_received(int vm, wire::Bytes bytes) {
   if (!part) {
     scheduler.fail("P6 corrupted", "frame {} reached vm{} with other contents", id, vm);
   }
-  if (is_broadcast_across_move(frame, vm, scheduler.now())) {
-    copy->excuse = kBroadcastAcrossMove;
+  if (copy->is_delivered && has_met_stale_tables(frame, vm) &&
+      world_.fleet.flows[frame.flow].destination_vm == kBroadcast) {
+    ++scheduler.statistics["excused: broadcast repeated by stale tables"];
     return;
   }
   if (copy->is_delivered) {
@@ -208,10 +210,20 @@ void DeliveryChecker::on_too_big_signal(int vm, TooBigSignal signal) {
   frame.has_too_big_signal = true;
 }
 
-bool DeliveryChecker::is_broadcast_across_move(const FrameRecord& frame, int vm,
-                                               Instant end) const {
-  return world_.fleet.flows[frame.flow].destination_vm == kBroadcast &&
-         world_.history.guest_host[vm].has_value(frame.taken_at.value(), end, kNoHost);
+void DeliveryChecker::on_suspected_too_big(int vm, FrameId id) {
+  FrameRecord& frame = get_frame(id);
+  world_.scheduler.trace("vm{} is told that frame {} may have been too big", vm, id);
+  if (vm != world_.fleet.flows[frame.flow].source_vm) {
+    world_.scheduler.fail("P2 wrong VM", "the suspected signal for frame {} reached vm{}", id, vm);
+  }
+  const auto is_excused = [&](const FrameRecord::Copy& copy) {
+    return find_excuse(frame, copy) != nullptr;
+  };
+  if (!frame.size_loss && !frame.was_dropped && std::ranges::none_of(frame.copies, is_excused) &&
+      !has_met_stale_tables(frame, vm)) {
+    world_.scheduler.fail("P5 false suspicion", "frame {} was not lost", id);
+  }
+  frame.has_too_big_signal |= frame.size_loss.has_value();
 }
 
 bool DeliveryChecker::has_met_stale_tables(const FrameRecord& frame, int vm) const {
@@ -219,10 +231,10 @@ bool DeliveryChecker::has_met_stale_tables(const FrameRecord& frame, int vm) con
   if (!history.has_moved[vm] && !history.has_moved[world_.fleet.flows[frame.flow].source_vm]) {
     return false;
   }
+  const Instant end = std::ranges::max(frame.read_at).value() + kHoldTimeout;
   for (int host = 0; host < world_.fleet.get_host_count(); ++host) {
-    const std::optional<Instant> read_at = frame.read_at[host];
-    if (read_at &&
-        history.has_stale_tables[host].has_value(*read_at, *read_at + kHoldTimeout, true)) {
+    if (frame.read_at[host] &&
+        history.has_stale_tables[host].has_value(frame.taken_at.value(), end, true)) {
       return true;
     }
   }
@@ -267,19 +279,9 @@ const char* DeliveryChecker::find_excuse(const FrameRecord& frame,
   if (copy.excuse != nullptr) {
     return copy.excuse;
   }
-  const History& history = world_.history;
   for (int host = 0; host < world_.fleet.get_host_count(); ++host) {
-    if (const std::optional<Instant> read_at = frame.read_at[host]) {
-      if (frame.is_held[host] && has_timed_out(frame, copy.vm, host)) {
-        return "excused: held through an outage";
-      }
-      // A guest that was stalled may have left with the frame still waiting for it.
-      const bool was_stalled =
-          history.is_guest_stalled[copy.vm].has_value(*read_at, *read_at + 10ms, true);
-      if (is_broadcast_across_move(frame, copy.vm,
-                                   *read_at + (was_stalled ? kHoldTimeout : 10ms))) {
-        return kBroadcastAcrossMove;
-      }
+    if (frame.is_held[host] && has_timed_out(frame, copy.vm, host)) {
+      return "excused: held through an outage";
     }
   }
   return has_met_stale_tables(frame, copy.vm) ? "excused: stale tables" : nullptr;
@@ -299,7 +301,7 @@ void DeliveryChecker::check_all_frames() const {
         ++statistics[excuse];
       } else if (frame.size_loss) {
         check_silent_size_loss(world_, frame, id);
-        ++statistics["excused: too big during an outage or a brief MTU drop"];
+        ++statistics["excused: too big during an outage"];
       } else {
         world_.scheduler.fail("P6 lost", "frame {} of flow {}, taken at {:.6f}, never reached vm{}",
                               id, frame.flow, to_seconds(*frame.taken_at), copy.vm);

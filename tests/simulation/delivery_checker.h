@@ -30,6 +30,7 @@ class DeliveryChecker {
   void on_counter_raised(int host, datapath::Counter counter, uint64_t increase);
   void on_guest_received(int vm, wire::Bytes bytes);
   void on_too_big_signal(int vm, TooBigSignal signal);
+  void on_suspected_too_big(int vm, FrameId id);
   /// Call once nothing is in flight.
   void check_all_frames() const;
 
@@ -37,9 +38,6 @@ class DeliveryChecker {
   FrameRecord& get_frame(FrameId id);
   /// Null if nothing explains why the copy is missing.
   const char* find_excuse(const FrameRecord& frame, const FrameRecord::Copy& copy) const;
-  /// True for a broadcast that was under way while the VM changed hosts. Both hosts get a copy and
-  /// neither knows what the other did with it.
-  bool is_broadcast_across_move(const FrameRecord& frame, int vm, Instant end) const;
   /// Fails if the frame took longer than kMaxDelay although nothing was wrong meanwhile.
   void check_delay(const FrameRecord& frame, FrameId id, int vm) const;
   /// True if one of the frame's VMs has moved and a host that handled the frame did not know.

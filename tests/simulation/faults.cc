@@ -78,19 +78,21 @@ void change_fleet_stage(World& world) {
   world.controller.change_rollout([&](Rollout& rollout) { rollout.set_fleet_target(stage); });
 }
 
+void set_host_target(World& world, int host, schema::Stage stage) {
+  const std::string name = Controller::get_host_name(host);
+  world.controller.change_rollout([&](Rollout& rollout) { rollout.set_target({&name, 1}, stage); });
+}
+
 /// Commands for one host, reversed faster than its paths drain.
 void toggle_host_stage(World& world) {
   Random& random = world.scheduler.random;
-  const std::string name = Controller::get_host_name(draw_host(world));
+  const int host = draw_host(world);
   Duration delay{};
   for (int remaining = random.draw_integer(1, 5); remaining > 0; --remaining) {
     const auto stage =
         static_cast<schema::Stage>(remaining % 2 == 0 ? random.draw_integer(0, 1) : 2);
-    world.scheduler.run_after(delay, [&world, name, stage] {
-      world.controller.change_rollout([&](Rollout& rollout) {
-        rollout.set_target({&name, 1}, stage);
-      });
-    });
+    world.scheduler.run_after(delay,
+                              [&world, host, stage] { set_host_target(world, host, stage); });
     delay += random.draw_duration(1ms, 500ms);
   }
 }
@@ -133,18 +135,30 @@ void restart_host(World& world) {
   });
 }
 
+void pause_if_running(World& world, int index, Duration duration) {
+  Host& host = *world.hosts[index];
+  if (host.has_process() && !host.is_suspended()) {
+    world.scheduler.trace("h{} pauses", index);
+    host.pause_process(duration);
+  }
+}
+
 void pause_host(World& world) {
   const int index = draw_host(world);
   world.start_bursts(index);
   const Duration duration = draw_fault_duration(world);
-  world.scheduler.run_after(world.scheduler.random.draw_duration(100ns, 20ms),
-                            [&world, index, duration] {
-                              Host& host = *world.hosts[index];
-                              if (host.has_process() && !host.is_suspended()) {
-                                world.scheduler.trace("h{} pauses", index);
-                                host.pause_process(duration);
-                              }
-                            });
+  world.scheduler.run_after(
+      world.scheduler.random.draw_duration(100ns, 20ms),
+      [&world, index, duration] { pause_if_running(world, index, duration); });
+}
+
+/// A sender pauses with a grant unread, and the receiver gives up Geneve meanwhile.
+void pause_before_grant(World& world) {
+  world.underlay.run_after_message(wire::MessageType::kLeaseReply, [&world](int receiver,
+                                                                            int sender) {
+    pause_if_running(world, sender, world.scheduler.random.draw_duration(2s, kMaxFaultDuration));
+    set_host_target(world, receiver, schema::STAGE_LEGACY);
+  });
 }
 
 void hand_over_host(World& world) {
@@ -184,9 +198,8 @@ void filter_port(World& world) {
   block_formats(world, world.scheduler.random.draw_choice({kVxlanOnly, kGeneveOnly, kGeneveOnly}));
 }
 
-void raise_delay(World& world) {
+void delay_routes(World& world, std::pair<int, int> pair) {
   Random& random = world.scheduler.random;
-  const std::pair<int, int> pair = draw_pair(world);
   const int route_mask = random.draw_integer(1, (1 << kRouteCount) - 1);
   // With the base delay and the jitter, the longest stays within the packet lifetime.
   const Duration delay = random.draw_chance(0.1) ? 1950ms : random.draw_duration(20ms, 800ms);
@@ -201,6 +214,26 @@ void raise_delay(World& world) {
           }
         }
       });
+}
+
+void raise_delay(World& world) { delay_routes(world, draw_pair(world)); }
+
+/// A busy sender crashes, and its successor starts in another stage while the frames are in flight.
+void restart_in_other_stage(World& world) {
+  const std::pair<int, int> pair = draw_pair(world);
+  const int index = pair.first;
+  delay_routes(world, pair);
+  world.scheduler.run_after(world.scheduler.random.draw_duration(100us, 20ms), [&world, index] {
+    Host& host = *world.hosts[index];
+    if (const std::optional<schema::Stage> stage = host.get_stage()) {
+      host.kill_process();
+      host.revert_disk();
+      set_host_target(
+          world, index,
+          stage < schema::STAGE_SWITCHED ? schema::STAGE_SWITCHED : schema::STAGE_EXPANDED);
+      host.start_process(wire::kAllFormats);
+    }
+  });
 }
 
 void lose_control_packets(World& world) {
@@ -299,6 +332,8 @@ constexpr Fault kFaults[] = {
     {"empty-disk", restart_host<Crash::kEmptyDisk>},
     {"full-disk", fill_disk},
     {"pause", pause_host},
+    {"unread-grant", pause_before_grant},
+    {"restart-in-flight", restart_in_other_stage},
     {"handover", hand_over_host},
     {"partition", partition_pair},
     {"filter", filter_port},

@@ -38,6 +38,8 @@ struct FrameRecord {
   /// The largest outer packet that carried the frame.
   size_t max_outer_size = 0;
   std::optional<SizeLoss> size_loss;
+  /// A fault dropped a packet that carried the frame.
+  bool was_dropped = false;
   bool has_too_big_signal = false;
 };
 

@@ -28,6 +28,16 @@ void Guest::set_host(int host) {
   }
 }
 
+void Guest::migrate(int host) {
+  Scheduler& scheduler = world_.scheduler;
+  const Duration delay = scheduler.random.draw_duration(100us, 20ms);
+  scheduler.run_after(delay, [this] { set_host(kNoHost); });
+  scheduler.run_after(delay + scheduler.random.draw_duration(10us, 300ms), [this, host] {
+    set_host(host);
+    world_.start_bursts(host);
+  });
+}
+
 bool Guest::is_stalled() const { return world_.history.is_guest_stalled[vm_].get_value(); }
 
 void Guest::stall(Duration duration) {

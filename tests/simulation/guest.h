@@ -16,7 +16,8 @@ class Guest {
 
   /// kNoHost while the guest is stopped for a move.
   int get_host() const;
-  void set_host(int host);
+  /// Stops the guest shortly, and starts it on `host` after some downtime.
+  void migrate(int host);
   bool is_stalled() const;
   /// Stops accepting frames for `duration`.
   void stall(Duration duration);
@@ -30,6 +31,7 @@ class Guest {
   std::deque<Buffer> transmit_queue;
 
  private:
+  void set_host(int host);
   void send_frames(int flow, int frame_count, Duration interval);
   size_t draw_packet_size(int flow);
 

@@ -39,7 +39,7 @@ void Host::start_process(wire::FormatSet build_formats) {
                          get_disk() ? get_disk()->assignment.ShortDebugString() : "empty");
   build_formats_ = build_formats;
   state_.emplace(get_host_address(index_), get_disk() ? std::optional(*get_disk()) : std::nullopt);
-  has_passed_gate_ = false;
+  has_passed_gate_ = has_rejoined_since_start_ = false;
   const Duration delay = protocol::get_start_delay(build_formats, recorded_open_formats_);
   run_in_process(clock_.to_instant(clock_.now() + delay) - world_.scheduler.now(), [this] {
     has_passed_gate_ = true;
@@ -208,8 +208,8 @@ void Host::receive_packet(Packet packet) {
 }
 
 void Host::receive_icmp_error(datapath::UplinkError::Kind kind, const Packet& packet) {
-  const size_t worker = (packet.source_port - wire::kFirstLanePort) / wire::kLaneCount;
-  if (worker < workers_.size()) {
+  const size_t worker = packet.get_port_index() / wire::kLaneCount;
+  if (packet.source_port >= wire::kFirstLanePort && worker < workers_.size()) {
     sockets_[worker]->add_error(kind, packet);
     workers_[worker]->wake();
   }
@@ -258,6 +258,7 @@ void Host::on_controller_message(const schema::ControllerMessage& message) {
       return;
     }
     const daemon::HostState::Changes changes = state_->on_controller_message(message);
+    has_rejoined_since_start_ = true;
     world_.scheduler.trace(
         "h{} applies revision {}, assignment {}", index_, state_->get_tables().get_revision(),
         changes.assignment ? changes.assignment->ShortDebugString() : "unchanged");

@@ -58,6 +58,8 @@ class Host {
   wire::FormatSet get_bound_formats() const;
   wire::FormatSet get_build_formats() const { return build_formats_; }
   bool sends_port_unreachable() const;
+  /// A handover does not count as a start.
+  bool has_rejoined_since_start() const { return has_rejoined_since_start_; }
   /// Empty until the process has rejoined.
   std::optional<schema::Stage> get_stage() const;
   uint64_t get_table_revision() const { return state_ ? state_->get_tables().get_revision() : 0; }
@@ -97,6 +99,7 @@ class Host {
   /// Empty until the host is live.
   std::vector<std::shared_ptr<Worker>> workers_;
   bool has_passed_gate_ = false;
+  bool has_rejoined_since_start_ = false;
   bool is_suspended_ = false;
   bool is_status_poll_scheduled_ = false;
   std::vector<std::function<void()>> suspended_actions_;

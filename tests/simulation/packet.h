@@ -6,6 +6,10 @@
 
 namespace overlay::simulation {
 
+/// The lanes of two workers.
+inline constexpr int kSourcePortCount = 2 * wire::kLaneCount;
+static_assert(wire::kFirstLanePort % kSourcePortCount == 0);
+
 /// A UDP datagram in the underlay.
 struct Packet {
   int source;
@@ -16,6 +20,8 @@ struct Packet {
   /// Empty for a control message.
   std::optional<FrameId> frame_id = std::nullopt;
 
+  /// Ports that are not lanes share the paths of lanes.
+  size_t get_port_index() const { return source_port % kSourcePortCount; }
   size_t get_outer_size() const { return wire::kOuterHeaderSize + payload.size(); }
 };
 

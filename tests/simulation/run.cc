@@ -8,7 +8,7 @@ namespace {
 using protocol::Rollout;
 
 constexpr Duration kReconnectInterval = 100ms;
-constexpr Duration kTriggerTimeout = 1s;
+
 constexpr Duration kRolloutTimeout = kMaxFaultDuration + 60s;
 
 /// Each seed uses a few kinds of fault, because rare interactions show only when the other kinds
@@ -65,14 +65,14 @@ void inject_faults(World& world, std::vector<Fault>& faults) {
       world.underlay.run_after_message(
           random.draw_choice({kLeaseRequest, kLeaseReply, kMarker, kMarkerReply, kFenceRequest,
                               kMoveFlushRequest}),
-          kTriggerTimeout, inject_fault);
+          [=](int, int) { inject_fault(); });
     } else {
       inject_fault();
     }
     world.scheduler.advance(
         random.draw_duration(random.draw_chance(0.3) ? 100us : max_gap / 30, max_gap));
   }
-  world.scheduler.advance(kTriggerTimeout);
+  world.scheduler.advance(2 * kTriggerTimeout);
 }
 
 /// Takes one step toward a finalized fleet of Geneve-only builds. Returns true once it is there.

@@ -99,12 +99,20 @@ void check_silent_size_loss(World& world, const FrameRecord& frame, FrameId id) 
   const FrameRecord::SizeLoss& loss = frame.size_loss.value();
   const Instant deadline =
       loss.time + (is_degraded(world, loss) ? kDegradedSignalTimeout : kSignalTimeout);
+  // Once the MTU has risen again, only the digest shows the loss, and other loss can hide it there.
+  const PairHistory& pair = world.history.pairs[loss.source][loss.destination];
+  const auto was_blocked = [&](const Timeline<bool>& timeline) {
+    return timeline.has_value(loss.time - kDegradedSignalTimeout, deadline, true);
+  };
+  const bool has_other_loss =
+      pair.is_connected.has_value(loss.time - kDegradedSignalTimeout, loss.time, false) ||
+      std::ranges::any_of(pair.is_blocked, was_blocked);
   const bool has_mtu_risen = world.underlay.get_link(loss.source, loss.destination)
                                  .routes[loss.route]
                                  .mtu.has_period(loss.time, deadline, [&](uint32_t mtu, Duration) {
                                    return mtu >= loss.outer_size;
                                  });
-  if (!has_mtu_risen && !has_outage(world, loss, deadline)) {
+  if (!has_outage(world, loss, deadline) && !(has_mtu_risen && has_other_loss)) {
     world.scheduler.fail("P5 silent",
                          "frame {} was dropped from h{} to h{} at {:.6f} and got no signal", id,
                          loss.source, loss.destination, to_seconds(loss.time));

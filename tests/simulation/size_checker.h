@@ -13,8 +13,8 @@ struct World;
 void check_too_big_signal(World& world, const FrameRecord& frame, TooBigSignal signal,
                           uint32_t lanes);
 
-/// For a frame that a path dropped without a signal. Fails unless the sender could not find the
-/// cause in time: the pair had an outage, or the MTU rose again.
+/// For a frame that a path dropped without a signal. Fails unless an outage hid the loss from the
+/// sender.
 void check_silent_size_loss(World& world, const FrameRecord& frame, FrameId id);
 
 }  // namespace overlay::simulation

@@ -37,8 +37,7 @@ size_t Sockets::receive(std::span<datapath::InboundPacket> packets) {
     for (; count < max_count && !queue.empty(); queue.pop_front()) {
       Packet& packet = queue.front().packet;
       world_.scheduler.trace("h{}.{} reads h{} {}/{} frame {}", host_, worker_, packet.source,
-                             wire::kFormatInfo[packet.format].name,
-                             packet.source_port - wire::kFirstLanePort,
+                             wire::kFormatInfo[packet.format].name, packet.get_port_index(),
                              packet.frame_id ? int{*packet.frame_id} : -1);
       world_.delivery_checker.on_packet_read(packet);
       packets[count++] = {.payload = taken_packets_.emplace_back(std::move(packet.payload)),

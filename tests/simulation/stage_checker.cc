@@ -41,6 +41,24 @@ void StageChecker::on_assignment_issued(int host, schema::Stage stage,
   }
 }
 
+void StageChecker::on_control_message_sent(const Packet& packet, wire::Bytes frame) const {
+  const Host& host = *world_.hosts[packet.source];
+  if (host.has_rejoined_since_start() ||
+      wire::peek_message_type(frame) != wire::MessageType::kLeaseReply) {
+    return;
+  }
+  const wire::FormatSet offered_formats =
+      wire::decode_control_frame(frame, get_host_address(packet.source),
+                                 get_host_address(packet.destination), {&kControlKey, 1})
+          .value()
+          .offered_formats;
+  if (offered_formats != host.get_build_formats()) {
+    world_.scheduler.fail("P4 trusted disk",
+                          "host {} offers only formats {} before it has rejoined", packet.source,
+                          offered_formats);
+  }
+}
+
 void StageChecker::on_frame_sent(const Packet& packet) const {
   const schema::Assignment* confirmed = world_.hosts[packet.source]->get_confirmed_assignment();
   if (confirmed != nullptr &&

@@ -7,6 +7,8 @@
 
 namespace overlay::simulation {
 
+constexpr uint16_t kEphemeralPort = 49152;
+
 std::vector<int> StockHost::find_destinations(uint32_t vni, wire::Bytes frame) const {
   const wire::MacAddress destination = wire::load_mac(&frame[0]);
   std::vector<int> vms;
@@ -26,7 +28,7 @@ void StockHost::forward_guest_frames(int vm) {
     const FrameId id = read_frame_id(frame);
     world_.delivery_checker.on_frame_taken(host_, id);
     Packet packet = {
-        host_, kNoHost, wire::kFirstLanePort, wire::kVxlan, Buffer(wire::kMaxTunnelHeaderSize), id};
+        host_, kNoHost, kEphemeralPort, wire::kVxlan, Buffer(wire::kMaxTunnelHeaderSize), id};
     packet.payload.resize(wire::kVxlanCodec.encode_header(vni, {}, packet.payload.data()));
     packet.payload.insert(packet.payload.end(), frame.begin(), frame.end());
     std::set<int> hosts;

@@ -20,10 +20,9 @@ bool decode_packet(const Packet& packet, wire::TunnelHeader& header) {
 }
 
 std::string describe_packet(const Packet& packet, const wire::TunnelHeader& header) {
-  const std::string path =
-      fmt::format("h{}>h{} {}/{} size {}", packet.source, packet.destination,
-                  wire::kFormatInfo[packet.format].name, packet.source_port - wire::kFirstLanePort,
-                  packet.get_outer_size());
+  const std::string path = fmt::format("h{}>h{} {}/{} size {}", packet.source, packet.destination,
+                                       wire::kFormatInfo[packet.format].name,
+                                       packet.get_port_index(), packet.get_outer_size());
   if (packet.frame_id) {
     return fmt::format("{} frame {}", path, *packet.frame_id);
   }
@@ -103,14 +102,15 @@ void Underlay::send_packet(Packet packet) {
     scheduler.trace("send {}", describe_packet(packet, header));
   }
   Link& link = get_link(packet.source, packet.destination);
-  link.paths[packet.format][packet.source_port - wire::kFirstLanePort].last_sent = scheduler.now();
+  link.paths[packet.format][packet.get_port_index()].last_sent = scheduler.now();
   if (is_tenant_frame) {
     world_.stage_checker.on_frame_sent(packet);
     world_.delivery_checker.on_packet_sent(packet, header);
   } else if (header.is_control) {
     ++control_packet_count_;
+    world_.stage_checker.on_control_message_sent(packet, header.frame);
     while (auto trigger = triggers_.extract(wire::peek_message_type(header.frame).value())) {
-      scheduler.run_after({}, std::move(trigger.mapped()));
+      scheduler.run_after({}, std::bind_front(trigger.mapped(), packet.source, packet.destination));
     }
     if (recorded_packets_.size() < kMaxRecordedPacketCount) {
       recorded_packets_.push_back(packet);
@@ -131,7 +131,7 @@ void Underlay::send_packet(Packet packet) {
 void Underlay::forward_packet(Packet packet) {
   Scheduler& scheduler = world_.scheduler;
   Link& link = get_link(packet.source, packet.destination);
-  Link::Path& path = link.paths[packet.format][packet.source_port - wire::kFirstLanePort];
+  Link::Path& path = link.paths[packet.format][packet.get_port_index()];
   const Route& route = link.routes[path.route];
   if (link.block_counts[packet.format] > 0) {
     scheduler.trace("lost: blocked");
@@ -181,15 +181,15 @@ void Underlay::send_icmp_error(ErrorKind kind, Packet packet, Duration delay) {
   });
 }
 
-void Underlay::run_after_message(wire::MessageType type, Duration timeout,
-                                 std::function<void()> action) {
-  const auto run_once = [pending = std::make_shared<std::function<void()>>(std::move(action))] {
+void Underlay::run_after_message(wire::MessageType type, MessageAction action) {
+  const auto run_once = [pending = std::make_shared<MessageAction>(std::move(action))](
+                            int source, int destination) {
     if (*pending) {
-      std::exchange(*pending, nullptr)();
+      std::exchange(*pending, nullptr)(source, destination);
     }
   };
   triggers_.emplace(type, run_once);
-  world_.scheduler.run_after(timeout, run_once);
+  world_.scheduler.run_after(kTriggerTimeout, std::bind_front(run_once, 0, 1));
 }
 
 void Underlay::replay_control_packet() {

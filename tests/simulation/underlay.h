@@ -12,8 +12,8 @@ namespace overlay::simulation {
 
 struct World;
 
+inline constexpr Duration kTriggerTimeout = 2s;
 inline constexpr int kRouteCount = 3;
-inline constexpr int kSourcePortCount = 2 * wire::kLaneCount;
 
 struct Route {
   Duration delay;
@@ -52,8 +52,11 @@ class Underlay {
   void replay_control_packet();
   /// Gives a host an ICMP error that quotes an earlier control message or garbage.
   void forge_icmp_error();
-  /// Runs `action` just after the next control message of `type` is sent, or after `timeout`.
-  void run_after_message(wire::MessageType type, Duration timeout, std::function<void()> action);
+  /// Takes the message's source and destination hosts.
+  using MessageAction = std::function<void(int, int)>;
+  /// Runs `action` just after the next control message of `type` is sent. After kTriggerTimeout it
+  /// runs anyway, with hosts 0 and 1.
+  void run_after_message(wire::MessageType type, MessageAction action);
   uint64_t get_control_packet_count() const { return control_packet_count_; }
 
  private:
@@ -64,7 +67,7 @@ class Underlay {
   World& world_;
   std::array<std::array<Link, kMaxHostCount>, kMaxHostCount> links_;
   /// Actions that wait for a message type. Each does nothing after its first call.
-  std::multimap<wire::MessageType, std::function<void()>> triggers_;
+  std::multimap<wire::MessageType, MessageAction> triggers_;
   std::vector<Packet> recorded_packets_;
   uint64_t control_packet_count_ = 0;
 };

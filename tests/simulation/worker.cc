@@ -143,6 +143,12 @@ void Worker::on_too_big(datapath::VmKey vm, wire::Bytes headers, uint32_t /*fram
                                             {read_frame_id(headers), ip_mtu});
 }
 
+void Worker::on_suspected_too_big(datapath::VmKey vm, wire::Bytes headers, uint32_t /*frame_size*/,
+                                  uint32_t /*ip_mtu*/) {
+  world_.delivery_checker.on_suspected_too_big(world_.fleet.find_vm(vm.vni, vm.mac),
+                                               read_frame_id(headers));
+}
+
 void Worker::on_guest_arrived(datapath::VmKey vm) { host_.on_guest_arrived(vm); }
 
 void Worker::on_redirect(uint32_t worker_index, const datapath::InboundPacket& packet) {

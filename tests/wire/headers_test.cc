@@ -37,6 +37,12 @@ TEST(Checksum, MatchesABytewiseSumAtEverySize) {
   }
 }
 
+TEST(Checksum, DoesNotOverflowOnTheLargestRange) {
+  Buffer bytes(512 << 10, 0xFF);
+  bytes[0] = 1;
+  EXPECT_EQ(compute_checksum(bytes), compute_checksum_bytewise(bytes));
+}
+
 TEST(Checksum, UpdateMatchesTheExampleOfRfc1624) {
   EXPECT_EQ(update_checksum(0xDD2F, 0x5555, 0x3285), 0);
 }
