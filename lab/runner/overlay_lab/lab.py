@@ -17,13 +17,14 @@ from .fabric import Fabric
 from .guest_devices import GuestDevices
 from .hosts import HostNode
 from .inventory import Inventory
-from .measures import Measures
+from .measures import CpuMeter, Measures, read_private_memory_mb
 from .nodes import Node
 from .processes import run_command
 from .traffic import Traffic
 
 HOST_DISK_MIB = 32
-MAX_SAVED_STATUSES = 64
+MAX_SAVED_STATUSES = 32
+STATUS_TIMEOUT_S = 2
 SHARED_DISK_MIB_PER_HOST = 8
 
 
@@ -107,15 +108,27 @@ class Lab:
             log.write(result.stdout + result.stderr)
         result.require_success()
 
-    async def save_host_statuses(self) -> None:
-        """Writes each running host's own view next to its log, for diagnosis only."""
-        async def save_status(host: HostNode) -> None:
-            path = self.environment.supervisor.log_directory / f"{host.name}.status.json"
-            with contextlib.suppress(LabError, TimeoutError):
-                async with asyncio.timeout(2):
-                    path.write_text(json.dumps(await host.query_daemon("status"), indent=1))
+    async def measure_costs(self, meter: CpuMeter) -> None:
+        """Call it while traffic still runs. It also saves some hosts' status next to their logs."""
+        measures = self.measures
+        for name, percentage in meter.read_percentages().items():
+            if name in self.hosts:
+                measures.load_cpu_percent.append(percentage)
+            else:
+                measures.other_cpu_percent[name] = percentage
+        measures.private_memory_mb = [
+            read_private_memory_mb(host.process) for host in self.hosts.values()
+            if host.process is not None and host.process.is_running]
 
-        await gather_all(map(save_status, list(self.hosts.values())[:MAX_SAVED_STATUSES]), 16)
+        async def save_status(host: HostNode) -> None:
+            with contextlib.suppress(LabError, TimeoutError):
+                async with asyncio.timeout(STATUS_TIMEOUT_S):
+                    status = await host.query_daemon("status")
+                measures.active_peers.append(len(status["peers"]))
+                path = self.environment.supervisor.log_directory / f"{host.name}.status.json"
+                path.write_text(json.dumps(status, indent=1))
+
+        await gather_all(map(save_status, list(self.hosts.values())[:MAX_SAVED_STATUSES]), 4)
 
     def kill_nodes(self) -> None:
         """Frees the CPUs for the checkers."""

@@ -1,42 +1,35 @@
 """Costs and durations that the lab measures itself, from /proc and its own clock."""
 
-import asyncio
+import collections
 import re
 import statistics
 import time
-from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 
 from .json_socket import JsonObject
-from .processes import Process
-
-CPU_CLOCK_SCHED = 2
+from .processes import Process, Supervisor
 
 
 class CpuMeter:
-    """The CPU use of processes from its creation on, in user and kernel mode."""
+    """CPU use since the meter's creation, summed over the successive processes of one name."""
 
-    def __init__(self, processes: Iterable[Process]) -> None:
+    def __init__(self, supervisor: Supervisor) -> None:
+        self._supervisor = supervisor
         self._start_ns = time.monotonic_ns()
-        self._start_cpu_ns = {process: _get_cpu_ns(process) for process in processes
-                              if process.is_running}
+        self._start_cpu_ns = self._read_cpu_ns()
+
+    def _read_cpu_ns(self) -> collections.Counter[str]:
+        cpu_ns: collections.Counter[str] = collections.Counter()
+        for process in self._supervisor.processes:
+            cpu_ns[process.name] += process.get_cpu_ns()
+        return cpu_ns
 
     def read_percentages(self) -> dict[str, float]:
-        """Returns the percentage of a core by name, for the processes that are still running."""
+        """Returns the percentage of one core by name."""
         elapsed_ns = time.monotonic_ns() - self._start_ns
-        return {process.name: 100 * (_get_cpu_ns(process) - start_ns) / elapsed_ns
-                for process, start_ns in self._start_cpu_ns.items() if process.is_running}
-
-
-def _get_cpu_ns(process: Process) -> int:
-    return time.clock_gettime_ns((~process.pid << 3) | CPU_CLOCK_SCHED)  # clock_getcpuclockid()
-
-
-async def measure_cpu(processes: Iterable[Process], duration_s: float) -> dict[str, float]:
-    meter = CpuMeter(processes)
-    await asyncio.sleep(duration_s)
-    return meter.read_percentages()
+        return {name: round(100 * (cpu_ns - self._start_cpu_ns[name]) / elapsed_ns, 3)
+                for name, cpu_ns in self._read_cpu_ns().items()}
 
 
 def read_private_memory_mb(process: Process) -> float:
@@ -60,5 +53,6 @@ class Measures:
     idle_cpu_percent: list[float] = field(default_factory=list)
     load_cpu_percent: list[float] = field(default_factory=list)
     private_memory_mb: list[float] = field(default_factory=list)
+    active_peers: list[float] = field(default_factory=list)
     other_cpu_percent: dict[str, float] = field(default_factory=dict)
     operator_commands: list[JsonObject] = field(default_factory=list)

@@ -18,6 +18,7 @@ from . import sandbox
 from .errors import LabError
 
 SO_TIMESTAMPNS = 35
+CPU_CLOCK_SCHED = 2
 READY_TIMEOUT_S = 90.0
 LOG_TAIL_BYTES = 1500
 
@@ -35,7 +36,8 @@ def _spawn(arguments: Arguments, namespace: str | None, environment: Mapping[str
             raise LabError(f"cannot start {arguments[0]}: {error.strerror}") from error
 
 
-def _watch_exit(child: "subprocess.Popen[bytes]") -> "asyncio.Future[int]":
+def _watch_exit(child: "subprocess.Popen[bytes]",
+                before_reaping: Callable[[], object] = lambda: None) -> "asyncio.Future[int]":
     loop = asyncio.get_running_loop()
     exit_code = loop.create_future()
     descriptor = os.pidfd_open(child.pid)
@@ -43,6 +45,7 @@ def _watch_exit(child: "subprocess.Popen[bytes]") -> "asyncio.Future[int]":
     def reap_child() -> None:
         loop.remove_reader(descriptor)
         os.close(descriptor)
+        before_reaping()
         exit_code.set_result(child.wait())
 
     loop.add_reader(descriptor, reap_child)
@@ -110,12 +113,20 @@ class Process:
         self.pid = child.pid
         self.log_path = log_path
         self.is_exit_expected = False
-        self.exit_code = _watch_exit(child)
+        self._cpu_ns = 0
+        self.exit_code = _watch_exit(child, self.get_cpu_ns)
         self.ready_time_ns: asyncio.Future[int] = asyncio.get_running_loop().create_future()
 
     @property
     def is_running(self) -> bool:
         return not self.exit_code.done()
+
+    def get_cpu_ns(self) -> int:
+        """Returns the CPU time so far, in user and kernel mode."""
+        if self.is_running:
+            clock_id = (~self.pid << 3) | CPU_CLOCK_SCHED  # As clock_getcpuclockid() builds it.
+            self._cpu_ns = time.clock_gettime_ns(clock_id)
+        return self._cpu_ns
 
     def send_signal(self, number: int) -> None:
         if self.is_running:
@@ -156,6 +167,7 @@ class Supervisor:
     def __init__(self, log_directory: Path, report_failure: Callable[[str], None]) -> None:
         self.log_directory = log_directory
         self._report_failure = report_failure
+        self.processes: list[Process] = []
         self._socket_numbers = itertools.count()
         log_directory.mkdir(parents=True, exist_ok=True)
 
@@ -202,6 +214,7 @@ class Supervisor:
         with log_path.open("ab") as log:
             child = _spawn(arguments, namespace, environment, stdout or log.fileno(), log.fileno())
         process = Process(name, child, log_path)
+        self.processes.append(process)
 
         def check_exit(_: object) -> None:
             if not process.is_exit_expected:

@@ -14,8 +14,8 @@ from .errors import LabError
 from .json_socket import JsonObject
 from .lab import Lab
 from .machines import Machines
-from .measures import CpuMeter, measure_cpu, read_private_memory_mb
-from .processes import Process, Supervisor
+from .measures import CpuMeter
+from .processes import Supervisor
 from .scenario import Scenario
 from .server import LabServer
 from .verdict import judge_run
@@ -121,12 +121,10 @@ class Session:
         await run_sequence(table.setup, self._context)
         await self._context.synchronize()
         if table.idle_measurement_s:
-            percentages = await measure_cpu(self._list_host_processes(), table.idle_measurement_s)
-            lab.measures.idle_cpu_percent = list(percentages.values())
-
-    def _list_host_processes(self) -> list[Process]:
-        return [host.process for host in self._lab.hosts.values()
-                if host.process is not None and host.process.is_running]
+            meter = CpuMeter(environment.supervisor)
+            await asyncio.sleep(table.idle_measurement_s)
+            lab.measures.idle_cpu_percent = [
+                value for name, value in meter.read_percentages().items() if name in lab.hosts]
 
     async def _run_traffic(self) -> str | None:
         """On one machine a failed timeline is still judged, which helps to find the cause."""
@@ -145,9 +143,7 @@ class Session:
         origin_ns = environment.origin_ns = await self._context.synchronize() + START_DELAY_NS
         await lab.traffic.send_to_all("start", origin_ns=origin_ns)
         await self._sleep_until(0)
-        host_meter = CpuMeter(self._list_host_processes())
-        other_meter = CpuMeter([lab.fabric.process, *lab.traffic.processes, *(
-            node.process for node in lab.control_plane.nodes.values() if node.process)])
+        meter = CpuMeter(environment.supervisor)
         async with asyncio.TaskGroup() as tasks:
             monitors = [tasks.create_task(self._print_progress_forever())]
             if self._machines.is_leader:
@@ -158,11 +154,8 @@ class Session:
             await self._context.synchronize()
             for monitor in monitors:
                 monitor.cancel()
-        lab.measures.load_cpu_percent = list(host_meter.read_percentages().values())
-        lab.measures.other_cpu_percent = {
-            name: round(value, 1) for name, value in other_meter.read_percentages().items()}
-        lab.measures.private_memory_mb = list(map(read_private_memory_mb,
-                                                  self._list_host_processes()))
+        await lab.measure_costs(meter)
+        await self._context.synchronize()
 
     async def _run_steps(self) -> None:
         """A step with `at_s` starts a sequence that runs independently of the steps before it."""
@@ -226,8 +219,6 @@ class Session:
                 final_stage = (await lab.sampler.sample_status(5))["stage"]
             except LabError as error:
                 self._environment.print_progress(f"the final stage is unknown: {error}")
-        if self._environment.options.output_directory is not None:
-            await lab.save_host_statuses()
         await self._context.synchronize()
         self._environment.print_progress("judging")
         lab.fabric.process.is_exit_expected = True

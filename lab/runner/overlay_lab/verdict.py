@@ -75,7 +75,7 @@ async def judge_run(lab: Lab, scenario: Scenario, fabric_summary: JsonObject,
 def _describe_run(lab: Lab, scenario: Scenario, results: list[JsonObject]) -> JsonObject:
     fleet = scenario.fleet
     measures: JsonObject = {"cold_start_s": round(lab.measures.cold_start_s, 2)}
-    for key in ("private_memory_mb", "idle_cpu_percent", "load_cpu_percent"):
+    for key in ("private_memory_mb", "idle_cpu_percent", "load_cpu_percent", "active_peers"):
         measures[key] = summarize_values(
             [value for result in results for value in result["measures"][key]])
     counters = [result["fabric"]["counters"] for result in results]
