@@ -17,7 +17,7 @@ struct AdoptionOptions {
   std::filesystem::path runtime_directory = "/run/overlayd";
   /// The devices on which VXLAN arrives. Empty selects the one that has the host's address.
   std::vector<std::string> uplink_names;
-  uint32_t path_delay_spread_us = 2000;
+  uint32_t path_delay_spread_us = 4000;
   IngressHook ingress_hook = IngressHook::kTcx;
   /// Proceeds although some traffic will be cut off.
   bool is_forced = false;

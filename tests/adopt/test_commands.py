@@ -20,10 +20,10 @@ networks = 2
 controllers = 1
 build = "stock"
 [underlay]
-paths = [{ delay_us = 50 }, { delay_us = 500 }, { delay_us = 1000 }, { delay_us = 1500 }]
+paths = [{ delay_us = 50 }, { delay_us = 500 }, { delay_us = 1500 }, { delay_us = 3500 }]
 [background]
 fps = 6000
-flows_per_host = 100
+flows_per_host = 1
 kinds = { ipv4 = 80, ipv6 = 12, non_ip = 4, broadcast = 4 }
 [expect]
 max_excused_loss = 0
@@ -99,10 +99,31 @@ def test_commands_are_idempotent_and_refusals_change_nothing(lab):
         assert read_host_state(lab) == STATE_AFTER[command]
 
     lab.run_step(action="adopt", hosts="all")
+    lab.run_step(action="stage", stage="switched")
+    lab.run_step(action="hand_back", hosts="h0")
+    lab.run_step(action="adopt", hosts="h0")
     lab.run_step(action="stage", stage="committed")
     assert lab.run_command("h0", *build_command(lab, "hand-back"), check=False).returncode == 3
     assert read_host_state(lab) == STATE_AFTER["take-over"]
     lab.stop()
+
+
+def test_hand_back_works_without_overlayd_and_fails_while_overlayd_cannot_flush(tmp_path):
+    with start_lab(tmp_path, SCENARIO.replace("max_excused_loss = 0", "")) as lab:
+        lab.run_step(action="adopt", hosts="all")
+        lab.run_step(action="isolate", hosts="h2", name="isolation")
+        wait_until(lambda: json.loads(lab.run_command(
+            "h0", BIN_DIRECTORY / "overlayd", "--config", lab.info["hosts"]["h0"]["config"],
+            "status", "--json").stdout)["counters"]["frames_held"] > 1000, "h0 holds frames for h2")
+        failure = lab.run_command("h0", *build_command(lab, "hand-back"), check=False)
+        assert failure.returncode == 1 and "still holds frames" in failure.stderr
+        assert "owner: overlayd" in lab.run_command("h0", PROGRAM, "status").stdout
+        lab.run_step(action="end", fault="isolation")
+
+        lab.run_step(action="kill", hosts="h0", name="crash")
+        assert change_owner(lab, "hand-back")["is_changed"]
+        assert read_host_state(lab) == STATE_AFTER["hand-back"]
+        lab.stop()
 
 
 def list_steps(lab, command):

@@ -45,8 +45,10 @@ def test_tshark_dissects_tenant_and_control_packets_of_both_formats(tmp_path):
         for data in (TAG_DATA, FULL_TAG_DATA)] * PING_COUNT
     assert dissect_capture(path, "vxlan.vni == 16777215", "frame.number")
     assert dissect_capture(path, "geneve.flags.oam == 1", "frame.number")
-    assert dissect_capture(path, '(vxlan || geneve) && (_ws.malformed || _ws.expert.severity >= '
-                           '"Warning")', "frame.number", "_ws.expert.message") == []
+    # The background's random UDP ports would select unrelated dissectors for its payloads.
+    assert dissect_capture(
+        path, "(vxlan.vni in {7, 16777215} || geneve.vni in {7, 16777215}) && "
+        '(_ws.malformed || _ws.expert.severity >= "Warning")', "_ws.expert.message") == []
 
 
 class OpenVswitch:
