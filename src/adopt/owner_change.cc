@@ -28,14 +28,18 @@ void run_steps(Gate& gate, Steering& steering, EchoProber& prober, const OwnerCh
         "{} of {} peers answer no ICMP echo; only --path-delay-spread-us orders frames to them",
         change.peers.size() - responsive_peers.size(), change.peers.size());
   }
+  spdlog::debug("closing the gate");
   gate.close_gate();
   std::this_thread::sleep_for(kClassifierExitDelay);
   gate.extend_deadline(kFlushTimeout);
   if (change.flush_old_owner(kFlushTimeout)) {
+    spdlog::debug("the old owner is flushed");
     gate.extend_deadline(kEchoTimeout + change.path_delay_spread);
     prober.probe_peers(responsive_peers, kEchoTimeout);
+    spdlog::debug("the peers have answered");
     std::this_thread::sleep_for(change.path_delay_spread);
     steering.set_owner(change.new_owner);
+    spdlog::debug("the owner has changed");
   }
   gate.release_packets();
 }

@@ -114,7 +114,7 @@ def test_hand_back_works_without_overlayd_and_fails_while_overlayd_cannot_flush(
         lab.run_step(action="isolate", hosts="h2", name="isolation")
         wait_until(lambda: json.loads(lab.run_command(
             "h0", BIN_DIRECTORY / "overlayd", "--config", lab.info["hosts"]["h0"]["config"],
-            "status", "--json").stdout)["counters"]["frames_held"] > 1000, "h0 holds frames for h2")
+            "status", "--json").stdout)["counters"]["drop_hold_timeout"], "h0 holds frames for h2")
         failure = lab.run_command("h0", *build_command(lab, "hand-back"), check=False)
         assert failure.returncode == 1 and "still holds frames" in failure.stderr
         assert "owner: overlayd" in lab.run_command("h0", PROGRAM, "status").stdout

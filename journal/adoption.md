@@ -1,0 +1,67 @@
+# Taking a host over from kernel VXLAN
+
+All figures: a 32-vCPU EPYC VM, Linux 7.3, shared with other builds and tests (load 30 to 50).
+
+## Problem
+
+QEMU holds the TAP descriptor and the kernel's VXLAN socket holds UDP 4789. Both directions must move
+to `overlayd` without loss or reordering, within 10 ms, reversibly, with a crash possible anywhere.
+
+## Options
+
+Times are for one `ip -batch` or `tc -batch` process, five runs, and include its 4-5 ms start.
+
+| Option | Result |
+|---|---|
+| Bind 4789 beside the kernel | `EADDRINUSE`, also with `SO_REUSEADDR`, `SO_REUSEPORT` and a specific address |
+| Set the VXLAN devices down, then bind | 8-13 ms for 1 device, 11-15 ms for 35. Packets meanwhile get port-unreachable |
+| Packet socket on the guest's TAP | It gets a copy, so the port must also leave the bridge: 4-6 ms for 1 port, 18-22 ms for 35, and frames meanwhile are duplicated or lost. It needs a second port implementation |
+| `u32` + `mirred` on each port | 8-11 ms for 1 port, 10-12 ms for 35. No way to hold packets: this kernel has no `sch_plug` |
+| `sk_lookup` (reasoned, not built) | Switches atomically, but sees no payload, so it cannot pass control messages while it holds tenant packets. It cannot hold, covers only the uplink, and needs a bpffs pin |
+| One tc-BPF classifier with a shared owner word | Chosen. One store moves all ports and the uplink |
+
+The classifier redirects a guest's port to a second TAP device, so `overlayd` needs no new port type
+and the kernel keeps handling offloads. The price is one redirect and a TAP read for each frame.
+
+## Order
+
+The receive side is local: hold, flush the old owner, release. The send side is not. The kernel hashes
+the inner ports into the outer source port and we hash addresses into 16 lanes, so a flow changes its
+path, and a stock peer answers no marker.
+
+- Narrowing the kernel's `srcport` range beforehand is itself a path change.
+- Making a stock peer answer on the old path needs an ARP probe inside a tenant's network. Rejected.
+- Keeping the kernel's source port for each flow puts per-flow state on the frame path, and later
+  drain markers would not cover those paths. Rejected.
+- Chosen: an ICMP echo to each peer, which proves that our egress queue has emptied, then a timed wait.
+
+3 hosts, 22,500 frames/s, 10 take-overs and 10 hand-backs of one host, every frame checked:
+
+| Path delays, µs | Wait | Reordered | Hold, median / max: take-over; hand-back |
+|---|---|---|---|
+| 50-3,500, one flow for each VM pair | 0 | 32 of 563,631 | 1.2 / 2.7 ms; 2.0 / 3.3 ms |
+| the same | 4 ms | 0 of 560,592 | 5.8 / 6.8 ms; 7.1 / 8.1 ms |
+| 50-1,500, 200 flows for each host | 0 | 0 of 478,499 | 1.2 / 1.4 ms; 2.3 / 3.9 ms |
+| the same | 2 ms | 0 of 473,830 | 3.7 / 10.0 ms; 4.7 / 15.2 ms |
+| 50 and 10,000, 200 flows | 2 ms | 47 of 453,016 | 4.2 / 8.9 ms; 4.9 / 11.8 ms |
+| 50-500, 35 VMs and networks on the host | 4 ms | 0 of 1,020,494 | 6.1 / 7.6 ms; 9.8 / 17.4 ms |
+
+No run lost a frame. The third row shows that sparse flows hide a missing drain, so the tests use one
+flow for each pair. The fifth shows the limit: the wait must exceed the spread of the paths. The first
+default was 2 ms; it is 4 ms because order is a promise and the gap a goal.
+
+## Opening the gate
+
+Held packets go to a TAP device with a VLAN tag that names their origin, and the command writes them
+back. A packet that goes directly while one is still queued would overtake it. So the closed bit and
+the count of held packets share one word, and the gate opens by compare-and-swap once as many have
+been released. A BPF ring buffer would survive a crash, but loses the checksum offload fields.
+
+## Wrong guesses
+
+- "Attaching a tc filter is invisible." The first runs of `adopt.toml` lost 2 and 28 frames and
+  overflowed the uplink's TAP device. Linux deactivates a device while it adds a `clsact` qdisc. With
+  tcx, which needs no qdisc, the loss is 0. `--clsact` stays for kernels before 6.6.
+- "The hold queue can be any length." `txqueuelen` above 32,767 is refused.
+- A stock bridge forwards only up to 1 s after a port gets its carrier. The lab lost its first frames
+  to that, and `hand-back` waits for the port state for the same reason.

@@ -1,0 +1,18 @@
+# A real guest in the tests
+
+The guest is Debian's cloud kernel with a BusyBox initramfs that echoes TCP. The client compares every
+byte, so a page that `overlayd` wrote without logging it shows as a checksum error or a difference.
+The kernel package is unpacked, not installed, to leave the machine's boot loader alone.
+
+- KVM: `/dev/kvm` exists on the development VM, but the guest printed nothing in 20 s. Software
+  emulation boots in 3 s, so the tests always use it.
+- QEMU 7.2 crashed (a null pointer read) as soon as the driver of a vhost-user device started, and not
+  with a TAP backend. `vectors=0`, which avoids MSI-X, ends that.
+- The first migration ended in a guest panic with a stale kernel stack. The first suspect was our
+  dirty logging, but `overlayd` never writes a stack page. Control experiment without `overlayd`, on a
+  TAP backend, 8 migrations a run: 3 of 9 runs failed with 192 MiB, 0 of 9 with 192 MiB + 8 KiB. The
+  guess behind that size: QEMU's word-aligned path for the dirty bitmap does not reset the emulator's
+  TLB. The guess was not checked in QEMU's source.
+
+One run on a shared machine: the migrations took 1,076 and 838 ms, QEMU reported stops of 10 and
+137 ms, and the client had retransmitted 3 segments by the end.
