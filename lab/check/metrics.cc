@@ -294,17 +294,19 @@ class DelayMeter {
       }
     };
     add_if_measured("upgrade_gap_us", upgrade_delays_, kMicrosecond);
+    add_if_measured("restart_delay_ms", restart_delays_, kMillisecond);
     add_if_measured("new_vm_reachable_ms", new_vm_times_, kMillisecond);
     add_if_measured("moved_vm_reachable_ms", moved_vm_times_, kMillisecond);
   }
 
  private:
+  bool is_measurable(const HostPair& hosts, const Interval& period, const Interval& window) const {
+    return period.contains(window) &&
+           !run_.history.has_fault(hosts.first, hosts.second,
+                                   window.widen(kReconnectTime, kInFlightTime));
+  }
+
   void add_host_pair(const LatencySeries& series, const HostPair& hosts, const Interval& period) {
-    const auto is_measurable = [&](const Interval& window) {
-      return period.contains(window) &&
-             !run_.history.has_fault(hosts.first, hosts.second,
-                                     window.widen(kReconnectTime, kInFlightTime));
-    };
     if (const auto entry = switch_windows_.find(hosts); entry != switch_windows_.end()) {
       for (const Interval& window : entry->second) {
         const Interval control = {window.start - kControlOffset - 2 * kSwitchWindow,
@@ -312,15 +314,36 @@ class DelayMeter {
         if (period.contains(window)) {
           series.add_extra_delays(window, switch_delays_);
         }
-        if (is_measurable(control)) {
+        if (is_measurable(hosts, period, control)) {
           series.add_extra_delays(control, control_delays_);
         }
       }
     }
+    add_restart_delays(series, hosts, period);
+    add_upgrade_delays(series, hosts, period);
+  }
+
+  /// Held frames are not lost, so only their delay shows a host that is ready but does not forward.
+  void add_restart_delays(const LatencySeries& series, const HostPair& hosts,
+                          const Interval& period) {
+    for (const uint32_t host : {hosts.first, hosts.second}) {
+      for (const Outage& outage : run_.history.hosts[host].outages) {
+        const Interval window = {outage.interval.end + 1, outage.interval.end + kReconnectTime};
+        if (outage.cause != "pause" && outage.interval.start > run_.evidence.origin &&
+            period.contains(window) &&
+            !run_.history.has_fault(hosts.first, hosts.second, window.widen(0, kReconnectTime))) {
+          series.add_extra_delays(window, restart_delays_);
+        }
+      }
+    }
+  }
+
+  void add_upgrade_delays(const LatencySeries& series, const HostPair& hosts,
+                          const Interval& period) {
     std::vector<Interval> upgrades = run_.history.hosts[hosts.first].upgrades;
     std::ranges::copy(run_.history.hosts[hosts.second].upgrades, std::back_inserter(upgrades));
     for (const Interval& upgrade : merge_intervals(std::move(upgrades))) {
-      if (is_measurable(upgrade)) {
+      if (is_measurable(hosts, period, upgrade)) {
         series.add_extra_delays(upgrade.widen(0, kSwitchWindow), upgrade_delays_);
       }
     }
@@ -351,6 +374,7 @@ class DelayMeter {
   Distribution switch_delays_;
   Distribution control_delays_;
   Distribution upgrade_delays_;
+  Distribution restart_delays_;
   Distribution median_latencies_;
   Distribution new_vm_times_;
   Distribution moved_vm_times_;

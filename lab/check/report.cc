@@ -202,7 +202,7 @@ std::string format_report(const Json& report) {
     text += format_promise(report, promise);
   }
   for (const char* key : {"switch_extra_delay_us", "steady_extra_delay_us", "upgrade_gap_us",
-                          "new_vm_reachable_ms", "moved_vm_reachable_ms"}) {
+                          "restart_delay_ms", "new_vm_reachable_ms", "moved_vm_reachable_ms"}) {
     if (report.contains(key) && report[key]["samples"] != 0) {
       const Json& summary = report[key];
       text += fmt::format("{}: p50 {:.0f}, p99 {:.0f}, p99.9 {:.0f}, max {:.0f} ({} samples)\n",

@@ -32,6 +32,15 @@ TEST_F(Metrics, UpgradeGapIsTheLargestExtraDelayDuringTheUpgrade) {
   EXPECT_EQ(report_["upgrade_gap_us"]["max"], 3000);
 }
 
+TEST_F(Metrics, RestartDelayCountsFromReadiness) {
+  add_outage("h1", 2, 2.995);
+  judge([](Frame& frame) {
+    frame.latency += frame.is_sent_between(2, 3.4) ? to_time(3.4) - frame.send_time : 0;
+  });
+  // Latencies above 28 ms are stored in units of 512 us.
+  EXPECT_NEAR(report_["restart_delay_ms"]["max"], 400, 0.512);
+}
+
 TEST_F(Metrics, NewVmIsReachableWhenItsFirstFrameArrives) {
   document_["vms"][1]["present"] = false;
   add_interval("vm_added", 3, 3.05, {{"vm", "b"}});
