@@ -43,6 +43,10 @@ class Poller {
   /// not wait, and Duration::max() waits indefinitely.
   size_t dispatch_events(protocol::Duration timeout);
 
+  /// Runs `change`, and leaves the system calls for the watches that it creates or destroys to the
+  /// next dispatch_events(). The descriptors of destroyed watches must stay open until then.
+  void defer_changes(const std::function<void()>& change);
+
  private:
   struct State;
   std::unique_ptr<State> state_;

@@ -41,5 +41,22 @@ TEST(PollerTest, SkipsAWatchThatAnEarlierCallbackDestroyed) {
   EXPECT_EQ(poller.dispatch_events(std::chrono::microseconds(100)), 0);
 }
 
+TEST(PollerTest, DeferredChangesApplyInOrderAtTheNextDispatch) {
+  Poller poller;
+  const common::FileDescriptor event(::eventfd(1, 0));
+  std::vector<int> calls;
+  const auto watch_event = [&](int label) {
+    return poller.watch_descriptor(event.get(), Poller::Trigger::kLevel,
+                                   [&calls, label] { calls.push_back(label); });
+  };
+  Poller::Watch watch = watch_event(1);
+  poller.defer_changes([&] {
+    watch = watch_event(2);
+    watch = watch_event(3);
+  });
+  poller.dispatch_events({});
+  EXPECT_EQ(calls, std::vector{3});
+}
+
 }  // namespace
 }  // namespace overlay::io

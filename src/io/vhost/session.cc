@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cstring>
+#include <filesystem>
 
 #include "common/system_error.h"
 #include "common/unix_socket.h"
@@ -23,6 +24,15 @@ uint64_t check_features(uint64_t features, uint64_t offered_features) {
         fmt::format("feature bits {:#x} were not offered", features & ~offered_features));
   }
   return features;
+}
+
+/// Adding another kind of descriptor to epoll can fail at any time, also in a later process.
+common::FileDescriptor check_eventfd(common::FileDescriptor descriptor) {
+  if (std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor.get())) !=
+      "anon_inode:[eventfd]") {
+    throw ProtocolError("a kick descriptor must be an eventfd");
+  }
+  return descriptor;
 }
 
 }  // namespace
@@ -240,7 +250,7 @@ void Session::set_ring_descriptor(Request request) {
   const auto payload = get_payload<uint64_t>();
   QueueConfig& queue = get_queue(payload & kRingIndexMask);
   if (request == Request::kSetRingKick) {
-    queue.kick = take_descriptor(0);
+    queue.kick = check_eventfd(take_descriptor(0));
   } else {
     queue.call = (payload & kRingNoDescriptor) != 0 ? common::FileDescriptor() : take_descriptor(0);
   }
