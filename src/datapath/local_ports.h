@@ -37,7 +37,7 @@ class LocalPorts {
   const auto& get_all() const { return ports_; }
 
   /// `frame` must stay unchanged until flush().
-  void deliver(LocalPort& port, wire::Bytes frame) {
+  [[gnu::always_inline]] void deliver(LocalPort& port, wire::Bytes frame) {
     if (port.staged_count == 0) {
       staged_ports_.push_back(&port);
     }

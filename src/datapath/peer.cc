@@ -90,7 +90,9 @@ void Peer::on_timer(Time deadline) {
   }
 }
 
-void Peer::enqueue(uint8_t lane, HeldFrame* frame) {
+void Peer::hold(uint8_t lane, HeldFrame* frame, uint32_t broadcast_id) {
+  frame->broadcast_id = broadcast_id;
+  ++context_.counters[kHeld];
   // Behind other held frames, this one changes nothing that service() acts on.
   if (lanes_[lane].queue.empty()) {
     schedule_now();
@@ -104,9 +106,8 @@ void Peer::send_to(wire::MacAddress destination,
                    const ValidatedFrame& frame, uint32_t broadcast_id) {
   HeldFrame* held =
       context_.hold_pool.allocate_for(destination, frame, encapsulation, context_.now);
-  held->broadcast_id = broadcast_id;
   // The lane is that of the original, which the flow's other frames take.
-  enqueue(select_lane(wire::classify_flow(frame.bytes)), held);
+  hold(select_lane(wire::classify_flow(frame.bytes)), held, broadcast_id);
 }
 
 void Peer::on_batch_sent() {

@@ -45,7 +45,7 @@ class Peer final : private protocol::RequestSink {
 
   static uint8_t select_lane(const wire::FlowInfo& flow) { return flow.hash % wire::kLaneCount; }
 
-  void send(const std::shared_ptr<const Encapsulation>& encapsulation, const ValidatedFrame& frame,
+  [[gnu::always_inline]] void send(const std::shared_ptr<const Encapsulation>& encapsulation, const ValidatedFrame& frame,
             uint32_t broadcast_id = 0) {
     const wire::FlowInfo flow = wire::classify_flow(frame.bytes);
     const uint8_t lane = select_lane(flow);
@@ -55,11 +55,7 @@ class Peer final : private protocol::RequestSink {
         context_.now < attention_times_[admission.format]) [[likely]] {
       transmit(lane, *encapsulation, header, frame, flow.ecn);
     } else {
-      HeldFrame* held =
-          context_.hold_pool.allocate(frame, encapsulation, encapsulation->source, context_.now);
-      held->broadcast_id = broadcast_id;
-      ++context_.counters[kHeld];
-      enqueue(lane, held);
+      hold(lane, context_.hold_pool.allocate(frame, encapsulation, encapsulation->source, context_.now), broadcast_id);
     }
   }
 
@@ -138,7 +134,7 @@ class Peer final : private protocol::RequestSink {
     protocol::Lane lane;
   };
 
-  void transmit(uint8_t lane, const Encapsulation& encapsulation, const PrebuiltHeader& header,
+  [[gnu::always_inline]] void transmit(uint8_t lane, const Encapsulation& encapsulation, const PrebuiltHeader& header,
                 const ValidatedFrame& frame, uint8_t ecn) {
     const wire::Format format = admissions_[lane].format;
     transmitter_.add_frame(address_, lane, format, header, frame, ecn);
@@ -159,7 +155,7 @@ class Peer final : private protocol::RequestSink {
   void send_request(const wire::ControlMessage& request, wire::Format via) override;
   void reset_lanes(protocol::Time created_at);
   void schedule_now();
-  void enqueue(uint8_t lane, HeldFrame* frame);
+  void hold(uint8_t lane, HeldFrame* frame, uint32_t broadcast_id);
   void log_large_frame(uint8_t lane, const Encapsulation& encapsulation,
                        const ValidatedFrame& frame, size_t outer_size);
   void on_heartbeat_due(wire::Format format);

@@ -89,7 +89,7 @@ void Pipeline::forward_held_frame(HeldFrame& frame) {
   }
 }
 
-inline void Pipeline::forward(Vm& source, const ValidatedFrame& frame) {
+[[gnu::always_inline]] inline void Pipeline::forward(Vm& source, const ValidatedFrame& frame) {
   if (wire::is_multicast(frame.destination)) [[unlikely]] {
     broadcast(source, frame);
     return;
@@ -143,7 +143,7 @@ void Pipeline::broadcast(Vm& source, const ValidatedFrame& frame) {
   }
 }
 
-inline void Pipeline::deliver(const Vm& source, wire::Bytes tags, const Vm& destination,
+[[gnu::always_inline]] inline void Pipeline::deliver(const Vm& source, wire::Bytes tags, const Vm& destination,
                               wire::Bytes frame) {
   const Policy& policy = destination.network->policy;
   if (!policy.allows_all()) {
@@ -184,7 +184,7 @@ void Pipeline::receive_broadcast(Vm& source, wire::Bytes tags, const ValidatedFr
   }
 }
 
-inline void Pipeline::receive_for_vm(Vm& source, wire::Bytes tags, const Vm& destination,
+[[gnu::always_inline]] inline void Pipeline::receive_for_vm(Vm& source, wire::Bytes tags, const Vm& destination,
                                      const ValidatedFrame& frame) {
   if (destination.move != nullptr && moves.is_relaying(*destination.move)) [[unlikely]] {
     ports.flush();
@@ -237,7 +237,7 @@ void Pipeline::handle_packet(const InboundPacket& packet) {
   }
 }
 
-inline void Pipeline::receive_frame(const InboundPacket& packet, const wire::TunnelHeader& header) {
+[[gnu::always_inline]] inline void Pipeline::receive_frame(const InboundPacket& packet, const wire::TunnelHeader& header) {
   ValidatedFrame frame = ValidatedFrame::from_bytes(header.frame);
   wire::MacAddress destination_mac = frame.destination;
   if (wire::is_multicast(frame.source)) [[unlikely]] {

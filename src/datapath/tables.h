@@ -65,8 +65,8 @@ class Tables {
   /// No packet or frame may be batched.
   void apply(const schema::TableUpdate& update, VmListener& listener);
 
-  Vm* find_vm(VmKey key) const {
-    const auto entry = vm_index_.find(key);
+  [[gnu::always_inline]] Vm* find_vm(VmKey key) const {
+    const auto entry = vm_index_.find(key, KeyHash()(key));
     return entry == vm_index_.end() ? nullptr : entry->second;
   }
 
@@ -83,6 +83,14 @@ class Tables {
   const std::shared_ptr<const Encapsulation>& get_encapsulation(Vm& vm) const;
 
  private:
+  /// One multiplication. Only the inventory inserts keys, so a guest cannot force collisions.
+  struct KeyHash {
+    size_t operator()(VmKey key) const {
+      const __uint128_t product = __uint128_t{key.mac ^ uint64_t{key.vni} << 40} * 0x9E3779B97F4A7C15;
+      return static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64);
+    }
+  };
+
   /// Lists what a snapshot removes.
   schema::TableUpdate get_removals(const schema::TableUpdate& snapshot) const;
   void remove_entries(const schema::TableUpdate& update, VmListener& listener);
@@ -99,7 +107,7 @@ class Tables {
   LocalPorts& ports_;
   absl::btree_map<wire::Ipv4Address, std::unique_ptr<Peer>> peers_;
   absl::btree_map<uint32_t, std::unique_ptr<Network>> networks_;
-  absl::flat_hash_map<VmKey, Vm*> vm_index_;
+  absl::flat_hash_map<VmKey, Vm*, KeyHash> vm_index_;
 };
 
 }  // namespace overlay::datapath
