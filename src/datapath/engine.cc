@@ -206,7 +206,7 @@ size_t Engine::poll_uplink() {
 }
 
 void Engine::handle_redirected_packet(const InboundPacket& packet) {
-  implementation_->begin_operation().handle_packet(packet);
+  implementation_->begin_operation().handle_packets({&packet, 1});
   implementation_->complete_operation();
 }
 

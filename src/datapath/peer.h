@@ -28,7 +28,7 @@ struct Flush {
 
 /// The frames toward one host. send() is the fast path: two comparisons admit a frame. Any other
 /// frame joins its lane's hold queue, and service() decides its fate with the protocol state.
-class Peer final : private protocol::RequestSink {
+class alignas(64) Peer final : private protocol::RequestSink {
  public:
   Peer(Context& context, Transmitter& transmitter, PeerSchedule& schedule,
        wire::Ipv4Address address);
@@ -43,10 +43,17 @@ class Peer final : private protocol::RequestSink {
   protocol::InboundPeer& get_inbound() { return inbound_; }
   const protocol::PeerSession& get_session() const { return session_; }
 
+  /// Start loading what send() and on_frame_received() read.
+  void prefetch_for_send() const {
+    __builtin_prefetch(&attention_times_);
+    __builtin_prefetch(&admissions_);
+  }
+  void prefetch_for_receive() const { __builtin_prefetch(&may_be_stock_); }
+
   static uint8_t select_lane(const wire::FlowInfo& flow) { return flow.hash % wire::kLaneCount; }
 
-  [[gnu::always_inline]] void send(const std::shared_ptr<const Encapsulation>& encapsulation, const ValidatedFrame& frame,
-            uint32_t broadcast_id = 0) {
+  [[gnu::always_inline]] void send(const std::shared_ptr<const Encapsulation>& encapsulation,
+                                   const ValidatedFrame& frame, uint32_t broadcast_id = 0) {
     const wire::FlowInfo flow = wire::classify_flow(frame.bytes);
     const uint8_t lane = select_lane(flow);
     const Admission admission = admissions_[lane];
@@ -55,7 +62,9 @@ class Peer final : private protocol::RequestSink {
         context_.now < attention_times_[admission.format]) [[likely]] {
       transmit(lane, *encapsulation, header, frame, flow.ecn);
     } else {
-      hold(lane, context_.hold_pool.allocate(frame, encapsulation, encapsulation->source, context_.now), broadcast_id);
+      hold(lane,
+           context_.hold_pool.allocate(frame, encapsulation, encapsulation->source, context_.now),
+           broadcast_id);
     }
   }
 
@@ -70,14 +79,15 @@ class Peer final : private protocol::RequestSink {
     if (may_be_stock_ && packet.format == wire::kVxlan) [[unlikely]] {
       on_stock_traffic();
     }
-    if (lane / wire::kLaneCount >= inbound_.workers.size()) {
+    const size_t outer_size = wire::kOuterHeaderSize + packet.payload.size();
+    if ((outer_size <= protocol::kBasePathMtu && !inbound_.has_fenced) ||
+        lane / wire::kLaneCount >= inbound_.workers.size()) {
       return true;
     }
     protocol::InboundLanes& lanes = inbound_.workers[lane / wire::kLaneCount];
     if (wire::has_format(lanes.fenced_formats, packet.format)) {
       return false;
     }
-    const size_t outer_size = wire::kOuterHeaderSize + packet.payload.size();
     if (outer_size > protocol::kBasePathMtu && frame.size() >= wire::kDigestedSize) {
       lanes.digests[lane % wire::kLaneCount] += wire::hash_large_frame(frame.data(), outer_size);
     }
@@ -134,13 +144,16 @@ class Peer final : private protocol::RequestSink {
     protocol::Lane lane;
   };
 
-  [[gnu::always_inline]] void transmit(uint8_t lane, const Encapsulation& encapsulation, const PrebuiltHeader& header,
-                const ValidatedFrame& frame, uint8_t ecn) {
+  [[gnu::always_inline]] void transmit(uint8_t lane, const Encapsulation& encapsulation,
+                                       const PrebuiltHeader& header, const ValidatedFrame& frame,
+                                       uint8_t ecn) {
     const wire::Format format = admissions_[lane].format;
     transmitter_.add_frame(address_, lane, format, header, frame, ecn);
     if (unstamped_lanes_ == 0) {
       transmitter_.notify_after_flush(*this);
+      session_.prefetch_for_sent(format);
     }
+    lanes_[lane].lane.prefetch_for_sent(format);
     unstamped_lanes_ |= 1U << lane;
     const size_t outer_size = wire::kOuterHeaderSize + header.size + frame.bytes.size();
     if (outer_size > protocol::kBasePathMtu) {
@@ -181,9 +194,9 @@ class Peer final : private protocol::RequestSink {
   /// Lanes with a frame in the transmitter's current batch.
   uint16_t unstamped_lanes_ = 0;
   std::array<protocol::Time, wire::kFormatCount> attention_times_ = {};
-  std::array<Admission, wire::kLaneCount> admissions_;
-  protocol::InboundPeer inbound_;
+  alignas(64) std::array<Admission, wire::kLaneCount> admissions_;
   bool may_be_stock_ = false;
+  protocol::InboundPeer inbound_;
 
   bool is_unmanaged_ = false;
   bool is_ready_ = false;

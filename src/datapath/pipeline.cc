@@ -36,29 +36,54 @@ size_t Pipeline::poll_port(LocalPort& port) {
 }
 
 size_t Pipeline::forward_port_batch(LocalPort& port) {
-  std::array<wire::Bytes, kBatchSize> frames;
-  const size_t frame_count = port.device->receive(frames);
+  const size_t frame_count = port.device->receive(port_frames_);
   if (frame_count == 0) {
     return 0;
   }
   context.update_time();
   port.is_polled = true;
-  Vm* source = port.vm;
-  for (wire::Bytes bytes : std::span(frames).first(frame_count)) {
-    if (source == nullptr || !has_valid_size(bytes)) [[unlikely]] {
-      ++context.counters[source == nullptr ? kDropUnknownSource : kDropMalformed];
-      continue;
-    }
-    const ValidatedFrame frame = ValidatedFrame::from_bytes(bytes);
-    if (frame.source != source->key.mac) [[unlikely]] {
-      ++context.counters[kDropSpoofedSource];
-    } else if (source->move == nullptr || !moves.hold_egress(*source->move, frame)) [[likely]] {
-      forward(*source, frame);
-    }
+  if (port.vm != nullptr) {
+    forward_frames(*port.vm, std::span(port_frames_).first(frame_count));
+  } else {
+    context.counters[kDropUnknownSource] += frame_count;
   }
   transmitter.flush();
   port.device->release();
   return frame_count;
+}
+
+void Pipeline::forward_frames(Vm& source, std::span<const wire::Bytes> frames) {
+  const VmKey source_key = source.key;
+  size_t valid_count = 0;
+  for (wire::Bytes bytes : frames) {
+    if (!has_valid_size(bytes)) [[unlikely]] {
+      ++context.counters[kDropMalformed];
+      continue;
+    }
+    const ValidatedFrame frame = ValidatedFrame::from_bytes(bytes);
+    if (frame.source != source_key.mac) [[unlikely]] {
+      ++context.counters[kDropSpoofedSource];
+      continue;
+    }
+    tables.prefetch_vm({source_key.vni, frame.destination});
+    valid_frames_[valid_count++] = frame;
+  }
+  std::array<Vm*, kBatchSize> destinations;
+  for (size_t index = 0; index < valid_count; ++index) {
+    destinations[index] = tables.find_vm({source_key.vni, valid_frames_[index].destination});
+    __builtin_prefetch(destinations[index]);
+  }
+  for (const Vm* destination : std::span(destinations).first(valid_count)) {
+    if (destination != nullptr && destination->peer != nullptr) {
+      destination->peer->prefetch_for_send();
+    }
+  }
+  for (size_t index = 0; index < valid_count; ++index) {
+    if (source.move == nullptr || !moves.hold_egress(*source.move, valid_frames_[index]))
+        [[likely]] {
+      forward(source, destinations[index], valid_frames_[index]);
+    }
+  }
 }
 
 void Pipeline::read_port_empty(LocalPort& port) {
@@ -78,7 +103,8 @@ void Pipeline::forward_held_frame(HeldFrame& frame) {
   }
   tables.get_encapsulation(*source);
   if (!wire::is_directed_copy(frame.get_bytes())) {
-    forward(*source, ValidatedFrame::from_bytes(frame.get_bytes()));
+    const ValidatedFrame validated = ValidatedFrame::from_bytes(frame.get_bytes());
+    forward(*source, tables.find_vm({source->key.vni, validated.destination}), validated);
     return;
   }
   const wire::RestoredCopy copy = wire::restore_directed_copy({frame.data(), frame.size});
@@ -89,12 +115,12 @@ void Pipeline::forward_held_frame(HeldFrame& frame) {
   }
 }
 
-[[gnu::always_inline]] inline void Pipeline::forward(Vm& source, const ValidatedFrame& frame) {
+[[gnu::always_inline]] inline void Pipeline::forward(Vm& source, Vm* destination,
+                                                     const ValidatedFrame& frame) {
   if (wire::is_multicast(frame.destination)) [[unlikely]] {
     broadcast(source, frame);
     return;
   }
-  Vm* destination = tables.find_vm({source.key.vni, frame.destination});
   if (destination == nullptr || destination == &source) [[unlikely]] {
     ++context.counters[kDropUnknownDestination];
   } else if (destination->move != nullptr) [[unlikely]] {
@@ -143,8 +169,8 @@ void Pipeline::broadcast(Vm& source, const ValidatedFrame& frame) {
   }
 }
 
-[[gnu::always_inline]] inline void Pipeline::deliver(const Vm& source, wire::Bytes tags, const Vm& destination,
-                              wire::Bytes frame) {
+[[gnu::always_inline]] inline void Pipeline::deliver(const Vm& source, wire::Bytes tags,
+                                                     const Vm& destination, wire::Bytes frame) {
   const Policy& policy = destination.network->policy;
   if (!policy.allows_all()) {
     std::array<uint32_t, wire::kMaxTagCount> option_tags;
@@ -184,8 +210,9 @@ void Pipeline::receive_broadcast(Vm& source, wire::Bytes tags, const ValidatedFr
   }
 }
 
-[[gnu::always_inline]] inline void Pipeline::receive_for_vm(Vm& source, wire::Bytes tags, const Vm& destination,
-                                     const ValidatedFrame& frame) {
+[[gnu::always_inline]] inline void Pipeline::receive_for_vm(Vm& source, wire::Bytes tags,
+                                                            const Vm& destination,
+                                                            const ValidatedFrame& frame) {
   if (destination.move != nullptr && moves.is_relaying(*destination.move)) [[unlikely]] {
     ports.flush();
     moves.relay(*destination.move, source, frame);
@@ -195,8 +222,7 @@ void Pipeline::receive_broadcast(Vm& source, wire::Bytes tags, const ValidatedFr
 }
 
 size_t Pipeline::poll_uplink() {
-  std::array<InboundPacket, kBatchSize> packets;
-  const size_t packet_count = uplink_.receive(packets);
+  const size_t packet_count = uplink_.receive(inbound_packets_);
   const std::span<const UplinkError> errors = uplink_.receive_errors();
   if (packet_count == 0 && errors.empty() && control.get_deadline() > context.now) {
     return 0;
@@ -206,9 +232,7 @@ size_t Pipeline::poll_uplink() {
     control.handle_error(error);
   }
   if (packet_count != 0) {
-    for (const InboundPacket& packet : std::span(packets).first(packet_count)) {
-      handle_packet(packet);
-    }
+    handle_packets(std::span(inbound_packets_).first(packet_count));
     ports.flush();
     uplink_.release();
   }
@@ -217,38 +241,67 @@ size_t Pipeline::poll_uplink() {
   return packet_count;
 }
 
-void Pipeline::handle_packet(const InboundPacket& packet) {
+[[gnu::always_inline]] inline bool Pipeline::decode_packet(const InboundPacket& packet,
+                                                           wire::TunnelHeader& header) {
   const wire::Codec* codec = context.config.codecs[packet.format];
   if (codec == nullptr) [[unlikely]] {
     ++context.counters[kDropFormatMismatch];
-    return;
+    return false;
   }
-  wire::TunnelHeader header;
   const wire::DecodeResult result = codec->decode_header(packet.payload, header);
   if (result != wire::DecodeResult::kOk || !has_valid_size(header.frame)) [[unlikely]] {
     ++context.counters[result == wire::DecodeResult::kUnsupportedOption ? kDropUnsupportedOption
                                                                         : kDropMalformed];
-  } else if (header.is_control || header.vni == wire::kManagementVni) [[unlikely]] {
-    // A marker's reply promises that the frames before it are with their guests.
-    ports.flush();
-    control.handle_packet(packet, header.frame);
-  } else {
-    receive_frame(packet, header);
+    return false;
+  }
+  return true;
+}
+
+void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
+  size_t decoded_count = 0;
+  for (const InboundPacket& packet : packets) {
+    DecodedPacket& decoded = decoded_packets_[decoded_count];
+    if (decode_packet(packet, decoded.header)) [[likely]] {
+      decoded.packet = &packet;
+      tables.prefetch_vm({decoded.header.vni, wire::load_mac(&decoded.header.frame[6])});
+      ++decoded_count;
+    }
+  }
+  const std::span<DecodedPacket> batch = std::span(decoded_packets_).first(decoded_count);
+  for (DecodedPacket& decoded : batch) {
+    const ValidatedFrame frame = ValidatedFrame::from_bytes(decoded.header.frame);
+    decoded.source = tables.find_vm({decoded.header.vni, frame.source});
+    decoded.destination = tables.find_vm({decoded.header.vni, frame.destination});
+    __builtin_prefetch(decoded.source);
+  }
+  for (const DecodedPacket& decoded : batch) {
+    if (decoded.source != nullptr && decoded.source->peer != nullptr) {
+      decoded.source->peer->prefetch_for_receive();
+    }
+  }
+  for (const auto& [packet, header, source, destination] : batch) {
+    if (header.is_control) [[unlikely]] {
+      // A marker's reply promises that the frames before it are with their guests.
+      ports.flush();
+      control.handle_packet(*packet, header.frame);
+    } else {
+      receive_frame(*packet, header, source, destination);
+    }
   }
 }
 
-[[gnu::always_inline]] inline void Pipeline::receive_frame(const InboundPacket& packet, const wire::TunnelHeader& header) {
+[[gnu::always_inline]] inline void Pipeline::receive_frame(const InboundPacket& packet,
+                                                           const wire::TunnelHeader& header,
+                                                           Vm* source, Vm* destination) {
   ValidatedFrame frame = ValidatedFrame::from_bytes(header.frame);
-  wire::MacAddress destination_mac = frame.destination;
+  bool is_broadcast = wire::is_multicast(frame.destination);
   if (wire::is_multicast(frame.source)) [[unlikely]] {
     const wire::RestoredCopy copy = wire::restore_directed_copy(ports.copy_frame(frame));
     frame = ValidatedFrame::from_bytes(copy.frame);
-    destination_mac = copy.vm;
+    source = tables.find_vm({header.vni, frame.source});
+    destination = tables.find_vm({header.vni, copy.vm});
+    is_broadcast = false;
   }
-  Vm* source = tables.find_vm({header.vni, frame.source});
-  const bool is_broadcast = wire::is_multicast(destination_mac);
-  Vm* destination = is_broadcast ? nullptr : tables.find_vm({header.vni, destination_mac});
-
   Peer* peer = source != nullptr && source->host == packet.source ? source->peer : nullptr;
   if (peer == nullptr) [[unlikely]] {
     const bool is_relayed = destination != nullptr && destination->move != nullptr &&
@@ -329,7 +382,7 @@ void Pipeline::route_too_big_signal(TooBigSignal& signal) {
   } else if (destination != nullptr) {
     // The frame was relayed, or its sender has moved since.
     tables.get_encapsulation(*destination);
-    forward(*destination, reply);
+    forward(*destination, source, reply);
     transmitter.flush();
   }
 }

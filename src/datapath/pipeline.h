@@ -3,7 +3,9 @@
 // From a port:    check the source MAC -> look up (VNI, destination MAC) -> Peer or local port.
 // From a tunnel:  decode -> check the format and the source -> look up -> policy -> local port.
 //
-// Every step runs on one thread and keeps the order of a batch.
+// Every step runs on one thread and keeps the order of a batch. A lookup is a chain of dependent
+// loads (index, VM, peer), so a batch takes each link in its own pass and their cache misses
+// overlap.
 #pragma once
 
 #include "datapath/control_handler.h"
@@ -16,7 +18,8 @@ class Pipeline final : private MoveForwarder {
 
   size_t poll_port(LocalPort& port);
   size_t poll_uplink();
-  void handle_packet(const InboundPacket& packet);
+  /// Takes at most kBatchSize packets.
+  void handle_packets(std::span<const InboundPacket> packets);
 
   /// Routes signals, services peers and sends what is batched. It ends every public operation, so
   /// that nothing is batched between them.
@@ -33,17 +36,30 @@ class Pipeline final : private MoveForwarder {
   ControlHandler control;
 
  private:
+  struct DecodedPacket {
+    const InboundPacket* packet;
+    wire::TunnelHeader header;
+    Vm* source;
+    Vm* destination;
+  };
+
   void forward_held_frame(HeldFrame& frame) override;
   void read_port_empty(LocalPort& port) override;
 
   /// Forwards one batch from a port, and leaves peers that need service scheduled.
   size_t forward_port_batch(LocalPort& port);
-  void forward(Vm& source, const ValidatedFrame& frame);
+  /// `destination` is the VM with the frame's destination MAC, or null.
+  void forward(Vm& source, Vm* destination, const ValidatedFrame& frame);
+  void forward_frames(Vm& source, std::span<const wire::Bytes> frames);
   /// The slow path to one VM: it is moving, or the frame has a group address.
   void forward_to_vm(Vm& source, Vm& destination, const ValidatedFrame& frame,
                      uint32_t broadcast_id = 0);
   void broadcast(Vm& source, const ValidatedFrame& frame);
-  void receive_frame(const InboundPacket& packet, const wire::TunnelHeader& header);
+  /// Returns false, after counting the drop, if the packet has no valid tunnel header.
+  bool decode_packet(const InboundPacket& packet, wire::TunnelHeader& header);
+  /// `source` and `destination` are the VMs with the frame's MAC addresses, or null.
+  void receive_frame(const InboundPacket& packet, const wire::TunnelHeader& header, Vm* source,
+                     Vm* destination);
   /// Applies the policy. `tags` is the tag option, or empty to use the inventory's tags.
   void deliver(const Vm& source, wire::Bytes tags, const Vm& destination, wire::Bytes frame);
   /// Delivers to the local VMs that are not in a relayed move.
@@ -57,6 +73,11 @@ class Pipeline final : private MoveForwarder {
   Uplink& uplink_;
   EngineObserver& observer_;
   uint32_t broadcast_count_ = 0;
+  // Batches live here because constructing them would cost every empty poll.
+  std::array<wire::Bytes, kBatchSize> port_frames_;
+  std::array<ValidatedFrame, kBatchSize> valid_frames_;
+  std::array<InboundPacket, kBatchSize> inbound_packets_;
+  std::array<DecodedPacket, kBatchSize> decoded_packets_;
 };
 
 }  // namespace overlay::datapath

@@ -12,7 +12,8 @@ namespace overlay::datapath {
 struct Network;
 struct Move;
 
-struct Vm {
+/// The fields that a frame needs share the first cache line.
+struct alignas(64) Vm {
   /// Where frames for the VM go: one of these two, or neither if its host is unknown. A VM that is
   /// moving to or from this host has both, and `move` decides.
   Peer* peer = nullptr;
@@ -22,10 +23,10 @@ struct Vm {
   Network* network = nullptr;
   /// Built for local VMs, and on demand for sources of relayed frames.
   std::shared_ptr<const Encapsulation> encapsulation;
-  VmKey key;
   wire::Ipv4Address host = 0;
   wire::Ipv4Address next_host = 0;
   wire::Ipv4Address previous_host = 0;
+  VmKey key;
   std::vector<uint32_t> tags;
 
   bool is_on_host(wire::Ipv4Address address) const {
@@ -70,6 +71,8 @@ class Tables {
     return entry == vm_index_.end() ? nullptr : entry->second;
   }
 
+  void prefetch_vm(VmKey key) const { vm_index_.prefetch(key); }
+
   Peer* find_peer(wire::Ipv4Address address) const {
     const auto entry = peers_.find(address);
     return entry == peers_.end() ? nullptr : entry->second.get();
@@ -86,7 +89,8 @@ class Tables {
   /// One multiplication. Only the inventory inserts keys, so a guest cannot force collisions.
   struct KeyHash {
     size_t operator()(VmKey key) const {
-      const __uint128_t product = __uint128_t{key.mac ^ uint64_t{key.vni} << 40} * 0x9E3779B97F4A7C15;
+      const __uint128_t product =
+          __uint128_t{key.mac ^ uint64_t{key.vni} << 40} * 0x9E3779B97F4A7C15;
       return static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64);
     }
   };

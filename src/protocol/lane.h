@@ -44,6 +44,10 @@ class Lane {
   Fit check_size(size_t outer_size, Time enqueued_at, Time now);
   void start_mtu_check(wire::Format format) { paths_[format].mtu.start_check(); }
 
+  void prefetch_for_sent(wire::Format format) const {
+    __builtin_prefetch(&has_sent_);
+    __builtin_prefetch(&paths_[format].last_sent);
+  }
   void on_sent(Time now) {
     paths_[format_].last_sent = now;
     has_sent_ = true;

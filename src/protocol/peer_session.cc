@@ -411,11 +411,6 @@ bool PeerSession::on_stock_traffic(Time now) {
   return true;
 }
 
-void PeerSession::on_sent(Format format, Time now) {
-  leases_[format].last_sent = now;
-  leases_[format].has_sent = true;
-}
-
 Time PeerSession::get_last_sent() const {
   Time last_sent = kDistantPast;
   for (Format format : kFormats) {
@@ -473,8 +468,8 @@ void PeerSession::restore(const state::Session& saved) {
     leases_[format] = {.expires_at = is_linked ? read_time(saved_lease.expires_at()) : kDistantPast,
                        .revoked_at = read_time(saved_lease.revoked_at()),
                        .last_sent = read_time(saved_lease.last_sent()),
-                       .drained_until = read_time(saved_lease.drained_until()),
                        .has_sent = saved_lease.has_sent(),
+                       .drained_until = read_time(saved_lease.drained_until()),
                        .is_unreachable = saved_lease.is_unreachable()};
   }
   target_ = read_format(saved.target());

@@ -55,7 +55,14 @@ class PeerSession {
   bool on_stock_traffic(Time now);
   /// The peer's offer changed. A replayed notice costs one request.
   void on_stage_notice(Time now);
-  void on_sent(wire::Format format, Time now);
+  void prefetch_for_sent(wire::Format format) const {
+    __builtin_prefetch(&leases_[format].last_sent);
+    __builtin_prefetch(&is_stock_);
+  }
+  void on_sent(wire::Format format, Time now) {
+    leases_[format].last_sent = now;
+    leases_[format].has_sent = true;
+  }
 
   /// Renews the lease if it is due.
   void on_lease_used(wire::Format format, Time now);
@@ -118,6 +125,7 @@ class PeerSession {
     /// Grants for requests up to this time are void.
     Time revoked_at = kDistantPast;
     Time last_sent;
+    bool has_sent = false;
     Time drained_until = kDistantPast;
     Time requested_at = kDistantPast;
     /// The newest lease request that was answered.
@@ -129,7 +137,6 @@ class PeerSession {
     Time retry_at = kDistantPast;
     uint32_t miss_count = 0;
     uint8_t refusal_count = 0;
-    bool has_sent = false;
     bool is_needed = false;
     bool is_outstanding = false;
     bool is_sweeping = false;

@@ -46,6 +46,7 @@ void InboundPeer::restore(const state::Peer& saved) {
                 "inbound record");
     InboundLanes& lanes = workers.emplace_back();
     lanes.fenced_formats = inbound.fenced_formats();
+    has_fenced |= lanes.fenced_formats != 0;
     std::ranges::copy(inbound.digests(), lanes.digests.begin());
     std::ranges::transform(inbound.last_heard(), lanes.last_heard.begin(), read_time);
     std::ranges::transform(inbound.fenced_until(), lanes.fenced_until.begin(), read_time);
@@ -161,6 +162,7 @@ ControlMessage Responder::answer_fence(InboundPeer& peer, const ControlMessage& 
   reply.is_granted = is_fresh(request.cookie, now, lanes.last_heard[request.format]);
   if (reply.is_granted && !wire::has_format(lanes.fenced_formats, request.format)) {
     lanes.fenced_formats |= wire::to_set(request.format);
+    peer.has_fenced = true;
     lanes.fenced_until[request.format] = now + add_drift_margin(kMaxPacketLifetime);
   }
   return reply;

@@ -24,6 +24,8 @@ struct InboundPeer {
   std::vector<InboundLanes> workers;
   /// The peer can send only VXLAN and was granted VXLAN at the contracted stage.
   bool has_vxlan_exception = false;
+  /// False if no format has ever been fenced, which saves small frames a look at `workers`.
+  bool has_fenced = false;
 
   InboundLanes& get_worker(uint8_t worker, Time now);
   void save(state::Peer& saved) const;
