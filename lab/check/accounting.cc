@@ -75,7 +75,7 @@ class MissingFrame {
     }
     if (std::ranges::any_of(crossings_,
                             [&](const Track* track) { return may_be_closed(*track); })) {
-      return {Fate::kFormatMismatch, "lost at a live host whose stage may have closed the format"};
+      return {Fate::kFormatMismatch, "lost at a live host whose stage closes the format"};
     }
     return {Fate::kUnexplained, "lost after it crossed the fabric"};
   }
@@ -122,8 +122,12 @@ class MissingFrame {
   }
 
   bool may_be_closed(const Track& track) const {
-    const StageRange stages = history_.get_stage_range(track.destination_host, flight_time_);
-    return track.format == kVxlan ? stages.highest == kContracted : stages.lowest == kLegacy;
+    const Stage closing_stage = track.format == kVxlan ? kContracted : kLegacy;
+    // A host closes a format just before it confirms the stage, and a status shows that later.
+    const Interval interval = get_arrival_time(track).widen(0, kSettleTime);
+    const HostHistory& host = history_.hosts[track.destination_host];
+    return host.get_sample(interval.start).confirmed == closing_stage ||
+           host.get_sample(interval.end).confirmed == closing_stage;
   }
 
   /// The signal is due within kMaxSignalDelay, unless its sender or the probes cannot work.

@@ -4,6 +4,11 @@
 
 namespace overlay::check {
 
+StageSample HostHistory::get_sample(Nanoseconds time) const {
+  const auto next = std::ranges::upper_bound(samples, time, {}, &StageSample::time);
+  return next == samples.begin() ? StageSample{-kNever, kLegacy, kLegacy} : *std::prev(next);
+}
+
 HostList History::find_hosts(uint32_t vm, const Interval& interval) const {
   HostList result;
   for (const auto& [period, host] : vms[vm].locations) {

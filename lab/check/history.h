@@ -70,6 +70,9 @@ struct HostHistory {
   /// The targets of the operator's commands.
   std::vector<Period<Stage>> targets = {{{}, kLegacy}};
   Nanoseconds eviction_time = kNever;
+
+  /// The last sample up to `time`, or one at `legacy`.
+  StageSample get_sample(Nanoseconds time) const;
 };
 
 struct Presence {

@@ -76,8 +76,12 @@ MtuModel::Limits MtuModel::find_limits(const Channel& channel, uint32_t sequence
   const bool omits_tags =
       run_.plan.networks[run_.plan.vms[channel.source_vm].network].omits_tags_to_fit;
   Limits limits;
-  for (const uint32_t source : history.find_hosts(channel.source_vm, interval)) {
-    for (const uint32_t destination : history.find_hosts(receiver, interval)) {
+  // The old host of a moving receiver relays frames, and so is a sender too.
+  const HostList destinations = history.find_hosts(receiver, interval);
+  HostList sources = history.find_hosts(channel.source_vm, interval);
+  sources.insert(sources.end(), destinations.begin(), destinations.end());
+  for (const uint32_t source : sources) {
+    for (const uint32_t destination : destinations) {
       const auto formats = find_formats(channel, sequence, source, destination, interval);
       for (const Format format : {kVxlan, kGeneve}) {
         if (source == destination || !formats[format]) {

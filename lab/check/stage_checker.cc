@@ -61,12 +61,6 @@ class StageChecker {
     });
   }
 
-  StageSample get_sample(uint32_t host, Nanoseconds time) const {
-    const std::vector<StageSample>& samples = hosts_[host].samples;
-    const auto next = std::ranges::upper_bound(samples, time, {}, &StageSample::time);
-    return next == samples.begin() ? StageSample{-kNever, kLegacy, kLegacy} : *std::prev(next);
-  }
-
   /// A stock host is in the fleet without being in the status. A host that joins later is in
   /// neither.
   bool is_member(uint32_t host, const Interval& interval) const {
@@ -103,7 +97,7 @@ class StageChecker {
       return;
     }
     const auto is_blocking = [&](uint32_t other, Nanoseconds time) {
-      const StageSample state = get_sample(other, time);
+      const StageSample state = hosts_[other].get_sample(time);
       if (is_forward) {
         return (sample.assigned >= kCommitted || (sample.assigned == kSwitched && other == host)) &&
                state.confirmed + 1 < sample.assigned;
@@ -113,7 +107,7 @@ class StageChecker {
     };
     for (uint32_t other = 0; other < hosts_.size(); ++other) {
       if (is_member(other, gap) && is_blocking(other, gap.start) && is_blocking(other, gap.end)) {
-        const StageSample state = get_sample(other, gap.end);
+        const StageSample state = hosts_[other].get_sample(gap.end);
         add_violation(host, sample.time,
                       fmt::format("assigned {} while {} was assigned {} and had confirmed {}",
                                   kStageNames[sample.assigned], run_.plan.hosts[other].name,
@@ -146,7 +140,7 @@ class StageChecker {
   }
 
   void check_saved_stage(uint32_t host, const SavedStage& saved) {
-    const StageSample sample = get_sample(host, saved.time);
+    const StageSample sample = hosts_[host].get_sample(saved.time);
     // Without epochs, the disk may hold any stage on the way from the confirmed one to a target.
     StageRange range = {std::min(sample.confirmed, sample.assigned),
                         std::max(sample.confirmed, sample.assigned)};

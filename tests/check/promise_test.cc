@@ -107,7 +107,8 @@ TEST_F(FormatPromise, HostIsLiveOnceItCarriesAFrame) {
 }
 
 TEST_F(FormatPromise, VxlanLostAtAContractedHostIsAMismatch) {
-  add_record("stage_command", 1, {{"stage", "contracted"}});
+  add_record("stage_sample", 1,
+             {{"host", "h1"}, {"assigned", "contracted"}, {"confirmed", "contracted"}});
   EXPECT_EQ(judge(drop_between(5, 6, {kDelivered})), (Counts{{"format_mismatch", 100}}));
 }
 
