@@ -8,8 +8,10 @@ overlay_add_test(io_test
 overlay_add_test(io_kernel_test
   SOURCES kernel_uplink_test.cc tap_port_test.cc
   LIBRARIES io_test_support)
+overlay_add_test(io_load_test SOURCES load_test.cc LIBRARIES io_test_support)
 overlay_add_test(io_testpmd_test SOURCES testpmd_test.cc LIBRARIES io_test_support)
-set_tests_properties(io_kernel_test io_testpmd_test PROPERTIES LABELS system PROCESSORS 2)
+set_tests_properties(io_kernel_test io_load_test io_testpmd_test
+  PROPERTIES LABELS system PROCESSORS 2)
 
 # FuzzedDataProvider.h comes with clang.
 if(CMAKE_CXX_COMPILER_ID STREQUAL "Clang")
