@@ -109,10 +109,8 @@ schema::CommandResult CommandRunner::trace_frame(const schema::Command& command)
   const wire::Bytes frame(reinterpret_cast<const uint8_t*>(trace.frame().data()),
                           trace.frame().size());
   schema::CommandResult result = make_result(command);
-  host_.data_plane->run_on_workers([&](Worker& worker) {
-    if (worker.get_index() == port->second.worker_index) {
-      *result.mutable_trace() = worker.get_engine().trace_frame(source, frame);
-    }
+  host_.data_plane->run_on_worker(port->second.worker_index, [&](Worker& worker) {
+    *result.mutable_trace() = worker.get_engine().trace_frame(source, frame);
   });
   return result;
 }

@@ -72,6 +72,7 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
   if (host_.data_plane) {
     host_.events->write_queues();
     announce_ready();
+    ::malloc_trim(0);
     return;
   }
   if (const auto delay = gate_.compute_delay(config.uplink.formats); delay > 0s) {

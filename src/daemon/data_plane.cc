@@ -9,6 +9,16 @@
 #include "daemon/event_loop.h"
 
 namespace overlay::daemon {
+namespace {
+
+std::future<void> post_function(Worker& worker, const DataPlane::WorkerFunction& function) {
+  auto task = std::make_shared<std::packaged_task<void()>>([&] { function(worker); });
+  std::future<void> result = task->get_future();
+  worker.post_task([task] { (*task)(); });
+  return result;
+}
+
+}  // namespace
 
 uint64_t generate_incarnation() {
   uint64_t incarnation = 0;
@@ -55,9 +65,7 @@ DataPlane::~DataPlane() {
 void DataPlane::run_on_workers(const WorkerFunction& function) {
   std::vector<std::future<void>> results;
   for (const auto& worker : workers_) {
-    auto task = std::make_shared<std::packaged_task<void()>>([&] { function(*worker); });
-    results.push_back(task->get_future());
-    worker->post_task([task] { (*task)(); });
+    results.push_back(post_function(*worker, function));
   }
   for (const auto& result : results) {
     result.wait();
@@ -65,6 +73,10 @@ void DataPlane::run_on_workers(const WorkerFunction& function) {
   for (auto& result : results) {
     result.get();
   }
+}
+
+void DataPlane::run_on_worker(uint32_t index, const WorkerFunction& function) {
+  post_function(*workers_.at(index), function).get();
 }
 
 void DataPlane::attach_port(Worker& worker, datapath::VmKey vm) const {

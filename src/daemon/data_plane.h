@@ -32,6 +32,7 @@ class DataPlane {
 
   /// Runs `function` on every worker's thread at once, and passes an exception on.
   void run_on_workers(const WorkerFunction& function);
+  void run_on_worker(uint32_t index, const WorkerFunction& function);
   /// Returns the results by worker index. They must not be bool.
   template <typename Function>
   auto collect_from_workers(Function function) {

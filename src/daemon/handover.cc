@@ -6,27 +6,45 @@
 
 namespace overlay::daemon {
 
-common::FileDescriptor HandoverDecision::create_memory() {
+common::FileDescriptor HandoverMemory::create_file() {
   common::FileDescriptor memory =
       common::check_descriptor(::memfd_create("handover", MFD_CLOEXEC), "memfd_create");
-  common::check_system_call(::ftruncate(memory.get(), sizeof(Value)), "resize handover memory");
+  common::check_system_call(::ftruncate(memory.get(), sizeof(Layout)), "resize handover memory");
   return memory;
 }
 
-HandoverDecision::HandoverDecision(int memory)
-    : value_(static_cast<Value*>(::mmap(nullptr, sizeof(Value), PROT_READ | PROT_WRITE,
-                                        MAP_SHARED | MAP_POPULATE, memory, 0))) {
-  if (value_ == MAP_FAILED) {
+HandoverMemory::HandoverMemory(int file)
+    : layout_(static_cast<Layout*>(::mmap(nullptr, sizeof(Layout), PROT_READ | PROT_WRITE,
+                                          MAP_SHARED | MAP_POPULATE, file, 0))) {
+  if (layout_ == MAP_FAILED) {
     common::throw_system_error("map handover memory");
   }
 }
 
-HandoverDecision::~HandoverDecision() { ::munmap(value_, sizeof(Value)); }
+HandoverMemory::~HandoverMemory() { ::munmap(layout_, sizeof(Layout)); }
 
-bool HandoverDecision::try_decide(Value value) {
+bool HandoverMemory::try_decide(Value value) {
   static_assert(std::atomic_ref<Value>::is_always_lock_free);
   Value expected = kPending;
-  return std::atomic_ref(*value_).compare_exchange_strong(expected, value);
+  return std::atomic_ref(layout_->decision).compare_exchange_strong(expected, value);
+}
+
+void HandoverMemory::store_frozen_state(admin::Response& response) {
+  const size_t size = response.frozen_state().ByteSizeLong();
+  if (size <= layout_->buffer.size()) {
+    response.frozen_state().SerializeWithCachedSizesToArray(layout_->buffer.data());
+    response.set_shared_state_size(size);
+    response.clear_frozen_state();
+  }
+}
+
+void HandoverMemory::load_frozen_state(admin::Response& response) const {
+  const size_t size = response.shared_state_size();
+  if (!response.has_frozen_state() &&
+      (size > layout_->buffer.size() ||
+       !response.mutable_frozen_state()->ParseFromArray(layout_->buffer.data(), size))) {
+    throw std::runtime_error("malformed frozen state in the shared memory");
+  }
 }
 
 admin::Device encode_device(io::ExportedDevice device, DescriptorList& descriptors) {

@@ -11,6 +11,7 @@
 // however long either was paused. Before its commit, the new process changes nothing shared.
 #pragma once
 
+#include <array>
 #include <atomic>
 
 #include "daemon/admin_channel.h"
@@ -18,25 +19,35 @@
 
 namespace overlay::daemon {
 
-class HandoverDecision {
+/// Shared by both processes: the decision, and a buffer whose pages are already mapped.
+class HandoverMemory {
  public:
-  static common::FileDescriptor create_memory();
+  static common::FileDescriptor create_file();
 
-  explicit HandoverDecision(int memory);
-  HandoverDecision(const HandoverDecision&) = delete;
-  HandoverDecision& operator=(const HandoverDecision&) = delete;
-  ~HandoverDecision();
+  explicit HandoverMemory(int file);
+  HandoverMemory(const HandoverMemory&) = delete;
+  HandoverMemory& operator=(const HandoverMemory&) = delete;
+  ~HandoverMemory();
 
   /// Each returns false if the other process has decided first.
   bool try_commit() { return try_decide(kCommitted); }
   bool try_abort() { return try_decide(kAborted); }
 
+  /// Moves the response's frozen state into the buffer if it fits, and back out of it.
+  void store_frozen_state(admin::Response& response);
+  void load_frozen_state(admin::Response& response) const;
+
  private:
   enum Value : uint32_t { kPending, kCommitted, kAborted };
 
+  struct Layout {
+    Value decision;
+    std::array<uint8_t, size_t{4} << 20> buffer;
+  };
+
   bool try_decide(Value value);
 
-  Value* value_;
+  Layout* layout_;
 };
 
 admin::Device encode_device(io::ExportedDevice device, DescriptorList& descriptors);

@@ -87,8 +87,8 @@ void HandoverSource::handle_prepare(const admin::PrepareRequest& request,
   }
   gate_.record_open_formats((config_.uplink.formats | request.build_formats()) & wire::kAllFormats);
 
-  common::FileDescriptor decision_memory = HandoverDecision::create_memory();
-  auto attempt = std::make_unique<Attempt>(decision_memory.get());
+  common::FileDescriptor memory_file = HandoverMemory::create_file();
+  auto attempt = std::make_unique<Attempt>(memory_file.get());
   const pid_t pid = get_peer_credentials(connection.lock()->get_descriptor()).pid;
   attempt->process = {connection, pid, common::FileDescriptor(::syscall(SYS_pidfd_open, pid, 0))};
 
@@ -101,12 +101,18 @@ void HandoverSource::handle_prepare(const admin::PrepareRequest& request,
   preparation.set_admin_listener_descriptor(descriptors.add_duplicate(host_.admin_listener.get()));
   preparation.set_event_listener_descriptor(
       descriptors.add_duplicate(host_.events->get_listener()));
-  preparation.set_decision_descriptor(descriptors.add(std::move(decision_memory)));
+  preparation.set_memory_descriptor(descriptors.add(std::move(memory_file)));
   export_devices(*attempt, preparation, descriptors);
   if (send_response(connection, response, descriptors)) {
     spdlog::info("preparing a handover to process {}", pid);
     attempt_ = std::move(attempt);
     prepare_timer_.start(kPrepareTimeout);
+    attempt_->heap.prefault_memory();
+    for (uint32_t index = 0; index < config_.uplink.worker_count; ++index) {
+      attempt_->heap.prefault_memory([&](const Task& task) {
+        host_.data_plane->run_on_worker(index, [&](Worker&) { task(); });
+      });
+    }
   }
 }
 
@@ -125,11 +131,9 @@ void HandoverSource::export_devices(Attempt& attempt, admin::Preparation& prepar
     admin::Port& port = *preparation.add_ports();
     set_vm_key(*port.mutable_vm(), item.first);
     port.set_worker_index(entry.worker_index);
-    host_.data_plane->run_on_workers([&](const Worker& worker) {
-      if (worker.get_index() == entry.worker_index) {
-        attempt.port_generations[item.first] = entry.port->get_generation();
-        *port.mutable_device() = encode_device(entry.port->export_device(), descriptors);
-      }
+    host_.data_plane->run_on_worker(entry.worker_index, [&](Worker&) {
+      attempt.port_generations[item.first] = entry.port->get_generation();
+      *port.mutable_device() = encode_device(entry.port->export_device(), descriptors);
     });
   }
 }
@@ -178,7 +182,7 @@ void HandoverSource::freeze() {
   } catch (const std::runtime_error& error) {
     failure = error.what();
   }
-  if (!attempt_->decision.try_abort()) {
+  if (!attempt_->memory.try_abort()) {
     ::sd_notifyf(0, "MAINPID=%d", attempt_->process.pid);
     throw ExitError(0, fmt::format("handed over to process {}", attempt_->process.pid));
   }
@@ -209,6 +213,7 @@ void HandoverSource::send_frozen_state(admin::Response& response) const {
   callbacks_.collect_notifications();
   host_.events->export_queues(state, descriptors);
   *state.mutable_arrived_vms() = host_.state.get_status().arrived_vms();
+  attempt_->memory.store_frozen_state(response);
   attempt_->process.connection.lock()->send_message(response, descriptors);
 }
 

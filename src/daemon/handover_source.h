@@ -5,6 +5,7 @@
 
 #include "daemon/admin_server.h"
 #include "daemon/handover.h"
+#include "daemon/heap_reserve.h"
 #include "daemon/host_resources.h"
 #include "daemon/start_gate.h"
 
@@ -40,9 +41,10 @@ class HandoverSource {
   };
 
   struct Attempt {
-    explicit Attempt(int decision_memory) : decision(decision_memory) {}
+    explicit Attempt(int memory_file) : memory(memory_file) {}
 
-    HandoverDecision decision;
+    HandoverMemory memory;
+    HeapReserve heap;
     NewProcess process;
     std::vector<uint64_t> uplink_generations;
     std::map<datapath::VmKey, uint64_t> port_generations;

@@ -6,6 +6,7 @@
 
 #include "daemon/exit_status.h"
 #include "daemon/handover.h"
+#include "daemon/heap_reserve.h"
 #include "daemon/signals.h"
 
 namespace overlay::daemon {
@@ -105,17 +106,20 @@ HostResources attempt_handover(const DataPlane::Dependencies& dependencies, Even
   DescriptorList descriptors;
   const admin::Response prepared = call_old_process(channel, request, descriptors);
   spdlog::info("handover: loading the tables and devices of the running process");
-  HandoverDecision decision(descriptors.take(prepared.preparation().decision_descriptor()).get());
+  HandoverMemory memory(descriptors.take(prepared.preparation().memory_descriptor()).get());
   HostResources host = import_preparation(dependencies, loop, prepared.preparation(), descriptors);
 
+  const HeapReserve heap;
+  heap.prefault_memory();
   spdlog::info("handover: requesting the freeze");
   request.mutable_freeze()->set_timeout_ms(freeze_timeout.count());
-  const admin::Response frozen = call_old_process(channel, request, descriptors);
+  admin::Response frozen = call_old_process(channel, request, descriptors);
+  memory.load_frozen_state(frozen);
   import_frozen_state(host, frozen.frozen_state(), descriptors);
   if (is_termination_pending()) {
     throw std::runtime_error("interrupted by a signal");
   }
-  if (!decision.try_commit()) {
+  if (!memory.try_commit()) {
     throw RetryableError(
         fmt::format("not ready within the {} ms freeze",
                     std::exchange(freeze_timeout, freeze_timeout * 3 / 2).count()));

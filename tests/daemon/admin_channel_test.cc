@@ -52,11 +52,25 @@ TEST(AdminChannelTest, SilenceAndMalformedPacketsThrow) {
   }
 }
 
-TEST(HandoverDecisionTest, FirstDecisionWins) {
+TEST(HandoverMemoryTest, FrozenStateOfAnySizeArrives) {
+  const common::FileDescriptor file = HandoverMemory::create_file();
+  HandoverMemory old_process(file.get());
+  const HandoverMemory new_process(file.get());
+  for (const size_t size : {100, 5 << 20}) {
+    admin::Response response;
+    response.mutable_frozen_state()->add_engine_states(std::string(size, 'x'));
+    old_process.store_frozen_state(response);
+    EXPECT_EQ(response.has_frozen_state(), size > 100);
+    new_process.load_frozen_state(response);
+    EXPECT_TRUE(response.frozen_state().engine_states(0) == std::string(size, 'x'));
+  }
+}
+
+TEST(HandoverMemoryTest, FirstDecisionWins) {
   for (const bool is_commit_first : {true, false}) {
-    const common::FileDescriptor memory = HandoverDecision::create_memory();
-    HandoverDecision old_process(memory.get());
-    HandoverDecision new_process(memory.get());
+    const common::FileDescriptor memory = HandoverMemory::create_file();
+    HandoverMemory old_process(memory.get());
+    HandoverMemory new_process(memory.get());
     EXPECT_TRUE(is_commit_first ? new_process.try_commit() : old_process.try_abort());
     EXPECT_FALSE(is_commit_first ? old_process.try_abort() : new_process.try_commit());
   }

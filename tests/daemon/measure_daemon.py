@@ -3,6 +3,7 @@
 OVERLAY_BIN_DIRECTORY=build/bin /usr/bin/python3 -m pytest -qs tests/daemon/measure_daemon.py
 """
 import re
+import signal
 import statistics
 import time
 from pathlib import Path
@@ -13,6 +14,7 @@ from tap_guest import FrameStream, Guest
 HOST_COUNT = 1000
 PORT_COUNT = 35
 IDLE_SECONDS = 20
+HELD_FRAME_COUNT = 1000
 
 
 def add_large_tables(fleet, host):
@@ -62,6 +64,11 @@ def contact_every_peer(host):
     host.open_guest().send_number(broadcast, 0)
 
 
+def measure_pause(host):
+    host.hand_over()
+    return int(re.findall(r"paused for (\d+)", host.process.read_log())[0]) / 1e3
+
+
 def test_footprint(fleet):
     host, _ = start_large_host(fleet)
     pid = host.process.handle.pid
@@ -96,7 +103,19 @@ def test_handover_pause(fleet):
         with FrameStream(second.open_guest(), first.open_guest()) as stream:
             for _ in range(20):
                 stream.wait_for_progress()
-                first.hand_over()
-                pauses.append(int(re.findall(r"paused for (\d+)", first.process.read_log())[0]))
-        print_range(f"\nms paused, {label}", [pause / 1e3 for pause in pauses])
+                pauses.append(measure_pause(first))
+        print_range(f"\nms paused, {label}", pauses)
         contact_every_peer(first)
+
+
+def test_handover_pause_with_held_frames(fleet):
+    """Frames for a paused peer wait in the process, and so are part of its state."""
+    first, second = start_large_host(fleet)
+    source, destination = first.open_guest(), second.open_guest()
+    second.process.handle.send_signal(signal.SIGSTOP)
+    for number in range(HELD_FRAME_COUNT):
+        source.send_number(destination, number, frame_size=1400)
+        time.sleep(0.0001)
+    print_range(f"\nms paused, {HELD_FRAME_COUNT} frames of 1,400 bytes held",
+                [measure_pause(first) for _ in range(8)])
+    second.process.handle.send_signal(signal.SIGCONT)

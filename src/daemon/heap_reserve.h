@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+
+#include "daemon/task_queue.h"
+
+namespace overlay::daemon {
+
+/// While it exists, the allocator keeps freed memory instead of returning it to the kernel. With
+/// prefault_memory(), that moves page faults out of a handover's pause, where they cost as much as
+/// the serialization itself. See journal/handover.md.
+class HeapReserve {
+ public:
+  /// Runs a task on some thread, and waits for it.
+  using Executor = std::function<void(const Task&)>;
+
+  HeapReserve();
+  HeapReserve(const HeapReserve&) = delete;
+  HeapReserve& operator=(const HeapReserve&) = delete;
+  ~HeapReserve();
+
+  /// Touches and frees memory in the arena of the executor's thread, in steps that are short enough
+  /// for a worker.
+  void prefault_memory(const Executor& execute = [](const Task& task) { task(); }) const;
+};
+
+}  // namespace overlay::daemon
