@@ -147,13 +147,16 @@ void Worker::start_port(PortSlot& slot) {
 void Worker::start_forwarding() {
   is_forwarding_ = true;
   last_activity_time_ = round_time_ = now();
-  uplink_->start(poller_, {.on_readable = [this] { start_polling(uplink_source_); }});
-  start_polling(uplink_source_);
-  for (auto& [vm, slot] : ports_) {
-    if (slot.is_owner) {
-      start_port(slot);
+  // The first poll should not wait for a hundred epoll_ctl() calls.
+  poller_.defer_changes([this] {
+    uplink_->start(poller_, {.on_readable = [this] { start_polling(uplink_source_); }});
+    start_polling(uplink_source_);
+    for (auto& [vm, slot] : ports_) {
+      if (slot.is_owner) {
+        start_port(slot);
+      }
     }
-  }
+  });
   // Workers that started earlier may have announced these while this one ignored them.
   handle_redirected_packets();
   for (const auto& [vm, slot] : ports_) {
@@ -167,14 +170,16 @@ void Worker::stop_forwarding() {
   if (!std::exchange(is_forwarding_, false)) {
     return;
   }
-  uplink_->stop();
-  uplink_source_.is_polled = false;
-  for (auto& [vm, slot] : ports_) {
-    if (slot.is_owner) {
-      slot.device->stop();
-      slot.is_polled = false;
+  poller_.defer_changes([this] {
+    uplink_->stop();
+    uplink_source_.is_polled = false;
+    for (auto& [vm, slot] : ports_) {
+      if (slot.is_owner) {
+        slot.device->stop();
+        slot.is_polled = false;
+      }
     }
-  }
+  });
   polled_ports_.clear();
 }
 
