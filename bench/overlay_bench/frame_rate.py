@@ -54,5 +54,6 @@ async def measure_frame_rate(trial: Trial) -> Measurement:
     attachments = await SWITCH_STARTERS[trial.setup.switch](trial)
     sample = json.loads(await trial.run_profiled(*_list_generator_arguments(trial, attachments)))
     check_sample(sample, trial.setup.is_mixed)
-    return Measurement(2 * sample["received_frames"] / sample["seconds"],
-                       sample["host_cpu_seconds"] / sample["seconds"], sample)
+    # A worker that sleeps is charged its whole core, as one that polls is.
+    core_count = max(sample["host_cpu_seconds"] / sample["seconds"], trial.setup.worker_count)
+    return Measurement(2 * sample["received_frames"] / sample["seconds"], core_count, sample)

@@ -1,5 +1,6 @@
 """Open vSwitch's userspace datapath with one polling thread."""
 
+from overlay_lab.errors import LabError
 from overlay_lab.processes import check_command
 
 from . import addressing
@@ -36,9 +37,9 @@ async def start_ovs(trial: Trial) -> Attachments:
     setup, directory = trial.setup, trial.directory
     environment = {f"OVS_{name}DIR": str(directory) for name in ("RUN", "DB", "LOG", "SYSCONF")}
 
-    async def run_tool(*arguments: str, input_text: str = "") -> None:
+    async def run_tool(*arguments: str, input_text: str = "") -> str:
         variables = [f"{name}={value}" for name, value in environment.items()]
-        await check_command(["env", *variables, *arguments], trial.namespace, input_text)
+        return await check_command(["env", *variables, *arguments], trial.namespace, input_text)
 
     await run_tool("ovsdb-tool", "create")
     await trial.start_daemon("ovsdb-server", ["ovsdb-server", f"--remote=punix:{directory}/db.sock"],
@@ -73,6 +74,10 @@ async def start_ovs(trial: Trial) -> Attachments:
         arguments += _list_port_arguments("tenants", f"vm{vm}", FIRST_VM_PORT + vm,
                                           "type=dpdkvhostuser")
     await run_tool("ovs-vsctl", "--timeout=60", *arguments)
+    if errors := await run_tool("ovs-vsctl", "--bare", "--columns=error", "find", "interface",
+                                "error!=[]"):
+        raise LabError(f"Open vSwitch {errors.splitlines()[0]}; "
+                       "`scripts/install-dependencies test` installs DPDK's drivers")
 
     await trial.add_underlay_routes("underlay")
     await run_tool("ovs-ofctl", "add-tlv-map", "tenants",

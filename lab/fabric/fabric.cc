@@ -50,14 +50,7 @@ Fabric::Fabric(Config configuration, std::function<void(const nlohmann::json&)> 
   }
 }
 
-Fabric::~Fabric() {
-  join_threads();
-  // Removing a TAP device waits for the kernel's grace periods, which concurrent removals share.
-  std::vector<std::jthread> removals;
-  for (auto& worker : context_.workers) {
-    removals.emplace_back([&worker] { worker.reset(); });
-  }
-}
+Fabric::~Fabric() { join_threads(); }
 
 nlohmann::json Fabric::execute_command(const nlohmann::json& command) {
   JsonReader reader(command, "request");

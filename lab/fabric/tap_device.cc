@@ -126,6 +126,8 @@ TapDevice::TapDevice(const EndpointConfig& endpoint, const Config& config)
   request.ifr_flags = static_cast<int16_t>(IFF_TAP | IFF_NO_PI | IFF_TUN_EXCL);
   common::check_system_call(ioctl(descriptor_.get(), TUNSETIFF, &request),
                             "create eth0 in " + endpoint.namespace_path.string());
+  // Removing devices one by one takes 50 to 90 ms each. Their namespaces remove them in one batch.
+  common::check_system_call(ioctl(descriptor_.get(), TUNSETPERSIST, 1), "make eth0 persistent");
 
   const auto socket = connect_netlink();
   const int interface_index = rtnl_link_get_ifindex(get_link(socket.get(), kInterfaceName).get());

@@ -245,7 +245,7 @@ def test_idle_fabric_does_not_wake(start_network):
     assert count_wakeups() - initial_count < 20
 
 
-def test_signal_writes_the_outputs_and_removes_the_devices(start_network, tmp_path):
+def test_signal_writes_the_outputs(start_network, tmp_path):
     fabric, source, destination = start_network(pcap_file=str(tmp_path / "wire.pcap"))
     receiver = destination.open_socket(VXLAN_PORT)
     open_lane(source, destination).send(build_packet(0))
@@ -258,5 +258,3 @@ def test_signal_writes_the_outputs_and_removes_the_devices(start_network, tmp_pa
     dissection = subprocess.check_output(
         ["tshark", "-r", tmp_path / "wire.pcap", "-Y", "vxlan", "-T", "fields", "-e", "vxlan.vni"])
     assert dissection == b"7\n"
-    with source.enter():
-        assert [name for _, name in socket.if_nameindex() if name == "eth0"] == []
