@@ -13,4 +13,4 @@ add_executable(overlay-controller
   status.cc trace.cc waves.cc)
 target_link_libraries(overlay-controller PRIVATE
   overlay_credentials overlay_inventory overlay_message_json overlay_protocol overlay_store
-  absl::time OpenSSL::Crypto PkgConfig::httplib PkgConfig::systemd prometheus-cpp::core)
+  absl::synchronization absl::time OpenSSL::Crypto PkgConfig::httplib PkgConfig::systemd prometheus-cpp::core)

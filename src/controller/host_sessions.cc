@@ -10,8 +10,8 @@
 namespace overlay::controller {
 namespace {
 
-/// With the progress key, all shards fit one etcd transaction.
-constexpr size_t kShardCount = 64;
+/// etcd's cost is mostly per key, so few shards are cheaper although each write is larger.
+constexpr size_t kShardCount = 8;
 constexpr size_t kMaxErrorLength = 300;
 constexpr size_t kMaxCounterCount = 128;
 
@@ -130,12 +130,14 @@ schema::HostPeers summarize_peers(schema::HostTelemetry& telemetry) {
 
 }  // namespace
 
-void HostSessions::collect_reports() {
+bool HostSessions::collect_reports() {
+  bool has_new_status = false;
   const std::scoped_lock lock(mutex_);
   for (auto entry = sessions_.begin(); entry != sessions_.end();) {
     auto& [name, session] = *entry;
     if (auto status = session.stream->take_status()) {
       session.status = *std::move(status);
+      has_new_status = true;
       mark_presence_dirty(name);
     }
     if (session.stream->is_closed()) {
@@ -147,6 +149,15 @@ void HostSessions::collect_reports() {
       ++entry;
     }
   }
+  return has_new_status;
+}
+
+bool HostSessions::has_new_confirmation(const FleetState& state) const {
+  return std::ranges::any_of(sessions_, [&](const auto& entry) {
+    const auto host = state.rollout.hosts.find(entry.first);
+    return host != state.rollout.hosts.end() && !host->second.is_confirmed() &&
+           entry.second.status.confirmed_assignment().epoch() == host->second.epoch;
+  });
 }
 
 std::vector<grpc::Status> HostSessions::decide_joins(const Streams& candidates,

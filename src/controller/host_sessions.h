@@ -13,8 +13,9 @@ class HostSessions {
  public:
   using Streams = std::vector<std::shared_ptr<HostStream>>;
 
-  /// Drops closed sessions and takes the others' latest status.
-  void collect_reports();
+  /// Drops closed sessions and takes the others' latest status. Returns whether there was any.
+  bool collect_reports();
+  bool has_new_confirmation(const FleetState& state) const;
 
   /// Records the joins of `candidates`, and returns for each one OK or its refusal. The state must
   /// have been read from etcd after their Hello arrived, or they could be moved backward.

@@ -7,7 +7,7 @@
 namespace overlay::controller {
 namespace {
 
-/// How long a step of a move waits for an absent host.
+/// How long a step of a move waits for an absent old host, or for any absent host if it is forced.
 constexpr auto kAbsentHostTimeout = std::chrono::seconds(5);
 
 /// Whether the host at `address` reports `revision` in `field`, or has no agent that could.
@@ -55,7 +55,7 @@ void InventoryDriver::decide_moves(Decision& decision, const Observations& obser
     };
     const auto is_done = [&](uint32_t address, uint64_t HostProgress::*field) {
       return has_reached(inventory, observations.presence, address, field, move.revision()) ||
-             is_gone(address);
+             (is_gone(address) && (move.is_forced() || address == vm.previous_host_address()));
     };
     const auto write_step = [&](std::string_view description) -> schema::Vm& {
       names_by_step[description].push_back(vm.name());
@@ -78,12 +78,19 @@ void InventoryDriver::decide_moves(Decision& decision, const Observations& obser
         write_move();
       }
     } else if (!move.is_withdrawn_at_destination()) {
+      const auto& members = inventory.find_network(vm.vni())->port_counts;
+      const auto is_settled = [&](const auto& member) {
+        return is_done(member.first, &HostProgress::settled_revision);
+      };
+      // A drain through a dead old host never ends. Without such a drain, an absent old host may
+      // only be cut off from the controllers, and still relay for absent senders.
+      const auto is_draining = [&](const auto& member) {
+        return !is_settled(member) && observations.presence.contains(get_name(member.first));
+      };
       // The new host stops accepting relayed frames before any sender gives up its drain, so a
       // straggler through the old host cannot overtake.
-      if (is_gone(vm.previous_host_address()) ||
-          std::ranges::all_of(inventory.find_network(vm.vni())->port_counts, [&](const auto& port) {
-            return is_done(port.first, &HostProgress::settled_revision);
-          })) {
+      if (std::ranges::all_of(members, is_settled) ||
+          (is_gone(vm.previous_host_address()) && std::ranges::any_of(members, is_draining))) {
         write_step("withdrew the old host at the new host");
         write_move().set_is_withdrawn_at_destination(true);
       }

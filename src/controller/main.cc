@@ -1,3 +1,4 @@
+#include <absl/synchronization/mutex.h>
 #include <grpcpp/server_builder.h>
 #include <spdlog/spdlog.h>
 #include <systemd/sd-daemon.h>
@@ -68,6 +69,8 @@ int run_controller(const Options& options) {
   sigaddset(&stop_signals, SIGINT);
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
   common::raise_descriptor_limit();
+  // Debian builds Abseil with deadlock detection, which puts every gRPC lock under one spin lock.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
 
   const std::filesystem::path directory = options.credentials_directory;
   const auto server_credentials = common::load_server_credentials(
@@ -80,13 +83,15 @@ int run_controller(const Options& options) {
   }
   HostService host_service(replica);
   OperatorService operator_service(replica);
-  const auto server =
-      start_server(options.listen_endpoint, server_credentials, host_service, operator_service);
+  std::unique_ptr<grpc::Server> server;
 
   std::exception_ptr failure;
   std::jthread decision_thread([&](const std::stop_token& stop_token) {
     try {
       replica.run(stop_token, [&] {
+        // Until now connections are refused, which sends clients to another replica at once.
+        server = start_server(options.listen_endpoint, server_credentials, host_service,
+                              operator_service);
         spdlog::info("serving on {}", options.listen_endpoint);
         sd_notify(0, "READY=1");
       });
@@ -100,7 +105,9 @@ int run_controller(const Options& options) {
   decision_thread.request_stop();
   decision_thread.join();
   replica.get_broker().cancel_commands();
-  server->Shutdown(std::chrono::system_clock::now() + std::chrono::milliseconds(200));
+  if (server != nullptr) {
+    server->Shutdown(std::chrono::system_clock::now() + std::chrono::milliseconds(200));
+  }
   if (failure) {
     std::rethrow_exception(failure);
   }

@@ -5,7 +5,7 @@
 #include "controller/mtu_check.h"
 #include "controller/waves.h"
 #include "inventory/edit.h"
-#include "inventory/request_error.h"
+#include "inventory/validation.h"
 
 namespace overlay::controller {
 namespace {
@@ -45,8 +45,8 @@ std::vector<std::string> select_hosts(const inventory::Inventory& inventory,
 
 class CommandHandler {
  public:
-  CommandHandler(const api::ChangeRequest& request, Decision& decision)
-      : request_(request), decision_(decision), state_(decision.state) {}
+  CommandHandler(const api::ChangeRequest& request, const Presence& presence, Decision& decision)
+      : request_(request), presence_(presence), decision_(decision), state_(decision.state) {}
 
   api::ChangeResponse run(const HealthMonitor& health) && {
     response_.set_revision(state_.inventory.get_revision());
@@ -164,6 +164,46 @@ class CommandHandler {
     }
   }
 
+  /// An absent member would not learn the VM's second location, and would drop its frames.
+  void require_move_members(const schema::InventoryChange& change) {
+    const inventory::Inventory& inventory = state_.inventory;
+    const std::set<std::string> removed_hosts(change.removed_hosts().begin(),
+                                              change.removed_hosts().end());
+    std::set<std::string> moving_vms;
+    for (const schema::Move& move : change.moves()) {
+      if (!move.is_forced()) {
+        moving_vms.insert(move.vm_name());
+      }
+    }
+    response_.set_starts_unforced_move(!moving_vms.empty());
+    for (const schema::Vm& vm : change.vms()) {
+      if (!moving_vms.contains(vm.name())) {
+        continue;
+      }
+      std::set<uint32_t> addresses = {vm.next_host_address()};
+      for (const auto& [address, port_count] : inventory.find_network(vm.vni())->port_counts) {
+        addresses.insert(address);
+      }
+      std::vector<std::string> absent_hosts;
+      for (const uint32_t address : addresses) {
+        const inventory::HostEntry* entry = inventory.find_host(address);
+        if (entry != nullptr && !entry->host.unmanaged() &&
+            !presence_.contains(entry->host.name()) &&
+            !removed_hosts.contains(entry->host.name())) {
+          absent_hosts.push_back(entry->host.name());
+        }
+      }
+      if (!absent_hosts.empty()) {
+        inventory::reject_entry(
+            "vm", vm.name(),
+            fmt::format("it cannot move while {} of its network cannot be told; wait for them, "
+                        "evict them, or pass --force to accept that they lose frames",
+                        inventory::describe_names("absent host", absent_hosts)),
+            RequestError::kRetryLater);
+      }
+    }
+  }
+
   void edit_inventory(const schema::InventoryEdit& edit) {
     const bool is_eviction = edit.has_remove_hosts() && edit.remove_hosts().with_vms();
     const bool is_recovery = state_.lost_revision != 0;
@@ -181,6 +221,7 @@ class CommandHandler {
       return;
     }
     if (!is_recovery) {
+      require_move_members(change);
       require_acceptance(check_change_mtu(state_, change));
     }
     for (const std::string& name : change.removed_hosts()) {
@@ -262,6 +303,7 @@ class CommandHandler {
   }
 
   const api::ChangeRequest& request_;
+  const Presence& presence_;
   Decision& decision_;
   const FleetState& state_;
   api::ChangeResponse response_;
@@ -269,8 +311,8 @@ class CommandHandler {
 
 }  // namespace
 
-api::ChangeResponse decide_request(const api::ChangeRequest& request, const HealthMonitor& health,
-                                   Decision& decision) {
+api::ChangeResponse decide_request(const api::ChangeRequest& request, const Presence& presence,
+                                   const HealthMonitor& health, Decision& decision) {
   for (const schema::RequestRecord& record : decision.state.requests) {
     if (request.request_id() != 0 && record.request_id() == request.request_id()) {
       return record.response();
@@ -280,7 +322,8 @@ api::ChangeResponse decide_request(const api::ChangeRequest& request, const Heal
   scratch.actor = decision.actor;
   api::ChangeResponse response;
   try {
-    response = CommandHandler(request, request.is_dry_run() ? scratch : decision).run(health);
+    response =
+        CommandHandler(request, presence, request.is_dry_run() ? scratch : decision).run(health);
   } catch (const protocol::RolloutError& error) {
     throw RequestError(RequestError::kRefused, error.what());
   }

@@ -95,9 +95,6 @@ grpc::Status OperatorService::GetStatus(grpc::ServerContext* context, const api:
       is_current = false;
     }
     *response = replica_.read_state([&](const FleetState& state) {
-      if (!is_current && state.position.sequence == 0) {
-        throw store::StoreUnavailable("the controller has not reached etcd yet");
-      }
       return make_status(state, *replica_.get_directory().get_presence(), is_current);
     });
   });

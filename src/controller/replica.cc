@@ -14,7 +14,7 @@ using store::StoreUnavailable;
 /// The resolution of the timers for moves, quarantines, bake time and health.
 constexpr auto kTickInterval = 100ms;
 /// Bounds the CPU time that a steady stream of reports can take.
-constexpr auto kMinPassInterval = 2ms;
+constexpr auto kMinPassInterval = 4ms;
 /// The head watch only lowers the latency; this poll guarantees progress.
 constexpr auto kPollInterval = 500ms;
 /// After this long without etcd, hosts are sent away to find a replica that has it.
@@ -99,7 +99,7 @@ void Replica::process_inbox(Inbox& inbox) {
     });
   }
   // Hosts first: their Hello may reveal a restore, which operator commands must not overlook.
-  sessions_.collect_reports();
+  const bool has_new_reports = sessions_.collect_reports();
   admit_candidates(inbox.candidates);
   inbox.candidates.clear();
   for (; !inbox.tasks.empty(); inbox.tasks.pop_front()) {
@@ -113,14 +113,18 @@ void Replica::process_inbox(Inbox& inbox) {
   }
   sessions_.send_updates(state_, dirty_keys_);
 
-  run_periodic_work(Clock::now());
-  commit_decision([&](Decision& decision) {
-    sessions_.decide_reports(decision);
-    inventory_driver_.decide(decision,
-                             {sessions_, *directory_.get_presence(), health_, Clock::now()});
-    wave_driver_.decide(decision, health_, Clock::now());
-  });
-  sessions_.send_updates(state_, dirty_keys_);
+  const bool is_tick = run_periodic_work(Clock::now());
+  // A decision copies and compares every host's record, which most reports do not warrant.
+  if (is_tick || !state_.inventory.get_moves().empty() ||
+      (has_new_reports && sessions_.has_new_confirmation(state_))) {
+    commit_decision([&](Decision& decision) {
+      sessions_.decide_reports(decision);
+      inventory_driver_.decide(decision,
+                               {sessions_, *directory_.get_presence(), health_, Clock::now()});
+      wave_driver_.decide(decision, health_, Clock::now());
+    });
+    sessions_.send_updates(state_, dirty_keys_);
+  }
   sessions_.publish_presence(ephemeral_store_);
 }
 
@@ -226,9 +230,9 @@ void Replica::commit_decision(const std::function<void(Decision&)>& decide) {
   throw StoreUnavailable(fmt::format("{} transactions in a row conflicted", kMaxAttemptCount));
 }
 
-void Replica::run_periodic_work(Clock::time_point now) {
+bool Replica::run_periodic_work(Clock::time_point now) {
   if (now - health_time_ < kTickInterval) {
-    return;
+    return false;
   }
   health_time_ = now;
   health_.update(state_, directory_, now);
@@ -236,6 +240,7 @@ void Replica::run_periodic_work(Clock::time_point now) {
   if (!maintenance_.valid() || maintenance_.wait_for(0s) == std::future_status::ready) {
     start_maintenance(now);
   }
+  return true;
 }
 
 void Replica::start_maintenance(Clock::time_point now) {
@@ -290,7 +295,7 @@ api::ChangeResponse Replica::make_change(const api::ChangeRequest& request,
                                       "the request expired before it could commit");
       }
       decision.actor = actor;
-      response = decide_request(request, health_, decision);
+      response = decide_request(request, *directory_.get_presence(), health_, decision);
     });
   });
   return response;

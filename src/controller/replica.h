@@ -72,7 +72,8 @@ class Replica : public HostStreamListener {
   /// Calls `decide` again after each conflict.
   void commit_decision(const std::function<void(Decision&)>& decide);
   void admit_candidates(const HostSessions::Streams& candidates);
-  void run_periodic_work(Clock::time_point now);
+  /// Returns whether a tick was due.
+  bool run_periodic_work(Clock::time_point now);
   void start_maintenance(Clock::time_point now);
 
   store::EtcdClient& client_;

@@ -121,6 +121,34 @@ void add_next_stage_blockers(const FleetState& state, const Presence& presence,
   }
 }
 
+/// The hosts that the moves' current steps are waiting for, each with its first move.
+std::vector<api::Blocker> find_move_blockers(const FleetState& state, const Presence& presence) {
+  std::vector<api::Blocker> blockers;
+  inventory::AddressSet listed_addresses;
+  for (const auto& [name, move] : state.inventory.get_moves()) {
+    const schema::Vm& vm = *state.inventory.find_vm(name);
+    const bool is_draining = vm.next_host_address() == 0 && !move.is_withdrawn_at_destination();
+    for (const auto& [address, port_count] : state.inventory.find_network(vm.vni())->port_counts) {
+      const schema::Host& host = state.inventory.find_host(address)->host;
+      const auto progress = presence.find(host.name());
+      const auto field =
+          is_draining ? &HostProgress::settled_revision : &HostProgress::applied_revision;
+      const bool is_behind = !host.unmanaged() && (progress == presence.end() ||
+                                                   progress->second.*field < move.revision());
+      if (is_behind && listed_addresses.insert(address).second) {
+        blockers.push_back(
+            explain_delay(host.name(), presence,
+                          fmt::format("has not {} the move of vm '{}'",
+                                      is_draining ? "drained its lanes for" : "applied", name)));
+      } else if (address == vm.next_host_address() && listed_addresses.insert(address).second) {
+        blockers.push_back(
+            make_blocker(host.name(), "moving", fmt::format("vm '{}' has not arrived", name)));
+      }
+    }
+  }
+  return blockers;
+}
+
 class WaitChecker {
  public:
   WaitChecker(const FleetState& state, const Presence& presence, const api::WaitRequest& request)
@@ -155,7 +183,7 @@ class WaitChecker {
         add_blocker(explain_blocker(state_, presence_, blocker));
       }
     }
-    response_.set_is_done(!awaits_rollout_ && response_.blockers().empty() &&
+    response_.set_is_done(!awaits_rollout_ && !awaits_moves_ && response_.blockers().empty() &&
                           response_.failure().empty());
     return std::move(response_);
   }
@@ -197,12 +225,9 @@ class WaitChecker {
   }
 
   void check_moves() {
-    for (const auto& [name, move] : state_.inventory.get_moves()) {
-      const schema::Vm& vm = *state_.inventory.find_vm(name);
-      add_blocker(make_blocker(
-          state_.inventory.find_host(inventory::get_final_location(vm))->host.name(), "moving",
-          fmt::format("vm '{}' {}", name,
-                      vm.next_host_address() != 0 ? "has not arrived" : "is still being drained")));
+    awaits_moves_ = !state_.inventory.get_moves().empty();
+    for (api::Blocker& blocker : find_move_blockers(state_, presence_)) {
+      add_blocker(std::move(blocker));
     }
   }
 
@@ -220,6 +245,7 @@ class WaitChecker {
   const Presence& presence_;
   const api::WaitRequest& request_;
   bool awaits_rollout_ = false;
+  bool awaits_moves_ = false;
   absl::flat_hash_set<std::string> blocking_hosts_;
   api::WaitResponse response_;
 };
@@ -252,6 +278,9 @@ api::FleetStatus make_status(const FleetState& state, const Presence& presence,
       std::ranges::count_if(status.hosts(), &api::HostState::is_connected));
   for (const protocol::Blocker& blocker : state.rollout.find_blockers()) {
     *status.add_blockers() = explain_blocker(state, presence, blocker);
+  }
+  for (api::Blocker& blocker : find_move_blockers(state, presence)) {
+    *status.add_move_blockers() = std::move(blocker);
   }
   status.set_is_settled(status.blockers().empty());
   *status.mutable_rollout() = make_wave_status(state.plan);

@@ -19,6 +19,8 @@ namespace {
 using common::InputError;
 using Json = nlohmann::ordered_json;
 
+constexpr const char* kForceHelp = "Move VMs without absent hosts, which then lose frames";
+
 /// The values of all inventory commands. One invocation runs one command.
 struct Arguments {
   std::string file;
@@ -42,6 +44,7 @@ struct Arguments {
   uint32_t guest_mtu = inventory::kDefaultGuestMtu;
   std::string ip;
   bool is_cold = false;
+  bool forces_moves = false;
   bool allows_empty = false;
   CredentialsRequest credentials;
 };
@@ -107,10 +110,12 @@ class InventoryCommands {
                 arguments->file));
           }
           *request.mutable_edit()->mutable_replace() = std::move(file.spec);
+          request.mutable_edit()->set_forces_moves(arguments->forces_moves);
           context.locate_entry =
               std::bind_front(&inventory::InventoryFile::format_location, std::move(file));
         });
     apply.add_option("file", arguments_->file, "Inventory file")->required();
+    apply.add_flag("--force", arguments_->forces_moves, kForceHelp);
     apply.add_flag("--allow-empty", arguments_->allows_empty, "Accept a file without hosts");
 
     context_
@@ -285,8 +290,10 @@ class InventoryCommands {
                                 edit.mutable_move_vm()->set_name(arguments.name);
                                 edit.mutable_move_vm()->set_host(arguments.host);
                                 edit.mutable_move_vm()->set_is_cold(arguments.is_cold);
+                                edit.set_forces_moves(arguments.forces_moves);
                               });
     move.add_option("host", arguments_->host, "The new host")->required();
+    move.add_flag("--force", arguments_->forces_moves, kForceHelp);
     move.add_flag("--cold", arguments_->is_cold, "Relocate a stopped VM in one step");
     add_edit(group, "remove", "Remove a VM",
              [](const Arguments& arguments, auto& edit) { edit.set_remove_vm(arguments.name); });

@@ -161,6 +161,7 @@ std::string format_status(const api::FleetStatus& status, bool lists_hosts) {
   }
   std::string text = format_table(rows) + "\n" + format_stage_table(status) + "\n";
   text += lists_hosts ? format_host_table(status) + "\n" : "";
+  text += format_blockers("VM moves wait for hosts", status.move_blockers());
   if (!status.blockers().empty()) {
     return text + format_blockers("Waiting for hosts", status.blockers());
   }

@@ -40,6 +40,7 @@ class ChangePlanner {
       : inventory_(inventory), revision_(revision), is_recovery_(mode == ReplaceMode::kRecovery) {}
 
   schema::InventoryChange plan(const InventoryEdit& edit) && {
+    forces_moves_ = edit.forces_moves();
     plan_edit(edit);
     validate_change(inventory_, change_);
     if (change_.ByteSizeLong() != 0 || is_recovery_) {
@@ -204,6 +205,10 @@ class ChangePlanner {
 
   void relocate_vm(schema::Vm& vm, const schema::Host& destination, bool is_cold) {
     if (!is_cold && get_final_location(vm) == destination.address()) {
+      const auto move = inventory_.get_moves().find(vm.name());
+      if (forces_moves_ && move != inventory_.get_moves().end() && !move->second.is_forced()) {
+        (*change_.add_moves() = move->second).set_is_forced(true);
+      }
       return;
     }
     const bool is_cancellation = vm.host_address() == destination.address();
@@ -219,6 +224,7 @@ class ChangePlanner {
     schema::Move& move = *change_.add_moves();
     move.set_vm_name(vm.name());
     move.set_revision(revision_);
+    move.set_is_forced(forces_moves_);
   }
 
   void remove_unlisted_entries() {
@@ -281,6 +287,7 @@ class ChangePlanner {
   const uint64_t revision_;
   const bool is_recovery_;
   bool is_replacement_ = false;
+  bool forces_moves_ = false;
   absl::flat_hash_map<std::string, const schema::Host*> listed_hosts_;
   absl::flat_hash_map<std::string, const schema::Network*> listed_networks_;
   absl::flat_hash_map<uint32_t, const schema::Network*> listed_vnis_;
@@ -321,6 +328,11 @@ std::string describe_change(const Inventory& inventory, const schema::InventoryC
       verb = vm.next_host_address() != 0 ? "started moving" : "relocated";
     }
     groups[{verb, "VM"}].push_back(vm.name());
+  }
+  for (const schema::Move& move : change.moves()) {
+    if (move.is_forced()) {
+      groups[{"forced the move of", "VM"}].push_back(move.vm_name());
+    }
   }
   for (const std::string& name : change.removed_hosts()) {
     groups[{"removed", "host"}].push_back(name);

@@ -6,6 +6,7 @@ namespace overlay::store {
 namespace {
 
 constexpr auto kRequestTimeout = std::chrono::seconds(2);
+constexpr auto kReconnectTimeout = std::chrono::milliseconds(100);
 
 /// Makes a member without a leader fail requests at once and end its streams.
 void require_leader(grpc::ClientContext& context) { context.AddMetadata("hasleader", "true"); }
@@ -57,8 +58,8 @@ EtcdClient::EtcdClient(const std::vector<std::string>& endpoints,
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 3000);
   for (const std::string& endpoint : endpoints) {
     const auto channel = grpc::CreateCustomChannel(endpoint, credentials, arguments);
-    members_.push_back({endpoint, etcd::KV::NewStub(channel), etcd::Watch::NewStub(channel),
-                        etcd::Lease::NewStub(channel)});
+    members_.push_back({endpoint, channel, etcd::KV::NewStub(channel),
+                        etcd::Watch::NewStub(channel), etcd::Lease::NewStub(channel)});
   }
 }
 
@@ -69,6 +70,11 @@ void EtcdClient::call_member(
     std::unique_lock lock(mutex_);
     const size_t index = member_index_;
     lock.unlock();
+    // A call on a failed channel returns without polling it, so the channel would never reconnect.
+    if (grpc::Channel& channel = *members_[index].channel;
+        channel.GetState(/*try_to_connect=*/true) == GRPC_CHANNEL_TRANSIENT_FAILURE) {
+      channel.WaitForConnected(std::chrono::system_clock::now() + kReconnectTimeout);
+    }
     grpc::ClientContext context;
     context.set_deadline(std::chrono::system_clock::now() + kRequestTimeout);
     require_leader(context);

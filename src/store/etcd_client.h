@@ -58,6 +58,7 @@ class EtcdClient {
  private:
   struct Member {
     std::string endpoint;
+    std::shared_ptr<grpc::Channel> channel;
     std::unique_ptr<etcd::KV::Stub> key_values;
     std::unique_ptr<etcd::Watch::Stub> watches;
     std::unique_ptr<etcd::Lease::Stub> leases;

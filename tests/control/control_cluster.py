@@ -101,6 +101,8 @@ class Cluster:
                 "--name", f"m{index}", "--initial-advertise-peer-urls", peer_url,
                 "--initial-cluster", self.initial_cluster, "--data-dir", member.data_directory]
             member.command += member.identity
+            if member_count == 1:
+                member.command += ["--heartbeat-interval", "10", "--election-timeout", "100"]
             member.start()
             self.members.append(member)
         for _ in range(controller_count):
@@ -140,8 +142,8 @@ class Cluster:
         return [status for status in self.exit_statuses if status != 0]
 
     def read_logs(self):
-        return "\n".join(f"== {controller.log_path.name}\n{controller.log_path.read_text()[-6000:]}"
-                         for controller in self.controllers)
+        return "\n".join(f"== {service.log_path.name}\n{service.log_path.read_text()[-4000:]}"
+                         for service in self.controllers + self.members)
 
     def make_ctl_command(self, *arguments, controllers=None):
         endpoints = ",".join(each.endpoint for each in controllers or self.controllers)

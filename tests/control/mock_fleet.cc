@@ -2,6 +2,7 @@
 // host applies its tables and confirms at once, and has no disk and no datapath. It reports traffic
 // to every peer once a second. Each line on stdin prints the totals as JSON; end of input stops it.
 #include <absl/container/flat_hash_set.h>
+#include <absl/synchronization/mutex.h>
 #include <grpcpp/grpcpp.h>
 
 #include <atomic>
@@ -183,6 +184,7 @@ class MockHost : public grpc::ClientBidiReactor<schema::HostMessage, schema::Con
 
 [[noreturn]] void run_fleet(const Options& options) {
   common::raise_descriptor_limit();
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   const inventory::InventoryFile file = inventory::parse_inventory_file(options.inventory_file);
   std::deque<MockHost> hosts;
   for (const schema::Host& host : file.spec.hosts()) {

@@ -28,6 +28,15 @@ def test_rollout_continues_after_every_controller_was_killed(cluster):
     assert set(cluster.get_stages().values()) == {"contracted"}
 
 
+def test_controller_started_before_etcd_becomes_ready(cluster):
+    for service in cluster.controllers + cluster.members:
+        service.kill()
+    cluster.controllers[0].start()
+    time.sleep(1)
+    cluster.members[0].start()
+    cluster.run_ctl("wait")
+
+
 def test_no_acknowledged_change_is_lost_while_members_and_controllers_fail(make_cluster):
     cluster = make_cluster(member_count=3, controller_count=3).start_fleet(6)
     is_done = False

@@ -92,7 +92,8 @@ def test_move_withdraws_the_old_host_last(cluster):
     cluster.hosts["h2"].update(settles=False)
     cluster.hosts["h3"].report_arrival("p1")
     wait_until(lambda: get_locations(cluster, "h2", "p1") == (3, 0, 1))
-    assert "is still being drained" in cluster.run_ctl("wait", "--moves", "--timeout", 2, status=4)
+    output = cluster.run_ctl("wait", "--moves", "--timeout", 2, status=4)
+    assert "h2 (unconfirmed): has not drained its lanes for the move of vm 'p1'" in output
     assert get_locations(cluster, "h3", "p1") == (3, 0, 1)
 
     cluster.hosts["h3"].update(applies=False)
@@ -105,6 +106,20 @@ def test_move_withdraws_the_old_host_last(cluster):
     cluster.run_ctl("wait")
     assert get_locations(cluster, "h2", "p1") == (3, 0, 0)
     assert cluster.hosts["h1"].find_vm("p1") is None
+
+
+def test_absent_member_blocks_a_move_unless_it_is_forced(cluster):
+    cluster.run_ctl("vm", "move", "v1", "h3", "--wait")
+    cluster.hosts["h4"].stop()
+    wait_until(lambda: cluster.get_status()["connected_host_count"] == 3)
+    assert "1 absent host (h4)" in cluster.run_ctl("vm", "move", "v2", "h3", status=3)
+    cluster.hosts["h3"].report_arrival("v1")
+    cluster.run_ctl("wait", "--moves", "--connected", "--timeout", 7, status=4)
+    assert get_locations(cluster, "h3", "v1") == (3, 0, 1)
+    assert "h4 (absent): is not connected and has not drained" in cluster.run_ctl("status")
+    cluster.run_ctl("vm", "move", "v1", "h3", "--force")
+    cluster.run_ctl("wait", "--moves", "--connected")
+    cluster.run_ctl("vm", "move", "v2", "h3", "--force", "--wait", "--skip-absent")
 
 
 def test_move_finishes_without_a_dead_old_host(cluster):

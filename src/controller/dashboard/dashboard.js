@@ -92,8 +92,9 @@ function drawStages(status) {
 }
 
 function drawLists({status, events, narrow_paths: paths, mtu_reductions: reductions, ...counts}) {
-  const isWaiting = status.blockers.length > 0;
-  const blockers = isWaiting ? status.blockers : status.next_stage_blockers;
+  const currentBlockers = [...status.blockers, ...status.move_blockers];
+  const isWaiting = currentBlockers.length > 0;
+  const blockers = isWaiting ? currentBlockers : status.next_stage_blockers;
   getElement('blockers-title').textContent =
     isWaiting || !status.next_stage ? 'Blockers' : `Blockers of the next stage, ${status.next_stage}`;
   drawTable('blockers', blockers.map(({host, reason, detail}) => [host, reason, detail]), blockers.length, 'None');
