@@ -129,6 +129,8 @@ def _run_cases(arguments: argparse.Namespace) -> int:
     # Process 1 of a PID namespace ignores a signal that has no handler.
     for number in sandbox.STOP_SIGNALS:
         signal.signal(number, lambda received, _: os._exit(128 + received))
+    # Every measured process inherits this, so other work on the machine disturbs it less.
+    os.setpriority(os.PRIO_PROCESS, 0, -20)
     settings = Settings(arguments.bin_directory.resolve(),
                         arguments.baseline and arguments.baseline.resolve(), arguments.cpus,
                         arguments.seconds, arguments.window, arguments.profile)
