@@ -46,6 +46,7 @@ struct FdbEntry {
   std::optional<uint32_t> remote_address;
   Kind kind = Kind::kStatic;
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads a defaulted comparison.
   auto operator<=>(const FdbEntry&) const = default;
 };
 
