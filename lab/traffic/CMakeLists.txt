@@ -6,7 +6,8 @@ target_link_libraries(overlay_traffic_plan PUBLIC
 
 add_library(overlay_traffic STATIC
   event_streams.cc generator.cc guest_port.cc guest_set.cc reassembler.cc receiver.cc sender.cc)
-target_link_libraries(overlay_traffic PUBLIC overlay_traffic_plan overlay_virtio absl::node_hash_map)
+target_link_libraries(overlay_traffic PUBLIC overlay_traffic_plan overlay_virtio
+  absl::flat_hash_set absl::node_hash_map)
 
 add_executable(overlay-traffic main.cc)
 target_link_libraries(overlay-traffic PRIVATE overlay_traffic)

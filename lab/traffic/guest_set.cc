@@ -1,5 +1,6 @@
 #include "lab/traffic/guest_set.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/strings/escaping.h>
 
@@ -9,7 +10,7 @@
 namespace overlay::traffic {
 namespace {
 
-constexpr Nanoseconds kMinRetryInterval = 2 * kMillisecond;
+constexpr Nanoseconds kMinRetryInterval = 5 * kMillisecond;
 constexpr Nanoseconds kMaxRetryInterval = 100 * kMillisecond;
 /// After this long, a detach no longer waits for a backend that is paused.
 constexpr Nanoseconds kStopTimeout = 2 * kSecond;
@@ -301,6 +302,9 @@ void GuestSet::poll_group(std::span<const uint32_t> vms, Nanoseconds now) {
 void GuestSet::retry_connections() {
   const Nanoseconds now = clock_.now();
   next_retry_time_ = kNever;
+  // A rack without power has hundreds of guests, whose attempts would delay all sending. So a host
+  // gets one failed attempt per round, and its guests take turns.
+  absl::flat_hash_set<uint32_t> failed_hosts;
   std::erase_if(connecting_vms_, [&](uint32_t vm) {
     Guest& guest = guests_[vm];
     const virtio::NetDriver* driver = guest.driver;
@@ -308,12 +312,17 @@ void GuestSet::retry_connections() {
       guest.is_connecting = false;
       return true;
     }
-    if (guest.retry_time <= now) {
-      guest.retry_interval = std::min(guest.retry_interval * 9 / 8, kMaxRetryInterval);
+    if (guest.retry_time <= now && driver->is_disconnected() &&
+        !failed_hosts.contains(guest.host)) {
+      guest.retry_interval = std::min(guest.retry_interval * 5 / 4, kMaxRetryInterval);
       guest.retry_time = now + guest.retry_interval;
       on_socket_ready(vm);
+      if (driver->is_disconnected()) {
+        failed_hosts.insert(guest.host);
+      }
     }
-    next_retry_time_ = std::min(next_retry_time_, std::max(guest.retry_time, now + kMillisecond));
+    next_retry_time_ =
+        std::min(next_retry_time_, std::max(guest.retry_time, now + kMinRetryInterval));
     return false;
   });
 }

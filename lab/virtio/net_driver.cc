@@ -113,7 +113,7 @@ NetDriver::~NetDriver() {
 }
 
 void NetDriver::service_connection() {
-  if (front_end_->get_state() != FrontEnd::State::kDisconnected) {
+  if (!is_disconnected()) {
     front_end_->read_socket();
   } else if (front_end_->try_connect()) {
     watch_descriptor(front_end_->get_socket(), socket_token_);

@@ -53,6 +53,7 @@ class NetDriver {
 
   /// Connects, advances the handshake or notices a closed connection. Never blocks.
   void service_connection();
+  bool is_disconnected() const { return front_end_->get_state() == FrontEnd::State::kDisconnected; }
   bool is_running() const { return front_end_->get_state() == FrontEnd::State::kRunning; }
 
   /// Returns space for max_frame_size bytes, or null if the ring is full. As in a real guest,
