@@ -22,6 +22,9 @@ constexpr Nanoseconds kPollLingerTime = 100 * kMillisecond;
 constexpr size_t kPrefetchGroupSize = 64;
 constexpr size_t kMaxBatchesPerPoll = 8;
 
+/// Faster guests would touch all their receive buffers in the first seconds of the run.
+constexpr double kPrefaultFps = 30;
+
 struct QueueSizing {
   /// The queue holds the guest's traffic for this long.
   double seconds;
@@ -254,6 +257,8 @@ std::unique_ptr<GuestPort> GuestSet::open_port(uint32_t vm, const Json& port,
           get_queue_size(kTransmitSizing, transmit.fps, transmit.burst_frame_count),
       .max_frame_size = std::max(plan_.max_frame_size, kMinBufferSize),
       .use_hugepages = use_hugepages_,
+      // Prefaulting would lengthen the downtime of a move.
+      .is_prefaulted = receive.fps >= kPrefaultFps && !port.contains("state"),
       .epoll_descriptor = epoll_descriptor_,
       .receive_token = receive_token,
       .socket_token = make_token(EventSource::kGuestSocket, vm),

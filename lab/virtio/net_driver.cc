@@ -78,6 +78,9 @@ NetDriver::NetDriver(const NetDriverConfig& config)
   memory_ = {static_cast<uint8_t*>(mapping), memory_size};
   receive_buffers_ = memory_.data() + buffer_offset;
   transmit_buffers_ = get_receive_buffer(receive_size);
+  if (config.is_prefaulted) {
+    ::madvise(memory_.data(), transmit_buffers_ - memory_.data(), MADV_POPULATE_WRITE);
+  }
   receive_queue_ = Virtqueue(memory_.data(), receive_size, config.snapshot.receive_position);
   transmit_queue_ =
       Virtqueue(memory_.data() + transmit_offset, transmit_size, config.snapshot.transmit_position);
