@@ -1,3 +1,4 @@
+file(GLOB sources CONFIGURE_DEPENDS *_test.cc)
 overlay_add_test(wire_test
-  SOURCES codec_test.cc headers_test.cc inner_frame_test.cc
+  SOURCES ${sources}
   LIBRARIES overlay_wire overlay_vxlan overlay_geneve)

@@ -1,0 +1,119 @@
+#include "tests/datapath/pair_test.h"
+
+namespace overlay::testing {
+namespace {
+
+/// The stream starts in VXLAN, whose path is far slower than Geneve's.
+class Drain : public PairTest<STAGE_EXPANDED> {
+ protected:
+  Drain() {
+    forward_link.delays = {5ms, 100us};
+    send_stream(50ms, 50us);
+  }
+};
+
+TEST_F(Drain, AGaplessFlowKeepsItsOrderInBothDirectionsOfTheSwitch) {
+  fleet.set_stage(0, STAGE_SWITCHED);
+  send_stream(50ms, 50us);
+  EXPECT_THAT(find_tenant_frames(kGeneve), ::testing::Not(IsEmpty()));
+  fleet.advance(10ms);
+  forward_link.delays = {100us, 5ms};
+  send_stream(10ms, 50us);
+  fleet.set_stage(0, STAGE_EXPANDED);
+  send_stream(50ms, 50us);
+  EXPECT_EQ(fleet.get_counter(0, Counter::kLaneSwitches), 2);
+  expect_all_delivered();
+}
+
+TEST_F(Drain, AFlowThatPausesSwitchesWithoutHoldingAFrame) {
+  const uint64_t held_count = fleet.get_counter(0, Counter::kHeld);
+  fleet.set_stage(0, STAGE_SWITCHED);
+  send_stream(200ms, 20ms);
+  EXPECT_EQ(fleet.get_counter(0, Counter::kLaneSwitches), 1);
+  EXPECT_EQ(fleet.get_counter(0, Counter::kHeld), held_count);
+  expect_all_delivered();
+}
+
+TEST_F(Drain, LostMarkersDelayTheSwitchButNeverFlushIt) {
+  forward_link.filter = [](Datagram& datagram) {
+    return datagram.format != kVxlan || !datagram.is_message(MessageType::kMarker);
+  };
+  fleet.set_stage(0, STAGE_SWITCHED);
+  send_stream(500ms, 200us);
+  EXPECT_THAT(find_tenant_frames(kGeneve), IsEmpty());
+  EXPECT_GT(receiver.received_frames.size(), sent_frames.size() * 9 / 10);
+  forward_link.filter = nullptr;
+  send_stream(500ms, 200us);
+  EXPECT_EQ(fleet.get_counter(0, Counter::kLaneSwitches), 1);
+  expect_all_delivered();
+}
+
+TEST_F(Drain, ARestartedSenderDrainsItsPredecessorsPath) {
+  fleet.restart_host(0);
+  fleet.set_stage(0, STAGE_SWITCHED);
+  send_stream(20ms, 50us);
+  EXPECT_THAT(find_tenant_frames(kGeneve), SizeIs(400));
+  expect_all_delivered();
+}
+
+TEST_F(Drain, AHandoverAtAnyMomentOfTheSwitchLosesNothing) {
+  fleet.set_stage(0, STAGE_SWITCHED);
+  for (int index = 0; index < 20; ++index) {
+    send_stream(2ms, 50us);
+    for (int host : {0, 1}) {
+      const std::string state = fleet.get_engine(host).export_state();
+      fleet.restart_host(host);
+      fleet.get_engine(host).import_state(state);
+    }
+  }
+  send_stream(50ms, 50us);
+  EXPECT_EQ(fleet.get_counter(0, Counter::kLaneSwitches), 1);
+  expect_all_delivered();
+}
+
+TEST_F(Drain, AHandoverToABuildThatLacksAnOpenFormatIsRefused) {
+  const std::string state = fleet.get_engine(0).export_state();
+  fleet.restart_host(0, {&wire::kVxlanCodec, nullptr});
+  EXPECT_THAT([&] { fleet.get_engine(0).import_state(state); },
+              ::testing::ThrowsMessage<std::runtime_error>(::testing::HasSubstr("geneve")));
+}
+
+using Fallback = PairTest<STAGE_SWITCHED>;
+
+TEST_F(Fallback, APortFilteredFromTheStartLosesNothing) {
+  forward_link.blocked_formats = wire::to_set(kGeneve);
+  send_stream(500ms, 1ms);
+  expect_all_delivered();
+}
+
+TEST_F(Fallback, APortFilteredMidFlowIsFencedWellWithinTheLease) {
+  send_stream(100ms, 100us);
+  const Time filter_time = fleet.now();
+  forward_link.blocked_formats = wire::to_set(kGeneve);
+  send_stream(500ms, 100us);
+  const std::vector<Datagram> frames = find_tenant_frames(kVxlan);
+  ASSERT_THAT(frames, ::testing::Not(IsEmpty()));
+  EXPECT_LT(frames.front().sent_at, filter_time + 200ms);
+
+  const size_t received_count = receiver.received_frames.size();
+  fleet.inject_datagram(find_tenant_frames(kGeneve).back());
+  EXPECT_EQ(receiver.received_frames.size(), received_count);
+  EXPECT_EQ(fleet.get_counter(1, Counter::kDropFenced), 1);
+}
+
+TEST_F(Fallback, APathThatOnlyBecameSlowLosesNothing) {
+  send_stream(100ms, 100us);
+  forward_link.delays[kGeneve] = 20ms;
+  send_stream(500ms, 100us);
+  expect_all_delivered();
+}
+
+TEST_F(Fallback, APathThatBecameSlowerThanTheSweepTimeoutLosesNothing) {
+  send_stream(100ms, 100us);
+  forward_link.delays[kGeneve] = 400ms;
+  send_stream(3s, 100us);
+  expect_all_delivered();
+}
+
+}  // namespace
+}  // namespace overlay::testing

@@ -1,0 +1,184 @@
+#include "tests/datapath/pair_test.h"
+#include "wire/directed_copy.h"
+
+namespace overlay::testing {
+namespace {
+
+using Isolation = PairTest<STAGE_SWITCHED>;
+
+TEST_F(Isolation, TenantsWithTheSameAddressesNeverMeet) {
+  fleet.set_network(kVni + 1);
+  TestVm& local_twin = fleet.add_vm(0, {}, kVni + 1, receiver.mac);
+  TestVm& remote_twin = fleet.add_vm(1, {}, kVni + 1, sender.mac);
+  send_frame();
+  sent_frames.push_back(sender.make_frame(wire::kBroadcastMac));
+  fleet.send_frame(sender, sent_frames.back());
+  expect_all_delivered();
+  EXPECT_THAT(local_twin.received_frames, IsEmpty());
+  EXPECT_THAT(remote_twin.received_frames, IsEmpty());
+}
+
+TEST_F(Isolation, AGuestCannotUseAnotherSourceAddress) {
+  const TestVm& neighbor = fleet.add_vm(0);
+  fleet.send_frame(sender, neighbor.make_frame(receiver.mac));
+  fleet.send_frame(
+      sender, PacketBuilder(46).add_ethernet(receiver.mac, sender.mac | wire::kGroupBit).build());
+  EXPECT_EQ(fleet.get_counter(0, Counter::kDropSpoofedSource), 2);
+  expect_all_delivered();
+}
+
+TEST_F(Isolation, AHostCannotSendAsAnotherHostsVm) {
+  for (int source_host : {2, 9}) {
+    fleet.inject_datagram(
+        encapsulate_frame(source_host, 1, kVxlan, kVni, sender.make_frame(receiver.mac)));
+  }
+  EXPECT_EQ(fleet.get_counter(1, Counter::kDropUnknownSource), 2);
+  EXPECT_THAT(receiver.received_frames, IsEmpty());
+}
+
+TEST_F(Isolation, AControlPacketIsNeverDeliveredToAGuest) {
+  Datagram datagram = encapsulate_frame(0, 1, kGeneve, kVni, sender.make_frame(receiver.mac));
+  datagram.payload[1] = 0x80;
+  fleet.inject_datagram(datagram);
+  EXPECT_THAT(receiver.received_frames, IsEmpty());
+}
+
+TEST_F(Isolation, ATenantsOwnTunnelPacketIsOnlyPayload) {
+  send_frame();
+  fleet.advance(1ms);
+  const Buffer request = find_messages(MessageType::kLeaseRequest).at(0).payload;
+  sent_frames.push_back(PacketBuilder(0)
+                            .add_bytes(request)
+                            .add_udp(wire::kFirstLanePort, 6081)
+                            .add_ipv4({get_address(0), get_address(1)})
+                            .add_ethernet(receiver.mac, sender.mac)
+                            .build());
+  fleet.send_frame(sender, sent_frames.back());
+  expect_all_delivered();
+  EXPECT_THAT(find_messages(MessageType::kLeaseReply), SizeIs(1));
+}
+
+TEST_F(Isolation, HeldFramesOfADeletedNetworkNeverReachTheNextUserOfItsVni) {
+  forward_link.blocked_formats = wire::kAllFormats;
+  send_frame();
+  schema::Network successor;
+  successor.set_name("another tenant");
+  fleet.get_engine(0).detach_port(sender.port_id);
+  fleet.get_engine(1).detach_port(receiver.port_id);
+  fleet.set_network(kVni, successor);
+  fleet.add_vm(0, {}, kVni, sender.mac);
+  const TestVm& new_receiver = fleet.add_vm(1, {}, kVni, receiver.mac);
+  forward_link.blocked_formats = 0;
+  fleet.advance(3s);
+  EXPECT_THAT(new_receiver.received_frames, IsEmpty());
+}
+
+TEST(Policy, TheFirstMatchingRuleDecidesInEveryFormatAndLocally) {
+  schema::Network network;
+  network.set_default_deny(true);
+  schema::Rule& denial = *network.add_rules();
+  denial.set_source_tag(1);
+  denial.set_destination_tag(9);
+  schema::Rule& permission = *network.add_rules();
+  permission.set_source_tag(2);
+  permission.set_allow(true);
+  const struct {
+    std::vector<uint32_t> source_tags;
+    std::vector<uint32_t> destination_tags;
+    bool expects_delivery;
+  } cases[] = {{{2}, {9}, true},
+               {{2, 1}, {8, 9}, false},
+               {{1, 2}, {8}, true},
+               {{3}, {}, false},
+               {{}, {2}, false}};
+  for (const auto& [stage, destination_host] :
+       {std::pair(STAGE_LEGACY, 1), {STAGE_CONTRACTED, 1}, {STAGE_LEGACY, 0}}) {
+    TestFleet fleet(2, stage);
+    fleet.set_network(kVni, network);
+    for (const auto& test_case : cases) {
+      TestVm& source = fleet.add_vm(0, test_case.source_tags);
+      const TestVm& destination = fleet.add_vm(destination_host, test_case.destination_tags);
+      fleet.send_frame(source, source.make_frame(destination.mac));
+      fleet.advance(10ms);
+      EXPECT_EQ(destination.received_frames.size(), test_case.expects_delivery)
+          << "stage " << stage << ", host " << destination_host << ", case " << &test_case - cases;
+    }
+    EXPECT_EQ(fleet.get_counter(destination_host, Counter::kDropPolicy), 3);
+  }
+}
+
+using Broadcast = PairTest<STAGE_SWITCHED>;
+
+TEST_F(Broadcast, EachHostGetsOneCopyInItsOwnFormat) {
+  fleet.set_stage(2, STAGE_LEGACY);
+  const std::vector<const TestVm*> members = {&receiver, &fleet.add_vm(0), &fleet.add_vm(1),
+                                              &fleet.add_vm(2)};
+  const Buffer frame = sender.make_frame(wire::kBroadcastMac);
+  fleet.send_frame(sender, frame);
+  fleet.advance(100ms);
+  for (const TestVm* member : members) {
+    EXPECT_THAT(member->received_frames, ElementsAre(frame));
+  }
+  EXPECT_THAT(sender.received_frames, IsEmpty());
+  EXPECT_THAT(find_tenant_frames(kGeneve),
+              ElementsAre(::testing::Field(&Datagram::destination, 1)));
+  EXPECT_THAT(find_tenant_frames(kVxlan), ElementsAre(::testing::Field(&Datagram::destination, 2)));
+}
+
+using Ecn = PairTest<STAGE_SWITCHED>;
+
+TEST_F(Ecn, TheInnerFieldIsCopiedOutAndACongestionMarkIsCopiedIn) {
+  forward_link.filter = [](Datagram& datagram) {
+    datagram.ecn = datagram.is_tenant_frame() ? wire::kCongestionExperienced : wire::kNotEct;
+    return true;
+  };
+  send_frame(100, {.traffic_class = wire::kEct0});
+  send_frame(100, {.traffic_class = wire::kNotEct});
+  fleet.advance(10ms);
+  EXPECT_THAT(find_tenant_frames(kGeneve),
+              ElementsAre(::testing::Field(&Datagram::ecn, wire::kEct0),
+                          ::testing::Field(&Datagram::ecn, wire::kNotEct)));
+  EXPECT_THAT(receiver.received_frames,
+              ElementsAre(sender.make_frame(receiver.mac, 100, 0,
+                                            {.traffic_class = wire::kCongestionExperienced})));
+  EXPECT_EQ(fleet.get_counter(1, Counter::kDropEcn), 1);
+}
+
+using HoldFairness = PairTest<STAGE_SWITCHED>;
+
+TEST_F(HoldFairness, AFloodTowardADeadPeerEvictsNoOtherVmsFrames) {
+  TestVm& flooder = fleet.add_vm(0);
+  const TestVm& unreachable = fleet.add_vm(2);
+  fleet.get_link(0, 2).blocked_formats = wire::kAllFormats;
+  for (int index = 0; index < 5000; ++index) {
+    fleet.send_frame(flooder, flooder.make_frame(unreachable.mac, 1000));
+    if (index % 50 == 0) {
+      send_frame(1000);
+    }
+  }
+  EXPECT_GT(fleet.get_counter(0, Counter::kDropHoldOverflow), 3900);
+  expect_all_delivered();
+}
+
+TEST_F(HoldFairness, AStalledGuestDelaysNoOtherPortAndKeepsItsNewestFrames) {
+  TestVm& stalled = fleet.add_vm(1);
+  stalled.is_stalled = true;
+  send_stream(10ms, 1ms);
+  Buffer last_frame;
+  for (int index = 0; index < 3000; ++index) {
+    last_frame = sender.make_frame(stalled.mac, 1000, index);
+    fleet.send_frame(sender, last_frame);
+    send_frame();
+    fleet.advance(101us);
+    ASSERT_EQ(receiver.received_frames.size(), sent_frames.size());
+  }
+  stalled.is_stalled = false;
+  fleet.advance(100ms);
+  EXPECT_EQ(stalled.received_frames.size() + fleet.get_counter(1, Counter::kDropPortOverflow),
+            3000);
+  ASSERT_GT(stalled.received_frames.size(), 500);
+  EXPECT_EQ(stalled.received_frames.back(), last_frame);
+}
+
+}  // namespace
+}  // namespace overlay::testing

@@ -1,0 +1,111 @@
+#include "tests/datapath/pair_test.h"
+
+namespace overlay::testing {
+namespace {
+
+using Lease = PairTest<STAGE_SWITCHED>;
+using ContractedLease = PairTest<STAGE_CONTRACTED>;
+
+TEST_F(Lease, FirstFrameWaitsOneRoundTripForAGrant) {
+  send_frame();
+  fleet.advance(190us);
+  EXPECT_THAT(find_tenant_frames(kGeneve), IsEmpty());
+  fleet.advance(120us);
+  EXPECT_EQ(receiver.received_frames, sent_frames);
+  EXPECT_THAT(find_tenant_frames(kVxlan), IsEmpty());
+}
+
+TEST_F(Lease, CountsFromTheRequestAndNotFromTheGrant) {
+  const Time request_time = fleet.now();
+  return_link.delays = {1s, 1s};
+  send_frame();
+  fleet.advance(150us);
+  return_link.blocked_formats = wire::kAllFormats;
+  send_stream(5s, 10ms);
+  const std::vector<Datagram> frames = find_tenant_frames(kGeneve);
+  ASSERT_THAT(frames, ::testing::Not(IsEmpty()));
+  EXPECT_GT(frames.back().sent_at, request_time + 2900ms);
+  EXPECT_LE(frames.back().sent_at, request_time + protocol::kLeaseDuration);
+}
+
+TEST_F(Lease, RenewalNeverDelaysASteadyFlow) {
+  send_stream(10ms, 1ms);
+  for (int index = 0; index < 200; ++index) {
+    send_frame();
+    fleet.advance(101us);
+    ASSERT_EQ(receiver.received_frames.size(), sent_frames.size());
+    fleet.advance(50ms);
+  }
+}
+
+TEST_F(Lease, ASteadyFlowCostsOneExchangeInTwoSeconds) {
+  send_stream(20s, 20ms);
+  const size_t control_count = find_datagrams(std::not_fn(&Datagram::is_tenant_frame)).size();
+  EXPECT_LE(control_count, 2 * 11);
+  expect_all_delivered();
+}
+
+TEST_F(Lease, ControlPacketsAreUnderTwoPercentOfABusyFlow) {
+  send_stream(2s, 100us, 1400);
+  EXPECT_LT(find_datagrams(std::not_fn(&Datagram::is_tenant_frame)).size(),
+            sent_frames.size() / 50);
+  expect_all_delivered();
+}
+
+TEST_F(Lease, AnIdlePairSendsNothingAndSetsNoTimer) {
+  send_stream(100ms, 1ms, 1400);
+  fleet.advance(10s);
+  fleet.sent_datagrams.clear();
+  fleet.advance(60s);
+  EXPECT_THAT(fleet.sent_datagrams, IsEmpty());
+  EXPECT_EQ(fleet.get_engine(0).get_next_deadline(), protocol::kNever);
+  EXPECT_EQ(fleet.get_engine(1).get_next_deadline(), protocol::kNever);
+}
+
+TEST_F(Lease, AFormatClosesOnlyAfterItsLastGrantAndThePacketLifetime) {
+  const Buffer frame = send_frame();
+  fleet.advance(1ms);
+  fleet.set_stage(1, STAGE_LEGACY);
+  fleet.advance(protocol::kLeaseDuration + protocol::kMaxPacketLifetime);
+  EXPECT_FALSE(fleet.get_engine(1).is_assignment_in_effect());
+  fleet.inject_datagram(encapsulate_frame(0, 1, kGeneve, kVni, frame));
+  EXPECT_THAT(receiver.received_frames, SizeIs(2));
+
+  fleet.advance(200ms);
+  EXPECT_TRUE(fleet.get_engine(1).is_assignment_in_effect());
+  fleet.inject_datagram(encapsulate_frame(0, 1, kGeneve, kVni, frame));
+  EXPECT_THAT(receiver.received_frames, SizeIs(2));
+  EXPECT_EQ(fleet.get_counter(1, Counter::kDropFormatMismatch), 1);
+}
+
+TEST_F(Lease, AFrameForASilentPeerIsDroppedAndCountedAfterFiveSeconds) {
+  forward_link.blocked_formats = wire::kAllFormats;
+  send_frame();
+  fleet.advance(4900ms);
+  EXPECT_TRUE(fleet.get_engine(0).has_held_frames());
+  fleet.advance(400ms);
+  EXPECT_FALSE(fleet.get_engine(0).has_held_frames());
+  EXPECT_EQ(fleet.get_counter(0, Counter::kDropHoldTimeout), 1);
+}
+
+TEST_F(ContractedLease, ARestartedHostAcceptsBothFormatsWhateverItsDiskSays) {
+  fleet.restart_host(1);
+  fleet.get_engine(1).restore_assignment({});
+  fleet.advance(20s);
+  send_frame();
+  expect_all_delivered();
+  EXPECT_THAT(find_tenant_frames(kGeneve), SizeIs(1));
+  EXPECT_FALSE(fleet.get_engine(1).is_assignment_in_effect());
+}
+
+TEST_F(ContractedLease, AVxlanOnlyBuildTalksToContractedPeersWithoutAController) {
+  fleet.restart_host(1, {&wire::kVxlanCodec, nullptr});
+  const Buffer reply = receiver.make_frame(sender.mac);
+  fleet.send_frame(receiver, reply);
+  send_frame();
+  expect_all_delivered();
+  EXPECT_THAT(sender.received_frames, ElementsAre(reply));
+}
+
+}  // namespace
+}  // namespace overlay::testing

@@ -1,0 +1,120 @@
+#include "tests/datapath/pair_test.h"
+
+namespace overlay::testing {
+namespace {
+
+class Size : public PairTest<STAGE_SWITCHED> {
+ protected:
+  /// (MTU, first payload byte of the refused frame) of each ICMP error that the sender got.
+  std::vector<std::pair<int, int>> get_signals() const {
+    std::vector<std::pair<int, int>> signals;
+    for (const Buffer& frame : sender.received_frames) {
+      signals.emplace_back(wire::load_big_endian<uint16_t>(&frame.at(40)), frame.at(62));
+    }
+    return signals;
+  }
+};
+
+TEST_F(Size, EverySizeIsEitherDeliveredOrRefusedAtTheExactLimit) {
+  std::vector<Buffer> expected_frames;
+  std::vector<std::pair<int, int>> expected_signals;
+  for (size_t packet_size = 1400; packet_size <= 1560; ++packet_size) {
+    const Buffer frame = send_frame(packet_size);
+    if (packet_size <= 1486) {
+      expected_frames.push_back(frame);
+    } else {
+      expected_signals.emplace_back(1486, packet_size - 1400);
+    }
+  }
+  fleet.advance(100ms);
+  EXPECT_EQ(receiver.received_frames, expected_frames);
+  EXPECT_EQ(get_signals(), expected_signals);
+}
+
+TEST_F(Size, VxlanCarriesSixtyFourBytesMore) {
+  fleet.set_stage(0, STAGE_EXPANDED);
+  const Buffer frame = send_frame(1550);
+  send_frame(1551);
+  fleet.advance(100ms);
+  EXPECT_THAT(receiver.received_frames, ElementsAre(frame));
+  EXPECT_THAT(get_signals(), ElementsAre(std::pair(1550, 1)));
+}
+
+TEST_F(Size, ASmallPathWithoutIcmpIsMeasuredBeforeAnyFrameIsLost) {
+  forward_link.mtu = 1417;
+  send_frame(1304);
+  const Buffer frame = send_frame(1303);
+  fleet.advance(100ms);
+  EXPECT_THAT(get_signals(), ElementsAre(std::pair(1303, 0)));
+  EXPECT_THAT(receiver.received_frames, ElementsAre(frame));
+}
+
+TEST_F(Size, FramesLostToASilentMtuDropGetTheirSignalsWithinTwoSeconds) {
+  send_frame(1450);
+  fleet.advance(10ms);
+  forward_link.mtu = 1500;
+  send_frame(1450);
+  send_frame(1386);
+  send_frame(1387);
+  fleet.advance(2s);
+  EXPECT_THAT(get_signals(), ElementsAre(std::pair(1386, 1), std::pair(1386, 3)));
+  EXPECT_THAT(receiver.received_frames, ElementsAre(sent_frames[0], sent_frames[2]));
+}
+
+TEST_F(Size, AFrameLostToABriefMtuDropGetsASuspectedEvent) {
+  send_frame(1450);
+  fleet.advance(10ms);
+  forward_link.mtu = 1500;
+  const Buffer frame = send_frame(1450);
+  forward_link.mtu = 1600;
+  fleet.advance(2s);
+  ASSERT_THAT(fleet.get_host(0).too_big_events, SizeIs(1));
+  const TestFleet::TooBigEvent& event = fleet.get_host(0).too_big_events[0];
+  EXPECT_TRUE(event.is_suspected);
+  EXPECT_EQ(event.headers, Buffer(frame.begin(), frame.begin() + 128));
+  EXPECT_THAT(get_signals(), IsEmpty());
+}
+
+TEST_F(Size, ARaisedMtuIsUsedWithinTwoSeconds) {
+  forward_link.mtu = 1500;
+  send_stream(1s, 100ms, 1450);
+  EXPECT_THAT(receiver.received_frames, IsEmpty());
+  forward_link.mtu = 1600;
+  send_stream(2s, 100ms, 1450);
+  ASSERT_THAT(receiver.received_frames, ::testing::Not(IsEmpty()));
+  EXPECT_EQ(receiver.received_frames.back(), sent_frames.back());
+}
+
+TEST_F(Size, Ipv4WithoutDfIsFragmentedInOrder) {
+  send_frame(4000, {.fragment_field = 0});
+  const Buffer next_frame = send_frame();
+  fleet.advance(100ms);
+  EXPECT_THAT(receiver.received_frames,
+              ElementsAre(SizeIs(1498), SizeIs(1498), SizeIs(1086), next_frame));
+  EXPECT_THAT(get_signals(), IsEmpty());
+}
+
+TEST_F(Size, AnOversizeBroadcastGetsOneEventAndNoIcmp) {
+  fleet.add_vm(2);
+  fleet.send_frame(sender, sender.make_frame(wire::kBroadcastMac, 1500));
+  fleet.advance(100ms);
+  ASSERT_THAT(fleet.get_host(0).too_big_events, SizeIs(1));
+  EXPECT_EQ(fleet.get_host(0).too_big_events[0].ip_mtu, 1486);
+  EXPECT_THAT(get_signals(), IsEmpty());
+}
+
+TEST_F(Size, ANetworkMayOmitTagsOnlyFromFramesThatNeedIt) {
+  schema::Network network;
+  network.set_omit_tags_to_fit(true);
+  fleet.set_network(kVni, network);
+  send_frame(1486);
+  send_frame(1550);
+  expect_all_delivered();
+  const std::vector<Datagram> frames = find_tenant_frames(kGeneve);
+  ASSERT_THAT(frames, SizeIs(2));
+  EXPECT_THAT(frames[0].decode_header().tags, SizeIs(60));
+  EXPECT_THAT(frames[1].decode_header().tags, IsEmpty());
+}
+
+}  // namespace
+}  // namespace overlay::testing

@@ -1,0 +1,68 @@
+#include "protocol/path_mtu.h"
+
+#include <gtest/gtest.h>
+
+#include <functional>
+
+namespace overlay::protocol {
+namespace {
+
+/// Runs one measurement and returns its number of rounds. `is_lost` takes the round's index.
+int measure_path(PathMtu& mtu, uint16_t path_mtu, uint16_t link_mtu,
+                 const std::function<bool(int)>& is_lost = nullptr) {
+  int round_count = 0;
+  for (mtu.start_check(); mtu.needs_round() && round_count < 100; ++round_count) {
+    mtu.on_round_start();
+    for (uint16_t size : mtu.get_probe_sizes(link_mtu)) {
+      EXPECT_LE(size, link_mtu);
+      if (size <= path_mtu && !(is_lost && is_lost(round_count))) {
+        mtu.on_probe_acknowledged(size);
+      }
+    }
+    mtu.on_round_complete(link_mtu, Time());
+    EXPECT_LE(mtu.get_limit(), path_mtu);
+  }
+  return round_count;
+}
+
+TEST(PathMtu, AFullSizePathTakesOneRound) {
+  PathMtu mtu;
+  EXPECT_EQ(measure_path(mtu, 1600, 1600), 1);
+  EXPECT_TRUE(mtu.is_measured());
+  EXPECT_EQ(mtu.get_limit(), 1600);
+}
+
+TEST(PathMtu, FindsEveryMtuExactlyAndRechecksItInOneRound) {
+  for (const auto& [link_mtu, max_round_count] : {std::pair(1600, 7), {9000, 9}}) {
+    for (uint16_t path_mtu = kBasePathMtu; path_mtu <= link_mtu; ++path_mtu) {
+      PathMtu mtu;
+      ASSERT_LE(measure_path(mtu, path_mtu, link_mtu), max_round_count) << path_mtu;
+      ASSERT_EQ(mtu.get_limit(), path_mtu);
+      ASSERT_EQ(measure_path(mtu, path_mtu, link_mtu), 1) << path_mtu;
+    }
+  }
+}
+
+TEST(PathMtu, FollowsAFallAndARise) {
+  PathMtu mtu;
+  for (uint16_t path_mtu : {1600, 1599, 1300, 1301, 1200, 1600}) {
+    measure_path(mtu, path_mtu, 1600);
+    EXPECT_EQ(mtu.get_limit(), path_mtu);
+  }
+}
+
+TEST(PathMtu, LosingAllProbesOfAnyTwoRoundsDoesNotLowerTheResult) {
+  for (uint16_t path_mtu : {1417, 1600}) {
+    for (int first = 0; first < 12; ++first) {
+      for (int second = first; second < 12; ++second) {
+        PathMtu mtu;
+        measure_path(mtu, path_mtu, 1600,
+                     [&](int round) { return round == first || round == second; });
+        EXPECT_EQ(mtu.get_limit(), path_mtu) << "rounds " << first << " and " << second;
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace overlay::protocol

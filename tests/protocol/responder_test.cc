@@ -1,0 +1,122 @@
+#include "protocol/responder.h"
+
+#include <gtest/gtest.h>
+
+namespace overlay::protocol {
+namespace {
+
+using namespace std::chrono_literals;
+using wire::kGeneve;
+using wire::kVxlan;
+using enum schema::Stage;
+
+constexpr wire::FormatSet kVxlanOnly = wire::to_set(kVxlan);
+
+class ResponderTest : public ::testing::Test {
+ protected:
+  void assign_stage(schema::Stage stage, bool is_finalized = false) {
+    schema::Assignment assignment;
+    assignment.set_stage(stage);
+    assignment.set_finalized(is_finalized);
+    responder.set_assignment(assignment);
+  }
+
+  /// Echoes the previous reply's cookie.
+  bool request_lease(wire::Format format, wire::FormatSet sender_formats = wire::kAllFormats) {
+    now += 1ms;
+    const wire::ControlMessage request = {.format = format,
+                                          .build_formats = sender_formats,
+                                          .offered_formats = sender_formats,
+                                          .cookie = cookie};
+    Responder::on_request(peer, request, format, now);
+    const wire::ControlMessage reply = responder.answer_lease(peer, request, now, now);
+    cookie = reply.cookie;
+    return reply.is_granted;
+  }
+
+  bool request_geneve_fence(wire::Cookie echoed_cookie) {
+    now += 1ms;
+    return responder
+        .answer_fence(
+            peer,
+            {.type = wire::MessageType::kFenceRequest, .format = kGeneve, .cookie = echoed_cookie},
+            now)
+        .is_granted;
+  }
+
+  Time now = Time(1h);
+  Responder responder{wire::kAllFormats, 1, now};
+  InboundPeer peer;
+  wire::Cookie cookie;
+};
+
+TEST_F(ResponderTest, GrantsWhatTheStageAccepts) {
+  for (schema::Stage stage :
+       {STAGE_LEGACY, STAGE_EXPANDED, STAGE_SWITCHED, STAGE_COMMITTED, STAGE_CONTRACTED}) {
+    assign_stage(stage);
+    EXPECT_EQ(request_lease(kVxlan), stage != STAGE_CONTRACTED) << stage;
+    EXPECT_EQ(request_lease(kGeneve), stage != STAGE_LEGACY) << stage;
+  }
+}
+
+TEST_F(ResponderTest, AssumesThatItsPredecessorGrantedEveryFormat) {
+  assign_stage(STAGE_LEGACY);
+  responder.close_formats(now + kFormatCloseDelay - 1ns);
+  EXPECT_TRUE(responder.accepts(peer, kGeneve));
+  responder.close_formats(now + kFormatCloseDelay);
+  EXPECT_FALSE(responder.accepts(peer, kGeneve));
+}
+
+TEST_F(ResponderTest, OnlyAGrantPostponesTheClose) {
+  now += 1min;
+  ASSERT_TRUE(request_lease(kGeneve));
+  const Time grant_time = now;
+  assign_stage(STAGE_LEGACY);
+  ASSERT_FALSE(request_lease(kGeneve));
+  EXPECT_EQ(responder.get_close_time(), grant_time + kFormatCloseDelay);
+}
+
+TEST_F(ResponderTest, ReopensVxlanForOneVxlanOnlyPeerUntilFinalize) {
+  assign_stage(STAGE_CONTRACTED);
+  responder.close_formats(now += kFormatCloseDelay);
+  EXPECT_FALSE(request_lease(kVxlan, kVxlanOnly)) << "the request has no fresh cookie";
+  EXPECT_TRUE(request_lease(kVxlan, kVxlanOnly));
+  EXPECT_TRUE(responder.accepts(peer, kVxlan));
+  EXPECT_FALSE(responder.accepts(InboundPeer(), kVxlan));
+
+  assign_stage(STAGE_CONTRACTED, true);
+  EXPECT_FALSE(request_lease(kVxlan, kVxlanOnly));
+  responder.close_formats(now + kFormatCloseDelay);
+  EXPECT_FALSE(responder.accepts(peer, kVxlan));
+}
+
+TEST_F(ResponderTest, RefusesAFenceIfTheFormatWasHeardSinceTheCookie) {
+  request_lease(kVxlan);
+  const wire::Cookie cookie_before_sweep = cookie;
+  request_lease(kGeneve);
+  EXPECT_FALSE(request_geneve_fence(cookie_before_sweep));
+}
+
+TEST_F(ResponderTest, GrantsNoLeaseForAFencedFormatWhileStragglersMayArrive) {
+  request_lease(kVxlan);
+  ASSERT_TRUE(request_geneve_fence(cookie));
+  now += kMaxPacketLifetime;
+  EXPECT_FALSE(request_lease(kGeneve));
+  now += 100ms;
+  EXPECT_TRUE(request_lease(kGeneve));
+}
+
+TEST(CloseDelay, CoversALeaseAndAPacketLifetimeAtTheWorstDrift) {
+  // The receiver's clock is 1% fast and the sender's 1% slow.
+  EXPECT_GE(kFormatCloseDelay / 1.01, kLeaseDuration / 0.99 + kMaxPacketLifetime);
+}
+
+TEST(StartDelay, AppliesOnlyToABuildThatLacksAPossiblyOpenFormat) {
+  EXPECT_EQ(get_start_delay(wire::kAllFormats, std::nullopt), 0s);
+  EXPECT_EQ(get_start_delay(kVxlanOnly, kVxlanOnly), 0s);
+  EXPECT_EQ(get_start_delay(kVxlanOnly, wire::kAllFormats), kFormatCloseDelay);
+  EXPECT_EQ(get_start_delay(kVxlanOnly, std::nullopt), kFormatCloseDelay);
+}
+
+}  // namespace
+}  // namespace overlay::protocol
