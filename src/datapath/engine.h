@@ -36,8 +36,8 @@ class EngineObserver {
   virtual void on_too_big(VmKey vm, wire::Bytes headers, uint32_t frame_size, uint32_t ip_mtu) = 0;
   /// The underlay lost this large frame, but the path carries its size now. Its MTU may have fallen
   /// and risen again. No ICMP is sent, and `ip_mtu` is the path's present MTU.
-  virtual void on_suspected_too_big(VmKey /*vm*/, wire::Bytes /*headers*/, uint32_t /*frame_size*/,
-                                    uint32_t /*ip_mtu*/) {}
+  virtual void on_suspected_too_big(VmKey vm, wire::Bytes headers, uint32_t frame_size,
+                                    uint32_t ip_mtu) = 0;
   /// The guest of a VM that is moving to this host runs here.
   virtual void on_guest_arrived(VmKey vm) = 0;
   /// `packet` is for another worker. Pass a copy to that worker's handle_redirected_packet().

@@ -59,6 +59,8 @@ void Moves::on_vm_changed(Vm& vm) {
     vm.move->old_host = old_host;
     vm.move->new_host = new_host;
     vm.move->started_at = context_.now;
+    vm.move->earlier_broadcasts = Flush{.requested_at = context_.now};
+    schedule_update();
   }
   if (is_retargeted && old_host != context_.config.address) {
     start_drain(*vm.move, vm.move->ingress);
@@ -209,6 +211,17 @@ void Moves::advance_drain(Move& move, Move::Drain& drain) {
   }
 }
 
+void Moves::advance_broadcast_flush(Move& move) {
+  std::optional<Flush>& flush = move.earlier_broadcasts;
+  Peer* peer = tables_.find_peer(move.new_host);
+  if (flush &&
+      (peer == nullptr || !peer->may_have_frames_in_flight() || peer->advance_flush(*flush) ||
+       (flush->sent_at != protocol::kNever &&
+        context_.now - flush->sent_at > protocol::kSilenceDuration))) {
+    flush.reset();
+  }
+}
+
 void Moves::finish_drain(Move::Drain& drain) {
   drain.phase = Phase::kDone;
   while (!drain.queue.empty()) {
@@ -261,9 +274,12 @@ bool Moves::has_backlog_from(wire::Ipv4Address old_host) const {
     }
     tables_.update_members(*move->vm->network);
     for (const Vm* vm : move->vm->network->local_vms) {
+      if (get_guest_state(*vm) == GuestState::kDetached) {
+        continue;
+      }
       for (const HeldFrame* frame = vm->port->backlog.front(); frame != nullptr;
            frame = frame->next) {
-        if (ValidatedFrame::from_bytes(frame->get_bytes()).source == key.mac) {
+        if (vm == move->vm || ValidatedFrame::from_bytes(frame->get_bytes()).source == key.mac) {
           return true;
         }
       }
@@ -381,12 +397,14 @@ bool Moves::advance_job(FlushJob& job) {
 
 bool Moves::has_pending() const {
   return !jobs_.empty() || std::ranges::any_of(moves_, [](const auto& entry) {
-    return entry.second->ingress.is_running() || entry.second->egress.is_running();
+    return entry.second->ingress.is_running() || entry.second->egress.is_running() ||
+           entry.second->earlier_broadcasts;
   });
 }
 
 void Moves::update() {
   for (const auto& [key, move] : moves_) {
+    advance_broadcast_flush(*move);
     advance_drain(*move, move->ingress);
     advance_drain(*move, move->egress);
   }

@@ -40,6 +40,9 @@ struct Move {
   bool has_departed = false;
   /// On the new host.
   bool has_arrived = false;
+  /// Plain broadcasts that this host gave to the new host before the move. They must arrive while
+  /// that host still withholds them from the VM, which has had them on the old host.
+  std::optional<Flush> earlier_broadcasts;
   /// Frames from this host's VMs to the moving VM.
   Drain ingress;
   /// On the new host: frames from the moving VM.
@@ -78,7 +81,7 @@ class Moves final : public VmListener {
   bool hold_ingress(Move& move, Vm& source, const ValidatedFrame& frame);
   bool hold_egress(Move& move, const ValidatedFrame& frame);
 
-  /// True if a guest here has yet to take a frame from a VM that is leaving `old_host`.
+  /// True if a guest here has yet to take a frame from or for a VM that is leaving `old_host`.
   bool has_backlog_from(wire::Ipv4Address old_host) const;
 
   /// The move that `request` is about, if this is its old host.
@@ -111,6 +114,7 @@ class Moves final : public VmListener {
   void on_arrival(Move& move);
   void start_drain(Move& move, Move::Drain& drain);
   void advance_drain(Move& move, Move::Drain& drain);
+  void advance_broadcast_flush(Move& move);
   void finish_drain(Move::Drain& drain);
   /// Repeats the drains toward the network's other moving VMs.
   void restart_ingress_drains(const Move& move);

@@ -25,6 +25,8 @@ constexpr uint32_t kEarlyConfirmationFrameCount = 32;
 constexpr Duration kConfirmationDelay = 1200ms;
 constexpr Duration kMinHintInterval = 20ms;
 constexpr Duration kProbeTimeout = 2s;
+/// A too-big reply may have to follow its guest to another host, so it must fit any path itself.
+constexpr size_t kMaxQuoteSize = 1000;
 
 /// When a running MTU search last advanced. On a slow path it outlasts kMaxHoldTime.
 Time get_measurement_progress(const Lane& lane) {
@@ -365,7 +367,7 @@ void Peer::handle_oversize_frame(uint8_t lane, const HeldFrame& frame,
     return;
   }
   ++context_.counters[kTooBig];
-  const wire::Bytes quoted = bytes.first(std::min(bytes.size(), wire::kMaxTooBigReplySize));
+  const wire::Bytes quoted = bytes.first(std::min(bytes.size(), kMaxQuoteSize));
   context_.too_big_signals.push_back({.vni = frame.encapsulation->source.vni,
                                       .headers = {quoted.begin(), quoted.end()},
                                       .frame_size = frame.size,

@@ -76,7 +76,9 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// Accounts for a tenant packet from the peer. Returns false if its format is fenced.
   bool on_frame_received(const InboundPacket& packet, wire::Bytes frame) {
     const uint16_t lane = packet.source_port - wire::kFirstLanePort;
-    if (may_be_stock_ && packet.format == wire::kVxlan) [[unlikely]] {
+    // A frame from a lane's port comes from an agent, whatever a stale disk says.
+    if (may_be_stock_ && packet.format == wire::kVxlan &&
+        lane >= wire::kMaxWorkerCount * wire::kLaneCount) [[unlikely]] {
       on_stock_traffic();
     }
     const size_t outer_size = wire::kOuterHeaderSize + packet.payload.size();

@@ -41,6 +41,11 @@ void Peer::restore(const state::Peer& saved, HeldFrameCodec& codec) {
     state.lane.restore(saved_lane, context_.get_link_mtu());
     state.header_log.restore(context_.header_records, saved_lane);
     codec.restore(saved_lane.frames(), state.queue);
+    if (!state.header_log.empty() &&
+        context_.now - state.header_log.get_oldest_time() > protocol::kSilenceDuration) {
+      // The predecessor was measuring a slow path, and only that keeps the records.
+      state.lane.start_mtu_check(state.lane.get_format());
+    }
     needs_service |= !state.queue.empty() || !state.header_log.empty();
   }
   apply_policy();

@@ -310,6 +310,10 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
       peer = tables.find_peer(packet.source);
     }
     if (peer == nullptr) {
+      // The path did carry the frame, so it counts in the lane's digest.
+      if (Peer* sender = tables.find_peer(packet.source)) {
+        sender->on_frame_received(packet, header.frame);
+      }
       ++context.counters[kDropUnknownSource];
       return;
     }
@@ -364,10 +368,9 @@ void Pipeline::route_too_big_signal(TooBigSignal& signal) {
   }
   const bool is_guest_here =
       source->port != nullptr && (source->move == nullptr || moves.is_guest_present(*source->move));
-  // A reply that crosses the underlay must itself fit any path. A tag rule or the end of the move
-  // can still drop it, so it gets an event too.
-  const size_t reply_size =
-      wire::build_too_big_reply(is_guest_here ? frame.bytes : headers, ip_mtu, buffer);
+  // A tag rule or the end of the move can drop a reply that crosses the underlay, so it gets an
+  // event too.
+  const size_t reply_size = wire::build_too_big_reply(frame.bytes, ip_mtu, buffer);
   if (reply_size == 0 || !is_guest_here) {
     observer_.on_too_big(source->key, headers, signal.frame_size, ip_mtu);
   }

@@ -14,6 +14,9 @@ using wire::kFormats;
 constexpr Duration kRenewalLead = 1s;
 constexpr Duration kMinHeartbeatInterval = 20ms;
 constexpr Duration kMinSweepTimeout = 30ms;
+/// Lanes of another format that must answer a sweep. If paths are slow and no port is filtered, the
+/// chance that this many avoid them while all lanes of one format take them is below 1e-7.
+constexpr int kMinWitnessCount = 14;
 /// How often an unreachable format is tried while another one works.
 constexpr Duration kRetestInterval = 1s;
 
@@ -116,7 +119,8 @@ bool PeerSession::handle_timeout(Format format, Time now) {
   }
   lease.is_sweeping = false;
   lease.is_unreachable = true;
-  if (get_candidate() != format && lease.last_sent > lease.drained_until) {
+  if (get_candidate() != format && lease.last_sent > lease.drained_until &&
+      std::popcount(lease.witness_lanes) >= kMinWitnessCount) {
     // The peer will discard frames in this format, so none may be sent without a new grant.
     lease.expires_at = kDistantPast;
     lease.revoked_at = now;
@@ -216,9 +220,15 @@ void PeerSession::send_lease_request(Format format, Time now, RequestSink& sink)
   if (lease.is_sweeping) {
     timeout = std::max(timeout, kMinSweepTimeout);
     sweep_cookie_ = cookie_;
-    for (uint8_t lane = 0; lane < wire::kLaneCount; ++lane) {
-      sink.send_request(make_request(wire::MessageType::kLeaseRequest, format, lane, now, 0),
-                        format);
+    lease.witness_lanes = 0;
+    for (Format swept : kFormats) {
+      if (!wire::has_format(policy_.build_formats, swept)) {
+        continue;
+      }
+      for (uint8_t lane = 0; lane < wire::kLaneCount; ++lane) {
+        sink.send_request(make_request(wire::MessageType::kLeaseRequest, swept, lane, now, 0),
+                          swept);
+      }
     }
   } else {
     const uint8_t lane = (request_lane_ + lease.miss_count) % wire::kLaneCount;
@@ -334,6 +344,9 @@ void PeerSession::on_lease_reply(const wire::ControlMessage& reply, Time now) {
   // The peer read every socket empty after the request arrived.
   for (Format format : kFormats) {
     Lease& lease = leases_[format];
+    if (lease.is_sweeping && request_time == lease.requested_at) {
+      lease.witness_lanes |= 1U << reply.lane;
+    }
     advance(lease.drained_until, wire::has_format(reply.open_formats, format)
                                      ? request_time - kSilenceDuration
                                      : request_time);
@@ -436,8 +449,10 @@ bool PeerSession::is_fallback() const {
 }
 
 bool PeerSession::can_mark(Format format) const {
+  // Replies of two processes can arrive in either order, so a lease outranks the reported build.
   return !is_stock_ && wire::has_format(policy_.build_formats, format) &&
-         (peer_build_formats_ == 0 || wire::has_format(peer_build_formats_, format));
+         (peer_build_formats_ == 0 || leases_[format].expires_at > newest_reply_ ||
+          wire::has_format(peer_build_formats_, format));
 }
 
 void PeerSession::save(state::Session& saved) const {

@@ -25,10 +25,11 @@ constexpr Time get_inherited_send_time(wire::FormatSet build_formats, wire::Form
 ///
 /// A format that stops answering goes through these steps:
 ///   1. A request times out, so another format is asked too.
-///   2. That one answers, so the request is repeated on every lane (a sweep).
+///   2. That one answers, so the request is repeated on every lane of both (a sweep).
 ///   3. The sweep times out: the format is unreachable and lanes leave it.
-///   4. Its paths cannot be drained, so the peer is asked to fence it. The peer refuses if any
-///      request of the sweep arrived, because the format is then slow and not filtered.
+///   4. If nearly all lanes of the other format answered, the port is filtered and its paths cannot
+///      be drained, so the peer is asked to fence it. The peer refuses if any request of the sweep
+///      arrived. Without a fence the paths may only be slow, and lanes wait for a drain.
 class PeerSession {
  public:
   /// Frames of an earlier process may be in flight in every format until `now`.
@@ -136,6 +137,8 @@ class PeerSession {
     /// When the outstanding request times out, or when the next one may be sent.
     Time retry_at = kDistantPast;
     uint32_t miss_count = 0;
+    /// The lanes on which another format answered this format's sweep.
+    uint16_t witness_lanes = 0;
     uint8_t refusal_count = 0;
     bool is_needed = false;
     bool is_outstanding = false;

@@ -108,11 +108,25 @@ TEST_F(Fallback, APathThatOnlyBecameSlowLosesNothing) {
   expect_all_delivered();
 }
 
-TEST_F(Fallback, APathThatBecameSlowerThanTheSweepTimeoutLosesNothing) {
+TEST_F(Fallback, SlowPathsAreNotTakenForAFilteredPort) {
+  send_stream(100ms, 100us);
+  // By chance, every Geneve lane and a quarter of the VXLAN lanes take the slow paths.
+  forward_link.delays[kGeneve] = 400ms;
+  std::fill(forward_link.extra_lane_delays[kVxlan].begin() + 12,
+            forward_link.extra_lane_delays[kVxlan].end(), 400ms);
+  send_stream(3s, 100us);
+  EXPECT_GT(fleet.get_counter(0, Counter::kFallbacks), 0);
+  expect_all_delivered();
+}
+
+TEST_F(Fallback, APortThatAloneIsDelayedIsFencedAndItsStragglersAreCounted) {
   send_stream(100ms, 100us);
   forward_link.delays[kGeneve] = 400ms;
   send_stream(3s, 100us);
-  expect_all_delivered();
+  fleet.advance(1s);
+  const uint64_t fenced_count = fleet.get_counter(1, Counter::kDropFenced);
+  EXPECT_LT(fenced_count, 500);
+  EXPECT_EQ(receiver.received_frames.size() + fenced_count, sent_frames.size());
 }
 
 }  // namespace

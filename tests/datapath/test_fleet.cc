@@ -75,7 +75,9 @@ size_t TestFleet::Host::send(std::span<const datapath::OutboundPacket> packets) 
     if (!wire::has_format(link.blocked_formats, packet.format) &&
         wire::kOuterHeaderSize + datagram.payload.size() <= link.mtu &&
         (!link.filter || link.filter(datagram))) {
-      fleet.in_flight_.emplace(fleet.now_ + link.delays[packet.format], std::move(datagram));
+      fleet.in_flight_.emplace(fleet.now_ + link.delays[packet.format] +
+                                   link.extra_lane_delays[packet.format][packet.lane],
+                               std::move(datagram));
     }
   }
   return 0;

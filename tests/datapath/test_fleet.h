@@ -45,6 +45,7 @@ Datagram encapsulate_frame(int source, int destination, wire::Format format, uin
 /// One direction between two hosts. Both paths are FIFO while the delays stay the same.
 struct TestLink {
   std::array<Duration, wire::kFormatCount> delays = {100us, 100us};
+  std::array<std::array<Duration, wire::kLaneCount>, wire::kFormatCount> extra_lane_delays = {};
   size_t mtu = 1600;
   wire::FormatSet blocked_formats = 0;
   /// Sees each datagram that would pass. It may change it, and returns false to drop it.

@@ -5,9 +5,6 @@
 namespace overlay::simulation {
 namespace {
 
-constexpr Duration kMovePollInterval = 5ms;
-constexpr Duration kSkipTimeout = 5s;
-
 void set_tags(schema::Vm& vm, const VmSpec& spec) {
   vm.mutable_tags()->Assign(spec.tag_history.back().begin(), spec.tag_history.back().end());
 }
@@ -112,89 +109,6 @@ void Controller::publish_update(schema::TableUpdate update) {
   }
 }
 
-void Controller::start_move(int vm, int new_host) {
-  const int old_host = world_.guests[vm]->get_host();
-  if (move_ || new_host == old_host) {
-    return;
-  }
-  world_.scheduler.trace("vm{} moves from h{} to h{}", vm, old_host, new_host);
-  world_.history.has_moved[vm] = true;
-  move_ = {.vm = vm, .old_host = old_host, .new_host = new_host};
-  schema::Vm entry = get_vm(vm);
-  entry.set_next_host_address(get_host_address(new_host));
-  start_step(Move::Step::kAuthorizing, entry);
-  advance_move();
-}
-
-void Controller::start_step(Move::Step step, const schema::Vm& entry) {
-  Move& move = move_.value();
-  move.step = step;
-  move.step_start = world_.scheduler.now();
-  publish_vm(entry);
-  move_revision_ = tables_.get_revision();
-  world_.scheduler.trace("vm{}: move step {} is revision {}", move.vm, static_cast<int>(step),
-                         move_revision_);
-}
-
-bool Controller::is_gone(int host) const {
-  return !streams_[host].has_joined &&
-         world_.scheduler.now() >=
-             std::max(move_.value().step_start, streams_[host].absent_since) + kSkipTimeout;
-}
-
-bool Controller::wait_for_hosts(std::span<const int> hosts,
-                                uint64_t (schema::HostStatus::*revision)() const) {
-  const auto is_behind = [&](int host) {
-    return (streams_[host].status.*revision)() < move_revision_;
-  };
-  // Nobody can settle without the old host.
-  const bool is_abandoned =
-      move_.value().step == Move::Step::kSettling && is_gone(move_.value().old_host);
-  if (!is_abandoned &&
-      std::ranges::any_of(hosts, [&](int host) { return is_behind(host) && !is_gone(host); })) {
-    return false;
-  }
-  for (int host : hosts) {
-    if (is_behind(host)) {
-      world_.scheduler.trace("the move skips h{}", host);
-      world_.history.has_stale_tables[host].set_value(world_.scheduler.now(), true);
-    }
-  }
-  return true;
-}
-
-void Controller::advance_move() {
-  using enum Move::Step;
-  using schema::HostStatus;
-  constexpr std::array<int, kMaxHostCount> kHosts = {0, 1, 2, 3};
-  const auto all_hosts = std::span(kHosts).first(world_.fleet.get_host_count());
-  Move& move = move_.value();
-  Scheduler& scheduler = world_.scheduler;
-  const HostStatus& new_host_status = streams_[move.new_host].status;
-  schema::Vm entry = get_vm(move.vm);
-  if (move.step == kAuthorizing && wait_for_hosts(all_hosts, &HostStatus::applied_revision)) {
-    move.step = kMigrating;
-    world_.start_bursts(move.old_host);
-    world_.guests[move.vm]->migrate(move.new_host);
-  } else if (move.step == kMigrating && new_host_status.applied_revision() >= move_revision_ &&
-             new_host_status.arrived_vms_size() != 0) {
-    entry.set_previous_host_address(entry.host_address());
-    entry.set_host_address(entry.next_host_address());
-    entry.clear_next_host_address();
-    start_step(kSettling, entry);
-  } else if (move.step == kSettling && wait_for_hosts(all_hosts, &HostStatus::settled_revision)) {
-    start_step(kWithdrawing, entry);
-  } else if (move.step == kWithdrawing &&
-             wait_for_hosts({&move.new_host, 1}, &HostStatus::applied_revision)) {
-    entry.clear_previous_host_address();
-    start_step(kFinished, entry);
-    ++scheduler.statistics["moves"];
-    move_.reset();
-    return;
-  }
-  scheduler.run_after(kMovePollInterval, [this] { advance_move(); });
-}
-
 void Controller::on_host_live(int host) {
   world_.history.has_stale_tables[host].set_value(
       world_.scheduler.now(), world_.hosts[host]->get_table_revision() < move_revision_);
@@ -268,9 +182,11 @@ void Controller::transmit(int host, std::function<void()> action) {
 
 void Controller::send_message(int host, schema::ControllerMessage message) {
   // The old host is withdrawn from the new host's tables first.
-  if (move_ && move_->step == Move::Step::kWithdrawing && host == move_->new_host &&
-      message.has_tables()) {
-    for (schema::Vm& vm : *message.mutable_tables()->mutable_vms()) {
+  for (int index = 0; index < message.tables().vms_size(); ++index) {
+    schema::Vm& vm = *message.mutable_tables()->mutable_vms(index);
+    const auto move = moves_.find(world_.fleet.find_vm(vm.vni(), vm.mac()));
+    if (move != moves_.end() && move->second.step == Move::Step::kWithdrawing &&
+        host == move->second.new_host) {
       vm.clear_previous_host_address();
     }
   }

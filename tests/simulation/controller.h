@@ -26,9 +26,9 @@ class Controller {
   void set_managed(int host);
   /// Publishes the VM's current tags.
   void publish_tags(int vm);
-  /// Does nothing if another move is in progress.
-  void start_move(int vm, int new_host);
-  bool is_moving() const { return move_.has_value(); }
+  /// Refused while the VM is moving or, unless `is_forced`, while a host is absent.
+  void start_move(int vm, int new_host, bool is_forced);
+  bool is_moving() const { return !moves_.empty(); }
 
   // Faults.
 
@@ -62,7 +62,10 @@ class Controller {
     int vm;
     int old_host;
     int new_host;
+    /// Absent hosts are skipped.
+    bool is_forced;
     Step step = Step::kAuthorizing;
+    uint64_t revision = 0;
     Instant step_start{};
   };
 
@@ -74,19 +77,20 @@ class Controller {
   schema::Vm get_vm(int vm) const;
   void publish_vm(const schema::Vm& vm);
   void publish_update(schema::TableUpdate update);
-  void advance_move();
-  void start_step(Move::Step step, const schema::Vm& entry);
-  /// True if `host` has been absent for the skip timeout during the current step.
-  bool is_gone(int host) const;
-  /// True once each host in `hosts` is gone or its `revision` field has reached the move's. Skipped
-  /// hosts are recorded as stale.
-  bool wait_for_hosts(std::span<const int> hosts, uint64_t (schema::HostStatus::*revision)() const);
+  void advance_move(Move& move);
+  void start_step(Move& move, Move::Step step, const schema::Vm& entry);
+  /// True if `host` has been absent for the skip timeout during the move's current step.
+  bool is_gone(const Move& move, int host) const;
+  /// True once the controller stops waiting for the hosts to finish the current step. Those that
+  /// have not are recorded as stale.
+  bool is_step_complete(const Move& move);
 
   World& world_;
   protocol::Rollout rollout_;
   daemon::TableSet tables_;
   std::array<Stream, kMaxHostCount> streams_;
-  std::optional<Move> move_;
+  /// By VM.
+  std::map<int, Move> moves_;
   /// The newest revision that a move published.
   uint64_t move_revision_ = 0;
 };

@@ -303,7 +303,8 @@ void move_vm(World& world) {
       flow.destination_vm == kBroadcast || world.scheduler.random.draw_chance(0.5);
   const int vm = moves_source ? flow.source_vm : flow.destination_vm;
   if (!has_unmanaged_host(world)) {
-    world.controller.start_move(vm, draw_host(world));
+    const int new_host = draw_host(world);
+    world.controller.start_move(vm, new_host, world.scheduler.random.draw_chance(0.2));
   }
 }
 

@@ -63,6 +63,8 @@ Duration Link::get_max_extra_delay() const {
 Underlay::Underlay(World& world) : world_(world) {
   Random& random = world.scheduler.random;
   const Duration max_delay = random.draw_choice<Duration>({500us, 5ms, 30ms});
+  // With uneven weights, a fault on one route can hit every lane of a format and spare the other.
+  const double first_route_share = random.draw_choice({0.0, 0.0, 0.85});
   const double small_mtu_share = random.draw_choice({0.0, 0.3});
   for (auto& row : links_) {
     for (Link& link : row) {
@@ -78,7 +80,8 @@ Underlay::Underlay(World& world) : world_(world) {
       }
       for (auto& paths : link.paths) {
         for (Link::Path& path : paths) {
-          path.route = random.draw_integer(0, kRouteCount - 1);
+          path.route =
+              random.draw_chance(first_route_share) ? 0 : random.draw_integer(0, kRouteCount - 1);
         }
       }
     }
