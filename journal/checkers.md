@@ -46,6 +46,8 @@ a pair switches, so they cannot keep only the interesting ones.
 - The 2 s limit on a too-big signal was applied to every frame. It is the requirement for frames that a
   fallen MTU dropped. A frame that waited 3.4 s for a move and a probe, at 400 ms round trips and 30%
   control loss, and was then refused, falls under the 5 s hold limit instead.
+- With `omit_tags_to_fit`, a fallen MTU drops a tagged frame whose late signal names the larger, untagged
+  MTU. The frame "fits" that MTU, but the fabric's record shows that it was too big when it was sent.
 
 ## Generator speed
 

@@ -82,7 +82,12 @@ class SignalChecker {
         channel_.destination_vm != kNoIndex &&
         evidence_.get_reception(channel_.destination_vm).received.contains(sequence);
     if (signals_.is_suspected) {
-      return find_suspicion_error(sequence, was_delivered);
+      return judge_loss_signal(sequence, was_delivered);
+    }
+    // A frame that was dropped with its tags is told the MTU without them, which it may fit.
+    if (run_.plan.networks[run_.plan.vms[channel_.source_vm].network].omits_tags_to_fit &&
+        evidence_.was_dropped_for_size(sequence)) {
+      return judge_loss_signal(sequence, was_delivered);
     }
     // Limits change slowly, and a large run has millions of signals.
     const Nanoseconds due_time = channel_.get_due_time(sequence);
@@ -108,9 +113,9 @@ class SignalChecker {
 
   /// A suspected signal claims only that the frame was lost. Unless the fabric dropped the frame
   /// for its size, it explains nothing, and the frame needs another explanation.
-  std::string_view find_suspicion_error(uint32_t sequence, bool was_delivered) const {
+  std::string_view judge_loss_signal(uint32_t sequence, bool was_delivered) const {
     if (was_delivered) {
-      return "it suspects the loss of a frame that was delivered";
+      return "it reports the loss of a frame that was delivered";
     }
     return std::ranges::any_of(find_limits(sequence),
                                [&](uint32_t limit) { return signals_.ip_mtu <= limit; })
