@@ -2,18 +2,20 @@
 
 OVERLAY_BIN_DIRECTORY=build/bin /usr/bin/python3 -m pytest -qs tests/daemon/measure_daemon.py
 """
+import ctypes
 import re
 import signal
 import statistics
 import time
 from pathlib import Path
 
-from daemon_fleet import VNI
+from daemon_fleet import VNI, wait_until
 from tap_guest import FrameStream, Guest
 
 HOST_COUNT = 1000
 PORT_COUNT = 35
 IDLE_SECONDS = 20
+UPDATE_COUNT = 200
 HELD_FRAME_COUNT = 1000
 
 
@@ -33,8 +35,9 @@ def add_large_tables(fleet, host):
 
 
 def read_cpu_seconds(pid):
-    return sum(int(path.read_text().split()[0]) / 1e9
-               for path in Path(f"/proc/{pid}/task").glob("*/schedstat"))
+    clock_id = ctypes.c_int()
+    assert ctypes.CDLL(None).clock_getcpuclockid(pid, ctypes.byref(clock_id)) == 0
+    return time.clock_gettime(clock_id.value)
 
 
 def print_memory(label, pid):
@@ -119,3 +122,26 @@ def test_handover_pause_with_held_frames(fleet):
     print_range(f"\nms paused, {HELD_FRAME_COUNT} frames of 1,400 bytes held",
                 [measure_pause(first) for _ in range(8)])
     second.process.handle.send_signal(signal.SIGCONT)
+
+
+def test_update_cost(fleet):
+    host, _ = start_large_host(fleet)
+    pid = host.process.handle.pid
+    session = fleet.controller.sessions[host.name]
+
+    def change_stage(index):
+        fleet.controller.assign_stage(["expanded", "switched"][index % 2])
+        wait_until(lambda: fleet.controller.is_confirmed(host.name))
+
+    def add_vm(index):
+        vm = {"name": f"new-{index}", "vni": VNI, "mac": 0x020000020000 + index,
+              "host_address": 0x7F020000}
+        session.send_message(tables={"revision": 2 + index, "vms": [vm]})
+        wait_until(lambda: session.status.saved_revision == 2 + index)
+
+    for update in change_stage, add_vm:
+        cpu_seconds = read_cpu_seconds(pid)
+        for index in range(UPDATE_COUNT):
+            update(index)
+        cpu_ms = 1e3 * (read_cpu_seconds(pid) - cpu_seconds) / UPDATE_COUNT
+        print(f"\nms of CPU for {update.__name__}: {cpu_ms:.2f}")
