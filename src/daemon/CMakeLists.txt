@@ -19,7 +19,7 @@ target_link_libraries(overlay_daemon PUBLIC
   PkgConfig::httplib PkgConfig::systemd PkgConfig::xxhash)
 
 add_library(overlay_daemon_main OBJECT main.cc)
-target_link_libraries(overlay_daemon_main PUBLIC overlay_daemon)
+target_link_libraries(overlay_daemon_main PUBLIC overlay_daemon absl::synchronization)
 
 function(overlay_add_daemon name codecs_file)
   add_executable(${name} ${codecs_file})

@@ -27,6 +27,8 @@ constexpr protocol::Duration kIdleDuration = protocol::kFormatCloseDelay + 3 * k
 /// While a stage or a move is taking effect, the engines are asked at doubling intervals.
 constexpr protocol::Duration kMinReportInterval = 2ms;
 constexpr protocol::Duration kMaxReportInterval = 100ms;
+/// Freed memory is returned once no save has followed for this long.
+constexpr protocol::Duration kTrimDelay = 2s;
 constexpr protocol::Duration kFlushTimeout = 6s;
 
 }  // namespace
@@ -67,12 +69,13 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
       rejoin_timer_(loop_, [this] { become_live_if_allowed(); }),
       report_timer_(loop_, [this] { refresh_engine_report(); }),
       periodic_timer_(loop_, [this] { run_periodic_work(); }),
+      trim_timer_(loop_, [] { ::malloc_trim(0); }),
       controller_(config.controller, make_hello(), make_controller_callbacks()) {
   periodic_timer_.start(kPeriodicInterval);
   if (host_.data_plane) {
     host_.events->write_queues();
     announce_ready();
-    ::malloc_trim(0);
+    trim_timer_.start(kTrimDelay);
     return;
   }
   if (const auto delay = gate_.compute_delay(config.uplink.formats); delay > 0s) {
@@ -286,10 +289,8 @@ void Daemon::on_save_finished(const std::string& error) {
   if (error.empty()) {
     start_save();
   }
-  if (!host_.state.is_saving()) {
-    // Snapshots are much larger than anything else that the process allocates.
-    ::malloc_trim(0);
-  }
+  // Snapshots are much larger than anything else that the process allocates.
+  trim_timer_.start(kTrimDelay);
 }
 
 void Daemon::refresh_engine_report() {

@@ -86,6 +86,7 @@ class Daemon {
   EventLoop::Timer rejoin_timer_;
   EventLoop::Timer report_timer_;
   EventLoop::Timer periodic_timer_;
+  EventLoop::Timer trim_timer_;
   ControllerClient controller_;
 };
 

@@ -1,3 +1,4 @@
+#include <absl/synchronization/mutex.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
@@ -63,6 +64,8 @@ common::FileDescriptor detach_process() {
 
 int run_daemon(const Config& config, Daemon::StartMode mode, bool should_detach) {
   check_credential_files(config);
+  // Debian's Abseil otherwise takes one global lock for every lock in gRPC.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   common::FileDescriptor parent = should_detach ? detach_process() : common::FileDescriptor();
   common::raise_descriptor_limit();
   try {
