@@ -64,6 +64,7 @@ the processor and glibc already chooses per model.
 |---|---|
 | Skip a used element that is unchanged, to keep its line shared | The first guess, and wrong: the load waits for a miss that a store would not |
 | Prefetch the next batch's ring entries, or its buffers, after a batch | -3% to +2% |
+| The same for the small per-port batches of 35 VMs, once the engine's misses were staged | -1% to +2% |
 | Write the outer headers as five hand-packed words | +2 to +3% |
 | A second, specialized parser for common outer headers | 0 to +3% |
 | Omit the fence before reading the interrupt flag (incorrect; an upper bound) | 0 to +2% |
@@ -72,10 +73,23 @@ The two header variants would duplicate `wire/headers.h` for 3 to 5% together.
 
 ## What remains
 
-- With 400 peers, 63% of the profile was dependent cache misses in the engine's tables, and about a
-  quarter was in `src/io`.
+- With 400 peers, 63% of the profile was in the engine's table lookups and about a quarter in
+  `src/io`. The engine then staged its lookups in passes, which left about 45% in `src/io`.
 - The Internet checksum of 1,400 bytes took 118 ns with 8-byte words and 38 ns with 16-byte vectors.
   It runs once per Geneve packet and per TCP segment on each side.
 - On the UDP and AF_XDP uplinks the profile is flat and mostly in the kernel: no kernel symbol
   exceeds 11%, and no function of `src/io` 5%. Segmentation offload helps only where one batch has
   several packets for the same peer and lane.
+
+## One TCP stream between TAP guests: a miss
+
+The goal was the rate of kernel VXLAN. Five runs of `bench/compare` gave 0.52 to 0.80 of it per
+core. The first guess was small batches. A bare event loop around the engine disproved it: the port
+read 44.9 segments per batch and the uplink 43.1, and the guest received 54 KB packets. Limiting the
+guest to 42 segments, so that each packet fits one `UDP_SEGMENT` message, changed nothing (6.1-6.3
+against 6.3-6.4 Gbit/s).
+
+Each segment cost the sender 0.35 µs of user time and 1.45 µs in the kernel, and the receiver 0.2
+and 1.2 µs. Segmenting and coalescing were 6% of the profile; the rest is two kernel copies per
+host, page allocation and wakeups. Kernel VXLAN on veth never segments or checksums at all. We found
+no change inside `src/io` that closes the gap while the uplink is a UDP socket.
