@@ -111,8 +111,8 @@ class SignalChecker {
     return {};
   }
 
-  /// A suspected signal claims only that the frame was lost. Unless the fabric dropped the frame
-  /// for its size, it explains nothing, and the frame needs another explanation.
+  /// For a signal that claims only that the frame was lost and which MTU passes now. Unless the
+  /// fabric dropped the frame for its size, the frame needs another explanation.
   std::string_view judge_loss_signal(uint32_t sequence, bool was_delivered) const {
     if (was_delivered) {
       return "it reports the loss of a frame that was delivered";

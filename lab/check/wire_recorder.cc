@@ -144,10 +144,13 @@ class WireRecorder::Implementation {
     if (outcome != WireOutcome::kDuplicated) {
       record_mtu(path, path_mtu, time);
     }
-    const auto packet =
-        parse_tunnel_packet(ip_packet.subspan(udp_offset + wire::kUdpHeaderSize), path.is_geneve);
+    const Bytes payload = ip_packet.subspan(udp_offset + wire::kUdpHeaderSize);
+    const auto packet = parse_tunnel_packet(payload, path.is_geneve);
     if (!packet) {
-      ++malformed_packet_count_;
+      // A build without Geneve tests for a stock peer with a VXLAN request to the Geneve port.
+      const auto request = parse_tunnel_packet(payload, false);
+      ++(request && request->vni == kManagementVni ? control_packet_count_
+                                                   : malformed_packet_count_);
       return;
     }
     const std::optional<TestHeader> header =

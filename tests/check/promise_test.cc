@@ -389,6 +389,11 @@ TEST_F(DeliveryPromise, ChangedPayloadAndTruncationAreCorruption) {
             (Counts{{"corrupted", 1}}));
 }
 
+TEST_F(DeliveryPromise, ReservedVxlanBitIsCorruption) {
+  EXPECT_EQ(judge(change_frame(5, [](Frame& frame) { frame.vxlan_flags |= 1; })),
+            (Counts{{"corrupted", 1}}));
+}
+
 TEST_F(DeliveryPromise, DamagedTestHeaderIsCorruptionAndLoss) {
   EXPECT_EQ(judge(change_frame(5, [](Frame& frame) { frame.bytes[46] ^= 1; })),
             (Counts{{"corrupted", 1}, {"unexplained_loss", 1}}));

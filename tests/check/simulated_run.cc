@@ -15,7 +15,7 @@ std::vector<uint8_t> encapsulate(const Plan& plan, const Frame& frame) {
                       .total_size = static_cast<uint16_t>(packet.size())});
   output = wire::write_udp_header(output, 61440, is_geneve ? 6081 : 4789, packet.size() - 28);
   std::vector<uint32_t> words = {
-      is_geneve ? static_cast<uint32_t>(option_size / 4 << 24 | 0x6558) : 0x08000000,
+      is_geneve ? static_cast<uint32_t>(option_size / 4 << 24 | 0x6558) : frame.vxlan_flags,
       frame.vni << 8};
   if (option_size > 0) {
     words.push_back(0xFF010100 | frame.tags.size());
