@@ -83,7 +83,7 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
   if (request.type == MessageType::kMarker) {
     // A moved VM's next frames may reach another worker, which cannot queue them behind this one's
     // backlog. The marker is repeated.
-    if (context_.config.worker_count == 1 || !moves_.has_backlog_from(packet.source)) {
+    if (!request.is_flush_marker || !moves_.has_backlog_from(packet.source)) {
       transmitter_.add_reply(packet.source,
                              responder_.make_reply(peer.get_inbound(), adjusted, context_.now));
     }
@@ -100,10 +100,21 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
 void ControlHandler::handle_move_flush(Peer& peer, const InboundPacket& packet,
                                        const ControlMessage& request) {
   Move* move = moves_.find_outgoing(request);
+  ControlMessage reply = responder_.make_reply(peer.get_inbound(), request, context_.now);
+  if (request.flush_kind == wire::FlushKind::kRelayed) {
+    // It changes no state, so it needs no cookie.
+    reply.is_granted = move == nullptr || !moves_.is_relaying(*move);
+    if (reply.is_granted) {
+      transmitter_.add_reply(packet.source, reply);
+    } else {
+      moves_.start_flush(*move, packet.source, reply);
+    }
+    return;
+  }
   if (move == nullptr) {
     return;
   }
-  if (request.is_egress_flush && !move->vm->port->is_polled) {
+  if (request.flush_kind == wire::FlushKind::kEgress && !move->vm->port->is_polled) {
     // The VM's frames are on the lanes of the worker that polls its port. Ask each in turn.
     const EngineConfig& config = context_.config;
     const uint32_t next_worker = (config.worker_index + 1) % config.worker_count;
@@ -113,7 +124,6 @@ void ControlHandler::handle_move_flush(Peer& peer, const InboundPacket& packet,
       return;
     }
   }
-  const ControlMessage reply = responder_.make_reply(peer.get_inbound(), request, context_.now);
   if (responder_.is_fresh(request.cookie, context_.now, move->started_at)) {
     moves_.start_flush(*move, packet.source, reply);
   } else {

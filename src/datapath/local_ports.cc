@@ -5,6 +5,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr size_t kMaxWaitingEventCount = 1024;
 constexpr size_t kCopiesCapacity = size_t{128} << 10;
 // A guest does not signal free buffers, so a backlog is offered again with exponential backoff.
 constexpr protocol::Duration kMinRetryInterval = 50us;
@@ -55,6 +56,15 @@ wire::MutableBytes LocalPorts::copy_frame(const ValidatedFrame& frame) {
   return copy;
 }
 
+void LocalPorts::deliver_too_big_reply(LocalPort& port, const ValidatedFrame& reply,
+                                       TooBigEvent event) {
+  deliver(port, copy_frame(reply));
+  flush();
+  if (!port.backlog.empty() && port.waiting_too_big_events.size() < kMaxWaitingEventCount) {
+    port.waiting_too_big_events.push_back(std::move(event));
+  }
+}
+
 void LocalPorts::reset_copies() {
   flush();
   copies_size_ = 0;
@@ -103,6 +113,9 @@ bool LocalPorts::send_backlog(LocalPort& port) {
     if (sent_count < frame_count) {
       break;
     }
+  }
+  if (port.backlog.empty()) {
+    port.waiting_too_big_events.clear();
   }
   return has_progress;
 }

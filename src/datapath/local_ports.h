@@ -8,6 +8,12 @@ namespace overlay::datapath {
 
 struct Vm;
 
+struct TooBigEvent {
+  std::vector<uint8_t> headers;
+  uint32_t frame_size;
+  uint32_t ip_mtu;
+};
+
 /// A local VM's side of the pipeline. It exists while the VM is in the tables or has a device.
 struct LocalPort {
   VmKey key;
@@ -21,6 +27,9 @@ struct LocalPort {
   /// Frames that the guest has not accepted yet. They precede the staged ones.
   HoldQueue backlog;
   std::array<wire::Bytes, kBatchSize> staged;
+  /// For the ICMP replies that joined the backlog since it was last empty. They are raised if the
+  /// guest leaves.
+  std::vector<TooBigEvent> waiting_too_big_events;
 };
 
 /// Delivers frames to guests in batches. A frame that a guest cannot take yet joins its port's
@@ -46,6 +55,9 @@ class LocalPorts {
       flush();
     }
   }
+
+  /// Delivers the ICMP reply for `event`.
+  void deliver_too_big_reply(LocalPort& port, const ValidatedFrame& reply, TooBigEvent event);
 
   /// Copies a frame to memory that no guest can write. The copy lasts until reset_copies(), or
   /// until the next call if the memory is full, in which case the staged frames are flushed first.

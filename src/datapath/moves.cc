@@ -1,7 +1,5 @@
 #include "datapath/moves.h"
 
-#include <set>
-
 #include "datapath/held_frame_codec.h"
 
 namespace overlay::datapath {
@@ -126,6 +124,12 @@ bool Moves::is_guest_present(const Move& move) const {
 void Moves::relay_backlog(Move& move) {
   Peer* peer = tables_.find_peer(move.new_host);
   HoldQueue& backlog = move.vm->port->backlog;
+  // Their ICMP replies follow the guest, but only as frames that a tag rule may deny.
+  for (const TooBigEvent& event : std::exchange(move.vm->port->waiting_too_big_events, {})) {
+    if (!backlog.empty()) {
+      observer_.on_too_big(move.vm->key, event.headers, event.frame_size, event.ip_mtu);
+    }
+  }
   while (peer != nullptr && !backlog.empty()) {
     HeldFrame* frame = context_.hold_pool.pop(backlog);
     const ValidatedFrame validated = ValidatedFrame::from_bytes(frame->get_bytes());
@@ -204,8 +208,9 @@ void Moves::advance_drain(Move& move, Move::Drain& drain) {
     drain.phase = Phase::kRequesting;
   }
   if (drain.phase == Phase::kRequesting && context_.now >= drain.retry_at) {
-    peer->send_move_flush(move.vm->key, &drain == &move.egress, drain.request_time, drain.cookie,
-                          drain.attempt_count);
+    peer->send_move_flush(
+        move.vm->key, &drain == &move.egress ? wire::FlushKind::kEgress : wire::FlushKind::kIngress,
+        drain.request_time, drain.cookie, drain.attempt_count);
     drain.retry_at = context_.now + peer->get_session().get_round_trip().get_timeout(
                                         drain.attempt_count++, context_.now);
   }
@@ -246,6 +251,15 @@ void Moves::on_flush_reply(wire::Ipv4Address responder, const wire::ControlMessa
   if (vm == nullptr || vm->move == nullptr || vm->move->old_host != responder) {
     return;
   }
+  if (reply.flush_kind == wire::FlushKind::kRelayed) {
+    for (FlushJob& job : jobs_) {
+      if (job.relay_request_time <= protocol::get_request_time(reply)) {
+        std::erase(job.relayed_vms, vm->key);
+      }
+    }
+    schedule_update();
+    return;
+  }
   for (Move::Drain* drain : {&vm->move->ingress, &vm->move->egress}) {
     if (drain->phase != Phase::kRequesting ||
         drain->request_time != protocol::get_request_time(reply)) {
@@ -265,134 +279,6 @@ void Moves::on_flush_reply(wire::Ipv4Address responder, const wire::ControlMessa
       schedule_update();
     }
   }
-}
-
-bool Moves::has_backlog_from(wire::Ipv4Address old_host) const {
-  for (const auto& [key, move] : moves_) {
-    if (move->old_host != old_host) {
-      continue;
-    }
-    tables_.update_members(*move->vm->network);
-    for (const Vm* vm : move->vm->network->local_vms) {
-      if (get_guest_state(*vm) == GuestState::kDetached) {
-        continue;
-      }
-      for (const HeldFrame* frame = vm->port->backlog.front(); frame != nullptr;
-           frame = frame->next) {
-        if (vm == move->vm || ValidatedFrame::from_bytes(frame->get_bytes()).source == key.mac) {
-          return true;
-        }
-      }
-    }
-  }
-  return false;
-}
-
-Move* Moves::find_outgoing(const wire::ControlMessage& request) const {
-  const Vm* vm = tables_.find_vm({request.vni, request.mac});
-  return vm != nullptr && vm->move != nullptr && vm->move->old_host == context_.config.address
-             ? vm->move
-             : nullptr;
-}
-
-void Moves::start_flush(Move& move, wire::Ipv4Address requester,
-                        const wire::ControlMessage& reply) {
-  for (FlushJob& job : jobs_) {
-    if (job.requester == requester && job.reply.incarnation == reply.incarnation &&
-        job.reply.nonce == reply.nonce) {
-      job.reply = reply;
-      return;
-    }
-  }
-  move.has_departed = true;
-  relay_backlog(move);
-  if (reply.is_egress_flush) {
-    forwarder_.read_port_empty(*move.vm->port);
-  }
-  jobs_.push_back(
-      {.vm = move.vm->key, .requester = requester, .reply = reply, .started_at = context_.now});
-  schedule_update();
-}
-
-bool Moves::holds_ingress_from(VmKey vm) const {
-  for (const auto& [key, move] : moves_) {
-    for (const HeldFrame* frame = move->ingress.queue.front(); frame != nullptr;
-         frame = frame->next) {
-      if (frame->owner == vm) {
-        return true;
-      }
-    }
-  }
-  return false;
-}
-
-void Moves::list_peers(FlushJob& job) {
-  const Move& move = *moves_.at(job.vm);
-  std::set<wire::Ipv4Address> addresses = {move.new_host};
-  if (job.reply.is_egress_flush) {
-    for (const auto& [mac, vm] : move.vm->network->vms) {
-      addresses.insert({vm->host, vm->next_host, vm->previous_host});
-    }
-  }
-  for (wire::Ipv4Address address : addresses) {
-    const Peer* peer = tables_.find_peer(address);
-    if (peer != nullptr && (address == move.new_host || peer->may_have_frames_in_flight())) {
-      job.peers.emplace_back(address, Flush{.requested_at = context_.now});
-    }
-  }
-  job.has_listed_peers = true;
-}
-
-bool Moves::is_silent(const Peer& peer, const FlushJob& job) const {
-  return context_.now - std::max(job.started_at, peer.get_session().get_answered_until()) >
-         protocol::kSilenceDuration;
-}
-
-void Moves::drop_frames_for_silent_peers(const FlushJob& job) {
-  const auto is_from_vm = [&](const HeldFrame& frame) { return frame.owner == job.vm; };
-  for (const auto& [address, flush] : job.peers) {
-    if (Peer* peer = tables_.find_peer(address); peer != nullptr && is_silent(*peer, job)) {
-      peer->drop_held_frames(is_from_vm);
-    }
-  }
-  for (const auto& [key, move] : moves_) {
-    const Peer* peer = tables_.find_peer(move->old_host);
-    if (peer != nullptr && is_silent(*peer, job)) {
-      context_.hold_pool.drop_if(move->ingress.queue, is_from_vm, kDropHoldTimeout);
-    }
-  }
-}
-
-bool Moves::advance_job(FlushJob& job) {
-  // Another peer that stays silent must not stop the VM. What is still held for it is dropped, and
-  // what was sent to it leaves the underlay in time.
-  if (job.reply.is_egress_flush) {
-    drop_frames_for_silent_peers(job);
-  }
-  if (!job.has_listed_peers) {
-    if (job.reply.is_egress_flush && holds_ingress_from(job.vm)) {
-      return false;
-    }
-    // Frames released just now are still batched, and so are not yet in flight.
-    transmitter_.flush();
-    list_peers(job);
-  }
-  const wire::Ipv4Address new_host = moves_.at(job.vm)->new_host;
-  const auto has_left_underlay = [&](const Peer& peer, const Flush& flush) {
-    const protocol::Time last_sent = std::min(peer.get_session().get_last_sent(), flush.sent_at);
-    return is_silent(peer, job) && context_.now - last_sent > protocol::kSilenceDuration;
-  };
-  std::erase_if(job.peers, [&](std::pair<wire::Ipv4Address, Flush>& entry) {
-    Peer* peer = tables_.find_peer(entry.first);
-    return peer == nullptr || peer->advance_flush(entry.second) ||
-           (entry.first != new_host && has_left_underlay(*peer, entry.second));
-  });
-  if (!job.peers.empty()) {
-    return false;
-  }
-  job.reply.is_granted = true;
-  transmitter_.add_reply(job.requester, job.reply);
-  return true;
 }
 
 bool Moves::has_pending() const {
@@ -420,6 +306,8 @@ void Moves::save(state::Engine& saved, HeldFrameCodec& codec) const {
     saved_move.mutable_key()->set_vni(key.vni);
     saved_move.mutable_key()->set_mac(key.mac);
     saved_move.set_has_departed(move->has_departed);
+    saved_move.mutable_retargeted_senders()->Add(move->retargeted_senders.begin(),
+                                                 move->retargeted_senders.end());
     saved_move.set_is_retargeted(move->ingress.phase == Phase::kDone);
     saved_move.set_is_egress_released(move->egress.phase == Phase::kDone);
     codec.save(move->ingress.queue, *saved_move.mutable_ingress());
@@ -437,6 +325,8 @@ void Moves::restore(const state::Engine& saved, HeldFrameCodec& codec) {
     }
     Move& move = *entry->second;
     move.has_departed = saved_move.has_departed();
+    move.retargeted_senders = {saved_move.retargeted_senders().begin(),
+                               saved_move.retargeted_senders().end()};
     const auto restore_drain = [&](Move::Drain& drain, bool is_done, const auto& frames) {
       const bool was_running = std::exchange(drain.phase, Phase::kNotStarted) != Phase::kNotStarted;
       codec.restore(frames, drain.queue);

@@ -12,10 +12,15 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "datapath/tables.h"
 
 namespace overlay::datapath {
+
+constexpr uint64_t get_sender_id(wire::Ipv4Address address, uint8_t worker) {
+  return uint64_t{address} << 8 | worker;
+}
 
 struct Move {
   /// One exchange with the old host.
@@ -38,6 +43,9 @@ struct Move {
   protocol::Time started_at;
   /// On the old host: another host has asked for a flush, so the guest has left for good.
   bool has_departed = false;
+  /// On the old host: the workers of other hosts that have retargeted, as get_sender_id(). Their
+  /// plain broadcasts were sent after the move, and are not for this host to relay.
+  std::set<uint64_t> retargeted_senders;
   /// On the new host.
   bool has_arrived = false;
   /// Plain broadcasts that this host gave to the new host before the move. They must arrive while
@@ -81,7 +89,8 @@ class Moves final : public VmListener {
   bool hold_ingress(Move& move, Vm& source, const ValidatedFrame& frame);
   bool hold_egress(Move& move, const ValidatedFrame& frame);
 
-  /// True if a guest here has yet to take a frame from or for a VM that is leaving `old_host`.
+  /// True if a guest here has yet to take a frame from or for a VM that is leaving `old_host`, and
+  /// the VM's next frames may reach another worker, which cannot queue them behind it.
   bool has_backlog_from(wire::Ipv4Address old_host) const;
 
   /// The move that `request` is about, if this is its old host.
@@ -106,6 +115,13 @@ class Moves final : public VmListener {
     bool has_listed_peers = false;
     /// Peers that are not flushed yet.
     std::vector<std::pair<wire::Ipv4Address, Flush>> peers;
+    /// Afterward: the network's other moving VMs, whose old hosts may still be relaying the frames.
+    std::vector<VmKey> relayed_vms;
+    protocol::Time relay_request_time = protocol::kNever;
+    protocol::Time relay_retry_at;
+    unsigned relay_attempt_count = 0;
+
+    bool is_egress() const { return reply.flush_kind == wire::FlushKind::kEgress; }
   };
 
   void schedule_update();
@@ -125,6 +141,8 @@ class Moves final : public VmListener {
   void drop_frames_for_silent_peers(const FlushJob& job);
   /// True if the peer has answered nothing for a packet lifetime while `job` ran.
   bool is_silent(const Peer& peer, const FlushJob& job) const;
+  /// Returns true once no other move's old host has a frame of the job's VM left to relay.
+  bool advance_relay_flushes(FlushJob& job);
   bool advance_job(FlushJob& job);
 
   Context& context_;

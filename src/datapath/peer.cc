@@ -184,8 +184,8 @@ void Peer::send_request(const wire::ControlMessage& request, wire::Format via) {
   transmitter_.add_control_message(address_, message.lane, via, message);
 }
 
-void Peer::send_move_flush(VmKey vm, bool is_egress, Time request_time, const wire::Cookie& cookie,
-                           unsigned attempt) {
+void Peer::send_move_flush(VmKey vm, wire::FlushKind kind, Time request_time,
+                           const wire::Cookie& cookie, unsigned attempt) {
   auto format = static_cast<wire::Format>((session_.get_target() + attempt) % wire::kFormatCount);
   if (!wire::has_format(context_.policy.build_formats, format)) {
     format = static_cast<wire::Format>(std::countr_zero(context_.policy.build_formats));
@@ -196,19 +196,20 @@ void Peer::send_move_flush(VmKey vm, bool is_egress, Time request_time, const wi
   request.cookie = cookie;
   request.vni = vm.vni;
   request.mac = vm.mac;
-  request.is_egress_flush = is_egress;
+  request.flush_kind = kind;
   send_request(request, format);
 }
 
 void Peer::send_stage_notices() {
-  for (uint8_t worker = 0; worker < inbound_.workers.size(); ++worker) {
+  for (size_t worker = 0; worker < inbound_.workers.size(); ++worker) {
     const auto& last_heard = inbound_.workers[worker].last_heard;
     const auto newest = std::ranges::max_element(last_heard);
     const auto format = static_cast<wire::Format>(newest - last_heard.begin());
     if (context_.now - *newest < protocol::kLeaseDuration) {
       const bool is_linked = wire::has_format(context_.policy.build_formats, format);
-      transmitter_.add_control_message(address_, 0, is_linked ? format : session_.get_target(),
-                                       {.type = MessageType::kStageNotice, .worker = worker});
+      transmitter_.add_control_message(
+          address_, 0, is_linked ? format : session_.get_target(),
+          {.type = MessageType::kStageNotice, .worker = static_cast<uint8_t>(worker)});
     }
   }
 }

@@ -106,7 +106,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// Tells the peer's recent senders to ask again, because the offered formats changed.
   void send_stage_notices();
   /// Sends a move flush request on a path that works. Each `attempt` tries another.
-  void send_move_flush(VmKey vm, bool is_egress, protocol::Time request_time,
+  void send_move_flush(VmKey vm, wire::FlushKind kind, protocol::Time request_time,
                        const wire::Cookie& cookie, unsigned attempt);
 
   /// Runs the protocol, releases held frames and schedules the next call.

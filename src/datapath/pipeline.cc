@@ -123,7 +123,9 @@ void Pipeline::forward_held_frame(HeldFrame& frame) {
   }
   if (destination == nullptr || destination == &source) [[unlikely]] {
     ++context.counters[kDropUnknownDestination];
-  } else if (destination->move != nullptr) [[unlikely]] {
+    return;
+  }
+  if (destination->move != nullptr) [[unlikely]] {
     forward_to_vm(source, *destination, frame);
   } else if (destination->peer != nullptr) {
     destination->peer->send(source.encapsulation, frame);
@@ -199,12 +201,16 @@ void Pipeline::deliver_broadcast(const Vm& source, wire::Bytes tags, wire::Bytes
   }
 }
 
-void Pipeline::receive_broadcast(Vm& source, wire::Bytes tags, const ValidatedFrame& frame) {
+void Pipeline::receive_broadcast(const InboundPacket& packet, Vm& source, wire::Bytes tags,
+                                 const ValidatedFrame& frame) {
   deliver_broadcast(source, tags, frame.bytes);
-  // The sender does not know of these moves, so the old host serves their VMs.
+  const uint64_t sender =
+      get_sender_id(packet.source, (packet.source_port - wire::kFirstLanePort) / wire::kLaneCount);
+  // A sender that does not know of a move yet leaves its VM to the old host.
   for (const Vm* destination : source.network->directed_vms) {
     if (destination != &source && destination->move != nullptr &&
-        destination->move->old_host == context.config.address) {
+        destination->move->old_host == context.config.address &&
+        !destination->move->retargeted_senders.contains(sender)) {
       receive_for_vm(source, tags, *destination, frame);
     }
   }
@@ -342,7 +348,7 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
   }
 
   if (is_broadcast) [[unlikely]] {
-    receive_broadcast(*source, header.tags, frame);
+    receive_broadcast(packet, *source, header.tags, frame);
   } else {
     receive_for_vm(*source, header.tags, *destination, frame);
   }
@@ -381,7 +387,8 @@ void Pipeline::route_too_big_signal(TooBigSignal& signal) {
   Vm* destination = tables.find_vm({signal.vni, frame.destination});
   if (is_guest_here) {
     // The reply is this host's, not the destination's, so no tag rule applies to it.
-    ports.deliver(*source->port, ports.copy_frame(reply));
+    ports.deliver_too_big_reply(*source->port, reply,
+                                {{headers.begin(), headers.end()}, signal.frame_size, ip_mtu});
   } else if (destination != nullptr) {
     // The frame was relayed, or its sender has moved since.
     tables.get_encapsulation(*destination);

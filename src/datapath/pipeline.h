@@ -64,7 +64,8 @@ class Pipeline final : private MoveForwarder {
   void deliver(const Vm& source, wire::Bytes tags, const Vm& destination, wire::Bytes frame);
   /// Delivers to the local VMs that are not in a relayed move.
   void deliver_broadcast(const Vm& source, wire::Bytes tags, wire::Bytes frame);
-  void receive_broadcast(Vm& source, wire::Bytes tags, const ValidatedFrame& frame);
+  void receive_broadcast(const InboundPacket& packet, Vm& source, wire::Bytes tags,
+                         const ValidatedFrame& frame);
   void receive_for_vm(Vm& source, wire::Bytes tags, const Vm& destination,
                       const ValidatedFrame& frame);
 

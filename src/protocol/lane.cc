@@ -30,15 +30,20 @@ void Lane::initialize(uint8_t index, wire::FormatSet build_formats, Time now) {
   }
 }
 
-bool Lane::is_drained(const PeerSession& session, Format format, Time time) const {
+bool Lane::is_drained(const PeerSession& session, Format format) const {
+  const Path& path = paths_[format];
+  return path.last_sent <= std::max(path.drained_until, session.get_drained_until(format));
+}
+
+bool Lane::is_path_flushed(const PeerSession& session, Format format, Time time) const {
   const Path& path = paths_[format];
   return std::min(path.last_sent, time) <=
-         std::max(path.drained_until, session.get_drained_until(format));
+         std::max(path.flushed_until, session.get_drained_until(format));
 }
 
 bool Lane::are_other_paths_empty(const PeerSession& session, Format format) const {
   return std::ranges::all_of(kFormats, [&](Format other) {
-    return other == format || is_drained(session, other, kNever) ||
+    return other == format || is_drained(session, other) ||
            (has_sent_ && !is_enabled(Safeguard::kDrain));
   });
 }
@@ -56,7 +61,7 @@ bool Lane::is_active(Time now) const {
 
 bool Lane::is_flushed(const PeerSession& session, Time time) const {
   return std::ranges::all_of(kFormats,
-                             [&](Format format) { return is_drained(session, format, time); });
+                             [&](Format format) { return is_path_flushed(session, format, time); });
 }
 
 Lane::Fit Lane::check_size(size_t outer_size, Time enqueued_at, Time now) {
@@ -152,9 +157,11 @@ Time Lane::send_markers(PeerSession& session, const LaneDemand& demand, uint16_t
   for (Format format : kFormats) {
     Path& path = paths_[format];
     bool needs_round = needs_measurement && path.mtu.needs_round();
-    const Time drain_time = wire::has_format(draining, format) ? kNever : demand.flush_time;
-    if (!is_drained(session, format, drain_time)) {
-      const Time silent_at = std::min(path.last_sent, drain_time) + kSilenceDuration;
+    const bool needs_flush = !is_path_flushed(session, format, demand.flush_time);
+    const bool needs_drain = wire::has_format(draining, format) && !is_drained(session, format);
+    if (needs_flush || needs_drain) {
+      const Time silent_at =
+          std::min(path.last_sent, needs_drain ? kNever : demand.flush_time) + kSilenceDuration;
       if (now >= silent_at) {
         session.request_reply();
       } else {
@@ -171,20 +178,20 @@ Time Lane::send_markers(PeerSession& session, const LaneDemand& demand, uint16_t
       path.miss_count = 0;
       path.has_probes = path.mtu.needs_round();
       path.mtu.on_round_start();
-      send_round(format, session, link_mtu, now, sink);
+      send_round(format, needs_flush, session, link_mtu, now, sink);
     } else if (now >= path.round_retry_at) {
       path.miss_count = path.miss_count % 128 + 1;
       // Lease requests find out whether the whole format has stopped answering.
       session.request_heartbeat(format, now);
-      send_round(format, session, link_mtu, now, sink);
+      send_round(format, needs_flush, session, link_mtu, now, sink);
     }
     deadline = std::min(deadline, path.round_retry_at);
   }
   return deadline;
 }
 
-void Lane::send_round(Format format, const PeerSession& session, uint16_t link_mtu, Time now,
-                      RequestSink& sink) {
+void Lane::send_round(Format format, bool is_flush, const PeerSession& session, uint16_t link_mtu,
+                      Time now, RequestSink& sink) {
   Path& path = paths_[format];
   wire::ControlMessage marker =
       session.make_request(wire::MessageType::kMarker, format, index_, now, path.miss_count);
@@ -197,6 +204,7 @@ void Lane::send_round(Format format, const PeerSession& session, uint16_t link_m
     }
     marker.probe_size = 0;
   }
+  marker.is_flush_marker = is_flush;
   const int marker_count = switch_.is_holding && !path.has_probes ? kHoldMarkerCount : 1;
   for (int copy = 0; copy < marker_count; ++copy) {
     sink.send_request(marker, format);
@@ -209,6 +217,9 @@ Lane::RoundResult Lane::on_marker_reply(const wire::ControlMessage& reply, PeerS
   Path& path = paths_[reply.format];
   const Time request_time = get_request_time(reply);
   path.drained_until = std::max(path.drained_until, request_time);
+  if (reply.is_flush_marker) {
+    path.flushed_until = std::max(path.flushed_until, request_time);
+  }
   if (request_time < path.round_time) {
     return RoundResult::kNone;
   }

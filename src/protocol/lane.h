@@ -71,6 +71,8 @@ class Lane {
     Time last_sent;
     /// The newest acknowledged marker.
     Time drained_until = kDistantPast;
+    /// The newest acknowledged flush marker.
+    Time flushed_until = kDistantPast;
     /// When the round in flight began. A reply to any of its transmissions completes it.
     Time round_time = kNever;
     Time round_retry_at;
@@ -90,13 +92,14 @@ class Lane {
     Time deadline = kDistantPast;
   };
 
-  bool is_drained(const PeerSession& session, wire::Format format, Time time) const;
+  bool is_drained(const PeerSession& session, wire::Format format) const;
+  bool is_path_flushed(const PeerSession& session, wire::Format format, Time time) const;
   bool are_other_paths_empty(const PeerSession& session, wire::Format format) const;
   bool is_target_measured(const PeerSession& session, Time now) const;
   /// Returns the formats that need a marker for the switch, and lowers `deadline`.
   wire::FormatSet advance_switch(const PeerSession& session, Time now, Time& deadline);
-  void send_round(wire::Format format, const PeerSession& session, uint16_t link_mtu, Time now,
-                  RequestSink& sink);
+  void send_round(wire::Format format, bool is_flush, const PeerSession& session, uint16_t link_mtu,
+                  Time now, RequestSink& sink);
 
   wire::Format format_ = wire::kVxlan;
   uint8_t index_ = 0;

@@ -6,6 +6,8 @@ namespace overlay::protocol {
 namespace {
 
 constexpr int kSearchProbeCount = 8;
+// A rise goes unnoticed only if all of these are lost: 4e-5 at 20% loss in each direction.
+constexpr int kCheckProbeCount = 10;
 // A size is too big after 18 losses in 3 rounds: 4e-6 by chance if half of all round trips fail.
 constexpr int kConfirmationProbeCount = 6;
 constexpr int kConfirmationRoundCount = 3;
@@ -31,7 +33,8 @@ std::vector<uint16_t> PathMtu::get_probe_sizes(uint16_t link_mtu) const {
       break;
     case Phase::kChecking:
       if (is_measured_ && limit_ < link_mtu) {
-        sizes = {limit_, next_size, next_size};
+        sizes.assign(1 + kCheckProbeCount, next_size);
+        sizes.front() = limit_;
       } else {
         sizes = {link_mtu};
       }

@@ -41,13 +41,16 @@ constexpr void visit_fields(Message& message, Visitor visit) {
     for (auto& digest : message.lane_digests) {
       visit(digest);
     }
+  } else if (message.type == MessageType::kMarker) {
+    visit(message.is_flush_marker);
   } else if (message.type == MessageType::kMarkerReply) {
+    visit(message.is_flush_marker);
     visit(message.lane_digests[message.lane % kLaneCount]);
   } else if (message.type == MessageType::kMoveFlushRequest ||
              message.type == MessageType::kMoveFlushReply) {
     visit(message.vni);
     visit(message.mac);
-    visit(message.is_egress_flush);
+    visit(message.flush_kind);
   }
 }
 
@@ -127,7 +130,7 @@ std::optional<ControlMessage> decode_control_frame(Bytes frame, Ipv4Address sour
   });
   if (message.format >= kFormatCount || message.reply_format >= kFormatCount ||
       message.lane >= kLaneCount || message.reply_lane >= kLaneCount ||
-      message.worker >= kMaxWorkerCount) {
+      message.worker >= kMaxWorkerCount || message.flush_kind > FlushKind::kRelayed) {
     return std::nullopt;
   }
   return message;

@@ -27,6 +27,16 @@ enum class MessageType : uint8_t {
 
 constexpr bool is_reply(MessageType type) { return (static_cast<uint8_t>(type) & 1U) != 0; }
 
+/// The frames that the old host of a moving VM is asked to drain.
+enum class FlushKind : uint8_t {
+  /// Those relayed to the VM, whose guest has left.
+  kIngress = 0,
+  /// Those from the VM.
+  kEgress = 1,
+  /// Those relayed to the VM so far, if any.
+  kRelayed = 2,
+};
+
 /// A reading of the responder's clock. Echoing it proves that a request is recent.
 struct Cookie {
   uint64_t incarnation = 0;
@@ -63,8 +73,9 @@ struct ControlMessage {
   /// The VM of a move flush.
   uint32_t vni = 0;
   MacAddress mac = 0;
-  /// The flush is for the frames from the VM, not for those to it.
-  bool is_egress_flush = false;
+  FlushKind flush_kind = FlushKind::kIngress;
+  /// The marker serves a move, so its reply also proves that no frame before it waits for a guest.
+  bool is_flush_marker = false;
   /// Only in lease and marker replies: a digest of the large frames received on each lane.
   std::array<uint64_t, kLaneCount> lane_digests = {};
 };

@@ -247,7 +247,7 @@ bool DeliveryChecker::has_timed_out(const FrameRecord& frame, int vm, int host) 
   // A source VM that has left is not kept waiting for frames that its old host still holds.
   const bool has_source_left =
       history.guest_host[world_.fleet.flows[frame.flow].source_vm].has_value(
-          start, start + kHoldTimeout, kNoHost);
+          frame.taken_at.value(), start + kHoldTimeout, kNoHost);
   const Instant end = start + (has_source_left ? protocol::kMaxPacketLifetime : kMinHoldTimeout);
   if (last_timeouts_[host].value_or(kLongAgo) < end) {
     return false;

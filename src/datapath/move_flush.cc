@@ -1,0 +1,167 @@
+// The half of Moves that answers other hosts' flush requests and markers.
+#include "datapath/moves.h"
+
+namespace overlay::datapath {
+
+bool Moves::has_backlog_from(wire::Ipv4Address old_host) const {
+  for (const auto& [key, move] : moves_) {
+    if (move->old_host != old_host || context_.config.worker_count == 1) {
+      continue;
+    }
+    tables_.update_members(*move->vm->network);
+    for (const Vm* vm : move->vm->network->local_vms) {
+      for (const HeldFrame* frame = vm->port->backlog.front(); frame != nullptr;
+           frame = frame->next) {
+        if ((vm == move->vm && old_host != context_.config.address) ||
+            ValidatedFrame::from_bytes(frame->get_bytes()).source == key.mac) {
+          return true;
+        }
+      }
+    }
+  }
+  return false;
+}
+
+Move* Moves::find_outgoing(const wire::ControlMessage& request) const {
+  const Vm* vm = tables_.find_vm({request.vni, request.mac});
+  return vm != nullptr && vm->move != nullptr && vm->move->old_host == context_.config.address
+             ? vm->move
+             : nullptr;
+}
+
+void Moves::start_flush(Move& move, wire::Ipv4Address requester,
+                        const wire::ControlMessage& reply) {
+  for (FlushJob& job : jobs_) {
+    if (job.requester == requester && job.reply.incarnation == reply.incarnation &&
+        job.reply.nonce == reply.nonce && job.vm == move.vm->key) {
+      job.reply = reply;
+      return;
+    }
+  }
+  move.has_departed |= reply.flush_kind != wire::FlushKind::kRelayed;
+  relay_backlog(move);
+  if (reply.flush_kind == wire::FlushKind::kEgress) {
+    forwarder_.read_port_empty(*move.vm->port);
+  } else if (reply.flush_kind == wire::FlushKind::kIngress) {
+    move.retargeted_senders.insert(get_sender_id(requester, reply.worker));
+  }
+  jobs_.push_back(
+      {.vm = move.vm->key, .requester = requester, .reply = reply, .started_at = context_.now});
+  schedule_update();
+}
+
+bool Moves::holds_ingress_from(VmKey vm) const {
+  for (const auto& [key, move] : moves_) {
+    for (const HeldFrame* frame = move->ingress.queue.front(); frame != nullptr;
+         frame = frame->next) {
+      if (frame->owner == vm) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+void Moves::list_peers(FlushJob& job) {
+  const Move& move = *moves_.at(job.vm);
+  std::set<wire::Ipv4Address> addresses = {move.new_host};
+  if (job.is_egress()) {
+    for (const auto& [mac, vm] : move.vm->network->vms) {
+      addresses.insert({vm->host, vm->next_host, vm->previous_host});
+    }
+  }
+  for (wire::Ipv4Address address : addresses) {
+    const Peer* peer = tables_.find_peer(address);
+    if (peer != nullptr && (address == move.new_host || peer->may_have_frames_in_flight())) {
+      job.peers.emplace_back(address, Flush{.requested_at = context_.now});
+    }
+  }
+  job.has_listed_peers = true;
+}
+
+bool Moves::is_silent(const Peer& peer, const FlushJob& job) const {
+  return context_.now - std::max(job.started_at, peer.get_session().get_answered_until()) >
+         protocol::kSilenceDuration;
+}
+
+void Moves::drop_frames_for_silent_peers(const FlushJob& job) {
+  const auto is_from_vm = [&](const HeldFrame& frame) { return frame.owner == job.vm; };
+  for (const auto& [address, flush] : job.peers) {
+    if (Peer* peer = tables_.find_peer(address); peer != nullptr && is_silent(*peer, job)) {
+      peer->drop_held_frames(is_from_vm);
+    }
+  }
+  for (const auto& [key, move] : moves_) {
+    const Peer* peer = tables_.find_peer(move->old_host);
+    if (peer != nullptr && is_silent(*peer, job)) {
+      context_.hold_pool.drop_if(move->ingress.queue, is_from_vm, kDropHoldTimeout);
+    }
+  }
+}
+
+bool Moves::advance_relay_flushes(FlushJob& job) {
+  if (job.relay_request_time == protocol::kNever) {
+    context_.update_time();
+    job.relay_request_time = job.relay_retry_at = context_.now;
+    for (const auto& [key, move] : moves_) {
+      if (key.vni == job.vm.vni && key != job.vm) {
+        job.relayed_vms.push_back(key);
+      }
+    }
+  }
+  const bool is_due = context_.now >= job.relay_retry_at;
+  std::erase_if(job.relayed_vms, [&](VmKey key) {
+    const auto move = moves_.find(key);
+    Peer* peer = move == moves_.end() ? nullptr : tables_.find_peer(move->second->old_host);
+    if (peer == nullptr || peer->is_unmanaged()) {
+      return true;
+    }
+    if (is_due) {
+      peer->send_move_flush(key, wire::FlushKind::kRelayed, job.relay_request_time, {},
+                            job.relay_attempt_count);
+      job.relay_retry_at = context_.now + peer->get_session().get_round_trip().get_timeout(
+                                              job.relay_attempt_count, context_.now);
+    }
+    return false;
+  });
+  job.relay_attempt_count += is_due ? 1 : 0;
+  // Another VM's move must not stop this one for good.
+  return job.relayed_vms.empty() ||
+         context_.now - job.relay_request_time > protocol::kSilenceDuration;
+}
+
+bool Moves::advance_job(FlushJob& job) {
+  // Another peer that stays silent must not stop the VM. What is still held for it is dropped, and
+  // what was sent to it leaves the underlay in time.
+  if (job.is_egress()) {
+    drop_frames_for_silent_peers(job);
+  }
+  if (!job.has_listed_peers) {
+    const bool is_overdue = context_.now - job.started_at > protocol::kSilenceDuration;
+    if (job.is_egress() && (holds_ingress_from(job.vm) ||
+                            (!is_overdue && has_backlog_from(context_.config.address)))) {
+      return false;
+    }
+    // Frames released just now are still batched, and so are not yet in flight.
+    transmitter_.flush();
+    list_peers(job);
+  }
+  const wire::Ipv4Address new_host = moves_.at(job.vm)->new_host;
+  const auto has_left_underlay = [&](const Peer& peer, const Flush& flush) {
+    const protocol::Time last_sent = std::min(peer.get_session().get_last_sent(), flush.sent_at);
+    return is_silent(peer, job) && context_.now - last_sent > protocol::kSilenceDuration;
+  };
+  std::erase_if(job.peers, [&](std::pair<wire::Ipv4Address, Flush>& entry) {
+    Peer* peer = tables_.find_peer(entry.first);
+    return peer == nullptr || peer->advance_flush(entry.second) ||
+           (entry.first != new_host && has_left_underlay(*peer, entry.second));
+  });
+  if (!job.peers.empty() || (job.is_egress() && !advance_relay_flushes(job))) {
+    return false;
+  }
+  job.reply.is_granted = true;
+  transmitter_.add_reply(job.requester, job.reply);
+  return true;
+}
+
+}  // namespace overlay::datapath
