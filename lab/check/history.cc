@@ -76,7 +76,12 @@ Nanoseconds History::get_settle_time(uint32_t host, Nanoseconds time) const {
       }
     };
     std::ranges::for_each(hosts[host].controller_faults, extend);
-    std::ranges::for_each(hosts[host].outages, extend, &Outage::interval);
+    for (const Outage& outage : hosts[host].outages) {
+      // A first start is ready only once it has joined.
+      if (outage.interval.start != -kNever) {
+        extend(outage.interval);
+      }
+    }
   }
   return settling.end;
 }

@@ -13,6 +13,26 @@ constexpr std::array<std::string_view, 6> kPromiseNames = {"format", "isolation"
 constexpr size_t kMaxExcusedDetailCount = 30;
 constexpr size_t kMaxPrintedDetailCount = 6;
 
+/// Frames that arrived from another host without a wire record, so that nothing checked their tags.
+uint64_t count_unrecorded_frames(const Run& run) {
+  uint64_t count = 0;
+  for (const Channel& channel : run.plan.channels) {
+    const ChannelEvidence& evidence = run.evidence.channels[channel.index];
+    const HostList sources = run.history.find_hosts(channel.source_vm, Interval());
+    if (channel.destination_vm == kNoIndex ||
+        std::ranges::find_first_of(
+            sources, run.history.find_hosts(channel.destination_vm, Interval())) != sources.end()) {
+      continue;
+    }
+    SequenceSet unrecorded = evidence.get_reception(channel.destination_vm).received;
+    for (const Track& track : evidence.tracks) {
+      unrecorded.remove_all(track.sequences);
+    }
+    count += unrecorded.count();
+  }
+  return count;
+}
+
 std::vector<std::string> find_void_reasons(const Run& run, const Accounting& accounting) {
   const Evidence& evidence = run.evidence;
   std::vector<std::string> reasons;
@@ -23,6 +43,9 @@ std::vector<std::string> find_void_reasons(const Run& run, const Accounting& acc
   };
   add_if_any(evidence.fabric_overflow_count, "packets overflowed the fabric");
   add_if_any(evidence.guest_overflow_count, "frames overflowed the guests' own sockets");
+  if (evidence.malformed_packet_count == 0) {
+    add_if_any(count_unrecorded_frames(run), "frames passed between hosts without a wire record");
+  }
   add_if_any(evidence.lost_event_count, "too-big events were not read in time");
   add_if_any(evidence.unconnected_vms.size(), "guests never connected to their hosts");
   add_if_any(std::ranges::count_if(run.plan.channels,
@@ -198,6 +221,10 @@ std::string format_report(const Json& report) {
       get_text("frames_expected"), get_text("frames_delivered"), get_text("frames_refused"),
       get_text("frames_filtered"), get_text("frames_without_vm"), get_text("excused_loss"),
       get_text("excused_loss_by_fault"));
+  if (report["frames_short_of_rate"] != 0) {
+    text += fmt::format("{} frames were due on live hosts but not sent\n",
+                        get_text("frames_short_of_rate"));
+  }
   for (size_t promise = 1; promise <= kPromiseNames.size(); ++promise) {
     text += format_promise(report, promise);
   }

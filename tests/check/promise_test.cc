@@ -47,6 +47,11 @@ TEST_F(Verdict, FabricOverflowVoidsTheRun) {
   EXPECT_EQ(report_["verdict"], "void");
 }
 
+TEST_F(Verdict, FrameWithoutAWireRecordVoidsTheRun) {
+  judge(change_frame(5, [](Frame& frame) { frame.crossings.clear(); }));
+  EXPECT_EQ(report_["verdict"], "void");
+}
+
 TEST_F(Verdict, ShortfallVoidsTheRun) {
   judge([](Frame& frame) { frame.is_skipped = frame.sequence % 50 == 0; });
   EXPECT_EQ(report_["verdict"], "void");
