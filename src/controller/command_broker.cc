@@ -30,17 +30,16 @@ schema::ProbeSummary summarize_probe(const schema::PeerReport& peer) {
 }  // namespace
 
 std::map<std::string, schema::RemoteResult> CommandBroker::run_commands(
-    std::map<std::string, schema::Command> commands_by_host, Clock::duration timeout) {
+    const std::map<std::string, schema::Command>& commands_by_host, Clock::duration timeout) {
   absl::BitGen generator;
   std::map<std::string, std::string> hosts_by_id;
   store::EphemeralStore::Values values;
   std::unique_lock lock(mutex_);
-  for (auto& [host_name, command] : commands_by_host) {
-    command.set_id(absl::Uniform<uint64_t>(generator));
-    const std::string id = std::to_string(command.id());
+  for (const auto& [host_name, command] : commands_by_host) {
     schema::RemoteCommand remote;
     remote.set_host_name(host_name);
-    *remote.mutable_command() = std::move(command);
+    (*remote.mutable_command() = command).set_id(absl::Uniform<uint64_t>(generator));
+    const std::string id = std::to_string(remote.command().id());
     values[kCommandKeyPrefix + id] = remote.SerializeAsString();
     hosts_by_id[id] = host_name;
     awaited_results_[id];
@@ -59,7 +58,7 @@ std::map<std::string, schema::RemoteResult> CommandBroker::run_commands(
     results[host_name] = std::move(awaited_results_.extract(id).mapped()).value_or(timeout_result);
     values[kCommandKeyPrefix + id] = std::nullopt;
   }
-  set_values_(std::move(values));
+  set_values_(values);
   if (is_cancelled_) {
     throw store::StoreUnavailable("the controller is stopping");
   }

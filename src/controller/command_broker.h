@@ -15,14 +15,14 @@ namespace overlay::controller {
 class CommandBroker {
  public:
   using FindStream = std::function<std::shared_ptr<HostStream>(const std::string& host_name)>;
-  using SetValues = std::function<void(store::EphemeralStore::Values)>;
+  using SetValues = std::function<void(const store::EphemeralStore::Values&)>;
 
   CommandBroker(FindStream find_stream, SetValues set_values)
       : find_stream_(std::move(find_stream)), set_values_(std::move(set_values)) {}
 
   /// Blocks, and returns a result for every host. One that did not answer in time has an error.
   std::map<std::string, schema::RemoteResult> run_commands(
-      std::map<std::string, schema::Command> commands_by_host, Clock::duration timeout);
+      const std::map<std::string, schema::Command>& commands_by_host, Clock::duration timeout);
   /// Makes every current and later run_commands() throw StoreUnavailable.
   void cancel_commands();
 

@@ -28,9 +28,15 @@ bool HostDirectory::apply_updates(const std::vector<Update>& updates, bool is_sn
   const std::scoped_lock lock(mutex_);
   if (is_snapshot) {
     replicas_.clear();
+    priority_request_times_.clear();
   }
   bool is_presence_changed = is_snapshot;
   for (const Update& update : updates) {
+    if (update.key == kPriorityKey && update.value) {
+      priority_request_times_[update.replica_id] = std::chrono::steady_clock::now();
+    } else if (update.key == kPriorityKey) {
+      priority_request_times_.erase(update.replica_id);
+    }
     Replica& replica = replicas_[update.replica_id];
     apply_update(update, kCountersKeyPrefix, replica.counters);
     apply_update(update, kPeersKeyPrefix, replica.peers);
@@ -83,6 +89,16 @@ void HostDirectory::rebuild_presence() {
 std::shared_ptr<const Presence> HostDirectory::get_presence() const {
   const std::scoped_lock lock(mutex_);
   return presence_;
+}
+
+std::optional<std::chrono::steady_clock::time_point> HostDirectory::get_priority_request_time()
+    const {
+  const std::scoped_lock lock(mutex_);
+  std::optional<std::chrono::steady_clock::time_point> latest;
+  for (const auto& [replica_id, time] : priority_request_times_) {
+    latest = std::max(latest.value_or(time), time);
+  }
+  return latest;
 }
 
 template <typename Message>

@@ -14,6 +14,8 @@ namespace overlay::controller {
 // written before them.
 inline const std::string kPresenceKeyPrefix = "presence/";
 inline const std::string kProgressKey = "progress";
+/// Present while a replica asks the others to delay their commits.
+inline const std::string kPriorityKey = "priority";
 inline const std::string kCountersKeyPrefix = "counters/";
 inline const std::string kPeersKeyPrefix = "peers/";
 
@@ -45,6 +47,8 @@ class HostDirectory {
   std::shared_ptr<const Presence> get_presence() const;
   HostMessages<schema::HostCounters> get_counters() const;
   HostMessages<schema::HostPeers> get_peers() const;
+  /// When a replica last set its priority key, if one still has it.
+  std::optional<std::chrono::steady_clock::time_point> get_priority_request_time() const;
 
  private:
   struct Replica {
@@ -60,6 +64,8 @@ class HostDirectory {
 
   mutable std::mutex mutex_;
   std::map<std::string, Replica> replicas_;
+  /// By replica ID.
+  std::map<std::string, std::chrono::steady_clock::time_point> priority_request_times_;
   std::shared_ptr<const Presence> presence_ = std::make_shared<Presence>();
 };
 

@@ -280,7 +280,7 @@ void HostSessions::publish_presence(store::EphemeralStore& ephemeral_store) {
   schema::ReplicaProgress progress;
   progress.set_published_revision(published_revision_);
   values[kProgressKey] = progress.SerializeAsString();
-  ephemeral_store.set_values(std::move(values), store::EphemeralStore::kUrgent);
+  ephemeral_store.set_values(values, store::EphemeralStore::kUrgent);
 }
 
 void HostSessions::publish_telemetry(store::EphemeralStore& ephemeral_store) {
@@ -295,7 +295,7 @@ void HostSessions::publish_telemetry(store::EphemeralStore& ephemeral_store) {
       values[kPeersKeyPrefix + name] = summarize_peers(*telemetry).SerializeAsString();
     }
   }
-  ephemeral_store.set_values(std::move(values), store::EphemeralStore::kBackground);
+  ephemeral_store.set_values(values, store::EphemeralStore::kBackground);
 }
 
 void HostSessions::close_all(const grpc::Status& status) {

@@ -60,7 +60,12 @@ class CommandHandler {
       response_.set_summary(decision_.audit_log.events(0).detail());
     }
     if (!response_.mtu_reductions().empty() && !request_.is_dry_run()) {
-      decision_.record_event("accept-mtu-reduction", describe_reductions());
+      std::vector<std::string> names;
+      for (const api::MtuReduction& reduction : response_.mtu_reductions()) {
+        names.push_back(reduction.network());
+      }
+      decision_.record_event("accept-mtu-reduction",
+                             "in " + inventory::describe_names("network", names));
     }
     return std::move(response_);
   }

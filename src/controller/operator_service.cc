@@ -101,12 +101,18 @@ grpc::Status OperatorService::GetStatus(grpc::ServerContext* context, const api:
 }
 
 grpc::Status OperatorService::GetInventory(grpc::ServerContext* context,
-                                           const api::InventoryRequest*,
+                                           const api::InventoryRequest* request,
                                            schema::InventorySpec* response) {
   return serve_call(*context, [&](const std::string&) {
     replica_.synchronize();
-    *response =
-        replica_.read_state([](const FleetState& state) { return state.inventory.make_spec(); });
+    *response = replica_.read_state([&](const FleetState& state) {
+      if (state.lost_revision != 0 && !request->allows_stale()) {
+        throw RequestError(RequestError::kRefused,
+                           "the store was restored and its inventory is older than the hosts' "
+                           "tables; overlayctl export --stale prints it");
+      }
+      return state.inventory.make_spec();
+    });
   });
 }
 

@@ -195,7 +195,7 @@ api::PreflightReport run_preflight(Replica& replica, const api::PreflightRequest
     }
     return plan_probes(state, *replica.get_directory().get_presence(), request, report);
   });
-  const auto results = replica.get_broker().run_commands(std::move(commands), kProbeTimeout);
+  const auto results = replica.get_broker().run_commands(commands, kProbeTimeout);
   replica.read_state([&](const FleetState& state) {
     check_networks(state, classify_pairs(state, results, report), report);
   });

@@ -1,5 +1,6 @@
 #include "controller/replica.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "controller/operator_commands.h"
@@ -21,6 +22,9 @@ constexpr auto kPollInterval = 500ms;
 constexpr auto kStoreLossTimeout = 3s;
 constexpr auto kCompactionInterval = 60s;
 constexpr size_t kMaxAttemptCount = 100;
+constexpr auto kSlowDecisionTime = 30ms;
+/// Priority is advice: a replica that dies with it delays the others for at most this long.
+constexpr auto kMaxPriorityTime = 3s;
 /// A checkpoint follows this many bytes of log, with each entry counted as at least kMinEntrySize.
 constexpr size_t kCheckpointLogSize = size_t{8} << 20;
 constexpr size_t kMinEntrySize = 4096;
@@ -32,8 +36,8 @@ Replica::Replica(store::EtcdClient& client, const ReplicaOptions& options)
       options_(options),
       log_(client, options.key_prefix),
       broker_(std::bind_front(&HostSessions::find_stream, &sessions_),
-              [this](store::EphemeralStore::Values values) {
-                ephemeral_store_.set_values(std::move(values), store::EphemeralStore::kUrgent);
+              [this](const store::EphemeralStore::Values& values) {
+                ephemeral_store_.set_values(values, store::EphemeralStore::kUrgent);
               }),
       ephemeral_store_(client, options.key_prefix,
                        [this](const auto& updates, bool is_snapshot) {
@@ -209,11 +213,21 @@ void Replica::apply_change(const schema::StateChange& change, store::LogPosition
 }
 
 void Replica::commit_decision(const std::function<void(Decision&)>& decide) {
+  bool has_priority = false;
+  const absl::Cleanup withdraw_priority = [&] {
+    if (has_priority) {
+      ephemeral_store_.set_values({{kPriorityKey, std::nullopt}}, store::EphemeralStore::kUrgent);
+    }
+  };
   for (size_t attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    const Clock::time_point start_time = Clock::now();
     Decision decision(state_);
     decide(decision);
     if (!decision.finish()) {
       return;
+    }
+    if (!has_priority) {
+      wait_for_priority_holder();
     }
     if (const auto position = log_.append(state_.position, decision.change, decision.audit_log)) {
       for (const api::AuditEvent& event : decision.audit_log.events()) {
@@ -224,10 +238,27 @@ void Replica::commit_decision(const std::function<void(Decision&)>& decide) {
       return apply_change(decision.change, *position);
     }
     ++conflict_count_;
+    // A slow decision, such as a large apply, would lose every race against a stream of fast ones.
+    if (attempt > 0 && !decision.change.requests().empty() &&
+        Clock::now() - start_time >= kSlowDecisionTime) {
+      has_priority = true;
+      ephemeral_store_.set_values({{kPriorityKey, std::to_string(attempt)}},
+                                  store::EphemeralStore::kUrgent);
+    }
     read_log();
     sessions_.send_updates(state_, dirty_keys_);
   }
   throw StoreUnavailable(fmt::format("{} transactions in a row conflicted", kMaxAttemptCount));
+}
+
+void Replica::wait_for_priority_holder() const {
+  const Clock::time_point deadline = Clock::now() + kMaxPriorityTime;
+  while (const auto request_time = directory_.get_priority_request_time()) {
+    if (Clock::now() >= std::min(deadline, *request_time + kMaxPriorityTime)) {
+      return;
+    }
+    std::this_thread::sleep_for(kMinPassInterval);
+  }
 }
 
 bool Replica::run_periodic_work(Clock::time_point now) {

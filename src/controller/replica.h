@@ -71,6 +71,7 @@ class Replica : public HostStreamListener {
   void apply_change(const schema::StateChange& change, store::LogPosition position);
   /// Calls `decide` again after each conflict.
   void commit_decision(const std::function<void(Decision&)>& decide);
+  void wait_for_priority_holder() const;
   void admit_candidates(const HostSessions::Streams& candidates);
   /// Returns whether a tick was due.
   bool run_periodic_work(Clock::time_point now);

@@ -183,10 +183,14 @@ void resume_waves(Decision& decision, const schema::HealthGates& changed_gates) 
   plan.set_state(WavePlan::STATE_RUNNING);
   plan.clear_reason();
   plan.set_period(plan.period() + 1);
-  plan.mutable_options()->mutable_gates()->MergeFrom(changed_gates);
-  decision.record_event("resume-rollout",
-                        fmt::format("wave {} of {}, with gates {}", plan.wave_index() + 1,
-                                    plan.waves_size(), plan.options().gates().ShortDebugString()));
+  schema::HealthGates& gates = *plan.mutable_options()->mutable_gates();
+  gates.MergeFrom(changed_gates);
+  decision.record_event(
+      "resume-rollout",
+      fmt::format("wave {} of {}; at most {} fallbacks, {} mismatches, {} more too-big signals per "
+                  "second and {} lost hosts",
+                  plan.wave_index() + 1, plan.waves_size(), gates.max_fallbacks(),
+                  gates.max_mismatches(), gates.max_too_big_rate(), gates.max_lost_hosts()));
 }
 
 void abort_waves(Decision& decision, const std::string& reason) {

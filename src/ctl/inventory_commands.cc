@@ -46,6 +46,7 @@ struct Arguments {
   bool is_cold = false;
   bool forces_moves = false;
   bool allows_empty = false;
+  bool allows_stale = false;
   CredentialsRequest credentials;
 };
 
@@ -133,10 +134,15 @@ class InventoryCommands {
         .add_option("file", arguments_->file, "Inventory file")
         ->required();
 
-    context_.add_command(app, "export", "Print the inventory", [&context = context_] {
-      const std::string text = inventory::format_inventory(context.get_client().get_inventory());
-      print_output(context, context.is_json() ? convert_inventory(text) : Json(), text);
-    });
+    context_
+        .add_command(app, "export", "Print the inventory",
+                     [&context = context_, arguments = arguments_] {
+                       const std::string text = inventory::format_inventory(
+                           context.get_client().get_inventory(arguments->allows_stale));
+                       print_output(context, context.is_json() ? convert_inventory(text) : Json(),
+                                    text);
+                     })
+        .add_flag("--stale", arguments_->allows_stale, "Also print a restored, outdated inventory");
   }
 
   void add_credentials_command(CLI::App& app) {

@@ -187,8 +187,10 @@ api::FleetStatus OperatorClient::get_status() {
   }
 }
 
-schema::InventorySpec OperatorClient::get_inventory() {
-  return call(&Stub::GetInventory, api::InventoryRequest(), kLongCallTimeout);
+schema::InventorySpec OperatorClient::get_inventory(bool allows_stale) {
+  api::InventoryRequest request;
+  request.set_allows_stale(allows_stale);
+  return call(&Stub::GetInventory, request, kLongCallTimeout);
 }
 
 api::AuditLog OperatorClient::get_audit_log(uint32_t limit) {

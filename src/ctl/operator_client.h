@@ -50,7 +50,7 @@ class OperatorClient {
   void wait_until(api::WaitRequest request);
   /// Returns a replica's last known state if none reaches etcd within 5 s.
   api::FleetStatus get_status();
-  schema::InventorySpec get_inventory();
+  schema::InventorySpec get_inventory(bool allows_stale = false);
   api::AuditLog get_audit_log(uint32_t limit);
   api::PreflightReport run_preflight(const api::PreflightRequest& request);
   api::TraceResponse trace(const api::TraceRequest& request);

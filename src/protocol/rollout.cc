@@ -6,7 +6,6 @@ namespace overlay::protocol {
 namespace {
 
 using schema::Stage;
-using schema::STAGE_COMMITTED;
 using schema::STAGE_CONTRACTED;
 using schema::STAGE_LEGACY;
 using schema::STAGE_SWITCHED;

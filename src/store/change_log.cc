@@ -186,8 +186,16 @@ std::optional<LogPosition> ChangeLog::append(LogPosition position,
   }
   // The comparison also fails if an attempt that timed out on another member has committed.
   const auto& successor = response.responses(0).range().kvs();
-  const bool is_own_entry = !successor.empty() && parse_entry(successor[0]).token() == next.token;
-  return is_own_entry ? std::optional(next) : std::nullopt;
+  if (!successor.empty() && parse_entry(successor[0]).token() == next.token) {
+    return next;
+  }
+  if (entry.chunk_count() > 0 && !successor.empty()) {
+    etcd::TxnRequest cleanup;
+    *cleanup.add_success() =
+        make_delete(get_chunk_prefix(entry), get_prefix_end(get_chunk_prefix(entry)));
+    client_.run_transaction(cleanup);
+  }
+  return std::nullopt;
 }
 
 void ChangeLog::write_checkpoint(LogPosition position, const schema::StateChange& snapshot) {

@@ -39,15 +39,15 @@ EphemeralStore::~EphemeralStore() {
   }
 }
 
-void EphemeralStore::set_values(Values values, Priority priority) {
+void EphemeralStore::set_values(const Values& values, Priority priority) {
   const std::scoped_lock lock(mutex_);
-  for (auto& [key, value] : values) {
+  for (const auto& [key, value] : values) {
     const auto current = values_.find(key);
     if (current == values_.end() ? !value : value == current->second) {
       continue;
     }
     if (value) {
-      values_[key] = *std::move(value);
+      values_[key] = *value;
     } else {
       values_.erase(current);
     }

@@ -36,7 +36,7 @@ class EphemeralStore {
   ~EphemeralStore();
 
   /// Does not block. Only the latest value of a key is written, and only if it differs.
-  void set_values(Values values, Priority priority);
+  void set_values(const Values& values, Priority priority);
 
  private:
   void on_events(const EtcdWatcher::Events& events, bool is_snapshot);

@@ -1,4 +1,6 @@
 """Credentials, and the checks on what a host sends."""
+import itertools
+import shutil
 import ssl
 import subprocess
 import urllib.error
@@ -79,7 +81,8 @@ def test_http_needs_the_token_and_uses_tls_off_loopback(make_cluster):
 
 
 def test_etcd_off_loopback_needs_tls_and_tls_works(make_cluster):
-    cluster = make_cluster(controller_count=0)
+    cluster = make_cluster(controller_count=1)
+    cluster.controllers[0].kill()
     member = cluster.members[0]
     result = subprocess.run(
         [BIN_DIRECTORY / "overlay-controller", "--credentials", cluster.credentials / "controller",
@@ -114,6 +117,34 @@ def test_credentials_are_private_and_a_second_run_only_adds(make_cluster):
     assert all(path.read_bytes() == content for path, content in before.items())
     assert (root / "hosts/b/control.key").read_text() == (root / "control.key").read_text()
     assert "a name has" in cluster.run_ctl("credentials", root, "--host", "../x", status=2)
+
+
+def test_authority_is_replaced_as_the_runbook_says(cluster):
+    def distribute_files(source, pattern):
+        for path in source.rglob(pattern):
+            if path.parent != source:
+                shutil.copy(path, cluster.credentials / path.relative_to(source))
+        for controller in cluster.controllers:
+            controller.kill()
+            controller.start()
+        cluster.run_ctl("vm", "set-tags", "v1", next(tags), "--wait")
+
+    tags = itertools.count()
+    old, new = cluster.directory / "old", cluster.directory / "new"
+    shutil.copytree(cluster.credentials, old)
+    cluster.run_ctl("credentials", new, "--host", ",".join(cluster.hosts))
+    new_authority = (new / "ca.pem").read_text()
+    (new / "ca.pem").write_text(new_authority + (old / "ca.pem").read_text())
+    cluster.run_ctl("credentials", new)
+    distribute_files(new, "ca.pem")
+    distribute_files(new, "*.pem")
+    cluster.run_ctl("status", "--credentials", old / "operator", "--timeout", 1, status=1)
+    shutil.copy(new / "ca.pem", old / "operator")
+    cluster.run_ctl("status", "--credentials", old / "operator")
+    (new / "ca.pem").write_text(new_authority)
+    cluster.run_ctl("credentials", new)
+    distribute_files(new, "ca.pem")
+    cluster.run_ctl("status", "--credentials", old / "operator", "--timeout", 1, status=1)
 
 
 def test_configuration_file_is_strict(make_cluster):

@@ -151,6 +151,8 @@ def test_restored_backup_stops_the_rollout_and_withholds_old_tables(cluster, res
     wait_until(lambda: cluster.get_blockers() == {"h4": "needs_readback"})
     assert "must first rejoin" in cluster.run_ctl("stage", "legacy", "--all", status=3)
     assert "apply the current inventory" in add_vm(cluster, 2, status=3)
+    assert "--stale" in cluster.run_ctl("export", status=3)
+    assert "x1" not in cluster.run_ctl("export", "--stale")
     cluster.hosts["h4"].start()
     wait_until(lambda: cluster.get_status()["is_settled"])
     status = cluster.get_status()
