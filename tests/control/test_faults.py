@@ -1,5 +1,6 @@
 """Failures of controllers and of etcd."""
 import random
+import shutil
 import signal
 import subprocess
 import time
@@ -164,6 +165,18 @@ def test_restored_backup_stops_the_rollout_and_withholds_old_tables(cluster, res
     assert cluster.get_status()["moving_vms"] == []
     assert cluster.run_ctl("export") == current_inventory.read_text()
     cluster.run_ctl("rollback", "legacy", "--wait")
+
+
+def test_fleet_is_read_back_into_an_empty_store(cluster):
+    cluster.run_ctl("stage", "contracted", "--all", "--wait")
+    cluster.members[0].kill()
+    shutil.rmtree(cluster.members[0].data_directory)
+    cluster.members[0].start()
+    wait_until(lambda: cluster.get_status()["is_inventory_stale"])
+    cluster.run_ctl("apply", cluster.write_inventory(cluster.inventory), "--wait")
+    cluster.run_ctl("wait")
+    assert cluster.get_status()["stage"] == "contracted"
+    assert all(host.assignments[-1] == "contracted" for host in cluster.hosts.values())
 
 
 def test_store_with_a_newer_schema_version_is_not_touched(make_cluster):
