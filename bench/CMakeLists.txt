@@ -1,5 +1,6 @@
 add_executable(bench-generator
-  generator/frame_device.cc generator/guest_group.cc generator/main.cc generator/mirror.cc)
+  generator/cpu_placement.cc generator/frame_device.cc generator/guest_group.cc generator/main.cc
+  generator/mirror.cc)
 target_link_libraries(bench-generator PRIVATE
   overlay_common overlay_virtio overlay_wire absl::strings nlohmann_json::nlohmann_json)
 

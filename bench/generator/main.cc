@@ -1,13 +1,13 @@
 // Saturates one switch with a bounded number of frames in flight, and prints what it forwarded and
 // the CPU time that took as one JSON object.
 #include <absl/strings/escaping.h>
-#include <pthread.h>
 
 #include <deque>
 #include <iostream>
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "bench/generator/cpu_placement.h"
 #include "bench/generator/guest_group.h"
 #include "bench/generator/mirror.h"
 #include "common/program.h"
@@ -24,6 +24,7 @@ struct Options {
   std::vector<std::string> guests;
   std::vector<std::string> uplinks;
   std::vector<uint16_t> cpus;
+  std::optional<uint16_t> switch_cpu;
   std::vector<pid_t> host_pids;
   std::string control_key = std::string(64, '0');
   uint32_t guest_thread_count = 1;
@@ -69,7 +70,7 @@ class Generator {
       uplinks_[index].device =
           open_device(options.uplinks[index], {std::bit_ceil(2 * window), options.use_hugepages});
       devices_.push_back(uplinks_[index].device.get());
-      mirrors_.emplace_back(uplinks_, index, key);
+      mirrors_.emplace_back(uplinks_, index, key, request_digests_);
     }
     const size_t group_count = std::min<size_t>(options.guest_thread_count, options.guests.size());
     WorkloadOptions workload = options.workload;
@@ -101,7 +102,16 @@ class Generator {
       }
     }
     run_phase(Seconds(options_.warm_up_seconds), 2s);
-    return run_phase(Seconds(options_.seconds), 2s);
+    if (!options_.switch_cpu) {
+      return run_phase(Seconds(options_.seconds), 2s);
+    }
+    sort_by_latency(cpus_, *options_.switch_cpu);
+    Sample result = run_phase(Seconds(options_.seconds), 2s);
+    for (const uint16_t cpu : std::span(cpus_).first(get_thread_count())) {
+      result["core_latency_ns"] +=
+          measure_latency_ns(*options_.switch_cpu, cpu) / static_cast<double>(get_thread_count());
+    }
+    return result;
   }
 
  private:
@@ -138,10 +148,7 @@ class Generator {
 
   /// With too few CPUs, a thread serves several mirrors and guest groups.
   void run_thread(size_t thread_index, const std::stop_token& stop) {
-    cpu_set_t cpus;
-    CPU_ZERO(&cpus);
-    CPU_SET(options_.cpus[thread_index], &cpus);
-    pthread_setaffinity_np(pthread_self(), sizeof(cpus), &cpus);
+    pin_thread(cpus_[thread_index]);
     for (bool is_sending = true; !stop.stop_requested();) {
       if (is_sending && !is_sending_.load(std::memory_order_relaxed)) {
         is_sending = false;
@@ -190,6 +197,8 @@ class Generator {
   }
 
   const Options& options_;
+  std::vector<uint16_t> cpus_ = options_.cpus;
+  RequestDigests request_digests_;
   std::vector<UplinkQueue> uplinks_;
   std::vector<std::unique_ptr<FrameDevice>> guest_devices_;
   std::vector<FrameDevice*> devices_;
@@ -205,6 +214,7 @@ void add_options(CLI::App& app, Options& options) {
       ->required()
       ->expected(1, 8);
   app.add_option("--cpus", options.cpus, "CPUs for the generator's threads")->required();
+  app.add_option("--switch-cpu", options.switch_cpu, "Prefer the CPUs nearest to this one");
   app.add_option("--host-pids", options.host_pids, "Processes whose CPU time is the host's");
   app.add_option("--control-key", options.control_key, "overlayd's control key, in hexadecimal");
   app.add_option("--guest-threads", options.guest_thread_count)->check(CLI::Range(1, 64));

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "bench/generator/addressing.h"
+#include "protocol/path_mtu.h"
+#include "wire/frame_digest.h"
 #include "wire/headers.h"
 
 namespace overlay::bench {
@@ -21,8 +23,9 @@ void swap_fields(uint8_t* output, const uint8_t* input) {
 
 }  // namespace
 
-Mirror::Mirror(std::span<UplinkQueue> queues, size_t queue_index, const wire::ControlKey& key)
-    : queues_(queues), queue_index_(queue_index), key_(key) {}
+Mirror::Mirror(std::span<UplinkQueue> queues, size_t queue_index, const wire::ControlKey& key,
+               RequestDigests& request_digests)
+    : queues_(queues), queue_index_(queue_index), key_(key), request_digests_(request_digests) {}
 
 void Mirror::reflect_packets() {
   UplinkQueue& own_queue = queues_[queue_index_];
@@ -92,8 +95,12 @@ std::optional<Mirror::TunnelPacket> Mirror::check_packet(wire::Bytes bytes) {
       queues_.size() == 1 ? 0
                           : wire::select_receive_worker(datagram->ip.destination,
                                                         datagram->source_port, queues_.size());
-  return TunnelPacket{bytes, peer_index, static_cast<uint16_t>(inner - bytes.data()),
-                      static_cast<uint8_t>(queue_index), is_control};
+  return TunnelPacket{bytes,
+                      peer_index,
+                      static_cast<uint16_t>(inner - bytes.data()),
+                      static_cast<uint8_t>(datagram->source_port % wire::kLaneCount),
+                      static_cast<uint8_t>(queue_index),
+                      is_control};
 }
 
 void Mirror::send_reflection(const TunnelPacket& packet, FrameDevice& device) {
@@ -112,8 +119,19 @@ void Mirror::send_reflection(const TunnelPacket& packet, FrameDevice& device) {
     wire::store_big_endian<uint16_t>(output + kUdpChecksumOffset, 0);
   } else {
     swap_fields<6>(output + packet.inner_offset, input + packet.inner_offset);
+    if (const size_t outer_size = packet.bytes.size() - wire::kEthernetHeaderSize;
+        outer_size > protocol::kBasePathMtu) {
+      get_digests(packet.peer_index)[packet.lane] +=
+          wire::hash_large_frame(input + packet.inner_offset, outer_size);
+    }
   }
   device.commit_frame(packet.bytes.size());
+}
+
+LaneDigests& Mirror::get_digests(uint32_t peer_index) {
+  const size_t index = get_mac_index(peer_index);
+  digests_.resize(std::max(digests_.size(), index + 1));
+  return digests_[index];
 }
 
 void Mirror::reflect_control_message(uint32_t peer_index, wire::MutableBytes frame) {
@@ -122,6 +140,14 @@ void Mirror::reflect_control_message(uint32_t peer_index, wire::MutableBytes fra
   if (!message) {
     invalid_count.add(1);
     return;
+  }
+  const RequestDigests::Key request = {peer_index,      static_cast<uint8_t>(message->type) & ~1U,
+                                       message->worker, message->lane,
+                                       message->format, message->nonce};
+  if (const std::lock_guard lock(request_digests_.mutex); wire::is_reply(message->type)) {
+    message->lane_digests = request_digests_.digests[request];
+  } else {
+    request_digests_.digests[request] = get_digests(peer_index);
   }
   if (wire::is_reply(message->type) && !is_geneve_peer(peer_index)) {
     // This peer answers as a host at the legacy stage does.

@@ -20,6 +20,8 @@ class Setup:
     is_mixed: bool = True
     worker_count: int = 1
     guest_thread_count: int = 2
+    # See generator/cpu_placement.h.
+    uses_nearest_cpus: bool = True
     is_tcp_stream: bool = False
     # Runs the build that --baseline names.
     is_baseline: bool = False
@@ -40,7 +42,10 @@ class Case:
 
 def _compare_with_ovs(name: str, ours: Setup) -> Case:
     peer_name = "OVS afxdp" if ours.uplink == "af-xdp" else "OVS-DPDK"
-    return Case(name, peer_name, ours, ours.replace(switch="ovs"))
+    peer = ours.replace(switch="ovs")
+    if ours.uplink == "af-xdp" or ours.vm_count > 2:
+        peer = peer.replace(ovs_settings=(*peer.ovs_settings, "tx-flush-interval=50"))
+    return Case(name, peer_name, ours, peer)
 
 
 def _compare_with_kernel(name: str, ours: Setup) -> Case:
@@ -60,7 +65,9 @@ def list_cases() -> list[Case]:
     # The kernel has no Geneve to compare with.
     udp_single = single.replace(uplink="udp")
     udp_wide = wide.replace(uplink="udp", is_mixed=False)
-    parallel = small.replace(vm_count=8, peer_count=8, guest_thread_count=8)
+    # Four workers and their generator do not fit under one last-level cache, so neither side tries.
+    parallel = small.replace(vm_count=8, peer_count=8, guest_thread_count=8,
+                             uses_nearest_cpus=False)
     return [
         _compare_with_ovs("vhost-64", small),
         _compare_with_ovs("vhost-size-mix", mix),

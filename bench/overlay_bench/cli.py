@@ -113,8 +113,11 @@ async def _run_case(settings: Settings, case: Case, arguments: argparse.Namespac
                 print(f"{label}: FAILED: {error}", flush=True)
                 return {**row, "error": f"{label}: {error}"}
             runs[side].append(run)
+            latency_ns = run.details.get("core_latency_ns")
             print(f"{label}: {run.fps_per_core / 1e6:.3f} M frames/s per core "
-                  f"({run.fps / 1e6:.3f} M on {run.core_count:.2f} cores)", flush=True)
+                  f"({run.fps / 1e6:.3f} M on {run.core_count:.2f} cores"
+                  f"{f', {latency_ns:.0f} ns from the generator' if latency_ns else ''})",
+                  flush=True)
     for side in setups:
         row.update(_summarize_runs(side, runs[side]))
     if not arguments.only:

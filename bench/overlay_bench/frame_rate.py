@@ -1,6 +1,7 @@
 """Measures one switch with bench-generator."""
 
 import json
+from collections.abc import Sequence
 from pathlib import Path
 
 from overlay_lab.errors import LabError
@@ -28,12 +29,14 @@ SWITCH_STARTERS = {"overlayd": start_overlayd, "ovs": start_ovs, "kernel": start
 
 def _list_generator_arguments(trial: Trial, attachments: Attachments) -> list[str | Path]:
     setup, settings = trial.setup, trial.settings
-    options = {"--guests": attachments.guests, "--uplinks": attachments.uplinks,
-               "--cpus": trial.generator_cpus, "--sizes": setup.frame_sizes,
-               "--host-pids": [process.pid for process in trial.processes],
-               "--guest-threads": [setup.guest_thread_count], "--peers": [setup.peer_count],
-               "--window": [settings.window * setup.worker_count], "--seed": [trial.seed],
-               "--seconds": [settings.seconds], "--warm-up-seconds": [settings.seconds / 3]}
+    options: dict[str, Sequence[object]] = {
+        "--guests": attachments.guests, "--uplinks": attachments.uplinks,
+        "--cpus": trial.generator_cpus, "--sizes": setup.frame_sizes,
+        "--switch-cpu": trial.switch_cpus if setup.uses_nearest_cpus else [],
+        "--host-pids": [process.pid for process in trial.processes],
+        "--guest-threads": [setup.guest_thread_count], "--peers": [setup.peer_count],
+        "--window": [settings.window * setup.worker_count], "--seed": [trial.seed],
+        "--seconds": [settings.seconds], "--warm-up-seconds": [settings.seconds / 3]}
     return [settings.bin_directory / "bench-generator", "--hugepages", *attachments.options,
             *(str(word) for name, values in options.items() if values for word in (name, *values))]
 

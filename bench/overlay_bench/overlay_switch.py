@@ -94,8 +94,9 @@ async def _create_uplink(trial: Trial) -> tuple[dict[str, Any], list[str]]:
         return {**ethernet, "socket_paths": paths}, [f"vhost-user:{path}" for path in paths]
     attachment = await trial.create_tap_uplink()
     await trial.add_underlay_routes(UPLINK_INTERFACE)
-    table = {"type": kind} if kind == "udp" else {**ethernet, "interface": UPLINK_INTERFACE}
-    return table, [attachment]
+    if kind == "udp":
+        return {"type": kind}, [attachment]
+    return {**ethernet, "interface": UPLINK_INTERFACE}, [attachment]
 
 
 async def start_overlayd(trial: Trial) -> Attachments:

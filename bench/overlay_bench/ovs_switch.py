@@ -42,8 +42,9 @@ async def start_ovs(trial: Trial) -> Attachments:
         return await check_command(["env", *variables, *arguments], trial.namespace, input_text)
 
     await run_tool("ovsdb-tool", "create")
-    await trial.start_daemon("ovsdb-server", ["ovsdb-server", f"--remote=punix:{directory}/db.sock"],
-                             environment, directory / "db.sock")
+    database_socket = directory / "db.sock"
+    await trial.start_daemon("ovsdb-server", ["ovsdb-server", f"--remote=punix:{database_socket}"],
+                             environment, database_socket)
     appctl_commands = [setting.split() for setting in setup.ovs_settings if "/" in setting]
     configuration = [
         "dpdk-init=true", f"pmd-cpu-mask={1 << trial.switch_cpus[0]:#x}",
