@@ -2,10 +2,12 @@
 import json
 import os
 import signal
+import socket
+import struct
 import subprocess
 
 import pytest
-from daemon_fleet import wait_until
+from daemon_fleet import TIMEOUT, VNI, wait_until
 from tap_guest import FrameStream
 
 # System calls of the new process, as (name, occurrence).
@@ -25,6 +27,12 @@ def inject_fault(step, fault):
 def open_streams(first, second):
     return (FrameStream(first.open_guest(), second.open_guest()),
             FrameStream(second.open_guest(), first.open_guest()))
+
+
+def request_vhost_features(connection):
+    get_features, version = 1, 1
+    connection.send(struct.pack("III", get_features, version, 0))
+    return struct.unpack("=IIIQ", connection.recv(20, socket.MSG_WAITALL))[3]
 
 
 def assert_refused(host, build, reason):
@@ -109,6 +117,59 @@ def test_terminated_new_process_does_not_commit(fleet):
     process = host.launch_process("--handover", wrapper=inject_fault("freeze", "signal=TERM"))
     assert process.wait_for_exit() == 4
     assert host.get_status()["pid"] == host.process.handle.pid
+
+
+def test_paused_old_process_never_serves_again(fleet):
+    first, second = fleet.start_pair()
+    outbound, inbound = open_streams(first, second)
+    with outbound, inbound:
+        outbound.wait_for_progress()
+        old_process = first.process
+        # It polls once for each of the two requests, and then for the end of the connection.
+        tracer = subprocess.Popen(
+            ["strace", "-o", "/dev/null", "-e", "trace=poll", "-p", str(old_process.handle.pid),
+             "-e", "inject=poll:signal=STOP:when=3"], stderr=subprocess.PIPE)
+        try:
+            assert b"attached" in tracer.stderr.readline()
+            first.process = first.launch_process("--handover").wait_until_ready()
+            outbound.wait_for_progress()
+            assert old_process.handle.poll() is None
+        finally:
+            tracer.terminate()
+            tracer.wait()
+            old_process.handle.send_signal(signal.SIGCONT)
+        assert old_process.wait_for_exit() == 0
+
+
+def test_concurrent_new_processes_take_over_in_turn(fleet):
+    first, second = fleet.start_pair()
+    outbound, inbound = open_streams(first, second)
+    with outbound, inbound:
+        processes = [first.process] + [first.launch_process("--handover") for _ in range(3)]
+        wait_until(lambda: sum(process.handle.poll() is None for process in processes) == 1)
+        serving_pid = first.get_status()["pid"]
+        for process in processes:
+            expected_statuses = [None] if process.handle.pid == serving_pid else [0, 4]
+            assert process.handle.poll() in expected_statuses
+
+
+def test_guest_and_tables_that_change_during_the_preparation_carry_over(fleet):
+    host = fleet.add_host()
+    vms = fleet.controller.tables.vms
+    vms.add(name="early", vni=VNI, mac=0x020000000100, host_address=host.address)
+    host.start_daemon()
+    successor = host.launch_process("--handover", wrapper=inject_fault("freeze", "delay_enter=1s"))
+    wait_until(lambda: "requesting the freeze" in successor.read_log())
+    vms.add(name="late", vni=VNI, mac=0x020000000101, host_address=host.address)
+    fleet.controller.publish_tables()
+    with socket.socket(socket.AF_UNIX) as guest:
+        guest.settimeout(TIMEOUT)
+        guest.connect(str(host.runtime_directory / "ports" / "early.sock"))
+        assert request_vhost_features(guest)
+        successor.wait_until_ready()
+        assert host.process.wait_for_exit() == 0
+        assert request_vhost_features(guest)
+    wait_until((host.runtime_directory / "ports" / "late.sock").is_socket)
 
 
 def test_events_and_subscriber_carry_over(fleet):

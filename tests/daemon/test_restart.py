@@ -4,7 +4,7 @@ import socket
 import time
 
 import pytest
-from daemon_fleet import ENDPOINTS, wait_until
+from daemon_fleet import ENDPOINTS, VNI, wait_until
 from tap_guest import FrameStream
 
 # lease_duration + max_packet_lifetime
@@ -53,6 +53,21 @@ def test_host_without_valid_disk_is_not_live_until_it_rejoins(fleet, damage):
     process.wait_until_ready()
     assert not fleet.controller.sessions[first.name].hello.HasField("saved_assignment")
     assert is_port_bound(first.address, 4789)
+
+
+def test_ports_keep_their_workers_across_a_crash(fleet):
+    host = fleet.add_host("workers = 3")
+    host.start_daemon()
+    for index in range(3):
+        fleet.controller.tables.vms.add(name=f"later-{index}", vni=VNI, host_address=host.address,
+                                        mac=0x020000000100 - index)
+        fleet.controller.publish_tables()
+    wait_until(lambda: fleet.controller.get_status(host.name).saved_revision == 4)
+    ports = host.get_status()["ports"]
+    assert [port["worker"] for port in ports] == [0, 0, 2, 1]
+    host.process.kill()
+    host.start_daemon()
+    assert host.get_status()["ports"] == ports
 
 
 def test_vxlan_build_waits_at_gate_only_while_geneve_may_be_leased(fleet):
