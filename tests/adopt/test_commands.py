@@ -108,7 +108,7 @@ def test_commands_are_idempotent_and_refusals_change_nothing(lab):
     lab.stop()
 
 
-def test_hand_back_works_without_overlayd_and_fails_while_overlayd_cannot_flush(tmp_path):
+def test_hand_back_fails_until_overlayd_can_flush(tmp_path):
     with start_lab(tmp_path, SCENARIO.replace("max_excused_loss = 0", "")) as lab:
         lab.run_step(action="adopt", hosts="all")
         lab.run_step(action="isolate", hosts="h2", name="isolation")
@@ -119,7 +119,15 @@ def test_hand_back_works_without_overlayd_and_fails_while_overlayd_cannot_flush(
         assert failure.returncode == 1 and "still holds frames" in failure.stderr
         assert "owner: overlayd" in lab.run_command("h0", PROGRAM, "status").stdout
         lab.run_step(action="end", fault="isolation")
+        wait_until(lambda: lab.run_command("h0", *build_command(lab, "hand-back"),
+                                           check=False).returncode == 0, "the hand-back succeeds")
+        assert read_host_state(lab) == STATE_AFTER["hand-back"]
+        lab.stop()
 
+
+def test_hand_back_works_after_overlayd_has_crashed(tmp_path):
+    with start_lab(tmp_path, SCENARIO.replace("max_excused_loss = 0", "")) as lab:
+        lab.run_step(action="adopt", hosts="all")
         lab.run_step(action="kill", hosts="h0", name="crash")
         assert change_owner(lab, "hand-back")["is_changed"]
         assert read_host_state(lab) == STATE_AFTER["hand-back"]
