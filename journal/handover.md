@@ -1,0 +1,72 @@
+# Handover
+
+## Problem
+
+Replace the process under running guests without losing a frame, with a pause under 10 ms and
+preferably 2 ms. A new process that dies or hangs must leave the old one serving, and the two must
+never both serve: two readers of one ring duplicate frames, and two engines reorder lanes.
+
+## Who serves
+
+| Option | Outcome |
+|---|---|
+| New says "ready", old answers "go" | Rejected on paper. If the old process is paused between the two, nobody serves, and if it times out, a late "ready" needs a third message. Each variant has a last message that can be in flight. |
+| Old kills the new process before resuming | Rejected. A signal is asynchronous, and a slow process on a busy machine deserves a retry. |
+| One word in a memfd: new swaps pending to committed, old swaps pending to aborted | Chosen. Either may be paused anywhere. It also saves a round trip inside the pause. |
+
+What remains is a new process that dies just after its commit. The old one cannot take over again,
+because its state is stale from the first poll onward, so this is an ordinary crash.
+
+Things that turned out to be part of the protocol:
+
+- The state file. An old process that finished a save after the commit could overwrite an assignment
+  that the new one had confirmed. The freeze waits for a save in progress, and none starts after it.
+- The start gate's record. The first draft had the new process write it. After an aborted downgrade
+  the old process would then have trusted its cached copy and opened Geneve unrecorded. Now only the
+  serving process writes it.
+- A hung new process holds duplicates of the lock and the UDP sockets, which would block a restart
+  after a later crash. The old one kills it through a pidfd 5 s after the abort.
+- SIGTERM is read from a signalfd, so a terminated new process would have committed and then exited.
+  It checks for a pending signal just before the swap.
+- Controller messages wait during the preparation, at most 2 s. Replaying them to the new process was
+  the alternative; it is more code, for a window that is normally a few milliseconds.
+
+## The pause
+
+All figures are from a 32-vCPU AMD EPYC VM shared with compilers and other fleets (load average 12 to
+65), and are the pause that the new process logs. "Lab" is 40 hosts with 35 vhost-user ports each at
+40,000 frames/s; the others come from `tests/daemon/measure_daemon.py`.
+
+First version, lab, typical microseconds: stop devices 510, export 390, wake the control thread 80,
+send 350, receive 170, import 330, start devices 680.
+
+| Change | Case | Median before | Median after |
+|---|---|---|---|
+| Defer the `epoll_ctl` calls of stop and start to the next dispatch | lab, 40 handovers, one run each | 2.8 ms | 2.0 ms |
+| Prefault both heaps, and pass the state in mapped memory (not measured apart) | 1 peer, two or three alternating runs | 1.55, 1.59, 1.72 ms | 1.41 to 1.49 ms |
+| the same | 1,000 active peers, 228 kB of state | 7.0, 7.1, 6.9 ms | 4.2 to 5.6 ms |
+| the same | 1.4 MB of held frames | 8.8 to 10.9 ms | 3.8 to 4.2 ms |
+| First freeze timeout 5 ms instead of 20 ms | gap seen by guests when the new process is killed in the freeze | 22 ms | 7.5 to 12.6 ms |
+| 100 or 500 µs scheduler slices (`sched_setattr`), two cores shared with four busy loops | 1 peer; 1,000 peers | 2.9 to 3.4 ms; 7.4 to 9.4 ms | 2.8 to 3.1 ms; 10.4 to 14.4 ms. Dropped |
+
+A stall outside the logged pause: in a process with several threads, growing the descriptor table
+waits for an RCU grace period. A small test program measured 30 ms at descriptor 256 and 48 ms at
+512. Exporting 35 ports duplicates enough descriptors to get there, on the worker. The table is now
+allocated before the first thread starts.
+
+Wrong guess: that wake-ups between the four threads would dominate. They are about 300 µs; system
+calls, cold caches and page faults are the rest.
+
+The pause still grows with the state. On an overloaded fabric, with 2 to 4 MB of held frames and
+before the prefaulting, it was 9 to 41 ms. Sending the state ahead and only a delta in the freeze
+would bound it, but needs dirty tracking in the engine's hot path; it was not built.
+
+The short first timeout has a price: with a large state or a starved CPU the first attempts abort, and
+each abort is a pause of its own. That trades more pauses for a lower maximum.
+
+## Under systemd
+
+`ExecReload` runs `--handover --detach`, so the reload's result is the handover's. The old process
+sends `MAINPID` before it exits; if the new one sent it, systemd could see the exit first.
+`packaging/verify-package` checks this in a virtual machine. Its first version had a check that
+could not fail (`jq -e` succeeds on empty input) and tolerated one lost ping; both were replaced.
