@@ -7,6 +7,23 @@
 
 namespace overlay::fabric {
 
+/// Counts delays in whole microseconds up to 512, and with 9 significant bits above.
+class DelayHistogram {
+ public:
+  /// A negative delay, which an imprecise clock offset can cause, counts as 0.
+  void add_delay(int64_t delay_ns);
+  void merge(const DelayHistogram& other);
+  nlohmann::json to_json() const;
+
+ private:
+  static constexpr int kPrecisionBits = 9;
+
+  uint64_t find_quantile_us(double quantile) const;
+
+  /// The index is a shift count followed by the delay shifted right by it.
+  std::vector<uint64_t> counts_ = std::vector<uint64_t>(24 << kPrecisionBits);
+};
+
 /// README.md describes each counter.
 struct Counters {
   std::array<uint64_t, wire::kFormatCount> frames_by_format = {};
@@ -17,12 +34,10 @@ struct Counters {
   uint64_t dropped_too_big = 0;
   uint64_t dropped_undeliverable = 0;
   uint64_t overflow = 0;
-  /// Packets by whole microseconds of lateness. The last bucket has no upper bound.
-  std::vector<uint64_t> lateness_histogram = std::vector<uint64_t>(50'000);
-  int64_t max_lateness_ns = 0;
+  DelayHistogram lateness;
+  DelayHistogram link_delay;
 
   void count_sent_packet(const ParsedPacket& packet);
-  void count_lateness(int64_t lateness_ns);
   void merge(const Counters& other);
   nlohmann::json to_json() const;
 };

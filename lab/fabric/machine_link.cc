@@ -88,8 +88,8 @@ FileDescriptor connect_to_machine(const MachineConfig& machine) {
 MachineLink::MachineLink(FileDescriptor socket, int64_t batch_ns)
     : socket_(std::move(socket)), batch_ns_(batch_ns), input_(is_open() ? kInputCapacity : 0) {}
 
-void MachineLink::append_record(wire::Bytes record, int64_t now_ns) {
-  output_.insert(output_.end(), record.begin(), record.end());
+void MachineLink::append_frame(const RecordHeader& header, wire::Bytes frame, int64_t now_ns) {
+  append_record(output_, header, frame);
   deadline_ns_ =
       std::min(deadline_ns_, now_ns + (get_queued_size() < kFullBatchSize ? batch_ns_ : 0));
 }

@@ -21,7 +21,7 @@ class MachineLink {
   /// The time at which flush_records() has work.
   int64_t get_deadline_ns() const { return deadline_ns_; }
 
-  void append_record(wire::Bytes record, int64_t now_ns);
+  void append_frame(const RecordHeader& header, wire::Bytes frame, int64_t now_ns);
   /// Sends as much as the socket accepts, if the batch is due.
   void flush_records(int64_t now_ns);
   /// Reads the socket once and returns whole records. They stay readable until the next call.

@@ -22,7 +22,7 @@ enum class RecordKind : uint16_t {
 };
 
 struct RecordHeader {
-  /// When the frame leaves its path.
+  /// When the frame leaves its path. On a machine link it includes the sender's clock offset.
   int64_t due_ns = 0;
   EndpointIndex destination = 0;
   uint16_t path_mtu = 0;

@@ -291,6 +291,7 @@ void Worker::read_link(uint32_t machine_index) {
           fmt::format("machine {} sent a packet for endpoint {}, which is not local", machine_index,
                       header.destination));
     }
+    counters_.link_delay.add_delay(now_ns_ + config_.clock_offset_ns - header.due_ns);
     header.due_ns = now_ns_;
     append_record(get_batch(header.destination), header, record.get_frame());
   });
@@ -348,7 +349,7 @@ void Worker::enqueue_batch(RecordBatch batch) {
 void Worker::deliver_due_records() {
   now_ns_ = get_time_ns();
   while (delay_queue_.get_next_due_ns() <= now_ns_) {
-    counters_.count_lateness(now_ns_ - delay_queue_.get_next_due_ns());
+    counters_.lateness.add_delay(now_ns_ - delay_queue_.get_next_due_ns());
     deliver_record(delay_queue_.pop_record());
   }
   flush_rings();
@@ -365,7 +366,9 @@ void Worker::deliver_record(RecordPointer pointer) {
     }
     held_size_ -= record.get_bytes().size();
     if (link.get_queued_size() < config_.queue_limit_bytes) {
-      link.append_record(record.get_bytes(), now_ns_);
+      RecordHeader link_header = header;
+      link_header.due_ns += config_.clock_offset_ns;
+      link.append_frame(link_header, record.get_frame(), now_ns_);
     } else {
       ++counters_.overflow;
     }

@@ -110,6 +110,8 @@ def start_network(tmp_path):
             fabric.wait_until_ready()
         return fabrics[0], *hosts
 
+    start.fabrics = fabrics
+
     yield start
     for fabric in fabrics:
         fabric.process.kill()
@@ -173,6 +175,14 @@ def test_no_packet_arrives_before_its_delay(start_network):
     lane.send(build_packet(0))
     receive_sequence(receiver)
     assert time.monotonic() - start_time >= 0.03
+
+
+def test_link_delay_covers_the_wait_for_a_batch(start_network):
+    _, source, destination = start_network(2, link_batch_us=300000, clock_offset_ns=10**12)
+    receiver = destination.open_socket(VXLAN_PORT)
+    open_lane(source, destination).send(build_packet(0))
+    receive_sequence(receiver)
+    assert 299000 < start_network.fabrics[1].get_counters()["link_delay_us"]["max"] < 20 * 10**6
 
 
 def test_kernel_accepts_the_icmp_errors(start_network):
