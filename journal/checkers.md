@@ -48,6 +48,25 @@ a pair switches, so they cannot keep only the interesting ones.
   control loss, and was then refused, falls under the 5 s hold limit instead.
 - With `omit_tags_to_fit`, a fallen MTU drops a tagged frame whose late signal names the larger, untagged
   MTU. The frame "fits" that MTU, but the fabric's record shows that it was too big when it was sent.
+- A crash reached back only 250 ms, but a sender that resumes after a partition holds its frames for
+  longer, and loses them if it is killed then. Excusing the whole 5 s hold time would have hidden a real
+  bug, in which a restarted host held everything for stock peers until its next crash. The excuse now
+  reaches back to a recovery at most 1 s earlier, and only while no later frame of the channel crossed.
+
+## What the scenarios found
+
+| Scenario | Violation | Cause in the product |
+|---|---|---|
+| `mtu` | 4 `silent_too_big` | The MTU rose again before the sender confirmed its large frames. |
+| `tenants` | 2 `unexplained_loss` | Broadcasts were not relayed to a moving VM. |
+| `move-faults` | 1,499 `reordered` | A VM's egress flush ignored its frames in another move's queue. |
+| `move-outages`, `random-tenants` | 2 to 5,800 `unexplained_loss` | A move skipped hosts without a controller connection, even for the 40 ms after a handover. |
+| `restart-races` | 31 `false_too_big` | A receiver's restart reset its digests, so delivered frames looked lost. |
+| `random-tenants` | 2 `false_too_big` | Two lost probes renewed an MTU that had risen. |
+| `random-tenants`, 3 workers | 249 `reordered` | A flush drained another worker's lanes than those that had relayed. |
+| `random-tenants` | 85 `silent_too_big` | A VM left its host before the late signals were due. |
+| `mixed-faults` | 3,750 `unexplained_loss` | Without a controller, a restarted host sent nothing to stock peers. |
+| `thousand-local` | 426 `unexplained_loss` | Bursts of markers and lease requests to 999 peers overflowed the uplink's queue. |
 
 ## Generator speed
 

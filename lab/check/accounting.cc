@@ -234,8 +234,28 @@ class MissingFrame {
     }
     // Some fragments of a packet can cross while others do not.
     return crossings_.empty() || traffic::is_fragmentable_kind(channel_.kind)
-               ? find_excuse_at(source_hosts_, flight_time_)
+               ? find_excuse_at(source_hosts_, get_time_at_sender())
                : std::nullopt;
+  }
+
+  /// After a partition or an outage a sender needs time to resume, and holds its frames meanwhile.
+  /// That ends once a later frame of the channel has crossed.
+  Interval get_time_at_sender() const {
+    Nanoseconds end = -kNever;
+    for (const uint32_t source : source_hosts_) {
+      for (const uint32_t destination : destination_hosts_) {
+        end = std::max(end, history_.find_last_recovery(source, destination, send_time_.start) +
+                                kReconnectTime);
+      }
+    }
+    for (const Track& track : evidence_.tracks) {
+      const auto later = track.sequences.find_first(sequence_ + 1);
+      if (later && std::ranges::find(destination_hosts_, track.destination_host) !=
+                       destination_hosts_.end()) {
+        end = std::min(end, run_.evidence.get_due_time(channel_, *later) + kInFlightTime);
+      }
+    }
+    return {flight_time_.start, std::max(flight_time_.end, end)};
   }
 
   /// For a frame inside one of `holders`, which may have had to pass it on.

@@ -137,6 +137,8 @@ struct History {
                                    const Interval& interval) const;
   /// True if either host was down, or the pair had any fault, during `interval`.
   bool has_fault(uint32_t first, uint32_t second, const Interval& interval) const;
+  /// The end of the pair's last partition, or of either host's last outage, up to `time`.
+  Nanoseconds find_last_recovery(uint32_t first, uint32_t second, Nanoseconds time) const;
   /// How long before a fault a frame sent in `interval` may have been sent and still be affected.
   Nanoseconds get_in_flight_time(uint32_t first, uint32_t second, const Interval& interval) const;
   /// When an inventory change that ended at `time` must be in effect on `host`.

@@ -11,7 +11,7 @@ inline constexpr Nanoseconds kInFlightTime = 250 * kMillisecond;
 inline constexpr int kInFlightDelayCount = 8;
 /// After a pause or a stall, the queues that filled meanwhile are still full for this long.
 inline constexpr Nanoseconds kQueueRecoveryTime = 100 * kMillisecond;
-/// A restarted host must read its guests' rings again within this time.
+/// A restarted host must read its guests' rings again, and a pair resume, within this time.
 inline constexpr Nanoseconds kReconnectTime = kSecond;
 /// A killed or paused process has certainly stopped this long after the runner's record.
 inline constexpr Nanoseconds kStopTime = kSecond;

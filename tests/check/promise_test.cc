@@ -320,6 +320,16 @@ TEST_F(DeliveryPromise, SenderCrashDoesNotExcuseFramesThatCrossed) {
   EXPECT_EQ(judge(drop_between(2.9, 3, {kDelivered})), (Counts{{"unexplained_loss", 10}}));
 }
 
+TEST_F(DeliveryPromise, CrashExcusesFramesHeldSinceAHealForOneSecond) {
+  add_interval("partition", 1, 1.995);
+  add_outage("h0", 2.905, 3.005);
+  EXPECT_EQ(judge(drop_between(1, 3, {})), Counts());
+  EXPECT_EQ(judge(drop_between(1, 2.2, {})), (Counts{{"unexplained_loss", 20}}));
+  add_interval("partition", 5, 5.995);
+  add_outage("h0", 7.205, 7.305);
+  EXPECT_EQ(judge(drop_between(5, 7.3, {})), (Counts{{"unexplained_loss", 96}}));
+}
+
 TEST_F(DeliveryPromise, PacketLossExcusesOnlyWhatTheFabricDropped) {
   add_interval("packet_loss", 0, 5);
   EXPECT_EQ(judge(drop_between(3, 4, {kDroppedByRule})), Counts());
