@@ -40,6 +40,8 @@ struct Context {
   Clock& clock;
   protocol::Time now = protocol::kDistantPast;
   protocol::SendPolicy policy;
+  /// This host's own entry in the tables. It waits for a take-over or has been handed back.
+  bool is_unmanaged = false;
   protocol::HostRoundTrip round_trip;
   Counters counters = {};
   HoldPool hold_pool;

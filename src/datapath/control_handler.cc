@@ -56,7 +56,7 @@ void ControlHandler::handle_packet(const InboundPacket& packet, wire::Bytes fram
   } else if (message->type == MessageType::kMoveFlushReply) {
     moves_.on_flush_reply(packet.source, *message);
   } else {
-    peer->on_agent_message();
+    peer->on_agent_message(*message);
     peer->on_reply(*message);
   }
 }
@@ -74,7 +74,7 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
     return;
   }
   ++context_.counters[kControlReceived];
-  peer.on_agent_message();
+  peer.on_agent_message(request);
   protocol::Responder::on_request(peer.get_inbound(), request, packet.format, context_.now);
   ControlMessage adjusted = request;
   if (!wire::has_format(context_.policy.build_formats, request.reply_format)) {
@@ -161,6 +161,9 @@ void ControlHandler::run_deferred() {
     const auto& [source, request, arrived_at, token] = deferred_requests_.front();
     if (Peer* peer = tables_.find_peer(source)) {
       protocol::InboundPeer& inbound = peer->get_inbound();
+      if (context_.is_unmanaged) {
+        responder_.on_implied_grant(wire::kVxlan, context_.now);
+      }
       transmitter_.add_reply(
           source, request.type == MessageType::kLeaseRequest
                       ? responder_.answer_lease(inbound, request, arrived_at, context_.now)

@@ -59,15 +59,12 @@ std::optional<Records> find_size_loss(const Records& records, uint64_t missing_s
 }  // namespace
 
 void HeaderLog::confirm(HeaderRecordPool& pool, uint64_t received_digest) {
-  const HeaderRecord* match = head_;
-  while (match != nullptr && match->digest != received_digest - digest_offset_) {
-    match = match->next;
-  }
-  if (match == nullptr) {
-    return;
-  }
-  for (const HeaderRecord* end = match->next; head_ != end;) {
-    pool.free(std::exchange(head_, head_->next));
+  size_t record_count = 1;
+  for (HeaderRecord* record = head_; record != nullptr; record = record->next, ++record_count) {
+    if (record->digest == received_digest - digest_offset_) {
+      pool.free(std::exchange(head_, record->next), record, record_count);
+      return;
+    }
   }
 }
 
@@ -98,7 +95,8 @@ void HeaderLog::settle(HeaderRecordPool& pool, protocol::Time marker_time, uint6
 
 void HeaderLog::discard_before(HeaderRecordPool& pool, protocol::Time time) {
   while (!empty() && head_->sent_at < time) {
-    pool.free(std::exchange(head_, head_->next));
+    HeaderRecord* record = std::exchange(head_, head_->next);
+    pool.free(record, record, 1);
   }
 }
 

@@ -2,7 +2,7 @@
 
 #include <array>
 #include <functional>
-#include <memory>
+#include <vector>
 
 #include "datapath/counters.h"
 #include "datapath/encapsulation.h"
@@ -34,26 +34,36 @@ class HeaderRecordPool {
  public:
   static constexpr size_t kCapacity = 32768;
 
+  HeaderRecordPool() { records_.reserve(kCapacity); }
+
   /// Null if every record is in use.
   HeaderRecord* allocate() {
     if (used_count_ == kCapacity) {
       return nullptr;
     }
-    return free_list_ == nullptr ? &records_[used_count_++]
-                                 : (++used_count_, std::exchange(free_list_, free_list_->next));
+    ++used_count_;
+    if (free_list_ == nullptr) {
+      return &records_.emplace_back();
+    }
+    HeaderRecord* record = std::exchange(free_list_, free_list_->next);
+    for (size_t offset = 0; offset < sizeof(HeaderRecord); offset += 64) {
+      __builtin_prefetch(
+          reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(free_list_) + offset), 1);
+    }
+    return record;
   }
 
-  void free(HeaderRecord* record) {
-    record->next = std::exchange(free_list_, record);
-    --used_count_;
+  /// Frees the `count` linked records from `first` to `last`.
+  void free(HeaderRecord* first, HeaderRecord* last, size_t count) {
+    last->next = std::exchange(free_list_, first);
+    used_count_ -= count;
   }
 
   /// Past this point, confirmations are requested early.
   bool is_filling() const { return used_count_ > kCapacity / 8; }
 
  private:
-  std::unique_ptr<HeaderRecord[]> records_ =
-      std::make_unique_for_overwrite<HeaderRecord[]>(kCapacity);
+  std::vector<HeaderRecord> records_;
   HeaderRecord* free_list_ = nullptr;
   size_t used_count_ = 0;
 };

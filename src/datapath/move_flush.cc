@@ -92,9 +92,16 @@ void Moves::drop_frames_for_silent_peers(const FlushJob& job) {
     }
   }
   for (const auto& [key, move] : moves_) {
-    const Peer* peer = tables_.find_peer(move->old_host);
-    if (peer != nullptr && is_silent(*peer, job)) {
+    Peer* peer = tables_.find_peer(move->old_host);
+    if (peer == nullptr || move->ingress.queue.empty()) {
+      continue;
+    }
+    if (is_silent(*peer, job)) {
       context_.hold_pool.drop_if(move->ingress.queue, is_from_vm, kDropHoldTimeout);
+    } else if (context_.now - peer->get_session().get_answered_until() >
+               protocol::kSilenceDuration / 8) {
+      // A flush request gets no reply until it is granted, so a live peer can look silent.
+      peer->request_answer();
     }
   }
 }

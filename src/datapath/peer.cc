@@ -163,7 +163,10 @@ void Peer::on_stock_traffic() {
   }
 }
 
-void Peer::on_agent_message() {
+void Peer::on_agent_message(const wire::ControlMessage& message) {
+  if (message.is_unmanaged) {
+    return;
+  }
   const bool was_stock = session_.is_stock();
   session_.on_agent_message();
   may_be_stock_ = false;
@@ -424,7 +427,8 @@ void Peer::service() {
   context_.update_time();
   const Time now = context_.now;
   Time deadline = probed_lane_count_ != 0 ? probe_started_at_ + kProbeTimeout : kNever;
-  bool is_active = now - session_.get_last_sent() < protocol::kLeaseDuration;
+  bool is_active =
+      now - std::max(session_.get_last_sent(), answer_requested_at_) < protocol::kLeaseDuration;
   if (now - flush_time_ > kMaxHoldTime) {
     flush_time_ = protocol::kDistantPast;
   }
@@ -506,7 +510,26 @@ bool Peer::advance_flush(Flush& flush) {
     flush_time_ = context_.now;
     schedule_now();
   }
-  return is_flushed;
+  return is_flushed && settle_large_frames(flush.sent_at);
+}
+
+bool Peer::settle_large_frames(Time time) {
+  bool is_settled = true;
+  for (LaneState& state : lanes_) {
+    if (!state.header_log.empty() && state.header_log.get_oldest_time() <= time) {
+      state.lane.start_mtu_check(state.lane.get_format());
+      schedule_now();
+      is_settled = false;
+    }
+  }
+  return is_settled;
+}
+
+void Peer::request_answer() {
+  answer_requested_at_ = context_.now;
+  if (session_.request_heartbeat(session_.get_target(), context_.now)) {
+    schedule_now();
+  }
 }
 
 void Peer::start_probe(uint32_t lane_count) {

@@ -97,7 +97,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
   }
 
   void on_batch_sent();
-  void on_agent_message();
+  void on_agent_message(const wire::ControlMessage& message);
   /// Takes a lease, marker or fence reply to this worker, or a stage notice.
   void on_reply(const wire::ControlMessage& reply);
   /// `request` is the quoted message if it is ours and authentic. Otherwise the error is a hint.
@@ -116,6 +116,8 @@ class alignas(64) Peer final : private protocol::RequestSink {
 
   /// Call until it returns true.
   bool advance_flush(Flush& flush);
+  /// Asks the peer for a sign of life, even if no frame is for it.
+  void request_answer();
   bool has_held_frames() const;
   bool may_have_frames_in_flight() const;
   void drop_held_frames(const HoldPool::Predicate& predicate);
@@ -186,6 +188,9 @@ class alignas(64) Peer final : private protocol::RequestSink {
   void handle_oversize_frame(uint8_t lane, const HeldFrame& frame, const PrebuiltHeader& header);
   /// Returns when the lane's unconfirmed frames next need attention.
   protocol::Time request_confirmation(uint8_t lane);
+  /// Returns true once the large frames sent up to `time` are confirmed or signalled. After a move,
+  /// their signals could no longer be routed.
+  bool settle_large_frames(protocol::Time time);
   void update_admissions();
 
   // Read for every frame.
@@ -209,6 +214,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
   protocol::Time created_at_;
   protocol::Time timer_deadline_ = protocol::kNever;
   protocol::Time flush_time_ = protocol::kDistantPast;
+  protocol::Time answer_requested_at_ = protocol::kDistantPast;
   protocol::Time probe_started_at_ = protocol::kDistantPast;
   protocol::PeerSession session_;
   std::array<LaneState, wire::kLaneCount> lanes_;

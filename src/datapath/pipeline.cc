@@ -256,6 +256,13 @@ size_t Pipeline::poll_uplink() {
   }
   const wire::DecodeResult result = codec->decode_header(packet.payload, header);
   if (result != wire::DecodeResult::kOk || !has_valid_size(header.frame)) [[unlikely]] {
+    // A VXLAN-only build sends its test for a stock host to the Geneve port.
+    const wire::Codec* vxlan = context.config.codecs[wire::kVxlan];
+    if (vxlan != nullptr &&
+        vxlan->decode_header(packet.payload, header) == wire::DecodeResult::kOk &&
+        header.is_control) {
+      return true;
+    }
     ++context.counters[result == wire::DecodeResult::kUnsupportedOption ? kDropUnsupportedOption
                                                                         : kDropMalformed];
     return false;

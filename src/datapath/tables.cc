@@ -17,6 +17,7 @@ void Tables::apply(const schema::TableUpdate& update, VmListener& listener) {
   bool have_peers_changed = !removals.removed_hosts().empty();
   for (const schema::Host& host : update.hosts()) {
     if (host.address() == context_.config.address) {
+      context_.is_unmanaged = host.unmanaged();
       continue;
     }
     std::unique_ptr<Peer>& peer = peers_[host.address()];

@@ -11,6 +11,8 @@ constexpr int kCheckProbeCount = 10;
 // A size is too big after 18 losses in 3 rounds: 4e-6 by chance if half of all round trips fail.
 constexpr int kConfirmationProbeCount = 6;
 constexpr int kConfirmationRoundCount = 3;
+// The limit itself is probed again in those rounds, because the MTU can fall during a search.
+constexpr int kLimitProbeCount = 2;
 
 }  // namespace
 
@@ -48,7 +50,8 @@ std::vector<uint16_t> PathMtu::get_probe_sizes(uint16_t link_mtu) const {
       break;
     }
     case Phase::kConfirming:
-      sizes.assign(kConfirmationProbeCount, next_size);
+      sizes.assign(kLimitProbeCount, limit_);
+      sizes.insert(sizes.end(), kConfirmationProbeCount, next_size);
       break;
   }
   return sizes;
@@ -80,8 +83,16 @@ void PathMtu::on_round_complete(uint16_t link_mtu, Time sent_at) {
     case Phase::kConfirming:
       if (passed > limit_) {
         start_search(passed, link_mtu, link_mtu, sent_at);
-      } else if (++confirmation_count_ == kConfirmationRoundCount) {
+        break;
+      }
+      is_limit_confirmed_ |= passed == limit_ || limit_ == kBasePathMtu;
+      if (++confirmation_count_ < kConfirmationRoundCount) {
+        break;
+      }
+      if (is_limit_confirmed_) {
         finish(sent_at);
+      } else {
+        start_search(kBasePathMtu, limit_, link_mtu, sent_at);
       }
       break;
   }
@@ -91,6 +102,7 @@ void PathMtu::start_search(uint16_t limit, uint16_t upper_bound, uint16_t link_m
   limit_ = std::min(limit, link_mtu);
   upper_bound_ = upper_bound;
   confirmation_count_ = 0;
+  is_limit_confirmed_ = false;
   is_measured_ = false;
   if (limit_ == link_mtu) {
     finish(sent_at);

@@ -53,6 +53,7 @@ class PathMtu {
   uint16_t largest_acknowledged_ = 0;
   Phase phase_ = Phase::kIdle;
   uint8_t confirmation_count_ = 0;
+  bool is_limit_confirmed_ = false;
   bool is_measured_ = false;
 };
 

@@ -242,7 +242,8 @@ void PeerSession::send_lease_request(Format format, Time now, RequestSink& sink)
   lease.retry_at = now + timeout;
 
   if (format == wire::kVxlan && may_be_stock()) {
-    // A stock host has nothing on the Geneve port, so it answers with an ICMP port-unreachable.
+    // A stock host answers on the Geneve port with an ICMP port-unreachable, or through an agent
+    // that says that it is unmanaged.
     sink.send_request(make_request(wire::MessageType::kLeaseRequest, wire::kGeneve, 0, now, 0),
                       wire::kGeneve);
   }
@@ -327,10 +328,14 @@ void PeerSession::on_reply(const wire::ControlMessage& reply) {
 }
 
 void PeerSession::on_lease_reply(const wire::ControlMessage& reply, Time now) {
+  const Time request_time = get_request_time(reply);
+  if (reply.is_unmanaged && may_be_stock() &&
+      wire::has_format(reply.offered_formats, wire::kVxlan)) {
+    on_stock_evidence(request_time);
+  }
   if (is_stock_) {
     return;
   }
-  const Time request_time = get_request_time(reply);
   if (request_time > newest_lease_reply_) {
     newest_lease_reply_ = request_time;
     // A paused peer answers all retransmissions at once, and only the first is a sample.
@@ -397,12 +402,16 @@ bool PeerSession::on_fence_reply(const wire::ControlMessage& reply) {
   return reply.is_granted;
 }
 
+void PeerSession::on_stock_evidence(Time request_time) {
+  if (request_time + kLeaseDuration > leases_[wire::kVxlan].expires_at) {
+    grant_stock_lease(request_time, request_time + kLeaseDuration);
+  }
+}
+
 void PeerSession::on_port_unreachable(const wire::ControlMessage& request, Time now) {
   const Time request_time = get_request_time(request);
   if (may_be_stock() && request.format == wire::kGeneve) {
-    if (request_time + kLeaseDuration > leases_[wire::kVxlan].expires_at) {
-      grant_stock_lease(request_time, request_time + kLeaseDuration);
-    }
+    on_stock_evidence(request_time);
     return;
   }
   Lease& lease = leases_[request.format];

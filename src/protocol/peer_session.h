@@ -159,6 +159,7 @@ class PeerSession {
   bool handle_timeout(wire::Format format, Time now);
   void send_lease_request(wire::Format format, Time now, RequestSink& sink);
   Time send_fence_request(Time now, RequestSink& sink);
+  void on_stock_evidence(Time request_time);
   void grant_stock_lease(Time granted_at, Time expires_at);
   static void mark_reachable(Lease& lease);
 

@@ -65,6 +65,8 @@ class Responder {
                                     Time arrived_at, Time now);
   wire::ControlMessage answer_fence(InboundPeer& peer, const wire::ControlMessage& request,
                                     Time now) const;
+  /// A reply that the requester may take as a lease for `format` is about to be sent.
+  void on_implied_grant(wire::Format format, Time now) { last_granted_[format] = now; }
   /// True if this process issued `cookie` recently, and not before `earliest`.
   bool is_fresh(const wire::Cookie& cookie, Time now, Time earliest = kDistantPast) const;
 

@@ -28,6 +28,7 @@ constexpr void visit_fields(Message& message, Visitor visit) {
   visit(message.reply_lane);
   visit(message.worker);
   visit(message.is_granted);
+  visit(message.is_unmanaged);
   visit(message.build_formats);
   visit(message.offered_formats);
   visit(message.open_formats);

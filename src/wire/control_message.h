@@ -55,6 +55,8 @@ struct ControlMessage {
   uint8_t worker = 0;
   /// In a reply: the lease, fence or flush was granted.
   bool is_granted = false;
+  /// The sender's tables call it unmanaged, so the kernel may be the one that receives its VXLAN.
+  bool is_unmanaged = false;
   /// Formats in the build of the message's sender.
   FormatSet build_formats = 0;
   /// In a reply: formats that the responder grants, and formats that it still delivers. In a

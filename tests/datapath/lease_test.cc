@@ -88,6 +88,27 @@ TEST_F(Lease, AFrameForASilentPeerIsDroppedAndCountedAfterFiveSeconds) {
   EXPECT_EQ(fleet.get_counter(0, Counter::kDropHoldTimeout), 1);
 }
 
+TEST_F(Lease, ARestartedHostSendsToAStockHostWhoseIdleAgentAnswersOnlyOnTheGenevePort) {
+  schema::TableUpdate update;
+  schema::Host& stock_host = *update.add_hosts();
+  stock_host.set_address(get_address(1));
+  stock_host.set_unmanaged(true);
+  fleet.apply_tables(update);
+  fleet.set_stage(1, STAGE_LEGACY);
+  forward_link.filter = [](Datagram& datagram) {
+    return datagram.format == kGeneve || datagram.is_tenant_frame();
+  };
+  for (const wire::CodecTable& codecs : {kAllCodecs, {&wire::kVxlanCodec, nullptr}}) {
+    fleet.advance(10s);
+    fleet.restart_host(0, codecs);
+    schema::Assignment saved;
+    saved.set_stage(STAGE_SWITCHED);
+    fleet.get_engine(0).restore_assignment(saved);
+    send_stream(7s, 10ms, 1500);
+    expect_all_delivered();
+  }
+}
+
 TEST_F(ContractedLease, ARestartedHostAcceptsBothFormatsWhateverItsDiskSays) {
   fleet.restart_host(1);
   fleet.get_engine(1).restore_assignment({});

@@ -7,19 +7,23 @@
 namespace overlay::protocol {
 namespace {
 
+void run_round(PathMtu& mtu, uint16_t path_mtu, uint16_t link_mtu) {
+  mtu.on_round_start();
+  for (uint16_t size : mtu.get_probe_sizes(link_mtu)) {
+    EXPECT_LE(size, link_mtu);
+    if (size <= path_mtu) {
+      mtu.on_probe_acknowledged(size);
+    }
+  }
+  mtu.on_round_complete(link_mtu, Time());
+}
+
 /// Runs one measurement and returns its number of rounds. `is_lost` takes the round's index.
 int measure_path(PathMtu& mtu, uint16_t path_mtu, uint16_t link_mtu,
                  const std::function<bool(int)>& is_lost = nullptr) {
   int round_count = 0;
   for (mtu.start_check(); mtu.needs_round() && round_count < 100; ++round_count) {
-    mtu.on_round_start();
-    for (uint16_t size : mtu.get_probe_sizes(link_mtu)) {
-      EXPECT_LE(size, link_mtu);
-      if (size <= path_mtu && !(is_lost && is_lost(round_count))) {
-        mtu.on_probe_acknowledged(size);
-      }
-    }
-    mtu.on_round_complete(link_mtu, Time());
+    run_round(mtu, is_lost && is_lost(round_count) ? 0 : path_mtu, link_mtu);
     EXPECT_LE(mtu.get_limit(), path_mtu);
   }
   return round_count;
@@ -48,6 +52,18 @@ TEST(PathMtu, FollowsAFallAndARise) {
   for (uint16_t path_mtu : {1600, 1599, 1300, 1301, 1200, 1600}) {
     measure_path(mtu, path_mtu, 1600);
     EXPECT_EQ(mtu.get_limit(), path_mtu);
+  }
+}
+
+TEST(PathMtu, AFallDuringTheSearchIsFound) {
+  for (int fall_round = 1; fall_round < 5; ++fall_round) {
+    PathMtu mtu;
+    mtu.start_check();
+    for (int round = 0; mtu.needs_round(); ++round) {
+      ASSERT_LT(round, 100);
+      run_round(mtu, round < fall_round ? 1581 : 1480, 1600);
+    }
+    EXPECT_EQ(mtu.get_limit(), 1480) << fall_round;
   }
 }
 

@@ -94,7 +94,7 @@ void DeliveryChecker::on_packet_read(const Packet& packet) {
   if (world_.history.pairs[packet.source][packet.destination].is_blocked[packet.format].has_value(
           frame.read_at[packet.source].value(), now, true) &&
       world_.history.pairs[packet.source][packet.destination].is_degraded.has_value(
-          frame.read_at[packet.source].value(), now, true)) {
+          frame.read_at[packet.source].value() - protocol::kMaxPacketLifetime, now, true)) {
     excuse_packet(packet, "excused: straggler on a blocked format");
   }
 }
