@@ -4,4 +4,4 @@ target_link_libraries(overlay_common PUBLIC
   CLI11::CLI11 fmt::fmt spdlog::spdlog tomlplusplus::tomlplusplus absl::strings Threads::Threads)
 
 add_library(overlay_credentials STATIC credentials.cc)
-target_link_libraries(overlay_credentials PUBLIC overlay_common PkgConfig::grpc)
+target_link_libraries(overlay_credentials PUBLIC overlay_common PkgConfig::grpc PRIVATE OpenSSL::SSL)

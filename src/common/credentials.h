@@ -21,6 +21,9 @@ struct TlsFiles {
 /// Reads the required keys ca_file, certificate_file and key_file.
 TlsFiles read_tls_files(TomlReader& table);
 
+/// Throws InputError if a file cannot be loaded, or if the key is not the certificate's.
+void validate_tls_files(const TlsFiles& files);
+
 /// Each reads the files now, and throws std::system_error if one is unreadable.
 std::shared_ptr<grpc::ChannelCredentials> load_channel_credentials(const TlsFiles& files);
 /// Requires a client certificate signed by the CA.

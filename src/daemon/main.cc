@@ -4,7 +4,6 @@
 #include <sys/wait.h>
 #include <systemd/sd-daemon.h>
 
-#include "common/file.h"
 #include "common/program.h"
 #include "common/system_error.h"
 #include "daemon/build_codecs.h"
@@ -28,16 +27,7 @@ std::string get_program_name() {
 
 void check_credential_files(const Config& config) {
   load_control_keys(config.control_key_file);
-  const common::TlsFiles& files = config.controller.tls_files;
-  for (const auto& path : {files.ca_file, files.certificate_file, files.key_file}) {
-    try {
-      if (common::read_file(path).find("-----BEGIN ") == std::string::npos) {
-        throw common::InputError(fmt::format("{} is not a PEM file", path.string()));
-      }
-    } catch (const std::system_error& error) {
-      throw common::InputError(error.what());
-    }
-  }
+  common::validate_tls_files(config.controller.tls_files);
 }
 
 /// Continues in a child process. The parent exits with 0 once a byte is written to the returned

@@ -44,6 +44,17 @@ def test_invalid_setting_names_file_line_and_cause(fleet, setting, cause):
     assert f"{host.config_path}:6: " in result.stderr and cause in result.stderr
 
 
+def test_unusable_tls_key_is_named(fleet):
+    host = fleet.add_host()
+    key_path = fleet.directory / "key.pem"
+    subprocess.run(["openssl", "ecparam", "-genkey", "-name", "prime256v1", "-out", key_path],
+                   check=True)
+    result = host.run_command()
+    assert result.returncode == 2 and "key.pem: key values mismatch" in result.stderr
+    key_path.unlink()
+    assert "key.pem: No such file" in host.run_command("check").stderr
+
+
 def test_files_saved_on_windows_are_accepted(fleet):
     host = fleet.add_host()
     for path in host.config_path, fleet.directory / "control.key":
