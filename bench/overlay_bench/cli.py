@@ -42,6 +42,8 @@ def _parse_arguments(root_directory: Path) -> argparse.Namespace:
                         help="frames in flight for each worker (%(default)s)")
     parser.add_argument("--cpus", type=int, nargs="+", default=sorted(os.sched_getaffinity(0)),
                         metavar="CPU", help="the switch gets the last, the generator those before")
+    parser.add_argument("--fixed-cpus", action="store_true",
+                        help="do not move the generator to the CPUs nearest to the switch")
     parser.add_argument("--bin-directory", type=Path, default=root_directory / "build" / "bin")
     parser.add_argument("--baseline", type=Path, metavar="BIN_DIRECTORY",
                         help="compare with this build of overlayd instead of each case's peer")
@@ -54,10 +56,10 @@ def _parse_arguments(root_directory: Path) -> argparse.Namespace:
     arguments = parser.parse_args()
     if arguments.repeats < 1 or len(arguments.cpus) < 2:
         parser.error("--repeats must be at least 1, and --cpus must list at least 2 CPUs")
-    for path in (arguments.bin_directory / "bench-generator",
-                 (arguments.baseline or arguments.bin_directory) / "overlayd"):
-        if not path.exists():
-            parser.error(f"{path} does not exist; run make first")
+    for directory in (arguments.bin_directory, arguments.baseline or arguments.bin_directory):
+        for name in ("bench-generator", "overlayd", "overlay-controller", "overlayctl"):
+            if not (directory / name).exists():
+                parser.error(f"{directory / name} does not exist; run make first")
     if arguments.report and not arguments.report.resolve().parent.is_dir():
         parser.error(f"the directory of {arguments.report} does not exist")
     return arguments
@@ -136,7 +138,8 @@ def _run_cases(arguments: argparse.Namespace) -> int:
     os.setpriority(os.PRIO_PROCESS, 0, -20)
     settings = Settings(arguments.bin_directory.resolve(),
                         arguments.baseline and arguments.baseline.resolve(), arguments.cpus,
-                        arguments.seconds, arguments.window, arguments.profile)
+                        not arguments.fixed_cpus, arguments.seconds, arguments.window,
+                        arguments.profile)
     if arguments.profile:
         arguments.profile.mkdir(parents=True, exist_ok=True)
     rows = []

@@ -18,7 +18,7 @@ async def _start_copy_limit(trial: Trial) -> Attachments:
     paths = [trial.directory / f"port{index}" for index in range(1 + trial.setup.vm_count)]
     await trial.start_tool("copy-limit", [
         "taskset", "--cpu-list", str(trial.switch_cpus[0]),
-        trial.settings.bin_directory / "bench-copy-limit", *paths])
+        trial.get_program("bench-copy-limit"), *paths])
     uplink, *guests = (f"vhost-user:{path}" for path in paths)
     return Attachments(guests, [uplink])
 
@@ -29,15 +29,16 @@ SWITCH_STARTERS = {"overlayd": start_overlayd, "ovs": start_ovs, "kernel": start
 
 def _list_generator_arguments(trial: Trial, attachments: Attachments) -> list[str | Path]:
     setup, settings = trial.setup, trial.settings
+    uses_nearest_cpus = setup.uses_nearest_cpus and settings.uses_nearest_cpus
     options: dict[str, Sequence[object]] = {
         "--guests": attachments.guests, "--uplinks": attachments.uplinks,
         "--cpus": trial.generator_cpus, "--sizes": setup.frame_sizes,
-        "--switch-cpu": trial.switch_cpus if setup.uses_nearest_cpus else [],
+        "--switch-cpu": trial.switch_cpus if uses_nearest_cpus else [],
         "--host-pids": [process.pid for process in trial.processes],
         "--guest-threads": [setup.guest_thread_count], "--peers": [setup.peer_count],
         "--window": [settings.window * setup.worker_count], "--seed": [trial.seed],
         "--seconds": [settings.seconds], "--warm-up-seconds": [settings.seconds / 3]}
-    return [settings.bin_directory / "bench-generator", "--hugepages", *attachments.options,
+    return [trial.get_program("bench-generator"), "--hugepages", *attachments.options,
             *(str(word) for name, values in options.items() if values for word in (name, *values))]
 
 

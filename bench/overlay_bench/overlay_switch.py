@@ -20,31 +20,26 @@ class OverlayFleet:
 
     trial: Trial
 
-    def get_program(self, name: str) -> Path:
-        settings = self.trial.settings
-        is_baseline = self.trial.setup.is_baseline and settings.baseline_directory
-        return (is_baseline or settings.bin_directory) / name
-
     @property
     def credentials(self) -> Path:
         return self.trial.directory / "credentials"
 
     async def start_control_plane(self, inventory: str, host_names: Sequence[str]) -> None:
         trial = self.trial
-        await trial.run_program(self.get_program("overlayctl"), "credentials", self.credentials,
+        await trial.run_program(trial.get_program("overlayctl"), "credentials", self.credentials,
                                 "--host", ",".join(host_names))
         await trial.start_service("etcd", [
             "etcd", "--data-dir", trial.directory / "etcd", "--heartbeat-interval", "20",
             "--election-timeout", "100"])
         await trial.start_service("controller", [
-            self.get_program("overlay-controller"), "--listen", f"0.0.0.0:{CONTROLLER_PORT}",
+            trial.get_program("overlay-controller"), "--listen", f"0.0.0.0:{CONTROLLER_PORT}",
             "--credentials", self.credentials / "controller"])
         inventory_path = trial.directory / "inventory.toml"
         inventory_path.write_text(inventory)
         await self.run_overlayctl("apply", inventory_path, "--accept-mtu-reduction")
 
     async def run_overlayctl(self, *arguments: str | Path) -> None:
-        await self.trial.run_program(self.get_program("overlayctl"), "--credentials",
+        await self.trial.run_program(self.trial.get_program("overlayctl"), "--credentials",
                                      self.credentials / "operator", *arguments)
 
     async def start_host(self, name: str, namespace: str, settings: Mapping[str, Any],
@@ -62,7 +57,7 @@ class OverlayFleet:
                             "key_file": credentials / "key.pem"}, "[controller]")
             + format_table(uplink, "[uplink]"))
         await self.trial.start_service(
-            name, [self.get_program("overlayd"), "--config", config_path], namespace)
+            name, [self.trial.get_program("overlayd"), "--config", config_path], namespace)
 
 
 def _format_inventory(trial: Trial) -> str:

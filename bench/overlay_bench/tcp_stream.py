@@ -57,9 +57,9 @@ async def _start_kernel_hosts(trial: Trial, sides: list[Side]) -> None:
     for side, other in zip(sides, reversed(sides)):
         tap = await add_kernel_network(side.host_namespace, 0, side.host_address, side.guest_mac,
                                        {other.guest_mac: other.host_address})
-        await trial.start_tool(f"relay-{side.name}", [
-            trial.settings.bin_directory / "bench-tap-relay", tap, GUEST_INTERFACE],
-            side.host_namespace)
+        await trial.start_tool(f"relay-{side.name}",
+                               [trial.get_program("bench-tap-relay"), tap, GUEST_INTERFACE],
+                               side.host_namespace)
 
 
 async def measure_tcp_stream(trial: Trial) -> Measurement:

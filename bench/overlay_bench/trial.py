@@ -26,6 +26,7 @@ class Settings:
     baseline_directory: Path | None
     # The switch gets the last of these, and the generator those before.
     cpus: Sequence[int]
+    uses_nearest_cpus: bool
     seconds: float
     window: int
     profile_directory: Path | None
@@ -77,6 +78,11 @@ class Trial:
         for name in self._namespaces:
             linux.umount(sandbox.get_namespace_path(name))
         shutil.rmtree(self.directory)
+
+    def get_program(self, name: str) -> Path:
+        """A baseline uses its own generator, whose mirror knows that build's control messages."""
+        baseline_directory = self.setup.is_baseline and self.settings.baseline_directory
+        return (baseline_directory or self.settings.bin_directory) / name
 
     async def create_namespace(self, role: str) -> str:
         name = f"{self.name}-{role}"
