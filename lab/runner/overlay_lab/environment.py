@@ -57,12 +57,12 @@ class Environment:
         return self.options.bin_directory / name
 
     def get_machine_index(self, name: str) -> int:
-        """Hosts are spread in contiguous blocks; the control plane is on machine 0."""
+        """The control plane is on machine 0. Hosts are spread round-robin, so that the load of a
+        rack's restart is not confined to one machine's cores and link."""
         if name not in self.fleet.hosts:
             return 0
         first = int(self.options.is_control_dedicated)
-        return first + (self.fleet.hosts[name].index * (self.machines.count - first)
-                        // len(self.fleet.hosts))
+        return first + self.fleet.hosts[name].index % (self.machines.count - first)
 
     def select_local(self, names: Iterable[str]) -> list[str]:
         return [name for name in names if self.get_machine_index(name) == self.machines.index]
