@@ -166,6 +166,8 @@ class Upgrade(HostStep):
 @register_action("adopt", "hand_back")
 @dataclass(kw_only=True)
 class Adoption(HostStep):
+    path_delay_spread_us: Count | None = None
+
     def validate(self, validation: Validation) -> None:
         for name in validation.check_selector(self.hosts, "hosts"):
             if validation.fleet.hosts[name].build != "stock":
@@ -183,7 +185,9 @@ class Adoption(HostStep):
         record = _open_upgrade_record(context, host)
         await context.lab.run_overlay_adopt(
             host, "take-over" if self.action == "adopt" else "hand-back",
-            "--runtime-directory", host.files.runtime_directory)
+            "--runtime-directory", host.files.runtime_directory,
+            *([f"--path-delay-spread-us={self.path_delay_spread_us}"]
+              if self.path_delay_spread_us else []))
         host.is_stock = self.action == "hand_back"
         host.record_live()
         record["end_ns"] = context.environment.get_time_ns()

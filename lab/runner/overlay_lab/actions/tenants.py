@@ -7,12 +7,16 @@ from typing import Annotated, Any
 from ..environment import gather_all
 from ..errors import LabError
 from ..fleet import get_entry
+from ..host_files import HostFiles
 from ..json_socket import JsonObject
 from ..schema import Tag, Vm, check_tags
 from ..toml_reader import InvalidValue, Range
 from .step import Context, Fault, Revert, Step, Validation, describe_names, register_action
 
 WAIT_OPTIONS = ("--wait", "--skip-absent", "--accept-mtu-reduction")
+# After this many polls the guest starts anyway, and keeps trying to connect.
+PORT_POLL_COUNT = 1000
+PORT_POLL_INTERVAL_S = 0.002
 
 
 async def _change_inventory(context: Context, *arguments: str) -> None:
@@ -31,13 +35,24 @@ async def _open_vm_records(context: Context, record_type: str, vms: list[Vm],
             for vm in vms if vm.guest == "generator"]
 
 
+async def _start_guest(context: Context, vm: Vm) -> None:
+    """A guest starts once its own host has the port, whether or not its peers know of it."""
+    if context.lab.inventory.get_port_type(vm) == "vhost-user":
+        socket_path = HostFiles(vm.host).get_port_socket(vm.name)
+        for _ in range(PORT_POLL_COUNT):
+            if socket_path.exists():
+                break
+            await asyncio.sleep(PORT_POLL_INTERVAL_S)
+    await context.lab.traffic.attach_vms([vm])
+
+
 async def _add_vms(context: Context, vms: list[Vm], *arguments: str) -> None:
     records = await _open_vm_records(context, "vm_added", vms)
     for vm in vms:
         vm.present = True
     await context.lab.guest_devices.create_devices(vms)
-    await _change_inventory(context, *arguments)
-    await context.lab.traffic.attach_vms(vms)
+    await gather_all([_change_inventory(context, *arguments), *(
+        _start_guest(context, vm) for vm in vms if context.environment.select_local([vm.host]))])
     await context.close_records(*records)
 
 
