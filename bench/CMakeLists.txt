@@ -1,8 +1,10 @@
-add_executable(bench-generator
-  generator/cpu_placement.cc generator/frame_device.cc generator/guest_group.cc generator/main.cc
-  generator/mirror.cc)
+add_library(overlay_bench STATIC
+  generator/cpu_placement.cc generator/frame_device.cc generator/guest_group.cc generator/mirror.cc)
+target_link_libraries(overlay_bench PUBLIC overlay_common overlay_virtio overlay_wire)
+
+add_executable(bench-generator generator/main.cc)
 target_link_libraries(bench-generator PRIVATE
-  overlay_common overlay_virtio overlay_wire absl::strings nlohmann_json::nlohmann_json)
+  overlay_bench absl::strings nlohmann_json::nlohmann_json)
 
 add_executable(bench-copy-limit tools/copy_limit.cc)
 target_link_libraries(bench-copy-limit PRIVATE overlay_common)

@@ -1,0 +1,45 @@
+"""Runs bench/compare briefly against each kind of peer. It asserts nothing about speed."""
+
+import json
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+COMPARE = Path(__file__).resolve().parents[2] / "bench" / "compare"
+
+
+def run_compare(*arguments):
+    return subprocess.run(
+        [COMPARE, "--bin-directory", os.environ["OVERLAY_BIN_DIRECTORY"], *arguments],
+        capture_output=True, text=True, timeout=280)
+
+
+@pytest.mark.parametrize("selection, case, peer", [
+    (["--quick"], "vhost-64", "OVS-DPDK"),
+    (["--case", "roofline-1400"], "roofline-1400", "copy limit"),
+    (["--case", "udp-1-peer"], "udp-1-peer", "kernel VXLAN"),
+    (["--case", "tcp-stream"], "tcp-stream", "kernel VXLAN")])
+def test_report_has_a_row_with_both_rates(tmp_path, selection, case, peer):
+    report_path = tmp_path / "report.json"
+    result = run_compare(*selection, "--repeats", "1", "--seconds", "0.5", "--report", report_path)
+    assert result.returncode == 0, result.stdout + result.stderr
+    [row] = json.loads(report_path.read_text())["rows"]
+    assert (row["case"], row["peer"]) == (case, peer)
+    assert row["ratio"] == pytest.approx(row["ours_fps_per_core"] / row["peer_fps_per_core"])
+
+
+def test_failed_run_gives_no_rate_and_a_failure_status(tmp_path):
+    report_path = tmp_path / "report.json"
+    result = run_compare("--quick", "--only", "peer", "--ovs-setting", "no/such-command",
+                         "--report", report_path)
+    [row] = json.loads(report_path.read_text())["rows"]
+    assert (result.returncode, row["peer_fps_per_core"]) == (1, None)
+    assert "no/such-command" in row["error"]
+
+
+def test_missing_baseline_is_named(tmp_path):
+    result = run_compare("--baseline", tmp_path)
+    assert result.returncode == 2
+    assert f"{tmp_path}/bench-generator does not exist" in result.stderr
