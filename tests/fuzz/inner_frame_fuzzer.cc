@@ -1,7 +1,9 @@
 // Input: a 16-bit size limit, a flags byte and a frame.
+#include <algorithm>
 #include <vector>
 
 #include "tests/fuzz/check.h"
+#include "wire/directed_copy.h"
 #include "wire/inner_frame.h"
 
 namespace overlay::wire {
@@ -40,6 +42,19 @@ void check_fragments(Bytes frame, size_t max_frame_size) {
   }
 }
 
+void check_directed_copy(Bytes frame) {
+  constexpr MacAddress kVmMac = 0x020000000009;
+  std::vector<uint8_t> buffer(frame.begin(), frame.end());
+  if (is_directed_copy(frame)) {
+    FUZZ_CHECK(restore_directed_copy(buffer).frame.size() >= kEthernetHeaderSize);
+  } else if (is_multicast(load_mac(frame.data()))) {
+    buffer.resize(frame.size() + kDirectedTrailerSize);
+    buffer.resize(make_directed_copy(buffer, frame.size(), kVmMac).size());
+    const RestoredCopy copy = restore_directed_copy(buffer);
+    FUZZ_CHECK(copy.vm == kVmMac && std::ranges::equal(copy.frame, frame));
+  }
+}
+
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
@@ -58,6 +73,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   }
   check_too_big_reply(frame, size_limit);
   check_fragments(frame, size_limit);
+  check_directed_copy(frame);
 
   const uint32_t hash = classify_flow(frame).hash;
   const bool was_fragmentable = is_fragmentable(frame);
