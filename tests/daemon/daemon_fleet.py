@@ -49,6 +49,11 @@ class Process:
     def wait_for_exit(self):
         return self.handle.wait(TIMEOUT)
 
+    def pause(self):
+        """Returns once every thread has stopped, which is later than the signal's delivery."""
+        self.handle.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, self.handle.pid, os.WSTOPPED)
+
     def read_log(self):
         return self.log_path.read_text()
 

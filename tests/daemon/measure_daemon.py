@@ -115,7 +115,7 @@ def test_handover_pause_with_held_frames(fleet):
     """Frames for a paused peer wait in the process, and so are part of its state."""
     first, second = start_large_host(fleet)
     source, destination = first.open_guest(), second.open_guest()
-    second.process.handle.send_signal(signal.SIGSTOP)
+    second.process.pause()
     for number in range(HELD_FRAME_COUNT):
         source.send_number(destination, number, frame_size=1400)
         time.sleep(0.0001)

@@ -119,7 +119,7 @@ def test_sighup_reloads_keys(fleet):
 def test_flush_answers_only_after_held_frame_has_left(fleet):
     first, second = fleet.start_pair()
     source, destination = first.open_guest(), second.open_guest()
-    second.process.handle.send_signal(signal.SIGSTOP)
+    second.process.pause()
     source.send_number(destination, 5)
     with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as connection:
         connection.connect(str(first.runtime_directory / "admin.sock"))
