@@ -1,7 +1,7 @@
 # A real guest in the tests
 
 The guest is Debian's cloud kernel with a BusyBox initramfs that echoes TCP. The client compares every
-byte, so a page that `overlayd` wrote without logging it shows as a checksum error or a difference.
+byte.
 The kernel package is unpacked, not installed, to leave the machine's boot loader alone.
 
 - KVM: `/dev/kvm` exists on the development VM, but the guest printed nothing in 20 s. Software
@@ -16,3 +16,10 @@ The kernel package is unpacked, not installed, to leave the machine's boot loade
 
 One run on a shared machine: the migrations took 1,076 and 838 ms, QEMU reported stops of 10 and
 137 ms, and the client had retransmitted 3 segments by the end.
+
+## A test that could not fail
+
+With dirty logging removed from `overlayd`, the TCP migration test still passed 3 of 3 times: a guest
+that receives a frame writes to the same pages, so QEMU copies them anyway. A second test keeps the
+guest's link down and the migration active while 20 frames arrive, and brings the link up on the new
+host. The guest then counts 20 with logging and 0 without, 3 of 3 times each.

@@ -1,6 +1,7 @@
 """A Linux guest in QEMU with the settings of docs/qemu.md, under software emulation."""
 
 import json
+import re
 import socket
 import subprocess
 import uuid
@@ -21,7 +22,7 @@ class QemuGuest:
                         IMAGE_DIRECTORY], check=True)
         vm = lab.info["vms"][vm_name]
         prefix = directory / uuid.uuid4().hex[:6]
-        console_path, monitor_path = prefix.with_suffix(".console"), prefix.with_suffix(".qmp")
+        self._console_path, monitor_path = prefix.with_suffix(".log"), prefix.with_suffix(".qmp")
         self._migration_uri = f"unix:{prefix}.migration"
         if "interface" in vm:
             backend = ["-netdev", f"tap,id=net0,ifname={vm['interface']},script=no,downscript=no"]
@@ -29,7 +30,7 @@ class QemuGuest:
             path = f"{lab.info['hosts'][host]['runtime_directory']}/ports/{vm_name}.sock"
             backend = ["-chardev", f"socket,id=port0,path={path},reconnect=1",
                        "-netdev", "vhost-user,id=net0,chardev=port0"]
-        process = lab.start_command(
+        self._process = lab.start_command(
             host, "qemu-system-x86_64", "-nodefaults", "-display", "none", "-no-reboot",
             "-object", f"memory-backend-memfd,id=memory,size={MEMORY_KIB}K,share=on",
             "-machine", "pc,accel=tcg,memory-backend=memory", *backend,
@@ -37,17 +38,33 @@ class QemuGuest:
             "-device", f"virtio-net-pci,netdev=net0,mac={vm['mac']},romfile=,vectors=0",
             "-kernel", IMAGE_DIRECTORY / "vmlinuz", "-initrd", IMAGE_DIRECTORY / "initramfs.cpio",
             "-append", f"console=ttyS0 quiet panic=-1 no_timer_check guest_address={vm['ip']}/24",
-            "-serial", f"file:{console_path}", "-qmp", f"unix:{monitor_path},server=on,wait=off",
-            *(["-incoming", self._migration_uri] if is_incoming else []))
+            "-chardev", f"stdio,id=console,logfile={self._console_path}",
+            "-serial", "chardev:console", "-qmp", f"unix:{monitor_path},server=on,wait=off",
+            *(["-incoming", self._migration_uri] if is_incoming else []),
+            stdin=subprocess.PIPE, stdout=subprocess.DEVNULL)
         connection = socket.socket(socket.AF_UNIX)
         connection.settimeout(TIMEOUT_S)
         wait_until(lambda: connection.connect_ex(str(monitor_path)) == 0, "QEMU's monitor listens")
         self._monitor = connection.makefile("rw")
         self._execute_command("qmp_capabilities")
         if not is_incoming:
-            wait_until(lambda: b"guest ready" in console_path.read_bytes()
-                       or process.poll() is not None, "the guest has booted")
-            assert process.returncode is None
+            self._wait_for_output("guest ready")
+
+    def _wait_for_output(self, text):
+        wait_until(lambda: text.encode() in self._console_path.read_bytes()
+                   or self._process.poll() is not None, f"the guest prints '{text}'")
+        assert self._process.returncode is None
+
+    def run_shell(self, command):
+        token = uuid.uuid4().hex[:8]
+        print(f"{command} && echo {token}-$?", file=self._process.stdin, flush=True)
+        self._wait_for_output(f"{token}-0")
+
+    def count_echo_requests(self):
+        """Those with a wrong checksum do not count."""
+        self.run_shell("grep Icmp: /proc/net/snmp")
+        names, values = re.findall(r"Icmp: (.*)", self._console_path.read_text())[-2:]
+        return int(dict(zip(names.split(), values.split()))["InEchos"])
 
     def _execute_command(self, command, **arguments):
         print(json.dumps({"execute": command, "arguments": arguments}), file=self._monitor,
@@ -58,9 +75,21 @@ class QemuGuest:
                 return reply["return"]
         assert command == "quit", "QEMU has exited"
 
-    def migrate_to(self, destination):
-        """Ends this QEMU afterwards, and returns its migration statistics."""
+    def start_migration(self, destination):
         self._execute_command("migrate", uri=destination._migration_uri)
+
+    def set_downtime_limit(self, limit_ms):
+        self._execute_command("migrate-set-parameters",
+                              **{"downtime-limit": limit_ms, "max-bandwidth": 32 << 20})
+
+    def wait_for_memory_pass(self):
+        """Returns once every page has been copied and the migration is still active."""
+        wait_until(lambda: self._execute_command("query-migrate").get("ram", {}).get(
+            "dirty-sync-count", 0) > 2, "the first passes over the memory have ended")
+        assert self._execute_command("query-migrate")["status"] == "active"
+
+    def finish_migration(self):
+        """Ends this QEMU afterwards, and returns its migration statistics."""
         wait_until(lambda: self._execute_command("query-migrate")["status"]
                    in ("completed", "failed"), "the migration has ended")
         statistics = self._execute_command("query-migrate")

@@ -47,7 +47,8 @@ def test_vhost_user_guest_migrates_between_a_converted_and_an_unconverted_host(t
         for host, expected_format in (("h2", "vxlan"), ("h1", "geneve")):
             lab.run_overlayctl("vm", "move", "guest", host, "--wait")
             destination = QemuGuest(lab, tmp_path, "guest", host, is_incoming=True)
-            statistics = guest.migrate_to(destination)
+            guest.start_migration(destination)
+            statistics = guest.finish_migration()
             guest = destination
             lab.run_overlayctl("wait", "--moves")
             transfer.wait_for_progress()
@@ -55,8 +56,32 @@ def test_vhost_user_guest_migrates_between_a_converted_and_an_unconverted_host(t
             assert (trace["destination_host"], trace["format"]) == (host, expected_format)
             print(f"to {host}: {statistics['total-time']} ms, stopped {statistics['downtime']} ms,",
                   lab.read_kernel_counter("client", "TcpRetransSegs"), "retransmissions so far")
-        # A page that overlayd wrote without logging it would arrive stale.
         assert lab.read_kernel_counter("client", "TcpInCsumErrors") == 0
+        lab.stop()
+
+
+def test_frames_that_only_overlayd_has_written_survive_a_migration(tmp_path):
+    """A guest that receives dirties the same pages itself, so its link stays down meanwhile."""
+    with start_lab(tmp_path, format_scenario({})) as lab:
+        guest = QemuGuest(lab, tmp_path, "guest", "h1")
+        vm = lab.info["vms"]["guest"]
+        lab.run_shell("client", f"ip neighbour replace {vm['ip']} lladdr {vm['mac']} dev eth0")
+        guest.run_shell("ip link set eth0 down")
+        # With these writes and a limit of 1 ms, the migration cannot end.
+        guest.run_shell("(while :; do cat /bin/sh /bin/sh /bin/sh /bin/sh >/file; done &)")
+        guest.set_downtime_limit(1)
+        lab.run_overlayctl("vm", "move", "guest", "h2", "--wait")
+        destination = QemuGuest(lab, tmp_path, "guest", "h2", is_incoming=True)
+        guest.start_migration(destination)
+        guest.wait_for_memory_pass()
+
+        lab.run_command("client", "ping", "-c20", "-i0.01", "-s1400", "-W1", vm["ip"], check=False)
+        guest.wait_for_memory_pass()
+        guest.set_downtime_limit(5000)
+        guest.finish_migration()
+        assert destination.count_echo_requests() == 0
+        destination.run_shell("ip link set eth0 up")
+        assert destination.count_echo_requests() == 20
         lab.stop()
 
 
