@@ -52,6 +52,8 @@ a pair switches, so they cannot keep only the interesting ones.
   longer, and loses them if it is killed then. Excusing the whole 5 s hold time would have hidden a real
   bug, in which a restarted host held everything for stock peers until its next crash. The excuse now
   reaches back to a recovery at most 1 s earlier, and only while no later frame of the channel crossed.
+  Recorded control-packet loss counts as such a recovery: at 30% loss, 8 frames had waited 265 ms for an
+  MTU measurement when their host was killed.
 
 ## What the scenarios found
 

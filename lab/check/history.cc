@@ -49,8 +49,8 @@ const PairFault* History::find_pair_fault(PairFault::Type type, uint32_t first, 
 bool History::has_fault(uint32_t first, uint32_t second, const Interval& interval) const {
   return find_outage(first, interval) != nullptr || find_outage(second, interval) != nullptr ||
          std::ranges::any_of(pair_faults, [&](const PairFault& fault) {
-           return fault.type != PairFault::kDuplication && fault.interval.overlaps(interval) &&
-                  fault.affects_pair(first, second);
+           return fault.type != PairFault::kDuplication && fault.type != PairFault::kControlLoss &&
+                  fault.interval.overlaps(interval) && fault.affects_pair(first, second);
          });
 }
 
@@ -64,6 +64,9 @@ Nanoseconds History::find_last_recovery(uint32_t first, uint32_t second, Nanosec
   for (const PairFault& fault : pair_faults) {
     if (fault.type == PairFault::kPartition && fault.affects_pair(first, second)) {
       include(fault.interval);
+    } else if (fault.type == PairFault::kControlLoss && fault.affects_pair(first, second) &&
+               fault.interval.start <= time) {
+      last = std::max(last, std::min(fault.interval.end, time));
     }
   }
   return last;

@@ -90,9 +90,9 @@ struct VmHistory {
 };
 
 struct PairFault {
-  enum Type : uint8_t { kPartition, kPortFilter, kPacketLoss, kDuplication, kDelay };
-  static constexpr std::array<std::string_view, 5> kTypeNames = {
-      "partition", "port_filter", "packet_loss", "duplication", "delay"};
+  enum Type : uint8_t { kPartition, kPortFilter, kPacketLoss, kDuplication, kDelay, kControlLoss };
+  static constexpr std::array<std::string_view, 6> kTypeNames = {
+      "partition", "port_filter", "packet_loss", "duplication", "delay", "control_loss"};
 
   Type type;
   Interval interval;
@@ -135,9 +135,11 @@ struct History {
   bool is_stalled(uint32_t vm, const Interval& interval) const;
   const PairFault* find_pair_fault(PairFault::Type type, uint32_t first, uint32_t second,
                                    const Interval& interval) const;
-  /// True if either host was down, or the pair had any fault, during `interval`.
+  /// True if either host was down, or a fault affected the pair's tenant packets, during
+  /// `interval`.
   bool has_fault(uint32_t first, uint32_t second, const Interval& interval) const;
-  /// The end of the pair's last partition, or of either host's last outage, up to `time`.
+  /// The end of the pair's last partition, or of either host's last outage, up to `time`. While
+  /// the pair loses control packets, it is `time` itself.
   Nanoseconds find_last_recovery(uint32_t first, uint32_t second, Nanoseconds time) const;
   /// How long before a fault a frame sent in `interval` may have been sent and still be affected.
   Nanoseconds get_in_flight_time(uint32_t first, uint32_t second, const Interval& interval) const;

@@ -330,6 +330,15 @@ TEST_F(DeliveryPromise, CrashExcusesFramesHeldSinceAHealForOneSecond) {
   EXPECT_EQ(judge(drop_between(5, 7.3, {})), (Counts{{"unexplained_loss", 96}}));
 }
 
+TEST_F(DeliveryPromise, ControlLossExcusesOnlyFramesStillHeldAtACrash) {
+  add_interval("control_loss", 1, 9);
+  EXPECT_EQ(judge(drop_between(2.5, 3, {})), (Counts{{"unexplained_loss", 50}}));
+  add_outage("h0", 2.905, 3.005);
+  EXPECT_EQ(judge(drop_between(2.5, 3, {})), Counts());
+  EXPECT_EQ(judge(drop_between(2.4, 2.5, {})), (Counts{{"unexplained_loss", 10}}));
+  EXPECT_EQ(judge(drop_between(1.5, 3, {})), (Counts{{"unexplained_loss", 41}}));
+}
+
 TEST_F(DeliveryPromise, PacketLossExcusesOnlyWhatTheFabricDropped) {
   add_interval("packet_loss", 0, 5);
   EXPECT_EQ(judge(drop_between(3, 4, {kDroppedByRule})), Counts());
