@@ -16,7 +16,7 @@ function(overlay_add_fuzzer name)
     set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
     set(corpus_directory ${PROJECT_BINARY_DIR}/corpus/${name})
     file(MAKE_DIRECTORY ${corpus_directory})
-    add_test(NAME ${name} COMMAND ${name} -max_total_time=${OVERLAY_FUZZ_SECONDS} -timeout=60
+    add_test(NAME ${name} COMMAND ${name} -max_total_time=${OVERLAY_FUZZ_SECONDS} -timeout=60 -len_control=0
       -print_final_stats=1 -artifact_prefix=${corpus_directory}- ${corpus_directory})
     set_tests_properties(${name} PROPERTIES LABELS fuzz)
   else()

@@ -19,6 +19,7 @@ function(add_simulation_test name)
 endfunction()
 
 add_simulation_test(seeds --count 800)
+add_simulation_test(moves --count 600 --faults stage,move,stall,delay,mtu)
 add_simulation_test(determinism --count 40 --check-determinism)
 
 # Each test stops at the first seed that breaks the promise, and fails if none does.

@@ -77,8 +77,9 @@ void DeliveryChecker::on_packet_sent(const Packet& packet, const wire::TunnelHea
 
 void DeliveryChecker::on_packet_too_big(const Packet& packet, int route) {
   if (packet.frame_id) {
-    get_frame(*packet.frame_id).size_loss = {world_.scheduler.now(), packet.source,
-                                             packet.destination, route, packet.get_outer_size()};
+    get_frame(*packet.frame_id).size_loss = {
+        world_.scheduler.now(), packet.source, packet.destination,
+        packet.format,          route,         packet.get_outer_size()};
   }
 }
 

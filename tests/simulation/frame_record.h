@@ -23,6 +23,7 @@ struct FrameRecord {
     Instant time;
     int source;
     int destination;
+    wire::Format format;
     int route;
     size_t outer_size;
   };

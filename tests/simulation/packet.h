@@ -19,6 +19,7 @@ struct Packet {
   Buffer payload;
   /// Empty for a control message.
   std::optional<FrameId> frame_id = std::nullopt;
+  Instant sent_at{};
 
   /// Ports that are not lanes share the paths of lanes.
   size_t get_port_index() const { return source_port % kSourcePortCount; }

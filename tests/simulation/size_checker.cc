@@ -53,8 +53,9 @@ bool is_explained_by_link(World& world, const FrameRecord& frame, uint32_t ip_mt
 }
 
 bool has_outage(const World& world, const FrameRecord::SizeLoss& loss, Instant end) {
-  return world.history.pairs[loss.source][loss.destination].is_connected.has_value(loss.time, end,
-                                                                                   false);
+  const PairHistory& pair = world.history.pairs[loss.source][loss.destination];
+  return pair.is_connected.has_value(loss.time, end, false) ||
+         pair.is_blocked[loss.format].has_value(loss.time, end, true);
 }
 
 bool is_degraded(const World& world, const FrameRecord::SizeLoss& loss) {

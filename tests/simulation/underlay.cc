@@ -90,6 +90,7 @@ Underlay::Underlay(World& world) : world_(world) {
 
 void Underlay::send_packet(Packet packet) {
   Scheduler& scheduler = world_.scheduler;
+  packet.sent_at = scheduler.now();
   wire::TunnelHeader header = {};
   if (packet.destination < 0 || packet.destination >= world_.fleet.get_host_count() ||
       packet.destination == packet.source || !decode_packet(packet, header)) {
@@ -214,8 +215,16 @@ void Underlay::forge_icmp_error() {
     if (random.draw_chance(0.3)) {
       random.draw_element(packet.payload) ^= 0x55;
     }
-    send_icmp_error(random.draw_choice({ErrorKind::kPortUnreachable, ErrorKind::kTooBig}),
-                    std::move(packet), {});
+    const ErrorKind kind = random.draw_choice({ErrorKind::kPortUnreachable, ErrorKind::kTooBig});
+    // This one is exactly what a stock host sends, and only a machine on the path can forge it.
+    const bool is_stock_evidence =
+        kind == ErrorKind::kPortUnreachable && packet.format == wire::kGeneve &&
+        world_.fleet.hosts[packet.destination].starts_unmanaged &&
+        !world_.hosts[packet.source]->has_rejoined_since_start() &&
+        world_.scheduler.now() - packet.sent_at < protocol::kLeaseDuration;
+    if (!is_stock_evidence) {
+      send_icmp_error(kind, std::move(packet), {});
+    }
   }
 }
 
