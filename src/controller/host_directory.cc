@@ -53,14 +53,16 @@ bool HostDirectory::apply_updates(const std::vector<Update>& updates, bool is_sn
            replica.peers.empty();
   });
   if (is_presence_changed) {
-    rebuild_presence();
+    presence_.reset();
   }
   return is_presence_changed;
 }
 
-void HostDirectory::rebuild_presence() {
+const std::shared_ptr<const Presence>& HostDirectory::get_or_build_presence() const {
+  if (presence_ != nullptr) {
+    return presence_;
+  }
   auto presence = std::make_shared<Presence>();
-  presence->reserve(presence_->size());
   for (const auto& [replica_id, replica] : replicas_) {
     const uint64_t published_revision = replica.published_revision;
     for (const auto& [shard_name, shard] : replica.shards) {
@@ -83,12 +85,12 @@ void HostDirectory::rebuild_presence() {
       }
     }
   }
-  presence_ = std::move(presence);
+  return presence_ = std::move(presence);
 }
 
 std::shared_ptr<const Presence> HostDirectory::get_presence() const {
   const std::scoped_lock lock(mutex_);
-  return presence_;
+  return get_or_build_presence();
 }
 
 std::optional<std::chrono::steady_clock::time_point> HostDirectory::get_priority_request_time()
@@ -105,7 +107,7 @@ template <typename Message>
 HostMessages<Message> HostDirectory::collect_messages(HostMessages<Message> Replica::*field) const {
   const std::scoped_lock lock(mutex_);
   HostMessages<Message> result;
-  for (const auto& [name, progress] : *presence_) {
+  for (const auto& [name, progress] : *get_or_build_presence()) {
     const HostMessages<Message>& messages = replicas_.at(progress.replica_id).*field;
     if (const auto message = messages.find(name); message != messages.end()) {
       result.insert(*message);

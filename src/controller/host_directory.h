@@ -58,7 +58,8 @@ class HostDirectory {
     HostMessages<schema::HostPeers> peers;
   };
 
-  void rebuild_presence();
+  /// Requires the lock.
+  const std::shared_ptr<const Presence>& get_or_build_presence() const;
   template <typename Message>
   HostMessages<Message> collect_messages(HostMessages<Message> Replica::*field) const;
 
@@ -66,7 +67,8 @@ class HostDirectory {
   std::map<std::string, Replica> replicas_;
   /// By replica ID.
   std::map<std::string, std::chrono::steady_clock::time_point> priority_request_times_;
-  std::shared_ptr<const Presence> presence_ = std::make_shared<Presence>();
+  /// Null after an update, until the next reader needs it.
+  mutable std::shared_ptr<const Presence> presence_;
 };
 
 }  // namespace overlay::controller

@@ -219,7 +219,11 @@ void HostSessions::send_updates(const FleetState& state, inventory::DirtyKeys& d
     return;
   }
   const bool can_send_tables = state.lost_revision == 0;
-  inventory::TableEncoder encoder(state.inventory);
+  if (!encoder_ || encoder_revision_ != state.inventory.get_revision()) {
+    encoder_.emplace(state.inventory);
+    encoder_revision_ = state.inventory.get_revision();
+  }
+  inventory::TableEncoder& encoder = *encoder_;
   for (auto& [name, session] : sessions_) {
     const schema::Hello& hello = session.stream->get_hello();
     if (!is_current_process(state, hello)) {
@@ -304,6 +308,7 @@ void HostSessions::close_all(const grpc::Status& status) {
   }
   collect_reports();
   sent_sequence_.reset();
+  encoder_.reset();
 }
 
 std::shared_ptr<HostStream> HostSessions::find_stream(const std::string& host_name) const {

@@ -34,6 +34,7 @@ class HostSessions {
   /// Call after send_updates().
   void publish_presence(store::EphemeralStore& ephemeral_store);
   void publish_telemetry(store::EphemeralStore& ephemeral_store);
+  /// Must be called before the state is replaced as a whole.
   void close_all(const grpc::Status& status);
 
   /// Thread-safe. Null if the host is not connected to this replica.
@@ -58,6 +59,9 @@ class HostSessions {
   uint64_t published_revision_ = 0;
   /// The log position up to which send_updates() has nothing to do.
   std::optional<uint64_t> sent_sequence_;
+  /// Kept for one revision, so that hosts that join one after another share its cache.
+  std::optional<inventory::TableEncoder> encoder_;
+  uint64_t encoder_revision_ = 0;
   std::set<size_t> dirty_shards_;
   std::vector<std::string> departed_hosts_;
 };

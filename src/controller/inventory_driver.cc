@@ -25,9 +25,12 @@ bool has_reached(const inventory::Inventory& inventory, const Presence& presence
 
 void InventoryDriver::decide(Decision& decision, const Observations& observations) {
   StartTimes timers;
-  if (decision.lost_revision == 0) {
-    decide_moves(decision, observations, timers);
-    decide_quarantines(decision, observations, timers);
+  const inventory::Inventory& inventory = decision.state.inventory;
+  if (decision.lost_revision == 0 &&
+      !(inventory.get_moves().empty() && inventory.get_quarantines().empty())) {
+    const std::shared_ptr<const Presence> presence = observations.directory.get_presence();
+    decide_moves(decision, observations, *presence, timers);
+    decide_quarantines(decision, observations, *presence, timers);
   }
   timers_ = std::move(timers);
 }
@@ -39,7 +42,7 @@ Clock::duration InventoryDriver::get_age(const StartTimes::key_type& key, Clock:
 }
 
 void InventoryDriver::decide_moves(Decision& decision, const Observations& observations,
-                                   StartTimes& timers) const {
+                                   const Presence& presence, StartTimes& timers) const {
   const inventory::Inventory& inventory = decision.state.inventory;
   std::map<std::string_view, std::vector<std::string>> names_by_step;
   for (const auto& entry : inventory.get_moves()) {
@@ -54,7 +57,7 @@ void InventoryDriver::decide_moves(Decision& decision, const Observations& obser
              kAbsentHostTimeout;
     };
     const auto is_done = [&](uint32_t address, uint64_t HostProgress::*field) {
-      return has_reached(inventory, observations.presence, address, field, move.revision()) ||
+      return has_reached(inventory, presence, address, field, move.revision()) ||
              (is_gone(address) && (move.is_forced() || address == vm.previous_host_address()));
     };
     const auto write_step = [&](std::string_view description) -> schema::Vm& {
@@ -85,7 +88,7 @@ void InventoryDriver::decide_moves(Decision& decision, const Observations& obser
       // A drain through a dead old host never ends. Without such a drain, an absent old host may
       // only be cut off from the controllers, and still relay for absent senders.
       const auto is_draining = [&](const auto& member) {
-        return !is_settled(member) && observations.presence.contains(get_name(member.first));
+        return !is_settled(member) && presence.contains(get_name(member.first));
       };
       // The new host stops accepting relayed frames before any sender gives up its drain, so a
       // straggler through the old host cannot overtake.
@@ -105,7 +108,7 @@ void InventoryDriver::decide_moves(Decision& decision, const Observations& obser
 }
 
 void InventoryDriver::decide_quarantines(Decision& decision, const Observations& observations,
-                                         StartTimes& timers) const {
+                                         const Presence& presence, StartTimes& timers) const {
   const inventory::Inventory& inventory = decision.state.inventory;
   std::vector<std::string> released_vnis;
   for (const auto& entry : inventory.get_quarantines()) {
@@ -115,8 +118,8 @@ void InventoryDriver::decide_quarantines(Decision& decision, const Observations&
     const bool is_saved_everywhere =
         timers_.contains(key) ||
         std::ranges::all_of(history.host_addresses(), [&](uint32_t address) {
-          return has_reached(inventory, observations.presence, address,
-                             &HostProgress::saved_revision, history.removal_revision());
+          return has_reached(inventory, presence, address, &HostProgress::saved_revision,
+                             history.removal_revision());
         });
     if (is_saved_everywhere && get_age(key, observations.now, timers) >=
                                    protocol::add_drift_margin(protocol::kMaxPacketLifetime)) {

@@ -11,7 +11,7 @@ class InventoryDriver {
  public:
   struct Observations {
     const HostSessions& sessions;
-    const Presence& presence;
+    const HostDirectory& directory;
     const HealthMonitor& health;
     Clock::time_point now;
   };
@@ -25,9 +25,10 @@ class InventoryDriver {
   /// Carries the key's start time over to `timers`, and returns the time since.
   Clock::duration get_age(const StartTimes::key_type& key, Clock::time_point now,
                           StartTimes& timers) const;
-  void decide_moves(Decision& decision, const Observations& observations, StartTimes& timers) const;
+  void decide_moves(Decision& decision, const Observations& observations, const Presence& presence,
+                    StartTimes& timers) const;
   void decide_quarantines(Decision& decision, const Observations& observations,
-                          StartTimes& timers) const;
+                          const Presence& presence, StartTimes& timers) const;
 
   StartTimes timers_;
 };

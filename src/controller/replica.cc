@@ -123,8 +123,7 @@ void Replica::process_inbox(Inbox& inbox) {
       (has_new_reports && sessions_.has_new_confirmation(state_))) {
     commit_decision([&](Decision& decision) {
       sessions_.decide_reports(decision);
-      inventory_driver_.decide(decision,
-                               {sessions_, *directory_.get_presence(), health_, Clock::now()});
+      inventory_driver_.decide(decision, {sessions_, directory_, health_, Clock::now()});
       wave_driver_.decide(decision, health_, Clock::now());
     });
     sessions_.send_updates(state_, dirty_keys_);
