@@ -14,8 +14,10 @@ never both serve: two readers of one ring duplicate frames, and two engines reor
 | Old kills the new process before resuming | Rejected. A signal is asynchronous, and a slow process on a busy machine deserves a retry. |
 | One word in a memfd: new swaps pending to committed, old swaps pending to aborted | Chosen. Either may be paused anywhere. It also saves a round trip inside the pause. |
 
-What remains is a new process that dies just after its commit. The old one cannot take over again,
-because its state is stale from the first poll onward, so this is an ordinary crash.
+What remains is a new process that dies just after its commit. The old one cannot resume, because its
+state is stale from the first poll onward. At first it simply exited, which left systemd to restart a
+binary that may fail on its first frame. Now it waits until the new process has reported ready, and
+otherwise kills it and goes through a cold start itself.
 
 Things that turned out to be part of the protocol:
 

@@ -75,6 +75,7 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
   if (host_.data_plane) {
     host_.events->write_queues();
     announce_ready();
+    complete_handover(host_);
     trim_timer_.start(kTrimDelay);
     return;
   }
@@ -389,8 +390,9 @@ void Daemon::handle_admin_request(const admin::Request& request,
     case admin::Request::kReloadKeys:
       reload_control_keys();
       break;
+    case admin::Request::kComplete:
     case admin::Request::KIND_NOT_SET:
-      response.set_error("overlayd " OVERLAY_VERSION " does not know this request");
+      response.set_error("overlayd " OVERLAY_VERSION " did not expect this request");
   }
   send_response(connection, response);
 }

@@ -20,7 +20,7 @@ class Daemon {
   /// `on_ready` runs once the host is live.
   Daemon(const Config& config, const wire::CodecTable& codecs, StartMode mode, Task on_ready);
 
-  /// Ends by throwing ExitError, or another exception on a failure.
+  /// Ends by throwing ExitError, RestartRequest, or another exception on a failure.
   [[noreturn]] void run_forever() { loop_.run_forever(); }
 
  private:

@@ -18,4 +18,7 @@ class ExitError : public std::runtime_error {
   int exit_status_;
 };
 
+/// The process must drop everything and start again as after a crash.
+class RestartRequest : public std::exception {};
+
 }  // namespace overlay::daemon

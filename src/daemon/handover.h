@@ -3,9 +3,12 @@
 //   new: prepare      old: checks the build; sends tables and descriptors; keeps forwarding
 //   new: loads them
 //   new: freeze       old: stops forwarding; sends engine state, ring positions and event queues
-//   new: loads them, commits the decision, starts forwarding and closes the connection
-//   old: sees the connection close or its timeout pass, and tries to abort the decision:
-//        if that succeeds it forwards again, and otherwise it exits
+//   new: loads them, commits the decision, starts forwarding, reports ready
+//   new: complete     old: exits
+//
+// After the freeze, on any message, a closed connection or a timeout, the old process tries to
+// abort the decision, and forwards again if that succeeds. If a committed process fails to
+// complete, the old one's state is stale, so it starts again as after a crash.
 //
 // The decision is one compare-and-swap in shared memory, so exactly one process serves afterwards,
 // however long either was paused. Before its commit, the new process changes nothing shared.

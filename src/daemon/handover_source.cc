@@ -1,5 +1,6 @@
 #include "daemon/handover_source.h"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/syscall.h>
 #include <systemd/sd-daemon.h>
@@ -19,6 +20,10 @@ constexpr std::chrono::milliseconds kPrepareTimeout = 2s;
 constexpr std::chrono::milliseconds kMaxFreezeTimeout = 1s;
 /// A hung process would keep the lock and the tunnel ports from a restart after a crash.
 constexpr std::chrono::milliseconds kKillDelay = 5s;
+
+void kill_process(const common::FileDescriptor& pidfd) {
+  ::syscall(SYS_pidfd_send_signal, pidfd.get(), SIGKILL, nullptr, 0);
+}
 
 void set_vm_key(schema::VmKey& key, datapath::VmKey vm) {
   key.set_vni(vm.vni);
@@ -183,12 +188,29 @@ void HandoverSource::freeze() {
     failure = error.what();
   }
   if (!attempt_->memory.try_abort()) {
-    ::sd_notifyf(0, "MAINPID=%d", attempt_->process.pid);
-    throw ExitError(0, fmt::format("handed over to process {}", attempt_->process.pid));
+    finish_committed_attempt();
   }
   host_.data_plane->start_forwarding();
   host_.events->write_queues();
   abort_attempt(failure);
+}
+
+void HandoverSource::finish_committed_attempt() const {
+  const NewProcess& process = attempt_->process;
+  try {
+    admin::Request request;
+    process.connection.lock()->receive_message(request, kKillDelay);
+  } catch (const std::runtime_error& error) {
+    spdlog::error("process {} failed after its commit: {}; starting again as after a crash",
+                  process.pid, error.what());
+    kill_process(process.pidfd);
+    // The lock and the tunnel ports are free once it has ended.
+    pollfd entry = {.fd = process.pidfd.get(), .events = POLLIN};
+    ::poll(&entry, 1, kKillDelay.count());
+    throw RestartRequest();
+  }
+  ::sd_notifyf(0, "MAINPID=%d", process.pid);
+  throw ExitError(0, fmt::format("handed over to process {}", process.pid));
 }
 
 void HandoverSource::send_frozen_state(admin::Response& response) const {
@@ -235,7 +257,7 @@ void HandoverSource::kill_hung_processes() {
   for (const NewProcess& process : std::exchange(aborted_processes_, {})) {
     if (!process.connection.expired()) {
       spdlog::warn("killing process {}, which hangs in an aborted handover", process.pid);
-      ::syscall(SYS_pidfd_send_signal, process.pidfd.get(), SIGKILL, nullptr, 0);
+      kill_process(process.pidfd);
     }
   }
 }

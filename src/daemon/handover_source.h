@@ -27,7 +27,7 @@ class HandoverSource {
   /// not change, apart from a save that is already in progress.
   bool is_active() const { return attempt_ != nullptr; }
 
-  /// Once the new process serves, any of these throws ExitError with status 0.
+  /// Once the new process has committed, these throw ExitError with status 0, or RestartRequest.
   void handle_prepare(const admin::PrepareRequest& request, const AdminConnection& connection);
   void handle_freeze(const admin::FreezeRequest& request, const AdminConnection& connection);
   void on_save_finished();
@@ -61,6 +61,7 @@ class HandoverSource {
   void export_devices(Attempt& attempt, admin::Preparation& preparation,
                       DescriptorList& descriptors) const;
   void freeze();
+  [[noreturn]] void finish_committed_attempt() const;
   void send_frozen_state(admin::Response& response) const;
   void abort_attempt(const std::string& reason);
   void kill_hung_processes();

@@ -128,6 +128,7 @@ HostResources attempt_handover(const DataPlane::Dependencies& dependencies, Even
   const protocol::Time freeze_time(protocol::Duration(frozen.frozen_state().freeze_time_ns()));
   spdlog::info("handover: committed; forwarding paused for {} us",
                (get_monotonic_time() - freeze_time) / 1us);
+  host.previous_process = std::move(channel);
   return host;
 }
 
@@ -154,6 +155,18 @@ HostResources take_over_host(const DataPlane::Dependencies& dependencies, EventL
   }
   throw ExitError(kExitHandoverFailed,
                   "handover failed: " + (last_error.empty() ? "interrupted" : last_error));
+}
+
+void complete_handover(HostResources& host) {
+  admin::Request request;
+  request.set_version(kAdminVersion);
+  request.mutable_complete();
+  try {
+    host.previous_process.value().send_message(request);
+  } catch (const std::system_error& error) {
+    spdlog::warn("the old process has already ended: {}", error.what());
+  }
+  host.previous_process.reset();
 }
 
 }  // namespace overlay::daemon

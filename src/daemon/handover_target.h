@@ -9,4 +9,7 @@ namespace overlay::daemon {
 /// old process aborts, and otherwise throws ExitError with kExitHandoverFailed.
 HostResources take_over_host(const DataPlane::Dependencies& dependencies, EventLoop& loop);
 
+/// Lets the old process exit. Call once this one has reported ready.
+void complete_handover(HostResources& host);
+
 }  // namespace overlay::daemon

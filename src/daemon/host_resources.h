@@ -16,6 +16,8 @@ struct HostResources {
   HostState state;
   /// Null until the host is live.
   std::unique_ptr<DataPlane> data_plane;
+  /// The connection to the old process, from the commit until complete_handover().
+  std::optional<AdminChannel> previous_process;
 };
 
 }  // namespace overlay::daemon

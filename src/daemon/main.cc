@@ -58,18 +58,23 @@ int run_daemon(const Config& config, Daemon::StartMode mode, bool should_detach)
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   common::FileDescriptor parent = should_detach ? detach_process() : common::FileDescriptor();
   common::raise_descriptor_limit();
-  try {
-    Daemon(config, kBuildCodecs, mode, [&parent] {
-      ::sd_notify(0, "READY=1");
-      if (parent) {
-        [[maybe_unused]] const ssize_t ignored_size = ::write(parent.get(), "1", 1);
-        parent.reset();
-      }
-    }).run_forever();
-  } catch (const ExitError& error) {
-    spdlog::log(error.get_exit_status() == 0 ? spdlog::level::info : spdlog::level::err, "{}",
-                error.what());
-    return error.get_exit_status();
+  const Task report_ready = [&parent] {
+    ::sd_notify(0, "READY=1");
+    if (parent) {
+      [[maybe_unused]] const ssize_t ignored_size = ::write(parent.get(), "1", 1);
+      parent.reset();
+    }
+  };
+  while (true) {
+    try {
+      Daemon(config, kBuildCodecs, mode, report_ready).run_forever();
+    } catch (const RestartRequest&) {
+      mode = Daemon::StartMode::kColdStart;
+    } catch (const ExitError& error) {
+      spdlog::log(error.get_exit_status() == 0 ? spdlog::level::info : spdlog::level::err, "{}",
+                  error.what());
+      return error.get_exit_status();
+    }
   }
 }
 

@@ -15,6 +15,7 @@ STEPS = {
     "prepare": ("recvmsg", 1),
     "freeze": ("sendmsg", 2),
     "commit": ("rt_sigpending", 2),
+    "ready": ("sendmsg", 3),
 }
 
 
@@ -81,7 +82,7 @@ def test_new_process_that_dies_leaves_old_one_serving(fleet):
     first, second = fleet.start_pair()
     outbound, inbound = open_streams(first, second)
     with outbound, inbound:
-        for count, step in enumerate(STEPS, 1):
+        for count, step in enumerate(["prepare", "freeze", "commit"], 1):
             process = first.launch_process("--handover", wrapper=inject_fault(step, "signal=KILL"))
             assert process.wait_for_exit() == -signal.SIGKILL
             wait_until(lambda: first.process.read_log().count("aborted the handover") >= count)
@@ -109,6 +110,19 @@ def test_new_process_that_wakes_after_the_abort_does_not_serve_stale_state(fleet
     with outbound, inbound:
         first.hand_over(wrapper=inject_fault("commit", "delay_enter=300ms"))
     assert "retrying: not ready within" in first.process.read_log()
+
+
+@pytest.mark.parametrize("fault", ["signal=KILL", "signal=STOP"])
+def test_new_process_that_fails_after_its_commit_is_replaced_by_the_old_one(fleet, fault):
+    first, second = fleet.start_pair()
+    fleet.controller.stop_replicas()
+    process = first.launch_process("--handover", wrapper=inject_fault("ready", fault))
+    assert process.wait_for_exit() == -signal.SIGKILL
+    assert "handover: committed" in process.read_log()
+    first.process.wait_until_ready()
+    outbound, inbound = open_streams(first, second)
+    with outbound, inbound:
+        first.hand_over()
 
 
 def test_terminated_new_process_does_not_commit(fleet):
