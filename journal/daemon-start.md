@@ -26,6 +26,13 @@ moment it assigns it.
 Review found that `saved_revision` could vouch for the wrong tables: after a store is restored, one
 revision number has two meanings. Each snapshot now resets it until the next save.
 
+A fault run then showed the cost of applying first. A sender with a full disk reported a move as
+settled, the old host was withdrawn, and the sender crashed with every controller down. It restarted
+on the tables from before the move and lost 8,878 frames. Two changes: a revision is settled only once
+it is saved, and a state that cannot be saved goes to the runtime directory, where a restart finds it.
+Removing the state file after a failed save would also have been safe for the tables, but would lose
+the confirmed stage.
+
 ## The gate's record
 
 A missing record could be read as "no process has run since the boot", which would let the uptime

@@ -89,7 +89,7 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
 
 HostResources Daemon::open_host() const {
   common::FileDescriptor lock = lock_runtime_directory(config_.runtime_directory);
-  const std::optional<SavedState> saved = StateFile(config_).load_state();
+  const std::optional<SavedState> saved = StateFile(config_).load_newest_state();
   // A stale disk can miss `finalize`, but cannot invent it.
   if (saved && saved->assignment.finalized()) {
     if (const auto conflict = find_build_conflict(config_.uplink.formats, saved->assignment)) {

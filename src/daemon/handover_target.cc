@@ -61,6 +61,7 @@ HostResources import_preparation(const DataPlane::Dependencies& dependencies, Ev
       .state = {uplink_config.address, SavedState{preparation.assignment(), preparation.tables()}},
       .data_plane = std::make_unique<DataPlane>(
           dependencies, io::import_uplinks(uplink_config, std::move(uplinks)))};
+  host.state.mark_unsaved();
   for (const auto& worker : host.data_plane->get_workers()) {
     worker->get_engine().apply_tables(preparation.tables());
   }

@@ -102,7 +102,8 @@ schema::HostStatus HostState::get_status() const {
   }
   status.set_applied_revision(applied_revision_);
   status.set_saved_revision(std::min(finished_save_.revision, applied_revision_));
-  status.set_settled_revision(settled_revision_);
+  // The old host of a move must keep relaying while a crash could bring back tables that name it.
+  status.set_settled_revision(std::min(settled_revision_, finished_save_.revision));
   for (const auto& [vni, mac] : arrived_vms_) {
     schema::VmKey& key = *status.add_arrived_vms();
     key.set_vni(vni);

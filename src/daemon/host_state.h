@@ -57,6 +57,8 @@ class HostState {
   void on_engine_report(const EngineReport& report);
   void on_guest_arrived(TableSet::VmIdentifier vm);
 
+  /// For a state from the previous process, which may not have saved all of it.
+  void mark_unsaved() { ++version_; }
   /// Returns what to write, unless a save is in progress or nothing is unsaved.
   std::optional<SavedState> start_save();
   /// `error` is empty on success. After a failure, start_save() returns the state again.

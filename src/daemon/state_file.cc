@@ -51,16 +51,31 @@ SavedState StateFile::decode_state(std::string_view content) const {
   return {record.assignment(), std::move(*record.mutable_tables())};
 }
 
-std::optional<SavedState> StateFile::load_state() const {
+std::optional<SavedState> StateFile::load_file(const std::filesystem::path& path) const {
   try {
-    if (std::filesystem::exists(get_path())) {
-      return decode_state(common::read_file(get_path()));
+    if (std::filesystem::exists(path)) {
+      return decode_state(common::read_file(path));
     }
-    spdlog::info("{} does not exist", get_path().string());
   } catch (const std::runtime_error& error) {
-    spdlog::warn("ignoring {}: {}", get_path().string(), error.what());
+    spdlog::warn("ignoring {}: {}", path.string(), error.what());
   }
   return std::nullopt;
+}
+
+std::optional<SavedState> StateFile::load_state() const { return load_file(get_path()); }
+
+std::optional<SavedState> StateFile::load_newest_state() const {
+  std::optional<SavedState> saved = load_state();
+  if (!saved) {
+    spdlog::info("{} holds no state, so the host needs a controller", get_path().string());
+    return std::nullopt;
+  }
+  std::optional<SavedState> unsaved = load_file(get_unsaved_path());
+  if (unsaved && unsaved->assignment.epoch() >= saved->assignment.epoch() &&
+      unsaved->tables.revision() >= saved->tables.revision()) {
+    return unsaved;
+  }
+  return saved;
 }
 
 void StateFile::save_state(SavedState state) const {
@@ -77,8 +92,19 @@ void StateFile::save_state(SavedState state) const {
   wire::store_big_endian(header + kVersionOffset, kVersion);
   wire::store_big_endian(header + kChecksumOffset, compute_checksum(content));
 
-  create_directories_durably(config_.state_directory);
-  common::write_file_atomically(get_path(), content, 0600);
+  try {
+    create_directories_durably(config_.state_directory);
+    common::write_file_atomically(get_path(), content, 0600);
+  } catch (const std::system_error&) {
+    try {
+      common::write_file_atomically(get_unsaved_path(), content, 0600,
+                                    common::Durability::kPageCache);
+    } catch (const std::system_error& error) {
+      spdlog::debug("cannot keep the unsaved state: {}", error.what());
+    }
+    throw;
+  }
+  ::unlink(get_unsaved_path().c_str());
 }
 
 void StateFile::start_save(SavedState state, std::function<void(const std::string&)> on_finished) {

@@ -1,5 +1,8 @@
 // STATE_DIRECTORY/state: an 8-byte magic, a 32-bit version and the XXH3-64 of the payload, both
 // big-endian, then the payload, a StateRecord.
+//
+// While saves fail, RUNTIME_DIRECTORY/unsaved-state holds the newer state in the same format. It
+// survives a crash, but confirms nothing.
 #pragma once
 
 #include <functional>
@@ -14,8 +17,10 @@ class StateFile {
  public:
   explicit StateFile(const Config& config) : config_(config) {}
 
-  /// Empty, after logging why, if the file is missing, corrupt or another host's.
+  /// Empty if the file is missing, corrupt or another host's.
   std::optional<SavedState> load_state() const;
+  /// As load_state(), but prefers a newer state whose save failed.
+  std::optional<SavedState> load_newest_state() const;
   /// Returns once the state is durable. Throws std::system_error.
   void save_state(SavedState state) const;
   /// Saves on another thread, which then calls `on_finished` with the error or an empty string.
@@ -23,6 +28,10 @@ class StateFile {
 
  private:
   std::filesystem::path get_path() const { return config_.state_directory / "state"; }
+  std::filesystem::path get_unsaved_path() const {
+    return config_.runtime_directory / "unsaved-state";
+  }
+  std::optional<SavedState> load_file(const std::filesystem::path& path) const;
   SavedState decode_state(std::string_view content) const;
 
   const Config& config_;

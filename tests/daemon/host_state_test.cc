@@ -122,6 +122,7 @@ TEST(HostStateTest, MoveHoldsSettledRevisionAndReportsArrival) {
   HostState state(kAddress, std::nullopt);
   state.on_controller_message(make_answer(1, 10));
   state.on_engine_report({});
+  complete_save(state);
   schema::ControllerMessage delta;
   delta.mutable_tables()->set_revision(11);
   schema::Vm& vm = *delta.mutable_tables()->add_vms();
@@ -136,6 +137,8 @@ TEST(HostStateTest, MoveHoldsSettledRevisionAndReportsArrival) {
   vm.clear_next_host_address();
   state.on_controller_message(delta);
   state.on_engine_report({});
+  EXPECT_EQ(state.get_status().settled_revision(), 10U) << "revision 11 is not saved";
+  complete_save(state);
   EXPECT_EQ(state.get_status().settled_revision(), 11U);
   EXPECT_EQ(state.get_status().arrived_vms_size(), 0);
 }

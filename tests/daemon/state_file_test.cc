@@ -26,7 +26,9 @@ class StateFileTest : public ::testing::Test {
   }
 
   common::TemporaryDirectory directory_;
-  Config config_ = {.name = "host-1", .state_directory = directory_.get_path() / "new" / "state"};
+  Config config_ = {.name = "host-1",
+                    .state_directory = directory_.get_path() / "new" / "state",
+                    .runtime_directory = directory_.get_path()};
   StateFile file_{config_};
 };
 
@@ -45,6 +47,20 @@ TEST_F(StateFileTest, EveryTruncationAndChangedByteIsDetected) {
     EXPECT_FALSE(is_loadable(changed)) << index;
     EXPECT_FALSE(is_loadable(content.substr(0, index))) << index;
   }
+}
+
+TEST_F(StateFileTest, FailedSaveSurvivesCrashButNeverReplacesEmptyDisk) {
+  SavedState state;
+  state.assignment.set_epoch(8);
+  std::filesystem::create_directory(config_.state_directory / "state.tmp");
+  EXPECT_THROW(file_.save_state(state), std::system_error);
+  EXPECT_EQ(file_.load_state().value().assignment.epoch(), 7U);
+  EXPECT_EQ(file_.load_newest_state().value().assignment.epoch(), 8U);
+
+  std::filesystem::remove_all(config_.state_directory);
+  EXPECT_FALSE(file_.load_newest_state());
+  file_.save_state({});
+  EXPECT_EQ(file_.load_newest_state().value().assignment.epoch(), 0U);
 }
 
 TEST_F(StateFileTest, OtherHostsFileIsIgnored) {

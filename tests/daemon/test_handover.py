@@ -202,6 +202,20 @@ def test_events_and_subscriber_carry_over(fleet):
             source.send_number(destination, 0, frame_size=1401)
 
 
+def test_new_process_saves_what_the_old_one_could_not(fleet):
+    host = fleet.add_host()
+    host.start_daemon()
+    fleet.wait_until_confirmed()
+    obstacle = host.state_path.with_suffix(".tmp")
+    obstacle.mkdir()
+    fleet.controller.assign_stage("expanded")
+    wait_until(lambda: fleet.controller.get_status(host.name).error)
+    fleet.controller.stop_replicas()
+    host.hand_over()
+    obstacle.rmdir()
+    wait_until(lambda: host.read_json("saved-state")["assignment"]["stage"] == "expanded")
+
+
 def test_changed_worker_count_is_refused(fleet):
     host = fleet.add_host("workers = 2")
     host.start_daemon()
