@@ -23,3 +23,7 @@ With dirty logging removed from `overlayd`, the TCP migration test still passed 
 that receives a frame writes to the same pages, so QEMU copies them anyway. A second test keeps the
 guest's link down and the migration active while 20 frames arrive, and brings the link up on the new
 host. The guest then counts 20 with logging and 0 without, 3 of 3 times each.
+
+The iperf3 test had the same flaw. With the drain disabled it passed 6 of 6 times, because a lane with
+full-size frames also waits one round trip for its MTU probe. With a second, evenly paced transfer of
+1,000-byte segments it counts 3 or 4 out-of-order segments without the drain, and 0 with it.

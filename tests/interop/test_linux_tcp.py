@@ -12,16 +12,17 @@ UNEQUAL_PATHS = "[underlay]\npaths = [%s]\n" % ", ".join(
 
 
 class IperfTransfer:
-    """A bidirectional transfer. Its window fits every queue, so congestion drops nothing."""
+    """A gapless bidirectional transfer. Its window fits every queue, so nothing is dropped."""
 
-    def __init__(self, lab, client, server):
+    def __init__(self, lab, client, server, segment_size=1460):
         self._lab = lab
         self._vms = (client, server)
         lab.start_command(server, "iperf3", "--server", stdout=subprocess.DEVNULL)
         wait_until(lambda: "5201" in lab.run_shell(server, "ss -Hltn"), "iperf3 listens")
         self._client = lab.start_command(
             client, "iperf3", "--client", lab.info["vms"][server]["ip"], "--bidir", "--time=0",
-            "--window=64K", "--bitrate=50M", stdout=subprocess.DEVNULL)
+            "--no-delay", "--window=128K", "--bitrate=20M", "--pacing-timer=200",
+            f"--length={segment_size}", f"--set-mss={segment_size}", stdout=subprocess.DEVNULL)
 
     def _read_received_bytes(self, vm):
         assert self._client.poll() is None, "iperf3 has exited"
@@ -30,8 +31,8 @@ class IperfTransfer:
 
     def wait_for_progress(self):
         for vm in self._vms:
-            goal = self._read_received_bytes(vm) + 1_000_000
-            wait_until(lambda: self._read_received_bytes(vm) > goal, f"{vm} receives 1 MB more")
+            goal = self._read_received_bytes(vm) + 500_000
+            wait_until(lambda: self._read_received_bytes(vm) > goal, f"{vm} receives 500 kB more")
 
     def sum_counter(self, name):
         return sum(self._lab.read_kernel_counter(vm, name) for vm in self._vms)
@@ -46,18 +47,21 @@ def send_ping(lab, source, destination, packet_size):
 
 
 def test_tcp_has_no_reset_and_no_out_of_order_segment_through_the_cutover(tmp_path):
-    scenario = format_fleet(2) + UNEQUAL_PATHS + format_vm(
-        "a", "h0", "192.168.7.1", tags=[1, 2]) + format_vm("b", "h1", "192.168.7.2", tags=[3])
+    scenario = format_fleet(2) + UNEQUAL_PATHS + "".join(
+        format_vm(name, f"h{index % 2}", f"192.168.7.{index + 1}", tags=range(index + 1))
+        for index, name in enumerate("abcd"))
     with start_lab(tmp_path, scenario) as lab:
-        transfer = IperfTransfer(lab, "a", "b")
-        transfer.wait_for_progress()
+        # Large frames also hold their lane for an MTU probe, which would hide a missing drain.
+        transfers = [IperfTransfer(lab, "a", "b"), IperfTransfer(lab, "c", "d", segment_size=1000)]
         # With the rollback, each lane moves once from its slower path to its faster one.
-        for stage in ["expanded", "switched", *STAGES]:
+        for stage in ["legacy", "expanded", "switched", *STAGES]:
             lab.run_step(action="stage", stage=stage)
-            transfer.wait_for_progress()
-        assert transfer.count_resets() == 0
-        assert transfer.sum_counter("TcpExtTCPOFOQueue") == 0
-        assert transfer.sum_counter("TcpInCsumErrors") == 0
+            for transfer in transfers:
+                transfer.wait_for_progress()
+        for transfer in transfers:
+            assert transfer.count_resets() == 0
+            assert transfer.sum_counter("TcpExtTCPOFOQueue") == 0
+            assert transfer.sum_counter("TcpInCsumErrors") == 0
         report = lab.stop()
     assert report["final_stage"] == "contracted"
     assert min(report["frames_by_format"].values()) > 1000
