@@ -77,9 +77,12 @@ void Engine::Implementation::check_assignment() {
   const Time now = pipeline.context.now;
   const Time close_time = pipeline.responder.get_close_time();
   const Time earliest = std::max(get_drain_time(), close_time == kNever ? now : close_time);
+  const wire::FormatSet usable_formats =
+      pipeline.responder.get_open_formats() | pipeline.context.policy.sent_formats;
   is_in_effect = earliest <= now && close_time == kNever &&
                  std::ranges::none_of(pipeline.tables.get_peers(), [&](const auto& entry) {
-                   return entry.second->get_session().has_disallowed_lease(now);
+                   return entry.second->get_session().has_disallowed_lease(now) ||
+                          (entry.second->get_unconfirmed_formats() & ~usable_formats) != 0;
                  });
   assignment_check_at = is_in_effect ? kNever : std::max(earliest, now + kAssignmentCheckInterval);
 }
@@ -134,11 +137,12 @@ wire::FormatSet Engine::Implementation::get_recent_formats() const {
   const Context& context = pipeline.context;
   wire::FormatSet formats = context.policy.last_resort_formats;
   for (wire::Format format : wire::kFormats) {
-    const auto has_lease = [&](const auto& entry) {
-      return entry.second->get_session().get_expiry(format) > context.now;
+    const auto uses_format = [&](const auto& entry) {
+      return entry.second->get_session().get_expiry(format) > context.now ||
+             wire::has_format(entry.second->get_unconfirmed_formats(), format);
     };
     if (context.now - context.last_sent[format] < protocol::kSilenceDuration ||
-        std::ranges::any_of(pipeline.tables.get_peers(), has_lease)) {
+        std::ranges::any_of(pipeline.tables.get_peers(), uses_format)) {
       formats |= wire::to_set(format);
     }
   }

@@ -20,7 +20,7 @@ class Engine::Implementation {
   void check_assignment();
   /// When the frames that the assignment forbids will have left the underlay.
   protocol::Time get_drain_time() const;
-  /// Formats that are in flight or that a lease still permits.
+  /// Formats that are in flight, that have unconfirmed frames, or that a lease still permits.
   wire::FormatSet get_recent_formats() const;
 
   Pipeline pipeline;

@@ -63,6 +63,7 @@ void HeaderLog::confirm(HeaderRecordPool& pool, uint64_t received_digest) {
   for (HeaderRecord* record = head_; record != nullptr; record = record->next, ++record_count) {
     if (record->digest == received_digest - digest_offset_) {
       pool.free(std::exchange(head_, record->next), record, record_count);
+      is_aligned_ = true;
       return;
     }
   }
@@ -80,10 +81,13 @@ void HeaderLog::settle(HeaderRecordPool& pool, protocol::Time marker_time, uint6
   const uint64_t missing_sum = marker_digest - (received_digest - digest_offset_);
   // A restarted receiver has lost its digest.
   const bool is_comparable =
-      std::exchange(receiver_incarnation_, receiver_incarnation) == receiver_incarnation;
+      std::exchange(receiver_incarnation_, receiver_incarnation) == receiver_incarnation &&
+      is_aligned_;
+  is_aligned_ = true;
   if (missing_sum != 0) {
     const std::optional<Records> lost =
         is_comparable ? find_size_loss(records, missing_sum, path_mtu) : std::nullopt;
+    is_aligned_ = lost || end == nullptr;
     // Without an exact match, any oversize frame may have been dropped.
     for (const HeaderRecord* record : lost.value_or(select_larger(records, path_mtu))) {
       on_too_big(*record);

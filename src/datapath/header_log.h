@@ -132,6 +132,8 @@ class HeaderLog {
   /// The receiver's digest less ours, when no frame is in flight.
   uint64_t digest_offset_ = 0;
   uint64_t receiver_incarnation_ = 0;
+  /// False while `digest_offset_` may be wrong: a replayed marker can arrive behind later frames.
+  bool is_aligned_ = true;
 };
 
 }  // namespace overlay::datapath

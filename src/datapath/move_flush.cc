@@ -133,8 +133,7 @@ bool Moves::advance_relay_flushes(FlushJob& job) {
   });
   job.relay_attempt_count += is_due ? 1 : 0;
   // Another VM's move must not stop this one for good.
-  return job.relayed_vms.empty() ||
-         context_.now - job.relay_request_time > protocol::kSilenceDuration;
+  return job.relayed_vms.empty() || context_.now - job.started_at > 2 * protocol::kSilenceDuration;
 }
 
 bool Moves::advance_job(FlushJob& job) {
@@ -142,6 +141,15 @@ bool Moves::advance_job(FlushJob& job) {
   // what was sent to it leaves the underlay in time.
   if (job.is_egress()) {
     drop_frames_for_silent_peers(job);
+  }
+  const wire::Ipv4Address new_host = moves_.at(job.vm)->new_host;
+  const bool is_relay_flush = job.reply.flush_kind == wire::FlushKind::kRelayed;
+  if (Peer* peer = tables_.find_peer(new_host);
+      is_relay_flush && peer != nullptr && is_silent(*peer, job)) {
+    peer->drop_held_frames([&](const HeldFrame& frame) {
+      const auto move = moves_.find(frame.owner);
+      return move != moves_.end() && move->second->old_host == job.requester;
+    });
   }
   if (!job.has_listed_peers) {
     const bool is_overdue = context_.now - job.started_at > protocol::kSilenceDuration;
@@ -153,7 +161,6 @@ bool Moves::advance_job(FlushJob& job) {
     transmitter_.flush();
     list_peers(job);
   }
-  const wire::Ipv4Address new_host = moves_.at(job.vm)->new_host;
   const auto has_left_underlay = [&](const Peer& peer, const Flush& flush) {
     const protocol::Time last_sent = std::min(peer.get_session().get_last_sent(), flush.sent_at);
     return is_silent(peer, job) && context_.now - last_sent > protocol::kSilenceDuration;
@@ -161,7 +168,7 @@ bool Moves::advance_job(FlushJob& job) {
   std::erase_if(job.peers, [&](std::pair<wire::Ipv4Address, Flush>& entry) {
     Peer* peer = tables_.find_peer(entry.first);
     return peer == nullptr || peer->advance_flush(entry.second) ||
-           (entry.first != new_host && has_left_underlay(*peer, entry.second));
+           ((entry.first != new_host || is_relay_flush) && has_left_underlay(*peer, entry.second));
   });
   if (!job.peers.empty() || (job.is_egress() && !advance_relay_flushes(job))) {
     return false;

@@ -289,6 +289,13 @@ bool Moves::has_pending() const {
 }
 
 void Moves::update() {
+  // While this process was paused, its peers had no chance to answer.
+  if (const protocol::Duration pause = context_.now - std::exchange(updated_at_, context_.now);
+      pause > 10 * kMaxPollInterval) {
+    for (FlushJob& job : jobs_) {
+      job.started_at = std::min(job.started_at + pause, context_.now);
+    }
+  }
   for (const auto& [key, move] : moves_) {
     advance_broadcast_flush(*move);
     advance_drain(*move, move->ingress);

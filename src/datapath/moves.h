@@ -156,6 +156,7 @@ class Moves final : public VmListener {
   HoldQueue released_;
   protocol::Time deadline_ = protocol::kNever;
   protocol::Time last_event_;
+  protocol::Time updated_at_ = protocol::kDistantPast;
 };
 
 }  // namespace overlay::datapath

@@ -474,6 +474,14 @@ bool Peer::has_held_frames() const {
   return std::ranges::any_of(lanes_, [](const LaneState& state) { return !state.queue.empty(); });
 }
 
+wire::FormatSet Peer::get_unconfirmed_formats() const {
+  wire::FormatSet formats = 0;
+  for (const LaneState& state : lanes_) {
+    formats |= state.header_log.empty() ? 0 : wire::to_set(state.lane.get_format());
+  }
+  return formats;
+}
+
 bool Peer::may_have_frames_in_flight() const {
   const Time last_sent = std::max(session_.get_last_sent(), created_at_);
   return has_held_frames() || context_.now - last_sent < protocol::kSilenceDuration;

@@ -119,6 +119,8 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// Asks the peer for a sign of life, even if no frame is for it.
   void request_answer();
   bool has_held_frames() const;
+  /// Formats whose paths must still be measured before their large frames are settled.
+  wire::FormatSet get_unconfirmed_formats() const;
   bool may_have_frames_in_flight() const;
   void drop_held_frames(const HoldPool::Predicate& predicate);
   /// Keeps the frames of a deleted network from causing signals on a successor with its VNI.

@@ -95,13 +95,8 @@ class PeerSession {
   bool has_any_lease(Time now) const;
   bool has_disallowed_lease(Time now) const;
   bool is_unreachable(wire::Format format) const { return leases_[format].is_unreachable; }
-  /// True if the format is unreachable and no longer merely slow: it is fenced, or its last frame
-  /// has left the underlay.
-  bool is_given_up(wire::Format format, Time now) const {
-    const Lease& lease = leases_[format];
-    return lease.is_unreachable &&
-           lease.last_sent <= std::max(lease.drained_until, now - kSilenceDuration);
-  }
+  /// True if the format is unreachable and not merely slow: it is fenced, or silent for too long.
+  bool is_given_up(wire::Format format, Time now) const;
   /// Frames wait meanwhile: one sent behind the sweep could pass a path that has just recovered and
   /// then be fenced.
   bool is_sweeping(wire::Format format) const { return leases_[format].is_sweeping; }

@@ -52,7 +52,7 @@ class RoundTripEstimator {
   Duration get_smoothed() const { return smoothed_; }
 
   Duration get_timeout(unsigned miss_count, Time now) const {
-    const Duration host_timeout = 4 * host_.get_smoothed(now);
+    const Duration host_timeout = std::min(4 * host_.get_smoothed(now), kMaxHostTimeout);
     const Duration peer_timeout = smoothed_ == Duration{}
                                       ? kInitialTimeout
                                       : std::max(kMinTimeout, smoothed_ + 4 * variation_);
@@ -62,6 +62,8 @@ class RoundTripEstimator {
 
  private:
   static constexpr Duration kMinTimeout = std::chrono::milliseconds(10);
+  /// One slow peer can dominate the samples, and must not hide another's restart for longer.
+  static constexpr Duration kMaxHostTimeout = std::chrono::seconds(1);
   static constexpr Duration kInitialTimeout = std::chrono::milliseconds(25);
 
   HostRoundTrip& host_;

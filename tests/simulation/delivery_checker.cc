@@ -250,7 +250,8 @@ bool DeliveryChecker::has_timed_out(const FrameRecord& frame, int vm, int host) 
       history.guest_host[world_.fleet.flows[frame.flow].source_vm].has_value(
           frame.taken_at.value(), start + kHoldTimeout, kNoHost);
   const Instant end = start + (has_source_left ? protocol::kMaxPacketLifetime : kMinHoldTimeout);
-  if (last_timeouts_[host].value_or(kLongAgo) < end) {
+  if (last_timeouts_[host].value_or(kLongAgo) <
+      (has_source_left ? frame.taken_at.value() + protocol::kMaxPacketLifetime : end)) {
     return false;
   }
   const auto is_unusable = [&](int source, int destination) {

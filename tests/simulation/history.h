@@ -56,6 +56,7 @@ struct PairHistory {
   /// Delay or control loss is raised in either direction.
   Timeline<bool> is_degraded;
   std::array<Timeline<bool>, wire::kFormatCount> is_blocked;
+  Timeline<wire::FormatSet> receiver_build_formats;
 };
 
 struct History {

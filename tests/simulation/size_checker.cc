@@ -55,7 +55,11 @@ bool is_explained_by_link(World& world, const FrameRecord& frame, uint32_t ip_mt
 bool has_outage(const World& world, const FrameRecord::SizeLoss& loss, Instant end) {
   const PairHistory& pair = world.history.pairs[loss.source][loss.destination];
   return pair.is_connected.has_value(loss.time, end, false) ||
-         pair.is_blocked[loss.format].has_value(loss.time, end, true);
+         pair.is_blocked[loss.format].has_value(loss.time, end, true) ||
+         pair.receiver_build_formats.has_period(loss.time, end,
+                                                [&](wire::FormatSet formats, Duration) {
+                                                  return !wire::has_format(formats, loss.format);
+                                                });
 }
 
 bool is_degraded(const World& world, const FrameRecord::SizeLoss& loss) {

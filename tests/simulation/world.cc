@@ -62,6 +62,8 @@ void World::record_connectivity() {
       pair.is_degraded.set_value(
           scheduler.now(),
           is_degraded(link) || is_degraded(underlay.get_link(destination, source)));
+      pair.receiver_build_formats.set_value(scheduler.now(),
+                                            hosts[destination]->get_build_formats());
       for (wire::Format format : wire::kFormats) {
         pair.is_blocked[format].set_value(scheduler.now(), link.block_counts[format] > 0);
       }
