@@ -54,6 +54,9 @@ a pair switches, so they cannot keep only the interesting ones.
   reaches back to a recovery at most 1 s earlier, and only while no later frame of the channel crossed.
   Recorded control-packet loss counts as such a recovery: at 30% loss, 8 frames had waited 265 ms for an
   MTU measurement when their host was killed.
+- An independent review found two excuses that were too wide. Any outage of a move's old host excused
+  frames for 6 s, including 15,000 that never went near it. A port filter excused a whole lease, so a
+  sender that never noticed would have passed.
 
 ## What the scenarios found
 

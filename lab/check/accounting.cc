@@ -1,5 +1,6 @@
 #include "lab/check/accounting.h"
 
+#include "lab/check/fallback_deadlines.h"
 #include "lab/check/policy.h"
 #include "lab/check/tolerances.h"
 #include "lab/traffic/record_file.h"
@@ -12,11 +13,13 @@ using Excuse = std::optional<std::string_view>;
 /// Explains one frame that `receiver` did not get.
 class MissingFrame {
  public:
-  MissingFrame(const Run& run, const MtuModel& mtu_model, const Channel& channel, uint32_t receiver,
-               uint32_t sequence)
+  MissingFrame(const Run& run, const MtuModel& mtu_model,
+               const FallbackDeadlines& fallback_deadlines, const Channel& channel,
+               uint32_t receiver, uint32_t sequence)
       : run_(run),
         history_(run.history),
         mtu_model_(mtu_model),
+        fallback_deadlines_(fallback_deadlines),
         channel_(channel),
         evidence_(run.evidence.channels[channel.index]),
         receiver_(receiver),
@@ -167,14 +170,15 @@ class MissingFrame {
     for (const PairFault& fault : history_.pair_faults) {
       if (fault.type == PairFault::kPortFilter && fault.format == track.format &&
           fault.affects_pair(source, destination) && fault.interval.overlaps(drop_time)) {
-        if (send_time_.start <= fault.interval.start + kLeaseDuration + kInFlightTime) {
+        if (send_time_.start <= fallback_deadlines_.get_deadline(fault, track)) {
           return {Fate::kExcused, "port_filter"};
         }
         is_filtered = true;
       }
     }
     if (is_filtered) {
-      return {Fate::kFormatMismatch, "sent into a port that was filtered for longer than a lease"};
+      return {Fate::kFormatMismatch,
+              "sent into a filtered port after the host should have fallen back"};
     }
     // The runner cuts a host without power off the fabric.
     for (const uint32_t host : {source, destination}) {
@@ -234,8 +238,21 @@ class MissingFrame {
     }
     // Some fragments of a packet can cross while others do not.
     return crossings_.empty() || traffic::is_fragmentable_kind(channel_.kind)
-               ? find_excuse_at(source_hosts_, get_time_at_sender())
+               ? find_excuse_at(find_sending_hosts(), get_time_at_sender())
                : std::nullopt;
+  }
+
+  /// The host on which the guest sent the frame, and any to which it took its ring right after.
+  HostList find_sending_hosts() const {
+    HostList hosts;
+    for (const Transmission& transmission : evidence_.transmissions) {
+      if (transmission.sent.contains(sequence_)) {
+        hosts.push_back(transmission.host);
+      }
+    }
+    // The last of the running hosts is the newest.
+    hosts.push_back(history_.find_running_hosts(channel_.source_vm, flight_time_).back());
+    return hosts;
   }
 
   /// After a partition or an outage a sender needs time to resume, and holds its frames meanwhile.
@@ -264,7 +281,8 @@ class MissingFrame {
       if (const Outage* outage = history_.find_outage(holder, interval)) {
         return outage->cause;
       }
-      for (const uint32_t destination : destination_hosts_) {
+      for (const uint32_t destination :
+           history_.find_running_hosts(receiver_, {send_time_.start, interval.end})) {
         if (const Outage* outage = history_.find_outage(destination, interval)) {
           return outage->cause;
         }
@@ -283,6 +301,7 @@ class MissingFrame {
   const Run& run_;
   const History& history_;
   const MtuModel& mtu_model_;
+  const FallbackDeadlines& fallback_deadlines_;
   const Channel& channel_;
   const ChannelEvidence& evidence_;
   uint32_t receiver_;
@@ -318,6 +337,7 @@ bool is_skip_excused(const Run& run, const Channel& channel, const Transmission&
 }
 
 Accounting account_for_frames(const Run& run, const MtuModel& mtu_model) {
+  const FallbackDeadlines fallback_deadlines(run);
   Accounting accounting;
   for (const Channel& channel : run.plan.channels) {
     const ChannelEvidence& evidence = run.evidence.channels[channel.index];
@@ -345,8 +365,9 @@ Accounting account_for_frames(const Run& run, const MtuModel& mtu_model) {
         }
       }
       missing.visit_members([&](uint32_t sequence) {
-        groups[MissingFrame(run, mtu_model, channel, receiver, sequence).explain()].insert(
-            sequence);
+        groups[MissingFrame(run, mtu_model, fallback_deadlines, channel, receiver, sequence)
+                   .explain()]
+            .insert(sequence);
       });
       for (auto& [explanation, sequences] : groups) {
         accounting.missing.push_back({&channel, receiver, explanation, std::move(sequences)});

@@ -138,10 +138,7 @@ Interval Evidence::get_arrival_time(const Channel& channel, const Track& track,
   }
   const Interval send_time = get_send_time(channel, sequence);
   const Nanoseconds start = std::max(send_time.start, track.interval.start);
-  // The fabric records the times of delayed frames only if it delivered them.
-  const Nanoseconds end = track.outcome == WireOutcome::kDelivered
-                              ? std::min(send_time.end + kMaxPromptAge, track.interval.end)
-                              : track.interval.end;
+  const Nanoseconds end = std::min(send_time.end + kMaxPromptAge, track.interval.end);
   return {start, std::max(start, end)};
 }
 
@@ -193,6 +190,8 @@ void Evidence::add_dropped_fragment(const records::DroppedFragment& fragment) {
         channels[channel.index].sent.contains(latest - age)) {
       Track track = decode_track(fragment.track());
       track.sequences.insert(latest - age);
+      channels[channel.index].delayed_runs.insert(
+          {{track.destination_host, latest - age}, {1, track.interval.end}});
       add_track(channel.index, std::move(track));
     }
   }

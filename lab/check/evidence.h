@@ -94,7 +94,7 @@ class Evidence {
   }
   /// Bounds the time at which the guest sent the frame, or failed to.
   Interval get_send_time(const Channel& channel, uint32_t sequence) const;
-  /// Bounds the time at which a frame of a delivered `track` reached its host.
+  /// Bounds the time at which a frame of `track` was delivered or dropped.
   Interval get_arrival_time(const Channel& channel, const Track& track, uint32_t sequence) const;
 
   Nanoseconds origin = kNever;

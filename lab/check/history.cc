@@ -10,6 +10,11 @@ StageSample HostHistory::get_sample(Nanoseconds time) const {
 }
 
 HostList History::find_hosts(uint32_t vm, const Interval& interval) const {
+  // The old host of a move relays frames until the last sender has retargeted.
+  return find_running_hosts(vm, interval.widen(kStageEffectTime, 0));
+}
+
+HostList History::find_running_hosts(uint32_t vm, const Interval& interval) const {
   HostList result;
   for (const auto& [period, host] : vms[vm].locations) {
     if (period.overlaps(interval)) {

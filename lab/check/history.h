@@ -130,6 +130,8 @@ struct History {
 
   /// The hosts that may run the VM or relay its frames during `interval`.
   HostList find_hosts(uint32_t vm, const Interval& interval) const;
+  /// The same without a host that the guest has left.
+  HostList find_running_hosts(uint32_t vm, const Interval& interval) const;
   /// An outage that overlaps `interval`, or null.
   const Outage* find_outage(uint32_t host, const Interval& interval) const;
   bool is_stalled(uint32_t vm, const Interval& interval) const;

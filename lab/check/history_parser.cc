@@ -137,9 +137,7 @@ class HistoryBuilder {
       }
       get_vm().presences.back().removal_time = interval.start;
     } else if (type == "vm_moved") {
-      // The old host relays frames until the last sender has retargeted.
-      add_period(get_vm().locations, interval.widen(0, kStageEffectTime),
-                 plan_.host_names.get_index(record.at("host")));
+      add_period(get_vm().locations, interval, plan_.host_names.get_index(record.at("host")));
       get_vm().moves.push_back(interval);
     } else if (type == "tags_changed") {
       add_period(get_vm().tags, interval, record.at("tags").get<Tags>());

@@ -23,6 +23,8 @@ inline constexpr Nanoseconds kRejoinTime = 5 * kSecond;
 inline constexpr Nanoseconds kMaxHoldTime = 5 * kSecond;
 /// No frame may be sent into a filtered port after its lease has run out.
 inline constexpr Nanoseconds kLeaseDuration = 3 * kSecond;
+/// A busy sender tests its path after this many frames, and must fall back in kReconnectTime.
+inline constexpr size_t kHeartbeatFrameCount = 256;
 /// A stage can still show on the wire this long after it was left.
 inline constexpr Nanoseconds kStageEffectTime = 6 * kSecond;
 /// A too-big signal may reflect an MTU that is this old.

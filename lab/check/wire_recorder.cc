@@ -237,7 +237,7 @@ class WireRecorder::Implementation {
       tag_lists_.push_back(decode_tags(tags));
     }
     track.last_time = time;
-    if (track.sequences.insert(header.sequence) && key.outcome == WireOutcome::kDelivered &&
+    if (track.sequences.insert(header.sequence) && key.outcome != WireOutcome::kDuplicated &&
         time - header.send_time > kMaxPromptAge) {
       record_delayed_frame(key, track, header.sequence, time);
     }

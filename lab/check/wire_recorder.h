@@ -22,7 +22,7 @@ enum class WireOutcome : uint8_t {
   kUndeliverable,
 };
 
-/// A frame that is older than this when it reaches its destination host has that time recorded.
+/// A frame that is older than this when it is delivered or dropped has that time recorded.
 inline constexpr int64_t kMaxPromptAge = 100'000'000;
 
 namespace records {

@@ -131,6 +131,30 @@ TEST_F(FormatPromise, PortFilterExcusesDropsOnlyForOneLease) {
   EXPECT_EQ(judge(drop_geneve_until(6.255)), (Counts{{"format_mismatch", 100}}));
 }
 
+TEST_F(FormatPromise, BusySenderMustFallBackBeforeItsLeaseEnds) {
+  get_stream()["fps"] = 1000;
+  add_record("stage_command", -20, {{"stage", "switched"}});
+  add_record("port_filter", 2, {{"format", "geneve"}});
+  const Counts counts = judge([](Frame& frame) {
+    frame.format = frame.is_sent_between(0, 3.3565) ? kGeneve : kVxlan;
+    drop_between(2, 3.3565, {kDroppedByRule})(frame);
+  });
+  EXPECT_EQ(counts, (Counts{{"format_mismatch", 100}}));
+}
+
+TEST_F(FormatPromise, DropsAfterAFilterEndedBelongToTheLaterFault) {
+  add_record("stage_command", -20, {{"stage", "switched"}});
+  add_interval("port_filter", 1, 2, {{"format", "geneve"}});
+  add_outage("h1", 6, 7);
+  const Counts counts = judge([](Frame& frame) {
+    frame.format = kGeneve;
+    drop_between(1, 1.1, {kDroppedByRule})(frame);
+    drop_between(6, 7, {kDroppedByRule})(frame);
+  });
+  EXPECT_EQ(counts, Counts());
+  EXPECT_EQ(report_["excused_loss_by_fault"], (Json{{"port_filter", 10}, {"kill", 100}}));
+}
+
 using IsolationPromise = SimulatedRun;
 
 TEST_F(IsolationPromise, FrameAtAVmWithTheSameAddressesIsCrossNetwork) {
@@ -337,6 +361,13 @@ TEST_F(DeliveryPromise, ControlLossExcusesOnlyFramesStillHeldAtACrash) {
   EXPECT_EQ(judge(drop_between(2.5, 3, {})), Counts());
   EXPECT_EQ(judge(drop_between(2.4, 2.5, {})), (Counts{{"unexplained_loss", 10}}));
   EXPECT_EQ(judge(drop_between(1.5, 3, {})), (Counts{{"unexplained_loss", 41}}));
+}
+
+TEST_F(DeliveryPromise, OldHostOfAMoveExcusesOnlyFramesThatWentThere) {
+  add_interval("vm_moved", 2, 2.1, {{"vm", "b"}, {"host", "h2"}});
+  add_outage("h1", 3, 5);
+  EXPECT_EQ(judge(drop_between(3, 4, {kDelivered})), Counts());
+  EXPECT_EQ(judge(drop_between(3, 4, {})), (Counts{{"unexplained_loss", 100}}));
 }
 
 TEST_F(DeliveryPromise, PacketLossExcusesOnlyWhatTheFabricDropped) {
