@@ -80,7 +80,8 @@ const std::shared_ptr<const Presence>& HostDirectory::get_or_build_presence() co
                       raise_revision(host.applied_revision()),
                       raise_revision(host.saved_revision()),
                       raise_revision(host.settled_revision()),
-                      host.error()};
+                      host.error(),
+                      host.is_unresponsive()};
         }
       }
     }

@@ -31,6 +31,7 @@ struct HostProgress {
   uint64_t saved_revision = 0;
   uint64_t settled_revision = 0;
   std::string error;
+  bool is_unresponsive = false;
 };
 
 /// The connected hosts, by name.

@@ -12,6 +12,8 @@ namespace {
 
 /// etcd's cost is mostly per key, so few shards are cheaper although each write is larger.
 constexpr size_t kShardCount = 8;
+/// 2 s. Ticks are counted, not timed, so that a pause of this replica is not blamed on the host.
+constexpr uint32_t kMaxSilentTickCount = 20;
 constexpr size_t kMaxErrorLength = 300;
 constexpr size_t kMaxCounterCount = 128;
 
@@ -214,6 +216,28 @@ bool HostSessions::has_vm_arrived(const std::string& host_name, const schema::Vm
          });
 }
 
+void HostSessions::ping_old_hosts(const FleetState& state) {
+  inventory::AddressSet old_hosts;
+  for (const auto& [name, move] : state.inventory.get_moves()) {
+    old_hosts.insert(state.inventory.find_vm(name)->previous_host_address());
+  }
+  for (auto& [name, session] : sessions_) {
+    const bool is_pinged = old_hosts.contains(session.stream->get_hello().address());
+    const uint64_t received_count = session.stream->get_received_count();
+    const bool is_silent = std::exchange(session.received_count, received_count) == received_count;
+    const bool was_unresponsive = session.silent_tick_count >= kMaxSilentTickCount;
+    session.silent_tick_count = is_pinged && is_silent ? session.silent_tick_count + 1 : 0;
+    if (was_unresponsive != (session.silent_tick_count >= kMaxSilentTickCount)) {
+      mark_presence_dirty(name);
+    }
+    if (is_pinged) {
+      schema::ControllerMessage ping;
+      ping.mutable_command();
+      session.stream->send(std::move(ping));
+    }
+  }
+}
+
 void HostSessions::send_updates(const FleetState& state, inventory::DirtyKeys& dirty_keys) {
   if (std::exchange(sent_sequence_, state.position.sequence) == state.position.sequence) {
     return;
@@ -274,6 +298,7 @@ void HostSessions::publish_presence(store::EphemeralStore& ephemeral_store) {
       host.set_applied_revision(session.status.applied_revision());
       host.set_saved_revision(session.status.saved_revision());
       host.set_settled_revision(session.status.settled_revision());
+      host.set_is_unresponsive(session.silent_tick_count >= kMaxSilentTickCount);
       host.set_error(truncate_text(session.status.error(), kMaxErrorLength));
     }
   }

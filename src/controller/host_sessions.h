@@ -29,6 +29,10 @@ class HostSessions {
   bool has_vm_arrived(const std::string& host_name, const schema::Vm& vm,
                       uint64_t move_revision) const;
 
+  /// Call on every tick. A hung host stays connected until its keepalive fails, which is too late
+  /// for the senders that hold frames while they drain through it.
+  void ping_old_hosts(const FleetState& state);
+
   /// Brings every host up to `state`, which must be committed. Clears `dirty_keys` once sent.
   void send_updates(const FleetState& state, inventory::DirtyKeys& dirty_keys);
   /// Call after send_updates().
@@ -49,6 +53,9 @@ class HostSessions {
     /// 0: no snapshot has been sent.
     uint64_t sent_revision = 0;
     inventory::SentKeys sent_keys;
+    uint64_t received_count = 0;
+    /// Ticks on which the host was pinged since its last message.
+    uint32_t silent_tick_count = 0;
   };
 
   void mark_presence_dirty(const std::string& host_name);

@@ -100,6 +100,7 @@ grpc::Status HostStream::check_message() const {
 }
 
 void HostStream::OnReadDone(bool is_ok) {
+  ++received_count_;
   const grpc::Status status = is_ok ? check_message() : grpc::Status::CANCELLED;
   if (!status.ok()) {
     close(status);

@@ -2,6 +2,7 @@
 // status. It knows nothing of the fleet.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <memory>
 #include <mutex>
@@ -36,6 +37,7 @@ class HostStream : public grpc::ServerBidiReactor<schema::HostMessage, schema::C
   std::optional<schema::HostStatus> take_status();
   std::optional<schema::HostTelemetry> take_telemetry();
   bool is_closed() const;
+  uint64_t get_received_count() const { return received_count_; }
 
   /// Closes the stream if the host has fallen too far behind; it then gets a new snapshot.
   void send(schema::ControllerMessage message);
@@ -58,6 +60,7 @@ class HostStream : public grpc::ServerBidiReactor<schema::HostMessage, schema::C
   schema::HostMessage incoming_;
   schema::Hello hello_;
   bool has_hello_ = false;
+  std::atomic<uint64_t> received_count_ = 0;
 
   mutable std::mutex mutex_;
   std::optional<schema::HostStatus> status_;

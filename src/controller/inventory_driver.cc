@@ -9,6 +9,9 @@ namespace {
 
 /// How long a step of a move waits for an absent old host, or for any absent host if it is forced.
 constexpr auto kAbsentHostTimeout = std::chrono::seconds(5);
+/// A host holds frames for at most 5 s while it drains, so a dead old host must be withdrawn
+/// sooner.
+constexpr auto kStalledDrainTimeout = std::chrono::milliseconds(3500);
 
 /// Whether the host at `address` reports `revision` in `field`, or has no agent that could.
 bool has_reached(const inventory::Inventory& inventory, const Presence& presence, uint32_t address,
@@ -85,15 +88,22 @@ void InventoryDriver::decide_moves(Decision& decision, const Observations& obser
       const auto is_settled = [&](const auto& member) {
         return is_done(member.first, &HostProgress::settled_revision);
       };
-      // A drain through a dead old host never ends. Without such a drain, an absent old host may
+      // A drain through a dead old host never ends. Without such a drain, a silent old host may
       // only be cut off from the controllers, and still relay for absent senders.
-      const auto is_draining = [&](const auto& member) {
-        return !is_settled(member) && presence.contains(get_name(member.first));
+      const auto has_stalled_drain = [&](const auto& member) {
+        return member.first != vm.previous_host_address() && !is_settled(member) &&
+               has_reached(inventory, presence, member.first, &HostProgress::applied_revision,
+                           move.revision()) &&
+               get_age({vm.name() + "/" + get_name(member.first), move.revision()},
+                       observations.now, timers) >= kStalledDrainTimeout;
       };
+      const bool is_stalled = std::ranges::count_if(members, has_stalled_drain) > 0;
+      const auto old_host = presence.find(get_name(vm.previous_host_address()));
+      const bool is_old_host_silent =
+          old_host == presence.end() || old_host->second.is_unresponsive;
       // The new host stops accepting relayed frames before any sender gives up its drain, so a
       // straggler through the old host cannot overtake.
-      if (std::ranges::all_of(members, is_settled) ||
-          (is_gone(vm.previous_host_address()) && std::ranges::any_of(members, is_draining))) {
+      if ((is_stalled && is_old_host_silent) || std::ranges::all_of(members, is_settled)) {
         write_step("withdrew the old host at the new host");
         write_move().set_is_withdrawn_at_destination(true);
       }

@@ -19,7 +19,7 @@ class InventoryDriver {
   void decide(Decision& decision, const Observations& observations);
 
  private:
-  /// When this replica first saw a condition hold, by the VM's name or the VNI, and the revision.
+  /// When this replica first saw a condition hold, by the name of its subject and a revision.
   using StartTimes = std::map<std::pair<std::string, uint64_t>, Clock::time_point>;
 
   /// Carries the key's start time over to `timers`, and returns the time since.

@@ -266,6 +266,7 @@ bool Replica::run_periodic_work(Clock::time_point now) {
   }
   health_time_ = now;
   health_.update(state_, directory_, now);
+  sessions_.ping_old_hosts(state_);
   sessions_.publish_telemetry(ephemeral_store_);
   if (!maintenance_.valid() || maintenance_.wait_for(0s) == std::future_status::ready) {
     start_maintenance(now);

@@ -93,6 +93,11 @@ CLI::App& CommandContext::add_change_command(
 }
 
 void CommandContext::make_change(api::ChangeRequest request) {
+  // protobuf refuses to parse a string that is not UTF-8. An inventory file was checked when read.
+  if (!request.edit().has_replace() &&
+      !api::ChangeRequest().ParseFromString(request.SerializeAsString())) {
+    throw common::InputError("an argument is not valid UTF-8");
+  }
   request.set_is_dry_run(change_options_.is_dry_run);
   request.set_accepts_mtu_reduction(change_options_.accepts_mtu_reduction);
   const api::ChangeResponse response = get_client().make_change(request, change_options_.waits);

@@ -46,6 +46,7 @@ class MockHost:
         self.underlay_mtu = 1600
         # Each flag, if false, withholds one kind of progress report.
         self.confirms = self.applies = self.saves = self.settles = True
+        self.is_hung = False
         self.answer_command = lambda command: host_api_pb2.CommandResult()
         self.status = host_api_pb2.HostStatus()
         self.assignment = None
@@ -132,7 +133,8 @@ class MockHost:
                     for message in self._call:
                         with self.cluster.lock:
                             self.endpoint = endpoint
-                            self._handle_message(message)
+                            if not self.is_hung:
+                                self._handle_message(message)
                 except grpc.RpcError as error:
                     self.error = (error.code(), error.details())
                 self.endpoint = None

@@ -122,14 +122,28 @@ def test_absent_member_blocks_a_move_unless_it_is_forced(cluster):
     cluster.run_ctl("vm", "move", "v2", "h3", "--force", "--wait", "--skip-absent")
 
 
-def test_move_finishes_without_a_dead_old_host(cluster):
+@pytest.mark.parametrize("is_hung", [False, True])
+def test_stalled_drain_ends_only_once_the_old_host_is_silent(cluster, is_hung):
+    cluster.run_ctl("vm", "move", "v1", "h3", "--wait")
+    cluster.hosts["h2"].update(settles=False)
+    cluster.hosts["h3"].report_arrival("v1")
+    cluster.run_ctl("wait", "--moves", "--timeout", 6, status=4)
+    assert get_locations(cluster, "h3", "v1") == (3, 0, 1)
+    if is_hung:
+        cluster.hosts["h1"].is_hung = True
+    else:
+        cluster.hosts["h1"].stop()
+    wait_until(lambda: get_locations(cluster, "h2", "v1") == (3, 0, 0))
+
+
+def test_move_waits_for_a_briefly_absent_old_host(cluster):
     cluster.run_ctl("vm", "move", "v1", "h3", "--wait")
     cluster.hosts["h1"].stop()
     cluster.hosts["h2"].update(settles=False)
     start_time = time.monotonic()
     cluster.hosts["h3"].report_arrival("v1")
     wait_until(lambda: get_locations(cluster, "h2", "v1") == (3, 0, 0))
-    assert time.monotonic() - start_time >= 5
+    assert time.monotonic() - start_time >= 3.5
 
 
 @pytest.mark.parametrize("arguments, expected", [(["h1"], (1, 0, 0)),
