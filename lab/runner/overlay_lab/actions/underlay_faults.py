@@ -241,12 +241,15 @@ class PacketFault(PairFault):
     def build_rule(self, context: Context) -> Rule:
         verb = self.action.removesuffix("_packets")
         effect = {"replay_after_ms": self.replay_after_ms} if verb == "replay" else {verb: True}
-        record_type = "packet_loss" if verb == "drop" else "duplication"
+        records: dict[str, JsonObject] = {}
+        if self.packets != "control":
+            records["packet_loss" if verb == "drop" else "duplication"] = {}
+        if self.packets != "tenant" and verb == "drop":
+            records["control_loss"] = {}
         return self.build_pair_rule(
             context, f"{verb} {self.probability:.0%} of {self.packets} packets",
             {"classes": TUNNEL_CLASSES if self.packets == "all" else [self.packets],
-             "messages": self.messages, "probability": self.probability},
-            effect, {} if self.packets == "control" else {record_type: {}})
+             "messages": self.messages, "probability": self.probability}, effect, records)
 
 
 @register_action("forge_icmp")
