@@ -158,13 +158,19 @@ class MissingFrame {
   Explanation explain_rule_drop(const Track& track) const {
     const uint32_t source = track.source_host;
     const uint32_t destination = track.destination_host;
-    const Interval drop_time = get_arrival_time(track).widen(flight_time_.end - send_time_.end, 0);
+    const Interval drop_time = get_arrival_time(track).widen(kClockError, kClockError);
     if (const Excuse excuse = find_partition(source, destination, drop_time)) {
       return {Fate::kExcused, *excuse};
     }
     if (history_.find_pair_fault(PairFault::kPacketLoss, source, destination, drop_time) !=
         nullptr) {
       return {Fate::kExcused, "packet_loss"};
+    }
+    // The runner cuts a host without power off the fabric.
+    for (const uint32_t host : {source, destination}) {
+      if (const Outage* outage = history_.find_outage(host, drop_time)) {
+        return {Fate::kExcused, outage->cause};
+      }
     }
     bool is_filtered = false;
     for (const PairFault& fault : history_.pair_faults) {
@@ -179,12 +185,6 @@ class MissingFrame {
     if (is_filtered) {
       return {Fate::kFormatMismatch,
               "sent into a filtered port after the host should have fallen back"};
-    }
-    // The runner cuts a host without power off the fabric.
-    for (const uint32_t host : {source, destination}) {
-      if (const Outage* outage = history_.find_outage(host, drop_time)) {
-        return {Fate::kExcused, outage->cause};
-      }
     }
     return {Fate::kUnexplained, "dropped by a fabric rule that the history does not record"};
   }

@@ -7,6 +7,8 @@ namespace overlay::check {
 
 /// A frame sent this long before a fault may still be inside a host when the fault begins.
 inline constexpr Nanoseconds kInFlightTime = 250 * kMillisecond;
+/// Between the fabric's time of a drop and the runner's record of the rule.
+inline constexpr Nanoseconds kClockError = 20 * kMillisecond;
 /// On a slow path a frame can wait for a lease, a drain and a probe: this many one-way delays.
 inline constexpr int kInFlightDelayCount = 8;
 /// After a pause or a stall, the queues that filled meanwhile are still full for this long.
