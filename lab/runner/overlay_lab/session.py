@@ -197,6 +197,8 @@ class Session:
             geneve_share = change["geneve"] / max(1, change["geneve"] + change["vxlan"])
             fps = change["frames_sent"] / elapsed_s
             line = f"    {fps:,.0f} frames/s, {geneve_share:.0%} Geneve"
+            if self._machines.count > 1:
+                line = f"{line} on this machine" if self._lab.hosts else "    control plane"
             if status := self._lab.sampler.status:
                 stages = collections.Counter(
                     (host["confirmed_stage"] or "unconfirmed") if host["is_managed"] else "stock"
