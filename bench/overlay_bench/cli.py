@@ -4,6 +4,7 @@ import argparse
 import asyncio
 import contextlib
 import dataclasses
+import fcntl
 import json
 import os
 import signal
@@ -17,7 +18,7 @@ from overlay_lab import sandbox
 from overlay_lab.errors import LabError
 
 from .cases import Case, Setup, list_cases
-from .frame_rate import measure_frame_rate
+from .frame_rate import FrameLossError, measure_frame_rate
 from .tcp_stream import measure_tcp_stream
 from .trial import Measurement, Settings, Trial
 
@@ -25,6 +26,7 @@ HUGEPAGE_COUNT_PATH = Path("/proc/sys/vm/nr_hugepages")
 # 2 MiB pages for Open vSwitch's memory pools and the generator's rings.
 HUGEPAGE_COUNT = 1024
 SETUP_TIMEOUT_S = 60
+PEER_RETRY_COUNT = 2
 
 
 def _parse_arguments(root_directory: Path) -> argparse.Namespace:
@@ -37,7 +39,7 @@ def _parse_arguments(root_directory: Path) -> argparse.Namespace:
                         choices=[case.name for case in list_cases()],
                         help="run only this case; may be repeated. Names: %(choices)s")
     parser.add_argument("--repeats", type=int, default=3, help="runs of each side (%(default)s)")
-    parser.add_argument("--seconds", type=float, default=2, help="length of a run (%(default)s)")
+    parser.add_argument("--seconds", type=float, help="length of a run (2, or 1 with --quick)")
     parser.add_argument("--window", type=int, default=1024,
                         help="frames in flight for each worker (%(default)s)")
     parser.add_argument("--cpus", type=int, nargs="+", default=sorted(os.sched_getaffinity(0)),
@@ -54,6 +56,7 @@ def _parse_arguments(root_directory: Path) -> argparse.Namespace:
     parser.add_argument("--profile", type=Path, metavar="DIRECTORY",
                         help="write a perf record of each run there")
     arguments = parser.parse_args()
+    arguments.seconds = arguments.seconds or (1 if arguments.quick else 2)
     if arguments.repeats < 1 or len(arguments.cpus) < 2:
         parser.error("--repeats must be at least 1, and --cpus must list at least 2 CPUs")
     for directory in (arguments.bin_directory, arguments.baseline or arguments.bin_directory):
@@ -88,7 +91,19 @@ async def _run_trial(settings: Settings, setup: Setup, seed: int) -> Measurement
         except TimeoutError as error:
             raise LabError(f"the run did not end within {timeout_s:.0f} s") from error
         except LabError as error:
-            raise LabError("\n".join([str(error), *trial.failures])) from error
+            raise type(error)("\n".join([str(error), *trial.failures])) from error
+
+
+async def _run_until_loss_free(settings: Settings, setup: Setup, seed: int,
+                               discarded_runs: list[str]) -> Measurement:
+    """A peer that loses frames gets further attempts, which are reported. overlayd gets none."""
+    for _ in range(0 if setup.switch == "overlayd" else PEER_RETRY_COUNT):
+        try:
+            return await _run_trial(settings, setup, seed)
+        except FrameLossError as error:
+            print(f"discarded a run of the peer: {error}", flush=True)
+            discarded_runs.append(str(error))
+    return await _run_trial(settings, setup, seed)
 
 
 def _summarize_runs(side: str, runs: Sequence[Measurement]) -> dict[str, Any]:
@@ -105,12 +120,13 @@ async def _run_case(settings: Settings, case: Case, arguments: argparse.Namespac
               if arguments.only in (None, side)}
     runs: dict[str, list[Measurement]] = {side: [] for side in setups}
     row: dict[str, Any] = {"case": case.name, "peer": case.peer_name, "ours_fps_per_core": None,
-                           "peer_fps_per_core": None, "ratio": None}
+                           "peer_fps_per_core": None, "ratio": None, "discarded_peer_runs": []}
     for repeat in range(arguments.repeats):
         for side, setup in setups.items():
             label = f"{case.name}, {'overlayd' if side == 'ours' else case.peer_name}"
             try:
-                run = await _run_trial(settings, setup, seed=100 * (repeat + 1))
+                run = await _run_until_loss_free(settings, setup, 100 * (repeat + 1),
+                                                 row["discarded_peer_runs"])
             except LabError as error:
                 print(f"{label}: FAILED: {error}", flush=True)
                 return {**row, "error": f"{label}: {error}"}
@@ -154,9 +170,12 @@ def _run_cases(arguments: argparse.Namespace) -> int:
 @contextlib.contextmanager
 def _reserve_hugepages() -> Iterator[None]:
     def add_hugepages(count: int) -> int:
-        initial_count = int(HUGEPAGE_COUNT_PATH.read_text())
-        HUGEPAGE_COUNT_PATH.write_text(str(max(0, initial_count + count)))
-        return int(HUGEPAGE_COUNT_PATH.read_text()) - initial_count
+        # Allocation takes up to seconds, during which another run would read a partial count.
+        with HUGEPAGE_COUNT_PATH.open() as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            initial_count = int(HUGEPAGE_COUNT_PATH.read_text())
+            HUGEPAGE_COUNT_PATH.write_text(str(max(0, initial_count + count)))
+            return int(HUGEPAGE_COUNT_PATH.read_text()) - initial_count
 
     added_count = add_hugepages(HUGEPAGE_COUNT)
     try:
