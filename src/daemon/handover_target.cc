@@ -45,13 +45,27 @@ void import_port(HostResources& host, const admin::Port& port, DescriptorList& d
       decode_device(port.device(), descriptors), port.worker_index());
 }
 
-HostResources import_preparation(const DataPlane::Dependencies& dependencies, EventLoop& loop,
-                                 const admin::Preparation& preparation,
-                                 DescriptorList& descriptors) {
+std::vector<std::unique_ptr<io::Uplink>> import_uplinks(const io::UplinkConfig& config,
+                                                        const admin::Preparation& preparation,
+                                                        DescriptorList& descriptors) {
   std::vector<io::ExportedDevice> uplinks;
   for (const admin::Device& uplink : preparation.uplinks()) {
     uplinks.push_back(decode_device(uplink, descriptors));
   }
+  try {
+    return io::import_uplinks(config, std::move(uplinks));
+  } catch (const std::system_error& error) {
+    // The process of an earlier handover may still hold the port of a format that this build adds.
+    if (error.code() == std::errc::address_in_use) {
+      throw RetryableError(error.what());
+    }
+    throw;
+  }
+}
+
+HostResources import_preparation(const DataPlane::Dependencies& dependencies, EventLoop& loop,
+                                 const admin::Preparation& preparation,
+                                 DescriptorList& descriptors) {
   const io::UplinkConfig& uplink_config = dependencies.config.uplink;
   HostResources host = {
       .lock = descriptors.take(preparation.lock_descriptor()),
@@ -60,7 +74,7 @@ HostResources import_preparation(const DataPlane::Dependencies& dependencies, Ev
           loop, descriptors.take(preparation.event_listener_descriptor())),
       .state = {uplink_config.address, SavedState{preparation.assignment(), preparation.tables()}},
       .data_plane = std::make_unique<DataPlane>(
-          dependencies, io::import_uplinks(uplink_config, std::move(uplinks)))};
+          dependencies, import_uplinks(uplink_config, preparation, descriptors))};
   host.state.mark_unsaved();
   for (const auto& worker : host.data_plane->get_workers()) {
     worker->get_engine().apply_tables(preparation.tables());

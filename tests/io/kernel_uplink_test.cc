@@ -1,9 +1,11 @@
 // Two hosts on a veth pair. The peer always has the UDP uplink, so the kernel checks what the
 // AF_XDP uplink sends.
 #include <gmock/gmock.h>
+#include <poll.h>
 
 #include <map>
 
+#include "io/udp/socket.h"
 #include "tests/io/network_namespace.h"
 #include "tests/io/support.h"
 
@@ -149,6 +151,30 @@ TEST_P(KernelUplinkTest, SteersEachPacketToItsWorker) {
   peer_config_.worker_count = 4;
   start_hosts();
   expect_delivery(peer_, host_, kPeer, kHost);
+}
+
+TEST(UdpReceiveGroupTest, IncompleteGroupAcceptsOnlyItsOwnPathsAndCannotBeJoined) {
+  constexpr wire::Ipv4Address kLoopback = 0x7F000001;
+  constexpr uint16_t kPort = 4789;
+  NetworkNamespace network;
+  network.run_shell("ip link set lo up");
+  network.enter();
+  const auto receiver = io::udp::open_receive_socket(kLoopback, kPort, 0, 2, true);
+  EXPECT_THROW(io::udp::open_receive_socket(kLoopback, kPort, 0, 2, true), std::system_error);
+
+  const sockaddr_in destination = io::udp::make_socket_address(kLoopback, kPort);
+  for (const uint16_t port : {wire::kFirstLanePort + 0, wire::kFirstLanePort + 16}) {
+    const uint8_t worker_index = wire::select_receive_worker(kLoopback, port, 2);
+    ASSERT_EQ(::sendto(io::udp::open_lane_socket(kLoopback, port).get(), &worker_index, 1, 0,
+                       reinterpret_cast<const sockaddr*>(&destination), sizeof(destination)),
+              1);
+  }
+  pollfd entry = {.fd = receiver.get(), .events = POLLIN};
+  ASSERT_EQ(::poll(&entry, 1, 10'000), 1);
+  uint8_t worker_index = 0xFF;
+  ASSERT_EQ(::recv(receiver.get(), &worker_index, 1, 0), 1);
+  EXPECT_EQ(worker_index, 0);
+  EXPECT_EQ(::recv(receiver.get(), &worker_index, 1, 0), -1);
 }
 
 TEST_P(KernelUplinkTest, DeadNeighborsDelayNoOtherPeer) {

@@ -46,6 +46,23 @@ void bind_socket(int socket, wire::Ipv4Address address, uint16_t port) {
       ::bind(socket, reinterpret_cast<const sockaddr*>(&local), sizeof(local)), operation);
 }
 
+/// Computes wire::select_receive_worker() in the accumulator, then runs `ending`.
+std::vector<sock_filter> make_worker_program(uint32_t worker_count,
+                                             std::initializer_list<sock_filter> ending) {
+  constexpr auto kIpHeader = static_cast<uint32_t>(SKF_NET_OFF);
+  std::vector<sock_filter> program = {
+      BPF_STMT(BPF_LDX | BPF_B | BPF_MSH, kIpHeader),  // Header size.
+      BPF_STMT(BPF_LD | BPF_H | BPF_IND, kIpHeader),   // Source port.
+      BPF_STMT(BPF_ALU | BPF_DIV | BPF_K, wire::kLaneCount),
+      BPF_STMT(BPF_MISC | BPF_TAX, 0),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kIpHeader + 12),  // Source address.
+      BPF_STMT(BPF_ALU | BPF_ADD | BPF_X, 0),
+      BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, worker_count),
+  };
+  program.insert(program.end(), ending);
+  return program;
+}
+
 }  // namespace
 
 common::FileDescriptor open_lane_socket(wire::Ipv4Address address, uint16_t port) {
@@ -60,27 +77,31 @@ common::FileDescriptor open_lane_socket(wire::Ipv4Address address, uint16_t port
 }
 
 common::FileDescriptor open_receive_socket(wire::Ipv4Address address, uint16_t port,
-                                           uint32_t worker_count, bool segmentation_offload) {
+                                           uint32_t worker_index, uint32_t worker_count,
+                                           bool segmentation_offload) {
   common::FileDescriptor socket = create_socket();
   set_socket_option(socket.get(), IPPROTO_IP, IP_RECVTOS, 1);
   set_socket_option(socket.get(), IPPROTO_UDP, UDP_GRO, int{segmentation_offload});
-  set_socket_option(socket.get(), SOL_SOCKET, SO_REUSEPORT, int{worker_count > 1});
   set_buffer_size(socket.get(), SO_RCVBUFFORCE, SO_RCVBUF, kReceiveBufferSize);
-  bind_socket(socket.get(), address, port);
-  if (worker_count > 1) {
-    constexpr auto kIpHeader = static_cast<uint32_t>(SKF_NET_OFF);
-    attach_socket_filter(socket.get(), SO_ATTACH_REUSEPORT_CBPF,
-                         {
-                             BPF_STMT(BPF_LDX | BPF_B | BPF_MSH, kIpHeader),  // Header size.
-                             BPF_STMT(BPF_LD | BPF_H | BPF_IND, kIpHeader),   // Source port.
-                             BPF_STMT(BPF_ALU | BPF_DIV | BPF_K, wire::kLaneCount),
-                             BPF_STMT(BPF_MISC | BPF_TAX, 0),
-                             BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kIpHeader + 12),  // Source address.
-                             BPF_STMT(BPF_ALU | BPF_ADD | BPF_X, 0),
-                             BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, worker_count),
-                             BPF_STMT(BPF_RET | BPF_A, 0),
-                         });
+  if (worker_count == 1) {
+    bind_socket(socket.get(), address, port);
+    return socket;
   }
+  if (worker_index == 0) {
+    // Steering goes by position in the group, so joining another process's group must fail.
+    bind_socket(create_socket().get(), address, port);
+  }
+  // Until the group is complete, the kernel falls back to its own hash. A datagram on the wrong
+  // socket would be overtaken by later ones of its path, so each socket accepts only its own.
+  attach_socket_filter(
+      socket.get(), SO_ATTACH_FILTER,
+      make_worker_program(worker_count,
+                          {BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, worker_index, 0, 1),
+                           BPF_STMT(BPF_RET | BPF_K, UINT32_MAX), BPF_STMT(BPF_RET | BPF_K, 0)}));
+  set_socket_option(socket.get(), SOL_SOCKET, SO_REUSEPORT, 1);
+  bind_socket(socket.get(), address, port);
+  attach_socket_filter(socket.get(), SO_ATTACH_REUSEPORT_CBPF,
+                       make_worker_program(worker_count, {BPF_STMT(BPF_RET | BPF_A, 0)}));
   return socket;
 }
 

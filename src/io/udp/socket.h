@@ -18,6 +18,7 @@ common::FileDescriptor open_lane_socket(wire::Ipv4Address address, uint16_t port
 /// Open one for each worker, in the order of their indexes: the kernel then steers datagrams as
 /// wire::select_receive_worker() does.
 common::FileDescriptor open_receive_socket(wire::Ipv4Address address, uint16_t port,
-                                           uint32_t worker_count, bool segmentation_offload);
+                                           uint32_t worker_index, uint32_t worker_count,
+                                           bool segmentation_offload);
 
 }  // namespace overlay::io::udp

@@ -80,7 +80,7 @@ UdpUplink::UdpUplink(const UplinkConfig& config, uint32_t worker_index, ExportRe
       const auto& device = std::get<UdpUplinkConfig>(config.device);
       const uint16_t port =
           format == wire::kVxlan ? device.vxlan_receive_port : wire::kFormatInfo[format].udp_port;
-      socket = open_receive_socket(config.address, port, config.worker_count,
+      socket = open_receive_socket(config.address, port, worker_index, config.worker_count,
                                    device.segmentation_offload);
     }
     receivers_[format] = std::make_unique<Receiver>(std::move(socket), format);
