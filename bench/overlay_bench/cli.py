@@ -86,12 +86,17 @@ async def _run_trial(settings: Settings, setup: Setup, seed: int) -> Measurement
     measure = measure_tcp_stream if setup.is_tcp_stream else measure_frame_rate
     timeout_s = SETUP_TIMEOUT_S + 2 * settings.seconds
     async with Trial(settings, setup, seed) as trial:
-        try:
-            return await asyncio.wait_for(measure(trial), timeout_s)
-        except TimeoutError as error:
-            raise LabError(f"the run did not end within {timeout_s:.0f} s") from error
-        except LabError as error:
-            raise type(error)("\n".join([str(error), *trial.failures])) from error
+        task = asyncio.create_task(measure(trial))
+        failure = asyncio.create_task(trial.failures.get())
+        finished, _ = await asyncio.wait([task, failure], timeout=timeout_s,
+                                         return_when=asyncio.FIRST_COMPLETED)
+        task.cancel()
+        failure.cancel()
+        if failure in finished:
+            raise LabError(failure.result())
+        if not finished:
+            raise LabError(f"the run did not end within {timeout_s:.0f} s")
+        return task.result()
 
 
 async def _run_until_loss_free(settings: Settings, setup: Setup, seed: int,

@@ -63,10 +63,10 @@ class Trial:
         self.name = f"t{next(_trial_numbers)}"
         self.directory = sandbox.WORK_DIRECTORY / self.name
         self.processes: list[Process] = []
-        self.failures: list[str] = []
+        self.failures: asyncio.Queue[str] = asyncio.Queue()
         self.switch_cpus = list(settings.cpus[-setup.worker_count:])
         self.generator_cpus = list(settings.cpus[-setup.worker_count - 1::-1])
-        self._supervisor = Supervisor(self.directory, self.failures.append)
+        self._supervisor = Supervisor(self.directory, self.failures.put_nowait)
         self._namespaces: list[str] = []
 
     async def __aenter__(self) -> "Trial":
