@@ -7,11 +7,28 @@
 namespace overlay::controller {
 namespace {
 
+using namespace std::chrono_literals;
+
 /// How long a step of a move waits for an absent old host, or for any absent host if it is forced.
-constexpr auto kAbsentHostTimeout = std::chrono::seconds(5);
-/// A host holds frames for at most 5 s while it drains, so a dead old host must be withdrawn
-/// sooner.
-constexpr auto kStalledDrainTimeout = std::chrono::milliseconds(3500);
+constexpr auto kAbsentHostTimeout = 5s;
+// A host holds frames for at most 5 s while it drains, so a stalled drain must be abandoned sooner.
+// That loses what the old host still holds, so a running one gets as long as possible.
+constexpr auto kSilentOldHostDrainTimeout = 3500ms;
+constexpr auto kRunningOldHostDrainTimeout = 4200ms;
+/// The time that an old host gets to send the frames that it held for an earlier move.
+constexpr auto kHeldFrameReleaseTime = 300ms;
+
+/// Whether the old host of `move` may be holding the guest's frames for another VM's move.
+bool follows_another_move(const inventory::Inventory& inventory, const schema::Move& move) {
+  const schema::Vm& vm = *inventory.find_vm(move.vm_name());
+  return std::ranges::any_of(inventory.get_moves(), [&](const auto& entry) {
+    const schema::Vm& other = *inventory.find_vm(entry.first);
+    return other.vni() == vm.vni() && other.previous_host_address() != 0 &&
+           other.previous_host_address() != vm.previous_host_address() &&
+           (entry.second.is_withdrawn_at_destination() ||
+            entry.second.revision() < move.revision());
+  });
+}
 
 /// Whether the host at `address` reports `revision` in `field`, or has no agent that could.
 bool has_reached(const inventory::Inventory& inventory, const Presence& presence, uint32_t address,
@@ -42,6 +59,37 @@ Clock::duration InventoryDriver::get_age(const StartTimes::key_type& key, Clock:
                                          StartTimes& timers) const {
   const auto timer = timers_.find(key);
   return now - (timers[key] = timer != timers_.end() ? timer->second : now);
+}
+
+// A drain through a dead or partitioned old host never ends.
+bool InventoryDriver::should_abandon_drains(const inventory::Inventory& inventory,
+                                            const schema::Move& move, const Presence& presence,
+                                            const IsDone& is_done, Clock::time_point now,
+                                            StartTimes& timers) const {
+  const schema::Vm& vm = *inventory.find_vm(move.vm_name());
+  Clock::duration longest_drain = 0s;
+  bool is_saved_by_all_senders = true;
+  for (const auto& [address, port_count] : inventory.find_network(vm.vni())->port_counts) {
+    if (address == vm.previous_host_address() ||
+        is_done(address, &HostProgress::settled_revision)) {
+      continue;
+    }
+    is_saved_by_all_senders &= is_done(address, &HostProgress::saved_revision);
+    if (is_done(address, &HostProgress::applied_revision)) {
+      longest_drain = std::max(
+          longest_drain,
+          get_age({fmt::format("{}/{}", vm.name(), address), move.revision()}, now, timers));
+    }
+  }
+  const auto old_host = presence.find(inventory.find_host(vm.previous_host_address())->host.name());
+  if (old_host == presence.end() || old_host->second.is_unresponsive) {
+    return longest_drain >= kSilentOldHostDrainTimeout;
+  }
+  // A running old host still relays for any sender that does not know of the move.
+  return longest_drain >= kRunningOldHostDrainTimeout - kHeldFrameReleaseTime &&
+         !follows_another_move(inventory, move) &&
+         get_age({vm.name() + "/release", move.revision()}, now, timers) >= kHeldFrameReleaseTime &&
+         is_saved_by_all_senders;
 }
 
 void InventoryDriver::decide_moves(Decision& decision, const Observations& observations,
@@ -88,22 +136,11 @@ void InventoryDriver::decide_moves(Decision& decision, const Observations& obser
       const auto is_settled = [&](const auto& member) {
         return is_done(member.first, &HostProgress::settled_revision);
       };
-      // A drain through a dead old host never ends. Without such a drain, a silent old host may
-      // only be cut off from the controllers, and still relay for absent senders.
-      const auto has_stalled_drain = [&](const auto& member) {
-        return member.first != vm.previous_host_address() && !is_settled(member) &&
-               has_reached(inventory, presence, member.first, &HostProgress::applied_revision,
-                           move.revision()) &&
-               get_age({vm.name() + "/" + get_name(member.first), move.revision()},
-                       observations.now, timers) >= kStalledDrainTimeout;
-      };
-      const bool is_stalled = std::ranges::count_if(members, has_stalled_drain) > 0;
-      const auto old_host = presence.find(get_name(vm.previous_host_address()));
-      const bool is_old_host_silent =
-          old_host == presence.end() || old_host->second.is_unresponsive;
+      const bool abandons_drains =
+          should_abandon_drains(inventory, move, presence, is_done, observations.now, timers);
       // The new host stops accepting relayed frames before any sender gives up its drain, so a
       // straggler through the old host cannot overtake.
-      if ((is_stalled && is_old_host_silent) || std::ranges::all_of(members, is_settled)) {
+      if (abandons_drains || std::ranges::all_of(members, is_settled)) {
         write_step("withdrew the old host at the new host");
         write_move().set_is_withdrawn_at_destination(true);
       }

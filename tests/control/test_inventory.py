@@ -89,7 +89,7 @@ def test_move_withdraws_the_old_host_last(cluster):
     cluster.run_ctl("vm", "move", "p1", "h3", "--wait")
     assert {get_locations(cluster, name, "p1") for name in ["h1", "h2", "h3"]} == {(1, 3, 0)}
     assert "has not finished" in cluster.run_ctl("vm", "move", "p1", "h4", status=3)
-    cluster.hosts["h2"].update(settles=False)
+    cluster.hosts["h2"].update(saves=False, settles=False)
     cluster.hosts["h3"].report_arrival("p1")
     wait_until(lambda: get_locations(cluster, "h2", "p1") == (3, 0, 1))
     output = cluster.run_ctl("wait", "--moves", "--timeout", 2, status=4)
@@ -97,7 +97,7 @@ def test_move_withdraws_the_old_host_last(cluster):
     assert get_locations(cluster, "h3", "p1") == (3, 0, 1)
 
     cluster.hosts["h3"].update(applies=False)
-    cluster.hosts["h2"].update(settles=True)
+    cluster.hosts["h2"].update(saves=True, settles=True)
     wait_until(lambda: get_locations(cluster, "h3", "p1") == (3, 0, 0))
     cluster.run_ctl("wait", "--moves", "--timeout", 1, status=4)
     assert get_locations(cluster, "h2", "p1") == (3, 0, 1)
@@ -123,9 +123,9 @@ def test_absent_member_blocks_a_move_unless_it_is_forced(cluster):
 
 
 @pytest.mark.parametrize("is_hung", [False, True])
-def test_stalled_drain_ends_only_once_the_old_host_is_silent(cluster, is_hung):
+def test_unsaved_move_ends_only_once_the_old_host_is_silent(cluster, is_hung):
     cluster.run_ctl("vm", "move", "v1", "h3", "--wait")
-    cluster.hosts["h2"].update(settles=False)
+    cluster.hosts["h2"].update(saves=False, settles=False)
     cluster.hosts["h3"].report_arrival("v1")
     cluster.run_ctl("wait", "--moves", "--timeout", 6, status=4)
     assert get_locations(cluster, "h3", "v1") == (3, 0, 1)
@@ -136,9 +136,11 @@ def test_stalled_drain_ends_only_once_the_old_host_is_silent(cluster, is_hung):
     wait_until(lambda: get_locations(cluster, "h2", "v1") == (3, 0, 0))
 
 
-def test_move_waits_for_a_briefly_absent_old_host(cluster):
+@pytest.mark.parametrize("is_old_host_absent", [False, True])
+def test_stalled_drain_is_abandoned_after_its_timeout(cluster, is_old_host_absent):
     cluster.run_ctl("vm", "move", "v1", "h3", "--wait")
-    cluster.hosts["h1"].stop()
+    if is_old_host_absent:
+        cluster.hosts["h1"].stop()
     cluster.hosts["h2"].update(settles=False)
     start_time = time.monotonic()
     cluster.hosts["h3"].report_arrival("v1")
