@@ -12,11 +12,12 @@ constexpr size_t kMaxDeferredRequestCount = 8192;
 }  // namespace
 
 ControlHandler::ControlHandler(Context& context, Transmitter& transmitter, Uplink& uplink,
-                               Tables& tables, Moves& moves, protocol::Responder& responder,
-                               EngineObserver& observer)
+                               LocalPorts& ports, Tables& tables, Moves& moves,
+                               protocol::Responder& responder, EngineObserver& observer)
     : context_(context),
       transmitter_(transmitter),
       uplink_(uplink),
+      ports_(ports),
       tables_(tables),
       moves_(moves),
       responder_(responder),
@@ -81,12 +82,11 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
     adjusted.reply_format = packet.format;
   }
   if (request.type == MessageType::kMarker) {
-    // A moved VM's next frames may reach another worker, which cannot queue them behind this one's
-    // backlog. The marker is repeated.
-    if (!request.is_flush_marker || !moves_.has_backlog_from(packet.source)) {
-      transmitter_.add_reply(packet.source,
-                             responder_.make_reply(peer.get_inbound(), adjusted, context_.now));
+    if (request.is_flush_marker) {
+      ports_.order_backlogs();
     }
+    transmitter_.add_reply(packet.source,
+                           responder_.make_reply(peer.get_inbound(), adjusted, context_.now));
   } else if (request.type == MessageType::kMoveFlushRequest) {
     handle_move_flush(peer, packet, adjusted);
   } else if (deferred_requests_.size() < kMaxDeferredRequestCount) {

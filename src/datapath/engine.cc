@@ -179,6 +179,8 @@ Engine::PortId Engine::attach_port(VmKey vm, Port& port) {
 
 void Engine::detach_port(PortId id) {
   LocalPort& port = *std::exchange(implementation_->attached_ports.at(id), nullptr);
+  port.device->get_backlog_order().set_oldest_time(
+      implementation_->pipeline.context.config.worker_index, protocol::kNever);
   port.device = nullptr;
   port.is_polled = false;
   implementation_->pipeline.ports.release(port);

@@ -53,6 +53,13 @@ std::string Engine::export_state() const {
     saved_vm.mutable_key()->set_vni(key.vni);
     saved_vm.mutable_key()->set_mac(key.mac);
     saved_vm.set_is_polled(port->is_polled);
+    saved_vm.set_order_requested_at(write_time(port->order_requested_at));
+    for (const TooBigEvent& event : port->waiting_too_big_events) {
+      state::TooBigEvent& saved_event = *saved_vm.add_waiting_too_big_events();
+      saved_event.set_headers(event.headers.data(), event.headers.size());
+      saved_event.set_frame_size(event.frame_size);
+      saved_event.set_ip_mtu(event.ip_mtu);
+    }
     codec.save(port->backlog, *saved_vm.mutable_backlog());
   }
   pipeline.moves.save(saved, codec);
@@ -99,7 +106,13 @@ void Engine::import_state(const std::string& state) {
   for (const state::LocalVm& saved_vm : saved.local_vms()) {
     if (LocalPort* port = pipeline.ports.find({saved_vm.key().vni(), saved_vm.key().mac()})) {
       port->is_polled = saved_vm.is_polled();
+      port->order_requested_at = read_time(saved_vm.order_requested_at());
+      for (const state::TooBigEvent& event : saved_vm.waiting_too_big_events()) {
+        port->waiting_too_big_events.push_back(
+            {{event.headers().begin(), event.headers().end()}, event.frame_size(), event.ip_mtu()});
+      }
       codec.restore(saved_vm.backlog(), port->backlog, port->key);
+      pipeline.ports.publish_order(*port);
     }
   }
   pipeline.moves.restore(saved, codec);

@@ -77,7 +77,9 @@ void LocalPorts::flush() {
       send_backlog(*port);
     }
     const size_t sent_count =
-        port->device != nullptr && port->backlog.empty() ? port->device->send(frames) : 0;
+        port->device != nullptr && port->backlog.empty() && context_.now <= get_order_limit(*port)
+            ? port->device->send(frames)
+            : 0;
     context_.counters[kDelivered] += sent_count;
     if (sent_count == frames.size()) {
       continue;
@@ -100,9 +102,14 @@ bool LocalPorts::send_backlog(LocalPort& port) {
   while (port.device != nullptr && !port.backlog.empty()) {
     std::array<wire::Bytes, kBatchSize> frames;
     size_t frame_count = 0;
+    const protocol::Time limit = get_order_limit(port);
     for (const HeldFrame* frame = port.backlog.front();
-         frame != nullptr && frame_count < frames.size(); frame = frame->next) {
+         frame != nullptr && frame->enqueued_at <= limit && frame_count < frames.size();
+         frame = frame->next) {
       frames[frame_count++] = frame->get_bytes();
+    }
+    if (frame_count == 0) {
+      break;
     }
     const size_t sent_count = port.device->send(std::span(frames).first(frame_count));
     context_.counters[kDelivered] += sent_count;
@@ -117,7 +124,28 @@ bool LocalPorts::send_backlog(LocalPort& port) {
   if (port.backlog.empty()) {
     port.waiting_too_big_events.clear();
   }
+  publish_order(port);
   return has_progress;
+}
+
+void LocalPorts::publish_order(const LocalPort& port) const {
+  if (port.device == nullptr) {
+    return;
+  }
+  const protocol::Time oldest =
+      port.backlog.empty() ? protocol::kNever : port.backlog.front()->enqueued_at;
+  const bool is_ordered = oldest <= port.get_ordered_until(context_.now);
+  port.device->get_backlog_order().set_oldest_time(context_.config.worker_index,
+                                                   is_ordered ? oldest : protocol::kNever);
+}
+
+void LocalPorts::order_backlogs() {
+  for (const auto& [key, port] : ports_) {
+    if (!port->backlog.empty()) {
+      port->order_requested_at = context_.now;
+      publish_order(*port);
+    }
+  }
 }
 
 void LocalPorts::wake() {

@@ -16,6 +16,12 @@ struct TooBigEvent {
 
 /// A local VM's side of the pipeline. It exists while the VM is in the tables or has a device.
 struct LocalPort {
+  /// Other workers wait for the backlog's frames up to this time. A sender needs no marker to take
+  /// a frame older than the packet lifetime for delivered. Younger frames are ordered only on
+  /// request, because workers that wait for each other are slow.
+  protocol::Time get_ordered_until(protocol::Time now) const {
+    return std::max(order_requested_at, now - protocol::kMaxPacketLifetime * 3 / 4);
+  }
   VmKey key;
   /// Null until the daemon attaches a device.
   Port* device = nullptr;
@@ -26,6 +32,7 @@ struct LocalPort {
   uint8_t staged_count = 0;
   /// Frames that the guest has not accepted yet. They precede the staged ones.
   HoldQueue backlog;
+  protocol::Time order_requested_at = protocol::kDistantPast;
   std::array<wire::Bytes, kBatchSize> staged;
   /// For the ICMP replies that joined the backlog since it was last empty. They are raised if the
   /// guest leaves.
@@ -68,6 +75,11 @@ class LocalPorts {
   /// Afterward, every staged frame is with its guest or in its port's backlog.
   void flush();
 
+  /// Makes every frame that waits now precede the frames that other workers get later.
+  void order_backlogs();
+  /// Tells the other workers which of their frames must wait for the port's backlog.
+  void publish_order(const LocalPort& port) const;
+
   /// Offers the backlogs again at once.
   void wake();
   protocol::Time get_retry_time() const { return retry_at_; }
@@ -76,6 +88,11 @@ class LocalPorts {
  private:
   /// Returns true if the guest accepted a frame.
   bool send_backlog(LocalPort& port);
+  /// The port has a device.
+  protocol::Time get_order_limit(const LocalPort& port) const {
+    return port.device->get_backlog_order().get_limit(context_.config.worker_index,
+                                                      context_.config.worker_count);
+  }
 
   Context& context_;
   absl::btree_map<VmKey, std::unique_ptr<LocalPort>> ports_;

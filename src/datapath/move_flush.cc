@@ -3,24 +3,13 @@
 
 namespace overlay::datapath {
 
-bool Moves::has_backlog_from(wire::Ipv4Address old_host) const {
-  for (const auto& [key, move] : moves_) {
-    if (move->old_host != old_host || context_.config.worker_count == 1) {
-      continue;
-    }
-    tables_.update_members(*move->vm->network);
-    for (const Vm* vm : move->vm->network->local_vms) {
-      for (const HeldFrame* frame = vm->port->backlog.front(); frame != nullptr;
-           frame = frame->next) {
-        if ((vm == move->vm && old_host != context_.config.address) ||
-            ValidatedFrame::from_bytes(frame->get_bytes()).source == key.mac) {
-          return true;
-        }
-      }
-    }
-  }
-  return false;
-}
+namespace {
+
+/// A paused peer may have frames unread. After this long nobody holds a lease from it, and it
+/// grants the next one only after reading them.
+constexpr protocol::Duration kSkipDelay = protocol::add_drift_margin(protocol::kLeaseDuration);
+
+}  // namespace
 
 Move* Moves::find_outgoing(const wire::ControlMessage& request) const {
   const Vm* vm = tables_.find_vm({request.vni, request.mac});
@@ -81,7 +70,7 @@ void Moves::list_peers(FlushJob& job) {
 
 bool Moves::is_silent(const Peer& peer, const FlushJob& job) const {
   return context_.now - std::max(job.started_at, peer.get_session().get_answered_until()) >
-         protocol::kSilenceDuration;
+         kSkipDelay;
 }
 
 void Moves::drop_frames_for_silent_peers(const FlushJob& job) {
@@ -120,10 +109,13 @@ bool Moves::advance_relay_flushes(FlushJob& job) {
   std::erase_if(job.relayed_vms, [&](VmKey key) {
     const auto move = moves_.find(key);
     Peer* peer = move == moves_.end() ? nullptr : tables_.find_peer(move->second->old_host);
-    if (peer == nullptr || peer->is_unmanaged()) {
+    if (peer == nullptr || peer->is_unmanaged() || is_silent(*peer, job)) {
       return true;
     }
     if (is_due) {
+      if (job.relay_attempt_count != 0) {
+        peer->request_answer();
+      }
       peer->send_move_flush(key, wire::FlushKind::kRelayed, job.relay_request_time, {},
                             job.relay_attempt_count);
       job.relay_retry_at = context_.now + peer->get_session().get_round_trip().get_timeout(
@@ -132,8 +124,7 @@ bool Moves::advance_relay_flushes(FlushJob& job) {
     return false;
   });
   job.relay_attempt_count += is_due ? 1 : 0;
-  // Another VM's move must not stop this one for good.
-  return job.relayed_vms.empty() || context_.now - job.started_at > 2 * protocol::kSilenceDuration;
+  return job.relayed_vms.empty();
 }
 
 bool Moves::advance_job(FlushJob& job) {
@@ -145,16 +136,15 @@ bool Moves::advance_job(FlushJob& job) {
   const wire::Ipv4Address new_host = moves_.at(job.vm)->new_host;
   const bool is_relay_flush = job.reply.flush_kind == wire::FlushKind::kRelayed;
   if (Peer* peer = tables_.find_peer(new_host);
-      is_relay_flush && peer != nullptr && is_silent(*peer, job)) {
+      is_relay_flush && peer != nullptr && context_.now - job.started_at > kSkipDelay) {
+    // The requester's VM is waiting, and these must not follow its next frames.
     peer->drop_held_frames([&](const HeldFrame& frame) {
       const auto move = moves_.find(frame.owner);
       return move != moves_.end() && move->second->old_host == job.requester;
     });
   }
   if (!job.has_listed_peers) {
-    const bool is_overdue = context_.now - job.started_at > protocol::kSilenceDuration;
-    if (job.is_egress() && (holds_ingress_from(job.vm) ||
-                            (!is_overdue && has_backlog_from(context_.config.address)))) {
+    if (job.is_egress() && holds_ingress_from(job.vm)) {
       return false;
     }
     // Frames released just now are still batched, and so are not yet in flight.
@@ -173,6 +163,7 @@ bool Moves::advance_job(FlushJob& job) {
   if (!job.peers.empty() || (job.is_egress() && !advance_relay_flushes(job))) {
     return false;
   }
+  forwarder_.order_deliveries();
   job.reply.is_granted = true;
   transmitter_.add_reply(job.requester, job.reply);
   return true;

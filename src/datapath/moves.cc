@@ -45,6 +45,10 @@ void Moves::on_vm_changed(Vm& vm) {
   if (vm.move != nullptr && (vm.move->old_host != old_host || vm.move->new_host != new_host)) {
     if (vm.move->old_host == context_.config.address && vm.host == vm.move->new_host) {
       relay_backlog(*vm.move);
+    } else if (Peer* old_peer = tables_.find_peer(vm.move->old_host);
+               old_peer != nullptr && vm.host == vm.move->new_host) {
+      // The old host is withdrawn before it took these, and they precede the drain's own.
+      old_peer->take_frames_for(vm.key, released_);
     }
     end_move(vm);
   }
@@ -134,7 +138,10 @@ void Moves::relay_backlog(Move& move) {
     HeldFrame* frame = context_.hold_pool.pop(backlog);
     const ValidatedFrame validated = ValidatedFrame::from_bytes(frame->get_bytes());
     Vm* source = tables_.find_vm({move.vm->key.vni, validated.source});
-    if (source != nullptr && can_relay(*peer, validated)) {
+    // Each worker relays on its own lanes, so frames that others must wait for cannot follow.
+    const bool is_ordered = context_.config.worker_count > 1 &&
+                            frame->enqueued_at <= move.vm->port->get_ordered_until(context_.now);
+    if (source != nullptr && !is_ordered && can_relay(*peer, validated)) {
       ++context_.counters[kRelayed];
       peer->send_to(move.vm->key.mac, tables_.get_encapsulation(*source), validated);
     } else {

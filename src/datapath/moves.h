@@ -65,6 +65,8 @@ class MoveForwarder {
   virtual void forward_held_frame(HeldFrame& frame) = 0;
   /// Forwards what the guest left in its port.
   virtual void read_port_empty(LocalPort& port) = 0;
+  /// Makes the frames given to local guests so far precede those that other workers get later.
+  virtual void order_deliveries() = 0;
 };
 
 class Moves final : public VmListener {
@@ -88,10 +90,6 @@ class Moves final : public VmListener {
   /// Returns false if the frame needs no holding.
   bool hold_ingress(Move& move, Vm& source, const ValidatedFrame& frame);
   bool hold_egress(Move& move, const ValidatedFrame& frame);
-
-  /// True if a guest here has yet to take a frame from or for a VM that is leaving `old_host`, and
-  /// the VM's next frames may reach another worker, which cannot queue them behind it.
-  bool has_backlog_from(wire::Ipv4Address old_host) const;
 
   /// The move that `request` is about, if this is its old host.
   Move* find_outgoing(const wire::ControlMessage& request) const;
@@ -139,7 +137,7 @@ class Moves final : public VmListener {
   void list_peers(FlushJob& job);
   /// Drops what an egress flush would wait for in vain.
   void drop_frames_for_silent_peers(const FlushJob& job);
-  /// True if the peer has answered nothing for a packet lifetime while `job` ran.
+  /// True if the peer has answered nothing for kSkipDelay while `job` ran.
   bool is_silent(const Peer& peer, const FlushJob& job) const;
   /// Returns true once no other move's old host has a frame of the job's VM left to relay.
   bool advance_relay_flushes(FlushJob& job);

@@ -474,6 +474,24 @@ bool Peer::has_held_frames() const {
   return std::ranges::any_of(lanes_, [](const LaneState& state) { return !state.queue.empty(); });
 }
 
+void Peer::take_frames_for(VmKey vm, HoldQueue& output) {
+  HoldPool& pool = context_.hold_pool;
+  for (LaneState& state : lanes_) {
+    HoldQueue kept;
+    while (!state.queue.empty()) {
+      HeldFrame* frame = pool.pop(state.queue);
+      const wire::Bytes bytes = frame->get_bytes();
+      const wire::MacAddress destination =
+          wire::load_mac(bytes.data()) & ~(wire::is_directed_copy(bytes) ? wire::kGroupBit : 0);
+      pool.push(VmKey{frame->owner.vni, destination} == vm ? output : kept, frame);
+    }
+    while (!kept.empty()) {
+      pool.push(state.queue, pool.pop(kept));
+    }
+  }
+  schedule_now();
+}
+
 wire::FormatSet Peer::get_unconfirmed_formats() const {
   wire::FormatSet formats = 0;
   for (const LaneState& state : lanes_) {

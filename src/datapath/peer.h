@@ -118,6 +118,8 @@ class alignas(64) Peer final : private protocol::RequestSink {
   bool advance_flush(Flush& flush);
   /// Asks the peer for a sign of life, even if no frame is for it.
   void request_answer();
+  /// Appends the held frames that are addressed to `vm` to `output`, each lane's in order.
+  void take_frames_for(VmKey vm, HoldQueue& output);
   bool has_held_frames() const;
   /// Formats whose paths must still be measured before their large frames are settled.
   wire::FormatSet get_unconfirmed_formats() const;

@@ -76,7 +76,7 @@ struct ControlMessage {
   uint32_t vni = 0;
   MacAddress mac = 0;
   FlushKind flush_kind = FlushKind::kIngress;
-  /// The marker serves a move, so its reply also proves that no frame before it waits for a guest.
+  /// The marker serves a move, so the frames before it must also precede those on other workers.
   bool is_flush_marker = false;
   /// Only in lease and marker replies: a digest of the large frames received on each lane.
   std::array<uint64_t, kLaneCount> lane_digests = {};

@@ -6,6 +6,8 @@ namespace {
 
 constexpr Duration kPollInterval = 5ms;
 constexpr Duration kSkipTimeout = 5s;
+constexpr Duration kStalledDrainTimeout = 3500ms;
+constexpr Duration kPingTimeout = 2s;
 
 }  // namespace
 
@@ -56,10 +58,21 @@ bool Controller::is_step_complete(const Move& move) {
   const auto may_skip = [&](int host) {
     return is_gone(move, host) && (move.is_forced || (is_settling && host == move.old_host));
   };
-  const auto is_present = [&](int host) { return streams_[host].has_joined; };
-  // A drain through a dead old host never ends.
-  const bool is_abandoned =
-      is_settling && is_gone(move, move.old_host) && std::ranges::any_of(lagging_hosts, is_present);
+  // A drain through a dead or hung old host never ends.
+  const Instant now = world_.scheduler.now();
+  const auto has_stalled_drain = [&](int host) {
+    return host != move.old_host && streams_[host].status.applied_revision() >= move.revision;
+  };
+  const bool is_old_host_silent =
+      !streams_[move.old_host].has_joined ||
+      !world_.history.pairs[move.old_host][move.old_host].is_connected.has_value(now - kPingTimeout,
+                                                                                 now, true);
+  const bool is_abandoned = is_settling && now >= move.step_start + kStalledDrainTimeout &&
+                            is_old_host_silent &&
+                            std::ranges::any_of(lagging_hosts, has_stalled_drain);
+  if (is_abandoned) {
+    lagging_hosts.push_back(move.old_host);
+  }
   if (!is_abandoned && !std::ranges::all_of(lagging_hosts, may_skip)) {
     return false;
   }

@@ -42,7 +42,7 @@ void DeliveryChecker::on_frame_taken(int host, FrameId id) {
   FrameRecord& frame = get_frame(id);
   world_.scheduler.trace("h{} takes frame {} of flow {}, {} IP bytes", host, id, frame.flow,
                          frame.packet_size);
-  frame.taken_at = frame.read_at[host] = world_.scheduler.now();
+  frame.taken_at = frame.first_read_at[host] = frame.read_at[host] = world_.scheduler.now();
   frame.is_held[host] = true;
 }
 
@@ -89,6 +89,7 @@ void DeliveryChecker::on_packet_read(const Packet& packet) {
   }
   const Instant now = world_.scheduler.now();
   FrameRecord& frame = get_frame(*packet.frame_id);
+  frame.first_read_at[packet.destination] = frame.first_read_at[packet.destination].value_or(now);
   frame.read_at[packet.destination] = now;
   frame.is_held[packet.destination] = true;
   // The format was blocked behind this packet, so the sender may have had it fenced.
@@ -243,16 +244,36 @@ bool DeliveryChecker::has_met_stale_tables(const FrameRecord& frame, int vm) con
 }
 
 bool DeliveryChecker::has_timed_out(const FrameRecord& frame, int vm, int host) const {
+  const Timeline<int>& source_host =
+      world_.history.guest_host[world_.fleet.flows[frame.flow].source_vm];
+  return std::ranges::any_of(
+      std::array{frame.first_read_at[host].value(), frame.read_at[host].value()},
+      [&](Instant start) {
+        // A source VM that has left is not kept waiting for frames that its old host still holds.
+        return has_waited_out_outage(frame, vm, host, start, start + kMinHoldTimeout) ||
+               (source_host.has_value(frame.taken_at.value(), start + kHoldTimeout, kNoHost) &&
+                has_waited_out_outage(frame, vm, host, start,
+                                      start + protocol::kMaxPacketLifetime));
+      });
+}
+
+bool DeliveryChecker::was_left_behind(const FrameRecord& frame, int vm, int host) const {
+  const Instant start = frame.first_read_at[host].value();
+  const Instant end = frame.read_at[host].value() + kHoldTimeout;
+  return world_.fleet.hosts[host].worker_count > 1 && last_timeouts_[host] >= start &&
+         world_.history.guest_host[vm].has_value(start, end, kNoHost) &&
+         world_.history.is_guest_stalled[vm].has_value(start, end, true);
+}
+
+bool DeliveryChecker::has_waited_out_outage(const FrameRecord& frame, int vm, int host,
+                                            Instant start, Instant end) const {
   const History& history = world_.history;
-  const Instant start = frame.read_at[host].value();
-  // A source VM that has left is not kept waiting for frames that its old host still holds.
-  const bool has_source_left =
-      history.guest_host[world_.fleet.flows[frame.flow].source_vm].has_value(
-          frame.taken_at.value(), start + kHoldTimeout, kNoHost);
-  const Instant end = start + (has_source_left ? protocol::kMaxPacketLifetime : kMinHoldTimeout);
-  if (last_timeouts_[host].value_or(kLongAgo) <
-      (has_source_left ? frame.taken_at.value() + protocol::kMaxPacketLifetime : end)) {
+  if (last_timeouts_[host] < end) {
     return false;
+  }
+  if (history.is_guest_stalled[vm].has_value(start, end, true) &&
+      history.pairs[host][host].is_connected.has_value(start, end, false)) {
+    return true;  // The host paused before the guest read again.
   }
   const auto is_unusable = [&](int source, int destination) {
     const PairHistory& pair = history.pairs[source][destination];
@@ -284,6 +305,9 @@ const char* DeliveryChecker::find_excuse(const FrameRecord& frame,
   for (int host = 0; host < world_.fleet.get_host_count(); ++host) {
     if (frame.is_held[host] && has_timed_out(frame, copy.vm, host)) {
       return "excused: held through an outage";
+    }
+    if (frame.is_held[host] && was_left_behind(frame, copy.vm, host)) {
+      return "excused: left behind by a stalled guest";
     }
   }
   return has_met_stale_tables(frame, copy.vm) ? "excused: stale tables" : nullptr;

@@ -43,6 +43,11 @@ class DeliveryChecker {
   /// True if one of the frame's VMs has moved and a host that handled the frame did not know.
   bool has_met_stale_tables(const FrameRecord& frame, int vm) const;
   bool has_timed_out(const FrameRecord& frame, int vm, int host) const;
+  bool has_waited_out_outage(const FrameRecord& frame, int vm, int host, Instant start,
+                             Instant end) const;
+  /// True if the frame waited on one of several workers for a guest that was stalled and then
+  /// moved.
+  bool was_left_behind(const FrameRecord& frame, int vm, int host) const;
 
   World& world_;
   std::vector<FrameRecord> frames_;

@@ -289,7 +289,8 @@ void delay_controller(World& world) {
 void stall_guest(World& world) {
   const int vm = draw_vm(world);
   const Instant now = world.scheduler.now();
-  const Duration duration = world.scheduler.random.draw_duration(1ms, 2s);
+  const Duration duration =
+      world.scheduler.random.draw_duration(world.scheduler.random.draw_chance(0.3) ? 2s : 1ms, 4s);
   // Stalls that follow each other could add up to the hold timeout.
   if (!world.history.is_guest_stalled[vm].has_value(now - 5s, now, true)) {
     world.scheduler.trace("vm{} stalls for {:.3f}", vm, to_seconds(duration));

@@ -33,7 +33,8 @@ struct FrameRecord {
   std::vector<Copy> copies;
   /// When a host took the frame from its guest.
   std::optional<Instant> taken_at;
-  /// When each host first read the frame, and whether the host may still hold it.
+  /// When each host first and last read the frame, and whether the host may still hold it.
+  std::array<std::optional<Instant>, kMaxHostCount> first_read_at = {};
   std::array<std::optional<Instant>, kMaxHostCount> read_at = {};
   std::array<bool, kMaxHostCount> is_held = {};
   /// The largest outer packet that carried the frame.

@@ -70,6 +70,8 @@ void Host::start_if_ready() {
 }
 
 std::vector<std::shared_ptr<Worker>> Host::create_workers(wire::FormatSet build_formats) {
+  workers_.clear();
+  ports_.clear();
   std::vector<std::shared_ptr<Worker>> workers;
   const schema::TableUpdate snapshot = state_->get_tables().make_snapshot();
   for (uint32_t index = 0; index < sockets_.size(); ++index) {

@@ -39,9 +39,9 @@ void Worker::update_ports(const daemon::TableSet& tables) {
     const bool is_local = entry.host_address() == address || entry.next_host_address() == address ||
                           entry.previous_host_address() == address;
     if (is_local && !attachments_.contains(vm)) {
-      auto port = std::make_unique<GuestPort>(world_, vm, host_.get_index());
-      const datapath::Engine::PortId id = engine_.attach_port({entry.vni(), entry.mac()}, *port);
-      attachments_[vm] = {std::move(port), id};
+      GuestPort& port = host_.get_port(vm);
+      const datapath::Engine::PortId id = engine_.attach_port({entry.vni(), entry.mac()}, port);
+      attachments_[vm] = {&port, id};
     } else if (!is_local && attachments_.contains(vm)) {
       engine_.detach_port(attachments_[vm].id);
       attachments_.erase(vm);

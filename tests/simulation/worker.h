@@ -36,7 +36,7 @@ class Worker final : public datapath::EngineObserver, public std::enable_shared_
 
  private:
   struct Attachment {
-    std::unique_ptr<GuestPort> port;
+    GuestPort* port;
     datapath::Engine::PortId id;
   };
   struct RedirectedPacket {
