@@ -129,7 +129,7 @@ grpc::Status OperatorService::RunPreflight(grpc::ServerContext* context,
                                            api::PreflightReport* response) {
   return serve_call(*context, [&](const std::string&) {
     replica_.synchronize();
-    *response = run_preflight(replica_, *request);
+    *response = run_preflight(replica_, *request, [&] { return context->IsCancelled(); });
   });
 }
 

@@ -8,6 +8,12 @@ namespace {
 
 constexpr auto kProbeTimeout = std::chrono::seconds(30);
 constexpr int kMaxListedPairCount = 1000;
+/// Each lane of each pair takes several full-size packets in each format. Probing a whole fleet at
+/// once overflows the underlay, which drops tenant frames and makes healthy pairs look blocked.
+constexpr size_t kMaxConcurrentLaneCount = 8192;
+
+using Commands = std::map<std::string, schema::Command>;
+using Results = std::map<std::string, schema::RemoteResult>;
 
 /// By source and destination address.
 using Probes =
@@ -42,10 +48,8 @@ bool has_geneve(const FleetState& state, const std::string& host_name) {
   return host.is_managed && host.build_formats != wire::to_set(wire::kVxlan);
 }
 
-std::map<std::string, schema::Command> plan_probes(const FleetState& state,
-                                                   const Presence& presence,
-                                                   const api::PreflightRequest& request,
-                                                   api::PreflightReport& report) {
+Commands plan_probes(const FleetState& state, const Presence& presence,
+                     const api::PreflightRequest& request, api::PreflightReport& report) {
   inventory::AddressSet probing_hosts;
   for (const auto& [name, entry] : state.inventory.get_hosts()) {
     if (!has_geneve(state, name)) {
@@ -57,7 +61,7 @@ std::map<std::string, schema::Command> plan_probes(const FleetState& state,
       add_unprobed_host(report, name, "absent", "is not connected");
     }
   }
-  std::map<std::string, schema::Command> commands;
+  Commands commands;
   for (const auto& [name, entry] : state.inventory.get_hosts()) {
     const inventory::AddressSet all_peers = state.inventory.find_peers(entry);
     report.set_pair_count(report.pair_count() + all_peers.size());
@@ -74,6 +78,46 @@ std::map<std::string, schema::Command> plan_probes(const FleetState& state,
   return commands;
 }
 
+Results run_probes(CommandBroker& broker, Commands commands,
+                   const std::function<bool()>& is_cancelled) {
+  Results results;
+  while (!commands.empty() && !is_cancelled()) {
+    Commands batch;
+    for (size_t lane_count = 0; !commands.empty() && lane_count < kMaxConcurrentLaneCount;) {
+      const schema::ProbeCommand& probe = commands.begin()->second.probe();
+      lane_count += probe.peer_addresses_size() *
+                    (probe.lane_count() != 0 ? probe.lane_count() : wire::kLaneCount);
+      batch.insert(commands.extract(commands.begin()));
+    }
+    results.merge(broker.run_commands(batch, kProbeTimeout));
+  }
+  return results;
+}
+
+/// Probes each pair that had a silent lane once more, so that a brief loss is not reported.
+void repeat_silent_probes(CommandBroker& broker, uint32_t lane_count,
+                          const std::function<bool()>& is_cancelled, Results& results) {
+  Commands commands;
+  absl::flat_hash_map<std::pair<std::string, uint32_t>, schema::ProbeSummary*> silent_probes;
+  for (auto& [name, result] : results) {
+    for (schema::ProbeSummary& probe : *result.mutable_probes()) {
+      if (probe.silent_formats() != 0) {
+        commands[name].mutable_probe()->add_peer_addresses(probe.address());
+        commands[name].mutable_probe()->set_lane_count(lane_count);
+        silent_probes[{name, probe.address()}] = &probe;
+      }
+    }
+  }
+  for (const auto& [name, result] : run_probes(broker, std::move(commands), is_cancelled)) {
+    for (const schema::ProbeSummary& probe : result.probes()) {
+      if (const auto first = silent_probes.find({name, probe.address()});
+          first != silent_probes.end()) {
+        *first->second = probe;
+      }
+    }
+  }
+}
+
 void add_pair(const FleetState& state, uint32_t source, uint32_t destination, uint32_t path_mtu,
               google::protobuf::RepeatedPtrField<api::PathProblem>& pairs) {
   if (pairs.size() < kMaxListedPairCount) {
@@ -84,8 +128,7 @@ void add_pair(const FleetState& state, uint32_t source, uint32_t destination, ui
   }
 }
 
-Probes classify_pairs(const FleetState& state,
-                      const std::map<std::string, schema::RemoteResult>& results,
+Probes classify_pairs(const FleetState& state, const Results& results,
                       api::PreflightReport& report) {
   Probes probes;
   for (const auto& [name, result] : results) {
@@ -180,7 +223,8 @@ void check_networks(const FleetState& state, const Probes& probes, api::Prefligh
 
 }  // namespace
 
-api::PreflightReport run_preflight(Replica& replica, const api::PreflightRequest& request) {
+api::PreflightReport run_preflight(Replica& replica, const api::PreflightRequest& request,
+                                   const std::function<bool()>& is_cancelled) {
   api::PreflightReport report;
   auto commands = replica.read_state([&](const FleetState& state) {
     size_t remaining_count = state.rollout.hosts.size();
@@ -195,7 +239,8 @@ api::PreflightReport run_preflight(Replica& replica, const api::PreflightRequest
     }
     return plan_probes(state, *replica.get_directory().get_presence(), request, report);
   });
-  const auto results = replica.get_broker().run_commands(commands, kProbeTimeout);
+  Results results = run_probes(replica.get_broker(), std::move(commands), is_cancelled);
+  repeat_silent_probes(replica.get_broker(), request.lane_count(), is_cancelled, results);
   replica.read_state([&](const FleetState& state) {
     check_networks(state, classify_pairs(state, results, report), report);
   });

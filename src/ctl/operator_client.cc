@@ -17,6 +17,7 @@ constexpr auto kRetryInterval = 100ms;
 constexpr auto kConnectTimeout = 2s;
 constexpr auto kShortCallTimeout = 5s;
 constexpr auto kLongCallTimeout = 45s;
+constexpr auto kPreflightTimeout = 1h;
 constexpr auto kWaitSlice = 2000ms;
 constexpr double kMaxTimeoutSeconds = 365 * 24 * 3600;
 constexpr int kMaxListedBlockerCount = 20;
@@ -81,6 +82,10 @@ void OperatorClient::connect() {
   arguments.SetSslTargetNameOverride(std::string(controller::kServerName));
   arguments.SetMaxReceiveMessageSize(-1);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  // Ends a long call to a replica that hangs.
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kShortCallTimeout / 1ms);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kShortCallTimeout / 1ms);
+  arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
   // A shared subchannel would carry the reconnect backoff over from the previous attempt.
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
   // Despite its name, this is the timeout of a connection attempt.
@@ -200,7 +205,13 @@ api::AuditLog OperatorClient::get_audit_log(uint32_t limit) {
 }
 
 api::PreflightReport OperatorClient::run_preflight(const api::PreflightRequest& request) {
-  return call(&Stub::RunPreflight, request, kLongCallTimeout);
+  // Probing takes time in proportion to the fleet, so the timeout applies only to finding a
+  // replica.
+  get_audit_log(1);
+  deadline_ = Clock::now() + kPreflightTimeout;
+  api::PreflightReport report = call(&Stub::RunPreflight, request, kPreflightTimeout);
+  reset_deadline();
+  return report;
 }
 
 api::TraceResponse OperatorClient::trace(const api::TraceRequest& request) {

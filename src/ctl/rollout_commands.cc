@@ -22,7 +22,7 @@ struct Arguments {
   std::string bake_time = "10m";
   schema::HealthGates gates;
   std::string failure_action = "pause";
-  uint32_t max_peer_count = 32;
+  uint32_t max_peer_count = 16;
   uint32_t lane_count = 0;
   bool skips_preflight = false;
 };

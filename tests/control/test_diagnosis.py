@@ -56,6 +56,23 @@ def test_preflight_names_blocked_pairs_and_old_builds(make_cluster):
     assert cluster.get_status()["rollout"]["state"] == "none"
 
 
+def test_preflight_repeats_a_probe_that_went_unanswered(cluster):
+    path_mtus = {(1, 2): (1600, 0)}
+    install_probe_answers(cluster, path_mtus)
+    answer_probe = cluster.hosts["h1"].answer_command
+    peer_counts = []
+
+    def answer_and_unblock(command):
+        peer_counts.append(len(command.probe.peer_addresses))
+        result = answer_probe(command)
+        path_mtus.clear()
+        return result
+
+    cluster.hosts["h1"].answer_command = answer_and_unblock
+    assert cluster.read_json("rollout", "plan")["is_ready"]
+    assert peer_counts == [3, 1]
+
+
 def test_narrow_path_stops_the_rollout_for_acceptance(cluster):
     cluster.run_ctl("vm", "set-tags", "p1", 1, 2)
     install_probe_answers(cluster, {(1, 2): (1555, 1555), (1, 3): (1400, 1400)})
