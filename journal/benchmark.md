@@ -57,7 +57,7 @@ fall out of the cache, two rounds at 400 peers gave 1.8 → 3.4 → 5.9 and 1.0 
 ## What went wrong
 
 - **Runs of one binary differed by 2x, and by 8x with large frames.** The first guess was other
-  load, but a quiet machine did the same. The virtual machine shows one last-level cache, while its
+  load, but a quiet machine showed 2x too. The virtual machine shows one last-level cache, while its
   CPUs are spread over several and move. The generator now measures the latency to the switch's CPU,
   takes the nearest CPUs and reports the latency after the run. That narrows the spread without
   removing it.
