@@ -74,11 +74,34 @@ void sync_entries(const Arguments& arguments) {
   }
 }
 
+/// Peers drain their Geneve lanes with markers only while the host is managed. Toward an unmanaged
+/// host they would hold frames for max_packet_lifetime.
+void return_to_legacy(ctl::OperatorClient& client, const std::string& host_name) {
+  ctl::api::ChangeRequest request;
+  request.mutable_set_stage()->set_stage(schema::STAGE_LEGACY);
+  request.mutable_set_stage()->mutable_selector()->add_hosts(host_name);
+  client.make_change(request, /*retries_refusal=*/true);
+  ctl::api::WaitRequest wait;
+  wait.add_confirming_hosts(host_name);
+  wait.add_hosts(host_name);
+  wait.set_needs_targets(true);
+  wait.set_skips_absent_hosts(true);
+  client.wait_until(wait);
+}
+
 void set_host_managed(const Arguments& arguments, bool is_managed) {
   ctl::OperatorClient client(arguments.client);
   ctl::api::ChangeRequest request;
   request.mutable_edit()->mutable_set_managed()->set_name(arguments.host_name);
   request.mutable_edit()->mutable_set_managed()->set_value(is_managed);
+  if (!is_managed) {
+    // The dry run refuses a fleet above switched, before the host's target changes.
+    request.set_is_dry_run(true);
+    if (client.make_change(request, /*retries_refusal=*/true).is_changed()) {
+      return_to_legacy(client, arguments.host_name);
+    }
+    request.set_is_dry_run(false);
+  }
   ctl::api::WaitRequest wait;
   wait.set_revision(client.make_change(request, /*retries_refusal=*/true).revision());
   wait.set_skips_absent_hosts(true);
