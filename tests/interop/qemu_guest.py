@@ -78,15 +78,14 @@ class QemuGuest:
     def start_migration(self, destination):
         self._execute_command("migrate", uri=destination._migration_uri)
 
-    def set_downtime_limit(self, limit_ms):
-        self._execute_command("migrate-set-parameters",
-                              **{"downtime-limit": limit_ms, "max-bandwidth": 32 << 20})
+    def set_migration_bandwidth(self, kib_per_second):
+        self._execute_command("migrate-set-parameters", **{"max-bandwidth": kib_per_second << 10})
 
-    def wait_for_memory_pass(self):
-        """Returns once every page has been copied and the migration is still active."""
-        wait_until(lambda: self._execute_command("query-migrate").get("ram", {}).get(
-            "dirty-sync-count", 0) > 2, "the first passes over the memory have ended")
-        assert self._execute_command("query-migrate")["status"] == "active"
+    def get_memory_pass_number(self):
+        """From 1. Requires that the guest still runs here."""
+        statistics = self._execute_command("query-migrate")
+        assert statistics["status"] in ("setup", "active")
+        return statistics.get("ram", {}).get("dirty-sync-count", 0)
 
     def finish_migration(self):
         """Ends this QEMU afterwards, and returns its migration statistics."""

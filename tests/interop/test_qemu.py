@@ -3,7 +3,7 @@
 import json
 
 from qemu_guest import EchoTransfer, QemuGuest
-from running_lab import STAGES, format_fleet, format_vm, start_lab
+from running_lab import STAGES, format_fleet, format_vm, start_lab, wait_until
 
 
 def format_scenario(host_builds):
@@ -67,17 +67,19 @@ def test_frames_that_only_overlayd_has_written_survive_a_migration(tmp_path):
         vm = lab.info["vms"]["guest"]
         lab.run_shell("client", f"ip neighbour replace {vm['ip']} lladdr {vm['mac']} dev eth0")
         guest.run_shell("ip link set eth0 down")
-        # With these writes and a limit of 1 ms, the migration cannot end.
-        guest.run_shell("(while :; do cat /bin/sh /bin/sh /bin/sh /bin/sh >/file; done &)")
-        guest.set_downtime_limit(1)
         lab.run_overlayctl("vm", "move", "guest", "h2", "--wait")
         destination = QemuGuest(lab, tmp_path, "guest", "h2", is_incoming=True)
+        guest.set_migration_bandwidth(128)
         guest.start_migration(destination)
-        guest.wait_for_memory_pass()
-
+        wait_until(guest.get_memory_pass_number, "the first pass has begun")
+        # The second pass has to copy these 48 MB, and nearly stops while the frames arrive.
+        guest.run_shell("for i in $(seq 24); do cat /bin/sh; done >/file")
+        guest.set_migration_bandwidth(32 << 10)
+        wait_until(lambda: guest.get_memory_pass_number() > 1, "every page has been copied")
+        guest.set_migration_bandwidth(128)
         lab.run_command("client", "ping", "-c20", "-i0.01", "-s1400", "-W1", vm["ip"], check=False)
-        guest.wait_for_memory_pass()
-        guest.set_downtime_limit(5000)
+        assert guest.get_memory_pass_number() > 1
+        guest.set_migration_bandwidth(128 << 10)
         guest.finish_migration()
         assert destination.count_echo_requests() == 0
         destination.run_shell("ip link set eth0 up")
