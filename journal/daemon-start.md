@@ -11,7 +11,8 @@ live host that drops frames for VMs it does not know breaks P6.
 | Always wait for a controller | Losing the controllers and one process becomes an outage. |
 | Wait until a controller answers, all have failed, or 500 ms have passed | Chosen. With controllers down and refusing connections it costs nothing. |
 
-A stale disk with no controller still forwards from old tables. Nothing on the host can detect that.
+A stale disk after a reboot, with no controller, still forwards from old tables. Nothing on the host can
+detect that.
 
 `finalize` is the one fact that a stale disk can miss but not invent. So `overlayd-vxlan` trusts a
 saved "finalized" and exits, and `overlayd-geneve` distrusts a saved "not finalized" only enough to
@@ -31,7 +32,8 @@ settled, the old host was withdrawn, and the sender crashed with every controlle
 on the tables from before the move and lost 8,878 frames. Two changes: a revision is settled only once
 it is saved, and a state that cannot be saved goes to the runtime directory, where a restart finds it.
 Removing the state file after a failed save would also have been safe for the tables, but would lose
-the confirmed stage.
+the confirmed stage. The copy was first written only after a failed save. Another run rolled a disk
+back across the reuse of a VNI and a TAP name, and frames crossed tenants, so it is now always written.
 
 ## The gate's record
 

@@ -70,10 +70,10 @@ std::optional<SavedState> StateFile::load_newest_state() const {
     spdlog::info("{} holds no state, so the host needs a controller", get_path().string());
     return std::nullopt;
   }
-  std::optional<SavedState> unsaved = load_file(get_unsaved_path());
-  if (unsaved && unsaved->assignment.epoch() >= saved->assignment.epoch() &&
-      unsaved->tables.revision() >= saved->tables.revision()) {
-    return unsaved;
+  std::optional<SavedState> copy = load_file(get_copy_path());
+  if (copy && copy->assignment.epoch() >= saved->assignment.epoch() &&
+      copy->tables.revision() >= saved->tables.revision()) {
+    return copy;
   }
   return saved;
 }
@@ -93,18 +93,13 @@ void StateFile::save_state(SavedState state) const {
   wire::store_big_endian(header + kChecksumOffset, compute_checksum(content));
 
   try {
-    create_directories_durably(config_.state_directory);
-    common::write_file_atomically(get_path(), content, 0600);
-  } catch (const std::system_error&) {
-    try {
-      common::write_file_atomically(get_unsaved_path(), content, 0600,
-                                    common::Durability::kPageCache);
-    } catch (const std::system_error& error) {
-      spdlog::debug("cannot keep the unsaved state: {}", error.what());
-    }
-    throw;
+    common::write_file_atomically(get_copy_path(), content, 0600, common::Durability::kPageCache);
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot keep a copy of the state: {}", error.what());
+    ::unlink(get_copy_path().c_str());
   }
-  ::unlink(get_unsaved_path().c_str());
+  create_directories_durably(config_.state_directory);
+  common::write_file_atomically(get_path(), content, 0600);
 }
 
 void StateFile::start_save(SavedState state, std::function<void(const std::string&)> on_finished) {

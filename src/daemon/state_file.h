@@ -1,8 +1,8 @@
 // STATE_DIRECTORY/state: an 8-byte magic, a 32-bit version and the XXH3-64 of the payload, both
 // big-endian, then the payload, a StateRecord.
 //
-// While saves fail, RUNTIME_DIRECTORY/unsaved-state holds the newer state in the same format. It
-// survives a crash, but confirms nothing.
+// RUNTIME_DIRECTORY/state-copy is written first, in the same format. It confirms nothing, but gives
+// a restart within one boot the newest state even if the disk is full or has been rolled back.
 #pragma once
 
 #include <functional>
@@ -19,7 +19,7 @@ class StateFile {
 
   /// Empty if the file is missing, corrupt or another host's.
   std::optional<SavedState> load_state() const;
-  /// As load_state(), but prefers a newer state whose save failed.
+  /// As load_state(), but prefers the copy unless it is older.
   std::optional<SavedState> load_newest_state() const;
   /// Returns once the state is durable. Throws std::system_error.
   void save_state(SavedState state) const;
@@ -28,9 +28,7 @@ class StateFile {
 
  private:
   std::filesystem::path get_path() const { return config_.state_directory / "state"; }
-  std::filesystem::path get_unsaved_path() const {
-    return config_.runtime_directory / "unsaved-state";
-  }
+  std::filesystem::path get_copy_path() const { return config_.runtime_directory / "state-copy"; }
   std::optional<SavedState> load_file(const std::filesystem::path& path) const;
   SavedState decode_state(std::string_view content) const;
 

@@ -55,6 +55,21 @@ def test_host_without_valid_disk_is_not_live_until_it_rejoins(fleet, damage):
     assert is_port_bound(first.address, 4789)
 
 
+def test_rolled_back_disk_does_not_bring_back_old_tables(fleet):
+    host = fleet.add_host()
+    host.start_daemon()
+    fleet.wait_until_confirmed()
+    old_disk = host.state_path.read_bytes()
+    fleet.controller.tables.networks[0].vni = fleet.controller.tables.vms[0].vni = VNI + 1
+    fleet.controller.publish_tables()
+    wait_until(lambda: fleet.controller.get_status(host.name).saved_revision == 2)
+    fleet.controller.stop_replicas()
+    host.process.kill()
+    host.state_path.write_bytes(old_disk)
+    host.start_daemon()
+    assert [port["vni"] for port in host.get_status()["ports"]] == [VNI + 1]
+
+
 def test_ports_keep_their_workers_across_a_crash(fleet):
     host = fleet.add_host("workers = 3")
     host.start_daemon()
@@ -117,4 +132,5 @@ def test_saved_finalize_decides_which_build_runs_without_controller(fleet):
     host.process.kill()
 
     host.state_path.write_bytes(unfinalized_disk)
+    (host.runtime_directory / "state-copy").unlink()
     assert host.launch_process(build="overlayd-geneve").receive_notification(1.5) is None
