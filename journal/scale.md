@@ -45,16 +45,19 @@ that machine's hosts lost their controllers, whose TCP crosses the same thread.
 
 ## The handover gap at scale
 
-`upgrade_gap_us` had a p99 of 410 ms at 1,000 hosts and 40 ms at 400, while the daemons logged pauses of
-at most 60 ms. Four new processes loading their tables at once saturate a 4-core machine, tunnel
+`upgrade_gap_us` had a p99 of 410 ms at 1,000 hosts and 40 ms at 400, while in the next runs the daemons
+logged pauses of at most 60 ms. Four new processes loading their tables at once saturate a 4-core machine, tunnel
 included. With one at a time on each machine (still 77 at once) the p99 was 16 ms and the maximum 62 ms.
-The scenario keeps four, as the harsher test. After the daemon's start became cheaper, it gave 35 ms.
+The scenario keeps four, as the harsher test. Later runs of it gave 35 and 285 ms.
 
 ## New VMs
 
 The first figure, a median of 303 ms, was mostly the lab's: it started the guest only after all 1,000
-hosts had reported the change. Starting it once its own port exists gives 101 to 113 ms. The tail of 200 to
-500 ms for new and moved VMs is the same at 50 hosts, and was not analysed.
+hosts had reported the change. Starting it once its own port exists gives 101 to 113 ms. A tail of 200 to
+520 ms remained, at 50 hosts as well. It was the measure: a background channel of 50 frames/s in bursts of
+32 pauses for 640 ms. On evenly spaced streams the p99 is 164 to 198 ms for a new VM. One run in three still has 274 ms for a
+moved VM, which was not analysed. These runs had a second, noisier set of machines, where stage
+changes took 0.31 to 1.55 s against 0.26 to 0.36 s on the first.
 
 ## Not done
 
