@@ -96,6 +96,9 @@ def test_finalize_separates_the_single_format_builds(cluster):
 
 def test_unmanaged_host_blocks_committed_until_it_is_adopted(cluster):
     cluster.run_ctl("stage", "switched", "--all", "--wait")
+    assert "must first confirm" in cluster.run_ctl("host", "unmanage", "h4", "--dry-run")
+    assert "confirmed stage legacy" in cluster.run_ctl("host", "unmanage", "h4", status=3)
+    cluster.run_ctl("stage", "legacy", "--hosts", "h4", "--wait")
     cluster.run_ctl("host", "unmanage", "h4", "--wait")
     assert cluster.hosts["h4"].stage == "legacy"
     assert cluster.hosts["h1"].hosts[cluster.hosts["h4"].address].unmanaged
@@ -105,7 +108,8 @@ def test_unmanaged_host_blocks_committed_until_it_is_adopted(cluster):
     cluster.run_ctl("host", "manage", "h4", "--wait")
     cluster.run_ctl("wait")
     assert get_stage_set(cluster) == {"committed"}
-    assert "cannot be unmanaged" in cluster.run_ctl("host", "unmanage", "h4", status=3)
+    assert "cannot be unmanaged while" in cluster.run_ctl(
+        "host", "add", "h5", "--address", "192.0.2.5", "--unmanaged", status=3)
 
 
 def test_host_added_to_a_contracted_fleet_never_sees_a_low_stage(cluster):
