@@ -20,6 +20,12 @@ Move* Moves::find_outgoing(const wire::ControlMessage& request) const {
 
 void Moves::start_flush(Move& move, wire::Ipv4Address requester,
                         const wire::ControlMessage& reply) {
+  if (move.granted_flushes.contains({reply.incarnation, reply.nonce})) {
+    wire::ControlMessage grant = reply;
+    grant.is_granted = true;
+    transmitter_.add_reply(requester, grant);
+    return;
+  }
   for (FlushJob& job : jobs_) {
     if (job.requester == requester && job.reply.incarnation == reply.incarnation &&
         job.reply.nonce == reply.nonce && job.vm == move.vm->key) {
@@ -118,8 +124,7 @@ bool Moves::advance_relay_flushes(FlushJob& job) {
       }
       peer->send_move_flush(key, wire::FlushKind::kRelayed, job.relay_request_time, {},
                             job.relay_attempt_count);
-      job.relay_retry_at = context_.now + peer->get_session().get_round_trip().get_timeout(
-                                              job.relay_attempt_count, context_.now);
+      job.relay_retry_at = context_.now + get_retry_interval(*peer, job.relay_attempt_count);
     }
     return false;
   });
@@ -164,6 +169,7 @@ bool Moves::advance_job(FlushJob& job) {
     return false;
   }
   forwarder_.order_deliveries();
+  moves_.at(job.vm)->granted_flushes.emplace(job.reply.incarnation, job.reply.nonce);
   job.reply.is_granted = true;
   transmitter_.add_reply(job.requester, job.reply);
   return true;

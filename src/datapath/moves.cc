@@ -202,6 +202,11 @@ void Moves::start_drain(Move& move, Move::Drain& drain) {
   schedule_update();
 }
 
+protocol::Duration Moves::get_retry_interval(const Peer& peer, unsigned attempt_count) const {
+  return std::min(peer.get_session().get_round_trip().get_timeout(attempt_count, context_.now),
+                  protocol::kMaxFlushRetryInterval);
+}
+
 void Moves::advance_drain(Move& move, Move::Drain& drain) {
   if (!drain.is_running()) {
     return;
@@ -218,8 +223,7 @@ void Moves::advance_drain(Move& move, Move::Drain& drain) {
     peer->send_move_flush(
         move.vm->key, &drain == &move.egress ? wire::FlushKind::kEgress : wire::FlushKind::kIngress,
         drain.request_time, drain.cookie, drain.attempt_count);
-    drain.retry_at = context_.now + peer->get_session().get_round_trip().get_timeout(
-                                        drain.attempt_count++, context_.now);
+    drain.retry_at = context_.now + get_retry_interval(*peer, drain.attempt_count++);
   }
 }
 

@@ -46,6 +46,9 @@ struct Move {
   /// On the old host: the workers of other hosts that have retargeted, as get_sender_id(). Their
   /// plain broadcasts were sent after the move, and are not for this host to relay.
   std::set<uint64_t> retargeted_senders;
+  /// On the old host: the (incarnation, nonce) of each granted flush, so that a lost reply does not
+  /// repeat the work.
+  std::set<std::pair<uint64_t, uint64_t>> granted_flushes;
   /// On the new host.
   bool has_arrived = false;
   /// Plain broadcasts that this host gave to the new host before the move. They must arrive while
@@ -127,6 +130,7 @@ class Moves final : public VmListener {
   void relay_backlog(Move& move);
   void on_arrival(Move& move);
   void start_drain(Move& move, Move::Drain& drain);
+  protocol::Duration get_retry_interval(const Peer& peer, unsigned attempt_count) const;
   void advance_drain(Move& move, Move::Drain& drain);
   void advance_broadcast_flush(Move& move);
   void finish_drain(Move::Drain& drain);

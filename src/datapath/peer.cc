@@ -408,8 +408,8 @@ void Peer::service() {
     LaneState& state = lanes_[lane];
     // Frames on a path that does not answer were not lost for their size.
     const wire::Format format = state.lane.get_format();
-    const bool is_path_dead =
-        session_.is_given_up(format, context_.now) || !session_.can_mark(format);
+    const bool is_path_dead = session_.is_stock() || session_.is_given_up(format, context_.now) ||
+                              !session_.can_mark(format);
     const Time expiry = context_.now - kMaxHoldTime;
     if (is_path_dead || get_measurement_progress(state.lane) < expiry) {
       state.header_log.discard_before(context_.header_records, is_path_dead ? kNever : expiry);

@@ -156,7 +156,7 @@ Time Lane::send_markers(PeerSession& session, const LaneDemand& demand, uint16_t
 
   for (Format format : kFormats) {
     Path& path = paths_[format];
-    bool needs_round = needs_measurement && path.mtu.needs_round();
+    bool needs_round = needs_measurement && path.mtu.needs_round() && !session.is_stock();
     const bool needs_flush = !is_path_flushed(session, format, demand.flush_time);
     const bool needs_drain = wire::has_format(draining, format) && !is_drained(session, format);
     if (needs_flush || needs_drain) {
@@ -164,6 +164,10 @@ Time Lane::send_markers(PeerSession& session, const LaneDemand& demand, uint16_t
           std::min(path.last_sent, needs_drain ? kNever : demand.flush_time) + kSilenceDuration;
       if (now >= silent_at) {
         session.request_reply();
+        if (session.is_stock()) {
+          // No reply comes. The next update takes the silence as proof.
+          deadline = now;
+        }
       } else {
         needs_round = true;
         deadline = std::min(deadline, silent_at);
@@ -196,6 +200,9 @@ void Lane::send_round(Format format, bool is_flush, const PeerSession& session, 
   wire::ControlMessage marker =
       session.make_request(wire::MessageType::kMarker, format, index_, now, path.miss_count);
   path.round_retry_at = now + session.get_round_trip().get_timeout(path.miss_count, now);
+  if (is_flush && !path.has_probes) {
+    path.round_retry_at = std::min(path.round_retry_at, now + kMaxFlushRetryInterval);
+  }
   if (path.has_probes) {
     // The replies share one path, so the marker's reply comes last.
     for (uint16_t size : path.mtu.get_probe_sizes(link_mtu)) {

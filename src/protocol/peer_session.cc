@@ -468,8 +468,13 @@ bool PeerSession::is_fallback() const {
 }
 
 bool PeerSession::can_mark(Format format) const {
+  if (is_stock_) {
+    // A host that was managed a moment ago still has its agent on the Geneve port.
+    return format != wire::kVxlan && leases_[format].has_sent &&
+           wire::has_format(policy_.build_formats, format);
+  }
   // Replies of two processes can arrive in either order, so a lease outranks the reported build.
-  return !is_stock_ && wire::has_format(policy_.build_formats, format) &&
+  return wire::has_format(policy_.build_formats, format) &&
          (peer_build_formats_ == 0 || leases_[format].expires_at > newest_reply_ ||
           wire::has_format(peer_build_formats_, format));
 }

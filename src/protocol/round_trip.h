@@ -6,6 +6,10 @@
 
 namespace overlay::protocol {
 
+/// A move's frames wait for a chain of exchanges, and moves are rare, so their requests are
+/// repeated at least this often.
+inline constexpr Duration kMaxFlushRetryInterval = std::chrono::milliseconds(50);
+
 /// The recent round-trip time over all peers of a worker. When the host or its uplink is
 /// overloaded every reply is late, and each peer must back off before it has a sample of its own.
 class HostRoundTrip {

@@ -73,9 +73,12 @@ bool Controller::change_rollout(const std::function<void(protocol::Rollout&)>& c
   return true;
 }
 
-void Controller::set_managed(int host) {
-  change_rollout(
-      [&](protocol::Rollout& rollout) { rollout.set_managed(get_host_name(host), true); });
+void Controller::set_managed(int host, bool is_managed) {
+  if (!change_rollout([&](protocol::Rollout& rollout) {
+        rollout.set_managed(get_host_name(host), is_managed);
+      })) {
+    return;
+  }
   schema::TableUpdate update;
   *update.add_hosts() = describe_host(host);
   publish_update(update);

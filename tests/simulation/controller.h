@@ -23,7 +23,7 @@ class Controller {
   bool change_rollout(const std::function<void(protocol::Rollout&)>& command);
   const protocol::Rollout& get_rollout() const { return rollout_; }
   static std::string get_host_name(int host) { return fmt::format("h{}", host); }
-  void set_managed(int host);
+  void set_managed(int host, bool is_managed);
   /// Publishes the VM's current tags.
   void publish_tags(int vm);
   /// Refused while the VM is moving or, unless `is_forced`, while a host is absent.

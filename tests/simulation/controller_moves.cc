@@ -7,6 +7,7 @@ namespace {
 constexpr Duration kPollInterval = 5ms;
 constexpr Duration kSkipTimeout = 5s;
 constexpr Duration kStalledDrainTimeout = 3500ms;
+constexpr Duration kLiveDrainTimeout = 4200ms;
 constexpr Duration kPingTimeout = 2s;
 
 }  // namespace
@@ -67,9 +68,10 @@ bool Controller::is_step_complete(const Move& move) {
       !streams_[move.old_host].has_joined ||
       !world_.history.pairs[move.old_host][move.old_host].is_connected.has_value(now - kPingTimeout,
                                                                                  now, true);
-  const bool is_abandoned = is_settling && now >= move.step_start + kStalledDrainTimeout &&
-                            is_old_host_silent &&
-                            std::ranges::any_of(lagging_hosts, has_stalled_drain);
+  const bool is_abandoned =
+      is_settling &&
+      now >= move.step_start + (is_old_host_silent ? kStalledDrainTimeout : kLiveDrainTimeout) &&
+      std::ranges::any_of(lagging_hosts, has_stalled_drain);
   if (is_abandoned) {
     lagging_hosts.push_back(move.old_host);
   }

@@ -236,6 +236,17 @@ void restart_in_other_stage(World& world) {
   });
 }
 
+void lose_all_control_packets(World& world) {
+  change_temporarily(world, draw_fault_duration(world), [&world](int step) {
+    world.scheduler.trace("control loss everywhere: {:+}", step);
+    for (int source = 0; source < kMaxHostCount; ++source) {
+      for (int destination = 0; destination < kMaxHostCount; ++destination) {
+        world.underlay.get_link(source, destination).control_loss_share = step > 0 ? 0.3 : 0;
+      }
+    }
+  });
+}
+
 void lose_control_packets(World& world) {
   const std::pair<int, int> pair = draw_pair(world);
   const double share = world.scheduler.random.draw_choice({0.02, 0.1, 0.25});
@@ -320,6 +331,19 @@ void change_tags(World& world) {
   }
 }
 
+/// The first step of a hand-back, undone later. overlayd keeps forwarding.
+void unmanage_first_host(World& world) {
+  // Only that host's paths have the configured MTU.
+  if (world.fleet.hosts[0].starts_unmanaged && !has_unmanaged_host(world) &&
+      !world.controller.is_moving()) {
+    world.start_bursts(0);
+    change_temporarily(world, draw_fault_duration(world), [&world](int step) {
+      world.scheduler.trace("h0 is unmanaged: {:+}", step);
+      world.controller.set_managed(0, step < 0);
+    });
+  }
+}
+
 void adopt_first_host(World& world) { adopt_host(world, 0); }
 
 constexpr Fault kFaults[] = {
@@ -327,6 +351,7 @@ constexpr Fault kFaults[] = {
     {"toggle", toggle_host_stage},
     {"finalize", finalize_rollout},
     {"adopt", adopt_first_host},
+    {"unmanage", unmanage_first_host},
     {"kill", restart_host<Crash::kKill>},
     {"power-loss", restart_host<Crash::kPowerLoss>},
     {"other-build", restart_host<Crash::kOtherBuild>},
@@ -341,6 +366,7 @@ constexpr Fault kFaults[] = {
     {"filter", filter_port},
     {"delay", raise_delay},
     {"control-loss", lose_control_packets},
+    {"fleet-control-loss", lose_all_control_packets},
     {"replay", send_forged_packets<&Underlay::replay_control_packet>},
     {"forged-icmp", send_forged_packets<&Underlay::forge_icmp_error>},
     {"mtu", change_mtu},
@@ -362,7 +388,7 @@ void adopt_host(World& world, int host) {
   world.hosts[host]->kill_process();
   // The kernel's source ports are not lanes, so only time can drain them.
   world.scheduler.run_after(protocol::kMaxPacketLifetime, [&world, host] {
-    world.controller.set_managed(host);
+    world.controller.set_managed(host, true);
     world.hosts[host]->start_process(wire::kAllFormats);
   });
 }

@@ -69,7 +69,6 @@ struct History {
   /// The host forwards from tables that a move has outdated: they came from its disk, or the
   /// controller stopped waiting for it.
   std::array<Timeline<bool>, kMaxHostCount> has_stale_tables;
-  std::array<Timeline<bool>, kMaxHostCount> is_unmanaged;
   /// By VM. kNoHost while the guest is stopped for a move.
   std::vector<Timeline<int>> guest_host;
   std::vector<Timeline<bool>> is_guest_stalled;

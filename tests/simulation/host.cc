@@ -17,7 +17,6 @@ Host::Host(World& world, int index)
   }
   if (world.fleet.hosts[index].starts_unmanaged) {
     stock_host_ = std::make_unique<StockHost>(world, index);
-    world.history.is_unmanaged[index] = Timeline<bool>(true);
   }
 }
 
@@ -93,7 +92,6 @@ void Host::kill_process() {
   is_suspended_ = is_status_poll_scheduled_ = false;
   suspended_actions_.clear();
   close_sockets(wire::kAllFormats, false);
-  world_.history.is_unmanaged[index_].set_value(world_.scheduler.now(), false);
   world_.delivery_checker.on_host_killed(index_);
   world_.controller.close_stream(index_);
   world_.record_connectivity();
