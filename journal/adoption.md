@@ -65,3 +65,7 @@ been released. A BPF ring buffer would survive a crash, but loses the checksum o
 - "The hold queue can be any length." `txqueuelen` above 32,767 is refused.
 - A stock bridge forwards only up to 1 s after a port gets its carrier. The lab lost its first frames
   to that, and `hand-back` waits for the port state for the same reason.
+- "Unmanaging a host can also return it to `legacy`." Peers cannot drain a Geneve lane toward an
+  unmanaged host, so a hand-back from `switched` held their frames for 2 s, and a missed timer in the
+  engine left some lanes held for good (1,907 frames lost). The command now waits for `legacy` first:
+  0 lost, and a largest extra delay of 11 and 13 ms in two runs.

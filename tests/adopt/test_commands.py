@@ -105,6 +105,7 @@ def test_commands_are_idempotent_and_refusals_change_nothing(lab):
     lab.run_step(action="stage", stage="committed")
     assert lab.run_command("h0", *build_command(lab, "hand-back"), check=False).returncode == 3
     assert read_host_state(lab) == STATE_AFTER["take-over"]
+    assert json.loads(lab.run_overlayctl("status", "--json"))["stage"] == "committed"
     lab.stop()
 
 
@@ -128,6 +129,7 @@ def test_hand_back_fails_until_overlayd_can_flush(tmp_path):
 def test_hand_back_works_after_overlayd_has_crashed(tmp_path):
     with start_lab(tmp_path, SCENARIO.replace("max_excused_loss = 0", "")) as lab:
         lab.run_step(action="adopt", hosts="all")
+        lab.run_step(action="stage", stage="switched")
         lab.run_step(action="kill", hosts="h0", name="crash")
         assert change_owner(lab, "hand-back")["is_changed"]
         assert read_host_state(lab) == STATE_AFTER["hand-back"]
