@@ -67,3 +67,8 @@ a frame and order cannot be broken by a special case.
 A fixed share per port fails when one VM talks to a dead peer and a healthy one: the dead peer's frames
 fill the share, and the one-round-trip holds for the healthy peer are dropped. So there is one pool, and
 overflow evicts the oldest frames of the VM that holds the most.
+
+The first eviction scanned every held frame and freed 1 MiB, on the guess that a full pool is rare enough
+not to matter. But it stays full for as long as a busy peer is down. With `switch-delay.toml` at six times
+its rate, a restarted host took 1.1 s to catch up and 87,461 frames were lost outside the fault. Each frame
+is now also linked into a list per VM, so an eviction touches only the frames that it drops.

@@ -1,15 +1,15 @@
 #include "datapath/hold_pool.h"
 
 #include <algorithm>
-#include <map>
+#include <utility>
 
 #include "wire/directed_copy.h"
 
 namespace overlay::datapath {
 namespace {
 
-/// An eviction scans every held frame, so it frees this fraction of the capacity at once.
-constexpr size_t kEvictionDivisor = 16;
+/// An eviction compares all shares, so it frees this much at once.
+constexpr size_t kEvictionBytes = size_t{32} << 10;
 constexpr size_t kRetainedBytes = size_t{256} << 10;
 
 size_t get_allocation_size(const HeldFrame& frame) { return sizeof(HeldFrame) + frame.size; }
@@ -59,33 +59,43 @@ void HoldPool::free(HeldFrame* frame) {
 }
 
 void HoldPool::push(HoldQueue& queue, HeldFrame* frame) {
-  frame->next = nullptr;
   if (queue.empty()) {
     queue.index_ = queues_.size();
     queues_.push_back(&queue);
-    queue.head_ = frame;
-  } else {
-    queue.tail_->next = frame;
   }
-  queue.tail_ = frame;
+  frame->queue = &queue;
+  frame->next = nullptr;
+  frame->previous = std::exchange(queue.tail_, frame);
+  (frame->previous != nullptr ? frame->previous->next : queue.head_) = frame;
+
+  HoldShare& share = shares_[{frame->owner, frame->encapsulation != nullptr}];
+  share.byte_count += get_allocation_size(*frame);
+  frame->share = &share;
+  frame->newer = nullptr;
+  frame->older = std::exchange(share.newest, frame);
+  (frame->older != nullptr ? frame->older->newer : share.oldest) = frame;
   if (used_bytes_ > capacity_bytes_) {
     evict();
   }
 }
 
-HeldFrame* HoldPool::pop(HoldQueue& queue) {
-  HeldFrame* frame = queue.head_;
-  queue.head_ = frame->next;
+HeldFrame* HoldPool::pop(HoldQueue& queue) { return unlink(queue.head_); }
+
+HeldFrame* HoldPool::unlink(HeldFrame* frame) {
+  HoldShare& share = *frame->share;
+  share.byte_count -= get_allocation_size(*frame);
+  (frame->older != nullptr ? frame->older->newer : share.oldest) = frame->newer;
+  (frame->newer != nullptr ? frame->newer->older : share.newest) = frame->older;
+
+  HoldQueue& queue = *frame->queue;
+  (frame->previous != nullptr ? frame->previous->next : queue.head_) = frame->next;
+  (frame->next != nullptr ? frame->next->previous : queue.tail_) = frame->previous;
   if (queue.empty()) {
-    unregister(queue);
+    queues_.back()->index_ = queue.index_;
+    queues_[queue.index_] = queues_.back();
+    queues_.pop_back();
   }
   return frame;
-}
-
-void HoldPool::unregister(HoldQueue& queue) {
-  queues_.back()->index_ = queue.index_;
-  queues_[queue.index_] = queues_.back();
-  queues_.pop_back();
 }
 
 void HoldPool::drop(HeldFrame* frame, Counter reason) {
@@ -100,21 +110,11 @@ void HoldPool::clear(HoldQueue& queue, Counter reason) {
 }
 
 void HoldPool::drop_if(HoldQueue& queue, const Predicate& predicate, Counter reason) {
-  if (queue.empty()) {
-    return;
-  }
-  for (HeldFrame** link = &queue.head_; *link != nullptr;) {
-    HeldFrame* frame = *link;
+  for (HeldFrame* next = queue.head_; next != nullptr;) {
+    HeldFrame* frame = std::exchange(next, next->next);
     if (predicate(*frame)) {
-      *link = frame->next;
-      drop(frame, reason);
-    } else {
-      queue.tail_ = frame;
-      link = &frame->next;
+      drop(unlink(frame), reason);
     }
-  }
-  if (queue.empty()) {
-    unregister(queue);
   }
 }
 
@@ -126,42 +126,14 @@ void HoldPool::drop_if(const Predicate& predicate, Counter reason) {
 }
 
 void HoldPool::evict() {
-  // Frames that a VM sends and frames that wait for its guest are separate shares.
-  using Share = std::pair<VmKey, bool>;
-  const auto get_share = [](const HeldFrame& frame) {
-    return Share{frame.owner, frame.encapsulation != nullptr};
-  };
-  const auto visit_frames = [&](const auto& visit) {
-    for (const HoldQueue* queue : queues_) {
-      for (const HeldFrame* frame = queue->head_; frame != nullptr; frame = frame->next) {
-        visit(*frame);
-      }
-    }
-  };
-
-  std::map<Share, size_t> share_bytes;
-  visit_frames(
-      [&](const HeldFrame& frame) { share_bytes[get_share(frame)] += get_allocation_size(frame); });
-  const auto [victim, victim_bytes] =
-      *std::ranges::max_element(share_bytes, {}, [](const auto& entry) { return entry.second; });
-
-  std::vector<std::pair<protocol::Time, size_t>> ages;
-  visit_frames([&, victim = victim](const HeldFrame& frame) {
-    if (get_share(frame) == victim) {
-      ages.emplace_back(frame.enqueued_at, get_allocation_size(frame));
-    }
-  });
-  std::ranges::sort(ages);
-  const size_t target_bytes = std::min(capacity_bytes_ / kEvictionDivisor, victim_bytes / 2);
-  auto newest_evicted = ages.begin();
-  for (size_t bytes = newest_evicted->second; bytes < target_bytes;) {
-    bytes += (++newest_evicted)->second;
+  HoldShare& victim = std::ranges::max_element(shares_, {}, [](const auto& entry) {
+                        return entry.second.byte_count;
+                      })->second;
+  const size_t remaining_bytes =
+      victim.byte_count - std::min(kEvictionBytes, (victim.byte_count + 1) / 2);
+  while (victim.byte_count > remaining_bytes) {
+    drop(unlink(victim.oldest), kDropHoldOverflow);
   }
-  drop_if(
-      [&, victim = victim](const HeldFrame& frame) {
-        return frame.enqueued_at <= newest_evicted->first && get_share(frame) == victim;
-      },
-      kDropHoldOverflow);
 }
 
 void HoldPool::expire(protocol::Time now) {
@@ -171,6 +143,7 @@ void HoldPool::expire(protocol::Time now) {
       drop(pop(queue), kDropHoldTimeout);
     }
   }
+  std::erase_if(shares_, [](const auto& entry) { return entry.second.byte_count == 0; });
   if (used_bytes_ == 0 && peak_bytes_ > kRetainedBytes) {
     memory_.release();
     peak_bytes_ = 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <memory_resource>
 #include <vector>
@@ -14,6 +15,9 @@ namespace overlay::datapath {
 /// No frame waits longer than this. It covers a round trip at the maximum packet lifetime.
 inline constexpr protocol::Duration kMaxHoldTime = std::chrono::seconds(5);
 
+class HoldQueue;
+struct HoldShare;
+
 /// A private copy of a frame that waits. Its bytes follow the struct.
 struct HeldFrame {
   HeldFrame* next = nullptr;
@@ -25,6 +29,12 @@ struct HeldFrame {
   /// Equal for all copies of one broadcast frame, and 0 for a unicast frame.
   uint32_t broadcast_id = 0;
   uint32_t size = 0;
+  /// While queued, a frame is also in the list of its share, so that eviction needs no search.
+  HeldFrame* previous = nullptr;
+  HeldFrame* older = nullptr;
+  HeldFrame* newer = nullptr;
+  HoldQueue* queue = nullptr;
+  HoldShare* share = nullptr;
 
   uint8_t* data() { return reinterpret_cast<uint8_t*>(this + 1); }
   wire::Bytes get_bytes() const { return {reinterpret_cast<const uint8_t*>(this + 1), size}; }
@@ -46,6 +56,13 @@ class HoldQueue {
   HeldFrame* tail_ = nullptr;
   /// Position among the pool's non-empty queues.
   uint32_t index_ = 0;
+};
+
+/// The queued frames that one VM sends, or that wait for its guest.
+struct HoldShare {
+  size_t byte_count = 0;
+  HeldFrame* oldest = nullptr;
+  HeldFrame* newest = nullptr;
 };
 
 /// Bounds the memory of all held frames. When it is full, the VM that holds the most loses its
@@ -84,7 +101,8 @@ class HoldPool {
 
  private:
   void evict();
-  void unregister(HoldQueue& queue);
+  /// Takes a frame out of its queue and its share.
+  HeldFrame* unlink(HeldFrame* frame);
   /// A frame that waits for a guest is dropped as port overflow, whatever `reason` is.
   void drop(HeldFrame* frame, Counter reason);
 
@@ -94,6 +112,8 @@ class HoldPool {
   size_t peak_bytes_ = 0;
   std::pmr::unsynchronized_pool_resource memory_;
   std::vector<HoldQueue*> queues_;
+  /// By owner and by whether the frames are outbound.
+  std::map<std::pair<VmKey, bool>, HoldShare> shares_;
 };
 
 }  // namespace overlay::datapath
