@@ -301,7 +301,8 @@ protocol::LaneDemand Peer::get_demand(uint8_t lane) const {
   return {.has_held_frames = !lanes_[lane].queue.empty(),
           .has_unconfirmed_frames = !lanes_[lane].header_log.empty(),
           .is_probed = lane < probed_lane_count_,
-          .flush_time = flush_time_};
+          .flush_time = flush_time_,
+          .is_urgent = context_.now - flush_polled_at_ < protocol::kMaxFlushRetryInterval};
 }
 
 uint16_t Peer::get_size_limit(uint8_t lane) const {
@@ -518,6 +519,7 @@ void Peer::forget_network(uint32_t vni) {
 }
 
 bool Peer::advance_flush(Flush& flush) {
+  flush_polled_at_ = context_.now;
   if (flush.sent_at == kNever) {
     const auto holds_earlier_frame = [&](const LaneState& state) {
       return !state.queue.empty() && state.queue.front()->enqueued_at <= flush.requested_at;

@@ -218,6 +218,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
   protocol::Time created_at_;
   protocol::Time timer_deadline_ = protocol::kNever;
   protocol::Time flush_time_ = protocol::kDistantPast;
+  protocol::Time flush_polled_at_ = protocol::kDistantPast;
   protocol::Time answer_requested_at_ = protocol::kDistantPast;
   protocol::Time probe_started_at_ = protocol::kDistantPast;
   protocol::PeerSession session_;

@@ -182,25 +182,25 @@ Time Lane::send_markers(PeerSession& session, const LaneDemand& demand, uint16_t
       path.miss_count = 0;
       path.has_probes = path.mtu.needs_round();
       path.mtu.on_round_start();
-      send_round(format, needs_flush, session, link_mtu, now, sink);
+      send_round(format, needs_flush, demand.is_urgent, session, link_mtu, now, sink);
     } else if (now >= path.round_retry_at) {
       path.miss_count = path.miss_count % 128 + 1;
       // Lease requests find out whether the whole format has stopped answering.
       session.request_heartbeat(format, now);
-      send_round(format, needs_flush, session, link_mtu, now, sink);
+      send_round(format, needs_flush, demand.is_urgent, session, link_mtu, now, sink);
     }
     deadline = std::min(deadline, path.round_retry_at);
   }
   return deadline;
 }
 
-void Lane::send_round(Format format, bool is_flush, const PeerSession& session, uint16_t link_mtu,
-                      Time now, RequestSink& sink) {
+void Lane::send_round(Format format, bool is_flush, bool is_urgent, const PeerSession& session,
+                      uint16_t link_mtu, Time now, RequestSink& sink) {
   Path& path = paths_[format];
   wire::ControlMessage marker =
       session.make_request(wire::MessageType::kMarker, format, index_, now, path.miss_count);
   path.round_retry_at = now + session.get_round_trip().get_timeout(path.miss_count, now);
-  if (is_flush && !path.has_probes) {
+  if (is_urgent) {
     path.round_retry_at = std::min(path.round_retry_at, now + kMaxFlushRetryInterval);
   }
   if (path.has_probes) {

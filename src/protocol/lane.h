@@ -16,6 +16,8 @@ struct LaneDemand {
   bool is_probed = false;
   /// Frames sent up to this time must be proven delivered.
   Time flush_time = kDistantPast;
+  /// A move waits for this peer.
+  bool is_urgent = false;
 };
 
 /// One outer source port toward one peer. It has one FIFO path per format.
@@ -98,8 +100,8 @@ class Lane {
   bool is_target_measured(const PeerSession& session, Time now) const;
   /// Returns the formats that need a marker for the switch, and lowers `deadline`.
   wire::FormatSet advance_switch(const PeerSession& session, Time now, Time& deadline);
-  void send_round(wire::Format format, bool is_flush, const PeerSession& session, uint16_t link_mtu,
-                  Time now, RequestSink& sink);
+  void send_round(wire::Format format, bool is_flush, bool is_urgent, const PeerSession& session,
+                  uint16_t link_mtu, Time now, RequestSink& sink);
 
   wire::Format format_ = wire::kVxlan;
   uint8_t index_ = 0;

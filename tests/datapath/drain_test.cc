@@ -78,6 +78,21 @@ TEST_F(Drain, AHandoverToABuildThatLacksAnOpenFormatIsRefused) {
               ::testing::ThrowsMessage<std::runtime_error>(::testing::HasSubstr("geneve")));
 }
 
+using HandBack = PairTest<STAGE_SWITCHED>;
+
+TEST_F(HandBack, ALaneOnGeneveDrainsInOneRoundTripWhenItsPeerBecomesUnmanaged) {
+  forward_link.delays = {100us, 5ms};
+  send_stream(50ms, 50us);
+  schema::TableUpdate update;
+  schema::Host& stock_host = *update.add_hosts();
+  stock_host.set_address(get_address(1));
+  stock_host.set_unmanaged(true);
+  fleet.apply_tables(update);
+  send_stream(6ms, 50us);
+  EXPECT_THAT(find_tenant_frames(kVxlan), SizeIs(120));
+  expect_all_delivered();
+}
+
 using Fallback = PairTest<STAGE_SWITCHED>;
 
 TEST_F(Fallback, APortFilteredFromTheStartLosesNothing) {
