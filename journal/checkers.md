@@ -54,6 +54,7 @@ a pair switches, so they cannot keep only the interesting ones.
   reaches back to a recovery at most 1 s earlier, and only while no later frame of the channel crossed.
   Recorded control-packet loss counts as such a recovery: at 30% loss, 8 frames had waited 265 ms for an
   MTU measurement when their host was killed.
+  A restarted sender cannot drain a filtered port and waits out the packet lifetime, so a filter adds 2 s.
 - An independent review found two excuses that were too wide. Any outage of a move's old host excused
   frames for 6 s, including 15,000 that never went near it. A port filter excused a whole lease, so a
   sender that never noticed would have passed.
@@ -71,6 +72,8 @@ a pair switches, so they cannot keep only the interesting ones.
 | `random-tenants`, 3 workers | 249 `reordered` | A flush drained another worker's lanes than those that had relayed. |
 | `random-tenants` | 85 `silent_too_big` | A VM left its host before the late signals were due. |
 | `mixed-faults` | 3,750 `unexplained_loss` | Without a controller, a restarted host sent nothing to stock peers. |
+| Three with 3 workers | 1 `reordered` each | A restarting host's `SO_REUSEPORT` group steered by hash until it was complete. |
+| `mixed-faults` | 3,722 `unexplained_loss` | A lane that was still on Geneve at a hand-back waited for a marker from a stock host. |
 | `thousand-local` | 426 `unexplained_loss` | Bursts of markers and lease requests to 999 peers overflowed the uplink's queue. |
 
 ## Generator speed

@@ -261,8 +261,12 @@ class MissingFrame {
     Nanoseconds end = -kNever;
     for (const uint32_t source : source_hosts_) {
       for (const uint32_t destination : destination_hosts_) {
-        end = std::max(end, history_.find_last_recovery(source, destination, send_time_.start) +
-                                kReconnectTime);
+        const bool is_filtered = history_.find_pair_fault(PairFault::kPortFilter, source,
+                                                          destination, send_time_) != nullptr;
+        // No marker can drain a filtered path, so a restarted sender waits until it must be empty.
+        const Nanoseconds resume_time = kReconnectTime + (is_filtered ? kMaxPacketLifetime : 0);
+        end = std::max(
+            end, history_.find_last_recovery(source, destination, send_time_.start) + resume_time);
       }
     }
     for (const Track& track : evidence_.tracks) {

@@ -21,7 +21,10 @@ class StageChecker {
     for (uint32_t host = 0; host < hosts_.size(); ++host) {
       const std::vector<StageSample>& samples = hosts_[host].samples;
       for (size_t index = 1; index < samples.size(); ++index) {
-        if (!is_store_restored(samples[index].time)) {
+        // A host that was absent during a restore shows the backup's stage until it confirms one.
+        const bool shows_backup =
+            is_store_restored(samples[index - 1].time) && !samples[index].confirmed_epoch;
+        if (!is_store_restored(samples[index].time) && !shows_backup) {
           check_barriers(host, samples[index - 1], samples[index]);
           check_confirmation(host, index);
         }

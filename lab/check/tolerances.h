@@ -23,6 +23,8 @@ inline constexpr Nanoseconds kSettleTime = 2 * kSecond;
 inline constexpr Nanoseconds kRejoinTime = 5 * kSecond;
 /// The product holds a frame for a peer or a guest at most this long.
 inline constexpr Nanoseconds kMaxHoldTime = 5 * kSecond;
+/// The assumed limit on a packet's time in the underlay.
+inline constexpr Nanoseconds kMaxPacketLifetime = 2 * kSecond;
 /// No frame may be sent into a filtered port after its lease has run out.
 inline constexpr Nanoseconds kLeaseDuration = 3 * kSecond;
 /// A busy sender tests its path after this many frames, and must fall back in kReconnectTime.

@@ -354,6 +354,15 @@ TEST_F(DeliveryPromise, CrashExcusesFramesHeldSinceAHealForOneSecond) {
   EXPECT_EQ(judge(drop_between(5, 7.3, {})), (Counts{{"unexplained_loss", 96}}));
 }
 
+TEST_F(FormatPromise, RestartedSenderMayWaitOutAFilteredPath) {
+  add_record("stage_command", -20, {{"stage", "switched"}});
+  add_outage("h0", 1, 1.495);
+  add_outage("h0", 3.405, 3.505);
+  EXPECT_EQ(judge(drop_between(1, 3.5, {})), (Counts{{"unexplained_loss", 166}}));
+  add_interval("port_filter", 1, 4, {{"format", "geneve"}});
+  EXPECT_EQ(judge(drop_between(1, 3.5, {})), Counts());
+}
+
 TEST_F(DeliveryPromise, ControlLossExcusesOnlyFramesStillHeldAtACrash) {
   add_interval("control_loss", 1, 9);
   EXPECT_EQ(judge(drop_between(2.5, 3, {})), (Counts{{"unexplained_loss", 50}}));
