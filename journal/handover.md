@@ -72,3 +72,11 @@ each abort is a pause of its own. That trades more pauses for a lower maximum.
 sends `MAINPID` before it exits; if the new one sent it, systemd could see the exit first.
 `packaging/verify-package` checks this in a virtual machine. Its first version had a check that
 could not fail (`jq -e` succeeds on empty input) and tolerated one lost ping; both were replaced.
+
+## What the state must include
+
+Leases, lanes and held frames were enough for single handovers. With one every 200 ms and the Geneve
+port filtered, the fallback never finished: each new process restarted the heartbeat count and the
+sweep. The same run without the handovers passed, and without the preceding delay jump it still
+failed. With pending requests and fences in the state, the packets sent into the filter fell from
+3,300-6,200 to 1,500-2,600.
