@@ -56,6 +56,11 @@ waits for an RCU grace period. A small test program measured 30 ms at descriptor
 512. Exporting 35 ports duplicates enough descriptors to get there, on the worker. The table is now
 allocated before the first thread starts.
 
+The delay that guests see could not be separated from the machine's noise. In the calmest lab run, with
+the first version, its maximum was 4.3 ms for a maximum pause of 3.3 ms, beside 3.5 ms without a
+handover. With the whole lab under `SCHED_RR` the pause was 0.9 to 1.0 ms (maximum 1.9), but outliers of
+25 to 85 ms appeared with and without handovers.
+
 Wrong guess: that wake-ups between the four threads would dominate. They are about 300 µs; system
 calls, cold caches and page faults are the rest.
 
