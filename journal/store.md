@@ -46,6 +46,9 @@ be partitioned separately, which would make healthy hosts look lost.
   created since the backup. Hosts now report their table revision, and tables are withheld until the
   operator applies the current file. Rebuilding the inventory from the hosts' tables would need no
   operator, but has to merge views of different ages; it was not built.
+- **Readback trusted the assignment that a host had applied**, not the one on its disk. With a full disk
+  in the middle of a rollback, the others passed the barrier after a restore. A host that is read back
+  now counts as one stage wider on each side until it confirms.
 
 ## Speed
 

@@ -141,6 +141,11 @@ void read_back_assignment(Rollout& rollout, HostRollout& host, const schema::Ass
   host.target = rollout.is_finalized ? STAGE_CONTRACTED : saved.stage();
   host.confirmed_epoch = rollout.epoch;
   assign_stage(host, host.target, ++rollout.epoch);
+  // The host may not have confirmed `saved`, and its disk may hold the step before, on either side.
+  if (!rollout.is_finalized) {
+    host.lowest = std::min(host.lowest, static_cast<Stage>(std::max(host.stage - 1, 0)));
+    host.highest = std::max(host.highest, get_ceiling(host.stage));
+  }
 }
 
 }  // namespace

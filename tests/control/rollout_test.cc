@@ -112,6 +112,21 @@ TEST(RolloutTest, RestoreIsDetectedAlthoughTheStoreHasReusedTheEpoch) {
   EXPECT_EQ(restored.fleet_target, STAGE_CONTRACTED);
 }
 
+TEST(RolloutTest, UnconfirmedStepDownStillBlocksAfterARestore) {
+  Rollout restored = make_fleet(STAGE_LEGACY);
+  Rollout live = make_fleet(STAGE_COMMITTED);
+  live.set_fleet_target(STAGE_LEGACY);
+  live.advance();
+  for (const std::string& name : kNames) {
+    restored.join(name, wire::kAllFormats, live.get_assignment(name));
+  }
+  restored.set_fleet_target(STAGE_LEGACY);
+  settle_hosts(restored, {"a", "b"});
+  EXPECT_EQ(restored.hosts["a"].stage, STAGE_SWITCHED);
+  settle_hosts(restored);
+  EXPECT_EQ(restored.hosts["a"].stage, STAGE_LEGACY);
+}
+
 TEST(RolloutTest, FinalizeIsReadBackAfterARestore) {
   Rollout restored = make_fleet(STAGE_SWITCHED);
   Rollout live = make_fleet(STAGE_CONTRACTED);
