@@ -58,6 +58,7 @@ Real processes found these, and the simulation had missed them:
 | Two lost probes renewed a stale MTU; a fall during a search went unseen | The size checker's windows are wide under control loss |
 | A move ended before its late signals, and the old host had lost the network | Every simulated host has every network |
 | A live old host looked silent; frames held for a dead one were not rerouted | The outage excuses covered both |
+| A handover restarted the detection of a filtered port | The simulation does not bound the loss to a filter |
 | A guest stalled for over 2 s got a moved VM's frames out of order | Stalls lasted at most 2 s. They now last 4 s |
 
 ### Backlogs on several workers
@@ -67,7 +68,8 @@ The first fix withheld markers while the guest had a backlog. It stalled unrelat
 silence replaces the marker. Ordering all backlogs by time would make workers wait for each other
 whenever a guest is slow. The workers now share one time per port, and publish it only after a flush
 marker or once the backlog is 1.5 s old. Ordered frames cannot be relayed on two workers' lanes, so
-they are dropped if that guest moves too.
+they are dropped if that guest moves too. Ordering a whole backlog on any flush marker dropped frames in
+ordinary moves; it now covers only the frames up to the last one that the marker is about.
 
 ## Where a check was relaxed
 
@@ -81,6 +83,7 @@ docs/testing.md, and the product's limits in docs/protocol.md.
 | No signal is required if the path is blocked or its format leaves the receiver's build before the deadline, or if the MTU rose again amid other loss | The cause cannot be measured |
 | Stale tables excuse reordering and repeated broadcasts, from when the frame was taken | The host cannot know of the move |
 | A timeout counts from the first or last read, from 2 s if the source has moved, and a stall adds to its host's pause | Relays and moves restart or shorten the wait |
+| A pair is degraded above 100 ms of extra round trip, not per direction | 90 ms each way made an eight-round MTU search exceed the 1.5 s delay bound |
 | A straggler is excused for 2 s after a delay ends | The path is FIFO, so it stays slow |
 | Frames left behind by a stalled guest on several workers are excused | See above |
 | A fresh port-unreachable about a once-stock peer's Geneve port is not forged toward a host that has not rejoined | It is the evidence itself |

@@ -12,12 +12,11 @@ constexpr size_t kMaxDeferredRequestCount = 8192;
 }  // namespace
 
 ControlHandler::ControlHandler(Context& context, Transmitter& transmitter, Uplink& uplink,
-                               LocalPorts& ports, Tables& tables, Moves& moves,
-                               protocol::Responder& responder, EngineObserver& observer)
+                               Tables& tables, Moves& moves, protocol::Responder& responder,
+                               EngineObserver& observer)
     : context_(context),
       transmitter_(transmitter),
       uplink_(uplink),
-      ports_(ports),
       tables_(tables),
       moves_(moves),
       responder_(responder),
@@ -83,7 +82,7 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
   }
   if (request.type == MessageType::kMarker) {
     if (request.is_flush_marker) {
-      ports_.order_backlogs();
+      moves_.order_backlogs(packet.source);
     }
     transmitter_.add_reply(packet.source,
                            responder_.make_reply(peer.get_inbound(), adjusted, context_.now));

@@ -10,9 +10,8 @@ namespace overlay::datapath {
 /// requests.
 class ControlHandler {
  public:
-  ControlHandler(Context& context, Transmitter& transmitter, Uplink& uplink, LocalPorts& ports,
-                 Tables& tables, Moves& moves, protocol::Responder& responder,
-                 EngineObserver& observer);
+  ControlHandler(Context& context, Transmitter& transmitter, Uplink& uplink, Tables& tables,
+                 Moves& moves, protocol::Responder& responder, EngineObserver& observer);
 
   /// Call once every frame that arrived before `packet` has been delivered.
   void handle_packet(const InboundPacket& packet, wire::Bytes frame);
@@ -45,7 +44,6 @@ class ControlHandler {
   Context& context_;
   Transmitter& transmitter_;
   Uplink& uplink_;
-  LocalPorts& ports_;
   Tables& tables_;
   Moves& moves_;
   protocol::Responder& responder_;

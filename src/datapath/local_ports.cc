@@ -139,15 +139,6 @@ void LocalPorts::publish_order(const LocalPort& port) const {
                                                    is_ordered ? oldest : protocol::kNever);
 }
 
-void LocalPorts::order_backlogs() {
-  for (const auto& [key, port] : ports_) {
-    if (!port->backlog.empty()) {
-      port->order_requested_at = context_.now;
-      publish_order(*port);
-    }
-  }
-}
-
 void LocalPorts::wake() {
   retry_interval_ = kMinRetryInterval;
   retry_at_ = std::min(retry_at_, context_.now + retry_interval_);

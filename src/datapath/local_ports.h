@@ -75,8 +75,6 @@ class LocalPorts {
   /// Afterward, every staged frame is with its guest or in its port's backlog.
   void flush();
 
-  /// Makes every frame that waits now precede the frames that other workers get later.
-  void order_backlogs();
   /// Tells the other workers which of their frames must wait for the port's backlog.
   void publish_order(const LocalPort& port) const;
 

@@ -11,6 +11,26 @@ constexpr protocol::Duration kSkipDelay = protocol::add_drift_margin(protocol::k
 
 }  // namespace
 
+void Moves::order_backlogs(wire::Ipv4Address old_host) {
+  ports_.flush();
+  for (const auto& [key, move] : moves_) {
+    if (move->old_host != old_host || context_.config.worker_count == 1) {
+      continue;
+    }
+    tables_.update_members(*move->vm->network);
+    for (const Vm* vm : move->vm->network->local_vms) {
+      LocalPort& port = *vm->port;
+      const bool is_relayed = vm == move->vm && old_host != context_.config.address;
+      for (const HeldFrame* frame = port.backlog.front(); frame != nullptr; frame = frame->next) {
+        if (is_relayed || ValidatedFrame::from_bytes(frame->get_bytes()).source == key.mac) {
+          port.order_requested_at = std::max(port.order_requested_at, frame->enqueued_at);
+        }
+      }
+      ports_.publish_order(port);
+    }
+  }
+}
+
 Move* Moves::find_outgoing(const wire::ControlMessage& request) const {
   const Vm* vm = tables_.find_vm({request.vni, request.mac});
   return vm != nullptr && vm->move != nullptr && vm->move->old_host == context_.config.address
@@ -168,7 +188,9 @@ bool Moves::advance_job(FlushJob& job) {
   if (!job.peers.empty() || (job.is_egress() && !advance_relay_flushes(job))) {
     return false;
   }
-  forwarder_.order_deliveries();
+  if (job.is_egress()) {
+    order_backlogs(context_.config.address);
+  }
   moves_.at(job.vm)->granted_flushes.emplace(job.reply.incarnation, job.reply.nonce);
   job.reply.is_granted = true;
   transmitter_.add_reply(job.requester, job.reply);

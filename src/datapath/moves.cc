@@ -23,10 +23,11 @@ bool can_relay(const Peer& peer, const ValidatedFrame& frame) {
 
 }  // namespace
 
-Moves::Moves(Context& context, Transmitter& transmitter, Tables& tables, EngineObserver& observer,
-             MoveForwarder& forwarder)
+Moves::Moves(Context& context, Transmitter& transmitter, LocalPorts& ports, Tables& tables,
+             EngineObserver& observer, MoveForwarder& forwarder)
     : context_(context),
       transmitter_(transmitter),
+      ports_(ports),
       tables_(tables),
       observer_(observer),
       forwarder_(forwarder) {}

@@ -68,14 +68,12 @@ class MoveForwarder {
   virtual void forward_held_frame(HeldFrame& frame) = 0;
   /// Forwards what the guest left in its port.
   virtual void read_port_empty(LocalPort& port) = 0;
-  /// Makes the frames given to local guests so far precede those that other workers get later.
-  virtual void order_deliveries() = 0;
 };
 
 class Moves final : public VmListener {
  public:
-  Moves(Context& context, Transmitter& transmitter, Tables& tables, EngineObserver& observer,
-        MoveForwarder& forwarder);
+  Moves(Context& context, Transmitter& transmitter, LocalPorts& ports, Tables& tables,
+        EngineObserver& observer, MoveForwarder& forwarder);
   ~Moves() override;
 
   void on_vm_changed(Vm& vm) override;
@@ -93,6 +91,10 @@ class Moves final : public VmListener {
   /// Returns false if the frame needs no holding.
   bool hold_ingress(Move& move, Vm& source, const ValidatedFrame& frame);
   bool hold_egress(Move& move, const ValidatedFrame& frame);
+
+  /// Makes other workers wait for the frames that local guests have yet to take from or for the VMs
+  /// that are leaving `old_host`.
+  void order_backlogs(wire::Ipv4Address old_host);
 
   /// The move that `request` is about, if this is its old host.
   Move* find_outgoing(const wire::ControlMessage& request) const;
@@ -149,6 +151,7 @@ class Moves final : public VmListener {
 
   Context& context_;
   Transmitter& transmitter_;
+  LocalPorts& ports_;
   Tables& tables_;
   EngineObserver& observer_;
   MoveForwarder& forwarder_;

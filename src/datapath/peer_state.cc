@@ -18,6 +18,7 @@ bool Peer::has_state() const {
 void Peer::save(state::Peer& saved, HeldFrameCodec& codec) const {
   saved.set_address(address_);
   saved.set_created_at(protocol::write_time(created_at_));
+  saved.set_heartbeat_countdown(heartbeat_countdown_);
   session_.save(*saved.mutable_session());
   inbound_.save(saved);
   for (const LaneState& state : lanes_) {
@@ -34,7 +35,8 @@ void Peer::restore(const state::Peer& saved, HeldFrameCodec& codec) {
   reset_lanes(protocol::read_time(saved.created_at()));
   session_.restore(saved.session());
   inbound_.restore(saved);
-  bool needs_service = false;
+  heartbeat_countdown_ = std::clamp<uint32_t>(saved.heartbeat_countdown(), 1, heartbeat_countdown_);
+  bool needs_service = saved.session().has_detection();
   for (const state::Lane& saved_lane : saved.lanes()) {
     protocol::check_state(saved_lane.index() < wire::kLaneCount, "lane index");
     LaneState& state = lanes_[saved_lane.index()];

@@ -22,8 +22,8 @@ Pipeline::Pipeline(EngineConfig config, Clock& clock, Uplink& uplink, EngineObse
       ports(context),
       tables(context, transmitter, schedule, ports),
       responder(wire::get_formats(context.config.codecs), context.config.incarnation, context.now),
-      moves(context, transmitter, tables, observer, *this),
-      control(context, transmitter, uplink, ports, tables, moves, responder, observer),
+      moves(context, transmitter, ports, tables, observer, *this),
+      control(context, transmitter, uplink, tables, moves, responder, observer),
       uplink_(uplink),
       observer_(observer) {}
 
@@ -93,11 +93,6 @@ void Pipeline::read_port_empty(LocalPort& port) {
       break;
     }
   }
-}
-
-void Pipeline::order_deliveries() {
-  ports.flush();
-  ports.order_backlogs();
 }
 
 void Pipeline::forward_held_frame(HeldFrame& frame) {

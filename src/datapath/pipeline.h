@@ -45,7 +45,6 @@ class Pipeline final : private MoveForwarder {
 
   void forward_held_frame(HeldFrame& frame) override;
   void read_port_empty(LocalPort& port) override;
-  void order_deliveries() override;
 
   /// Forwards one batch from a port, and leaves peers that need service scheduled.
   size_t forward_port_batch(LocalPort& port);

@@ -497,6 +497,77 @@ void PeerSession::save(state::Session& saved) const {
   saved.set_max_tag_count(max_tag_count_);
   saved.set_is_stock(is_stock_);
   saved.set_has_agent(has_agent_);
+  if (fence_ || std::ranges::any_of(leases_, &Lease::is_needed)) {
+    save_detection(saved);
+  }
+}
+
+void PeerSession::save_detection(state::Session& saved) const {
+  state::Detection& detection = *saved.mutable_detection();
+  for (Format format : kFormats) {
+    const Lease& lease = leases_[format];
+    detection.add_answered_until(write_time(lease.answered_until));
+    detection.add_replied_until(write_time(lease.replied_until));
+    if (lease.is_needed) {
+      state::PendingRequest& request = *saved.mutable_leases(format)->mutable_request();
+      request.set_requested_at(write_time(lease.requested_at));
+      request.set_unanswered_since(
+          write_time(lease.unanswered_since == kNever ? kDistantPast : lease.unanswered_since));
+      request.set_retry_at(write_time(lease.retry_at));
+      request.set_miss_count(lease.miss_count);
+      request.set_witness_lanes(lease.witness_lanes);
+      request.set_refusal_count(lease.refusal_count);
+      request.set_is_outstanding(lease.is_outstanding);
+      request.set_is_sweeping(lease.is_sweeping);
+    }
+  }
+  detection.set_cookie_incarnation(cookie_.incarnation);
+  detection.set_cookie_time_ns(cookie_.time_ns);
+  detection.set_sweep_cookie_incarnation(sweep_cookie_.incarnation);
+  detection.set_sweep_cookie_time_ns(sweep_cookie_.time_ns);
+  detection.set_newest_reply(write_time(newest_reply_));
+  detection.set_newest_lease_reply(write_time(newest_lease_reply_));
+  if (fence_) {
+    detection.set_fence_format(fence_->format);
+  }
+  if (reply_format_) {
+    detection.set_reply_format(*reply_format_);
+  }
+}
+
+void PeerSession::restore_detection(const state::Session& saved) {
+  const state::Detection& detection = saved.detection();
+  check_state(detection.answered_until_size() == wire::kFormatCount &&
+                  detection.replied_until_size() == wire::kFormatCount,
+              "detection");
+  for (Format format : kFormats) {
+    Lease& lease = leases_[format];
+    lease.answered_until = read_time(detection.answered_until(format));
+    lease.replied_until = read_time(detection.replied_until(format));
+    if (saved.leases(format).has_request() && wire::has_format(policy_.build_formats, format)) {
+      const state::PendingRequest& request = saved.leases(format).request();
+      const Time unanswered_since = read_time(request.unanswered_since());
+      lease.is_needed = true;
+      lease.requested_at = read_time(request.requested_at());
+      lease.unanswered_since = unanswered_since == kDistantPast ? kNever : unanswered_since;
+      lease.retry_at = read_time(request.retry_at());
+      lease.miss_count = request.miss_count();
+      lease.witness_lanes = request.witness_lanes();
+      lease.refusal_count = std::min(request.refusal_count(), 2U);
+      lease.is_outstanding = request.is_outstanding();
+      lease.is_sweeping = request.is_sweeping();
+    }
+  }
+  cookie_ = {detection.cookie_incarnation(), detection.cookie_time_ns()};
+  sweep_cookie_ = {detection.sweep_cookie_incarnation(), detection.sweep_cookie_time_ns()};
+  newest_reply_ = read_time(detection.newest_reply());
+  newest_lease_reply_ = read_time(detection.newest_lease_reply());
+  if (detection.has_fence_format()) {
+    fence_ = Fence{.format = read_format(detection.fence_format())};
+  }
+  if (detection.has_reply_format()) {
+    reply_format_ = read_format(detection.reply_format());
+  }
 }
 
 void PeerSession::restore(const state::Session& saved) {
@@ -517,6 +588,9 @@ void PeerSession::restore(const state::Session& saved) {
   max_tag_count_ = saved.max_tag_count();
   is_stock_ = saved.is_stock();
   has_agent_ = saved.has_agent();
+  if (saved.has_detection()) {
+    restore_detection(saved);
+  }
 }
 
 }  // namespace overlay::protocol

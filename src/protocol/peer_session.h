@@ -163,6 +163,8 @@ class PeerSession {
   Time send_fence_request(Time now, RequestSink& sink);
   void on_stock_evidence(Time request_time);
   void grant_stock_lease(Time granted_at, Time expires_at);
+  void save_detection(state::Session& saved) const;
+  void restore_detection(const state::Session& saved);
   static void mark_reachable(Lease& lease);
 
   std::array<Lease, wire::kFormatCount> leases_;

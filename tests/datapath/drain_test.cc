@@ -101,6 +101,16 @@ TEST_F(Fallback, APortFilteredFromTheStartLosesNothing) {
   expect_all_delivered();
 }
 
+TEST_F(Fallback, ARestartedLegacyHostFencesAFilteredGenevePortInsteadOfWaitingItOut) {
+  fleet.restart_host(0);
+  fleet.set_stage(0, STAGE_LEGACY);
+  forward_link.blocked_formats = return_link.blocked_formats = wire::to_set(kGeneve);
+  fleet.advance(500ms);
+  send_frame();
+  fleet.advance(300ms);
+  EXPECT_EQ(receiver.received_frames, sent_frames);
+}
+
 TEST_F(Fallback, APortFilteredMidFlowIsFencedWellWithinTheLease) {
   send_stream(100ms, 100us);
   const Time filter_time = fleet.now();

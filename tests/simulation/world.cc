@@ -27,8 +27,9 @@ bool is_connected(World& world, int source, int destination) {
   return (usable & ~blocked) != 0 && (shared & ~blocked_back) != 0;
 }
 
-bool is_degraded(const Link& link) {
-  return link.get_max_extra_delay() > 100ms || link.control_loss_share > 0.1;
+bool is_degraded(const Link& link, const Link& return_link) {
+  return link.get_max_extra_delay() + return_link.get_max_extra_delay() > 100ms ||
+         std::max(link.control_loss_share, return_link.control_loss_share) > 0.1;
 }
 
 }  // namespace
@@ -59,9 +60,8 @@ void World::record_connectivity() {
       PairHistory& pair = history.pairs[source][destination];
       const Link& link = underlay.get_link(source, destination);
       pair.is_connected.set_value(scheduler.now(), is_connected(*this, source, destination));
-      pair.is_degraded.set_value(
-          scheduler.now(),
-          is_degraded(link) || is_degraded(underlay.get_link(destination, source)));
+      pair.is_degraded.set_value(scheduler.now(),
+                                 is_degraded(link, underlay.get_link(destination, source)));
       pair.receiver_build_formats.set_value(scheduler.now(),
                                             hosts[destination]->get_build_formats());
       for (wire::Format format : wire::kFormats) {
