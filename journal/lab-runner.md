@@ -37,3 +37,15 @@ timestamps on sockets are not shifted, so this fault does not test them.
 
 Python's TOML parser keeps no positions. On an error, the reader bisects for the shortest prefix of the
 file that contains the key, which costs nothing for a valid file.
+
+## Scenarios that were changed
+
+faults.toml cut h9 from h10 in one direction. With seed 502 that pair has no traffic, so the run failed
+as vacuous. It now cuts h9 from all other hosts, which includes that pair.
+
+## switch-delay.toml on a shared machine
+
+At 400,000 frames/s on 32 cores with a load average near 60, three seeds lost nothing apart from the
+killed host's frames. Their p99.9 extra delays were 1.8, 36 and 46 ms, against 0.7, 14 and 18 ms for the same
+statistic without a switch. So the goal of 1 ms was not shown, and cannot be judged on that machine. The rate
+was not calibrated to 70% of the loss-free capacity.

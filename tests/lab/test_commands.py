@@ -86,6 +86,8 @@ def test_fleet_that_is_up_serves_the_operator_and_guests(tmp_path):
         assert run_command("exec", "a", "ping", "-c2", "-i0.2", "-w20", address).returncode == 0
         refused = run_command("do", 'action = "kill", hosts = "h9"')
         assert refused.returncode == 1 and "within h0-h3" in refused.stderr
+        failed = run_command("do", 'action = "sequence", steps = [{action = "add_vm", vm = "a"}]')
+        assert failed.returncode == 1 and "add_vm: a is present" in failed.stderr
         assert run_command("down").returncode == 0
         assert process.wait(TIMEOUT_S) == 0
         assert "no lab named" in run_command("info").stderr
@@ -142,6 +144,16 @@ def test_unmet_expectation_fails_the_run(tmp_path, text, failure):
 def test_invalid_scenario_exits_with_2(tmp_path):
     result = run_lab("run", write_scenario(tmp_path, "[fleet]\nhosts = 0\n"))
     assert result.returncode == 2 and "scenario.toml:2: fleet.hosts" in result.stderr
+
+
+def test_completion_offers_the_options_of_a_command():
+    script = run_lab("--completion").stdout + """
+        COMP_WORDS=(overlay-lab run --mach) COMP_CWORD=2
+        _overlay_lab overlay-lab --mach
+        echo "${COMPREPLY[*]}"
+    """
+    result = subprocess.run(["bash", "-c", script], capture_output=True, text=True, check=True)
+    assert result.stdout == "--machines --machine-index\n"
 
 
 def test_two_machines_merge_into_one_report(tmp_path):

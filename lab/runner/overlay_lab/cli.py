@@ -6,9 +6,11 @@ import ipaddress
 import json
 import math
 import os
+import re
 import select
 import socket
 import sys
+from collections.abc import Mapping
 from pathlib import Path
 
 from . import sandbox
@@ -35,7 +37,8 @@ def _build_scenario_parser() -> argparse.ArgumentParser:
     parser.add_argument("file", type=Path, metavar="FILE", help="the scenario")
     parser.add_argument("--seed", type=int, default=1,
                         help="seed of the fleet, the traffic and random faults (default 1)")
-    parser.add_argument("--uplink", choices=["udp", "vhost-user", "af_xdp"])
+    parser.add_argument("--uplink", choices=["udp", "vhost-user", "af-xdp"],
+                        type=lambda text: text.lower().replace("_", "-"))
     parser.add_argument("--workers", type=int, metavar="N", help="forwarding threads of each host")
     parser.add_argument("--fps", type=float, help="frames per second of the background traffic")
     parser.add_argument("--fabric-threads", type=int, metavar="N")
@@ -63,6 +66,7 @@ def _build_execution_parser() -> argparse.ArgumentParser:
 def _build_parser(version: str) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
         prog="overlay-lab", description="Starts a whole fleet from a scenario and judges the run.",
+        formatter_class=argparse.RawDescriptionHelpFormatter,
         epilog="Exit status: 0 every promise held, 1 failed or void, 2 invalid input.")
     parser.add_argument("--version", action="version", version=f"overlay-lab {version}")
     commands = parser.add_subparsers(dest="command", required=True, metavar="COMMAND")
@@ -94,7 +98,20 @@ def _build_parser(version: str) -> argparse.ArgumentParser:
     execute.add_argument("arguments", nargs=argparse.REMAINDER, metavar="COMMAND...")
     add_command("do", "run timeline steps in a fleet that is up", named).add_argument(
         "steps", nargs="+", metavar="STEP", help="such as 'action = \"kill\", hosts = \"h1\"'")
+    parser.add_argument("--completion", action="version", help="print a Bash completion script",
+                        version=_format_completion(commands.choices))
     return parser
+
+
+def _format_completion(commands: Mapping[str, argparse.ArgumentParser]) -> str:
+    """Completes commands and their options, and otherwise file names."""
+    cases = "".join(
+        f"    {name}) words='{' '.join(re.findall(r'--[a-z-]+', command.format_usage()))}' ;;\n"
+        for name, command in commands.items())
+    return (f"_overlay_lab() {{\n  local words='{' '.join(commands)} --help --version'\n"
+            f"  ((COMP_CWORD > 1)) && case ${{COMP_WORDS[1]}} in\n{cases}  esac\n"
+            '  mapfile -t COMPREPLY < <(compgen -W "$words" -- "$2")\n}\n'
+            "complete -o default -F _overlay_lab overlay-lab")
 
 
 def _load_scenario(arguments: argparse.Namespace) -> Scenario:

@@ -77,7 +77,7 @@ class HostNode(Node):
             case "vhost-user":
                 return {"type": "vhost-user", "socket_paths": [self.files.uplink_socket],
                         "next_hop_mac": GATEWAY_MAC}
-            case "af_xdp":
+            case "af-xdp":
                 return {"type": "af-xdp", "interface": "eth0", "next_hop_mac": GATEWAY_MAC}
         return {"type": "udp"}
 

@@ -10,7 +10,7 @@ from .toml_reader import InvalidValue, Range
 Stage = Literal["legacy", "expanded", "switched", "committed", "contracted"]
 Build = Literal["overlayd", "overlayd-vxlan", "overlayd-geneve"]
 InitialBuild = Literal["overlayd", "overlayd-vxlan", "stock"]
-Uplink = Literal["udp", "vhost-user", "af_xdp"]
+Uplink = Literal["udp", "vhost-user", "af-xdp"]
 Format = Literal["vxlan", "geneve"]
 FrameKind = Literal["ipv4", "ipv4_no_df", "ipv6", "non_ip", "broadcast", "multicast", "fragments",
                     "tunnel", "spoofed"]

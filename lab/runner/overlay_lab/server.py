@@ -13,7 +13,7 @@ from typing import Any
 
 from . import sandbox
 from .actions.step import AnyStep, Context, Validation, run_sequence
-from .errors import LabError
+from .errors import LabError, get_first_error
 from .guest_devices import get_guest_namespace
 from .json_socket import JsonObject
 from .lab import Lab
@@ -79,7 +79,7 @@ class LabServer:
                 else:
                     reply = _describe_lab(context.lab)
             except* (LabError, OSError, ValueError) as errors:
-                reply = {"error": str(errors.exceptions[0])}
+                reply = {"error": str(get_first_error(errors))}
             writer.write(json.dumps(reply).encode() + b"\n")
             writer.close()
 

@@ -10,7 +10,7 @@ from typing import Any
 from . import sandbox
 from .actions.step import Context, Step, run_sequence
 from .environment import Environment, Options
-from .errors import LabError
+from .errors import LabError, get_first_error
 from .json_socket import JsonObject
 from .lab import Lab
 from .machines import Machines
@@ -88,14 +88,12 @@ class Session:
         if not task.done():
             task.cancel()
             raise LabError(self._failure.result())
-        error = task.exception()
-        while isinstance(error, ExceptionGroup):
-            error = error.exceptions[0]
+        if (raised := task.exception()) is None:
+            return task.result()
+        error = get_first_error(raised)
         if isinstance(error, OSError):
             raise LabError(str(error)) from error
-        if error is not None:
-            raise error
-        return task.result()
+        raise error
 
     async def _start(self) -> None:
         scenario, environment, lab = self._scenario, self._environment, self._lab
