@@ -16,7 +16,8 @@ for at most 5 s.
 | Also withdraw a running old host after 3.5 s, once all senders have saved the move | Fixed the partition, and broke `move-faults.toml` in one of two runs: 11 frames lost. Under 30% control loss a healthy drain took about 4 s, and the old host of a second move still held frames for the first |
 | **A running old host gets 4.2 s, and 300 ms more after an earlier move in its network** | The partition ends after 4.4 s with no unexplained loss; `move-faults.toml` passed six of six runs |
 
-The margin is thin on both sides: those healthy drains took up to 4.1 s, and the hold ends at 5 s. A
+The hold ends at 5 s, and those healthy drains took up to 4.1 s before the engine repeated its markers
+faster (2.3 and 2.8 s since). A
 sender that could fence the old host through the new one would need no controller and no timeout.
 
 Ticks without an answer are counted instead of timed, so a paused controller does not blame the host.
