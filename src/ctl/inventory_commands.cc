@@ -128,8 +128,8 @@ class InventoryCommands {
                            {{"host_count", spec.hosts_size()},
                             {"network_count", spec.networks_size()},
                             {"vm_count", spec.vms_size()}},
-                           fmt::format("valid: {} hosts, {} networks, {} VMs\n", spec.hosts_size(),
-                                       spec.networks_size(), spec.vms_size()));
+                           fmt::format("valid; hosts: {}, networks: {}, VMs: {}\n",
+                                       spec.hosts_size(), spec.networks_size(), spec.vms_size()));
                      })
         .add_option("file", arguments_->file, "Inventory file")
         ->required();

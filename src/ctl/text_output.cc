@@ -136,9 +136,10 @@ std::string format_status(const api::FleetStatus& status, bool lists_hosts) {
                             status.is_finalized() ? ", finalized" : "")},
       {"Hosts", fmt::format("{} of {} connected, {} unmanaged", status.connected_host_count(),
                             status.host_count(), unmanaged_count)},
-      {"Inventory", fmt::format("revision {}: {} networks, {} VMs, {} moving, {} VNIs quarantined",
-                                status.revision(), status.network_count(), status.vm_count(),
-                                status.moving_vms_size(), status.quarantined_vnis_size())}};
+      {"Inventory",
+       fmt::format("revision {}; networks: {}, VMs: {}, moving: {}, quarantined VNIs: {}",
+                   status.revision(), status.network_count(), status.vm_count(),
+                   status.moving_vms_size(), status.quarantined_vnis_size())}};
   if (const api::WaveStatus& rollout = status.rollout(); rollout.wave_count() > 0) {
     rows.push_back(
         {"Rollout", fmt::format("{}: to {}, wave {} of {} ({}), baked {} of {}", rollout.state(),
