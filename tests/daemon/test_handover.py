@@ -13,6 +13,7 @@ from tap_guest import FrameStream
 # System calls of the new process, as (name, occurrence).
 STEPS = {
     "prepare": ("recvmsg", 1),
+    "load": ("recvmsg", 2),
     "freeze": ("sendmsg", 2),
     "commit": ("rt_sigpending", 2),
     "ready": ("sendmsg", 3),
@@ -82,10 +83,14 @@ def test_new_process_that_dies_leaves_old_one_serving(fleet):
     first, second = fleet.start_pair()
     outbound, inbound = open_streams(first, second)
     with outbound, inbound:
-        for count, step in enumerate(["prepare", "freeze", "commit"], 1):
+        for step in "prepare", "load", "freeze", "commit":
             process = first.launch_process("--handover", wrapper=inject_fault(step, "signal=KILL"))
             assert process.wait_for_exit() == -signal.SIGKILL
-            wait_until(lambda: first.process.read_log().count("aborted the handover") >= count)
+            outcomes = [f"aborted the handover to process {process.handle.pid}:"]
+            if step == "prepare":
+                # It can die between the packets of the answer, before an attempt has begun.
+                outcomes.append("cannot answer an admin request")
+            wait_until(lambda: any(text in first.process.read_log() for text in outcomes))
             assert first.get_status()["pid"] == first.process.handle.pid
             outbound.wait_for_progress()
         first.hand_over()
