@@ -98,3 +98,24 @@ brief MTU drops.
 `stages.pml` has 174,618 states with two hosts. With three it passed 6 million states in 33 s without
 finishing, so ctest uses two. Its first version could not fail without the epoch check, because a host
 confirmed each assignment only once; repeated confirmations expose it.
+
+## Runs of 100,000 seeds
+
+| Commit | Failing seeds | Outcome |
+|---|---|---|
+| d0a01fa | 3 | Two paths were filtered before they could be measured, and one ICMP error was forged stock evidence. All three became stated limits |
+| 76bae1c | 2 | One exceeded the delay bound with a legitimate MTU search. The other is open, see below |
+| 0ffa776 | 0 | |
+
+## Open
+
+- Seed 87364 at 76bae1c: a frame dropped by an MTU that rose again 4 s later, on a path with 1.95 s of
+  delay and across a handover, got no signal. The cause was not found. The seed passes at 0ffa776, but
+  possibly only because a handover now saves more state and the run takes another course.
+- On real processes with several workers, a few frames were lost in 3 of 53 runs in which the sender
+  had just moved to a host of the receiver's own move. The likely cause, ordering a whole backlog on
+  any flush marker, is fixed in 0ffa776, and one rerun passed. That does not confirm it.
+- On 96 real hosts, signals on a sparse lane named MTU 1,486 while the path carried 1,336. The
+  simulation does not reproduce it.
+- A frame dropped for its size just before its port is filtered gets no signal. The lab's checker
+  counts that as a violation.
