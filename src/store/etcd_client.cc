@@ -48,6 +48,9 @@ EtcdClient::EtcdClient(const std::vector<std::string>& endpoints,
   grpc::ChannelArguments arguments;
   arguments.SetMaxReceiveMessageSize(-1);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  // The retry filter of gRPC 1.51 aborts the process if a stream ends without grpc-status, which
+  // can happen while etcd shuts down. call_member() does the retries.
+  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
   arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 500);
   // Despite its name, this is the timeout of a connection attempt.
