@@ -55,7 +55,7 @@ a pair switches, so they cannot keep only the interesting ones.
   Recorded control-packet loss counts as such a recovery: at 30% loss, 8 frames had waited 265 ms for an
   MTU measurement when their host was killed.
   A restarted sender cannot drain a filtered port and waits out the packet lifetime, so a filter adds 2 s.
-- An independent review found two excuses that were too wide. Any outage of a move's old host excused
+- Two excuses were too wide. Any outage of a move's old host excused
   frames for 6 s, including 15,000 that never went near it. A port filter excused a whole lease, so a
   sender that never noticed would have passed.
 

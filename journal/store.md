@@ -71,6 +71,13 @@ load did. The last row is real: hosts rejoin a few in each pass, and each pass h
 network again. Its two parts were not measured separately. In the profile, what remains is mostly TLS
 handshakes and gRPC's cost for each message.
 
+## A crash while etcd stops
+
+A controller aborted once while a TLS etcd shut down; 48 more controller runs did not repeat it. The
+assertion pointed to gRPC 1.51's retry filter, which assumes that trailers have `grpc-status`. A scripted
+server that omits it gives the same assertion every time. Streams that end in `DATA` or `RST_STREAM` do
+not. The client retries by itself, so the filter is off.
+
 ## What breaks first at 10,000 hosts
 
 On paper. A network that spans the fleet makes each snapshot about 800 KB, or 8 GB for a full reconnect,

@@ -13,6 +13,6 @@ out of range and the kernel falls back to its own hash, so one path reached two 
 | Redirect misplaced datagrams between workers | Not built. They would still be overtaken. |
 | A permanent filter that accepts only the socket's own paths | Chosen. No reordering in the same run. It applies only with several workers; its cost per datagram was not measured. |
 
-Steering goes by position in the group. Review found that a new process could join the group of a hung
+Steering goes by position in the group. At first a new process could join the group of a hung
 or exiting one, whose departure then permutes the positions for good. The first socket now checks
 that the port is free, and a handover retries while it is not.
