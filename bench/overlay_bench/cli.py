@@ -46,6 +46,8 @@ def _parse_arguments(root_directory: Path) -> argparse.Namespace:
                         metavar="CPU", help="the switch gets the last, the generator those before")
     parser.add_argument("--fixed-cpus", action="store_true",
                         help="do not move the generator to the CPUs nearest to the switch")
+    parser.add_argument("--no-hugepages", action="store_true",
+                        help="use ordinary pages on both sides, which slows Open vSwitch more")
     parser.add_argument("--bin-directory", type=Path, default=root_directory / "build" / "bin")
     parser.add_argument("--baseline", type=Path, metavar="BIN_DIRECTORY",
                         help="compare with this build of overlayd instead of each case's peer")
@@ -159,8 +161,8 @@ def _run_cases(arguments: argparse.Namespace) -> int:
     os.setpriority(os.PRIO_PROCESS, 0, -20)
     settings = Settings(arguments.bin_directory.resolve(),
                         arguments.baseline and arguments.baseline.resolve(), arguments.cpus,
-                        not arguments.fixed_cpus, arguments.seconds, arguments.window,
-                        arguments.profile)
+                        not arguments.fixed_cpus, not arguments.no_hugepages, arguments.seconds,
+                        arguments.window, arguments.profile)
     if arguments.profile:
         arguments.profile.mkdir(parents=True, exist_ok=True)
     rows = []
@@ -185,7 +187,8 @@ def _reserve_hugepages() -> Iterator[None]:
     added_count = add_hugepages(HUGEPAGE_COUNT)
     try:
         if added_count < HUGEPAGE_COUNT:
-            raise LabError(f"the kernel reserved {added_count} of {HUGEPAGE_COUNT} hugepages")
+            raise LabError(f"the kernel reserved {added_count} of {HUGEPAGE_COUNT} hugepages; "
+                           "free some memory or pass --no-hugepages")
         yield
     finally:
         add_hugepages(-added_count)
@@ -194,7 +197,7 @@ def _reserve_hugepages() -> Iterator[None]:
 def main(root_directory: Path) -> int:
     arguments = _parse_arguments(root_directory)
     try:
-        with _reserve_hugepages():
+        with contextlib.nullcontext() if arguments.no_hugepages else _reserve_hugepages():
             return sandbox.run_in_sandbox(lambda: _run_cases(arguments))
     except (LabError, PermissionError) as error:
         print(f"bench/compare: error: {error}", file=sys.stderr)

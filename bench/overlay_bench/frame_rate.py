@@ -42,7 +42,8 @@ def _list_generator_arguments(trial: Trial, attachments: Attachments) -> list[st
         "--guest-threads": [setup.guest_thread_count], "--peers": [setup.peer_count],
         "--window": [settings.window * setup.worker_count], "--seed": [trial.seed],
         "--seconds": [settings.seconds], "--warm-up-seconds": [settings.seconds / 3]}
-    return [trial.get_program("bench-generator"), "--hugepages", *attachments.options,
+    return [trial.get_program("bench-generator"), *attachments.options,
+            *(["--hugepages"] if settings.uses_hugepages else []),
             *(str(word) for name, values in options.items() if values for word in (name, *values))]
 
 

@@ -46,9 +46,11 @@ async def start_ovs(trial: Trial) -> Attachments:
     await trial.start_daemon("ovsdb-server", ["ovsdb-server", f"--remote=punix:{database_socket}"],
                              environment, database_socket)
     appctl_commands = [setting.split() for setting in setup.ovs_settings if "/" in setting]
+    memory_options = ("--in-memory --single-file-segments" if trial.settings.uses_hugepages
+                      else "--no-huge --legacy-mem")
     configuration = [
         "dpdk-init=true", f"pmd-cpu-mask={1 << trial.switch_cpus[0]:#x}",
-        'dpdk-extra="--no-pci --in-memory --single-file-segments --no-telemetry -m 1200"',
+        f'dpdk-extra="--no-pci {memory_options} --no-telemetry -m 1200"',
         # Revalidation costs CPU time and, with constant rules, changes nothing.
         "n-revalidator-threads=1", "max-revalidator=100000", "max-idle=100000",
         *(setting for setting in setup.ovs_settings if "/" not in setting)]

@@ -27,6 +27,7 @@ class Settings:
     # The switch gets the last of these, and the generator those before.
     cpus: Sequence[int]
     uses_nearest_cpus: bool
+    uses_hugepages: bool
     seconds: float
     window: int
     profile_directory: Path | None

@@ -12,7 +12,8 @@ COMPARE = Path(__file__).resolve().parents[2] / "bench" / "compare"
 
 def run_compare(*arguments):
     return subprocess.run(
-        [COMPARE, "--bin-directory", os.environ["OVERLAY_BIN_DIRECTORY"], *arguments],
+        [COMPARE, "--no-hugepages", "--bin-directory", os.environ["OVERLAY_BIN_DIRECTORY"],
+         *arguments],
         capture_output=True, text=True, timeout=280)
 
 
