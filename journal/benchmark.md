@@ -67,7 +67,10 @@ fall out of the cache, two rounds at 400 peers gave 1.8 → 3.4 → 5.9 and 1.0 
   digests of the original frames.
 - **A worker that slept looked faster per core**: 12.3 for 9.3 M frames/s on 0.76 cores, against a
   peer that always polls. A worker is now charged at least its whole core.
-- **Open vSwitch once lost a window of frames** at load average 50. The cause was not found. A
-  peer's lossy run is now repeated and listed in the report. overlayd's fails the case.
+- **Open vSwitch seemed to lose a window of frames on a loaded machine.** The first response was to
+  repeat a peer's lossy run and list it in the report. On 2 cores it then happened every time, with
+  negative losses, which pointed at the generator: while the switch was still starting, its
+  rings filled, a phase sent nothing and so lost nothing, and the measurement began with old frames
+  queued. The start now needs a clean phase in which frames return.
 - **Concurrent runs took each other's hugepages**, because allocation is slow and both read the same
   count. The update is now under a lock.

@@ -20,6 +20,9 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 using Seconds = std::chrono::duration<double>;
 
+constexpr int kMaxStartAttemptCount = 100;
+constexpr auto kQuietDuration = 50ms;
+
 struct Options {
   std::vector<std::string> guests;
   std::vector<std::string> uplinks;
@@ -95,9 +98,11 @@ class Generator {
     if (!wait_until(are_connected, 20s)) {
       throw std::runtime_error("the switch did not accept every vhost-user connection within 20 s");
     }
-    // A switch may drop its first frames while its ports come up.
-    for (int attempt = 0; attempt < 10; ++attempt) {
-      if (run_phase(Seconds(0.05), 300ms)["lost_frames"] == 0) {
+    // A switch may drop or hold its first frames while its ports come up.
+    for (int attempt = 0; attempt < kMaxStartAttemptCount; ++attempt) {
+      Sample sample = run_phase(Seconds(0.05), 300ms);
+      if (sample["received_frames"] > 0 && sample["lost_frames"] == 0 &&
+          sample["invalid_frames"] == 0) {
         break;
       }
     }
@@ -133,8 +138,15 @@ class Generator {
       Sample sample = take_sample(start);
       return sample["sent_frames"] - sample["received_frames"];
     };
-    wait_until([&] { return idle_thread_count_ == threads.size() && count_missing() <= 0; },
-               drain_timeout);
+    // Late frames of an earlier phase can make the count zero early, so it must also be constant.
+    wait_until(
+        [&] {
+          const double missing_count = count_missing();
+          std::this_thread::sleep_for(kQuietDuration);
+          return idle_thread_count_ == threads.size() && missing_count <= 0 &&
+                 count_missing() == missing_count;
+        },
+        drain_timeout);
     threads.clear();
     idle_thread_count_ = 0;
     result["lost_frames"] = count_missing();
