@@ -71,6 +71,6 @@ fall out of the cache, two rounds at 400 peers gave 1.8 → 3.4 → 5.9 and 1.0 
   repeat a peer's lossy run and list it in the report. On 2 cores it then happened every time, with
   negative losses, which pointed at the generator: while the switch was still starting, its
   rings filled, a phase sent nothing and so lost nothing, and the measurement began with old frames
-  queued. The start now needs a clean phase in which frames return.
+  queued. The start now needs a clean phase in which frames return, and no run is repeated.
 - **Concurrent runs took each other's hugepages**, because allocation is slow and both read the same
   count. The update is now under a lock.

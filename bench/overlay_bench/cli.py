@@ -18,7 +18,7 @@ from overlay_lab import sandbox
 from overlay_lab.errors import LabError
 
 from .cases import Case, Setup, list_cases
-from .frame_rate import FrameLossError, measure_frame_rate
+from .frame_rate import measure_frame_rate
 from .tcp_stream import measure_tcp_stream
 from .trial import Measurement, Settings, Trial
 
@@ -26,7 +26,6 @@ HUGEPAGE_COUNT_PATH = Path("/proc/sys/vm/nr_hugepages")
 # 2 MiB pages for Open vSwitch's memory pools and the generator's rings.
 HUGEPAGE_COUNT = 1024
 SETUP_TIMEOUT_S = 60
-PEER_RETRY_COUNT = 2
 
 
 def _parse_arguments(root_directory: Path) -> argparse.Namespace:
@@ -47,7 +46,7 @@ def _parse_arguments(root_directory: Path) -> argparse.Namespace:
     parser.add_argument("--fixed-cpus", action="store_true",
                         help="do not move the generator to the CPUs nearest to the switch")
     parser.add_argument("--no-hugepages", action="store_true",
-                        help="use ordinary pages on both sides, which slows Open vSwitch more")
+                        help="use ordinary pages on both sides")
     parser.add_argument("--bin-directory", type=Path, default=root_directory / "build" / "bin")
     parser.add_argument("--baseline", type=Path, metavar="BIN_DIRECTORY",
                         help="compare with this build of overlayd instead of each case's peer")
@@ -101,18 +100,6 @@ async def _run_trial(settings: Settings, setup: Setup, seed: int) -> Measurement
         return task.result()
 
 
-async def _run_until_loss_free(settings: Settings, setup: Setup, seed: int,
-                               discarded_runs: list[str]) -> Measurement:
-    """A peer that loses frames gets further attempts, which are reported. overlayd gets none."""
-    for _ in range(0 if setup.switch == "overlayd" else PEER_RETRY_COUNT):
-        try:
-            return await _run_trial(settings, setup, seed)
-        except FrameLossError as error:
-            print(f"discarded a run of the peer: {error}", flush=True)
-            discarded_runs.append(str(error))
-    return await _run_trial(settings, setup, seed)
-
-
 def _summarize_runs(side: str, runs: Sequence[Measurement]) -> dict[str, Any]:
     return {f"{side}_fps_per_core": statistics.median(run.fps_per_core for run in runs),
             f"{side}_fps": statistics.median(run.fps for run in runs),
@@ -127,13 +114,12 @@ async def _run_case(settings: Settings, case: Case, arguments: argparse.Namespac
               if arguments.only in (None, side)}
     runs: dict[str, list[Measurement]] = {side: [] for side in setups}
     row: dict[str, Any] = {"case": case.name, "peer": case.peer_name, "ours_fps_per_core": None,
-                           "peer_fps_per_core": None, "ratio": None, "discarded_peer_runs": []}
+                           "peer_fps_per_core": None, "ratio": None}
     for repeat in range(arguments.repeats):
         for side, setup in setups.items():
             label = f"{case.name}, {'overlayd' if side == 'ours' else case.peer_name}"
             try:
-                run = await _run_until_loss_free(settings, setup, 100 * (repeat + 1),
-                                                 row["discarded_peer_runs"])
+                run = await _run_trial(settings, setup, seed=100 * (repeat + 1))
             except LabError as error:
                 print(f"{label}: FAILED: {error}", flush=True)
                 return {**row, "error": f"{label}: {error}"}

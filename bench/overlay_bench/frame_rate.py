@@ -14,10 +14,6 @@ from .trial import Attachments, Measurement, Trial
 FORMAT_SHARE_TOLERANCE = 0.02
 
 
-class FrameLossError(LabError):
-    """The switch lost, reordered or altered a frame."""
-
-
 async def _start_copy_limit(trial: Trial) -> Attachments:
     paths = [trial.directory / f"port{index}" for index in range(1 + trial.setup.vm_count)]
     await trial.start_tool("copy-limit", [
@@ -50,9 +46,9 @@ def _list_generator_arguments(trial: Trial, attachments: Attachments) -> list[st
 def check_sample(sample: dict[str, float], is_mixed: bool) -> None:
     """Raises LabError unless every frame returned intact and in the intended formats."""
     if sample["lost_frames"] or sample["invalid_frames"] or not sample["received_frames"]:
-        raise FrameLossError(f"{sample['received_frames']:.0f} frames returned, "
-                             f"{sample['lost_frames']:.0f} were lost and "
-                             f"{sample['invalid_frames']:.0f} were invalid")
+        raise LabError(f"{sample['received_frames']:.0f} frames returned, "
+                       f"{sample['lost_frames']:.0f} were lost and "
+                       f"{sample['invalid_frames']:.0f} were invalid")
     share = sample["geneve_frames"] / (sample["geneve_frames"] + sample["vxlan_frames"])
     expected_share = 0.5 if is_mixed else 0
     if abs(share - expected_share) > FORMAT_SHARE_TOLERANCE:
