@@ -27,7 +27,7 @@ struct Context {
   Context(EngineConfig config, Clock& clock)
       : config(std::move(config)),
         clock(clock),
-        hold_pool(this->config.hold_capacity_bytes, counters) {
+        hold_pool(this->config.hold_capacity_bytes, counters, clock.now()) {
     update_time();
   }
 

@@ -10,14 +10,19 @@ namespace {
 
 /// An eviction compares all shares, so it frees this much at once.
 constexpr size_t kEvictionBytes = size_t{32} << 10;
+/// A restarted host receives what all its peers held for it at once, before its guests have
+/// reconnected, and its own lease replies queue behind that.
+constexpr protocol::Duration kStartDuration = std::chrono::seconds(2);
+constexpr size_t kStartCapacityFactor = 16;
 constexpr size_t kRetainedBytes = size_t{256} << 10;
 
 size_t get_allocation_size(const HeldFrame& frame) { return sizeof(HeldFrame) + frame.size; }
 
 }  // namespace
 
-HoldPool::HoldPool(size_t capacity_bytes, Counters& counters)
+HoldPool::HoldPool(size_t capacity_bytes, Counters& counters, protocol::Time now)
     : capacity_bytes_(capacity_bytes),
+      started_at_(now),
       counters_(counters),
       memory_({.max_blocks_per_chunk = 256,
                .largest_required_pool_block = sizeof(HeldFrame) + wire::kMaxFrameSize}) {}
@@ -74,7 +79,8 @@ void HoldPool::push(HoldQueue& queue, HeldFrame* frame) {
   frame->newer = nullptr;
   frame->older = std::exchange(share.newest, frame);
   (frame->older != nullptr ? frame->older->newer : share.oldest) = frame;
-  if (used_bytes_ > capacity_bytes_) {
+  const bool is_starting = frame->enqueued_at - started_at_ < kStartDuration;
+  if (used_bytes_ > capacity_bytes_ * (is_starting ? kStartCapacityFactor : 1)) {
     evict();
   }
 }

@@ -72,7 +72,7 @@ class HoldPool {
  public:
   using Predicate = std::function<bool(const HeldFrame&)>;
 
-  HoldPool(size_t capacity_bytes, Counters& counters);
+  HoldPool(size_t capacity_bytes, Counters& counters, protocol::Time now);
   ~HoldPool();
 
   bool empty() const { return queues_.empty(); }
@@ -107,6 +107,7 @@ class HoldPool {
   void drop(HeldFrame* frame, Counter reason);
 
   size_t capacity_bytes_;
+  protocol::Time started_at_;
   Counters& counters_;
   size_t used_bytes_ = 0;
   size_t peak_bytes_ = 0;
