@@ -94,11 +94,12 @@ def test_open_vswitch_decapsulates_our_geneve_and_reads_the_tags(tmp_path):
     with start_lab(tmp_path, SCENARIO) as lab:
         lab.run_step(action="stage", stage="contracted")
         switch = OpenVswitch(lab, tmp_path / "ovs")
+        # Adding a qdisc for a tc mirror would drop the packets that eth0 is sending.
         lab.run_shell("h1", """
             ip link add mirror mtu 1600 up type veth peer name mirror mtu 1600 netns h2
-            tc qdisc add dev eth0 clsact
-            tc filter add dev eth0 ingress protocol ip u32 match ip protocol 17 0xff \\
-              action mirred egress mirror dev mirror""")
+            nft 'table netdev mirror { chain ingress {
+              type filter hook ingress device eth0 priority 0; ip protocol udp dup to mirror; }; }'
+            """)
         lab.run_shell("h2", "ip address flush dev eth0")
         switch.add_underlay_bridge("mirror", lab.info["hosts"]["h1"]["address"])
         match = (f"in_port=geneve,tun_id=7,tun_metadata0=0x{TAG_DATA},icmp,icmp_type=8,"
