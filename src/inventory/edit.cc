@@ -211,13 +211,16 @@ class ChangePlanner {
       }
       return;
     }
-    const bool is_cancellation = vm.host_address() == destination.address();
+    // The guest may already run on the new host, unreported, so only a forced move back cancels.
+    const bool is_cancellation = forces_moves_ && vm.host_address() == destination.address();
     // An unmanaged host cannot report the guest's arrival.
     if (is_cold || is_cancellation || destination.unmanaged()) {
       return set_single_location(vm, destination.address());
     }
     if (get_locations(vm).size() > 1) {
-      reject_entry("vm", vm.name(), "its previous move has not finished",
+      reject_entry("vm", vm.name(),
+                   "its previous move has not finished; if that migration failed, cancel it by "
+                   "moving the VM to its old host with --force",
                    RequestError::kRetryLater);
     }
     vm.set_next_host_address(destination.address());

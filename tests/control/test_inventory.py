@@ -148,10 +148,11 @@ def test_stalled_drain_is_abandoned_after_its_timeout(cluster, is_old_host_absen
     assert time.monotonic() - start_time >= 3.5
 
 
-@pytest.mark.parametrize("arguments, expected", [(["h1"], (1, 0, 0)),
+@pytest.mark.parametrize("arguments, expected", [(["h1", "--force"], (1, 0, 0)),
                                                  (["h4", "--cold"], (4, 0, 0))])
 def test_pending_move_can_be_cancelled_or_overridden(cluster, arguments, expected):
     cluster.run_ctl("vm", "move", "p1", "h3", "--wait")
+    assert "has not finished" in cluster.run_ctl("vm", "move", "p1", "h1", status=3)
     cluster.run_ctl("vm", "move", "p1", *arguments, "--wait")
     assert get_locations(cluster, "h2", "p1") == expected
     assert cluster.get_status()["moving_vms"] == []
