@@ -72,3 +72,8 @@ The first eviction scanned every held frame and freed 1 MiB, on the guess that a
 not to matter. But it stays full for as long as a busy peer is down. With `switch-delay.toml` at six times
 its rate, a restarted host took 1.1 s to catch up and 87,461 frames were lost outside the fault. Each frame
 is now also linked into a list per VM, so an eviction touches only the frames that it drops.
+
+That cut the catch-up to 0.3 s, but 3 of 4 runs at 4 to 5.6 times the rate still lost 2,011 to 49,790
+frames. A restarted host gets all its peers' held frames at once, and its own lease replies queue behind
+them while its guests keep sending. With 16 times the capacity for the first 2 s, the same seeds lose none.
+Raising the capacity for good would only enlarge the backlog that peers keep for a dead host.
