@@ -24,7 +24,7 @@ An assignment takes effect at once and is confirmed after its fsync. Saving firs
 disk block a rollback. It is safe because the controller counts a host as possibly in a stage from the
 moment it assigns it.
 
-Review found that `saved_revision` could vouch for the wrong tables: after a store is restored, one
+`saved_revision` could vouch for the wrong tables: after a store is restored, one
 revision number has two meanings. Each snapshot now resets it until the next save.
 
 A fault run then showed the cost of applying first. A sender with a full disk reported a move as
