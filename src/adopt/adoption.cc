@@ -13,8 +13,8 @@
 #include "adopt/fdb_sync.h"
 #include "adopt/gro.h"
 #include "adopt/preconditions.h"
-#include "adopt/relay_name.h"
 #include "common/address.h"
+#include "common/relay_name.h"
 #include "common/system_error.h"
 
 namespace overlay::adopt {
@@ -137,7 +137,7 @@ class Adoption {
 
   /// A relay has a carrier while overlayd holds its descriptor.
   Link wait_for_relay(const std::string& interface) {
-    const std::string name = get_relay_name(interface);
+    const std::string name = common::get_relay_name(interface);
     const auto is_open_relay = [&](const Link& link) {
       return link.name == name && link.has_carrier;
     };

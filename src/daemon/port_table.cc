@@ -6,8 +6,8 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "adopt/relay_name.h"
 #include "common/file.h"
+#include "common/relay_name.h"
 
 namespace overlay::daemon {
 namespace {
@@ -107,7 +107,7 @@ std::unique_ptr<io::Port> PortTable::create_port(const schema::Vm& vm) const {
     case schema::PORT_TYPE_TAP:
       return io::create_tap_port(vm.interface());
     case schema::PORT_TYPE_ADOPTED:
-      return io::create_tap_port(adopt::get_relay_name(vm.interface()));
+      return io::create_tap_port(common::get_relay_name(vm.interface()));
     default:
       throw std::runtime_error(fmt::format("unknown port type {}", int{vm.port_type()}));
   }

@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-namespace overlay::adopt {
+namespace overlay::common {
 
 /// Returns the name of the relay: the TAP device that overlayd opens for an adopted `interface`.
 /// The name is 48 bits of an FNV-1a hash, because `interface` may already fill IFNAMSIZ.
@@ -18,4 +18,4 @@ inline std::string get_relay_name(std::string_view interface) {
   return fmt::format("ovr{:012x}", hash & 0xffffffffffff);
 }
 
-}  // namespace overlay::adopt
+}  // namespace overlay::common
