@@ -4,7 +4,9 @@
 #include <poll.h>
 
 #include <map>
+#include <thread>
 
+#include "common/file.h"
 #include "io/udp/socket.h"
 #include "tests/io/network_namespace.h"
 #include "tests/io/support.h"
@@ -185,6 +187,47 @@ TEST_P(KernelUplinkTest, DeadNeighborsDelayNoOtherPeer) {
   }
   EXPECT_EQ(send_packet(*host_[0], make_outbound(payload_, kPeer)), 0);
   EXPECT_EQ(receive_packets(peer_, 1).at(0).payload, payload_);
+}
+
+TEST_P(KernelUplinkTest, PacketDoesNotWaitForArpBeyondItsLifetime) {
+  constexpr wire::Ipv4Address kLatePeer = 0x0A000003;
+  start_hosts();
+  const Buffer expired = make_frame(100, 1);
+  send_packet(*host_[0], make_outbound(expired, kLatePeer));
+  // The uplink is not polled meanwhile, as in a paused process.
+  std::this_thread::sleep_for(protocol::kMaxPacketLifetime);
+
+  peer_namespace_.run_shell("ip address add 10.0.0.3/16 dev wire");
+  peer_config_.address = kLatePeer;
+  const Uplinks late_peer = start_uplinks(io::create_uplinks(peer_config_), poller_);
+  // Its ARP request resolves the host's entry.
+  peer_namespace_.run_shell("ip neighbor flush dev wire");
+  send_packet(*late_peer[0], make_outbound(payload_, kHost));
+  receive_packets(host_, 1);
+  send_packet(*host_[0], make_outbound(payload_, kLatePeer));
+  std::vector<ReceivedPacket> received;
+  ASSERT_TRUE(wait_until(poller_, [&] {
+    poll_workers(host_, received);
+    poll_workers(late_peer, received);
+    return !received.empty();
+  }));
+  EXPECT_EQ(received.front().payload, payload_);
+}
+
+TEST(ArpQueueTest, IsLimitedOnlyOnTheInterfacesThatCanSend) {
+  const NetworkNamespace host_namespace;
+  host_namespace.run_shell(
+      "ip link add first type veth peer name second; ip link set lo up\n"
+      "ip address add 10.0.0.1/24 dev first; ip address add 10.0.1.1/24 dev second\n"
+      "ip address add 10.0.2.1/32 dev lo; echo 9 >/proc/sys/net/ipv4/neigh/second/mcast_solicit");
+  const auto read_intervals = [](wire::Ipv4Address address) {
+    io::create_uplinks({.address = address});
+    return common::read_file("/proc/sys/net/ipv4/neigh/first/retrans_time_ms") +
+           common::read_file("/proc/sys/net/ipv4/neigh/second/retrans_time_ms");
+  };
+  EXPECT_EQ(read_intervals(0x7F000001), "1000\n1000\n");
+  EXPECT_EQ(read_intervals(0x0A000001), "300\n1000\n");
+  EXPECT_EQ(read_intervals(0x0A000201), "300\n100\n");
 }
 
 TEST_P(KernelUplinkTest, PortUnreachableIsReportedAndFailsNoOtherPacket) {

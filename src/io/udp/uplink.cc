@@ -6,6 +6,7 @@
 
 #include "io/error_list.h"
 #include "io/export.h"
+#include "io/udp/arp_queue.h"
 #include "io/udp/receiver.h"
 #include "io/udp/sender.h"
 #include "io/udp/socket.h"
@@ -221,6 +222,7 @@ std::vector<DeviceCounter> UdpUplink::get_counters() const {
 
 std::vector<std::unique_ptr<Uplink>> make_uplinks(const UplinkConfig& config,
                                                   std::vector<ExportedDevice> exported) {
+  limit_arp_queue_time(config.address);
   std::vector<std::unique_ptr<Uplink>> uplinks;
   for (uint32_t index = 0; index < config.worker_count; ++index) {
     std::optional<ExportReader> reader;
