@@ -201,8 +201,12 @@ class HistoryBuilder {
     } else if (host.builds.empty()) {
       host.outages.push_back({{-kNever, time}, "start"});
       change.start = -kNever;
-    } else if (!host.upgrades.empty()) {
-      change.start = host.upgrades.back().start;
+    }
+    // An adoption can span a crash or a handover.
+    for (const Interval& upgrade : host.upgrades) {
+      if (upgrade.end >= time) {
+        change = {std::min(change.start, upgrade.start), time};
+      }
     }
     add_period(host.builds, change, build);
   }

@@ -14,7 +14,7 @@ add_lab_pytest(commands system PROCESSORS 2)
 set(default_scenarios demo faults upgrade adopt control-faults tenants)
 set(extended_scenarios host-faults downgrade underlay-faults mtu forgery random-faults
   size-faults move-faults move-outages upgrade-faults delay-jumps restart-races random-tenants
-  random-builds mixed-faults receiver-restarts)
+  random-builds random-adoption mixed-faults receiver-restarts)
 foreach(name IN LISTS default_scenarios extended_scenarios)
   set(configurations "")
   if(name IN_LIST extended_scenarios)

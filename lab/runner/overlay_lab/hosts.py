@@ -40,6 +40,8 @@ class HostNode(Node):
         self.files = HostFiles(host.name)
         self.is_stock = host.build == "stock"
         self.build = "overlayd" if self.is_stock else host.build
+        self._is_changing_owner = False
+        self._is_recorded_down = not self.is_stock
         self._clock_offset_s = 0.0
         self._disk_recovery: asyncio.Task[None] | None = None
         self._process_environment: dict[str, str] = {}
@@ -115,17 +117,30 @@ class HostNode(Node):
         environment = self.environment
         time_ns = (environment.get_time_ns() if monotonic_ns is None
                    else monotonic_ns + environment.clock_offset_ns)
+        self._is_recorded_down = False
         environment.add_record("host_live", time_ns, host=self.name,
                                build="stock" if self.is_stock else self.build)
 
+    def begin_owner_change(self) -> None:
+        self._is_changing_owner = True
+
+    def end_owner_change(self, is_stock: bool) -> None:
+        self._is_changing_owner, self.is_stock = False, is_stock
+        if is_stock or not self._is_recorded_down:
+            self.record_live()
+
     def _record_down(self, cause: str) -> None:
+        """The kernel of a stock host forwards whatever happens to its idle overlayd."""
+        if self.is_stock and not self._is_changing_owner and cause != "power_loss":
+            return
+        self._is_recorded_down = True
         self.environment.add_record("host_down", self.environment.get_time_ns(), host=self.name,
                                     cause=cause)
 
     async def start(self) -> None:
         self.process = self._spawn(self.build)
         ready_ns = await self.process.wait_until_ready()
-        if not self.is_stock:
+        if self._is_recorded_down:
             self.record_live(ready_ns)
 
     async def stop(self, cause: str) -> None:
@@ -141,7 +156,8 @@ class HostNode(Node):
 
     def resume(self) -> None:
         super().resume()
-        self.record_live()
+        if self._is_recorded_down:
+            self.record_live()
 
     async def query_daemon(self, command: str) -> JsonObject:
         return dict(json.loads(await check_command(

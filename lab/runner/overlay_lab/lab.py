@@ -6,7 +6,6 @@ import json
 import signal
 import time
 from collections.abc import Iterable
-from pathlib import Path
 
 from . import sandbox
 from .control_plane import ControlPlane, StageSampler
@@ -19,7 +18,7 @@ from .hosts import HostNode
 from .inventory import Inventory
 from .measures import CpuMeter, Measures, read_private_memory_mb
 from .nodes import Node
-from .processes import run_command
+from .processes import CommandResult, run_command
 from .traffic import Traffic
 
 HOST_DISK_MIB = 32
@@ -96,17 +95,19 @@ class Lab:
 
     async def synchronize_stock_hosts(self) -> None:
         """Programs the forwarding entries of this machine's stock hosts."""
-        await gather_all(self.run_overlay_adopt(host, "sync") for host in self.hosts.values()
-                         if host.is_stock and self.inventory.hosts[host.name].present)
+        for result in await gather_all(
+                self.run_overlay_adopt(host, "sync") for host in self.hosts.values()
+                if host.is_stock and self.inventory.hosts[host.name].present):
+            result.require_success()
 
-    async def run_overlay_adopt(self, host: HostNode, command: str, *options: str | Path) -> None:
+    async def run_overlay_adopt(self, host: HostNode, command: str, *options: str) -> CommandResult:
         result = await run_command(
             [self.environment.get_program("overlay-adopt"), command, "--host", host.name, *options],
             host.name, self.control_plane.operator_environment)
         log_path = self.environment.supervisor.log_directory / f"{host.name}.log"
         with log_path.open("a") as log:
             log.write(result.stdout + result.stderr)
-        result.require_success()
+        return result
 
     async def measure_costs(self, meter: CpuMeter) -> None:
         """Call it while traffic still runs. It also saves some hosts' status next to their logs."""

@@ -9,7 +9,7 @@ from ..hosts import HostNode
 from ..json_socket import JsonObject
 from ..nodes import Node
 from ..schema import Build, Count
-from ..toml_reader import InvalidValue, Range
+from ..toml_reader import Range
 from .step import Context, Fault, Revert, Step, Validation, describe_names, register_action
 
 
@@ -135,7 +135,7 @@ class HostStep(Step):
         await context.synchronize()
 
 
-def _open_upgrade_record(context: Context, host: HostNode) -> JsonObject:
+def open_upgrade_record(context: Context, host: HostNode) -> JsonObject:
     environment = context.environment
     return environment.add_record("upgrade", environment.get_time_ns(), hosts=[host.name])
 
@@ -153,43 +153,13 @@ class Upgrade(HostStep):
         return f"hand over to {self.build}{outcome}"
 
     async def run_on_host(self, context: Context, host: HostNode) -> None:
-        record = _open_upgrade_record(context, host)
+        record = open_upgrade_record(context, host)
         if self.expect_refusal:
             await host.require_refusal(self.build, is_handover=True)
         elif self.kill_at:
             await host.abort_handover(self.build, self.kill_at)
         else:
             await host.hand_over(self.build)
-        record["end_ns"] = context.environment.get_time_ns()
-
-
-@register_action("adopt", "hand_back")
-@dataclass(kw_only=True)
-class Adoption(HostStep):
-    path_delay_spread_us: Count | None = None
-
-    def validate(self, validation: Validation) -> None:
-        for name in validation.check_selector(self.hosts, "hosts"):
-            if validation.fleet.hosts[name].build != "stock":
-                raise InvalidValue(("hosts",), f"{name} does not start as a stock host")
-
-    async def run(self, context: Context) -> None:
-        names = context.resolve_names(self.hosts)
-        await self.run_on_hosts(context, names)
-        if self.action == "adopt":
-            context.lab.inventory.unmanaged_hosts.difference_update(names)
-        else:
-            context.lab.inventory.unmanaged_hosts.update(names)
-
-    async def run_on_host(self, context: Context, host: HostNode) -> None:
-        record = _open_upgrade_record(context, host)
-        await context.lab.run_overlay_adopt(
-            host, "take-over" if self.action == "adopt" else "hand-back",
-            "--runtime-directory", host.files.runtime_directory,
-            *([f"--path-delay-spread-us={self.path_delay_spread_us}"]
-              if self.path_delay_spread_us else []))
-        host.is_stock = self.action == "hand_back"
-        host.record_live()
         record["end_ns"] = context.environment.get_time_ns()
 
 
