@@ -72,6 +72,10 @@ class MissingFrame {
     if (const Excuse excuse = find_excuse()) {
       return {Fate::kExcused, *excuse};
     }
+    if (std::ranges::any_of(crossings_,
+                            [&](const Track* track) { return was_held_until_removal(*track); })) {
+      return {Fate::kNoVm};
+    }
     if (crossings_.empty()) {
       return may_be_too_big() ? explain_missing_signal("too big for the path, and no signal came")
                               : Explanation{Fate::kUnexplained, "lost inside the sending host"};
@@ -116,6 +120,23 @@ class MissingFrame {
              (std::ranges::all_of(source_hosts_, has_settled) &&
               std::ranges::all_of(destination_hosts_, has_settled));
     });
+  }
+
+  /// True if a fault kept the frame in its sender, and one of its VMs was gone when it arrived.
+  bool was_held_until_removal(const Track& track) const {
+    const Interval arrival = get_arrival_time(track);
+    const Interval lifetime = {send_time_.start, arrival.end + kInFlightTime};
+    const auto was_removed = [&](uint32_t vm) {
+      return std::ranges::any_of(history_.vms[vm].presences, [&](const Presence& presence) {
+        return lifetime.overlaps({presence.removal_time, presence.removal_time});
+      });
+    };
+    const HostList sender = {track.source_host};
+    return (was_removed(receiver_) || was_removed(channel_.source_vm)) &&
+           find_excuse_at(sender, flight_time_) &&
+           arrival.start <=
+               history_.find_last_recovery(track.source_host, track.destination_host, arrival.end) +
+                   kReconnectTime;
   }
 
   bool is_unreadable(const Track& track) const {

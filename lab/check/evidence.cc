@@ -88,13 +88,6 @@ void Evidence::add_wire_record(const records::WireRecord& record) {
   for (const records::DroppedFragment& fragment : record.dropped_fragments()) {
     add_dropped_fragment(fragment);
   }
-  for (const records::DelayedRun& run : record.delayed_runs()) {
-    if (run.channel() < channels.size()) {
-      channels[run.channel()]
-          .delayed_runs[{find_host(run.destination_address()), run.first_sequence()}] = {
-          run.count(), run.time_ns()};
-    }
-  }
   for (const records::PathHistory& path : record.paths()) {
     auto& spans =
         path_spans[{find_host(path.source_address()), find_host(path.destination_address())}];
@@ -129,10 +122,9 @@ Interval Evidence::get_arrival_time(const Channel& channel, const Track& track,
   if (!track.sequences.find_first(sequence + 1)) {
     return {track.interval.end, track.interval.end};
   }
-  const auto& runs = channels[channel.index].delayed_runs;
-  if (auto entry = runs.upper_bound({track.destination_host, sequence}); entry != runs.begin()) {
-    const auto& [key, run] = *--entry;
-    if (key.first == track.destination_host && sequence - key.second < run.count) {
+  if (auto entry = track.delayed_runs.upper_bound(sequence); entry != track.delayed_runs.begin()) {
+    const auto& [first, run] = *--entry;
+    if (sequence - first < run.count) {
       return {run.time, run.time + kMillisecond};
     }
   }
@@ -143,15 +135,19 @@ Interval Evidence::get_arrival_time(const Channel& channel, const Track& track,
 }
 
 Track Evidence::decode_track(const records::Track& message) const {
-  return {find_host(message.source_address()),
-          find_host(message.destination_address()),
-          static_cast<uint16_t>(message.source_port()),
-          message.is_geneve() ? kGeneve : kVxlan,
-          static_cast<WireOutcome>(message.outcome()),
-          message.vni(),
-          Tags(message.tags().begin(), message.tags().end()),
-          SequenceSet(message.sequences()),
-          {message.first_ns(), message.last_ns()}};
+  Track track = {find_host(message.source_address()),
+                 find_host(message.destination_address()),
+                 static_cast<uint16_t>(message.source_port()),
+                 message.is_geneve() ? kGeneve : kVxlan,
+                 static_cast<WireOutcome>(message.outcome()),
+                 message.vni(),
+                 Tags(message.tags().begin(), message.tags().end()),
+                 SequenceSet(message.sequences()),
+                 {message.first_ns(), message.last_ns()}};
+  for (const records::DelayedRun& run : message.delayed_runs()) {
+    track.delayed_runs[run.first_sequence()] = {run.count(), run.time_ns()};
+  }
+  return track;
 }
 
 void Evidence::add_track(uint32_t channel, Track track) {
@@ -169,6 +165,12 @@ void Evidence::add_track(uint32_t channel, Track track) {
   if (existing == tracks.end()) {
     tracks.push_back(std::move(track));
     return;
+  }
+  for (const auto& entry : track.delayed_runs) {
+    // A later fragment must not split the run that holds its first fragment.
+    if (!existing->sequences.contains(entry.first)) {
+      existing->delayed_runs.insert(entry);
+    }
   }
   existing->sequences.insert_all(track.sequences);
   existing->interval = {std::min(existing->interval.start, track.interval.start),
@@ -190,8 +192,7 @@ void Evidence::add_dropped_fragment(const records::DroppedFragment& fragment) {
         channels[channel.index].sent.contains(latest - age)) {
       Track track = decode_track(fragment.track());
       track.sequences.insert(latest - age);
-      channels[channel.index].delayed_runs.insert(
-          {{track.destination_host, latest - age}, {1, track.interval.end}});
+      track.delayed_runs[latest - age] = {1, track.interval.end};
       add_track(channel.index, std::move(track));
     }
   }

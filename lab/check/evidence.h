@@ -39,6 +39,11 @@ struct Signals {
   bool is_suspected;
 };
 
+struct DelayedRun {
+  uint32_t count;
+  Nanoseconds time;
+};
+
 struct Track {
   /// kNoIndex for an address that is no host's.
   uint32_t source_host;
@@ -50,11 +55,8 @@ struct Track {
   Tags tags;
   SequenceSet sequences;
   Interval interval;
-};
-
-struct DelayedRun {
-  uint32_t count;
-  Nanoseconds time;
+  /// By first sequence number. They do not overlap.
+  absl::btree_map<uint32_t, DelayedRun> delayed_runs;
 };
 
 struct ChannelEvidence {
@@ -64,8 +66,6 @@ struct ChannelEvidence {
   absl::btree_map<uint32_t, Reception> receptions;
   std::vector<Signals> signals;
   std::vector<Track> tracks;
-  /// By destination host and first sequence number.
-  absl::btree_map<std::pair<uint32_t, uint32_t>, DelayedRun> delayed_runs;
   std::vector<uint16_t> latency_codes;
 
   const Reception& get_reception(uint32_t vm) const;

@@ -151,7 +151,12 @@ std::array<bool, 2> MtuModel::find_formats(const Channel& channel, uint32_t sequ
   }
   const History& history = run_.history;
   const StageRange stages = history.get_stage_range(source_host, interval);
-  if (has_earlier_neighbor && has_later_neighbor && stages.lowest == stages.highest) {
+  // The lane also follows the receiver, which grants Geneve in every stage but `legacy`.
+  const StageRange receiver_stages = history.get_stage_range(destination_host, interval);
+  const bool may_offer_change =
+      receiver_stages.lowest == kLegacy && receiver_stages.highest > kLegacy;
+  if (has_earlier_neighbor && has_later_neighbor && stages.lowest == stages.highest &&
+      !may_offer_change) {
     return formats;
   }
   for (const Format format : {kVxlan, kGeneve}) {

@@ -53,14 +53,36 @@ struct TrackKey {
   }
 };
 
+struct DelayedRun {
+  uint32_t first_sequence;
+  uint32_t count;
+  Nanoseconds time;
+};
+
 struct Track {
   traffic::SequenceSet sequences;
   Nanoseconds first_time = 0;
   Nanoseconds last_time = 0;
   uint32_t tag_list_index = 0;
-  /// The index after that of the track's latest delayed run.
-  uint32_t delayed_run_end = 0;
+  std::vector<DelayedRun> delayed_runs;
 };
+
+struct OuterPacket {
+  PathKey path;
+  Bytes udp_payload;
+};
+
+std::optional<OuterPacket> parse_outer_packet(Bytes ip_packet) {
+  const size_t udp_offset = ip_packet.empty() ? 0 : (ip_packet[0] & 0x0FU) * 4;
+  if (udp_offset < wire::kIpv4HeaderSize || ip_packet.size() < udp_offset + wire::kUdpHeaderSize) {
+    return std::nullopt;
+  }
+  return OuterPacket{
+      {load_big_endian<uint32_t>(&ip_packet[12]), load_big_endian<uint32_t>(&ip_packet[16]),
+       load_big_endian<uint16_t>(&ip_packet[udp_offset]),
+       load_big_endian<uint16_t>(&ip_packet[udp_offset + 2]) == traffic::kGenevePort},
+      ip_packet.subspan(udp_offset + wire::kUdpHeaderSize)};
+}
 
 struct TunnelPacket {
   uint32_t vni;
@@ -128,23 +150,31 @@ class WireRecorder::Implementation {
   Implementation(Nanoseconds clock_offset, uint32_t nominal_mtu)
       : clock_offset_(clock_offset), nominal_mtu_(nominal_mtu) {}
 
-  void record_packet(Bytes ip_packet, WireOutcome outcome, uint32_t path_mtu,
-                     int64_t monotonic_ns) {
+  void record_path_mtu(Bytes ip_packet, uint32_t mtu, int64_t monotonic_ns) {
+    if (mtu >= nominal_mtu_ && mtu_spans_.empty()) {
+      return;
+    }
+    const std::optional<OuterPacket> outer = parse_outer_packet(ip_packet);
+    if (!outer || (mtu >= nominal_mtu_ && !mtu_spans_.contains(outer->path))) {
+      return;
+    }
     const Nanoseconds time = monotonic_ns + clock_offset_;
-    const size_t udp_offset = ip_packet.empty() ? 0 : (ip_packet[0] & 0x0FU) * 4;
-    if (udp_offset < wire::kIpv4HeaderSize ||
-        ip_packet.size() < udp_offset + wire::kUdpHeaderSize) {
+    std::vector<records::MtuSpan>& spans = mtu_spans_[outer->path];
+    if (spans.empty() || spans.back().mtu() != mtu) {
+      spans.emplace_back().set_mtu(mtu);
+      spans.back().set_first_ns(time);
+    }
+    spans.back().set_last_ns(time);
+  }
+
+  void record_packet(Bytes ip_packet, WireOutcome outcome, int64_t monotonic_ns) {
+    const Nanoseconds time = monotonic_ns + clock_offset_;
+    const std::optional<OuterPacket> outer = parse_outer_packet(ip_packet);
+    if (!outer) {
       ++malformed_packet_count_;
       return;
     }
-    const PathKey path = {
-        load_big_endian<uint32_t>(&ip_packet[12]), load_big_endian<uint32_t>(&ip_packet[16]),
-        load_big_endian<uint16_t>(&ip_packet[udp_offset]),
-        load_big_endian<uint16_t>(&ip_packet[udp_offset + 2]) == traffic::kGenevePort};
-    if (outcome != WireOutcome::kDuplicated) {
-      record_mtu(path, path_mtu, time);
-    }
-    const Bytes payload = ip_packet.subspan(udp_offset + wire::kUdpHeaderSize);
+    const auto& [path, payload] = *outer;
     const auto packet = parse_tunnel_packet(payload, path.is_geneve);
     if (!packet) {
       // A build without Geneve tests for a stock peer with a VXLAN request to the Geneve port.
@@ -182,8 +212,13 @@ class WireRecorder::Implementation {
       track.sequences.encode(*message.mutable_sequences());
       message.set_first_ns(track.first_time);
       message.set_last_ns(track.last_time);
+      for (const DelayedRun& run : track.delayed_runs) {
+        records::DelayedRun& run_message = *message.add_delayed_runs();
+        run_message.set_first_sequence(run.first_sequence);
+        run_message.set_count(run.count);
+        run_message.set_time_ns(run.time);
+      }
     }
-    record.mutable_delayed_runs()->Add(delayed_runs_.begin(), delayed_runs_.end());
     record.mutable_dropped_fragments()->Add(dropped_fragments_.begin(), dropped_fragments_.end());
     for (const auto& [path, spans] : mtu_spans_) {
       records::PathHistory& message = *record.add_paths();
@@ -216,18 +251,6 @@ class WireRecorder::Implementation {
     fragment.set_identification(load_big_endian<uint16_t>(ip + 4));
   }
 
-  void record_mtu(const PathKey& path, uint32_t mtu, Nanoseconds time) {
-    if (mtu >= nominal_mtu_ && (mtu_spans_.empty() || !mtu_spans_.contains(path))) {
-      return;
-    }
-    std::vector<records::MtuSpan>& spans = mtu_spans_[path];
-    if (spans.empty() || spans.back().mtu() != mtu) {
-      spans.emplace_back().set_mtu(mtu);
-      spans.back().set_first_ns(time);
-    }
-    spans.back().set_last_ns(time);
-  }
-
   void record_frame(const TrackKey& key, const TestHeader& header, Bytes tags, Nanoseconds time) {
     const auto [entry, is_new] = tracks_.try_emplace(key);
     Track& track = entry->second;
@@ -239,27 +262,18 @@ class WireRecorder::Implementation {
     track.last_time = time;
     if (track.sequences.insert(header.sequence) && key.outcome != WireOutcome::kDuplicated &&
         time - header.send_time > kMaxPromptAge) {
-      record_delayed_frame(key, track, header.sequence, time);
+      record_delayed_frame(track.delayed_runs, header.sequence, time);
     }
   }
 
-  void record_delayed_frame(const TrackKey& key, Track& track, uint32_t sequence,
-                            Nanoseconds time) {
-    if (track.delayed_run_end != 0) {
-      records::DelayedRun& run = delayed_runs_[track.delayed_run_end - 1];
-      if (run.first_sequence() + run.count() == sequence &&
-          time - run.time_ns() < kDelayedRunResolution) {
-        run.set_count(run.count() + 1);
-        return;
-      }
+  static void record_delayed_frame(std::vector<DelayedRun>& runs, uint32_t sequence,
+                                   Nanoseconds time) {
+    if (!runs.empty() && runs.back().first_sequence + runs.back().count == sequence &&
+        time - runs.back().time < kDelayedRunResolution) {
+      ++runs.back().count;
+    } else {
+      runs.push_back({sequence, 1, time});
     }
-    records::DelayedRun& run = delayed_runs_.emplace_back();
-    run.set_channel(key.channel);
-    run.set_destination_address(key.path.destination_address);
-    run.set_first_sequence(sequence);
-    run.set_count(1);
-    run.set_time_ns(time);
-    track.delayed_run_end = delayed_runs_.size();
   }
 
   Nanoseconds clock_offset_;
@@ -267,7 +281,6 @@ class WireRecorder::Implementation {
   absl::flat_hash_map<TrackKey, Track> tracks_;
   absl::flat_hash_map<PathKey, std::vector<records::MtuSpan>> mtu_spans_;
   std::deque<std::vector<uint32_t>> tag_lists_;
-  std::deque<records::DelayedRun> delayed_runs_;
   std::deque<records::DroppedFragment> dropped_fragments_;
   uint64_t control_packet_count_ = 0;
   std::array<uint64_t, 2> tenant_packet_counts_ = {};
@@ -279,9 +292,14 @@ WireRecorder::WireRecorder(int64_t clock_offset_ns, uint32_t nominal_mtu)
 
 WireRecorder::~WireRecorder() = default;
 
+void WireRecorder::record_path_mtu(std::span<const uint8_t> ip_packet, uint32_t mtu,
+                                   int64_t monotonic_ns) {
+  implementation_->record_path_mtu(ip_packet, mtu, monotonic_ns);
+}
+
 void WireRecorder::record_packet(std::span<const uint8_t> ip_packet, WireOutcome outcome,
-                                 uint32_t path_mtu, int64_t monotonic_ns) {
-  implementation_->record_packet(ip_packet, outcome, path_mtu, monotonic_ns);
+                                 int64_t monotonic_ns) {
+  implementation_->record_packet(ip_packet, outcome, monotonic_ns);
 }
 
 records::WireRecord WireRecorder::build_record() const { return implementation_->build_record(); }

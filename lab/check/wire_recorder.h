@@ -38,11 +38,12 @@ class WireRecorder {
   WireRecorder(int64_t clock_offset_ns, uint32_t nominal_mtu);
   ~WireRecorder();
 
-  /// Call once for each UDP packet to port 4789 or 6081, control packets included, on the machine
-  /// and at the time of its final outcome. `ip_packet` starts at the outer IPv4 header. `path_mtu`
-  /// is the MTU that applied to the packet. `monotonic_ns` may be read once per batch.
-  void record_packet(std::span<const uint8_t> ip_packet, WireOutcome outcome, uint32_t path_mtu,
-                     int64_t monotonic_ns);
+  /// Call once for each UDP packet to port 4789 or 6081, control packets included, on the thread
+  /// that routes it. That thread sees every packet of the path, so it also sees `mtu` rise again.
+  /// `ip_packet` starts at the outer IPv4 header. `monotonic_ns` may be read once per batch.
+  void record_path_mtu(std::span<const uint8_t> ip_packet, uint32_t mtu, int64_t monotonic_ns);
+  /// Call once for each of those packets, on the machine and at the time of its final outcome.
+  void record_packet(std::span<const uint8_t> ip_packet, WireOutcome outcome, int64_t monotonic_ns);
 
   records::WireRecord build_record() const;
   /// Writes the record, by convention to OUTPUT_DIRECTORY/wire-THREAD.record.

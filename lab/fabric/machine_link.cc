@@ -29,7 +29,7 @@ enum GreetingField { kVersion, kThreadCount, kEndpointCount, kMachine, kThread, 
 using Greeting = std::array<uint32_t, kFieldCount>;
 
 Greeting build_greeting(const Config& config, uint32_t machine_index, uint32_t thread_index) {
-  constexpr uint32_t kMagicAndVersion = 0x4F564601;
+  constexpr uint32_t kMagicAndVersion = 0x4F564602;
   return {kMagicAndVersion, config.thread_count, static_cast<uint32_t>(config.endpoints.size()),
           machine_index, thread_index};
 }

@@ -25,7 +25,6 @@ struct RecordHeader {
   /// When the frame leaves its path. On a machine link it includes the sender's clock offset.
   int64_t due_ns = 0;
   EndpointIndex destination = 0;
-  uint16_t path_mtu = 0;
   RecordKind kind = RecordKind::kOther;
   uint16_t frame_size = 0;
 };

@@ -38,13 +38,13 @@ void Router::route_frame(EndpointIndex source, Attachment attachment, wire::Byte
       entry != config_.endpoints_by_address.end()) {
     packet.destination_index = entry->second;
   } else if (!is_arp || packet.destination != kGatewayAddress) {
-    output_.on_packet_dropped(packet, WireOutcome::kUndeliverable, config_.mtu);
+    output_.on_packet_dropped(packet, WireOutcome::kUndeliverable);
     return;
   }
   if (!is_arp) {
     forward_packet(packet, now_ns);
   } else if (apply_rules(packet).drops) {
-    output_.on_packet_dropped(packet, WireOutcome::kDroppedByRule, config_.mtu);
+    output_.on_packet_dropped(packet, WireOutcome::kDroppedByRule);
   } else if (packet.destination != config_.endpoints[source].address) {
     const RecordKind kind =
         attachment == Attachment::kTap ? RecordKind::kTapArpReply : RecordKind::kVhostUserArpReply;
@@ -103,16 +103,19 @@ void Router::forward_packet(RoutedPacket& packet, int64_t now_ns) {
   }
   const RuleEffect effect = apply_rules(packet);
   const uint16_t mtu = effect.mtu.value_or(path.mtu);
+  if (packet.is_tunnel()) {
+    output_.on_path_selected(packet, mtu);
+  }
   // A router would fragment a packet without DF and its receiver reassemble it, so it passes whole.
   const bool is_too_big = packet.get_ip_size() > mtu && !packet.is_fragmentation_allowed;
 
   if (effect.drops || effect.rejects) {
-    output_.on_packet_dropped(packet, WireOutcome::kDroppedByRule, mtu);
+    output_.on_packet_dropped(packet, WireOutcome::kDroppedByRule);
     if (!effect.drops) {
       send_icmp_error(packet, build_icmp_error(packet, IcmpError::kPortUnreachable, 0), now_ns);
     }
   } else if (is_too_big) {
-    output_.on_packet_dropped(packet, WireOutcome::kTooBig, mtu);
+    output_.on_packet_dropped(packet, WireOutcome::kTooBig);
     if (effect.sends_icmp.value_or(path.sends_icmp)) {
       send_icmp_error(packet, build_icmp_error(packet, IcmpError::kTooBig, mtu), now_ns);
     }
@@ -120,8 +123,7 @@ void Router::forward_packet(RoutedPacket& packet, int64_t now_ns) {
     int64_t& due_ns = pair.last_due_ns[get_queue_index(packet)];
     due_ns =
         std::max(due_ns, now_ns + effect.delay_ns.value_or(path.delay_ns) + effect.extra_delay_ns);
-    schedule_packet(packet, effect,
-                    {.due_ns = due_ns, .destination = packet.destination_index, .path_mtu = mtu});
+    schedule_packet(packet, effect, {.due_ns = due_ns, .destination = packet.destination_index});
     if (effect.forged_icmp && packet.is_tunnel()) {
       const Frame error = build_icmp_error(packet, *effect.forged_icmp, kForgedMtu);
       send_icmp_error(packet, forge_packet(*parse_packet(error), random_()), now_ns);

@@ -15,8 +15,9 @@ class RouterOutput {
   virtual ~RouterOutput() = default;
   /// The batch to which records for `destination` are appended.
   virtual RecordBatch& get_batch(EndpointIndex destination) = 0;
-  virtual void on_packet_dropped(const RoutedPacket& packet, check::WireOutcome outcome,
-                                 uint32_t path_mtu) = 0;
+  /// For each tunnel packet with a path, whatever happens to it next.
+  virtual void on_path_selected(const RoutedPacket& packet, uint32_t path_mtu) = 0;
+  virtual void on_packet_dropped(const RoutedPacket& packet, check::WireOutcome outcome) = 0;
   virtual void on_rule_matched(const Rule& rule, const RoutedPacket& packet) = 0;
 };
 

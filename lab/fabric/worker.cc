@@ -421,21 +421,23 @@ void Worker::finish_record(const RecordView& record, bool is_delivered) {
   ++(is_delivered ? counters_.delivered_packets : counters_.dropped_undeliverable);
   const wire::Bytes ip_packet = record.get_frame().subspan(wire::kEthernetHeaderSize);
   if (header.kind == RecordKind::kTunnel) {
-    recorder_.record_packet(ip_packet,
-                            is_delivered ? WireOutcome::kDelivered : WireOutcome::kUndeliverable,
-                            header.path_mtu, now_ns_);
+    recorder_.record_packet(
+        ip_packet, is_delivered ? WireOutcome::kDelivered : WireOutcome::kUndeliverable, now_ns_);
   } else if (header.kind == RecordKind::kTunnelCopy && is_delivered) {
-    recorder_.record_packet(ip_packet, WireOutcome::kDuplicated, header.path_mtu, now_ns_);
+    recorder_.record_packet(ip_packet, WireOutcome::kDuplicated, now_ns_);
   }
 }
 
-void Worker::on_packet_dropped(const RoutedPacket& packet, WireOutcome outcome, uint32_t path_mtu) {
+void Worker::on_path_selected(const RoutedPacket& packet, uint32_t path_mtu) {
+  recorder_.record_path_mtu(packet.frame.subspan(wire::kEthernetHeaderSize), path_mtu, now_ns_);
+}
+
+void Worker::on_packet_dropped(const RoutedPacket& packet, WireOutcome outcome) {
   counters_.dropped_by_rule += outcome == WireOutcome::kDroppedByRule;
   counters_.dropped_too_big += outcome == WireOutcome::kTooBig;
   counters_.dropped_undeliverable += outcome == WireOutcome::kUndeliverable;
   if (packet.is_tunnel()) {
-    recorder_.record_packet(packet.frame.subspan(wire::kEthernetHeaderSize), outcome, path_mtu,
-                            now_ns_);
+    recorder_.record_packet(packet.frame.subspan(wire::kEthernetHeaderSize), outcome, now_ns_);
   }
 }
 

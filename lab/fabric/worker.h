@@ -89,8 +89,8 @@ class Worker : private RouterOutput {
   void finish_record(const RecordView& record, bool is_delivered);
 
   RecordBatch& get_batch(EndpointIndex destination) override;
-  void on_packet_dropped(const RoutedPacket& packet, check::WireOutcome outcome,
-                         uint32_t path_mtu) override;
+  void on_path_selected(const RoutedPacket& packet, uint32_t path_mtu) override;
+  void on_packet_dropped(const RoutedPacket& packet, check::WireOutcome outcome) override;
   void on_rule_matched(const Rule& rule, const RoutedPacket& packet) override;
 
   WorkerContext& context_;

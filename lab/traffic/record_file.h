@@ -12,7 +12,7 @@
 
 namespace overlay::traffic {
 
-inline constexpr uint32_t kRecordVersion = 1;
+inline constexpr uint32_t kRecordVersion = 2;
 inline constexpr Nanoseconds kLagInterval = 10 * kMillisecond;
 /// The promised limit on the delay of a too-big signal.
 inline constexpr Nanoseconds kMaxSignalDelay = 2 * kSecond;

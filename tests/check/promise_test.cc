@@ -242,6 +242,20 @@ TEST_F(SizePromise, GeneveLimitIsFalseWhileTheLaneUsesVxlan) {
   EXPECT_EQ(judge(refuse_above(1542, 1542)), (Counts{{"false_too_big", 80}}));
 }
 
+TEST_F(SizePromise, GeneveLimitIsTrueOnlyIfTheReceiverLeftLegacyMeanwhile) {
+  add_record("stage_command", -20, {{"stage", "switched"}, {"hosts", {"h0"}}});
+  const auto refuse_eight_frames = [](Frame& frame) {
+    const uint32_t limit = frame.is_sent_between(5.415, 5.6) ? 1542 : 1550;
+    refuse_above(limit, limit)(frame);
+  };
+  EXPECT_EQ(judge(refuse_eight_frames), (Counts{{"false_too_big", 8}}));
+  add_record("stage_command", 5.415, {{"stage", "expanded"}, {"hosts", {"h2"}}});
+  EXPECT_EQ(judge(refuse_eight_frames), (Counts{{"false_too_big", 8}}));
+  add_record("stage_command", 5.415, {{"stage", "expanded"}, {"hosts", {"h1"}}});
+  add_record("stage_command", 5.6, {{"stage", "legacy"}, {"hosts", {"h1"}}});
+  EXPECT_EQ(judge(refuse_eight_frames), Counts());
+}
+
 TEST_F(SizePromise, SignalForADeliveredFrameIsFalse) {
   const Counts counts = judge([](Frame& frame) {
     refuse_above(1550, 1550)(frame);
@@ -292,6 +306,24 @@ TEST_F(SizePromise, SignalIsFalseTwoSecondsAfterTheMtuRose) {
   };
   EXPECT_EQ(judge(notice_rise_at(5)), Counts());
   EXPECT_EQ(judge(notice_rise_at(6)), (Counts{{"false_too_big", 40}}));
+}
+
+TEST_F(SizePromise, LowMtuThatOnlyADroppedPacketMetEndsWithTheNextPacket) {
+  add_interval("mtu_change", 2.295, 2.296);
+  add_interval("mtu_change", 2.305, 2.306);
+  const auto refuse_after_drop_above = [](uint32_t limit) {
+    return [=](Frame& frame) {
+      const uint32_t known_limit = frame.is_sent_between(9, 10) ? limit : 1550;
+      refuse_above(known_limit, known_limit)(frame);
+      if (frame.sequence == 230) {
+        frame.refuse(1510);
+        frame.path_mtu = 1560;
+        frame.crossings = {kTooBig};
+      }
+    };
+  };
+  EXPECT_EQ(judge(refuse_after_drop_above(1550)), Counts());
+  EXPECT_EQ(judge(refuse_after_drop_above(1510)), (Counts{{"false_too_big", 40}}));
 }
 
 TEST_F(SizePromise, SuspectedSignalExplainsOnlyAFrameDroppedForItsSize) {
@@ -398,6 +430,49 @@ TEST_F(DeliveryPromise, DroppedLaterFragmentExcusesOnlyItsOwnPacket) {
   });
   EXPECT_EQ(counts, (Counts{{"unexplained_loss", 1}}));
   EXPECT_EQ(report_["excused_loss"], 1);
+}
+
+TEST_F(DeliveryPromise, HeldFragmentsAreJudgedAtTheTimeOfTheirDrop) {
+  get_stream()["kind"] = "fragments";
+  add_outage("h1", 1, 1.2);
+  add_outage("h1", 2.6, 3);
+  const auto drop_held_frames_at = [](double time_s) {
+    return [=](Frame& frame) {
+      drop_between(1, 1.2, {kDroppedByRule})(frame);
+      if (frame.is_sent_between(2, 2.4)) {
+        frame.wire_delay = to_time(time_s) - frame.send_time;
+        frame.drop({kDroppedByRule});
+        if (traffic::is_split_by_guest(*frame.channel, frame.sequence)) {
+          const auto fragments = traffic::split_frame(frame.bytes);
+          frame.bytes = fragments[0];
+          frame.dropped_fragment = fragments[1];
+        }
+      }
+    };
+  };
+  EXPECT_EQ(judge(drop_held_frames_at(2.6)), Counts());
+  EXPECT_EQ(judge(drop_held_frames_at(2.57)), (Counts{{"unexplained_loss", 40}}));
+}
+
+TEST_F(DeliveryPromise, VmRemovalExplainsOnlyFramesThatAFaultHeldUntilThen) {
+  add_interval("vm_removed", 3, 3.1, {{"vm", "b"}});
+  const auto hold_until = [](double time_s) {
+    return [=](Frame& frame) {
+      drop_between(2.75, 10, {})(frame);
+      if (frame.is_sent_between(2, 2.1)) {
+        frame.wire_delay = to_time(time_s) - frame.send_time;
+        frame.drop({kDelivered});
+      }
+    };
+  };
+  const Counts all_lost = {{"unexplained_loss", 10}};
+  EXPECT_EQ(judge(hold_until(3.5)), all_lost);
+  add_record("host_down", 2, {{"host", "h0"}, {"cause", "pause"}});
+  add_record("host_live", 2.5, {{"host", "h0"}, {"build", "overlayd"}});
+  EXPECT_EQ(judge(hold_until(2.7)), all_lost);
+  EXPECT_EQ(judge(hold_until(2.8)), Counts());
+  EXPECT_EQ(judge(hold_until(3.45)), Counts());
+  EXPECT_EQ(judge(hold_until(3.55)), all_lost);
 }
 
 TEST_F(DeliveryPromise, PartitionInEitherDirectionAndStallExcuseLoss) {

@@ -91,7 +91,9 @@ void SimulatedRun::add_outage(const std::string& host, double start_s, double en
 SimulatedRun::Counts SimulatedRun::judge(const std::function<void(Frame&)>& treat_frame) {
   const Plan plan = traffic::parse_plan(document_);
   traffic::Receiver receiver(plan);
-  WireRecorder recorder(0, plan.underlay_mtu);
+  // As in the fabric, the source's thread records drops and the destination's thread deliveries.
+  WireRecorder source_recorder(0, plan.underlay_mtu);
+  WireRecorder destination_recorder(0, plan.underlay_mtu);
   traffic::records::GuestRecord record;
   std::multimap<Nanoseconds, std::function<void()>> events;
   for (const Channel& channel : plan.channels) {
@@ -106,12 +108,16 @@ SimulatedRun::Counts SimulatedRun::judge(const std::function<void(Frame&)>& trea
       events.emplace(frame.send_time + frame.wire_delay, [&, frame] {
         if (Frame fragment = frame; !frame.dropped_fragment.empty()) {
           fragment.bytes = frame.dropped_fragment;
-          recorder.record_packet(encapsulate(plan, fragment), WireOutcome::kDroppedByRule,
-                                 frame.path_mtu, frame.send_time);
+          source_recorder.record_packet(encapsulate(plan, fragment), WireOutcome::kDroppedByRule,
+                                        frame.send_time + frame.wire_delay);
         }
         for (const WireOutcome outcome : frame.crossings) {
-          recorder.record_packet(encapsulate(plan, frame), outcome, frame.path_mtu,
-                                 frame.send_time + frame.wire_delay);
+          source_recorder.record_path_mtu(encapsulate(plan, frame), frame.path_mtu,
+                                          frame.send_time + frame.wire_delay);
+          const bool is_drop =
+              outcome == WireOutcome::kTooBig || outcome == WireOutcome::kDroppedByRule;
+          (is_drop ? source_recorder : destination_recorder)
+              .record_packet(encapsulate(plan, frame), outcome, frame.send_time + frame.wire_delay);
         }
       });
       events.emplace(frame.send_time + frame.latency, [&, frame] {
@@ -140,7 +146,8 @@ SimulatedRun::Counts SimulatedRun::judge(const std::function<void(Frame&)>& trea
 
   Evidence evidence(plan);
   evidence.add_guest_record(record);
-  evidence.add_wire_record(recorder.build_record());
+  evidence.add_wire_record(source_recorder.build_record());
+  evidence.add_wire_record(destination_recorder.build_record());
   evidence.fabric_overflow_count = fabric_overflow_count_;
   report_ = judge_run(plan, parse_history(plan, history_), evidence);
   Counts counts = report_["violations"];

@@ -101,12 +101,14 @@ class RouterTest : public ::testing::Test, private RouterOutput {
   Counters counters_;
   Router router_{config_, 0, counters_, *this};
   int64_t now_ns_ = 1000 * kMillisecond;
+  std::vector<uint32_t> path_mtus_;
   std::vector<WireOutcome> drops_;
   size_t notification_count_ = 0;
 
  private:
   RecordBatch& get_batch(EndpointIndex) override { return batch_; }
-  void on_packet_dropped(const RoutedPacket&, WireOutcome outcome, uint32_t) override {
+  void on_path_selected(const RoutedPacket&, uint32_t mtu) override { path_mtus_.push_back(mtu); }
+  void on_packet_dropped(const RoutedPacket&, WireOutcome outcome) override {
     drops_.push_back(outcome);
   }
   void on_rule_matched(const Rule&, const RoutedPacket&) override { ++notification_count_; }
@@ -166,13 +168,22 @@ TEST_F(RouterTest, RejectingEverythingDoesNotLoop) {
 
 TEST_F(RouterTest, PacketOverTheMtuIsDroppedWithOrWithoutIcmp) {
   set_rule("{}", R"({"mtu": 1400})");
-  EXPECT_EQ(send_tenant(wire::kVxlan, 0, 1400).at(0).header.path_mtu, 1400);
+  EXPECT_EQ(send_tenant(wire::kVxlan, 0, 1400).size(), 1);
+  EXPECT_THAT(path_mtus_, ElementsAre(1400));
   const Frame message = extract_icmp(send_tenant(wire::kVxlan, 0, 1401));
   EXPECT_THAT(std::span(message).first(2), ElementsAre(3, 4));
   EXPECT_EQ(wire::load_big_endian<uint16_t>(&message[6]), 1400);
   set_rule("{}", R"({"mtu": 1400, "icmp": false})");
   EXPECT_TRUE(send_tenant(wire::kVxlan, 0, 1401).empty());
   EXPECT_THAT(drops_, ElementsAre(WireOutcome::kTooBig, WireOutcome::kTooBig));
+}
+
+TEST_F(RouterTest, PathMtuIsReportedForDroppedAndForwardedPackets) {
+  set_rule("{}", R"({"mtu": 1400, "icmp": false})");
+  EXPECT_TRUE(send_tenant(wire::kVxlan, 0, 1401).empty());
+  router_.set_rules({});
+  EXPECT_EQ(send_tenant().size(), 1);
+  EXPECT_THAT(path_mtus_, ElementsAre(1400, 1600));
 }
 
 TEST_F(RouterTest, SkipCountAndLimitSelectOneMarker) {
