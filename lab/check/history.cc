@@ -34,6 +34,21 @@ const Outage* History::find_outage(uint32_t host, const Interval& interval) cons
   return nullptr;
 }
 
+bool History::is_overload(uint32_t host, const ReceiveOverflow& overflow) const {
+  // Peers release the frames that they held when a fault ends.
+  const Interval recent = overflow.interval.widen(kReconnectTime, 0);
+  return find_outage(host, recent) == nullptr &&
+         std::ranges::none_of(
+             hosts[host].upgrades,
+             [&](const Interval& upgrade) {
+               return upgrade.widen(0, kQueueRecoveryTime).overlaps(overflow.interval);
+             }) &&
+         std::ranges::none_of(pair_faults, [&](const PairFault& fault) {
+           return (fault.sources[host] || fault.destinations[host]) &&
+                  fault.interval.overlaps(recent);
+         });
+}
+
 bool History::is_stalled(uint32_t vm, const Interval& interval) const {
   return std::ranges::any_of(vms[vm].stalls, [&](const Interval& stall) {
     return stall.widen(0, kQueueRecoveryTime).overlaps(interval);

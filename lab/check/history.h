@@ -60,11 +60,17 @@ struct SavedStage {
   std::optional<uint64_t> epoch;
 };
 
+struct ReceiveOverflow {
+  Interval interval;
+  uint64_t packet_count;
+};
+
 struct HostHistory {
   std::vector<Outage> outages;
   std::vector<Period<Build>> builds;
   std::vector<Interval> upgrades;
   std::vector<Interval> controller_faults;
+  std::vector<ReceiveOverflow> receive_overflows;
   std::vector<StageSample> samples;
   std::vector<SavedStage> saved_stages;
   /// The targets of the operator's commands.
@@ -134,6 +140,8 @@ struct History {
   HostList find_running_hosts(uint32_t vm, const Interval& interval) const;
   /// An outage that overlaps `interval`, or null.
   const Outage* find_outage(uint32_t host, const Interval& interval) const;
+  /// True unless a fault or an upgrade of the host can have filled its receive queue.
+  bool is_overload(uint32_t host, const ReceiveOverflow& overflow) const;
   bool is_stalled(uint32_t vm, const Interval& interval) const;
   const PairFault* find_pair_fault(PairFault::Type type, uint32_t first, uint32_t second,
                                    const Interval& interval) const;

@@ -36,11 +36,12 @@ class HistoryBuilder {
   }
 
   void add_record(const Json& record) {
-    traffic::reject_unknown_keys(
-        record, "a record",
-        {"type", "time_ns", "end_ns", "note", "host", "hosts", "sources", "destinations", "vm",
-         "build", "cause", "format", "delay_ms", "tags", "stage", "assigned", "confirmed", "epoch",
-         "confirmed_epoch"});
+    traffic::reject_unknown_keys(record, "a record",
+                                 {"type",      "time_ns", "end_ns",          "note",
+                                  "host",      "hosts",   "sources",         "destinations",
+                                  "vm",        "build",   "cause",           "format",
+                                  "delay_ms",  "tags",    "stage",           "assigned",
+                                  "confirmed", "epoch",   "confirmed_epoch", "packet_count"});
     const std::string type = record.at("type");
     const Interval interval = {record.at("time_ns"),
                                find_number<Nanoseconds>(record, "end_ns").value_or(kNever)};
@@ -61,7 +62,7 @@ class HistoryBuilder {
         }
       }
     } else if (type != "note" && !add_vm_record(type, record, interval) &&
-               !add_host_record(type, record, interval.start)) {
+               !add_host_record(type, record, interval)) {
       throw common::InputError(fmt::format("'{}' is not a record type", type));
     }
   }
@@ -147,7 +148,8 @@ class HistoryBuilder {
     return true;
   }
 
-  bool add_host_record(const std::string& type, const Json& record, Nanoseconds time) {
+  bool add_host_record(const std::string& type, const Json& record, const Interval& interval) {
+    const Nanoseconds time = interval.start;
     const auto get_host = [&]() -> HostHistory& {
       return history_.hosts[plan_.host_names.get_index(record.at("host"))];
     };
@@ -166,6 +168,8 @@ class HistoryBuilder {
     } else if (type == "saved_stage") {
       get_host().saved_stages.push_back(
           {time, read_stage(record, "stage"), find_number<uint64_t>(record, "epoch")});
+    } else if (type == "receive_overflow") {
+      get_host().receive_overflows.push_back({interval, record.at("packet_count")});
     } else if (type == "host_evicted") {
       get_host().eviction_time = time;
     } else {

@@ -43,6 +43,15 @@ std::vector<std::string> find_void_reasons(const Run& run, const Accounting& acc
   };
   add_if_any(evidence.fabric_overflow_count, "packets overflowed the fabric");
   add_if_any(evidence.guest_overflow_count, "frames overflowed the guests' own sockets");
+  for (uint32_t host = 0; host < run.history.hosts.size(); ++host) {
+    uint64_t packet_count = 0;
+    for (const ReceiveOverflow& overflow : run.history.hosts[host].receive_overflows) {
+      packet_count += run.history.is_overload(host, overflow) ? overflow.packet_count : 0;
+    }
+    add_if_any(packet_count,
+               fmt::format("packets overflowed the receive queue of {} without a fault",
+                           run.plan.hosts[host].name));
+  }
   if (evidence.malformed_packet_count == 0) {
     add_if_any(count_unrecorded_frames(run), "frames passed between hosts without a wire record");
   }
@@ -129,6 +138,7 @@ void add_frame_counts(const Run& run, const Accounting& accounting, Json& report
       {"frames_refused", fate_counts[Fate::kRefused]},
       {"frames_filtered", fate_counts[Fate::kFiltered]},
       {"frames_without_vm", fate_counts[Fate::kNoVm]},
+      {"frames_lost_to_overload", fate_counts[Fate::kOverload]},
       {"excused_loss", fate_counts[Fate::kExcused]},
       {"excused_loss_by_fault", excused_counts},
       {"excused_loss_details", describe_excused_loss(run, accounting)},
@@ -143,8 +153,22 @@ void add_frame_counts(const Run& run, const Accounting& accounting, Json& report
   });
 }
 
-/// Returns true if every promise held.
-bool add_violations(const Findings& findings, Json& report) {
+/// Nothing records which frames the lab's own queues dropped, so after such an overflow a missing
+/// frame or signal proves nothing. Every other violation still does.
+bool has_proven_violation(const Evidence& evidence, const Findings& findings) {
+  const bool has_lab_lost_frames =
+      evidence.fabric_overflow_count + evidence.guest_overflow_count > 0;
+  for (size_t index = 0; index < kViolationCount; ++index) {
+    const auto violation = static_cast<Violation>(index);
+    const bool is_loss = violation == kUnexplainedLoss || violation == kSilentTooBig;
+    if (findings.get_count(violation) > 0 && !(is_loss && has_lab_lost_frames)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void add_violations(const Findings& findings, Json& report) {
   std::array<uint64_t, kPromiseNames.size()> promise_counts = {};
   report["details"] = Json::object();
   for (size_t index = 0; index < kViolationCount; ++index) {
@@ -159,13 +183,13 @@ bool add_violations(const Findings& findings, Json& report) {
   for (size_t index = 0; index < promise_counts.size(); ++index) {
     report["promises"][fmt::format("P{}", index + 1)] = promise_counts[index] == 0;
   }
-  return std::ranges::max(promise_counts) == 0;
 }
 
 std::string format_promise(const Json& report, size_t promise) {
   const bool has_held = report["promises"][fmt::format("P{}", promise)];
+  const std::string_view failure = report["verdict"] == "void" ? "not judged" : "VIOLATED";
   std::string text = fmt::format("P{} {:<10} {}\n", promise, kPromiseNames[promise - 1],
-                                 has_held ? "held" : "VIOLATED");
+                                 has_held ? "held" : failure);
   for (const ViolationInfo& info : kViolationInfo) {
     const std::string name(info.name);
     if (info.promise != promise || report["violations"][name] == 0) {
@@ -205,8 +229,10 @@ Json judge_run(const Plan& plan, History history, const Evidence& evidence) {
                  {"final_stage", kStageNames[get_final_stage(history)]},
                  {"void_reasons", find_void_reasons(run, accounting)}});
   add_frame_counts(run, accounting, report);
-  const bool has_held = add_violations(findings, report);
-  report["verdict"] = !has_held ? "failed" : report["void_reasons"].empty() ? "passed" : "void";
+  add_violations(findings, report);
+  report["verdict"] = has_proven_violation(evidence, findings) ? "failed"
+                      : report["void_reasons"].empty()         ? "passed"
+                                                               : "void";
   return report;
 }
 
@@ -224,6 +250,10 @@ std::string format_report(const Json& report) {
   if (report["frames_short_of_rate"] != 0) {
     text += fmt::format("{} frames were due on live hosts but not sent\n",
                         get_text("frames_short_of_rate"));
+  }
+  if (report["frames_lost_to_overload"] != 0) {
+    text += fmt::format("{} frames were lost at overloaded hosts\n",
+                        get_text("frames_lost_to_overload"));
   }
   for (size_t promise = 1; promise <= kPromiseNames.size(); ++promise) {
     text += format_promise(report, promise);

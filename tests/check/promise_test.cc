@@ -47,6 +47,49 @@ TEST_F(Verdict, FabricOverflowVoidsTheRun) {
   EXPECT_EQ(report_["verdict"], "void");
 }
 
+TEST_F(Verdict, FabricOverflowVoidsLossAndNoOtherViolation) {
+  fabric_overflow_count_ = 1;
+  const auto get_verdict = [&](const std::function<void(Frame&)>& change) {
+    judge([&](Frame& frame) {
+      drop_between(3, 4, {})(frame);
+      change_frame(5, change)(frame);
+    });
+    return report_["verdict"];
+  };
+  EXPECT_EQ(get_verdict([](Frame&) {}), "void");
+  EXPECT_EQ(report_["violations"]["unexplained_loss"], 100);
+  EXPECT_EQ(get_verdict([](Frame& frame) { frame.latency = 15 * kMillisecond; }), "failed");
+  EXPECT_EQ(get_verdict([](Frame& frame) { frame.receiver = kVmX; }), "failed");
+  EXPECT_EQ(get_verdict([](Frame& frame) { frame.bytes.back() ^= 1; }), "failed");
+  EXPECT_EQ(get_verdict([](Frame& frame) { frame.delivery_count = 2; }), "failed");
+}
+
+TEST_F(Verdict, ReceiveOverflowVoidsOnlyTheLossAtThatHostAndTime) {
+  add_interval("receive_overflow", 3, 3.2, {{"host", "h2"}, {"packet_count", 10}});
+  EXPECT_EQ(judge(drop_between(3, 3.1, {kDelivered})), (Counts{{"unexplained_loss", 10}}));
+  add_interval("receive_overflow", 3, 3.2, {{"host", "h1"}, {"packet_count", 10}});
+  EXPECT_EQ(judge(drop_between(3, 3.1, {kDelivered})), Counts());
+  EXPECT_EQ(report_["verdict"], "void");
+  EXPECT_EQ(report_["frames_lost_to_overload"], 10);
+  EXPECT_EQ(judge(drop_between(3, 3.1, {})), (Counts{{"unexplained_loss", 10}}));
+  EXPECT_EQ(judge(drop_between(3.25, 3.35, {kDelivered})), (Counts{{"unexplained_loss", 10}}));
+  EXPECT_EQ(judge(change_frame(305, [](Frame& frame) { frame.latency = 15 * kMillisecond; })),
+            (Counts{{"reordered", 1}}));
+}
+
+TEST_F(Verdict, ReceiveOverflowAroundAFaultOrAHandoverIsNoOverload) {
+  add_outage("h1", 1, 1.5);
+  add_interval("partition", 4, 4.5, {{"sources", {"h2"}}, {"destinations", {"h1"}}});
+  add_interval("upgrade", 8, 8.1, {{"hosts", {"h1"}}});
+  for (const double time_s : {2.0, 5.0, 8.0}) {
+    add_interval("receive_overflow", time_s, time_s + 0.2, {{"host", "h1"}, {"packet_count", 10}});
+    EXPECT_EQ(judge(drop_between(time_s, time_s + 0.095, {kDelivered})),
+              (Counts{{"unexplained_loss", 10}}));
+  }
+  judge();
+  EXPECT_EQ(report_["verdict"], "passed");
+}
+
 TEST_F(Verdict, FrameWithoutAWireRecordVoidsTheRun) {
   judge(change_frame(5, [](Frame& frame) { frame.crossings.clear(); }));
   EXPECT_EQ(report_["verdict"], "void");

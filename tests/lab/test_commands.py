@@ -181,3 +181,14 @@ def test_two_machines_merge_into_one_report(tmp_path):
     assert first == second
     assert [machine["hosts"] for machine in first["machines"]] == [2, 2]
     assert first["frames_delivered"] > 0 and set(first["violations"].values()) == {0}
+
+
+def test_receive_overflow_of_a_paused_host_is_recorded_and_voids_nothing(tmp_path):
+    scenario = write_scenario(tmp_path, """
+        timeline = [{ action = "pause", hosts = "h1", duration_s = 3, after_s = 0.5 }]
+        fleet = { hosts = 2, vms = 2, networks = 1, controllers = 1, uplink = "af-xdp" }
+        background = { fps = 4000 }""")
+    result = run_lab("run", scenario, "--output-directory", tmp_path / "output")
+    assert result.returncode == 0, result.stdout
+    records = map(json.loads, (tmp_path / "output" / "history.jsonl").read_text().splitlines())
+    assert {record["host"] for record in records if record["type"] == "receive_overflow"} == {"h1"}

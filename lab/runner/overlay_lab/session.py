@@ -16,6 +16,7 @@ from .lab import Lab
 from .machines import Machines
 from .measures import CpuMeter
 from .processes import Supervisor
+from .receive_queues import record_overflows_forever
 from .scenario import Scenario
 from .server import LabServer
 from .verdict import judge_run
@@ -143,7 +144,8 @@ class Session:
         await self._sleep_until(0)
         meter = CpuMeter(environment.supervisor)
         async with asyncio.TaskGroup() as tasks:
-            monitors = [tasks.create_task(self._print_progress_forever())]
+            monitors = [tasks.create_task(self._print_progress_forever()),
+                        tasks.create_task(record_overflows_forever(environment, list(lab.hosts)))]
             if self._machines.is_leader:
                 monitors.append(tasks.create_task(lab.sampler.sample_forever()))
             await self._run_steps()
