@@ -60,6 +60,13 @@ struct SavedStage {
   std::optional<uint64_t> epoch;
 };
 
+/// The disk held this assignment at some time in `interval`.
+struct DiskSample {
+  Interval interval;
+  Stage stage;
+  uint64_t epoch;
+};
+
 struct ReceiveOverflow {
   Interval interval;
   uint64_t packet_count;
@@ -73,6 +80,7 @@ struct HostHistory {
   std::vector<ReceiveOverflow> receive_overflows;
   std::vector<StageSample> samples;
   std::vector<SavedStage> saved_stages;
+  std::vector<DiskSample> disk_samples;
   /// The targets of the operator's commands.
   std::vector<Period<Stage>> targets = {{{}, kLegacy}};
   Nanoseconds eviction_time = kNever;

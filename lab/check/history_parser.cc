@@ -168,6 +168,9 @@ class HistoryBuilder {
     } else if (type == "saved_stage") {
       get_host().saved_stages.push_back(
           {time, read_stage(record, "stage"), find_number<uint64_t>(record, "epoch")});
+    } else if (type == "disk_sample") {
+      get_host().disk_samples.push_back(
+          {interval, read_stage(record, "stage"), record.at("epoch")});
     } else if (type == "receive_overflow") {
       get_host().receive_overflows.push_back({interval, record.at("packet_count")});
     } else if (type == "host_evicted") {

@@ -32,6 +32,7 @@ class StageChecker {
       for (const SavedStage& saved : hosts_[host].saved_stages) {
         check_saved_stage(host, saved);
       }
+      check_disk_barriers(host);
     }
   }
 
@@ -163,6 +164,49 @@ class StageChecker {
                     fmt::format("its disk holds {} (epoch {}), but it confirmed {} (epoch {})",
                                 kStageNames[saved.stage], saved.epoch.value_or(0),
                                 kStageNames[sample.confirmed], sample.confirmed_epoch.value_or(0)));
+    }
+  }
+
+  /// The stage that the disk held throughout `interval`, if the samples around it show one.
+  std::optional<Stage> find_disk_stage(uint32_t host, const Interval& interval) const {
+    const std::vector<DiskSample>& samples = hosts_[host].disk_samples;
+    const auto before = std::ranges::partition_point(
+        samples, [&](const DiskSample& sample) { return sample.interval.end <= interval.start; });
+    const auto after = std::ranges::partition_point(
+        samples, [&](const DiskSample& sample) { return sample.interval.start < interval.end; });
+    if (before == samples.begin() || after == samples.end() ||
+        hosts_[host].eviction_time <= interval.end || std::prev(before)->epoch != after->epoch ||
+        std::prev(before)->stage != after->stage) {
+      return std::nullopt;
+    }
+    return after->stage;
+  }
+
+  /// The barriers keep every host within one stage of any host above `switched`. A restored store
+  /// can be wrong about both hosts, so this reads only their disks. Each assignment counts once.
+  void check_disk_barriers(uint32_t host) {
+    Nanoseconds last_above_legacy = -kNever;
+    std::optional<uint64_t> reported_epoch;
+    for (const DiskSample& sample : hosts_[host].disk_samples) {
+      last_above_legacy = sample.stage > kLegacy ? sample.interval.start : last_above_legacy;
+      // A host that returns without Geneve is at `legacy` whatever the fleet's stage.
+      const bool has_lost_geneve =
+          sample.stage == kLegacy &&
+          run_.history.may_run(host, {last_above_legacy, sample.interval.end},
+                               [](Build build) { return !has_format(build, kGeneve); });
+      if (has_lost_geneve || hosts_[host].eviction_time <= sample.interval.end) {
+        continue;
+      }
+      for (uint32_t other = 0; other < hosts_.size() && reported_epoch != sample.epoch; ++other) {
+        const std::optional<Stage> stage = find_disk_stage(other, sample.interval);
+        if (stage && *stage > kSwitched && *stage > sample.stage + 1) {
+          reported_epoch = sample.epoch;
+          add_violation(host, sample.interval.start,
+                        fmt::format("its disk holds {} while the disk of {} holds {}",
+                                    kStageNames[sample.stage], run_.plan.hosts[other].name,
+                                    kStageNames[*stage]));
+        }
+      }
     }
   }
 

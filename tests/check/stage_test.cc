@@ -17,6 +17,17 @@ class StagePromise : public SimulatedRun {
     }
   }
 
+  void add_disk_sample(double time_s, const char* host, const char* stage, int epoch) {
+    add_interval("disk_sample", time_s, time_s + 0.01,
+                 {{"host", host}, {"stage", stage}, {"epoch", epoch}});
+  }
+  /// The store is restored at 1 s, and the disk of h2 holds `stage` from 2 s to 4 s.
+  void add_restore_with_blocked_host(const char* stage) {
+    add_interval("store_restored", 1, 1.5);
+    add_disk_sample(2, "h2", stage, 7);
+    add_disk_sample(4, "h2", stage, 7);
+  }
+
   const Counts one_violation_ = {{"unconfirmed_stage", 1}};
 };
 
@@ -60,6 +71,44 @@ TEST_F(StagePromise, PendingConfirmationOfAnotherHostStillBlocks) {
   add_sample(2, "h2", "switched", "");
   add_sample(3, "h0", "committed", "");
   EXPECT_EQ(judge(), one_violation_);
+}
+
+TEST_F(StagePromise, RollbackBarrierHoldsOnTheDisksAfterARestore) {
+  add_restore_with_blocked_host("committed");
+  add_disk_sample(2.5, "h0", "switched", 8);
+  EXPECT_EQ(judge(), Counts());
+  add_disk_sample(3, "h0", "expanded", 9);
+  add_disk_sample(3.5, "h0", "expanded", 9);
+  EXPECT_EQ(judge(), one_violation_);
+  add_record("host_evicted", 2.8, {{"host", "h2"}});
+  EXPECT_EQ(judge(), Counts());
+}
+
+TEST_F(StagePromise, ForwardBarrierHoldsOnTheDisksAfterARestore) {
+  add_restore_with_blocked_host("expanded");
+  add_disk_sample(1.9, "h0", "switched", 8);
+  add_disk_sample(3, "h0", "switched", 8);
+  add_disk_sample(3.5, "h0", "committed", 9);
+  EXPECT_EQ(judge(), Counts());
+  add_disk_sample(4.5, "h0", "committed", 9);
+  EXPECT_EQ(judge(), one_violation_);
+}
+
+TEST_F(StagePromise, DiskThatChangedBetweenTwoSamplesBlocksNothing) {
+  add_restore_with_blocked_host("committed");
+  add_disk_sample(4.5, "h0", "legacy", 9);
+  add_disk_sample(5, "h2", "committed", 11);
+  EXPECT_EQ(judge(), Counts());
+}
+
+TEST_F(StagePromise, OnlyAHostThatLostGeneveMayBeAtLegacyBesideAContractedOne) {
+  add_restore_with_blocked_host("contracted");
+  add_disk_sample(2.5, "h0", "contracted", 7);
+  add_disk_sample(3.5, "h0", "legacy", 8);
+  EXPECT_EQ(judge(), one_violation_);
+  add_outage("h0", 2.6, 2.7, "overlayd-vxlan");
+  add_outage("h0", 2.8, 2.9);
+  EXPECT_EQ(judge(), Counts());
 }
 
 TEST_F(StagePromise, DeadHostCannotConfirm) {

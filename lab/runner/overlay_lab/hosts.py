@@ -177,9 +177,22 @@ class HostNode(Node):
             self._disk_recovery.cancel()
         self._disk_recovery = asyncio.create_task(wait_for_confirmation())
 
+    def _is_disk_damaged(self) -> bool:
+        return self._disk_recovery is not None and not self._disk_recovery.done()
+
+    async def sample_disk(self) -> None:
+        """Records the saved assignment of a host in any state, if its disk is readable now."""
+        start_ns, was_damaged = self.environment.get_time_ns(), self._is_disk_damaged()
+        with contextlib.suppress(LabError):
+            assignment = (await self.query_daemon("saved-state"))["assignment"]
+            if assignment and not (was_damaged or self._is_disk_damaged()):
+                self.environment.add_record(
+                    "disk_sample", start_ns, end_ns=self.environment.get_time_ns(), host=self.name,
+                    stage=assignment["stage"], epoch=assignment["epoch"])
+
     async def record_saved_stage(self) -> None:
         """Reads the disk of the stopped host. A disk without an assignment means legacy."""
-        if self._disk_recovery is not None and not self._disk_recovery.done():
+        if self._is_disk_damaged():
             return
         assignment = (await self.query_daemon("saved-state"))["assignment"]
         assignment = assignment or {"stage": "legacy", "epoch": 0}

@@ -21,6 +21,7 @@ from .nodes import Node
 from .processes import CommandResult, run_command
 from .traffic import Traffic
 
+DISK_SAMPLE_INTERVAL_S = 0.25
 HOST_DISK_MIB = 32
 MAX_SAVED_STATUSES = 32
 STATUS_TIMEOUT_S = 2
@@ -38,6 +39,7 @@ class Lab:
         self.guest_devices = GuestDevices(environment, self.inventory)
         self.measures = Measures()
         self.hosts: dict[str, HostNode] = {}
+        self.has_restored_store = asyncio.Event()
 
     def get_local_hosts(self, names: Iterable[str]) -> list[HostNode]:
         return [self.hosts[name] for name in names if name in self.hosts]
@@ -108,6 +110,14 @@ class Lab:
         with log_path.open("a") as log:
             log.write(result.stdout + result.stderr)
         return result
+
+    async def sample_disks_forever(self) -> None:
+        """After a restore, the controller's status no longer shows which stage a host may be in."""
+        await self.has_restored_store.wait()
+        while True:
+            for host in self.hosts.values():
+                await host.sample_disk()
+            await asyncio.sleep(DISK_SAMPLE_INTERVAL_S)
 
     async def measure_costs(self, meter: CpuMeter) -> None:
         """Call it while traffic still runs. It also saves some hosts' status next to their logs."""

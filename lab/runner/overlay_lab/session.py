@@ -145,6 +145,7 @@ class Session:
         meter = CpuMeter(environment.supervisor)
         async with asyncio.TaskGroup() as tasks:
             monitors = [tasks.create_task(self._print_progress_forever()),
+                        tasks.create_task(lab.sample_disks_forever()),
                         tasks.create_task(record_overflows_forever(environment, list(lab.hosts)))]
             if self._machines.is_leader:
                 monitors.append(tasks.create_task(lab.sampler.sample_forever()))

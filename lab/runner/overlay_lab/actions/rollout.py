@@ -152,6 +152,7 @@ class RestoreStore(Step):
         records = [await context.open_record(name)
                    for name in ("store_restored", "controller_fault")]
         context.print_progress("restore etcd from the backup")
+        context.lab.has_restored_store.set()
 
         async def restore_store() -> None:
             await control_plane.restore_store()
