@@ -181,7 +181,10 @@ void Peer::send_request(const wire::ControlMessage& request, wire::Format via) {
   message.worker = context_.config.worker_index;
   message.offered_formats = context_.policy.sent_formats | context_.policy.last_resort_formats;
   if (message.type == MessageType::kLeaseRequest) {
-    heartbeat_countdown_ = kHeartbeatFrameCount;
+    // A request in another format says nothing about the port that the frames take.
+    if (session_.get_last_sent(via) == session_.get_last_sent()) {
+      heartbeat_countdown_ = kHeartbeatFrameCount;
+    }
     large_frames_since_request_ = 0;
   }
   transmitter_.add_control_message(address_, message.lane, via, message);

@@ -177,32 +177,35 @@ Time Lane::send_markers(PeerSession& session, const LaneDemand& demand, uint16_t
       path.round_time = kNever;
       continue;
     }
+    // The timeout follows the newest samples, since the peer may have had none at the transmission.
+    const auto get_retry_time = [&] {
+      const Duration timeout = session.get_round_trip().get_timeout(path.miss_count, now);
+      return path.round_sent_at +
+             (demand.is_urgent ? std::min(timeout, kMaxFlushRetryInterval) : timeout);
+    };
     if (path.round_time == kNever || now - path.round_time > 2 * kSilenceDuration) {
       path.round_time = now;
       path.miss_count = 0;
       path.has_probes = path.mtu.needs_round();
       path.mtu.on_round_start();
-      send_round(format, needs_flush, demand.is_urgent, session, link_mtu, now, sink);
-    } else if (now >= path.round_retry_at) {
+      send_round(format, needs_flush, session, link_mtu, now, sink);
+    } else if (now >= get_retry_time()) {
       path.miss_count = path.miss_count % 128 + 1;
       // Lease requests find out whether the whole format has stopped answering.
       session.request_heartbeat(format, now);
-      send_round(format, needs_flush, demand.is_urgent, session, link_mtu, now, sink);
+      send_round(format, needs_flush, session, link_mtu, now, sink);
     }
-    deadline = std::min(deadline, path.round_retry_at);
+    deadline = std::min(deadline, get_retry_time());
   }
   return deadline;
 }
 
-void Lane::send_round(Format format, bool is_flush, bool is_urgent, const PeerSession& session,
-                      uint16_t link_mtu, Time now, RequestSink& sink) {
+void Lane::send_round(Format format, bool is_flush, const PeerSession& session, uint16_t link_mtu,
+                      Time now, RequestSink& sink) {
   Path& path = paths_[format];
   wire::ControlMessage marker =
       session.make_request(wire::MessageType::kMarker, format, index_, now, path.miss_count);
-  path.round_retry_at = now + session.get_round_trip().get_timeout(path.miss_count, now);
-  if (is_urgent) {
-    path.round_retry_at = std::min(path.round_retry_at, now + kMaxFlushRetryInterval);
-  }
+  path.round_sent_at = now;
   if (path.has_probes) {
     // The replies share one path, so the marker's reply comes last.
     for (uint16_t size : path.mtu.get_probe_sizes(link_mtu)) {

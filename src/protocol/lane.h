@@ -77,7 +77,8 @@ class Lane {
     Time flushed_until = kDistantPast;
     /// When the round in flight began. A reply to any of its transmissions completes it.
     Time round_time = kNever;
-    Time round_retry_at;
+    /// Its latest transmission.
+    Time round_sent_at;
     PathMtu mtu;
     uint8_t miss_count = 0;
     bool has_probes = false;
@@ -100,8 +101,8 @@ class Lane {
   bool is_target_measured(const PeerSession& session, Time now) const;
   /// Returns the formats that need a marker for the switch, and lowers `deadline`.
   wire::FormatSet advance_switch(const PeerSession& session, Time now, Time& deadline);
-  void send_round(wire::Format format, bool is_flush, bool is_urgent, const PeerSession& session,
-                  uint16_t link_mtu, Time now, RequestSink& sink);
+  void send_round(wire::Format format, bool is_flush, const PeerSession& session, uint16_t link_mtu,
+                  Time now, RequestSink& sink);
 
   wire::Format format_ = wire::kVxlan;
   uint8_t index_ = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 namespace overlay::protocol {
 namespace {
@@ -10,9 +11,13 @@ using namespace std::chrono_literals;
 using wire::Format;
 using wire::kFormats;
 
-/// A frame sent this close to the expiry renews the lease.
+/// A frame sent this close to the expiry renews a stock host's lease.
 constexpr Duration kRenewalLead = 1s;
 constexpr Duration kMinHeartbeatInterval = 20ms;
+/// A frame sent this long after the last granted request renews the lease. That bounds how long a
+/// sparse pair sends into a filtered port.
+constexpr Duration kMaxHeartbeatInterval = 500ms;
+constexpr Duration kMinCrossCheckInterval = 50ms;
 constexpr Duration kMinSweepTimeout = 30ms;
 /// Lanes of another format that must answer a sweep. If paths are slow and no port is filtered, the
 /// chance that this many avoid them while all lanes of one format take them is below 1e-7.
@@ -85,6 +90,9 @@ bool PeerSession::update(Time now) {
     if (lease.is_outstanding && now >= lease.retry_at) {
       became_unreachable |= handle_timeout(format, now);
     }
+    if (now >= get_cross_check_time(format)) {
+      request_cross_check(format, now);
+    }
     if (is_stock_) {
       advance(lease.drained_until, now - kSilenceDuration);
     }
@@ -118,15 +126,59 @@ bool PeerSession::handle_timeout(Format format, Time now) {
     return false;
   }
   lease.is_sweeping = false;
-  lease.is_unreachable = true;
-  if (get_candidate() != format && lease.last_sent > lease.drained_until &&
-      std::popcount(lease.witness_lanes) >= kMinWitnessCount) {
+  const bool was_reachable = !std::exchange(lease.is_unreachable, true);
+  if (needs_fence(format) && std::popcount(lease.witness_lanes) >= kMinWitnessCount) {
     // The peer will discard frames in this format, so none may be sent without a new grant.
     lease.expires_at = kDistantPast;
     lease.revoked_at = now;
     fence_ = Fence{.format = format};
   }
-  return true;
+  return was_reachable;
+}
+
+Time PeerSession::get_cross_check_time(Format format) const {
+  const Lease& lease = leases_[format];
+  if (lease.unanswered_since == kNever || !lease.is_needed || lease.is_sweeping ||
+      lease.is_unreachable || !is_enabled(Safeguard::kCrossCheck)) {
+    return kNever;
+  }
+  // Under overload every request is late, so only a lease that may be losing frames gets more than
+  // one cross-check.
+  const Duration age = lease.cross_checked_at - lease.unanswered_since;
+  const bool is_in_use = lease.has_sent && lease.last_sent > lease.answered_until &&
+                         lease.cross_checked_at < lease.expires_at;
+  if (!is_in_use && (format != target_ || age > Duration{})) {
+    return kNever;
+  }
+  return lease.cross_checked_at +
+         std::clamp(age, kMinCrossCheckInterval, RoundTripEstimator::kMaxTimeout);
+}
+
+void PeerSession::request_cross_check(Format format, Time now) {
+  leases_[format].cross_checked_at = now;
+  for (Format other : kFormats) {
+    Lease& lease = leases_[other];
+    if (other != format && !lease.is_sweeping &&
+        now - lease.requested_at >= kMinHeartbeatInterval) {
+      request_lease(other);
+      lease.miss_count += std::exchange(lease.is_outstanding, false) ? 1 : 0;
+      lease.retry_at = kDistantPast;
+    }
+  }
+}
+
+bool PeerSession::needs_fence(Format format) const {
+  const Lease& lease = leases_[format];
+  return lease.is_unreachable && get_candidate() != format && lease.last_sent > lease.drained_until;
+}
+
+bool PeerSession::needs_sweep(Format format, Time now) const {
+  const Lease& lease = leases_[format];
+  // A format that refuses leases is fenced already, and markers drain it.
+  const bool needs_repetition = needs_fence(format) && !fence_ && lease.refusal_count == 0 &&
+                                now - lease.last_sent < kSilenceDuration &&
+                                is_enabled(Safeguard::kRepeatedSweep);
+  return (!lease.is_unreachable || needs_repetition) && is_answered_elsewhere(format);
 }
 
 void PeerSession::request_lease(Format format) {
@@ -162,7 +214,16 @@ void PeerSession::on_lease_used(Format format, Time now) {
 Time PeerSession::get_attention_time(Format format) const {
   const Lease& lease = leases_[format];
   const bool is_renewable = wire::has_format(get_allowed_formats() & offered_formats_, format);
-  return lease.is_needed || !is_renewable ? lease.expires_at : lease.expires_at - kRenewalLead;
+  if (lease.is_needed || (is_stock_ && !is_renewable)) {
+    return lease.expires_at;
+  }
+  if (is_stock_) {
+    return lease.expires_at - kRenewalLead;
+  }
+  // A lane may use a lease that cannot be renewed to its end, so that port is tested too.
+  const Time granted_at = lease.expires_at - kLeaseDuration;
+  const Time tested_at = is_renewable ? granted_at : std::max(granted_at, lease.replied_until);
+  return std::min(lease.expires_at, tested_at + kMaxHeartbeatInterval);
 }
 
 void PeerSession::retain_leases(wire::FormatSet used_formats) {
@@ -178,7 +239,7 @@ Time PeerSession::send_requests(Time now, bool is_active, bool has_held_frames, 
     for (Lease& lease : leases_) {
       lease.is_needed = lease.is_outstanding = lease.is_sweeping = false;
       lease.miss_count = 0;
-      lease.unanswered_since = kNever;
+      lease.unanswered_since = lease.swept_since = kNever;
     }
     fence_.reset();
     return kNever;
@@ -202,7 +263,7 @@ Time PeerSession::send_requests(Time now, bool is_active, bool has_held_frames, 
       send_lease_request(format, now, sink);
     }
     if (lease.is_needed) {
-      deadline = std::min(deadline, lease.retry_at);
+      deadline = std::min({deadline, lease.retry_at, get_cross_check_time(format)});
     }
   }
   return deadline;
@@ -210,31 +271,27 @@ Time PeerSession::send_requests(Time now, bool is_active, bool has_held_frames, 
 
 void PeerSession::send_lease_request(Format format, Time now, RequestSink& sink) {
   Lease& lease = leases_[format];
-  lease.unanswered_since = std::min(lease.unanswered_since, now);
+  if (lease.unanswered_since == kNever) {
+    lease.unanswered_since = lease.cross_checked_at = now;
+  }
   lease.requested_at = now;
   lease.is_outstanding = true;
-  lease.is_sweeping =
-      lease.miss_count > 0 && !lease.is_unreachable && is_answered_elsewhere(format);
+  lease.is_sweeping = lease.miss_count > 0 && needs_sweep(format, now);
 
   Duration timeout = round_trip_.get_timeout(lease.miss_count, now);
   if (lease.is_sweeping) {
     timeout = std::max(timeout, kMinSweepTimeout);
-    sweep_cookie_ = cookie_;
-    lease.witness_lanes = 0;
-    for (Format swept : kFormats) {
-      if (!wire::has_format(policy_.build_formats, swept)) {
-        continue;
-      }
-      for (uint8_t lane = 0; lane < wire::kLaneCount; ++lane) {
-        sink.send_request(make_request(wire::MessageType::kLeaseRequest, swept, lane, now, 0),
-                          swept);
-      }
-    }
+    send_sweep(format, now, sink);
   } else {
+    lease.swept_since = kNever;
     const uint8_t lane = (request_lane_ + lease.miss_count) % wire::kLaneCount;
-    sink.send_request(
-        make_request(wire::MessageType::kLeaseRequest, format, lane, now, lease.miss_count),
-        format);
+    wire::ControlMessage request =
+        make_request(wire::MessageType::kLeaseRequest, format, lane, now, lease.miss_count);
+    if (reply_format_ && leases_[*reply_format_].unanswered_since < lease.unanswered_since) {
+      // The usual reply format is in doubt, and a port is often filtered in both directions.
+      request.reply_format = lease.miss_count % 2 == 0 ? format : *reply_format_;
+    }
+    sink.send_request(request, format);
     if (lease.is_unreachable && format != target_ && can_send(target_, now)) {
       timeout = kRetestInterval;
     }
@@ -249,6 +306,44 @@ void PeerSession::send_lease_request(Format format, Time now, RequestSink& sink)
   }
 }
 
+void PeerSession::send_sweep(Format format, Time now, RequestSink& sink) {
+  Lease& lease = leases_[format];
+  if (lease.swept_since == kNever) {
+    lease.swept_since = now;
+    lease.witness_lanes = 0;
+    sweep_cookie_ = cookie_;
+  }
+  const unsigned miss_count = lease.swept_since == now ? 0 : lease.miss_count;
+  for (Format swept : kFormats) {
+    for (uint8_t lane = 0; lane < wire::kLaneCount; ++lane) {
+      if (wire::has_format(policy_.build_formats, swept) &&
+          (swept == format || (lease.witness_lanes >> lane & 1) == 0)) {
+        sink.send_request(
+            make_request(wire::MessageType::kLeaseRequest, swept, lane, now, miss_count), swept);
+      }
+    }
+  }
+}
+
+void PeerSession::on_witness_reply(Format format, const wire::ControlMessage& reply, Time now) {
+  Lease& lease = leases_[format];
+  const Time request_time = get_request_time(reply);
+  // By then `format` has had over twice as long as this reply needed.
+  const Time overdue_at = now + (now - request_time) + RoundTripEstimator::kMinTimeout;
+  if (!lease.is_sweeping) {
+    if (lease.is_outstanding && needs_sweep(format, now)) {
+      lease.retry_at = std::min(lease.retry_at, overdue_at);
+    }
+  } else if (request_time >= lease.swept_since) {
+    const bool was_complete = std::popcount(lease.witness_lanes) >= kMinWitnessCount;
+    lease.witness_lanes |= 1U << reply.lane;
+    if (lease.is_unreachable && !was_complete &&
+        std::popcount(lease.witness_lanes) >= kMinWitnessCount) {
+      lease.retry_at = overdue_at;
+    }
+  }
+}
+
 Time PeerSession::send_fence_request(Time now, RequestSink& sink) {
   if (!fence_) {
     return kNever;
@@ -260,8 +355,8 @@ Time PeerSession::send_fence_request(Time now, RequestSink& sink) {
   }
   if (now >= fence_->retry_at) {
     const uint8_t lane = (request_lane_ + fence_->miss_count) % wire::kLaneCount;
-    wire::ControlMessage request =
-        make_request(wire::MessageType::kFenceRequest, fence_->format, lane, lease.revoked_at, 0);
+    wire::ControlMessage request = make_request(wire::MessageType::kFenceRequest, fence_->format,
+                                                lane, lease.revoked_at, fence_->miss_count);
     request.cookie = sweep_cookie_;
     sink.send_request(request, target_);
     fence_->retry_at = now + round_trip_.get_timeout(fence_->miss_count++, now);
@@ -271,8 +366,9 @@ Time PeerSession::send_fence_request(Time now, RequestSink& sink) {
 
 wire::ControlMessage PeerSession::make_request(wire::MessageType type, Format format, uint8_t lane,
                                                Time request_time, unsigned miss_count) const {
-  auto reply_format =
-      static_cast<Format>((reply_format_.value_or(format) + miss_count) % wire::kFormatCount);
+  const Format first_reply_format =
+      request_time - newest_reply_ < kLeaseDuration ? reply_format_.value_or(format) : format;
+  auto reply_format = static_cast<Format>((first_reply_format + miss_count) % wire::kFormatCount);
   if (!wire::has_format(policy_.build_formats, reply_format)) {
     reply_format = get_newest(policy_.build_formats);
   }
@@ -289,7 +385,7 @@ wire::ControlMessage PeerSession::make_request(wire::MessageType type, Format fo
 void PeerSession::mark_reachable(Lease& lease) {
   lease.is_unreachable = lease.is_sweeping = false;
   lease.miss_count = 0;
-  lease.unanswered_since = kNever;
+  lease.unanswered_since = lease.swept_since = kNever;
 }
 
 void PeerSession::on_agent_message() {
@@ -349,8 +445,8 @@ void PeerSession::on_lease_reply(const wire::ControlMessage& reply, Time now) {
   // The peer read every socket empty after the request arrived.
   for (Format format : kFormats) {
     Lease& lease = leases_[format];
-    if (lease.is_sweeping && request_time == lease.requested_at) {
-      lease.witness_lanes |= 1U << reply.lane;
+    if (format != reply.format) {
+      on_witness_reply(format, reply, now);
     }
     advance(lease.drained_until, wire::has_format(reply.open_formats, format)
                                      ? request_time - kSilenceDuration
@@ -556,6 +652,8 @@ void PeerSession::restore_detection(const state::Session& saved) {
       lease.refusal_count = std::min(request.refusal_count(), 2U);
       lease.is_outstanding = request.is_outstanding();
       lease.is_sweeping = request.is_sweeping();
+      lease.swept_since = lease.is_sweeping ? lease.requested_at : kNever;
+      lease.cross_checked_at = unanswered_since;
     }
   }
   cookie_ = {detection.cookie_incarnation(), detection.cookie_time_ns()};

@@ -24,12 +24,13 @@ constexpr Time get_inherited_send_time(wire::FormatSet build_formats, wire::Form
 /// cover all lanes of a format at once.
 ///
 /// A format that stops answering goes through these steps:
-///   1. A request times out, so another format is asked too.
+///   1. A request times out or is 50 ms old, so another format is asked too (a cross-check).
 ///   2. That one answers, so the request is repeated on every lane of both (a sweep).
 ///   3. The sweep times out: the format is unreachable and lanes leave it.
 ///   4. If nearly all lanes of the other format answered, the port is filtered and its paths cannot
 ///      be drained, so the peer is asked to fence it. The peer refuses if any request of the sweep
-///      arrived. Without a fence the paths may only be slow, and lanes wait for a drain.
+///      arrived. With fewer answers the paths may only be slow, so the sweep is repeated until
+///      they suffice or the format has drained.
 class PeerSession {
  public:
   /// Frames of an earlier process may be in flight in every format until `now`.
@@ -138,8 +139,12 @@ class PeerSession {
     Time unanswered_since = kNever;
     /// When the outstanding request times out, or when the next one may be sent.
     Time retry_at = kDistantPast;
+    /// The last cross-check for the unanswered requests, or the first of those requests.
+    Time cross_checked_at = kDistantPast;
+    /// The first of the consecutive sweeps.
+    Time swept_since = kNever;
     uint32_t miss_count = 0;
-    /// The lanes on which another format answered this format's sweep.
+    /// The lanes on which another format answered one of those sweeps.
     uint16_t witness_lanes = 0;
     uint8_t refusal_count = 0;
     bool is_needed = false;
@@ -159,7 +164,16 @@ class PeerSession {
   wire::Format get_candidate() const;
   bool is_answered_elsewhere(wire::Format format) const;
   bool handle_timeout(wire::Format format, Time now);
+  /// Cross-checks do not wait for the retransmission timeout, because that reflects past delays.
+  Time get_cross_check_time(wire::Format format) const;
+  void request_cross_check(wire::Format format, Time now);
+  /// True if lanes have left `format`, and its paths are not proven empty.
+  bool needs_fence(wire::Format format) const;
+  bool needs_sweep(wire::Format format, Time now) const;
   void send_lease_request(wire::Format format, Time now, RequestSink& sink);
+  void send_sweep(wire::Format format, Time now, RequestSink& sink);
+  /// `reply` is a lease reply about another format than `format`.
+  void on_witness_reply(wire::Format format, const wire::ControlMessage& reply, Time now);
   Time send_fence_request(Time now, RequestSink& sink);
   void on_stock_evidence(Time request_time);
   void grant_stock_lease(Time granted_at, Time expires_at);

@@ -38,11 +38,14 @@ class RoundTripEstimator {
   /// Late replies still count, so the timeout need not exceed one slow peer's round-trip time. This
   /// cap bounds how long a restarted peer goes unnoticed. It yields when all peers are slow.
   static constexpr Duration kMaxTimeout = std::chrono::milliseconds(200);
+  static constexpr Duration kMinTimeout = std::chrono::milliseconds(10);
 
   explicit RoundTripEstimator(HostRoundTrip& host) : host_(host) {}
 
   void add_sample(Duration sample, Time now) {
     host_.add_sample(sample, now);
+    latest_ = sample;
+    sampled_at_ = now;
     sample = std::min(sample, kMaxTimeout);
     if (smoothed_ == Duration{}) {
       smoothed_ = sample;
@@ -56,7 +59,11 @@ class RoundTripEstimator {
   Duration get_smoothed() const { return smoothed_; }
 
   Duration get_timeout(unsigned miss_count, Time now) const {
-    const Duration host_timeout = std::min(4 * host_.get_smoothed(now), kMaxHostTimeout);
+    // A peer that has just answered quickly is not behind whatever delays the others.
+    const Duration host_round_trip = now - sampled_at_ < kLeaseDuration
+                                         ? std::min(host_.get_smoothed(now), latest_)
+                                         : host_.get_smoothed(now);
+    const Duration host_timeout = std::min(4 * host_round_trip, kMaxHostTimeout);
     const Duration peer_timeout = smoothed_ == Duration{}
                                       ? kInitialTimeout
                                       : std::max(kMinTimeout, smoothed_ + 4 * variation_);
@@ -65,7 +72,6 @@ class RoundTripEstimator {
   }
 
  private:
-  static constexpr Duration kMinTimeout = std::chrono::milliseconds(10);
   /// One slow peer can dominate the samples, and must not hide another's restart for longer.
   static constexpr Duration kMaxHostTimeout = std::chrono::seconds(1);
   static constexpr Duration kInitialTimeout = std::chrono::milliseconds(25);
@@ -73,6 +79,8 @@ class RoundTripEstimator {
   HostRoundTrip& host_;
   Duration smoothed_{};
   Duration variation_{};
+  Duration latest_{};
+  Time sampled_at_ = kDistantPast;
 };
 
 }  // namespace overlay::protocol

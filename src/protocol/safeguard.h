@@ -16,6 +16,8 @@ enum class Safeguard : uint8_t {
   kCloseDelay,
   kRollbackBarrier,
   kLeaseFromRequest,
+  kCrossCheck,
+  kRepeatedSweep,
 };
 
 #ifdef OVERLAY_SIMULATION

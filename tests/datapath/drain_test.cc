@@ -126,6 +126,51 @@ TEST_F(Fallback, APortFilteredMidFlowIsFencedWellWithinTheLease) {
   EXPECT_EQ(fleet.get_counter(1, Counter::kDropFenced), 1);
 }
 
+TEST_F(Fallback, ASlowPeerDoesNotDelayTheDetectionForAnother) {
+  const TestVm& slow_receiver = fleet.add_vm(2);
+  fleet.get_link(0, 2).delays = {400ms, 400ms};
+  for (int index = 0; index < 12000; ++index) {
+    fleet.send_frame(sender, sender.make_frame(slow_receiver.mac));
+    fleet.advance(1ms);
+  }
+  send_stream(10ms, 100us);
+  const Time filter_time = fleet.now();
+  forward_link.blocked_formats = return_link.blocked_formats = wire::to_set(kGeneve);
+  send_stream(200ms, 100us);
+  EXPECT_LT(find_tenant_frames(kGeneve).back().sent_at, filter_time + 70ms);
+  EXPECT_THAT(find_tenant_frames(kVxlan), ::testing::Not(IsEmpty()));
+}
+
+TEST_F(Fallback, ASparsePairLeavesAFilteredPortWithinSixHundredMilliseconds) {
+  send_stream(100ms, 20ms);
+  const Time filter_time = fleet.now();
+  forward_link.blocked_formats = wire::to_set(kGeneve);
+  send_stream(3s, 20ms);
+  EXPECT_LT(find_tenant_frames(kGeneve).back().sent_at, filter_time + 600ms);
+}
+
+TEST_F(Fallback, ARestartedHostFencesAFilteredPortAlthoughSomeOtherPathsAreSlow) {
+  fleet.restart_host(0);
+  fleet.set_stage(0, STAGE_SWITCHED);
+  forward_link.blocked_formats = wire::to_set(kGeneve);
+  std::fill_n(forward_link.extra_lane_delays[kVxlan].begin() + 12, 4, 100ms);
+  send_frame();
+  fleet.advance(500ms);
+  EXPECT_EQ(receiver.received_frames, sent_frames);
+}
+
+TEST_F(Fallback, ARestartedHostFencesAFilteredPortAlthoughRequestsAreLost) {
+  fleet.restart_host(0);
+  fleet.set_stage(0, STAGE_SWITCHED);
+  forward_link.blocked_formats = wire::to_set(kGeneve);
+  forward_link.filter = [count = 0](Datagram& datagram) mutable {
+    return datagram.is_tenant_frame() || ++count % 4 != 0;
+  };
+  send_frame();
+  fleet.advance(500ms);
+  EXPECT_EQ(receiver.received_frames, sent_frames);
+}
+
 TEST_F(Fallback, APathThatOnlyBecameSlowLosesNothing) {
   send_stream(100ms, 100us);
   forward_link.delays[kGeneve] = 20ms;

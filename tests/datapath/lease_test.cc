@@ -38,10 +38,10 @@ TEST_F(Lease, RenewalNeverDelaysASteadyFlow) {
   }
 }
 
-TEST_F(Lease, ASteadyFlowCostsOneExchangeInTwoSeconds) {
+TEST_F(Lease, ASteadyFlowCostsTwoExchangesASecond) {
   send_stream(20s, 20ms);
   const size_t control_count = find_datagrams(std::not_fn(&Datagram::is_tenant_frame)).size();
-  EXPECT_LE(control_count, 2 * 11);
+  EXPECT_LE(control_count, 2 * 41);
   expect_all_delivered();
 }
 

@@ -205,7 +205,7 @@ void TestFleet::advance(Duration duration) {
     for (const auto& host : hosts_) {
       next = std::min(next, host->engine->get_next_deadline());
     }
-    now_ = std::max(next, now_ + 1us);
+    now_ = std::min(end, std::max(next, now_ + 1us));
     while (!in_flight_.empty() && in_flight_.begin()->first <= now_) {
       Datagram datagram = std::move(in_flight_.extract(in_flight_.begin()).mapped());
       get_host(datagram.destination).inbox.push_back(std::move(datagram));

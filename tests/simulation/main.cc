@@ -75,6 +75,8 @@ int run_program(int argument_count, char** argument_values) {
       {"close-delay", Safeguard::kCloseDelay},
       {"rollback-barrier", Safeguard::kRollbackBarrier},
       {"lease-from-request", Safeguard::kLeaseFromRequest},
+      {"cross-check", Safeguard::kCrossCheck},
+      {"repeated-sweep", Safeguard::kRepeatedSweep},
   };
   std::vector<std::string> fault_names;
   for (const Fault& fault : get_faults()) {
