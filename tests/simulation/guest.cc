@@ -115,7 +115,9 @@ size_t GuestPort::receive(std::span<wire::Bytes> frames) {
   for (; count < frames.size() && has_frames(); ++count) {
     frames[count] = taken_frames_.emplace_back(std::move(queue.front()));
     queue.pop_front();
-    world_.delivery_checker.on_frame_taken(host_, read_frame_id(frames[count]));
+    const FrameId id = read_frame_id(frames[count]);
+    world_.delivery_checker.on_frame_taken(host_, id);
+    world_.filter_checker.on_frame_taken(vm_, id);
   }
   return count;
 }

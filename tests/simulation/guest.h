@@ -26,13 +26,13 @@ class Guest {
   void run_flow(int flow);
   /// Sends frames so close together that the flow's lane is never empty.
   void start_burst(int flow);
+  void send_frames(int flow, int frame_count, Duration interval);
 
   /// Frames that no host has taken yet. They move with the guest.
   std::deque<Buffer> transmit_queue;
 
  private:
   void set_host(int host);
-  void send_frames(int flow, int frame_count, Duration interval);
   size_t draw_packet_size(int flow);
 
   World& world_;

@@ -110,6 +110,7 @@ void Underlay::send_packet(Packet packet) {
   if (is_tenant_frame) {
     world_.stage_checker.on_frame_sent(packet);
     world_.delivery_checker.on_packet_sent(packet, header);
+    world_.filter_checker.on_frame_sent(packet);
   } else if (header.is_control) {
     ++control_packet_count_;
     world_.stage_checker.on_control_message_sent(packet, header.frame);
@@ -153,6 +154,7 @@ void Underlay::forward_packet(Packet packet) {
   const Duration jitter(scheduler.random.draw_integer(0, route.delay.count() / 8));
   path.last_arrival =
       std::max(path.last_arrival, scheduler.now() + route.delay + route.extra_delay + jitter);
+  world_.filter_checker.on_packet_forwarded(packet, path.last_arrival);
   scheduler.run_at(path.last_arrival, [this, packet = std::move(packet)]() mutable {
     deliver_packet(std::move(packet));
   });

@@ -67,6 +67,7 @@ void World::record_connectivity() {
       for (wire::Format format : wire::kFormats) {
         pair.is_blocked[format].set_value(scheduler.now(), link.block_counts[format] > 0);
       }
+      filter_checker.on_connectivity_changed(source, destination);
     }
   }
 }

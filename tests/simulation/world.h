@@ -2,6 +2,7 @@
 
 #include "tests/simulation/controller.h"
 #include "tests/simulation/delivery_checker.h"
+#include "tests/simulation/filter_checker.h"
 #include "tests/simulation/history.h"
 #include "tests/simulation/host.h"
 #include "tests/simulation/stage_checker.h"
@@ -22,6 +23,7 @@ struct World {
   Fleet fleet{scheduler.random};
   History history{fleet};
   DeliveryChecker delivery_checker{*this};
+  FilterChecker filter_checker{*this};
   StageChecker stage_checker{*this};
   Underlay underlay{*this};
   Controller controller{*this};
