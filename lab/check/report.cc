@@ -1,6 +1,7 @@
 #include "lab/check/report.h"
 
 #include "lab/check/checkers.h"
+#include "lab/check/max_delay.h"
 #include "lab/check/metrics.h"
 #include "lab/check/tolerances.h"
 
@@ -220,6 +221,7 @@ Json judge_run(const Plan& plan, History history, const Evidence& evidence) {
   check_delivery(run, mtu_model, accounting, findings);
 
   Json report = measure_timing(run);
+  add_max_delay(run, report);
   report.update({{"version", kReportVersion},
                  {"hosts", plan.hosts.size()},
                  {"vms", plan.vms.size()},
@@ -268,6 +270,8 @@ std::string format_report(const Json& report) {
                           summary["samples"].dump());
     }
   }
+  text +=
+      fmt::format("fault_free_delay_ms: max {:.1f}\n", report["fault_free_delay_ms"].get<double>());
   if (report.contains("rollback_ms")) {
     text += fmt::format("rollback_ms: {:.1f}\n", report["rollback_ms"].get<double>());
   }

@@ -41,6 +41,36 @@ TEST_F(Metrics, RestartDelayCountsFromReadiness) {
   EXPECT_NEAR(report_["restart_delay_ms"]["max"], 400, 0.512);
 }
 
+void hold_frames(Frame& frame) {
+  frame.latency = frame.is_sent_between(2, 4) ? to_time(4) - frame.send_time : kLatency;
+}
+
+TEST_F(Metrics, FaultFreeDelayCountsEverythingButFaultsOfThePair) {
+  add_outage("h2", 1, 5);
+  add_interval("partition", 1, 5, {{"sources", {"h0"}}, {"destinations", {"h2"}}});
+  add_interval("controller_fault", 1, 5);
+  add_interval("upgrade", 1, 5);
+  add_interval("guest_stall", 1, 5, {{"vm", "a"}});
+  judge(hold_frames);
+  EXPECT_NEAR(report_["fault_free_delay_ms"], 2000, 0.512);
+  EXPECT_NE(report_["fault_free_delay_details"][0].dump().find("first is #200"), std::string::npos);
+}
+
+TEST_F(Metrics, FaultFreeDelayStartsWhenTheLastFaultEnds) {
+  const auto measure_delay_ms = [&] {
+    judge(hold_frames);
+    return report_["fault_free_delay_ms"].get<double>();
+  };
+  add_outage("h1", 2.2, 2.5);
+  EXPECT_NEAR(measure_delay_ms(), 1500, 0.512);
+  add_interval("partition", 2.6, 3);
+  EXPECT_NEAR(measure_delay_ms(), 1000, 0.512);
+  add_interval("delay", 0, 10, {{"delay_ms", 50}});
+  EXPECT_NEAR(measure_delay_ms(), 600, 0.512);
+  add_interval("guest_stall", 3, 4.1, {{"vm", "b"}});
+  EXPECT_EQ(measure_delay_ms(), 0);
+}
+
 TEST_F(Metrics, NewVmIsReachableWhenItsFirstFrameArrives) {
   document_["vms"][1]["present"] = false;
   add_interval("vm_added", 3, 3.05, {{"vm", "b"}});

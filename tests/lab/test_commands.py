@@ -141,6 +141,13 @@ def test_unmet_expectation_fails_the_run(tmp_path, text, failure):
     assert (status, report["result"], report["failures"]) == (1, "failed", [failure])
 
 
+def test_delay_above_the_limit_fails_the_run(tmp_path):
+    status, report = run_scenario(tmp_path, FLEET + "[underlay]\npaths = [{ delay_us = 15_000 }]\n"
+                                  "[expect]\nmax_fault_free_delay_ms = 10\n")
+    assert (status, report["result"]) == (1, "failed")
+    assert report["fault_free_delay_ms"] >= 15 and "expected at most 10" in report["failures"][0]
+
+
 def test_invalid_scenario_exits_with_2(tmp_path):
     result = run_lab("run", write_scenario(tmp_path, "[fleet]\nhosts = 0\n"))
     assert result.returncode == 2 and "scenario.toml:2: fleet.hosts" in result.stderr

@@ -25,6 +25,7 @@ Mtu = Annotated[int, Range(1200, 9216)]
 FrameSize = Annotated[int, Range(14, 9216)]
 Tag = Annotated[int, Range(0, 2**32 - 1)]
 
+MAX_HOLD_MS = 5000.0
 MAX_TAG_COUNT = 15
 MAX_PATH_COUNT = 16
 
@@ -220,3 +221,4 @@ class Expectations:
     formats: list[Format] = field(default_factory=list)
     too_big_signals: bool = False
     max_excused_loss: Annotated[int, Range(0)] | None = None
+    max_fault_free_delay_ms: Annotated[float, Range(0)] = MAX_HOLD_MS

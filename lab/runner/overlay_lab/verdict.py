@@ -103,6 +103,10 @@ def _list_unmet_expectations(expect: Expectations, report: JsonObject) -> list[s
     if expect.max_excused_loss is not None and report["excused_loss"] > expect.max_excused_loss:
         unmet.append(f"excused_loss is {report['excused_loss']}, expected at most "
                      f"{expect.max_excused_loss}")
+    delay_ms = report["fault_free_delay_ms"]
+    if delay_ms > expect.max_fault_free_delay_ms and not report["void_reasons"]:
+        unmet.append(f"fault_free_delay_ms is {delay_ms}, expected at most "
+                     f"{expect.max_fault_free_delay_ms:g}: {report['fault_free_delay_details'][0]}")
     return unmet
 
 
