@@ -40,6 +40,7 @@ DataPlane::DataPlane(const Dependencies& dependencies,
                      std::vector<std::unique_ptr<io::Uplink>> uplinks)
     : ports_(dependencies.config) {
   const Config& config = dependencies.config;
+  const auto move_fences = std::make_shared<datapath::MoveFences>();
   for (uint32_t index = 0; index < uplinks.size(); ++index) {
     datapath::EngineConfig engine_config = {.address = config.uplink.address,
                                             .underlay_mtu = config.underlay_mtu,
@@ -48,7 +49,8 @@ DataPlane::DataPlane(const Dependencies& dependencies,
                                             .incarnation = generate_incarnation(),
                                             .worker_index = index,
                                             .worker_count = config.uplink.worker_count,
-                                            .hold_capacity_bytes = config.hold_capacity_bytes};
+                                            .hold_capacity_bytes = config.hold_capacity_bytes,
+                                            .move_fences = move_fences};
     workers_.push_back(std::make_unique<Worker>(config, std::move(engine_config),
                                                 std::move(uplinks[index]),
                                                 dependencies.notifications, workers_));
@@ -85,6 +87,9 @@ void DataPlane::attach_port(Worker& worker, datapath::VmKey vm) const {
 }
 
 void DataPlane::apply_changes(HostState::Changes changes, const TableSet& tables) {
+  if (changes.tables != nullptr) {
+    run_on_workers([](Worker& worker) { worker.read_backlog(); });
+  }
   // A new port may reuse the socket path or the interface of an obsolete one.
   if (const auto obsolete_ports = ports_.find_obsolete_ports(tables); !obsolete_ports.empty()) {
     run_on_workers([&](Worker& worker) {

@@ -183,6 +183,12 @@ void Worker::stop_forwarding() {
   polled_ports_.clear();
 }
 
+void Worker::read_backlog() {
+  if (is_forwarding_) {
+    engine_.read_backlog();
+  }
+}
+
 void Worker::run_loop() {
   while (!should_exit_) {
     if (is_forwarding_) {

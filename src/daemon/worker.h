@@ -54,6 +54,8 @@ class Worker final : private datapath::Clock, private datapath::EngineObserver {
   /// Call once no worker polls any more, and before any of them stops.
   void handle_redirected_packets();
   void stop_forwarding();
+  /// See Engine::read_backlog().
+  void read_backlog();
 
   /// Calls `on_flushed` once the input that is pending now has been forwarded, unless that takes
   /// until `deadline`.

@@ -8,6 +8,7 @@ using wire::MessageType;
 
 /// Requests beyond this are ignored, and their senders repeat them.
 constexpr size_t kMaxDeferredRequestCount = 8192;
+constexpr protocol::Duration kReadCheckInterval = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -88,7 +89,8 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
                            responder_.make_reply(peer.get_inbound(), adjusted, context_.now));
   } else if (request.type == MessageType::kMoveFlushRequest) {
     handle_move_flush(peer, packet, adjusted);
-  } else if (deferred_requests_.size() < kMaxDeferredRequestCount) {
+  } else if (deferred_requests_.size() < kMaxDeferredRequestCount &&
+             moves_.may_grant_lease(packet.source)) {
     deferred_requests_.push_back({.source = packet.source,
                                   .request = adjusted,
                                   .arrived_at = context_.now,
@@ -108,6 +110,17 @@ void ControlHandler::handle_move_flush(Peer& peer, const InboundPacket& packet,
     } else {
       moves_.start_flush(*move, packet.source, reply);
     }
+    return;
+  }
+  if (request.flush_kind == wire::FlushKind::kFence) {
+    // Without such a move, this host accepts nothing from the old host.
+    Move* incoming = moves_.find_incoming(request);
+    reply.is_granted = incoming == nullptr ||
+                       responder_.is_fresh(request.cookie, context_.now, incoming->started_at);
+    if (reply.is_granted && incoming != nullptr) {
+      moves_.fence_sender(*incoming, packet.source);
+    }
+    transmitter_.add_reply(packet.source, reply);
     return;
   }
   if (move == nullptr) {
@@ -176,11 +189,30 @@ void ControlHandler::run_deferred() {
     responder_.close_formats(deferred_close_->time);
     deferred_close_.reset();
   }
+  publish_read_time();
+}
+
+protocol::Time ControlHandler::get_read_check_time() const {
+  const EngineConfig& config = context_.config;
+  return config.worker_count > 1 && !moves_.empty()
+             ? config.move_fences->read_times[config.worker_index].load() + kReadCheckInterval
+             : protocol::kNever;
+}
+
+void ControlHandler::publish_read_time() {
+  if (!read_check_ && context_.now >= get_read_check_time()) {
+    read_check_ = {.time = context_.now, .backlog_token = uplink_.mark_backlog()};
+  }
+  if (read_check_ && uplink_.is_backlog_read(read_check_->backlog_token)) {
+    context_.config.move_fences->read_times[context_.config.worker_index] = read_check_->time;
+    read_check_.reset();
+  }
 }
 
 protocol::Time ControlHandler::get_deadline() const {
-  return !deferred_requests_.empty() || deferred_close_ ? context_.now
-                                                        : responder_.get_close_time();
+  return !deferred_requests_.empty() || deferred_close_ || read_check_
+             ? context_.now
+             : std::min(responder_.get_close_time(), get_read_check_time());
 }
 
 }  // namespace overlay::datapath

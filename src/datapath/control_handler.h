@@ -31,7 +31,7 @@ class ControlHandler {
     uint64_t backlog_token;
   };
 
-  struct DeferredClose {
+  struct BacklogMark {
     protocol::Time time;
     uint64_t backlog_token;
   };
@@ -40,6 +40,9 @@ class ControlHandler {
   void handle_move_flush(Peer& peer, const InboundPacket& packet,
                          const wire::ControlMessage& request);
   bool is_backlog_read(uint64_t token) const;
+  /// Tells the other workers how far this one has read, for Moves::may_grant_lease().
+  void publish_read_time();
+  protocol::Time get_read_check_time() const;
 
   Context& context_;
   Transmitter& transmitter_;
@@ -49,7 +52,8 @@ class ControlHandler {
   protocol::Responder& responder_;
   EngineObserver& observer_;
   std::deque<DeferredRequest> deferred_requests_;
-  std::optional<DeferredClose> deferred_close_;
+  std::optional<BacklogMark> deferred_close_;
+  std::optional<BacklogMark> read_check_;
 };
 
 }  // namespace overlay::datapath

@@ -39,6 +39,7 @@ namespace overlay::datapath {
   X(kDropHoldOverflow, "drop_hold_overflow", "Frames evicted from a full hold queue")             \
   X(kDropHoldTimeout, "drop_hold_timeout", "Frames held for a peer that did not answer")          \
   X(kDropPortOverflow, "drop_port_overflow", "Frames that a guest did not accept in time")        \
+  X(kDropLateAfterMove, "drop_late_after_move", "Frames that a move stopped waiting for")         \
   X(kDropUplink, "drop_uplink", "Packets that the uplink could not send")
 
 enum Counter : uint8_t {

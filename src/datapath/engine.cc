@@ -104,6 +104,13 @@ Engine::Engine(EngineConfig config, Clock& clock, Uplink& uplink, EngineObserver
 
 Engine::~Engine() = default;
 
+void Engine::read_backlog() {
+  if (!implementation_->pipeline.moves.empty()) {
+    implementation_->pipeline.read_uplink_backlog();
+    implementation_->schedule_expiry();
+  }
+}
+
 void Engine::apply_tables(const schema::TableUpdate& update) {
   Pipeline& pipeline = implementation_->begin_operation();
   pipeline.tables.apply(update, pipeline.moves);

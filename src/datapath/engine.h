@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "datapath/counters.h"
+#include "datapath/move_fences.h"
 #include "datapath/port.h"
 #include "datapath/uplink.h"
 #include "datapath/vm_key.h"
@@ -58,6 +59,8 @@ struct EngineConfig {
   uint32_t worker_count = 1;
   /// Limit on the memory for frames that wait.
   size_t hold_capacity_bytes = size_t{16} << 20;
+  /// All workers of a host must get the same object.
+  std::shared_ptr<MoveFences> move_fences = std::make_shared<MoveFences>();
 };
 
 class Engine {
@@ -68,6 +71,9 @@ class Engine {
   Engine(EngineConfig config, Clock& clock, Uplink& uplink, EngineObserver& observer);
   ~Engine();
 
+  /// During a move, handles the packets that have arrived so far. Call it on every forwarding
+  /// worker before apply_tables() on any, because the update may withdraw their sender.
+  void read_backlog();
   void apply_tables(const schema::TableUpdate& update);
   /// Uses the assignment read from disk. It only chooses which format to ask for first: until
   /// set_assignment(), the host accepts every format in its build and sends only under leases.

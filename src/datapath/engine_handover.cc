@@ -19,6 +19,32 @@ google::protobuf::ArenaOptions get_arena_options() {
   return options;
 }
 
+void save_barriers(const LocalPort& port, state::LocalVm& saved) {
+  saved.set_order_requested_at(write_time(protocol::kDistantPast));
+  if (port.device == nullptr) {
+    return;
+  }
+  for (protocol::Time time : port.device->get_backlog_order().get_barriers()) {
+    saved.add_barriers(write_time(time));
+    saved.set_order_requested_at(write_time(time));
+  }
+}
+
+void restore_barriers(const state::LocalVm& saved, const LocalPort& port) {
+  if (port.device == nullptr) {
+    return;
+  }
+  BacklogOrder& order = port.device->get_backlog_order();
+  for (int64_t time : saved.barriers()) {
+    order.restore_barrier(read_time(time));
+  }
+  for (const state::HeldFrame& frame : saved.backlog()) {
+    if (saved.barriers().empty() && frame.enqueued_at() <= saved.order_requested_at()) {
+      order.restore_barrier(read_time(frame.enqueued_at()));
+    }
+  }
+}
+
 }  // namespace
 
 std::string Engine::export_state() const {
@@ -53,7 +79,7 @@ std::string Engine::export_state() const {
     saved_vm.mutable_key()->set_vni(key.vni);
     saved_vm.mutable_key()->set_mac(key.mac);
     saved_vm.set_is_polled(port->is_polled);
-    saved_vm.set_order_requested_at(write_time(port->order_requested_at));
+    save_barriers(*port, saved_vm);
     for (const TooBigEvent& event : port->waiting_too_big_events) {
       state::TooBigEvent& saved_event = *saved_vm.add_waiting_too_big_events();
       saved_event.set_headers(event.headers.data(), event.headers.size());
@@ -106,13 +132,13 @@ void Engine::import_state(const std::string& state) {
   for (const state::LocalVm& saved_vm : saved.local_vms()) {
     if (LocalPort* port = pipeline.ports.find({saved_vm.key().vni(), saved_vm.key().mac()})) {
       port->is_polled = saved_vm.is_polled();
-      port->order_requested_at = read_time(saved_vm.order_requested_at());
       for (const state::TooBigEvent& event : saved_vm.waiting_too_big_events()) {
         port->waiting_too_big_events.push_back(
             {{event.headers().begin(), event.headers().end()}, event.frame_size(), event.ip_mtu()});
       }
       codec.restore(saved_vm.backlog(), port->backlog, port->key);
       pipeline.ports.publish_order(*port);
+      restore_barriers(saved_vm, *port);
     }
   }
   pipeline.moves.restore(saved, codec);

@@ -41,6 +41,7 @@ void LocalPorts::release(LocalPort& port) {
     return;
   }
   context_.hold_pool.clear(port.backlog, kDropPortOverflow);
+  publish_order(port);
   if (port.device == nullptr) {
     ports_.erase(VmKey(port.key));
   }
@@ -93,6 +94,7 @@ void LocalPorts::flush() {
           port->backlog, context_.hold_pool.allocate(ValidatedFrame::from_bytes(frame), nullptr,
                                                      port->key, context_.now));
     }
+    publish_order(*port);
   }
   staged_ports_.clear();
 }
@@ -134,9 +136,15 @@ void LocalPorts::publish_order(const LocalPort& port) const {
   }
   const protocol::Time oldest =
       port.backlog.empty() ? protocol::kNever : port.backlog.front()->enqueued_at;
-  const bool is_ordered = oldest <= port.get_ordered_until(context_.now);
   port.device->get_backlog_order().set_oldest_time(context_.config.worker_index,
-                                                   is_ordered ? oldest : protocol::kNever);
+                                                   std::min(oldest, port.oldest_relayed_at));
+}
+
+void LocalPorts::add_barrier(const LocalPort& port, protocol::Time time) const {
+  if (port.device != nullptr) {
+    publish_order(port);
+    port.device->get_backlog_order().add_barrier(time);
+  }
 }
 
 void LocalPorts::wake() {

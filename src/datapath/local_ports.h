@@ -16,12 +16,6 @@ struct TooBigEvent {
 
 /// A local VM's side of the pipeline. It exists while the VM is in the tables or has a device.
 struct LocalPort {
-  /// Other workers wait for the backlog's frames up to this time. A sender needs no marker to take
-  /// a frame older than the packet lifetime for delivered. Younger frames are ordered only on
-  /// request, because workers that wait for each other are slow.
-  protocol::Time get_ordered_until(protocol::Time now) const {
-    return std::max(order_requested_at, now - protocol::kMaxPacketLifetime * 3 / 4);
-  }
   VmKey key;
   /// Null until the daemon attaches a device.
   Port* device = nullptr;
@@ -32,7 +26,10 @@ struct LocalPort {
   uint8_t staged_count = 0;
   /// Frames that the guest has not accepted yet. They precede the staged ones.
   HoldQueue backlog;
+  /// The newest frame in the backlog that a move's marker was about.
   protocol::Time order_requested_at = protocol::kDistantPast;
+  /// The oldest frame that was for the departed guest and may not have reached its new host.
+  protocol::Time oldest_relayed_at = protocol::kNever;
   std::array<wire::Bytes, kBatchSize> staged;
   /// For the ICMP replies that joined the backlog since it was last empty. They are raised if the
   /// guest leaves.
@@ -75,8 +72,16 @@ class LocalPorts {
   /// Afterward, every staged frame is with its guest or in its port's backlog.
   void flush();
 
-  /// Tells the other workers which of their frames must wait for the port's backlog.
+  /// Tells the other workers the time of the port's oldest waiting frame.
   void publish_order(const LocalPort& port) const;
+  /// See BacklogOrder::add_barrier().
+  void add_barrier(const LocalPort& port, protocol::Time time) const;
+  /// The time of the newest frame that this worker may deliver or relay.
+  protocol::Time get_order_limit(const LocalPort& port) const {
+    return port.device == nullptr ? protocol::kNever
+                                  : port.device->get_backlog_order().get_limit(
+                                        context_.config.worker_index, context_.config.worker_count);
+  }
 
   /// Offers the backlogs again at once.
   void wake();
@@ -86,11 +91,6 @@ class LocalPorts {
  private:
   /// Returns true if the guest accepted a frame.
   bool send_backlog(LocalPort& port);
-  /// The port has a device.
-  protocol::Time get_order_limit(const LocalPort& port) const {
-    return port.device->get_backlog_order().get_limit(context_.config.worker_index,
-                                                      context_.config.worker_count);
-  }
 
   Context& context_;
   absl::btree_map<VmKey, std::unique_ptr<LocalPort>> ports_;

@@ -9,6 +9,10 @@ namespace {
 /// grants the next one only after reading them.
 constexpr protocol::Duration kSkipDelay = protocol::add_drift_margin(protocol::kLeaseDuration);
 
+bool may_have_unread_frames(const Peer& peer, protocol::Time now) {
+  return peer.may_have_frames_in_flight() || now - peer.get_session().get_last_sent() < kSkipDelay;
+}
+
 }  // namespace
 
 void Moves::order_backlogs(wire::Ipv4Address old_host) {
@@ -21,12 +25,15 @@ void Moves::order_backlogs(wire::Ipv4Address old_host) {
     for (const Vm* vm : move->vm->network->local_vms) {
       LocalPort& port = *vm->port;
       const bool is_relayed = vm == move->vm && old_host != context_.config.address;
+      const protocol::Time previous_time = port.order_requested_at;
       for (const HeldFrame* frame = port.backlog.front(); frame != nullptr; frame = frame->next) {
         if (is_relayed || ValidatedFrame::from_bytes(frame->get_bytes()).source == key.mac) {
           port.order_requested_at = std::max(port.order_requested_at, frame->enqueued_at);
         }
       }
-      ports_.publish_order(port);
+      if (port.order_requested_at != previous_time) {
+        ports_.add_barrier(port, port.order_requested_at);
+      }
     }
   }
 }
@@ -34,6 +41,13 @@ void Moves::order_backlogs(wire::Ipv4Address old_host) {
 Move* Moves::find_outgoing(const wire::ControlMessage& request) const {
   const Vm* vm = tables_.find_vm({request.vni, request.mac});
   return vm != nullptr && vm->move != nullptr && vm->move->old_host == context_.config.address
+             ? vm->move
+             : nullptr;
+}
+
+Move* Moves::find_incoming(const wire::ControlMessage& request) const {
+  const Vm* vm = tables_.find_vm({request.vni, request.mac});
+  return vm != nullptr && vm->move != nullptr && vm->move->new_host == context_.config.address
              ? vm->move
              : nullptr;
 }
@@ -53,7 +67,9 @@ void Moves::start_flush(Move& move, wire::Ipv4Address requester,
       return;
     }
   }
-  move.has_departed |= reply.flush_kind != wire::FlushKind::kRelayed;
+  if (reply.flush_kind != wire::FlushKind::kRelayed) {
+    move.fence->has_departed = true;
+  }
   relay_backlog(move);
   if (reply.flush_kind == wire::FlushKind::kEgress) {
     forwarder_.read_port_empty(*move.vm->port);
@@ -87,7 +103,8 @@ void Moves::list_peers(FlushJob& job) {
   }
   for (wire::Ipv4Address address : addresses) {
     const Peer* peer = tables_.find_peer(address);
-    if (peer != nullptr && (address == move.new_host || peer->may_have_frames_in_flight())) {
+    if (peer != nullptr &&
+        (address == move.new_host || may_have_unread_frames(*peer, context_.now))) {
       job.peers.emplace_back(address, Flush{.requested_at = context_.now});
     }
   }
@@ -107,7 +124,8 @@ void Moves::drop_frames_for_silent_peers(const FlushJob& job) {
     }
   }
   for (const auto& [key, move] : moves_) {
-    Peer* peer = tables_.find_peer(move->old_host);
+    Peer* peer = tables_.find_peer(move->old_host == context_.config.address ? move->new_host
+                                                                             : move->old_host);
     if (peer == nullptr || move->ingress.queue.empty()) {
       continue;
     }
@@ -152,24 +170,39 @@ bool Moves::advance_relay_flushes(FlushJob& job) {
   return job.relayed_vms.empty();
 }
 
+void Moves::drop_overdue_relays(const FlushJob& job, Move& move) {
+  // The requester's VM is waiting, and these must not follow its next frames.
+  const auto is_awaited = [&](const HeldFrame& frame) {
+    const auto entry = moves_.find(frame.owner);
+    return entry != moves_.end() && entry->second->old_host == job.requester;
+  };
+  context_.hold_pool.drop_if(move.ingress.queue, is_awaited, kDropHoldTimeout);
+  if (Peer* peer = tables_.find_peer(move.new_host)) {
+    peer->drop_held_frames(is_awaited);
+  }
+}
+
+bool Moves::has_queued_frames(const FlushJob& job, const Move& move) const {
+  const HeldFrame* oldest = move.ingress.queue.front();
+  return job.is_egress() ? holds_ingress_from(job.vm)
+                         : oldest != nullptr && oldest->enqueued_at <= job.started_at;
+}
+
 bool Moves::advance_job(FlushJob& job) {
   // Another peer that stays silent must not stop the VM. What is still held for it is dropped, and
   // what was sent to it leaves the underlay in time.
   if (job.is_egress()) {
     drop_frames_for_silent_peers(job);
   }
-  const wire::Ipv4Address new_host = moves_.at(job.vm)->new_host;
+  Move& move = *moves_.at(job.vm);
+  const wire::Ipv4Address new_host = move.new_host;
   const bool is_relay_flush = job.reply.flush_kind == wire::FlushKind::kRelayed;
-  if (Peer* peer = tables_.find_peer(new_host);
-      is_relay_flush && peer != nullptr && context_.now - job.started_at > kSkipDelay) {
-    // The requester's VM is waiting, and these must not follow its next frames.
-    peer->drop_held_frames([&](const HeldFrame& frame) {
-      const auto move = moves_.find(frame.owner);
-      return move != moves_.end() && move->second->old_host == job.requester;
-    });
+  const bool is_overdue = is_relay_flush && context_.now - job.started_at > kSkipDelay;
+  if (is_overdue) {
+    drop_overdue_relays(job, move);
   }
   if (!job.has_listed_peers) {
-    if (job.is_egress() && holds_ingress_from(job.vm)) {
+    if (!is_overdue && has_queued_frames(job, move)) {
       return false;
     }
     // Frames released just now are still batched, and so are not yet in flight.
@@ -191,7 +224,7 @@ bool Moves::advance_job(FlushJob& job) {
   if (job.is_egress()) {
     order_backlogs(context_.config.address);
   }
-  moves_.at(job.vm)->granted_flushes.emplace(job.reply.incarnation, job.reply.nonce);
+  move.granted_flushes.emplace(job.reply.incarnation, job.reply.nonce);
   job.reply.is_granted = true;
   transmitter_.add_reply(job.requester, job.reply);
   return true;

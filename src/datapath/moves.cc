@@ -11,14 +11,11 @@ using Phase = Move::Drain::Phase;
 // Drains are polled, more slowly the longer they take.
 constexpr protocol::Duration kMinPollInterval = 200us;
 constexpr protocol::Duration kMaxPollInterval = 20ms;
+/// Later than the controller withdraws an old host, and leaves time to ask for a fence.
+constexpr protocol::Duration kMaxDrainHoldTime = kMaxHoldTime - 400ms;
 
 GuestState get_guest_state(const Vm& vm) {
   return vm.port->device == nullptr ? GuestState::kUnknown : vm.port->device->get_guest_state();
-}
-
-/// A stock host cannot restore a directed copy, and gets each broadcast from its sender.
-bool can_relay(const Peer& peer, const ValidatedFrame& frame) {
-  return !peer.is_unmanaged() || !wire::is_multicast(frame.destination);
 }
 
 }  // namespace
@@ -30,10 +27,15 @@ Moves::Moves(Context& context, Transmitter& transmitter, LocalPorts& ports, Tabl
       ports_(ports),
       tables_(tables),
       observer_(observer),
-      forwarder_(forwarder) {}
+      forwarder_(forwarder),
+      fence_lock_(context.config.move_fences->fence_mutex, std::defer_lock) {}
 
 Moves::~Moves() {
   while (!moves_.empty()) {
+    // Its device may be gone already.
+    if (LocalPort* port = moves_.begin()->second->vm->port) {
+      port->device = nullptr;
+    }
     end_move(*moves_.begin()->second->vm);
   }
   context_.hold_pool.clear(released_, kDropUnknownDestination);
@@ -44,12 +46,8 @@ void Moves::on_vm_changed(Vm& vm) {
   const wire::Ipv4Address old_host = is_retargeted ? vm.previous_host : vm.host;
   const wire::Ipv4Address new_host = is_retargeted ? vm.host : vm.next_host;
   if (vm.move != nullptr && (vm.move->old_host != old_host || vm.move->new_host != new_host)) {
-    if (vm.move->old_host == context_.config.address && vm.host == vm.move->new_host) {
-      relay_backlog(*vm.move);
-    } else if (Peer* old_peer = tables_.find_peer(vm.move->old_host);
-               old_peer != nullptr && vm.host == vm.move->new_host) {
-      // The old host is withdrawn before it took these, and they precede the drain's own.
-      old_peer->take_frames_for(vm.key, released_);
+    if (vm.host == vm.move->new_host) {
+      withdraw_old_host(*vm.move);
     }
     end_move(vm);
   }
@@ -62,6 +60,7 @@ void Moves::on_vm_changed(Vm& vm) {
     vm.move->old_host = old_host;
     vm.move->new_host = new_host;
     vm.move->started_at = context_.now;
+    vm.move->fence = context_.config.move_fences->get_or_create(vm.key, old_host, new_host);
     vm.move->earlier_broadcasts = Flush{.requested_at = context_.now};
     schedule_update();
   }
@@ -77,9 +76,30 @@ void Moves::on_vm_removed(Vm& vm) {
   if (vm.move != nullptr) {
     end_move(vm);
   }
+  withdrawals_.erase(vm.key);
+}
+
+void Moves::withdraw_old_host(Move& move) {
+  withdrawals_[move.vm->key] = {.host = move.old_host, .time = context_.now};
+  if (move.old_host == context_.config.address) {
+    end_relay(move);
+  } else if (Peer* old_peer = tables_.find_peer(move.old_host)) {
+    // The old host is withdrawn before it took these, and they precede the drain's own.
+    old_peer->take_frames_for(move.vm->key, released_);
+  }
+  // Other workers may apply the withdrawal later.
+  {
+    const auto lock = lock_fences();
+    move.fence->is_withdrawn = true;
+  }
+  fence_egress(move);
 }
 
 void Moves::end_move(Vm& vm) {
+  if (vm.port != nullptr) {
+    vm.port->oldest_relayed_at = protocol::kNever;
+    ports_.publish_order(*vm.port);
+  }
   for (Move::Drain* drain : {&vm.move->ingress, &vm.move->egress}) {
     while (!drain->queue.empty()) {
       context_.hold_pool.push(released_, context_.hold_pool.pop(drain->queue));
@@ -93,7 +113,11 @@ void Moves::end_move(Vm& vm) {
 void Moves::forward_released_frames() {
   while (!released_.empty()) {
     HeldFrame* frame = context_.hold_pool.pop(released_);
-    forwarder_.forward_held_frame(*frame);
+    if (is_overtaken(*frame)) {
+      ++context_.counters[kDropLateAfterMove];
+    } else {
+      forwarder_.forward_held_frame(*frame);
+    }
     transmitter_.free_after_flush(frame);
   }
 }
@@ -116,7 +140,7 @@ void Moves::on_arrival(Move& move) {
 
 bool Moves::is_relaying(const Move& move) const {
   return move.old_host == context_.config.address &&
-         (move.has_departed || move.vm->previous_host != 0 ||
+         (move.fence->has_departed || move.vm->previous_host != 0 ||
           get_guest_state(*move.vm) == GuestState::kDetached);
 }
 
@@ -124,43 +148,6 @@ bool Moves::is_guest_present(const Move& move) const {
   return move.old_host == context_.config.address
              ? !is_relaying(move)
              : get_guest_state(*move.vm) != GuestState::kDetached;
-}
-
-void Moves::relay_backlog(Move& move) {
-  Peer* peer = tables_.find_peer(move.new_host);
-  HoldQueue& backlog = move.vm->port->backlog;
-  // Their ICMP replies follow the guest, but only as frames that a tag rule may deny.
-  for (const TooBigEvent& event : std::exchange(move.vm->port->waiting_too_big_events, {})) {
-    if (!backlog.empty()) {
-      observer_.on_too_big(move.vm->key, event.headers, event.frame_size, event.ip_mtu);
-    }
-  }
-  while (peer != nullptr && !backlog.empty()) {
-    HeldFrame* frame = context_.hold_pool.pop(backlog);
-    const ValidatedFrame validated = ValidatedFrame::from_bytes(frame->get_bytes());
-    Vm* source = tables_.find_vm({move.vm->key.vni, validated.source});
-    // Each worker relays on its own lanes, so frames that others must wait for cannot follow.
-    const bool is_ordered = context_.config.worker_count > 1 &&
-                            frame->enqueued_at <= move.vm->port->get_ordered_until(context_.now);
-    if (source != nullptr && !is_ordered && can_relay(*peer, validated)) {
-      ++context_.counters[kRelayed];
-      peer->send_to(move.vm->key.mac, tables_.get_encapsulation(*source), validated);
-    } else {
-      ++context_.counters[kDropPortOverflow];
-    }
-    context_.hold_pool.free(frame);
-  }
-}
-
-void Moves::relay(Move& move, Vm& source, const ValidatedFrame& frame) {
-  Peer* peer = tables_.find_peer(move.new_host);
-  if (peer == nullptr || !can_relay(*peer, frame)) {
-    ++context_.counters[kDropUnknownDestination];
-    return;
-  }
-  relay_backlog(move);
-  ++context_.counters[kRelayed];
-  peer->send_to(move.vm->key.mac, tables_.get_encapsulation(source), frame);
 }
 
 bool Moves::hold_ingress(Move& move, Vm& source, const ValidatedFrame& frame) {
@@ -176,7 +163,7 @@ bool Moves::hold_ingress(Move& move, Vm& source, const ValidatedFrame& frame) {
 
 bool Moves::hold_egress(Move& move, const ValidatedFrame& frame) {
   if (move.new_host != context_.config.address) {
-    return false;
+    return !admit_from_old_host(move);
   }
   on_arrival(move);
   if (!move.egress.is_running()) {
@@ -212,18 +199,20 @@ void Moves::advance_drain(Move& move, Move::Drain& drain) {
   if (!drain.is_running()) {
     return;
   }
-  Peer* peer = tables_.find_peer(move.old_host);
+  const wire::FlushKind kind = &drain == &move.ingress  ? wire::FlushKind::kIngress
+                               : &drain == &move.egress ? wire::FlushKind::kEgress
+                                                        : wire::FlushKind::kFence;
+  Peer* peer = tables_.find_peer(kind == wire::FlushKind::kFence ? move.new_host : move.old_host);
   if (peer == nullptr || peer->is_unmanaged()) {
-    finish_drain(drain);
+    finish_drain(move, drain);
     return;
   }
   if (drain.phase == Phase::kFlushing && peer->advance_flush(drain.flush)) {
     drain.phase = Phase::kRequesting;
   }
   if (drain.phase == Phase::kRequesting && context_.now >= drain.retry_at) {
-    peer->send_move_flush(
-        move.vm->key, &drain == &move.egress ? wire::FlushKind::kEgress : wire::FlushKind::kIngress,
-        drain.request_time, drain.cookie, drain.attempt_count);
+    peer->send_move_flush(move.vm->key, kind, drain.request_time, drain.cookie,
+                          drain.attempt_count);
     drain.retry_at = context_.now + get_retry_interval(*peer, drain.attempt_count++);
   }
 }
@@ -239,10 +228,41 @@ void Moves::advance_broadcast_flush(Move& move) {
   }
 }
 
-void Moves::finish_drain(Move::Drain& drain) {
+void Moves::abandon_stalled_drains(Move& move) {
+  const auto is_stalled = [&](const Move::Drain& drain) {
+    return drain.is_running() && !drain.queue.empty() &&
+           context_.now - drain.queue.front()->enqueued_at > kMaxDrainHoldTime;
+  };
+  if (is_stalled(move.egress)) {
+    finish_drain(move, move.egress);
+  }
+  if (is_stalled(move.ingress) && move.new_host == context_.config.address) {
+    fence_sender(move, context_.config.address);
+    finish_drain(move, move.fence_request);
+  } else if (is_stalled(move.ingress)) {
+    start_drain(move, move.fence_request);
+  }
+}
+
+void Moves::finish_drain(Move& move, Move::Drain& drain) {
   drain.phase = Phase::kDone;
-  while (!drain.queue.empty()) {
-    context_.hold_pool.push(released_, context_.hold_pool.pop(drain.queue));
+  if (&drain == &move.egress) {
+    fence_egress(move);
+    restart_ingress_drains(move);
+  } else {
+    move.ingress.phase = Phase::kDone;
+    move.fence_request.phase = Phase::kNotStarted;
+    if (Peer* old_peer = tables_.find_peer(move.old_host);
+        old_peer != nullptr && &drain == &move.fence_request) {
+      old_peer->take_frames_for(move.vm->key, released_);
+    }
+    if (move.new_host == context_.config.address) {
+      add_barriers({&move.vm, 1});
+    }
+  }
+  HoldQueue& queue = &drain == &move.egress ? move.egress.queue : move.ingress.queue;
+  while (!queue.empty()) {
+    context_.hold_pool.push(released_, context_.hold_pool.pop(queue));
   }
   forward_released_frames();
 }
@@ -260,7 +280,9 @@ void Moves::restart_ingress_drains(const Move& move) {
 
 void Moves::on_flush_reply(wire::Ipv4Address responder, const wire::ControlMessage& reply) {
   const Vm* vm = tables_.find_vm({reply.vni, reply.mac});
-  if (vm == nullptr || vm->move == nullptr || vm->move->old_host != responder) {
+  if (vm == nullptr || vm->move == nullptr ||
+      responder !=
+          (reply.flush_kind == wire::FlushKind::kFence ? vm->move->new_host : vm->move->old_host)) {
     return;
   }
   if (reply.flush_kind == wire::FlushKind::kRelayed) {
@@ -272,16 +294,13 @@ void Moves::on_flush_reply(wire::Ipv4Address responder, const wire::ControlMessa
     schedule_update();
     return;
   }
-  for (Move::Drain* drain : {&vm->move->ingress, &vm->move->egress}) {
+  for (Move::Drain* drain : {&vm->move->ingress, &vm->move->egress, &vm->move->fence_request}) {
     if (drain->phase != Phase::kRequesting ||
         drain->request_time != protocol::get_request_time(reply)) {
       continue;
     }
     if (reply.is_granted) {
-      if (drain == &vm->move->egress) {
-        restart_ingress_drains(*vm->move);
-      }
-      finish_drain(*drain);
+      finish_drain(*vm->move, *drain);
     } else if (reply.cookie.incarnation != drain->cookie.incarnation ||
                reply.cookie.time_ns > drain->cookie.time_ns) {
       // The refusal carries the cookie that the request lacked.
@@ -295,8 +314,9 @@ void Moves::on_flush_reply(wire::Ipv4Address responder, const wire::ControlMessa
 
 bool Moves::has_pending() const {
   return !jobs_.empty() || std::ranges::any_of(moves_, [](const auto& entry) {
-    return entry.second->ingress.is_running() || entry.second->egress.is_running() ||
-           entry.second->earlier_broadcasts;
+    const Move& move = *entry.second;
+    return move.ingress.is_running() || move.egress.is_running() || move.earlier_broadcasts ||
+           (move.vm->port != nullptr && move.vm->port->oldest_relayed_at != protocol::kNever);
   });
 }
 
@@ -312,6 +332,9 @@ void Moves::update() {
     advance_broadcast_flush(*move);
     advance_drain(*move, move->ingress);
     advance_drain(*move, move->egress);
+    abandon_stalled_drains(*move);
+    advance_drain(*move, move->fence_request);
+    advance_relay(*move);
   }
   jobs_.remove_if([&](FlushJob& job) { return advance_job(job); });
   deadline_ = has_pending() ? context_.now + std::clamp((context_.now - last_event_) / 4,
@@ -324,11 +347,18 @@ void Moves::save(state::Engine& saved, HeldFrameCodec& codec) const {
     state::Move& saved_move = *saved.add_moves();
     saved_move.mutable_key()->set_vni(key.vni);
     saved_move.mutable_key()->set_mac(key.mac);
-    saved_move.set_has_departed(move->has_departed);
+    saved_move.set_has_departed(move->fence->has_departed);
     saved_move.mutable_retargeted_senders()->Add(move->retargeted_senders.begin(),
                                                  move->retargeted_senders.end());
     saved_move.set_is_retargeted(move->ingress.phase == Phase::kDone);
     saved_move.set_is_egress_released(move->egress.phase == Phase::kDone);
+    if (move->relayed_since != protocol::kNever) {
+      saved_move.set_relayed_since(protocol::write_time(move->relayed_since));
+    }
+    const std::shared_lock lock(context_.config.move_fences->fence_mutex);
+    saved_move.set_is_egress_fenced(move->fence->is_egress_fenced);
+    saved_move.mutable_fenced_senders()->Add(move->fence->fenced_senders.begin(),
+                                             move->fence->fenced_senders.end());
     codec.save(move->ingress.queue, *saved_move.mutable_ingress());
     codec.save(move->egress.queue, *saved_move.mutable_egress());
   }
@@ -343,7 +373,9 @@ void Moves::restore(const state::Engine& saved, HeldFrameCodec& codec) {
       continue;
     }
     Move& move = *entry->second;
-    move.has_departed = saved_move.has_departed();
+    if (saved_move.has_departed()) {
+      move.fence->has_departed = true;
+    }
     move.retargeted_senders = {saved_move.retargeted_senders().begin(),
                                saved_move.retargeted_senders().end()};
     const auto restore_drain = [&](Move::Drain& drain, bool is_done, const auto& frames) {
@@ -355,8 +387,21 @@ void Moves::restore(const state::Engine& saved, HeldFrameCodec& codec) {
         start_drain(move, drain);
       }
     };
-    restore_drain(move.ingress, saved_move.is_retargeted(), saved_move.ingress());
+    if (move.old_host == context_.config.address) {
+      codec.restore(saved_move.ingress(), move.ingress.queue);
+      if (saved_move.has_relayed_since()) {
+        move.relayed_since = protocol::read_time(saved_move.relayed_since());
+        move.relay_flush = {.requested_at = context_.now};
+      }
+      publish_relay_order(move);
+    } else {
+      restore_drain(move.ingress, saved_move.is_retargeted(), saved_move.ingress());
+    }
     restore_drain(move.egress, saved_move.is_egress_released(), saved_move.egress());
+    const auto lock = lock_fences();
+    move.fence->is_egress_fenced |= saved_move.is_egress_fenced();
+    move.fence->fenced_senders.insert(saved_move.fenced_senders().begin(),
+                                      saved_move.fenced_senders().end());
   }
 }
 

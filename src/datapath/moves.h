@@ -7,8 +7,9 @@
 // From the VM: the new host holds the guest's frames until the old host has flushed its lanes to
 // every peer in the VM's network.
 //
-// Neither step has a timeout. If the old host is dead, the controller withdraws it, after which
-// its frames are no longer accepted and nothing is left to wait for.
+// If the old host is dead, the controller withdraws it, which ends both waits. Without a controller
+// they end just before the held frames would expire. Either way, receivers discard what the old
+// host sends after newer frames have passed it.
 #pragma once
 
 #include <list>
@@ -41,8 +42,6 @@ struct Move {
   wire::Ipv4Address old_host = 0;
   wire::Ipv4Address new_host = 0;
   protocol::Time started_at;
-  /// On the old host: another host has asked for a flush, so the guest has left for good.
-  bool has_departed = false;
   /// On the old host: the workers of other hosts that have retargeted, as get_sender_id(). Their
   /// plain broadcasts were sent after the move, and are not for this host to relay.
   std::set<uint64_t> retargeted_senders;
@@ -54,10 +53,23 @@ struct Move {
   /// Plain broadcasts that this host gave to the new host before the move. They must arrive while
   /// that host still withholds them from the VM, which has had them on the old host.
   std::optional<Flush> earlier_broadcasts;
-  /// Frames from this host's VMs to the moving VM.
+  /// Frames from this host's VMs to the moving VM. On the old host it never runs, and its queue
+  /// holds the frames that may be relayed only after another worker's.
   Drain ingress;
   /// On the new host: frames from the moving VM.
   Drain egress;
+  /// Asks the new host for a fence when `ingress` has stalled. Its queue stays empty.
+  Drain fence_request;
+
+  /// On the old host: the oldest frame from the queue that `relay_flush` has yet to confirm.
+  protocol::Time relayed_since = protocol::kNever;
+  Flush relay_flush;
+
+  std::shared_ptr<MoveFence> fence;
+  /// This worker has set `fence->is_egress_fenced`.
+  bool has_fenced_egress = false;
+  /// On the new host: the hosts whose frames have come without a relay.
+  std::set<wire::Ipv4Address> direct_senders;
 };
 
 /// What Moves needs from the pipeline.
@@ -92,16 +104,37 @@ class Moves final : public VmListener {
   bool hold_ingress(Move& move, Vm& source, const ValidatedFrame& frame);
   bool hold_egress(Move& move, const ValidatedFrame& frame);
 
+  /// For a frame from the host `sender` whose source or destination is moving. Returns false, after
+  /// counting the drop, if newer frames have passed it. Otherwise the frame must be delivered
+  /// before on_batch_complete().
+  bool admit_frame(wire::Ipv4Address sender, const Vm& source, const Vm* destination,
+                   wire::Bytes frame);
+  void on_batch_complete() {
+    if (fence_lock_.owns_lock()) [[unlikely]] {
+      fence_lock_.unlock();
+    }
+  }
+  /// True if `host` was the old host of the last move of `vm`, which may be null.
+  bool was_withdrawn(wire::Ipv4Address host, const Vm* vm) const;
+  /// Discards, from now on, what the old host relays from the VMs on `sender`.
+  void fence_sender(Move& move, wire::Ipv4Address sender);
+  /// False while `peer` is a VM's new host and another worker is far behind with reading, as after
+  /// a pause. The old host may have stopped waiting for that worker to read the VM's last frames.
+  bool may_grant_lease(wire::Ipv4Address peer) const;
+
   /// Makes other workers wait for the frames that local guests have yet to take from or for the VMs
   /// that are leaving `old_host`.
   void order_backlogs(wire::Ipv4Address old_host);
 
   /// The move that `request` is about, if this is its old host.
   Move* find_outgoing(const wire::ControlMessage& request) const;
+  /// The same, if this is its new host.
+  Move* find_incoming(const wire::ControlMessage& request) const;
   /// Sends `reply`, granted, once the frames that `requester` must wait for have been delivered.
   void start_flush(Move& move, wire::Ipv4Address requester, const wire::ControlMessage& reply);
   void on_flush_reply(wire::Ipv4Address responder, const wire::ControlMessage& reply);
 
+  bool empty() const { return moves_.empty(); }
   bool has_pending() const;
   protocol::Time get_deadline() const { return deadline_; }
   void update();
@@ -127,19 +160,60 @@ class Moves final : public VmListener {
     bool is_egress() const { return reply.flush_kind == wire::FlushKind::kEgress; }
   };
 
+  struct Withdrawal {
+    wire::Ipv4Address host;
+    protocol::Time time;
+  };
+
   void schedule_update();
+  void withdraw_old_host(Move& move);
   void end_move(Vm& vm);
+
   void relay_backlog(Move& move);
+  void hold_for_relay(Move& move, Vm& source, const ValidatedFrame& frame,
+                      protocol::Time enqueued_at);
+  void send_to_new_host(const Move& move, const std::shared_ptr<const Encapsulation>& encapsulation,
+                        const ValidatedFrame& frame);
+  /// Relays the queued frames that no other worker's must precede.
+  void advance_relay(Move& move);
+  /// Drops the frames that the new host would refuse now that this host is withdrawn.
+  void end_relay(Move& move);
+  void publish_relay_order(const Move& move);
+
+  bool admit_from_old_host(const Move& move);
+  /// False if `vm` is authorized on `host`, but this host knows that its guest is not there yet.
+  bool may_run_on(const Vm& vm, wire::Ipv4Address host) const;
+  /// True if `frame` waited here, as the old host of its source, until newer frames could pass it.
+  bool is_overtaken(const HeldFrame& frame);
+  bool is_relay_fenced(const Move& move, const Vm& source);
+  /// True if a frame from the source's new host `sender` may have waited there since an earlier
+  /// move, and so does not prove that the guest has arrived.
+  bool may_be_from_earlier_move(wire::Ipv4Address sender, const Vm& source,
+                                const Vm* destination) const;
+  /// The result stays unchanged until on_batch_complete().
+  const MoveFence& read_fence(const Move& move);
+  /// Waits until no worker is delivering a frame that it checked against a fence.
+  std::unique_lock<std::shared_mutex> lock_fences();
+  void fence_egress(Move& move);
+  /// Makes later frames for these local VMs wait for what any worker has for them now.
+  void add_barriers(std::span<Vm* const> vms);
+
   void on_arrival(Move& move);
   void start_drain(Move& move, Move::Drain& drain);
   protocol::Duration get_retry_interval(const Peer& peer, unsigned attempt_count) const;
   void advance_drain(Move& move, Move::Drain& drain);
   void advance_broadcast_flush(Move& move);
-  void finish_drain(Move::Drain& drain);
+  /// Ends the drains whose held frames are about to expire.
+  void abandon_stalled_drains(Move& move);
+  void finish_drain(Move& move, Move::Drain& drain);
   /// Repeats the drains toward the network's other moving VMs.
   void restart_ingress_drains(const Move& move);
   /// True if a frame from `vm` waits for another VM's move.
   bool holds_ingress_from(VmKey vm) const;
+  /// Drops the frames for which the requester of a relay flush has waited too long.
+  void drop_overdue_relays(const FlushJob& job, Move& move);
+  /// True while frames that the job must flush have not been given to their peers.
+  bool has_queued_frames(const FlushJob& job, const Move& move) const;
   void list_peers(FlushJob& job);
   /// Drops what an egress flush would wait for in vain.
   void drop_frames_for_silent_peers(const FlushJob& job);
@@ -156,6 +230,8 @@ class Moves final : public VmListener {
   EngineObserver& observer_;
   MoveForwarder& forwarder_;
   absl::btree_map<VmKey, std::unique_ptr<Move>> moves_;
+  absl::btree_map<VmKey, Withdrawal> withdrawals_;
+  std::shared_lock<std::shared_mutex> fence_lock_;
   std::list<FlushJob> jobs_;
   /// Frames of ended moves. They are forwarded once the table update is complete.
   HoldQueue released_;

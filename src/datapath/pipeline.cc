@@ -247,6 +247,12 @@ size_t Pipeline::poll_uplink() {
   return packet_count;
 }
 
+void Pipeline::read_uplink_backlog() {
+  for (const uint64_t token = uplink_.mark_backlog(); !uplink_.is_backlog_read(token);) {
+    poll_uplink();
+  }
+}
+
 [[gnu::always_inline]] inline bool Pipeline::decode_packet(const InboundPacket& packet,
                                                            wire::TunnelHeader& header) {
   const wire::Codec* codec = context.config.codecs[packet.format];
@@ -327,7 +333,9 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
       if (Peer* sender = tables.find_peer(packet.source)) {
         sender->on_frame_received(packet, header.frame);
       }
-      ++context.counters[kDropUnknownSource];
+      const bool is_late = moves.was_withdrawn(packet.source, source) ||
+                           moves.was_withdrawn(packet.source, destination);
+      ++context.counters[is_late ? kDropLateAfterMove : kDropUnknownSource];
       return;
     }
   }
@@ -341,8 +349,15 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
   }
   ++context.counters[get_format_counter(kReceivedVxlan, packet.format)];
   if (!is_broadcast && (destination == nullptr || destination->port == nullptr)) [[unlikely]] {
-    ++context.counters[kDropUnknownDestination];
+    const bool is_late = moves.was_withdrawn(context.config.address, destination);
+    ++context.counters[is_late ? kDropLateAfterMove : kDropUnknownDestination];
     return;
+  }
+  if (source->move != nullptr || (destination != nullptr && destination->move != nullptr))
+      [[unlikely]] {
+    if (!moves.admit_frame(packet.source, *source, destination, frame.bytes)) {
+      return;
+    }
   }
   // Only these two outer values can change the inner packet.
   if (packet.ecn == kEcnCongestionExperienced || packet.ecn == kEcnCapable1) [[unlikely]] {
@@ -419,6 +434,7 @@ void Pipeline::complete_batch() {
   }
   transmitter.flush();
   ports.reset_copies();
+  moves.on_batch_complete();
 }
 
 }  // namespace overlay::datapath

@@ -18,6 +18,7 @@ class Pipeline final : private MoveForwarder {
 
   size_t poll_port(LocalPort& port);
   size_t poll_uplink();
+  void read_uplink_backlog();
   /// Takes at most kBatchSize packets.
   void handle_packets(std::span<const InboundPacket> packets);
 

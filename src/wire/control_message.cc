@@ -131,7 +131,7 @@ std::optional<ControlMessage> decode_control_frame(Bytes frame, Ipv4Address sour
   });
   if (message.format >= kFormatCount || message.reply_format >= kFormatCount ||
       message.lane >= kLaneCount || message.reply_lane >= kLaneCount ||
-      message.worker >= kMaxWorkerCount || message.flush_kind > FlushKind::kRelayed) {
+      message.worker >= kMaxWorkerCount || message.flush_kind > FlushKind::kFence) {
     return std::nullopt;
   }
   return message;

@@ -35,6 +35,8 @@ enum class FlushKind : uint8_t {
   kEgress = 1,
   /// Those relayed to the VM so far, if any.
   kRelayed = 2,
+  /// To the new host instead: discard what the old host still relays for the requester.
+  kFence = 3,
 };
 
 /// A reading of the responder's clock. Echoing it proves that a request is recent.

@@ -68,6 +68,9 @@ inline constexpr size_t kMaxTooBigReplySize = 1280 + 32;
 /// version's minimum. `output` has kMaxTooBigReplySize bytes.
 size_t build_too_big_reply(Bytes frame, uint32_t ip_mtu, MutableBytes output);
 
+/// True if `frame` has the headers that build_too_big_reply() writes.
+bool is_too_big_reply(Bytes frame);
+
 /// True for a well-formed IPv4 packet without DF.
 bool is_fragmentable(Bytes frame);
 

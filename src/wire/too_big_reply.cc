@@ -141,4 +141,16 @@ size_t build_too_big_reply(Bytes frame, uint32_t ip_mtu, MutableBytes output) {
   return link.size + packet_size;
 }
 
+bool is_too_big_reply(Bytes frame) {
+  const LinkHeader link = parse_link_header(frame);
+  const Bytes packet = frame.subspan(link.size);
+  if (link.ether_type == kEtherTypeIpv4) {
+    return packet.size() >= kIpv4HeaderSize + kIcmpHeaderSize && packet[9] == kProtocolIcmp &&
+           packet[kIpv4HeaderSize] == kIcmpUnreachable &&
+           packet[kIpv4HeaderSize + 1] == kIcmpCodeFragmentationNeeded;
+  }
+  return link.ether_type == kEtherTypeIpv6 && packet.size() >= kIpv6HeaderSize + kIcmpHeaderSize &&
+         packet[6] == kProtocolIcmpv6 && packet[kIpv6HeaderSize] == kIcmpv6PacketTooBig;
+}
+
 }  // namespace overlay::wire

@@ -112,17 +112,6 @@ void Controller::publish_update(schema::TableUpdate update) {
   }
 }
 
-void Controller::on_host_live(int host) {
-  world_.history.has_stale_tables[host].set_value(
-      world_.scheduler.now(), world_.hosts[host]->get_table_revision() < move_revision_);
-}
-
-void Controller::on_tables_applied(int host) {
-  if (world_.hosts[host]->get_table_revision() >= move_revision_) {
-    world_.history.has_stale_tables[host].set_value(world_.scheduler.now(), false);
-  }
-}
-
 void Controller::disconnect_host(int host, Duration duration) {
   close_stream(host);
   streams_[host].blocked_until = world_.scheduler.now() + duration;

@@ -41,8 +41,8 @@ class Controller {
   void accept_hosts();
   void close_stream(int host);
   void send_status(int host, const schema::HostStatus& status);
-  void on_host_live(int host);
-  void on_tables_applied(int host);
+  /// Call when the tables of a host may have changed.
+  void record_stale_tables();
 
  private:
   struct Stream {
@@ -81,8 +81,7 @@ class Controller {
   void start_step(Move& move, Move::Step step, const schema::Vm& entry);
   /// True if `host` has been absent for the skip timeout during the move's current step.
   bool is_gone(const Move& move, int host) const;
-  /// True once the controller stops waiting for the hosts to finish the current step. Those that
-  /// have not are recorded as stale.
+  /// True once the controller stops waiting for the hosts to finish the current step.
   bool is_step_complete(const Move& move);
 
   World& world_;
@@ -91,8 +90,10 @@ class Controller {
   std::array<Stream, kMaxHostCount> streams_;
   /// By VM.
   std::map<int, Move> moves_;
-  /// The newest revision that a move published.
-  uint64_t move_revision_ = 0;
+  /// By VM: the revisions that authorized its last migration, and that retargeted the senders
+  /// before its last withdrawal.
+  std::map<int, uint64_t> authorization_revisions_;
+  std::map<int, uint64_t> retarget_revisions_;
 };
 
 }  // namespace overlay::simulation

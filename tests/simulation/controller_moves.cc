@@ -22,6 +22,7 @@ void Controller::start_move(int vm, int new_host, bool is_forced) {
   world_.scheduler.trace("vm{} moves from h{} to h{}, forced {}", vm, old_host, new_host,
                          is_forced);
   world_.history.has_moved[vm] = true;
+  world_.history.placements[vm][new_host].is_located.set_value(world_.scheduler.now(), true);
   Move& move =
       moves_[vm] = {.vm = vm, .old_host = old_host, .new_host = new_host, .is_forced = is_forced};
   schema::Vm entry = get_vm(vm);
@@ -34,7 +35,7 @@ void Controller::start_step(Move& move, Move::Step step, const schema::Vm& entry
   move.step = step;
   move.step_start = world_.scheduler.now();
   publish_vm(entry);
-  move.revision = move_revision_ = tables_.get_revision();
+  move.revision = tables_.get_revision();
   world_.scheduler.trace("vm{}: move step {} is revision {}", move.vm, static_cast<int>(step),
                          move.revision);
 }
@@ -72,17 +73,26 @@ bool Controller::is_step_complete(const Move& move) {
       is_settling &&
       now >= move.step_start + (is_old_host_silent ? kStalledDrainTimeout : kLiveDrainTimeout) &&
       std::ranges::any_of(lagging_hosts, has_stalled_drain);
-  if (is_abandoned) {
-    lagging_hosts.push_back(move.old_host);
-  }
   if (!is_abandoned && !std::ranges::all_of(lagging_hosts, may_skip)) {
     return false;
   }
   for (int host : lagging_hosts) {
     world_.scheduler.trace("the move skips h{}", host);
-    world_.history.has_stale_tables[host].set_value(world_.scheduler.now(), true);
   }
   return true;
+}
+
+void Controller::record_stale_tables() {
+  const Instant now = world_.scheduler.now();
+  for (const auto& [vm, authorization_revision] : authorization_revisions_) {
+    for (int host = 0; host < world_.fleet.get_host_count(); ++host) {
+      const uint64_t revision = world_.hosts[host]->get_table_revision();
+      PlacementHistory& placement = world_.history.placements[vm][host];
+      placement.has_missed_move.set_value(now, revision != 0 && revision < authorization_revision);
+      placement.has_missed_retarget.set_value(now,
+                                              revision != 0 && revision < retarget_revisions_[vm]);
+    }
+  }
 }
 
 void Controller::advance_move(Move& move) {
@@ -103,13 +113,19 @@ void Controller::advance_move(Move& move) {
   } else if (is_step_complete(move)) {
     if (move.step == kAuthorizing) {
       move.step = kMigrating;
+      authorization_revisions_[move.vm] = move.revision;
+      record_stale_tables();
       world_.start_bursts(move.old_host);
       world_.guests[move.vm]->migrate(move.new_host);
     } else if (move.step == kSettling) {
+      retarget_revisions_[move.vm] = move.revision;
+      record_stale_tables();
       start_step(move, kWithdrawing, entry);
     } else {
       entry.clear_previous_host_address();
       start_step(move, kFinished, entry);
+      world_.history.placements[move.vm][move.old_host].is_located.set_value(world_.scheduler.now(),
+                                                                             false);
       ++world_.scheduler.statistics["moves"];
       moves_.erase(int{move.vm});
       return;

@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kHoldTimeout = 5s;
 constexpr Duration kMinHoldTimeout = kHoldTimeout * 98 / 100;
+/// A host looks for expired frames every 250 ms.
+constexpr Duration kExpiryDelay = 400ms;
 /// A pair that is connected for this long must forward what it holds: it may have to wait out the
 /// packet lifetime, and then needs a lease and an MTU.
 constexpr Duration kRecoveryTime = 3s;
@@ -106,8 +108,8 @@ void DeliveryChecker::excuse_packet(const Packet& packet, const char* excuse) {
     FrameRecord& frame = get_frame(*packet.frame_id);
     frame.was_dropped = true;
     for (FrameRecord::Copy& copy : frame.copies) {
-      if (world_.history.has_moved[copy.vm] ||
-          world_.fleet.vms[copy.vm].initial_host == packet.destination) {
+      if (world_.history.placements[copy.vm][packet.destination].is_located.has_value(
+              frame.taken_at.value(), world_.scheduler.now(), true)) {
         copy.excuse = excuse;
       }
     }
@@ -130,6 +132,7 @@ void DeliveryChecker::on_counter_raised(int host, datapath::Counter counter, uin
   world_.scheduler.statistics[name] += increase;
   if (name.starts_with("drop_")) {
     world_.scheduler.trace("h{} counts {} {}", host, increase, name);
+    drop_times_[{host, counter}].insert(world_.scheduler.now());
   }
   if (counter == kDropHoldTimeout || counter == kDropPortOverflow) {
     last_timeouts_[host] = world_.scheduler.now();
@@ -228,19 +231,76 @@ void DeliveryChecker::on_suspected_too_big(int vm, FrameId id) {
   frame.has_too_big_signal |= frame.size_loss.has_value();
 }
 
-bool DeliveryChecker::has_met_stale_tables(const FrameRecord& frame, int vm) const {
-  const History& history = world_.history;
-  if (!history.has_moved[vm] && !history.has_moved[world_.fleet.flows[frame.flow].source_vm]) {
-    return false;
+bool DeliveryChecker::has_met_stale_tables(const FrameRecord& frame, int vm,
+                                           Timeline<bool> PlacementHistory::*flag) const {
+  for (int moved_vm : {vm, world_.fleet.flows[frame.flow].source_vm}) {
+    for (int host = 0; host < world_.fleet.get_host_count(); ++host) {
+      if (frame.read_at[host] &&
+          (world_.history.placements[moved_vm][host].*flag)
+              .has_value(*frame.first_read_at[host], *frame.read_at[host] + kHoldTimeout, true)) {
+        return true;
+      }
+    }
   }
-  const Instant end = std::ranges::max(frame.read_at).value() + kHoldTimeout;
-  for (int host = 0; host < world_.fleet.get_host_count(); ++host) {
-    if (frame.read_at[host] &&
-        history.has_stale_tables[host].has_value(frame.taken_at.value(), end, true)) {
+  return false;
+}
+
+bool DeliveryChecker::has_outage_toward(int vm, int host, Instant start, Instant end) const {
+  for (int destination = 0; destination < world_.fleet.get_host_count(); ++destination) {
+    const PairHistory& pair = world_.history.pairs[host][destination];
+    if (world_.history.placements[vm][destination].is_located.has_value(start, end, true) &&
+        (pair.is_connected.has_value(start, end, false) ||
+         pair.is_degraded.has_value(start, end, true))) {
       return true;
     }
   }
   return false;
+}
+
+bool DeliveryChecker::was_refused_as_late(const FrameRecord& frame, int vm, int host) const {
+  // It was refused on arrival, or when its holder learned of its own withdrawal.
+  const Instant read_at = frame.read_at[host].value();
+  const auto times = drop_times_.find({host, datapath::kDropLateAfterMove});
+  if (times == drop_times_.end() || times->second.lower_bound(read_at) == times->second.end()) {
+    return false;
+  }
+  const Instant dropped_at = *times->second.lower_bound(read_at);
+  const Instant taken_at = frame.taken_at.value();
+  if (dropped_at - read_at > kHoldTimeout &&
+      !world_.history.pairs[host][host].is_connected.has_value(read_at, dropped_at, false)) {
+    return false;
+  }
+  for (int holder = 0; holder < world_.fleet.get_host_count(); ++holder) {
+    if (frame.read_at[holder] && has_outage_toward(vm, holder, taken_at, dropped_at)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool DeliveryChecker::has_timed_out_after_move(const FrameRecord& frame, int vm, int host) const {
+  const History& history = world_.history;
+  const Instant read_at = frame.read_at[host].value();
+  const auto times = drop_times_.find({host, datapath::kDropHoldTimeout});
+  if (times == drop_times_.end()) {
+    return false;
+  }
+  return std::any_of(
+      times->second.lower_bound(read_at + kMinHoldTimeout), times->second.end(), [&](Instant end) {
+        // The frame joined its last queue then. It can wait for each of its two VMs before that.
+        const Instant start = std::max(read_at, end - kHoldTimeout - kExpiryDelay);
+        const auto is_moving = [&](int moving_vm) {
+          return std::ranges::count_if(history.placements[moving_vm], [&](const auto& placement) {
+                   return placement.is_located.has_value(start - kExpiryDelay, start + kExpiryDelay,
+                                                         true);
+                 }) > 1;
+        };
+        return start - read_at < 2 * kHoldTimeout &&
+               (is_moving(vm) || is_moving(world_.fleet.flows[frame.flow].source_vm)) &&
+               (has_waited_out_outage(frame, vm, host, start, end) ||
+                // The fence that ends a stalled drain needs the new host.
+                (is_moving(vm) && has_outage_toward(vm, host, end - 2 * kExpiryDelay, end)));
+      });
 }
 
 bool DeliveryChecker::has_timed_out(const FrameRecord& frame, int vm, int host) const {
@@ -257,14 +317,6 @@ bool DeliveryChecker::has_timed_out(const FrameRecord& frame, int vm, int host) 
       });
 }
 
-bool DeliveryChecker::was_left_behind(const FrameRecord& frame, int vm, int host) const {
-  const Instant start = frame.first_read_at[host].value();
-  const Instant end = frame.read_at[host].value() + kHoldTimeout;
-  return world_.fleet.hosts[host].worker_count > 1 && last_timeouts_[host] >= start &&
-         world_.history.guest_host[vm].has_value(start, end, kNoHost) &&
-         world_.history.is_guest_stalled[vm].has_value(start, end, true);
-}
-
 bool DeliveryChecker::has_waited_out_outage(const FrameRecord& frame, int vm, int host,
                                             Instant start, Instant end) const {
   const History& history = world_.history;
@@ -275,23 +327,13 @@ bool DeliveryChecker::has_waited_out_outage(const FrameRecord& frame, int vm, in
       history.pairs[host][host].is_connected.has_value(start, end, false)) {
     return true;  // The host paused before the guest read again.
   }
-  const auto is_unusable = [&](int source, int destination) {
-    const PairHistory& pair = history.pairs[source][destination];
-    return !pair.is_connected.has_value(start, end, true, std::min(kRecoveryTime, end - start)) ||
-           pair.is_degraded.has_value(start, end, true);
-  };
-  // Frames of a VM that has moved also wait for a flush through its previous host.
-  const bool involves_move =
-      history.has_moved[vm] || history.has_moved[world_.fleet.flows[frame.flow].source_vm];
-  for (int source = 0; source < world_.fleet.get_host_count(); ++source) {
-    for (int destination = 0; destination < world_.fleet.get_host_count(); ++destination) {
-      const bool is_needed =
-          involves_move || (source == host && destination == world_.fleet.vms[vm].initial_host);
-      if (is_needed &&
-          (is_unusable(source, destination) ||
-           (involves_move && history.has_stale_tables[source].has_value(start, end, true)))) {
-        return true;
-      }
+  for (int destination = 0; destination < world_.fleet.get_host_count(); ++destination) {
+    const PairHistory& pair = history.pairs[host][destination];
+    if (history.placements[vm][destination].is_located.has_value(frame.taken_at.value(), end,
+                                                                 true) &&
+        (!pair.is_connected.has_value(start, end, true, std::min(kRecoveryTime, end - start)) ||
+         pair.is_degraded.has_value(start, end, true))) {
+      return true;
     }
   }
   return false;
@@ -303,14 +345,20 @@ const char* DeliveryChecker::find_excuse(const FrameRecord& frame,
     return copy.excuse;
   }
   for (int host = 0; host < world_.fleet.get_host_count(); ++host) {
-    if (frame.is_held[host] && has_timed_out(frame, copy.vm, host)) {
+    if (frame.is_held[host] &&
+        (has_timed_out(frame, copy.vm, host) || has_timed_out_after_move(frame, copy.vm, host))) {
       return "excused: held through an outage";
     }
-    if (frame.is_held[host] && was_left_behind(frame, copy.vm, host)) {
-      return "excused: left behind by a stalled guest";
+    if (frame.is_held[host] && was_refused_as_late(frame, copy.vm, host)) {
+      return "excused: late after a move";
     }
   }
-  return has_met_stale_tables(frame, copy.vm) ? "excused: stale tables" : nullptr;
+  if (has_met_stale_tables(frame, copy.vm)) {
+    return "excused: missed move";
+  }
+  return has_met_stale_tables(frame, copy.vm, &PlacementHistory::has_missed_retarget)
+             ? "excused: missed retarget"
+             : nullptr;
 }
 
 void DeliveryChecker::check_all_frames() const {

@@ -5,9 +5,11 @@
 
 #include <limits>
 #include <map>
+#include <set>
 
 #include "datapath/counters.h"
 #include "tests/simulation/frame_record.h"
+#include "tests/simulation/history.h"
 #include "tests/simulation/packet.h"
 
 namespace overlay::simulation {
@@ -40,14 +42,20 @@ class DeliveryChecker {
   const char* find_excuse(const FrameRecord& frame, const FrameRecord::Copy& copy) const;
   /// Fails if the frame took longer than kMaxDelay although nothing was wrong meanwhile.
   void check_delay(const FrameRecord& frame, FrameId id, int vm) const;
-  /// True if one of the frame's VMs has moved and a host that handled the frame did not know.
-  bool has_met_stale_tables(const FrameRecord& frame, int vm) const;
+  /// True if `flag` was set for one of the frame's VMs on a host while it could have the frame.
+  bool has_met_stale_tables(
+      const FrameRecord& frame, int vm,
+      Timeline<bool> PlacementHistory::*flag = &PlacementHistory::has_missed_move) const;
+  /// True if `host` refused the frame because a move had stopped waiting for it, and the frame had
+  /// been delayed by an outage between a host that had it and a location of `vm`.
+  bool was_refused_as_late(const FrameRecord& frame, int vm, int host) const;
+  /// True if the path from `host` to a location of `vm` was down or degraded in the interval.
+  bool has_outage_toward(int vm, int host, Instant start, Instant end) const;
+  /// True if a move kept the frame on `host` first, and it then timed out in an outage.
+  bool has_timed_out_after_move(const FrameRecord& frame, int vm, int host) const;
   bool has_timed_out(const FrameRecord& frame, int vm, int host) const;
   bool has_waited_out_outage(const FrameRecord& frame, int vm, int host, Instant start,
                              Instant end) const;
-  /// True if the frame waited on one of several workers for a guest that was stalled and then
-  /// moved.
-  bool was_left_behind(const FrameRecord& frame, int vm, int host) const;
 
   World& world_;
   std::vector<FrameRecord> frames_;
@@ -57,6 +65,8 @@ class DeliveryChecker {
   std::map<int, uint32_t> flow_lanes_;
   /// When each host last reported that it dropped a frame that had waited too long.
   std::array<std::optional<Instant>, kMaxHostCount> last_timeouts_;
+  /// By host and counter.
+  std::map<std::pair<int, datapath::Counter>, std::set<Instant>> drop_times_;
 };
 
 }  // namespace overlay::simulation

@@ -59,20 +59,35 @@ struct PairHistory {
   Timeline<wire::FormatSet> receiver_build_formats;
 };
 
+/// What one host has to do with one VM.
+struct PlacementHistory {
+  /// The VM runs on the host, or the host is the old or the new one of its move.
+  Timeline<bool> is_located;
+  /// The guest has left for a move that the host's tables do not have. They came from its disk, or
+  /// the move was forced.
+  Timeline<bool> has_missed_move;
+  /// The old host is withdrawn, and the host's tables still send to it.
+  Timeline<bool> has_missed_retarget;
+};
+
 struct History {
   explicit History(const Fleet& fleet)
       : guest_host(fleet.vms.size()),
         is_guest_stalled(fleet.vms.size()),
-        has_moved(fleet.vms.size()) {}
+        has_moved(fleet.vms.size()),
+        placements(fleet.vms.size()) {
+    for (size_t vm = 0; vm < fleet.vms.size(); ++vm) {
+      placements[vm][fleet.vms[vm].initial_host].is_located = Timeline<bool>(true);
+    }
+  }
 
   std::array<std::array<PairHistory, kMaxHostCount>, kMaxHostCount> pairs;
-  /// The host forwards from tables that a move has outdated: they came from its disk, or the
-  /// controller stopped waiting for it.
-  std::array<Timeline<bool>, kMaxHostCount> has_stale_tables;
   /// By VM. kNoHost while the guest is stopped for a move.
   std::vector<Timeline<int>> guest_host;
   std::vector<Timeline<bool>> is_guest_stalled;
   std::vector<bool> has_moved;
+  /// By VM and host.
+  std::vector<std::array<PlacementHistory, kMaxHostCount>> placements;
 };
 
 }  // namespace overlay::simulation

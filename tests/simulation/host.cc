@@ -62,7 +62,7 @@ void Host::start_if_ready() {
     }
     worker->wake();
   }
-  world_.controller.on_host_live(index_);
+  world_.controller.record_stale_tables();
   world_.record_connectivity();
   world_.start_bursts(index_);
   update_status();
@@ -71,6 +71,7 @@ void Host::start_if_ready() {
 std::vector<std::shared_ptr<Worker>> Host::create_workers(wire::FormatSet build_formats) {
   workers_.clear();
   ports_.clear();
+  move_fences_ = std::make_shared<datapath::MoveFences>();
   std::vector<std::shared_ptr<Worker>> workers;
   const schema::TableUpdate snapshot = state_->get_tables().make_snapshot();
   for (uint32_t index = 0; index < sockets_.size(); ++index) {
@@ -257,6 +258,11 @@ void Host::on_controller_message(const schema::ControllerMessage& message) {
       world_.controller.close_stream(index_);
       return;
     }
+    for (const auto& worker : workers_) {
+      if (message.has_tables()) {
+        worker->read_backlog();
+      }
+    }
     const daemon::HostState::Changes changes = state_->on_controller_message(message);
     has_rejoined_since_start_ = true;
     world_.scheduler.trace(
@@ -273,7 +279,7 @@ void Host::on_controller_message(const schema::ControllerMessage& message) {
       worker->wake();
     }
     start_if_ready();
-    world_.controller.on_tables_applied(index_);
+    world_.controller.record_stale_tables();
     world_.record_connectivity();
     world_.start_bursts(index_);
     update_status();

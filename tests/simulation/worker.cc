@@ -14,7 +14,8 @@ datapath::EngineConfig make_engine_config(World& world, int host, uint32_t worke
                                    .control_keys = {kControlKey},
                                    .incarnation = world.scheduler.random.draw_bits(),
                                    .worker_index = worker,
-                                   .worker_count = world.fleet.hosts[host].worker_count};
+                                   .worker_count = world.fleet.hosts[host].worker_count,
+                                   .move_fences = world.hosts[host]->get_move_fences()};
   for (wire::Format format : wire::kFormats) {
     config.codecs[format] = wire::has_format(build_formats, format) ? kAllCodecs[format] : nullptr;
   }
@@ -66,6 +67,11 @@ void Worker::drain_redirected_packets() {
     packet.payload = payload;
     engine_.handle_redirected_packet(packet);
   }
+}
+
+void Worker::read_backlog() {
+  engine_.read_backlog();
+  report_counters();
 }
 
 void Worker::wake() {

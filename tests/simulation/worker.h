@@ -24,6 +24,7 @@ class Worker final : public datapath::EngineObserver, public std::enable_shared_
   void import_state(const std::string& state);
   /// Handles the packets that other workers passed to this one.
   void drain_redirected_packets();
+  void read_backlog();
   /// Runs the event loop soon. Call after any engine call from outside it.
   void wake();
 

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <shared_mutex>
+#include <tuple>
+
+#include "datapath/vm_key.h"
+#include "protocol/time.h"
+#include "wire/format.h"
+
+namespace overlay::datapath {
+
+/// Which frames from the old host of one move have been overtaken, so that no worker may deliver
+/// them any more.
+struct MoveFence {
+  /// All frames from the VM: its new host has sent one.
+  bool is_egress_fenced = false;
+  /// On the new host: all relayed frames, because a worker has applied the withdrawal.
+  bool is_withdrawn = false;
+  /// On the new host: relayed frames from the VMs on these hosts, which now send directly.
+  std::set<wire::Ipv4Address> fenced_senders;
+  /// On the old host: another host has asked for a flush, so the guest has left for good.
+  std::atomic<bool> has_departed = false;
+};
+
+/// What the workers of one host share about moves. A move's old and new frames can reach different
+/// workers.
+class MoveFences {
+ public:
+  MoveFences() {
+    for (std::atomic<protocol::Time>& time : read_times) {
+      time = protocol::kDistantPast;
+    }
+  }
+
+  /// Returns the same object to every worker, for as long as one of them keeps it.
+  std::shared_ptr<MoveFence> get_or_create(VmKey vm, wire::Ipv4Address old_host,
+                                           wire::Ipv4Address new_host) {
+    const std::lock_guard lock(index_mutex_);
+    std::erase_if(index_, [](const auto& entry) { return entry.second.expired(); });
+    std::weak_ptr<MoveFence>& entry = index_[{vm, old_host, new_host}];
+    std::shared_ptr<MoveFence> fence = entry.lock();
+    if (!fence) {
+      entry = fence = std::make_shared<MoveFence>();
+    }
+    return fence;
+  }
+
+  /// Guards every MoveFence. A worker shares it from its check of a frame until the delivery.
+  std::shared_mutex fence_mutex;
+  /// By worker: it has read every packet that arrived before this time. It advances during moves.
+  std::array<std::atomic<protocol::Time>, wire::kMaxWorkerCount> read_times;
+
+ private:
+  std::mutex index_mutex_;
+  std::map<std::tuple<VmKey, wire::Ipv4Address, wire::Ipv4Address>, std::weak_ptr<MoveFence>>
+      index_;
+};
+
+}  // namespace overlay::datapath
