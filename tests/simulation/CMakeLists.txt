@@ -20,6 +20,7 @@ endfunction()
 
 add_simulation_test(seeds --count 800)
 add_simulation_test(moves --count 600 --faults stage,move,stall,delay,mtu)
+add_simulation_test(filters --count 400 --faults stage,filter,busy-filter,delay,kill,pause,partition)
 add_simulation_test(determinism --count 40 --check-determinism)
 
 # Each test stops at the first seed that breaks the promise, and fails if none does.
@@ -36,3 +37,5 @@ add_safeguard_test(disk-distrust "P4 trusted disk")
 add_safeguard_test(close-delay "P1 format mismatch")
 add_safeguard_test(rollback-barrier "P4 rollback barrier")
 add_safeguard_test(lease-from-request "P1 format mismatch" --faults stage,unread-grant)
+add_safeguard_test(cross-check "P1 late fallback" --faults stage,busy-filter,delay,pause)
+add_safeguard_test(repeated-sweep "P1 late resumption" --faults stage,filter,delay,kill)

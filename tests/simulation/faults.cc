@@ -175,8 +175,7 @@ void fill_disk(World& world) {
   host.fill_disk(draw_fault_duration(world));
 }
 
-void block_formats(World& world, wire::FormatSet formats) {
-  const std::pair<int, int> pair = draw_pair(world);
+void block_formats(World& world, std::pair<int, int> pair, wire::FormatSet formats) {
   const bool is_two_way = world.scheduler.random.draw_chance(0.5);
   change_temporarily(
       world, draw_fault_duration(world), [&world, pair, is_two_way, formats](int step) {
@@ -192,10 +191,34 @@ void block_formats(World& world, wire::FormatSet formats) {
       });
 }
 
-void partition_pair(World& world) { block_formats(world, wire::kAllFormats); }
+void partition_pair(World& world) { block_formats(world, draw_pair(world), wire::kAllFormats); }
 
 void filter_port(World& world) {
-  block_formats(world, world.scheduler.random.draw_choice({kVxlanOnly, kGeneveOnly, kGeneveOnly}));
+  const wire::FormatSet formats =
+      world.scheduler.random.draw_choice({kVxlanOnly, kGeneveOnly, kGeneveOnly});
+  block_formats(world, draw_pair(world), formats);
+}
+
+/// A port is filtered under a flow that is fast and long enough to reach the heartbeat's frame
+/// count.
+void filter_busy_port(World& world) {
+  Random& random = world.scheduler.random;
+  const int flow = &draw_flow(world) - world.fleet.flows.data();
+  const FlowSpec& spec = world.fleet.flows[flow];
+  const int source = world.guests[spec.source_vm]->get_host();
+  const int destination = spec.destination_vm == kBroadcast
+                              ? draw_host(world)
+                              : world.guests[spec.destination_vm]->get_host();
+  if (source == destination || source == kNoHost || destination == kNoHost) {
+    return;
+  }
+  const Duration interval = random.draw_duration(500us, 5ms);
+  world.guests[spec.source_vm]->send_frames(flow, 800, interval);
+  world.scheduler.run_after(
+      random.draw_duration(1ms, 200 * interval), [&world, source, destination] {
+        block_formats(world, {source, destination},
+                      world.scheduler.random.draw_choice({kVxlanOnly, kGeneveOnly}));
+      });
 }
 
 void delay_routes(World& world, std::pair<int, int> pair) {
@@ -364,6 +387,7 @@ constexpr Fault kFaults[] = {
     {"handover", hand_over_host},
     {"partition", partition_pair},
     {"filter", filter_port},
+    {"busy-filter", filter_busy_port},
     {"delay", raise_delay},
     {"control-loss", lose_control_packets},
     {"fleet-control-loss", lose_all_control_packets},
