@@ -80,8 +80,10 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
     return;
   }
   if (const auto delay = gate_.compute_delay(config.uplink.formats); delay > 0s) {
-    spdlog::info("waiting {} ms, until no peer can hold a lease for a format that this build lacks",
-                 delay / 1ms);
+    spdlog::info(
+        "waiting {} ms, until no frame can arrive in a fenced format or in one that this build "
+        "lacks",
+        delay / 1ms);
     gate_timer_.start(delay);
   }
   rejoin_timer_.start(kRejoinTimeout);

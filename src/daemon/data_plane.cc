@@ -38,7 +38,7 @@ void merge_peer_summary(schema::PeerReport& total, const schema::PeerReport& par
 
 DataPlane::DataPlane(const Dependencies& dependencies,
                      std::vector<std::unique_ptr<io::Uplink>> uplinks)
-    : ports_(dependencies.config) {
+    : ports_(dependencies.config), fence_record_(dependencies.config.runtime_directory) {
   const Config& config = dependencies.config;
   const auto move_fences = std::make_shared<datapath::MoveFences>();
   for (uint32_t index = 0; index < uplinks.size(); ++index) {
@@ -51,6 +51,7 @@ DataPlane::DataPlane(const Dependencies& dependencies,
                                             .worker_count = config.uplink.worker_count,
                                             .hold_capacity_bytes = config.hold_capacity_bytes,
                                             .move_fences = move_fences};
+    engine_config.record_fence = std::bind_front(&FenceRecord::extend_until, &fence_record_);
     workers_.push_back(std::make_unique<Worker>(config, std::move(engine_config),
                                                 std::move(uplinks[index]),
                                                 dependencies.notifications, workers_));

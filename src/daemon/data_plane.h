@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "daemon/fence_record.h"
 #include "daemon/host_state.h"
 #include "daemon/port_table.h"
 #include "daemon/worker.h"
@@ -65,6 +66,7 @@ class DataPlane {
   void attach_port(Worker& worker, datapath::VmKey vm) const;
 
   PortTable ports_;
+  FenceRecord fence_record_;
   Worker::Group workers_;
 };
 

@@ -9,6 +9,7 @@
 #include "common/file.h"
 #include "common/system_error.h"
 #include "daemon/event_loop.h"
+#include "daemon/fence_record.h"
 #include "protocol/stage.h"
 
 namespace overlay::daemon {
@@ -37,6 +38,11 @@ StartGate::StartGate(const std::filesystem::path& runtime_directory)
 }
 
 protocol::Duration StartGate::compute_delay(wire::FormatSet build_formats) const {
+  return std::max(compute_lease_delay(build_formats),
+                  FenceRecord(path_.parent_path()).compute_delay(get_monotonic_time()));
+}
+
+protocol::Duration StartGate::compute_lease_delay(wire::FormatSet build_formats) const {
   int version = 0;
   std::string boot_id;
   unsigned formats = 0;

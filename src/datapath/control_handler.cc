@@ -176,10 +176,14 @@ void ControlHandler::run_deferred() {
       if (context_.is_unmanaged) {
         responder_.on_implied_grant(wire::kVxlan, context_.now);
       }
-      transmitter_.add_reply(
-          source, request.type == MessageType::kLeaseRequest
-                      ? responder_.answer_lease(inbound, request, arrived_at, context_.now)
-                      : responder_.answer_fence(inbound, request, context_.now));
+      ControlMessage reply =
+          request.type == MessageType::kLeaseRequest
+              ? responder_.answer_lease(inbound, request, arrived_at, context_.now)
+              : responder_.answer_fence(inbound, request, context_.now);
+      if (request.type == MessageType::kFenceRequest && reply.is_granted) {
+        reply.is_granted = context_.config.record_fence(context_.now + protocol::kFenceDuration);
+      }
+      transmitter_.add_reply(source, reply);
     }
   }
   if (!deferred_close_ && context_.now >= responder_.get_close_time()) {

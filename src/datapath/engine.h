@@ -6,6 +6,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -61,6 +62,9 @@ struct EngineConfig {
   size_t hold_capacity_bytes = size_t{16} << 20;
   /// All workers of a host must get the same object.
   std::shared_ptr<MoveFences> move_fences = std::make_shared<MoveFences>();
+  /// Called before a fence is granted. No later process may go live before the given time, except
+  /// by handover. Returns false if that cannot be ensured, and the fence is then refused.
+  std::function<bool(protocol::Time)> record_fence = [](protocol::Time) { return true; };
 };
 
 class Engine {

@@ -163,7 +163,7 @@ ControlMessage Responder::answer_fence(InboundPeer& peer, const ControlMessage& 
   if (reply.is_granted && !wire::has_format(lanes.fenced_formats, request.format)) {
     lanes.fenced_formats |= wire::to_set(request.format);
     peer.has_fenced = true;
-    lanes.fenced_until[request.format] = now + add_drift_margin(kMaxPacketLifetime);
+    lanes.fenced_until[request.format] = now + kFenceDuration;
   }
   return reply;
 }

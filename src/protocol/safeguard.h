@@ -18,6 +18,7 @@ enum class Safeguard : uint8_t {
   kLeaseFromRequest,
   kCrossCheck,
   kRepeatedSweep,
+  kFenceRecord,
 };
 
 #ifdef OVERLAY_SIMULATION

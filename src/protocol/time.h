@@ -18,6 +18,9 @@ inline constexpr Duration kMaxPacketLifetime = std::chrono::seconds(2);
 /// Lengthens a wait so that it holds between two clocks that each drift by under 1%.
 constexpr Duration add_drift_margin(Duration duration) { return duration + duration * 21 / 1000; }
 
+/// After this long, no frame that was sent before a fence is still in the underlay.
+inline constexpr Duration kFenceDuration = add_drift_margin(kMaxPacketLifetime);
+
 /// After this long without a grant, no frame sent under a lease is still in the underlay.
 inline constexpr Duration kFormatCloseDelay = add_drift_margin(kLeaseDuration + kMaxPacketLifetime);
 

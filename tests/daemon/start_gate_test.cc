@@ -4,6 +4,7 @@
 
 #include "common/file.h"
 #include "daemon/event_loop.h"
+#include "daemon/fence_record.h"
 #include "tests/common/temporary_directory.h"
 
 namespace overlay::daemon {
@@ -51,6 +52,27 @@ TEST_F(StartGateTest, FailedWriteRemovesNarrowerRecord) {
   std::filesystem::create_directory(directory_.get_path() / "open-formats.tmp");
   gate_.record_open_formats(wire::kAllFormats);
   EXPECT_EQ(gate_.compute_delay(kVxlanOnly), kFormatCloseDelay);
+}
+
+TEST_F(StartGateTest, RecentFenceDelaysEveryBuild) {
+  const protocol::Time fenced_until = get_monotonic_time() + protocol::kFenceDuration;
+  ASSERT_TRUE(FenceRecord(directory_.get_path()).extend_until(fenced_until));
+  const Duration delay = gate_.compute_delay(wire::kAllFormats);
+  EXPECT_GE(get_monotonic_time() + delay, fenced_until);
+}
+
+TEST_F(StartGateTest, ExpiredFenceAndFenceOfEarlierBootDoNotDelay) {
+  using namespace std::chrono_literals;
+  FenceRecord record(directory_.get_path());
+  ASSERT_TRUE(record.extend_until(protocol::Time(1h)));
+  EXPECT_GE(record.compute_delay(protocol::Time(1h - 1s)), 1s);
+  EXPECT_EQ(record.compute_delay(protocol::Time(1h + 1s)), Duration{});
+  EXPECT_EQ(record.compute_delay(protocol::Time(20s)), Duration{});
+}
+
+TEST_F(StartGateTest, FailedFenceRecordIsReported) {
+  std::filesystem::create_directory(directory_.get_path() / "fenced-until.tmp");
+  EXPECT_FALSE(FenceRecord(directory_.get_path()).extend_until(get_monotonic_time()));
 }
 
 }  // namespace

@@ -199,26 +199,56 @@ void filter_port(World& world) {
   block_formats(world, draw_pair(world), formats);
 }
 
-/// A port is filtered under a flow that is fast and long enough to reach the heartbeat's frame
-/// count.
-void filter_busy_port(World& world) {
+/// Runs `action` on the hosts of a flow that is busy enough to reach the heartbeat's frame count.
+void run_under_busy_flow(World& world, const std::function<void(std::pair<int, int>)>& action) {
   Random& random = world.scheduler.random;
-  const int flow = &draw_flow(world) - world.fleet.flows.data();
-  const FlowSpec& spec = world.fleet.flows[flow];
-  const int source = world.guests[spec.source_vm]->get_host();
-  const int destination = spec.destination_vm == kBroadcast
+  const FlowSpec& flow = draw_flow(world);
+  const int source = world.guests[flow.source_vm]->get_host();
+  const int destination = flow.destination_vm == kBroadcast
                               ? draw_host(world)
-                              : world.guests[spec.destination_vm]->get_host();
+                              : world.guests[flow.destination_vm]->get_host();
   if (source == destination || source == kNoHost || destination == kNoHost) {
     return;
   }
+  // More of these flows could fill the hold memory, and the simulation does not cover overload.
+  const Instant now = world.scheduler.now();
+  std::erase_if(world.busy_flow_times, [&](Instant time) { return now - time > 9s; });
+  if (world.busy_flow_times.size() == 2) {
+    return;
+  }
+  world.busy_flow_times.push_back(now);
   const Duration interval = random.draw_duration(500us, 5ms);
-  world.guests[spec.source_vm]->send_frames(flow, 800, interval);
-  world.scheduler.run_after(
-      random.draw_duration(1ms, 200 * interval), [&world, source, destination] {
-        block_formats(world, {source, destination},
-                      world.scheduler.random.draw_choice({kVxlanOnly, kGeneveOnly}));
+  world.guests[flow.source_vm]->send_frames(&flow - world.fleet.flows.data(), 800, interval);
+  world.scheduler.run_after(random.draw_duration(1ms, 200 * interval),
+                            std::bind_front(action, std::pair(source, destination)));
+}
+
+void filter_busy_port(World& world) {
+  run_under_busy_flow(world, [&world](std::pair<int, int> pair) {
+    block_formats(world, pair, world.scheduler.random.draw_choice({kVxlanOnly, kGeneveOnly}));
+  });
+}
+
+/// A receiver restarts just after a fence, while frames sent before the filter are in flight.
+void restart_after_fence(World& world) {
+  run_under_busy_flow(world, [&world](std::pair<int, int> pair) {
+    change_temporarily(world, 5ms, [&world, pair](int step) {
+      for (Route& route : world.underlay.get_link(pair.first, pair.second).routes) {
+        route.extra_delay = step > 0 ? 1950ms : Duration{};
+      }
+      if (step < 0) {
+        block_formats(world, pair, world.scheduler.random.draw_choice({kVxlanOnly, kGeneveOnly}));
+      }
+    });
+    world.underlay.run_after_message(wire::MessageType::kFenceReply, [&world](int receiver, int) {
+      world.scheduler.run_after(world.scheduler.random.draw_duration(1ms, 1s), [&world, receiver] {
+        if (Host& host = *world.hosts[receiver]; host.has_process()) {
+          host.kill_process();
+          host.start_process(wire::kAllFormats);
+        }
       });
+    });
+  });
 }
 
 void delay_routes(World& world, std::pair<int, int> pair) {
@@ -388,6 +418,7 @@ constexpr Fault kFaults[] = {
     {"partition", partition_pair},
     {"filter", filter_port},
     {"busy-filter", filter_busy_port},
+    {"forgotten-fence", restart_after_fence},
     {"delay", raise_delay},
     {"control-loss", lose_control_packets},
     {"fleet-control-loss", lose_all_control_packets},

@@ -1,5 +1,6 @@
 #include "tests/simulation/host.h"
 
+#include "protocol/safeguard.h"
 #include "protocol/stage.h"
 #include "tests/simulation/world.h"
 
@@ -40,7 +41,10 @@ void Host::start_process(wire::FormatSet build_formats) {
   state_.emplace(get_host_address(index_), get_disk() ? std::optional(*get_disk()) : std::nullopt);
   has_passed_gate_ = has_rejoined_since_start_ = false;
   const Duration delay = protocol::get_start_delay(build_formats, recorded_open_formats_);
-  run_in_process(clock_.to_instant(clock_.now() + delay) - world_.scheduler.now(), [this] {
+  const Instant start_time =
+      std::max(clock_.to_instant(clock_.now() + delay),
+               is_enabled(protocol::Safeguard::kFenceRecord) ? fenced_until_ : kLongAgo);
+  run_in_process(start_time - world_.scheduler.now(), [this] {
     has_passed_gate_ = true;
     start_if_ready();
   });

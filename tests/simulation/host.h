@@ -49,6 +49,7 @@ class Host {
   GuestPort& get_port(int vm) { return ports_.try_emplace(vm, world_, vm, index_).first->second; }
   uint32_t get_polling_worker(int vm) const { return vm % sockets_.size(); }
   void on_guest_arrived(datapath::VmKey vm);
+  void record_fence(protocol::Time time) { fenced_until_ = clock_.to_instant(time); }
 
   // The checkers.
 
@@ -92,6 +93,8 @@ class Host {
   Instant disk_full_until_ = kLongAgo;
   /// The record in the runtime directory.
   std::optional<wire::FormatSet> recorded_open_formats_;
+  /// Survives a power loss, because a real boot takes longer than a fence.
+  Instant fenced_until_ = kLongAgo;
   std::vector<std::unique_ptr<Sockets>> sockets_;
   std::unique_ptr<StockHost> stock_host_;
 

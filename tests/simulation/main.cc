@@ -77,6 +77,7 @@ int run_program(int argument_count, char** argument_values) {
       {"lease-from-request", Safeguard::kLeaseFromRequest},
       {"cross-check", Safeguard::kCrossCheck},
       {"repeated-sweep", Safeguard::kRepeatedSweep},
+      {"fence-record", Safeguard::kFenceRecord},
   };
   std::vector<std::string> fault_names;
   for (const Fault& fault : get_faults()) {

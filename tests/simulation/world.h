@@ -30,6 +30,8 @@ struct World {
   std::vector<std::unique_ptr<Guest>> guests;
   std::vector<std::unique_ptr<Host>> hosts;
   bool has_traffic = true;
+  /// When the last faults started a long, busy flow.
+  std::deque<Instant> busy_flow_times;
 };
 
 }  // namespace overlay::simulation
