@@ -52,6 +52,20 @@ TEST_F(Lease, ControlPacketsAreUnderTwoPercentOfABusyFlow) {
   expect_all_delivered();
 }
 
+TEST_F(Lease, AnOverloadedHostAsksANewPeerOnceInEachFormat) {
+  const TestVm& other_receiver = fleet.add_vm(2);
+  fleet.get_link(0, 2).delays = forward_link.delays = {800ms, 800ms};
+  for (int index = 0; index < 200; ++index) {
+    fleet.send_frame(sender, sender.make_frame(other_receiver.mac));
+    fleet.advance(100ms);
+  }
+  send_frame();
+  fleet.advance(790ms);
+  EXPECT_THAT(find_datagrams([](const Datagram& datagram) { return datagram.destination == 1; }),
+              SizeIs(2));
+  expect_all_delivered();
+}
+
 TEST_F(Lease, AnIdlePairSendsNothingAndSetsNoTimer) {
   send_stream(100ms, 1ms, 1400);
   fleet.advance(10s);
