@@ -36,3 +36,12 @@ Only unmanaged peers get unleased VXLAN, and `committed` is the stage that ends 
   case. Instead each process records its open formats in the runtime directory, so a crash or a planned
   downgrade waits for nothing. Without a record we wait the full time and do not count machine uptime: a
   deleted runtime directory looks the same as a fresh boot.
+
+## Renewing after 500 ms
+
+A pair below 128 frames/s tested its port only at its renewal, so it lost frames to a filter for 2 s, and up
+to 3 s if they were sparse. A frame now renews a lease that is 500 ms old. The lease still lasts 3 s.
+
+`costs.toml --seed 2 --scale 0.05` (50 hosts at 7,500 frames/s, on a shared 32-vCPU machine) went from 1.88% to
+2.39% control packets, together with the cross-checks of lanes.md. A steady pair at 50 frames/s went from 2% to
+8%. An interval of 250 ms was not run: with 37 active peers that never pause it would pass 5% on paper.

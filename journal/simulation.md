@@ -58,7 +58,7 @@ Real processes found these, and the simulation had missed them:
 | Two lost probes renewed a stale MTU; a fall during a search went unseen | The size checker's windows are wide under control loss |
 | A move ended before its late signals, and the old host had lost the network | Every simulated host has every network |
 | A live old host looked silent; frames held for a dead one were not rerouted | The outage excuses covered both |
-| A handover restarted the detection of a filtered port | The simulation does not bound the loss to a filter |
+| A handover restarted the detection of a filtered port | The simulation did not bound the loss to a filter. It does now, see lanes.md |
 | A guest stalled for over 2 s got a moved VM's frames out of order | Stalls lasted at most 2 s. They now last 4 s |
 
 ### Backlogs on several workers
