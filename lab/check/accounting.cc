@@ -69,6 +69,12 @@ class MissingFrame {
         return explain_rule_drop(*track);
       }
     }
+    // check_ecn() reports a mark that the fabric did not make.
+    if (std::ranges::any_of(crossings_, [](const Track* track) {
+          return requires_ecn_drop(track->inner_ecn, track->outer_ecn);
+        })) {
+      return {Fate::kExcused, "ecn_marking"};
+    }
     if (const Excuse excuse = find_excuse()) {
       return {Fate::kExcused, *excuse};
     }

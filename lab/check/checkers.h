@@ -20,6 +20,8 @@ void check_size(const Run& run, const MtuModel& mtu_model, const Accounting& acc
 /// P6: every other frame is delivered once, intact and with its tags.
 void check_delivery(const Run& run, const MtuModel& mtu_model, const Accounting& accounting,
                     Findings& findings);
+/// P6: the ECN field crosses the tunnel as RFC 6040 specifies for its normal mode.
+void check_ecn(const Run& run, Findings& findings);
 
 /// Reports the missing frames whose fate is `fate` as `violation`.
 inline void report_missing_frames(const Accounting& accounting, Fate fate, Violation violation,

@@ -36,7 +36,7 @@ bool may_omit_tags(const Run& run, const MtuModel& mtu_model, const Channel& cha
   }
   const Interval interval =
       run.evidence.get_arrival_time(channel, track, sequence).widen(kMaxMtuAge, 0);
-  return get_ip_size(channel, sequence) + get_tunnel_overhead(kGeneve, tags.size()) >
+  return get_ip_size(channel, sequence) + get_tunnel_overhead(channel, kGeneve, tags.size()) >
          std::ranges::min(mtu_model.find_path_mtus(channel, track.source_host,
                                                    track.destination_host, kGeneve, interval));
 }

@@ -58,6 +58,11 @@ void Evidence::add_guest_record(const traffic::records::GuestRecord& record) {
     reception.reordered.insert_all(SequenceSet(message.reordered()));
     reception.corrupted.insert_all(SequenceSet(message.corrupted()));
   }
+  for (const auto& message : record.ecn_changes()) {
+    Reception& reception = channels.at(message.channel()).receptions[message.vm()];
+    reception.ecn_changes[static_cast<wire::Ecn>(message.ecn())].insert_all(
+        SequenceSet(message.sequences()));
+  }
   for (const auto& message : record.signals()) {
     channels.at(message.channel())
         .signals.push_back({message.vm(), message.ip_mtu(), SequenceSet(message.signalled()),
@@ -85,8 +90,8 @@ void Evidence::add_wire_record(const records::WireRecord& record) {
   for (const records::Track& message : record.tracks()) {
     add_track(message.channel(), decode_track(message));
   }
-  for (const records::DroppedFragment& fragment : record.dropped_fragments()) {
-    add_dropped_fragment(fragment);
+  for (const records::LaterFragment& fragment : record.later_fragments()) {
+    add_later_fragment(fragment);
   }
   for (const records::PathHistory& path : record.paths()) {
     auto& spans =
@@ -143,7 +148,9 @@ Track Evidence::decode_track(const records::Track& message) const {
                  message.vni(),
                  Tags(message.tags().begin(), message.tags().end()),
                  SequenceSet(message.sequences()),
-                 {message.first_ns(), message.last_ns()}};
+                 {message.first_ns(), message.last_ns()},
+                 static_cast<wire::Ecn>(message.outer_ecn()),
+                 static_cast<wire::Ecn>(message.inner_ecn())};
   for (const records::DelayedRun& run : message.delayed_runs()) {
     track.delayed_runs[run.first_sequence()] = {run.count(), run.time_ns()};
   }
@@ -158,7 +165,7 @@ void Evidence::add_track(uint32_t channel, Track track) {
   }
   const auto get_key = [](const Track& other) {
     return std::tie(other.source_host, other.destination_host, other.source_port, other.format,
-                    other.outcome, other.vni, other.tags);
+                    other.outcome, other.vni, other.tags, other.outer_ecn, other.inner_ecn);
   };
   std::vector<Track>& tracks = channels[channel].tracks;
   const auto existing = std::ranges::find(tracks, get_key(track), get_key);
@@ -177,7 +184,7 @@ void Evidence::add_track(uint32_t channel, Track track) {
                         std::max(existing->interval.end, track.interval.end)};
 }
 
-void Evidence::add_dropped_fragment(const records::DroppedFragment& fragment) {
+void Evidence::add_later_fragment(const records::LaterFragment& fragment) {
   const Nanoseconds time = fragment.track().last_ns() - origin;
   const auto [first, end] =
       fragmentable_channels_.equal_range({fragment.track().vni(), fragment.source_mac()});

@@ -28,6 +28,8 @@ struct Reception {
   SequenceSet duplicated;
   SequenceSet reordered;
   SequenceSet corrupted;
+  /// By the codepoint on arrival, where it is not the channel's.
+  absl::btree_map<wire::Ecn, SequenceSet> ecn_changes;
 };
 
 struct Signals {
@@ -38,6 +40,11 @@ struct Signals {
   Nanoseconds max_delay;
   bool is_suspected;
 };
+
+/// RFC 6040, section 4.2: congestion cannot be signalled to a packet that is not ECN-capable.
+constexpr bool requires_ecn_drop(wire::Ecn inner, wire::Ecn outer) {
+  return inner == wire::kNotEct && outer == wire::kCongestionExperienced;
+}
 
 struct DelayedRun {
   uint32_t count;
@@ -55,6 +62,8 @@ struct Track {
   Tags tags;
   SequenceSet sequences;
   Interval interval;
+  wire::Ecn outer_ecn;
+  wire::Ecn inner_ecn;
   /// By first sequence number. They do not overlap.
   absl::btree_map<uint32_t, DelayedRun> delayed_runs;
 };
@@ -117,7 +126,7 @@ class Evidence {
  private:
   Track decode_track(const records::Track& message) const;
   void add_track(uint32_t channel, Track track);
-  void add_dropped_fragment(const records::DroppedFragment& fragment);
+  void add_later_fragment(const records::LaterFragment& fragment);
   uint32_t find_host(uint32_t address) const;
 
   const Plan& plan_;

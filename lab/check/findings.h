@@ -20,6 +20,7 @@ enum Violation : uint8_t {
   kDuplicated,
   kCorrupted,
   kWrongTag,
+  kWrongEcn,
   kViolationCount,
 };
 
@@ -41,6 +42,7 @@ inline constexpr std::array<ViolationInfo, kViolationCount> kViolationInfo = {{
     {"duplicated", 6},
     {"corrupted", 6},
     {"wrong_tag", 6},
+    {"wrong_ecn", 6},
 }};
 
 /// Counts violations, and keeps the descriptions of the earliest ones.

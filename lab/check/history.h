@@ -104,9 +104,18 @@ struct VmHistory {
 };
 
 struct PairFault {
-  enum Type : uint8_t { kPartition, kPortFilter, kPacketLoss, kDuplication, kDelay, kControlLoss };
-  static constexpr std::array<std::string_view, 6> kTypeNames = {
-      "partition", "port_filter", "packet_loss", "duplication", "delay", "control_loss"};
+  enum Type : uint8_t {
+    kPartition,
+    kPortFilter,
+    kPacketLoss,
+    kDuplication,
+    kDelay,
+    kControlLoss,
+    kEcnMarking
+  };
+  static constexpr std::array<std::string_view, 7> kTypeNames = {
+      "partition", "port_filter",  "packet_loss", "duplication",
+      "delay",     "control_loss", "ecn_marking"};
 
   Type type;
   Interval interval;
@@ -114,6 +123,7 @@ struct PairFault {
   HostSet destinations;
   Format format = kVxlan;
   Nanoseconds delay = 0;
+  wire::Ecn ecn = wire::kNotEct;
 
   /// Leases and markers need both directions, so a fault in either one concerns the pair.
   bool affects_pair(uint32_t first, uint32_t second) const {
@@ -138,6 +148,8 @@ struct History {
   std::vector<HostHistory> hosts;
   std::vector<VmHistory> vms;
   std::vector<PairFault> pair_faults;
+  /// Apart from `pair_faults`, because a marking delays nothing and excuses only its own drops.
+  std::vector<PairFault> ecn_markings;
   std::vector<Interval> mtu_changes;
   std::vector<Interval> store_restores;
   std::vector<StageCommand> stage_commands;

@@ -41,7 +41,8 @@ class HistoryBuilder {
                                   "host",      "hosts",   "sources",         "destinations",
                                   "vm",        "build",   "cause",           "format",
                                   "delay_ms",  "tags",    "stage",           "assigned",
-                                  "confirmed", "epoch",   "confirmed_epoch", "packet_count"});
+                                  "confirmed", "epoch",   "confirmed_epoch", "packet_count",
+                                  "ecn"});
     const std::string type = record.at("type");
     const Interval interval = {record.at("time_ns"),
                                find_number<Nanoseconds>(record, "end_ns").value_or(kNever)};
@@ -109,8 +110,11 @@ class HistoryBuilder {
       fault.format = read_choice<Format>(record, "format", kFormatNames);
     } else if (fault.type == PairFault::kDelay) {
       fault.delay = static_cast<Nanoseconds>(record.at("delay_ms").get<double>() * kMillisecond);
+    } else if (fault.type == PairFault::kEcnMarking) {
+      fault.ecn = read_choice<wire::Ecn>(record, "ecn", traffic::kEcnNames);
     }
-    history_.pair_faults.push_back(std::move(fault));
+    (fault.type == PairFault::kEcnMarking ? history_.ecn_markings : history_.pair_faults)
+        .push_back(std::move(fault));
   }
 
   void add_stage_command(const Json& record, Nanoseconds time) {

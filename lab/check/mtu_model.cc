@@ -89,7 +89,8 @@ MtuModel::Limits MtuModel::find_limits(const Channel& channel, uint32_t sequence
         }
         for (const uint32_t mtu : find_path_mtus(channel, source, destination, format, interval)) {
           for (const Tags* tags : history.find_tags(channel.source_vm, {source}, interval)) {
-            add_unique(limits, mtu - get_tunnel_overhead(format, omits_tags ? 0 : tags->size()));
+            add_unique(limits,
+                       mtu - get_tunnel_overhead(channel, format, omits_tags ? 0 : tags->size()));
           }
         }
       }

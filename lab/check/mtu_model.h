@@ -30,14 +30,15 @@ class MtuModel {
   absl::flat_hash_map<std::pair<uint32_t, uint32_t>, std::vector<PathSpan>> spans_;
 };
 
-/// The bytes that the tunnel adds to an inner IP packet.
-constexpr uint32_t get_tunnel_overhead(Format format, size_t tag_count) {
-  constexpr uint32_t kBaseOverhead = 20 + 8 + 8 + 14;
-  return kBaseOverhead + (format == kGeneve && tag_count > 0 ? 4 + 4 * tag_count : 0);
+/// The bytes that the tunnel adds to an inner IP packet of `channel`, with its link header.
+inline uint32_t get_tunnel_overhead(const Channel& channel, Format format, size_t tag_count) {
+  constexpr uint32_t kBaseOverhead = 20 + 8 + 8;
+  return kBaseOverhead + channel.get_link_header_size() +
+         (format == kGeneve && tag_count > 0 ? 4 + 4 * tag_count : 0);
 }
 
 inline uint32_t get_ip_size(const Channel& channel, uint32_t sequence) {
-  return channel.get_shape(sequence).size - wire::kEthernetHeaderSize;
+  return channel.get_shape(sequence).size - channel.get_link_header_size();
 }
 
 }  // namespace overlay::check

@@ -117,7 +117,13 @@ void add_frame_counts(const Run& run, const Accounting& accounting, Json& report
   }
   std::map<std::string, uint64_t> signal_counts;
   uint64_t signal_count = 0;
+  uint64_t ecn_change_count = 0;
   for (const ChannelEvidence& channel : run.evidence.channels) {
+    for (const auto& [vm, reception] : channel.receptions) {
+      for (const auto& [ecn, sequences] : reception.ecn_changes) {
+        ecn_change_count += sequences.count();
+      }
+    }
     for (const Signals& signals : channel.signals) {
       const uint64_t count = signals.signalled.count();
       signal_counts[signals.is_suspected ? "suspected" : std::to_string(signals.ip_mtu)] += count;
@@ -145,6 +151,7 @@ void add_frame_counts(const Run& run, const Accounting& accounting, Json& report
       {"excused_loss_details", describe_excused_loss(run, accounting)},
       {"too_big_signals", signal_count},
       {"too_big_signals_by_mtu", signal_counts},
+      {"ecn_changes", ecn_change_count},
       {"frames_by_format",
        {{"vxlan", evidence.tenant_packet_counts[kVxlan]},
         {"geneve", evidence.tenant_packet_counts[kGeneve]}}},
@@ -219,6 +226,7 @@ Json judge_run(const Plan& plan, History history, const Evidence& evidence) {
   check_stage(run, findings);
   check_size(run, mtu_model, accounting, findings);
   check_delivery(run, mtu_model, accounting, findings);
+  check_ecn(run, findings);
 
   Json report = measure_timing(run);
   add_max_delay(run, report);

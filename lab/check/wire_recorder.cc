@@ -44,6 +44,8 @@ struct TrackKey {
   uint32_t channel;
   uint32_t vni;
   WireOutcome outcome;
+  wire::Ecn outer_ecn;
+  wire::Ecn inner_ecn;
   uint64_t tag_digest;
 
   bool operator==(const TrackKey&) const = default;
@@ -143,6 +145,15 @@ void store_path(const PathKey& path, Message& message) {
   message.set_is_geneve(path.is_geneve);
 }
 
+void store_track_key(const TrackKey& key, records::Track& message) {
+  store_path(key.path, message);
+  message.set_channel(key.channel);
+  message.set_outcome(static_cast<uint32_t>(key.outcome));
+  message.set_vni(key.vni);
+  message.set_outer_ecn(key.outer_ecn);
+  message.set_inner_ecn(key.inner_ecn);
+}
+
 }  // namespace
 
 class WireRecorder::Implementation {
@@ -190,12 +201,19 @@ class WireRecorder::Implementation {
       return;
     }
     tenant_packet_counts_[path.is_geneve] += outcome != WireOutcome::kDuplicated;
+    const TrackKey key = {path,
+                          header ? header->channel : 0,
+                          packet->vni,
+                          outcome,
+                          static_cast<wire::Ecn>(ip_packet[1] & wire::kEcnMask),
+                          traffic::get_ecn(packet->frame),
+                          compute_tag_digest(packet->tags)};
     if (header) {
-      record_frame({path, header->channel, packet->vni, outcome, compute_tag_digest(packet->tags)},
-                   *header, packet->tags, time);
+      record_frame(key, *header, packet->tags, time);
     } else if ((traffic::get_fragment_field(packet->frame) & wire::kFragmentOffsetMask) != 0 &&
-               outcome != WireOutcome::kDelivered && outcome != WireOutcome::kDuplicated) {
-      record_dropped_fragment(path, *packet, outcome, time);
+               outcome != WireOutcome::kDuplicated &&
+               (outcome != WireOutcome::kDelivered || key.inner_ecn != key.outer_ecn)) {
+      record_later_fragment(key, *packet, time);
     }
   }
 
@@ -203,10 +221,7 @@ class WireRecorder::Implementation {
     records::WireRecord record;
     for (const auto& [key, track] : tracks_) {
       records::Track& message = *record.add_tracks();
-      store_path(key.path, message);
-      message.set_channel(key.channel);
-      message.set_outcome(static_cast<uint32_t>(key.outcome));
-      message.set_vni(key.vni);
+      store_track_key(key, message);
       const std::vector<uint32_t>& tags = tag_lists_[track.tag_list_index];
       message.mutable_tags()->Add(tags.begin(), tags.end());
       track.sequences.encode(*message.mutable_sequences());
@@ -219,7 +234,7 @@ class WireRecorder::Implementation {
         run_message.set_time_ns(run.time);
       }
     }
-    record.mutable_dropped_fragments()->Add(dropped_fragments_.begin(), dropped_fragments_.end());
+    record.mutable_later_fragments()->Add(later_fragments_.begin(), later_fragments_.end());
     for (const auto& [path, spans] : mtu_spans_) {
       records::PathHistory& message = *record.add_paths();
       store_path(path, message);
@@ -233,18 +248,15 @@ class WireRecorder::Implementation {
   }
 
  private:
-  void record_dropped_fragment(const PathKey& path, const TunnelPacket& packet, WireOutcome outcome,
-                               Nanoseconds time) {
-    records::DroppedFragment& fragment = dropped_fragments_.emplace_back();
+  void record_later_fragment(const TrackKey& key, const TunnelPacket& packet, Nanoseconds time) {
+    records::LaterFragment& fragment = later_fragments_.emplace_back();
     records::Track& track = *fragment.mutable_track();
-    store_path(path, track);
-    track.set_outcome(static_cast<uint32_t>(outcome));
-    track.set_vni(packet.vni);
+    store_track_key(key, track);
     const std::vector<uint32_t> tags = decode_tags(packet.tags);
     track.mutable_tags()->Add(tags.begin(), tags.end());
     track.set_first_ns(time);
     track.set_last_ns(time);
-    const uint8_t* ip = &packet.frame[wire::kEthernetHeaderSize];
+    const uint8_t* ip = traffic::get_link_payload(packet.frame).packet.data();
     fragment.set_source_mac(wire::load_mac(&packet.frame[6]));
     fragment.set_source_ip(load_big_endian<uint32_t>(ip + 12));
     fragment.set_destination_ip(load_big_endian<uint32_t>(ip + 16));
@@ -281,7 +293,7 @@ class WireRecorder::Implementation {
   absl::flat_hash_map<TrackKey, Track> tracks_;
   absl::flat_hash_map<PathKey, std::vector<records::MtuSpan>> mtu_spans_;
   std::deque<std::vector<uint32_t>> tag_lists_;
-  std::deque<records::DroppedFragment> dropped_fragments_;
+  std::deque<records::LaterFragment> later_fragments_;
   uint64_t control_packet_count_ = 0;
   std::array<uint64_t, 2> tenant_packet_counts_ = {};
   uint64_t malformed_packet_count_ = 0;

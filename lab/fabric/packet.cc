@@ -133,6 +133,15 @@ Frame build_arp_reply(const ParsedPacket& request) {
   return frame;
 }
 
+void set_ecn(wire::MutableBytes frame, wire::Ecn ecn) {
+  uint8_t* ip = &frame[wire::kEthernetHeaderSize];
+  const auto old_word = wire::load_big_endian<uint16_t>(ip);
+  const uint16_t new_word = (old_word & ~wire::kEcnMask) | ecn;
+  wire::store_big_endian(ip, new_word);
+  wire::store_big_endian(
+      ip + 10, wire::update_checksum(wire::load_big_endian<uint16_t>(ip + 10), old_word, new_word));
+}
+
 Frame build_icmp_error(const ParsedPacket& packet, IcmpError error, uint16_t mtu) {
   const bool is_too_big = error == IcmpError::kTooBig;
   const wire::Ipv4Address source = is_too_big ? kGatewayAddress : packet.destination;

@@ -43,6 +43,8 @@ struct ParsedPacket {
   wire::Bytes inner_frame;
 
   bool is_tunnel() const { return packet_class <= PacketClass::kControl; }
+  /// The low two bits of the IPv4 header's second byte.
+  uint8_t get_ecn() const { return frame[wire::kEthernetHeaderSize + 1] & wire::kEcnMask; }
   size_t get_ip_size() const { return frame.size() - wire::kEthernetHeaderSize; }
 };
 
@@ -50,6 +52,9 @@ struct ParsedPacket {
 std::optional<ParsedPacket> parse_packet(wire::Bytes frame);
 
 Frame build_arp_reply(const ParsedPacket& request);
+
+/// Rewrites the ECN field and the checksum of an IPv4 frame that parse_packet() accepts.
+void set_ecn(wire::MutableBytes frame, wire::Ecn ecn);
 
 enum class IcmpError : uint8_t { kPortUnreachable, kTooBig };
 

@@ -142,13 +142,20 @@ void Router::schedule_packet(const RoutedPacket& packet, const RuleEffect& effec
   if (effect.forges && (packet.packet_class == PacketClass::kControl || packet.is_tunnel_error)) {
     append_frame(packet.source_index, copy_header, forge_packet(packet, random_()));
   }
-  append_frame(packet.source_index, header, packet.frame);
+  wire::Bytes frame = packet.frame;
+  Frame marked_frame;
+  if (effect.ecn) {
+    marked_frame.assign(frame.begin(), frame.end());
+    set_ecn(marked_frame, *effect.ecn);
+    frame = marked_frame;
+  }
+  append_frame(packet.source_index, header, frame);
   if (effect.duplicates) {
-    append_frame(packet.source_index, copy_header, packet.frame);
+    append_frame(packet.source_index, copy_header, frame);
   }
   if (effect.replay_delay_ns) {
     copy_header.due_ns += *effect.replay_delay_ns;
-    append_frame(packet.source_index, copy_header, packet.frame);
+    append_frame(packet.source_index, copy_header, frame);
   }
 }
 

@@ -58,7 +58,8 @@ constexpr uint64_t kAllBits = ~uint64_t{0};
 
 RuleMatch parse_match(const nlohmann::json& object, const Config& config) {
   JsonReader reader(object, "rule.match");
-  RuleMatch match{.formats = kAllBits, .paths = kAllBits, .messages = kAllBits};
+  RuleMatch match{
+      .formats = kAllBits, .paths = kAllBits, .messages = kAllBits, .ecn_codepoints = kAllBits};
   match.sources = read_endpoint_set(reader, "sources", config);
   match.destinations = read_endpoint_set(reader, "destinations", config);
   match.is_bidirectional = reader.find<bool>("both_directions").value_or(false);
@@ -82,6 +83,10 @@ RuleMatch parse_match(const nlohmann::json& object, const Config& config) {
   if (const auto messages = find_name_set(reader, "messages", kMessageNames)) {
     match.messages = *messages;
     match.classes &= to_bit(PacketClass::kControl);
+  }
+  if (const auto codepoints = find_name_set(reader, "ecn", traffic::kEcnNames)) {
+    match.ecn_codepoints = *codepoints;
+    match.classes &= kTunnelClasses;
   }
   match.requires_format_switch = reader.find<bool>("is_format_switch").value_or(false);
   match.probability = reader.find_number("probability", 0, 1).value_or(1);
@@ -109,6 +114,10 @@ RuleEffect parse_effect(const nlohmann::json& object) {
     effect.forged_icmp =
         static_cast<IcmpError>(find_name_index(reader, "forge_icmp", *name, kIcmpErrorNames));
   }
+  if (const auto name = reader.find<std::string>("set_ecn")) {
+    effect.ecn =
+        static_cast<wire::Ecn>(find_name_index(reader, "set_ecn", *name, traffic::kEcnNames));
+  }
   reader.reject_unknown_keys();
   return effect;
 }
@@ -127,7 +136,7 @@ bool RuleMatch::matches(const RoutedPacket& packet) const {
   const EndpointIndex destination = packet.destination_index;
   return classes[static_cast<size_t>(packet.packet_class)] && formats[packet.format] &&
          paths[packet.path_index] && messages[packet.message_index] &&
-         (packet.is_format_switch || !requires_format_switch) &&
+         ecn_codepoints[packet.get_ecn()] && (packet.is_format_switch || !requires_format_switch) &&
          ((sources[source] && destinations[destination]) ||
           (is_bidirectional && sources[destination] && destinations[source]));
 }
@@ -143,6 +152,7 @@ void RuleEffect::merge(const RuleEffect& later) {
   override_value(sends_icmp, later.sends_icmp);
   override_value(replay_delay_ns, later.replay_delay_ns);
   override_value(forged_icmp, later.forged_icmp);
+  override_value(ecn, later.ecn);
 }
 
 Rule::Rule(const nlohmann::json& object, const Config& config) {

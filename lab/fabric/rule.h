@@ -7,6 +7,7 @@
 
 #include "lab/fabric/config.h"
 #include "lab/fabric/packet.h"
+#include "lab/traffic/test_header.h"
 
 namespace overlay::fabric {
 
@@ -27,6 +28,7 @@ struct RuleMatch {
   std::bitset<wire::kFormatCount> formats;
   std::bitset<kMaxPathCount> paths;
   std::bitset<kMessageNames.size()> messages;
+  std::bitset<traffic::kEcnNames.size()> ecn_codepoints;
   bool requires_format_switch = false;
   double probability = 1;
   uint64_t skip_count = 0;
@@ -48,6 +50,7 @@ struct RuleEffect {
   std::optional<bool> sends_icmp;
   std::optional<int64_t> replay_delay_ns;
   std::optional<IcmpError> forged_icmp;
+  std::optional<wire::Ecn> ecn;
 
   /// Adds the effect of a later rule, whose values take precedence.
   void merge(const RuleEffect& later);

@@ -63,6 +63,10 @@ struct Channel {
   uint32_t burst_size = 1;
   uint16_t min_frame_size = 0;
   FrameKind kind = FrameKind::kIpv4;
+  wire::Ecn ecn = wire::kNotEct;
+  uint8_t vlan_count = 0;
+  /// The outer one first.
+  std::array<uint16_t, wire::kMaxVlanTagCount> vlan_ids = {};
   /// Takes `sizes` in order instead of at random.
   bool is_sweep = false;
   bool has_skewed_flows = false;
@@ -75,6 +79,8 @@ struct Channel {
   Nanoseconds start_time = 0;
   Nanoseconds stop_time = kNever;
 
+  uint32_t get_vlan_size() const { return vlan_count * wire::kVlanTagSize; }
+  uint32_t get_link_header_size() const { return wire::kEthernetHeaderSize + get_vlan_size(); }
   double get_fps() const { return burst_size * 1e9 / burst_interval_ns; }
 
   /// Never decreases with `burst_index`.

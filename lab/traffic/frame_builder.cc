@@ -55,8 +55,8 @@ uint8_t* write_tenant_tunnel_headers(uint8_t* output, const Channel& channel, bo
                                      channel.source_mac, kTestEtherType);
 }
 
-void store_ipv6_udp_checksum(uint8_t* frame, const FrameShape& shape) {
-  uint8_t* udp = frame + wire::kEthernetHeaderSize + wire::kIpv6HeaderSize;
+void store_ipv6_udp_checksum(const Channel& channel, uint8_t* frame, const FrameShape& shape) {
+  uint8_t* udp = frame + channel.get_link_header_size() + wire::kIpv6HeaderSize;
   const size_t udp_size = shape.size - (udp - frame);
   constexpr size_t kHeadersSize = wire::kUdpHeaderSize + kTestHeaderSize;
   wire::Checksum checksum;
@@ -66,26 +66,40 @@ void store_ipv6_udp_checksum(uint8_t* frame, const FrameShape& shape) {
   wire::store_big_endian(udp + 6, wire::finish_udp_checksum(checksum));
 }
 
+/// Of two VLAN tags, the outer one is an 802.1ad service tag.
+uint8_t* write_link_header(const Channel& channel, uint16_t ether_type, uint8_t* frame) {
+  uint8_t* output =
+      wire::write_ethernet_header(frame, channel.destination_mac, channel.source_mac, ether_type);
+  for (size_t index = 0; index < channel.vlan_count; ++index, output += wire::kVlanTagSize) {
+    wire::store_big_endian(output - 2, index + 1 < channel.vlan_count ? wire::kEtherTypeServiceVlan
+                                                                      : wire::kEtherTypeVlan);
+    wire::store_big_endian(output, channel.vlan_ids[index]);
+    wire::store_big_endian(output + 2, ether_type);
+  }
+  return output;
+}
+
 /// Writes everything before the payload and returns its size.
 size_t write_headers(const Channel& channel, const TestHeader& header, const FrameShape& shape,
-                     uint8_t* frame) {
+                     wire::Ecn ecn, uint8_t* frame) {
   const bool is_ipv6 = channel.kind == FrameKind::kIpv6;
   const bool is_ip = channel.kind != FrameKind::kNonIp;
   const uint16_t ip_ether_type = is_ipv6 ? wire::kEtherTypeIpv6 : wire::kEtherTypeIpv4;
-  uint8_t* output = wire::write_ethernet_header(frame, channel.destination_mac, channel.source_mac,
-                                                is_ip ? ip_ether_type : kTestEtherType);
-  const uint16_t ip_size = shape.size - wire::kEthernetHeaderSize;
+  uint8_t* output = write_link_header(channel, is_ip ? ip_ether_type : kTestEtherType, frame);
+  const uint16_t ip_size = shape.size - channel.get_link_header_size();
   if (is_ipv6) {
     output = wire::write_ipv6_header(
         output, {.source = make_ipv6_address(channel.source_ip),
                  .destination = make_ipv6_address(channel.destination_ip),
-                 .payload_size = static_cast<uint16_t>(ip_size - wire::kIpv6HeaderSize)});
+                 .payload_size = static_cast<uint16_t>(ip_size - wire::kIpv6HeaderSize),
+                 .traffic_class = ecn});
   } else if (is_ip) {
     output = wire::write_ipv4_header(
         output,
         {.source = channel.source_ip,
          .destination = channel.destination_ip,
          .total_size = ip_size,
+         .traffic_class = ecn,
          .identification = channel.get_ip_identification(header.sequence),
          .fragment_field = is_fragmentable_kind(channel.kind) ? uint16_t{0} : wire::kDontFragment});
   }
@@ -104,19 +118,21 @@ size_t write_headers(const Channel& channel, const TestHeader& header, const Fra
   }
   output = write_test_header(output, header);
   if (is_ipv6) {
-    store_ipv6_udp_checksum(frame, shape);
+    store_ipv6_udp_checksum(channel, frame, shape);
   }
   return output - frame;
 }
 
 std::vector<uint8_t> build_fragment(wire::Bytes frame, size_t offset, size_t size, bool is_last) {
-  wire::Ipv4Header ip = wire::parse_ipv4_header(frame.subspan(wire::kEthernetHeaderSize)).value();
+  const wire::Bytes packet = get_link_payload(frame).packet;
+  const size_t link_header_size = frame.size() - packet.size();
+  wire::Ipv4Header ip = wire::parse_ipv4_header(packet).value();
   ip.total_size = wire::kIpv4HeaderSize + size;
   ip.fragment_field = offset / 8 | (is_last ? 0 : wire::kMoreFragments);
-  std::vector<uint8_t> fragment(std::max(kIpv4PayloadOffset + size, kMinEthernetFrameSize));
-  std::memcpy(fragment.data(), frame.data(), wire::kEthernetHeaderSize);
-  std::memcpy(wire::write_ipv4_header(&fragment[wire::kEthernetHeaderSize], ip),
-              &frame[kIpv4PayloadOffset + offset], size);
+  std::vector<uint8_t> fragment(std::max(link_header_size + ip.total_size, kMinEthernetFrameSize));
+  std::memcpy(fragment.data(), frame.data(), link_header_size);
+  std::memcpy(wire::write_ipv4_header(&fragment[link_header_size], ip),
+              &packet[wire::kIpv4HeaderSize + offset], size);
   return fragment;
 }
 
@@ -141,24 +157,34 @@ uint16_t get_min_frame_size(FrameKind kind) {
 size_t build_frame(const Channel& channel, uint32_t sequence, Nanoseconds send_time,
                    uint8_t* output) {
   const FrameShape shape = channel.get_shape(sequence);
-  const size_t size = write_headers(channel, {channel.index, sequence, send_time}, shape, output);
+  const size_t size =
+      write_headers(channel, {channel.index, sequence, send_time}, shape, channel.ecn, output);
   std::memcpy(output + size, get_payload(shape), shape.size - size);
   return shape.size;
 }
 
-bool is_frame_intact(const Channel& channel, const TestHeader& header, wire::Bytes frame) {
+bool is_frame_intact(const Channel& channel, const TestHeader& header, wire::Ecn ecn,
+                     wire::Bytes frame) {
   const FrameShape shape = channel.get_shape(header.sequence);
   if (frame.size() != shape.size) {
     return false;
   }
   std::array<uint8_t, kMaxHeadersSize> expected;
-  const size_t size = write_headers(channel, header, shape, expected.data());
+  const size_t size = write_headers(channel, header, shape, ecn, expected.data());
   return are_bytes_equal(frame.data(), expected.data(), size) &&
          are_bytes_equal(frame.data() + size, get_payload(shape), shape.size - size);
 }
 
+bool has_vlan_tags_of(const Channel& channel, wire::Bytes frame) {
+  constexpr size_t kTagOffset = 12;
+  const auto [ether_type, packet] = get_link_payload(frame);
+  std::array<uint8_t, kMaxHeadersSize> expected;
+  uint8_t* const end = write_link_header(channel, ether_type, expected.data());
+  return std::equal(&expected[kTagOffset], end, &frame[kTagOffset], packet.data());
+}
+
 std::array<std::vector<uint8_t>, 2> split_frame(wire::Bytes frame) {
-  const size_t payload_size = frame.size() - kIpv4PayloadOffset;
+  const size_t payload_size = get_link_payload(frame).packet.size() - wire::kIpv4HeaderSize;
   // The first is the larger one, so a too-big signal for the packet quotes the test header.
   const size_t first_size = (payload_size + 15) / 16 * 8;
   return {build_fragment(frame, 0, first_size, false),

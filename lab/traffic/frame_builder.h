@@ -16,8 +16,13 @@ uint16_t get_min_frame_size(FrameKind kind);
 size_t build_frame(const Channel& channel, uint32_t sequence, Nanoseconds send_time,
                    uint8_t* output);
 
-/// True if `frame` has exactly the bytes that build_frame() gives for `header`.
-bool is_frame_intact(const Channel& channel, const TestHeader& header, wire::Bytes frame);
+/// True if `frame` has exactly the bytes that build_frame() gives for `header`, with `ecn` in
+/// place of the channel's.
+bool is_frame_intact(const Channel& channel, const TestHeader& header, wire::Ecn ecn,
+                     wire::Bytes frame);
+
+/// `frame` has a whole Ethernet header.
+bool has_vlan_tags_of(const Channel& channel, wire::Bytes frame);
 
 /// True for the frames that the guest sends as two fragments.
 inline bool is_split_by_guest(const Channel& channel, uint32_t sequence) {

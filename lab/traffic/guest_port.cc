@@ -46,7 +46,7 @@ class VhostUserPort final : public GuestPort {
   virtio::NetDriver driver_;
 };
 
-class DescriptorPort final : public GuestPort {
+class DescriptorPort : public GuestPort {
  public:
   DescriptorPort(FileDescriptor descriptor, const DevicePortConfig& config)
       : descriptor_(std::move(descriptor)) {
@@ -60,11 +60,10 @@ class DescriptorPort final : public GuestPort {
   size_t receive(std::span<wire::Bytes> frames) override {
     size_t count = 0;
     for (; count < frames.size(); ++count) {
-      const ssize_t size = ::read(descriptor_.get(), receive_buffers_[count].data(), kMaxFrameSize);
-      if (size <= 0) {
+      frames[count] = read_frame(descriptor_.get(), receive_buffers_[count]);
+      if (frames[count].empty()) {
         break;
       }
-      frames[count] = wire::Bytes(receive_buffers_[count]).first(size);
     }
     return count;
   }
@@ -75,8 +74,14 @@ class DescriptorPort final : public GuestPort {
     return statistics.tp_drops;
   }
 
+ protected:
+  /// Empty if no frame is waiting.
+  virtual wire::Bytes read_frame(int descriptor, wire::MutableBytes buffer) {
+    return buffer.first(std::max<ssize_t>(::read(descriptor, buffer.data(), buffer.size()), 0));
+  }
+
  private:
-  using Buffer = std::array<uint8_t, kMaxFrameSize>;
+  using Buffer = std::array<uint8_t, kMaxFrameSize + wire::kVlanTagSize>;
   // A thread uses one port at a time, so its ports share the buffers.
   static inline thread_local Buffer transmit_buffer_;
   static inline thread_local std::array<Buffer, kReceiveBatchSize> receive_buffers_;
@@ -84,12 +89,43 @@ class DescriptorPort final : public GuestPort {
   FileDescriptor descriptor_;
 };
 
+class PacketPort final : public DescriptorPort {
+ public:
+  using DescriptorPort::DescriptorPort;
+
+ private:
+  /// Linux moves the outer VLAN tag of a received frame into PACKET_AUXDATA. This puts it back.
+  wire::Bytes read_frame(int descriptor, wire::MutableBytes buffer) override {
+    constexpr size_t kTagOffset = 2 * ETH_ALEN;
+    const wire::MutableBytes untagged = buffer.subspan(wire::kVlanTagSize);
+    iovec vector = {untagged.data(), untagged.size()};
+    alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(tpacket_auxdata))> control;
+    msghdr message = {.msg_iov = &vector,
+                      .msg_iovlen = 1,
+                      .msg_control = control.data(),
+                      .msg_controllen = control.size()};
+    const ssize_t size = ::recvmsg(descriptor, &message, 0);
+    if (size <= 0) {
+      return {};
+    }
+    tpacket_auxdata metadata;
+    std::memcpy(&metadata, &control[CMSG_LEN(0)], sizeof(metadata));
+    if ((metadata.tp_status & TP_STATUS_VLAN_VALID) == 0) {
+      return untagged.first(size);
+    }
+    std::memmove(buffer.data(), untagged.data(), kTagOffset);
+    wire::store_big_endian(&buffer[kTagOffset], metadata.tp_vlan_tpid);
+    wire::store_big_endian(&buffer[kTagOffset + 2], metadata.tp_vlan_tci);
+    return buffer.first(size + wire::kVlanTagSize);
+  }
+};
+
 FileDescriptor open_namespace(const std::filesystem::path& path) {
   return check_descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC), "open " + path.string());
 }
 
 /// Calls `open_descriptor` with the device's request inside the device's network namespace.
-template <typename Opener>
+template <typename Port, typename Opener>
 std::unique_ptr<GuestPort> open_device_port(const DevicePortConfig& config,
                                             Opener open_descriptor) {
   ifreq request = {};
@@ -101,7 +137,7 @@ std::unique_ptr<GuestPort> open_device_port(const DevicePortConfig& config,
   check_system_call(::setns(open_namespace(config.network_namespace).get(), CLONE_NEWNET),
                     "enter " + config.network_namespace.string());
   const absl::Cleanup leave_namespace = [&] { ::setns(own_namespace.get(), CLONE_NEWNET); };
-  return std::make_unique<DescriptorPort>(open_descriptor(request), config);
+  return std::make_unique<Port>(open_descriptor(request), config);
 }
 
 FileDescriptor create_packet_socket() {
@@ -130,7 +166,7 @@ std::unique_ptr<GuestPort> open_vhost_user_port(const virtio::NetDriverConfig& c
 }
 
 std::unique_ptr<GuestPort> open_tap_port(const DevicePortConfig& config) {
-  return open_device_port(config, [&](ifreq request) {
+  return open_device_port<DescriptorPort>(config, [&](ifreq request) {
     FileDescriptor tap = check_descriptor(::open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC),
                                           "open /dev/net/tun");
     request.ifr_flags = IFF_TAP | IFF_NO_PI;
@@ -146,11 +182,12 @@ std::unique_ptr<GuestPort> open_tap_port(const DevicePortConfig& config) {
 }
 
 std::unique_ptr<GuestPort> open_packet_port(const DevicePortConfig& config) {
-  return open_device_port(config, [&](ifreq request) {
+  return open_device_port<PacketPort>(config, [&](ifreq request) {
     FileDescriptor socket = create_packet_socket();
     check_system_call(::ioctl(socket.get(), SIOCGIFINDEX, &request),
                       "find device " + config.device_name);
     set_socket_option(socket, SOL_PACKET, PACKET_IGNORE_OUTGOING, 1);
+    set_socket_option(socket, SOL_PACKET, PACKET_AUXDATA, 1);
     set_socket_option(socket, SOL_SOCKET, SO_RCVBUFFORCE, kPacketSocketBufferSize);
     const sockaddr_ll address = {.sll_family = AF_PACKET,
                                  .sll_protocol = wire::swap_big_endian<uint16_t>(ETH_P_ALL),

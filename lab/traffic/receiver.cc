@@ -162,6 +162,13 @@ void Receiver::add_to_record(records::GuestRecord& record) const {
     signals.late.encode(*message.mutable_late());
     message.set_max_delay_ns(signals.max_delay);
   }
+  for (const auto& [key, sequences] : ecn_changes_) {
+    records::EcnChange& message = *record.add_ecn_changes();
+    message.set_channel(std::get<0>(key));
+    message.set_vm(std::get<1>(key));
+    message.set_ecn(std::get<2>(key));
+    sequences.encode(*message.mutable_sequences());
+  }
   record.set_unidentified_count(unidentified_count_);
   record.mutable_unidentified_examples()->Add(unidentified_examples_.begin(),
                                               unidentified_examples_.end());
@@ -192,7 +199,12 @@ void Receiver::handle_test_frame(uint32_t vm, const TestHeader& header, wire::By
   const Channel& channel = plan_.channels[header.channel];
   const uint32_t sequence = header.sequence;
   Reception& reception = get_reception(channel, vm);
-  if (!is_frame_intact(channel, header, frame)) [[unlikely]] {
+  // Nothing may change the field of a frame that is not ECN-capable.
+  const wire::Ecn ecn = channel.ecn == wire::kNotEct ? wire::kNotEct : get_ecn(frame);
+  if (ecn != channel.ecn) [[unlikely]] {
+    ecn_changes_[{channel.index, vm, ecn}].insert(sequence);
+  }
+  if (!is_frame_intact(channel, header, ecn, frame)) [[unlikely]] {
     reception.corrupted.insert(sequence);
     ++violation_count_;
   }
@@ -217,11 +229,7 @@ void Receiver::handle_test_frame(uint32_t vm, const TestHeader& header, wire::By
 }
 
 void Receiver::handle_icmp(uint32_t vm, wire::Bytes frame, Nanoseconds now) {
-  if (frame.size() < wire::kEthernetHeaderSize) {
-    return;
-  }
-  const uint16_t ether_type = get_ether_type(frame);
-  const wire::Bytes packet = frame.subspan(wire::kEthernetHeaderSize);
+  const auto [ether_type, packet] = get_link_payload(frame);
   const auto message =
       ether_type == wire::kEtherTypeIpv6 ? parse_ipv6_too_big(packet) : parse_ipv4_too_big(packet);
   const wire::Bytes payload =
@@ -230,7 +238,8 @@ void Receiver::handle_icmp(uint32_t vm, wire::Bytes frame, Nanoseconds now) {
     return;
   }
   const auto header = read_header(payload, now);
-  if (header && message->is_valid && wire::load_mac(frame.data()) == plan_.vms[vm].mac) {
+  if (header && message->is_valid && wire::load_mac(frame.data()) == plan_.vms[vm].mac &&
+      has_vlan_tags_of(plan_.channels[header->channel], frame)) {
     record_signal(vm, *header, message->ip_mtu, false, now);
   } else {
     record_unidentified(vm, "a too-big message that a guest would discard", frame);

@@ -60,6 +60,8 @@ class Receiver {
   std::vector<Reception*> destination_receptions_;
   /// By channel, VM, MTU and whether the cause is only suspected.
   absl::flat_hash_map<std::tuple<uint32_t, uint32_t, uint32_t, bool>, Signals> signals_;
+  /// By channel, VM and the ECN codepoint on arrival.
+  absl::flat_hash_map<std::tuple<uint32_t, uint32_t, wire::Ecn>, SequenceSet> ecn_changes_;
   Reassembler reassembler_;
   std::vector<std::string> unidentified_examples_;
   uint64_t unidentified_count_ = 0;

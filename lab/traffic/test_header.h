@@ -2,8 +2,10 @@
 // frame that is not IP. In a tenant's own tunnel packet it follows the inner Ethernet header.
 #pragma once
 
+#include <array>
 #include <cstring>
 #include <optional>
+#include <string_view>
 
 #include "lab/traffic/reference_time.h"
 #include "wire/headers.h"
@@ -79,25 +81,54 @@ inline wire::Bytes find_test_payload(uint16_t ether_type, wire::Bytes packet) {
   return offset < packet.size() ? packet.subspan(offset) : wire::Bytes();
 }
 
-/// `frame` has a whole Ethernet header.
-inline uint16_t get_ether_type(wire::Bytes frame) {
-  return wire::load_big_endian<uint16_t>(&frame[12]);
+/// What follows the Ethernet header and its VLAN tags.
+struct LinkPayload {
+  uint16_t ether_type = 0;
+  wire::Bytes packet;
+};
+
+inline LinkPayload get_link_payload(wire::Bytes frame) {
+  if (frame.size() < wire::kEthernetHeaderSize) {
+    return {};
+  }
+  const wire::LinkHeader link = wire::parse_link_header(frame);
+  return {link.ether_type, frame.subspan(link.size)};
 }
 
 inline wire::Bytes find_test_payload(wire::Bytes frame) {
-  return frame.size() < wire::kEthernetHeaderSize
-             ? wire::Bytes()
-             : find_test_payload(get_ether_type(frame), frame.subspan(wire::kEthernetHeaderSize));
+  const auto [ether_type, packet] = get_link_payload(frame);
+  return find_test_payload(ether_type, packet);
 }
 
 /// The MF flag and the offset of an IPv4 frame. 0 for a frame that is no fragment.
 inline uint16_t get_fragment_field(wire::Bytes frame) {
-  if (frame.size() < wire::kEthernetHeaderSize + wire::kIpv4HeaderSize ||
-      get_ether_type(frame) != wire::kEtherTypeIpv4) {
+  const auto [ether_type, packet] = get_link_payload(frame);
+  if (ether_type != wire::kEtherTypeIpv4 || packet.size() < wire::kIpv4HeaderSize) {
     return 0;
   }
-  return wire::load_big_endian<uint16_t>(&frame[wire::kEthernetHeaderSize + 6]) &
+  return wire::load_big_endian<uint16_t>(&packet[6]) &
          (wire::kMoreFragments | wire::kFragmentOffsetMask);
+}
+
+/// By wire::Ecn.
+inline constexpr std::array<std::string_view, 4> kEcnNames = {"not_ect", "ect1", "ect0", "ce"};
+
+/// Of two codepoints of ECN-capable packets: CE, then ECT(1), then `first`.
+constexpr wire::Ecn select_more_severe(wire::Ecn first, wire::Ecn second) {
+  return first != wire::kCongestionExperienced &&
+                 (second == wire::kEct1 || second == wire::kCongestionExperienced)
+             ? second
+             : first;
+}
+
+/// kNotEct for a frame that is not IP.
+inline wire::Ecn get_ecn(wire::Bytes frame) {
+  const auto [ether_type, packet] = get_link_payload(frame);
+  const bool is_ipv6 = ether_type == wire::kEtherTypeIpv6;
+  if ((ether_type != wire::kEtherTypeIpv4 && !is_ipv6) || packet.size() < wire::kIpv4HeaderSize) {
+    return wire::kNotEct;
+  }
+  return static_cast<wire::Ecn>(packet[1] >> (is_ipv6 ? 4 : 0) & wire::kEcnMask);
 }
 
 }  // namespace overlay::traffic

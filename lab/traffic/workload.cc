@@ -12,6 +12,7 @@ constexpr size_t kSizeTableLength = 1024;
 constexpr uint32_t kDefaultFrameSize = 64;
 constexpr uint32_t kMaxBurstSize = 4096;
 constexpr uint32_t kMaxAddressPairCount = 256;
+constexpr int64_t kMaxVlanId = 4094;
 constexpr double kMaxFps = 1e9;
 /// A host with few VM pairs gets more address pairs, so that its traffic uses most lanes.
 constexpr size_t kMinChannelsPerHost = 32;
@@ -104,7 +105,7 @@ void add_channel(Plan& plan, Channel channel, uint32_t address_pair, double fps)
   Vm& source = plan.vms[channel.source_vm];
   channel.index = plan.channels.size();
   channel.seed = mix_bits(mix_bits(plan.seed) + channel.index + 1);
-  channel.min_frame_size = get_min_frame_size(channel.kind);
+  channel.min_frame_size = get_min_frame_size(channel.kind) + channel.get_vlan_size();
   channel.burst_interval_ns = channel.burst_size * 1e9 / fps;
   channel.source_mac =
       channel.kind == FrameKind::kSpoofed ? select_spoofed_mac(plan, channel) : source.mac;
@@ -125,10 +126,18 @@ void add_channel(Plan& plan, Channel channel, uint32_t address_pair, double fps)
   plan.channels.push_back(channel);
 }
 
+void read_vlan_ids(const Json& ids, Channel& channel) {
+  check_range<size_t>(ids.size(), "the length of vlan_ids", 0, channel.vlan_ids.size());
+  for (const Json& id : ids) {
+    channel.vlan_ids[channel.vlan_count++] = check_range<int64_t>(id, "a VLAN ID", 1, kMaxVlanId);
+  }
+}
+
 void add_stream(Plan& plan, const Json& stream) {
-  reject_unknown_keys(stream, "a stream",
-                      {"name", "source", "destination", "kind", "fps", "burst", "flows",
-                       "address_pairs", "sizes", "sweep", "start_s", "stop_s", "paused"});
+  reject_unknown_keys(
+      stream, "a stream",
+      {"name", "source", "destination", "kind", "fps", "burst", "flows", "address_pairs", "sizes",
+       "sweep", "start_s", "stop_s", "paused", "vlan_ids", "ecn"});
   const auto read_time = [&](const char* key) {
     return static_cast<Nanoseconds>(check_range<double>(stream.at(key), key, 0, 1e6) * kSecond);
   };
@@ -145,6 +154,13 @@ void add_stream(Plan& plan, const Json& stream) {
       .start_time = stream.contains("start_s") ? read_time("start_s") : 0,
       .stop_time = stream.contains("stop_s") ? read_time("stop_s") : kNever,
   };
+  read_vlan_ids(stream.value("vlan_ids", Json::array()), channel);
+  channel.ecn =
+      static_cast<wire::Ecn>(find_choice(kEcnNames, stream.value("ecn", "not_ect"), "ecn"));
+  if (channel.kind == FrameKind::kNonIp && channel.ecn != wire::kNotEct) {
+    throw common::InputError(
+        fmt::format("stream {} is non_ip and cannot have an ecn", stream.at("name").dump()));
+  }
   if (!is_group_kind(channel.kind)) {
     channel.destination_vm = plan.vm_names.get_index(stream.at("destination"));
     if (channel.destination_vm == channel.source_vm) {

@@ -281,6 +281,13 @@ TEST_F(SizePromise, SignalWhoseMtuDoesNotPassIsFalse) {
   EXPECT_EQ(judge(refuse_above(1550, 1551)), (Counts{{"false_too_big", 500}}));
 }
 
+TEST_F(SizePromise, VlanTagsLowerTheSignalledMtu) {
+  get_stream()["vlan_ids"] = {10, 20};
+  EXPECT_EQ(judge(refuse_above(1550, 1542)), Counts());
+  EXPECT_EQ(judge(refuse_above(1550, 1543)), (Counts{{"false_too_big", 500}}));
+  EXPECT_EQ(judge(refuse_above(1549, 1541)), (Counts{{"false_too_big", 10}}));
+}
+
 TEST_F(SizePromise, GeneveLimitIsFalseWhileTheLaneUsesVxlan) {
   EXPECT_EQ(judge(refuse_above(1542, 1542)), (Counts{{"false_too_big", 80}}));
 }

@@ -12,7 +12,8 @@ std::vector<uint8_t> encapsulate(const Plan& plan, const Frame& frame) {
   uint8_t* output = wire::write_ipv4_header(
       packet.data(), {.source = plan.hosts[plan.vms[frame.channel->source_vm].host].address,
                       .destination = plan.hosts[plan.vms[frame.receiver].host].address,
-                      .total_size = static_cast<uint16_t>(packet.size())});
+                      .total_size = static_cast<uint16_t>(packet.size()),
+                      .traffic_class = frame.outer_ecn.value_or(frame.channel->ecn)});
   output = wire::write_udp_header(output, 61440, is_geneve ? 6081 : 4789, packet.size() - 28);
   std::vector<uint32_t> words = {
       is_geneve ? static_cast<uint32_t>(option_size / 4 << 24 | 0x6558) : frame.vxlan_flags,
@@ -37,6 +38,16 @@ std::string format_too_big_event(const Plan& plan, const Frame& frame, uint32_t 
               {"suspected", frame.is_suspected},
               {"headers", fmt::format("{:02x}", fmt::join(headers, ""))}}
       .dump();
+}
+
+std::vector<uint8_t> build_arriving_bytes(const Frame& frame) {
+  std::vector<uint8_t> bytes = frame.bytes;
+  if (frame.arrival_ecn) {
+    Channel channel = *frame.channel;
+    channel.ecn = *frame.arrival_ecn;
+    traffic::build_frame(channel, frame.sequence, frame.send_time, bytes.data());
+  }
+  return bytes;
 }
 
 Frame make_frame(const Plan& plan, const Channel& channel, uint32_t sequence) {
@@ -123,7 +134,7 @@ SimulatedRun::Counts SimulatedRun::judge(const std::function<void(Frame&)>& trea
       events.emplace(frame.send_time + frame.latency, [&, frame] {
         const Nanoseconds now = frame.send_time + frame.latency;
         for (int copy = 0; copy < frame.delivery_count; ++copy) {
-          receiver.handle_frame(frame.receiver, frame.bytes, now);
+          receiver.handle_frame(frame.receiver, build_arriving_bytes(frame), now);
         }
         if (frame.signalled_mtu) {
           receiver.handle_event(format_too_big_event(plan, frame, *frame.signalled_mtu), now);

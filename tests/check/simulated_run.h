@@ -35,6 +35,9 @@ struct Frame {
   std::vector<WireOutcome> crossings = {WireOutcome::kDelivered};
   /// The guest's second fragment, which the fabric drops while the first one crosses.
   std::vector<uint8_t> dropped_fragment;
+  /// Both default to the channel's codepoint.
+  std::optional<wire::Ecn> outer_ecn;
+  std::optional<wire::Ecn> arrival_ecn;
   uint32_t vxlan_flags = 0x08000000;
   int delivery_count = 1;
   /// The MTU of a too-big event for the sender.

@@ -178,6 +178,19 @@ TEST_F(RouterTest, PacketOverTheMtuIsDroppedWithOrWithoutIcmp) {
   EXPECT_THAT(drops_, ElementsAre(WireOutcome::kTooBig, WireOutcome::kTooBig));
 }
 
+TEST_F(RouterTest, EcnIsRewrittenOnlyForMatchingCodepoints) {
+  const auto get_traffic_class = [&] {
+    const Frame frame = send_tenant().at(0).frame;
+    return wire::parse_ipv4_header(std::span(frame).subspan(wire::kEthernetHeaderSize))
+        .value()
+        .traffic_class;
+  };
+  set_rule(R"({"ecn": ["ect0", "ect1"]})", R"({"set_ecn": "ce"})");
+  EXPECT_EQ(get_traffic_class(), 0b00);
+  set_rule(R"({"ecn": ["not_ect"]})", R"({"set_ecn": "ect0"})");
+  EXPECT_EQ(get_traffic_class(), 0b10);
+}
+
 TEST_F(RouterTest, PathMtuIsReportedForDroppedAndForwardedPackets) {
   set_rule("{}", R"({"mtu": 1400, "icmp": false})");
   EXPECT_TRUE(send_tenant(wire::kVxlan, 0, 1401).empty());

@@ -11,7 +11,8 @@ add_lab_pytest(disks system)
 add_lab_pytest(commands system PROCESSORS 2)
 
 # The remaining scenarios run with `ctest -C Extended`.
-set(default_scenarios demo faults upgrade adopt control-faults restore-barriers tenants)
+set(default_scenarios demo faults upgrade adopt control-faults restore-barriers tenants
+  vlan-ecn)
 set(extended_scenarios host-faults downgrade underlay-faults mtu forgery random-faults
   size-faults move-faults move-outages upgrade-faults delay-jumps restart-races random-tenants
   random-builds random-adoption mixed-faults receiver-restarts)

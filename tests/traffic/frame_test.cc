@@ -9,9 +9,13 @@
 namespace overlay::traffic {
 namespace {
 
-Plan make_plan(std::string_view kind, int size) {
+Plan make_plan(std::string_view kind, int size, const std::vector<int>& vlan_ids = {}) {
   Json document = make_two_vm_document();
-  add_stream(document, {{"kind", kind}, {"fps", 1}, {"flows", 100}, {"sizes", {{{"size", size}}}}});
+  add_stream(document, {{"kind", kind},
+                        {"fps", 1},
+                        {"flows", 100},
+                        {"vlan_ids", vlan_ids},
+                        {"sizes", {{{"size", size}}}}});
   return parse_plan(document);
 }
 
@@ -23,8 +27,8 @@ std::vector<uint8_t> make_frame(const Plan& plan, uint32_t sequence) {
 
 TEST(TestFrame, EveryChangedByteOfEveryKindIsNoticed) {
   for (const std::string_view kind : kFrameKindNames) {
-    for (const int size : {1, 131}) {
-      const Plan plan = make_plan(kind, size);
+    for (const Plan& plan : {make_plan(kind, 1), make_plan(kind, 131), make_plan(kind, 1, {5}),
+                             make_plan(kind, 131, {5, 6})}) {
       std::vector<uint8_t> frame = make_frame(plan, 7);
       const auto count_intact = [&] {
         Receiver receiver(plan);
@@ -50,6 +54,23 @@ TEST(TestFrame, GuestFragmentsThatAreFragmentedAgainAreReassembled) {
   }
   EXPECT_EQ(receiver.get_received_count(), 1);
   EXPECT_EQ(receiver.get_violation_count(), 0);
+}
+
+TEST(TestFrame, ReassembledPacketKeepsAMarkOnEitherFragment) {
+  Plan plan = make_plan("fragments", 200, {5});
+  plan.channels[0].ecn = wire::kEct0;
+  for (const size_t marked_index : {0, 1}) {
+    auto fragments = split_frame(make_frame(plan, 1));
+    wire::apply_outer_ecn(wire::kCongestionExperienced, fragments[marked_index]);
+    Receiver receiver(plan);
+    receiver.handle_frame(1, fragments[0], 2);
+    receiver.handle_frame(1, fragments[1], 2);
+    records::GuestRecord record;
+    receiver.add_to_record(record);
+    EXPECT_EQ(receiver.get_violation_count(), 0);
+    ASSERT_EQ(record.ecn_changes_size(), 1);
+    EXPECT_EQ(record.ecn_changes(0).ecn(), wire::kCongestionExperienced);
+  }
 }
 
 TEST(TestFrame, ReorderedFragmentsAreNotDelivered) {
@@ -78,6 +99,29 @@ TEST(TestFrame, IcmpIsASignalOnlyWithACorrectChecksum) {
     EXPECT_EQ(SequenceSet(record.signals(0).signalled()).find_first(0), 3);
     EXPECT_EQ(record.unidentified_count(), 1);
   }
+}
+
+TEST(TestFrame, VlanTagsAreAServiceTagAndACustomerTag) {
+  const std::vector<uint8_t> frame = make_frame(make_plan("ipv4", 100, {0x123, 0x456}), 0);
+  EXPECT_EQ(
+      std::vector(&frame[12], &frame[23]),
+      (std::vector<uint8_t>{0x88, 0xA8, 0x01, 0x23, 0x81, 0x00, 0x04, 0x56, 0x08, 0x00, 0x45}));
+  EXPECT_EQ(frame.size(), 100);
+}
+
+TEST(TestFrame, IcmpIsASignalOnlyOnTheVlanOfItsFrame) {
+  const Plan plan = make_plan("ipv4", 1518, {5});
+  std::vector<uint8_t> reply(wire::kMaxTooBigReplySize);
+  reply.resize(wire::build_too_big_reply(make_frame(plan, 3), 1482, reply));
+  Receiver receiver(plan);
+  receiver.handle_frame(0, reply, 2);
+  EXPECT_EQ(receiver.get_signal_count(), 1);
+  EXPECT_EQ(receiver.get_violation_count(), 0);
+  reply[15] ^= 1;
+  receiver.handle_frame(0, reply, 2);
+  reply.erase(reply.begin() + 12, reply.begin() + 16);
+  receiver.handle_frame(0, reply, 2);
+  EXPECT_EQ(receiver.get_violation_count(), 2);
 }
 
 }  // namespace

@@ -12,6 +12,7 @@ Build = Literal["overlayd", "overlayd-vxlan", "overlayd-geneve"]
 InitialBuild = Literal["overlayd", "overlayd-vxlan", "stock"]
 Uplink = Literal["udp", "vhost-user", "af-xdp"]
 Format = Literal["vxlan", "geneve"]
+Ecn = Literal["not_ect", "ect0", "ect1", "ce"]
 FrameKind = Literal["ipv4", "ipv4_no_df", "ipv6", "non_ip", "broadcast", "multicast", "fragments",
                     "tunnel", "spoofed"]
 
@@ -28,6 +29,7 @@ Tag = Annotated[int, Range(0, 2**32 - 1)]
 MAX_HOLD_MS = 5000.0
 MAX_TAG_COUNT = 15
 MAX_PATH_COUNT = 16
+MAX_VLAN_COUNT = 2
 
 
 def check_name(name: str) -> None:
@@ -198,9 +200,15 @@ class Stream:
     start_s: Seconds | None = None
     stop_s: Seconds | None = None
     paused: bool | None = None
+    vlan_ids: list[Annotated[int, Range(1, 4094)]] | None = None
+    ecn: Ecn | None = None
 
     def __post_init__(self) -> None:
         check_name(self.name)
+        if len(self.vlan_ids or []) > MAX_VLAN_COUNT:
+            raise InvalidValue(("vlan_ids",), f"expected at most {MAX_VLAN_COUNT} IDs")
+        if self.kind == "non_ip" and self.ecn is not None:
+            raise InvalidValue(("ecn",), "a non_ip stream has no ECN field")
         if self.kind in ("broadcast", "multicast"):
             if self.destination is not None:
                 raise InvalidValue(("destination",), f"a {self.kind} stream has no destination")
@@ -220,5 +228,6 @@ class Expectations:
     final_stage: Stage | None = None
     formats: list[Format] = field(default_factory=list)
     too_big_signals: bool = False
+    ecn_changes: bool = False
     max_excused_loss: Annotated[int, Range(0)] | None = None
     max_fault_free_delay_ms: Annotated[float, Range(0)] = MAX_HOLD_MS

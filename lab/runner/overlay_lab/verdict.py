@@ -100,6 +100,8 @@ def _list_unmet_expectations(expect: Expectations, report: JsonObject) -> list[s
         unmet.append(f"the final stage is {report['final_stage']}, expected {expect.final_stage}")
     if expect.too_big_signals and report["too_big_signals"] == 0:
         unmet.append("no too-big signal was received")
+    if expect.ecn_changes and report["ecn_changes"] == 0:
+        unmet.append("no frame arrived with a changed ECN field")
     if expect.max_excused_loss is not None and report["excused_loss"] > expect.max_excused_loss:
         unmet.append(f"excused_loss is {report['excused_loss']}, expected at most "
                      f"{expect.max_excused_loss}")

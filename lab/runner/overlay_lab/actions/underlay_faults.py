@@ -8,7 +8,7 @@ from ..environment import gather_all
 from ..errors import LabError
 from ..json_socket import JsonObject
 from ..processes import run_ip_commands
-from ..schema import Format, Mtu, Share
+from ..schema import Ecn, Format, Mtu, Share
 from ..toml_reader import InvalidValue, Range
 from .step import Context, Fault, Revert, Validation, describe_names, register_action
 
@@ -221,6 +221,24 @@ class SetMtu(PathFault):
             await context.close_records(record)
 
         return restore_mtu
+
+
+@register_action("mark_ecn")
+@dataclass(kw_only=True)
+class MarkEcn(PathFault):
+    """The defaults are those of a congested router."""
+
+    ecn: Ecn = "ce"
+    matching: list[Ecn] = field(default_factory=lambda: ["ect0", "ect1"])
+    probability: Share = 1.0
+
+    def build_rule(self, context: Context) -> Rule:
+        return self.build_pair_rule(
+            context, f"mark {self.probability:.0%} of {', '.join(self.matching)} packets as "
+            f"{self.ecn} on {self.describe_paths()}",
+            {"classes": ["tenant"], "paths": self.paths, "ecn": self.matching,
+             "probability": self.probability},
+            {"set_ecn": self.ecn}, {"ecn_marking": {"ecn": self.ecn}})
 
 
 @register_action("drop_packets", "duplicate_packets", "replay_packets", "forge_packets")
