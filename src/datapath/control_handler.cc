@@ -81,7 +81,7 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
   if (!wire::has_format(context_.policy.build_formats, request.reply_format)) {
     adjusted.reply_format = packet.format;
   }
-  if (request.type == MessageType::kMarker) {
+  if (request.type == MessageType::kMarker || request.type == MessageType::kReceiptRequest) {
     if (request.is_flush_marker) {
       moves_.order_backlogs(packet.source);
     }

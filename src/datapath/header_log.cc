@@ -58,49 +58,170 @@ std::optional<Records> find_size_loss(const Records& records, uint64_t missing_s
 
 }  // namespace
 
-void HeaderLog::confirm(HeaderRecordPool& pool, uint64_t received_digest) {
+void HeaderLog::confirm(HeaderRecordPool& pool, uint64_t received_digest, protocol::Time now) {
+  if (audit_) {
+    return;
+  }
   size_t record_count = 1;
   for (HeaderRecord* record = head_; record != nullptr; record = record->next, ++record_count) {
     if (record->digest == received_digest - digest_offset_) {
       pool.free(std::exchange(head_, record->next), record, record_count);
       is_aligned_ = true;
+      min_request_time_ = empty() ? now : min_request_time_;
       return;
     }
   }
 }
 
-void HeaderLog::settle(HeaderRecordPool& pool, protocol::Time marker_time, uint64_t received_digest,
-                       uint64_t receiver_incarnation, size_t path_mtu,
-                       const std::function<void(const HeaderRecord&)>& on_too_big) {
+void HeaderLog::align(uint64_t received_digest, uint64_t receiver_incarnation,
+                      protocol::Time request_time) {
+  if (empty() && request_time > min_request_time_) {
+    digest_offset_ = received_digest - sent_digest_;
+    receiver_incarnation_ = receiver_incarnation;
+    min_request_time_ = request_time;
+    is_aligned_ = true;
+  }
+}
+
+void HeaderLog::settle(HeaderRecordPool& pool, const Measurement& measurement, protocol::Time now,
+                       const LossHandler& on_loss) {
+  if (audit_ && !measurement.has_receipts) {
+    abandon_audit(pool, now, on_loss);
+  }
+  if (audit_ || measurement.marker_time < min_request_time_) {
+    return;
+  }
   Records records;
   const HeaderRecord* end = head_;
-  for (; end != nullptr && end->sent_at < marker_time; end = end->next) {
+  for (; end != nullptr && end->sent_at < measurement.marker_time; end = end->next) {
     records.push_back(end);
   }
-  const uint64_t marker_digest = end == nullptr ? sent_digest_ : end->digest - end->get_hash();
-  const uint64_t missing_sum = marker_digest - (received_digest - digest_offset_);
+  const uint64_t missing_sum = get_digest_before(end) + digest_offset_ - measurement.digest;
   // A restarted receiver has lost its digest.
   const bool is_comparable =
-      std::exchange(receiver_incarnation_, receiver_incarnation) == receiver_incarnation &&
-      is_aligned_;
-  is_aligned_ = true;
-  if (missing_sum != 0) {
-    const std::optional<Records> lost =
-        is_comparable ? find_size_loss(records, missing_sum, path_mtu) : std::nullopt;
-    is_aligned_ = lost || end == nullptr;
-    // Without an exact match, any oversize frame may have been dropped.
-    for (const HeaderRecord* record : lost.value_or(select_larger(records, path_mtu))) {
-      on_too_big(*record);
+      receiver_incarnation_ == measurement.receiver_incarnation && is_aligned_;
+  std::optional<Records> lost;
+  if (missing_sum == 0 || (records.empty() && end == nullptr)) {
+    lost.emplace();
+  } else if (is_comparable) {
+    lost = find_size_loss(records, missing_sum, measurement.mtu);
+  }
+  receiver_incarnation_ = measurement.receiver_incarnation;
+  if (lost) {
+    for (const HeaderRecord* record : *lost) {
+      on_loss(*record, measurement);
+    }
+    free_before(pool, end, measurement.digest);
+    is_aligned_ = true;
+    min_request_time_ = empty() ? now : min_request_time_;
+    return;
+  }
+  audit_ = std::make_unique<Audit>(
+      Audit{.measurement = measurement,
+            .digest = get_digest_before(head_) + digest_offset_,
+            .advanced_at = now,
+            .unknown_until = is_comparable ? protocol::kDistantPast : protocol::kNever});
+  if (!measurement.has_receipts) {
+    abandon_audit(pool, now, on_loss);
+  } else if (audit_->digest == measurement.digest) {
+    finish_audit(pool, now, on_loss);
+  }
+}
+
+void HeaderLog::on_receipt_reply(HeaderRecordPool& pool, const wire::ControlMessage& reply,
+                                 protocol::Time now, const LossHandler& on_loss) {
+  if (!audit_ || protocol::get_request_time(reply) < audit_->advanced_at) {
+    return;
+  }
+  if (reply.cookie.incarnation != receiver_incarnation_) {
+    abandon_audit(pool, now, on_loss);
+    return;
+  }
+  if (std::exchange(audit_->digest, reply.receipt_digest) != reply.receipt_digest) {
+    audit_->unknown_until = protocol::kNever;
+  }
+  if (mark_received(reply.receipts) || reply.receipts.size() < wire::kMaxReceiptCount) {
+    finish_audit(pool, now, on_loss);
+    return;
+  }
+  // Replies to the copies of this page's request are older.
+  audit_->advanced_at = now;
+  audit_->retry_at = protocol::kDistantPast;
+  audit_->attempt_count = 0;
+}
+
+bool HeaderLog::mark_received(std::span<const uint64_t> receipts) {
+  absl::flat_hash_map<uint64_t, size_t> receipt_counts;
+  for (const uint64_t hash : receipts) {
+    if (audit_->digest == audit_->measurement.digest) {
+      break;
+    }
+    audit_->digest += hash;
+    ++receipt_counts[hash];
+  }
+  bool has_passed_marker = false;
+  for (HeaderRecord* record = head_; record != nullptr && !receipt_counts.empty();
+       record = record->next) {
+    const auto entry =
+        record->is_received ? receipt_counts.end() : receipt_counts.find(record->get_hash());
+    if (entry != receipt_counts.end()) {
+      record->is_received = true;
+      audit_->unknown_until = std::min(audit_->unknown_until, record->sent_at);
+      has_passed_marker |= record->sent_at >= audit_->measurement.marker_time;
+      if (--entry->second == 0) {
+        receipt_counts.erase(entry);
+      }
     }
   }
-  discard_before(pool, marker_time);
-  digest_offset_ = received_digest - marker_digest;
+  return has_passed_marker || audit_->digest == audit_->measurement.digest;
+}
+
+void HeaderLog::abandon_audit(HeaderRecordPool& pool, protocol::Time now,
+                              const LossHandler& on_loss) {
+  audit_->unknown_until = protocol::kNever;
+  audit_->digest = audit_->measurement.digest;
+  finish_audit(pool, now, on_loss);
+  is_aligned_ = empty();
+}
+
+void HeaderLog::finish_audit(HeaderRecordPool& pool, protocol::Time now,
+                             const LossHandler& on_loss) {
+  const std::unique_ptr<Audit> audit = std::move(audit_);
+  // The path is FIFO, so a frame without a receipt is lost if a later one has arrived.
+  const HeaderRecord* end = head_;
+  for (const HeaderRecord* record = head_; record != nullptr; record = record->next) {
+    if (record->sent_at < audit->measurement.marker_time || record->is_received) {
+      end = record->next;
+    }
+  }
+  for (const HeaderRecord* record = head_; record != end; record = record->next) {
+    if (!record->is_received &&
+        (record->sent_at > audit->unknown_until || audit->measurement.is_exceeded_by(*record))) {
+      on_loss(*record, audit->measurement);
+    }
+  }
+  free_before(pool, end, audit->digest);
+  is_aligned_ = true;
+  min_request_time_ = now;
+}
+
+void HeaderLog::free_before(HeaderRecordPool& pool, const HeaderRecord* end,
+                            uint64_t received_digest) {
+  while (head_ != end) {
+    HeaderRecord* record = std::exchange(head_, head_->next);
+    pool.free(record, record, 1);
+  }
+  digest_offset_ = received_digest - get_digest_before(end);
 }
 
 void HeaderLog::discard_before(HeaderRecordPool& pool, protocol::Time time) {
-  while (!empty() && head_->sent_at < time) {
-    HeaderRecord* record = std::exchange(head_, head_->next);
-    pool.free(record, record, 1);
+  const HeaderRecord* end = head_;
+  while (end != nullptr && end->sent_at < time) {
+    end = end->next;
+  }
+  if (end != head_) {
+    audit_.reset();
+    free_before(pool, end, get_digest_before(head_) + digest_offset_);
   }
 }
 
@@ -124,6 +245,7 @@ void HeaderLog::save(state::Lane& saved) const {
     saved_record.set_outer_size(record->outer_size);
     saved_record.set_frame_size(record->frame_size);
     saved_record.set_min_overhead(record->min_overhead);
+    saved_record.set_format(record->format);
     saved_record.set_headers(record->headers.data(), record->headers.size());
   }
 }
@@ -136,6 +258,8 @@ void HeaderLog::restore(HeaderRecordPool& pool, const state::Lane& saved) {
     protocol::check_state(saved_record.headers().size() == HeaderRecord::kHeadersSize,
                           "header record");
     const protocol::Time sent_at = protocol::read_time(saved_record.sent_at());
+    const wire::Format format =
+        protocol::read_format(saved_record.has_format() ? saved_record.format() : saved.format());
     HeaderRecord* record = pool.allocate();
     protocol::check_state(record != nullptr, "header record count");
     record->sent_at = sent_at;
@@ -144,6 +268,8 @@ void HeaderLog::restore(HeaderRecordPool& pool, const state::Lane& saved) {
     record->outer_size = saved_record.outer_size();
     record->frame_size = saved_record.frame_size();
     record->min_overhead = saved_record.min_overhead();
+    record->format = format;
+    record->is_received = false;
     std::ranges::copy(saved_record.headers(), record->headers.begin());
     link(record);
   }

@@ -2,10 +2,13 @@
 
 #include <array>
 #include <functional>
+#include <memory>
+#include <span>
 #include <vector>
 
 #include "datapath/counters.h"
 #include "datapath/encapsulation.h"
+#include "protocol/request_sink.h"
 #include "protocol/state_fields.h"
 #include "wire/frame_digest.h"
 
@@ -24,6 +27,9 @@ struct HeaderRecord {
   uint16_t frame_size;
   /// Outer and tunnel header bytes in the smallest form that this frame may take.
   uint16_t min_overhead;
+  wire::Format format;
+  /// An audit has found the frame's receipt.
+  bool is_received;
   std::array<uint8_t, kHeadersSize> headers;
 
   uint64_t get_hash() const { return wire::hash_large_frame(headers.data(), outer_size); }
@@ -73,20 +79,55 @@ class HeaderRecordPool {
 ///
 /// The receiver sums wire::hash_large_frame() over the large frames that it gets and reports the
 /// sum in its replies. A sum equal to ours after some frame confirms every frame up to that one,
-/// without a probe. Other loss shifts the two sums apart, and a marker aligns them again.
+/// without a probe. After a loss the path is measured, and the lost frames are identified: from the
+/// difference of the sums if a low MTU alone explains it, and otherwise by an audit, which reads
+/// the receiver's hashes.
 class HeaderLog {
  public:
+  /// The result of a path's last MTU round.
+  struct Measurement {
+    protocol::Time marker_time;
+    /// The receiver's digest at the marker.
+    uint64_t digest;
+    uint64_t receiver_incarnation;
+    uint16_t mtu;
+    wire::Format format;
+    bool has_receipts;
+
+    bool is_exceeded_by(const HeaderRecord& record) const {
+      return record.format == format && record.outer_size > mtu;
+    }
+  };
+
+  struct Audit {
+    Measurement measurement;
+    /// The receiver's digest after the receipts read so far.
+    uint64_t digest;
+    protocol::Time advanced_at;
+    /// Receipts are missing for frames sent up to this time.
+    protocol::Time unknown_until;
+    protocol::Time retry_at = protocol::kDistantPast;
+    unsigned attempt_count = 0;
+  };
+
+  /// Takes a frame that was lost, or that is oversize and not known to have arrived.
+  using LossHandler = std::function<void(const HeaderRecord&, const Measurement&)>;
+
   bool empty() const { return head_ == nullptr; }
   protocol::Time get_oldest_time() const { return head_->sent_at; }
+  wire::Format get_newest_format() const { return tail_->format; }
+  /// Null unless an audit waits for receipts.
+  Audit* get_audit() const { return audit_.get(); }
 
   /// Returns false if an older record had to be reused, or none was available.
   bool append(HeaderRecordPool& pool, const ValidatedFrame& frame, uint32_t vni, size_t outer_size,
-              size_t min_overhead, protocol::Time now) {
+              size_t min_overhead, wire::Format format, protocol::Time now) {
     HeaderRecord* record = pool.allocate();
     const bool has_capacity = record != nullptr;
     if (!has_capacity) {
       if (empty()) {
         sent_digest_ += wire::hash_large_frame(frame.bytes.data(), outer_size);
+        min_request_time_ = now;
         return false;
       }
       record = std::exchange(head_, head_->next);
@@ -96,6 +137,8 @@ class HeaderLog {
     record->outer_size = outer_size;
     record->frame_size = frame.bytes.size();
     record->min_overhead = min_overhead;
+    record->format = format;
+    record->is_received = false;
     frame.copy_to(record->headers.data(), HeaderRecord::kHeadersSize);
     sent_digest_ += record->get_hash();
     record->digest = sent_digest_;
@@ -104,12 +147,18 @@ class HeaderLog {
   }
 
   /// Frees the records that `received_digest` confirms.
-  void confirm(HeaderRecordPool& pool, uint64_t received_digest);
-  /// Settles the records before a marker sent at `marker_time`, whose round measured `path_mtu`.
-  /// Calls `on_too_big` for those that the path may have dropped for their size.
-  void settle(HeaderRecordPool& pool, protocol::Time marker_time, uint64_t received_digest,
-              uint64_t receiver_incarnation, size_t path_mtu,
-              const std::function<void(const HeaderRecord&)>& on_too_big);
+  void confirm(HeaderRecordPool& pool, uint64_t received_digest, protocol::Time now);
+  /// Takes the digest of a reply as the receiver's state, if no frame was in flight.
+  void align(uint64_t received_digest, uint64_t receiver_incarnation, protocol::Time request_time);
+  /// The lane has left a drained path. Earlier markers say nothing about the frames on it.
+  void on_format_changed(protocol::Time now) { min_request_time_ = now; }
+  /// Settles the records before the measurement's marker, or starts an audit of them.
+  void settle(HeaderRecordPool& pool, const Measurement& measurement, protocol::Time now,
+              const LossHandler& on_loss);
+  void on_receipt_reply(HeaderRecordPool& pool, const wire::ControlMessage& reply,
+                        protocol::Time now, const LossHandler& on_loss);
+  /// Settles the audit's records without the remaining receipts.
+  void abandon_audit(HeaderRecordPool& pool, protocol::Time now, const LossHandler& on_loss);
   /// Frees the records sent before `time`, without a signal.
   void discard_before(HeaderRecordPool& pool, protocol::Time time);
 
@@ -120,6 +169,16 @@ class HeaderLog {
   void restore(HeaderRecordPool& pool, const state::Lane& saved);
 
  private:
+  /// Our digest before `record`, or after the last record if it is null.
+  uint64_t get_digest_before(const HeaderRecord* record) const {
+    return record == nullptr ? sent_digest_ : record->digest - record->get_hash();
+  }
+  /// Returns true if the receipts reach the audit's marker.
+  bool mark_received(std::span<const uint64_t> receipts);
+  void finish_audit(HeaderRecordPool& pool, protocol::Time now, const LossHandler& on_loss);
+  /// Frees the records before `end`, at which the receiver's digest was `received_digest`.
+  void free_before(HeaderRecordPool& pool, const HeaderRecord* end, uint64_t received_digest);
+
   void link(HeaderRecord* record) {
     record->next = nullptr;
     (empty() ? head_ : tail_->next) = record;
@@ -132,6 +191,9 @@ class HeaderLog {
   /// The receiver's digest less ours, when no frame is in flight.
   uint64_t digest_offset_ = 0;
   uint64_t receiver_incarnation_ = 0;
+  /// Replies to earlier requests may lack frames that have left the log or its current path.
+  protocol::Time min_request_time_ = protocol::kDistantPast;
+  std::unique_ptr<Audit> audit_;
   /// False while `digest_offset_` may be wrong: a replayed marker can arrive behind later frames.
   bool is_aligned_ = true;
 };

@@ -18,21 +18,10 @@ using wire::MessageType;
 /// A busy peer is asked for a reply after this many frames, which is how a filtered port is
 /// noticed.
 constexpr uint16_t kHeartbeatFrameCount = 256;
-/// Large frames are confirmed after this many, or after this long, whichever is first. The delay
-/// leaves time to measure the path and still signal within 2 s.
-constexpr uint32_t kConfirmationFrameCount = 512;
-constexpr uint32_t kEarlyConfirmationFrameCount = 32;
-constexpr Duration kConfirmationDelay = 1200ms;
 constexpr Duration kMinHintInterval = 20ms;
 constexpr Duration kProbeTimeout = 2s;
 /// A too-big reply may have to follow its guest to another host, so it must fit any path itself.
 constexpr size_t kMaxQuoteSize = 1000;
-
-/// When a running MTU search last advanced. On a slow path it outlasts kMaxHoldTime.
-Time get_measurement_progress(const Lane& lane) {
-  return lane.get_mtu(lane.get_format()).needs_round() ? lane.get_marked_until()
-                                                       : protocol::kDistantPast;
-}
 
 }  // namespace
 
@@ -125,31 +114,6 @@ void Peer::on_batch_sent() {
   }
 }
 
-void Peer::log_large_frame(uint8_t lane, const Encapsulation& encapsulation,
-                           const ValidatedFrame& frame, size_t outer_size) {
-  if (session_.is_stock()) {
-    return;
-  }
-  const wire::Format format = admissions_[lane].format;
-  const PrebuiltHeader& smallest =
-      (encapsulation.may_omit_tags ? encapsulation.untagged : encapsulation.tagged)[format];
-  HeaderLog& log = lanes_[lane].header_log;
-  if (log.empty() && timer_deadline_ > context_.now + kConfirmationDelay) {
-    schedule_now();
-  }
-  if (!log.append(context_.header_records, frame, encapsulation.source.vni, outer_size,
-                  wire::kOuterHeaderSize + smallest.size, context_.now)) {
-    ++context_.counters[kHeaderLogOverflow];
-  }
-  if (++large_frames_since_request_ >= (context_.header_records.is_filling()
-                                            ? kEarlyConfirmationFrameCount
-                                            : kConfirmationFrameCount)) {
-    large_frames_since_request_ = 0;
-    session_.request_lease(format);
-    schedule_now();
-  }
-}
-
 void Peer::on_heartbeat_due(wire::Format format) {
   heartbeat_countdown_ = kHeartbeatFrameCount;
   if (session_.request_heartbeat(format, context_.now)) {
@@ -190,12 +154,18 @@ void Peer::send_request(const wire::ControlMessage& request, wire::Format via) {
   transmitter_.add_control_message(address_, message.lane, via, message);
 }
 
+wire::Format Peer::select_request_format(unsigned attempt) const {
+  const wire::FormatSet build_formats = context_.policy.build_formats;
+  const auto format =
+      static_cast<wire::Format>((session_.get_target() + attempt) % wire::kFormatCount);
+  return wire::has_format(build_formats, format)
+             ? format
+             : static_cast<wire::Format>(std::countr_zero(build_formats));
+}
+
 void Peer::send_move_flush(VmKey vm, wire::FlushKind kind, Time request_time,
                            const wire::Cookie& cookie, unsigned attempt) {
-  auto format = static_cast<wire::Format>((session_.get_target() + attempt) % wire::kFormatCount);
-  if (!wire::has_format(context_.policy.build_formats, format)) {
-    format = static_cast<wire::Format>(std::countr_zero(context_.policy.build_formats));
-  }
+  const wire::Format format = select_request_format(attempt);
   wire::ControlMessage request =
       session_.make_request(MessageType::kMoveFlushRequest, format,
                             attempt / wire::kFormatCount % kLaneCount, request_time, attempt / 3);
@@ -228,6 +198,10 @@ void Peer::on_reply(const wire::ControlMessage& reply) {
     case MessageType::kMarkerReply:
       on_marker_reply(reply);
       break;
+    case MessageType::kReceiptReply:
+      lanes_[reply.lane].header_log.on_receipt_reply(context_.header_records, reply, context_.now,
+                                                     get_loss_handler());
+      break;
     case MessageType::kFenceReply:
       context_.counters[kFences] += session_.on_fence_reply(reply) ? 1 : 0;
       break;
@@ -244,16 +218,7 @@ void Peer::on_reply(const wire::ControlMessage& reply) {
 void Peer::on_lease_reply(const wire::ControlMessage& reply) {
   session_.on_reply(reply);
   session_.on_lease_reply(reply, context_.now);
-  // A frame this much older than the request is not merely on a slower path.
-  const Time overdue_before =
-      protocol::get_request_time(reply) - session_.get_round_trip().get_timeout(0, context_.now);
-  for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
-    LaneState& state = lanes_[lane];
-    state.header_log.confirm(context_.header_records, reply.lane_digests[lane]);
-    if (!state.header_log.empty() && state.header_log.get_oldest_time() < overdue_before) {
-      state.lane.start_mtu_check(state.lane.get_format());
-    }
-  }
+  confirm_large_frames(reply);
 }
 
 void Peer::on_marker_reply(const wire::ControlMessage& reply) {
@@ -261,26 +226,9 @@ void Peer::on_marker_reply(const wire::ControlMessage& reply) {
   LaneState& state = lanes_[reply.lane];
   const Lane::RoundResult result =
       state.lane.on_marker_reply(reply, session_, context_.get_link_mtu(), context_.now);
-  if (result == Lane::RoundResult::kNone || reply.format != state.lane.get_format()) {
-    return;
+  if (result != Lane::RoundResult::kNone && reply.format == state.lane.get_format()) {
+    settle_at_marker(reply, result == Lane::RoundResult::kMeasured);
   }
-  const uint64_t digest = reply.lane_digests[reply.lane];
-  state.header_log.confirm(context_.header_records, digest);
-  if (result != Lane::RoundResult::kMeasured) {
-    return;
-  }
-  const uint16_t mtu = state.lane.get_mtu(reply.format).get_limit();
-  state.header_log.settle(context_.header_records, protocol::get_request_time(reply), digest,
-                          reply.cookie.incarnation, mtu, [&](const HeaderRecord& record) {
-                            const bool is_suspected = record.outer_size <= mtu;
-                            ++context_.counters[is_suspected ? kTooBigSuspected : kTooBigLate];
-                            context_.too_big_signals.push_back(
-                                {.vni = record.vni,
-                                 .headers = {record.headers.begin(), record.headers.end()},
-                                 .frame_size = record.frame_size,
-                                 .max_frame_size = static_cast<uint32_t>(mtu - record.min_overhead),
-                                 .is_suspected = is_suspected});
-                          });
 }
 
 void Peer::on_uplink_error(const UplinkError& error,
@@ -382,21 +330,6 @@ void Peer::handle_oversize_frame(uint8_t lane, const HeldFrame& frame,
                                       .max_frame_size = max_frame_size});
 }
 
-Time Peer::request_confirmation(uint8_t lane) {
-  LaneState& state = lanes_[lane];
-  if (state.header_log.empty()) {
-    return kNever;
-  }
-  const Time oldest = state.header_log.get_oldest_time();
-  if (context_.now < oldest + kConfirmationDelay) {
-    return oldest + kConfirmationDelay;
-  }
-  if (!state.lane.get_mtu(state.lane.get_format()).needs_round()) {
-    session_.request_lease(state.lane.get_format());
-  }
-  return std::max(oldest, get_measurement_progress(state.lane)) + kMaxHoldTime + Duration(1);
-}
-
 void Peer::service() {
   is_ready_ = false;
   // Lane decisions need true last-sent times.
@@ -410,16 +343,15 @@ void Peer::service() {
   wire::FormatSet used_formats = 0;
   for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
     LaneState& state = lanes_[lane];
-    // Frames on a path that does not answer were not lost for their size.
-    const wire::Format format = state.lane.get_format();
-    const bool is_path_dead = session_.is_stock() || session_.is_given_up(format, context_.now) ||
-                              !session_.can_mark(format);
-    const Time expiry = context_.now - kMaxHoldTime;
-    if (is_path_dead || get_measurement_progress(state.lane) < expiry) {
-      state.header_log.discard_before(context_.header_records, is_path_dead ? kNever : expiry);
-    }
+    expire_large_frames(lane);
+    protocol::LaneDemand demand = get_demand(lane);
+    demand.has_unconfirmed_frames = needs_current_path(lane);
+    const wire::Format previous_format = state.lane.get_format();
     context_.counters[kLaneSwitches] +=
-        state.lane.select_format(session_, get_demand(lane), context_.now) ? 1 : 0;
+        state.lane.select_format(session_, demand, context_.now) ? 1 : 0;
+    if (state.lane.get_format() != previous_format) {
+      state.header_log.on_format_changed(context_.now);
+    }
     used_formats |= wire::to_set(state.lane.get_format());
     release_frames(lane);
   }
@@ -496,14 +428,6 @@ void Peer::take_frames_for(VmKey vm, HoldQueue& output) {
   schedule_now();
 }
 
-wire::FormatSet Peer::get_unconfirmed_formats() const {
-  wire::FormatSet formats = 0;
-  for (const LaneState& state : lanes_) {
-    formats |= state.header_log.empty() ? 0 : wire::to_set(state.lane.get_format());
-  }
-  return formats;
-}
-
 bool Peer::may_have_frames_in_flight() const {
   const Time last_sent = std::max(session_.get_last_sent(), created_at_);
   return has_held_frames() || context_.now - last_sent < protocol::kSilenceDuration;
@@ -512,12 +436,6 @@ bool Peer::may_have_frames_in_flight() const {
 void Peer::drop_held_frames(const HoldPool::Predicate& predicate) {
   for (LaneState& state : lanes_) {
     context_.hold_pool.drop_if(state.queue, predicate, kDropHoldTimeout);
-  }
-}
-
-void Peer::forget_network(uint32_t vni) {
-  for (LaneState& state : lanes_) {
-    state.header_log.forget_network(vni);
   }
 }
 
@@ -543,18 +461,6 @@ bool Peer::advance_flush(Flush& flush) {
     schedule_now();
   }
   return is_flushed && settle_large_frames(flush.sent_at);
-}
-
-bool Peer::settle_large_frames(Time time) {
-  bool is_settled = true;
-  for (LaneState& state : lanes_) {
-    if (!state.header_log.empty() && state.header_log.get_oldest_time() <= time) {
-      state.lane.start_mtu_check(state.lane.get_format());
-      schedule_now();
-      is_settled = false;
-    }
-  }
-  return is_settled;
 }
 
 void Peer::request_answer() {

@@ -91,14 +91,14 @@ class alignas(64) Peer final : private protocol::RequestSink {
       return false;
     }
     if (outer_size > protocol::kBasePathMtu && frame.size() >= wire::kDigestedSize) {
-      lanes.digests[lane % wire::kLaneCount] += wire::hash_large_frame(frame.data(), outer_size);
+      lanes.receipts.add(lane % wire::kLaneCount, wire::hash_large_frame(frame.data(), outer_size));
     }
     return true;
   }
 
   void on_batch_sent();
   void on_agent_message(const wire::ControlMessage& message);
-  /// Takes a lease, marker or fence reply to this worker, or a stage notice.
+  /// Takes a lease, marker, fence or receipt reply to this worker, or a stage notice.
   void on_reply(const wire::ControlMessage& reply);
   /// `request` is the quoted message if it is ours and authentic. Otherwise the error is a hint.
   void on_uplink_error(const UplinkError& error,
@@ -177,8 +177,8 @@ class alignas(64) Peer final : private protocol::RequestSink {
   void reset_lanes(protocol::Time created_at);
   void schedule_now();
   void hold(uint8_t lane, HeldFrame* frame, uint32_t broadcast_id);
-  void log_large_frame(uint8_t lane, const Encapsulation& encapsulation,
-                       const ValidatedFrame& frame, size_t outer_size);
+  /// For a request that may take any path. Each `attempt` tries another format.
+  wire::Format select_request_format(unsigned attempt) const;
   void on_heartbeat_due(wire::Format format);
   void on_stock_traffic();
   void on_lease_reply(const wire::ControlMessage& reply);
@@ -190,12 +190,25 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// Sends, fragments or refuses the frames at the head of a lane, until one has to wait.
   void release_frames(uint8_t lane);
   void handle_oversize_frame(uint8_t lane, const HeldFrame& frame, const PrebuiltHeader& header);
-  /// Returns when the lane's unconfirmed frames next need attention.
+  void update_admissions();
+
+  void log_large_frame(uint8_t lane, const Encapsulation& encapsulation,
+                       const ValidatedFrame& frame, size_t outer_size);
+  void confirm_large_frames(const wire::ControlMessage& reply);
+  /// `reply` completed a round on its lane's current path.
+  void settle_at_marker(const wire::ControlMessage& reply, bool is_measured);
+  HeaderLog::LossHandler get_loss_handler();
+  static bool has_large_frames_on_path(const LaneState& state);
+  bool is_measurable(wire::Format format) const;
+  /// True while the lane must keep its format for the sake of its unconfirmed frames.
+  bool needs_current_path(uint8_t lane) const;
+  void expire_large_frames(uint8_t lane);
+  /// These two return when the lane's unconfirmed frames next need attention.
   protocol::Time request_confirmation(uint8_t lane);
+  protocol::Time request_receipts(uint8_t lane, HeaderLog::Audit& audit);
   /// Returns true once the large frames sent up to `time` are confirmed or signalled. After a move,
   /// their signals could no longer be routed.
   bool settle_large_frames(protocol::Time time);
-  void update_admissions();
 
   // Read for every frame.
   Context& context_;

@@ -13,8 +13,9 @@ using wire::kFormats;
 constexpr int kFreeMarkerCount = 2;
 constexpr Duration kMinHoldBudget = 1ms;
 constexpr Duration kHoldRetryInterval = 10ms;
-/// A hold ends with the first reply, so copies that return on different lanes shorten it.
-constexpr int kHoldMarkerCount = 4;
+/// A hold ends with the first reply, so copies that return on different lanes shorten it. A search
+/// takes many rounds, and copies keep the loss of a marker from adding a timeout to each.
+constexpr int kMarkerCopyCount = 4;
 /// A frame is refused only on a measurement this recent, or newer than the frame. At half this age
 /// it is refreshed.
 constexpr Duration kMaxRefusalAge = 1s;
@@ -215,10 +216,11 @@ void Lane::send_round(Format format, bool is_flush, const PeerSession& session, 
     marker.probe_size = 0;
   }
   marker.is_flush_marker = is_flush;
-  const int marker_count = switch_.is_holding && !path.has_probes ? kHoldMarkerCount : 1;
-  for (int copy = 0; copy < marker_count; ++copy) {
+  const bool needs_copies =
+      path.has_probes ? path.miss_count != 0 || path.mtu.is_searching() : switch_.is_holding;
+  for (int copy = 0; copy < (needs_copies ? kMarkerCopyCount : 1); ++copy) {
     sink.send_request(marker, format);
-    marker.reply_lane = (marker.reply_lane + 1) % wire::kLaneCount;
+    marker.reply_lane = (marker.reply_lane + (path.has_probes ? 0 : 1)) % wire::kLaneCount;
   }
 }
 

@@ -21,6 +21,7 @@ class PathMtu {
   /// When the last probes of the last measurement were sent.
   Time get_measured_at() const { return measured_at_; }
   bool needs_round() const { return phase_ != Phase::kIdle; }
+  bool is_searching() const { return phase_ > Phase::kChecking; }
 
   /// Measures again, unless a measurement is running.
   void start_check();

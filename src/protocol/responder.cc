@@ -27,7 +27,7 @@ void InboundPeer::save(state::Peer& saved) const {
   for (const InboundLanes& lanes : workers) {
     state::Inbound& inbound = *saved.add_inbound();
     inbound.set_fenced_formats(lanes.fenced_formats);
-    inbound.mutable_digests()->Add(lanes.digests.begin(), lanes.digests.end());
+    lanes.receipts.save(inbound);
     for (Format format : kFormats) {
       inbound.add_last_heard(write_time(lanes.last_heard[format]));
       inbound.add_fenced_until(write_time(lanes.fenced_until[format]));
@@ -40,14 +40,13 @@ void InboundPeer::restore(const state::Peer& saved) {
   workers.clear();
   for (const state::Inbound& inbound : saved.inbound()) {
     check_state(workers.size() < wire::kMaxWorkerCount &&
-                    inbound.digests_size() == wire::kLaneCount &&
                     inbound.last_heard_size() == wire::kFormatCount &&
                     inbound.fenced_until_size() == wire::kFormatCount,
                 "inbound record");
     InboundLanes& lanes = workers.emplace_back();
     lanes.fenced_formats = inbound.fenced_formats();
     has_fenced |= lanes.fenced_formats != 0;
-    std::ranges::copy(inbound.digests(), lanes.digests.begin());
+    lanes.receipts.restore(inbound);
     std::ranges::transform(inbound.last_heard(), lanes.last_heard.begin(), read_time);
     std::ranges::transform(inbound.fenced_until(), lanes.fenced_until.begin(), read_time);
   }
@@ -116,7 +115,7 @@ ControlMessage Responder::make_reply(InboundPeer& peer, const ControlMessage& re
                                      Time now) const {
   ControlMessage reply = request;
   reply.type = static_cast<wire::MessageType>(static_cast<uint8_t>(request.type) + 1);
-  reply.is_granted = false;
+  reply.is_granted = request.type == wire::MessageType::kMarker;
   reply.build_formats = build_formats_;
   reply.offered_formats =
       offered_formats_ | (is_exception_offered(request) ? wire::to_set(wire::kVxlan) : 0);
@@ -126,7 +125,12 @@ ControlMessage Responder::make_reply(InboundPeer& peer, const ControlMessage& re
   }
   reply.max_tag_count = wire::kMaxTagCount;
   reply.cookie = {.incarnation = incarnation_, .time_ns = write_time(now)};
-  reply.lane_digests = peer.get_worker(request.worker, now).digests;
+  ReceiptLog& receipts = peer.get_worker(request.worker, now).receipts;
+  reply.lane_digests = receipts.get_digests();
+  if (request.type == wire::MessageType::kReceiptRequest) {
+    receipts.fill_reply(reply);
+  }
+  receipts.expire(now);
   return reply;
 }
 

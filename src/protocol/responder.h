@@ -3,6 +3,7 @@
 #include <array>
 #include <vector>
 
+#include "protocol/receipt_log.h"
 #include "protocol/stage.h"
 #include "protocol/state_fields.h"
 #include "wire/control_message.h"
@@ -12,7 +13,7 @@ namespace overlay::protocol {
 /// The receiver's view of one worker of a peer.
 struct InboundLanes {
   wire::FormatSet fenced_formats = 0;
-  std::array<uint64_t, wire::kLaneCount> digests = {};
+  ReceiptLog receipts;
   /// When a request last arrived in each format.
   std::array<Time, wire::kFormatCount> last_heard;
   std::array<Time, wire::kFormatCount> fenced_until = {};
@@ -56,7 +57,7 @@ class Responder {
   /// Call as each request arrives.
   static void on_request(InboundPeer& peer, const wire::ControlMessage& request, wire::Format via,
                          Time now);
-  /// A reply that grants nothing.
+  /// A reply that grants nothing. It is the whole answer to a marker or a receipt request.
   wire::ControlMessage make_reply(InboundPeer& peer, const wire::ControlMessage& request,
                                   Time now) const;
   /// Call these once every packet that arrived before `arrived_at` has been processed, in every

@@ -21,7 +21,7 @@ using Signature = std::array<uint8_t, kSignatureSize>;
 
 /// Calls `visit` on each field after the type, in wire order.
 template <typename Message, typename Visitor>
-constexpr void visit_fields(Message& message, Visitor visit) {
+void visit_fields(Message& message, Visitor visit) {
   visit(message.format);
   visit(message.lane);
   visit(message.reply_format);
@@ -52,16 +52,23 @@ constexpr void visit_fields(Message& message, Visitor visit) {
     visit(message.vni);
     visit(message.mac);
     visit(message.flush_kind);
+  } else if (message.type == MessageType::kReceiptRequest) {
+    visit(message.receipt_digest);
+  } else if (message.type == MessageType::kReceiptReply) {
+    visit(message.receipt_digest);
+    auto receipt_count = static_cast<uint8_t>(message.receipts.size());
+    visit(receipt_count);
+    for (auto& receipt : message.receipts) {
+      visit(receipt);
+    }
   }
 }
 
-constexpr size_t get_signed_size(MessageType type) {
-  const ControlMessage message{.type = type};
+size_t get_signed_size(const ControlMessage& message) {
   size_t size = kTypeOffset + 1;
   visit_fields(message, [&](const auto& field) { size += sizeof(field); });
   return size;
 }
-static_assert(get_signed_size(MessageType::kLeaseReply) + kSignatureSize <= kMaxControlFrameSize);
 
 /// Keyed BLAKE2b. The signed bytes include the MAC addresses, and so both hosts' addresses.
 Signature compute_signature(Bytes signed_bytes, const ControlKey& key) {
@@ -91,11 +98,13 @@ size_t encode_control_frame(const ControlMessage& message, Ipv4Address source,
 
 std::optional<MessageType> peek_message_type(Bytes frame) {
   if (frame.size() <= kTypeOffset || load_big_endian<uint16_t>(&frame[12]) != kControlEtherType ||
-      frame[kVersionOffset] != kControlVersion ||
-      frame[kTypeOffset] > static_cast<uint8_t>(MessageType::kStageNotice)) {
+      frame[kVersionOffset] != kControlVersion) {
     return std::nullopt;
   }
-  return static_cast<MessageType>(frame[kTypeOffset]);
+  const auto type = static_cast<MessageType>(frame[kTypeOffset]);
+  const bool is_known = type <= MessageType::kStageNotice || type == MessageType::kReceiptRequest ||
+                        type == MessageType::kReceiptReply;
+  return is_known ? std::optional(type) : std::nullopt;
 }
 
 std::optional<ControlMessage> decode_control_frame(Bytes frame, Ipv4Address source,
@@ -105,7 +114,15 @@ std::optional<ControlMessage> decode_control_frame(Bytes frame, Ipv4Address sour
   if (!type) {
     return std::nullopt;
   }
-  const size_t signed_size = get_signed_size(*type);
+  ControlMessage message{.type = *type};
+  if (*type == MessageType::kReceiptReply) {
+    const size_t count_offset = get_signed_size(message) - 1;
+    if (frame.size() <= count_offset || frame[count_offset] > kMaxReceiptCount) {
+      return std::nullopt;
+    }
+    message.receipts.resize(frame[count_offset]);
+  }
+  const size_t signed_size = get_signed_size(message);
   if (frame.size() < signed_size + kSignatureSize ||
       load_mac(&frame[0]) != (kHostMacPrefix | destination) ||
       load_mac(&frame[6]) != (kHostMacPrefix | source)) {
@@ -119,7 +136,6 @@ std::optional<ControlMessage> decode_control_frame(Bytes frame, Ipv4Address sour
     return std::nullopt;
   }
 
-  ControlMessage message{.type = *type};
   size_t offset = kTypeOffset + 1;
   visit_fields(message, [&]<typename Field>(Field& field) {
     if constexpr (sizeof(Field) == 1) {

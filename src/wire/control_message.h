@@ -5,6 +5,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "wire/format.h"
 
@@ -23,6 +24,9 @@ enum class MessageType : uint8_t {
   kMoveFlushReply = 7,
   /// The sender's offered formats changed. It has no reply.
   kStageNotice = 8,
+  /// Asks for the hashes of the large frames that arrived on a lane.
+  kReceiptRequest = 10,
+  kReceiptReply = 11,
 };
 
 constexpr bool is_reply(MessageType type) { return (static_cast<uint8_t>(type) & 1U) != 0; }
@@ -55,7 +59,8 @@ struct ControlMessage {
   uint8_t reply_lane = 0;
   /// The requester's worker.
   uint8_t worker = 0;
-  /// In a reply: the lease, fence or flush was granted.
+  /// In a reply: the lease, fence or flush was granted. In a marker's reply: the responder answers
+  /// receipt requests.
   bool is_granted = false;
   /// The sender's tables call it unmanaged, so the kernel may be the one that receives its VXLAN.
   bool is_unmanaged = false;
@@ -82,12 +87,17 @@ struct ControlMessage {
   bool is_flush_marker = false;
   /// Only in lease and marker replies: a digest of the large frames received on each lane.
   std::array<uint64_t, kLaneCount> lane_digests = {};
+  /// Only in receipt messages: the lane's digest before the first receipt.
+  uint64_t receipt_digest = 0;
+  /// Only in a receipt reply: hashes of large frames, in arrival order.
+  std::vector<uint64_t> receipts = {};
 };
 
 using ControlKey = std::array<uint8_t, 32>;
 
-/// Largest unpadded message, with its Ethernet header.
-inline constexpr size_t kMaxControlFrameSize = 256;
+inline constexpr size_t kMaxReceiptCount = 128;
+/// Largest unpadded message, with its Ethernet header. It fits every path.
+inline constexpr size_t kMaxControlFrameSize = 1120;
 
 /// Writes the signed message as an Ethernet frame and returns its size. Padding may follow it.
 size_t encode_control_frame(const ControlMessage& message, Ipv4Address source,

@@ -1,3 +1,5 @@
+#include <random>
+
 #include "tests/datapath/pair_test.h"
 
 namespace overlay::testing {
@@ -73,6 +75,109 @@ TEST_F(Size, AFrameLostToABriefMtuDropGetsASuspectedEvent) {
   EXPECT_TRUE(event.is_suspected);
   EXPECT_EQ(event.headers, Buffer(frame.begin(), frame.begin() + 128));
   EXPECT_THAT(get_signals(), IsEmpty());
+}
+
+/// Sends large frames of alternating sizes while the MTU is 1,500 and every seventh frame is lost.
+class SizeAmidLoss : public Size {
+ protected:
+  void send_frames(size_t frame_count) {
+    send_frame(1450);
+    fleet.advance(10ms);
+    forward_link.mtu = 1500;
+    forward_link.filter = [this](const Datagram& datagram) {
+      return !datagram.is_tenant_frame() || ++passed_count_ % 7 != 0;
+    };
+    for (size_t index = 0; index < frame_count; ++index) {
+      send_frame(index % 3 == 0 ? 1450 : 1250 + index % 100);
+    }
+  }
+
+  std::vector<Buffer> list_lost_headers() const {
+    std::vector<Buffer> headers;
+    auto received = receiver.received_frames.begin();
+    for (const Buffer& frame : sent_frames) {
+      if (received != receiver.received_frames.end() && *received == frame) {
+        ++received;
+      } else {
+        headers.emplace_back(frame.begin(), frame.begin() + 128);
+      }
+    }
+    return headers;
+  }
+
+  std::vector<Buffer> list_suspected_headers() {
+    std::vector<Buffer> headers;
+    for (const TestFleet::TooBigEvent& event : fleet.get_host(0).too_big_events) {
+      EXPECT_TRUE(event.is_suspected);
+      headers.push_back(event.headers);
+    }
+    return headers;
+  }
+
+ private:
+  size_t passed_count_ = 0;
+};
+
+TEST_F(SizeAmidLoss, ExactlyTheLostFramesAreReportedAfterABriefMtuDrop) {
+  send_frames(250);
+  forward_link.mtu = 1600;
+  fleet.advance(2s);
+  ASSERT_THAT(list_lost_headers(), SizeIs(107));
+  EXPECT_TRUE(list_suspected_headers() == list_lost_headers());
+}
+
+TEST_F(SizeAmidLoss, ExactlyTheLostFramesAreReportedIfThePortIsFilteredBeforeTheMeasurement) {
+  send_frames(50);
+  forward_link.blocked_formats = wire::to_set(kGeneve);
+  send_frame(1300);
+  fleet.advance(2s);
+  ASSERT_THAT(list_lost_headers(), SizeIs(22));
+  EXPECT_TRUE(list_suspected_headers() == list_lost_headers());
+}
+
+TEST_F(SizeAmidLoss, ADeliveredFrameGetsNoSignal) {
+  send_frames(50);
+  fleet.advance(2s);
+  EXPECT_THAT(get_signals(), SizeIs(17));
+  EXPECT_THAT(list_suspected_headers(), SizeIs(4));
+}
+
+TEST_F(SizeAmidLoss, AReceiverThatKeepsNoReceiptsStillCausesSignalsForOversizeFrames) {
+  return_link.filter = [](Datagram& datagram) {
+    wire::ControlMessage reply = datagram.decode_message().value();
+    reply.is_granted &= reply.type != MessageType::kMarkerReply;
+    const size_t offset = datagram.payload.size() - datagram.decode_header().frame.size();
+    wire::encode_control_frame(reply, get_address(1), get_address(0), kKey,
+                               wire::MutableBytes(datagram.payload).subspan(offset));
+    return true;
+  };
+  send_frames(50);
+  fleet.advance(2s);
+  EXPECT_THAT(get_signals(), SizeIs(18));
+  EXPECT_THAT(find_messages(MessageType::kReceiptRequest), IsEmpty());
+}
+
+TEST_F(Size, SignalsComeWithinTwoSecondsWhileTwoInFiveControlMessagesAreLost) {
+  std::mt19937 random(1);
+  forward_link.filter = return_link.filter = [&](const Datagram& datagram) {
+    return datagram.is_tenant_frame() || random() % 5 >= 2;
+  };
+  for (size_t trial = 1; trial <= 50; ++trial) {
+    forward_link.mtu = 1600;
+    fleet.advance(4s);
+    while (receiver.received_frames.size() < trial) {
+      send_frame(1450);
+      fleet.advance(1s);
+    }
+    send_frame();
+    fleet.advance(500ms);
+    receiver.received_frames.resize(trial);
+    sender.received_frames.clear();
+    forward_link.mtu = 1500;
+    send_frame(1450);
+    fleet.advance(2s);
+    ASSERT_THAT(get_signals(), SizeIs(1)) << "trial " << trial;
+  }
 }
 
 TEST_F(Size, ARaisedMtuIsUsedWithinTwoSeconds) {

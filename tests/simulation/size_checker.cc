@@ -104,22 +104,9 @@ void check_silent_size_loss(World& world, const FrameRecord& frame, FrameId id) 
   const FrameRecord::SizeLoss& loss = frame.size_loss.value();
   const Instant deadline =
       loss.time + (is_degraded(world, loss) ? kDegradedSignalTimeout : kSignalTimeout);
-  // Once the MTU has risen again, only the digest shows the loss, and other loss can hide it there.
-  const PairHistory& pair = world.history.pairs[loss.source][loss.destination];
-  const auto was_blocked = [&](const Timeline<bool>& timeline) {
-    return timeline.has_value(loss.time - kDegradedSignalTimeout, deadline, true);
-  };
-  const Timeline<uint32_t>& path_mtu =
-      world.underlay.get_link(loss.source, loss.destination).routes[loss.route].mtu;
-  const bool has_other_loss =
-      pair.is_connected.has_value(loss.time - kDegradedSignalTimeout, loss.time, false) ||
-      std::ranges::any_of(pair.is_blocked, was_blocked) ||
-      path_mtu.has_period(loss.time - kSignalTimeout, deadline, [&](uint32_t mtu, Duration) {
-        return mtu != world.fleet.underlay_mtu && !path_mtu.has_value(loss.time, loss.time, mtu);
-      });
-  const bool has_mtu_risen = path_mtu.has_period(
-      loss.time, deadline, [&](uint32_t mtu, Duration) { return mtu >= loss.outer_size; });
-  if (!has_outage(world, loss, deadline) && !(has_mtu_risen && has_other_loss)) {
+  // A filtered port or a format that left the build delays the signal, but does not excuse it.
+  if (!world.history.pairs[loss.source][loss.destination].is_connected.has_value(loss.time,
+                                                                                 deadline, false)) {
     world.scheduler.fail("P5 silent",
                          "frame {} was dropped from h{} to h{} at {:.6f} and got no signal", id,
                          loss.source, loss.destination, to_seconds(loss.time));
