@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "adopt/daemon_client.h"
 #include "adopt/fdb_sync.h"
 #include "adopt/import.h"
 #include "common/address.h"
@@ -101,6 +102,7 @@ void set_host_managed(const Arguments& arguments, bool is_managed) {
       return_to_legacy(client, arguments.host_name);
     }
     request.set_is_dry_run(false);
+    request.set_is_daemon_stopped(!is_daemon_running(arguments.adoption.runtime_directory));
   }
   ctl::api::WaitRequest wait;
   wait.set_revision(client.make_change(request, /*retries_refusal=*/true).revision());

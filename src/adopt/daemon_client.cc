@@ -45,6 +45,10 @@ uint16_t query_receive_port(const std::filesystem::path& runtime_directory, uint
   return status.at("vxlan_receive_port");
 }
 
+bool is_daemon_running(const std::filesystem::path& runtime_directory) {
+  return find_daemon(runtime_directory).has_value();
+}
+
 bool flush_daemon(const std::filesystem::path& runtime_directory,
                   std::chrono::milliseconds timeout) {
   auto channel = find_daemon(runtime_directory);

@@ -248,19 +248,21 @@ class CommandHandler {
     *decision_.change.mutable_inventory() = std::move(change);
   }
 
-  /// A stock host cannot acknowledge a drain, so its peers must have left Geneve before.
   void require_legacy_for_hand_back(const schema::Host& host) {
     const auto current = state_.rollout.hosts.find(host.name());
-    if (host.unmanaged() && current != state_.rollout.hosts.end() && current->second.is_managed &&
-        current->second.highest != schema::STAGE_LEGACY && presence_.contains(host.name())) {
+    const bool is_absent = !presence_.contains(host.name());
+    if (host.unmanaged() && current != state_.rollout.hosts.end() &&
+        !current->second.can_become_unmanaged(is_absent && request_.is_daemon_stopped())) {
       if (request_.is_dry_run()) {
         decision_.audit_log.mutable_events(0)->mutable_detail()->append(
             fmt::format("; host '{}' must first confirm stage legacy", host.name()));
         return;
       }
-      inventory::reject_entry("host", host.name(),
-                              "it cannot be unmanaged until it has confirmed stage legacy",
-                              RequestError::kRefused);
+      inventory::reject_entry(
+          "host", host.name(),
+          fmt::format("it cannot be unmanaged until it has confirmed stage legacy{}",
+                      is_absent ? "; if no overlayd runs on it, use host unmanage --force" : ""),
+          RequestError::kRefused);
     }
   }
 

@@ -45,6 +45,7 @@ struct Arguments {
   std::string ip;
   bool is_cold = false;
   bool forces_moves = false;
+  bool is_daemon_stopped = false;
   bool allows_empty = false;
   bool allows_stale = false;
   CredentialsRequest credentials;
@@ -192,14 +193,21 @@ class InventoryCommands {
              [](const Arguments& arguments, auto& edit) {
                edit.mutable_remove_hosts()->add_names(arguments.name);
              });
-    for (const bool is_managed : {true, false}) {
-      add_edit(group, is_managed ? "manage" : "unmanage",
-               is_managed ? "Mark a host as running overlayd" : "Mark a host as stock kernel VXLAN",
-               [is_managed](const Arguments& arguments, auto& edit) {
-                 edit.mutable_set_managed()->set_name(arguments.name);
-                 edit.mutable_set_managed()->set_value(is_managed);
-               });
-    }
+    add_edit(group, "manage", "Mark a host as running overlayd",
+             [](const Arguments& arguments, auto& edit) {
+               edit.mutable_set_managed()->set_name(arguments.name);
+               edit.mutable_set_managed()->set_value(true);
+             });
+    CLI::App& unmanage = context_.add_change_command(
+        group, "unmanage", "Mark a host as stock kernel VXLAN",
+        [arguments = arguments_](api::ChangeRequest& request) {
+          inventory::validate_name("host", arguments->name);
+          request.mutable_edit()->mutable_set_managed()->set_name(arguments->name);
+          request.set_is_daemon_stopped(arguments->is_daemon_stopped);
+        });
+    unmanage.add_option("name", arguments_->name, "Name of the host")->required();
+    unmanage.add_flag("--force", arguments_->is_daemon_stopped,
+                      "The host is absent because no overlayd runs on it");
 
     context_
         .add_change_command(app, "evict", "Remove hosts and their VMs, so that they block nothing",

@@ -40,6 +40,11 @@ struct HostRollout {
   bool needs_readback = false;
 
   bool is_confirmed() const { return confirmed_epoch == epoch; }
+  /// An unmanaged host acknowledges no drain, so its overlayd must hold no Geneve frame. One that
+  /// is only paused would deliver them after the VXLAN frames that follow.
+  bool can_become_unmanaged(bool is_daemon_stopped) const {
+    return !is_managed || highest == schema::STAGE_LEGACY || is_daemon_stopped;
+  }
   bool operator==(const HostRollout&) const = default;
 };
 

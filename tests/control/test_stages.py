@@ -112,6 +112,16 @@ def test_unmanaged_host_blocks_committed_until_it_is_adopted(cluster):
         "host", "add", "h5", "--address", "192.0.2.5", "--unmanaged", status=3)
 
 
+def test_absent_host_above_legacy_is_unmanaged_only_with_force(cluster):
+    cluster.run_ctl("stage", "switched", "--all", "--wait")
+    assert "--force" not in cluster.run_ctl("host", "unmanage", "h4", "--force", status=3)
+    cluster.hosts["h4"].stop()
+    wait_until(lambda: cluster.get_status()["connected_host_count"] == len(cluster.hosts) - 1)
+    assert "--force" in cluster.run_ctl("host", "unmanage", "h4", status=3)
+    cluster.run_ctl("host", "unmanage", "h4", "--force")
+    wait_until(lambda: cluster.hosts["h1"].hosts[cluster.hosts["h4"].address].unmanaged)
+
+
 def test_host_added_to_a_contracted_fleet_never_sees_a_low_stage(cluster):
     cluster.run_ctl("stage", "contracted", "--all", "--wait")
     host = cluster.add_host(5).start()
