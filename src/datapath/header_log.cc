@@ -123,8 +123,6 @@ void HeaderLog::settle(HeaderRecordPool& pool, const Measurement& measurement, p
             .unknown_until = is_comparable ? protocol::kDistantPast : protocol::kNever});
   if (!measurement.has_receipts) {
     abandon_audit(pool, now, on_loss);
-  } else if (audit_->digest == measurement.digest) {
-    finish_audit(pool, now, on_loss);
   }
 }
 
@@ -139,6 +137,11 @@ void HeaderLog::on_receipt_reply(HeaderRecordPool& pool, const wire::ControlMess
   }
   if (std::exchange(audit_->digest, reply.receipt_digest) != reply.receipt_digest) {
     audit_->unknown_until = protocol::kNever;
+  }
+  if (reply.receipt_digest == 0) {
+    // These are all receipts since the receiver's start. Its clock may be 2% faster than ours.
+    const protocol::Duration uptime(std::max<int64_t>(reply.uptime_ns, 0));
+    audit_->unknown_until = std::min(audit_->unknown_until, now - (uptime - uptime / 32));
   }
   if (mark_received(reply.receipts) || reply.receipts.size() < wire::kMaxReceiptCount) {
     finish_audit(pool, now, on_loss);

@@ -83,10 +83,10 @@ class alignas(64) Peer final : private protocol::RequestSink {
     }
     const size_t outer_size = wire::kOuterHeaderSize + packet.payload.size();
     if ((outer_size <= protocol::kBasePathMtu && !inbound_.has_fenced) ||
-        lane / wire::kLaneCount >= inbound_.workers.size()) {
+        lane >= wire::kMaxWorkerCount * wire::kLaneCount) {
       return true;
     }
-    protocol::InboundLanes& lanes = inbound_.workers[lane / wire::kLaneCount];
+    protocol::InboundLanes& lanes = inbound_.get_worker(lane / wire::kLaneCount, context_.now);
     if (wire::has_format(lanes.fenced_formats, packet.format)) {
       return false;
     }

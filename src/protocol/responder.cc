@@ -15,13 +15,6 @@ Duration get_close_delay() {
 
 }  // namespace
 
-InboundLanes& InboundPeer::get_worker(uint8_t worker, Time now) {
-  while (workers.size() <= worker) {
-    workers.emplace_back().last_heard.fill(now);
-  }
-  return workers[worker];
-}
-
 void InboundPeer::save(state::Peer& saved) const {
   saved.set_has_vxlan_exception(has_vxlan_exception);
   for (const InboundLanes& lanes : workers) {
@@ -56,7 +49,8 @@ Responder::Responder(wire::FormatSet build_formats, uint64_t incarnation, Time n
     : open_formats_(build_formats),
       offered_formats_(build_formats),
       build_formats_(build_formats),
-      incarnation_(incarnation) {
+      incarnation_(incarnation),
+      started_at_(now) {
   last_granted_.fill(now);
 }
 
@@ -129,6 +123,7 @@ ControlMessage Responder::make_reply(InboundPeer& peer, const ControlMessage& re
   reply.lane_digests = receipts.get_digests();
   if (request.type == wire::MessageType::kReceiptRequest) {
     receipts.fill_reply(reply);
+    reply.uptime_ns = (now - started_at_).count();
   }
   receipts.expire(now);
   return reply;

@@ -21,14 +21,19 @@ struct InboundLanes {
 
 /// The receiver's view of one peer.
 struct InboundPeer {
-  /// By the peer's worker index, up to the highest that has sent a request.
+  /// By the peer's worker index, up to the highest that has sent a request or a large frame.
   std::vector<InboundLanes> workers;
   /// The peer can send only VXLAN and was granted VXLAN at the contracted stage.
   bool has_vxlan_exception = false;
   /// False if no format has ever been fenced, which saves small frames a look at `workers`.
   bool has_fenced = false;
 
-  InboundLanes& get_worker(uint8_t worker, Time now);
+  InboundLanes& get_worker(uint8_t worker, Time now) {
+    while (workers.size() <= worker) [[unlikely]] {
+        workers.emplace_back().last_heard.fill(now);
+      }
+    return workers[worker];
+  }
   void save(state::Peer& saved) const;
   void restore(const state::Peer& saved);
 };
@@ -83,6 +88,7 @@ class Responder {
   bool allows_exception_ = false;
   bool is_exception_open_ = false;
   uint64_t incarnation_;
+  Time started_at_;
   std::array<Time, wire::kFormatCount> last_granted_;
   Time last_exception_ = kDistantPast;
 };

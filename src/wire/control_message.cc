@@ -56,6 +56,7 @@ void visit_fields(Message& message, Visitor visit) {
     visit(message.receipt_digest);
   } else if (message.type == MessageType::kReceiptReply) {
     visit(message.receipt_digest);
+    visit(message.uptime_ns);
     auto receipt_count = static_cast<uint8_t>(message.receipts.size());
     visit(receipt_count);
     for (auto& receipt : message.receipts) {

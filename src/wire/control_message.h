@@ -89,7 +89,9 @@ struct ControlMessage {
   std::array<uint64_t, kLaneCount> lane_digests = {};
   /// Only in receipt messages: the lane's digest before the first receipt.
   uint64_t receipt_digest = 0;
-  /// Only in a receipt reply: hashes of large frames, in arrival order.
+  /// Only in a receipt reply: how long the responder has run, and hashes of large frames in arrival
+  /// order.
+  int64_t uptime_ns = 0;
   std::vector<uint64_t> receipts = {};
 };
 
@@ -97,7 +99,7 @@ using ControlKey = std::array<uint8_t, 32>;
 
 inline constexpr size_t kMaxReceiptCount = 128;
 /// Largest unpadded message, with its Ethernet header. It fits every path.
-inline constexpr size_t kMaxControlFrameSize = 1120;
+inline constexpr size_t kMaxControlFrameSize = 1128;
 
 /// Writes the signed message as an Ethernet frame and returns its size. Padding may follow it.
 size_t encode_control_frame(const ControlMessage& message, Ipv4Address source,

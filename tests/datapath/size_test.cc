@@ -157,6 +157,21 @@ TEST_F(SizeAmidLoss, AReceiverThatKeepsNoReceiptsStillCausesSignalsForOversizeFr
   EXPECT_THAT(find_messages(MessageType::kReceiptRequest), IsEmpty());
 }
 
+TEST_F(Size, ABriefMtuDropJustAfterTheReceiverRestartedIsReported) {
+  send_frame(1450);
+  fleet.advance(10ms);
+  fleet.restart_host(1);
+  fleet.advance(100ms);
+  forward_link.mtu = 1500;
+  const Buffer frame = send_frame(1450);
+  forward_link.mtu = 1600;
+  send_frame(1450);
+  fleet.advance(2s);
+  ASSERT_THAT(fleet.get_host(0).too_big_events, SizeIs(1));
+  EXPECT_EQ(fleet.get_host(0).too_big_events[0].headers,
+            Buffer(frame.begin(), frame.begin() + 128));
+}
+
 TEST_F(Size, SignalsComeWithinTwoSecondsWhileTwoInFiveControlMessagesAreLost) {
   std::mt19937 random(1);
   forward_link.filter = return_link.filter = [&](const Datagram& datagram) {

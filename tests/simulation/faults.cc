@@ -333,6 +333,28 @@ void change_mtu(World& world) {
   }
 }
 
+/// The MTU falls and rises again before it is measured, and the path loses other frames meanwhile.
+void dip_mtu_amid_loss(World& world) {
+  if (world.fleet.hosts[0].starts_unmanaged) {
+    return;
+  }
+  Random& random = world.scheduler.random;
+  const std::pair<int, int> pair = draw_pair(world);
+  const auto set_mtu = [&world, pair](uint32_t mtu) {
+    world.scheduler.trace("MTU h{}>h{}: {}", pair.first, pair.second, mtu);
+    for (auto& route : world.underlay.get_link(pair.first, pair.second).routes) {
+      route.mtu.set_value(world.scheduler.now(), mtu);
+    }
+  };
+  set_mtu(random.draw_integer(1200, 1500));
+  world.start_bursts(pair.first);
+  world.scheduler.run_after(random.draw_duration(10ms, 2s),
+                            [&world, set_mtu] { set_mtu(world.fleet.underlay_mtu); });
+  world.scheduler.run_after(random.draw_duration(1ms, 1300ms), [&world, pair] {
+    block_formats(world, pair, world.scheduler.random.draw_choice({kVxlanOnly, kGeneveOnly}));
+  });
+}
+
 void disconnect_controller(World& world) {
   const bool is_total = world.scheduler.random.draw_chance(0.5);
   const int selected_host = draw_host(world);
@@ -384,16 +406,30 @@ void change_tags(World& world) {
   }
 }
 
-/// The first step of a hand-back, undone later. overlayd keeps forwarding.
-void unmanage_first_host(World& world) {
+/// Returns false if the controller would refuse.
+bool try_unmanage_first_host(World& world) {
   // Only that host's paths have the configured MTU.
-  if (world.fleet.hosts[0].starts_unmanaged && !has_unmanaged_host(world) &&
-      !world.controller.is_moving()) {
-    world.start_bursts(0);
-    change_temporarily(world, draw_fault_duration(world), [&world](int step) {
-      world.scheduler.trace("h0 is unmanaged: {:+}", step);
-      world.controller.set_managed(0, step < 0);
-    });
+  if (!world.fleet.hosts[0].starts_unmanaged || has_unmanaged_host(world) ||
+      world.controller.is_moving()) {
+    return true;
+  }
+  const protocol::HostRollout& host = world.controller.get_rollout().hosts.begin()->second;
+  if (!host.can_become_unmanaged(!world.hosts[0]->has_process())) {
+    return false;
+  }
+  world.start_bursts(0);
+  change_temporarily(world, draw_fault_duration(world), [&world](int step) {
+    world.scheduler.trace("h0 is unmanaged: {:+}", step);
+    world.controller.set_managed(0, step < 0);
+  });
+  return true;
+}
+
+/// The first steps of a hand-back, undone later. overlayd keeps forwarding.
+void unmanage_first_host(World& world) {
+  if (!try_unmanage_first_host(world)) {
+    set_host_target(world, 0, schema::STAGE_LEGACY);
+    world.scheduler.run_after(5500ms, [&world] { try_unmanage_first_host(world); });
   }
 }
 
@@ -425,6 +461,7 @@ constexpr Fault kFaults[] = {
     {"replay", send_forged_packets<&Underlay::replay_control_packet>},
     {"forged-icmp", send_forged_packets<&Underlay::forge_icmp_error>},
     {"mtu", change_mtu},
+    {"mtu-dip", dip_mtu_amid_loss},
     {"controller-loss", disconnect_controller},
     {"controller-lag", delay_controller},
     {"stall", stall_guest},

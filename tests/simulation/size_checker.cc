@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kSignalTimeout = 2s;
 /// The same bound while round trips are slow or control messages are lost.
 constexpr Duration kDegradedSignalTimeout = 8s;
+/// Clock drift keeps a sender from placing a receiver's restart more exactly.
+constexpr Duration kRestartUncertainty = 100ms;
 
 size_t get_overhead(wire::Format format, size_t tag_count) {
   constexpr size_t kBaseOverhead = 20 + 8 + 8 + 14;
@@ -105,8 +107,8 @@ void check_silent_size_loss(World& world, const FrameRecord& frame, FrameId id) 
   const Instant deadline =
       loss.time + (is_degraded(world, loss) ? kDegradedSignalTimeout : kSignalTimeout);
   // A filtered port or a format that left the build delays the signal, but does not excuse it.
-  if (!world.history.pairs[loss.source][loss.destination].is_connected.has_value(loss.time,
-                                                                                 deadline, false)) {
+  if (!world.history.pairs[loss.source][loss.destination].is_connected.has_value(
+          loss.time - kRestartUncertainty, deadline, false)) {
     world.scheduler.fail("P5 silent",
                          "frame {} was dropped from h{} to h{} at {:.6f} and got no signal", id,
                          loss.source, loss.destination, to_seconds(loss.time));
