@@ -107,6 +107,8 @@ void set_host_managed(const Arguments& arguments, bool is_managed) {
   ctl::api::WaitRequest wait;
   wait.set_revision(client.make_change(request, /*retries_refusal=*/true).revision());
   wait.set_skips_absent_hosts(true);
+  // Peers need this overlayd to learn which of their large frames it has received.
+  wait.set_needs_settled_revision(!is_managed);
   wait.add_confirming_hosts(arguments.host_name);
   client.wait_until(wait);
 }

@@ -202,10 +202,12 @@ class WaitChecker {
     if (!is_connected && (!host.is_managed || request_.skips_absent_hosts())) {
       return;
     }
+    const auto revision_field = request_.needs_settled_revision() ? &HostProgress::settled_revision
+                                                                  : &HostProgress::applied_revision;
     if (request_.has_revision() && state_.lost_revision != 0 && !request_.skips_absent_hosts()) {
       response_.set_failure("the store was restored; apply the current inventory file");
     } else if (request_.has_revision() && state_.lost_revision == 0 &&
-               (!is_connected || progress->second.applied_revision < request_.revision())) {
+               (!is_connected || progress->second.*revision_field < request_.revision())) {
       add_blocker(explain_delay(name, presence_,
                                 fmt::format("has not applied revision {}", request_.revision())));
     }

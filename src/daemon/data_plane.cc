@@ -162,11 +162,11 @@ EngineReport DataPlane::get_engine_report() {
   EngineReport total = {.is_assignment_in_effect = true};
   for (const EngineReport& report : collect_from_workers([](Worker& worker) {
          const datapath::Engine& engine = worker.get_engine();
-         return EngineReport{engine.is_assignment_in_effect(), engine.has_pending_moves(),
+         return EngineReport{engine.is_assignment_in_effect(), engine.is_settling(),
                              engine.get_open_formats()};
        })) {
     total.is_assignment_in_effect &= report.is_assignment_in_effect;
-    total.has_pending_moves |= report.has_pending_moves;
+    total.is_settling |= report.is_settling;
     total.open_formats |= report.open_formats;
   }
   return total;

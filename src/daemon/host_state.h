@@ -31,7 +31,7 @@ struct SavedState {
 /// Combined over all workers.
 struct EngineReport {
   bool is_assignment_in_effect = false;
-  bool has_pending_moves = false;
+  bool is_settling = false;
   wire::FormatSet open_formats = 0;
 };
 

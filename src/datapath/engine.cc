@@ -156,7 +156,13 @@ wire::FormatSet Engine::Implementation::get_recent_formats() const {
   return formats;
 }
 
-bool Engine::has_pending_moves() const { return implementation_->pipeline.moves.has_pending(); }
+bool Engine::is_settling() const {
+  const Pipeline& pipeline = implementation_->pipeline;
+  return pipeline.moves.has_pending() ||
+         std::ranges::any_of(pipeline.tables.get_peers(), [](const auto& entry) {
+           return entry.second->is_settling_hand_back();
+         });
+}
 
 bool Engine::has_held_frames() const {
   return !implementation_->pipeline.context.hold_pool.empty();

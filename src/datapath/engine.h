@@ -89,8 +89,8 @@ class Engine {
   /// Formats for which a peer may hold a lease or that may be in flight from this host. A handover
   /// needs a build that has all of them. Opening a format happens only within set_assignment().
   wire::FormatSet get_open_formats() const;
-  /// True while traffic of a moving VM is being drained.
-  bool has_pending_moves() const;
+  /// True while a moving VM is drained, or large frames toward a newly unmanaged host are checked.
+  bool is_settling() const;
   /// True while any frame waits for a lease, a drain, a probe or a guest.
   bool has_held_frames() const;
   void set_control_keys(std::vector<ControlKey> keys);

@@ -460,7 +460,7 @@ bool Peer::advance_flush(Flush& flush) {
     flush_time_ = context_.now;
     schedule_now();
   }
-  return is_flushed && settle_large_frames(flush.sent_at);
+  return is_flushed && (session_.is_stock() || settle_large_frames(flush.sent_at));
 }
 
 void Peer::request_answer() {

@@ -123,6 +123,8 @@ class alignas(64) Peer final : private protocol::RequestSink {
   bool has_held_frames() const;
   /// Formats whose paths must still be measured before their large frames are settled.
   wire::FormatSet get_unconfirmed_formats() const;
+  /// The peer has become unmanaged, and large frames from before are not settled.
+  bool is_settling_hand_back() const;
   bool may_have_frames_in_flight() const;
   void drop_held_frames(const HoldPool::Predicate& predicate);
   /// Keeps the frames of a deleted network from causing signals on a successor with its VNI.

@@ -111,7 +111,7 @@ bool Peer::is_measurable(wire::Format format) const {
 bool Peer::needs_current_path(uint8_t lane) const {
   const wire::Format format = lanes_[lane].lane.get_format();
   // Until a dead path is proven empty, a frame without a receipt may still be delivered.
-  return has_large_frames_on_path(lanes_[lane]) &&
+  return has_large_frames_on_path(lanes_[lane]) && !session_.is_stock() &&
          (is_measurable(format) ||
           session_.get_last_sent(format) > session_.get_drained_until(format));
 }
@@ -130,7 +130,7 @@ void Peer::expire_large_frames(uint8_t lane) {
   LaneState& state = lanes_[lane];
   HeaderLog& log = state.header_log;
   const Time expiry = context_.now - kMaxHoldTime;
-  if (session_.is_stock()) {
+  if (session_.is_stock() && !log.empty() && log.get_newest_format() != wire::kVxlan) {
     log.discard_before(context_.header_records, kNever);
   } else if (log.get_audit() != nullptr) {
     if (log.get_audit()->advanced_at < expiry) {
@@ -147,7 +147,10 @@ Time Peer::request_confirmation(uint8_t lane) {
     return kNever;
   }
   const wire::Format format = state.lane.get_format();
-  if (!is_measurable(format) && needs_current_path(lane)) {
+  if (session_.is_stock()) {
+    // The peer's agent is about to give its port to the kernel.
+    state.lane.start_mtu_check(format);
+  } else if (!is_measurable(format) && needs_current_path(lane)) {
     session_.request_reply();
   }
   if (HeaderLog::Audit* audit = state.header_log.get_audit()) {
@@ -182,6 +185,10 @@ Time Peer::request_receipts(uint8_t lane, HeaderLog::Audit& audit) {
     }
   }
   return audit.retry_at;
+}
+
+bool Peer::is_settling_hand_back() const {
+  return session_.is_stock() && std::ranges::any_of(lanes_, has_large_frames_on_path);
 }
 
 bool Peer::settle_large_frames(Time time) {

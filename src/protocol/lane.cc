@@ -157,7 +157,11 @@ Time Lane::send_markers(PeerSession& session, const LaneDemand& demand, uint16_t
 
   for (Format format : kFormats) {
     Path& path = paths_[format];
-    bool needs_round = needs_measurement && path.mtu.needs_round() && !session.is_stock();
+    // A host that was managed a moment ago still has its agent, which can settle earlier frames.
+    const bool settles_stock_peer =
+        session.is_stock() && demand.has_unconfirmed_frames && format == format_;
+    bool needs_round =
+        needs_measurement && path.mtu.needs_round() && (!session.is_stock() || settles_stock_peer);
     const bool needs_flush = !is_path_flushed(session, format, demand.flush_time);
     const bool needs_drain = wire::has_format(draining, format) && !is_drained(session, format);
     if (needs_flush || needs_drain) {
@@ -174,7 +178,7 @@ Time Lane::send_markers(PeerSession& session, const LaneDemand& demand, uint16_t
         deadline = std::min(deadline, silent_at);
       }
     }
-    if (!needs_round || !session.can_mark(format)) {
+    if (!needs_round || !(session.can_mark(format) || settles_stock_peer)) {
       path.round_time = kNever;
       continue;
     }
@@ -236,7 +240,7 @@ Lane::RoundResult Lane::on_marker_reply(const wire::ControlMessage& reply, PeerS
     return RoundResult::kNone;
   }
   if (reply.probe_size != 0) {
-    path.mtu.on_probe_acknowledged(reply.probe_size);
+    path.mtu.on_probe_acknowledged(reply.probe_size, request_time);
     return RoundResult::kNone;
   }
   path.round_time = kNever;

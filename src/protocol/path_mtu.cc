@@ -57,12 +57,20 @@ std::vector<uint16_t> PathMtu::get_probe_sizes(uint16_t link_mtu) const {
   return sizes;
 }
 
-void PathMtu::on_probe_acknowledged(uint16_t size) {
-  largest_acknowledged_ = std::max(largest_acknowledged_, size);
+void PathMtu::on_probe_acknowledged(uint16_t size, Time sent_at) {
+  if (std::pair(size, sent_at) > std::pair(largest_acknowledged_, largest_sent_at_)) {
+    largest_acknowledged_ = size;
+    largest_sent_at_ = sent_at;
+  }
 }
 
 void PathMtu::on_round_complete(uint16_t link_mtu, Time sent_at) {
   const uint16_t passed = largest_acknowledged_;
+  const bool is_result_outdated = passed != 0 && largest_sent_at_ < sent_at;
+  if (is_result_outdated && (!is_searching() || passed == link_mtu)) {
+    // Only an earlier transmission of the round passed, and the MTU may have fallen since.
+    return;
+  }
   switch (phase_) {
     case Phase::kIdle:
       break;

@@ -31,7 +31,8 @@ class PathMtu {
   /// Sizes for the current round, ascending. `link_mtu` is the largest size this host can send.
   std::vector<uint16_t> get_probe_sizes(uint16_t link_mtu) const;
   void on_round_start() { largest_acknowledged_ = 0; }
-  void on_probe_acknowledged(uint16_t size);
+  void on_probe_acknowledged(uint16_t size, Time sent_at);
+  /// `sent_at` is the time of the marker that was answered.
   void on_round_complete(uint16_t link_mtu, Time sent_at);
 
  private:
@@ -49,6 +50,7 @@ class PathMtu {
   void finish(Time sent_at);
 
   Time measured_at_ = kDistantPast;
+  Time largest_sent_at_ = kDistantPast;
   uint16_t limit_ = kBasePathMtu;
   uint16_t upper_bound_ = 0;
   uint16_t largest_acknowledged_ = 0;

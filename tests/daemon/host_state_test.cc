@@ -129,7 +129,7 @@ TEST(HostStateTest, MoveHoldsSettledRevisionAndReportsArrival) {
   vm.set_next_host_address(kAddress);
   state.on_controller_message(delta);
   state.on_guest_arrived({0, 0});
-  state.on_engine_report({.has_pending_moves = true});
+  state.on_engine_report({.is_settling = true});
   EXPECT_EQ(state.get_status().applied_revision(), 11U);
   EXPECT_EQ(state.get_status().settled_revision(), 10U);
   EXPECT_EQ(state.get_status().arrived_vms_size(), 1);

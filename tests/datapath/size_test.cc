@@ -172,6 +172,21 @@ TEST_F(Size, ABriefMtuDropJustAfterTheReceiverRestartedIsReported) {
             Buffer(frame.begin(), frame.begin() + 128));
 }
 
+TEST_F(Size, FramesLostBeforeThePeerBecomesUnmanagedGetTheirSignalsAtOnce) {
+  fleet.set_stage(0, STAGE_LEGACY);
+  send_frame(1500);
+  fleet.advance(10ms);
+  forward_link.mtu = 1500;
+  send_frame(1500);
+  schema::TableUpdate update;
+  schema::Host& stock_host = *update.add_hosts();
+  stock_host.set_address(get_address(1));
+  stock_host.set_unmanaged(true);
+  fleet.apply_tables(update);
+  fleet.advance(10ms);
+  EXPECT_THAT(get_signals(), ElementsAre(std::pair(1450, 1)));
+}
+
 TEST_F(Size, SignalsComeWithinTwoSecondsWhileTwoInFiveControlMessagesAreLost) {
   std::mt19937 random(1);
   forward_link.filter = return_link.filter = [&](const Datagram& datagram) {

@@ -12,7 +12,7 @@ void run_round(PathMtu& mtu, uint16_t path_mtu, uint16_t link_mtu) {
   for (uint16_t size : mtu.get_probe_sizes(link_mtu)) {
     EXPECT_LE(size, link_mtu);
     if (size <= path_mtu) {
-      mtu.on_probe_acknowledged(size);
+      mtu.on_probe_acknowledged(size, Time());
     }
   }
   mtu.on_round_complete(link_mtu, Time());
@@ -34,6 +34,17 @@ TEST(PathMtu, AFullSizePathTakesOneRound) {
   EXPECT_EQ(measure_path(mtu, 1600, 1600), 1);
   EXPECT_TRUE(mtu.is_measured());
   EXPECT_EQ(mtu.get_limit(), 1600);
+}
+
+TEST(PathMtu, AProbeOfAnEarlierTransmissionDoesNotCompleteTheRound) {
+  PathMtu mtu;
+  mtu.start_check();
+  mtu.on_round_start();
+  mtu.on_probe_acknowledged(1600, Time());
+  mtu.on_round_complete(1600, Time(std::chrono::milliseconds(10)));
+  EXPECT_FALSE(mtu.is_measured());
+  measure_path(mtu, 1400, 1600);
+  EXPECT_EQ(mtu.get_limit(), 1400);
 }
 
 TEST(PathMtu, FindsEveryMtuExactlyAndRechecksItInOneRound) {

@@ -304,7 +304,7 @@ void Host::update_status() {
                                    .open_formats = get_open_formats()};
     for (const auto& worker : workers_) {
       report.is_assignment_in_effect &= worker->get_engine().is_assignment_in_effect();
-      report.has_pending_moves |= worker->get_engine().has_pending_moves();
+      report.is_settling |= worker->get_engine().is_settling();
     }
     recorded_open_formats_ = report.open_formats;
     state_->on_engine_report(report);
