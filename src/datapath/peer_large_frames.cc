@@ -105,7 +105,7 @@ bool Peer::has_large_frames_on_path(const LaneState& state) {
 }
 
 bool Peer::is_measurable(wire::Format format) const {
-  return session_.can_mark(format) && !session_.is_given_up(format, context_.now);
+  return session_.can_mark(format) && !session_.is_unreachable(format);
 }
 
 bool Peer::needs_current_path(uint8_t lane) const {

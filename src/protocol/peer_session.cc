@@ -547,16 +547,6 @@ bool PeerSession::has_disallowed_lease(Time now) const {
   });
 }
 
-bool PeerSession::is_given_up(Format format, Time now) const {
-  const Lease& lease = leases_[format];
-  const bool is_fenced = lease.last_sent <= std::min(lease.revoked_at, lease.drained_until);
-  // The newest answered request of a slow format is itself a round trip old.
-  const Time alive_until = lease.answered_until > lease.last_sent
-                               ? lease.answered_until + kSilenceDuration
-                               : lease.last_sent;
-  return lease.is_unreachable && (is_fenced || now - alive_until > kSilenceDuration);
-}
-
 bool PeerSession::is_fallback() const {
   const Format preferred = get_newest(policy_.sent_formats);
   return target_ != preferred && leases_[preferred].is_unreachable &&

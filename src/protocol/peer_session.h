@@ -96,8 +96,6 @@ class PeerSession {
   bool has_any_lease(Time now) const;
   bool has_disallowed_lease(Time now) const;
   bool is_unreachable(wire::Format format) const { return leases_[format].is_unreachable; }
-  /// True if the format is unreachable and not merely slow: it is fenced, or silent for too long.
-  bool is_given_up(wire::Format format, Time now) const;
   /// Frames wait meanwhile: one sent behind the sweep could pass a path that has just recovered and
   /// then be fenced.
   bool is_sweeping(wire::Format format) const { return leases_[format].is_sweeping; }

@@ -221,14 +221,18 @@ void DeliveryChecker::on_suspected_too_big(int vm, FrameId id) {
   if (vm != world_.fleet.flows[frame.flow].source_vm) {
     world_.scheduler.fail("P2 wrong VM", "the suspected signal for frame {} reached vm{}", id, vm);
   }
-  const auto is_excused = [&](const FrameRecord::Copy& copy) {
-    return find_excuse(frame, copy) != nullptr;
-  };
-  if (!frame.size_loss && !frame.was_dropped && std::ranges::none_of(frame.copies, is_excused) &&
-      !has_met_stale_tables(frame, vm)) {
-    world_.scheduler.fail("P5 false suspicion", "frame {} was not lost", id);
-  }
   frame.has_too_big_signal |= frame.size_loss.has_value();
+  // A frame in a fenced format is lost although it may still be in the underlay.
+  world_.scheduler.run_after(protocol::kMaxPacketLifetime, [this, vm, id] {
+    const FrameRecord& record = get_frame(id);
+    const auto is_excused = [&](const FrameRecord::Copy& copy) {
+      return find_excuse(record, copy) != nullptr;
+    };
+    if (!record.size_loss && !record.was_dropped &&
+        std::ranges::none_of(record.copies, is_excused) && !has_met_stale_tables(record, vm)) {
+      world_.scheduler.fail("P5 false suspicion", "frame {} was not lost", id);
+    }
+  });
 }
 
 bool DeliveryChecker::has_met_stale_tables(const FrameRecord& frame, int vm,
