@@ -1,0 +1,61 @@
+# Which large frames were lost
+
+## Problem
+
+When a path's MTU falls silently, the frames already sent must still get their signals (P5). The
+first design compared one digest per lane and searched for a loss pattern that a low MTU explains:
+all frames above one size, for one stretch of time. The promise check showed where that fails.
+
+| Case | Result before |
+|---|---|
+| The port is filtered before the path is measured | The headers were discarded: 20 frames without a signal in 5 runs |
+| The MTU rises again, and the lane loses other frames too | No pattern matches: no signal |
+| The MTU stays low, and the lane loses other frames too | Every unconfirmed oversize frame was signalled, 26 of them although delivered |
+| 40% of control messages are lost | Signals took up to 3.3 s |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Report every unconfirmed frame when no pattern matches | Most of them were delivered. With 5% random loss, every large frame would get an event |
+| Confirm sooner | Shrinks the window without closing it, and costs control packets |
+| More patterns, or solve the subset sum | Exact up to about 40 frames. A lane has up to 512 unconfirmed |
+| Sequence numbers in the frames | VXLAN has no field for them |
+| **The receiver keeps the hashes, and the sender reads them when no pattern matches** | Exact. It costs one 16-byte store per large frame, and at most 32 kB per busy peer |
+
+The pattern search stays as the first step. It needs no further round trip, and it still works on a
+lane so fast that its receipts are overwritten during a measurement.
+
+A lane no longer discards its headers when it leaves a dead path. They wait until that path is proven
+empty, and the next measurement on the new path settles them.
+
+For the late signals, a round of a search now carries four copies of its marker. At 40% loss each way,
+one marker is answered 36% of the time and one of four 83%. In the unit test, 50 of 50 signals come
+within 2 s.
+
+## What went wrong
+
+- **Receipts alone missed losses just after a receiver's restart**, in 2 of 20,000 simulation seeds.
+  The sender could not tell the old process's frames from the new one's. The reply now carries the
+  receiver's uptime, and the receiver counts frames from before a sender's first request.
+- **A lane waited up to 2 s more at a filtered port** for a measurement that could not finish (2 of
+  30,000 seeds). It now leaves as soon as the format is unreachable and drained.
+- **A probe vouched for frames that were sent after it.** Its acknowledgement was combined with the
+  marker of a later retransmission, so a fallen MTU could be measured as unchanged.
+- **A hand-back forgot unconfirmed frames**, because an unmanaged host is not asked anything. Peers now
+  settle them first, and `hand-back` waits for that.
+- **The defect that looked worst was the checker's.** On 96 hosts, signals seemed to name an MTU above
+  the path's. They continued for 22 s after the last MTU fault had ended, which gave it away: drops and
+  deliveries were recorded by different fabric threads, and the second had never seen the path.
+- The simulation had found the first two cases only three times in 100,000 seeds, and they had become
+  stated limits. With a fault that combines an MTU dip and a filter, 30,000 seeds give 13,000 late
+  signals and 48,000 suspected events, and those excuses are gone.
+
+The changed timing also exposed an unrelated fault. The controller let an operator unmanage an absent
+host at any stage. If its `overlayd` was only paused, it delivered its Geneve backlog after the VXLAN
+frames that followed. That now needs `--force`, or `hand-back` finding no `overlayd` on the host.
+
+## What remains
+
+If a host of the pair crashes between a loss and its measurement, the headers or the receipts are gone.
+Frames above the measured MTU are still signalled after a receiver's crash, delivered or not.
