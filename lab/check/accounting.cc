@@ -296,16 +296,27 @@ class MissingFrame {
     return hosts;
   }
 
+  bool may_be_fenced(uint32_t source, uint32_t destination) const {
+    const auto was_filtered = [&](Format format, Nanoseconds max_age) {
+      return std::ranges::any_of(history_.pair_faults, [&](const PairFault& fault) {
+        return fault.type == PairFault::kPortFilter && fault.format == format &&
+               fault.affects_pair(source, destination) &&
+               fault.interval.overlaps(send_time_.widen(max_age, 0));
+      });
+    };
+    return (was_filtered(kVxlan, 0) && was_filtered(kGeneve, kFenceRecoveryTime)) ||
+           (was_filtered(kGeneve, 0) && was_filtered(kVxlan, kFenceRecoveryTime));
+  }
+
   /// After a partition or an outage a sender needs time to resume, and holds its frames meanwhile.
   /// That ends once a later frame of the channel has crossed.
   Interval get_time_at_sender() const {
     Nanoseconds end = -kNever;
     for (const uint32_t source : source_hosts_) {
       for (const uint32_t destination : destination_hosts_) {
-        const bool is_filtered = history_.find_pair_fault(PairFault::kPortFilter, source,
-                                                          destination, send_time_) != nullptr;
-        // No marker can drain a filtered path, so a restarted sender waits until it must be empty.
-        const Nanoseconds resume_time = kReconnectTime + (is_filtered ? kMaxPacketLifetime : 0);
+        // With one port filtered and the other still fenced, the sender waits for the fence to end.
+        const Nanoseconds resume_time =
+            kReconnectTime + (may_be_fenced(source, destination) ? kMaxPacketLifetime : 0);
         end = std::max(
             end, history_.find_last_recovery(source, destination, send_time_.start) + resume_time);
       }

@@ -19,6 +19,29 @@ bool is_fallback_hindered(const History& history, uint32_t source, uint32_t dest
              });
 }
 
+/// Requests that went unanswered just before the filter are repeated less often.
+bool has_earlier_fault(const History& history, const PairFault& filter, uint32_t source,
+                       uint32_t destination) {
+  const Interval earlier = {filter.interval.start - kBackoffTime, filter.interval.start};
+  return is_fallback_hindered(history, source, destination, earlier) ||
+         std::ranges::any_of(history.pair_faults, [&](const PairFault& fault) {
+           return &fault != &filter && fault.type == PairFault::kPortFilter &&
+                  fault.interval.overlaps(earlier) && fault.affects_pair(source, destination);
+         });
+}
+
+/// When a sender that lost frames at `drop_times` must have tested its path. `start` is the latest
+/// time at which it may have learned that the path worked.
+std::optional<Nanoseconds> find_request_time(std::vector<Nanoseconds>& drop_times,
+                                             Nanoseconds start) {
+  std::ranges::sort(drop_times);
+  const auto first_counted = std::ranges::lower_bound(drop_times, start + kMinHeartbeatInterval);
+  const auto first_overdue = std::ranges::lower_bound(drop_times, start + kMaxHeartbeatInterval);
+  const auto request =
+      first_counted + std::min(first_overdue - first_counted, kHeartbeatFrameCount);
+  return request == drop_times.end() ? std::nullopt : std::optional(*request);
+}
+
 }  // namespace
 
 FallbackDeadlines::FallbackDeadlines(const Run& run) {
@@ -41,17 +64,20 @@ FallbackDeadlines::FallbackDeadlines(const Run& run) {
     }
   }
   for (auto& [key, times] : drop_times) {
-    if (times.size() <= kHeartbeatFrameCount) {
+    const auto [fault, source, destination, worker] = key;
+    const Nanoseconds start = fault->interval.start;
+    const Nanoseconds path_time =
+        run.history.get_in_flight_time(source, destination, {start, start + kLeaseDuration}) -
+        kInFlightTime;
+    const std::optional<Nanoseconds> request_time = find_request_time(times, start + path_time);
+    if (!request_time) {
       continue;
     }
-    const auto [fault, source, destination, worker] = key;
-    std::ranges::nth_element(times, times.begin() + kHeartbeatFrameCount);
-    const Interval detection = {fault->interval.start,
-                                times[kHeartbeatFrameCount] + kReconnectTime};
+    const Nanoseconds backoff_time =
+        has_earlier_fault(run.history, *fault, source, destination) ? kBackoffTime : 0;
+    const Interval detection = {start, *request_time + kFallbackTime + backoff_time + path_time};
     if (!is_fallback_hindered(run.history, source, destination, detection)) {
-      deadlines_[key] = detection.end +
-                        run.history.get_in_flight_time(source, destination, detection) -
-                        kInFlightTime;
+      deadlines_[key] = detection.end;
     }
   }
 }

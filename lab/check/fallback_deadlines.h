@@ -17,7 +17,7 @@ class FallbackDeadlines {
   using Key = std::tuple<const PairFault*, uint32_t, uint32_t, uint32_t>;
   static Key make_key(const PairFault& fault, const Track& track);
 
-  /// Only for senders that were busy enough to notice before their lease ended.
+  /// Only for senders that had to test their path, and could get an answer.
   absl::flat_hash_map<Key, Nanoseconds> deadlines_;
 };
 

@@ -79,7 +79,7 @@ void add_max_delay(const Run& run, Json& report) {
   std::ranges::stable_sort(frames, std::greater(), &SlowFrame::delay);
   frames.resize(std::min(frames.size(), kMaxDetailCount));
   report["fault_free_delay_ms"] =
-      frames.empty() ? 0 : static_cast<double>(frames[0].delay / kMicrosecond) / 1000;
+      frames.empty() ? 0 : static_cast<double>(frames[0].delay) / kMillisecond;
   Json& details = report["fault_free_delay_details"] = Json::array();
   for (const auto& [delay, channel, sequence] : frames) {
     SequenceSet sequences;

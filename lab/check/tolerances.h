@@ -27,8 +27,16 @@ inline constexpr Nanoseconds kMaxHoldTime = 5 * kSecond;
 inline constexpr Nanoseconds kMaxPacketLifetime = 2 * kSecond;
 /// No frame may be sent into a filtered port after its lease has run out.
 inline constexpr Nanoseconds kLeaseDuration = 3 * kSecond;
-/// A busy sender tests its path after this many frames, and must fall back in kReconnectTime.
-inline constexpr size_t kHeartbeatFrameCount = 256;
+/// A sender tests its path after this many frames, but no sooner or later than these intervals.
+inline constexpr ptrdiff_t kHeartbeatFrameCount = 256;
+inline constexpr Nanoseconds kMinHeartbeatInterval = 20 * kMillisecond;
+inline constexpr Nanoseconds kMaxHeartbeatInterval = 500 * kMillisecond;
+/// From that test until the last frame enters a filtered port: 110 ms, and the rest for scheduling.
+inline constexpr Nanoseconds kFallbackTime = 500 * kMillisecond;
+/// It can take this much longer if the pair had another fault this recently.
+inline constexpr Nanoseconds kBackoffTime = 400 * kMillisecond;
+/// A format that was filtered may be fenced for 2 s, and is then tried again.
+inline constexpr Nanoseconds kFenceRecoveryTime = 3500 * kMillisecond;
 /// A stage can still show on the wire this long after it was left.
 inline constexpr Nanoseconds kStageEffectTime = 6 * kSecond;
 /// A too-big signal may reflect an MTU that is this old.

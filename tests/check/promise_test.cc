@@ -160,29 +160,46 @@ TEST_F(FormatPromise, VxlanLostAtAContractedHostIsAMismatch) {
   EXPECT_EQ(judge(drop_between(5, 6, {kDelivered})), (Counts{{"format_mismatch", 100}}));
 }
 
-TEST_F(FormatPromise, PortFilterExcusesDropsOnlyForOneLease) {
-  add_record("port_filter", 2, {{"format", "geneve"}});
-  const auto drop_geneve_until = [](double end_s) {
-    return [=](Frame& frame) {
-      frame.format = frame.is_sent_between(0, end_s) ? kGeneve : kVxlan;
-      drop_between(2, end_s, {kDroppedByRule})(frame);
-    };
-  };
-  add_record("stage_command", -20, {{"stage", "switched"}});
-  EXPECT_EQ(judge(drop_geneve_until(2.5)), Counts());
-  EXPECT_EQ(report_["excused_loss_by_fault"]["port_filter"], 50);
-  EXPECT_EQ(judge(drop_geneve_until(6.255)), (Counts{{"format_mismatch", 100}}));
+/// Geneve is filtered from 2 s on.
+class FilterPromise : public FormatPromise {
+ protected:
+  FilterPromise() {
+    add_record("stage_command", -20, {{"stage", "switched"}});
+    add_record("port_filter", 2, {{"format", "geneve"}});
+  }
+
+  Counts judge_fallback_at(double time_s) {
+    return judge([=](Frame& frame) {
+      frame.format = frame.is_sent_between(0, time_s) ? kGeneve : kVxlan;
+      drop_between(2, time_s, {kDroppedByRule})(frame);
+    });
+  }
+};
+
+TEST_F(FilterPromise, SlowSenderMustFallBackAfterTheHeartbeatInterval) {
+  EXPECT_EQ(judge_fallback_at(3.005), Counts());
+  EXPECT_EQ(report_["excused_loss_by_fault"]["port_filter"], 101);
+  EXPECT_EQ(judge_fallback_at(3.015), (Counts{{"format_mismatch", 1}}));
 }
 
-TEST_F(FormatPromise, BusySenderMustFallBackBeforeItsLeaseEnds) {
+TEST_F(FilterPromise, BusySenderMustFallBackAfterTheHeartbeatFrameCount) {
   get_stream()["fps"] = 1000;
-  add_record("stage_command", -20, {{"stage", "switched"}});
-  add_record("port_filter", 2, {{"format", "geneve"}});
-  const Counts counts = judge([](Frame& frame) {
-    frame.format = frame.is_sent_between(0, 3.3565) ? kGeneve : kVxlan;
-    drop_between(2, 3.3565, {kDroppedByRule})(frame);
-  });
-  EXPECT_EQ(counts, (Counts{{"format_mismatch", 100}}));
+  EXPECT_EQ(judge_fallback_at(2.7765), Counts());
+  EXPECT_EQ(judge_fallback_at(2.7775), (Counts{{"format_mismatch", 1}}));
+}
+
+TEST_F(FilterPromise, OnlyARecentFaultDelaysTheFallback) {
+  add_interval("partition", 1, 1.59);
+  EXPECT_EQ(judge_fallback_at(3.405), (Counts{{"format_mismatch", 40}}));
+  add_interval("partition", 1.6, 1.61);
+  EXPECT_EQ(judge_fallback_at(3.405), Counts());
+  EXPECT_EQ(judge_fallback_at(3.415), (Counts{{"format_mismatch", 1}}));
+}
+
+TEST_F(FilterPromise, ControlLossExcusesDropsOnlyForOneLease) {
+  add_record("control_loss", 2);
+  EXPECT_EQ(judge_fallback_at(5.255), Counts());
+  EXPECT_EQ(judge_fallback_at(6.255), (Counts{{"format_mismatch", 100}}));
 }
 
 TEST_F(FormatPromise, DropsAfterAFilterEndedBelongToTheLaterFault) {
@@ -436,12 +453,15 @@ TEST_F(DeliveryPromise, CrashExcusesFramesHeldSinceAHealForOneSecond) {
   EXPECT_EQ(judge(drop_between(5, 7.3, {})), (Counts{{"unexplained_loss", 96}}));
 }
 
-TEST_F(FormatPromise, RestartedSenderMayWaitOutAFilteredPath) {
+TEST_F(FormatPromise, RestartedSenderMayWaitBesideAFilterOnlyForAFence) {
   add_record("stage_command", -20, {{"stage", "switched"}});
   add_outage("h0", 1, 1.495);
   add_outage("h0", 3.405, 3.505);
   EXPECT_EQ(judge(drop_between(1, 3.5, {})), (Counts{{"unexplained_loss", 166}}));
   add_interval("port_filter", 1, 4, {{"format", "geneve"}});
+  add_interval("port_filter", -4, -3, {{"format", "vxlan"}});
+  EXPECT_EQ(judge(drop_between(1, 3.5, {})), (Counts{{"unexplained_loss", 166}}));
+  add_interval("port_filter", 0, 0.5, {{"format", "vxlan"}});
   EXPECT_EQ(judge(drop_between(1, 3.5, {})), Counts());
 }
 
