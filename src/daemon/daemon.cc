@@ -65,6 +65,9 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
                   *message.mutable_result() = std::move(result);
                   controller_.send_message(std::move(message));
                 }),
+      may_be_backup_(!host_.data_plane &&
+                     !host_.state.get_tables().get_witness_list().witnesses().empty() &&
+                     !state_file_.has_copy()),
       gate_timer_(loop_, [this] { become_live_if_allowed(); }),
       rejoin_timer_(loop_, [this] { become_live_if_allowed(); }),
       report_timer_(loop_, [this] { refresh_engine_report(); }),
@@ -153,6 +156,8 @@ schema::HostStatus Daemon::get_host_status() const {
   schema::HostStatus status = host_.state.get_status();
   if (status.error().empty() && host_.data_plane) {
     status.set_error(host_.data_plane->get_ports().get_error());
+  } else if (status.error().empty() && witness_check_) {
+    status.set_error(witness_check_->get_error());
   }
   return status;
 }
@@ -173,15 +178,31 @@ bool Daemon::may_become_live() const {
           !find_build_conflict(config_.uplink.formats, *state.get_assignment()));
 }
 
+void Daemon::start_witness_check() {
+  witness_check_ =
+      std::make_unique<WitnessCheck>(get_dependencies(), host_.state.get_tables(), loop_, [this] {
+        may_be_backup_ = false;
+        loop_.post_task([this] { become_live_if_allowed(); });
+      });
+}
+
 void Daemon::become_live_if_allowed() {
   if (host_.data_plane || !may_become_live()) {
+    return;
+  }
+  if (may_be_backup_) {
+    if (!witness_check_) {
+      start_witness_check();
+    }
     return;
   }
   const HostState& state = host_.state;
   const schema::Assignment& assignment = state.get_assignment().value();
   gate_.record_open_formats(config_.uplink.formats);
-  host_.data_plane =
-      std::make_unique<DataPlane>(get_dependencies(), io::create_uplinks(config_.uplink));
+  host_.data_plane = std::make_unique<DataPlane>(
+      get_dependencies(),
+      witness_check_ ? witness_check_->release_uplinks() : io::create_uplinks(config_.uplink));
+  witness_check_.reset();
   const schema::TableUpdate snapshot = state.get_tables().make_snapshot();
   host_.data_plane->apply_changes({.tables = &snapshot}, state.get_tables());
   host_.data_plane->start_forwarding([&](Worker& worker) {
@@ -256,6 +277,7 @@ void Daemon::handle_controller_message(const schema::ControllerMessage& message)
     return;
   }
   const HostState::Changes changes = host_.state.on_controller_message(message);
+  may_be_backup_ &= changes.tables == nullptr;
   if (changes.assignment != nullptr) {
     spdlog::info("assigned stage {} at epoch {}{}", get_stage_info(assignment).name,
                  assignment.epoch(), assignment.finalized() ? ", finalized" : "");
@@ -272,7 +294,8 @@ void Daemon::handle_controller_message(const schema::ControllerMessage& message)
 }
 
 void Daemon::start_save() {
-  if (handover_.is_active()) {
+  // The next process of this boot would trust the copy.
+  if (handover_.is_active() || may_be_backup_) {
     return;
   }
   if (std::optional<SavedState> state = host_.state.start_save()) {

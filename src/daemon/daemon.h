@@ -10,6 +10,7 @@
 #include "daemon/metrics_server.h"
 #include "daemon/state_file.h"
 #include "daemon/status_report.h"
+#include "daemon/witness_check.h"
 
 namespace overlay::daemon {
 
@@ -33,6 +34,7 @@ class Daemon {
   StatusSources get_status_sources() const;
 
   bool may_become_live() const;
+  void start_witness_check();
   void become_live_if_allowed();
   void announce_ready();
 
@@ -70,6 +72,11 @@ class Daemon {
   HandoverSource handover_;
   AdminServer admin_server_;
   CommandRunner commands_;
+  /// The tables are from before the boot, and neither a controller nor a witness has vouched for
+  /// them.
+  bool may_be_backup_;
+  /// Null unless the host waits for its witnesses.
+  std::unique_ptr<WitnessCheck> witness_check_;
 
   /// Empty while there is no usable stream.
   std::string controller_endpoint_;

@@ -38,6 +38,8 @@ class EventLoop {
     return poller_.watch_descriptor(descriptor, trigger, std::move(callback));
   }
 
+  io::Poller& get_poller() { return poller_; }
+
   /// Returns once a callback throws, by passing the exception on.
   [[noreturn]] void run_forever();
   /// Waits for and runs one round of callbacks.

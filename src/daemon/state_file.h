@@ -21,6 +21,8 @@ class StateFile {
   std::optional<SavedState> load_state() const;
   /// As load_state(), but prefers the copy unless it is older.
   std::optional<SavedState> load_newest_state() const;
+  /// False if nothing has been saved since the boot, so that the state file may be a backup.
+  bool has_copy() const { return load_file(get_copy_path()).has_value(); }
   /// Returns once the state is durable. Throws std::system_error.
   void save_state(SavedState state) const;
   /// Saves on another thread, which then calls `on_finished` with the error or an empty string.

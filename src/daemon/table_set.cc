@@ -8,6 +8,9 @@ void TableSet::apply_update(const schema::TableUpdate& update) {
     is_loaded_ = true;
   }
   revision_ = update.revision();
+  if (update.has_witness_list()) {
+    witness_list_ = update.witness_list();
+  }
   for (const uint32_t address : update.removed_hosts()) {
     hosts_.erase(address);
   }
@@ -32,6 +35,7 @@ schema::TableUpdate TableSet::make_snapshot() const {
   schema::TableUpdate snapshot;
   snapshot.set_revision(revision_);
   snapshot.set_is_snapshot(true);
+  *snapshot.mutable_witness_list() = witness_list_;
   for (const auto& [address, host] : hosts_) {
     *snapshot.add_hosts() = host;
   }

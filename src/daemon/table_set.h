@@ -21,6 +21,7 @@ class TableSet {
   uint64_t get_revision() const { return revision_; }
   size_t get_host_count() const { return hosts_.size(); }
   const std::map<VmIdentifier, schema::Vm>& get_vms() const { return vms_; }
+  const schema::WitnessList& get_witness_list() const { return witness_list_; }
 
  private:
   bool is_loaded_ = false;
@@ -28,6 +29,7 @@ class TableSet {
   std::map<uint32_t, schema::Host> hosts_;
   std::map<uint32_t, schema::Network> networks_;
   std::map<VmIdentifier, schema::Vm> vms_;
+  schema::WitnessList witness_list_;
 };
 
 }  // namespace overlay::daemon

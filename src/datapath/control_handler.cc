@@ -1,5 +1,7 @@
 #include "datapath/control_handler.h"
 
+#include "protocol/witness.h"
+
 namespace overlay::datapath {
 namespace {
 
@@ -81,7 +83,11 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
   if (!wire::has_format(context_.policy.build_formats, request.reply_format)) {
     adjusted.reply_format = packet.format;
   }
-  if (request.type == MessageType::kMarker || request.type == MessageType::kReceiptRequest) {
+  if (protocol::is_witness_request(request)) {
+    ControlMessage reply = responder_.make_reply(peer.get_inbound(), adjusted, context_.now);
+    protocol::set_required_revision(tables_.get_witness_list(), packet.source, reply);
+    transmitter_.add_reply(packet.source, reply);
+  } else if (request.type == MessageType::kMarker || request.type == MessageType::kReceiptRequest) {
     if (request.is_flush_marker) {
       moves_.order_backlogs(packet.source);
     }

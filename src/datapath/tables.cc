@@ -13,6 +13,9 @@ void Tables::apply(const schema::TableUpdate& update, VmListener& listener) {
       update.is_snapshot() ? get_removals(update) : schema::TableUpdate();
   const schema::TableUpdate& removals = update.is_snapshot() ? snapshot_removals : update;
   remove_entries(removals, listener);
+  if (update.is_snapshot() || update.has_witness_list()) {
+    witness_list_ = update.witness_list();
+  }
 
   bool have_peers_changed = !removals.removed_hosts().empty();
   for (const schema::Host& host : update.hosts()) {

@@ -79,6 +79,7 @@ class Tables {
   }
 
   const auto& get_peers() const { return peers_; }
+  const schema::WitnessList& get_witness_list() const { return witness_list_; }
   /// True if the VM moves between two hosts that run overlayd. Its broadcasts then take the path of
   /// its unicast frames, so it gets each once and in order.
   bool is_in_relayed_move(const Vm& vm) const;
@@ -112,6 +113,7 @@ class Tables {
   absl::btree_map<wire::Ipv4Address, std::unique_ptr<Peer>> peers_;
   absl::btree_map<uint32_t, std::unique_ptr<Network>> networks_;
   absl::flat_hash_map<VmKey, Vm*, KeyHash> vm_index_;
+  schema::WitnessList witness_list_;
 };
 
 }  // namespace overlay::datapath

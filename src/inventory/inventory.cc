@@ -20,6 +20,14 @@ schema::VniHistory make_history(const NetworkEntry& entry, uint64_t removal_revi
   return history;
 }
 
+/// A bijection that separates consecutive addresses, which tend to fail and be restored together.
+uint32_t get_ring_position(uint32_t address) { return address * 0x9E3779B1U; }
+
+void set_witness(schema::Witness& witness, const HostEntry& entry) {
+  witness.set_address(entry.host.address());
+  witness.set_required_revision(entry.required_revision);
+}
+
 }  // namespace
 
 absl::InlinedVector<uint32_t, 2> get_locations(const schema::Vm& vm) {
@@ -38,6 +46,9 @@ uint32_t get_final_location(const schema::Vm& vm) {
 
 void Inventory::apply_change(const schema::InventoryChange& change, DirtyKeys& dirty_keys) {
   revision_ = std::max(revision_, change.revision());
+  // A snapshot is applied to an empty inventory, and brings its own required revisions.
+  const std::set<std::string> affected_hosts =
+      hosts_.empty() ? std::set<std::string>() : find_affected_hosts(change);
   for (const std::string& name : change.removed_vms()) {
     erase_vm(name, dirty_keys);
     moves_.erase(name);
@@ -52,6 +63,7 @@ void Inventory::apply_change(const schema::InventoryChange& change, DirtyKeys& d
     const uint32_t address = hosts_.at(name).host.address();
     dirty_keys.hosts.insert(address);
     hosts_by_address_.erase(address);
+    witness_ring_.erase(get_ring_position(address));
     hosts_.erase(name);
   }
   for (const uint32_t vni : change.released_vnis()) {
@@ -63,6 +75,17 @@ void Inventory::apply_change(const schema::InventoryChange& change, DirtyKeys& d
     entry.host = host;
     hosts_by_address_[host.address()] = &entry;
     dirty_keys.hosts.insert(host.address());
+    if (host.unmanaged()) {
+      witness_ring_.erase(get_ring_position(host.address()));
+    } else {
+      witness_ring_[get_ring_position(host.address())] = &entry;
+    }
+  }
+  for (const std::string& name : affected_hosts) {
+    hosts_.at(name).required_revision = revision_;
+  }
+  for (const schema::Witness& witness : change.required_revisions()) {
+    hosts_by_address_.at(witness.address())->required_revision = witness.required_revision();
   }
   for (const schema::Network& network : change.networks()) {
     schema::Network& stored = networks_[network.vni()].network;
@@ -145,6 +168,7 @@ schema::InventoryChange Inventory::make_snapshot() const {
   snapshot.set_revision(revision_);
   for (const auto& [name, entry] : hosts_) {
     *snapshot.add_hosts() = entry.host;
+    set_witness(*snapshot.add_required_revisions(), entry);
   }
   for (const auto& [vni, entry] : networks_) {
     *snapshot.add_networks() = entry.network;
@@ -243,6 +267,24 @@ AddressSet Inventory::find_peers(const HostEntry& host) const {
   }
   peers.erase(host.host.address());
   return peers;
+}
+
+schema::WitnessList Inventory::make_witness_list(const HostEntry& host) const {
+  constexpr size_t kNeighborCountPerSide = 2;
+  schema::WitnessList list;
+  auto entry = witness_ring_.find(get_ring_position(host.host.address()));
+  if (entry == witness_ring_.end()) {
+    return list;
+  }
+  for (size_t step = 0; step < kNeighborCountPerSide; ++step) {
+    entry = std::prev(entry == witness_ring_.begin() ? witness_ring_.end() : entry);
+  }
+  const size_t count = std::min(2 * kNeighborCountPerSide + 1, witness_ring_.size());
+  for (size_t index = 0; index < count; ++index) {
+    set_witness(*list.add_witnesses(), *entry->second);
+    entry = std::next(entry) == witness_ring_.end() ? witness_ring_.begin() : std::next(entry);
+  }
+  return list;
 }
 
 const HostEntry* Inventory::find_host(const std::string& name) const {

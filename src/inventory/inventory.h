@@ -23,6 +23,8 @@ struct HostEntry {
   std::set<uint32_t> vnis;
   /// The VM that uses each TAP or adopted interface.
   absl::flat_hash_map<std::string, const schema::Vm*> interfaces;
+  /// The revision of the last change to the host's networks, VMs or peers.
+  uint64_t required_revision = 1;
 };
 
 struct NetworkEntry {
@@ -68,6 +70,8 @@ class Inventory {
   std::set<std::string> find_affected_hosts(const schema::InventoryChange& change) const;
   /// The other hosts that share a network with `host`.
   AddressSet find_peers(const HostEntry& host) const;
+  /// `host` and up to four other managed hosts, each of which has `host` in its own list.
+  schema::WitnessList make_witness_list(const HostEntry& host) const;
 
   uint64_t get_revision() const { return revision_; }
   const auto& get_hosts() const { return hosts_; }
@@ -92,6 +96,8 @@ class Inventory {
   uint64_t revision_ = 0;
   std::map<std::string, HostEntry> hosts_;
   absl::flat_hash_map<uint32_t, HostEntry*> hosts_by_address_;
+  /// The managed hosts, by get_ring_position().
+  std::map<uint32_t, const HostEntry*> witness_ring_;
   absl::node_hash_map<uint32_t, NetworkEntry> networks_;
   absl::flat_hash_map<std::string, uint32_t> vnis_by_name_;
   absl::node_hash_map<std::string, schema::Vm> vms_;

@@ -31,6 +31,7 @@ std::string TableEncoder::encode_snapshot(const HostEntry& host, SentKeys& sent_
   for (const uint32_t vni : host.vnis) {
     append_network(vni, nullptr, address, sent_keys, output);
   }
+  append_witness_list(host, sent_keys, output);
   return output;
 }
 
@@ -75,6 +76,8 @@ std::optional<std::string> TableEncoder::encode_delta(const HostEntry& host,
                      output);
     }
   }
+
+  append_witness_list(host, sent_keys, output);
 
   if (output.empty() && header.ByteSizeLong() == 0) {
     return std::nullopt;
@@ -132,6 +135,24 @@ void TableEncoder::append_network(uint32_t vni, const DirtyKeys::Network* dirty,
   for (const uint32_t address : entry->second.host_addresses) {
     if (sent_keys.hosts.insert(address).second) {
       append_host(address, output);
+    }
+  }
+}
+
+// The list includes the host itself, so it reaches every revision that its witnesses require.
+void TableEncoder::append_witness_list(const HostEntry& host, SentKeys& sent_keys,
+                                       std::string& output) {
+  schema::TableUpdate update;
+  *update.mutable_witness_list() = inventory_.make_witness_list(host);
+  std::string encoding = update.SerializeAsString();
+  if (encoding == sent_keys.witness_list) {
+    return;
+  }
+  output += encoding;
+  sent_keys.witness_list = std::move(encoding);
+  for (const schema::Witness& witness : update.witness_list().witnesses()) {
+    if (sent_keys.hosts.insert(witness.address()).second) {
+      append_host(witness.address(), output);
     }
   }
 }

@@ -17,6 +17,8 @@ namespace overlay::inventory {
 struct SentKeys {
   std::set<uint32_t> vnis;
   AddressSet hosts;
+  /// Encoded as a TableUpdate.
+  std::string witness_list;
 };
 
 /// Valid while `inventory` is unchanged.
@@ -43,6 +45,8 @@ class TableEncoder {
                           uint32_t receiver_address) const;
   void append_network(uint32_t vni, const DirtyKeys::Network* dirty, uint32_t receiver_address,
                       SentKeys& sent_keys, std::string& output);
+  /// Appends nothing if the host has the current list.
+  void append_witness_list(const HostEntry& host, SentKeys& sent_keys, std::string& output);
   void append_host(uint32_t address, std::string& output);
 
   const Inventory& inventory_;

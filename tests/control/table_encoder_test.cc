@@ -107,5 +107,56 @@ TEST_F(TableEncoderTest, DeltasOfRandomEditsAddUpToTheSnapshot) {
   EXPECT_GT(delta_count, 1000);
 }
 
+TEST_F(TableEncoderTest, ChangeReachesOnlyItsHostsAndTheirWitnesses) {
+  for (uint32_t index = 0; index < 100; ++index) {
+    apply_edit(fmt::format("add {{ hosts {{ name: 'h{}' address: {} unmanaged: {} }} }}", index,
+                           0x0A000001 + index, index % 10 == 0));
+  }
+  std::map<std::string, SentKeys> sent_keys;
+  for (const auto& [name, host] : inventory_.get_hosts()) {
+    TableEncoder(inventory_).encode_snapshot(host, sent_keys[name]);
+  }
+  dirty_keys_ = {};
+  apply_edit("remove_vm: 'b1'");
+
+  const HostEntry& changed_host = *inventory_.find_host("c");
+  const schema::WitnessList list = inventory_.make_witness_list(changed_host);
+  std::set<uint32_t> expected_addresses;
+  for (const schema::Witness& witness : list.witnesses()) {
+    expected_addresses.insert(witness.address());
+    EXPECT_FALSE(inventory_.find_host(witness.address())->host.unmanaged());
+  }
+  EXPECT_EQ(expected_addresses.size(), 5);
+  std::set<uint32_t> addresses;
+  for (const auto& [name, host] : inventory_.get_hosts()) {
+    const auto delta = TableEncoder(inventory_).encode_delta(host, dirty_keys_, sent_keys[name]);
+    schema::TableUpdate update;
+    ASSERT_TRUE(update.ParseFromString(delta.value_or("")));
+    for (const schema::Witness& witness : update.witness_list().witnesses()) {
+      addresses.insert(host.host.address());
+      EXPECT_EQ(witness.required_revision() == inventory_.get_revision(),
+                witness.address() == changed_host.host.address());
+    }
+    EXPECT_EQ(delta.has_value(), expected_addresses.contains(host.host.address()));
+  }
+  EXPECT_EQ(addresses, expected_addresses);
+}
+
+TEST_F(TableEncoderTest, StoreSnapshotKeepsTheRequiredRevisions) {
+  apply_edit("remove_vm: 'b1'");
+  apply_edit("remove_vm: 'r1'");
+  schema::InventoryChange snapshot = inventory_.make_snapshot();
+  const auto load_revisions = [&] {
+    Inventory loaded;
+    loaded.apply_change(snapshot, dirty_keys_);
+    return std::pair(loaded.find_host("a")->required_revision,
+                     loaded.find_host("c")->required_revision);
+  };
+  EXPECT_EQ(load_revisions(), std::pair(uint64_t{3}, uint64_t{2}));
+  // A snapshot of a release without witnesses must not make any current disk look outdated.
+  snapshot.clear_required_revisions();
+  EXPECT_EQ(load_revisions(), std::pair(uint64_t{1}, uint64_t{1}));
+}
+
 }  // namespace
 }  // namespace overlay::inventory

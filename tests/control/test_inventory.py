@@ -26,7 +26,9 @@ def test_host_gets_only_its_networks_as_a_snapshot_and_then_deltas(cluster):
     cluster.run_ctl("vm", "remove", "new", "--wait")
     assert cluster.hosts["h3"].get_vm_names() == ["v1", "v2", "v3", "v4"]
     assert [update.is_snapshot for update in cluster.hosts["h3"].updates] == [True, False, False]
-    assert len(cluster.hosts["h4"].updates) == 1
+    # As a witness of the other hosts, h4 learns only the revisions that they need.
+    assert [[field.name for field, _ in update.ListFields()]
+            for update in cluster.hosts["h4"].updates[1:]] == [["revision", "witness_list"]] * 2
     cluster.run_ctl("wait")
 
 

@@ -3,9 +3,12 @@ overlay_add_test(daemon_test
     start_gate_test.cc state_file_test.cc
   LIBRARIES overlay_daemon)
 
-foreach(topic command_line controller_stream handover install restart)
+foreach(topic command_line controller_stream handover install reboot restart)
   add_test(NAME daemon_${topic}_test COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider
     ${CMAKE_CURRENT_SOURCE_DIR}/test_${topic}.py)
   set_tests_properties(daemon_${topic}_test PROPERTIES LABELS system PROCESSORS 1 TIMEOUT 300
     ENVIRONMENT OVERLAY_BIN_DIRECTORY=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()
+
+include(../interop/lab_tests.cmake)
+add_lab_tests(daemon test_restored_disk.py)

@@ -2,6 +2,7 @@
 import contextlib
 import json
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -97,6 +98,10 @@ key_file = "../key.pem"
 
     def start_daemon(self, build="overlayd"):
         self.process = self.launch_process(build=build).wait_until_ready()
+
+    def cut_power(self):
+        self.process.kill()
+        shutil.rmtree(self.runtime_directory)
 
     def hand_over(self, build="overlayd", wrapper=()):
         successor = self.launch_process("--handover", build=build, wrapper=wrapper)

@@ -1,0 +1,129 @@
+"""Reboots without a controller, on a current disk and on one restored from a backup."""
+import pytest
+from daemon_fleet import ENDPOINTS, VNI, wait_until
+from tap_guest import FrameStream
+
+
+def publish_change(fleet, changed_hosts):
+    """Publishes the tables as a change that `changed_hosts` must not miss."""
+    tables = fleet.controller.tables
+    for witness in tables.witness_list.witnesses:
+        if witness.address in [host.address for host in changed_hosts]:
+            witness.required_revision = tables.revision + 1
+    fleet.controller.publish_tables()
+    wait_until(lambda: all(fleet.controller.get_status(host.name).saved_revision == tables.revision
+                           for host in fleet.hosts))
+
+
+def start_witnesses(fleet, host_count, settings=""):
+    for _ in range(host_count):
+        host = fleet.add_host(settings)
+        fleet.controller.tables.witness_list.witnesses.add(address=host.address,
+                                                           required_revision=1)
+    for host in fleet.hosts:
+        host.start_daemon()
+    fleet.wait_until_confirmed()
+    return fleet.hosts
+
+
+def give_port_to_other_tenant(fleet, host):
+    fleet.controller.tables.networks.add(name="other", vni=VNI + 1)
+    fleet.controller.tables.vms[fleet.hosts.index(host)].vni = VNI + 1
+
+
+def reboot_host(host, disk=None):
+    host.cut_power()
+    if disk is not None:
+        host.state_path.write_bytes(disk)
+    host.process = host.launch_process()
+
+
+def assert_waiting(host, reason):
+    assert host.process.receive_notification(1.5) is None
+    status = wait_until(lambda: reason in host.process.read_log() and host.get_status())
+    assert not status["is_live"] and reason in status["error"]
+
+
+@pytest.mark.parametrize("worker_count", [1, 3])
+def test_current_disk_forwards_although_a_witness_is_dead(fleet, worker_count):
+    first, second, third = start_witnesses(fleet, 3, f"workers = {worker_count}")
+    publish_change(fleet, [first])
+    fleet.controller.stop_replicas()
+    third.cut_power()
+    reboot_host(first)
+    first.process.wait_until_ready()
+    with FrameStream(first.open_guest(), second.open_guest()):
+        pass
+    with FrameStream(second.open_guest(), first.open_guest()):
+        pass
+
+
+def test_restored_disk_delivers_nothing_until_a_controller_answers(fleet):
+    first, second = start_witnesses(fleet, 2)
+    backup = first.state_path.read_bytes()
+    give_port_to_other_tenant(fleet, first)
+    publish_change(fleet, [first, second])
+    fleet.controller.stop_replicas()
+    for _ in range(2):
+        reboot_host(first, backup)
+        assert_waiting(first, "revision 1, and witness 127.0.1.2 requires 2")
+    first.process.kill()
+    first.process = first.launch_process()
+    assert_waiting(first, "requires 2")
+    fleet.controller.start_replica(ENDPOINTS[0])
+    first.process.wait_until_ready()
+    status = first.get_status()
+    assert [port["vni"] for port in status["ports"]] == [VNI + 1] and not status["error"]
+
+
+def test_change_that_concerns_other_hosts_does_not_block_a_reboot(fleet):
+    first, second = start_witnesses(fleet, 2)
+    disk = first.state_path.read_bytes()
+    publish_change(fleet, [second])
+    fleet.controller.stop_replicas()
+    reboot_host(first, disk)
+    first.process.wait_until_ready()
+
+
+def test_fleet_starts_after_a_total_power_loss(fleet):
+    first, second = start_witnesses(fleet, 2)
+    fleet.controller.stop_replicas()
+    second.cut_power()
+    reboot_host(first)
+    assert_waiting(first, "for a witness to confirm")
+    second.start_daemon()
+    first.process.wait_until_ready()
+    with FrameStream(first.open_guest(), second.open_guest()):
+        pass
+
+
+def test_restored_hosts_do_not_outvote_a_current_witness(fleet):
+    first, second, _ = start_witnesses(fleet, 3)
+    backups = {host: host.state_path.read_bytes() for host in (first, second)}
+    publish_change(fleet, fleet.hosts)
+    fleet.controller.stop_replicas()
+    second.process.kill()
+    second.state_path.write_bytes(backups[second])
+    # The documented override makes it a live witness with outdated tables.
+    (second.runtime_directory / "state-copy").write_bytes(backups[second])
+    second.start_daemon()
+    reboot_host(first, backups[first])
+    assert_waiting(first, "witness 127.0.1.3 requires 2")
+
+
+def test_crash_within_one_boot_needs_no_witness(fleet):
+    first, second = start_witnesses(fleet, 2)
+    fleet.controller.stop_replicas()
+    second.cut_power()
+    first.process.kill()
+    first.start_daemon()
+
+
+def test_witness_whose_tables_have_no_witness_list_confirms(fleet):
+    first, _ = start_witnesses(fleet, 2)
+    disk = first.state_path.read_bytes()
+    fleet.controller.tables.ClearField("witness_list")
+    publish_change(fleet, [])
+    fleet.controller.stop_replicas()
+    reboot_host(first, disk)
+    first.process.wait_until_ready()
