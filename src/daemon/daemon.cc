@@ -50,7 +50,8 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
       }),
       metrics_server_(start_metrics_server()),
       gate_(config.runtime_directory),
-      host_(mode == StartMode::kHandover ? take_over_host(get_dependencies(), loop_) : open_host()),
+      host_(mode == StartMode::kHandover ? take_over_host(get_dependencies(), loop_, on_ready_)
+                                         : open_host()),
       state_file_(config),
       handover_(
           config, loop_, host_, gate_,
@@ -77,7 +78,7 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
   periodic_timer_.start(kPeriodicInterval);
   if (host_.data_plane) {
     host_.events->write_queues();
-    announce_ready();
+    on_live();
     complete_handover(host_);
     trim_timer_.start(kTrimDelay);
     return;
@@ -212,11 +213,11 @@ void Daemon::become_live_if_allowed() {
     }
   });
   host_.data_plane->get_ports().remove_stale_sockets();
-  announce_ready();
+  on_ready_();
+  on_live();
 }
 
-void Daemon::announce_ready() {
-  on_ready_();
+void Daemon::on_live() {
   spdlog::info("live with {} ports, at table revision {}{}",
                host_.data_plane->get_ports().get_entries().size(),
                host_.state.get_tables().get_revision(),

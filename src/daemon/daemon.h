@@ -36,7 +36,7 @@ class Daemon {
   bool may_become_live() const;
   void start_witness_check();
   void become_live_if_allowed();
-  void announce_ready();
+  void on_live();
 
   void on_stream_joined(const std::string& endpoint);
   void on_stream_closed(const std::string& endpoint, const grpc::Status& status);

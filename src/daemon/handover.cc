@@ -23,9 +23,8 @@ HandoverMemory::HandoverMemory(int file)
 
 HandoverMemory::~HandoverMemory() { ::munmap(layout_, sizeof(Layout)); }
 
-bool HandoverMemory::try_decide(Value value) {
+bool HandoverMemory::try_change(Value expected, Value value) {
   static_assert(std::atomic_ref<Value>::is_always_lock_free);
-  Value expected = kPending;
   return std::atomic_ref(layout_->decision).compare_exchange_strong(expected, value);
 }
 

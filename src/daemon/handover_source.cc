@@ -7,6 +7,7 @@
 
 #include <csignal>
 
+#include "common/program.h"
 #include "daemon/exit_status.h"
 #include "daemon/format_names.h"
 
@@ -18,6 +19,8 @@ using namespace std::chrono_literals;
 /// Controller messages wait while the new process prepares.
 constexpr std::chrono::milliseconds kPrepareTimeout = 2s;
 constexpr std::chrono::milliseconds kMaxFreezeTimeout = 1s;
+/// From the claim, which is one notification before the commit.
+constexpr std::chrono::milliseconds kCommitTimeout = 500ms;
 /// A hung process would keep the lock and the tunnel ports from a restart after a crash.
 constexpr std::chrono::milliseconds kKillDelay = 5s;
 
@@ -188,11 +191,20 @@ void HandoverSource::freeze() {
     failure = error.what();
   }
   if (!attempt_->memory.try_abort()) {
-    finish_committed_attempt();
+    wait_for_commit();
+    failure = "it died or hung before its commit";
   }
   host_.data_plane->start_forwarding();
   host_.events->write_queues();
   abort_attempt(failure);
+}
+
+void HandoverSource::wait_for_commit() const {
+  attempt_->process.connection.lock()->wait_until_readable(kCommitTimeout);
+  if (!attempt_->memory.try_revoke_claim()) {
+    finish_committed_attempt();
+  }
+  kill_process(attempt_->process.pidfd);
 }
 
 void HandoverSource::finish_committed_attempt() const {
@@ -201,16 +213,30 @@ void HandoverSource::finish_committed_attempt() const {
     admin::Request request;
     process.connection.lock()->receive_message(request, kKillDelay);
   } catch (const std::runtime_error& error) {
-    spdlog::error("process {} failed after its commit: {}; starting again as after a crash",
-                  process.pid, error.what());
+    spdlog::error("process {} failed after its commit: {}", process.pid, error.what());
     kill_process(process.pidfd);
     // The lock and the tunnel ports are free once it has ended.
     pollfd entry = {.fd = process.pidfd.get(), .events = POLLIN};
     ::poll(&entry, 1, kKillDelay.count());
-    throw RestartRequest();
+    restart_after_failed_commit();
   }
   ::sd_notifyf(0, "MAINPID=%d", process.pid);
   throw ExitError(0, fmt::format("handed over to process {}", process.pid));
+}
+
+void HandoverSource::restart_after_failed_commit() const {
+  // Until it completes, the new process keeps this one's assignment and so grants no other format.
+  if (host_.state.has_rejoined() &&
+      (get_stage_info(host_.state.get_assignment().value()).accepted_formats &
+       ~config_.uplink.formats) == 0) {
+    gate_.record_open_formats(config_.uplink.formats);
+  }
+  if (gate_.compute_delay(config_.uplink.formats) > 0s) {
+    throw ExitError(common::kExitFailure,
+                    "this build would have to wait at the start gate; start the new build again");
+  }
+  spdlog::info("starting again as after a crash");
+  throw RestartRequest();
 }
 
 void HandoverSource::send_frozen_state(admin::Response& response) const {

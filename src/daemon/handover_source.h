@@ -61,7 +61,10 @@ class HandoverSource {
   void export_devices(Attempt& attempt, admin::Preparation& preparation,
                       DescriptorList& descriptors) const;
   void freeze();
+  /// Returns only if the new process has not committed and never will.
+  void wait_for_commit() const;
   [[noreturn]] void finish_committed_attempt() const;
+  [[noreturn]] void restart_after_failed_commit() const;
   void send_frozen_state(admin::Response& response) const;
   void abort_attempt(const std::string& reason);
   void kill_hung_processes();

@@ -110,6 +110,7 @@ void import_frozen_state(HostResources& host, const admin::FrozenState& state,
 }
 
 HostResources attempt_handover(const DataPlane::Dependencies& dependencies, EventLoop& loop,
+                               const Task& report_ready,
                                std::chrono::milliseconds& freeze_timeout) {
   const Config& config = dependencies.config;
   AdminChannel channel = AdminChannel::connect_to_daemon(config.runtime_directory);
@@ -134,10 +135,14 @@ HostResources attempt_handover(const DataPlane::Dependencies& dependencies, Even
   if (is_termination_pending()) {
     throw std::runtime_error("interrupted by a signal");
   }
-  if (!memory.try_commit()) {
+  if (!memory.try_claim()) {
     throw RetryableError(
         fmt::format("not ready within the {} ms freeze",
                     std::exchange(freeze_timeout, freeze_timeout * 3 / 2).count()));
+  }
+  report_ready();
+  if (!memory.try_commit()) {
+    throw std::runtime_error("the running process has resumed");
   }
   host.data_plane->start_forwarding();
   const protocol::Time freeze_time(protocol::Duration(frozen.frozen_state().freeze_time_ns()));
@@ -149,13 +154,14 @@ HostResources attempt_handover(const DataPlane::Dependencies& dependencies, Even
 
 }  // namespace
 
-HostResources take_over_host(const DataPlane::Dependencies& dependencies, EventLoop& loop) {
+HostResources take_over_host(const DataPlane::Dependencies& dependencies, EventLoop& loop,
+                             const Task& report_ready) {
   const protocol::Time deadline = get_monotonic_time() + kRetryDuration;
   std::chrono::milliseconds freeze_timeout = kFirstFreezeTimeout;
   std::string last_error;
   while (get_monotonic_time() < deadline && !is_termination_pending()) {
     try {
-      return attempt_handover(dependencies, loop, freeze_timeout);
+      return attempt_handover(dependencies, loop, report_ready, freeze_timeout);
     } catch (const RetryableError& error) {
       if (std::exchange(last_error, error.what()) != error.what()) {
         spdlog::info("handover: retrying: {}", last_error);

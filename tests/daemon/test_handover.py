@@ -17,6 +17,7 @@ STEPS = {
     "freeze": ("sendmsg", 2),
     "commit": ("rt_sigpending", 2),
     "ready": ("sendmsg", 3),
+    "complete": ("sendmsg", 4),
 }
 
 
@@ -118,10 +119,42 @@ def test_new_process_that_wakes_after_the_abort_does_not_serve_stale_state(fleet
 
 
 @pytest.mark.parametrize("fault", ["signal=KILL", "signal=STOP"])
+def test_new_process_that_fails_as_it_reports_ready_loses_nothing(fleet, fault):
+    first, second = fleet.start_pair(settings="workers = 2")
+    outbound, inbound = open_streams(first, second)
+    with outbound, inbound:
+        for _ in range(3):
+            outbound.wait_for_progress()
+            process = first.launch_process("--handover", wrapper=inject_fault("ready", fault))
+            assert process.wait_for_exit() == -signal.SIGKILL
+            assert first.get_status()["pid"] == first.process.handle.pid
+        assert first.process.read_log().count("died or hung before its commit") == 3
+        first.hand_over()
+
+
+@pytest.mark.parametrize("has_rejoined", [True, False])
+def test_failed_upgrade_does_not_wait_at_the_start_gate(fleet, has_rejoined):
+    host = fleet.add_host()
+    host.start_daemon("overlayd-vxlan")
+    fleet.wait_until_confirmed()
+    if not has_rejoined:
+        fleet.controller.stop_replicas()
+        host.process.kill()
+        host.start_daemon("overlayd-vxlan")
+    host.launch_process("--handover", wrapper=inject_fault("complete", "signal=KILL"))
+    if has_rejoined:
+        host.process.wait_until_ready()
+    else:
+        assert host.process.wait_for_exit() == 1
+        host.start_daemon()
+    assert "waiting" not in host.process.read_log().rpartition("after its commit")[2]
+
+
+@pytest.mark.parametrize("fault", ["signal=KILL", "error=EINTR:signal=STOP"])
 def test_new_process_that_fails_after_its_commit_is_replaced_by_the_old_one(fleet, fault):
     first, second = fleet.start_pair()
     fleet.controller.stop_replicas()
-    process = first.launch_process("--handover", wrapper=inject_fault("ready", fault))
+    process = first.launch_process("--handover", wrapper=inject_fault("complete", fault))
     assert process.wait_for_exit() == -signal.SIGKILL
     assert "handover: committed" in process.read_log()
     first.process.wait_until_ready()
