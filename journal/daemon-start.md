@@ -11,8 +11,7 @@ live host that drops frames for VMs it does not know breaks P6.
 | Always wait for a controller | Losing the controllers and one process becomes an outage. |
 | Wait until a controller answers, all have failed, or 500 ms have passed | Chosen. With controllers down and refusing connections it costs nothing. |
 
-A stale disk after a reboot, with no controller, still forwards from old tables. Nothing on the host can
-detect that.
+Nothing on the host can detect a stale disk after a reboot. [Witnesses](daemon-witnesses.md) do.
 
 `finalize` is the one fact that a stale disk can miss but not invent. So `overlayd-vxlan` trusts a
 saved "finalized" and exits, and `overlayd-geneve` distrusts a saved "not finalized" only enough to

@@ -19,6 +19,22 @@ state is stale from the first poll onward. At first it simply exited, which left
 binary that may fail on its first frame. Now it waits until the new process has reported ready, and
 otherwise kills it and goes through a cold start itself.
 
+That still lost frames when the new process died before READY, which is "midway" to an operator. READY
+now comes first: claim, report ready, commit, forward. The old process can revoke a claim, because nothing
+shared has changed yet. Reporting ready with no claim would be simpler, but on a busy machine the 5 ms
+freeze often ends in between, and the report would be false. The claim is a new value of the word, since
+release 0.1.0 forwards as soon as it has written "committed".
+
+| | Release 0.1.0 | With the claim |
+|---|---|---|
+| Killed as it reports ready | Cold start | The old process resumes; no frame lost |
+| Pause, 1 peer, medians of 15 in three alternating runs, load average 50 | 712, 738, 707 µs | 884, 832, 842 µs |
+| Killed after the commit, until the old process is ready again, 10 runs | not measured | 23 to 140 ms |
+
+Resuming after the first frame would need the engine's state in shared memory, so that stays a crash.
+It had one slow case: `overlayd-vxlan` waited 5.1 s at the start gate after a failed upgrade, for Geneve
+leases that the new process cannot have granted at `legacy`.
+
 Things that turned out to be part of the protocol:
 
 - The state file. An old process that finished a save after the commit could overwrite an assignment
