@@ -231,7 +231,7 @@ void HandoverSource::restart_after_failed_commit() const {
        ~config_.uplink.formats) == 0) {
     gate_.record_open_formats(config_.uplink.formats);
   }
-  if (gate_.compute_delay(config_.uplink.formats) > 0s) {
+  if (gate_.compute_lease_delay(config_.uplink.formats) > 0s) {
     throw ExitError(common::kExitFailure,
                     "this build would have to wait at the start gate; start the new build again");
   }

@@ -22,13 +22,13 @@ class StartGate {
 
   /// How long from now a build with `build_formats` must wait, for leases and for fences.
   protocol::Duration compute_delay(wire::FormatSet build_formats) const;
+  /// The part of that delay that depends on the build.
+  protocol::Duration compute_lease_delay(wire::FormatSet build_formats) const;
   /// Call before opening a format, and after closing one. Throws std::system_error only if an
   /// obsolete record can be neither replaced nor removed.
   void record_open_formats(wire::FormatSet formats);
 
  private:
-  protocol::Duration compute_lease_delay(wire::FormatSet build_formats) const;
-
   std::filesystem::path path_;
   std::string boot_id_;
   std::optional<wire::FormatSet> recorded_formats_;
