@@ -54,10 +54,49 @@ a pair switches, so they cannot keep only the interesting ones.
   reaches back to a recovery at most 1 s earlier, and only while no later frame of the channel crossed.
   Recorded control-packet loss counts as such a recovery: at 30% loss, 8 frames had waited 265 ms for an
   MTU measurement when their host was killed.
-  A restarted sender cannot drain a filtered port and waits out the packet lifetime, so a filter adds 2 s.
+  A filter once added 2 s to that. It now does so only while the other format may still be fenced.
 - Two excuses were too wide. Any outage of a move's old host excused
   frames for 6 s, including 15,000 that never went near it. A port filter excused a whole lease, so a
   sender that never noticed would have passed.
+
+## Misjudgments
+
+Four failures of the independent check were the checker's. Each was reproduced in a unit test first.
+
+| Failure | Cause | Correction |
+|---|---|---|
+| 44 false signals on 96 hosts | A path's MTU was recorded with each packet's outcome: drops by the source's thread, deliveries by the destination's. A low MTU that only a dropped packet met never ended. | The routing thread records the MTU of every packet. Recording every probe instead would cost a span for each of the fleet's paths. |
+| 2 false signals after an adoption | A sparse channel had VXLAN frames on both sides, and the sender's stage was constant. But the receiver was switched for 0.5 s. In a two-host reproduction, a dense stream on the same lane crossed in Geneve meanwhile. | Neighbors fix the format only if the receiver did not enter or leave `legacy`. |
+| 125 fragmented packets in a power loss | Times were looked up by destination. The entry of a dropped later fragment split the run of held frames around it, so they fell back to their send time. | Times are kept per track. The failure did not recur in one repeat of that run, so only the unit test shows this cause. |
+| 15 frames of a deleted network | They waited 1 s in a paused sender and crossed after their VMs were gone. It recurred with the same seed. | They count as without a VM, if a fault held them and they crossed within 1 s of its end. |
+
+## Overload
+
+Making every overflow void would hide product bugs, since a hung host also overflows its ring. So a receive
+overflow explains only frames that reached that host within one reading of the kernel's counter, and not
+around the host's own faults or handovers. The fabric's overflow has no such record: most of it is in TAP
+queues that it never read. It therefore voids all loss.
+
+## Barriers after a restore
+
+The controller's status cannot judge a restore, because the defect is a wrong status. Carrying the last
+confirmation over the restore would still trust it for the other hosts. The disks need no controller:
+the barriers imply that no two of them are more than one stage apart above `switched`. Reads are not
+simultaneous, so one disk must show the same epoch before and after the other's read. With 4c09e8f reverted,
+`restore-barriers.toml` passed the old checker and fails this one on three hosts.
+
+## Delay
+
+A limit on latency outside faults would leave every held frame after a recovery unjudged. Counting from the
+end of the last fault judges those too. The figure includes the scheduling delays of the lab, so the default
+limit is the 5 s hold and not a speed goal. At seed 1, on a shared 32-core machine, 23 scenarios gave 15 to 831 ms.
+
+## ECN
+
+The first version of the checker failed the product twice. The guest's reassembler kept the last fragment's
+codepoint while the wire record had the first one's; now both take every fragment. And the checker expected on
+one VM the mark of the broadcast copy for a moving neighbor. With ECT(1) propagation removed from the product,
+`vlan-ecn.toml` reports 648 frames.
 
 ## What the scenarios found
 
@@ -74,6 +113,7 @@ a pair switches, so they cannot keep only the interesting ones.
 | `mixed-faults` | 3,750 `unexplained_loss` | Without a controller, a restarted host sent nothing to stock peers. |
 | Three with 3 workers | 1 `reordered` each | A restarting host's `SO_REUSEPORT` group steered by hash until it was complete. |
 | `mixed-faults` | 3,722 `unexplained_loss` | A lane that was still on Geneve at a hand-back waited for a marker from a stock host. |
+| `random-adoption`, 5 of 47 seeds | 1 to 3 `silent_too_big` | A sparse lane's large frames were dropped by an MTU that rose again, around a receiver's restart or a hand-back. |
 | `thousand-local` | 426 `unexplained_loss` | Bursts of markers and lease requests to 999 peers overflowed the uplink's queue. |
 
 ## Generator speed

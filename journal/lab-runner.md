@@ -38,6 +38,14 @@ timestamps on sockets are not shifted, so this fault does not test them.
 Python's TOML parser keeps no positions. On an error, the reader bisects for the shortest prefix of the
 file that contains the key, which costs nothing for a valid file.
 
+## Adoption under faults
+
+A take-over is refused while `overlayd` has no controller, which ended random runs early. With `retry_s`,
+12 seeds repeated 18 refused take-overs and 11 commands that timed out. `random-adoption.toml` lowers the MTU
+toward a host only while it is managed: nothing measures the path to a stock host.
+
+A kill on a stock host used to open an outage that no restart closed, which would have excused all its later loss.
+
 ## Scenarios that were changed
 
 faults.toml cut h9 from h10 in one direction. With seed 502 that pair has no traffic, so the run failed
