@@ -10,7 +10,7 @@ using wire::MessageType;
 
 /// Requests beyond this are ignored, and their senders repeat them.
 constexpr size_t kMaxDeferredRequestCount = 8192;
-constexpr protocol::Duration kReadCheckInterval = std::chrono::milliseconds(250);
+constexpr protocol::Duration kReadCheckInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -204,7 +204,7 @@ void ControlHandler::run_deferred() {
 
 protocol::Time ControlHandler::get_read_check_time() const {
   const EngineConfig& config = context_.config;
-  return config.worker_count > 1 && !moves_.empty()
+  return !moves_.empty()
              ? config.move_fences->read_times[config.worker_index].load() + kReadCheckInterval
              : protocol::kNever;
 }

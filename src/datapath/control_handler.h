@@ -40,7 +40,7 @@ class ControlHandler {
   void handle_move_flush(Peer& peer, const InboundPacket& packet,
                          const wire::ControlMessage& request);
   bool is_backlog_read(uint64_t token) const;
-  /// Tells the other workers how far this one has read, for Moves::may_grant_lease().
+  /// Tells the moves of every worker how far this one has read.
   void publish_read_time();
   protocol::Time get_read_check_time() const;
 

@@ -22,7 +22,7 @@ bool Moves::admit_frame(wire::Ipv4Address sender, const Vm& source, const Vm* de
     // The frame may be relayed, so `sender` does not show where its source ran.
     return true;
   }
-  if (!may_run_on(source, sender) && was_withdrawn(sender, destination)) {
+  if (may_be_late_relay(sender, source, destination)) {
     ++context_.counters[kDropLateAfterMove];
     return false;
   }
@@ -54,6 +54,17 @@ bool Moves::admit_from_old_host(const Move& move) {
 bool Moves::may_run_on(const Vm& vm, wire::Ipv4Address host) const {
   return vm.is_on_host(host) && (vm.next_host != host || vm.host != context_.config.address ||
                                  !tables_.is_in_relayed_move(vm) || is_relaying(*vm.move));
+}
+
+bool Moves::may_be_late_relay(wire::Ipv4Address sender, const Vm& source,
+                              const Vm* destination) const {
+  if (!was_withdrawn(sender, destination)) {
+    return false;
+  }
+  // The frames of a source that is moving to `sender` look the same, relayed or not.
+  const Withdrawal& withdrawal = withdrawals_.at(destination->key);
+  return !may_run_on(source, sender) || (context_.now < withdrawal.in_flight_until &&
+                                         source.move != nullptr && source.move->new_host == sender);
 }
 
 bool Moves::is_overtaken(const HeldFrame& frame) {

@@ -174,7 +174,8 @@ void Moves::drop_overdue_relays(const FlushJob& job, Move& move) {
   // The requester's VM is waiting, and these must not follow its next frames.
   const auto is_awaited = [&](const HeldFrame& frame) {
     const auto entry = moves_.find(frame.owner);
-    return entry != moves_.end() && entry->second->old_host == job.requester;
+    return entry != moves_.end() && entry->second->old_host == job.requester &&
+           entry->second->egress.phase != Move::Drain::Phase::kDone;
   };
   context_.hold_pool.drop_if(move.ingress.queue, is_awaited, kDropHoldTimeout);
   if (Peer* peer = tables_.find_peer(move.new_host)) {
@@ -208,6 +209,9 @@ bool Moves::advance_job(FlushJob& job) {
     // Frames released just now are still batched, and so are not yet in flight.
     transmitter_.flush();
     list_peers(job);
+    if (job.is_egress()) {
+      drop_frames_for_silent_peers(job);
+    }
   }
   const auto has_left_underlay = [&](const Peer& peer, const Flush& flush) {
     const protocol::Time last_sent = std::min(peer.get_session().get_last_sent(), flush.sent_at);

@@ -40,6 +40,33 @@ void Moves::relay_backlog(Move& move) {
   schedule_update();
 }
 
+bool Moves::admit_for_relay(const Move& move, const Vm& source) {
+  const EngineConfig& config = context_.config;
+  const protocol::Time read_time =
+      std::max(config.move_fences->read_times[config.worker_index].load(), move.started_at);
+  // After the move, the new host refuses a relayed frame unless its source may run on this host.
+  const bool is_late =
+      context_.now - read_time > (source.port != nullptr ? kMinWithdrawalDelay : kMaxHoldTime);
+  context_.counters[kDropLateAfterMove] += is_late ? 1 : 0;
+  return !is_late;
+}
+
+void Moves::drop_relays_from(const Move& move, protocol::Time time) {
+  const auto is_relayed = [&](const HeldFrame& frame) {
+    return frame.owner == move.vm->key && frame.enqueued_at <= time &&
+           !wire::is_too_big_reply(frame.get_bytes());
+  };
+  for (const auto& [key, other] : moves_) {
+    if (key.vni != move.vm->key.vni || other->old_host != context_.config.address) {
+      continue;
+    }
+    context_.hold_pool.drop_if(other->ingress.queue, is_relayed, kDropHoldTimeout);
+    if (Peer* peer = tables_.find_peer(other->new_host)) {
+      peer->drop_held_frames(is_relayed);
+    }
+  }
+}
+
 void Moves::relay(Move& move, Vm& source, const ValidatedFrame& frame) {
   relay_backlog(move);
   if (move.ingress.queue.empty() && context_.now <= ports_.get_order_limit(*move.vm->port)) {
@@ -111,7 +138,8 @@ void Moves::end_relay(Move& move) {
         [&](const HeldFrame& frame) {
           const Vm* source = tables_.find_vm(frame.owner);
           return source == nullptr || source->port == nullptr ||
-                 (source->next_host == context_.config.address && !source->move->has_arrived);
+                 (source->move != nullptr && source->move->new_host == context_.config.address &&
+                  source->move->egress.phase != Move::Drain::Phase::kDone);
         },
         kDropLateAfterMove);
   }

@@ -1,6 +1,7 @@
 #include "datapath/moves.h"
 
 #include "datapath/held_frame_codec.h"
+#include "wire/directed_copy.h"
 
 namespace overlay::datapath {
 namespace {
@@ -11,8 +12,19 @@ using Phase = Move::Drain::Phase;
 // Drains are polled, more slowly the longer they take.
 constexpr protocol::Duration kMinPollInterval = 200us;
 constexpr protocol::Duration kMaxPollInterval = 20ms;
+/// A stalled drain asks for an answer more often than this.
+constexpr protocol::Duration kSlowRoundTrip = 250ms;
 /// Later than the controller withdraws an old host, and leaves time to ask for a fence.
 constexpr protocol::Duration kMaxDrainHoldTime = kMaxHoldTime - 400ms;
+
+/// Drops the plain broadcasts that have been held for `peer` since before `move`.
+void drop_broadcasts_before(const Move& move, Peer& peer) {
+  peer.drop_held_frames([&](const HeldFrame& frame) {
+    return frame.owner.vni == move.vm->key.vni && frame.enqueued_at <= move.started_at &&
+           wire::is_multicast(wire::load_mac(frame.get_bytes().data())) &&
+           !wire::is_directed_copy(frame.get_bytes());
+  });
+}
 
 GuestState get_guest_state(const Vm& vm) {
   return vm.port->device == nullptr ? GuestState::kUnknown : vm.port->device->get_guest_state();
@@ -86,6 +98,19 @@ void Moves::withdraw_old_host(Move& move) {
   } else if (Peer* old_peer = tables_.find_peer(move.old_host)) {
     // The old host is withdrawn before it took these, and they precede the drain's own.
     old_peer->take_frames_for(move.vm->key, released_);
+    const protocol::Duration round_trip =
+        context_.now - old_peer->get_session().get_answered_until();
+    if (move.new_host == context_.config.address && !move.is_ingress_drained &&
+        round_trip > kSlowRoundTrip && round_trip < protocol::kLeaseDuration) {
+      withdrawals_[move.vm->key].in_flight_until =
+          context_.now + std::min(2 * round_trip, protocol::kSilenceDuration);
+    }
+    // The VM would miss these.
+    drop_broadcasts_before(move, *old_peer);
+  }
+  drop_earlier_broadcasts(move);
+  if (move.new_host == context_.config.address && move.egress.phase != Phase::kDone) {
+    drop_relays_from(move, context_.now);
   }
   // Other workers may apply the withdrawal later.
   {
@@ -211,6 +236,10 @@ void Moves::advance_drain(Move& move, Move::Drain& drain) {
     drain.phase = Phase::kRequesting;
   }
   if (drain.phase == Phase::kRequesting && context_.now >= drain.retry_at) {
+    if (context_.now - drain.request_time > protocol::kSilenceDuration / 4) {
+      // A flush request gets no reply until it is granted, so a slow peer would look silent.
+      peer->request_answer();
+    }
     peer->send_move_flush(move.vm->key, kind, drain.request_time, drain.cookie,
                           drain.attempt_count);
     drain.retry_at = context_.now + get_retry_interval(*peer, drain.attempt_count++);
@@ -220,11 +249,22 @@ void Moves::advance_drain(Move& move, Move::Drain& drain) {
 void Moves::advance_broadcast_flush(Move& move) {
   std::optional<Flush>& flush = move.earlier_broadcasts;
   Peer* peer = tables_.find_peer(move.new_host);
+  if (context_.now - move.started_at > kMinWithdrawalDelay) {
+    drop_earlier_broadcasts(move);
+  }
   if (flush &&
       (peer == nullptr || !peer->may_have_frames_in_flight() || peer->advance_flush(*flush) ||
        (flush->sent_at != protocol::kNever &&
         context_.now - flush->sent_at > protocol::kSilenceDuration))) {
     flush.reset();
+  }
+}
+
+void Moves::drop_earlier_broadcasts(const Move& move) {
+  Peer* peer = tables_.find_peer(move.new_host);
+  if (peer != nullptr && move.earlier_broadcasts &&
+      move.earlier_broadcasts->sent_at == protocol::kNever) {
+    drop_broadcasts_before(move, *peer);
   }
 }
 
@@ -234,6 +274,7 @@ void Moves::abandon_stalled_drains(Move& move) {
            context_.now - drain.queue.front()->enqueued_at > kMaxDrainHoldTime;
   };
   if (is_stalled(move.egress)) {
+    drop_relays_from(move, context_.now);
     finish_drain(move, move.egress);
   }
   if (is_stalled(move.ingress) && move.new_host == context_.config.address) {
@@ -251,6 +292,7 @@ void Moves::finish_drain(Move& move, Move::Drain& drain) {
     restart_ingress_drains(move);
   } else {
     move.ingress.phase = Phase::kDone;
+    move.is_ingress_drained = true;
     move.fence_request.phase = Phase::kNotStarted;
     if (Peer* old_peer = tables_.find_peer(move.old_host);
         old_peer != nullptr && &drain == &move.fence_request) {
@@ -335,6 +377,9 @@ void Moves::update() {
     abandon_stalled_drains(*move);
     advance_drain(*move, move->fence_request);
     advance_relay(*move);
+    if (move->new_host == context_.config.address && move->egress.phase != Phase::kDone) {
+      drop_relays_from(*move, context_.now - kMinWithdrawalDelay);
+    }
   }
   jobs_.remove_if([&](FlushJob& job) { return advance_job(job); });
   deadline_ = has_pending() ? context_.now + std::clamp((context_.now - last_event_) / 4,
@@ -343,6 +388,14 @@ void Moves::update() {
 }
 
 void Moves::save(state::Engine& saved, HeldFrameCodec& codec) const {
+  for (const auto& [key, withdrawal] : withdrawals_) {
+    state::Withdrawal& saved_withdrawal = *saved.add_withdrawals();
+    saved_withdrawal.mutable_key()->set_vni(key.vni);
+    saved_withdrawal.mutable_key()->set_mac(key.mac);
+    saved_withdrawal.set_old_host(withdrawal.host);
+    saved_withdrawal.set_in_flight_until(protocol::write_time(withdrawal.in_flight_until));
+    saved_withdrawal.set_time(protocol::write_time(withdrawal.time));
+  }
   for (const auto& [key, move] : moves_) {
     state::Move& saved_move = *saved.add_moves();
     saved_move.mutable_key()->set_vni(key.vni);
@@ -365,6 +418,12 @@ void Moves::save(state::Engine& saved, HeldFrameCodec& codec) const {
 }
 
 void Moves::restore(const state::Engine& saved, HeldFrameCodec& codec) {
+  for (const state::Withdrawal& withdrawal : saved.withdrawals()) {
+    withdrawals_[{withdrawal.key().vni(), withdrawal.key().mac()}] = {
+        .host = withdrawal.old_host(),
+        .time = protocol::read_time(withdrawal.time()),
+        .in_flight_until = protocol::read_time(withdrawal.in_flight_until())};
+  }
   for (const state::Move& saved_move : saved.moves()) {
     const auto entry = moves_.find({saved_move.key().vni(), saved_move.key().mac()});
     if (entry == moves_.end()) {
@@ -395,6 +454,7 @@ void Moves::restore(const state::Engine& saved, HeldFrameCodec& codec) {
       }
       publish_relay_order(move);
     } else {
+      move.is_ingress_drained = saved_move.is_retargeted();
       restore_drain(move.ingress, saved_move.is_retargeted(), saved_move.ingress());
     }
     restore_drain(move.egress, saved_move.is_egress_released(), saved_move.egress());

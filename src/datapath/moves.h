@@ -19,6 +19,10 @@
 
 namespace overlay::datapath {
 
+/// A little less than the controller waits for a silent old host. Frames that a move has waited for
+/// this long may arrive after its end.
+inline constexpr protocol::Duration kMinWithdrawalDelay = std::chrono::milliseconds(3400);
+
 constexpr uint64_t get_sender_id(wire::Ipv4Address address, uint8_t worker) {
   return uint64_t{address} << 8 | worker;
 }
@@ -58,6 +62,8 @@ struct Move {
   Drain ingress;
   /// On the new host: frames from the moving VM.
   Drain egress;
+  /// `ingress` has finished at least once.
+  bool is_ingress_drained = false;
   /// Asks the new host for a fence when `ingress` has stalled. Its queue stays empty.
   Drain fence_request;
 
@@ -98,6 +104,9 @@ class Moves final : public VmListener {
   bool is_relaying(const Move& move) const;
   /// True unless the guest is known to run on the other host or on neither.
   bool is_guest_present(const Move& move) const;
+  /// For a frame from another host. Returns false, after counting the drop, if it has waited in the
+  /// uplink for so long that the move may have ended.
+  bool admit_for_relay(const Move& move, const Vm& source);
   /// Sends a frame for the moving VM on to its new host.
   void relay(Move& move, Vm& source, const ValidatedFrame& frame);
   /// Returns false if the frame needs no holding.
@@ -163,6 +172,8 @@ class Moves final : public VmListener {
   struct Withdrawal {
     wire::Ipv4Address host;
     protocol::Time time;
+    /// On the new host: relayed frames on a slow path can arrive until this time.
+    protocol::Time in_flight_until = protocol::kDistantPast;
   };
 
   void schedule_update();
@@ -178,11 +189,17 @@ class Moves final : public VmListener {
   void advance_relay(Move& move);
   /// Drops the frames that the new host would refuse now that this host is withdrawn.
   void end_relay(Move& move);
+  /// Drops what this host has held since `time` to relay from the VM that `move` brings here. Its
+  /// receivers would take those frames for the VM's newest.
+  void drop_relays_from(const Move& move, protocol::Time time);
   void publish_relay_order(const Move& move);
 
   bool admit_from_old_host(const Move& move);
   /// False if `vm` is authorized on `host`, but this host knows that its guest is not there yet.
   bool may_run_on(const Vm& vm, wire::Ipv4Address host) const;
+  /// True if a frame from `sender` may be one that it relayed to `destination`, which may be null,
+  /// before its withdrawal.
+  bool may_be_late_relay(wire::Ipv4Address sender, const Vm& source, const Vm* destination) const;
   /// True if `frame` waited here, as the old host of its source, until newer frames could pass it.
   bool is_overtaken(const HeldFrame& frame);
   bool is_relay_fenced(const Move& move, const Vm& source);
@@ -203,6 +220,8 @@ class Moves final : public VmListener {
   protocol::Duration get_retry_interval(const Peer& peer, unsigned attempt_count) const;
   void advance_drain(Move& move, Move::Drain& drain);
   void advance_broadcast_flush(Move& move);
+  /// After the move, the new host would give them to the VM a second time.
+  void drop_earlier_broadcasts(const Move& move);
   /// Ends the drains whose held frames are about to expire.
   void abandon_stalled_drains(Move& move);
   void finish_drain(Move& move, Move::Drain& drain);

@@ -221,7 +221,9 @@ void Pipeline::receive_broadcast(const InboundPacket& packet, Vm& source, wire::
                                                             const ValidatedFrame& frame) {
   if (destination.move != nullptr && moves.is_relaying(*destination.move)) [[unlikely]] {
     ports.flush();
-    moves.relay(*destination.move, source, frame);
+    if (moves.admit_for_relay(*destination.move, source)) {
+      moves.relay(*destination.move, source, frame);
+    }
   } else {
     deliver(source, tags, destination, frame.bytes);
   }

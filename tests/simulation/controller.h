@@ -93,7 +93,8 @@ class Controller {
   /// By VM: the revisions that authorized its last migration, and that retargeted the senders
   /// before its last withdrawal.
   std::map<int, uint64_t> authorization_revisions_;
-  std::map<int, uint64_t> retarget_revisions_;
+  /// The latter is by host, because the new host must have the withdrawal too.
+  std::map<int, std::array<uint64_t, kMaxHostCount>> retarget_revisions_;
 };
 
 }  // namespace overlay::simulation

@@ -89,8 +89,8 @@ void Controller::record_stale_tables() {
       const uint64_t revision = world_.hosts[host]->get_table_revision();
       PlacementHistory& placement = world_.history.placements[vm][host];
       placement.has_missed_move.set_value(now, revision != 0 && revision < authorization_revision);
-      placement.has_missed_retarget.set_value(now,
-                                              revision != 0 && revision < retarget_revisions_[vm]);
+      placement.has_missed_retarget.set_value(
+          now, revision != 0 && revision < retarget_revisions_[vm][host]);
     }
   }
 }
@@ -118,10 +118,12 @@ void Controller::advance_move(Move& move) {
       world_.start_bursts(move.old_host);
       world_.guests[move.vm]->migrate(move.new_host);
     } else if (move.step == kSettling) {
-      retarget_revisions_[move.vm] = move.revision;
+      retarget_revisions_[move.vm].fill(move.revision);
       record_stale_tables();
       start_step(move, kWithdrawing, entry);
     } else {
+      retarget_revisions_[move.vm][move.new_host] = move.revision;
+      record_stale_tables();
       entry.clear_previous_host_address();
       start_step(move, kFinished, entry);
       world_.history.placements[move.vm][move.old_host].is_located.set_value(world_.scheduler.now(),

@@ -1,5 +1,7 @@
 #include "tests/simulation/delivery_checker.h"
 
+#include <ranges>
+
 #include "tests/simulation/size_checker.h"
 #include "tests/simulation/world.h"
 #include "wire/headers.h"
@@ -264,13 +266,25 @@ bool DeliveryChecker::has_outage_toward(int vm, int host, Instant start, Instant
 bool DeliveryChecker::was_refused_as_late(const FrameRecord& frame, int vm, int host) const {
   // It was refused on arrival, or when its holder learned of its own withdrawal.
   const Instant read_at = frame.read_at[host].value();
+  // A host cannot tell that a broadcast was also for a VM that has left it.
+  const Timeline<bool>& is_located = world_.history.placements[vm][host].is_located;
+  if (world_.fleet.flows[frame.flow].destination_vm == kBroadcast &&
+      is_located.has_value(*frame.taken_at, *frame.taken_at, true) &&
+      is_located.has_value(*frame.taken_at, read_at, false)) {
+    for (int sender = 0; sender < world_.fleet.get_host_count(); ++sender) {
+      if (frame.read_at[sender] && world_.history.pairs[sender][host].is_degraded.has_value(
+                                       *frame.taken_at, read_at, true)) {
+        return true;
+      }
+    }
+  }
   const auto times = drop_times_.find({host, datapath::kDropLateAfterMove});
   if (times == drop_times_.end() || times->second.lower_bound(read_at) == times->second.end()) {
     return false;
   }
   const Instant dropped_at = *times->second.lower_bound(read_at);
   const Instant taken_at = frame.taken_at.value();
-  if (dropped_at - read_at > kHoldTimeout &&
+  if (dropped_at - read_at > 3 * kHoldTimeout &&
       !world_.history.pairs[host][host].is_connected.has_value(read_at, dropped_at, false)) {
     return false;
   }
@@ -282,43 +296,54 @@ bool DeliveryChecker::was_refused_as_late(const FrameRecord& frame, int vm, int 
   return false;
 }
 
+bool DeliveryChecker::is_moving(int vm, Instant start, Instant end) const {
+  return std::ranges::count_if(world_.history.placements[vm], [&](const auto& placement) {
+           return placement.is_located.has_value(start, end, true);
+         }) > 1;
+}
+
 bool DeliveryChecker::has_timed_out_after_move(const FrameRecord& frame, int vm, int host) const {
-  const History& history = world_.history;
   const Instant read_at = frame.read_at[host].value();
+  const int source_vm = world_.fleet.flows[frame.flow].source_vm;
   const auto times = drop_times_.find({host, datapath::kDropHoldTimeout});
-  if (times == drop_times_.end()) {
-    return false;
-  }
-  return std::any_of(
-      times->second.lower_bound(read_at + kMinHoldTimeout), times->second.end(), [&](Instant end) {
-        // The frame joined its last queue then. It can wait for each of its two VMs before that.
-        const Instant start = std::max(read_at, end - kHoldTimeout - kExpiryDelay);
-        const auto is_moving = [&](int moving_vm) {
-          return std::ranges::count_if(history.placements[moving_vm], [&](const auto& placement) {
-                   return placement.is_located.has_value(start - kExpiryDelay, start + kExpiryDelay,
-                                                         true);
-                 }) > 1;
-        };
-        return start - read_at < 2 * kHoldTimeout &&
-               (is_moving(vm) || is_moving(world_.fleet.flows[frame.flow].source_vm)) &&
-               (has_waited_out_outage(frame, vm, host, start, end) ||
-                // The fence that ends a stalled drain needs the new host.
-                (is_moving(vm) && has_outage_toward(vm, host, end - 2 * kExpiryDelay, end)));
-      });
+  const auto is_explained = [&](Instant end) {
+    // The frame joined its last queue then. It can wait for each of its two VMs before that.
+    const Instant start = std::max(read_at, end - kHoldTimeout - kExpiryDelay);
+    return start - read_at < 2 * kHoldTimeout &&
+           (is_moving(vm, start - kExpiryDelay, end) ||
+            is_moving(source_vm, start - kExpiryDelay, end)) &&
+           (has_waited_out_outage(frame, vm, host, start, end) ||
+            // A stalled drain ends just before its frames expire, if the new host answers then.
+            has_outage_toward(vm, host, end - 2 * kExpiryDelay, end));
+  };
+  return times != drop_times_.end() &&
+         std::any_of(times->second.lower_bound(read_at + kMinHoldTimeout), times->second.end(),
+                     is_explained);
 }
 
 bool DeliveryChecker::has_timed_out(const FrameRecord& frame, int vm, int host) const {
-  const Timeline<int>& source_host =
-      world_.history.guest_host[world_.fleet.flows[frame.flow].source_vm];
-  return std::ranges::any_of(
-      std::array{frame.first_read_at[host].value(), frame.read_at[host].value()},
-      [&](Instant start) {
-        // A source VM that has left is not kept waiting for frames that its old host still holds.
-        return has_waited_out_outage(frame, vm, host, start, start + kMinHoldTimeout) ||
-               (source_host.has_value(frame.taken_at.value(), start + kHoldTimeout, kNoHost) &&
-                has_waited_out_outage(frame, vm, host, start,
-                                      start + protocol::kMaxPacketLifetime));
-      });
+  const FlowSpec& flow = world_.fleet.flows[frame.flow];
+  // A move does not wait the whole timeout for the frames from its VM, or for earlier broadcasts.
+  const auto is_awaited_by_move = [&](Instant start) {
+    return std::ranges::any_of(
+        std::views::iota(0, static_cast<int>(world_.fleet.vms.size())), [&](int other) {
+          return (other == flow.source_vm ||
+                  (flow.destination_vm == kBroadcast &&
+                   world_.fleet.vms[other].network == world_.fleet.vms[vm].network)) &&
+                 is_moving(other, frame.taken_at.value(), start + kHoldTimeout);
+        });
+  };
+  const auto has_waited = [&](Instant start, Duration duration) {
+    return has_waited_out_outage(frame, vm, host, start, start + duration);
+  };
+  const Instant first_read_at = frame.first_read_at[host].value();
+  const Instant read_at = frame.read_at[host].value();
+  return has_waited(first_read_at, kMinHoldTimeout) || has_waited(read_at, kMinHoldTimeout) ||
+         (last_timeouts_[host] >= read_at &&
+          std::ranges::any_of(
+              std::array{frame.taken_at.value(), first_read_at, read_at}, [&](Instant start) {
+                return is_awaited_by_move(start) && has_waited(start, protocol::kMaxPacketLifetime);
+              }));
 }
 
 bool DeliveryChecker::has_waited_out_outage(const FrameRecord& frame, int vm, int host,

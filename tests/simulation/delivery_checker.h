@@ -53,6 +53,7 @@ class DeliveryChecker {
   bool has_outage_toward(int vm, int host, Instant start, Instant end) const;
   /// True if a move kept the frame on `host` first, and it then timed out in an outage.
   bool has_timed_out_after_move(const FrameRecord& frame, int vm, int host) const;
+  bool is_moving(int vm, Instant start, Instant end) const;
   bool has_timed_out(const FrameRecord& frame, int vm, int host) const;
   bool has_waited_out_outage(const FrameRecord& frame, int vm, int host, Instant start,
                              Instant end) const;

@@ -1,0 +1,134 @@
+#include "tests/datapath/pair_test.h"
+
+namespace overlay::testing {
+namespace {
+
+using datapath::BacklogOrder;
+
+/// A VM moves from host 1 to host 2, and talks to one on host 0.
+class MoveTest : public ::testing::Test {
+ protected:
+  MoveTest() { place_vm(1, get_address(2), 0); }
+
+  schema::TableUpdate make_update(int host, uint32_t next_host, uint32_t previous_host) const {
+    schema::TableUpdate update;
+    schema::Vm& entry = *update.add_vms();
+    entry.set_vni(kVni);
+    entry.set_mac(old_port.mac);
+    entry.set_host_address(get_address(host));
+    entry.set_next_host_address(next_host);
+    entry.set_previous_host_address(previous_host);
+    return update;
+  }
+
+  void place_vm(int host, uint32_t next_host, uint32_t previous_host) {
+    fleet.apply_tables(make_update(host, next_host, previous_host));
+  }
+
+  void retarget_senders() { place_vm(2, 0, get_address(1)); }
+
+  void cut_off_old_host() {
+    for (int host : {0, 2}) {
+      fleet.get_link(1, host).blocked_formats = wire::kAllFormats;
+      fleet.get_link(host, 1).blocked_formats = wire::kAllFormats;
+    }
+  }
+
+  /// Sends 60 frames in 6 s, and returns them.
+  std::vector<Buffer> send_stream(TestVm& source, wire::MacAddress destination) {
+    std::vector<Buffer> frames;
+    for (uint8_t sequence = 1; sequence <= 60; ++sequence, fleet.advance(100ms)) {
+      fleet.send_frame(source, frames.emplace_back(source.make_frame(destination, 100, sequence)));
+    }
+    return frames;
+  }
+
+  /// A frame that the old host sent before all others reaches `destination` now.
+  void inject_late_frame(const TestVm& source, const TestVm& destination) {
+    fleet.inject_datagram(
+        encapsulate_frame(1, destination.host, kGeneve, kVni, source.make_frame(destination.mac)));
+  }
+
+  void hand_over(int host) {
+    const std::string state = fleet.get_engine(host).export_state();
+    fleet.restart_host(host);
+    fleet.get_engine(host).import_state(state);
+  }
+
+  uint64_t count_late_frames(int host) {
+    return fleet.get_counter(host, datapath::kDropLateAfterMove);
+  }
+
+  TestFleet fleet{3, STAGE_SWITCHED};
+  TestVm& peer = fleet.add_vm(0);
+  TestVm& new_port = fleet.add_vm(2);
+  TestVm& old_port = fleet.add_vm(1, {}, kVni, new_port.mac);
+};
+
+TEST_F(MoveTest, FramesToTheVmSurviveADeadOldHostWithoutAController) {
+  cut_off_old_host();
+  retarget_senders();
+  const std::vector<Buffer> frames = send_stream(peer, new_port.mac);
+  inject_late_frame(peer, new_port);
+  EXPECT_EQ(new_port.received_frames, frames);
+  EXPECT_EQ(count_late_frames(2), 1);
+}
+
+TEST_F(MoveTest, FramesFromTheVmSurviveADeadOldHostWithoutAController) {
+  cut_off_old_host();
+  const std::vector<Buffer> frames = send_stream(new_port, peer.mac);
+  inject_late_frame(old_port, peer);
+  EXPECT_EQ(peer.received_frames, frames);
+  EXPECT_EQ(count_late_frames(0), 1);
+}
+
+TEST_F(MoveTest, FencesSurviveAHandover) {
+  cut_off_old_host();
+  retarget_senders();
+  const std::vector<Buffer> inbound_frames = send_stream(peer, new_port.mac);
+  const std::vector<Buffer> outbound_frames = send_stream(new_port, peer.mac);
+  hand_over(0);
+  hand_over(2);
+  inject_late_frame(peer, new_port);
+  inject_late_frame(old_port, peer);
+  EXPECT_EQ(new_port.received_frames, inbound_frames);
+  EXPECT_EQ(peer.received_frames, outbound_frames);
+}
+
+TEST_F(MoveTest, FramesFromAWithdrawnHostAreCountedAsLate) {
+  retarget_senders();
+  place_vm(2, 0, 0);
+  inject_late_frame(peer, new_port);
+  inject_late_frame(old_port, peer);
+  EXPECT_THAT(new_port.received_frames, IsEmpty());
+  EXPECT_THAT(peer.received_frames, IsEmpty());
+  EXPECT_EQ(count_late_frames(0), 1);
+  EXPECT_EQ(count_late_frames(2), 1);
+}
+
+TEST_F(MoveTest, UnreadFramesAreDeliveredBeforeTheWithdrawal) {
+  retarget_senders();
+  const Buffer frame = peer.make_frame(new_port.mac);
+  fleet.get_host(2).inbox.push_back(encapsulate_frame(1, 2, kGeneve, kVni, frame));
+  fleet.get_engine(2).read_backlog();
+  place_vm(2, 0, 0);
+  fleet.advance(1s);
+  EXPECT_THAT(new_port.received_frames, ElementsAre(frame));
+}
+
+TEST(BacklogOrderTest, WorkersWaitOnlyAtABarrierOrForMuchOlderFrames) {
+  BacklogOrder order;
+  const Time start(1h);
+  EXPECT_EQ(order.get_limit(1, 2), protocol::kNever);
+  order.set_oldest_time(0, start);
+  EXPECT_EQ(order.get_limit(0, 2), protocol::kNever);
+  EXPECT_EQ(order.get_limit(1, 2), start + BacklogOrder::kMaxLead);
+  order.add_barrier(start + 1ms);
+  order.add_barrier(start + 5ms);
+  EXPECT_EQ(order.get_limit(1, 2), start + 1ms);
+  order.set_oldest_time(0, start + 2ms);
+  EXPECT_EQ(order.get_limit(1, 2), start + 5ms);
+}
+
+}  // namespace
+}  // namespace overlay::testing
