@@ -71,9 +71,21 @@ TEST(HandoverMemoryTest, FirstDecisionWins) {
     const common::FileDescriptor memory = HandoverMemory::create_file();
     HandoverMemory old_process(memory.get());
     HandoverMemory new_process(memory.get());
-    EXPECT_TRUE(is_commit_first ? new_process.try_commit() : old_process.try_abort());
-    EXPECT_FALSE(is_commit_first ? old_process.try_abort() : new_process.try_commit());
+    EXPECT_TRUE(is_commit_first ? new_process.try_claim() : old_process.try_abort());
+    EXPECT_FALSE(is_commit_first ? old_process.try_abort() : new_process.try_claim());
+    EXPECT_EQ(new_process.try_commit(), is_commit_first);
+    EXPECT_FALSE(old_process.try_abort());
+    EXPECT_FALSE(old_process.try_revoke_claim());
   }
+}
+
+TEST(HandoverMemoryTest, RevokedClaimCannotBeCommitted) {
+  const common::FileDescriptor memory = HandoverMemory::create_file();
+  HandoverMemory old_process(memory.get());
+  HandoverMemory new_process(memory.get());
+  ASSERT_TRUE(new_process.try_claim());
+  EXPECT_TRUE(old_process.try_revoke_claim());
+  EXPECT_FALSE(new_process.try_commit());
 }
 
 }  // namespace

@@ -20,6 +20,7 @@ def start_witnesses(fleet, host_count, settings=""):
         host = fleet.add_host(settings)
         fleet.controller.tables.witness_list.witnesses.add(address=host.address,
                                                            required_revision=1)
+    fleet.controller.assign_stage("switched")
     for host in fleet.hosts:
         host.start_daemon()
     fleet.wait_until_confirmed()
