@@ -121,13 +121,18 @@ bool PeerSession::handle_timeout(Format format, Time now) {
     if (lease.is_unreachable ? get_candidate() == format : !is_answered_elsewhere(format)) {
       for (Format other : kFormats) {
         request_lease(other);
+        // Even a refusal shows that the peer is there, so an earlier one is no reason to wait.
+        if (!lease.is_unreachable && !leases_[other].is_outstanding) {
+          leases_[other].retry_at = kDistantPast;
+        }
       }
     }
     return false;
   }
   lease.is_sweeping = false;
   const bool was_reachable = !std::exchange(lease.is_unreachable, true);
-  if (needs_fence(format) && std::popcount(lease.witness_lanes) >= kMinWitnessCount) {
+  if (needs_fence(format) && now >= lease.fence_due_at &&
+      std::popcount(lease.witness_lanes) >= kMinWitnessCount) {
     // The peer will discard frames in this format, so none may be sent without a new grant.
     lease.expires_at = kDistantPast;
     lease.revoked_at = now;
@@ -282,6 +287,9 @@ void PeerSession::send_lease_request(Format format, Time now, RequestSink& sink)
   if (lease.is_sweeping) {
     timeout = std::max(timeout, kMinSweepTimeout);
     send_sweep(format, now, sink);
+    if (lease.is_unreachable && now < lease.fence_due_at) {
+      timeout = std::min(timeout, lease.fence_due_at - now);
+    }
   } else {
     lease.swept_since = kNever;
     const uint8_t lane = (request_lane_ + lease.miss_count) % wire::kLaneCount;
@@ -311,6 +319,7 @@ void PeerSession::send_sweep(Format format, Time now, RequestSink& sink) {
   if (lease.swept_since == kNever) {
     lease.swept_since = now;
     lease.witness_lanes = 0;
+    lease.fence_due_at = now + lease.delay.get_round_trip(now) * 5 / 4;
     sweep_cookie_ = cookie_;
   }
   const unsigned miss_count = lease.swept_since == now ? 0 : lease.miss_count;
@@ -339,7 +348,8 @@ void PeerSession::on_witness_reply(Format format, const wire::ControlMessage& re
     lease.witness_lanes |= 1U << reply.lane;
     if (lease.is_unreachable && !was_complete &&
         std::popcount(lease.witness_lanes) >= kMinWitnessCount) {
-      lease.retry_at = overdue_at;
+      advance(lease.fence_due_at, overdue_at);
+      lease.retry_at = std::min(lease.retry_at, overdue_at);
     }
   }
 }
@@ -462,6 +472,7 @@ void PeerSession::on_lease_reply(const wire::ControlMessage& reply, Time now) {
     return;
   }
   lease.replied_until = request_time;
+  lease.delay.add_sample(now - request_time, now);
   lease.is_needed = lease.is_outstanding = false;
   lease.retry_at = kDistantPast;
   mark_reachable(lease);

@@ -132,6 +132,7 @@ class PeerSession {
     Time requested_at = kDistantPast;
     /// The newest lease request that was answered.
     Time replied_until = kDistantPast;
+    PersistentDelay delay;
     /// The newest request of any type that was answered, and the first one since then that was not.
     Time answered_until = kDistantPast;
     Time unanswered_since = kNever;
@@ -141,6 +142,8 @@ class PeerSession {
     Time cross_checked_at = kDistantPast;
     /// The first of the consecutive sweeps.
     Time swept_since = kNever;
+    /// A fence discards frames, so this format must stay silent until slow replies are overdue.
+    Time fence_due_at = kDistantPast;
     uint32_t miss_count = 0;
     /// The lanes on which another format answered one of those sweeps.
     uint16_t witness_lanes = 0;

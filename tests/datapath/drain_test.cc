@@ -189,6 +189,15 @@ TEST_F(Fallback, SlowPathsAreNotTakenForAFilteredPort) {
   expect_all_delivered();
 }
 
+TEST_F(Fallback, APortThatWasAlreadySlowIsNotFencedWhenTheOtherBecomesFast) {
+  forward_link.delays = {800ms, 800ms};
+  send_stream(3s, 1ms);
+  forward_link.delays[kVxlan] = 100us;
+  send_stream(3s, 1ms);
+  fleet.advance(2s);
+  expect_all_delivered();
+}
+
 TEST_F(Fallback, APortThatAloneIsDelayedIsFencedAndItsStragglersAreCounted) {
   send_stream(100ms, 100us);
   forward_link.delays[kGeneve] = 400ms;

@@ -17,6 +17,7 @@ constexpr int kDetectionRoundTripCount = 3;
 constexpr Duration kReplyRetryTime = 51ms;
 /// Added after an outage: two retransmissions, one for each format of the reply.
 constexpr Duration kBackoffTime = 405ms;
+constexpr Duration kMaxBackoffTime = 2025ms;
 constexpr Duration kMaxWaitTime = 500ms;
 /// Lease, sweep, fence and drain, and then two MTU searches for a frame ahead in the lane.
 constexpr int kWaitRoundTripCount = 30;
@@ -44,6 +45,9 @@ void FilterChecker::on_connectivity_changed(int source, int destination) {
   if (pair.is_impaired) {
     pair.impaired_until = now;
   }
+  if (std::exchange(pair.is_receiver_down, world_.hosts[destination]->get_bound_formats() == 0)) {
+    pair.receiver_down_until = now;
+  }
   pair.is_impaired = has_outage || blocked != 0;
   if (has_outage || blocked == 0) {
     pair.episode.reset();
@@ -55,7 +59,8 @@ void FilterChecker::on_connectivity_changed(int source, int destination) {
     pair.episode = {.format = format,
                     .blocked_reply_formats = blocked_back,
                     .started_at = now,
-                    .follows_outage = now - pair.impaired_until < kBackoffTime};
+                    .follows_outage = now - pair.impaired_until < kBackoffTime ||
+                                      now - pair.receiver_down_until < protocol::kLeaseDuration};
   }
 }
 
@@ -72,7 +77,7 @@ void FilterChecker::on_packet_forwarded(const Packet& packet, Instant arrival) {
   }
 }
 
-Duration FilterChecker::get_round_trip(const Packet& packet, Instant start) const {
+Duration FilterChecker::get_round_trip(int sender, int receiver, Instant start) const {
   const auto get_one_way_time = [&](int source, int destination) {
     const auto& times = pairs_[source][destination].transit_times;
     const auto longest = times.lower_bound(start);
@@ -80,8 +85,15 @@ Duration FilterChecker::get_round_trip(const Packet& packet, Instant start) cons
     return (longest == times.end() ? Duration{} : longest->second) +
            2 * world_.fleet.hosts[destination].max_poll_latency;
   };
-  return get_one_way_time(packet.source, packet.destination) +
-         get_one_way_time(packet.destination, packet.source);
+  return get_one_way_time(sender, receiver) + get_one_way_time(receiver, sender);
+}
+
+Duration FilterChecker::get_host_backoff(int host, Instant start) const {
+  Duration round_trip{};
+  for (int peer = 0; peer < world_.fleet.get_host_count(); ++peer) {
+    round_trip = std::max(round_trip, get_round_trip(host, peer, start - protocol::kLeaseDuration));
+  }
+  return std::clamp(kTimeoutRoundTripCount * round_trip, kBackoffTime, kMaxBackoffTime);
 }
 
 void FilterChecker::on_frame_taken(int vm, FrameId id) {
@@ -100,7 +112,7 @@ void FilterChecker::on_frame_sent(const Packet& packet) {
 
 void FilterChecker::check_loss(const Packet& packet, Episode& episode) {
   const Instant now = world_.scheduler.now();
-  const Duration round_trip = get_round_trip(packet, episode.started_at);
+  const Duration round_trip = get_round_trip(packet.source, packet.destination, episode.started_at);
   Loss& loss = episode.losses_by_worker[packet.get_port_index() / wire::kLaneCount];
   ++world_.scheduler.statistics["frames lost to a filter within its bound"];
   const Duration age = now - episode.started_at;
@@ -136,9 +148,11 @@ void FilterChecker::check_wait(const Packet& packet, const Episode& episode) {
   const Instant now = world_.scheduler.now();
   const Instant waiting_since = std::max(frame.time, episode.started_at);
   const Duration limit =
-      kMaxWaitTime + kWaitRoundTripCount * get_round_trip(packet, waiting_since) +
-      kTimeoutRoundTripCount * get_round_trip(packet, waiting_since - protocol::kLeaseDuration) +
-      (episode.follows_outage ? kBackoffTime : Duration{});
+      kMaxWaitTime +
+      kWaitRoundTripCount * get_round_trip(packet.source, packet.destination, waiting_since) +
+      kTimeoutRoundTripCount * get_round_trip(packet.source, packet.destination,
+                                              waiting_since - protocol::kLeaseDuration) +
+      (episode.follows_outage ? get_host_backoff(packet.source, waiting_since) : Duration{});
   const PairHistory& pair = history.pairs[packet.source][packet.destination];
   if (now - waiting_since > limit && !pair.is_connected.has_value(now - limit, now, false) &&
       !pair.is_blocked[packet.format].has_value(now - limit - kFenceRecoveryTime, now, true)) {

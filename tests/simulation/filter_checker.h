@@ -38,7 +38,8 @@ class FilterChecker {
     wire::Format format;
     wire::FormatSet blocked_reply_formats;
     Instant started_at;
-    /// Requests were lost just before, so their retransmissions have backed off.
+    /// Requests were lost just before, so their retransmissions have backed off. Or the receiver
+    /// has restarted within a lease, and its first reply starts the detection again.
     bool follows_outage;
     std::map<size_t, Loss> losses_by_worker = {};
   };
@@ -47,12 +48,16 @@ class FilterChecker {
     std::optional<Episode> episode;
     bool is_impaired = false;
     Instant impaired_until = kLongAgo;
+    bool is_receiver_down = false;
+    Instant receiver_down_until = kLongAgo;
     /// Transit times by arrival. Each is longer than all that follow it.
     std::map<Instant, Duration> transit_times;
   };
 
   /// The longest round trip that packets in flight at or after `start` add up to.
-  Duration get_round_trip(const Packet& packet, Instant start) const;
+  Duration get_round_trip(int sender, int receiver, Instant start) const;
+  /// The two retransmissions after an outage, on a host whose peers have been slow.
+  Duration get_host_backoff(int host, Instant start) const;
   void check_loss(const Packet& packet, Episode& episode);
   void check_wait(const Packet& packet, const Episode& episode);
 
