@@ -104,6 +104,9 @@ The new checker failed 263 of 3,000 seeds before the change (245 late fallbacks,
 | A marker sent before the pair had a sample kept the floor's timeout | Compute the timeout when it is needed |
 | A lease that could not be renewed had no heartbeat, and requests in the other format reset the frame count | Test it every 500 ms too; count per format in use |
 | With a two-way filter, the first request in the working format asked for its reply in the filtered one | Prefer the request's own format when the usual one is in doubt or 3 s old |
+| My wait before a fence suspended all requests, for 3 s after a pause | Keep sweeping while it runs |
+| A port that had been slow was fenced once the other became fast | Wait for its own round trip. Its latest sample was a wrong guess: pauses inflate it, and 13 of 12,000 seeds resumed late. The smaller of the last two works |
+| With a round trip over 500 ms, each late reply prompted a renewal, so retransmissions never died out: about 20 requests/s | Count the 500 ms from the last request. The checker's bound grew by a round trip |
 | **A reordering (P3), 1 seed in 24,000:** the receiver crashed after a fence, and its successor delivered a straggler | Below |
 
 The first row is the likely cause of the 0.9 s in `random-faults.toml`, which delays one path of four and drops
@@ -114,6 +117,11 @@ records the fence's end in the runtime directory before it grants it, and the st
 each fence would avoid the wait, but needs a record per peer, written by the workers. With a fault aimed at
 this, 248 of 1,000 seeds reorder without the record.
 
-Two changes to the new checker and faults followed failing seeds. The bound on waiting now includes the
-pair's own round trips of the last 3 s, since giving up a path rightly waits for those. And at most two busy
-flows start within 9 s, since ten at once overflowed the hold pool.
+These changes to the new checker and faults followed failing seeds:
+
+| Change | Reason |
+|---|---|
+| The bound on waiting includes the pair's round trips of the last 3 s | Giving up a path should wait for those |
+| After an outage it includes the host-wide backoff, up to 2 s | A pair with no recent sample cannot tell an outage from overload. Frames only wait. This is what remains of other peers' influence |
+| A receiver's restart within 3 s counts as an outage | Its first reply restarts the detection |
+| At most two busy flows start within 9 s | Ten at once overflowed the hold pool |

@@ -14,7 +14,7 @@ using wire::kFormats;
 /// A frame sent this close to the expiry renews a stock host's lease.
 constexpr Duration kRenewalLead = 1s;
 constexpr Duration kMinHeartbeatInterval = 20ms;
-/// A frame sent this long after the last granted request renews the lease. That bounds how long a
+/// A frame sent this long after the last request renews the lease. That bounds how long a
 /// sparse pair sends into a filtered port.
 constexpr Duration kMaxHeartbeatInterval = 500ms;
 constexpr Duration kMinCrossCheckInterval = 50ms;
@@ -225,9 +225,9 @@ Time PeerSession::get_attention_time(Format format) const {
   if (is_stock_) {
     return lease.expires_at - kRenewalLead;
   }
-  // A lane may use a lease that cannot be renewed to its end, so that port is tested too.
-  const Time granted_at = lease.expires_at - kLeaseDuration;
-  const Time tested_at = is_renewable ? granted_at : std::max(granted_at, lease.replied_until);
+  // A lane may use a lease that cannot be renewed to its end, so that port is tested too. Counting
+  // from the last request keeps late replies to retransmissions from each prompting another.
+  const Time tested_at = std::max(lease.expires_at - kLeaseDuration, lease.requested_at);
   return std::min(lease.expires_at, tested_at + kMaxHeartbeatInterval);
 }
 

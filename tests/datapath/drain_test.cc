@@ -191,7 +191,7 @@ TEST_F(Fallback, SlowPathsAreNotTakenForAFilteredPort) {
 
 TEST_F(Fallback, APortThatWasAlreadySlowIsNotFencedWhenTheOtherBecomesFast) {
   forward_link.delays = {800ms, 800ms};
-  send_stream(3s, 1ms);
+  send_stream(10s, 1ms);
   forward_link.delays[kVxlan] = 100us;
   send_stream(3s, 1ms);
   fleet.advance(2s);

@@ -66,6 +66,15 @@ TEST_F(Lease, AnOverloadedHostAsksANewPeerOnceInEachFormat) {
   expect_all_delivered();
 }
 
+TEST_F(Lease, ASlowPairSendsAtMostSevenRequestsARoundTrip) {
+  forward_link.delays = {800ms, 800ms};
+  send_stream(20s, 10ms);
+  fleet.sent_datagrams.clear();
+  send_stream(8s, 10ms);
+  // Each renewal has a cross-check, which is repeated while frames flow.
+  EXPECT_LE(find_messages(MessageType::kLeaseRequest).size(), 10 * 7);
+}
+
 TEST_F(Lease, AnIdlePairSendsNothingAndSetsNoTimer) {
   send_stream(100ms, 1ms, 1400);
   fleet.advance(10s);

@@ -118,7 +118,7 @@ void FilterChecker::check_loss(const Packet& packet, Episode& episode) {
   const Duration age = now - episode.started_at;
   loss.counted_frame_count += age >= kMinHeartbeatInterval + round_trip ? 1 : 0;
   if (loss.counted_frame_count >= kHeartbeatFrameCount ||
-      age >= std::max(kMaxHeartbeatInterval, round_trip)) {
+      age >= kMaxHeartbeatInterval + round_trip) {
     loss.request_due_at = std::min(loss.request_due_at, now);
   }
   const bool is_reply_filtered =
