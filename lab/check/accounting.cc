@@ -265,6 +265,9 @@ class MissingFrame {
       if (!was_relayed) {
         holders.push_back(track->destination_host);
         last_seen = get_arrival_time(*track).widen(0, flight_time_.end - send_time_.end);
+        if (const Excuse excuse = find_abandoned_drain(*track)) {
+          return excuse;
+        }
         if (track->outcome == WireOutcome::kUndeliverable) {
           // The packet waited for the host's ring from its arrival until the fabric discarded it.
           last_seen.start = send_time_.start;
@@ -281,6 +284,36 @@ class MissingFrame {
     return crossings_.empty() || traffic::is_fragmentable_kind(channel_.kind)
                ? find_excuse_at(find_sending_hosts(), get_time_at_sender())
                : std::nullopt;
+  }
+
+  /// For a hop from or to the old host of a move: the fault that held the frame before the hop, if
+  /// it lasted until the move had stopped waiting. Delivering the frame then would reorder it.
+  Excuse find_abandoned_drain(const Track& track) const {
+    const Interval arrival = get_arrival_time(track);
+    const auto has_left_hop = [&](uint32_t vm, const HostList& earlier_hosts) {
+      const HostList hosts = history_.find_running_hosts(vm, arrival);
+      return std::ranges::any_of(earlier_hosts, [&](uint32_t host) {
+        return (host == track.source_host || host == track.destination_host) &&
+               std::ranges::find(hosts, host) == hosts.end();
+      });
+    };
+    if (!has_left_hop(receiver_, destination_hosts_) &&
+        !has_left_hop(channel_.source_vm, source_hosts_)) {
+      return std::nullopt;
+    }
+    const auto has_outlasted_drain = [&](const Interval& fault) {
+      return fault.overlaps(flight_time_) &&
+             std::min(fault.end, arrival.end) >= fault.start + kMoveDrainTimeout;
+    };
+    for (const Outage& outage : history_.hosts[track.source_host].outages) {
+      if (has_outlasted_drain(outage.interval)) {
+        return outage.cause;
+      }
+    }
+    const PairFault* partition = history_.find_pair_fault(PairFault::kPartition, track.source_host,
+                                                          track.destination_host, flight_time_);
+    return partition != nullptr && has_outlasted_drain(partition->interval) ? Excuse("partition")
+                                                                            : std::nullopt;
   }
 
   /// The host on which the guest sent the frame, and any to which it took its ring right after.

@@ -3,6 +3,19 @@
 #include "lab/check/tolerances.h"
 
 namespace overlay::check {
+namespace {
+
+HostList select_hosts(const std::vector<Period<uint32_t>>& periods, const Interval& interval) {
+  HostList result;
+  for (const auto& [period, host] : periods) {
+    if (period.overlaps(interval)) {
+      result.push_back(host);
+    }
+  }
+  return result;
+}
+
+}  // namespace
 
 StageSample HostHistory::get_sample(Nanoseconds time) const {
   const auto next = std::ranges::upper_bound(samples, time, {}, &StageSample::time);
@@ -10,18 +23,11 @@ StageSample HostHistory::get_sample(Nanoseconds time) const {
 }
 
 HostList History::find_hosts(uint32_t vm, const Interval& interval) const {
-  // The old host of a move relays frames until the last sender has retargeted.
-  return find_running_hosts(vm, interval.widen(kStageEffectTime, 0));
+  return select_hosts(vms[vm].relay_periods, interval);
 }
 
 HostList History::find_running_hosts(uint32_t vm, const Interval& interval) const {
-  HostList result;
-  for (const auto& [period, host] : vms[vm].locations) {
-    if (period.overlaps(interval)) {
-      result.push_back(host);
-    }
-  }
-  return result;
+  return select_hosts(vms[vm].locations, interval);
 }
 
 const Outage* History::find_outage(uint32_t host, const Interval& interval) const {

@@ -99,6 +99,8 @@ struct VmHistory {
   std::vector<Presence> presences;
   std::vector<Period<uint32_t>> locations;
   std::vector<Interval> moves;
+  /// As `locations`, but until the host has certainly stopped relaying the VM's frames.
+  std::vector<Period<uint32_t>> relay_periods;
   std::vector<Period<Tags>> tags;
   std::vector<Interval> stalls;
 };

@@ -23,6 +23,8 @@ inline constexpr Nanoseconds kSettleTime = 2 * kSecond;
 inline constexpr Nanoseconds kRejoinTime = 5 * kSecond;
 /// The product holds a frame for a peer or a guest at most this long.
 inline constexpr Nanoseconds kMaxHoldTime = 5 * kSecond;
+/// A move waits at least this long for a silent host, and then gives up the frames behind it.
+inline constexpr Nanoseconds kMoveDrainTimeout = 3400 * kMillisecond;
 /// The assumed limit on a packet's time in the underlay.
 inline constexpr Nanoseconds kMaxPacketLifetime = 2 * kSecond;
 /// No frame may be sent into a filtered port after its lease has run out.

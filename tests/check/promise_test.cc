@@ -481,6 +481,68 @@ TEST_F(DeliveryPromise, OldHostOfAMoveExcusesOnlyFramesThatWentThere) {
   EXPECT_EQ(judge(drop_between(3, 4, {})), (Counts{{"unexplained_loss", 100}}));
 }
 
+TEST_F(DeliveryPromise, OldHostRelaysBroadcastsForAsLongAsNoControllerEndsTheMove) {
+  document_["vms"].erase(2);
+  get_stream().erase("destination");
+  get_stream()["kind"] = "broadcast";
+  add_interval("vm_moved", 1, 1.1, {{"vm", "b"}, {"host", "h2"}});
+  add_outage("h1", 9, 9.5);
+  const Counts all_lost = {{"unexplained_loss", 50}};
+  EXPECT_EQ(judge(drop_between(9, 9.5, {kDelivered})), all_lost);
+  add_interval("controller_fault", 7.2, 8);
+  EXPECT_EQ(judge(drop_between(9, 9.5, {kDelivered})), all_lost);
+  add_interval("controller_fault", 1.05, 2);
+  EXPECT_EQ(judge(drop_between(9, 9.5, {kDelivered})), Counts());
+  EXPECT_EQ(judge(drop_between(9, 9.5, {})), all_lost);
+}
+
+class RelayPromise : public SimulatedRun {
+ protected:
+  /// h1 is paused from 2.2 s to `resume_s`, and then relays ten frames, which h2 drops.
+  Counts judge_pause(double first_send_s, double resume_s) {
+    add_record("host_down", 2.2, {{"host", "h1"}, {"cause", "pause"}});
+    add_record("host_live", resume_s, {{"host", "h1"}, {"build", "overlayd"}});
+    return judge([=](Frame& frame) {
+      if (frame.is_sent_between(first_send_s, first_send_s + 0.1)) {
+        frame.relay_delay = std::max(to_time(resume_s) - frame.send_time, kLatency);
+        frame.delivery_count = 0;
+      }
+    });
+  }
+  void add_move() { add_interval("vm_moved", 2, 2.1, {{"vm", "b"}, {"host", "h2"}}); }
+
+  const Counts all_lost_ = {{"unexplained_loss", 10}};
+};
+
+TEST_F(RelayPromise, MoveGivesUpFramesInAnOldHostThatIsPausedForTooLong) {
+  add_move();
+  EXPECT_EQ(judge_pause(2.155, 5.61), Counts());
+  EXPECT_EQ(report_["excused_loss_by_fault"], (Json{{"pause", 10}}));
+}
+
+TEST_F(RelayPromise, MoveMustWaitForAShorterPause) {
+  add_move();
+  EXPECT_EQ(judge_pause(2.155, 5.59), all_lost_);
+}
+
+TEST_F(RelayPromise, LongPauseDoesNotExcuseFramesSentAfterIt) {
+  add_move();
+  EXPECT_EQ(judge_pause(5.615, 5.61), all_lost_);
+}
+
+TEST_F(RelayPromise, LongPartitionExcusesFramesThatCrossedOnlyToAnOldHost) {
+  add_interval("partition", 1, 4.5, {{"sources", {"h0"}}, {"destinations", {"h1"}}});
+  const auto drop_after_heal = [](Frame& frame) {
+    if (frame.is_sent_between(1, 1.1)) {
+      frame.wire_delay = to_time(4.6) - frame.send_time;
+      frame.drop({kDelivered});
+    }
+  };
+  EXPECT_EQ(judge(drop_after_heal), all_lost_);
+  add_move();
+  EXPECT_EQ(judge(drop_after_heal), Counts());
+}
+
 TEST_F(DeliveryPromise, PacketLossExcusesOnlyWhatTheFabricDropped) {
   add_interval("packet_loss", 0, 5);
   EXPECT_EQ(judge(drop_between(3, 4, {kDroppedByRule})), Counts());

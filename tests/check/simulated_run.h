@@ -38,6 +38,8 @@ struct Frame {
   /// Both default to the channel's codepoint.
   std::optional<wire::Ecn> outer_ecn;
   std::optional<wire::Ecn> arrival_ecn;
+  /// The old host of a moving receiver passes the frame on to h2 this long after it was sent.
+  std::optional<Nanoseconds> relay_delay;
   uint32_t vxlan_flags = 0x08000000;
   int delivery_count = 1;
   /// The MTU of a too-big event for the sender.
