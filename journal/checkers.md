@@ -70,6 +70,10 @@ Four failures of the independent check were the checker's. Each was reproduced i
 | 125 fragmented packets in a power loss | Times were looked up by destination. The entry of a dropped later fragment split the run of held frames around it, so they fell back to their send time. | Times are kept per track. The failure did not recur in one repeat of that run, so only the unit test shows this cause. |
 | 15 frames of a deleted network | They waited 1 s in a paused sender and crossed after their VMs were gone. It recurred with the same seed. | They count as without a VM, if a fault held them and they crossed within 1 s of its end. |
 
+Two more came from `move-paused-peer.toml` and `move-controller-outage.toml`. A detach that timed out on a paused
+host sent the ring's frames again on the new host, and the old one sent them when it resumed: 60 duplicates of
+the lab's own making. And the checker assumed that an old host relays for 6 s, although only a controller ends a move.
+
 ## Overload
 
 Making every overflow void would hide product bugs, since a hung host also overflows its ring. So a receive

@@ -116,7 +116,8 @@ void GuestSet::begin_detach(uint32_t vm) {
 std::optional<std::string> GuestSet::try_finish_detach(uint32_t vm) {
   Guest& guest = get_attached_guest(vm);
   virtio::NetDriver* driver = guest.driver;
-  if (driver != nullptr && !driver->is_stopped()) {
+  const bool is_backend_silent = driver != nullptr && !driver->is_stopped();
+  if (is_backend_silent) {
     if (clock_.now() < guest.detach_time + kStopTimeout) {
       return std::nullopt;
     }
@@ -128,7 +129,11 @@ std::optional<std::string> GuestSet::try_finish_detach(uint32_t vm) {
   state.set_resume_ns(guest.detach_time + 1);
   receiver_.export_vm(vm, state);
   if (driver != nullptr) {
-    const virtio::RingSnapshot snapshot = driver->take_snapshot();
+    virtio::RingSnapshot snapshot = driver->take_snapshot();
+    // A paused backend still maps the ring and sends its frames when it resumes.
+    if (is_backend_silent) {
+      snapshot.unsent_frames.clear();
+    }
     state.set_receive_position(snapshot.receive_position);
     state.set_transmit_position(snapshot.transmit_position);
     for (const auto& frame : snapshot.unsent_frames) {

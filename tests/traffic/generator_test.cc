@@ -1,6 +1,7 @@
 // Runs the generator against a switch made of two of the product's vhost-user ports.
 #include "lab/traffic/generator.h"
 
+#include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 
 #include <thread>
@@ -30,6 +31,10 @@ class TwoPortSwitch {
   }
 
   void forward_frames() {
+    if (is_paused) {
+      std::this_thread::sleep_for(1ms);
+      return;
+    }
     poller_.dispatch_events(1ms);
     std::array<wire::Bytes, 64> frames;
     while (const size_t count = is_reading ? input_->receive(frames) : 0) {
@@ -45,6 +50,7 @@ class TwoPortSwitch {
   }
 
   bool is_reading = true;
+  bool is_paused = false;
   std::deque<std::vector<uint8_t>> held_frames;
 
  private:
@@ -154,6 +160,17 @@ TEST_F(GeneratorTest, MovedSenderTakesItsUnsentFramesAlong) {
   restart_switch();
   attach_guest("a", {{"state", reply.at("state")}});
   finish_without_loss();
+}
+
+TEST_F(GeneratorTest, MovedSenderLeavesItsFramesWithABackendThatDoesNotStop) {
+  switch_->is_paused = true;
+  wait_for_more("frames_sent", 50);
+  const Json reply = send_command({{"command", "detach"}, {"vm", "a"}});
+  std::string bytes;
+  records::GuestState state;
+  ASSERT_TRUE(absl::Base64Unescape(reply.at("state").get<std::string>(), &bytes) &&
+              state.ParseFromString(bytes));
+  EXPECT_EQ(state.unsent_frames_size(), 0);
 }
 
 TEST_F(GeneratorTest, MovedReceiverContinuesAtItsRingPosition) {
