@@ -10,18 +10,28 @@ add_lab_pytest(machines unit)
 add_lab_pytest(disks system)
 add_lab_pytest(commands system PROCESSORS 2)
 
-# The remaining scenarios run with `ctest -C Extended`.
-set(default_scenarios demo faults upgrade adopt control-faults restore-barriers tenants
-  vlan-ecn)
-set(extended_scenarios host-faults downgrade underlay-faults mtu forgery random-faults
-  size-faults move-faults move-outages upgrade-faults delay-jumps restart-races random-tenants
-  random-builds random-adoption mixed-faults receiver-restarts)
-foreach(name IN LISTS default_scenarios extended_scenarios)
-  set(configurations "")
-  if(name IN_LIST extended_scenarios)
+# add_scenario_test(NAME [EXTENDED] [OPTIONS ...]). An EXTENDED one needs `ctest -C Extended`.
+function(add_scenario_test name)
+  cmake_parse_arguments(PARSE_ARGV 1 scenario EXTENDED "" OPTIONS)
+  if(scenario_EXTENDED)
     set(configurations CONFIGURATIONS Extended)
   endif()
-  add_test(NAME scenario_${name} ${configurations} COMMAND
-    ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/overlay-lab run ${PROJECT_SOURCE_DIR}/scenarios/${name}.toml)
+  add_test(NAME scenario_${name} ${configurations} COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/overlay-lab
+    run ${PROJECT_SOURCE_DIR}/scenarios/${name}.toml ${scenario_OPTIONS})
   set_tests_properties(scenario_${name} PROPERTIES LABELS "system;scenario" PROCESSORS 2 TIMEOUT 300)
+endfunction()
+
+foreach(name demo faults upgrade adopt control-faults restore-barriers tenants vlan-ecn)
+  add_scenario_test(${name})
 endforeach()
+foreach(name host-faults downgrade underlay-faults mtu forgery random-faults size-faults move-faults
+    move-outages upgrade-faults delay-jumps restart-races random-tenants random-builds
+    random-adoption mixed-faults receiver-restarts crash-after-move stale-after-move
+    move-controller-outage move-paused-peer)
+  add_scenario_test(${name} EXTENDED)
+endforeach()
+
+# These options reproduced a defect.
+add_scenario_test(filters-and-moves OPTIONS --seed 415 --uplink af-xdp)
+add_scenario_test(filters-and-sizes EXTENDED OPTIONS --seed 101)
+add_scenario_test(move-stuck-peer EXTENDED OPTIONS --seed 104 --workers 3)
