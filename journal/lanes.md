@@ -107,6 +107,7 @@ The new checker failed 263 of 3,000 seeds before the change (245 late fallbacks,
 | My wait before a fence suspended all requests, for 3 s after a pause | Keep sweeping while it runs |
 | A port that had been slow was fenced once the other became fast | Wait for its own round trip. Its latest sample was a wrong guess: pauses inflate it, and 13 of 12,000 seeds resumed late. The smaller of the last two works |
 | With a round trip over 500 ms, each late reply prompted a renewal, so retransmissions never died out: about 20 requests/s | Count the 500 ms from the last request. The checker's bound grew by a round trip |
+| A format that had refused a lease and was then filtered was never swept | Sweep it like any other |
 | **A reordering (P3), 1 seed in 24,000:** the receiver crashed after a fence, and its successor delivered a straggler | Below |
 
 The first row is the likely cause of the 0.9 s in `random-faults.toml`, which delays one path of four and drops
@@ -125,3 +126,10 @@ These changes to the new checker and faults followed failing seeds:
 | After an outage it includes the host-wide backoff, up to 2 s | A pair with no recent sample cannot tell an outage from overload. Frames only wait. This is what remains of other peers' influence |
 | A receiver's restart within 3 s counts as an outage | Its first reply restarts the detection |
 | At most two busy flows start within 9 s | Ten at once overflowed the hold pool |
+
+Seen in these runs and left open, each about once in 50,000 seeds:
+
+- An adopted host's kernel frames waited in one worker of a paused receiver, and its newer frames passed them in another.
+- A frame waited 1.7 or 2.4 s for an MTU search at a round trip of 100 to 130 ms, which the simulation's 1.5 s bound
+  does not excuse. One search was restarted by a handover, and the other met 10% control loss.
+- A fenced frame that was still in flight to a paused host got a suspected event, which the checker called false.

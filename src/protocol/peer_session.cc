@@ -179,8 +179,7 @@ bool PeerSession::needs_fence(Format format) const {
 
 bool PeerSession::needs_sweep(Format format, Time now) const {
   const Lease& lease = leases_[format];
-  // A format that refuses leases is fenced already, and markers drain it.
-  const bool needs_repetition = needs_fence(format) && !fence_ && lease.refusal_count == 0 &&
+  const bool needs_repetition = needs_fence(format) && !fence_ &&
                                 now - lease.last_sent < kSilenceDuration &&
                                 is_enabled(Safeguard::kRepeatedSweep);
   return (!lease.is_unreachable || needs_repetition) && is_answered_elsewhere(format);

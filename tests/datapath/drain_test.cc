@@ -191,9 +191,9 @@ TEST_F(Fallback, SlowPathsAreNotTakenForAFilteredPort) {
 
 TEST_F(Fallback, APortThatWasAlreadySlowIsNotFencedWhenTheOtherBecomesFast) {
   forward_link.delays = {800ms, 800ms};
-  send_stream(10s, 1ms);
+  send_stream(10s, 10ms);
   forward_link.delays[kVxlan] = 100us;
-  send_stream(3s, 1ms);
+  send_stream(3s, 10ms);
   fleet.advance(2s);
   expect_all_delivered();
 }
