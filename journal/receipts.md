@@ -44,6 +44,9 @@ within 2 s.
   marker of a later retransmission, so a fallen MTU could be measured as unchanged.
 - **A hand-back forgot unconfirmed frames**, because an unmanaged host is not asked anything. Peers now
   settle them first, and `hand-back` waits for that.
+- **That settling then reported delivered frames as lost**, in 2 of 24 random adoption runs: the kernel
+  had delivered them, and the `overlayd` that took over again had no receipts. A host now invalidates its
+  digests while it is unmanaged, except in the first 500 ms of a hand-back.
 - **The defect that looked worst was the checker's.** On 96 hosts, signals seemed to name an MTU above
   the path's. They continued for 22 s after the last MTU fault had ended, which gave it away: drops and
   deliveries were recorded by different fabric threads, and the second had never seen the path.

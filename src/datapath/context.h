@@ -42,6 +42,8 @@ struct Context {
   protocol::SendPolicy policy;
   /// This host's own entry in the tables. It waits for a take-over or has been handed back.
   bool is_unmanaged = false;
+  /// From this time the kernel may receive this host's VXLAN, which leaves no receipts.
+  protocol::Time kernel_may_receive_at = protocol::kNever;
   protocol::HostRoundTrip round_trip;
   Counters counters = {};
   HoldPool hold_pool;

@@ -79,6 +79,9 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
   ++context_.counters[kControlReceived];
   peer.on_agent_message(request);
   protocol::Responder::on_request(peer.get_inbound(), request, packet.format, context_.now);
+  if (context_.now >= context_.kernel_may_receive_at) {
+    peer.get_inbound().invalidate_receipts(context_.now);
+  }
   ControlMessage adjusted = request;
   if (!wire::has_format(context_.policy.build_formats, request.reply_format)) {
     adjusted.reply_format = packet.format;

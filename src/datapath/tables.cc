@@ -20,7 +20,7 @@ void Tables::apply(const schema::TableUpdate& update, VmListener& listener) {
   bool have_peers_changed = !removals.removed_hosts().empty();
   for (const schema::Host& host : update.hosts()) {
     if (host.address() == context_.config.address) {
-      context_.is_unmanaged = host.unmanaged();
+      set_unmanaged(host.unmanaged());
       continue;
     }
     std::unique_ptr<Peer>& peer = peers_[host.address()];
@@ -185,6 +185,24 @@ void Tables::link_peers() {
     for (const auto& [mac, vm] : network->vms) {
       vm->peer = find_peer(vm->host);
     }
+  }
+}
+
+void Tables::set_unmanaged(bool is_unmanaged) {
+  // Peers settle their large frames this soon after a hand-back begins. The kernel cannot have
+  // received frames and been taken over again by then.
+  constexpr protocol::Duration kHandBackDuration = std::chrono::milliseconds(500);
+  if (std::exchange(context_.is_unmanaged, is_unmanaged) == is_unmanaged) {
+    return;
+  }
+  if (is_unmanaged) {
+    context_.kernel_may_receive_at =
+        context_.policy.is_joined ? context_.now + kHandBackDuration : context_.now;
+    return;
+  }
+  context_.kernel_may_receive_at = protocol::kNever;
+  for (const auto& [address, peer] : peers_) {
+    peer->get_inbound().invalidate_receipts(context_.now);
   }
 }
 

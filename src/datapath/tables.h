@@ -104,6 +104,7 @@ class Tables {
   void remove_network(uint32_t vni, VmListener& listener);
   void remove_vm(Vm& vm, VmListener& listener);
   void set_local(Vm& vm, bool is_local);
+  void set_unmanaged(bool is_unmanaged);
   void link_peers();
 
   Context& context_;

@@ -16,6 +16,15 @@ void ReceiptLog::rotate() {
   generation_started_at_ = kNever;
 }
 
+void ReceiptLog::invalidate(Time now) {
+  current_.clear();
+  previous_.clear();
+  // Any change that is no sum of hashes keeps a sender's digest from being found or explained.
+  for (uint64_t& digest : digests_) {
+    digest += now.time_since_epoch().count();
+  }
+}
+
 void ReceiptLog::expire(Time now) {
   if (generation_started_at_ != kNever && now - generation_started_at_ > kGenerationDuration) {
     rotate();

@@ -26,6 +26,8 @@ class ReceiptLog {
     current_.push_back({hash, lane});
   }
 
+  /// Frames may have been delivered without a receipt, so no sender may take earlier ones as lost.
+  void invalidate(Time now);
   /// Forgets old receipts. Call for every request.
   void expire(Time now);
   /// Adds the receipts of `reply.lane` that follow `reply.receipt_digest`. If that digest is

@@ -34,6 +34,11 @@ struct InboundPeer {
       }
     return workers[worker];
   }
+  void invalidate_receipts(Time now) {
+    for (InboundLanes& lanes : workers) {
+      lanes.receipts.invalidate(now);
+    }
+  }
   void save(state::Peer& saved) const;
   void restore(const state::Peer& saved);
 };

@@ -187,6 +187,26 @@ TEST_F(Size, FramesLostBeforeThePeerBecomesUnmanagedGetTheirSignalsAtOnce) {
   EXPECT_THAT(get_signals(), ElementsAre(std::pair(1450, 1)));
 }
 
+TEST_F(Size, AFrameThatAKernelDeliveredIsNotReportedAfterTheTakeOver) {
+  fleet.set_stage(0, STAGE_LEGACY);
+  send_frame(1500);
+  fleet.advance(10ms);
+  schema::TableUpdate update;
+  schema::Host& host = *update.add_hosts();
+  host.set_address(get_address(1));
+  host.set_unmanaged(true);
+  // The sender learns of the hand-back late, when the receiver's kernel has the VXLAN port.
+  fleet.get_engine(1).apply_tables(update);
+  forward_link.blocked_formats = wire::to_set(kVxlan);
+  send_frame(1500);
+  fleet.get_engine(0).apply_tables(update);
+  fleet.advance(1s);
+  forward_link.blocked_formats = 0;
+  fleet.advance(2s);
+  EXPECT_THAT(find_messages(MessageType::kReceiptReply), SizeIs(1));
+  EXPECT_THAT(fleet.get_host(0).too_big_events, IsEmpty());
+}
+
 TEST_F(Size, SignalsComeWithinTwoSecondsWhileTwoInFiveControlMessagesAreLost) {
   std::mt19937 random(1);
   forward_link.filter = return_link.filter = [&](const Datagram& datagram) {
