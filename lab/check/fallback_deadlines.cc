@@ -23,7 +23,12 @@ bool is_fallback_hindered(const History& history, uint32_t source, uint32_t dest
 bool has_earlier_fault(const History& history, const PairFault& filter, uint32_t source,
                        uint32_t destination) {
   const Interval earlier = {filter.interval.start - kBackoffTime, filter.interval.start};
+  const Interval last_lease = {filter.interval.start - kLeaseDuration, filter.interval.start};
+  const auto is_recent_restart = [&](const Outage& outage) {
+    return outage.cause != "pause" && outage.interval.overlaps(last_lease);
+  };
   return is_fallback_hindered(history, source, destination, earlier) ||
+         std::ranges::any_of(history.hosts[destination].outages, is_recent_restart) ||
          std::ranges::any_of(history.pair_faults, [&](const PairFault& fault) {
            return &fault != &filter && fault.type == PairFault::kPortFilter &&
                   fault.interval.overlaps(earlier) && fault.affects_pair(source, destination);

@@ -196,6 +196,14 @@ TEST_F(FilterPromise, OnlyARecentFaultDelaysTheFallback) {
   EXPECT_EQ(judge_fallback_at(3.415), (Counts{{"format_mismatch", 1}}));
 }
 
+TEST_F(FilterPromise, ReceiversRestartDelaysTheFallbackForOneLease) {
+  add_outage("h1", -2, -1.01);
+  add_outage("h0", 0, 0.1);
+  EXPECT_EQ(judge_fallback_at(3.405), (Counts{{"format_mismatch", 40}}));
+  add_outage("h1", -1, -0.99);
+  EXPECT_EQ(judge_fallback_at(3.405), Counts());
+}
+
 TEST_F(FilterPromise, ControlLossExcusesDropsOnlyForOneLease) {
   add_record("control_loss", 2);
   EXPECT_EQ(judge_fallback_at(5.255), Counts());
