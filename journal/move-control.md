@@ -21,3 +21,55 @@ faster (2.3 and 2.8 s since). A
 sender that could fence the old host through the new one would need no controller and no timeout.
 
 Ticks without an answer are counted instead of timed, so a paused controller does not blame the host.
+
+## Backlogs on several workers (F14b)
+
+An old host dropped the frames that other workers had to wait for, because each worker relays on its own
+lanes. In 2,000 seeds of `--faults move,stall` the simulation excused 1,208 such frames. It now excuses none.
+
+| Option | Verdict |
+|---|---|
+| Hand all backlogs to one worker | Not built. Every later relay and flush would have to follow to that worker |
+| Relay strictly by time, and wait for a flush at each change of worker | Not built. Two interleaved backlogs would cost one round trip per frame |
+| **Wait only at barriers and for frames 1.5 s older** | One round trip per barrier. Every worker always publishes its oldest time, so a paused one need not act |
+
+## Frames that a move gives up
+
+A frame inside a hung host cannot be delivered in order once newer ones have gone ahead, and the newer
+ones cannot wait for ever. So receivers fence the old host, and count `drop_late_after_move`.
+
+- **From the VM**, the fence is implicit: the first frame from the new host sets it. An explicit one
+  would need an answer from every host of the network.
+- **Toward the VM**, it is a request to the new host. An implicit one would drop the frames of a
+  source that moves to a host that still sends through the old one.
+- With fences, a drain can end after 4.6 s without a controller. That is the fence proposed above. The
+  controller's earlier withdrawal stays, because older releases do not answer the request.
+
+Nothing on the wire tells a relayed frame from a direct one, and no bit is free for it. If the source is
+moving onto the old host, only timeouts and local knowledge can tell. That is the remaining way to reorder.
+
+## What the narrower checker found
+
+The simulation excused a moved VM's loss by a fault on any pair. It also called every host that an
+abandoned move skipped "stale", which excused reordering for all moved VMs. Now only a pair on the frame's way
+counts, and only a host that lacks that VM's move excuses reordering.
+
+| Found | Fix |
+|---|---|
+| A resumed host applied the withdrawal before it read its sockets | Read first |
+| Late relays passed for the source's own frames in a swap (5 of 4,000 seeds with pauses) | The old host drops them after 3.4 s; the new host refuses them if it knows that the source has not left |
+| The same on a path with 1.95 s of delay | Refuse for 2 s after the withdrawal |
+| A broadcast held since before the move reached the VM on both hosts | Drop it at the withdrawal |
+| A flush skipped a silent peer in the call that listed it, and left frames queued | Drop after listing too |
+| An overdue relay flush dropped the VM's new frames | Spare them on its new host |
+| A withdrawal released the VM's frames without a new drain toward other moving VMs | Restart those drains |
+| Frames that a withdrawal requeued escaped a running flush | Restart the flush |
+| A flush took a host that it had never asked for silent | Ask it during the drain |
+| A running old host was withdrawn milliseconds after the last sender had retargeted | The 300 ms start once all have saved |
+
+Wrong guesses:
+
+- "The drain is still running at the withdrawal" does not mean that it stalled: another move restarts it.
+  That test dropped frames in 3 of 6,000 seeds, with no fault on their path.
+- Sizing the 2 s refusal by the measured round trip failed, because only some lanes were slow.
+- Deriving a network's member list in the middle of a table update cached a port that was about to go.

@@ -15,7 +15,8 @@ constexpr auto kAbsentHostTimeout = 5s;
 // That loses what the old host still holds, so a running one gets as long as possible.
 constexpr auto kSilentOldHostDrainTimeout = 3500ms;
 constexpr auto kRunningOldHostDrainTimeout = 4200ms;
-/// The time that an old host gets to send the frames that it held for an earlier move.
+/// The time that an old host gets to send the frames that it held for an earlier move, and to
+/// relay those of the last sender that learned of this one.
 constexpr auto kHeldFrameReleaseTime = 300ms;
 
 /// Whether the old host of `move` may be holding the guest's frames for another VM's move.
@@ -87,9 +88,8 @@ bool InventoryDriver::should_abandon_drains(const inventory::Inventory& inventor
   }
   // A running old host still relays for any sender that does not know of the move.
   return longest_drain >= kRunningOldHostDrainTimeout - kHeldFrameReleaseTime &&
-         !follows_another_move(inventory, move) &&
-         get_age({vm.name() + "/release", move.revision()}, now, timers) >= kHeldFrameReleaseTime &&
-         is_saved_by_all_senders;
+         !follows_another_move(inventory, move) && is_saved_by_all_senders &&
+         get_age({vm.name() + "/release", move.revision()}, now, timers) >= kHeldFrameReleaseTime;
 }
 
 void InventoryDriver::decide_moves(Decision& decision, const Observations& observations,

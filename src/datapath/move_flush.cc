@@ -93,6 +93,17 @@ bool Moves::holds_ingress_from(VmKey vm) const {
   return false;
 }
 
+void Moves::restart_egress_flushes(uint32_t vni) {
+  for (FlushJob& job : jobs_) {
+    if (job.is_egress() && job.vm.vni == vni) {
+      job = {.vm = job.vm,
+             .requester = job.requester,
+             .reply = job.reply,
+             .started_at = job.started_at};
+    }
+  }
+}
+
 void Moves::list_peers(FlushJob& job) {
   const Move& move = *moves_.at(job.vm);
   std::set<wire::Ipv4Address> addresses = {move.new_host};
@@ -131,12 +142,30 @@ void Moves::drop_frames_for_silent_peers(const FlushJob& job) {
     }
     if (is_silent(*peer, job)) {
       context_.hold_pool.drop_if(move->ingress.queue, is_from_vm, kDropHoldTimeout);
-    } else if (context_.now - peer->get_session().get_answered_until() >
-               protocol::kSilenceDuration / 8) {
-      // A flush request gets no reply until it is granted, so a live peer can look silent.
-      peer->request_answer();
+      continue;
+    }
+    // A flush request gets no reply until it is granted, and the new host is not asked before the
+    // drain ends, so both can look silent.
+    for (Peer* awaited : {peer, tables_.find_peer(move->new_host)}) {
+      if (awaited != nullptr && context_.now - awaited->get_session().get_answered_until() >
+                                    protocol::kSilenceDuration / 8) {
+        awaited->request_answer();
+      }
     }
   }
+}
+
+void Moves::drop_unflushed_egress(const Move& move) {
+  if (move.is_egress_flushed || !move.vm->port->is_polled || !tables_.find_peer(move.new_host) ||
+      tables_.find_peer(move.new_host)->is_unmanaged()) {
+    return;
+  }
+  context_.hold_pool.drop_if(
+      [&](const HeldFrame& frame) {
+        return frame.owner == move.vm->key && frame.encapsulation != nullptr &&
+               !wire::is_too_big_reply(frame.get_bytes());
+      },
+      kDropLateAfterMove);
 }
 
 bool Moves::advance_relay_flushes(FlushJob& job) {
@@ -227,6 +256,7 @@ bool Moves::advance_job(FlushJob& job) {
   }
   if (job.is_egress()) {
     order_backlogs(context_.config.address);
+    move.is_egress_flushed = true;
   }
   move.granted_flushes.emplace(job.reply.incarnation, job.reply.nonce);
   job.reply.is_granted = true;

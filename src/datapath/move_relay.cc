@@ -139,7 +139,8 @@ void Moves::end_relay(Move& move) {
           const Vm* source = tables_.find_vm(frame.owner);
           return source == nullptr || source->port == nullptr ||
                  (source->move != nullptr && source->move->new_host == context_.config.address &&
-                  source->move->egress.phase != Move::Drain::Phase::kDone);
+                  (source->move->egress.phase != Move::Drain::Phase::kDone ||
+                   frame.enqueued_at < source->move->egress_released_at));
         },
         kDropLateAfterMove);
   }

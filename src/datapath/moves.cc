@@ -26,6 +26,15 @@ void drop_broadcasts_before(const Move& move, Peer& peer) {
   });
 }
 
+/// True if the old host runs and knows of the move, but its paths are too slow or lossy to drain.
+bool is_drain_slow(const Move& move, const Peer& old_peer, protocol::Time now) {
+  const protocol::Duration round_trip = now - old_peer.get_session().get_answered_until();
+  return !move.is_ingress_drained && round_trip < protocol::kLeaseDuration &&
+         (round_trip > kSlowRoundTrip || move.ingress.cookie.incarnation != 0 ||
+          (move.ingress.phase == Phase::kFlushing &&
+           now - move.ingress.request_time > kMinWithdrawalDelay));
+}
+
 GuestState get_guest_state(const Vm& vm) {
   return vm.port->device == nullptr ? GuestState::kUnknown : vm.port->device->get_guest_state();
 }
@@ -95,22 +104,21 @@ void Moves::withdraw_old_host(Move& move) {
   withdrawals_[move.vm->key] = {.host = move.old_host, .time = context_.now};
   if (move.old_host == context_.config.address) {
     end_relay(move);
+    drop_unflushed_egress(move);
   } else if (Peer* old_peer = tables_.find_peer(move.old_host)) {
     // The old host is withdrawn before it took these, and they precede the drain's own.
     old_peer->take_frames_for(move.vm->key, released_);
-    const protocol::Duration round_trip =
-        context_.now - old_peer->get_session().get_answered_until();
-    if (move.new_host == context_.config.address && !move.is_ingress_drained &&
-        round_trip > kSlowRoundTrip && round_trip < protocol::kLeaseDuration) {
-      withdrawals_[move.vm->key].in_flight_until =
-          context_.now + std::min(2 * round_trip, protocol::kSilenceDuration);
+    if (move.new_host == context_.config.address && is_drain_slow(move, *old_peer, context_.now)) {
+      withdrawals_[move.vm->key].in_flight_until = context_.now + protocol::kSilenceDuration;
     }
     // The VM would miss these.
     drop_broadcasts_before(move, *old_peer);
   }
+  restart_egress_flushes(move.vm->key.vni);
   drop_earlier_broadcasts(move);
   if (move.new_host == context_.config.address && move.egress.phase != Phase::kDone) {
     drop_relays_from(move, context_.now);
+    restart_ingress_drains(move);
   }
   // Other workers may apply the withdrawal later.
   {
@@ -288,6 +296,7 @@ void Moves::abandon_stalled_drains(Move& move) {
 void Moves::finish_drain(Move& move, Move::Drain& drain) {
   drain.phase = Phase::kDone;
   if (&drain == &move.egress) {
+    move.egress_released_at = context_.now;
     fence_egress(move);
     restart_ingress_drains(move);
   } else {
@@ -297,6 +306,7 @@ void Moves::finish_drain(Move& move, Move::Drain& drain) {
     if (Peer* old_peer = tables_.find_peer(move.old_host);
         old_peer != nullptr && &drain == &move.fence_request) {
       old_peer->take_frames_for(move.vm->key, released_);
+      restart_egress_flushes(move.vm->key.vni);
     }
     if (move.new_host == context_.config.address) {
       add_barriers({&move.vm, 1});
@@ -404,6 +414,7 @@ void Moves::save(state::Engine& saved, HeldFrameCodec& codec) const {
     saved_move.mutable_retargeted_senders()->Add(move->retargeted_senders.begin(),
                                                  move->retargeted_senders.end());
     saved_move.set_is_retargeted(move->ingress.phase == Phase::kDone);
+    saved_move.set_is_egress_flushed(move->is_egress_flushed);
     saved_move.set_is_egress_released(move->egress.phase == Phase::kDone);
     if (move->relayed_since != protocol::kNever) {
       saved_move.set_relayed_since(protocol::write_time(move->relayed_since));
@@ -435,6 +446,8 @@ void Moves::restore(const state::Engine& saved, HeldFrameCodec& codec) {
     if (saved_move.has_departed()) {
       move.fence->has_departed = true;
     }
+    // An older release does not say, and then no frame may be dropped.
+    move.is_egress_flushed = !saved_move.has_is_egress_flushed() || saved_move.is_egress_flushed();
     move.retargeted_senders = {saved_move.retargeted_senders().begin(),
                                saved_move.retargeted_senders().end()};
     const auto restore_drain = [&](Move::Drain& drain, bool is_done, const auto& frames) {

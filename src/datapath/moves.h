@@ -52,8 +52,12 @@ struct Move {
   /// On the old host: the (incarnation, nonce) of each granted flush, so that a lost reply does not
   /// repeat the work.
   std::set<std::pair<uint64_t, uint64_t>> granted_flushes;
+  /// On the old host: this worker has flushed the VM's own frames.
+  bool is_egress_flushed = false;
   /// On the new host.
   bool has_arrived = false;
+  /// On the new host: this host's frames from the VM are relayed ones up to this time.
+  protocol::Time egress_released_at = protocol::kDistantPast;
   /// Plain broadcasts that this host gave to the new host before the move. They must arrive while
   /// that host still withholds them from the VM, which has had them on the old host.
   std::optional<Flush> earlier_broadcasts;
@@ -233,6 +237,10 @@ class Moves final : public VmListener {
   void drop_overdue_relays(const FlushJob& job, Move& move);
   /// True while frames that the job must flush have not been given to their peers.
   bool has_queued_frames(const FlushJob& job, const Move& move) const;
+  /// On a withdrawn old host: drops the VM's own frames, which its next move here would admit.
+  void drop_unflushed_egress(const Move& move);
+  /// Repeats the network's egress flushes, because held frames are joining other queues.
+  void restart_egress_flushes(uint32_t vni);
   void list_peers(FlushJob& job);
   /// Drops what an egress flush would wait for in vain.
   void drop_frames_for_silent_peers(const FlushJob& job);

@@ -67,6 +67,8 @@ class Controller {
     Step step = Step::kAuthorizing;
     uint64_t revision = 0;
     Instant step_start{};
+    /// When each host was last seen without the step's revision.
+    std::array<Instant, kMaxHostCount> last_lagged_at = {};
   };
 
   /// Runs `action` at the other end of the stream, unless the stream closes first.
@@ -82,7 +84,7 @@ class Controller {
   /// True if `host` has been absent for the skip timeout during the move's current step.
   bool is_gone(const Move& move, int host) const;
   /// True once the controller stops waiting for the hosts to finish the current step.
-  bool is_step_complete(const Move& move);
+  bool is_step_complete(Move& move);
 
   World& world_;
   protocol::Rollout rollout_;

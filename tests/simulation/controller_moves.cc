@@ -8,6 +8,7 @@ constexpr Duration kPollInterval = 5ms;
 constexpr Duration kSkipTimeout = 5s;
 constexpr Duration kStalledDrainTimeout = 3500ms;
 constexpr Duration kLiveDrainTimeout = 4200ms;
+constexpr Duration kRelayTime = 300ms;
 constexpr Duration kPingTimeout = 2s;
 
 }  // namespace
@@ -46,7 +47,7 @@ bool Controller::is_gone(const Move& move, int host) const {
              std::max(move.step_start, streams_[host].absent_since) + kSkipTimeout;
 }
 
-bool Controller::is_step_complete(const Move& move) {
+bool Controller::is_step_complete(Move& move) {
   const bool is_settling = move.step == Move::Step::kSettling;
   std::vector<int> lagging_hosts;
   for (int host = 0; host < world_.fleet.get_host_count(); ++host) {
@@ -69,15 +70,28 @@ bool Controller::is_step_complete(const Move& move) {
       !streams_[move.old_host].has_joined ||
       !world_.history.pairs[move.old_host][move.old_host].is_connected.has_value(now - kPingTimeout,
                                                                                  now, true);
+  for (int host : lagging_hosts) {
+    if (streams_[host].status.applied_revision() < move.revision && !may_skip(host)) {
+      move.last_lagged_at[host] = now;
+    }
+  }
+  const auto is_late_sender = [&](int host) {
+    return host != move.old_host && now - move.last_lagged_at[host] < kRelayTime;
+  };
   const bool is_abandoned =
       is_settling &&
       now >= move.step_start + (is_old_host_silent ? kStalledDrainTimeout : kLiveDrainTimeout) &&
-      std::ranges::any_of(lagging_hosts, has_stalled_drain);
+      std::ranges::any_of(lagging_hosts, has_stalled_drain) &&
+      (is_old_host_silent || std::ranges::none_of(lagging_hosts, is_late_sender));
   if (!is_abandoned && !std::ranges::all_of(lagging_hosts, may_skip)) {
     return false;
   }
   for (int host : lagging_hosts) {
     world_.scheduler.trace("the move skips h{}", host);
+    if (is_abandoned && is_late_sender(host)) {
+      // It may have the revision by now, but its last frames to the old host are still under way.
+      world_.history.placements[move.vm][host].has_missed_retarget.set_value(now, true);
+    }
   }
   return true;
 }

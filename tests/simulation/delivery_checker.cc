@@ -309,7 +309,10 @@ bool DeliveryChecker::has_timed_out_after_move(const FrameRecord& frame, int vm,
   const auto is_explained = [&](Instant end) {
     // The frame joined its last queue then. It can wait for each of its two VMs before that.
     const Instant start = std::max(read_at, end - kHoldTimeout - kExpiryDelay);
-    return start - read_at < 2 * kHoldTimeout &&
+    const Instant deadline = read_at + 3 * kHoldTimeout;
+    // A paused host drops nothing until it resumes.
+    return (end <= deadline ||
+            !world_.history.pairs[host][host].is_connected.has_value(deadline, end - 1ms, true)) &&
            (is_moving(vm, start - kExpiryDelay, end) ||
             is_moving(source_vm, start - kExpiryDelay, end)) &&
            (has_waited_out_outage(frame, vm, host, start, end) ||
