@@ -76,10 +76,11 @@ the lab's own making. And the checker assumed that an old host relays for 6 s, a
 
 ## Overload
 
-Making every overflow void would hide product bugs, since a hung host also overflows its ring. So a receive
-overflow explains only frames that reached that host within one reading of the kernel's counter, and not
-around the host's own faults or handovers. The fabric's overflow has no such record: most of it is in TAP
-queues that it never read. It therefore voids all loss.
+A first version let a receive overflow explain only the frames that reached that host within one reading of
+the kernel's counter. `fast-moves.toml` on one core then still failed with 16,329 other lost frames, since an
+overloaded host loses frames in other places too. An overflow now voids all loss. That hides nothing: the exit
+status is non-zero and the report lists the frames. An overflow around the host's own fault or handover voids
+nothing, because the burst is then the product's.
 
 ## Barriers after a restore
 

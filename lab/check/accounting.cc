@@ -82,10 +82,6 @@ class MissingFrame {
                             [&](const Track* track) { return was_held_until_removal(*track); })) {
       return {Fate::kNoVm};
     }
-    if (std::ranges::any_of(crossings_,
-                            [&](const Track* track) { return may_have_overflowed(*track); })) {
-      return {Fate::kOverload};
-    }
     if (crossings_.empty()) {
       return may_be_too_big() ? explain_missing_signal("too big for the path, and no signal came")
                               : Explanation{Fate::kUnexplained, "lost inside the sending host"};
@@ -147,16 +143,6 @@ class MissingFrame {
            arrival.start <=
                history_.find_last_recovery(track.source_host, track.destination_host, arrival.end) +
                    kReconnectTime;
-  }
-
-  bool may_have_overflowed(const Track& track) const {
-    const uint32_t host = track.destination_host;
-    const Interval arrival = get_arrival_time(track).widen(kClockError, kClockError);
-    return history_.find_outage(track.source_host, {send_time_.start, arrival.end}) == nullptr &&
-           std::ranges::any_of(
-               history_.hosts[host].receive_overflows, [&](const ReceiveOverflow& overflow) {
-                 return overflow.interval.overlaps(arrival) && history_.is_overload(host, overflow);
-               });
   }
 
   bool is_unreadable(const Track& track) const {

@@ -13,8 +13,6 @@ enum class Fate : uint8_t {
   /// The sender got a too-big signal.
   kRefused,
   kExcused,
-  /// Lost at a host whose receive queue overflowed without a fault, which voids the run.
-  kOverload,
   kFormatMismatch,
   kSilentTooBig,
   kUnexplained,

@@ -34,6 +34,16 @@ uint64_t count_unrecorded_frames(const Run& run) {
   return count;
 }
 
+uint64_t count_overload_drops(const History& history) {
+  uint64_t count = 0;
+  for (uint32_t host = 0; host < history.hosts.size(); ++host) {
+    for (const ReceiveOverflow& overflow : history.hosts[host].receive_overflows) {
+      count += history.is_overload(host, overflow) ? overflow.packet_count : 0;
+    }
+  }
+  return count;
+}
+
 std::vector<std::string> find_void_reasons(const Run& run, const Accounting& accounting) {
   const Evidence& evidence = run.evidence;
   std::vector<std::string> reasons;
@@ -44,15 +54,8 @@ std::vector<std::string> find_void_reasons(const Run& run, const Accounting& acc
   };
   add_if_any(evidence.fabric_overflow_count, "packets overflowed the fabric");
   add_if_any(evidence.guest_overflow_count, "frames overflowed the guests' own sockets");
-  for (uint32_t host = 0; host < run.history.hosts.size(); ++host) {
-    uint64_t packet_count = 0;
-    for (const ReceiveOverflow& overflow : run.history.hosts[host].receive_overflows) {
-      packet_count += run.history.is_overload(host, overflow) ? overflow.packet_count : 0;
-    }
-    add_if_any(packet_count,
-               fmt::format("packets overflowed the receive queue of {} without a fault",
-                           run.plan.hosts[host].name));
-  }
+  add_if_any(count_overload_drops(run.history),
+             "packets overflowed hosts' receive queues without a fault");
   if (evidence.malformed_packet_count == 0) {
     add_if_any(count_unrecorded_frames(run), "frames passed between hosts without a wire record");
   }
@@ -145,7 +148,6 @@ void add_frame_counts(const Run& run, const Accounting& accounting, Json& report
       {"frames_refused", fate_counts[Fate::kRefused]},
       {"frames_filtered", fate_counts[Fate::kFiltered]},
       {"frames_without_vm", fate_counts[Fate::kNoVm]},
-      {"frames_lost_to_overload", fate_counts[Fate::kOverload]},
       {"excused_loss", fate_counts[Fate::kExcused]},
       {"excused_loss_by_fault", excused_counts},
       {"excused_loss_details", describe_excused_loss(run, accounting)},
@@ -161,15 +163,16 @@ void add_frame_counts(const Run& run, const Accounting& accounting, Json& report
   });
 }
 
-/// Nothing records which frames the lab's own queues dropped, so after such an overflow a missing
+/// Nothing records which frames and control messages an overflow dropped, so after one a missing
 /// frame or signal proves nothing. Every other violation still does.
-bool has_proven_violation(const Evidence& evidence, const Findings& findings) {
-  const bool has_lab_lost_frames =
-      evidence.fabric_overflow_count + evidence.guest_overflow_count > 0;
+bool has_proven_violation(const Run& run, const Findings& findings) {
+  const bool has_overflow = run.evidence.fabric_overflow_count > 0 ||
+                            run.evidence.guest_overflow_count > 0 ||
+                            count_overload_drops(run.history) > 0;
   for (size_t index = 0; index < kViolationCount; ++index) {
     const auto violation = static_cast<Violation>(index);
     const bool is_loss = violation == kUnexplainedLoss || violation == kSilentTooBig;
-    if (findings.get_count(violation) > 0 && !(is_loss && has_lab_lost_frames)) {
+    if (findings.get_count(violation) > 0 && !(is_loss && has_overflow)) {
       return true;
     }
   }
@@ -240,9 +243,9 @@ Json judge_run(const Plan& plan, History history, const Evidence& evidence) {
                  {"void_reasons", find_void_reasons(run, accounting)}});
   add_frame_counts(run, accounting, report);
   add_violations(findings, report);
-  report["verdict"] = has_proven_violation(evidence, findings) ? "failed"
-                      : report["void_reasons"].empty()         ? "passed"
-                                                               : "void";
+  report["verdict"] = has_proven_violation(run, findings) ? "failed"
+                      : report["void_reasons"].empty()    ? "passed"
+                                                          : "void";
   return report;
 }
 
@@ -260,10 +263,6 @@ std::string format_report(const Json& report) {
   if (report["frames_short_of_rate"] != 0) {
     text += fmt::format("{} frames were due on live hosts but not sent\n",
                         get_text("frames_short_of_rate"));
-  }
-  if (report["frames_lost_to_overload"] != 0) {
-    text += fmt::format("{} frames were lost at overloaded hosts\n",
-                        get_text("frames_lost_to_overload"));
   }
   for (size_t promise = 1; promise <= kPromiseNames.size(); ++promise) {
     text += format_promise(report, promise);

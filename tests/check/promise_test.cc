@@ -64,17 +64,13 @@ TEST_F(Verdict, FabricOverflowVoidsLossAndNoOtherViolation) {
   EXPECT_EQ(get_verdict([](Frame& frame) { frame.delivery_count = 2; }), "failed");
 }
 
-TEST_F(Verdict, ReceiveOverflowVoidsOnlyTheLossAtThatHostAndTime) {
-  add_interval("receive_overflow", 3, 3.2, {{"host", "h2"}, {"packet_count", 10}});
-  EXPECT_EQ(judge(drop_between(3, 3.1, {kDelivered})), (Counts{{"unexplained_loss", 10}}));
+TEST_F(Verdict, ReceiveOverflowWithoutAFaultVoidsLossButNotReordering) {
+  add_outage("h1", 1, 1.99);
   add_interval("receive_overflow", 3, 3.2, {{"host", "h1"}, {"packet_count", 10}});
-  EXPECT_EQ(judge(drop_between(3, 3.1, {kDelivered})), Counts());
+  EXPECT_EQ(judge(drop_between(3, 3.1, {kDelivered})), (Counts{{"unexplained_loss", 10}}));
   EXPECT_EQ(report_["verdict"], "void");
-  EXPECT_EQ(report_["frames_lost_to_overload"], 10);
-  EXPECT_EQ(judge(drop_between(3, 3.1, {})), (Counts{{"unexplained_loss", 10}}));
-  EXPECT_EQ(judge(drop_between(3.25, 3.35, {kDelivered})), (Counts{{"unexplained_loss", 10}}));
-  EXPECT_EQ(judge(change_frame(305, [](Frame& frame) { frame.latency = 15 * kMillisecond; })),
-            (Counts{{"reordered", 1}}));
+  judge(change_frame(305, [](Frame& frame) { frame.latency = 15 * kMillisecond; }));
+  EXPECT_EQ(report_["verdict"], "failed");
 }
 
 TEST_F(Verdict, ReceiveOverflowAroundAFaultOrAHandoverIsNoOverload) {
@@ -85,6 +81,7 @@ TEST_F(Verdict, ReceiveOverflowAroundAFaultOrAHandoverIsNoOverload) {
     add_interval("receive_overflow", time_s, time_s + 0.2, {{"host", "h1"}, {"packet_count", 10}});
     EXPECT_EQ(judge(drop_between(time_s, time_s + 0.095, {kDelivered})),
               (Counts{{"unexplained_loss", 10}}));
+    EXPECT_EQ(report_["verdict"], "failed");
   }
   judge();
   EXPECT_EQ(report_["verdict"], "passed");

@@ -173,7 +173,7 @@ SimulatedRun::Counts SimulatedRun::judge(const std::function<void(Frame&)>& trea
   report_ = judge_run(plan, parse_history(plan, history_), evidence);
   Counts counts = report_["violations"];
   std::erase_if(counts, [](const auto& entry) { return entry.second == 0; });
-  if (fabric_overflow_count_ == 0) {
+  if (report_["void_reasons"].empty()) {
     EXPECT_EQ(report_["verdict"] == "failed", !counts.empty()) << format_report(report_);
   }
   return counts;
