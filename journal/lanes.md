@@ -129,7 +129,11 @@ These changes to the new checker and faults followed failing seeds:
 
 Seen in these runs and left open, each about once in 50,000 seeds:
 
-- An adopted host's kernel frames waited in one worker of a paused receiver, and its newer frames passed them in another.
 - A frame waited 1.7 or 2.4 s for an MTU search at a round trip of 100 to 130 ms, which the simulation's 1.5 s bound
   does not excuse. One search was restarted by a handover, and the other met 10% control loss.
-- A fenced frame that was still in flight to a paused host got a suspected event, which the checker called false.
+
+Two more were fixed. A suspected event for a fenced frame that was still in flight was true, so the checker now judges
+those events last. And an adopted host's newer frames could pass its kernel's frames in another worker of a paused
+receiver. For 5 s after a take-over, a lease is now granted only once every worker has read its backlog. An aimed fault
+did not reproduce it until workers resumed at different times and the stock host's source port followed the flow; then
+28 of 10,000 seeds failed without the wait, and none with it.

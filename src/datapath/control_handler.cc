@@ -10,16 +10,18 @@ using wire::MessageType;
 
 /// Requests beyond this are ignored, and their senders repeat them.
 constexpr size_t kMaxDeferredRequestCount = 8192;
+constexpr protocol::Duration kTakeOverCheckInterval = std::chrono::microseconds(200);
 constexpr protocol::Duration kReadCheckInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
 ControlHandler::ControlHandler(Context& context, Transmitter& transmitter, Uplink& uplink,
-                               Tables& tables, Moves& moves, protocol::Responder& responder,
-                               EngineObserver& observer)
+                               LocalPorts& ports, Tables& tables, Moves& moves,
+                               protocol::Responder& responder, EngineObserver& observer)
     : context_(context),
       transmitter_(transmitter),
       uplink_(uplink),
+      ports_(ports),
       tables_(tables),
       moves_(moves),
       responder_(responder),
@@ -76,6 +78,13 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
     ++context_.counters[kDropControlInvalid];
     return;
   }
+  const EngineConfig& config = context_.config;
+  if (request.type == MessageType::kLeaseRequest &&
+      config.worker_index !=
+          wire::select_receive_worker(packet.source, packet.source_port, config.worker_count)) {
+    requested_reads_.push_back({.time = context_.now, .backlog_token = uplink_.mark_backlog()});
+    return;
+  }
   ++context_.counters[kControlReceived];
   peer.on_agent_message(request);
   protocol::Responder::on_request(peer.get_inbound(), request, packet.format, context_.now);
@@ -98,13 +107,55 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
                            responder_.make_reply(peer.get_inbound(), adjusted, context_.now));
   } else if (request.type == MessageType::kMoveFlushRequest) {
     handle_move_flush(peer, packet, adjusted);
-  } else if (deferred_requests_.size() < kMaxDeferredRequestCount &&
+  } else if (deferred_requests_.size() + take_over_requests_.size() < kMaxDeferredRequestCount &&
              moves_.may_grant_lease(packet.source)) {
-    deferred_requests_.push_back({.source = packet.source,
-                                  .request = adjusted,
-                                  .arrived_at = context_.now,
-                                  .backlog_token = uplink_.mark_backlog()});
+    DeferredRequest deferred = {.source = packet.source,
+                                .request = adjusted,
+                                .arrived_at = context_.now,
+                                .backlog_token = uplink_.mark_backlog()};
+    if (request.type == MessageType::kLeaseRequest && config.worker_count > 1 &&
+        peer.was_recently_unmanaged() && is_enabled(protocol::Safeguard::kTakeOverOrder)) {
+      handle_request_after_take_over(packet, std::move(deferred));
+    } else {
+      deferred_requests_.push_back(std::move(deferred));
+    }
   }
+}
+
+void ControlHandler::handle_request_after_take_over(const InboundPacket& packet,
+                                                    DeferredRequest request) {
+  for (uint32_t worker = 0; worker < context_.config.worker_count; ++worker) {
+    if (worker != context_.config.worker_index) {
+      observer_.on_redirect(worker, packet);
+    }
+  }
+  requested_reads_.push_back({.time = context_.now, .backlog_token = request.backlog_token});
+  take_over_requests_.push_back(std::move(request));
+}
+
+void ControlHandler::release_take_over_requests() {
+  const EngineConfig& config = context_.config;
+  const auto read_times = std::span(config.move_fences->read_times).first(config.worker_count);
+  for (; !requested_reads_.empty() && is_backlog_read(requested_reads_.front().backlog_token);
+       requested_reads_.pop_front()) {
+    for (const auto& [vm, port] : ports_.get_all()) {
+      if (!port->backlog.empty()) {
+        ports_.add_barrier(*port, context_.now);
+      }
+    }
+    publish_read_time(requested_reads_.front().time);
+  }
+  for (; !take_over_requests_.empty(); take_over_requests_.pop_front()) {
+    DeferredRequest& request = take_over_requests_.front();
+    if (std::ranges::all_of(read_times,
+                            [&](const auto& time) { return time.load() >= request.arrived_at; })) {
+      deferred_requests_.push_back(std::move(request));
+    } else if (context_.now - request.arrived_at < protocol::kLeaseDuration) {
+      break;
+    }
+  }
+  take_over_check_at_ =
+      take_over_requests_.empty() ? protocol::kNever : context_.now + kTakeOverCheckInterval;
 }
 
 void ControlHandler::handle_move_flush(Peer& peer, const InboundPacket& packet,
@@ -177,6 +228,7 @@ bool ControlHandler::is_backlog_read(uint64_t token) const {
 }
 
 void ControlHandler::run_deferred() {
+  release_take_over_requests();
   for (; !deferred_requests_.empty() && is_backlog_read(deferred_requests_.front().backlog_token);
        deferred_requests_.pop_front()) {
     const auto& [source, request, arrived_at, token] = deferred_requests_.front();
@@ -202,7 +254,7 @@ void ControlHandler::run_deferred() {
     responder_.close_formats(deferred_close_->time);
     deferred_close_.reset();
   }
-  publish_read_time();
+  check_read_time();
 }
 
 protocol::Time ControlHandler::get_read_check_time() const {
@@ -212,20 +264,27 @@ protocol::Time ControlHandler::get_read_check_time() const {
              : protocol::kNever;
 }
 
-void ControlHandler::publish_read_time() {
+void ControlHandler::publish_read_time(protocol::Time time) const {
+  std::atomic<protocol::Time>& read_time =
+      context_.config.move_fences->read_times[context_.config.worker_index];
+  read_time = std::max(read_time.load(), time);
+}
+
+void ControlHandler::check_read_time() {
   if (!read_check_ && context_.now >= get_read_check_time()) {
     read_check_ = {.time = context_.now, .backlog_token = uplink_.mark_backlog()};
   }
   if (read_check_ && uplink_.is_backlog_read(read_check_->backlog_token)) {
-    context_.config.move_fences->read_times[context_.config.worker_index] = read_check_->time;
+    publish_read_time(read_check_->time);
     read_check_.reset();
   }
 }
 
 protocol::Time ControlHandler::get_deadline() const {
-  return !deferred_requests_.empty() || deferred_close_ || read_check_
-             ? context_.now
-             : std::min(responder_.get_close_time(), get_read_check_time());
+  if (!deferred_requests_.empty() || !requested_reads_.empty() || deferred_close_ || read_check_) {
+    return context_.now;
+  }
+  return std::min({responder_.get_close_time(), get_read_check_time(), take_over_check_at_});
 }
 
 }  // namespace overlay::datapath

@@ -10,8 +10,9 @@ namespace overlay::datapath {
 /// requests.
 class ControlHandler {
  public:
-  ControlHandler(Context& context, Transmitter& transmitter, Uplink& uplink, Tables& tables,
-                 Moves& moves, protocol::Responder& responder, EngineObserver& observer);
+  ControlHandler(Context& context, Transmitter& transmitter, Uplink& uplink, LocalPorts& ports,
+                 Tables& tables, Moves& moves, protocol::Responder& responder,
+                 EngineObserver& observer);
 
   /// Call once every frame that arrived before `packet` has been delivered.
   void handle_packet(const InboundPacket& packet, wire::Bytes frame);
@@ -37,21 +38,33 @@ class ControlHandler {
   };
 
   void handle_request(Peer& peer, const InboundPacket& packet, const wire::ControlMessage& request);
+  /// The kernel's frames of a host that was just adopted may wait in any worker, so its lease
+  /// requests wait until all workers have read their backlogs.
+  void handle_request_after_take_over(const InboundPacket& packet, DeferredRequest request);
+  /// Defers the requests whose wait for the other workers has ended.
+  void release_take_over_requests();
   void handle_move_flush(Peer& peer, const InboundPacket& packet,
                          const wire::ControlMessage& request);
   bool is_backlog_read(uint64_t token) const;
-  /// Tells the moves of every worker how far this one has read.
-  void publish_read_time();
+  /// Tells the other workers that this one has read every packet that arrived before `time`.
+  void publish_read_time(protocol::Time time) const;
+  /// Does so periodically during a move.
+  void check_read_time();
   protocol::Time get_read_check_time() const;
 
   Context& context_;
   Transmitter& transmitter_;
   Uplink& uplink_;
+  LocalPorts& ports_;
   Tables& tables_;
   Moves& moves_;
   protocol::Responder& responder_;
   EngineObserver& observer_;
   std::deque<DeferredRequest> deferred_requests_;
+  std::deque<DeferredRequest> take_over_requests_;
+  /// Backlogs that another worker waits for.
+  std::deque<BacklogMark> requested_reads_;
+  protocol::Time take_over_check_at_ = protocol::kNever;
   std::optional<BacklogMark> deferred_close_;
   std::optional<BacklogMark> read_check_;
 };

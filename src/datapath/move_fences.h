@@ -53,7 +53,8 @@ class MoveFences {
 
   /// Guards every MoveFence. A worker shares it from its check of a frame until the delivery.
   std::shared_mutex fence_mutex;
-  /// By worker: it has read every packet that arrived before this time. It advances during moves.
+  /// By worker: it has read every packet that arrived before this time. It advances during moves
+  /// and take-overs.
   std::array<std::atomic<protocol::Time>, wire::kMaxWorkerCount> read_times;
 
  private:

@@ -51,7 +51,9 @@ Peer::~Peer() {
 }
 
 void Peer::configure(const schema::Host& host) {
-  is_unmanaged_ = host.unmanaged();
+  if (std::exchange(is_unmanaged_, host.unmanaged()) && !is_unmanaged_) {
+    managed_at_ = context_.now;
+  }
   stock_mtu_ = host.underlay_mtu() == 0
                    ? context_.get_link_mtu()
                    : std::clamp<uint32_t>(host.underlay_mtu(), 576, context_.get_link_mtu());

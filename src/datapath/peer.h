@@ -40,6 +40,9 @@ class alignas(64) Peer final : private protocol::RequestSink {
 
   wire::Ipv4Address get_address() const { return address_; }
   bool is_unmanaged() const { return is_unmanaged_; }
+  bool was_recently_unmanaged() const {
+    return is_unmanaged_ || context_.now - managed_at_ < kMaxHoldTime;
+  }
   protocol::InboundPeer& get_inbound() { return inbound_; }
   const protocol::PeerSession& get_session() const { return session_; }
 
@@ -231,6 +234,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
   uint32_t large_frames_since_request_ = 0;
   PeerSchedule& schedule_;
   protocol::Time created_at_;
+  protocol::Time managed_at_ = protocol::kDistantPast;
   protocol::Time timer_deadline_ = protocol::kNever;
   protocol::Time flush_time_ = protocol::kDistantPast;
   protocol::Time flush_polled_at_ = protocol::kDistantPast;

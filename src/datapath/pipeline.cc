@@ -23,7 +23,7 @@ Pipeline::Pipeline(EngineConfig config, Clock& clock, Uplink& uplink, EngineObse
       tables(context, transmitter, schedule, ports),
       responder(wire::get_formats(context.config.codecs), context.config.incarnation, context.now),
       moves(context, transmitter, ports, tables, observer, *this),
-      control(context, transmitter, uplink, tables, moves, responder, observer),
+      control(context, transmitter, uplink, ports, tables, moves, responder, observer),
       uplink_(uplink),
       observer_(observer) {}
 

@@ -19,6 +19,7 @@ enum class Safeguard : uint8_t {
   kCrossCheck,
   kRepeatedSweep,
   kFenceRecord,
+  kTakeOverOrder,
 };
 
 #ifdef OVERLAY_SIMULATION

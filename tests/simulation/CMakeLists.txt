@@ -40,3 +40,4 @@ add_safeguard_test(lease-from-request "P1 format mismatch" --faults stage,unread
 add_safeguard_test(cross-check "P1 late fallback" --faults stage,busy-filter,delay,pause)
 add_safeguard_test(repeated-sweep "P1 late resumption" --faults stage,filter,delay,kill)
 add_safeguard_test(fence-record "P3 reordered" --faults stage,forgotten-fence)
+add_safeguard_test(take-over-order "P3 reordered" --faults adopt-beside-pause)

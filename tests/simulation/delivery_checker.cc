@@ -224,17 +224,7 @@ void DeliveryChecker::on_suspected_too_big(int vm, FrameId id) {
     world_.scheduler.fail("P2 wrong VM", "the suspected signal for frame {} reached vm{}", id, vm);
   }
   frame.has_too_big_signal |= frame.size_loss.has_value();
-  // A frame in a fenced format is lost although it may still be in the underlay.
-  world_.scheduler.run_after(protocol::kMaxPacketLifetime, [this, vm, id] {
-    const FrameRecord& record = get_frame(id);
-    const auto is_excused = [&](const FrameRecord::Copy& copy) {
-      return find_excuse(record, copy) != nullptr;
-    };
-    if (!record.size_loss && !record.was_dropped &&
-        std::ranges::none_of(record.copies, is_excused) && !has_met_stale_tables(record, vm)) {
-      world_.scheduler.fail("P5 false suspicion", "frame {} was not lost", id);
-    }
-  });
+  frame.suspecting_vm = vm;
 }
 
 bool DeliveryChecker::has_met_stale_tables(const FrameRecord& frame, int vm,
@@ -399,6 +389,15 @@ void DeliveryChecker::check_all_frames() const {
     const FrameRecord& frame = frames_[id];
     if (!frame.taken_at) {
       world_.scheduler.fail("P6 lost", "no host took frame {} of flow {}", id, frame.flow);
+    }
+    // Judged last, because a frame in a fenced format is lost before it reaches its receiver.
+    const auto is_excused = [&](const FrameRecord::Copy& copy) {
+      return find_excuse(frame, copy) != nullptr;
+    };
+    if (frame.suspecting_vm && !frame.size_loss && !frame.was_dropped &&
+        std::ranges::none_of(frame.copies, is_excused) &&
+        !has_met_stale_tables(frame, *frame.suspecting_vm)) {
+      world_.scheduler.fail("P5 false suspicion", "frame {} was not lost", id);
     }
     for (const FrameRecord::Copy& copy : frame.copies) {
       if (copy.is_delivered || frame.has_too_big_signal) {

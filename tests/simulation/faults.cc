@@ -435,11 +435,24 @@ void unmanage_first_host(World& world) {
 
 void adopt_first_host(World& world) { adopt_host(world, 0); }
 
+/// Peers still have frames from the first host's kernel in their sockets when newer ones arrive.
+void adopt_beside_paused_hosts(World& world) {
+  if (!world.hosts[0]->is_unmanaged()) {
+    return;
+  }
+  for (int host = 1; host < world.fleet.get_host_count(); ++host) {
+    pause_if_running(world, host, world.scheduler.random.draw_duration(2500ms, 4s));
+  }
+  world.start_bursts(0);
+  world.scheduler.run_after(50ms, [&world] { adopt_first_host(world); });
+}
+
 constexpr Fault kFaults[] = {
     {"stage", change_fleet_stage},
     {"toggle", toggle_host_stage},
     {"finalize", finalize_rollout},
     {"adopt", adopt_first_host},
+    {"adopt-beside-pause", adopt_beside_paused_hosts},
     {"unmanage", unmanage_first_host},
     {"kill", restart_host<Crash::kKill>},
     {"power-loss", restart_host<Crash::kPowerLoss>},

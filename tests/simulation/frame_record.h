@@ -42,6 +42,8 @@ struct FrameRecord {
   std::optional<SizeLoss> size_loss;
   /// A fault dropped a packet that carried the frame.
   bool was_dropped = false;
+  /// The VM that got a suspected too-big event.
+  std::optional<int> suspecting_vm;
   bool has_too_big_signal = false;
 };
 

@@ -150,8 +150,12 @@ void Host::resume_process() {
   for (auto& action : std::exchange(suspended_actions_, {})) {
     action();
   }
+  Random& random = world_.scheduler.random;
   for (const auto& worker : workers_) {
-    worker->wake();
+    // The threads of a paused process do not all get a CPU at once.
+    worker->resume_after(workers_.size() > 1 && random.draw_chance(0.5)
+                             ? random.draw_duration(100us, 20ms)
+                             : Duration{});
   }
   world_.record_connectivity();
 }

@@ -78,6 +78,7 @@ int run_program(int argument_count, char** argument_values) {
       {"cross-check", Safeguard::kCrossCheck},
       {"repeated-sweep", Safeguard::kRepeatedSweep},
       {"fence-record", Safeguard::kFenceRecord},
+      {"take-over-order", Safeguard::kTakeOverOrder},
   };
   std::vector<std::string> fault_names;
   for (const Fault& fault : get_faults()) {

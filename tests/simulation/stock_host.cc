@@ -4,6 +4,7 @@
 
 #include "tests/simulation/world.h"
 #include "wire/headers.h"
+#include "wire/inner_frame.h"
 
 namespace overlay::simulation {
 
@@ -27,8 +28,10 @@ void StockHost::forward_guest_frames(int vm) {
   for (const Buffer& frame : std::exchange(world_.guests[vm]->transmit_queue, {})) {
     const FrameId id = read_frame_id(frame);
     world_.delivery_checker.on_frame_taken(host_, id);
-    Packet packet = {
-        host_, kNoHost, kEphemeralPort, wire::kVxlan, Buffer(wire::kMaxTunnelHeaderSize), id};
+    // The kernel derives the source port from the flow.
+    const uint16_t source_port = kEphemeralPort + wire::classify_flow(frame).hash % 4096;
+    Packet packet = {host_, kNoHost, source_port, wire::kVxlan, Buffer(wire::kMaxTunnelHeaderSize),
+                     id};
     packet.payload.resize(wire::kVxlanCodec.encode_header(vni, {}, packet.payload.data()));
     packet.payload.insert(packet.payload.end(), frame.begin(), frame.end());
     std::set<int> hosts;

@@ -84,7 +84,14 @@ void Worker::wake() {
          Duration(world_.scheduler.random.draw_integer(1, max_latency.count())));
 }
 
+void Worker::resume_after(Duration delay) {
+  resumes_at_ = world_.scheduler.now() + delay;
+  next_poll_ = kEndOfTime;
+  wake();
+}
+
 void Worker::run_at(Instant time) {
+  time = std::max(time, resumes_at_);
   if (time >= next_poll_) {
     return;
   }

@@ -27,6 +27,7 @@ class Worker final : public datapath::EngineObserver, public std::enable_shared_
   void read_backlog();
   /// Runs the event loop soon. Call after any engine call from outside it.
   void wake();
+  void resume_after(Duration delay);
 
   void on_too_big(datapath::VmKey vm, wire::Bytes headers, uint32_t frame_size,
                   uint32_t ip_mtu) override;
@@ -57,6 +58,7 @@ class Worker final : public datapath::EngineObserver, public std::enable_shared_
   datapath::Engine engine_;
   std::vector<RedirectedPacket> redirected_packets_;
   datapath::Counters reported_counters_ = {};
+  Instant resumes_at_ = kLongAgo;
   Instant next_poll_ = kEndOfTime;
   int overdue_poll_count_ = 0;
 };
