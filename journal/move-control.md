@@ -73,3 +73,13 @@ Wrong guesses:
   That test dropped frames in 3 of 6,000 seeds, with no fault on their path.
 - Sizing the 2 s refusal by the measured round trip failed, because only some lanes were slow.
 - Deriving a network's member list in the middle of a table update cached a port that was about to go.
+
+### Open
+
+In 50,000 new seeds (10,000 each with all faults and with four mixes around `move`) four failed, before the
+last two fixes: a move that reused the state of an earlier one between the same hosts, and a narrower and
+longer 2 s refusal. The first 50,000 had 7 failures before their fixes. None failed with all faults enabled.
+
+- A host that learned of a move late dropped young broadcasts for a paused host at the withdrawal. The
+  checker has no excuse for that.
+- A broadcast during a move got a second too-big signal that the size checker calls false. Not investigated.

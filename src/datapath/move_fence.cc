@@ -63,8 +63,13 @@ bool Moves::may_be_late_relay(wire::Ipv4Address sender, const Vm& source,
   }
   // The frames of a source that is moving to `sender` look the same, relayed or not.
   const Withdrawal& withdrawal = withdrawals_.at(destination->key);
-  return !may_run_on(source, sender) || (context_.now < withdrawal.in_flight_until &&
-                                         source.move != nullptr && source.move->new_host == sender);
+  const auto arrival = withdrawals_.find(source.key);
+  const bool is_new_on_sender =
+      source.move != nullptr
+          ? source.move->new_host == sender
+          : arrival != withdrawals_.end() && arrival->second.time >= withdrawal.time;
+  return !may_run_on(source, sender) ||
+         (context_.now < withdrawal.in_flight_until && is_new_on_sender);
 }
 
 bool Moves::is_overtaken(const HeldFrame& frame) {

@@ -38,14 +38,15 @@ class MoveFences {
     }
   }
 
-  /// Returns the same object to every worker, for as long as one of them keeps it.
+  /// Returns the same object to every worker, for as long as one of them keeps it. It is never
+  /// `previous`, the fence of the VM's last move, which may be null.
   std::shared_ptr<MoveFence> get_or_create(VmKey vm, wire::Ipv4Address old_host,
-                                           wire::Ipv4Address new_host) {
+                                           wire::Ipv4Address new_host, const MoveFence* previous) {
     const std::lock_guard lock(index_mutex_);
     std::erase_if(index_, [](const auto& entry) { return entry.second.expired(); });
     std::weak_ptr<MoveFence>& entry = index_[{vm, old_host, new_host}];
     std::shared_ptr<MoveFence> fence = entry.lock();
-    if (!fence) {
+    if (!fence || fence.get() == previous) {
       entry = fence = std::make_shared<MoveFence>();
     }
     return fence;

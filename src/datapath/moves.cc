@@ -29,7 +29,9 @@ void drop_broadcasts_before(const Move& move, Peer& peer) {
 /// True if the old host runs and knows of the move, but its paths are too slow or lossy to drain.
 bool is_drain_slow(const Move& move, const Peer& old_peer, protocol::Time now) {
   const protocol::Duration round_trip = now - old_peer.get_session().get_answered_until();
-  return !move.is_ingress_drained && round_trip < protocol::kLeaseDuration &&
+  return !move.is_ingress_drained &&
+         move.retargeted_at < old_peer.get_session().get_answered_until() &&
+         round_trip < protocol::kLeaseDuration &&
          (round_trip > kSlowRoundTrip || move.ingress.cookie.incarnation != 0 ||
           (move.ingress.phase == Phase::kFlushing &&
            now - move.ingress.request_time > kMinWithdrawalDelay));
@@ -66,7 +68,10 @@ void Moves::on_vm_changed(Vm& vm) {
   const bool is_retargeted = vm.previous_host != 0;
   const wire::Ipv4Address old_host = is_retargeted ? vm.previous_host : vm.host;
   const wire::Ipv4Address new_host = is_retargeted ? vm.host : vm.next_host;
-  if (vm.move != nullptr && (vm.move->old_host != old_host || vm.move->new_host != new_host)) {
+  const std::shared_ptr<MoveFence> previous_fence = vm.move == nullptr ? nullptr : vm.move->fence;
+  // A host that missed some updates can see one move's second phase and then another's first.
+  if (vm.move != nullptr && (vm.move->old_host != old_host || vm.move->new_host != new_host ||
+                             (!is_retargeted && vm.move->retargeted_at != protocol::kNever))) {
     if (vm.host == vm.move->new_host) {
       withdraw_old_host(*vm.move);
     }
@@ -81,9 +86,13 @@ void Moves::on_vm_changed(Vm& vm) {
     vm.move->old_host = old_host;
     vm.move->new_host = new_host;
     vm.move->started_at = context_.now;
-    vm.move->fence = context_.config.move_fences->get_or_create(vm.key, old_host, new_host);
+    vm.move->fence = context_.config.move_fences->get_or_create(vm.key, old_host, new_host,
+                                                                previous_fence.get());
     vm.move->earlier_broadcasts = Flush{.requested_at = context_.now};
     schedule_update();
+  }
+  if (is_retargeted) {
+    vm.move->retargeted_at = std::min(vm.move->retargeted_at, context_.now);
   }
   if (is_retargeted && old_host != context_.config.address) {
     start_drain(*vm.move, vm.move->ingress);

@@ -46,6 +46,8 @@ struct Move {
   wire::Ipv4Address old_host = 0;
   wire::Ipv4Address new_host = 0;
   protocol::Time started_at;
+  /// When the tables made `new_host` the VM's host.
+  protocol::Time retargeted_at = protocol::kNever;
   /// On the old host: the workers of other hosts that have retargeted, as get_sender_id(). Their
   /// plain broadcasts were sent after the move, and are not for this host to relay.
   std::set<uint64_t> retargeted_senders;

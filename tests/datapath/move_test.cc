@@ -116,6 +116,17 @@ TEST_F(MoveTest, UnreadFramesAreDeliveredBeforeTheWithdrawal) {
   EXPECT_THAT(new_port.received_frames, ElementsAre(frame));
 }
 
+TEST_F(MoveTest, ALaterMoveBetweenTheSameHostsStartsAfresh) {
+  retarget_senders();
+  send_stream(new_port, peer.mac);
+  // The host missed the end of that move and the move back.
+  fleet.get_engine(0).apply_tables(make_update(1, get_address(2), 0));
+  peer.received_frames.clear();
+  const Buffer frame = old_port.make_frame(peer.mac);
+  fleet.inject_datagram(encapsulate_frame(1, 0, kGeneve, kVni, frame));
+  EXPECT_THAT(peer.received_frames, ElementsAre(frame));
+}
+
 TEST(BacklogOrderTest, WorkersWaitOnlyAtABarrierOrForMuchOlderFrames) {
   BacklogOrder order;
   const Time start(1h);

@@ -1,7 +1,5 @@
 #include "tests/simulation/delivery_checker.h"
 
-#include <ranges>
-
 #include "tests/simulation/size_checker.h"
 #include "tests/simulation/world.h"
 #include "wire/headers.h"
@@ -318,13 +316,15 @@ bool DeliveryChecker::has_timed_out(const FrameRecord& frame, int vm, int host) 
   const FlowSpec& flow = world_.fleet.flows[frame.flow];
   // A move does not wait the whole timeout for the frames from its VM, or for earlier broadcasts.
   const auto is_awaited_by_move = [&](Instant start) {
-    return std::ranges::any_of(
-        std::views::iota(0, static_cast<int>(world_.fleet.vms.size())), [&](int other) {
-          return (other == flow.source_vm ||
-                  (flow.destination_vm == kBroadcast &&
-                   world_.fleet.vms[other].network == world_.fleet.vms[vm].network)) &&
-                 is_moving(other, frame.taken_at.value(), start + kHoldTimeout);
-        });
+    for (int other = 0; other < std::ssize(world_.fleet.vms); ++other) {
+      const bool is_awaiting = other == flow.source_vm ||
+                               (flow.destination_vm == kBroadcast &&
+                                world_.fleet.vms[other].network == world_.fleet.vms[vm].network);
+      if (is_awaiting && is_moving(other, frame.taken_at.value(), start + kHoldTimeout)) {
+        return true;
+      }
+    }
+    return false;
   };
   const auto has_waited = [&](Instant start, Duration duration) {
     return has_waited_out_outage(frame, vm, host, start, start + duration);
