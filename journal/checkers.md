@@ -119,6 +119,8 @@ one VM the mark of the broadcast copy for a moving neighbor. With ECT(1) propaga
 | Three with 3 workers | 1 `reordered` each | A restarting host's `SO_REUSEPORT` group steered by hash until it was complete. |
 | `mixed-faults` | 3,722 `unexplained_loss` | A lane that was still on Geneve at a hand-back waited for a marker from a stock host. |
 | `random-adoption`, 5 of 47 seeds | 1 to 3 `silent_too_big` | A sparse lane's large frames were dropped by an MTU that rose again, around a receiver's restart or a hand-back. |
+| `random-adoption`, 2 of 24 seeds | 1 or 2 `false_too_big` | Delivered frames were reported as suspected losses around the receiver's hand-back. |
+| `random-adoption`, 5 of 40 seeds | 1 to 861 `reordered` | An owner change moves a flow to another worker of the receiver. The kernel's ICMP echo does not show that the old worker has read its backlog. |
 | `thousand-local` | 426 `unexplained_loss` | Bursts of markers and lease requests to 999 peers overflowed the uplink's queue. |
 
 ## Generator speed
