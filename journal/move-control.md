@@ -83,3 +83,8 @@ longer 2 s refusal. The first 50,000 had 7 failures before their fixes. None fai
 - A host that learned of a move late dropped young broadcasts for a paused host at the withdrawal. The
   checker has no excuse for that.
 - A broadcast during a move got a second too-big signal that the size checker calls false. Not investigated.
+
+At 4053159, 20,000 more seeds found no reordering and three losses that the checker does not excuse. Each
+follows a withdrawal that gave up on an old host, with a pause, crashes or 1.95 s of delay just before.
+Whether the product or the checker is wrong is not decided: `--seed 400512`, `--seed 401607`, and
+`--seed 403218 --faults stage,move,stall,delay,mtu,fleet-control-loss`.
