@@ -69,3 +69,11 @@ been released. A BPF ring buffer would survive a crash, but loses the checksum o
   unmanaged host, so a hand-back from `switched` held their frames for 2 s, and a missed timer in the
   engine left some lanes held for good (1,907 frames lost). The command now waits for `legacy` first:
   0 lost, and a largest extra delay of 11 and 13 ms in two runs.
+
+## Two take-overs at once
+
+Random adoption runs reordered frames in 2 of 24 seeds. A receiver held both the kernel's and
+`overlayd`'s packets of a sender that was adopted meanwhile, and released them in one burst to different
+workers. Holding ICMP echoes too would make two such hosts wait for each other until their timeouts.
+The release instead pauses where a peer's source ports change. `adopt-two-hosts.toml` reordered in 5 of
+16 runs before, and in none of 24 after.

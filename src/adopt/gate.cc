@@ -1,5 +1,6 @@
 #include "adopt/gate.h"
 
+#include <arpa/inet.h>
 #include <fcntl.h>
 #include <linux/if_tun.h>
 #include <net/if.h>
@@ -11,6 +12,8 @@
 #include <thread>
 
 #include "common/system_error.h"
+#include "wire/format.h"
+#include "wire/headers.h"
 
 namespace overlay::adopt {
 namespace {
@@ -24,13 +27,16 @@ constexpr auto kEnqueueTimeout = 200ms;
 /// Bounds the release when packets arrive faster than they are released.
 constexpr auto kReleaseTimeout = 10s;
 constexpr size_t kMaxPacketSize = 1 << 17;
+constexpr size_t kVirtioHeaderSize = 10;
 
 uint64_t get_time_ns() { return std::chrono::nanoseconds(Clock::now().time_since_epoch()).count(); }
 
 }  // namespace
 
-Gate::Gate(Netlink& netlink, Steering& steering)
-    : state_(steering.get_state()),
+Gate::Gate(Netlink& netlink, Steering& steering, std::chrono::nanoseconds path_delay_spread)
+    : steering_(steering),
+      path_delay_spread_(path_delay_spread),
+      state_(steering.get_state()),
       hold_queue_(common::check_descriptor(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC),
                                            "open /dev/net/tun")) {
   // An earlier command may have died with the gate closed.
@@ -66,14 +72,31 @@ std::chrono::nanoseconds Gate::get_hold_duration() const {
   return std::chrono::nanoseconds(state_.open_time_ns - state_.close_time_ns);
 }
 
-bool Gate::release_packet(std::span<char> buffer) {
+void Gate::wait_at_source_port_change(wire::Bytes frame) {
+  const auto datagram = wire::parse_ipv4_udp(frame.subspan(wire::parse_link_header(frame).size));
+  if (!datagram || htonl(datagram->ip.destination) != state_.host_address) {
+    return;
+  }
+  const uint16_t tag = wire::load_big_endian<uint16_t>(&frame[wire::kEthernetHeaderSize]);
+  const bool has_lane_port = wire::is_lane_port(datagram->source_port);
+  Source& source =
+      sources_.try_emplace({tag, datagram->ip.source}, Source{has_lane_port}).first->second;
+  if (source.has_lane_port != has_lane_port && steering_.is_uplink_tag(tag)) {
+    extend_deadline(path_delay_spread_);
+    std::this_thread::sleep_until(source.released_at + path_delay_spread_);
+  }
+  source = {has_lane_port, Clock::now()};
+}
+
+bool Gate::release_packet(wire::MutableBytes buffer) {
   const ssize_t size = read(hold_queue_.get(), buffer.data(), buffer.size());
   if (size < 0) {
     return false;
   }
   // The host's own IPv6 stack also sends on the device. Only held packets have a VLAN tag.
-  constexpr size_t kEtherTypeOffset = 10 + 2 * ETH_ALEN;  // After the virtio_net_hdr.
-  if (std::memcmp(&buffer[kEtherTypeOffset], "\x81\x00", 2) == 0) {
+  const wire::Bytes frame = buffer.first(size).subspan(kVirtioHeaderSize);
+  if (wire::load_big_endian<uint16_t>(&frame[2 * ETH_ALEN]) == ETH_P_8021Q) {
+    wait_at_source_port_change(frame);
     // The write returns after the classifier has passed the packet to its owner.
     if (write(hold_queue_.get(), buffer.data(), size) < 0) {
       spdlog::warn("release a held packet of {} bytes: {}", size, std::strerror(errno));
@@ -84,7 +107,7 @@ bool Gate::release_packet(std::span<char> buffer) {
 }
 
 void Gate::release_packets() {
-  std::vector<char> buffer(kMaxPacketSize);
+  std::vector<uint8_t> buffer(kMaxPacketSize);
   std::atomic_ref gate(state_.gate);
   std::optional<Clock::time_point> enqueue_deadline;
   for (const auto release_deadline = Clock::now() + kReleaseTimeout;;) {

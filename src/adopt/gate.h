@@ -3,8 +3,10 @@
 #pragma once
 
 #include <chrono>
+#include <map>
 
 #include "adopt/steering.h"
+#include "wire/bytes.h"
 
 namespace overlay::adopt {
 
@@ -14,7 +16,7 @@ class Gate {
   static constexpr uint32_t kCapacityPackets = 32767;
 
   /// Creates the hold queue: a TAP device that exists until this object and its forked copies end.
-  Gate(Netlink& netlink, Steering& steering);
+  Gate(Netlink& netlink, Steering& steering, std::chrono::nanoseconds path_delay_spread = {});
 
   void close_gate();
   /// Keeps the gate closed for `duration` and a margin. Without this it opens by itself, so the
@@ -27,8 +29,20 @@ class Gate {
   uint64_t get_released_count() const { return state_.released_count; }
 
  private:
-  bool release_packet(std::span<char> buffer);
+  struct Source {
+    bool has_lane_port;
+    std::chrono::steady_clock::time_point released_at;
+  };
 
+  bool release_packet(wire::MutableBytes buffer);
+  /// A peer that changes its owner leaves a gap between its old and its new source ports, which can
+  /// lead to different workers. The hold has closed that gap, and this restores it.
+  void wait_at_source_port_change(wire::Bytes frame);
+
+  Steering& steering_;
+  std::chrono::nanoseconds path_delay_spread_;
+  /// By VLAN tag and outer source address.
+  std::map<std::pair<uint16_t, uint32_t>, Source> sources_;
   SteeringState& state_;
   common::FileDescriptor hold_queue_;
 };

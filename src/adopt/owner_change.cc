@@ -57,7 +57,7 @@ void isolate_process() {
 }  // namespace
 
 OwnerChangeResult change_owner(Netlink& netlink, Steering& steering, const OwnerChange& change) {
-  Gate gate(netlink, steering);
+  Gate gate(netlink, steering, change.path_delay_spread);
   EchoProber prober(change.host_address);
   const pid_t child = common::check_system_call(fork(), "fork");
   if (child == 0) {

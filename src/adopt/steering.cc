@@ -119,6 +119,14 @@ void Steering::attach_hold_queue(int ifindex) {
   state_->hold_queue_ifindex = ifindex;
 }
 
+bool Steering::is_uplink_tag(uint32_t tag) const {
+  int ifindex = 0;
+  SteeringDevice device{};
+  return bpf_map_lookup_elem(ifindex_by_tag_.get(), &tag, &ifindex) == 0 &&
+         bpf_map_lookup_elem(device_map_.get(), &ifindex, &device) == 0 &&
+         device.role == kRoleUplink;
+}
+
 void Steering::remove_stale_devices(std::span<const Link> links) {
   std::vector<int> ifindexes;
   for (int ifindex = 0; bpf_map_get_next_key(device_map_.get(), &ifindex, &ifindex) == 0;) {

@@ -25,6 +25,8 @@ class Steering {
   void attach_uplink(int ifindex);
   void attach_guest(int guest_ifindex, int relay_ifindex);
   void attach_hold_queue(int ifindex);
+  /// `tag` is the VLAN ID of a held packet.
+  bool is_uplink_tag(uint32_t tag) const;
   /// Frees the map entries of devices that are not in `links`.
   void remove_stale_devices(std::span<const Link> links);
 

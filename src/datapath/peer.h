@@ -80,13 +80,13 @@ class alignas(64) Peer final : private protocol::RequestSink {
   bool on_frame_received(const InboundPacket& packet, wire::Bytes frame) {
     const uint16_t lane = packet.source_port - wire::kFirstLanePort;
     // A frame from a lane's port comes from an agent, whatever a stale disk says.
-    if (may_be_stock_ && packet.format == wire::kVxlan &&
-        lane >= wire::kMaxWorkerCount * wire::kLaneCount) [[unlikely]] {
+    if (may_be_stock_ && packet.format == wire::kVxlan && !wire::is_lane_port(packet.source_port))
+        [[unlikely]] {
       on_stock_traffic();
     }
     const size_t outer_size = wire::kOuterHeaderSize + packet.payload.size();
     if ((outer_size <= protocol::kBasePathMtu && !inbound_.has_fenced) ||
-        lane >= wire::kMaxWorkerCount * wire::kLaneCount) {
+        !wire::is_lane_port(packet.source_port)) {
       return true;
     }
     protocol::InboundLanes& lanes = inbound_.get_worker(lane / wire::kLaneCount, context_.now);

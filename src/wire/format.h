@@ -41,6 +41,11 @@ inline constexpr uint16_t kFirstLanePort = 61440;
 inline constexpr size_t kLaneCount = 16;
 inline constexpr size_t kMaxWorkerCount = 8;
 
+/// False for the source ports that a Linux VXLAN device uses by default.
+constexpr bool is_lane_port(uint16_t port) {
+  return static_cast<uint16_t>(port - kFirstLanePort) < kMaxWorkerCount * kLaneCount;
+}
+
 /// The worker that must receive a packet: all lanes of one sending worker share it, in every
 /// format.
 constexpr uint32_t select_receive_worker(Ipv4Address source, uint16_t source_port,

@@ -21,7 +21,7 @@ function(add_scenario_test name)
   set_tests_properties(scenario_${name} PROPERTIES LABELS "system;scenario" PROCESSORS 2 TIMEOUT 300)
 endfunction()
 
-foreach(name demo faults upgrade adopt control-faults restore-barriers tenants vlan-ecn)
+foreach(name demo faults upgrade adopt adopt-two-hosts control-faults restore-barriers tenants vlan-ecn)
   add_scenario_test(${name})
 endforeach()
 foreach(name host-faults downgrade underlay-faults mtu forgery random-faults size-faults move-faults
