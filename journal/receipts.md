@@ -31,7 +31,8 @@ empty, and the next measurement on the new path settles them.
 
 For the late signals, a round of a search now carries four copies of its marker. At 40% loss each way,
 one marker is answered 36% of the time and one of four 83%. In the unit test, 50 of 50 signals come
-within 2 s.
+within 2 s. A sparse lane is also confirmed after 0.9 s instead of 1.2 s, since a search at a round trip of
+80 ms ended 2.03 s after the loss.
 
 ## What went wrong
 

@@ -252,7 +252,7 @@ class CommandHandler {
     const auto current = state_.rollout.hosts.find(host.name());
     const bool is_absent = !presence_.contains(host.name());
     if (host.unmanaged() && current != state_.rollout.hosts.end() &&
-        !current->second.can_become_unmanaged(is_absent && request_.is_daemon_stopped())) {
+        !current->second.can_become_unmanaged(!is_absent, request_.is_daemon_stopped())) {
       if (request_.is_dry_run()) {
         decision_.audit_log.mutable_events(0)->mutable_detail()->append(
             fmt::format("; host '{}' must first confirm stage legacy", host.name()));
@@ -260,7 +260,8 @@ class CommandHandler {
       }
       inventory::reject_entry(
           "host", host.name(),
-          fmt::format("it cannot be unmanaged until it has confirmed stage legacy{}",
+          fmt::format("it cannot be unmanaged until it {}has confirmed stage legacy{}",
+                      is_absent ? "is connected and " : "",
                       is_absent ? "; if no overlayd runs on it, use host unmanage --force" : ""),
           RequestError::kRefused);
     }

@@ -247,7 +247,7 @@ void Engine::run_timers() {
   // Before anything is sent: after a long pause, held frames may be too old to send.
   if (now >= implementation_->expiry_at) {
     implementation_->expiry_at = kNever;
-    pipeline.context.hold_pool.expire(now);
+    pipeline.expire_held_frames();
   }
   if (now >= pipeline.control.get_deadline()) {
     pipeline.poll_uplink();

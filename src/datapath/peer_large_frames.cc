@@ -14,7 +14,7 @@ using protocol::Time;
 /// leaves time to measure the path and still signal within 2 s.
 constexpr uint32_t kConfirmationFrameCount = 512;
 constexpr uint32_t kEarlyConfirmationFrameCount = 32;
-constexpr Duration kConfirmationDelay = 1200ms;
+constexpr Duration kConfirmationDelay = 900ms;
 /// After this much longer without a lease reply, the path is measured instead.
 constexpr Duration kConfirmationTimeout = 100ms;
 /// Copies of a receipt request that was not answered.

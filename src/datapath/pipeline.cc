@@ -421,6 +421,19 @@ void Pipeline::route_too_big_signal(TooBigSignal& signal) {
   }
 }
 
+void Pipeline::expire_held_frames() {
+  for (const auto& [vm, port] : ports.get_all()) {
+    // A too-big reply that a stalled guest will not get becomes an event.
+    if (!port->backlog.empty() &&
+        context.now - port->backlog.front()->enqueued_at >= kMaxHoldTime) {
+      for (const TooBigEvent& event : std::exchange(port->waiting_too_big_events, {})) {
+        observer_.on_too_big(vm, event.headers, event.frame_size, event.ip_mtu);
+      }
+    }
+  }
+  context.hold_pool.expire(context.now);
+}
+
 void Pipeline::complete_batch() {
   while (!schedule.ready.empty() || !context.too_big_signals.empty()) {
     // Servicing a peer can append to the list.

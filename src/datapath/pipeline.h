@@ -25,6 +25,7 @@ class Pipeline final : private MoveForwarder {
   /// Routes signals, services peers and sends what is batched. It ends every public operation, so
   /// that nothing is batched between them.
   void complete_batch();
+  void expire_held_frames();
 
   // In order of construction.
   Context context;

@@ -41,9 +41,12 @@ struct HostRollout {
 
   bool is_confirmed() const { return confirmed_epoch == epoch; }
   /// An unmanaged host acknowledges no drain, so its overlayd must hold no Geneve frame. One that
-  /// is only paused would deliver them after the VXLAN frames that follow.
-  bool can_become_unmanaged(bool is_daemon_stopped) const {
-    return !is_managed || highest == schema::STAGE_LEGACY || is_daemon_stopped;
+  /// is only paused would deliver them after the VXLAN frames that follow, and one that is absent
+  /// may have restarted, which opens Geneve.
+  bool can_become_unmanaged(bool is_connected, bool is_daemon_stopped) const {
+    const bool has_closed_geneve = is_connected && is_confirmed() && stage == schema::STAGE_LEGACY;
+    return !is_managed || build_formats == 0 || has_closed_geneve ||
+           (!is_connected && is_daemon_stopped);
   }
   bool operator==(const HostRollout&) const = default;
 };

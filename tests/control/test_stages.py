@@ -112,7 +112,7 @@ def test_unmanaged_host_blocks_committed_until_it_is_adopted(cluster):
         "host", "add", "h5", "--address", "192.0.2.5", "--unmanaged", status=3)
 
 
-def test_absent_host_above_legacy_is_unmanaged_only_with_force(cluster):
+def test_absent_host_is_unmanaged_only_with_force(cluster):
     cluster.run_ctl("stage", "switched", "--all", "--wait")
     assert "--force" not in cluster.run_ctl("host", "unmanage", "h4", "--force", status=3)
     cluster.hosts["h4"].stop()

@@ -230,6 +230,16 @@ TEST_F(Size, SignalsComeWithinTwoSecondsWhileTwoInFiveControlMessagesAreLost) {
   }
 }
 
+TEST_F(Size, AReplyThatExpiresBeforeAStalledGuestBecomesAnEvent) {
+  sender.is_stalled = true;
+  send_frame(1500);
+  fleet.advance(4s);
+  EXPECT_THAT(fleet.get_host(0).too_big_events, IsEmpty());
+  fleet.advance(2s);
+  ASSERT_THAT(fleet.get_host(0).too_big_events, SizeIs(1));
+  EXPECT_EQ(fleet.get_host(0).too_big_events[0].ip_mtu, 1486);
+}
+
 TEST_F(Size, ARaisedMtuIsUsedWithinTwoSeconds) {
   forward_link.mtu = 1500;
   send_stream(1s, 100ms, 1450);

@@ -414,7 +414,8 @@ bool try_unmanage_first_host(World& world) {
     return true;
   }
   const protocol::HostRollout& host = world.controller.get_rollout().hosts.begin()->second;
-  if (!host.can_become_unmanaged(!world.hosts[0]->has_process())) {
+  const bool is_connected = world.hosts[0]->is_serving() && world.hosts[0]->get_stage();
+  if (!host.can_become_unmanaged(is_connected, !world.hosts[0]->has_process())) {
     return false;
   }
   world.start_bursts(0);
