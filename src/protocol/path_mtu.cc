@@ -8,8 +8,8 @@ namespace {
 constexpr int kSearchProbeCount = 8;
 // A rise goes unnoticed only if all of these are lost: 4e-5 at 20% loss in each direction.
 constexpr int kCheckProbeCount = 10;
-// A size is too big after 18 losses in 3 rounds: 4e-6 by chance if half of all round trips fail.
-constexpr int kConfirmationProbeCount = 6;
+// A size is too big after 36 losses in 3 rounds: 2e-11 by chance if half of all round trips fail.
+constexpr int kConfirmationProbeCount = 12;
 constexpr int kConfirmationRoundCount = 3;
 // The limit itself is probed again in those rounds, because the MTU can fall during a search.
 constexpr int kLimitProbeCount = 2;

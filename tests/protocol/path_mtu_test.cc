@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <functional>
+#include <random>
 
 namespace overlay::protocol {
 namespace {
@@ -88,6 +89,22 @@ TEST(PathMtu, LosingAllProbesOfAnyTwoRoundsDoesNotLowerTheResult) {
         EXPECT_EQ(mtu.get_limit(), path_mtu) << "rounds " << first << " and " << second;
       }
     }
+  }
+}
+
+TEST(PathMtu, LosingHalfOfAllProbesDoesNotLowerTheResult) {
+  std::mt19937 random(1);
+  for (int measurement = 0; measurement < 100'000; ++measurement) {
+    PathMtu mtu;
+    for (mtu.start_check(); mtu.needs_round(); mtu.on_round_complete(1600, Time())) {
+      mtu.on_round_start();
+      for (uint16_t size : mtu.get_probe_sizes(1600)) {
+        if (size <= 1391 && random() % 2 == 0) {
+          mtu.on_probe_acknowledged(size, Time());
+        }
+      }
+    }
+    ASSERT_EQ(mtu.get_limit(), 1391) << "measurement " << measurement;
   }
 }
 
