@@ -296,11 +296,16 @@ bool DeliveryChecker::has_timed_out_after_move(const FrameRecord& frame, int vm,
   const auto times = drop_times_.find({host, datapath::kDropHoldTimeout});
   const auto is_explained = [&](Instant end) {
     // The frame joined its last queue then. It can wait for each of its two VMs before that.
-    const Instant start = std::max(read_at, end - kHoldTimeout - kExpiryDelay);
+    Instant start = std::max(read_at, end - kHoldTimeout - kExpiryDelay);
+    // A paused host drops nothing until it resumes, so the frame may have joined before the pause.
+    const auto is_paused_since = [&](Instant time) {
+      return !world_.history.pairs[host][host].is_connected.has_value(time, end - 1ms, true);
+    };
+    while (start - kExpiryDelay > read_at && is_paused_since(start - kExpiryDelay)) {
+      start -= kExpiryDelay;
+    }
     const Instant deadline = read_at + 3 * kHoldTimeout;
-    // A paused host drops nothing until it resumes.
-    return (end <= deadline ||
-            !world_.history.pairs[host][host].is_connected.has_value(deadline, end - 1ms, true)) &&
+    return (end <= deadline || is_paused_since(deadline)) &&
            (is_moving(vm, start - kExpiryDelay, end) ||
             is_moving(source_vm, start - kExpiryDelay, end)) &&
            (has_waited_out_outage(frame, vm, host, start, end) ||
