@@ -45,8 +45,8 @@ ones cannot wait for ever. So receivers fence the old host, and count `drop_late
 - With fences, a drain can end after 4.6 s without a controller. That is the fence proposed above. The
   controller's earlier withdrawal stays, because older releases do not answer the request.
 
-Nothing on the wire tells a relayed frame from a direct one, and no bit is free for it. If the source is
-moving onto the old host, only timeouts and local knowledge can tell. That is the remaining way to reorder.
+At first nothing on the wire told a relayed frame from a direct one. If the source was moving onto the old
+host, only timeouts and local knowledge could tell. Relay marks, below, replaced those.
 
 ## What the narrower checker found
 
@@ -74,17 +74,32 @@ Wrong guesses:
 - Sizing the 2 s refusal by the measured round trip failed, because only some lanes were slow.
 - Deriving a network's member list in the middle of a table update cached a port that was about to go.
 
-### Open
+## Relay marks
 
-In 50,000 new seeds (10,000 each with all faults and with four mixes around `move`) four failed, before the
-last two fixes: a move that reused the state of an earlier one between the same hosts, and a narrower and
-longer 2 s refusal. The first 50,000 had 7 failures before their fixes. None failed with all faults enabled.
+At 4053159 three of 20,000 seeds lost a frame with no excuse, and five of 30,000 failed with
+`--seed 500000 --faults stage,move,stall,delay,mtu,fleet-control-loss,pause,partition`.
 
-- A host that learned of a move late dropped young broadcasts for a paused host at the withdrawal. The
-  checker has no excuse for that.
-- A broadcast during a move got a second too-big signal that the size checker calls false. Not investigated.
+| Seed | Cause | Wrong |
+|---|---|---|
+| 401607, 500342, 504088, 510663, 528967 | In a swap, the new host refused direct frames for 2 s because they could be late relays | Product |
+| 403218 | In a swap, the old host dropped relays that could pass for direct frames | Product |
+| 400512 | A drain held the frame, and its host then paused for 8.7 s. The checker looked for the move only in the last 5.8 s | Checker |
+| 520326 | Control loss took 18 probes in a row, so the MTU search ended at 1,381 instead of 1,391. The move was incidental | Product: now 36 |
 
-At 4053159, 20,000 more seeds found no reordering and three losses that the checker does not excuse. Each
-follows a withdrawal that gave up on an old host, with a pause, crashes or 1.95 s of delay just before.
-Whether the product or the checker is wrong is not decided: `--seed 400512`, `--seed 401607`, and
-`--seed 403218 --faults stage,move,stall,delay,mtu,fleet-control-loss`.
+| Option | Verdict |
+|---|---|
+| The controller keeps interacting moves apart | Not built. Relaying begins when the hypervisor moves the guest, so whole migrations would have to be serialized |
+| A mark in the inner frame | Not built. Directed copies use both group bits, and an earlier release would deliver a changed frame |
+| A Geneve option or a trailer | Not built. A frame that fit the first hop could be refused on the second |
+| One reserved bit | Not built. It cannot order relays from the two hosts of a moving source, which take different workers |
+| **The origin host, in 14 reserved bits** | Same size, ignored by earlier releases. It departs from both RFCs on this one hop |
+
+The marks removed the 2 s refusal, the 3.4 s limit on relays and the test for a slow drain. The source's
+own fence cannot judge a relayed frame: a backlog may be relayed long after its source has moved without
+a fault. So the new host keeps the newest origin for each source and lane.
+
+Broadcasts held for either host were dropped at the withdrawal, also for the VMs that stayed. They now
+become directed copies when the move begins, and need no rule of their own.
+
+With both changes, and before the one to the probes, the same 30,000 seeds lost no frame without an
+excuse and delivered 60,615 more of 104.7 million frames.

@@ -5,6 +5,7 @@
 
 #include "datapath/vm_key.h"
 #include "wire/format.h"
+#include "wire/relay_mark.h"
 
 namespace overlay::datapath {
 
@@ -19,13 +20,18 @@ static_assert(sizeof(PrebuiltHeader::bytes) >= wire::kMaxTunnelHeaderSize);
 /// It is immutable, so a held frame keeps the tags that its VM had when it was sent.
 struct Encapsulation {
   Encapsulation(VmKey source, std::vector<uint32_t> tags, bool may_omit_tags,
-                const wire::CodecTable& codecs)
-      : source(source), tags(std::move(tags)), may_omit_tags(may_omit_tags) {
+                const wire::CodecTable& codecs, wire::RelayMark relay_mark = wire::kNoRelayMark)
+      : source(source),
+        tags(std::move(tags)),
+        may_omit_tags(may_omit_tags),
+        relay_mark(relay_mark) {
     for (wire::Format format : wire::kFormats) {
       if (const wire::Codec* codec = codecs[format]) {
         tagged[format].size =
             codec->encode_header(source.vni, this->tags, tagged[format].bytes.data());
         untagged[format].size = codec->encode_header(source.vni, {}, untagged[format].bytes.data());
+        wire::store_relay_mark(tagged[format].bytes.data(), relay_mark);
+        wire::store_relay_mark(untagged[format].bytes.data(), relay_mark);
       }
     }
   }
@@ -35,6 +41,7 @@ struct Encapsulation {
   VmKey source;
   std::vector<uint32_t> tags;
   bool may_omit_tags;
+  wire::RelayMark relay_mark;
 };
 
 /// A frame whose MAC addresses have been read once and validated. The guest can still rewrite

@@ -8,13 +8,14 @@ using protocol::check_state;
 
 HeldFrameCodec::HeldFrameCodec(Context& context, const state::Engine& input) : context_(&context) {
   for (const state::Source& source : input.sources()) {
-    check_state(
-        source.tags_size() <= int{wire::kMaxTagCount} && source.vni() < wire::kManagementVni,
-        "source");
+    check_state(source.tags_size() <= int{wire::kMaxTagCount} &&
+                    source.vni() < wire::kManagementVni &&
+                    source.relay_mark() <= wire::kMaxRelayMark,
+                "source");
     sources_.push_back(std::make_shared<Encapsulation>(
         VmKey{source.vni(), source.mac()},
         std::vector<uint32_t>(source.tags().begin(), source.tags().end()), source.may_omit_tags(),
-        context.config.codecs));
+        context.config.codecs, source.relay_mark()));
   }
 }
 
@@ -35,6 +36,7 @@ void HeldFrameCodec::save(const HoldQueue& queue, SavedFrames& saved) {
       source.set_mac(encapsulation->source.mac);
       source.mutable_tags()->Add(encapsulation->tags.begin(), encapsulation->tags.end());
       source.set_may_omit_tags(encapsulation->may_omit_tags);
+      source.set_relay_mark(encapsulation->relay_mark);
     }
   }
 }

@@ -18,12 +18,22 @@ namespace overlay::datapath {
 /// Which frames from the old host of one move have been overtaken, so that no worker may deliver
 /// them any more.
 struct MoveFence {
+  struct Origin {
+    wire::Ipv4Address host;
+    protocol::Time first_seen_at;
+  };
+
+  bool is_egress_fenced() const { return egress_fenced_at != protocol::kNever; }
+
   /// All frames from the VM: its new host has sent one.
-  bool is_egress_fenced = false;
+  protocol::Time egress_fenced_at = protocol::kNever;
   /// On the new host: all relayed frames, because a worker has applied the withdrawal.
   bool is_withdrawn = false;
   /// On the new host: relayed frames from the VMs on these hosts, which now send directly.
   std::set<wire::Ipv4Address> fenced_senders;
+  /// On the new host, by source VM and lane: relayed frames from a host that the source has left,
+  /// because a frame from this later one has been delivered. Lanes do not keep each other's order.
+  std::map<std::pair<wire::MacAddress, uint8_t>, Origin> newest_origins;
   /// On the old host: another host has asked for a flush, so the guest has left for good.
   std::atomic<bool> has_departed = false;
 };

@@ -30,7 +30,11 @@ void Moves::relay_backlog(Move& move) {
     HeldFrame* frame = context_.hold_pool.pop(port.backlog);
     const ValidatedFrame validated = ValidatedFrame::from_bytes(frame->get_bytes());
     if (Vm* source = tables_.find_vm({move.vm->key.vni, validated.source})) {
-      hold_for_relay(move, *source, validated, frame->enqueued_at);
+      const auto encapsulation =
+          get_marked_encapsulation(move, *source, get_backlog_mark(*source, frame->enqueued_at));
+      context_.hold_pool.push(move.ingress.queue,
+                              context_.hold_pool.allocate_for(move.vm->key.mac, validated,
+                                                              encapsulation, frame->enqueued_at));
     } else {
       ++context_.counters[kDropUnknownSource];
     }
@@ -40,52 +44,58 @@ void Moves::relay_backlog(Move& move) {
   schedule_update();
 }
 
-bool Moves::admit_for_relay(const Move& move, const Vm& source) {
+bool Moves::admit_for_relay(const Move& move) {
   const EngineConfig& config = context_.config;
   const protocol::Time read_time =
       std::max(config.move_fences->read_times[config.worker_index].load(), move.started_at);
-  // After the move, the new host refuses a relayed frame unless its source may run on this host.
-  const bool is_late =
-      context_.now - read_time > (source.port != nullptr ? kMinWithdrawalDelay : kMaxHoldTime);
+  const bool is_late = context_.now - read_time > kMaxHoldTime;
   context_.counters[kDropLateAfterMove] += is_late ? 1 : 0;
   return !is_late;
 }
 
-void Moves::drop_relays_from(const Move& move, protocol::Time time) {
-  const auto is_relayed = [&](const HeldFrame& frame) {
-    return frame.owner == move.vm->key && frame.enqueued_at <= time &&
-           !wire::is_too_big_reply(frame.get_bytes());
-  };
-  for (const auto& [key, other] : moves_) {
-    if (key.vni != move.vm->key.vni || other->old_host != context_.config.address) {
-      continue;
-    }
-    context_.hold_pool.drop_if(other->ingress.queue, is_relayed, kDropHoldTimeout);
-    if (Peer* peer = tables_.find_peer(other->new_host)) {
-      peer->drop_held_frames(is_relayed);
-    }
+wire::RelayMark Moves::get_backlog_mark(const Vm& source, protocol::Time enqueued_at) {
+  const wire::Ipv4Address address = context_.config.address;
+  const Move* move = source.move;
+  // The move of a source does not wait for backlogs, so its fence must not apply to these frames.
+  if (move != nullptr && enqueued_at < read_fence(*move).egress_fenced_at) {
+    return wire::get_origin_mark(move->old_host);
   }
+  const wire::Ipv4Address origin = move != nullptr ? move->new_host : source.host;
+  return origin == address ? wire::kLocalSourceMark : wire::get_origin_mark(origin);
 }
 
-void Moves::relay(Move& move, Vm& source, const ValidatedFrame& frame) {
+std::shared_ptr<const Encapsulation> Moves::get_marked_encapsulation(Move& move, Vm& source,
+                                                                     wire::RelayMark mark) {
+  const std::shared_ptr<const Encapsulation>& plain = tables_.get_encapsulation(source);
+  const Peer* peer = tables_.find_peer(move.new_host);
+  if (peer == nullptr || peer->is_unmanaged() || peer->get_session().is_stock()) {
+    return plain;
+  }
+  std::shared_ptr<const Encapsulation>& marked = move.marked_encapsulations[{plain, mark}];
+  if (!marked) {
+    marked = std::make_shared<Encapsulation>(plain->source, plain->tags, plain->may_omit_tags,
+                                             context_.config.codecs, mark);
+  }
+  return marked;
+}
+
+void Moves::relay(Move& move, Vm& source, const ValidatedFrame& frame, wire::Ipv4Address origin) {
   relay_backlog(move);
+  const bool is_local = origin == context_.config.address && source.port != nullptr;
+  const auto encapsulation = get_marked_encapsulation(
+      move, source, is_local ? wire::kLocalSourceMark : wire::get_origin_mark(origin));
   if (move.ingress.queue.empty() && context_.now <= ports_.get_order_limit(*move.vm->port)) {
-    send_to_new_host(move, tables_.get_encapsulation(source), frame);
+    send_to_new_host(move, encapsulation, frame);
     return;
   }
   if (move.ingress.queue.empty()) {
     schedule_update();
   }
   ++context_.counters[kHeld];
-  hold_for_relay(move, source, frame, context_.now);
+  context_.hold_pool.push(
+      move.ingress.queue,
+      context_.hold_pool.allocate_for(move.vm->key.mac, frame, encapsulation, context_.now));
   publish_relay_order(move);
-}
-
-void Moves::hold_for_relay(Move& move, Vm& source, const ValidatedFrame& frame,
-                           protocol::Time enqueued_at) {
-  context_.hold_pool.push(move.ingress.queue, context_.hold_pool.allocate_for(
-                                                  move.vm->key.mac, frame,
-                                                  tables_.get_encapsulation(source), enqueued_at));
 }
 
 void Moves::send_to_new_host(const Move& move,
@@ -138,9 +148,7 @@ void Moves::end_relay(Move& move) {
         [&](const HeldFrame& frame) {
           const Vm* source = tables_.find_vm(frame.owner);
           return source == nullptr || source->port == nullptr ||
-                 (source->move != nullptr && source->move->new_host == context_.config.address &&
-                  (source->move->egress.phase != Move::Drain::Phase::kDone ||
-                   frame.enqueued_at < source->move->egress_released_at));
+                 wire::is_origin_mark(frame.encapsulation->relay_mark);
         },
         kDropLateAfterMove);
   }

@@ -12,30 +12,8 @@ using Phase = Move::Drain::Phase;
 // Drains are polled, more slowly the longer they take.
 constexpr protocol::Duration kMinPollInterval = 200us;
 constexpr protocol::Duration kMaxPollInterval = 20ms;
-/// A stalled drain asks for an answer more often than this.
-constexpr protocol::Duration kSlowRoundTrip = 250ms;
 /// Later than the controller withdraws an old host, and leaves time to ask for a fence.
 constexpr protocol::Duration kMaxDrainHoldTime = kMaxHoldTime - 400ms;
-
-/// Drops the plain broadcasts that have been held for `peer` since before `move`.
-void drop_broadcasts_before(const Move& move, Peer& peer) {
-  peer.drop_held_frames([&](const HeldFrame& frame) {
-    return frame.owner.vni == move.vm->key.vni && frame.enqueued_at <= move.started_at &&
-           wire::is_multicast(wire::load_mac(frame.get_bytes().data())) &&
-           !wire::is_directed_copy(frame.get_bytes());
-  });
-}
-
-/// True if the old host runs and knows of the move, but its paths are too slow or lossy to drain.
-bool is_drain_slow(const Move& move, const Peer& old_peer, protocol::Time now) {
-  const protocol::Duration round_trip = now - old_peer.get_session().get_answered_until();
-  return !move.is_ingress_drained &&
-         move.retargeted_at < old_peer.get_session().get_answered_until() &&
-         round_trip < protocol::kLeaseDuration &&
-         (round_trip > kSlowRoundTrip || move.ingress.cookie.incarnation != 0 ||
-          (move.ingress.phase == Phase::kFlushing &&
-           now - move.ingress.request_time > kMinWithdrawalDelay));
-}
 
 GuestState get_guest_state(const Vm& vm) {
   return vm.port->device == nullptr ? GuestState::kUnknown : vm.port->device->get_guest_state();
@@ -89,6 +67,7 @@ void Moves::on_vm_changed(Vm& vm) {
     vm.move->fence = context_.config.move_fences->get_or_create(vm.key, old_host, new_host,
                                                                 previous_fence.get());
     vm.move->earlier_broadcasts = Flush{.requested_at = context_.now};
+    direct_held_broadcasts(*vm.move);
     schedule_update();
   }
   if (is_retargeted) {
@@ -117,16 +96,9 @@ void Moves::withdraw_old_host(Move& move) {
   } else if (Peer* old_peer = tables_.find_peer(move.old_host)) {
     // The old host is withdrawn before it took these, and they precede the drain's own.
     old_peer->take_frames_for(move.vm->key, released_);
-    if (move.new_host == context_.config.address && is_drain_slow(move, *old_peer, context_.now)) {
-      withdrawals_[move.vm->key].in_flight_until = context_.now + protocol::kSilenceDuration;
-    }
-    // The VM would miss these.
-    drop_broadcasts_before(move, *old_peer);
   }
   restart_egress_flushes(move.vm->key.vni);
-  drop_earlier_broadcasts(move);
   if (move.new_host == context_.config.address && move.egress.phase != Phase::kDone) {
-    drop_relays_from(move, context_.now);
     restart_ingress_drains(move);
   }
   // Other workers may apply the withdrawal later.
@@ -194,6 +166,9 @@ bool Moves::is_guest_present(const Move& move) const {
 
 bool Moves::hold_ingress(Move& move, Vm& source, const ValidatedFrame& frame) {
   if (!move.ingress.is_running()) {
+    if (move.new_host == context_.config.address && move.ingress.phase == Phase::kDone) {
+      record_origin(move, source, move.new_host, frame.bytes);
+    }
     return false;
   }
   ++context_.counters[kHeld];
@@ -266,9 +241,6 @@ void Moves::advance_drain(Move& move, Move::Drain& drain) {
 void Moves::advance_broadcast_flush(Move& move) {
   std::optional<Flush>& flush = move.earlier_broadcasts;
   Peer* peer = tables_.find_peer(move.new_host);
-  if (context_.now - move.started_at > kMinWithdrawalDelay) {
-    drop_earlier_broadcasts(move);
-  }
   if (flush &&
       (peer == nullptr || !peer->may_have_frames_in_flight() || peer->advance_flush(*flush) ||
        (flush->sent_at != protocol::kNever &&
@@ -277,11 +249,19 @@ void Moves::advance_broadcast_flush(Move& move) {
   }
 }
 
-void Moves::drop_earlier_broadcasts(const Move& move) {
-  Peer* peer = tables_.find_peer(move.new_host);
-  if (peer != nullptr && move.earlier_broadcasts &&
-      move.earlier_broadcasts->sent_at == protocol::kNever) {
-    drop_broadcasts_before(move, *peer);
+void Moves::direct_held_broadcasts(const Move& move) {
+  for (wire::Ipv4Address address : {move.old_host, move.new_host}) {
+    Peer* peer = tables_.find_peer(address);
+    if (peer == nullptr || peer->is_unmanaged() || !peer->has_held_frames()) {
+      continue;
+    }
+    std::vector<wire::MacAddress> vms;
+    for (const auto& [mac, vm] : move.vm->network->vms) {
+      if ((vm->previous_host != 0 ? vm->previous_host : vm->host) == address) {
+        vms.push_back(mac);
+      }
+    }
+    peer->direct_held_broadcasts(move.vm->key.vni, vms);
   }
 }
 
@@ -291,7 +271,6 @@ void Moves::abandon_stalled_drains(Move& move) {
            context_.now - drain.queue.front()->enqueued_at > kMaxDrainHoldTime;
   };
   if (is_stalled(move.egress)) {
-    drop_relays_from(move, context_.now);
     finish_drain(move, move.egress);
   }
   if (is_stalled(move.ingress) && move.new_host == context_.config.address) {
@@ -305,7 +284,6 @@ void Moves::abandon_stalled_drains(Move& move) {
 void Moves::finish_drain(Move& move, Move::Drain& drain) {
   drain.phase = Phase::kDone;
   if (&drain == &move.egress) {
-    move.egress_released_at = context_.now;
     fence_egress(move);
     restart_ingress_drains(move);
   } else {
@@ -396,9 +374,6 @@ void Moves::update() {
     abandon_stalled_drains(*move);
     advance_drain(*move, move->fence_request);
     advance_relay(*move);
-    if (move->new_host == context_.config.address && move->egress.phase != Phase::kDone) {
-      drop_relays_from(*move, context_.now - kMinWithdrawalDelay);
-    }
   }
   jobs_.remove_if([&](FlushJob& job) { return advance_job(job); });
   deadline_ = has_pending() ? context_.now + std::clamp((context_.now - last_event_) / 4,
@@ -412,7 +387,6 @@ void Moves::save(state::Engine& saved, HeldFrameCodec& codec) const {
     saved_withdrawal.mutable_key()->set_vni(key.vni);
     saved_withdrawal.mutable_key()->set_mac(key.mac);
     saved_withdrawal.set_old_host(withdrawal.host);
-    saved_withdrawal.set_in_flight_until(protocol::write_time(withdrawal.in_flight_until));
     saved_withdrawal.set_time(protocol::write_time(withdrawal.time));
   }
   for (const auto& [key, move] : moves_) {
@@ -429,7 +403,16 @@ void Moves::save(state::Engine& saved, HeldFrameCodec& codec) const {
       saved_move.set_relayed_since(protocol::write_time(move->relayed_since));
     }
     const std::shared_lock lock(context_.config.move_fences->fence_mutex);
-    saved_move.set_is_egress_fenced(move->fence->is_egress_fenced);
+    saved_move.set_is_egress_fenced(move->fence->is_egress_fenced());
+    if (move->fence->is_egress_fenced()) {
+      saved_move.set_egress_fenced_at(protocol::write_time(move->fence->egress_fenced_at));
+    }
+    for (const auto& [source_lane, origin] : move->fence->newest_origins) {
+      state::Move::Origin& saved_origin = *saved_move.add_newest_origins();
+      saved_origin.set_source_mac(source_lane.first);
+      saved_origin.set_lane(source_lane.second);
+      saved_origin.set_host(origin.host);
+    }
     saved_move.mutable_fenced_senders()->Add(move->fence->fenced_senders.begin(),
                                              move->fence->fenced_senders.end());
     codec.save(move->ingress.queue, *saved_move.mutable_ingress());
@@ -440,9 +423,7 @@ void Moves::save(state::Engine& saved, HeldFrameCodec& codec) const {
 void Moves::restore(const state::Engine& saved, HeldFrameCodec& codec) {
   for (const state::Withdrawal& withdrawal : saved.withdrawals()) {
     withdrawals_[{withdrawal.key().vni(), withdrawal.key().mac()}] = {
-        .host = withdrawal.old_host(),
-        .time = protocol::read_time(withdrawal.time()),
-        .in_flight_until = protocol::read_time(withdrawal.in_flight_until())};
+        .host = withdrawal.old_host(), .time = protocol::read_time(withdrawal.time())};
   }
   for (const state::Move& saved_move : saved.moves()) {
     const auto entry = moves_.find({saved_move.key().vni(), saved_move.key().mac()});
@@ -481,7 +462,15 @@ void Moves::restore(const state::Engine& saved, HeldFrameCodec& codec) {
     }
     restore_drain(move.egress, saved_move.is_egress_released(), saved_move.egress());
     const auto lock = lock_fences();
-    move.fence->is_egress_fenced |= saved_move.is_egress_fenced();
+    if (saved_move.is_egress_fenced()) {
+      move.fence->egress_fenced_at = saved_move.has_egress_fenced_at()
+                                         ? protocol::read_time(saved_move.egress_fenced_at())
+                                         : context_.now;
+    }
+    for (const state::Move::Origin& origin : saved_move.newest_origins()) {
+      move.fence->newest_origins[{origin.source_mac(), origin.lane()}] = {origin.host(),
+                                                                          context_.now};
+    }
     move.fence->fenced_senders.insert(saved_move.fenced_senders().begin(),
                                       saved_move.fenced_senders().end());
   }

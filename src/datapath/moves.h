@@ -19,10 +19,6 @@
 
 namespace overlay::datapath {
 
-/// A little less than the controller waits for a silent old host. Frames that a move has waited for
-/// this long may arrive after its end.
-inline constexpr protocol::Duration kMinWithdrawalDelay = std::chrono::milliseconds(3400);
-
 constexpr uint64_t get_sender_id(wire::Ipv4Address address, uint8_t worker) {
   return uint64_t{address} << 8 | worker;
 }
@@ -58,8 +54,6 @@ struct Move {
   bool is_egress_flushed = false;
   /// On the new host.
   bool has_arrived = false;
-  /// On the new host: this host's frames from the VM are relayed ones up to this time.
-  protocol::Time egress_released_at = protocol::kDistantPast;
   /// Plain broadcasts that this host gave to the new host before the move. They must arrive while
   /// that host still withholds them from the VM, which has had them on the old host.
   std::optional<Flush> earlier_broadcasts;
@@ -76,6 +70,10 @@ struct Move {
   /// On the old host: the oldest frame from the queue that `relay_flush` has yet to confirm.
   protocol::Time relayed_since = protocol::kNever;
   Flush relay_flush;
+  /// On the old host: the marked variants of the sources' encapsulations.
+  std::map<std::pair<std::shared_ptr<const Encapsulation>, wire::RelayMark>,
+           std::shared_ptr<const Encapsulation>>
+      marked_encapsulations;
 
   std::shared_ptr<MoveFence> fence;
   /// This worker has set `fence->is_egress_fenced`.
@@ -112,18 +110,18 @@ class Moves final : public VmListener {
   bool is_guest_present(const Move& move) const;
   /// For a frame from another host. Returns false, after counting the drop, if it has waited in the
   /// uplink for so long that the move may have ended.
-  bool admit_for_relay(const Move& move, const Vm& source);
-  /// Sends a frame for the moving VM on to its new host.
-  void relay(Move& move, Vm& source, const ValidatedFrame& frame);
-  /// Returns false if the frame needs no holding.
+  bool admit_for_relay(const Move& move);
+  /// Sends a frame for the moving VM on to its new host. It came from the host `origin`.
+  void relay(Move& move, Vm& source, const ValidatedFrame& frame, wire::Ipv4Address origin);
+  /// For a frame from a local VM. Returns false if the frame needs no holding.
   bool hold_ingress(Move& move, Vm& source, const ValidatedFrame& frame);
   bool hold_egress(Move& move, const ValidatedFrame& frame);
 
-  /// For a frame from the host `sender` whose source or destination is moving. Returns false, after
-  /// counting the drop, if newer frames have passed it. Otherwise the frame must be delivered
-  /// before on_batch_complete().
-  bool admit_frame(wire::Ipv4Address sender, const Vm& source, const Vm* destination,
-                   wire::Bytes frame);
+  /// For a frame from the host `sender` whose source or destination is moving, or that has a
+  /// `mark`. Returns false, after counting the drop, if newer frames have passed it. Otherwise the
+  /// frame must be delivered before on_batch_complete().
+  bool admit_frame(wire::Ipv4Address sender, wire::RelayMark mark, const Vm& source,
+                   const Vm* destination, wire::Bytes frame);
   void on_batch_complete() {
     if (fence_lock_.owns_lock()) [[unlikely]] {
       fence_lock_.unlock();
@@ -178,8 +176,6 @@ class Moves final : public VmListener {
   struct Withdrawal {
     wire::Ipv4Address host;
     protocol::Time time;
-    /// On the new host: relayed frames on a slow path can arrive until this time.
-    protocol::Time in_flight_until = protocol::kDistantPast;
   };
 
   void schedule_update();
@@ -187,32 +183,32 @@ class Moves final : public VmListener {
   void end_move(Vm& vm);
 
   void relay_backlog(Move& move);
-  void hold_for_relay(Move& move, Vm& source, const ValidatedFrame& frame,
-                      protocol::Time enqueued_at);
+  /// The mark for a frame from `source` that joined a local guest's backlog at `enqueued_at`.
+  wire::RelayMark get_backlog_mark(const Vm& source, protocol::Time enqueued_at);
+  std::shared_ptr<const Encapsulation> get_marked_encapsulation(Move& move, Vm& source,
+                                                                wire::RelayMark mark);
   void send_to_new_host(const Move& move, const std::shared_ptr<const Encapsulation>& encapsulation,
                         const ValidatedFrame& frame);
   /// Relays the queued frames that no other worker's must precede.
   void advance_relay(Move& move);
   /// Drops the frames that the new host would refuse now that this host is withdrawn.
   void end_relay(Move& move);
-  /// Drops what this host has held since `time` to relay from the VM that `move` brings here. Its
-  /// receivers would take those frames for the VM's newest.
-  void drop_relays_from(const Move& move, protocol::Time time);
   void publish_relay_order(const Move& move);
 
   bool admit_from_old_host(const Move& move);
   /// False if `vm` is authorized on `host`, but this host knows that its guest is not there yet.
   bool may_run_on(const Vm& vm, wire::Ipv4Address host) const;
-  /// True if a frame from `sender` may be one that it relayed to `destination`, which may be null,
-  /// before its withdrawal.
-  bool may_be_late_relay(wire::Ipv4Address sender, const Vm& source, const Vm* destination) const;
+  /// For a frame with the origin `mark` that the old host of `incoming` has relayed.
+  bool admit_relayed_frame(Move& incoming, wire::RelayMark mark, const Vm& source,
+                           wire::Bytes frame);
+  /// Records that a frame for the VM of `incoming` left the guest `source` on the host `origin`.
+  void record_origin(Move& incoming, const Vm& source, wire::Ipv4Address origin, wire::Bytes frame);
   /// True if `frame` waited here, as the old host of its source, until newer frames could pass it.
   bool is_overtaken(const HeldFrame& frame);
   bool is_relay_fenced(const Move& move, const Vm& source);
   /// True if a frame from the source's new host `sender` may have waited there since an earlier
   /// move, and so does not prove that the guest has arrived.
-  bool may_be_from_earlier_move(wire::Ipv4Address sender, const Vm& source,
-                                const Vm* destination) const;
+  bool may_be_from_earlier_move(wire::Ipv4Address sender, const Vm& source) const;
   /// The result stays unchanged until on_batch_complete().
   const MoveFence& read_fence(const Move& move);
   /// Waits until no worker is delivering a frame that it checked against a fence.
@@ -226,8 +222,9 @@ class Moves final : public VmListener {
   protocol::Duration get_retry_interval(const Peer& peer, unsigned attempt_count) const;
   void advance_drain(Move& move, Move::Drain& drain);
   void advance_broadcast_flush(Move& move);
-  /// After the move, the new host would give them to the VM a second time.
-  void drop_earlier_broadcasts(const Move& move);
+  /// Readdresses the plain broadcasts that are held for the two hosts. They could otherwise reach
+  /// the VM on both hosts or on neither.
+  void direct_held_broadcasts(const Move& move);
   /// Ends the drains whose held frames are about to expire.
   void abandon_stalled_drains(Move& move);
   void finish_drain(Move& move, Move::Drain& drain);

@@ -430,6 +430,34 @@ void Peer::take_frames_for(VmKey vm, HoldQueue& output) {
   schedule_now();
 }
 
+void Peer::direct_held_broadcasts(uint32_t vni, std::span<const wire::MacAddress> vms) {
+  HoldPool& pool = context_.hold_pool;
+  for (LaneState& state : lanes_) {
+    HoldQueue output;
+    while (!state.queue.empty()) {
+      HeldFrame* frame = pool.pop(state.queue);
+      const ValidatedFrame original = ValidatedFrame::from_bytes(frame->get_bytes());
+      if (frame->owner.vni != vni || !wire::is_multicast(original.destination) ||
+          wire::is_directed_copy(original.bytes)) {
+        pool.push(output, frame);
+        continue;
+      }
+      for (wire::MacAddress vm : vms) {
+        if (vm != original.source) {
+          HeldFrame* copy =
+              pool.allocate_for(vm, original, frame->encapsulation, frame->enqueued_at);
+          copy->broadcast_id = frame->broadcast_id;
+          pool.push(output, copy);
+        }
+      }
+      pool.free(frame);
+    }
+    while (!output.empty()) {
+      pool.push(state.queue, pool.pop(output));
+    }
+  }
+}
+
 bool Peer::may_have_frames_in_flight() const {
   const Time last_sent = std::max(session_.get_last_sent(), created_at_);
   return has_held_frames() || context_.now - last_sent < protocol::kSilenceDuration;

@@ -123,6 +123,9 @@ class alignas(64) Peer final : private protocol::RequestSink {
   void request_answer();
   /// Appends the held frames that are addressed to `vm` to `output`, each lane's in order.
   void take_frames_for(VmKey vm, HoldQueue& output);
+  /// Replaces each held plain broadcast of the network `vni` with a directed copy for each of
+  /// `vms`.
+  void direct_held_broadcasts(uint32_t vni, std::span<const wire::MacAddress> vms);
   bool has_held_frames() const;
   /// Formats whose paths must still be measured before their large frames are settled.
   wire::FormatSet get_unconfirmed_formats() const;

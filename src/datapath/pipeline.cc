@@ -144,7 +144,7 @@ void Pipeline::forward_to_vm(Vm& source, Vm& destination, const ValidatedFrame& 
   }
   if (move != nullptr && moves.is_relaying(*move)) {
     ports.flush();
-    moves.relay(*move, source, frame);
+    moves.relay(*move, source, frame, context.config.address);
   } else if (destination.peer != nullptr) {
     destination.peer->send_to(destination.key.mac, source.encapsulation, frame, broadcast_id);
   } else if (destination.port != nullptr) {
@@ -211,18 +211,18 @@ void Pipeline::receive_broadcast(const InboundPacket& packet, Vm& source, wire::
     if (destination != &source && destination->move != nullptr &&
         destination->move->old_host == context.config.address &&
         !destination->move->retargeted_senders.contains(sender)) {
-      receive_for_vm(source, tags, *destination, frame);
+      receive_for_vm(packet.source, source, tags, *destination, frame);
     }
   }
 }
 
-[[gnu::always_inline]] inline void Pipeline::receive_for_vm(Vm& source, wire::Bytes tags,
-                                                            const Vm& destination,
+[[gnu::always_inline]] inline void Pipeline::receive_for_vm(wire::Ipv4Address sender, Vm& source,
+                                                            wire::Bytes tags, const Vm& destination,
                                                             const ValidatedFrame& frame) {
   if (destination.move != nullptr && moves.is_relaying(*destination.move)) [[unlikely]] {
     ports.flush();
-    if (moves.admit_for_relay(*destination.move, source)) {
-      moves.relay(*destination.move, source, frame);
+    if (moves.admit_for_relay(*destination.move)) {
+      moves.relay(*destination.move, source, frame, sender);
     }
   } else {
     deliver(source, tags, destination, frame.bytes);
@@ -355,9 +355,10 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
     ++context.counters[is_late ? kDropLateAfterMove : kDropUnknownDestination];
     return;
   }
-  if (source->move != nullptr || (destination != nullptr && destination->move != nullptr))
-      [[unlikely]] {
-    if (!moves.admit_frame(packet.source, *source, destination, frame.bytes)) {
+  const wire::RelayMark mark = wire::load_relay_mark(packet.payload.data());
+  if (source->move != nullptr || (destination != nullptr && destination->move != nullptr) ||
+      mark != wire::kNoRelayMark) [[unlikely]] {
+    if (!moves.admit_frame(packet.source, mark, *source, destination, frame.bytes)) {
       return;
     }
   }
@@ -374,7 +375,7 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
   if (is_broadcast) [[unlikely]] {
     receive_broadcast(packet, *source, header.tags, frame);
   } else {
-    receive_for_vm(*source, header.tags, *destination, frame);
+    receive_for_vm(packet.source, *source, header.tags, *destination, frame);
   }
 }
 

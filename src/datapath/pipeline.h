@@ -68,7 +68,7 @@ class Pipeline final : private MoveForwarder {
   void deliver_broadcast(const Vm& source, wire::Bytes tags, wire::Bytes frame);
   void receive_broadcast(const InboundPacket& packet, Vm& source, wire::Bytes tags,
                          const ValidatedFrame& frame);
-  void receive_for_vm(Vm& source, wire::Bytes tags, const Vm& destination,
+  void receive_for_vm(wire::Ipv4Address sender, Vm& source, wire::Bytes tags, const Vm& destination,
                       const ValidatedFrame& frame);
 
   void route_too_big_signal(TooBigSignal& signal);

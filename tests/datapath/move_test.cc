@@ -25,6 +25,29 @@ class MoveTest : public ::testing::Test {
     fleet.apply_tables(make_update(host, next_host, previous_host));
   }
 
+  void place_peer(int host, uint32_t next_host, uint32_t previous_host) {
+    schema::TableUpdate update = make_update(host, next_host, previous_host);
+    update.mutable_vms(0)->set_mac(peer.mac);
+    fleet.apply_tables(update);
+  }
+
+  /// Gives the old host a frame from `peer` on the host `origin`. Returns the relayed datagram,
+  /// which does not arrive.
+  Datagram intercept_relay(int origin, uint8_t sequence) {
+    std::optional<Datagram> relayed;
+    fleet.get_link(1, 2).filter = [&](Datagram& datagram) {
+      if (datagram.is_tenant_frame()) {
+        relayed = datagram;
+      }
+      return !datagram.is_tenant_frame();
+    };
+    fleet.inject_datagram(
+        encapsulate_frame(origin, 1, kGeneve, kVni, peer.make_frame(new_port.mac, 100, sequence)));
+    fleet.advance(10ms);
+    fleet.get_link(1, 2).filter = nullptr;
+    return relayed.value();
+  }
+
   void retarget_senders() { place_vm(2, 0, get_address(1)); }
 
   void cut_off_old_host() {
@@ -59,7 +82,7 @@ class MoveTest : public ::testing::Test {
     return fleet.get_counter(host, datapath::kDropLateAfterMove);
   }
 
-  TestFleet fleet{3, STAGE_SWITCHED};
+  TestFleet fleet{4, STAGE_SWITCHED};
   TestVm& peer = fleet.add_vm(0);
   TestVm& new_port = fleet.add_vm(2);
   TestVm& old_port = fleet.add_vm(1, {}, kVni, new_port.mac);
@@ -125,6 +148,77 @@ TEST_F(MoveTest, ALaterMoveBetweenTheSameHostsStartsAfresh) {
   const Buffer frame = old_port.make_frame(peer.mac);
   fleet.inject_datagram(encapsulate_frame(1, 0, kGeneve, kVni, frame));
   EXPECT_THAT(peer.received_frames, ElementsAre(frame));
+}
+
+TEST_F(MoveTest, ALateRelayIsRefusedAlthoughItsSourceHasMovedToTheOldHost) {
+  retarget_senders();
+  const Datagram relayed = intercept_relay(0, 1);
+  place_peer(1, 0, 0);
+  place_vm(2, 0, 0);
+  const Buffer newer_frame = peer.make_frame(new_port.mac, 100, 2);
+  fleet.inject_datagram(encapsulate_frame(1, 2, kGeneve, kVni, newer_frame));
+  fleet.inject_datagram(relayed);
+  EXPECT_THAT(new_port.received_frames, ElementsAre(newer_frame));
+  EXPECT_EQ(count_late_frames(2), 1);
+}
+
+TEST_F(MoveTest, ASwapOnASlowPathLosesNoDirectFrameAfterTheWithdrawal) {
+  fleet.get_link(1, 2).delays = {400ms, 400ms};
+  fleet.get_link(1, 2).filter = [](Datagram& datagram) {
+    return !datagram.is_message(wire::MessageType::kMoveFlushReply);
+  };
+  place_peer(0, get_address(1), 0);
+  retarget_senders();
+  fleet.advance(4200ms);
+  place_vm(2, 0, 0);
+  const Buffer frame = peer.make_frame(new_port.mac);
+  fleet.inject_datagram(encapsulate_frame(1, 2, kGeneve, kVni, frame));
+  EXPECT_THAT(new_port.received_frames, ElementsAre(frame));
+}
+
+TEST_F(MoveTest, ARelayFromTheOldHostOfItsSourceDoesNotFollowOneFromTheNewHost) {
+  retarget_senders();
+  place_peer(0, get_address(3), 0);
+  const Datagram older = intercept_relay(0, 1);
+  fleet.inject_datagram(intercept_relay(3, 2));
+  hand_over(2);
+  fleet.inject_datagram(older);
+  EXPECT_THAT(new_port.received_frames, ElementsAre(peer.make_frame(new_port.mac, 100, 2)));
+}
+
+TEST_F(MoveTest, ARelayFromTheNewHostOfItsSourceFencesTheOldHost) {
+  retarget_senders();
+  place_peer(0, get_address(3), 0);
+  fleet.inject_datagram(intercept_relay(3, 2));
+  fleet.inject_datagram(
+      encapsulate_frame(0, 2, kGeneve, kVni, peer.make_frame(new_port.mac, 100, 1)));
+  EXPECT_THAT(new_port.received_frames, ElementsAre(peer.make_frame(new_port.mac, 100, 2)));
+}
+
+TEST_F(MoveTest, AnUnmarkedRelayOfAnEarlierReleaseDoesNotFenceItsSource) {
+  retarget_senders();
+  place_peer(0, get_address(1), 0);
+  const Buffer relayed_frame = peer.make_frame(new_port.mac, 100, 1);
+  const Buffer direct_frame = peer.make_frame(new_port.mac, 100, 2);
+  fleet.inject_datagram(encapsulate_frame(1, 2, kGeneve, kVni, relayed_frame));
+  fleet.inject_datagram(encapsulate_frame(0, 2, kGeneve, kVni, direct_frame));
+  EXPECT_THAT(new_port.received_frames, ElementsAre(relayed_frame, direct_frame));
+}
+
+TEST_F(MoveTest, ABroadcastHeldForTheOldHostReachesEachVmOnce) {
+  place_vm(1, 0, 0);
+  TestVm& neighbor = fleet.add_vm(1);
+  fleet.get_link(0, 1).blocked_formats = wire::kAllFormats;
+  const Buffer frame = peer.make_frame(0xFFFFFFFFFFFF);
+  fleet.send_frame(peer, frame);
+  place_vm(1, get_address(2), 0);
+  retarget_senders();
+  fleet.advance(100ms);
+  place_vm(2, 0, 0);
+  fleet.get_link(0, 1).blocked_formats = 0;
+  fleet.advance(3s);
+  EXPECT_THAT(neighbor.received_frames, ElementsAre(frame));
+  EXPECT_THAT(new_port.received_frames, ElementsAre(frame));
 }
 
 TEST(BacklogOrderTest, WorkersWaitOnlyAtABarrierOrForMuchOlderFrames) {
