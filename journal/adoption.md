@@ -77,3 +77,9 @@ Random adoption runs reordered frames in 2 of 24 seeds. A receiver held both the
 workers. Holding ICMP echoes too would make two such hosts wait for each other until their timeouts.
 The release instead pauses where a peer's source ports change. `adopt-two-hosts.toml` reordered in 5 of
 16 runs before, and in none of 24 after.
+
+Further sweeps failed 4 of 28 seeds for two other reasons. A hand-back waited only until `overlayd` had
+sent its frames, so the kernel's frames passed them in another worker of a restarting receiver; the flush
+now waits for markers. And a take-over checked once that `overlayd` was live, then gave the traffic to a
+successor that was still starting, which lost up to 2,500 frames. It now keeps its connection open and
+cancels if that has closed.

@@ -64,17 +64,20 @@ class Adoption {
     if (!is_adopted) {
       check_problems(list_take_over_problems(view_, networks_));
     }
-    const uint16_t receive_port = query_receive_port(options_.runtime_directory, view_.address);
+    const LiveDaemon daemon = connect_to_live_daemon(options_.runtime_directory, view_.address);
     Steering& steering =
         steering_ ? *steering_ : steering_.emplace(Steering::load_program(options_.ingress_hook));
     steering.get_state().host_address = htonl(view_.address);
-    steering.get_state().receive_port = htons(receive_port);
+    steering.get_state().receive_port = htons(daemon.receive_port);
     attach_devices(steering);
 
     std::optional<OwnerChangeResult> result;
     if (!is_adopted) {
       suspend_gro(uplinks_, steering.get_state());
-      result = run_owner_change(steering, kOwnerDaemon, [](auto) { return true; });
+      result =
+          run_owner_change(steering, {.new_owner = kOwnerDaemon,
+                                      .flush_old_owner = [](auto) { return true; },
+                                      .is_new_owner_running = [&] { return daemon.is_running(); }});
     }
     set_vxlan_devices_up(false);
     restore_gro(steering.get_state());
@@ -93,9 +96,11 @@ class Adoption {
     if (steering.get_owner() == kOwnerDaemon) {
       suspend_gro(uplinks_, steering.get_state());
       prepare_kernel_path();
-      result = run_owner_change(steering, kOwnerKernel, [this](auto timeout) {
-        return flush_daemon(options_.runtime_directory, timeout) || options_.is_forced;
-      });
+      result = run_owner_change(
+          steering, {.new_owner = kOwnerKernel, .flush_old_owner = [this](auto timeout) {
+                       return flush_daemon(options_.runtime_directory, timeout) ||
+                              options_.is_forced;
+                     }});
     }
     restore_gro(steering.get_state());
     for (const Link& link : links_) {
@@ -192,15 +197,11 @@ class Adoption {
     }
   }
 
-  OwnerChangeResult run_owner_change(Steering& steering, SteeringOwner new_owner,
-                                     decltype(OwnerChange::flush_old_owner) flush_old_owner) {
-    return change_owner(
-        netlink_, steering,
-        {.new_owner = new_owner,
-         .host_address = view_.address,
-         .peers = view_.list_peers(),
-         .path_delay_spread = std::chrono::microseconds(options_.path_delay_spread_us),
-         .flush_old_owner = std::move(flush_old_owner)});
+  OwnerChangeResult run_owner_change(Steering& steering, OwnerChange change) {
+    change.host_address = view_.address;
+    change.peers = view_.list_peers();
+    change.path_delay_spread = std::chrono::microseconds(options_.path_delay_spread_us);
+    return change_owner(netlink_, steering, change);
   }
 
   const HostView& view_;

@@ -7,7 +7,6 @@
 
 #include "adopt/refusal_error.h"
 #include "common/address.h"
-#include "daemon/admin_channel.h"
 
 namespace overlay::adopt {
 namespace {
@@ -25,7 +24,8 @@ std::optional<daemon::AdminChannel> find_daemon(const std::filesystem::path& run
 
 }  // namespace
 
-uint16_t query_receive_port(const std::filesystem::path& runtime_directory, uint32_t host_address) {
+LiveDaemon connect_to_live_daemon(const std::filesystem::path& runtime_directory,
+                                  uint32_t host_address) {
   auto channel = find_daemon(runtime_directory);
   if (!channel) {
     throw RefusalError("no overlayd serves " + runtime_directory.string() + "; start it first");
@@ -42,7 +42,7 @@ uint16_t query_receive_port(const std::filesystem::path& runtime_directory, uint
   if (!status.at("is_live") || !status.at("is_connected")) {
     throw RefusalError("overlayd is not live or not connected to a controller");
   }
-  return status.at("vxlan_receive_port");
+  return {std::move(*channel), status.at("vxlan_receive_port")};
 }
 
 bool is_daemon_running(const std::filesystem::path& runtime_directory) {
@@ -64,8 +64,10 @@ bool flush_daemon(const std::filesystem::path& runtime_directory,
     error = exception.what();
   }
   if (!error.empty()) {
-    spdlog::error("overlayd still holds frames, for example for a dead peer (--force proceeds): {}",
-                  error);
+    spdlog::error(
+        "overlayd still holds frames or lacks their acknowledgement, for example for a dead peer "
+        "(--force proceeds): {}",
+        error);
   }
   return error.empty();
 }

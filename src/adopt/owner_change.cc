@@ -38,8 +38,10 @@ void run_steps(Gate& gate, Steering& steering, EchoProber& prober, const OwnerCh
     prober.probe_peers(responsive_peers, kEchoTimeout);
     spdlog::debug("the peers have answered");
     std::this_thread::sleep_for(change.path_delay_spread);
-    steering.set_owner(change.new_owner);
-    spdlog::debug("the owner has changed");
+    if (change.is_new_owner_running()) {
+      steering.set_owner(change.new_owner);
+      spdlog::debug("the owner has changed");
+    }
   }
   gate.release_packets();
 }

@@ -26,6 +26,8 @@ struct OwnerChange {
   std::chrono::microseconds path_delay_spread{};
   /// Returns within `timeout`. False cancels the change.
   std::function<bool(std::chrono::milliseconds timeout)> flush_old_owner;
+  /// Called last, and must not wait. False cancels the change.
+  std::function<bool()> is_new_owner_running = [] { return true; };
 };
 
 struct OwnerChangeResult {

@@ -351,8 +351,14 @@ void Worker::finish_flushes() {
   poll_uplink();
   const bool is_idle = !engine_.has_held_frames() && !uplink_->is_congested() &&
                        std::ranges::none_of(polled_ports_, &PortSlot::flush_polls_left);
+  for (Flush& flush : flushes_) {
+    if (is_idle && uplink_->is_backlog_read(flush.backlog_token)) {
+      flush.sent_at = std::min(flush.sent_at, now());
+    }
+  }
   std::erase_if(flushes_, [&](const Flush& flush) {
-    const bool is_flushed = is_idle && uplink_->is_backlog_read(flush.backlog_token);
+    const bool is_flushed =
+        flush.sent_at != protocol::kNever && engine_.advance_flush(flush.sent_at);
     if (is_flushed) {
       flush.on_flushed();
     }

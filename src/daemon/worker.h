@@ -57,8 +57,8 @@ class Worker final : private datapath::Clock, private datapath::EngineObserver {
   /// See Engine::read_backlog().
   void read_backlog();
 
-  /// Calls `on_flushed` once the input that is pending now has been forwarded, unless that takes
-  /// until `deadline`.
+  /// Calls `on_flushed` once the input that is pending now has been forwarded and the managed
+  /// peers have acknowledged it, unless that takes until `deadline`.
   void start_flush(protocol::Time deadline, Task on_flushed);
   void add_counters(CounterMap& counters) const;
 
@@ -81,6 +81,8 @@ class Worker final : private datapath::Clock, private datapath::EngineObserver {
     protocol::Time deadline;
     uint64_t backlog_token;
     Task on_flushed;
+    /// When the last of the input had been sent.
+    protocol::Time sent_at = protocol::kNever;
   };
 
   protocol::Time now() override;

@@ -100,7 +100,9 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
     protocol::set_required_revision(tables_.get_witness_list(), packet.source, reply);
     transmitter_.add_reply(packet.source, reply);
   } else if (request.type == MessageType::kMarker || request.type == MessageType::kReceiptRequest) {
-    if (request.is_flush_marker) {
+    if (request.is_flush_marker && request.is_unmanaged) {
+      order_all_backlogs();
+    } else if (request.is_flush_marker) {
       moves_.order_backlogs(packet.source);
     }
     transmitter_.add_reply(packet.source,
@@ -133,16 +135,20 @@ void ControlHandler::handle_request_after_take_over(const InboundPacket& packet,
   take_over_requests_.push_back(std::move(request));
 }
 
+void ControlHandler::order_all_backlogs() {
+  for (const auto& [vm, port] : ports_.get_all()) {
+    if (!port->backlog.empty()) {
+      ports_.add_barrier(*port, context_.now);
+    }
+  }
+}
+
 void ControlHandler::release_take_over_requests() {
   const EngineConfig& config = context_.config;
   const auto read_times = std::span(config.move_fences->read_times).first(config.worker_count);
   for (; !requested_reads_.empty() && is_backlog_read(requested_reads_.front().backlog_token);
        requested_reads_.pop_front()) {
-    for (const auto& [vm, port] : ports_.get_all()) {
-      if (!port->backlog.empty()) {
-        ports_.add_barrier(*port, context_.now);
-      }
-    }
+    order_all_backlogs();
     publish_read_time(requested_reads_.front().time);
   }
   for (; !take_over_requests_.empty(); take_over_requests_.pop_front()) {

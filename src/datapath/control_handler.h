@@ -41,6 +41,9 @@ class ControlHandler {
   /// The kernel's frames of a host that was just adopted may wait in any worker, so its lease
   /// requests wait until all workers have read their backlogs.
   void handle_request_after_take_over(const InboundPacket& packet, DeferredRequest request);
+  /// Puts the frames that wait for guests before later ones in other workers, which a peer's change
+  /// of source ports may use.
+  void order_all_backlogs();
   /// Defers the requests whose wait for the other workers has ended.
   void release_take_over_requests();
   void handle_move_flush(Peer& peer, const InboundPacket& packet,

@@ -168,6 +168,20 @@ bool Engine::has_held_frames() const {
   return !implementation_->pipeline.context.hold_pool.empty();
 }
 
+bool Engine::advance_flush(Time time) {
+  Pipeline& pipeline = implementation_->begin_operation();
+  bool is_flushed = true;
+  for (const auto& [address, peer] : pipeline.tables.get_peers()) {
+    // A peer that has been dead for long must not block the flush.
+    if (time - peer->get_session().get_last_sent() < kMaxHoldTime) {
+      Flush flush = {.requested_at = time, .sent_at = time};
+      is_flushed &= peer->advance_flush(flush);
+    }
+  }
+  implementation_->complete_operation();
+  return is_flushed;
+}
+
 void Engine::set_control_keys(std::vector<ControlKey> keys) {
   if (keys.empty()) {
     throw std::invalid_argument("an engine needs a control key");

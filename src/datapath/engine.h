@@ -93,6 +93,9 @@ class Engine {
   bool is_settling() const;
   /// True while any frame waits for a lease, a drain, a probe or a guest.
   bool has_held_frames() const;
+  /// True once the managed peers have acknowledged the recent frames that were sent up to `time`.
+  /// Call repeatedly, with a time at which no frame was held.
+  bool advance_flush(protocol::Time time);
   void set_control_keys(std::vector<ControlKey> keys);
 
   /// `port` must outlive the attachment. Frames for a local VM without a port wait for one.

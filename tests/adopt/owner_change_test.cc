@@ -197,6 +197,17 @@ TEST_P(OwnerChangeTest, ChildKilledWithClosedGateLeavesEveryPacketToOldOwner) {
   EXPECT_THAT(read_sequences(relay_), IsEmpty());
 }
 
+TEST_P(OwnerChangeTest, NewOwnerThatHasExitedLeavesEveryPacketToOldOwner) {
+  const OwnerChange change = {.new_owner = kOwnerDaemon,
+                              .host_address = kHostAddress,
+                              .flush_old_owner = [](auto) { return true; },
+                              .is_new_owner_running = [] { return false; }};
+  const Sequences sent = run_under_traffic(
+      [&] { EXPECT_THROW(change_owner(netlink_, steering_, change), std::runtime_error); });
+  EXPECT_EQ(read_sequences(uplink_), sent);
+  EXPECT_THAT(read_sequences(relay_), IsEmpty());
+}
+
 TEST_P(OwnerChangeTest, FailedFlushLeavesEveryPacketToOldOwner) {
   steering_.set_owner(kOwnerDaemon);
   const Sequences sent = run_under_traffic(

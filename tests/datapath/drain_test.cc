@@ -93,6 +93,20 @@ TEST_F(HandBack, ALaneOnGeneveDrainsInOneRoundTripWhenItsPeerBecomesUnmanaged) {
   expect_all_delivered();
 }
 
+TEST_F(HandBack, AFlushWaitsForTheAcknowledgementOfFramesInFlight) {
+  send_stream(10ms, 1ms);
+  forward_link.delays = {50ms, 50ms};
+  send_frame();
+  const Time sent_at = fleet.now();
+  for (int step = 0; step < 4; ++step) {
+    fleet.advance(10ms);
+    EXPECT_FALSE(fleet.get_engine(0).advance_flush(sent_at));
+  }
+  fleet.advance(30ms);
+  EXPECT_TRUE(fleet.get_engine(0).advance_flush(sent_at));
+  EXPECT_EQ(receiver.received_frames, sent_frames);
+}
+
 using Fallback = PairTest<STAGE_SWITCHED>;
 
 TEST_F(Fallback, APortFilteredFromTheStartLosesNothing) {
