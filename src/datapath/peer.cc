@@ -86,6 +86,7 @@ void Peer::on_timer(Time deadline) {
 void Peer::hold(uint8_t lane, HeldFrame* frame, uint32_t broadcast_id) {
   frame->broadcast_id = broadcast_id;
   ++context_.counters[kHeld];
+  ++release_budget_;
   // Behind other held frames, this one changes nothing that service() acts on.
   if (lanes_[lane].queue.empty()) {
     schedule_now();
@@ -274,7 +275,9 @@ void Peer::release_frames(uint8_t lane) {
   LaneState& state = lanes_[lane];
   const wire::Format format = state.lane.get_format();
   admissions_[lane].format = format;
-  while (!state.queue.empty() && state.lane.can_send(session_, context_.now)) {
+  for (;
+       release_budget_ != 0 && !state.queue.empty() && state.lane.can_send(session_, context_.now);
+       --release_budget_) {
     const HeldFrame& head = *state.queue.front();
     const Encapsulation& encapsulation = *head.encapsulation;
     const auto check_header = [&](const PrebuiltHeader& header) {
@@ -342,6 +345,8 @@ void Peer::service() {
   if (context_.now >= probe_started_at_ + kProbeTimeout) {
     probed_lane_count_ = 0;
   }
+  // Frames that piled up while the lanes were blocked do not count as new.
+  release_budget_ = kBatchSize + (is_releasing_ ? release_budget_ : 0);
   wire::FormatSet used_formats = 0;
   for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
     LaneState& state = lanes_[lane];
@@ -357,6 +362,7 @@ void Peer::service() {
     used_formats |= wire::to_set(state.lane.get_format());
     release_frames(lane);
   }
+  is_releasing_ = std::exchange(release_budget_, 0) == 0;
   session_.retain_leases(used_formats);
   if (unstamped_lanes_ != 0) {
     transmitter_.flush();
@@ -387,6 +393,7 @@ void Peer::service() {
       deadline = std::min(deadline, session_.get_expiry(format));
     }
   }
+  deadline = is_releasing_ ? now : deadline;
   update_admissions();
   if (deadline < timer_deadline_) {
     timer_deadline_ = deadline;

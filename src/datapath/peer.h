@@ -235,6 +235,10 @@ class alignas(64) Peer final : private protocol::RequestSink {
   uint8_t probed_lane_count_ = 0;
   uint16_t stock_mtu_ = 0;
   uint32_t large_frames_since_request_ = 0;
+  /// One service() releases a batch more than was held since the last. Sending a long backlog at
+  /// once would leave the uplink unread, and a peer that does the same would overflow it.
+  uint32_t release_budget_ = 0;
+  bool is_releasing_ = false;
   PeerSchedule& schedule_;
   protocol::Time created_at_;
   protocol::Time managed_at_ = protocol::kDistantPast;
