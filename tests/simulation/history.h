@@ -83,6 +83,8 @@ struct History {
   }
 
   std::array<std::array<PairHistory, kMaxHostCount>, kMaxHostCount> pairs;
+  /// When each host was killed, and when it was live again.
+  std::array<std::vector<Instant>, kMaxHostCount> crash_times;
   /// By VM. kNoHost while the guest is stopped for a move.
   std::vector<Timeline<int>> guest_host;
   std::vector<Timeline<bool>> is_guest_stalled;

@@ -56,6 +56,7 @@ void Host::start_if_ready() {
       daemon::find_build_conflict(build_formats_, *assignment)) {
     return;
   }
+  world_.history.crash_times[index_].push_back(world_.scheduler.now());
   world_.scheduler.trace("h{} is live", index_);
   workers_ = create_workers(build_formats_);
   for (const auto& worker : workers_) {
@@ -89,6 +90,7 @@ std::vector<std::shared_ptr<Worker>> Host::create_workers(wire::FormatSet build_
 
 void Host::kill_process() {
   world_.scheduler.trace("h{} is killed", index_);
+  world_.history.crash_times[index_].push_back(world_.scheduler.now());
   ++process_id_;
   stock_host_.reset();
   workers_.clear();

@@ -9,8 +9,11 @@ namespace {
 constexpr Duration kSignalTimeout = 2s;
 /// The same bound while round trips are slow or control messages are lost.
 constexpr Duration kDegradedSignalTimeout = 8s;
-/// Clock drift keeps a sender from placing a receiver's restart more exactly.
+/// Clock drift keeps a sender from placing a receiver's restart more exactly. The delay of
+/// the reply that reports its uptime adds to this.
 constexpr Duration kRestartUncertainty = 100ms;
+/// A sender keeps a frame's headers for this long without contact.
+constexpr Duration kRecordLifetime = 5s;
 
 size_t get_overhead(wire::Format format, size_t tag_count) {
   constexpr size_t kBaseOverhead = 20 + 8 + 8 + 14;
@@ -104,11 +107,22 @@ void check_too_big_signal(World& world, const FrameRecord& frame, TooBigSignal s
 
 void check_silent_size_loss(World& world, const FrameRecord& frame, FrameId id) {
   const FrameRecord::SizeLoss& loss = frame.size_loss.value();
-  const Instant deadline =
-      loss.time + (is_degraded(world, loss) ? kDegradedSignalTimeout : kSignalTimeout);
-  // A filtered port or a format that left the build delays the signal, but does not excuse it.
-  if (!world.history.pairs[loss.source][loss.destination].is_connected.has_value(
-          loss.time - kRestartUncertainty, deadline, false)) {
+  // A filter, a slow path or a brief outage delays the signal, but does not excuse it.
+  const bool is_delayed =
+      is_degraded(world, loss) || has_outage(world, loss, loss.time + kSignalTimeout);
+  const Instant deadline = loss.time + (is_delayed ? kDegradedSignalTimeout : kSignalTimeout);
+  const Timeline<bool>& is_connected =
+      world.history.pairs[loss.source][loss.destination].is_connected;
+  const Duration uncertainty =
+      kRestartUncertainty + (is_degraded(world, loss) ? protocol::kMaxPacketLifetime : Duration{});
+  const auto has_crashed = [&](int host) {
+    return std::ranges::any_of(world.history.crash_times[host], [&](Instant time) {
+      return time >= loss.time - uncertainty && time <= deadline;
+    });
+  };
+  const bool has_lost_contact = !is_connected.has_value(
+      loss.time, loss.time + (is_delayed ? kRecordLifetime : kSignalTimeout), true, kSignalTimeout);
+  if (!has_crashed(loss.source) && !has_crashed(loss.destination) && !has_lost_contact) {
     world.scheduler.fail("P5 silent",
                          "frame {} was dropped from h{} to h{} at {:.6f} and got no signal", id,
                          loss.source, loss.destination, to_seconds(loss.time));
