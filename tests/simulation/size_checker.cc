@@ -120,8 +120,12 @@ void check_silent_size_loss(World& world, const FrameRecord& frame, FrameId id) 
       return time >= loss.time - uncertainty && time <= deadline;
     });
   };
-  const bool has_lost_contact = !is_connected.has_value(
-      loss.time, loss.time + (is_delayed ? kRecordLifetime : kSignalTimeout), true, kSignalTimeout);
+  // On a slow path a search takes longer than any such period of contact.
+  const bool has_lost_contact =
+      (is_degraded(world, loss) && is_connected.has_value(loss.time, deadline, false)) ||
+      !is_connected.has_value(loss.time,
+                              loss.time + (is_delayed ? kRecordLifetime : kSignalTimeout), true,
+                              kSignalTimeout);
   if (!has_crashed(loss.source) && !has_crashed(loss.destination) && !has_lost_contact) {
     world.scheduler.fail("P5 silent",
                          "frame {} was dropped from h{} to h{} at {:.6f} and got no signal", id,
