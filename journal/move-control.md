@@ -89,10 +89,10 @@ At 4053159 three of 20,000 seeds lost a frame with no excuse, and five of 30,000
 | Option | Verdict |
 |---|---|
 | The controller keeps interacting moves apart | Not built. Relaying begins when the hypervisor moves the guest, so whole migrations would have to be serialized |
-| A mark in the inner frame | Not built. Directed copies use both group bits, and an earlier release would deliver a changed frame |
 | A Geneve option or a trailer | Not built. A frame that fit the first hop could be refused on the second |
 | One reserved bit | Not built. It cannot order relays from the two hosts of a moving source, which take different workers |
-| **The origin host, in 14 reserved bits** | Same size, ignored by earlier releases. It departs from both RFCs on this one hop |
+| The origin host, in 14 reserved bits (016890e) | Same size, and ignored by earlier releases. But both RFCs forbid it, and the lab's wire check failed every move |
+| **The origin host, in an alias of the destination MAC** | Same size and conforming. The receiver must announce it, and cannot hand over to 0.1.0 during the move |
 
 The marks removed the 2 s refusal, the 3.4 s limit on relays and the test for a slow drain. The source's
 own fence cannot judge a relayed frame: a backlog may be relayed long after its source has moved without
@@ -101,5 +101,13 @@ a fault. So the new host keeps the newest origin for each source and lane.
 Broadcasts held for either host were dropped at the withdrawal, also for the VMs that stayed. They now
 become directed copies when the move begins, and need no rule of their own.
 
-With both changes, and before the one to the probes, the same 30,000 seeds lost no frame without an
-excuse and delivered 60,615 more of 104.7 million frames.
+Found next:
+
+| Found | Fix |
+|---|---|
+| A marked too-big reply fenced the VM in whose name it was sent, which had not left yet | Replies set no fence |
+| A sender cut off from the controllers lost 10,800 frames through a healthy old host that was withdrawn for another sender's stall | Withdraw only when every sender has drained or stalled. The others end their drains after 4.6 s |
+| Relays were refused after a withdrawal or a fence although nothing had passed them | Record direct frames by source and lane, for 7 s after the withdrawal too |
+| An overdue relay flush, a resumed old host and a withdrawn one dropped young frames | They send them, and the new host decides |
+
+The simulation now excuses a late frame only from an age of 3 s, and a missed retarget only in a forced move.

@@ -68,7 +68,9 @@ bool InventoryDriver::should_abandon_drains(const inventory::Inventory& inventor
                                             const IsDone& is_done, Clock::time_point now,
                                             StartTimes& timers) const {
   const schema::Vm& vm = *inventory.find_vm(move.vm_name());
-  Clock::duration longest_drain = 0s;
+  // Even an absent old host may be relaying for a sender that has not learned of the move, or has
+  // only just. The senders that stalled earlier end their drains by themselves.
+  std::optional<Clock::duration> shortest_drain;
   bool is_saved_by_all_senders = true;
   for (const auto& [address, port_count] : inventory.find_network(vm.vni())->port_counts) {
     if (address == vm.previous_host_address() ||
@@ -76,18 +78,17 @@ bool InventoryDriver::should_abandon_drains(const inventory::Inventory& inventor
       continue;
     }
     is_saved_by_all_senders &= is_done(address, &HostProgress::saved_revision);
-    if (is_done(address, &HostProgress::applied_revision)) {
-      longest_drain = std::max(
-          longest_drain,
-          get_age({fmt::format("{}/{}", vm.name(), address), move.revision()}, now, timers));
-    }
+    const Clock::duration drain =
+        is_done(address, &HostProgress::applied_revision)
+            ? get_age({fmt::format("{}/{}", vm.name(), address), move.revision()}, now, timers)
+            : Clock::duration::zero();
+    shortest_drain = std::min(shortest_drain.value_or(drain), drain);
   }
   const auto old_host = presence.find(inventory.find_host(vm.previous_host_address())->host.name());
   if (old_host == presence.end() || old_host->second.is_unresponsive) {
-    return longest_drain >= kSilentOldHostDrainTimeout;
+    return shortest_drain >= kSilentOldHostDrainTimeout;
   }
-  // A running old host still relays for any sender that does not know of the move.
-  return longest_drain >= kRunningOldHostDrainTimeout - kHeldFrameReleaseTime &&
+  return shortest_drain >= kRunningOldHostDrainTimeout - kHeldFrameReleaseTime &&
          !follows_another_move(inventory, move) && is_saved_by_all_senders &&
          get_age({vm.name() + "/release", move.revision()}, now, timers) >= kHeldFrameReleaseTime;
 }

@@ -69,6 +69,16 @@ std::optional<HandoverSource::Refusal> HandoverSource::find_refusal(
   if (auto conflict = find_build_conflict(request.build_formats(), assignment)) {
     return Refusal{*std::move(conflict)};
   }
+  const auto is_moving_here = [&](const auto& entry) {
+    const schema::Vm& vm = entry.second;
+    return (vm.previous_host_address() != 0 ? vm.host_address() : vm.next_host_address()) ==
+           config_.uplink.address;
+  };
+  if (!request.accepts_relay_marks() &&
+      std::ranges::any_of(host_.state.get_tables().get_vms(), is_moving_here)) {
+    return Refusal{"a VM is moving to this host, and the new build cannot read its relayed frames",
+                   true};
+  }
   const wire::FormatSet missing_formats =
       host_.data_plane->get_engine_report().open_formats & ~request.build_formats();
   if (missing_formats == 0) {

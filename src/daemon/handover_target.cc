@@ -119,6 +119,7 @@ HostResources attempt_handover(const DataPlane::Dependencies& dependencies, Even
   request.mutable_prepare()->set_address(config.uplink.address);
   request.mutable_prepare()->set_build_formats(config.uplink.formats);
   request.mutable_prepare()->set_worker_count(config.uplink.worker_count);
+  request.mutable_prepare()->set_accepts_relay_marks(true);
   DescriptorList descriptors;
   const admin::Response prepared = call_old_process(channel, request, descriptors);
   spdlog::info("handover: loading the tables and devices of the running process");

@@ -30,8 +30,6 @@ struct Encapsulation {
         tagged[format].size =
             codec->encode_header(source.vni, this->tags, tagged[format].bytes.data());
         untagged[format].size = codec->encode_header(source.vni, {}, untagged[format].bytes.data());
-        wire::store_relay_mark(tagged[format].bytes.data(), relay_mark);
-        wire::store_relay_mark(untagged[format].bytes.data(), relay_mark);
       }
     }
   }
@@ -41,6 +39,7 @@ struct Encapsulation {
   VmKey source;
   std::vector<uint32_t> tags;
   bool may_omit_tags;
+  /// For a frame that waits to be relayed.
   wire::RelayMark relay_mark;
 };
 

@@ -8,10 +8,8 @@ using namespace std::chrono_literals;
 
 /// A skipped peer's last frame has waited in its socket for longer than this.
 constexpr protocol::Duration kMaxReadLag = 1s;
-
-wire::Ipv4Address get_final_host(const Vm& vm) {
-  return vm.next_host != 0 ? vm.next_host : vm.host;
-}
+/// After a withdrawal, the old host can still hold a relayed frame, and the underlay delay it.
+constexpr protocol::Duration kLateRelayDuration = kMaxHoldTime + protocol::kSilenceDuration;
 
 std::pair<wire::MacAddress, uint8_t> get_source_lane(const Vm& source, wire::Bytes frame) {
   return {source.key.mac, Peer::select_lane(wire::classify_flow(frame))};
@@ -21,7 +19,7 @@ std::pair<wire::MacAddress, uint8_t> get_source_lane(const Vm& source, wire::Byt
 bool is_from_earlier_host(const Vm& source, wire::RelayMark mark, const MoveFence::Origin& newest) {
   const Move* move = source.move;
   return mark != wire::get_origin_mark(newest.host) &&
-         mark != wire::get_origin_mark(get_final_host(source)) &&
+         mark != wire::get_origin_mark(source.get_final_host()) &&
          (move == nullptr || move->started_at <= newest.first_seen_at ||
           mark != wire::get_origin_mark(move->old_host));
 }
@@ -30,88 +28,126 @@ bool is_from_earlier_host(const Vm& source, wire::RelayMark mark, const MoveFenc
 
 bool Moves::admit_frame(wire::Ipv4Address sender, wire::RelayMark mark, const Vm& source,
                         const Vm* destination, wire::Bytes frame) {
-  Move* incoming = destination == nullptr ? nullptr : destination->move;
+  const Move* incoming = destination == nullptr ? nullptr : destination->move;
   const bool is_from_old_host = incoming != nullptr && incoming->old_host == sender;
-  if (wire::is_origin_mark(mark) || (is_from_old_host && !may_run_on(source, sender))) {
-    const bool is_admitted =
-        is_from_old_host && admit_relayed_frame(*incoming, mark, source, frame);
+  const auto count_if_late = [&](bool is_admitted) {
     context_.counters[kDropLateAfterMove] += is_admitted ? 0 : 1;
     return is_admitted;
+  };
+  if (wire::is_origin_mark(mark)) {
+    return count_if_late(
+        (incoming != nullptr ? is_from_old_host : was_withdrawn(sender, destination)) &&
+        admit_relayed_frame(*destination, mark, source, frame));
   }
   if (is_from_old_host && mark == wire::kNoRelayMark) {
     // An earlier release marks nothing, so `sender` does not show where the source ran.
+    return count_if_late(may_run_on(source, sender) || !is_relay_fenced(*incoming, source));
+  }
+  // A host writes these in the name of a VM that need not run there.
+  if (wire::is_too_big_reply(frame)) {
     return true;
   }
   if (was_withdrawn(sender, destination) && !may_run_on(source, sender)) {
-    ++context_.counters[kDropLateAfterMove];
-    return false;
+    return count_if_late(false);
   }
-  if (incoming != nullptr && incoming->new_host == context_.config.address) {
-    if (!is_from_old_host && incoming->direct_senders.insert(sender).second) {
-      add_barriers({&incoming->vm, 1});
+  if (Move* move = source.move; move != nullptr && tables_.is_in_relayed_move(source)) {
+    if (sender != move->old_host && !move->has_fenced_egress && may_run_on(source, sender) &&
+        !may_be_from_earlier_move(sender, source) &&
+        // An earlier release may have relayed the frame.
+        (source.previous_host != 0 || !was_withdrawn(sender, destination))) {
+      fence_egress(*move);
     }
-    record_origin(*incoming, source, sender, frame);
   }
-  if (source.move == nullptr || !tables_.is_in_relayed_move(source)) {
-    return true;
+  if (destination != nullptr) {
+    record_direct_frame(sender, source, *destination, frame);
   }
-  Move& move = *source.move;
-  if (sender == move.old_host) {
-    // The old host answers in the VM's name for the frames that it cannot relay.
-    return wire::is_too_big_reply(frame) || admit_from_old_host(move);
-  }
-  if (!move.has_fenced_egress && may_run_on(source, sender) &&
-      !may_be_from_earlier_move(sender, source) &&
-      // An earlier release may have relayed the frame.
-      (source.previous_host != 0 || !was_withdrawn(sender, destination))) {
-    fence_egress(move);
-  }
-  return true;
+  return source.move == nullptr || sender != source.move->old_host ||
+         !tables_.is_in_relayed_move(source) || admit_from_old_host(*source.move);
 }
 
-bool Moves::admit_relayed_frame(Move& incoming, wire::RelayMark mark, const Vm& source,
+MoveFence* Moves::find_incoming_fence(const Vm& destination) {
+  if (const Move* move = destination.move) {
+    return move->new_host == context_.config.address ? move->fence.get() : nullptr;
+  }
+  if (!destination.accepts_late_relays) {
+    return nullptr;
+  }
+  std::shared_ptr<MoveFence>& fence = withdrawals_.at(destination.key).fence;
+  if (context_.now - read_fence(*fence).withdrawn_at > kLateRelayDuration) {
+    destination.accepts_late_relays = false;
+    fence = nullptr;
+  }
+  return fence.get();
+}
+
+bool Moves::admit_relayed_frame(const Vm& destination, wire::RelayMark mark, const Vm& source,
                                 wire::Bytes frame) {
-  if (is_relay_fenced(incoming, source)) {
-    return false;
-  }
-  if (!wire::is_origin_mark(mark) || wire::is_too_big_reply(frame)) {
-    return true;
-  }
-  const wire::Ipv4Address final_host = get_final_host(source);
+  const wire::Ipv4Address final_host = source.get_final_host();
   Move* move = source.move;
-  if (mark == wire::get_origin_mark(final_host) &&
+  const bool is_too_big_reply = wire::is_too_big_reply(frame);
+  if (!is_too_big_reply && mark == wire::get_origin_mark(final_host) &&
       (move == nullptr || mark != wire::get_origin_mark(move->old_host))) {
-    record_origin(incoming, source, final_host, frame);
+    record_origin(destination, source, final_host, frame);
     if (move != nullptr && !move->has_fenced_egress && tables_.is_in_relayed_move(source) &&
         may_run_on(source, final_host) && !may_be_from_earlier_move(final_host, source)) {
       fence_egress(*move);
     }
-    // Both calls release the fence lock.
-    return !is_relay_fenced(incoming, source);
   }
-  const auto& origins = read_fence(incoming).newest_origins;
-  const auto newest = origins.find(get_source_lane(source, frame));
-  return newest == origins.end() || !is_from_earlier_host(source, mark, newest->second);
+  const MoveFence* incoming_fence = find_incoming_fence(destination);
+  if (incoming_fence == nullptr || is_too_big_reply) {
+    return is_too_big_reply;
+  }
+  const MoveFence& fence = read_fence(*incoming_fence);
+  const auto key = get_source_lane(source, frame);
+  const auto newest = fence.newest_origins.find(key);
+  return !fence.direct_origins.contains({key.first, key.second, mark}) &&
+         (newest == fence.newest_origins.end() ||
+          !is_from_earlier_host(source, mark, newest->second));
 }
 
-void Moves::record_origin(Move& incoming, const Vm& source, wire::Ipv4Address origin,
-                          wire::Bytes frame) {
-  if (origin != get_final_host(source) || wire::is_too_big_reply(frame) ||
-      (source.move != nullptr && may_be_from_earlier_move(origin, source))) {
+void Moves::record_direct_frame(wire::Ipv4Address sender, const Vm& source, const Vm& destination,
+                                wire::Bytes frame) {
+  record_origin(destination, source, sender, frame);
+  MoveFence* fence = find_incoming_fence(destination);
+  if (fence == nullptr || wire::is_too_big_reply(frame)) {
     return;
   }
-  const auto key = get_source_lane(source, frame);
-  const auto& origins = read_fence(incoming).newest_origins;
-  if (const auto newest = origins.find(key);
-      newest != origins.end() && newest->second.host == origin &&
-      (source.move == nullptr || source.move->started_at <= newest->second.first_seen_at)) {
+  const auto [mac, lane] = get_source_lane(source, frame);
+  const std::tuple key(mac, lane, wire::get_origin_mark(sender));
+  if (read_fence(*fence).direct_origins.contains(key)) {
     return;
   }
   {
     const auto lock = lock_fences();
-    incoming.fence->newest_origins[key] = {origin, context_.now};
+    fence->direct_origins.insert(key);
   }
-  add_barriers({&incoming.vm, 1});
+  add_barriers(std::array{&destination});
+}
+
+void Moves::record_origin(const Vm& destination, const Vm& source, wire::Ipv4Address origin,
+                          wire::Bytes frame) {
+  MoveFence* fence = find_incoming_fence(destination);
+  const Move* move = source.move;
+  const wire::Ipv4Address final_host = source.get_final_host();
+  if (fence == nullptr || wire::is_too_big_reply(frame) ||
+      (move != nullptr && origin == final_host && may_be_from_earlier_move(origin, source))) {
+    return;
+  }
+  const auto key = get_source_lane(source, frame);
+  const auto is_recorded = [&] {
+    const auto newest = fence->newest_origins.find(key);
+    return newest != fence->newest_origins.end() &&
+           (newest->second.host == origin || newest->second.host == final_host) &&
+           (move == nullptr || move->started_at <= newest->second.first_seen_at);
+  };
+  read_fence(*fence);
+  if (is_recorded()) {
+    return;
+  }
+  if (const auto lock = lock_fences(); !is_recorded()) {
+    fence->newest_origins[key] = {origin, context_.now};
+  }
+  add_barriers(std::array{&destination});
 }
 
 bool Moves::admit_from_old_host(const Move& move) {
@@ -139,7 +175,7 @@ bool Moves::is_overtaken(const HeldFrame& frame) {
 
 bool Moves::is_relay_fenced(const Move& move, const Vm& source) {
   const MoveFence& fence = read_fence(move);
-  return fence.is_withdrawn ||
+  return fence.withdrawn_at != protocol::kNever ||
          std::ranges::any_of(
              std::array{source.host, source.next_host, source.previous_host},
              [&](wire::Ipv4Address host) { return fence.fenced_senders.contains(host); });
@@ -157,11 +193,11 @@ bool Moves::may_be_from_earlier_move(wire::Ipv4Address sender, const Vm& source)
              kMaxHoldTime + protocol::kMaxPacketLifetime;
 }
 
-const MoveFence& Moves::read_fence(const Move& move) {
+const MoveFence& Moves::read_fence(const MoveFence& fence) {
   if (!fence_lock_.owns_lock()) {
     fence_lock_.lock();
   }
-  return *move.fence;
+  return fence;
 }
 
 std::unique_lock<std::shared_mutex> Moves::lock_fences() {
@@ -195,7 +231,7 @@ void Moves::fence_sender(Move& move, wire::Ipv4Address sender) {
   add_barriers({&move.vm, 1});
 }
 
-void Moves::add_barriers(std::span<Vm* const> vms) {
+void Moves::add_barriers(std::span<const Vm* const> vms) {
   ports_.flush();
   context_.update_time();
   for (const Vm* vm : vms) {

@@ -12,6 +12,7 @@
 #include "datapath/vm_key.h"
 #include "protocol/time.h"
 #include "wire/format.h"
+#include "wire/relay_mark.h"
 
 namespace overlay::datapath {
 
@@ -27,10 +28,13 @@ struct MoveFence {
 
   /// All frames from the VM: its new host has sent one.
   protocol::Time egress_fenced_at = protocol::kNever;
-  /// On the new host: all relayed frames, because a worker has applied the withdrawal.
-  bool is_withdrawn = false;
-  /// On the new host: relayed frames from the VMs on these hosts, which now send directly.
+  /// On the new host: when the first worker applied the withdrawal. This and `fenced_senders` stop
+  /// the relayed frames that have no mark.
+  protocol::Time withdrawn_at = protocol::kNever;
+  /// On the new host: the hosts that have given up their drain and now send directly.
   std::set<wire::Ipv4Address> fenced_senders;
+  /// On the new host, by source VM and lane: the origins from which a direct frame has come.
+  std::set<std::tuple<wire::MacAddress, uint8_t, wire::RelayMark>> direct_origins;
   /// On the new host, by source VM and lane: relayed frames from a host that the source has left,
   /// because a frame from this later one has been delivered. Lanes do not keep each other's order.
   std::map<std::pair<wire::MacAddress, uint8_t>, Origin> newest_origins;

@@ -199,19 +199,6 @@ bool Moves::advance_relay_flushes(FlushJob& job) {
   return job.relayed_vms.empty();
 }
 
-void Moves::drop_overdue_relays(const FlushJob& job, Move& move) {
-  // The requester's VM is waiting, and these must not follow its next frames.
-  const auto is_awaited = [&](const HeldFrame& frame) {
-    const auto entry = moves_.find(frame.owner);
-    return entry != moves_.end() && entry->second->old_host == job.requester &&
-           entry->second->egress.phase != Move::Drain::Phase::kDone;
-  };
-  context_.hold_pool.drop_if(move.ingress.queue, is_awaited, kDropHoldTimeout);
-  if (Peer* peer = tables_.find_peer(move.new_host)) {
-    peer->drop_held_frames(is_awaited);
-  }
-}
-
 bool Moves::has_queued_frames(const FlushJob& job, const Move& move) const {
   const HeldFrame* oldest = move.ingress.queue.front();
   return job.is_egress() ? holds_ingress_from(job.vm)
@@ -228,9 +215,6 @@ bool Moves::advance_job(FlushJob& job) {
   const wire::Ipv4Address new_host = move.new_host;
   const bool is_relay_flush = job.reply.flush_kind == wire::FlushKind::kRelayed;
   const bool is_overdue = is_relay_flush && context_.now - job.started_at > kSkipDelay;
-  if (is_overdue) {
-    drop_overdue_relays(job, move);
-  }
   if (!job.has_listed_peers) {
     if (!is_overdue && has_queued_frames(job, move)) {
       return false;

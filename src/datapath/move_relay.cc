@@ -44,19 +44,14 @@ void Moves::relay_backlog(Move& move) {
   schedule_update();
 }
 
-bool Moves::admit_for_relay(const Move& move) {
-  const EngineConfig& config = context_.config;
-  const protocol::Time read_time =
-      std::max(config.move_fences->read_times[config.worker_index].load(), move.started_at);
-  const bool is_late = context_.now - read_time > kMaxHoldTime;
-  context_.counters[kDropLateAfterMove] += is_late ? 1 : 0;
-  return !is_late;
-}
-
 wire::RelayMark Moves::get_backlog_mark(const Vm& source, protocol::Time enqueued_at) {
   const wire::Ipv4Address address = context_.config.address;
   const Move* move = source.move;
   // The move of a source does not wait for backlogs, so its fence must not apply to these frames.
+  if (const auto last = withdrawals_.find(source.key);
+      last != withdrawals_.end() && enqueued_at < last->second.egress_fenced_at) {
+    return wire::get_origin_mark(last->second.host);
+  }
   if (move != nullptr && enqueued_at < read_fence(*move).egress_fenced_at) {
     return wire::get_origin_mark(move->old_host);
   }
@@ -67,10 +62,6 @@ wire::RelayMark Moves::get_backlog_mark(const Vm& source, protocol::Time enqueue
 std::shared_ptr<const Encapsulation> Moves::get_marked_encapsulation(Move& move, Vm& source,
                                                                      wire::RelayMark mark) {
   const std::shared_ptr<const Encapsulation>& plain = tables_.get_encapsulation(source);
-  const Peer* peer = tables_.find_peer(move.new_host);
-  if (peer == nullptr || peer->is_unmanaged() || peer->get_session().is_stock()) {
-    return plain;
-  }
   std::shared_ptr<const Encapsulation>& marked = move.marked_encapsulations[{plain, mark}];
   if (!marked) {
     marked = std::make_shared<Encapsulation>(plain->source, plain->tags, plain->may_omit_tags,
@@ -84,7 +75,8 @@ void Moves::relay(Move& move, Vm& source, const ValidatedFrame& frame, wire::Ipv
   const bool is_local = origin == context_.config.address && source.port != nullptr;
   const auto encapsulation = get_marked_encapsulation(
       move, source, is_local ? wire::kLocalSourceMark : wire::get_origin_mark(origin));
-  if (move.ingress.queue.empty() && context_.now <= ports_.get_order_limit(*move.vm->port)) {
+  if (move.ingress.queue.empty() && is_new_host_known(move) &&
+      context_.now <= ports_.get_order_limit(*move.vm->port)) {
     send_to_new_host(move, encapsulation, frame);
     return;
   }
@@ -107,7 +99,71 @@ void Moves::send_to_new_host(const Move& move,
     return;
   }
   ++context_.counters[kRelayed];
-  peer->send_to(move.vm->key.mac, encapsulation, frame);
+  const VmKey key = move.vm->key;
+  const bool is_unicast = !wire::is_multicast(frame.destination);
+  const wire::MacAddress alias =
+      wire::RelayAlias{wire::hash_mac(key.mac), encapsulation->relay_mark, is_unicast}.to_mac();
+  // After the withdrawal, a release without marks would refuse a relayed frame in any case.
+  const bool is_mark_expected = is_new_host_known(move)
+                                    ? peer->get_session().accepts_relay_marks()
+                                    : wire::is_origin_mark(encapsulation->relay_mark);
+  if (!is_mark_expected || peer->is_unmanaged() || peer->get_session().is_stock() ||
+      encapsulation->relay_mark == wire::kNoRelayMark || !move.has_unique_digest ||
+      tables_.find_vm({key.vni, alias}) != nullptr) {
+    peer->send_to(key.mac, encapsulation, frame);
+  } else {
+    peer->send_to(
+        alias, encapsulation,
+        is_unicast ? ValidatedFrame{frame.bytes, alias, frame.source | wire::kGroupBit} : frame);
+  }
+}
+
+void Moves::start_relay(Move& move) {
+  const uint32_t digest = wire::hash_mac(move.vm->key.mac);
+  move.has_unique_digest = std::ranges::count(move.vm->network->vms, digest, [](const auto& entry) {
+                             return wire::hash_mac(entry.first);
+                           }) == 1;
+  if (Peer* peer = tables_.find_peer(move.new_host); !is_new_host_known(move)) {
+    peer->request_answer();
+  }
+}
+
+bool Moves::is_new_host_known(const Move& move) const {
+  const Peer* peer = tables_.find_peer(move.new_host);
+  return peer == nullptr || peer->is_unmanaged() || peer->get_session().is_stock() ||
+         peer->get_session().get_newest_lease_reply() >= move.started_at;
+}
+
+std::optional<wire::MacAddress> Moves::find_relayed_vm(uint32_t vni, wire::Ipv4Address old_host,
+                                                       uint32_t digest) const {
+  const auto find_in = [&](const auto& entries,
+                           auto get_old_host) -> std::optional<wire::MacAddress> {
+    for (auto entry = entries.lower_bound({vni, 0});
+         entry != entries.end() && entry->first.vni == vni; ++entry) {
+      if (wire::hash_mac(entry->first.mac) == digest && get_old_host(entry->second) == old_host) {
+        return entry->first.mac;
+      }
+    }
+    return std::nullopt;
+  };
+  const auto mac = find_in(moves_, [](const auto& move) { return move->old_host; });
+  return mac ? mac : find_in(withdrawals_, [](const Withdrawal& entry) { return entry.host; });
+}
+
+RestoredFrame Moves::restore_frame(uint32_t vni, wire::Ipv4Address sender, wire::MutableBytes frame,
+                                   bool is_complete) const {
+  const wire::RestoredCopy copy = wire::restore_directed_copy(frame, is_complete);
+  const wire::RelayAlias alias = wire::RelayAlias::from_mac(copy.vm);
+  const auto vm = tables_.find_vm({vni, copy.vm}) != nullptr
+                      ? std::nullopt
+                      : find_relayed_vm(vni, sender, alias.vm_digest);
+  if (!vm) {
+    return {copy.vm, wire::kNoRelayMark, copy.frame};
+  }
+  if (alias.is_unicast) {
+    wire::store_mac(copy.frame.data(), *vm);
+  }
+  return {*vm, alias.mark, copy.frame};
 }
 
 void Moves::advance_relay(Move& move) {
@@ -121,8 +177,13 @@ void Moves::advance_relay(Move& move) {
     last_event_ = context_.now;
   }
   HoldQueue& queue = move.ingress.queue;
-  const protocol::Time limit = ports_.get_order_limit(*move.vm->port);
-  while (!queue.empty() && queue.front()->enqueued_at <= limit) {
+  const protocol::Time limit =
+      move.is_withdrawn ? protocol::kNever : ports_.get_order_limit(*move.vm->port);
+  const bool may_send = is_new_host_known(move) || move.is_withdrawn;
+  if (!may_send && !queue.empty()) {
+    peer->request_answer();
+  }
+  while (may_send && !queue.empty() && queue.front()->enqueued_at <= limit) {
     HeldFrame* frame = context_.hold_pool.pop(queue);
     const wire::Bytes bytes = wire::is_directed_copy(frame->get_bytes())
                                   ? wire::restore_directed_copy({frame->data(), frame->size}).frame
@@ -138,20 +199,20 @@ void Moves::advance_relay(Move& move) {
 
 void Moves::end_relay(Move& move) {
   relay_backlog(move);
+  // The rest cannot wait for another worker's older frames any more. The new host refuses those
+  // only behind a frame from the source's latest host.
+  const protocol::Time limit = ports_.get_order_limit(*move.vm->port);
+  context_.hold_pool.drop_if(
+      move.ingress.queue,
+      [&](const HeldFrame& frame) {
+        const Vm* source = tables_.find_vm(frame.owner);
+        const wire::RelayMark mark = frame.encapsulation->relay_mark;
+        return frame.enqueued_at > limit && mark != wire::kLocalSourceMark &&
+               (source == nullptr || mark != wire::get_origin_mark(source->get_final_host()));
+      },
+      kDropLateAfterMove);
+  move.is_withdrawn = true;
   advance_relay(move);
-  // These would pass frames that another worker has not been able to relay.
-  context_.hold_pool.clear(move.ingress.queue, kDropLateAfterMove);
-  if (Peer* peer = tables_.find_peer(move.new_host); peer != nullptr && !peer->is_unmanaged()) {
-    peer->take_frames_for(move.vm->key, move.ingress.queue);
-    context_.hold_pool.drop_if(
-        move.ingress.queue,
-        [&](const HeldFrame& frame) {
-          const Vm* source = tables_.find_vm(frame.owner);
-          return source == nullptr || source->port == nullptr ||
-                 wire::is_origin_mark(frame.encapsulation->relay_mark);
-        },
-        kDropLateAfterMove);
-  }
 }
 
 void Moves::publish_relay_order(const Move& move) {

@@ -46,7 +46,7 @@ void Moves::on_vm_changed(Vm& vm) {
   const bool is_retargeted = vm.previous_host != 0;
   const wire::Ipv4Address old_host = is_retargeted ? vm.previous_host : vm.host;
   const wire::Ipv4Address new_host = is_retargeted ? vm.host : vm.next_host;
-  const std::shared_ptr<MoveFence> previous_fence = vm.move == nullptr ? nullptr : vm.move->fence;
+  std::shared_ptr<MoveFence> previous_fence = vm.move == nullptr ? nullptr : vm.move->fence;
   // A host that missed some updates can see one move's second phase and then another's first.
   if (vm.move != nullptr && (vm.move->old_host != old_host || vm.move->new_host != new_host ||
                              (!is_retargeted && vm.move->retargeted_at != protocol::kNever))) {
@@ -59,6 +59,9 @@ void Moves::on_vm_changed(Vm& vm) {
     return;
   }
   if (vm.move == nullptr) {
+    if (std::exchange(vm.accepts_late_relays, false)) {
+      previous_fence = std::move(withdrawals_.at(vm.key).fence);
+    }
     vm.move = (moves_[vm.key] = std::make_unique<Move>()).get();
     vm.move->vm = &vm;
     vm.move->old_host = old_host;
@@ -68,6 +71,9 @@ void Moves::on_vm_changed(Vm& vm) {
                                                                 previous_fence.get());
     vm.move->earlier_broadcasts = Flush{.requested_at = context_.now};
     direct_held_broadcasts(*vm.move);
+    if (old_host == context_.config.address) {
+      start_relay(*vm.move);
+    }
     schedule_update();
   }
   if (is_retargeted) {
@@ -104,9 +110,14 @@ void Moves::withdraw_old_host(Move& move) {
   // Other workers may apply the withdrawal later.
   {
     const auto lock = lock_fences();
-    move.fence->is_withdrawn = true;
+    move.fence->withdrawn_at = std::min(move.fence->withdrawn_at, context_.now);
+  }
+  if (move.new_host == context_.config.address) {
+    withdrawals_[move.vm->key].fence = move.fence;
+    move.vm->accepts_late_relays = true;
   }
   fence_egress(move);
+  withdrawals_[move.vm->key].egress_fenced_at = read_fence(move).egress_fenced_at;
 }
 
 void Moves::end_move(Vm& vm) {
@@ -166,9 +177,6 @@ bool Moves::is_guest_present(const Move& move) const {
 
 bool Moves::hold_ingress(Move& move, Vm& source, const ValidatedFrame& frame) {
   if (!move.ingress.is_running()) {
-    if (move.new_host == context_.config.address && move.ingress.phase == Phase::kDone) {
-      record_origin(move, source, move.new_host, frame.bytes);
-    }
     return false;
   }
   ++context_.counters[kHeld];
@@ -387,6 +395,7 @@ void Moves::save(state::Engine& saved, HeldFrameCodec& codec) const {
     saved_withdrawal.mutable_key()->set_vni(key.vni);
     saved_withdrawal.mutable_key()->set_mac(key.mac);
     saved_withdrawal.set_old_host(withdrawal.host);
+    saved_withdrawal.set_egress_fenced_at(protocol::write_time(withdrawal.egress_fenced_at));
     saved_withdrawal.set_time(protocol::write_time(withdrawal.time));
   }
   for (const auto& [key, move] : moves_) {
@@ -407,6 +416,12 @@ void Moves::save(state::Engine& saved, HeldFrameCodec& codec) const {
     if (move->fence->is_egress_fenced()) {
       saved_move.set_egress_fenced_at(protocol::write_time(move->fence->egress_fenced_at));
     }
+    for (const auto& [source_mac, lane, mark] : move->fence->direct_origins) {
+      state::Move::DirectOrigin& saved_origin = *saved_move.add_direct_origins();
+      saved_origin.set_source_mac(source_mac);
+      saved_origin.set_lane(lane);
+      saved_origin.set_relay_mark(mark);
+    }
     for (const auto& [source_lane, origin] : move->fence->newest_origins) {
       state::Move::Origin& saved_origin = *saved_move.add_newest_origins();
       saved_origin.set_source_mac(source_lane.first);
@@ -423,7 +438,9 @@ void Moves::save(state::Engine& saved, HeldFrameCodec& codec) const {
 void Moves::restore(const state::Engine& saved, HeldFrameCodec& codec) {
   for (const state::Withdrawal& withdrawal : saved.withdrawals()) {
     withdrawals_[{withdrawal.key().vni(), withdrawal.key().mac()}] = {
-        .host = withdrawal.old_host(), .time = protocol::read_time(withdrawal.time())};
+        .host = withdrawal.old_host(),
+        .time = protocol::read_time(withdrawal.time()),
+        .egress_fenced_at = protocol::read_time(withdrawal.egress_fenced_at())};
   }
   for (const state::Move& saved_move : saved.moves()) {
     const auto entry = moves_.find({saved_move.key().vni(), saved_move.key().mac()});
@@ -466,6 +483,9 @@ void Moves::restore(const state::Engine& saved, HeldFrameCodec& codec) {
       move.fence->egress_fenced_at = saved_move.has_egress_fenced_at()
                                          ? protocol::read_time(saved_move.egress_fenced_at())
                                          : context_.now;
+    }
+    for (const state::Move::DirectOrigin& origin : saved_move.direct_origins()) {
+      move.fence->direct_origins.emplace(origin.source_mac(), origin.lane(), origin.relay_mark());
     }
     for (const state::Move::Origin& origin : saved_move.newest_origins()) {
       move.fence->newest_origins[{origin.source_mac(), origin.lane()}] = {origin.host(),

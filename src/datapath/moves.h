@@ -70,6 +70,10 @@ struct Move {
   /// On the old host: the oldest frame from the queue that `relay_flush` has yet to confirm.
   protocol::Time relayed_since = protocol::kNever;
   Flush relay_flush;
+  /// On the old host: no other VM of the network has this one's MAC digest.
+  bool has_unique_digest = false;
+  /// On the old host: the move is ending.
+  bool is_withdrawn = false;
   /// On the old host: the marked variants of the sources' encapsulations.
   std::map<std::pair<std::shared_ptr<const Encapsulation>, wire::RelayMark>,
            std::shared_ptr<const Encapsulation>>
@@ -78,8 +82,6 @@ struct Move {
   std::shared_ptr<MoveFence> fence;
   /// This worker has set `fence->is_egress_fenced`.
   bool has_fenced_egress = false;
-  /// On the new host: the hosts whose frames have come without a relay.
-  std::set<wire::Ipv4Address> direct_senders;
 };
 
 /// What Moves needs from the pipeline.
@@ -90,6 +92,13 @@ class MoveForwarder {
   virtual void forward_held_frame(HeldFrame& frame) = 0;
   /// Forwards what the guest left in its port.
   virtual void read_port_empty(LocalPort& port) = 0;
+};
+
+/// A frame that came as a directed copy or with a relay mark.
+struct RestoredFrame {
+  wire::MacAddress vm;
+  wire::RelayMark mark;
+  wire::Bytes bytes;
 };
 
 class Moves final : public VmListener {
@@ -108,12 +117,13 @@ class Moves final : public VmListener {
   bool is_relaying(const Move& move) const;
   /// True unless the guest is known to run on the other host or on neither.
   bool is_guest_present(const Move& move) const;
-  /// For a frame from another host. Returns false, after counting the drop, if it has waited in the
-  /// uplink for so long that the move may have ended.
-  bool admit_for_relay(const Move& move);
   /// Sends a frame for the moving VM on to its new host. It came from the host `origin`.
   void relay(Move& move, Vm& source, const ValidatedFrame& frame, wire::Ipv4Address origin);
-  /// For a frame from a local VM. Returns false if the frame needs no holding.
+  /// Restores in place the addresses of a frame from the host `sender` whose source MAC has the
+  /// group bit set. `is_complete` is as for wire::restore_directed_copy().
+  RestoredFrame restore_frame(uint32_t vni, wire::Ipv4Address sender, wire::MutableBytes frame,
+                              bool is_complete = true) const;
+  /// Returns false if the frame needs no holding.
   bool hold_ingress(Move& move, Vm& source, const ValidatedFrame& frame);
   bool hold_egress(Move& move, const ValidatedFrame& frame);
 
@@ -122,6 +132,10 @@ class Moves final : public VmListener {
   /// frame must be delivered before on_batch_complete().
   bool admit_frame(wire::Ipv4Address sender, wire::RelayMark mark, const Vm& source,
                    const Vm* destination, wire::Bytes frame);
+  /// Call before a frame that was not relayed is delivered to a VM that is moving or accepts late
+  /// relays. The frame comes from the host `sender`, which may be this one.
+  void record_direct_frame(wire::Ipv4Address sender, const Vm& source, const Vm& destination,
+                           wire::Bytes frame);
   void on_batch_complete() {
     if (fence_lock_.owns_lock()) [[unlikely]] {
       fence_lock_.unlock();
@@ -176,6 +190,10 @@ class Moves final : public VmListener {
   struct Withdrawal {
     wire::Ipv4Address host;
     protocol::Time time;
+    /// Frames from the VM up to this time came from `host`.
+    protocol::Time egress_fenced_at = protocol::kDistantPast;
+    /// On the new host, while the VM accepts late relays.
+    std::shared_ptr<MoveFence> fence;
   };
 
   void schedule_update();
@@ -187,22 +205,32 @@ class Moves final : public VmListener {
   wire::RelayMark get_backlog_mark(const Vm& source, protocol::Time enqueued_at);
   std::shared_ptr<const Encapsulation> get_marked_encapsulation(Move& move, Vm& source,
                                                                 wire::RelayMark mark);
+  /// Prepares the marks of a move that leaves this host.
+  void start_relay(Move& move);
+  /// False until the new host has said, during this move, whether it accepts relay marks.
+  bool is_new_host_known(const Move& move) const;
+  /// The VM that is leaving `old_host`, or has last left it, and whose MAC has `digest`.
+  std::optional<wire::MacAddress> find_relayed_vm(uint32_t vni, wire::Ipv4Address old_host,
+                                                  uint32_t digest) const;
   void send_to_new_host(const Move& move, const std::shared_ptr<const Encapsulation>& encapsulation,
                         const ValidatedFrame& frame);
   /// Relays the queued frames that no other worker's must precede.
   void advance_relay(Move& move);
-  /// Drops the frames that the new host would refuse now that this host is withdrawn.
+  /// Relays what it can in order now that this host is withdrawn, and drops the rest.
   void end_relay(Move& move);
   void publish_relay_order(const Move& move);
 
   bool admit_from_old_host(const Move& move);
   /// False if `vm` is authorized on `host`, but this host knows that its guest is not there yet.
   bool may_run_on(const Vm& vm, wire::Ipv4Address host) const;
-  /// For a frame with the origin `mark` that the old host of `incoming` has relayed.
-  bool admit_relayed_frame(Move& incoming, wire::RelayMark mark, const Vm& source,
+  /// The fence for frames to `destination`. Null unless it is moving to this host or just has.
+  MoveFence* find_incoming_fence(const Vm& destination);
+  /// For a frame with the origin `mark` that the old host of `destination` has relayed.
+  bool admit_relayed_frame(const Vm& destination, wire::RelayMark mark, const Vm& source,
                            wire::Bytes frame);
-  /// Records that a frame for the VM of `incoming` left the guest `source` on the host `origin`.
-  void record_origin(Move& incoming, const Vm& source, wire::Ipv4Address origin, wire::Bytes frame);
+  /// Records that a frame for `destination` left the guest `source` on the host `origin`.
+  void record_origin(const Vm& destination, const Vm& source, wire::Ipv4Address origin,
+                     wire::Bytes frame);
   /// True if `frame` waited here, as the old host of its source, until newer frames could pass it.
   bool is_overtaken(const HeldFrame& frame);
   bool is_relay_fenced(const Move& move, const Vm& source);
@@ -210,12 +238,13 @@ class Moves final : public VmListener {
   /// move, and so does not prove that the guest has arrived.
   bool may_be_from_earlier_move(wire::Ipv4Address sender, const Vm& source) const;
   /// The result stays unchanged until on_batch_complete().
-  const MoveFence& read_fence(const Move& move);
+  const MoveFence& read_fence(const MoveFence& fence);
+  const MoveFence& read_fence(const Move& move) { return read_fence(*move.fence); }
   /// Waits until no worker is delivering a frame that it checked against a fence.
   std::unique_lock<std::shared_mutex> lock_fences();
   void fence_egress(Move& move);
   /// Makes later frames for these local VMs wait for what any worker has for them now.
-  void add_barriers(std::span<Vm* const> vms);
+  void add_barriers(std::span<const Vm* const> vms);
 
   void on_arrival(Move& move);
   void start_drain(Move& move, Move::Drain& drain);
@@ -232,8 +261,6 @@ class Moves final : public VmListener {
   void restart_ingress_drains(const Move& move);
   /// True if a frame from `vm` waits for another VM's move.
   bool holds_ingress_from(VmKey vm) const;
-  /// Drops the frames for which the requester of a relay flush has waited too long.
-  void drop_overdue_relays(const FlushJob& job, Move& move);
   /// True while frames that the job must flush have not been given to their peers.
   bool has_queued_frames(const FlushJob& job, const Move& move) const;
   /// On a withdrawn old host: drops the VM's own frames, which its next move here would admit.

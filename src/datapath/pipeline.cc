@@ -125,7 +125,7 @@ void Pipeline::forward_held_frame(HeldFrame& frame) {
     ++context.counters[kDropUnknownDestination];
     return;
   }
-  if (destination->move != nullptr) [[unlikely]] {
+  if (destination->move != nullptr || destination->accepts_late_relays) [[unlikely]] {
     forward_to_vm(source, *destination, frame);
   } else if (destination->peer != nullptr) {
     destination->peer->send(source.encapsulation, frame);
@@ -148,6 +148,7 @@ void Pipeline::forward_to_vm(Vm& source, Vm& destination, const ValidatedFrame& 
   } else if (destination.peer != nullptr) {
     destination.peer->send_to(destination.key.mac, source.encapsulation, frame, broadcast_id);
   } else if (destination.port != nullptr) {
+    moves.record_direct_frame(context.config.address, source, destination, frame.bytes);
     deliver(source, {}, destination, ports.copy_frame(frame));
   } else {
     ++context.counters[kDropUnknownDestination];
@@ -158,7 +159,7 @@ void Pipeline::broadcast(Vm& source, const ValidatedFrame& frame) {
   Network& network = *source.network;
   tables.update_members(network);
   if (network.local_vms.size() > 1) {
-    deliver_broadcast(source, {}, ports.copy_frame(frame));
+    deliver_broadcast(context.config.address, source, {}, ports.copy_frame(frame));
   }
   broadcast_count_ = std::max(broadcast_count_ + 1, 1U);
   for (Peer* peer : network.peers) {
@@ -190,12 +191,16 @@ void Pipeline::broadcast(Vm& source, const ValidatedFrame& frame) {
   ports.deliver(*destination.port, frame);
 }
 
-void Pipeline::deliver_broadcast(const Vm& source, wire::Bytes tags, wire::Bytes frame) {
+void Pipeline::deliver_broadcast(wire::Ipv4Address sender, const Vm& source, wire::Bytes tags,
+                                 wire::Bytes frame) {
   tables.update_members(*source.network);
   for (const Vm* destination : source.network->local_vms) {
     if (destination != &source &&
         (destination->move == nullptr || (!tables.is_in_relayed_move(*destination) &&
                                           moves.is_guest_present(*destination->move)))) {
+      if (destination->accepts_late_relays) [[unlikely]] {
+        moves.record_direct_frame(sender, source, *destination, frame);
+      }
       deliver(source, tags, *destination, frame);
     }
   }
@@ -203,7 +208,7 @@ void Pipeline::deliver_broadcast(const Vm& source, wire::Bytes tags, wire::Bytes
 
 void Pipeline::receive_broadcast(const InboundPacket& packet, Vm& source, wire::Bytes tags,
                                  const ValidatedFrame& frame) {
-  deliver_broadcast(source, tags, frame.bytes);
+  deliver_broadcast(packet.source, source, tags, frame.bytes);
   const uint64_t sender =
       get_sender_id(packet.source, (packet.source_port - wire::kFirstLanePort) / wire::kLaneCount);
   // A sender that does not know of a move yet leaves its VM to the old host.
@@ -221,9 +226,7 @@ void Pipeline::receive_broadcast(const InboundPacket& packet, Vm& source, wire::
                                                             const ValidatedFrame& frame) {
   if (destination.move != nullptr && moves.is_relaying(*destination.move)) [[unlikely]] {
     ports.flush();
-    if (moves.admit_for_relay(*destination.move)) {
-      moves.relay(*destination.move, source, frame, sender);
-    }
+    moves.relay(*destination.move, source, frame, sender);
   } else {
     deliver(source, tags, destination, frame.bytes);
   }
@@ -316,17 +319,23 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
                                                            Vm* source, Vm* destination) {
   ValidatedFrame frame = ValidatedFrame::from_bytes(header.frame);
   bool is_broadcast = wire::is_multicast(frame.destination);
+  wire::RelayMark mark = wire::kNoRelayMark;
   if (wire::is_multicast(frame.source)) [[unlikely]] {
-    const wire::RestoredCopy copy = wire::restore_directed_copy(ports.copy_frame(frame));
-    frame = ValidatedFrame::from_bytes(copy.frame);
+    const RestoredFrame copy =
+        moves.restore_frame(header.vni, packet.source, ports.copy_frame(frame));
+    frame = ValidatedFrame::from_bytes(copy.bytes);
+    mark = copy.mark;
     source = tables.find_vm({header.vni, frame.source});
     destination = tables.find_vm({header.vni, copy.vm});
     is_broadcast = false;
   }
   Peer* peer = source != nullptr && source->host == packet.source ? source->peer : nullptr;
   if (peer == nullptr) [[unlikely]] {
-    const bool is_relayed = destination != nullptr && destination->move != nullptr &&
-                            destination->move->old_host == packet.source;
+    const bool is_relayed =
+        destination != nullptr &&
+        (destination->move != nullptr
+             ? destination->move->old_host == packet.source
+             : wire::is_origin_mark(mark) && moves.was_withdrawn(packet.source, destination));
     if (source != nullptr && (is_relayed || source->is_on_host(packet.source))) {
       peer = tables.find_peer(packet.source);
     }
@@ -355,8 +364,9 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
     ++context.counters[is_late ? kDropLateAfterMove : kDropUnknownDestination];
     return;
   }
-  const wire::RelayMark mark = wire::load_relay_mark(packet.payload.data());
-  if (source->move != nullptr || (destination != nullptr && destination->move != nullptr) ||
+  if (source->move != nullptr ||
+      (destination != nullptr &&
+       (destination->move != nullptr || destination->accepts_late_relays)) ||
       mark != wire::kNoRelayMark) [[unlikely]] {
     if (!moves.admit_frame(packet.source, mark, *source, destination, frame.bytes)) {
       return;
@@ -381,7 +391,7 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
 
 void Pipeline::route_too_big_signal(TooBigSignal& signal) {
   if (wire::is_directed_copy(signal.headers)) {
-    wire::restore_directed_copy(signal.headers, false);
+    moves.restore_frame(signal.vni, context.config.address, signal.headers, false);
   }
   const ValidatedFrame frame = ValidatedFrame::from_bytes(signal.headers);
   Vm* source = tables.find_vm({signal.vni, frame.source});

@@ -65,7 +65,8 @@ class Pipeline final : private MoveForwarder {
   /// Applies the policy. `tags` is the tag option, or empty to use the inventory's tags.
   void deliver(const Vm& source, wire::Bytes tags, const Vm& destination, wire::Bytes frame);
   /// Delivers to the local VMs that are not in a relayed move.
-  void deliver_broadcast(const Vm& source, wire::Bytes tags, wire::Bytes frame);
+  void deliver_broadcast(wire::Ipv4Address sender, const Vm& source, wire::Bytes tags,
+                         wire::Bytes frame);
   void receive_broadcast(const InboundPacket& packet, Vm& source, wire::Bytes tags,
                          const ValidatedFrame& frame);
   void receive_for_vm(wire::Ipv4Address sender, Vm& source, wire::Bytes tags, const Vm& destination,

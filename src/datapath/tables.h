@@ -26,9 +26,12 @@ struct alignas(64) Vm {
   wire::Ipv4Address host = 0;
   wire::Ipv4Address next_host = 0;
   wire::Ipv4Address previous_host = 0;
+  /// The VM has just moved to this host, and relayed frames may still arrive.
+  mutable bool accepts_late_relays = false;
   VmKey key;
   std::vector<uint32_t> tags;
 
+  wire::Ipv4Address get_final_host() const { return next_host != 0 ? next_host : host; }
   bool is_on_host(wire::Ipv4Address address) const {
     return address == host || (address != 0 && (address == next_host || address == previous_host));
   }

@@ -449,7 +449,8 @@ void PeerSession::on_lease_reply(const wire::ControlMessage& reply, Time now) {
     }
     request_lane_ = reply.lane;
     offered_formats_ = reply.offered_formats;
-    max_tag_count_ = reply.max_tag_count;
+    max_tag_count_ = reply.max_tag_count & ~wire::kRelayMarkFlag;
+    accepts_relay_marks_ = (reply.max_tag_count & wire::kRelayMarkFlag) != 0;
   }
   // The peer read every socket empty after the request arrived.
   for (Format format : kFormats) {

@@ -111,6 +111,9 @@ class PeerSession {
   }
   wire::FormatSet get_peer_build_formats() const { return peer_build_formats_; }
   uint8_t get_max_tag_count() const { return max_tag_count_; }
+  /// As of the lease request at get_newest_lease_reply().
+  bool accepts_relay_marks() const { return accepts_relay_marks_; }
+  Time get_newest_lease_reply() const { return newest_lease_reply_; }
   RoundTripEstimator& get_round_trip() { return round_trip_; }
   const RoundTripEstimator& get_round_trip() const { return round_trip_; }
 
@@ -199,6 +202,7 @@ class PeerSession {
   wire::FormatSet offered_formats_ = wire::kAllFormats;
   wire::FormatSet peer_build_formats_ = 0;
   uint8_t max_tag_count_ = wire::kMaxTagCount;
+  bool accepts_relay_marks_ = false;
   bool is_unmanaged_ = false;
   bool is_stock_ = false;
   bool has_agent_ = false;

@@ -49,6 +49,9 @@ struct Cookie {
   int64_t time_ns = 0;
 };
 
+/// The responder accepts relay marks. An earlier release reads a tag count that it never exceeds.
+inline constexpr uint8_t kRelayMarkFlag = 0x80;
+
 struct ControlMessage {
   MessageType type = MessageType::kLeaseRequest;
   /// The format and the lane that the request is about.
@@ -70,7 +73,7 @@ struct ControlMessage {
   /// request, `offered_formats` holds those that the requester may send.
   FormatSet offered_formats = 0;
   FormatSet open_formats = 0;
-  /// In a reply: the most tags that the responder accepts in the tag option.
+  /// In a reply: the most tags that the responder accepts in the tag option, plus kRelayMarkFlag.
   uint8_t max_tag_count = 0;
   /// Outer IP size of a padded marker, 0 for an unpadded one.
   uint16_t probe_size = 0;

@@ -138,6 +138,16 @@ def test_unsaved_move_ends_only_once_the_old_host_is_silent(cluster, is_hung):
     wait_until(lambda: get_locations(cluster, "h2", "v1") == (3, 0, 0))
 
 
+def test_absent_old_host_is_not_withdrawn_while_a_sender_lacks_the_move(cluster):
+    cluster.run_ctl("vm", "move", "v1", "h3", "--wait")
+    cluster.hosts["h1"].stop()
+    cluster.hosts["h4"].stop()
+    cluster.hosts["h2"].update(settles=False)
+    cluster.hosts["h3"].report_arrival("v1")
+    cluster.run_ctl("wait", "--moves", "--timeout", 6, status=4)
+    assert get_locations(cluster, "h3", "v1") == (3, 0, 1)
+
+
 @pytest.mark.parametrize("is_old_host_absent", [False, True])
 def test_stalled_drain_is_abandoned_after_its_timeout(cluster, is_old_host_absent):
     cluster.run_ctl("vm", "move", "v1", "h3", "--wait")

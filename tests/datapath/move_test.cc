@@ -221,6 +221,48 @@ TEST_F(MoveTest, ABroadcastHeldForTheOldHostReachesEachVmOnce) {
   EXPECT_THAT(new_port.received_frames, ElementsAre(frame));
 }
 
+TEST_F(MoveTest, ALateRelayIsDeliveredUnlessANewerFrameOfItsSourceHasPassedIt) {
+  retarget_senders();
+  const Datagram first = intercept_relay(0, 1);
+  const Datagram second = intercept_relay(0, 2);
+  place_vm(2, 0, 0);
+  fleet.inject_datagram(first);
+  fleet.send_frame(peer, peer.make_frame(new_port.mac, 100, 3));
+  fleet.advance(10ms);
+  fleet.inject_datagram(second);
+  EXPECT_THAT(new_port.received_frames, ElementsAre(peer.make_frame(new_port.mac, 100, 1),
+                                                    peer.make_frame(new_port.mac, 100, 3)));
+}
+
+TEST_F(MoveTest, ATooBigReplyDoesNotFenceTheVmInWhoseNameItIsSent) {
+  retarget_senders();
+  place_peer(0, get_address(3), 0);
+  Buffer reply(wire::kMaxTooBigReplySize);
+  reply.resize(wire::build_too_big_reply(new_port.make_frame(peer.mac, 1500), 1400, reply));
+  const Buffer frame = peer.make_frame(new_port.mac);
+  fleet.inject_datagram(encapsulate_frame(3, 2, kGeneve, kVni, reply));
+  fleet.inject_datagram(encapsulate_frame(0, 2, kGeneve, kVni, frame));
+  EXPECT_THAT(new_port.received_frames, ElementsAre(reply, frame));
+}
+
+TEST_F(MoveTest, ANewHostOfAnEarlierReleaseGetsUnchangedFrames) {
+  place_vm(1, 0, 0);
+  fleet.get_link(2, 1).filter = [](Datagram& datagram) {
+    if (std::optional<wire::ControlMessage> message = datagram.decode_message()) {
+      message->max_tag_count &= ~wire::kRelayMarkFlag;
+      const size_t header_size = datagram.decode_header().frame.data() - datagram.payload.data();
+      wire::encode_control_frame(*message, get_address(2), get_address(1), kKey,
+                                 std::span(datagram.payload).subspan(header_size));
+    }
+    return true;
+  };
+  fleet.advance(1s);
+  retarget_senders();
+  const Datagram relayed = intercept_relay(0, 1);
+  EXPECT_TRUE(
+      std::ranges::equal(relayed.decode_header().frame, peer.make_frame(new_port.mac, 100, 1)));
+}
+
 TEST(BacklogOrderTest, WorkersWaitOnlyAtABarrierOrForMuchOlderFrames) {
   BacklogOrder order;
   const Time start(1h);

@@ -34,4 +34,7 @@ endforeach()
 # These options reproduced a defect.
 add_scenario_test(filters-and-moves OPTIONS --seed 415 --uplink af-xdp)
 add_scenario_test(filters-and-sizes EXTENDED OPTIONS --seed 101)
+add_scenario_test(swap-delay-300 OPTIONS --seed 1410)
+add_scenario_test(move-swaps EXTENDED OPTIONS --seed 1030 --workers 2)
+add_scenario_test(move-cut-sender EXTENDED OPTIONS --seed 1310)
 add_scenario_test(move-stuck-peer EXTENDED OPTIONS --seed 104 --workers 3)

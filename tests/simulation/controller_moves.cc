@@ -8,7 +8,6 @@ constexpr Duration kPollInterval = 5ms;
 constexpr Duration kSkipTimeout = 5s;
 constexpr Duration kStalledDrainTimeout = 3500ms;
 constexpr Duration kLiveDrainTimeout = 4200ms;
-constexpr Duration kRelayTime = 300ms;
 constexpr Duration kPingTimeout = 2s;
 
 }  // namespace
@@ -75,23 +74,18 @@ bool Controller::is_step_complete(Move& move) {
       move.last_lagged_at[host] = now;
     }
   }
+  const Duration timeout = is_old_host_silent ? kStalledDrainTimeout : kLiveDrainTimeout;
   const auto is_late_sender = [&](int host) {
-    return host != move.old_host && now - move.last_lagged_at[host] < kRelayTime;
+    return host != move.old_host && !may_skip(host) && now - move.last_lagged_at[host] < timeout;
   };
-  const bool is_abandoned =
-      is_settling &&
-      now >= move.step_start + (is_old_host_silent ? kStalledDrainTimeout : kLiveDrainTimeout) &&
-      std::ranges::any_of(lagging_hosts, has_stalled_drain) &&
-      (is_old_host_silent || std::ranges::none_of(lagging_hosts, is_late_sender));
+  const bool is_abandoned = is_settling && now >= move.step_start + timeout &&
+                            std::ranges::any_of(lagging_hosts, has_stalled_drain) &&
+                            std::ranges::none_of(lagging_hosts, is_late_sender);
   if (!is_abandoned && !std::ranges::all_of(lagging_hosts, may_skip)) {
     return false;
   }
   for (int host : lagging_hosts) {
     world_.scheduler.trace("the move skips h{}", host);
-    if (is_abandoned && is_late_sender(host)) {
-      // It may have the revision by now, but its last frames to the old host are still under way.
-      world_.history.placements[move.vm][host].has_missed_retarget.set_value(now, true);
-    }
   }
   return true;
 }
@@ -132,11 +126,11 @@ void Controller::advance_move(Move& move) {
       world_.start_bursts(move.old_host);
       world_.guests[move.vm]->migrate(move.new_host);
     } else if (move.step == kSettling) {
-      retarget_revisions_[move.vm].fill(move.revision);
+      retarget_revisions_[move.vm].fill(move.is_forced ? move.revision : 0);
       record_stale_tables();
       start_step(move, kWithdrawing, entry);
     } else {
-      retarget_revisions_[move.vm][move.new_host] = move.revision;
+      retarget_revisions_[move.vm][move.new_host] = move.is_forced ? move.revision : 0;
       record_stale_tables();
       entry.clear_previous_host_address();
       start_step(move, kFinished, entry);

@@ -16,6 +16,8 @@ constexpr Duration kExpiryDelay = 400ms;
 constexpr Duration kRecoveryTime = 3s;
 /// Covers a lease and two MTU searches on the slowest paths, and is less than the packet lifetime.
 constexpr Duration kMaxDelay = 1500ms;
+/// A move gives up only frames that are at least this old.
+constexpr Duration kMinLateAge = 3s;
 
 }  // namespace
 
@@ -267,10 +269,12 @@ bool DeliveryChecker::was_refused_as_late(const FrameRecord& frame, int vm, int 
     }
   }
   const auto times = drop_times_.find({host, datapath::kDropLateAfterMove});
-  if (times == drop_times_.end() || times->second.lower_bound(read_at) == times->second.end()) {
+  const Instant earliest_drop = std::max(read_at, *frame.taken_at + kMinLateAge);
+  if (times == drop_times_.end() ||
+      times->second.lower_bound(earliest_drop) == times->second.end()) {
     return false;
   }
-  const Instant dropped_at = *times->second.lower_bound(read_at);
+  const Instant dropped_at = *times->second.lower_bound(earliest_drop);
   const Instant taken_at = frame.taken_at.value();
   if (dropped_at - read_at > 3 * kHoldTimeout &&
       !world_.history.pairs[host][host].is_connected.has_value(read_at, dropped_at, false)) {
@@ -301,13 +305,16 @@ bool DeliveryChecker::has_timed_out_after_move(const FrameRecord& frame, int vm,
     const auto is_paused_since = [&](Instant time) {
       return !world_.history.pairs[host][host].is_connected.has_value(time, end - 1ms, true);
     };
-    while (start - kExpiryDelay > read_at && is_paused_since(start - kExpiryDelay)) {
+    const auto is_either_moving = [&](Instant time) {
+      return is_moving(vm, time - kExpiryDelay, end) ||
+             is_moving(source_vm, time - kExpiryDelay, end);
+    };
+    while (!is_either_moving(start) && start - kExpiryDelay > read_at &&
+           is_paused_since(start + kHoldTimeout)) {
       start -= kExpiryDelay;
     }
     const Instant deadline = read_at + 3 * kHoldTimeout;
-    return (end <= deadline || is_paused_since(deadline)) &&
-           (is_moving(vm, start - kExpiryDelay, end) ||
-            is_moving(source_vm, start - kExpiryDelay, end)) &&
+    return (end <= deadline || is_paused_since(deadline)) && is_either_moving(start) &&
            (has_waited_out_outage(frame, vm, host, start, end) ||
             // A stalled drain ends just before its frames expire, if the new host answers then.
             has_outage_toward(vm, host, end - 2 * kExpiryDelay, end));
