@@ -69,6 +69,8 @@ class Controller {
     Instant step_start{};
     /// When each host was last seen without the step's revision.
     std::array<Instant, kMaxHostCount> last_lagged_at = {};
+    /// When an earlier move of the network was last seen unfinished.
+    Instant last_followed_at = kLongAgo;
   };
 
   /// Runs `action` at the other end of the stream, unless the stream closes first.

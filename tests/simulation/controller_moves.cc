@@ -8,6 +8,7 @@ constexpr Duration kPollInterval = 5ms;
 constexpr Duration kSkipTimeout = 5s;
 constexpr Duration kStalledDrainTimeout = 3500ms;
 constexpr Duration kLiveDrainTimeout = 4200ms;
+constexpr Duration kHeldFrameReleaseTime = 300ms;
 constexpr Duration kPingTimeout = 2s;
 
 }  // namespace
@@ -78,9 +79,19 @@ bool Controller::is_step_complete(Move& move) {
   const auto is_late_sender = [&](int host) {
     return host != move.old_host && !may_skip(host) && now - move.last_lagged_at[host] < timeout;
   };
-  const bool is_abandoned = is_settling && now >= move.step_start + timeout &&
-                            std::ranges::any_of(lagging_hosts, has_stalled_drain) &&
-                            std::ranges::none_of(lagging_hosts, is_late_sender);
+  // The old host may be holding the guest's frames for an earlier move.
+  for (const auto& [vm, other] : moves_) {
+    if (world_.fleet.vms[vm].network == world_.fleet.vms[move.vm].network &&
+        other.old_host != move.old_host &&
+        (other.step == Move::Step::kWithdrawing ||
+         (other.step == Move::Step::kSettling && other.revision < move.revision))) {
+      move.last_followed_at = now;
+    }
+  }
+  const bool is_abandoned =
+      (is_old_host_silent || now >= move.last_followed_at + kHeldFrameReleaseTime) && is_settling &&
+      now >= move.step_start + timeout && std::ranges::any_of(lagging_hosts, has_stalled_drain) &&
+      std::ranges::none_of(lagging_hosts, is_late_sender);
   if (!is_abandoned && !std::ranges::all_of(lagging_hosts, may_skip)) {
     return false;
   }
