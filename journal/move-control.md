@@ -110,4 +110,8 @@ Found next:
 | Relays were refused after a withdrawal or a fence although nothing had passed them | Record direct frames by source and lane, for 7 s after the withdrawal too |
 | An overdue relay flush, a resumed old host and a withdrawn one dropped young frames | They send them, and the new host decides |
 
-The simulation now excuses a late frame only from an age of 3 s, and a missed retarget only in a forced move.
+The simulation now excuses a late frame only from an age of 3 s, and no longer skips a sender that is merely late.
+A host that restarts on a disk from before a move's end still needs that excuse: without it, 32 of 50,000 seeds failed.
+
+An old host that waits for the new one to announce marks waited for ever in one of 25,000 seeds. It asked in
+its idle session's target format, which its build had lost in a handover.

@@ -13,6 +13,13 @@ bool may_have_unread_frames(const Peer& peer, protocol::Time now) {
   return peer.may_have_frames_in_flight() || now - peer.get_session().get_last_sent() < kSkipDelay;
 }
 
+/// False for a frame that the VM `vm` sent on another host than `address`, which only relays it.
+bool was_sent_here(const HeldFrame& frame, VmKey vm, wire::Ipv4Address address) {
+  return frame.owner == vm && frame.encapsulation != nullptr &&
+         (!wire::is_origin_mark(frame.encapsulation->relay_mark) ||
+          frame.encapsulation->relay_mark == wire::get_origin_mark(address));
+}
+
 }  // namespace
 
 void Moves::order_backlogs(wire::Ipv4Address old_host) {
@@ -85,7 +92,7 @@ bool Moves::holds_ingress_from(VmKey vm) const {
   for (const auto& [key, move] : moves_) {
     for (const HeldFrame* frame = move->ingress.queue.front(); frame != nullptr;
          frame = frame->next) {
-      if (frame->owner == vm) {
+      if (was_sent_here(*frame, vm, context_.config.address)) {
         return true;
       }
     }
@@ -128,7 +135,9 @@ bool Moves::is_silent(const Peer& peer, const FlushJob& job) const {
 }
 
 void Moves::drop_frames_for_silent_peers(const FlushJob& job) {
-  const auto is_from_vm = [&](const HeldFrame& frame) { return frame.owner == job.vm; };
+  const auto is_from_vm = [&](const HeldFrame& frame) {
+    return was_sent_here(frame, job.vm, context_.config.address);
+  };
   for (const auto& [address, flush] : job.peers) {
     if (Peer* peer = tables_.find_peer(address); peer != nullptr && is_silent(*peer, job)) {
       peer->drop_held_frames(is_from_vm);
@@ -162,7 +171,7 @@ void Moves::drop_unflushed_egress(const Move& move) {
   }
   context_.hold_pool.drop_if(
       [&](const HeldFrame& frame) {
-        return frame.owner == move.vm->key && frame.encapsulation != nullptr &&
+        return was_sent_here(frame, move.vm->key, context_.config.address) &&
                !wire::is_too_big_reply(frame.get_bytes());
       },
       kDropLateAfterMove);

@@ -502,7 +502,7 @@ bool Peer::advance_flush(Flush& flush) {
 
 void Peer::request_answer() {
   answer_requested_at_ = context_.now;
-  if (session_.request_heartbeat(session_.get_target(), context_.now)) {
+  if (session_.request_heartbeat(select_request_format(0), context_.now)) {
     schedule_now();
   }
 }

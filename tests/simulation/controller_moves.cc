@@ -137,11 +137,11 @@ void Controller::advance_move(Move& move) {
       world_.start_bursts(move.old_host);
       world_.guests[move.vm]->migrate(move.new_host);
     } else if (move.step == kSettling) {
-      retarget_revisions_[move.vm].fill(move.is_forced ? move.revision : 0);
+      retarget_revisions_[move.vm].fill(move.revision);
       record_stale_tables();
       start_step(move, kWithdrawing, entry);
     } else {
-      retarget_revisions_[move.vm][move.new_host] = move.is_forced ? move.revision : 0;
+      retarget_revisions_[move.vm][move.new_host] = move.revision;
       record_stale_tables();
       entry.clear_previous_host_address();
       start_step(move, kFinished, entry);

@@ -66,7 +66,7 @@ struct PlacementHistory {
   /// The guest has left for a move that the host's tables do not have. They came from its disk, or
   /// the move was forced.
   Timeline<bool> has_missed_move;
-  /// A forced move has gone on without this host: its tables still send to the withdrawn old host
+  /// The move has gone on without this host: its tables still send to the withdrawn old host
   /// or, on the new host, lack the withdrawal.
   Timeline<bool> has_missed_retarget;
 };

@@ -173,7 +173,7 @@ bool Host::hand_over(wire::FormatSet build_formats, bool fails) {
     worker->drain_redirected_packets();
   }
   for (const auto& worker : workers_) {
-    states.push_back(worker->get_engine().export_state());
+    states.push_back(worker->export_state());
   }
   is_suspended_ = true;
   world_.scheduler.run_after(world_.scheduler.random.draw_duration(100us, 10ms),

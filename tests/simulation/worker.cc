@@ -61,6 +61,11 @@ void Worker::update_guest_state(int vm) {
   }
 }
 
+std::string Worker::export_state() {
+  report_counters();
+  return engine_.export_state();
+}
+
 void Worker::import_state(const std::string& state) {
   engine_.import_state(state);
   reported_counters_ = engine_.get_counters();

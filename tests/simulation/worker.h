@@ -21,6 +21,7 @@ class Worker final : public datapath::EngineObserver, public std::enable_shared_
   /// Attaches the ports that `tables` place on this host and detaches the others.
   void update_ports(const daemon::TableSet& tables);
   void update_guest_state(int vm);
+  std::string export_state();
   void import_state(const std::string& state);
   /// Handles the packets that other workers passed to this one.
   void drain_redirected_packets();
