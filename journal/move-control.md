@@ -111,7 +111,21 @@ Found next:
 | An overdue relay flush, a resumed old host and a withdrawn one dropped young frames | They send them, and the new host decides |
 
 The simulation now excuses a late frame only from an age of 3 s, and no longer skips a sender that is merely late.
-A host that restarts on a disk from before a move's end still needs that excuse: without it, 32 of 50,000 seeds failed.
+A host that restarts on a disk from before a move's end still needs that excuse: without it, 32 of 50,000 seeds failed,
+and it covers 26 of them.
 
 An old host that waits for the new one to announce marks waited for ever in one of 25,000 seeds. It asked in
 its idle session's target format, which its build had lost in a handover.
+
+### Open
+
+At 6a41145, 100,000 new seeds (50,000 with all faults, 25,000 each with two mixes around `move`) found no
+reordering in a move, and four losses that the checker does not excuse. Their causes are not established.
+
+| Seeds | What the trace shows |
+|---|---|
+| 2014201, 2036710, 2047248 | The frame reached a host that did not deliver it, after that host or the sender had restarted or been cut off around a withdrawal |
+| 2112660 with `--faults stage,move,stall,delay,mtu,fleet-control-loss,pause,partition` | A host that was one VM's new host and another's old host held the frame during a partition and a pause |
+
+The six seeds of the earlier run that the excuse does not cover also follow restarts: 1010277, 1021457, 1024635,
+1028440, 1041948 and 1045938. The excuse for late frames still accepts a slow or lossy path without an outage.
