@@ -117,6 +117,9 @@ and it covers 26 of them.
 An old host that waits for the new one to announce marks waited for ever in one of 25,000 seeds. It asked in
 its idle session's target format, which its build had lost in a handover.
 
+A restarted old host took a vhost-user guest that had not reconnected yet for departed, and relayed 264 frames
+that the guest then read after later ones. A detach now counts only if the process has seen the guest attached.
+
 ### Open
 
 At 6a41145, 100,000 new seeds (50,000 with all faults, 25,000 each with two mixes around `move`) found no

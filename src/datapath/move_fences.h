@@ -40,6 +40,9 @@ struct MoveFence {
   std::map<std::pair<wire::MacAddress, uint8_t>, Origin> newest_origins;
   /// On the old host: another host has asked for a flush, so the guest has left for good.
   std::atomic<bool> has_departed = false;
+  /// On the old host: this process has seen the guest attached during the move. After a restart, a
+  /// detached guest may only have yet to reconnect.
+  std::atomic<bool> was_attached = false;
 };
 
 /// What the workers of one host share about moves. A move's old and new frames can reach different

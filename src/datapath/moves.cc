@@ -148,6 +148,9 @@ void Moves::forward_released_frames() {
 }
 
 void Moves::on_guest_state_changed(Move& move) {
+  if (get_guest_state(*move.vm) == GuestState::kAttached) {
+    move.fence->was_attached = true;
+  }
   if (is_relaying(move)) {
     relay_backlog(move);
   } else if (move.new_host == context_.config.address &&
@@ -166,7 +169,7 @@ void Moves::on_arrival(Move& move) {
 bool Moves::is_relaying(const Move& move) const {
   return move.old_host == context_.config.address &&
          (move.fence->has_departed || move.vm->previous_host != 0 ||
-          get_guest_state(*move.vm) == GuestState::kDetached);
+          (move.fence->was_attached && get_guest_state(*move.vm) == GuestState::kDetached));
 }
 
 bool Moves::is_guest_present(const Move& move) const {

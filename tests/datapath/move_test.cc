@@ -263,6 +263,24 @@ TEST_F(MoveTest, ANewHostOfAnEarlierReleaseGetsUnchangedFrames) {
       std::ranges::equal(relayed.decode_header().frame, peer.make_frame(new_port.mac, 100, 1)));
 }
 
+TEST_F(MoveTest, ARestartedOldHostKeepsFramesForAGuestThatHasYetToReconnect) {
+  old_port.guest_state = new_port.guest_state = datapath::GuestState::kDetached;
+  old_port.is_stalled = true;
+  for (int host : {2, 1}) {
+    fleet.restart_host(host);
+    fleet.set_stage(host, STAGE_SWITCHED);
+  }
+  const Buffer frame = peer.make_frame(new_port.mac);
+  fleet.inject_datagram(encapsulate_frame(0, 1, kGeneve, kVni, frame));
+  fleet.advance(100ms);
+  old_port.guest_state = datapath::GuestState::kAttached;
+  old_port.is_stalled = false;
+  fleet.get_engine(1).update_guest_state(old_port.port_id);
+  fleet.advance(100ms);
+  EXPECT_THAT(old_port.received_frames, ElementsAre(frame));
+  EXPECT_EQ(fleet.get_counter(1, datapath::kRelayed), 0);
+}
+
 TEST(BacklogOrderTest, WorkersWaitOnlyAtABarrierOrForMuchOlderFrames) {
   BacklogOrder order;
   const Time start(1h);

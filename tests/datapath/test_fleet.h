@@ -60,13 +60,14 @@ struct TestVm final : datapath::Port {
   size_t receive(std::span<wire::Bytes> frames) override;
   void release() override { taken_frames.clear(); }
   size_t send(std::span<const wire::Bytes> frames) override;
-  datapath::GuestState get_guest_state() const override { return datapath::GuestState::kAttached; }
+  datapath::GuestState get_guest_state() const override { return guest_state; }
 
   int host = 0;
   uint32_t vni = 0;
   wire::MacAddress mac = 0;
   datapath::Engine::PortId port_id = 0;
   bool is_stalled = false;
+  datapath::GuestState guest_state = datapath::GuestState::kAttached;
   std::deque<Buffer> queued_frames;
   std::vector<Buffer> taken_frames;
   std::vector<Buffer> received_frames;
