@@ -58,6 +58,19 @@ uint64_t SequenceSet::count() const {
   return total;
 }
 
+std::pair<uint32_t, uint32_t> SequenceSet::find_gap(uint32_t word_index) const {
+  if (word_index < gap_begin_ || word_index >= gap_end_) {
+    gap_begin_ = gap_end_ = word_index;
+    while (gap_begin_ > first_word_ && get_word(gap_begin_ - 1) == 0) {
+      --gap_begin_;
+    }
+    do {
+      ++gap_end_;
+    } while (gap_end_ < first_word_ + words_.size() && get_word(gap_end_) == 0);
+  }
+  return {gap_begin_, gap_end_};
+}
+
 std::optional<uint32_t> SequenceSet::find_first(uint32_t sequence) const {
   sequence = std::max(sequence, first_word_ * 64);
   uint64_t mask = ~uint64_t{0} << sequence % 64;
@@ -65,6 +78,7 @@ std::optional<uint32_t> SequenceSet::find_first(uint32_t sequence) const {
     if (const uint64_t word = get_word(index) & mask; word != 0) {
       return index * 64 + std::countr_zero(word);
     }
+    index = get_word(index) == 0 ? find_gap(index).second - 1 : index;
     mask = ~uint64_t{0};
   }
   return std::nullopt;
@@ -77,6 +91,7 @@ std::optional<uint32_t> SequenceSet::find_last_below(uint32_t sequence) const {
     if (const uint64_t word = get_word(index) & mask; word != 0) {
       return index * 64 + 63 - std::countl_zero(word);
     }
+    index = get_word(index) == 0 ? find_gap(index).first : index;
     mask = ~uint64_t{0};
   }
   return std::nullopt;

@@ -67,13 +67,19 @@ class SequenceSet {
     if (word_index - first_word_ >= words_.size()) [[unlikely]] {
       extend_to(word_index);
     }
+    gap_end_ = 0;
     return words_[word_index - first_word_];
   }
   void extend_to(uint32_t word_index);
+  /// Returns the run of zero words around `word_index`, as [begin, end). It keeps the last one,
+  /// because a checker asks about every frame of a long outage.
+  std::pair<uint32_t, uint32_t> find_gap(uint32_t word_index) const;
   uint32_t find_first_absent(uint32_t sequence) const;
 
   std::vector<uint64_t> words_;
   uint32_t first_word_ = 0;
+  mutable uint32_t gap_begin_ = 0;
+  mutable uint32_t gap_end_ = 0;
 };
 
 }  // namespace overlay::traffic

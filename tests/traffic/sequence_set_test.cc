@@ -31,6 +31,20 @@ SequenceSet draw_set(std::mt19937& random, Reference& reference) {
   return set;
 }
 
+TEST(SequenceSet, SearchesCrossGapsThatAnInsertionHasSplit) {
+  SequenceSet set;
+  set.insert(70);
+  set.insert(9000);
+  EXPECT_EQ(set.find_first(500), 9000);
+  EXPECT_EQ(set.find_last_below(8000), 70);
+  set.insert(4000);
+  EXPECT_EQ(set.find_first(500), 4000);
+  EXPECT_EQ(set.find_last_below(8000), 4000);
+  EXPECT_EQ(set.find_last_below(20000), 9000);
+  EXPECT_EQ(set.find_last_below(70), std::nullopt);
+  EXPECT_EQ(set.find_first(9001), std::nullopt);
+}
+
 TEST(SequenceSet, AgreesWithStdSet) {
   std::mt19937 random(1);
   for (int round = 0; round < 300; ++round) {
