@@ -134,6 +134,6 @@ Seen in these runs and left open, each about once in 50,000 seeds:
 
 Two more were fixed. A suspected event for a fenced frame that was still in flight was true, so the checker now judges
 those events last. And an adopted host's newer frames could pass its kernel's frames in another worker of a paused
-receiver. For 5 s after a take-over, a lease is now granted only once every worker has read its backlog. An aimed fault
+receiver. After a take-over, a lease is now granted only once every worker has read its backlog. An aimed fault
 did not reproduce it until workers resumed at different times and the stock host's source port followed the flow; then
 28 of 10,000 seeds failed without the wait, and none with it.

@@ -116,7 +116,8 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
                                 .arrived_at = context_.now,
                                 .backlog_token = uplink_.mark_backlog()};
     if (request.type == MessageType::kLeaseRequest && config.worker_count > 1 &&
-        peer.was_recently_unmanaged() && is_enabled(protocol::Safeguard::kTakeOverOrder)) {
+        !have_all_workers_read(peer.get_kernel_frames_end()) &&
+        is_enabled(protocol::Safeguard::kTakeOverOrder)) {
       handle_request_after_take_over(packet, std::move(deferred));
     } else {
       deferred_requests_.push_back(std::move(deferred));
@@ -135,6 +136,12 @@ void ControlHandler::handle_request_after_take_over(const InboundPacket& packet,
   take_over_requests_.push_back(std::move(request));
 }
 
+bool ControlHandler::have_all_workers_read(protocol::Time time) const {
+  const EngineConfig& config = context_.config;
+  return std::ranges::all_of(std::span(config.move_fences->read_times).first(config.worker_count),
+                             [&](const auto& read_time) { return read_time.load() >= time; });
+}
+
 void ControlHandler::order_all_backlogs() {
   for (const auto& [vm, port] : ports_.get_all()) {
     if (!port->backlog.empty()) {
@@ -144,8 +151,6 @@ void ControlHandler::order_all_backlogs() {
 }
 
 void ControlHandler::release_take_over_requests() {
-  const EngineConfig& config = context_.config;
-  const auto read_times = std::span(config.move_fences->read_times).first(config.worker_count);
   for (; !requested_reads_.empty() && is_backlog_read(requested_reads_.front().backlog_token);
        requested_reads_.pop_front()) {
     order_all_backlogs();
@@ -153,8 +158,7 @@ void ControlHandler::release_take_over_requests() {
   }
   for (; !take_over_requests_.empty(); take_over_requests_.pop_front()) {
     DeferredRequest& request = take_over_requests_.front();
-    if (std::ranges::all_of(read_times,
-                            [&](const auto& time) { return time.load() >= request.arrived_at; })) {
+    if (have_all_workers_read(request.arrived_at)) {
       deferred_requests_.push_back(std::move(request));
     } else if (context_.now - request.arrived_at < protocol::kLeaseDuration) {
       break;

@@ -48,6 +48,7 @@ class ControlHandler {
   void release_take_over_requests();
   void handle_move_flush(Peer& peer, const InboundPacket& packet,
                          const wire::ControlMessage& request);
+  bool have_all_workers_read(protocol::Time time) const;
   bool is_backlog_read(uint64_t token) const;
   /// Tells the other workers that this one has read every packet that arrived before `time`.
   void publish_read_time(protocol::Time time) const;

@@ -19,6 +19,10 @@ using wire::MessageType;
 /// noticed.
 constexpr uint16_t kHeartbeatFrameCount = 256;
 constexpr Duration kMinHintInterval = 20ms;
+/// 1,024 frames, a fraction of any uplink's receive queue.
+constexpr uint8_t kReleaseWindowBatchCount = 16;
+/// Keeps a backlog shrinking on a slow or lossy path.
+constexpr Duration kMaxReleasePause = 50ms;
 constexpr Duration kProbeTimeout = 2s;
 /// A too-big reply may have to follow its guest to another host, so it must fit any path itself.
 constexpr size_t kMaxQuoteSize = 1000;
@@ -51,8 +55,8 @@ Peer::~Peer() {
 }
 
 void Peer::configure(const schema::Host& host) {
-  if (std::exchange(is_unmanaged_, host.unmanaged()) && !is_unmanaged_) {
-    managed_at_ = context_.now;
+  if (std::exchange(is_unmanaged_, host.unmanaged()) != host.unmanaged()) {
+    kernel_frames_end_ = is_unmanaged_ ? kNever : context_.now + protocol::kSilenceDuration;
   }
   stock_mtu_ = host.underlay_mtu() == 0
                    ? context_.get_link_mtu()
@@ -335,6 +339,22 @@ void Peer::handle_oversize_frame(uint8_t lane, const HeldFrame& frame,
                                       .max_frame_size = max_frame_size});
 }
 
+Time Peer::get_release_time() const {
+  return session_.get_answered_until() >= release_paused_at_
+             ? protocol::kDistantPast
+             : release_paused_at_ + kMaxReleasePause;
+}
+
+void Peer::finish_release() {
+  is_releasing_ = std::exchange(release_budget_, 0) == 0;
+  release_batch_count_ = is_releasing_ ? release_batch_count_ + 1 : 0;
+  if (release_batch_count_ == kReleaseWindowBatchCount && !session_.is_stock()) {
+    release_batch_count_ = 0;
+    release_paused_at_ = context_.now;
+    session_.request_reply();
+  }
+}
+
 void Peer::service() {
   is_ready_ = false;
   // Lane decisions need true last-sent times.
@@ -346,7 +366,10 @@ void Peer::service() {
     probed_lane_count_ = 0;
   }
   // Frames that piled up while the lanes were blocked do not count as new.
-  release_budget_ = kBatchSize + (is_releasing_ ? release_budget_ : 0);
+  const bool may_release = context_.now >= get_release_time();
+  if (may_release) {
+    release_budget_ = kBatchSize + (is_releasing_ ? release_budget_ : 0);
+  }
   wire::FormatSet used_formats = 0;
   for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
     LaneState& state = lanes_[lane];
@@ -360,9 +383,13 @@ void Peer::service() {
       state.header_log.on_format_changed(context_.now);
     }
     used_formats |= wire::to_set(state.lane.get_format());
-    release_frames(lane);
+    if (may_release) {
+      release_frames(lane);
+    }
   }
-  is_releasing_ = std::exchange(release_budget_, 0) == 0;
+  if (may_release) {
+    finish_release();
+  }
   session_.retain_leases(used_formats);
   if (unstamped_lanes_ != 0) {
     transmitter_.flush();
@@ -393,7 +420,7 @@ void Peer::service() {
       deadline = std::min(deadline, session_.get_expiry(format));
     }
   }
-  deadline = is_releasing_ ? now : deadline;
+  deadline = is_releasing_ ? std::min(deadline, std::max(now, get_release_time())) : deadline;
   update_admissions();
   if (deadline < timer_deadline_) {
     timer_deadline_ = deadline;

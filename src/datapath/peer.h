@@ -40,9 +40,8 @@ class alignas(64) Peer final : private protocol::RequestSink {
 
   wire::Ipv4Address get_address() const { return address_; }
   bool is_unmanaged() const { return is_unmanaged_; }
-  bool was_recently_unmanaged() const {
-    return is_unmanaged_ || context_.now - managed_at_ < kMaxHoldTime;
-  }
+  /// Frames from the peer's kernel may have arrived until this time.
+  protocol::Time get_kernel_frames_end() const { return kernel_frames_end_; }
   protocol::InboundPeer& get_inbound() { return inbound_; }
   const protocol::PeerSession& get_session() const { return session_; }
 
@@ -198,6 +197,10 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// Sends, fragments or refuses the frames at the head of a lane, until one has to wait.
   void release_frames(uint8_t lane);
   void handle_oversize_frame(uint8_t lane, const HeldFrame& frame, const PrebuiltHeader& header);
+  /// When a backlog's release may continue.
+  protocol::Time get_release_time() const;
+  /// Call after release_frames() for every lane.
+  void finish_release();
   void update_admissions();
 
   void log_large_frame(uint8_t lane, const Encapsulation& encapsulation,
@@ -239,9 +242,13 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// once would leave the uplink unread, and a peer that does the same would overflow it.
   uint32_t release_budget_ = 0;
   bool is_releasing_ = false;
+  /// After a window of such batches the release waits for a reply, so that it cannot outrun the
+  /// peer.
+  uint8_t release_batch_count_ = 0;
+  protocol::Time release_paused_at_ = protocol::kDistantPast;
   PeerSchedule& schedule_;
   protocol::Time created_at_;
-  protocol::Time managed_at_ = protocol::kDistantPast;
+  protocol::Time kernel_frames_end_ = protocol::kDistantPast;
   protocol::Time timer_deadline_ = protocol::kNever;
   protocol::Time flush_time_ = protocol::kDistantPast;
   protocol::Time flush_polled_at_ = protocol::kDistantPast;

@@ -6,6 +6,19 @@ namespace {
 using Lease = PairTest<STAGE_SWITCHED>;
 using ContractedLease = PairTest<STAGE_CONTRACTED>;
 
+TEST_F(Lease, ALongBacklogIsReleasedInAcknowledgedWindows) {
+  forward_link.blocked_formats = wire::kAllFormats;
+  forward_link.delays = {10ms, 10ms};
+  send_stream(300ms, 100us);
+  forward_link.blocked_formats = 0;
+  expect_all_delivered();
+  const std::vector<Datagram> frames = find_datagrams(&Datagram::is_tenant_frame);
+  ASSERT_THAT(frames, SizeIs(3000));
+  for (size_t index = 1100; index < frames.size(); ++index) {
+    ASSERT_GE(frames[index].sent_at - frames[index - 1100].sent_at, 10ms) << index;
+  }
+}
+
 TEST_F(Lease, ABacklogIsReleasedBetweenReadsOfTheUplink) {
   forward_link.blocked_formats = wire::kAllFormats;
   send_stream(100ms, 100us);
