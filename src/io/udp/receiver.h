@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/file_descriptor.h"
+#include "datapath/port.h"
 #include "datapath/uplink.h"
 #include "io/mapping.h"
 #include "io/state.pb.h"
@@ -39,7 +40,8 @@ class Receiver {
   uint64_t get_overflow_count() const;
 
  private:
-  static constexpr size_t kMessageCount = 32;
+  /// A full batch tells the worker that more is waiting, so that it reads again between ports.
+  static constexpr size_t kMessageCount = datapath::kBatchSize;
   static constexpr size_t kBufferSize = (size_t{64} << 10) + 2048 + 64;  // Staggers cache sets.
 
   /// What remains of a datagram or of a run of coalesced datagrams.
