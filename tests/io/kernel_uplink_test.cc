@@ -248,6 +248,36 @@ TEST_P(KernelUplinkTest, PortUnreachableIsReportedAndFailsNoOtherPacket) {
   EXPECT_EQ(to_buffer(error.quoted_payload), payload_);
 }
 
+TEST_P(KernelUplinkTest, ReportsErrorsUnderSustainedLoadAndNotifiesAgainAfterIt) {
+  start_hosts();
+  int notification_count = 0;
+  host_[0]->stop();
+  host_[0]->start(poller_, {.on_readable = [&] { ++notification_count; }});
+  host_[0]->disable_notifications();
+  for (int round = 0; round < 2; ++round) {
+    expect_delivery(host_, peer_, kHost, kPeer);
+    expect_delivery(peer_, host_, kPeer, kHost);
+  }
+  peer_config_.formats = wire::to_set(wire::kVxlan);
+  peer_namespace_.enter();
+  hand_over(peer_, peer_config_, poller_);
+  send_packet(*host_[0], make_outbound(payload_, kPeer, wire::kGeneve, 9));
+  EXPECT_EQ(receive_error(*host_[0]).lane, 9);
+
+  ASSERT_TRUE(wait_until(poller_, [&] {
+    std::vector<ReceivedPacket> received;
+    receive_batch(*host_[0], received);
+    return host_[0]->enable_notifications();
+  }));
+  notification_count = 0;
+  send_run(1);
+  EXPECT_TRUE(wait_until(poller_, [&] { return notification_count > 0; }));
+  receive_packets(host_, 1);
+  notification_count = 0;
+  send_packet(*host_[0], make_outbound(payload_, kPeer, wire::kGeneve));
+  EXPECT_TRUE(wait_until(poller_, [&] { return notification_count > 0; }));
+}
+
 TEST_P(KernelUplinkTest, DropsOnlyThePacketsAboveTheMtu) {
   start_hosts();
   const Buffer large = make_frame(1700);

@@ -4,6 +4,7 @@
 #include <sys/eventfd.h>
 
 #include "common/file_descriptor.h"
+#include "io/input_watch.h"
 
 namespace overlay::io {
 namespace {
@@ -56,6 +57,38 @@ TEST(PollerTest, DeferredChangesApplyInOrderAtTheNextDispatch) {
   });
   poller.dispatch_events({});
   EXPECT_EQ(calls, std::vector{3});
+}
+
+TEST(InputWatchTest, IsSuspendedOnlyWhileDisarmedAndReportsEarlierInputOnceArmed) {
+  Poller poller;
+  const common::FileDescriptor event(::eventfd(1, 0));
+  InputWatch watch;
+  watch.add_descriptor(poller, event.get(), Poller::Trigger::kLevel, [] {});
+  for (int round = 0; round < 2; ++round) {
+    watch.count_packets(InputWatch::kSuspendPacketCount);
+    watch.disarm();
+    watch.count_packets(InputWatch::kSuspendPacketCount - 1);
+    EXPECT_EQ(poller.dispatch_events({}), 1);
+    watch.count_packets(1);
+    EXPECT_EQ(poller.dispatch_events({}), 0);
+    watch.arm();
+    EXPECT_EQ(poller.dispatch_events({}), 1);
+  }
+}
+
+TEST(InputWatchTest, ResumesAfterARestartWhoseChangesAreStillDeferred) {
+  Poller poller;
+  const common::FileDescriptor event(::eventfd(1, 0));
+  InputWatch watch;
+  watch.add_descriptor(poller, event.get(), Poller::Trigger::kLevel, [] {});
+  poller.defer_changes([&] {
+    watch.clear();
+    watch.add_descriptor(poller, event.get(), Poller::Trigger::kLevel, [] {});
+  });
+  watch.disarm();
+  watch.count_packets(InputWatch::kSuspendPacketCount);
+  watch.arm();
+  EXPECT_EQ(poller.dispatch_events({}), 1);
 }
 
 }  // namespace

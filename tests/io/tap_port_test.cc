@@ -90,6 +90,16 @@ TEST_P(TapPortTest, CarriesTcpWithOffloads) {
   expect_transfer([] {});
 }
 
+TEST_P(TapPortTest, NotifiesAgainAfterSustainedLoad) {
+  client_.port->disable_notifications();
+  expect_transfer([] {});
+  // Closing the sockets has queued a FIN on each port. Only the client's port stays started.
+  server_.port->stop();
+  EXPECT_EQ(poller_.dispatch_events({}), 0);
+  ASSERT_TRUE(client_.port->enable_notifications());
+  EXPECT_TRUE(wait_until(poller_, [&] { return poller_.dispatch_events({}) > 0; }));
+}
+
 TEST_P(TapPortTest, HandoverWithinASegmentedPacketLosesNothing) {
   int partial_count = 0;
   expect_transfer([&] {

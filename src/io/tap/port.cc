@@ -7,6 +7,7 @@
 
 #include "common/system_error.h"
 #include "io/export.h"
+#include "io/input_watch.h"
 #include "io/interface_request.h"
 #include "io/mapping.h"
 #include "io/tap/coalescer.h"
@@ -32,15 +33,18 @@ class TapPort final : public Port {
       : interface_(std::move(interface)), device_(std::move(device)), is_created_(is_created) {}
 
   void start(Poller& poller, DeviceCallbacks callbacks) override {
-    watch_ = poller.watch_descriptor(device_.get(), Poller::Trigger::kLevel, callbacks.on_readable);
+    watch_.add_descriptor(poller, device_.get(), Poller::Trigger::kLevel, callbacks.on_readable);
     is_started_ = true;
   }
   void stop() override {
     is_started_ = false;
-    watch_ = {};
+    watch_.clear();
   }
-  bool enable_notifications() override { return !segmenter_; }
-  void disable_notifications() override {}
+  bool enable_notifications() override {
+    watch_.arm();
+    return !segmenter_;
+  }
+  void disable_notifications() override { watch_.disarm(); }
   void remove_endpoint() override {
     if (is_created_) {
       ::ioctl(device_.get(), TUNSETPERSIST, 0);
@@ -67,7 +71,7 @@ class TapPort final : public Port {
   common::FileDescriptor device_;
   bool is_created_;
   std::atomic<bool> is_started_ = false;
-  Poller::Watch watch_;
+  InputWatch watch_;
   Mapping buffer_ = map_private_memory(kBufferSize);
 
   /// Set while `segmented_packet_`, which lies in `buffer_`, has segments left.
@@ -98,11 +102,12 @@ size_t TapPort::receive(std::span<wire::Bytes> frames) {
     }
     const ssize_t size = ::read(device_.get(), output, kMaxPacketSize);
     if (size < 0 && errno == EBADFD) {
-      watch_ = {};  // The interface was deleted, and the descriptor would stay ready forever.
+      watch_.clear();  // The interface was deleted, and the descriptor would stay ready forever.
     }
     if (size <= 0) {
       break;
     }
+    watch_.count_packets(1);
     offset += size;
     if (const wire::Bytes frame = accept_packet({output, output + size}); !frame.empty()) {
       frames[count++] = frame;

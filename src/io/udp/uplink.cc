@@ -3,9 +3,11 @@
 #include <ctime>
 // <linux/errqueue.h> needs timespec.
 #include <linux/errqueue.h>
+#include <poll.h>
 
 #include "io/error_list.h"
 #include "io/export.h"
+#include "io/input_watch.h"
 #include "io/udp/arp_queue.h"
 #include "io/udp/receiver.h"
 #include "io/udp/sender.h"
@@ -16,15 +18,25 @@ namespace {
 
 static_assert(wire::kFormatCount <= 2, "a backlog token has 32 bits for each format");
 
+/// How often the lane sockets are checked for errors while they are not watched. A busy worker
+/// dispatches events at the same interval.
+constexpr std::chrono::microseconds kErrorCheckInterval(40);
+
 class UdpUplink final : public Uplink {
  public:
   /// Takes the sockets that `reader` has, if it is not null, and opens the others.
   UdpUplink(const UplinkConfig& config, uint32_t worker_index, ExportReader* reader);
 
   void start(Poller& poller, DeviceCallbacks callbacks) override;
-  void stop() override { watches_.clear(); }
+  void stop() override {
+    receive_watch_.clear();
+    error_watch_.clear();
+  }
   bool enable_notifications() override;
-  void disable_notifications() override {}
+  void disable_notifications() override {
+    receive_watch_.disarm();
+    error_watch_.disarm();
+  }
   ExportedDevice export_device() const override;
   std::string export_position() const override;
   void import_position(const std::string& position) override;
@@ -33,11 +45,12 @@ class UdpUplink final : public Uplink {
   size_t receive(std::span<datapath::InboundPacket> packets) override;
   void release() override {}
   size_t send(std::span<const datapath::OutboundPacket> packets) override;
-  std::span<const datapath::UplinkError> receive_errors() override { return errors_.take_errors(); }
+  std::span<const datapath::UplinkError> receive_errors() override;
   uint64_t mark_backlog() override;
   bool is_backlog_read(uint64_t token) const override;
 
  private:
+  void poll_lane_errors();
   void read_errors(uint8_t lane);
 
   state::UplinkIdentity identity_;
@@ -50,8 +63,10 @@ class UdpUplink final : public Uplink {
   ErrorList errors_;
   uint64_t send_drop_count_ = 0;
   DeviceCallbacks callbacks_;
-  /// Empty while the uplink is stopped.
-  std::vector<Poller::Watch> watches_;
+  /// Both are empty while the uplink is stopped.
+  InputWatch receive_watch_;
+  InputWatch error_watch_;
+  std::chrono::steady_clock::time_point next_error_check_time_;
 };
 
 UdpUplink::UdpUplink(const UplinkConfig& config, uint32_t worker_index, ExportReader* reader)
@@ -92,16 +107,38 @@ void UdpUplink::start(Poller& poller, DeviceCallbacks callbacks) {
   callbacks_ = std::move(callbacks);
   for (const auto& receiver : receivers_) {
     if (receiver) {
-      watches_.push_back(poller.watch_descriptor(receiver->get_socket().get(),
-                                                 Poller::Trigger::kLevel, callbacks_.on_readable));
+      receive_watch_.add_descriptor(poller, receiver->get_socket().get(), Poller::Trigger::kLevel,
+                                    callbacks_.on_readable);
     }
   }
   for (size_t lane = 0; lane < lane_sockets_.size(); ++lane) {
-    watches_.push_back(poller.watch_descriptor(lane_sockets_[lane].get(),
-                                               Poller::Trigger::kErrorOnly, [this, lane] {
-                                                 read_errors(lane);
-                                                 callbacks_.on_readable();
-                                               }));
+    error_watch_.add_descriptor(poller, lane_sockets_[lane].get(), Poller::Trigger::kErrorOnly,
+                                [this, lane] {
+                                  read_errors(lane);
+                                  callbacks_.on_readable();
+                                });
+  }
+}
+
+std::span<const datapath::UplinkError> UdpUplink::receive_errors() {
+  if (error_watch_.is_suspended()) {
+    if (const auto now = std::chrono::steady_clock::now(); now >= next_error_check_time_) {
+      next_error_check_time_ = now + kErrorCheckInterval;
+      poll_lane_errors();
+    }
+  }
+  return errors_.take_errors();
+}
+
+void UdpUplink::poll_lane_errors() {
+  std::array<pollfd, wire::kLaneCount> descriptors;
+  std::ranges::transform(lane_sockets_, descriptors.begin(),
+                         [](const auto& socket) { return pollfd{.fd = socket.get()}; });
+  ::poll(descriptors.data(), descriptors.size(), 0);
+  for (size_t lane = 0; lane < descriptors.size(); ++lane) {
+    if ((descriptors[lane].revents & POLLERR) != 0) {
+      read_errors(lane);
+    }
   }
 }
 
@@ -135,6 +172,8 @@ void UdpUplink::read_errors(uint8_t lane) {
 }
 
 bool UdpUplink::enable_notifications() {
+  receive_watch_.arm();
+  error_watch_.arm();
   return std::ranges::none_of(receivers_, [](const auto& receiver) {
     return receiver && receiver->has_buffered_packets();
   });
@@ -145,6 +184,7 @@ size_t UdpUplink::receive(std::span<datapath::InboundPacket> packets) {
   for (size_t attempt = 0; attempt < receivers_.size(); ++attempt) {
     const auto& receiver = receivers_[next_format_++ % receivers_.size()];
     if (const size_t count = receiver ? receiver->receive(packets) : 0) {
+      receive_watch_.count_packets(count);
       return count;
     }
   }
@@ -152,7 +192,8 @@ size_t UdpUplink::receive(std::span<datapath::InboundPacket> packets) {
 }
 
 size_t UdpUplink::send(std::span<const datapath::OutboundPacket> packets) {
-  const size_t drop_count = watches_.empty() ? packets.size() : sender_.send(packets);
+  error_watch_.count_packets(packets.size());
+  const size_t drop_count = error_watch_.is_empty() ? packets.size() : sender_.send(packets);
   send_drop_count_ += drop_count;
   return drop_count;
 }

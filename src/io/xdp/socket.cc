@@ -89,14 +89,14 @@ void Socket::export_state(state::XdpSocket& state, ExportWriter& writer) const {
 }
 
 void Socket::start(Poller& poller, DeviceCallbacks callbacks) {
-  watch_ = poller.watch_descriptor(socket_.get(), Poller::Trigger::kLevel, callbacks.on_readable);
+  watch_.add_descriptor(poller, socket_.get(), Poller::Trigger::kLevel, callbacks.on_readable);
   const std::lock_guard lock(mutex_);
   is_started_ = true;
   run_transmission();
 }
 
 void Socket::stop() {
-  watch_ = {};
+  watch_.clear();
   const std::lock_guard lock(mutex_);
   is_started_ = false;
 }
@@ -113,6 +113,7 @@ size_t Socket::receive(std::span<wire::Bytes> frames) {
     frames[offset] = {memory_.get() + descriptor.addr, descriptor.len};
     prefetch_frame_head<Access::kRead>(frames[offset].data(), descriptor.len);
   }
+  watch_.count_packets(unreleased_count_);
   if (unreleased_count_ == 0 && fill_ring_.needs_wakeup()) {
     ::recv(socket_.get(), nullptr, 0, MSG_DONTWAIT);
   }

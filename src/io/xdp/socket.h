@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "io/export.h"
+#include "io/input_watch.h"
 #include "io/link.h"
 #include "io/xdp/ring.h"
 
@@ -25,8 +26,11 @@ class Socket final : public Link {
 
   void start(Poller& poller, DeviceCallbacks callbacks) override;
   void stop() override;
-  bool enable_notifications() override { return !is_transmit_pending_; }
-  void disable_notifications() override {}
+  bool enable_notifications() override {
+    watch_.arm();
+    return !is_transmit_pending_;
+  }
+  void disable_notifications() override { watch_.disarm(); }
   void append_counters(std::vector<DeviceCounter>& counters) const override;
 
   size_t receive(std::span<wire::Bytes> frames) override;
@@ -57,7 +61,7 @@ class Socket final : public Link {
   Ring<xdp_desc, kReceiveCount> receive_ring_;
   Ring<uint64_t, kReceiveCount> fill_ring_;
   uint32_t unreleased_count_ = 0;
-  Poller::Watch watch_;
+  InputWatch watch_;
 
   /// Guards the members below.
   mutable std::mutex mutex_;
