@@ -167,7 +167,7 @@ void NetDriver::prefetch_transmit(size_t frame_count) {
   transmit_queue_.prefetch_used();
   for (const uint16_t index :
        std::span(free_buffers_).last(std::min(frame_count, free_buffers_.size()))) {
-    prefetch_for_write(get_transmit_buffer(index) + kFrameOffset);
+    common::prefetch_for_write(get_transmit_buffer(index) + kFrameOffset);
     __builtin_prefetch(&transmit_queue_.get_descriptor(index));
   }
 }

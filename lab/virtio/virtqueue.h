@@ -5,16 +5,9 @@
 #include <cstddef>
 #include <cstdint>
 
-namespace overlay::virtio {
+#include "common/cpu_hints.h"
 
-/// Takes a cache line from the other core's cache. The builtin does so only with -mprfchw.
-inline void prefetch_for_write(const void* address) {
-#ifdef __x86_64__
-  asm volatile("prefetchw %0" : : "m"(*static_cast<const char*>(address)));
-#else
-  __builtin_prefetch(address, 1);
-#endif
-}
+namespace overlay::virtio {
 
 class Virtqueue {
  public:
@@ -84,8 +77,9 @@ class Virtqueue {
 
   /// Each requests the cache lines that the next push, or the next pop, will touch.
   void prefetch_available() const {
-    prefetch_for_write(available_);
-    prefetch_for_write(&reinterpret_cast<uint16_t*>(available_ + 1)[next_available_ & mask_]);
+    common::prefetch_for_write(available_);
+    common::prefetch_for_write(
+        &reinterpret_cast<uint16_t*>(available_ + 1)[next_available_ & mask_]);
   }
   void prefetch_used() const {
     __builtin_prefetch(used_);

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "common/cpu_hints.h"
 #include "wire/bytes.h"
 
 namespace overlay::io {
@@ -33,7 +34,16 @@ template <size_t kBlockSize>
   return destination + size;
 }
 
-enum class Access : uint8_t { kRead = 0, kWrite = 1 };
+enum class Access : uint8_t { kRead, kWrite };
+
+template <Access kAccess>
+[[gnu::always_inline]] inline void prefetch_line(const void* address) {
+  if constexpr (kAccess == Access::kWrite) {
+    common::prefetch_for_write(address);
+  } else {
+    __builtin_prefetch(address);
+  }
+}
 
 /// How much of each frame is prefetched for a whole batch at once. The rest follows shortly before
 /// the frame is copied, because a core can track only so many cache misses.
@@ -42,17 +52,17 @@ inline constexpr size_t kFrameHeadSize = 2 * kCacheLineSize;
 /// Has no branch, because sizes are unpredictable. `size` is not 0.
 template <Access kAccess>
 [[gnu::always_inline]] inline void prefetch_frame_head(const uint8_t* data, size_t size) {
-  __builtin_prefetch(data, static_cast<int>(kAccess));
-  __builtin_prefetch(data + std::min(size - 1, kCacheLineSize), static_cast<int>(kAccess));
-  __builtin_prefetch(data + std::min(size - 1, kFrameHeadSize), static_cast<int>(kAccess));
+  prefetch_line<kAccess>(data);
+  prefetch_line<kAccess>(data + std::min(size - 1, kCacheLineSize));
+  prefetch_line<kAccess>(data + std::min(size - 1, kFrameHeadSize));
 }
 
 template <Access kAccess>
 [[gnu::always_inline]] inline void prefetch_frame_tail(const uint8_t* data, size_t size) {
   for (size_t offset = kFrameHeadSize + kCacheLineSize; offset < size; offset += kCacheLineSize) {
-    __builtin_prefetch(data + offset, static_cast<int>(kAccess));
+    prefetch_line<kAccess>(data + offset);
   }
-  __builtin_prefetch(data + size - 1, static_cast<int>(kAccess));
+  prefetch_line<kAccess>(data + size - 1);
 }
 
 }  // namespace overlay::io

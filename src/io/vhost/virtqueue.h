@@ -109,7 +109,7 @@ class Virtqueue {
       __builtin_prefetch(&available_[(next_index_ + std::min(offset, count - 1)) & index_mask_]);
     }
     for (size_t offset = 0; offset < count + kElementsPerLine - 1; offset += kElementsPerLine) {
-      __builtin_prefetch(&used_[(next_index_ + std::min(offset, count - 1)) & index_mask_], 1);
+      common::prefetch_for_write(&used_[(next_index_ + std::min(offset, count - 1)) & index_mask_]);
     }
     const uint16_t* available = available_;
     const Descriptor* descriptors = descriptors_;
