@@ -2,10 +2,28 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/cpu_hints.h"
 #include "common/unix_socket.h"
 #include "io/vhost/interrupt.h"
 
 namespace overlay::io::vhost {
+namespace {
+
+/// Another worker holds `mutex` for one batch, which is shorter than a sleep and its wakeup. The
+/// spin is bounded, because that worker may have been preempted.
+void lock_with_spin(std::mutex& mutex) {
+  constexpr int kMaxAttemptCount = 200;
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    if (mutex.try_lock()) {
+      return;
+    }
+    common::pause_cpu();
+    common::pause_cpu();
+  }
+  mutex.lock();
+}
+
+}  // namespace
 
 Backend::Backend(const std::filesystem::path& socket_path, size_t max_frame_size)
     : socket_path_(socket_path),
@@ -188,7 +206,7 @@ bool Backend::is_backlog_read(uint64_t token) const {
 }
 
 size_t Backend::reserve_frames(std::span<const uint32_t> frame_sizes, uint8_t** buffers) {
-  mutex_.lock();
+  lock_with_spin(mutex_);
   const size_t count = receive_queue_ ? receive_queue_->reserve_frames(frame_sizes, buffers) : 0;
   if (count == 0) {
     if (receive_queue_) {
