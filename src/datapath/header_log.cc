@@ -62,10 +62,9 @@ void HeaderLog::confirm(HeaderRecordPool& pool, uint64_t received_digest, protoc
   if (audit_) {
     return;
   }
-  size_t record_count = 1;
-  for (HeaderRecord* record = head_; record != nullptr; record = record->next, ++record_count) {
+  for (const HeaderRecord* record = head_; record != nullptr; record = record->next) {
     if (record->digest == received_digest - digest_offset_) {
-      pool.free(std::exchange(head_, record->next), record, record_count);
+      free_records(pool, record->next);
       is_aligned_ = true;
       min_request_time_ = empty() ? now : min_request_time_;
       return;
@@ -210,10 +209,7 @@ void HeaderLog::finish_audit(HeaderRecordPool& pool, protocol::Time now,
 
 void HeaderLog::free_before(HeaderRecordPool& pool, const HeaderRecord* end,
                             uint64_t received_digest) {
-  while (head_ != end) {
-    HeaderRecord* record = std::exchange(head_, head_->next);
-    pool.free(record, record, 1);
-  }
+  free_records(pool, end);
   digest_offset_ = received_digest - get_digest_before(end);
 }
 

@@ -40,38 +40,41 @@ class HeaderRecordPool {
  public:
   static constexpr size_t kCapacity = 32768;
 
-  HeaderRecordPool() { records_.reserve(kCapacity); }
+  HeaderRecordPool() {
+    records_.reserve(kCapacity);
+    free_records_.reserve(kCapacity);
+  }
 
   /// Null if every record is in use.
   HeaderRecord* allocate() {
-    if (used_count_ == kCapacity) {
-      return nullptr;
+    if (free_records_.empty()) {
+      return records_.size() == kCapacity ? nullptr : &records_.emplace_back();
     }
-    ++used_count_;
-    if (free_list_ == nullptr) {
-      return &records_.emplace_back();
-    }
-    HeaderRecord* record = std::exchange(free_list_, free_list_->next);
-    for (size_t offset = 0; offset < sizeof(HeaderRecord); offset += 64) {
-      __builtin_prefetch(
-          reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(free_list_) + offset), 1);
+    HeaderRecord* record = free_records_.back();
+    free_records_.pop_back();
+    if (free_records_.size() >= kPrefetchDistance) {
+      const auto* bytes =
+          reinterpret_cast<const uint8_t*>(free_records_[free_records_.size() - kPrefetchDistance]);
+      for (size_t offset = 0; offset < sizeof(HeaderRecord); offset += 64) {
+        __builtin_prefetch(bytes + offset);
+      }
+      __builtin_prefetch(bytes + sizeof(HeaderRecord) - 1);
     }
     return record;
   }
 
-  /// Frees the `count` linked records from `first` to `last`.
-  void free(HeaderRecord* first, HeaderRecord* last, size_t count) {
-    last->next = std::exchange(free_list_, first);
-    used_count_ -= count;
-  }
+  void free(HeaderRecord* record) { free_records_.push_back(record); }
 
   /// Past this point, confirmations are requested early.
-  bool is_filling() const { return used_count_ > kCapacity / 8; }
+  bool is_filling() const { return records_.size() - free_records_.size() > kCapacity / 8; }
 
  private:
+  /// Frames evict a record from the cache before it is reused, and its prefetch waits behind
+  /// theirs.
+  static constexpr size_t kPrefetchDistance = 8;
+
   std::vector<HeaderRecord> records_;
-  HeaderRecord* free_list_ = nullptr;
-  size_t used_count_ = 0;
+  std::vector<HeaderRecord*> free_records_;
 };
 
 /// The headers of one lane's large frames, kept until their arrival is confirmed. If the path's MTU
@@ -178,6 +181,11 @@ class HeaderLog {
   void finish_audit(HeaderRecordPool& pool, protocol::Time now, const LossHandler& on_loss);
   /// Frees the records before `end`, at which the receiver's digest was `received_digest`.
   void free_before(HeaderRecordPool& pool, const HeaderRecord* end, uint64_t received_digest);
+  void free_records(HeaderRecordPool& pool, const HeaderRecord* end) {
+    while (head_ != end) {
+      pool.free(std::exchange(head_, head_->next));
+    }
+  }
 
   void link(HeaderRecord* record) {
     record->next = nullptr;
