@@ -1,5 +1,7 @@
 #include "datapath/pipeline.h"
 
+#include <bit>
+
 #include "wire/directed_copy.h"
 
 namespace overlay::datapath {
@@ -12,6 +14,18 @@ constexpr uint8_t kEcnCapable1 = 1;
 
 bool has_valid_size(wire::Bytes frame) {
   return frame.size() >= wire::kEthernetHeaderSize && frame.size() <= wire::kMaxFrameSize;
+}
+
+/// Starts loading what the uplink will copy, so that the transfer overlaps the work on the batch's
+/// headers. The port has prefetched the first three cache lines.
+[[gnu::always_inline]] inline void prefetch_body(wire::Bytes frame) {
+  constexpr size_t kCacheLineSize = 64;
+  constexpr size_t kMaxPrefetchedSize = 1536;
+  constexpr int kLevel2Locality = 2;
+  const size_t end = std::min(frame.size(), kMaxPrefetchedSize);
+  for (size_t offset = 3 * kCacheLineSize; offset < end; offset += kCacheLineSize) {
+    __builtin_prefetch(frame.data() + offset, 0, kLevel2Locality);
+  }
 }
 
 }  // namespace
@@ -79,6 +93,7 @@ void Pipeline::forward_frames(Vm& source, std::span<const wire::Bytes> frames) {
     }
   }
   for (size_t index = 0; index < valid_count; ++index) {
+    prefetch_body(valid_frames_[index].bytes);
     if (source.move == nullptr || !moves.hold_egress(*source.move, valid_frames_[index]))
         [[likely]] {
       forward(source, destinations[index], valid_frames_[index]);
@@ -281,17 +296,40 @@ void Pipeline::read_uplink_backlog() {
   return true;
 }
 
-void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
-  size_t decoded_count = 0;
-  for (const InboundPacket& packet : packets) {
-    DecodedPacket& decoded = decoded_packets_[decoded_count];
-    if (decode_packet(packet, decoded.header)) [[likely]] {
-      decoded.packet = &packet;
-      tables.prefetch_vm({decoded.header.vni, wire::load_mac(&decoded.header.frame[6])});
-      ++decoded_count;
+[[gnu::always_inline]] inline std::span<Pipeline::DecodedPacket> Pipeline::decode_packets(
+    std::span<const InboundPacket> packets) {
+  // Formats alternate at random in a mixed fleet. Taking one format at a time makes the call of its
+  // codec predictable, and each result keeps its packet's index.
+  static_assert(kBatchSize <= 64);
+  std::array<uint64_t, wire::kFormatCount> index_masks = {};
+  for (size_t index = 0; index < packets.size(); ++index) {
+    for (const wire::Format format : wire::kFormats) {
+      index_masks[format] |= uint64_t{packets[index].format == format} << index;
     }
   }
-  const std::span<DecodedPacket> batch = std::span(decoded_packets_).first(decoded_count);
+  bool has_invalid_packet = false;
+  for (uint64_t mask : index_masks) {
+    for (; mask != 0; mask &= mask - 1) {
+      const size_t index = std::countr_zero(mask);
+      DecodedPacket& decoded = decoded_packets_[index];
+      if (decode_packet(packets[index], decoded.header)) [[likely]] {
+        decoded.packet = &packets[index];
+        tables.prefetch_vm({decoded.header.vni, wire::load_mac(&decoded.header.frame[6])});
+      } else {
+        decoded.packet = nullptr;
+        has_invalid_packet = true;
+      }
+    }
+  }
+  const std::span<DecodedPacket> batch = std::span(decoded_packets_).first(packets.size());
+  if (has_invalid_packet) [[unlikely]] {
+    return {batch.begin(), std::ranges::remove(batch, nullptr, &DecodedPacket::packet).begin()};
+  }
+  return batch;
+}
+
+void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
+  const std::span<DecodedPacket> batch = decode_packets(packets);
   for (DecodedPacket& decoded : batch) {
     const ValidatedFrame frame = ValidatedFrame::from_bytes(decoded.header.frame);
     decoded.source = tables.find_vm({decoded.header.vni, frame.source});

@@ -59,6 +59,8 @@ class Pipeline final : private MoveForwarder {
   void broadcast(Vm& source, const ValidatedFrame& frame);
   /// Returns false, after counting the drop, if the packet has no valid tunnel header.
   bool decode_packet(const InboundPacket& packet, wire::TunnelHeader& header);
+  /// Returns the valid packets, in order.
+  std::span<DecodedPacket> decode_packets(std::span<const InboundPacket> packets);
   /// `source` and `destination` are the VMs with the frame's MAC addresses, or null.
   void receive_frame(const InboundPacket& packet, const wire::TunnelHeader& header, Vm* source,
                      Vm* destination);

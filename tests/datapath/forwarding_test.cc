@@ -43,6 +43,23 @@ TEST_F(Isolation, AControlPacketIsNeverDeliveredToAGuest) {
   EXPECT_THAT(receiver.received_frames, IsEmpty());
 }
 
+TEST_F(Isolation, ABatchOfBothFormatsKeepsItsOrderAroundMalformedPackets) {
+  constexpr size_t kPacketCount = 2 * datapath::kBatchSize;
+  for (size_t index = 0; index < kPacketCount; ++index) {
+    const Buffer frame = sender.make_frame(receiver.mac, 100, index);
+    Datagram datagram = encapsulate_frame(0, 1, index % 3 == 0 ? kGeneve : kVxlan, kVni, frame);
+    // Only the second batch is damaged, so that it meets the results of a valid one.
+    if (index >= datapath::kBatchSize && index % 7 == 1) {
+      datagram.payload.resize(4);
+    } else {
+      sent_frames.push_back(frame);
+    }
+    fleet.get_host(1).inbox.push_back(datagram);
+  }
+  expect_all_delivered();
+  EXPECT_EQ(fleet.get_counter(1, Counter::kDropMalformed), kPacketCount - sent_frames.size());
+}
+
 TEST_F(Isolation, ATenantsOwnTunnelPacketIsOnlyPayload) {
   send_frame();
   fleet.advance(1ms);
