@@ -12,6 +12,7 @@
 #include "common/program.h"
 #include "common/system_error.h"
 #include "common/unix_socket.h"
+#include "io/copy.h"
 #include "wire/headers.h"
 
 namespace overlay::bench {
@@ -20,9 +21,9 @@ namespace {
 constexpr size_t kNetHeaderSize = 12;
 constexpr size_t kOuterSize = wire::kEthernetHeaderSize + wire::kOuterHeaderSize + 8;
 constexpr size_t kBatchSize = 64;
-constexpr size_t kCacheLineSize = 64;
-/// How many frames ahead the first cache lines are requested.
+/// How many frames ahead the first cache lines are requested, and the rest.
 constexpr size_t kPrefetchDistance = 8;
+constexpr size_t kTailPrefetchDistance = 2;
 
 /// Buffers are used in the order in which they became available.
 struct Ring {
@@ -111,20 +112,31 @@ void forward_batch(Ring& input, Forward forward) {
   for (size_t index = 0; index < count; ++index) {
     const wire::Bytes frame = input.peek_frame(index);
     __builtin_prefetch(frame.data());
-    __builtin_prefetch(&frame[std::min(frame.size() - 1, kCacheLineSize)]);
+    __builtin_prefetch(&frame[std::min(frame.size() - 1, io::kCacheLineSize)]);
   }
   for (size_t index = 0; index < count; ++index) {
+    if (index + kTailPrefetchDistance < count) {
+      const wire::Bytes frame = input.peek_frame(kTailPrefetchDistance);
+      if (frame.size() > io::kFrameHeadSize) {
+        io::prefetch_frame_tail<io::Access::kRead>(frame.data(), frame.size());
+      }
+    }
     forward(input.peek_frame());
     input.consume_buffer(0);
   }
   input.publish_used();
 }
 
-/// The generator's window guarantees that a buffer becomes available.
-uint8_t* get_output_buffer(Ring& output) {
+/// The generator's window guarantees that a buffer becomes available. Later buffers are prefetched
+/// as if their frames had this frame's `size`.
+uint8_t* get_output_buffer(Ring& output, size_t size) {
   while (output.count_available(kPrefetchDistance + 1) == 0) {
   }
-  __builtin_prefetch(output.peek_frame(kPrefetchDistance).data(), 1);
+  io::prefetch_frame_head<io::Access::kWrite>(output.peek_frame(kPrefetchDistance).data(), size);
+  if (size > io::kFrameHeadSize) {
+    io::prefetch_frame_tail<io::Access::kWrite>(output.peek_frame(kTailPrefetchDistance).data(),
+                                                size);
+  }
   return output.peek_frame().data();
 }
 
@@ -132,8 +144,8 @@ void encapsulate_frame(wire::Bytes frame, Ring& output) {
   const uint32_t peer_index = get_mac_index(wire::load_mac(&frame[0]));
   const uint32_t vm_index = get_mac_index(wire::load_mac(&frame[6]));
   const uint16_t ip_size = frame.size() + kOuterSize - wire::kEthernetHeaderSize;
-  uint8_t* cursor =
-      wire::write_ethernet_header(get_output_buffer(output), 2, 4, wire::kEtherTypeIpv4);
+  uint8_t* cursor = wire::write_ethernet_header(
+      get_output_buffer(output, kOuterSize + frame.size()), 2, 4, wire::kEtherTypeIpv4);
   cursor = wire::write_ipv4_header(cursor, {.source = kHostAddress,
                                             .destination = kFirstPeerAddress + peer_index,
                                             .total_size = ip_size});
@@ -153,7 +165,7 @@ void encapsulate_frame(wire::Bytes frame, Ring& output) {
       forward_batch(uplink.rings[1], [&](wire::Bytes packet) {
         const wire::Bytes frame = packet.subspan(kOuterSize);
         Ring& output = guests[get_mac_index(wire::load_mac(frame.data()))].rings[0];
-        std::memcpy(get_output_buffer(output), frame.data(), frame.size());
+        std::memcpy(get_output_buffer(output, frame.size()), frame.data(), frame.size());
         output.consume_buffer(kNetHeaderSize + frame.size());
       });
       for (Device& receiver : guests) {
