@@ -264,15 +264,18 @@ TEST_P(KernelUplinkTest, ReportsErrorsUnderSustainedLoadAndNotifiesAgainAfterIt)
   send_packet(*host_[0], make_outbound(payload_, kPeer, wire::kGeneve, 9));
   EXPECT_EQ(receive_error(*host_[0]).lane, 9);
 
-  ASSERT_TRUE(wait_until(poller_, [&] {
-    std::vector<ReceivedPacket> received;
-    receive_batch(*host_[0], received);
-    return host_[0]->enable_notifications();
-  }));
-  notification_count = 0;
-  send_run(1);
-  EXPECT_TRUE(wait_until(poller_, [&] { return notification_count > 0; }));
-  receive_packets(host_, 1);
+  // A timer or an ARP packet can cause a spurious notification, but not in every round.
+  for (int round = 0; round < 20; ++round) {
+    ASSERT_TRUE(wait_until(poller_, [&] {
+      std::vector<ReceivedPacket> received;
+      receive_batch(*host_[0], received);
+      return host_[0]->enable_notifications();
+    }));
+    notification_count = 0;
+    send_run(1);
+    ASSERT_TRUE(wait_until(poller_, [&] { return notification_count > 0; }));
+    receive_packets(host_, 1);
+  }
   notification_count = 0;
   send_packet(*host_[0], make_outbound(payload_, kPeer, wire::kGeneve));
   EXPECT_TRUE(wait_until(poller_, [&] { return notification_count > 0; }));
