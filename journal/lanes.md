@@ -137,3 +137,16 @@ those events last. And an adopted host's newer frames could pass its kernel's fr
 receiver. After a take-over, a lease is now granted only once every worker has read its backlog. An aimed fault
 did not reproduce it until workers resumed at different times and the stock host's source port followed the flow; then
 28 of 10,000 seeds failed without the wait, and none with it.
+
+## Releasing a backlog
+
+After a 1.7 s outage, two hosts sent each other their whole backlogs and lost 4,187 frames to full AF_XDP rings.
+
+| Release | Result |
+|---|---|
+| One batch more than arrived, then read the uplink | Still outran a slower receiver (19,059 lost). At 2.24 M frames/s a restarted host never left the slow path, and lost 240,000 frames |
+| Four times what arrived, with a reply after 1,024 frames | No loss there, but a switch's own backlog could take a second round trip: p99.9 4.2 ms in one run |
+| **1,024 frames and what arrived since, then a reply or 50 ms** | Kept. A switch's backlog fits one window |
+
+With windows, the scenario passed 3 of 4 runs with two fleets on four cores, and none of 6 with three. A receiver that
+gets no CPU still overflows its ring of 4,096 packets.

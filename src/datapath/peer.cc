@@ -19,8 +19,8 @@ using wire::MessageType;
 /// noticed.
 constexpr uint16_t kHeartbeatFrameCount = 256;
 constexpr Duration kMinHintInterval = 20ms;
-/// 1,024 frames, a fraction of any uplink's receive queue.
-constexpr uint8_t kReleaseWindowBatchCount = 16;
+/// A fraction of any uplink's receive queue.
+constexpr uint32_t kReleaseWindowFrameCount = 1024;
 /// Keeps a backlog shrinking on a slow or lossy path.
 constexpr Duration kMaxReleasePause = 50ms;
 constexpr Duration kProbeTimeout = 2s;
@@ -347,9 +347,8 @@ Time Peer::get_release_time() const {
 
 void Peer::finish_release() {
   is_releasing_ = std::exchange(release_budget_, 0) == 0;
-  release_batch_count_ = is_releasing_ ? release_batch_count_ + 1 : 0;
-  if (release_batch_count_ == kReleaseWindowBatchCount && !session_.is_stock()) {
-    release_batch_count_ = 0;
+  if (is_releasing_ && !session_.is_stock()) {
+    ++first_released_lane_;
     release_paused_at_ = context_.now;
     session_.request_reply();
   }
@@ -365,13 +364,14 @@ void Peer::service() {
   if (context_.now >= probe_started_at_ + kProbeTimeout) {
     probed_lane_count_ = 0;
   }
-  // Frames that piled up while the lanes were blocked do not count as new.
   const bool may_release = context_.now >= get_release_time();
   if (may_release) {
-    release_budget_ = kBatchSize + (is_releasing_ ? release_budget_ : 0);
+    // Frames that piled up while the lanes were blocked do not count as new.
+    release_budget_ = kReleaseWindowFrameCount + (is_releasing_ ? release_budget_ : 0);
   }
   wire::FormatSet used_formats = 0;
-  for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
+  for (uint8_t offset = 0; offset < kLaneCount; ++offset) {
+    const uint8_t lane = (first_released_lane_ + offset) % kLaneCount;
     LaneState& state = lanes_[lane];
     expire_large_frames(lane);
     protocol::LaneDemand demand = get_demand(lane);

@@ -238,13 +238,12 @@ class alignas(64) Peer final : private protocol::RequestSink {
   uint8_t probed_lane_count_ = 0;
   uint16_t stock_mtu_ = 0;
   uint32_t large_frames_since_request_ = 0;
-  /// One service() releases a batch more than was held since the last. Sending a long backlog at
-  /// once would leave the uplink unread, and a peer that does the same would overflow it.
+  /// A backlog leaves in windows, each with the frames held since the last one, and waits for a
+  /// reply between them. Sent at once, it would overflow a slower peer and leave our own uplink
+  /// unread.
   uint32_t release_budget_ = 0;
   bool is_releasing_ = false;
-  /// After a window of such batches the release waits for a reply, so that it cannot outrun the
-  /// peer.
-  uint8_t release_batch_count_ = 0;
+  uint8_t first_released_lane_ = 0;
   protocol::Time release_paused_at_ = protocol::kDistantPast;
   PeerSchedule& schedule_;
   protocol::Time created_at_;

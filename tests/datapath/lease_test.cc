@@ -19,26 +19,6 @@ TEST_F(Lease, ALongBacklogIsReleasedInAcknowledgedWindows) {
   }
 }
 
-TEST_F(Lease, ABacklogIsReleasedBetweenReadsOfTheUplink) {
-  forward_link.blocked_formats = wire::kAllFormats;
-  send_stream(100ms, 100us);
-  forward_link.blocked_formats = 0;
-  size_t frame_count = 0;
-  std::optional<size_t> frame_count_at_delivery;
-  forward_link.filter = [&](const Datagram& datagram) {
-    if (datagram.is_tenant_frame() && ++frame_count == 1) {
-      fleet.get_host(0).inbox.push_back(
-          encapsulate_frame(1, 0, kVxlan, kVni, receiver.make_frame(sender.mac)));
-    }
-    if (!frame_count_at_delivery && !sender.received_frames.empty()) {
-      frame_count_at_delivery = frame_count;
-    }
-    return true;
-  };
-  expect_all_delivered();
-  EXPECT_LE(frame_count_at_delivery.value_or(frame_count), 3 * datapath::kBatchSize);
-}
-
 TEST_F(Lease, FirstFrameWaitsOneRoundTripForAGrant) {
   send_frame();
   fleet.advance(190us);
