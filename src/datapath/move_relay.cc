@@ -150,13 +150,31 @@ std::optional<wire::MacAddress> Moves::find_relayed_vm(uint32_t vni, wire::Ipv4A
   return mac ? mac : find_in(withdrawals_, [](const Withdrawal& entry) { return entry.host; });
 }
 
+std::optional<wire::MacAddress> Moves::find_local_vm(uint32_t vni, uint32_t digest) const {
+  Network* network = tables_.find_network(vni);
+  if (network == nullptr) {
+    return std::nullopt;
+  }
+  tables_.update_members(*network);
+  const auto has_digest = [&](const Vm* vm) { return wire::hash_mac(vm->key.mac) == digest; };
+  if (std::ranges::count_if(network->local_vms, has_digest) != 1) {
+    return std::nullopt;
+  }
+  return (*std::ranges::find_if(network->local_vms, has_digest))->key.mac;
+}
+
 RestoredFrame Moves::restore_frame(uint32_t vni, wire::Ipv4Address sender, wire::MutableBytes frame,
                                    bool is_complete) const {
   const wire::RestoredCopy copy = wire::restore_directed_copy(frame, is_complete);
   const wire::RelayAlias alias = wire::RelayAlias::from_mac(copy.vm);
-  const auto vm = tables_.find_vm({vni, copy.vm}) != nullptr
-                      ? std::nullopt
-                      : find_relayed_vm(vni, sender, alias.vm_digest);
+  std::optional<wire::MacAddress> vm;
+  if (tables_.find_vm({vni, copy.vm}) == nullptr) {
+    vm = find_relayed_vm(vni, sender, alias.vm_digest);
+    // A restart forgets the withdrawal, and `sender` uses aliases until it has applied it too.
+    if (!vm && alias.mark != wire::kNoRelayMark && sender != context_.config.address) {
+      vm = find_local_vm(vni, alias.vm_digest);
+    }
+  }
   if (!vm) {
     return {copy.vm, wire::kNoRelayMark, copy.frame};
   }

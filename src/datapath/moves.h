@@ -212,6 +212,8 @@ class Moves final : public VmListener {
   /// The VM that is leaving `old_host`, or has last left it, and whose MAC has `digest`.
   std::optional<wire::MacAddress> find_relayed_vm(uint32_t vni, wire::Ipv4Address old_host,
                                                   uint32_t digest) const;
+  /// The only local VM of the network whose MAC has `digest`.
+  std::optional<wire::MacAddress> find_local_vm(uint32_t vni, uint32_t digest) const;
   void send_to_new_host(const Move& move, const std::shared_ptr<const Encapsulation>& encapsulation,
                         const ValidatedFrame& frame);
   /// Relays the queued frames that no other worker's must precede.

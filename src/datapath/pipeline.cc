@@ -382,7 +382,8 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
       if (Peer* sender = tables.find_peer(packet.source)) {
         sender->on_frame_received(packet, header.frame);
       }
-      const bool is_late = moves.was_withdrawn(packet.source, source) ||
+      const bool is_late = (source != nullptr && wire::is_origin_mark(mark)) ||
+                           moves.was_withdrawn(packet.source, source) ||
                            moves.was_withdrawn(packet.source, destination);
       ++context.counters[is_late ? kDropLateAfterMove : kDropUnknownSource];
       return;

@@ -81,6 +81,11 @@ class Tables {
     return entry == peers_.end() ? nullptr : entry->second.get();
   }
 
+  Network* find_network(uint32_t vni) const {
+    const auto entry = networks_.find(vni);
+    return entry == networks_.end() ? nullptr : entry->second.get();
+  }
+
   const auto& get_peers() const { return peers_; }
   const schema::WitnessList& get_witness_list() const { return witness_list_; }
   /// True if the VM moves between two hosts that run overlayd. Its broadcasts then take the path of

@@ -234,6 +234,20 @@ TEST_F(MoveTest, ALateRelayIsDeliveredUnlessANewerFrameOfItsSourceHasPassedIt) {
                                                     peer.make_frame(new_port.mac, 100, 3)));
 }
 
+TEST_F(MoveTest, ARestartedNewHostResolvesTheAliasesOfAnOldHostThatMissedTheWithdrawal) {
+  TestVm& neighbor = fleet.add_vm(1);
+  // The tables that the new host restarts on do not show where the VM came from.
+  place_vm(1, 0, 0);
+  place_vm(2, 0, 0);
+  fleet.restart_host(2);
+  fleet.get_engine(1).apply_tables(make_update(2, 0, get_address(1)));
+  const std::vector<Buffer> frames = send_stream(neighbor, new_port.mac);
+  // Nothing shows any more whether a newer frame from host 0 has passed this one.
+  fleet.inject_datagram(intercept_relay(0, 1));
+  EXPECT_EQ(new_port.received_frames, frames);
+  EXPECT_EQ(count_late_frames(2), 1);
+}
+
 TEST_F(MoveTest, ATooBigReplyDoesNotFenceTheVmInWhoseNameItIsSent) {
   retarget_senders();
   place_peer(0, get_address(3), 0);
