@@ -248,12 +248,14 @@ class MissingFrame {
       const bool was_relayed = std::ranges::any_of(crossings_, [&](const Track* next) {
         return next->source_host == track->destination_host;
       });
-      if (!was_relayed) {
-        holders.push_back(track->destination_host);
-        last_seen = get_arrival_time(*track).widen(0, flight_time_.end - send_time_.end);
+      if (!was_relayed || has_reached_broadcast_receiver(*track)) {
         if (const Excuse excuse = find_abandoned_drain(*track)) {
           return excuse;
         }
+      }
+      if (!was_relayed) {
+        holders.push_back(track->destination_host);
+        last_seen = get_arrival_time(*track).widen(0, flight_time_.end - send_time_.end);
         if (track->outcome == WireOutcome::kUndeliverable) {
           // The packet waited for the host's ring from its arrival until the fabric discarded it.
           last_seen.start = send_time_.start;
@@ -270,6 +272,14 @@ class MissingFrame {
     return crossings_.empty() || traffic::is_fragmentable_kind(channel_.kind)
                ? find_excuse_at(find_sending_hosts(), get_time_at_sender())
                : std::nullopt;
+  }
+
+  /// True if the hop brought a broadcast to the only host of the receiver. What that host relays,
+  /// as in a swap, is another VM's copy.
+  bool has_reached_broadcast_receiver(const Track& track) const {
+    return channel_.destination_vm == kNoIndex &&
+           history_.find_running_hosts(receiver_, get_arrival_time(track)) ==
+               HostList{track.destination_host};
   }
 
   /// For a hop from or to the old host of a move: the fault that held the frame before the hop, if

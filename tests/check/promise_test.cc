@@ -511,11 +511,21 @@ class RelayPromise : public SimulatedRun {
       if (frame.is_sent_between(first_send_s, first_send_s + 0.1)) {
         frame.relay_delay = std::max(to_time(resume_s) - frame.send_time, kLatency);
         frame.delivery_count = 0;
+        frame.other_copy_hop = other_copy_hop_;
       }
     });
   }
   void add_move() { add_interval("vm_moved", 2, 2.1, {{"vm", "b"}, {"host", "h2"}}); }
+  /// The stream is a broadcast, and h2 relays a copy to h1 as it would for a VM that swaps with b.
+  void add_swap() {
+    document_["vms"].erase(2);
+    get_stream().erase("destination");
+    get_stream()["kind"] = "broadcast";
+    add_move();
+    other_copy_hop_ = {2, 1};
+  }
 
+  std::optional<Hop> other_copy_hop_;
   const Counts all_lost_ = {{"unexplained_loss", 10}};
 };
 
@@ -527,6 +537,17 @@ TEST_F(RelayPromise, MoveGivesUpFramesInAnOldHostThatIsPausedForTooLong) {
 
 TEST_F(RelayPromise, MoveMustWaitForAShorterPause) {
   add_move();
+  EXPECT_EQ(judge_pause(2.155, 5.59), all_lost_);
+}
+
+TEST_F(RelayPromise, SwapGivesUpBroadcastsInAnOldHostThatIsPausedForTooLong) {
+  add_swap();
+  EXPECT_EQ(judge_pause(2.155, 5.61), Counts());
+  EXPECT_EQ(report_["excused_loss_by_fault"], (Json{{"pause", 10}}));
+}
+
+TEST_F(RelayPromise, SwapMustWaitForBroadcastsDuringAShorterPause) {
+  add_swap();
   EXPECT_EQ(judge_pause(2.155, 5.59), all_lost_);
 }
 

@@ -5,18 +5,18 @@
 namespace overlay::check {
 namespace {
 
-std::vector<uint8_t> encapsulate(const Plan& plan, const Frame& frame, bool is_relayed = false) {
-  const uint32_t first_hop = plan.vms[frame.receiver].host;
+std::vector<uint8_t> encapsulate(const Plan& plan, const Frame& frame,
+                                 std::optional<Hop> relay_hop = std::nullopt) {
+  const Hop hop = relay_hop.value_or(
+      Hop{plan.vms[frame.channel->source_vm].host, plan.vms[frame.receiver].host});
   const bool is_geneve = frame.format == kGeneve;
   const size_t option_size = is_geneve && !frame.tags.empty() ? 4 + 4 * frame.tags.size() : 0;
   std::vector<uint8_t> packet(36 + option_size + frame.bytes.size());
   uint8_t* output = wire::write_ipv4_header(
-      packet.data(),
-      {.source =
-           plan.hosts[is_relayed ? first_hop : plan.vms[frame.channel->source_vm].host].address,
-       .destination = plan.hosts[is_relayed ? 2 : first_hop].address,
-       .total_size = static_cast<uint16_t>(packet.size()),
-       .traffic_class = frame.outer_ecn.value_or(frame.channel->ecn)});
+      packet.data(), {.source = plan.hosts[hop.source_host].address,
+                      .destination = plan.hosts[hop.destination_host].address,
+                      .total_size = static_cast<uint16_t>(packet.size()),
+                      .traffic_class = frame.outer_ecn.value_or(frame.channel->ecn)});
   output = wire::write_udp_header(output, 61440, is_geneve ? 6081 : 4789, packet.size() - 28);
   std::vector<uint32_t> words = {
       is_geneve ? static_cast<uint32_t>(option_size / 4 << 24 | 0x6558) : frame.vxlan_flags,
@@ -134,12 +134,17 @@ SimulatedRun::Counts SimulatedRun::judge(const std::function<void(Frame&)>& trea
               .record_packet(encapsulate(plan, frame), outcome, frame.send_time + frame.wire_delay);
         }
       });
-      if (frame.relay_delay) {
-        const Nanoseconds time = frame.send_time + *frame.relay_delay;
-        events.emplace(time, [&, frame, time] {
-          destination_recorder.record_packet(encapsulate(plan, frame, true),
-                                             WireOutcome::kDelivered, time);
+      const auto add_relay = [&](Hop hop, Nanoseconds time) {
+        events.emplace(time, [&, frame, hop, time] {
+          destination_recorder.record_packet(encapsulate(plan, frame, hop), WireOutcome::kDelivered,
+                                             time);
         });
+      };
+      if (frame.relay_delay) {
+        add_relay({plan.vms[frame.receiver].host, 2}, frame.send_time + *frame.relay_delay);
+      }
+      if (frame.other_copy_hop) {
+        add_relay(*frame.other_copy_hop, frame.send_time + kLatency);
       }
       events.emplace(frame.send_time + frame.latency, [&, frame] {
         const Nanoseconds now = frame.send_time + frame.latency;

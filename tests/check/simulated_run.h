@@ -18,6 +18,11 @@ inline constexpr Nanoseconds kLatency = 100 * kMicrosecond;
 
 constexpr Nanoseconds to_time(double seconds) { return kOrigin + seconds * kSecond; }
 
+struct Hop {
+  uint32_t source_host;
+  uint32_t destination_host;
+};
+
 /// A frame, and how the simulated product treats it.
 struct Frame {
   const Channel* channel;
@@ -40,6 +45,8 @@ struct Frame {
   std::optional<wire::Ecn> arrival_ecn;
   /// The old host of a moving receiver passes the frame on to h2 this long after it was sent.
   std::optional<Nanoseconds> relay_delay;
+  /// Another VM's copy of a broadcast is relayed on this hop.
+  std::optional<Hop> other_copy_hop;
   uint32_t vxlan_flags = 0x08000000;
   int delivery_count = 1;
   /// The MTU of a too-big event for the sender.
