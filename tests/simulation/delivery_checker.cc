@@ -314,7 +314,13 @@ bool DeliveryChecker::has_timed_out_after_move(const FrameRecord& frame, int vm,
       start -= kExpiryDelay;
     }
     const Instant deadline = read_at + 3 * kHoldTimeout;
-    return (end <= deadline || is_paused_since(deadline)) && is_either_moving(start) &&
+    // A pause also postpones the end of those two waits, and with it the start of the last one.
+    const Instant latest_start = deadline - kHoldTimeout;
+    const bool was_start_postponed =
+        start > latest_start &&
+        !world_.history.pairs[host][host].is_connected.has_value(latest_start, start, true);
+    return (end <= deadline || is_paused_since(deadline) || was_start_postponed) &&
+           is_either_moving(start) &&
            (has_waited_out_outage(frame, vm, host, start, end) ||
             // A stalled drain ends just before its frames expire, if the new host answers then.
             has_outage_toward(vm, host, end - 2 * kExpiryDelay, end));
