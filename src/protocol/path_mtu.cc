@@ -13,6 +13,8 @@ constexpr int kConfirmationProbeCount = 12;
 constexpr int kConfirmationRoundCount = 3;
 // The limit itself is probed again in those rounds, because the MTU can fall during a search.
 constexpr int kLimitProbeCount = 2;
+// A pause can separate two rounds.
+constexpr Duration kMaxConfirmationAge = std::chrono::milliseconds(500);
 
 }  // namespace
 
@@ -93,11 +95,13 @@ void PathMtu::on_round_complete(uint16_t link_mtu, Time sent_at) {
         start_search(passed, link_mtu, link_mtu, sent_at);
         break;
       }
-      is_limit_confirmed_ |= passed == limit_ || limit_ == kBasePathMtu;
+      if (passed == limit_ || limit_ == kBasePathMtu) {
+        limit_confirmed_at_ = sent_at;
+      }
       if (++confirmation_count_ < kConfirmationRoundCount) {
         break;
       }
-      if (is_limit_confirmed_) {
+      if (sent_at - limit_confirmed_at_ <= kMaxConfirmationAge) {
         finish(sent_at);
       } else {
         start_search(kBasePathMtu, limit_, link_mtu, sent_at);
@@ -110,7 +114,7 @@ void PathMtu::start_search(uint16_t limit, uint16_t upper_bound, uint16_t link_m
   limit_ = std::min(limit, link_mtu);
   upper_bound_ = upper_bound;
   confirmation_count_ = 0;
-  is_limit_confirmed_ = false;
+  limit_confirmed_at_ = kDistantPast;
   is_measured_ = false;
   if (limit_ == link_mtu) {
     finish(sent_at);

@@ -51,12 +51,12 @@ class PathMtu {
 
   Time measured_at_ = kDistantPast;
   Time largest_sent_at_ = kDistantPast;
+  Time limit_confirmed_at_ = kDistantPast;
   uint16_t limit_ = kBasePathMtu;
   uint16_t upper_bound_ = 0;
   uint16_t largest_acknowledged_ = 0;
   Phase phase_ = Phase::kIdle;
   uint8_t confirmation_count_ = 0;
-  bool is_limit_confirmed_ = false;
   bool is_measured_ = false;
 };
 

@@ -8,15 +8,15 @@
 namespace overlay::protocol {
 namespace {
 
-void run_round(PathMtu& mtu, uint16_t path_mtu, uint16_t link_mtu) {
+void run_round(PathMtu& mtu, uint16_t path_mtu, uint16_t link_mtu, Time time = {}) {
   mtu.on_round_start();
   for (uint16_t size : mtu.get_probe_sizes(link_mtu)) {
     EXPECT_LE(size, link_mtu);
     if (size <= path_mtu) {
-      mtu.on_probe_acknowledged(size, Time());
+      mtu.on_probe_acknowledged(size, time);
     }
   }
-  mtu.on_round_complete(link_mtu, Time());
+  mtu.on_round_complete(link_mtu, time);
 }
 
 /// Runs one measurement and returns its number of rounds. `is_lost` takes the round's index.
@@ -46,6 +46,21 @@ TEST(PathMtu, AProbeOfAnEarlierTransmissionDoesNotCompleteTheRound) {
   EXPECT_FALSE(mtu.is_measured());
   measure_path(mtu, 1400, 1600);
   EXPECT_EQ(mtu.get_limit(), 1400);
+}
+
+TEST(PathMtu, AFallDuringAPauseBeforeTheLastRoundIsNoticed) {
+  PathMtu reference;
+  const int round_count = measure_path(reference, 1458, 1600);
+  PathMtu mtu;
+  mtu.start_check();
+  for (int round = 1; round < round_count; ++round) {
+    run_round(mtu, 1458, 1600);
+  }
+  for (int round = 0; round < 20 && mtu.needs_round(); ++round) {
+    run_round(mtu, 1429, 1600, Time(std::chrono::seconds(9)));
+  }
+  EXPECT_TRUE(mtu.is_measured());
+  EXPECT_EQ(mtu.get_limit(), 1429);
 }
 
 TEST(PathMtu, FindsEveryMtuExactlyAndRechecksItInOneRound) {
