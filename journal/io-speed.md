@@ -28,7 +28,8 @@ frames the runs disagree by 10 points or more.
 
 ## Kept
 
-Each row is the rate with that one change undone.
+Each row is the rate with that one change undone. The prefetches for writing were
+[compiled as reads](large-frames.md#what-went-wrong) in these runs.
 
 | Change | 64 B | 35 VMs, 400 peers |
 |---|---|---|
