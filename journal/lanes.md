@@ -146,7 +146,7 @@ After a 1.7 s outage, two hosts sent each other their whole backlogs and lost 4,
 |---|---|
 | One batch more than arrived, then read the uplink | Still outran a slower receiver (19,059 lost). At 2.24 M frames/s a restarted host never left the slow path, and lost 240,000 frames |
 | Four times what arrived, with a reply after 1,024 frames | No loss there, but a switch's own backlog could take a second round trip: p99.9 4.2 ms in one run |
-| **1,024 frames and what arrived since, then a reply or 50 ms** | Kept. A switch's backlog fits one window |
+| **1,024 frames and what arrived since, then a reply or 50 ms** | Kept. It raised a switch's p99 in three of three alternating runs (1.0-2.7 ms to 1.4-3.6 ms), so a backlog under 10 ms old does not wait |
 
-With windows, the scenario passed 3 of 4 runs with two fleets on four cores, and none of 6 with three. A receiver that
+With a first version of the windows, the scenario passed 3 of 4 runs with two fleets on four cores, and none of 6 with three. A receiver that
 gets no CPU still overflows its ring of 4,096 packets.

@@ -23,6 +23,8 @@ constexpr Duration kMinHintInterval = 20ms;
 constexpr uint32_t kReleaseWindowFrameCount = 1024;
 /// Keeps a backlog shrinking on a slow or lossy path.
 constexpr Duration kMaxReleasePause = 50ms;
+/// A switch's backlog is younger, and a pause would add a round trip to its delay.
+constexpr Duration kMinPausedBacklogAge = 10ms;
 constexpr Duration kProbeTimeout = 2s;
 /// A too-big reply may have to follow its guest to another host, so it must fit any path itself.
 constexpr size_t kMaxQuoteSize = 1000;
@@ -347,7 +349,11 @@ Time Peer::get_release_time() const {
 
 void Peer::finish_release() {
   is_releasing_ = std::exchange(release_budget_, 0) == 0;
-  if (is_releasing_ && !session_.is_stock()) {
+  const auto has_old_backlog = [&](const LaneState& state) {
+    return !state.queue.empty() &&
+           context_.now - state.queue.front()->enqueued_at > kMinPausedBacklogAge;
+  };
+  if (is_releasing_ && !session_.is_stock() && std::ranges::any_of(lanes_, has_old_backlog)) {
     ++first_released_lane_;
     release_paused_at_ = context_.now;
     session_.request_reply();
