@@ -1,5 +1,6 @@
 #include "datapath/pipeline.h"
 
+#include <algorithm>
 #include <bit>
 
 #include "wire/directed_copy.h"
@@ -323,7 +324,8 @@ void Pipeline::read_uplink_backlog() {
   }
   const std::span<DecodedPacket> batch = std::span(decoded_packets_).first(packets.size());
   if (has_invalid_packet) [[unlikely]] {
-    return {batch.begin(), std::ranges::remove(batch, nullptr, &DecodedPacket::packet).begin()};
+    const auto is_invalid = [](const DecodedPacket& decoded) { return decoded.packet == nullptr; };
+    return {batch.begin(), std::remove_if(batch.begin(), batch.end(), is_invalid)};
   }
   return batch;
 }
