@@ -8,7 +8,7 @@ one. Current rates are in docs/performance.md.
 ## Method
 
 As in [io-speed.md](io-speed.md): a scratch build switches between variants every 2 ms, and a figure
-is one run's median ratio over 80 to 500 rounds. Every run is listed. The machine was a shared 32-vCPU
+is one run's median ratio over 80 to 500 rounds. The machine was a shared 32-vCPU
 EPYC (family 26) VM, with hugepages and mostly 180 to 270 ns between the switch and the generator.
 With 1,400-byte frames a ratio is uncertain by about 3 points. The four workers had only 6 CPUs for
 the generator's 12 tasks.
@@ -21,7 +21,7 @@ the generator's 12 tasks.
 | | Size mix | +8, +12% |
 | | 1,400 B | +5, +7% |
 | | 400 peers | -2, +6% |
-| | 4 workers | +18, +16, +15% |
+| | 4 workers | +18, +16, +15%; +2, +6% together with the decoding change |
 | Prefetch a frame's body while the batch's headers are processed, when sending | 1,400 B | +9, +7, +5, +3% |
 | Prefetch header records 8 allocations ahead instead of 1 | 1,400 B | +6, +4, +9, +4% |
 | Decode a batch one format at a time | 64 B, mixed | +3, +4, +4, -2% |
