@@ -120,15 +120,33 @@ its idle session's target format, which its build had lost in a handover.
 A restarted old host took a vhost-user guest that had not reconnected yet for departed, and relayed 264 frames
 that the guest then read after later ones. A detach now counts only if the process has seen the guest attached.
 
+## Restarts around a withdrawal
+
+Eight seeds lost a frame with no excuse at 732c6d6. "Mix A" is
+`--faults stage,move,stall,delay,pause,handover,kill,partition`.
+
+| Seeds | Cause | Wrong |
+|---|---|---|
+| 2014201, 2036710, 7122705; 3006949 with mix A | The new host restarted after its withdrawal, and could not resolve the aliases of an old host that had yet to apply its own. It dropped all frames from that host's VMs | Product: it now searches its local VMs for the digest |
+| 2047248, 7122835 | The same for a relay that had spent 8 s or more in a paused old host. It is rightly refused, but was counted as from an unknown source | Product: now counted as late |
+| 2112660 with `--faults stage,move,stall,delay,mtu,fleet-control-loss,pause,partition` | The holder paused for 10 s, and then the destination's host. The limit of 15 s included the first pause | Checker |
+| 3003648 with mix A | See below | Product, open |
+
+The lab's checker did not excuse a broadcast that a paused old host relayed late in a swap. Each host
+relays a copy to the other, so it found no last hop.
+
 ### Open
 
-At 6a41145, 100,000 new seeds (50,000 with all faults, 25,000 each with two mixes around `move`) found no
-reordering in a move, and four losses that the checker does not excuse. Their causes are not established.
+With those fixes, these seeds fail among 25,000 with all faults (from 8000000) and 30,000 with mix A
+(10,000 from 3000000, 20,000 from 8100000). Each fails without the fixes too, and the checker excuses none.
 
-| Seeds | What the trace shows |
-|---|---|
-| 2014201, 2036710, 2047248 | The frame reached a host that did not deliver it, after that host or the sender had restarted or been cut off around a withdrawal |
-| 2112660 with `--faults stage,move,stall,delay,mtu,fleet-control-loss,pause,partition` | A host that was one VM's new host and another's old host held the frame during a partition and a pause |
+| Seed | Cause | Possible fix, not tried |
+|---|---|---|
+| 8109052, mix A: **reordered** | The new host crashed after it had delivered direct frames, and lost its fence. The old host resumed from a 10 s pause and relayed an older frame | A host that starts in the middle of a move refuses relays from an old host that it finds silent |
+| 3003648, mix A | A partition stalled the destination's drain. Its withdrawal released the frames on the source's old host, where they waited for an MTU search at 29 ms per round trip. That host was withdrawn 307 ms later and dropped 133 frames | Measure the path to the new host during the drain |
+| 8000836 | A sender restarted on a stale disk and went back to the old host. The new host had seen its direct frames, and refused a relay that was 17 ms old | Record the sender's incarnation with its direct frames |
+| 8111625, mix A | The old host learned of a forced move after the guest had left, so it took the guest for not yet reconnected. The new host lacked the move for 10 s, and the backlog expired | None without the new host's report |
+| 8019152: no too-big signal | No VM moves in this seed. Not traced | |
 
-The six seeds of the earlier run that the excuse does not cover also follow restarts: 1010277, 1021457, 1024635,
-1028440, 1041948 and 1045938. The excuse for late frames still accepts a slow or lossy path without an outage.
+Seeds 1010277, 1021457, 1024635, 1028440, 1041948 and 1045938 of an earlier run also followed restarts, and were
+not traced. The excuse for late frames still accepts a slow or lossy path without an outage.
