@@ -19,6 +19,10 @@ GuestState get_guest_state(const Vm& vm) {
   return vm.port->device == nullptr ? GuestState::kUnknown : vm.port->device->get_guest_state();
 }
 
+bool has_detached(const Move& move) {
+  return move.fence->was_attached && get_guest_state(*move.vm) == GuestState::kDetached;
+}
+
 }  // namespace
 
 Moves::Moves(Context& context, Transmitter& transmitter, LocalPorts& ports, Tables& tables,
@@ -168,8 +172,7 @@ void Moves::on_arrival(Move& move) {
 
 bool Moves::is_relaying(const Move& move) const {
   return move.old_host == context_.config.address &&
-         (move.fence->has_departed || move.vm->previous_host != 0 ||
-          (move.fence->was_attached && get_guest_state(*move.vm) == GuestState::kDetached));
+         (move.fence->has_departed || move.vm->previous_host != 0 || has_detached(move));
 }
 
 bool Moves::is_guest_present(const Move& move) const {
@@ -406,6 +409,7 @@ void Moves::save(state::Engine& saved, HeldFrameCodec& codec) const {
     saved_move.mutable_key()->set_vni(key.vni);
     saved_move.mutable_key()->set_mac(key.mac);
     saved_move.set_has_departed(move->fence->has_departed);
+    saved_move.set_has_detached(move->old_host == context_.config.address && has_detached(*move));
     saved_move.mutable_retargeted_senders()->Add(move->retargeted_senders.begin(),
                                                  move->retargeted_senders.end());
     saved_move.set_is_retargeted(move->ingress.phase == Phase::kDone);
@@ -455,6 +459,9 @@ void Moves::restore(const state::Engine& saved, HeldFrameCodec& codec) {
     Move& move = *entry->second;
     if (saved_move.has_departed()) {
       move.fence->has_departed = true;
+    }
+    if (saved_move.has_detached()) {
+      move.fence->was_attached = true;
     }
     // An older release does not say, and then no frame may be dropped.
     move.is_egress_flushed = !saved_move.has_is_egress_flushed() || saved_move.is_egress_flushed();

@@ -295,6 +295,25 @@ TEST_F(MoveTest, ARestartedOldHostKeepsFramesForAGuestThatHasYetToReconnect) {
   EXPECT_EQ(fleet.get_counter(1, datapath::kRelayed), 0);
 }
 
+TEST_F(MoveTest, AnOldHostKeepsRelayingAfterAHandover) {
+  // The new host does not see the guest yet, so only the detach shows that it has left.
+  place_vm(1, 0, 0);
+  new_port.guest_state = datapath::GuestState::kDetached;
+  place_vm(1, get_address(2), 0);
+  fleet.advance(10ms);
+  old_port.guest_state = datapath::GuestState::kDetached;
+  old_port.is_stalled = true;
+  fleet.get_engine(1).update_guest_state(old_port.port_id);
+  fleet.get_link(2, 1).filter = [](Datagram& datagram) {
+    return !datagram.is_message(wire::MessageType::kMoveFlushRequest);
+  };
+  hand_over(1);
+  const Buffer frame = peer.make_frame(new_port.mac);
+  fleet.inject_datagram(encapsulate_frame(0, 1, kGeneve, kVni, frame));
+  fleet.advance(1s);
+  EXPECT_THAT(new_port.received_frames, ElementsAre(frame));
+}
+
 TEST(BacklogOrderTest, WorkersWaitOnlyAtABarrierOrForMuchOlderFrames) {
   BacklogOrder order;
   const Time start(1h);
