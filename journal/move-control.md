@@ -132,13 +132,18 @@ Eight seeds lost a frame with no excuse at 732c6d6. "Mix A" is
 | 2112660 with `--faults stage,move,stall,delay,mtu,fleet-control-loss,pause,partition` | The holder paused for 10 s, and then the destination's host. The limit of 15 s included the first pause | Checker |
 | 3003648 with mix A | See below | Product, open |
 
+Seed 695 then showed that a handover made an old host forget its guest's detach. Until the new host asked for a
+flush, frames joined the backlog, and were later refused behind that host's earlier direct ones. The
+handover state now carries the detach.
+
 The lab's checker did not excuse a broadcast that a paused old host relayed late in a swap. Each host
 relays a copy to the other, so it found no last hop.
 
 ### Open
 
-With those fixes, these seeds fail among 25,000 with all faults (from 8000000) and 30,000 with mix A
-(10,000 from 3000000, 20,000 from 8100000). Each fails without the fixes too, and the checker excuses none.
+These seeds failed among 25,000 with all faults (from 8000000) and 30,000 with mix A
+(10,000 from 3000000, 20,000 from 8100000). The checker excuses none. Replay them at 732c6d6: later changes
+shifted their timing, and only 8109052 still fails.
 
 | Seed | Cause | Possible fix, not tried |
 |---|---|---|
@@ -148,5 +153,4 @@ With those fixes, these seeds fail among 25,000 with all faults (from 8000000) a
 | 8111625, mix A | The old host learned of a forced move after the guest had left, so it took the guest for not yet reconnected. The new host lacked the move for 10 s, and the backlog expired | None without the new host's report |
 | 8019152: no too-big signal | No VM moves in this seed. Not traced | |
 
-Seeds 1010277, 1021457, 1024635, 1028440, 1041948 and 1045938 of an earlier run also followed restarts, and were
-not traced. The excuse for late frames still accepts a slow or lossy path without an outage.
+Seed 1021457 still fails, for the same cause as 8000836. The excuse for late frames still accepts a slow or lossy path without an outage.
