@@ -22,12 +22,15 @@ TEST_P(TestpmdTest, EchoesEveryFrameInOrderAcrossAHandover) {
   io::Poller poller;
   auto port = io::create_vhost_user_port(directory / "port.sock", kSourceMac);
   port->start(poller, {});
+  constexpr size_t kBurstSize = 32;
   const int cpu = ::sched_getcpu();
   const std::string command = fmt::format(
       "XDG_RUNTIME_DIR={0} RUNTIME_DIRECTORY={0} exec dpdk-testpmd --lcores=0@{1},1@{1} --no-pci "
       "--no-huge -m 256 --no-shconf --no-telemetry --vdev net_virtio_user0,path={0}/port.sock,{2} "
-      "-- --total-num-mbufs=4096 --no-flush-rx --forward-mode=io {3} >{0}/log 2>&1",
-      (directory / "").string(), cpu, GetParam().device_options, GetParam().testpmd_options);
+      "-- --total-num-mbufs=4096 --no-flush-rx --forward-mode=io --tx-first --burst={4} {3} "
+      ">{0}/log 2>&1",
+      (directory / "").string(), cpu, GetParam().device_options, GetParam().testpmd_options,
+      kBurstSize);
   // testpmd exits when its standard input closes, and needs the port to answer until then.
   const auto close_testpmd = [&](FILE* input) {
     port.reset();
@@ -35,6 +38,11 @@ TEST_P(TestpmdTest, EchoesEveryFrameInOrderAcrossAHandover) {
   };
   const std::unique_ptr<FILE, decltype(close_testpmd)> testpmd(::popen(command.c_str(), "we"),
                                                                close_testpmd);
+
+  // DPDK's driver discards what it receives while it starts. Its own first burst follows that.
+  size_t burst_count = 0;
+  wait_until(poller, [&] { return (burst_count += receive_batch(*port).size()) >= kBurstSize; });
+  ASSERT_EQ(burst_count, kBurstSize) << common::read_file(directory / "log");
 
   constexpr uint32_t kFrameCount = 5000;
   const auto get_frame = [](uint32_t index) {
