@@ -507,7 +507,7 @@ class RelayPromise : public SimulatedRun {
   Counts judge_pause(double first_send_s, double resume_s) {
     add_record("host_down", 2.2, {{"host", "h1"}, {"cause", "pause"}});
     add_record("host_live", resume_s, {{"host", "h1"}, {"build", "overlayd"}});
-    return judge([=](Frame& frame) {
+    return judge([=, this](Frame& frame) {
       if (frame.is_sent_between(first_send_s, first_send_s + 0.1)) {
         frame.relay_delay = std::max(to_time(resume_s) - frame.send_time, kLatency);
         frame.delivery_count = 0;
