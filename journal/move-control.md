@@ -143,14 +143,17 @@ relays a copy to the other, so it found no last hop.
 
 These seeds failed among 25,000 with all faults (from 8000000) and 30,000 with mix A
 (10,000 from 3000000, 20,000 from 8100000). The checker excuses none. Replay them at 732c6d6: later changes
-shifted their timing, and only 8109052 still fails.
+shifted their timing.
 
 | Seed | Cause | Possible fix, not tried |
 |---|---|---|
-| 8109052, mix A: **reordered** | The new host crashed after it had delivered direct frames, and lost its fence. The old host resumed from a 10 s pause and relayed an older frame | A host that starts in the middle of a move refuses relays from an old host that it finds silent |
 | 3003648, mix A | A partition stalled the destination's drain. Its withdrawal released the frames on the source's old host, where they waited for an MTU search at 29 ms per round trip. That host was withdrawn 307 ms later and dropped 133 frames | Measure the path to the new host during the drain |
 | 8000836 | A sender restarted on a stale disk and went back to the old host. The new host had seen its direct frames, and refused a relay that was 17 ms old | Record the sender's incarnation with its direct frames |
 | 8111625, mix A | The old host learned of a forced move after the guest had left, so it took the guest for not yet reconnected. The new host lacked the move for 10 s, and the backlog expired | None without the new host's report |
-| 8019152: no too-big signal | No VM moves in this seed. Not traced | |
 
 Seed 1021457 still fails, for the same cause as 8000836. The excuse for late frames still accepts a slow or lossy path without an outage.
+
+Two more from those runs are fixed. In 8109052 the new host crashed after a sender had begun to send directly, and then
+delivered an older relayed frame. Refusing all relays after a restart would lose the frames of an ordinary crash, so the
+new host records only the senders that gave up their drain, in its runtime directory. In 8019152 an audit took its
+receipts for incomplete after the receiver's restart, although they contained the sender's digest.

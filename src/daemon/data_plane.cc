@@ -6,6 +6,7 @@
 #include <future>
 
 #include "common/system_error.h"
+#include "daemon/direct_sender_file.h"
 #include "daemon/event_loop.h"
 
 namespace overlay::daemon {
@@ -41,6 +42,7 @@ DataPlane::DataPlane(const Dependencies& dependencies,
     : ports_(dependencies.config), fence_record_(dependencies.config.runtime_directory) {
   const Config& config = dependencies.config;
   const auto move_fences = std::make_shared<datapath::MoveFences>();
+  const auto direct_senders = open_direct_sender_record(config.runtime_directory);
   for (uint32_t index = 0; index < uplinks.size(); ++index) {
     datapath::EngineConfig engine_config = {.address = config.uplink.address,
                                             .underlay_mtu = config.underlay_mtu,
@@ -50,7 +52,8 @@ DataPlane::DataPlane(const Dependencies& dependencies,
                                             .worker_index = index,
                                             .worker_count = config.uplink.worker_count,
                                             .hold_capacity_bytes = config.hold_capacity_bytes,
-                                            .move_fences = move_fences};
+                                            .move_fences = move_fences,
+                                            .direct_senders = direct_senders};
     engine_config.record_fence = std::bind_front(&FenceRecord::extend_until, &fence_record_);
     workers_.push_back(std::make_unique<Worker>(config, std::move(engine_config),
                                                 std::move(uplinks[index]),

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "datapath/counters.h"
+#include "datapath/direct_sender_record.h"
 #include "datapath/move_fences.h"
 #include "datapath/port.h"
 #include "datapath/uplink.h"
@@ -62,6 +63,8 @@ struct EngineConfig {
   size_t hold_capacity_bytes = size_t{16} << 20;
   /// All workers of a host must get the same object.
   std::shared_ptr<MoveFences> move_fences = std::make_shared<MoveFences>();
+  /// All workers of a host, and of its next process, must get the same content.
+  std::shared_ptr<DirectSenderRecord> direct_senders = std::make_shared<DirectSenderRecord>();
   /// Called before a fence is granted. No later process may go live before the given time, except
   /// by handover. Returns false if that cannot be ensured, and the fence is then refused.
   std::function<bool(protocol::Time)> record_fence = [](protocol::Time) { return true; };

@@ -96,7 +96,11 @@ void HeaderLog::settle(HeaderRecordPool& pool, const Measurement& measurement, p
     records.push_back(end);
   }
   const uint64_t missing_sum = get_digest_before(end) + digest_offset_ - measurement.digest;
-  // A restarted receiver has lost its digest.
+  const uint64_t first_digest = get_digest_before(head_) + digest_offset_;
+  // A restarted receiver has lost its digest. If its receipts hold ours, that is from the new
+  // process.
+  const bool has_restart_risk =
+      receiver_incarnation_ != measurement.receiver_incarnation && first_digest == 0;
   const bool is_comparable =
       receiver_incarnation_ == measurement.receiver_incarnation && is_aligned_;
   std::optional<Records> lost;
@@ -115,11 +119,12 @@ void HeaderLog::settle(HeaderRecordPool& pool, const Measurement& measurement, p
     min_request_time_ = empty() ? now : min_request_time_;
     return;
   }
-  audit_ = std::make_unique<Audit>(
-      Audit{.measurement = measurement,
-            .digest = get_digest_before(head_) + digest_offset_,
-            .advanced_at = now,
-            .unknown_until = is_comparable ? protocol::kDistantPast : protocol::kNever});
+  audit_ = std::make_unique<Audit>(Audit{.measurement = measurement,
+                                         .digest = first_digest,
+                                         .advanced_at = now,
+                                         .unknown_until = is_aligned_ && !has_restart_risk
+                                                              ? protocol::kDistantPast
+                                                              : protocol::kNever});
   if (!measurement.has_receipts) {
     abandon_audit(pool, now, on_loss);
   }

@@ -97,6 +97,10 @@ bool Moves::admit_relayed_frame(const Vm& destination, wire::RelayMark mark, con
   if (incoming_fence == nullptr || is_too_big_reply) {
     return is_too_big_reply;
   }
+  if (destination.move != nullptr && std::ranges::count(destination.move->earlier_direct_senders,
+                                                        mark, wire::get_origin_mark) != 0) {
+    return false;
+  }
   const MoveFence& fence = read_fence(*incoming_fence);
   const auto key = get_source_lane(source, frame);
   const auto newest = fence.newest_origins.find(key);
@@ -224,6 +228,7 @@ void Moves::fence_egress(Move& move) {
 }
 
 void Moves::fence_sender(Move& move, wire::Ipv4Address sender) {
+  context_.config.direct_senders->add_sender(move.vm->key, sender);
   {
     const auto lock = lock_fences();
     move.fence->fenced_senders.insert(sender);

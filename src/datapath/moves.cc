@@ -58,8 +58,13 @@ void Moves::on_vm_changed(Vm& vm) {
       withdraw_old_host(*vm.move);
     }
     end_move(vm);
+    context_.config.direct_senders->remove_vm(vm.key);
   }
   if (new_host == 0) {
+    if (vm.host == context_.config.address) {
+      // The move may have ended while no process ran.
+      context_.config.direct_senders->remove_vm(vm.key);
+    }
     return;
   }
   if (vm.move == nullptr) {
@@ -73,6 +78,7 @@ void Moves::on_vm_changed(Vm& vm) {
     vm.move->started_at = context_.now;
     vm.move->fence = context_.config.move_fences->get_or_create(vm.key, old_host, new_host,
                                                                 previous_fence.get());
+    vm.move->earlier_direct_senders = context_.config.direct_senders->get_senders(vm.key);
     vm.move->earlier_broadcasts = Flush{.requested_at = context_.now};
     direct_held_broadcasts(*vm.move);
     if (old_host == context_.config.address) {
@@ -96,6 +102,7 @@ void Moves::on_vm_removed(Vm& vm) {
     end_move(vm);
   }
   withdrawals_.erase(vm.key);
+  context_.config.direct_senders->remove_vm(vm.key);
 }
 
 void Moves::withdraw_old_host(Move& move) {

@@ -80,6 +80,8 @@ struct Move {
       marked_encapsulations;
 
   std::shared_ptr<MoveFence> fence;
+  /// An earlier process may have delivered their direct frames, so all their relays are late.
+  std::set<wire::Ipv4Address> earlier_direct_senders;
   /// This worker has set `fence->is_egress_fenced`.
   bool has_fenced_egress = false;
 };

@@ -105,6 +105,18 @@ TEST_F(MoveTest, FramesFromTheVmSurviveADeadOldHostWithoutAController) {
   EXPECT_EQ(count_late_frames(0), 1);
 }
 
+TEST_F(MoveTest, AnOvertakenRelayIsRefusedAfterTheNewHostHasCrashed) {
+  fleet.get_link(0, 1).blocked_formats = wire::kAllFormats;
+  retarget_senders();
+  fleet.advance(10ms);
+  const Datagram relay = intercept_relay(0, 0);
+  const std::vector<Buffer> frames = send_stream(peer, new_port.mac);
+  fleet.restart_host(2);
+  fleet.inject_datagram(relay);
+  EXPECT_EQ(fleet.get_counter(2, datapath::kDropLateAfterMove), 1);
+  EXPECT_EQ(new_port.received_frames.back(), frames.back());
+}
+
 TEST_F(MoveTest, FencesSurviveAHandover) {
   cut_off_old_host();
   retarget_senders();

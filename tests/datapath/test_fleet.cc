@@ -156,9 +156,20 @@ void TestFleet::restart_host(int host, wire::CodecTable codecs) {
                              .codecs = codecs,
                              .control_keys = {kKey},
                              .incarnation = ++start_count_,
-                             .hold_capacity_bytes = hold_capacity_bytes_},
+                             .hold_capacity_bytes = hold_capacity_bytes_,
+                             .direct_senders = state.direct_senders},
       *this, state, state);
-  for (const schema::TableUpdate& update : table_updates_) {
+  // As in a snapshot, each VM appears only with its last entry.
+  std::set<datapath::VmKey> listed_vms;
+  const auto is_replaced = [&](const schema::Vm& vm) {
+    return !listed_vms.insert({vm.vni(), vm.mac()}).second;
+  };
+  std::vector<schema::TableUpdate> updates = table_updates_;
+  for (size_t index = updates.size(); index-- > 0;) {
+    auto& vms = *updates[index].mutable_vms();
+    vms.erase(std::remove_if(vms.begin(), vms.end(), is_replaced), vms.end());
+  }
+  for (const schema::TableUpdate& update : updates) {
     state.engine->apply_tables(update);
   }
   for (TestVm& vm : vms_) {

@@ -49,6 +49,7 @@ class Host {
   GuestPort& get_port(int vm) { return ports_.try_emplace(vm, world_, vm, index_).first->second; }
   uint32_t get_polling_worker(int vm) const { return vm % sockets_.size(); }
   void on_guest_arrived(datapath::VmKey vm);
+  const auto& get_direct_senders() const { return direct_senders_; }
   void record_fence(protocol::Time time) { fenced_until_ = clock_.to_instant(time); }
 
   // The checkers.
@@ -94,6 +95,8 @@ class Host {
   /// The record in the runtime directory.
   std::optional<wire::FormatSet> recorded_open_formats_;
   /// Survives a power loss, because a real boot takes longer than a fence.
+  std::shared_ptr<datapath::DirectSenderRecord> direct_senders_ =
+      std::make_shared<datapath::DirectSenderRecord>();
   Instant fenced_until_ = kLongAgo;
   std::vector<std::unique_ptr<Sockets>> sockets_;
   std::unique_ptr<StockHost> stock_host_;

@@ -15,7 +15,8 @@ datapath::EngineConfig make_engine_config(World& world, int host, uint32_t worke
                                    .incarnation = world.scheduler.random.draw_bits(),
                                    .worker_index = worker,
                                    .worker_count = world.fleet.hosts[host].worker_count,
-                                   .move_fences = world.hosts[host]->get_move_fences()};
+                                   .move_fences = world.hosts[host]->get_move_fences(),
+                                   .direct_senders = world.hosts[host]->get_direct_senders()};
   for (wire::Format format : wire::kFormats) {
     config.codecs[format] = wire::has_format(build_formats, format) ? kAllCodecs[format] : nullptr;
   }
