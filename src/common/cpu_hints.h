@@ -7,7 +7,7 @@ namespace overlay::common {
 /// core that last read it. On x86-64, __builtin_prefetch(address, 1) does so only with -mprfchw.
 [[gnu::always_inline]] inline void prefetch_for_write(const void* address) {
 #ifdef __x86_64__
-  asm volatile("prefetchw %a0" : : "p"(address));
+  asm volatile("prefetchw (%0)" : : "r"(address));
 #else
   __builtin_prefetch(address, 1);
 #endif
