@@ -106,16 +106,18 @@ confirmed each assignment only once; repeated confirmations expose it.
 | d0a01fa | 3 | Two paths were filtered before they could be measured, and one ICMP error was forged stock evidence. All three became stated limits |
 | 76bae1c | 2 | One exceeded the delay bound with a legitimate MTU search. The other is open, see below |
 | 0ffa776 | 0 | |
+| e726ff6, from seed 9000000 | 6 | The checker is stricter and has more faults than above. See below |
 
 ## Open
 
-- Seed 87364 at 76bae1c: a frame dropped by an MTU that rose again 4 s later, on a path with 1.95 s of
-  delay and across a handover, got no signal. The cause was not found. The seed passes at 0ffa776, but
-  possibly only because a handover now saves more state and the run takes another course.
-- On real processes with several workers, a few frames were lost in 3 of 53 runs in which the sender
-  had just moved to a host of the receiver's own move. The likely cause, ordering a whole backlog on
-  any flush marker, is fixed in 0ffa776, and one rerun passed. That does not confirm it.
-- On 96 real hosts, signals on a sparse lane named MTU 1,486 while the path carried 1,336. The
-  simulation does not reproduce it.
-- A frame dropped for its size just before its port is filtered gets no signal. The lab's checker
-  counts that as a violation.
+No seed of the last run reordered, duplicated or misdelivered a frame, or missed a too-big signal. None of
+its six failures has been diagnosed.
+
+| Seeds | Violation |
+|---|---|
+| 9011248, 9034155, 9064904 | A frame is lost in a run with VM moves. [The known causes](move-control.md#open) may apply |
+| 9069581, 9080715, 9092467 | Frames beside a filtered port wait 0.1 to 0.7 s longer than the bound |
+
+The earlier open items were signals that a filter or an MTU dip hid ([receipts](receipts.md)), a checker fault
+on several machines, and losses of moves on several workers ([moves](move-control.md)). Seed 87364 at 76bae1c was never
+explained; receipts have since replaced the code that it ran.
