@@ -1,67 +1,69 @@
 # The independent promise check
 
-Done by someone who wrote none of the product, the lab or its checkers.
+Done by a model that wrote none of the product, the lab or its checkers.
 
-## Result at 23bd0f4
+## Result at a7e1e8a
 
-P2, P3 and P4 held in all 249 runs (721 M frames): no frame crossed networks, was reordered, duplicated
-or corrupted. **P1, P5 and P6 did not hold in every run.** F9, F13, F14b, F15 and F16 are open.
+P1 to P4 held in all 243 runs (1.1 billion frames): no frame was dropped for its format, crossed
+networks, or was reordered, duplicated or corrupted. **P5 and P6 did not hold in every run:** one small
+run lost frames (F27), and one recorder run saw signals for delivered frames (F16). F21, F22, F26 and F28
+were seen at earlier commits and have no fix, so they are open too.
 
 | Runs | Machines | Frames | Outcome |
 |---|---|---|---|
-| `thousand.toml`, seed 701 | 78 | 354 M | No violation; 723,139 lost to the partition and the power loss |
-| `miravel.toml`, seed 702 | 32 | 129 M | No violation; 562,943 lost to faults |
-| `fleet-faults.toml`, 96 hosts, seeds 201 and 205 | 17 | 56 M | Both failed: 44 `false_too_big` (F13), nothing else |
-| 68 small scenarios: 19 earlier reproductions and 49 new seeds | 1 each | 23 M | 57 passed, 11 failed (below) |
-| 156 runs of rapid moves, two fleets on four cores | 1 each | 100 M | One worker: 54 of 54 passed. Three workers: 96 of 102 passed (below) |
-| 18 runs with the separate recorder, 746 faults and commands | 1 each | 17.5 M, and 39 M of background | No loss without a fault on its pair (464,573 with one). 554,270 signals, all with a true MTU; 26 were for delivered frames (F16). All 380 confirmed changes survived |
-| 3 barrier runs | 1 each | 1.8 M | No host past its barrier in 456 reads |
+| `thousand.toml`, seed 3301 | 78 | 359 M | No violation; 830,455 lost to the partition and the power loss |
+| `costs.toml`, seed 6 | 78 | 399 M | No violation and no loss |
+| `miravel.toml`, seed 3302 | 32 | 130 M | No violation; 595,364 lost to faults |
+| `fleet-faults.toml`, 96 hosts, seeds 3303 to 3306, all three uplinks | 17 | 101 M | No violation. One run mixed 0.1.0 and 0.2.0 |
+| 203 small runs: 27 earlier reproductions and 176 new seeds, all uplinks, 1-4 workers | 1 each | 56 M | 201 passed. One failed with F27. One ended early without a violation, because its partition met no packet |
+| 18 small runs that mix 0.1.0 and 0.2.0 | 1 each | 13 M | All passed |
+| 12 runs with the separate recorder, 416 faults and commands | 1 each | 11.8 M, and 26 M of background | No loss without a fault on its pair (279,590 with one). 359,047 signals, all with a true MTU; 6 were for delivered frames (F16). All 168 confirmed changes survived |
+| 3 barrier runs | 1 each | 2.0 M | No host past its barrier in 464 reads. Two were started again, because their machines were released before they had ended |
 
-The machines were VMs with 4 cores (one with 8), whose speed varies. No failed run was repeated.
-
-| Failed runs | Cause |
-|---|---|
-| 4 `filters-and-sizes`, 1 `handover-storm` | F9: 20 frames without a signal, and 2 signals after 3.3 s |
-| 1 `filters-and-moves` | F15: 262 `format_mismatch` |
-| 2 `move-paused-peer` | 19 frames were inside the old host during its 14 s pause, and were relayed after its withdrawal. A documented limit that the checker does not excuse |
-| 1 with VNI reuse | 15 frames waited in a paused sender while their network was deleted. By my reading a misjudgment of the checker |
-| 1 with rapid restarts | The fabric dropped 125 fragmented packets. Its only rules were power losses, so by my reading the checker misplaced the time of the drop |
-| 1 with adoption | A take-over was refused because the scenario had just killed its controller. No violation, but the run ended early, so adoption under random faults was not checked at this commit |
-| 1 `shared-host-moves` | F14b: 10 frames |
-| 5 `fast-moves` | Overload. The fabric overflowed in two (206,465 frames lost, 10,089 signals missing or late), and an AF_XDP receive ring in three (1,258 lost). The lab calls these failed, not void |
+The simulation also passed 8,000 new seeds. The machines were VMs with 4 cores (one with 8), whose speed
+varies, and most small runs shared one with a second run. A failed run was repeated only on a later
+commit or on 0.1.0, for comparison.
 
 ## Promises checked
 
 | Source | Promise |
 |---|---|
-| P1 | No frame between live, connected hosts is dropped for its format. A filtered port is left within 256 frames and a few round trips |
-| P2 | A frame reaches only its own network, also after a VNI is reused |
-| P3 | A flow stays in order across switches, restarts, handovers and moves |
+| P1 | No frame between live, connected hosts is dropped for its format. A filtered port is left within the bounds of `docs/protocol.md` |
+| P2 | A frame reaches only its own network, also after a VNI is reused and after a reboot on a restored disk |
+| P3 | A flow stays in order across switches, restarts, handovers, adoption, overlapping moves and a crash after a fence |
 | P4 | A confirmed stage is on disk. No barrier is crossed unconfirmed, in either direction, also after a restore |
-| P5 | An oversize frame gets a signal within 2 s, with an MTU that passes. A frame that fits is not refused |
-| P6 | Every other frame is delivered once and intact. Only a fault on its own pair excuses a loss. Handovers, moves, adoption and controller loss excuse nothing |
+| P5 | An oversize frame gets a signal within 2 s, with an MTU that passes, also amid filters and other loss. A frame that fits or was delivered gets none |
+| P6 | Every other frame is delivered once and intact. Only a fault on its own pair excuses a loss. Handovers, moves, adoption, delay and controller loss excuse nothing |
+| Witnesses | A fleet starts from a total power loss with no controller. A host on an outdated disk waits |
 | `overlayctl` | A change that exited 0 survives controller and etcd faults |
+| `CHANGELOG.md` | 0.1.0 and 0.2.0 work together: hosts, controllers, etcd data, state files and handovers |
 
-Speed goals, QEMU guests, the package and hostile guests were not part of this check.
+Speed goals, QEMU guests, the package, clock steps and hostile guests were not part of this check.
 
 ## Method
 
-1. **New scenarios** for `overlay-lab`: 27 combinations that no shipped scenario had, with new seeds, on
-   all three uplinks and 1-4 workers. Ten that found something are in `scenarios/promise-check/`.
-   `fleet-faults.toml` needs several machines.
+1. **New scenarios** for `overlay-lab`: about 45 combinations that no shipped scenario had. Ten that
+   found something before 0.1.0 are in `scenarios/`. The findings below describe the others that did.
 2. **A separate recorder.** Eight Linux guests in two networks with the same addresses each send 2,000
    numbered raw frames/s (unicast, broadcast, sizes across the limits), beside 30,000 frames/s of
-   background. Each logs every send, arrival and ICMP signal, and the hosts' event streams are read. For 50 s, independent threads kill, pause,
-   power off and hand over hosts, erase disks, partition, filter, delay, lower MTUs, kill controllers
-   and etcd, reverse stages, and add and remove networks. A separate script judges the logs against
-   its own record of the faults. It found each of six errors planted in a log. It shares the lab's
-   fabric and fault injection, does not move VMs or read tags, and is not in the repository.
+   background. Each logs every send, arrival and ICMP signal, and the hosts' event streams are read. For
+   50 s, independent threads kill, pause, power off and hand over hosts, erase disks, partition, filter,
+   delay, lower MTUs, kill controllers and etcd, reverse stages, and add and remove networks. A separate
+   script judges the logs against its own record of the faults. It found each of six errors planted in a
+   log. It shares the lab's fabric and fault injection, does not move VMs or read tags, and is not in
+   the repository.
 3. **Barriers.** One host is blocked (full disk, partition or power loss), the fleet is commanded past
    the barrier, controllers and etcd fail, and etcd is restored. Every host's own status and state
    file are read after each fault.
-4. **Excused loss** was compared with the faults, group by group.
+4. **Two versions.** A wrapper starts each `overlayd` and controller as 0.1.0, as 0.2.0, or as the other
+   one than at its last start. Restarts and handovers then cross versions in both directions, on the
+   other version's state files and etcd data. The final runs had 524 handovers. Earlier mixed runs
+   failed with F18 and F25, or with defects that 0.1.0 has alone. One lost 4 signals and was not traced.
+   The fix for F10 needs a 0.2.0 controller and a disk that 0.2.0 saved.
 
 ## Findings
+
+F1 to F17 are from the check of 0.1.0.
 
 | | Promise | Finding | Fate |
 |---|---|---|---|
@@ -70,47 +72,59 @@ Speed goals, QEMU guests, the package and hostile guests were not part of this c
 | F3 | Checker | Any fault of a move's old host excused 6 s of loss, which hid most of F1 | Fixed, ed6013a |
 | F4 | Checker | A port filter excused a whole lease | Fixed, ed6013a |
 | F5 | P3 | With several workers, a move reordered frames for a stalled guest | Fixed, 8113bcd |
-| F6 | P6, P5 | A partition between a move's two hosts lost 9,794 frames of third hosts | Fixed, 22c4784. It remains, documented, while the controllers are down too |
+| F6 | P6, P5 | A partition between a move's two hosts lost 9,794 frames of third hosts | Fixed, 22c4784, and now also without controllers. F22 remains |
 | F7 | P3 | A restarting receiver with several workers reordered frames on the UDP uplink | Fixed, 3a14e79 |
 | F8 | P6 | Frames held for a dead old host were dropped at its withdrawal | Fixed, 8113bcd |
-| F9 | P5 | A frame dropped for its size gets no signal if its port is filtered before the measurement. At 40% control loss a signal took up to 3.3 s | **Open**, documented |
-| F10 | P2, P6 | On a rolled-back disk with no controller, a ping crossed tenants after a VNI and a TAP name were reused | Fixed within one boot, a117258. **Open** after a reboot on a restored disk, documented |
-| F11 | Gap | The hand-back of a switched host stalled its traffic for 2.05 s | Fixed, 9669a17: now 26 ms with a spread of 12 ms |
+| F9 | P5 | A frame dropped for its size got no signal if its port was filtered before the measurement | Fixed, 3a706c4 |
+| F10 | P2, P6 | On a rolled-back disk with no controller, a ping crossed tenants after a VNI and a TAP name were reused | Fixed, a117258, and after a reboot, d80fee9. It remains, documented, if every witness that answers is outdated too |
+| F11 | Gap | The hand-back of a switched host stalled its traffic for 2.05 s | Fixed, 9669a17 |
 | F12 | P4 | An etcd restore forgot an unconfirmed step down, and the fleet passed that barrier | Fixed, 4c09e8f |
-| F13 | P5 | A signal names MTU 1,486 while the path has carried 1,336 for over 2 s. It shows in `fleet-faults.toml` only | **Open**, cause unknown |
-| F14a | P6 | A move back to the old host, before the arrival was reported, counted as a cancellation and withdrew the host where the guest ran | Fixed, 23bd0f4 |
-| F14b | P6 | With several workers, a moving guest's backlog can be dropped instead of relayed, with no fault but a handover or a 150 ms pause | **Open**: 1 of 102 runs with three workers, 0 of 54 with one |
-| F15 | P1 | Soon after other peers were slow, a busy pair sent into a filtered port for 1.4 s. The design says a few round trips | **Open**, documented |
-| F16 | P5 | Around a fall of the MTU, a delivered frame can also get a signal. Its MTU is true | **Open**, harmless |
-| F17 | P5 | Two signals counted as false just after an adopted host was switched | Seen once at a117258, not investigated |
+| F13, F17 | Checker | Signals counted as false on 96 hosts, and just after an adoption | Fixed, 789eb0d |
+| F14a | P6 | A move back to the old host counted as a cancellation and withdrew the host where the guest ran | Fixed, 23bd0f4 |
+| F14b | P6 | With several workers, a moving guest's backlog was dropped instead of relayed | Fixed, 3cb100c |
+| F15 | P1 | Soon after other peers were slow, a busy pair sent into a filtered port for 1.4 s | Fixed, 5b8c0f2 |
+| F16 | P5 | Around a fall of the MTU, a delivered frame can also get a signal. Its MTU is true | Narrowed, 3a706c4. **Open** just after the receiver's restart, documented: 27 frames in 3 of 36 recorder runs |
+| F18 | P6 | Two VMs that talk swapped hosts over a path delayed by 300 or 600 ms. The new host dropped up to 10,085 direct frames as late. 0.1.0 lost none | Fixed, e43a93a |
+| F19 | P6 | An old host and a sender were cut off from the controllers, and a third host from the old one. The withdrawal lost 10,800 frames on a healthy path, as in 0.1.0 | Fixed, e43a93a |
+| F20 | P3, P6 | Simulated moves with lagging updates reordered in 2 of 8,000 seeds and lost a frame in one | Fixed, e43a93a. They and 8,000 more pass |
+| F21 | P6 | A host waits 2 s at its start after a fence. Its peer's backlog of 12,000 frames/s then overflows its AF_XDP ring | Narrowed, f4bea5c. **Open**, documented: the reproduction lost 4,187, 19,059 and at 1b7baa6 1,460 frames. Eight new seeds passed since |
+| F22 | P6, P5 | The controllers die before a moving guest arrives, and the old host is dead or cut off. Senders drop the frames that they hold | **Open**, documented: 4 of 6 runs at 36935c9, up to 897 frames |
+| F23 | P3 | An old host with two workers restarted 0.4 s into a move, and 264 frames were reordered | Fixed, 732c6d6 |
+| F24 | P6 | Restarts around a move's end lost frames in 9 of 8,000 simulation seeds | Two fixed, 0adec8d. Seven are **excused**: the host restarted on a disk from before the move's end. Documented |
+| F25 | Checker | In a swap, multicasts inside an old host paused for 4.5 s were not excused | Fixed, f30d424 |
+| F26 | P5 | A delivered 1,400-byte frame got a signal with MTU 1,534. Its receiver was killed 0.26 s later, at 30% control loss | **Open**: one frame at 1b7baa6, not traced |
+| F27 | P6, P5 | `receiver-restarts.toml --seed 3092 --uplink af-xdp --workers 2`: a host that had just rebooted had not sent 1,840 frames after 0.25 to 0.4 s, when it lost power again | **Open**: 1 run. Whether the product or the machine stalled is not established |
+| F28 | P6, P5 | At a round trip of 1.2 s, two frames were lost inside their sender, probably behind an MTU search that outlasts the 5 s hold | **Open** at 9374dc5. The 5 s limit is documented |
+
+By my reading the checker still misjudges two cases, both seen at 1b7baa6. Three frames waited in a paused
+sender while their network was deleted. And 15 multicasts were relayed back to their sender's host, which
+was killed 0.1 s later.
 
 ## Changes to tests and checkers
 
-Every change of what `lab/check` or `tests/simulation` accepts was read against the design.
+Every change of what `lab/check`, `tests/simulation` or an existing test accepts was read against the design.
 
-| Change | As strict as the design? |
+| Change since 0.1.0 | As strict as the design? |
 |---|---|
-| 7064a26, b1e2353, 553a5b9, d0eba13: pending confirmations; a host that has not joined or returns without Geneve passes no barrier | Yes. The design allows each |
-| 61b1263: no barrier check on a host's first unconfirmed sample after a restore | Weaker: the lab does not check barriers around a restore, and missed F12. Method 3 and a unit test cover it |
-| 8b02ee6: packets that waited for a dead host's ring; signals to a stalled guest; 5fb4222: the probe of the Geneve port; 58375a3: faults matched at the time of the drop | Yes |
-| 6f64ce2: the relay hop counts as a path; mismatch by the confirmed stage | Yes. The second only moves a violation to another count |
-| 494d58a, 2637e72, 61b1263: a crash excuses frames held for up to 1 s (3 s under a filter) after a recovery | Yes for loss: the frames died in a crashed host of the pair, and no later frame had crossed. It does not bound the delay |
-| 553a5b9, 51376e6, 599dbb5: late and suspected signals for frames that the fabric dropped for size | Yes. Each needs the fabric's record of the drop |
-| 5 s for a frame that is held and then refused | Yes. The 2 s is for a fallen MTU |
-| From the start: a signal for a delivered frame passes within 2 s of an MTU change | Weaker in letter, see F16 |
-| ed6013a: narrower excuses | Stricter. It allows 1 s for a fallback, where the design says a few round trips |
-| Simulation c275c35: broadcasts across a move, and any MTU that rose again, were excused | No. 2e32fe8 withdrew the first and narrowed the second |
-| Simulation 2e32fe8, 5f4b88a, f613a32: no signal is needed if other loss hid the frame, the path was cut or the format left the build | **No.** P5 has no exception. Each followed a failing seed and became a documented limit (F9) |
-| Simulation "stale tables": loss, reordering and repeated broadcasts after a move | **No.** P3 and P6 have no exception. The product fixes for F2 and F10 narrow it to a forced move or a reboot on a restored disk |
-| Simulation 8113bcd: frames left behind by a stalled guest that moves | **No.** It trades F5's reordering for loss, and the same drop occurs without a stalled guest (F14b) |
-| Simulation 5be48a1, 14559e1, 8113bcd: wider time windows for held frames and stragglers | Each still needs a recorded fault, but for a VM that has moved a fault on any pair counts, which is weaker |
-| d23593c: the hand-back test split in two | Yes for the hand-back, and it adds an assertion. A kill right after a heal is left to the checker's unit test and the random scenarios. Pairs resumed 0.10-0.18 s after a 6 s cut (the retry timeout is at most 0.2 s); the 0.5 s of the failed run was not reproduced |
-| 28e035c, ba6deb3, adccbee: waiting for SIGSTOP; holding a migration open; a kill on the first packet | Yes. The assertions stay, and the last adds a step |
-| 59c253d, 22c4784: the controller's move tests | Yes. They follow the fixes for F1 and F6, and cover more cases |
-| 7aa5b3a, 23bd0f4: the mirror for Open vSwitch uses nftables; a cancellation needs `--force` | Yes. The assertions stay, and the second adds one |
-| ec7492a: `faults.toml` cuts h9 from all hosts | Yes, a larger fault |
-| `mixed-faults.toml` passes `path_delay_spread_us = 110000` | **No**, but it is the documented condition: adoption keeps P3 only if the operator states the paths' delay spread |
-| 08f82ba: hosts placed round-robin after 12 M frames/s lost frames | It changes the workload after a failure. The reason is plausible and `docs/scale.md` reports the failed runs, but their cause is not proven. 12 M holds for that placement only |
+| c0a1889, a4fd696, 4b67962, edc0ff0: barriers on the disks after a restore; limits on delay and on a fallback; VLAN and ECN | Stricter than before |
+| 1a277eb, 2bc0f2b: the lab's deadline at a filter | Stricter than before. It allows 0.5 s for scheduling, and the simulation checks the documented bound |
+| 260fb1f, d61b47c: an overloaded run is void | Yes. It still exits non-zero, only loss is voided, and not around a fault or a handover |
+| 789eb0d, d576cfb: four misjudgments; an old host relays while no controller can end the move | Yes. Each needs a recorded fault or stage change |
+| The lab excuses frames that a fault of 3.4 s held before a hop from or to an old host; f30d424 adds broadcasts in a swap | **Weaker in letter.** P6 forbids discarding late frames. It is documented, and needs a fault on that hop |
+| Simulation "late after a move" | **No.** It hid F18. Since e43a93a the frame must be 3 s old, but a slow or lossy path without an outage still counts. At 36935c9, requiring an outage failed 5 more of 8,000 seeds |
+| Simulation "missed move" and "missed retarget" | **No**, although narrower than the "stale tables" that they replace. They hid F19, which no longer qualifies. 6a41145 restored the excuse for a restart on a disk from before the move's end after failing seeds (F24) |
+| Simulation 2fc931c, e43a93a, 938de1d: a pause extends the time in which a held frame may expire | Yes. Each followed a failing seed, but still needs the move and a fault on the frame's way |
+| Simulation 3c9af1d, 1984bbc: a missing signal needs a crash or lost contact | Stricter than before. **Weaker than P5**, which has no exception. It is documented, but on a slow path any brief outage counts |
+| bb956ae: a steady flow may cost four times as many lease exchanges | Yes. It follows the faster renewal. Control packets were 2.8 to 2.9% at 400 and 1,000 hosts, under the 5% goal |
+| Handover tests: the commit moved behind the report of readiness; a witness gets table updates; the test of a backlog's release; testpmd's first burst | Yes. The assertions stay or follow the new mechanism, and several were added |
+
+From before 0.1.0, the excuses for F9, F14b and a fault on any pair are gone, and the lab now checks
+barriers after a restore. These remain weaker than the design:
+
+- The lab accepts a signal for a delivered frame within 2 s of an MTU change (F16).
+- `mixed-faults.toml` passes `path_delay_spread_us = 110000`. Adoption keeps P3 only if the operator states
+  that spread, as documented.
+- 08f82ba placed hosts round-robin after 12 M frames/s had lost frames, so that rate holds for this placement only.
 
 ## Wrong guesses
 
@@ -119,4 +133,8 @@ Every change of what `lab/check` or `tests/simulation` accepts was read against 
   Ethernet-level uplinks, toward or from the paused host, which the design excuses.
 - Low rates hide start-up races. F7 showed as 1 frame in 151,000, and as 268 at 15,000 frames/s a stream.
 - Idle machines hide races. F14 showed in 3 of 53 runs with spare cores, and in 17 of 156 with two fleets
-  on four cores. It looked like a race between workers, until every traced loss proved to be a move back.
+  on four cores.
+- F22 looked like a failure of the drain without controllers. The scenario had killed them before the
+  guest arrived. With the move announced first, 8 of 8 runs passed.
+- Few failing simulation seeds did not mean that moves were safe: new excuses covered F19 and most of F18.
+  Lab scenarios aimed at those excuses found both in their first runs.
