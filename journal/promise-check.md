@@ -43,7 +43,8 @@ Speed goals, QEMU guests, the package, clock steps and hostile guests were not p
 ## Method
 
 1. **New scenarios** for `overlay-lab`: about 45 combinations that no shipped scenario had. Ten that
-   found something before 0.1.0 are in `scenarios/`. The findings below describe the others that did.
+   found something before 0.1.0 are in `scenarios/`. [reproductions/](reproductions) has four for open findings, and the
+   findings below describe the others.
 2. **A separate recorder.** Eight Linux guests in two networks with the same addresses each send 2,000
    numbered raw frames/s (unicast, broadcast, sizes across the limits), beside 30,000 frames/s of
    background. Each logs every send, arrival and ICMP signal, and the hosts' event streams are read. For
