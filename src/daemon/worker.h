@@ -1,5 +1,5 @@
 // One forwarding thread: an engine, its uplink and the ports that it owns. It never touches the
-// controller, and its only file is the FenceRecord.
+// controller, and its only files are the FenceRecord and the DirectSenderRecord.
 //
 // Any thread may call post_task(). The other methods belong to the worker's thread, except that
 // the control thread may use get_engine() while the worker is stopped.

@@ -13,6 +13,14 @@ constexpr protocol::Duration kMaxRetryInterval = 10ms;
 
 }  // namespace
 
+void LocalPort::report_waiting_too_big_events(EngineObserver& observer) {
+  for (const TooBigEvent& event : std::exchange(waiting_too_big_events, {})) {
+    if (!backlog.empty()) {
+      observer.on_too_big(key, event.headers, event.frame_size, event.ip_mtu);
+    }
+  }
+}
+
 LocalPorts::LocalPorts(Context& context)
     : context_(context), copies_(std::make_unique_for_overwrite<uint8_t[]>(kCopiesCapacity)) {}
 

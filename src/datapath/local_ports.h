@@ -16,6 +16,9 @@ struct TooBigEvent {
 
 /// A local VM's side of the pipeline. It exists while the VM is in the tables or has a device.
 struct LocalPort {
+  /// Empties `waiting_too_big_events`, and reports them unless the guest has taken its backlog.
+  void report_waiting_too_big_events(EngineObserver& observer);
+
   VmKey key;
   /// Null until the daemon attaches a device.
   Port* device = nullptr;

@@ -18,11 +18,7 @@ bool can_relay(const Peer* peer, const ValidatedFrame& frame) {
 void Moves::relay_backlog(Move& move) {
   LocalPort& port = *move.vm->port;
   // Their ICMP replies follow the guest, but only as frames that a tag rule may deny.
-  for (const TooBigEvent& event : std::exchange(port.waiting_too_big_events, {})) {
-    if (!port.backlog.empty()) {
-      observer_.on_too_big(move.vm->key, event.headers, event.frame_size, event.ip_mtu);
-    }
-  }
+  port.report_waiting_too_big_events(observer_);
   if (port.backlog.empty()) {
     return;
   }

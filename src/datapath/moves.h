@@ -82,7 +82,7 @@ struct Move {
   std::shared_ptr<MoveFence> fence;
   /// An earlier process may have delivered their direct frames, so all their relays are late.
   std::set<wire::Ipv4Address> earlier_direct_senders;
-  /// This worker has set `fence->is_egress_fenced`.
+  /// This worker has set `fence->egress_fenced_at`.
   bool has_fenced_egress = false;
 };
 

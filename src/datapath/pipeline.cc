@@ -478,9 +478,7 @@ void Pipeline::expire_held_frames() {
     // A too-big reply that a stalled guest will not get becomes an event.
     if (!port->backlog.empty() &&
         context.now - port->backlog.front()->enqueued_at >= kMaxHoldTime) {
-      for (const TooBigEvent& event : std::exchange(port->waiting_too_big_events, {})) {
-        observer_.on_too_big(vm, event.headers, event.frame_size, event.ip_mtu);
-      }
+      port->report_waiting_too_big_events(observer_);
     }
   }
   context.hold_pool.expire(context.now);
