@@ -412,7 +412,8 @@ std::vector<uint32_t> list_receivers(const Plan& plan, const Channel& channel) {
 
 bool is_skip_excused(const Run& run, const Channel& channel, const Transmission& transmission,
                      const Interval& interval) {
-  return run.history.find_outage(transmission.host,
+  return channel.exceeds_capacity ||
+         run.history.find_outage(transmission.host,
                                  interval.widen(kReconnectTime, kInFlightTime)) != nullptr ||
          run.history.hosts[transmission.host].eviction_time <= interval.end ||
          std::ranges::none_of(
@@ -448,6 +449,9 @@ Accounting account_for_frames(const Run& run, const MtuModel& mtu_model) {
           groups[{Fate::kRefused}].insert_all(missing.intersect(signals.signalled));
           missing.remove_all(signals.signalled);
         }
+      }
+      if (channel.exceeds_capacity) {
+        groups[{Fate::kExcused, "exceeds_capacity"}] = std::exchange(missing, {});
       }
       missing.visit_members([&](uint32_t sequence) {
         groups[MissingFrame(run, mtu_model, fallback_deadlines, channel, receiver, sequence)

@@ -34,11 +34,24 @@ uint64_t count_unrecorded_frames(const Run& run) {
   return count;
 }
 
-uint64_t count_overload_drops(const History& history) {
+/// A declared flood is expected to fill its receivers' queues, and must cost other streams nothing.
+bool is_flooded(const Run& run, uint32_t host, const Interval& interval) {
+  return std::ranges::any_of(run.plan.channels, [&](const Channel& channel) {
+    return channel.exceeds_capacity &&
+           std::ranges::any_of(
+               run.evidence.channels[channel.index].tracks, [&](const Track& track) {
+                 return track.destination_host == host && track.interval.overlaps(interval);
+               });
+  });
+}
+
+uint64_t count_overload_drops(const Run& run) {
   uint64_t count = 0;
-  for (uint32_t host = 0; host < history.hosts.size(); ++host) {
-    for (const ReceiveOverflow& overflow : history.hosts[host].receive_overflows) {
-      count += history.is_overload(host, overflow) ? overflow.packet_count : 0;
+  for (uint32_t host = 0; host < run.history.hosts.size(); ++host) {
+    for (const ReceiveOverflow& overflow : run.history.hosts[host].receive_overflows) {
+      if (run.history.is_overload(host, overflow) && !is_flooded(run, host, overflow.interval)) {
+        count += overflow.packet_count;
+      }
     }
   }
   return count;
@@ -54,8 +67,7 @@ std::vector<std::string> find_void_reasons(const Run& run, const Accounting& acc
   };
   add_if_any(evidence.fabric_overflow_count, "packets overflowed the fabric");
   add_if_any(evidence.guest_overflow_count, "frames overflowed the guests' own sockets");
-  add_if_any(count_overload_drops(run.history),
-             "packets overflowed hosts' receive queues without a fault");
+  add_if_any(count_overload_drops(run), "packets overflowed hosts' receive queues without a fault");
   if (evidence.malformed_packet_count == 0) {
     add_if_any(count_unrecorded_frames(run), "frames passed between hosts without a wire record");
   }
@@ -167,8 +179,7 @@ void add_frame_counts(const Run& run, const Accounting& accounting, Json& report
 /// frame or signal proves nothing. Every other violation still does.
 bool has_proven_violation(const Run& run, const Findings& findings) {
   const bool has_overflow = run.evidence.fabric_overflow_count > 0 ||
-                            run.evidence.guest_overflow_count > 0 ||
-                            count_overload_drops(run.history) > 0;
+                            run.evidence.guest_overflow_count > 0 || count_overload_drops(run) > 0;
   for (size_t index = 0; index < kViolationCount; ++index) {
     const auto violation = static_cast<Violation>(index);
     const bool is_loss = violation == kUnexplainedLoss || violation == kSilentTooBig;

@@ -72,6 +72,8 @@ struct Channel {
   bool has_skewed_flows = false;
   bool has_jitter = false;
   bool is_latency_sampled = false;
+  /// The stream is a flood, so its own frames may be lost, late or never sent.
+  bool exceeds_capacity = false;
   /// kNoIndex for the background.
   uint32_t stream = kNoIndex;
   /// The mean time between bursts. Times are relative to the run's origin.

@@ -140,7 +140,7 @@ std::optional<std::string> GuestSet::try_finish_detach(uint32_t vm) {
       state.add_unsent_frames(frame.data(), frame.size());
     }
   }
-  overflow_count_ += guest.port->take_overflow_count();
+  overflow_count_ += plan_.vms[vm].is_flooded ? 0 : guest.port->take_overflow_count();
   guest.port.reset();
   guest.driver = nullptr;
   --attached_count_;
@@ -227,7 +227,7 @@ void GuestSet::add_to_record(records::GuestRecord& record) {
     if (const Guest& guest = guests_[vm]; guest.port) {
       while (receive_batch(vm) == kReceiveBatchSize) {
       }
-      overflow_count_ += guest.port->take_overflow_count();
+      overflow_count_ += plan_.vms[vm].is_flooded ? 0 : guest.port->take_overflow_count();
       if (!guest.has_connected) {
         record.add_unconnected_vms(vm);
       }

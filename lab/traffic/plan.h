@@ -49,6 +49,8 @@ struct Vm {
   bool has_background;
   /// The channels that it sends.
   std::vector<uint32_t> channels;
+  /// A stream with `exceeds_capacity` is addressed to it.
+  bool is_flooded = false;
 };
 
 struct Stream {

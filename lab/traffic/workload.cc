@@ -137,7 +137,7 @@ void add_stream(Plan& plan, const Json& stream) {
   reject_unknown_keys(
       stream, "a stream",
       {"name", "source", "destination", "kind", "fps", "burst", "flows", "address_pairs", "sizes",
-       "sweep", "start_s", "stop_s", "paused", "vlan_ids", "ecn"});
+       "sweep", "start_s", "stop_s", "paused", "vlan_ids", "ecn", "exceeds_capacity"});
   const auto read_time = [&](const char* key) {
     return static_cast<Nanoseconds>(check_range<double>(stream.at(key), key, 0, 1e6) * kSecond);
   };
@@ -150,6 +150,7 @@ void add_stream(Plan& plan, const Json& stream) {
       .burst_size = read_count(stream, "burst", 1, kMaxBurstSize),
       .kind = parse_kind(stream.value("kind", "ipv4")),
       .is_sweep = stream.contains("sweep"),
+      .exceeds_capacity = stream.value("exceeds_capacity", false),
       .stream = static_cast<uint32_t>(plan.streams.size()),
       .start_time = stream.contains("start_s") ? read_time("start_s") : 0,
       .stop_time = stream.contains("stop_s") ? read_time("stop_s") : kNever,
@@ -166,6 +167,11 @@ void add_stream(Plan& plan, const Json& stream) {
     if (channel.destination_vm == channel.source_vm) {
       throw common::InputError(
           fmt::format("stream {} has the same source and destination", stream.at("name").dump()));
+    }
+  }
+  if (channel.exceeds_capacity) {
+    for (const uint32_t vm : plan.networks[plan.vms[channel.source_vm].network].vms) {
+      plan.vms[vm].is_flooded |= is_group_kind(channel.kind) || vm == channel.destination_vm;
     }
   }
   plan.stream_names.add_name(stream.at("name"));
@@ -267,7 +273,8 @@ void select_latency_samples(Plan& plan, double duration_s, double sample_limit) 
   }
   Random random(~plan.seed);
   for (Channel& channel : plan.channels) {
-    channel.is_latency_sampled = !is_group_kind(channel.kind) && sample_limit > 0 &&
+    channel.is_latency_sampled = !is_group_kind(channel.kind) && !channel.exceeds_capacity &&
+                                 sample_limit > 0 &&
                                  (channel.stream != kNoIndex ||
                                   random.draw_fraction() * background_frame_count < sample_limit);
   }

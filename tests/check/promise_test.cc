@@ -87,6 +87,19 @@ TEST_F(Verdict, ReceiveOverflowAroundAFaultOrAHandoverIsNoOverload) {
   EXPECT_EQ(report_["verdict"], "passed");
 }
 
+TEST_F(Verdict, DeclaredFloodExcusesOnlyItsOwnLoss) {
+  document_["streams"].push_back(get_stream());
+  document_["streams"][1].update({{"name", "flood"}, {"exceeds_capacity", true}});
+  add_interval("receive_overflow", 3, 3.2, {{"host", "h1"}, {"packet_count", 20}});
+  EXPECT_EQ(judge(drop_between(3, 3.1, {kDelivered})), (Counts{{"unexplained_loss", 10}}));
+  EXPECT_EQ(report_["verdict"], "failed");
+  EXPECT_EQ(report_["excused_loss_by_fault"], (Json{{"exceeds_capacity", 10}}));
+  judge([](Frame& frame) {
+    frame.is_skipped = frame.channel->index == 1 && frame.is_sent_between(2, 8);
+  });
+  EXPECT_EQ(report_["verdict"], "passed");
+}
+
 TEST_F(Verdict, FrameWithoutAWireRecordVoidsTheRun) {
   judge(change_frame(5, [](Frame& frame) { frame.crossings.clear(); }));
   EXPECT_EQ(report_["verdict"], "void");

@@ -200,6 +200,7 @@ class Stream:
     start_s: Seconds | None = None
     stop_s: Seconds | None = None
     paused: bool | None = None
+    exceeds_capacity: bool | None = None
     vlan_ids: list[Annotated[int, Range(1, 4094)]] | None = None
     ecn: Ecn | None = None
 
