@@ -1,5 +1,7 @@
 #include "datapath/control_handler.h"
 
+#include <fmt/format.h>
+
 #include "protocol/witness.h"
 
 namespace overlay::datapath {
@@ -34,36 +36,68 @@ void ControlHandler::handle_packet(const InboundPacket& packet, wire::Bytes fram
     ++context_.counters[kDropUnknownSource];
     return;
   }
-  const std::optional<ControlMessage> message =
+  std::optional<ControlMessage> message =
       wire::decode_control_frame(frame, packet.source, config.address, config.control_keys);
   if (!message) {
     ++context_.counters[kDropControlInvalid];
     return;
   }
-  const bool is_notice = message->type == MessageType::kStageNotice;
-  if (!wire::is_reply(message->type) && !is_notice) {
-    handle_request(*peer, packet, *message);
-    return;
-  }
-  if (message->worker != config.worker_index) {
+  const MessageRole role = get_role(message->type);
+  if (role != MessageRole::kRequest && message->worker != config.worker_index) {
     if (message->worker < config.worker_count) {
       observer_.on_redirect(message->worker, packet);
     }
     return;
   }
+  if (!wire::is_known_format(message->reply_format) ||
+      !wire::has_format(context_.policy.build_formats, message->reply_format)) {
+    message->reply_format = packet.format;
+  }
+  if (role == MessageRole::kRequest && !wire::is_payload_type(message->type)) {
+    handle_request(*peer, packet, *message);
+    return;
+  }
   ++context_.counters[kControlReceived];
-  if (is_notice) {
+  if (role == MessageRole::kReply && !is_own_reply(*message)) {
+    return;
+  }
+  peer->set_capabilities(message->capabilities);
+  if (wire::is_payload_type(message->type)) {
+    if (MessageHandler* handler = registrations_[static_cast<uint8_t>(message->type)].handler) {
+      handler->on_message(*peer, packet, *message);
+    }
+  } else if (role == MessageRole::kNotice) {
     peer->on_reply(*message);
-  } else if (message->incarnation != config.incarnation ||
-             protocol::get_request_time(*message) > context_.now ||
-             protocol::get_request_time(*message) < protocol::kDistantPast) {
-    // The reply is for an earlier process.
   } else if (message->type == MessageType::kMoveFlushReply) {
     moves_.on_flush_reply(packet.source, *message);
-  } else {
+  } else if (wire::is_known_format(message->format)) {
     peer->on_agent_message(*message);
     peer->on_reply(*message);
   }
+}
+
+void ControlHandler::register_handler(MessageType type, MessageRole role, MessageHandler& handler) {
+  Registration& registration = registrations_[static_cast<uint8_t>(type)];
+  if (!wire::is_payload_type(type) || registration.handler != nullptr) {
+    throw std::logic_error(fmt::format("message type {} is taken", static_cast<int>(type)));
+  }
+  registration = {role, &handler};
+}
+
+MessageRole ControlHandler::get_role(MessageType type) const {
+  if (wire::is_payload_type(type)) {
+    return registrations_[static_cast<uint8_t>(type)].role;
+  }
+  if (type == MessageType::kStageNotice) {
+    return MessageRole::kNotice;
+  }
+  return wire::is_reply(type) ? MessageRole::kReply : MessageRole::kRequest;
+}
+
+bool ControlHandler::is_own_reply(const ControlMessage& reply) const {
+  const protocol::Time request_time = protocol::get_request_time(reply);
+  return reply.incarnation == context_.config.incarnation && request_time <= context_.now &&
+         request_time >= protocol::kDistantPast;
 }
 
 void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
@@ -86,17 +120,19 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
     return;
   }
   ++context_.counters[kControlReceived];
+  peer.set_capabilities(request.capabilities);
   peer.on_agent_message(request);
   protocol::Responder::on_request(peer.get_inbound(), request, packet.format, context_.now);
   if (context_.now >= context_.kernel_may_receive_at) {
     peer.get_inbound().invalidate_receipts(context_.now);
   }
-  ControlMessage adjusted = request;
-  if (!wire::has_format(context_.policy.build_formats, request.reply_format)) {
-    adjusted.reply_format = packet.format;
-  }
-  if (protocol::is_witness_request(request)) {
-    ControlMessage reply = responder_.make_reply(peer.get_inbound(), adjusted, context_.now);
+  if (!wire::is_known_format(request.format)) {
+    // Only a fence can name another format than its packet's. This host delivers none of it.
+    ControlMessage reply = responder_.make_reply(peer.get_inbound(), request, context_.now);
+    reply.is_granted = true;
+    transmitter_.add_reply(packet.source, reply);
+  } else if (protocol::is_witness_request(request)) {
+    ControlMessage reply = responder_.make_reply(peer.get_inbound(), request, context_.now);
     protocol::set_required_revision(tables_.get_witness_list(), packet.source, reply);
     transmitter_.add_reply(packet.source, reply);
   } else if (request.type == MessageType::kMarker || request.type == MessageType::kReceiptRequest) {
@@ -106,13 +142,13 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
       moves_.order_backlogs(packet.source);
     }
     transmitter_.add_reply(packet.source,
-                           responder_.make_reply(peer.get_inbound(), adjusted, context_.now));
+                           responder_.make_reply(peer.get_inbound(), request, context_.now));
   } else if (request.type == MessageType::kMoveFlushRequest) {
-    handle_move_flush(peer, packet, adjusted);
+    handle_move_flush(peer, packet, request);
   } else if (deferred_requests_.size() + take_over_requests_.size() < kMaxDeferredRequestCount &&
              moves_.may_grant_lease(packet.source)) {
     DeferredRequest deferred = {.source = packet.source,
-                                .request = adjusted,
+                                .request = request,
                                 .arrived_at = context_.now,
                                 .backlog_token = uplink_.mark_backlog()};
     if (request.type == MessageType::kLeaseRequest && config.worker_count > 1 &&

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "datapath/message_handler.h"
 #include "datapath/moves.h"
 
 namespace overlay::datapath {
@@ -13,6 +14,9 @@ class ControlHandler {
   ControlHandler(Context& context, Transmitter& transmitter, Uplink& uplink, LocalPorts& ports,
                  Tables& tables, Moves& moves, protocol::Responder& responder,
                  EngineObserver& observer);
+
+  /// Passes the messages of the payload type `type` to `handler`, which must outlive this object.
+  void register_handler(wire::MessageType type, MessageRole role, MessageHandler& handler);
 
   /// Call once every frame that arrived before `packet` has been delivered.
   void handle_packet(const InboundPacket& packet, wire::Bytes frame);
@@ -32,11 +36,19 @@ class ControlHandler {
     uint64_t backlog_token;
   };
 
+  struct Registration {
+    MessageRole role = MessageRole::kRequest;
+    MessageHandler* handler = nullptr;
+  };
+
   struct BacklogMark {
     protocol::Time time;
     uint64_t backlog_token;
   };
 
+  MessageRole get_role(wire::MessageType type) const;
+  /// True if `reply` answers a request of this process, or of one that handed over to it.
+  bool is_own_reply(const wire::ControlMessage& reply) const;
   void handle_request(Peer& peer, const InboundPacket& packet, const wire::ControlMessage& request);
   /// The kernel's frames of a host that was just adopted may wait in any worker, so its lease
   /// requests wait until all workers have read their backlogs.
@@ -64,6 +76,8 @@ class ControlHandler {
   Moves& moves_;
   protocol::Responder& responder_;
   EngineObserver& observer_;
+  /// By message type.
+  std::array<Registration, 256> registrations_;
   std::deque<DeferredRequest> deferred_requests_;
   std::deque<DeferredRequest> take_over_requests_;
   /// Backlogs that another worker waits for.

@@ -172,6 +172,24 @@ wire::Format Peer::select_request_format(unsigned attempt) const {
              : static_cast<wire::Format>(std::countr_zero(build_formats));
 }
 
+void Peer::send_message(MessageType type, std::vector<uint8_t> payload, Time request_time,
+                        unsigned attempt, std::optional<uint8_t> worker) {
+  const wire::Format format = select_request_format(attempt);
+  wire::ControlMessage message = session_.make_request(
+      type, format, attempt / wire::kFormatCount % kLaneCount, request_time, attempt / 3);
+  message.incarnation = context_.config.incarnation;
+  message.worker = worker.value_or(context_.config.worker_index);
+  message.payload = std::move(payload);
+  transmitter_.add_control_message(address_, message.lane, format, message);
+}
+
+void Peer::send_reply(const wire::ControlMessage& request, std::vector<uint8_t> payload) {
+  wire::ControlMessage reply = request;
+  reply.type = static_cast<MessageType>(static_cast<uint8_t>(request.type) + 1);
+  reply.payload = std::move(payload);
+  transmitter_.add_reply(address_, reply);
+}
+
 void Peer::send_move_flush(VmKey vm, wire::FlushKind kind, Time request_time,
                            const wire::Cookie& cookie, unsigned attempt) {
   const wire::Format format = select_request_format(attempt);

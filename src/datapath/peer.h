@@ -42,6 +42,9 @@ class alignas(64) Peer final : private protocol::RequestSink {
   bool is_unmanaged() const { return is_unmanaged_; }
   /// Frames from the peer's kernel may have arrived until this time.
   protocol::Time get_kernel_frames_end() const { return kernel_frames_end_; }
+  /// What the peer's latest message to this worker announced. Empty until one has arrived.
+  std::optional<wire::CapabilitySet> get_capabilities() const { return capabilities_; }
+  void set_capabilities(wire::CapabilitySet capabilities) { capabilities_ = capabilities; }
   protocol::InboundPeer& get_inbound() { return inbound_; }
   const protocol::PeerSession& get_session() const { return session_; }
 
@@ -107,6 +110,14 @@ class alignas(64) Peer final : private protocol::RequestSink {
                        const std::optional<wire::ControlMessage>& request);
   /// Tells the peer's recent senders to ask again, because the offered formats changed.
   void send_stage_notices();
+  /// Sends a request or notice of a payload type once, without a lease and in no lane's order. The
+  /// caller repeats it with a rising `attempt`, which selects other paths for it and its reply. Its
+  /// nonce is `request_time`, its cookie the peer's newest, and its worker `worker` or this one.
+  void send_message(wire::MessageType type, std::vector<uint8_t> payload,
+                    protocol::Time request_time, unsigned attempt,
+                    std::optional<uint8_t> worker = std::nullopt);
+  /// Sends the type after `request.type`, on the path that `request` asked for.
+  void send_reply(const wire::ControlMessage& request, std::vector<uint8_t> payload);
   /// Sends a move flush request on a path that works. Each `attempt` tries another.
   void send_move_flush(VmKey vm, wire::FlushKind kind, protocol::Time request_time,
                        const wire::Cookie& cookie, unsigned attempt);
@@ -238,6 +249,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
   uint8_t probed_lane_count_ = 0;
   uint16_t stock_mtu_ = 0;
   uint32_t large_frames_since_request_ = 0;
+  std::optional<wire::CapabilitySet> capabilities_;
   /// A backlog leaves in windows, each with the frames held since the last one, and waits for a
   /// reply between them. Sent at once, it would overflow a slower peer and leave our own uplink
   /// unread.

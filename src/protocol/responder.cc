@@ -109,6 +109,7 @@ ControlMessage Responder::make_reply(InboundPeer& peer, const ControlMessage& re
                                      Time now) const {
   ControlMessage reply = request;
   reply.type = static_cast<wire::MessageType>(static_cast<uint8_t>(request.type) + 1);
+  reply.payload.clear();
   reply.is_granted = request.type == wire::MessageType::kMarker;
   reply.build_formats = build_formats_;
   reply.offered_formats =

@@ -1,8 +1,12 @@
+// A frame is: fields, signature, extension, signature. The extension holds the capabilities and the
+// payload, and the last signature covers everything before it. Release 0.2.0 checks only the first
+// signature and takes the rest for padding, so the types that it does not know omit that one.
 #include "wire/control_message.h"
 
 #include <sodium.h>
 
 #include <algorithm>
+#include <stdexcept>
 
 #include "wire/inner_frame.h"
 
@@ -15,6 +19,11 @@ constexpr uint8_t kControlVersion = 1;
 constexpr MacAddress kHostMacPrefix = MacAddress{0x024F} << 32;
 constexpr size_t kVersionOffset = kEthernetHeaderSize;
 constexpr size_t kTypeOffset = kVersionOffset + 1;
+constexpr size_t kBuildFormatsOffset = kTypeOffset + 8;
+/// Set in the signed mask of build formats, so that a truncated extension is noticed.
+constexpr uint8_t kHasExtensionFlag = 0x80;
+/// The capabilities and the payload's size.
+constexpr size_t kExtensionHeaderSize = sizeof(CapabilitySet) + sizeof(uint16_t);
 constexpr size_t kSignatureSize = 16;
 
 using Signature = std::array<uint8_t, kSignatureSize>;
@@ -65,7 +74,7 @@ void visit_fields(Message& message, Visitor visit) {
   }
 }
 
-size_t get_signed_size(const ControlMessage& message) {
+size_t get_fields_end(const ControlMessage& message) {
   size_t size = kTypeOffset + 1;
   visit_fields(message, [&](const auto& field) { size += sizeof(field); });
   return size;
@@ -77,6 +86,16 @@ Signature compute_signature(Bytes signed_bytes, const ControlKey& key) {
   crypto_generichash(signature.data(), signature.size(), signed_bytes.data(), signed_bytes.size(),
                      key.data(), key.size());
   return signature;
+}
+
+/// Signs the first `size` bytes of `frame` and returns the size with the signature.
+size_t append_signature(MutableBytes frame, size_t size, const ControlKey& key) {
+  std::ranges::copy(compute_signature(frame.first(size), key), &frame[size]);
+  return size + kSignatureSize;
+}
+
+size_t get_extension_offset(MessageType type, size_t fields_end) {
+  return fields_end + (is_payload_type(type) ? 0 : kSignatureSize);
 }
 
 }  // namespace
@@ -93,8 +112,25 @@ size_t encode_control_frame(const ControlMessage& message, Ipv4Address source,
     store_big_endian(&output[size], field);
     size += sizeof(field);
   });
-  std::ranges::copy(compute_signature(output.first(size), key), &output[size]);
-  return size + kSignatureSize;
+  if (message.capabilities == 0 && message.payload.empty() && !is_payload_type(message.type)) {
+    output[kBuildFormatsOffset] &= ~kHasExtensionFlag;
+    return append_signature(output, size, key);
+  }
+  output[kBuildFormatsOffset] |= kHasExtensionFlag;
+  if (message.payload.size() > kMaxPayloadSize || get_extension_offset(message.type, size) +
+                                                          kExtensionHeaderSize +
+                                                          message.payload.size() + kSignatureSize >
+                                                      output.size()) {
+    throw std::length_error("a control message's payload does not fit its frame");
+  }
+  if (!is_payload_type(message.type)) {
+    size = append_signature(output, size, key);
+  }
+  store_big_endian(&output[size], message.capabilities);
+  store_big_endian<uint16_t>(&output[size + sizeof(CapabilitySet)], message.payload.size());
+  size += kExtensionHeaderSize;
+  std::ranges::copy(message.payload, &output[size]);
+  return append_signature(output, size + message.payload.size(), key);
 }
 
 std::optional<MessageType> peek_message_type(Bytes frame) {
@@ -104,7 +140,7 @@ std::optional<MessageType> peek_message_type(Bytes frame) {
   }
   const auto type = static_cast<MessageType>(frame[kTypeOffset]);
   const bool is_known = type <= MessageType::kStageNotice || type == MessageType::kReceiptRequest ||
-                        type == MessageType::kReceiptReply;
+                        type == MessageType::kReceiptReply || is_payload_type(type);
   return is_known ? std::optional(type) : std::nullopt;
 }
 
@@ -117,13 +153,25 @@ std::optional<ControlMessage> decode_control_frame(Bytes frame, Ipv4Address sour
   }
   ControlMessage message{.type = *type};
   if (*type == MessageType::kReceiptReply) {
-    const size_t count_offset = get_signed_size(message) - 1;
+    const size_t count_offset = get_fields_end(message) - 1;
     if (frame.size() <= count_offset || frame[count_offset] > kMaxReceiptCount) {
       return std::nullopt;
     }
     message.receipts.resize(frame[count_offset]);
   }
-  const size_t signed_size = get_signed_size(message);
+  size_t signed_size = get_fields_end(message);
+  const size_t extension_offset = get_extension_offset(*type, signed_size);
+  if (frame.size() < signed_size) {
+    return std::nullopt;
+  }
+  const bool has_extension = (frame[kBuildFormatsOffset] & kHasExtensionFlag) != 0;
+  const size_t payload_offset = extension_offset + kExtensionHeaderSize;
+  if (has_extension) {
+    if (frame.size() < payload_offset) {
+      return std::nullopt;
+    }
+    signed_size = payload_offset + load_big_endian<uint16_t>(&frame[payload_offset - 2]);
+  }
   if (frame.size() < signed_size + kSignatureSize ||
       load_mac(&frame[0]) != (kHostMacPrefix | destination) ||
       load_mac(&frame[6]) != (kHostMacPrefix | source)) {
@@ -146,9 +194,14 @@ std::optional<ControlMessage> decode_control_frame(Bytes frame, Ipv4Address sour
     }
     offset += sizeof(Field);
   });
-  if (message.format >= kFormatCount || message.reply_format >= kFormatCount ||
-      message.lane >= kLaneCount || message.reply_lane >= kLaneCount ||
-      message.worker >= kMaxWorkerCount || message.flush_kind > FlushKind::kFence) {
+  if (has_extension) {
+    message.build_formats &= ~kHasExtensionFlag;
+    message.capabilities = load_big_endian<CapabilitySet>(&frame[extension_offset]);
+    message.payload.assign(&frame[payload_offset], &frame[signed_size]);
+  }
+  if (message.payload.size() > kMaxPayloadSize || message.lane >= kLaneCount ||
+      message.reply_lane >= kLaneCount || message.worker >= kMaxWorkerCount ||
+      message.flush_kind > FlushKind::kFence) {
     return std::nullopt;
   }
   return message;

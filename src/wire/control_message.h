@@ -7,11 +7,14 @@
 #include <optional>
 #include <vector>
 
+#include "wire/capability.h"
 #include "wire/format.h"
 
 namespace overlay::wire {
 
-/// Each request is even, and its reply is the next value.
+/// Each request is even, and its reply is the next value. A component defines its own types beside
+/// its payloads, as `MessageType{value}`, in its range: 16-31 for leases and witnesses, 32-63 for
+/// moves and 64-79 for paths.
 enum class MessageType : uint8_t {
   kLeaseRequest = 0,
   kLeaseReply = 1,
@@ -30,6 +33,8 @@ enum class MessageType : uint8_t {
 };
 
 constexpr bool is_reply(MessageType type) { return (static_cast<uint8_t>(type) & 1U) != 0; }
+/// True for a type that has only the common fields and a payload. Release 0.2.0 drops it.
+constexpr bool is_payload_type(MessageType type) { return static_cast<uint8_t>(type) >= 16; }
 
 /// The frames that the old host of a moving VM is asked to drain.
 enum class FlushKind : uint8_t {
@@ -54,7 +59,8 @@ inline constexpr uint8_t kRelayMarkFlag = 0x80;
 
 struct ControlMessage {
   MessageType type = MessageType::kLeaseRequest;
-  /// The format and the lane that the request is about.
+  /// The format and the lane that the request is about. Either format field can name a format of a
+  /// later release, so check is_known_format() before using it as an index.
   Format format = kVxlan;
   uint8_t lane = 0;
   /// The path that the reply should take.
@@ -96,13 +102,20 @@ struct ControlMessage {
   /// order.
   int64_t uptime_ns = 0;
   std::vector<uint64_t> receipts = {};
+  /// Those of the message's sender.
+  CapabilitySet capabilities = 0;
+  /// At most kMaxPayloadSize bytes, defined by the type. A receipt reply has no room for any.
+  std::vector<uint8_t> payload = {};
 };
+
+constexpr bool is_known_format(Format format) { return format < kFormatCount; }
 
 using ControlKey = std::array<uint8_t, 32>;
 
 inline constexpr size_t kMaxReceiptCount = 128;
 /// Largest unpadded message, with its Ethernet header. It fits every path.
-inline constexpr size_t kMaxControlFrameSize = 1128;
+inline constexpr size_t kMaxControlFrameSize = 1164;
+inline constexpr size_t kMaxPayloadSize = 1024;
 
 /// Writes the signed message as an Ethernet frame and returns its size. Padding may follow it.
 size_t encode_control_frame(const ControlMessage& message, Ipv4Address source,

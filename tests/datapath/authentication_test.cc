@@ -58,6 +58,22 @@ TEST_F(Authentication, ARequestReplayedFromAnotherHostOrPathGetsNoReply) {
   EXPECT_THAT(fleet.sent_datagrams, IsEmpty());
 }
 
+TEST_F(Authentication, ARequestForAReplyInAnUnknownFormatIsAnsweredInItsOwn) {
+  forward_link.filter = [](Datagram& datagram) {
+    if (std::optional<wire::ControlMessage> message = datagram.decode_message()) {
+      message->reply_format = static_cast<wire::Format>(200);
+      Buffer frame(wire::kMaxControlFrameSize);
+      frame.resize(
+          wire::encode_control_frame(*message, get_address(0), get_address(1), kKey, frame));
+      datagram.payload =
+          encapsulate_frame(0, 1, datagram.format, wire::kManagementVni, frame).payload;
+    }
+    return true;
+  };
+  send_frame();
+  expect_all_delivered();
+}
+
 TEST_F(Authentication, ReplayingAWholeFallbackChangesNothing) {
   send_stream(100ms, 100us);
   forward_link.blocked_formats = wire::to_set(kGeneve);

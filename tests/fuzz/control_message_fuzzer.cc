@@ -40,7 +40,6 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   crypto_generichash(&frame[signed_size], kSignatureSize, frame.data(), signed_size, kKey.data(),
                      kKey.size());
   if (const std::optional<ControlMessage> message = decode_message(frame)) {
-    FUZZ_CHECK(message->format < kFormatCount && message->reply_format < kFormatCount);
     FUZZ_CHECK(message->lane < kLaneCount && message->reply_lane < kLaneCount);
     FUZZ_CHECK(message->worker < kMaxWorkerCount);
     const std::vector<uint8_t> canonical = encode_message(*message);

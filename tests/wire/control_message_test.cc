@@ -1,6 +1,7 @@
 #include "wire/control_message.h"
 
 #include <gtest/gtest.h>
+#include <sodium.h>
 
 #include "tests/wire/packet_builder.h"
 
@@ -45,8 +46,14 @@ TEST(ControlMessage, FieldsSurviveEncodingAndPadding) {
 }
 
 TEST(ControlMessage, AnyFlippedBitOrTruncationIsRefused) {
+  std::vector<ControlMessage> messages = {{.type = MessageType{32}, .payload = {1, 2, 3}}};
   for (uint8_t type = 0; type <= static_cast<uint8_t>(MessageType::kStageNotice); ++type) {
-    Buffer frame = encode_message({.type = static_cast<MessageType>(type)});
+    messages.push_back({.type = MessageType{type}});
+    messages.push_back({.type = MessageType{type}, .capabilities = 5, .payload = {1}});
+  }
+  for (const ControlMessage& message : messages) {
+    const auto type = static_cast<uint8_t>(message.type);
+    Buffer frame = encode_message(message);
     ASSERT_TRUE(is_accepted(frame));
     for (size_t bit = 0; bit < frame.size() * 8; ++bit) {
       frame[bit / 8] ^= 1U << bit % 8;
@@ -63,8 +70,35 @@ TEST(ControlMessage, IsBoundToTheKeysAndTheDirection) {
   EXPECT_FALSE(decode_control_frame(encode_message({}), kDestination, kSource, kKeys));
 }
 
+TEST(ControlMessage, CapabilitiesAndTheLargestPayloadSurviveEncoding) {
+  const ControlMessage message = {.type = MessageType{16},
+                                  .build_formats = kAllFormats,
+                                  .capabilities = 0x80000001,
+                                  .payload = Buffer(kMaxPayloadSize, 7)};
+  const ControlMessage decoded =
+      decode_control_frame(encode_message(message), kSource, kDestination, kKeys)
+          .value_or(ControlMessage{});
+  EXPECT_EQ(decoded.build_formats, kAllFormats);
+  EXPECT_EQ(decoded.capabilities, message.capabilities);
+  EXPECT_EQ(decoded.payload, message.payload);
+  EXPECT_THROW(encode_message({.payload = Buffer(kMaxPayloadSize + 1)}), std::length_error);
+}
+
+TEST(ControlMessage, TheSignatureThatRelease020ChecksPrecedesTheExtension) {
+  const size_t signed_size = encode_message({}).size() - crypto_verify_16_BYTES;
+  const Buffer frame = encode_message({.capabilities = 1, .payload = {1}});
+  std::array<uint8_t, crypto_verify_16_BYTES> signature;
+  crypto_generichash(signature.data(), signature.size(), frame.data(), signed_size, kKeys[0].data(),
+                     kKeys[0].size());
+  EXPECT_EQ(crypto_verify_16(signature.data(), &frame[signed_size]), 0);
+}
+
+TEST(ControlMessage, AnUnknownFormatIsAccepted) {
+  const auto format = static_cast<Format>(kFormatCount);
+  EXPECT_TRUE(is_accepted(encode_message({.format = format, .reply_format = format})));
+}
+
 TEST(ControlMessage, SignedIndexesOutOfRangeAreRefused) {
-  EXPECT_FALSE(is_accepted(encode_message({.format = static_cast<Format>(kFormatCount)})));
   EXPECT_FALSE(is_accepted(encode_message({.lane = kLaneCount})));
   EXPECT_FALSE(is_accepted(encode_message({.reply_lane = kLaneCount})));
   EXPECT_FALSE(is_accepted(encode_message({.worker = kMaxWorkerCount})));

@@ -1,0 +1,26 @@
+// Protocols that a host announces in every control message. Release 0.2.0 announces none.
+#pragma once
+
+#include <cstdint>
+
+namespace overlay::wire {
+
+/// Each value is a bit index on the wire.
+enum class Capability : uint8_t {
+  /// Reads a message's payload, and ignores message types and formats that it does not know.
+  kPayloads = 0,
+};
+
+using CapabilitySet = uint32_t;
+
+constexpr CapabilitySet to_set(Capability capability) {
+  return CapabilitySet{1} << static_cast<uint8_t>(capability);
+}
+constexpr bool has_capability(CapabilitySet capabilities, Capability capability) {
+  return (capabilities & to_set(capability)) != 0;
+}
+
+/// What this release announces.
+inline constexpr CapabilitySet kLocalCapabilities = to_set(Capability::kPayloads);
+
+}  // namespace overlay::wire
