@@ -49,7 +49,6 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
         });
       }),
       metrics_server_(start_metrics_server()),
-      gate_(config.runtime_directory),
       host_(mode == StartMode::kHandover ? take_over_host(get_dependencies(), loop_, on_ready_)
                                          : open_host()),
       state_file_(config),
@@ -102,13 +101,16 @@ HostResources Daemon::open_host() const {
       throw ExitError(kExitBuildRefused, *conflict);
     }
   }
+  auto record = std::make_shared<RecordFile>(config_.runtime_directory);
+  record->take_ownership();
   return {.lock = std::move(lock),
           .admin_listener = common::listen_unix(config_.runtime_directory / "admin.sock",
                                                 SOCK_SEQPACKET | SOCK_NONBLOCK),
           .events = std::make_unique<EventStream>(
               loop_, common::listen_unix(config_.runtime_directory / "events.sock",
                                          SOCK_STREAM | SOCK_NONBLOCK)),
-          .state = {config_.uplink.address, saved}};
+          .state = {config_.uplink.address, saved},
+          .record = std::move(record)};
 }
 
 std::unique_ptr<MetricsServer> Daemon::start_metrics_server() {
@@ -201,7 +203,7 @@ void Daemon::become_live_if_allowed() {
   const schema::Assignment& assignment = state.get_assignment().value();
   gate_.record_open_formats(config_.uplink.formats);
   host_.data_plane = std::make_unique<DataPlane>(
-      get_dependencies(),
+      get_dependencies(), host_.record,
       witness_check_ ? witness_check_->release_uplinks() : io::create_uplinks(config_.uplink));
   witness_check_.reset();
   const schema::TableUpdate snapshot = state.get_tables().make_snapshot();
@@ -371,6 +373,9 @@ void Daemon::run_periodic_work() {
   start_save();
   if (!host_.data_plane) {
     return;
+  }
+  if (!handover_.is_active()) {
+    host_.record->compact_log();
   }
   if (!handover_.is_active() && host_.data_plane->get_ports().may_lack_ports()) {
     host_.data_plane->apply_changes({}, host_.state.get_tables());

@@ -65,9 +65,9 @@ class Daemon {
   io::Poller::Watch signal_watch_;
   WorkerNotifications notifications_;
   std::unique_ptr<MetricsServer> metrics_server_;
-  StartGate gate_;
   // Nothing below may fail for a reason that could have been found before a handover commits.
   HostResources host_;
+  StartGate gate_{*host_.record};
   StateFile state_file_;
   HandoverSource handover_;
   AdminServer admin_server_;

@@ -6,8 +6,8 @@
 #include <future>
 
 #include "common/system_error.h"
-#include "daemon/direct_sender_file.h"
 #include "daemon/event_loop.h"
+#include "daemon/start_gate.h"
 
 namespace overlay::daemon {
 namespace {
@@ -38,11 +38,11 @@ void merge_peer_summary(schema::PeerReport& total, const schema::PeerReport& par
 }
 
 DataPlane::DataPlane(const Dependencies& dependencies,
+                     const std::shared_ptr<protocol::RuntimeRecord>& record,
                      std::vector<std::unique_ptr<io::Uplink>> uplinks)
-    : ports_(dependencies.config), fence_record_(dependencies.config.runtime_directory) {
+    : ports_(dependencies.config, *record) {
   const Config& config = dependencies.config;
   const auto move_fences = std::make_shared<datapath::MoveFences>();
-  const auto direct_senders = open_direct_sender_record(config.runtime_directory);
   for (uint32_t index = 0; index < uplinks.size(); ++index) {
     datapath::EngineConfig engine_config = {.address = config.uplink.address,
                                             .underlay_mtu = config.underlay_mtu,
@@ -53,8 +53,9 @@ DataPlane::DataPlane(const Dependencies& dependencies,
                                             .worker_count = config.uplink.worker_count,
                                             .hold_capacity_bytes = config.hold_capacity_bytes,
                                             .move_fences = move_fences,
-                                            .direct_senders = direct_senders};
-    engine_config.record_fence = std::bind_front(&FenceRecord::extend_until, &fence_record_);
+                                            .runtime_record = record};
+    engine_config.record_fence =
+        std::bind_front(&StartGate::record_fence, std::ref(*record), index);
     workers_.push_back(std::make_unique<Worker>(config, std::move(engine_config),
                                                 std::move(uplinks[index]),
                                                 dependencies.notifications, workers_));

@@ -4,7 +4,6 @@
 
 #include <functional>
 
-#include "daemon/fence_record.h"
 #include "daemon/host_state.h"
 #include "daemon/port_table.h"
 #include "daemon/worker.h"
@@ -28,7 +27,9 @@ class DataPlane {
   };
 
   /// The workers start out stopped, and without ports.
-  DataPlane(const Dependencies& dependencies, std::vector<std::unique_ptr<io::Uplink>> uplinks);
+  DataPlane(const Dependencies& dependencies,
+            const std::shared_ptr<protocol::RuntimeRecord>& record,
+            std::vector<std::unique_ptr<io::Uplink>> uplinks);
   ~DataPlane();
 
   /// Runs `function` on every worker's thread at once, and passes an exception on.
@@ -66,7 +67,6 @@ class DataPlane {
   void attach_port(Worker& worker, datapath::VmKey vm) const;
 
   PortTable ports_;
-  FenceRecord fence_record_;
   Worker::Group workers_;
 };
 

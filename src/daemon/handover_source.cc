@@ -235,13 +235,16 @@ void HandoverSource::finish_committed_attempt() const {
 }
 
 void HandoverSource::restart_after_failed_commit() const {
+  RecordFile record(config_.runtime_directory);
+  record.take_ownership();
+  StartGate gate(record);
   // Until it completes, the new process keeps this one's assignment and so grants no other format.
   if (host_.state.has_rejoined() &&
       (get_stage_info(host_.state.get_assignment().value()).accepted_formats &
        ~config_.uplink.formats) == 0) {
-    gate_.record_open_formats(config_.uplink.formats);
+    gate.record_open_formats(config_.uplink.formats);
   }
-  if (gate_.compute_lease_delay(config_.uplink.formats) > 0s) {
+  if (gate.compute_lease_delay(config_.uplink.formats) > 0s) {
     throw ExitError(common::kExitFailure,
                     "this build would have to wait at the start gate; start the new build again");
   }

@@ -67,14 +67,16 @@ HostResources import_preparation(const DataPlane::Dependencies& dependencies, Ev
                                  const admin::Preparation& preparation,
                                  DescriptorList& descriptors) {
   const io::UplinkConfig& uplink_config = dependencies.config.uplink;
+  const auto record = std::make_shared<RecordFile>(dependencies.config.runtime_directory);
   HostResources host = {
       .lock = descriptors.take(preparation.lock_descriptor()),
       .admin_listener = descriptors.take(preparation.admin_listener_descriptor()),
       .events = std::make_unique<EventStream>(
           loop, descriptors.take(preparation.event_listener_descriptor())),
       .state = {uplink_config.address, SavedState{preparation.assignment(), preparation.tables()}},
+      .record = record,
       .data_plane = std::make_unique<DataPlane>(
-          dependencies, import_uplinks(uplink_config, preparation, descriptors))};
+          dependencies, record, import_uplinks(uplink_config, preparation, descriptors))};
   host.state.mark_unsaved();
   for (const auto& worker : host.data_plane->get_workers()) {
     worker->get_engine().apply_tables(preparation.tables());
@@ -87,6 +89,7 @@ HostResources import_preparation(const DataPlane::Dependencies& dependencies, Ev
 
 void import_frozen_state(HostResources& host, const admin::FrozenState& state,
                          DescriptorList& descriptors) {
+  host.record->catch_up();
   for (const admin::Port& port : state.ports()) {
     if (port.has_device()) {
       import_port(host, port, descriptors);
@@ -145,6 +148,7 @@ HostResources attempt_handover(const DataPlane::Dependencies& dependencies, Even
   if (!memory.try_commit()) {
     throw std::runtime_error("the running process has resumed");
   }
+  host.record->take_ownership();
   host.data_plane->start_forwarding();
   const protocol::Time freeze_time(protocol::Duration(frozen.frozen_state().freeze_time_ns()));
   spdlog::info("handover: committed; forwarding paused for {} us",

@@ -5,6 +5,7 @@
 #include "daemon/data_plane.h"
 #include "daemon/event_stream.h"
 #include "daemon/host_state.h"
+#include "daemon/record_file.h"
 
 namespace overlay::daemon {
 
@@ -14,6 +15,7 @@ struct HostResources {
   common::FileDescriptor admin_listener;
   std::unique_ptr<EventStream> events;
   HostState state;
+  std::shared_ptr<RecordFile> record;
   /// Null until the host is live.
   std::unique_ptr<DataPlane> data_plane;
   /// The connection to the old process, from the commit until complete_handover().

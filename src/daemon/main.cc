@@ -106,7 +106,9 @@ void request_key_reload(const Config& config) {
 void pass_stock_host_gate(const std::filesystem::path& runtime_directory) {
   constexpr wire::FormatSet kStockFormats = wire::to_set(wire::kVxlan);
   const common::FileDescriptor lock = lock_runtime_directory(runtime_directory);
-  StartGate gate(runtime_directory);
+  RecordFile record(runtime_directory);
+  record.take_ownership();
+  StartGate gate(record);
   const protocol::Duration delay = gate.compute_delay(kStockFormats);
   spdlog::info("waiting {} ms, until no peer can hold a Geneve lease for this host", delay / 1ms);
   std::this_thread::sleep_for(delay);

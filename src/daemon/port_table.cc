@@ -3,16 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 #include <set>
 
-#include "common/file.h"
 #include "common/relay_name.h"
+#include "daemon/record_entries.h"
 
 namespace overlay::daemon {
 namespace {
-
-constexpr const char* kWorkerFileName = "port-workers.json";
 
 bool has_same_device(const schema::Vm& left, const schema::Vm& right) {
   return left.port_type() == right.port_type() &&
@@ -21,18 +18,6 @@ bool has_same_device(const schema::Vm& left, const schema::Vm& right) {
 }
 
 }  // namespace
-
-PortTable::PortTable(const Config& config) : config_(config) {
-  const std::filesystem::path path = config.runtime_directory / kWorkerFileName;
-  if (!std::filesystem::exists(path)) {
-    return;
-  }
-  try {
-    nlohmann::json::parse(common::read_file(path)).at("workers_v1").get_to(recorded_workers_);
-  } catch (const std::exception& error) {
-    spdlog::warn("ignoring {}: {}", path.string(), error.what());
-  }
-}
 
 bool PortTable::is_local(const schema::Vm& vm) const {
   const wire::Ipv4Address address = config_.uplink.address;
@@ -54,6 +39,7 @@ std::vector<datapath::VmKey> PortTable::find_obsolete_ports(const TableSet& tabl
 
 void PortTable::remove_port(datapath::VmKey vm) {
   const auto node = entries_.extract(vm);
+  record_.erase_entry(make_port_worker_key(node.mapped().vm.name()));
   try {
     node.mapped().port->remove_endpoint();
   } catch (const std::runtime_error& error) {
@@ -70,7 +56,10 @@ std::vector<datapath::VmKey> PortTable::create_missing_ports(const TableSet& tab
       continue;
     }
     try {
-      entries_.emplace(key, Entry{vm, create_port(vm), select_worker(vm)});
+      const uint32_t worker_index = select_worker(vm);
+      entries_.emplace(key, Entry{vm, create_port(vm), worker_index});
+      std::ignore =
+          record_.put_entry(make_port_worker_key(vm.name()), protocol::encode_number(worker_index));
       created_ports.push_back(key);
     } catch (const std::runtime_error& cause) {
       error = fmt::format("cannot create the port of VM '{}': {}", vm.name(), cause.what());
@@ -81,9 +70,6 @@ std::vector<datapath::VmKey> PortTable::create_missing_ports(const TableSet& tab
   }
   error_ = error;
   may_lack_ports_ = !error.empty();
-  if (!created_ports.empty() && config_.uplink.worker_count > 1) {
-    record_workers();
-  }
   return created_ports;
 }
 
@@ -123,29 +109,16 @@ void PortTable::import_port(const schema::Vm& vm, io::ExportedDevice exported,
 }
 
 uint32_t PortTable::select_worker(const schema::Vm& vm) const {
-  const auto recorded = recorded_workers_.find(vm.name());
-  if (recorded != recorded_workers_.end() && recorded->second < config_.uplink.worker_count) {
-    return recorded->second;
+  const auto recorded =
+      protocol::decode_number(record_.find_entry(make_port_worker_key(vm.name())));
+  if (recorded && *recorded >= 0 && *recorded < config_.uplink.worker_count) {
+    return *recorded;
   }
   std::vector<size_t> port_counts(config_.uplink.worker_count);
   for (const auto& [key, entry] : entries_) {
     ++port_counts[entry.worker_index];
   }
   return std::ranges::min_element(port_counts) - port_counts.begin();
-}
-
-void PortTable::record_workers() {
-  recorded_workers_.clear();
-  for (const auto& [key, entry] : entries_) {
-    recorded_workers_[entry.vm.name()] = entry.worker_index;
-  }
-  try {
-    common::write_file_atomically(config_.runtime_directory / kWorkerFileName,
-                                  nlohmann::json{{"workers_v1", recorded_workers_}}.dump(), 0644,
-                                  common::Durability::kPageCache);
-  } catch (const std::system_error& error) {
-    spdlog::warn("cannot record the ports' workers: {}", error.what());
-  }
 }
 
 void PortTable::remove_stale_sockets() const {

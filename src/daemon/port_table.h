@@ -19,7 +19,8 @@ class PortTable {
     uint32_t worker_index = 0;
   };
 
-  explicit PortTable(const Config& config);
+  PortTable(const Config& config, protocol::RuntimeRecord& record)
+      : config_(config), record_(record) {}
 
   const std::map<datapath::VmKey, Entry>& get_entries() const { return entries_; }
   /// Why the last create_missing_ports() could not create a port. Empty if it created all.
@@ -44,13 +45,10 @@ class PortTable {
   std::filesystem::path get_socket_path(const schema::Vm& vm) const;
   std::unique_ptr<io::Port> create_port(const schema::Vm& vm) const;
   uint32_t select_worker(const schema::Vm& vm) const;
-  void record_workers();
 
   const Config& config_;
+  protocol::RuntimeRecord& record_;
   std::map<datapath::VmKey, Entry> entries_;
-  /// By VM name. Each worker has its own lanes, so a port that changed its worker in a restart
-  /// would change paths without a drain.
-  std::map<std::string, uint32_t> recorded_workers_;
   std::string error_;
   bool may_lack_ports_ = true;
 };

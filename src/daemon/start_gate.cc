@@ -4,18 +4,14 @@
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 
-#include <fstream>
-
-#include "common/file.h"
 #include "common/system_error.h"
 #include "daemon/event_loop.h"
-#include "daemon/fence_record.h"
 #include "protocol/stage.h"
 
 namespace overlay::daemon {
 namespace {
 
-constexpr int kRecordVersion = 1;
+constexpr protocol::RecordKey kOpenFormatsKey = {protocol::RecordKind::kOpenFormats};
 
 }  // namespace
 
@@ -31,48 +27,35 @@ common::FileDescriptor lock_runtime_directory(const std::filesystem::path& runti
   return file;
 }
 
-StartGate::StartGate(const std::filesystem::path& runtime_directory)
-    : path_(runtime_directory / "open-formats"),
-      boot_id_(common::read_file("/proc/sys/kernel/random/boot_id")) {
-  std::erase(boot_id_, '\n');
-}
-
 protocol::Duration StartGate::compute_delay(wire::FormatSet build_formats) const {
-  return std::max(compute_lease_delay(build_formats),
-                  FenceRecord(path_.parent_path()).compute_delay(get_monotonic_time()));
+  protocol::Duration delay = compute_lease_delay(build_formats);
+  for (const auto& [key, value] : record_.list_entries(protocol::RecordKind::kFencedUntil)) {
+    const protocol::Time time(protocol::Duration(protocol::decode_number(value).value_or(0)));
+    delay = std::max(delay, time - get_monotonic_time());
+  }
+  return delay;
 }
 
 protocol::Duration StartGate::compute_lease_delay(wire::FormatSet build_formats) const {
-  int version = 0;
-  std::string boot_id;
-  unsigned formats = 0;
-  std::ifstream record(path_);
-  if (!(record >> version >> boot_id >> formats) || version != kRecordVersion ||
-      boot_id.size() != boot_id_.size() || formats == 0 || formats > wire::kAllFormats) {
-    return protocol::get_start_delay(build_formats, std::nullopt);
+  if (const auto formats = protocol::decode_number(record_.find_entry(kOpenFormatsKey))) {
+    return protocol::get_start_delay(build_formats, *formats);
   }
-  if (boot_id == boot_id_) {
-    return protocol::get_start_delay(build_formats, formats);
-  }
-  // The last grant preceded this boot, so the time since the boot counts.
-  return std::max(protocol::get_start_delay(build_formats, std::nullopt) -
-                      get_monotonic_time().time_since_epoch(),
-                  protocol::Duration{});
+  const protocol::Duration delay = protocol::get_start_delay(build_formats, std::nullopt);
+  // If the last grant preceded this boot, the time since the boot counts.
+  return record_.is_from_earlier_boot()
+             ? std::max(delay - get_monotonic_time().time_since_epoch(), protocol::Duration{})
+             : delay;
 }
 
 void StartGate::record_open_formats(wire::FormatSet formats) {
-  if (recorded_formats_ == formats) {
-    return;
-  }
-  try {
-    common::write_file_atomically(path_,
-                                  fmt::format("{} {} {}\n", kRecordVersion, boot_id_, formats),
-                                  0644, common::Durability::kPageCache);
-  } catch (const std::system_error& error) {
-    spdlog::warn("cannot record the open formats: {}", error.what());
-    std::filesystem::remove(path_);
-  }
-  recorded_formats_ = formats;
+  // After a failed write, the next process ignores the entry.
+  std::ignore = record_.put_entry(kOpenFormatsKey, protocol::encode_number(formats));
+}
+
+bool StartGate::record_fence(protocol::RuntimeRecord& record, uint32_t worker_index,
+                             protocol::Time time) {
+  return record.put_entry({protocol::RecordKind::kFencedUntil, worker_index},
+                          protocol::encode_number(time.time_since_epoch().count()));
 }
 
 }  // namespace overlay::daemon

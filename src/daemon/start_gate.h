@@ -1,12 +1,12 @@
 // P1 at start: a build that lacks a format is not live while a peer may still hold a lease for it.
-// RUNTIME_DIRECTORY/open-formats tells the next process which leases may be outstanding. It always
-// covers every format that the serving process can grant; a missing record covers all formats.
+// The runtime record tells the next process which leases may be outstanding. Its entry always
+// covers every format that the serving process can grant; a missing entry covers all formats.
 #pragma once
 
 #include <filesystem>
-#include <optional>
 
 #include "common/file_descriptor.h"
+#include "daemon/record_file.h"
 #include "protocol/time.h"
 #include "wire/format.h"
 
@@ -18,20 +18,20 @@ common::FileDescriptor lock_runtime_directory(const std::filesystem::path& runti
 /// Use it only while holding the runtime directory's lock.
 class StartGate {
  public:
-  explicit StartGate(const std::filesystem::path& runtime_directory);
+  explicit StartGate(RecordFile& record) : record_(record) {}
 
   /// How long from now a build with `build_formats` must wait, for leases and for fences.
   protocol::Duration compute_delay(wire::FormatSet build_formats) const;
   /// The part of that delay that depends on the build.
   protocol::Duration compute_lease_delay(wire::FormatSet build_formats) const;
-  /// Call before opening a format, and after closing one. Throws std::system_error only if an
-  /// obsolete record can be neither replaced nor removed.
+  /// Call before opening a format, and after closing one.
   void record_open_formats(wire::FormatSet formats);
+  /// Any thread. Records that fenced frames can arrive until `time`, and returns false if it fails.
+  static bool record_fence(protocol::RuntimeRecord& record, uint32_t worker_index,
+                           protocol::Time time);
 
  private:
-  std::filesystem::path path_;
-  std::string boot_id_;
-  std::optional<wire::FormatSet> recorded_formats_;
+  RecordFile& record_;
 };
 
 }  // namespace overlay::daemon

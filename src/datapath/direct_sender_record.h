@@ -1,11 +1,9 @@
 #pragma once
 
-#include <functional>
-#include <map>
-#include <mutex>
 #include <set>
 
 #include "datapath/vm_key.h"
+#include "protocol/runtime_record.h"
 
 namespace overlay::datapath {
 
@@ -13,37 +11,32 @@ namespace overlay::datapath {
 /// It outlives a crash, unlike the record of which relayed frames theirs have overtaken.
 class DirectSenderRecord {
  public:
-  using Senders = std::map<VmKey, std::set<wire::Ipv4Address>>;
-
-  DirectSenderRecord() = default;
-  /// `save` is called with each new content.
-  DirectSenderRecord(Senders senders, std::function<void(const Senders&)> save)
-      : senders_(std::move(senders)), save_(std::move(save)) {}
+  explicit DirectSenderRecord(protocol::RuntimeRecord& record) : record_(record) {}
 
   std::set<wire::Ipv4Address> get_senders(VmKey vm) const {
-    const std::lock_guard lock(mutex_);
-    const auto entry = senders_.find(vm);
-    return entry == senders_.end() ? std::set<wire::Ipv4Address>() : entry->second;
+    std::set<wire::Ipv4Address> senders;
+    for (const auto& [key, value] : record_.list_entries(kKind, vm.vni)) {
+      if (key.second == vm.mac) {
+        senders.insert(key.third);
+      }
+    }
+    return senders;
   }
 
   void add_sender(VmKey vm, wire::Ipv4Address sender) {
-    const std::lock_guard lock(mutex_);
-    if (senders_[vm].insert(sender).second) {
-      save_(senders_);
-    }
+    std::ignore = record_.put_entry({kKind, vm.vni, vm.mac, sender}, {});
   }
 
   void remove_vm(VmKey vm) {
-    const std::lock_guard lock(mutex_);
-    if (senders_.erase(vm) != 0) {
-      save_(senders_);
+    for (const wire::Ipv4Address sender : get_senders(vm)) {
+      record_.erase_entry({kKind, vm.vni, vm.mac, sender});
     }
   }
 
  private:
-  mutable std::mutex mutex_;
-  Senders senders_;
-  std::function<void(const Senders&)> save_ = [](const Senders&) {};
+  static constexpr protocol::RecordKind kKind = protocol::RecordKind::kDirectSender;
+
+  protocol::RuntimeRecord& record_;
 };
 
 }  // namespace overlay::datapath

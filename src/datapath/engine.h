@@ -18,6 +18,7 @@
 #include "datapath/port.h"
 #include "datapath/uplink.h"
 #include "datapath/vm_key.h"
+#include "protocol/runtime_record.h"
 #include "protocol/time.h"
 #include "schema/diagnostics.pb.h"
 #include "schema/tables.pb.h"
@@ -64,7 +65,10 @@ struct EngineConfig {
   /// All workers of a host must get the same object.
   std::shared_ptr<MoveFences> move_fences = std::make_shared<MoveFences>();
   /// All workers of a host, and of its next process, must get the same content.
-  std::shared_ptr<DirectSenderRecord> direct_senders = std::make_shared<DirectSenderRecord>();
+  std::shared_ptr<protocol::RuntimeRecord> runtime_record =
+      std::make_shared<protocol::RuntimeRecord>();
+  std::shared_ptr<DirectSenderRecord> direct_senders =
+      std::make_shared<DirectSenderRecord>(*runtime_record);
   /// Called before a fence is granted. No later process may go live before the given time, except
   /// by handover. Returns false if that cannot be ensured, and the fence is then refused.
   std::function<bool(protocol::Time)> record_fence = [](protocol::Time) { return true; };

@@ -151,13 +151,14 @@ void TestFleet::set_stage(int host, schema::Stage stage) {
 
 void TestFleet::restart_host(int host, wire::CodecTable codecs) {
   Host& state = get_host(host);
+  state.runtime_record->start_recording(now());
   state.engine = std::make_unique<datapath::Engine>(
       datapath::EngineConfig{.address = get_address(host),
                              .codecs = codecs,
                              .control_keys = {kKey},
                              .incarnation = ++start_count_,
                              .hold_capacity_bytes = hold_capacity_bytes_,
-                             .direct_senders = state.direct_senders},
+                             .runtime_record = state.runtime_record},
       *this, state, state);
   // As in a snapshot, each VM appears only with its last entry.
   std::set<datapath::VmKey> listed_vms;

@@ -106,8 +106,8 @@ class TestFleet final : public datapath::Clock {
     std::vector<datapath::UplinkError> queued_errors;
     std::vector<datapath::UplinkError> taken_errors;
     std::vector<TooBigEvent> too_big_events;
-    std::shared_ptr<datapath::DirectSenderRecord> direct_senders =
-        std::make_shared<datapath::DirectSenderRecord>();
+    std::shared_ptr<protocol::RuntimeRecord> runtime_record =
+        std::make_shared<protocol::RuntimeRecord>();
     std::unique_ptr<datapath::Engine> engine;
   };
 

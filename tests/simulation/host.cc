@@ -39,6 +39,7 @@ void Host::start_process(wire::FormatSet build_formats) {
                          get_disk() ? get_disk()->assignment.ShortDebugString() : "empty");
   build_formats_ = build_formats;
   state_.emplace(get_host_address(index_), get_disk() ? std::optional(*get_disk()) : std::nullopt);
+  runtime_record_->start_recording(clock_.now());
   has_passed_gate_ = has_rejoined_since_start_ = false;
   const Duration delay = protocol::get_start_delay(build_formats, recorded_open_formats_);
   const Instant start_time =
@@ -126,6 +127,7 @@ void Host::lose_power() {
   kill_process();
   clock_.reboot();
   recorded_open_formats_.reset();
+  runtime_record_ = std::make_shared<protocol::RuntimeRecord>();
 }
 
 void Host::revert_disk() {

@@ -49,7 +49,7 @@ class Host {
   GuestPort& get_port(int vm) { return ports_.try_emplace(vm, world_, vm, index_).first->second; }
   uint32_t get_polling_worker(int vm) const { return vm % sockets_.size(); }
   void on_guest_arrived(datapath::VmKey vm);
-  const auto& get_direct_senders() const { return direct_senders_; }
+  const auto& get_runtime_record() const { return runtime_record_; }
   void record_fence(protocol::Time time) { fenced_until_ = clock_.to_instant(time); }
 
   // The checkers.
@@ -94,9 +94,9 @@ class Host {
   Instant disk_full_until_ = kLongAgo;
   /// The record in the runtime directory.
   std::optional<wire::FormatSet> recorded_open_formats_;
+  std::shared_ptr<protocol::RuntimeRecord> runtime_record_ =
+      std::make_shared<protocol::RuntimeRecord>();
   /// Survives a power loss, because a real boot takes longer than a fence.
-  std::shared_ptr<datapath::DirectSenderRecord> direct_senders_ =
-      std::make_shared<datapath::DirectSenderRecord>();
   Instant fenced_until_ = kLongAgo;
   std::vector<std::unique_ptr<Sockets>> sockets_;
   std::unique_ptr<StockHost> stock_host_;

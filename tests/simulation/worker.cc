@@ -16,7 +16,7 @@ datapath::EngineConfig make_engine_config(World& world, int host, uint32_t worke
                                    .worker_index = worker,
                                    .worker_count = world.fleet.hosts[host].worker_count,
                                    .move_fences = world.hosts[host]->get_move_fences(),
-                                   .direct_senders = world.hosts[host]->get_direct_senders()};
+                                   .runtime_record = world.hosts[host]->get_runtime_record()};
   for (wire::Format format : wire::kFormats) {
     config.codecs[format] = wire::has_format(build_formats, format) ? kAllCodecs[format] : nullptr;
   }

@@ -1,0 +1,213 @@
+#include "daemon/record_file.h"
+
+#include <fcntl.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
+#include <google/protobuf/util/delimited_message_util.h>
+#include <spdlog/spdlog.h>
+
+#include "common/file.h"
+#include "common/system_error.h"
+#include "daemon/event_loop.h"
+#include "daemon/legacy_runtime_files.h"
+#include "daemon/state.pb.h"
+
+namespace overlay::daemon {
+namespace {
+
+using protocol::RecordKey;
+using protocol::RecordKind;
+
+constexpr std::string_view kMagic = "overlayd-record 1 ";
+constexpr size_t kMinCompactionSize = size_t{256} << 10;
+
+const std::string& get_boot_id() {
+  static const std::string boot_id = [] {
+    std::string text = common::read_file("/proc/sys/kernel/random/boot_id");
+    std::erase(text, '\n');
+    return text;
+  }();
+  return boot_id;
+}
+
+void encode_change(const RecordKey& key, std::optional<std::string_view> value, std::string& log) {
+  RecordChange change;
+  change.set_kind(static_cast<uint32_t>(key.kind));
+  change.set_first(key.first);
+  change.set_second(key.second);
+  change.set_third(key.third);
+  if (value) {
+    change.set_value(value->data(), value->size());
+  }
+  google::protobuf::io::StringOutputStream output(&log);
+  google::protobuf::util::SerializeDelimitedToZeroCopyStream(change, &output);
+}
+
+/// Returns the size of the complete changes at the start of `log`.
+size_t replay_changes(std::string_view log, std::map<RecordKey, std::string>& entries) {
+  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(log.data()),
+                                               static_cast<int>(log.size()));
+  size_t complete_size = 0;
+  for (RecordChange change;
+       google::protobuf::util::ParseDelimitedFromCodedStream(&change, &input, nullptr);
+       change.Clear()) {
+    const RecordKey key = {static_cast<RecordKind>(change.kind()), change.first(), change.second(),
+                           change.third()};
+    if (change.has_value()) {
+      entries[key] = change.value();
+    } else {
+      entries.erase(key);
+    }
+    complete_size = input.CurrentPosition();
+  }
+  return complete_size;
+}
+
+}  // namespace
+
+RecordFile::RecordFile(std::filesystem::path runtime_directory)
+    : directory_(std::move(runtime_directory)),
+      header_prefix_(fmt::format("{}{} ", kMagic, get_boot_id())) {
+  load_entries();
+}
+
+void RecordFile::load_entries() {
+  entries_.clear();
+  file_.reset();
+  if (has_legacy_files(directory_)) {
+    is_from_earlier_boot_ = !read_legacy_files(directory_, get_boot_id(), entries_);
+    return;
+  }
+  file_.reset(::open((directory_ / "record").c_str(), O_RDWR | O_CLOEXEC));
+  const std::string log = read_log(0);
+  const size_t header_size = header_prefix_.size() + 2;
+  if (log.size() < header_size || !log.starts_with(header_prefix_)) {
+    is_from_earlier_boot_ = log.size() >= header_size && log.starts_with(kMagic);
+    file_.reset();
+    return;
+  }
+  log_size_ = header_size + replay_changes(std::string_view(log).substr(header_size), entries_);
+  if (log[header_prefix_.size()] != '0') {
+    entries_.erase({RecordKind::kOpenFormats});
+    entries_.erase({RecordKind::kCompleteSince});
+    file_.reset();
+  }
+}
+
+std::string RecordFile::read_log(size_t offset) const {
+  std::string log;
+  std::array<char, 16384> buffer;
+  while (file_) {
+    const size_t size = common::check_system_call(
+        ::pread(file_.get(), buffer.data(), buffer.size(), static_cast<off_t>(offset + log.size())),
+        "read the runtime record");
+    log.append(buffer.data(), size);
+    if (size < buffer.size()) {
+      break;
+    }
+  }
+  return log;
+}
+
+void RecordFile::catch_up() {
+  const std::scoped_lock lock(mutex_);
+  char flag = 0;
+  if (std::exchange(pending_changes_, {}).empty() &&
+      ::pread(file_.get(), &flag, 1, static_cast<off_t>(header_prefix_.size())) == 1 &&
+      flag == '0') {
+    log_size_ += replay_changes(read_log(log_size_), entries_);
+  } else {
+    load_entries();
+  }
+}
+
+void RecordFile::take_ownership() {
+  is_owner_ = true;
+  const std::string changes = std::exchange(pending_changes_, {});
+  if (!read_log(log_size_).empty()) {
+    // The previous process died in the middle of a write.
+    common::check_system_call(::ftruncate(file_.get(), static_cast<off_t>(log_size_)),
+                              "truncate the runtime record");
+  }
+  if (!file_) {
+    replace_log(entries_, 0);
+  } else if (!changes.empty()) {
+    append_to_log(changes);
+  }
+  start_recording(get_monotonic_time());
+}
+
+bool RecordFile::persist_change(const RecordKey& key, std::optional<std::string_view> value) {
+  std::string change;
+  encode_change(key, value, change);
+  if (is_owner_) {
+    return append_to_log(change);
+  }
+  pending_changes_ += change;
+  return true;
+}
+
+bool RecordFile::append_to_log(std::string_view changes) {
+  const auto offset = static_cast<off_t>(log_size_);
+  if (std::cmp_equal(::pwrite(file_.get(), changes.data(), changes.size(), offset),
+                     changes.size())) {
+    log_size_ += changes.size();
+    return true;
+  }
+  if (!std::exchange(has_failed_write_, true)) {
+    spdlog::warn("cannot write {}; a restart may have to wait for leases to expire",
+                 (directory_ / "record").string());
+  }
+  if (file_ && (::pwrite(file_.get(), "1", 1, static_cast<off_t>(header_prefix_.size())) != 1 ||
+                ::ftruncate(file_.get(), offset) != 0)) {
+    common::throw_system_error("invalidate the runtime record");
+  }
+  return false;
+}
+
+void RecordFile::compact_log() {
+  std::unique_lock lock(mutex_);
+  const size_t log_size = log_size_;
+  if (!file_) {
+    const EntryMap entries = entries_;
+    lock.unlock();
+    replace_log(entries, 0);
+  } else if (log_size > std::max(kMinCompactionSize, 4 * compacted_size_)) {
+    lock.unlock();
+    const size_t header_size = header_prefix_.size() + 2;
+    EntryMap entries;
+    replay_changes(read_log(header_size).substr(0, log_size - header_size), entries);
+    replace_log(entries, log_size);
+  }
+}
+
+void RecordFile::replace_log(const EntryMap& entries, size_t offset) {
+  std::string log = header_prefix_ + "0\n";
+  for (const auto& [key, value] : entries) {
+    encode_change(key, value, log);
+  }
+  const std::filesystem::path temporary_path = directory_ / "record.tmp";
+  try {
+    common::FileDescriptor file = common::check_descriptor(
+        ::open(temporary_path.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0600),
+        "create " + temporary_path.string());
+    common::write_all(file.get(), log, temporary_path.string());
+    const std::scoped_lock lock(mutex_);
+    const std::string tail = read_log(offset);
+    common::write_all(file.get(), tail, temporary_path.string());
+    if (has_failed_write_) {
+      common::check_system_call(
+          ::pwrite(file.get(), "1", 1, static_cast<off_t>(header_prefix_.size())),
+          "write " + temporary_path.string());
+    }
+    std::filesystem::rename(temporary_path, directory_ / "record");
+    std::swap(file_, file);
+    log_size_ = compacted_size_ = log.size() + tail.size();
+    remove_legacy_files(directory_);
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot rewrite the runtime record: {}", error.what());
+    ::unlink(temporary_path.c_str());
+    invalidate_legacy_files(directory_);
+  }
+}
+
+}  // namespace overlay::daemon

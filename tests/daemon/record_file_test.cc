@@ -1,0 +1,143 @@
+#include "daemon/record_file.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <thread>
+
+#include "common/file.h"
+#include "daemon/record_entries.h"
+#include "datapath/direct_sender_record.h"
+#include "tests/common/temporary_directory.h"
+
+namespace overlay::daemon {
+namespace {
+
+using protocol::RecordKey;
+using protocol::RecordKind;
+
+constexpr RecordKey kFirstKey = {RecordKind::kMove, 1, 2, 3};
+constexpr RecordKey kSecondKey = {RecordKind::kMove, 4};
+constexpr RecordKey kOpenFormatsKey = {RecordKind::kOpenFormats};
+
+class RecordFileTest : public ::testing::Test {
+ protected:
+  RecordFileTest() { record_.take_ownership(); }
+
+  RecordFile open_record() const { return RecordFile(directory_.get_path()); }
+  std::filesystem::path get_log_path() const { return directory_.get_path() / "record"; }
+
+  common::TemporaryDirectory directory_;
+  RecordFile record_{directory_.get_path()};
+};
+
+TEST_F(RecordFileTest, NextProcessFindsTheLastValueOfEachEntry) {
+  ASSERT_TRUE(record_.put_entry(kFirstKey, "old"));
+  ASSERT_TRUE(record_.put_entry(kSecondKey, "erased"));
+  ASSERT_TRUE(record_.put_entry(kFirstKey, ""));
+  ASSERT_TRUE(record_.erase_entry(kSecondKey));
+  RecordFile next = open_record();
+  next.take_ownership();
+  EXPECT_THAT(next.list_entries(RecordKind::kMove),
+              ::testing::ElementsAre(std::pair(kFirstKey, "")));
+  EXPECT_NE(next.get_complete_since(), protocol::kNever);
+  EXPECT_EQ(next.get_complete_since(), record_.get_complete_since());
+}
+
+TEST_F(RecordFileTest, WriteThatWasInterruptedAtAnyByteHasNoEffect) {
+  ASSERT_TRUE(record_.put_entry(kFirstKey, "old"));
+  const size_t complete_size = std::filesystem::file_size(get_log_path());
+  ASSERT_TRUE(record_.put_entry(kFirstKey, std::string(200, '\0')));
+  const std::string log = common::read_file(get_log_path());
+  for (size_t size = complete_size; size < log.size(); ++size) {
+    common::write_file_atomically(get_log_path(), log.substr(0, size), 0600,
+                                  common::Durability::kPageCache);
+    RecordFile next = open_record();
+    next.take_ownership();
+    ASSERT_TRUE(next.put_entry(kSecondKey, "new"));
+    EXPECT_THAT(open_record().list_entries(RecordKind::kMove),
+                ::testing::ElementsAre(std::pair(kFirstKey, "old"), std::pair(kSecondKey, "new")));
+  }
+}
+
+TEST_F(RecordFileTest, HandoverKeepsOnlyTheChangesMadeAfterTheFreeze) {
+  RecordFile next = open_record();
+  ASSERT_TRUE(next.put_entry(kFirstKey, "while preparing"));
+  ASSERT_TRUE(record_.put_entry(kFirstKey, "final"));
+  next.catch_up();
+  EXPECT_EQ(next.find_entry(kFirstKey), "final");
+  ASSERT_TRUE(next.put_entry(kSecondKey, "imported"));
+  EXPECT_EQ(open_record().find_entry(kSecondKey), std::nullopt);
+  next.take_ownership();
+  EXPECT_THAT(
+      open_record().list_entries(RecordKind::kMove),
+      ::testing::ElementsAre(std::pair(kFirstKey, "final"), std::pair(kSecondKey, "imported")));
+}
+
+TEST_F(RecordFileTest, CompactionKeepsTheChangesThatAWorkerMakesMeanwhile) {
+  constexpr uint64_t kEntryCount = 2000;
+  std::atomic<bool> is_finished = false;
+  std::thread worker([&] {
+    for (uint64_t index = 0; index < kEntryCount; ++index) {
+      EXPECT_TRUE(record_.put_entry(kFirstKey, fmt::format("{:2000}", index)));
+      EXPECT_TRUE(record_.put_entry({RecordKind::kFence, index}, ""));
+    }
+    is_finished = true;
+  });
+  while (!is_finished) {
+    record_.compact_log();
+  }
+  worker.join();
+  record_.compact_log();
+  EXPECT_LT(std::filesystem::file_size(get_log_path()), kEntryCount * 2000 / 2);
+  EXPECT_EQ(open_record().list_entries(RecordKind::kFence).size(), kEntryCount);
+  EXPECT_EQ(open_record().find_entry(kFirstKey), record_.find_entry(kFirstKey));
+}
+
+TEST_F(RecordFileTest, FailedWriteChangesNothingAndMarksTheRecordIncomplete) {
+  ASSERT_TRUE(record_.put_entry(kOpenFormatsKey, "1"));
+  ASSERT_TRUE(record_.put_entry(kFirstKey, "kept"));
+  rlimit original_limit = {};
+  ::getrlimit(RLIMIT_FSIZE, &original_limit);
+  const rlimit limit = {std::filesystem::file_size(get_log_path()) + 2, original_limit.rlim_max};
+  std::signal(SIGXFSZ, SIG_IGN);
+  ::setrlimit(RLIMIT_FSIZE, &limit);
+  const bool is_written = record_.put_entry(kFirstKey, "too long");
+  ::setrlimit(RLIMIT_FSIZE, &original_limit);
+
+  EXPECT_FALSE(is_written);
+  EXPECT_EQ(record_.find_entry(kFirstKey), "kept");
+  const RecordFile next = open_record();
+  EXPECT_EQ(next.find_entry(kFirstKey), "kept");
+  EXPECT_EQ(next.find_entry(kOpenFormatsKey), std::nullopt);
+  EXPECT_EQ(next.get_complete_since(), protocol::kNever);
+}
+
+TEST_F(RecordFileTest, FilesOfThePreviousReleaseReplaceAnOlderRecord) {
+  ASSERT_TRUE(record_.put_entry(kFirstKey, "outdated"));
+  const std::string boot_id = common::read_file("/proc/sys/kernel/random/boot_id");
+  for (const auto& [name, content] : std::map<std::string, std::string>{
+           {"open-formats", fmt::format("1 {} 3\n", boot_id.substr(0, 36))},
+           {"fenced-until", "1 12345\n"},
+           {"direct-senders", "1\n100 7 8\n100 7 9\n"},
+           {"port-workers.json", R"({"workers_v1":{"web-1":2}})"}}) {
+    common::write_file_atomically(directory_.get_path() / name, content);
+  }
+  EXPECT_EQ(open_record().get_complete_since(), protocol::kNever);
+  open_record().take_ownership();
+  EXPECT_FALSE(std::filesystem::exists(directory_.get_path() / "open-formats"));
+
+  RecordFile next = open_record();
+  EXPECT_EQ(next.find_entry(kFirstKey), std::nullopt);
+  EXPECT_EQ(next.find_entry(kOpenFormatsKey), "3");
+  EXPECT_EQ(next.find_entry({RecordKind::kFencedUntil}), "12345");
+  EXPECT_EQ(next.find_entry(make_port_worker_key("web-1")), "2");
+  EXPECT_THAT(datapath::DirectSenderRecord(next).get_senders({100, 7}),
+              ::testing::ElementsAre(8, 9));
+}
+
+}  // namespace
+}  // namespace overlay::daemon
