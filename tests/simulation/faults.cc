@@ -119,6 +119,7 @@ void restart_host(World& world) {
     host.kill_process();
   } else {
     host.lose_power();
+    world.history.hosts[index].last_reboot_time = world.scheduler.now();
   }
   if (kCrash == Crash::kStaleDisk) {
     host.revert_disk();
@@ -161,12 +162,12 @@ void pause_before_grant(World& world) {
   });
 }
 
-void hand_over_host(World& world) {
+void hand_over_busy_host(World& world) {
   const int index = draw_host(world);
   world.start_bursts(index);
   world.scheduler.run_after(world.scheduler.random.draw_duration(10us, 20ms), [&world, index] {
     const wire::FormatSet build_formats = draw_build(world, 0.4);
-    world.hosts[index]->hand_over(build_formats, world.scheduler.random.draw_chance(0.2));
+    hand_over_host(world, index, build_formats, world.scheduler.random.draw_chance(0.2));
   });
 }
 
@@ -270,6 +271,48 @@ void delay_routes(World& world, std::pair<int, int> pair) {
 }
 
 void raise_delay(World& world) { delay_routes(world, draw_pair(world)); }
+
+/// One tunnel port is slower than the packet lifetime, often while the sender switches from it.
+void delay_port(World& world) {
+  // Only time can drain a stock host's paths.
+  if (world.fleet.hosts[0].starts_unmanaged) {
+    return;
+  }
+  Random& random = world.scheduler.random;
+  const std::pair<int, int> pair = draw_pair(world);
+  const wire::Format format = random.draw_element(wire::kFormats);
+  const Duration delay = random.draw_duration(2100ms, 4s);
+  change_temporarily(world, draw_fault_duration(world), [&world, pair, format, delay](int step) {
+    world.scheduler.trace("delay h{}>h{} {} by {:.3f}: {:+}", pair.first, pair.second,
+                          wire::kFormatInfo[format].name, to_seconds(delay), step);
+    world.underlay.get_link(pair.first, pair.second).format_delays[format] =
+        step > 0 ? delay : Duration{};
+  });
+  if (random.draw_chance(0.5)) {
+    const auto stage = random.draw_choice({schema::STAGE_EXPANDED, schema::STAGE_SWITCHED});
+    world.scheduler.run_after(random.draw_duration(1ms, 1s),
+                              [&world, pair, stage] { set_host_target(world, pair.first, stage); });
+  }
+}
+
+/// One of a link's routes discards everything. It is never the route of most source ports.
+void black_hole_route(World& world) {
+  const std::pair<int, int> pair = draw_pair(world);
+  Link& link = world.underlay.get_link(pair.first, pair.second);
+  const int route = world.scheduler.random.draw_integer(0, kRouteCount - 1);
+  const auto carries_most_ports = [&](const auto& paths) {
+    return 2 * std::ranges::count(paths, route, &Link::Path::route) > std::ssize(paths);
+  };
+  if (link.dead_route || std::ranges::any_of(link.paths, carries_most_ports) ||
+      world.fleet.hosts[0].starts_unmanaged) {
+    return;
+  }
+  change_temporarily(world, draw_fault_duration(world), [&world, &link, pair, route](int step) {
+    world.scheduler.trace("black hole h{}>h{} route {}: {:+}", pair.first, pair.second, route,
+                          step);
+    link.dead_route = step > 0 ? std::optional(route) : std::nullopt;
+  });
+}
 
 /// A busy sender crashes, and its successor starts in another stage while the frames are in flight.
 void restart_in_other_stage(World& world) {
@@ -464,12 +507,14 @@ constexpr Fault kFaults[] = {
     {"pause", pause_host},
     {"unread-grant", pause_before_grant},
     {"restart-in-flight", restart_in_other_stage},
-    {"handover", hand_over_host},
+    {"handover", hand_over_busy_host},
     {"partition", partition_pair},
     {"filter", filter_port},
     {"busy-filter", filter_busy_port},
     {"forgotten-fence", restart_after_fence},
     {"delay", raise_delay},
+    {"slow-port", delay_port},
+    {"black-hole", black_hole_route},
     {"control-loss", lose_control_packets},
     {"fleet-control-loss", lose_all_control_packets},
     {"replay", send_forged_packets<&Underlay::replay_control_packet>},
@@ -486,6 +531,12 @@ constexpr Fault kFaults[] = {
 }  // namespace
 
 std::span<const Fault> get_faults() { return kFaults; }
+
+void hand_over_host(World& world, int host, wire::FormatSet build_formats, bool fails) {
+  if (world.hosts[host]->hand_over(build_formats, fails)) {
+    world.history.hosts[host].handover_times.push_back(world.scheduler.now());
+  }
+}
 
 void adopt_host(World& world, int host) {
   if (!world.hosts[host]->is_unmanaged()) {

@@ -18,6 +18,9 @@ struct Fault {
 
 std::span<const Fault> get_faults();
 
+/// Does nothing if the new build may not take over.
+void hand_over_host(World& world, int host, wire::FormatSet build_formats, bool fails);
+
 /// Stops kernel VXLAN on an unmanaged host and starts overlayd there.
 void adopt_host(World& world, int host);
 

@@ -40,7 +40,8 @@ void FilterChecker::on_connectivity_changed(int source, int destination) {
   };
   const bool has_outage = !can_answer(source) || !can_answer(destination) ||
                           blocked == wire::kAllFormats || blocked_back == wire::kAllFormats ||
-                          link.control_loss_share > 0 || return_link.control_loss_share > 0;
+                          link.control_loss_share > 0 || return_link.control_loss_share > 0 ||
+                          link.dead_route || return_link.dead_route;
   Pair& pair = pairs_[source][destination];
   if (pair.is_impaired) {
     pair.impaired_until = now;

@@ -47,7 +47,11 @@ Fleet::Fleet(Random& random) : underlay_mtu(random.draw_choice({1600, 1600, 1600
       flows.push_back({.source_vm = source,
                        .destination_vm = random.draw_chance(0.1) ? kBroadcast : destination,
                        .kind = random.draw_choice({kIpv4, kIpv4, kIpv4Fragmentable, kIpv6, kNotIp}),
-                       .large_frame_share = random.draw_choice({0.0, 0.0, 0.1, 0.9})});
+                       .large_frame_share = random.draw_choice({0.0, 0.0, 0.1, 0.9}),
+                       .has_ports = random.draw_chance(0.4)});
+      if (flows.back().has_ports) {
+        flows.push_back(flows.back());
+      }
     }
   }
 }

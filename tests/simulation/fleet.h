@@ -56,6 +56,8 @@ struct FlowSpec {
   FlowKind kind;
   /// The share of frames whose size is near an MTU.
   double large_frame_share;
+  /// An IPv4 flow is UDP, and differs from its VMs' other such flows only in its source port.
+  bool has_ports = false;
 };
 
 struct Fleet {

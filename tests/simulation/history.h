@@ -34,6 +34,15 @@ class Timeline {
     return false;
   }
 
+  /// Calls `visitor(value, start, end)` for each period, in order.
+  template <typename Visitor>
+  void visit_periods(Visitor visitor) const {
+    for (size_t index = 0; index < changes_.size(); ++index) {
+      visitor(changes_[index].value, changes_[index].time,
+              index + 1 < changes_.size() ? changes_[index + 1].time : kEndOfTime);
+    }
+  }
+
   /// Whether the value was `expected` for `min_duration` without a break, within [start, end].
   bool has_value(Instant start, Instant end, Value expected, Duration min_duration = {}) const {
     return has_period(start, end, [&](const Value& value, Duration duration) {
@@ -49,14 +58,31 @@ class Timeline {
   std::vector<Change> changes_;
 };
 
+/// Above these, a pair is degraded and its frames may time out.
+inline constexpr Duration kDegradedRoundTrip = 100ms;
+inline constexpr double kDegradedLossShare = 0.1;
+
+struct HostHistory {
+  /// No process is live.
+  Timeline<bool> is_down;
+  Timeline<bool> is_paused;
+  std::vector<Instant> handover_times;
+  Instant last_reboot_time = kLongAgo;
+};
+
 /// One direction between two hosts.
 struct PairHistory {
   /// Both hosts serve, and the underlay passes a format that their stages allow, and the replies.
   Timeline<bool> is_connected;
-  /// Delay or control loss is raised in either direction.
+  /// Both hosts serve, and the pair is not connected.
+  Timeline<bool> is_cut;
+  /// Both are the sum or the maximum of the two directions.
+  Timeline<Duration> extra_round_trip;
+  Timeline<double> control_loss_share;
+  /// One of those two is above its threshold.
   Timeline<bool> is_degraded;
   std::array<Timeline<bool>, wire::kFormatCount> is_blocked;
-  Timeline<wire::FormatSet> receiver_build_formats;
+  Timeline<bool> has_dead_route;
 };
 
 /// What one host has to do with one VM.
@@ -82,6 +108,7 @@ struct History {
     }
   }
 
+  std::array<HostHistory, kMaxHostCount> hosts;
   std::array<std::array<PairHistory, kMaxHostCount>, kMaxHostCount> pairs;
   /// When each host was killed, and when it was live again.
   std::array<std::vector<Instant>, kMaxHostCount> crash_times;

@@ -20,6 +20,10 @@ struct Packet {
   /// Empty for a control message.
   std::optional<FrameId> frame_id = std::nullopt;
   Instant sent_at{};
+  /// Its time of arrival, if a packet of the same pair that was sent later arrived first.
+  std::optional<Instant> overtaken_at = std::nullopt;
+  /// It was in transit for longer than protocol::kMaxPacketLifetime, which leases assume.
+  bool has_expired = false;
 
   /// Ports that are not lanes share the paths of lanes.
   size_t get_port_index() const { return source_port % kSourcePortCount; }

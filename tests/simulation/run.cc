@@ -1,5 +1,6 @@
 #include "tests/simulation/run.h"
 
+#include "tests/simulation/fate_checker.h"
 #include "tests/simulation/faults.h"
 
 namespace overlay::simulation {
@@ -84,7 +85,7 @@ bool advance_to_end(World& world) {
     adopt_host(world, host->get_index());
     if (host->get_bound_formats() != next_build) {
       has_next_build = false;
-      host->hand_over(next_build, false);
+      hand_over_host(world, host->get_index(), next_build, false);
     }
   }
   if (is_finalized) {
@@ -140,7 +141,7 @@ RunResult run_seed(uint64_t seed, const RunOptions& options) {
     inject_faults(world, faults);
     finish_rollout(world);
     stop_traffic(world);
-    world.delivery_checker.check_all_frames();
+    check_frame_fates(world);
   } catch (const Violation& violation) {
     result.violation = violation;
   } catch (const std::exception& error) {

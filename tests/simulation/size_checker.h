@@ -1,4 +1,4 @@
-// P5: a too-big signal is true and timely, and no frame is lost to an MTU without one.
+// P5: a too-big signal is true.
 #pragma once
 
 #include "tests/simulation/frame_record.h"
@@ -12,9 +12,5 @@ struct World;
 /// passed on that path. `lanes` is the bit mask of lanes that the flow has been seen on.
 void check_too_big_signal(World& world, const FrameRecord& frame, TooBigSignal signal,
                           uint32_t lanes);
-
-/// For a frame that a path dropped without a signal. Fails unless an outage hid the loss from the
-/// sender.
-void check_silent_size_loss(World& world, const FrameRecord& frame, FrameId id);
 
 }  // namespace overlay::simulation

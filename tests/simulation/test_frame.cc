@@ -10,6 +10,7 @@ using wire::kIpv4HeaderSize;
 using wire::load_big_endian;
 
 constexpr uint8_t kExperimentalProtocol = 253;
+constexpr uint16_t kFirstFlowPort = 20000;
 constexpr uint16_t kExperimentalEtherType = 0x88B6;
 
 wire::Bytes get_payload_pattern(FrameId id) {
@@ -43,14 +44,18 @@ Buffer build_test_frame(const Fleet& fleet, int flow, FrameId id, size_t packet_
       spec.destination_vm == kBroadcast ? wire::kBroadcastMac : fleet.vms[spec.destination_vm].mac,
       fleet.vms[spec.source_vm].mac, ether_type);
   if (ether_type == wire::kEtherTypeIpv4) {
-    wire::write_ipv4_header(
+    uint8_t* payload = wire::write_ipv4_header(
         packet,
-        {.source = 0x0A000001U + flow,
+        {.source = spec.has_ports ? 0x0A000201U + spec.source_vm : 0x0A000001U + flow,
          .destination = 0x0A000101,
-         .protocol = kExperimentalProtocol,
+         .protocol = spec.has_ports ? wire::kProtocolUdp : kExperimentalProtocol,
          .total_size = static_cast<uint16_t>(packet_size),
          .identification = id,
          .fragment_field = spec.kind == FlowKind::kIpv4 ? wire::kDontFragment : uint16_t{0}});
+    if (spec.has_ports) {
+      wire::write_udp_header(payload, kFirstFlowPort + flow, kFirstFlowPort,
+                             packet_size - kIpv4HeaderSize - wire::kUdpHeaderSize);
+    }
     return frame;
   }
   if (ether_type == wire::kEtherTypeIpv6) {

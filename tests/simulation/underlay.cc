@@ -8,6 +8,8 @@ namespace {
 using ErrorKind = datapath::UplinkError::Kind;
 
 constexpr size_t kMaxRecordedPacketCount = 256;
+/// The jitter is up to a route's delay divided by this.
+constexpr int kJitterDivisor = 8;
 /// What a 576-byte ICMP error leaves of the UDP payload.
 constexpr size_t kMaxQuoteSize = 520;
 
@@ -56,8 +58,14 @@ wire::FormatSet Link::get_blocked_formats() const {
   return formats;
 }
 
+Duration Link::get_max_base_delay() const {
+  const Duration delay = std::ranges::max_element(routes, {}, &Route::delay)->delay;
+  return delay + delay / kJitterDivisor;
+}
+
 Duration Link::get_max_extra_delay() const {
-  return std::ranges::max(routes, {}, &Route::extra_delay).extra_delay;
+  return std::ranges::max_element(routes, {}, &Route::extra_delay)->extra_delay +
+         std::ranges::max(format_delays);
 }
 
 Underlay::Underlay(World& world) : world_(world) {
@@ -143,17 +151,23 @@ void Underlay::forward_packet(Packet packet) {
     world_.delivery_checker.excuse_packet(packet, "excused: blocked path");
     return;
   }
+  if (link.dead_route == path.route) {
+    scheduler.trace("lost: black hole");
+    world_.delivery_checker.excuse_packet(packet, kBlackHoleCause);
+    return;
+  }
   if (packet.get_outer_size() > route.mtu.get_value()) {
     scheduler.trace("lost: MTU {}", route.mtu.get_value());
-    world_.delivery_checker.on_packet_too_big(packet, path.route);
+    world_.delivery_checker.on_packet_too_big(packet);
     if (route.sends_icmp) {
       send_icmp_error(ErrorKind::kTooBig, std::move(packet), route.delay);
     }
     return;
   }
-  const Duration jitter(scheduler.random.draw_integer(0, route.delay.count() / 8));
+  const Duration jitter(scheduler.random.draw_integer(0, route.delay.count() / kJitterDivisor));
   path.last_arrival =
-      std::max(path.last_arrival, scheduler.now() + route.delay + route.extra_delay + jitter);
+      std::max(path.last_arrival, scheduler.now() + route.delay + route.extra_delay +
+                                      link.format_delays[packet.format] + jitter);
   world_.filter_checker.on_packet_forwarded(packet, path.last_arrival);
   scheduler.run_at(path.last_arrival, [this, packet = std::move(packet)]() mutable {
     deliver_packet(std::move(packet));
@@ -162,7 +176,21 @@ void Underlay::forward_packet(Packet packet) {
 
 void Underlay::deliver_packet(Packet packet) {
   Host& host = *world_.hosts[packet.destination];
-  if (wire::has_format(host.get_bound_formats(), packet.format)) {
+  const Instant now = world_.scheduler.now();
+  Instant& latest = get_link(packet.source, packet.destination).latest_delivered_send_time;
+  packet.overtaken_at = latest > packet.sent_at ? std::optional(now) : std::nullopt;
+  latest = std::max(latest, packet.sent_at);
+  const bool is_bound = wire::has_format(host.get_bound_formats(), packet.format);
+  packet.has_expired = now - packet.sent_at > protocol::kMaxPacketLifetime;
+  // Leases and reboots may assume the packet lifetime. Order between running hosts may not.
+  if (packet.frame_id && packet.has_expired &&
+      (!is_bound ||
+       std::max(world_.history.hosts[packet.source].last_reboot_time,
+                world_.history.hosts[packet.destination].last_reboot_time) >= packet.sent_at)) {
+    world_.delivery_checker.excuse_packet(packet, "excused: delay");
+    return;
+  }
+  if (is_bound) {
     host.receive_packet(std::move(packet));
     return;
   }

@@ -14,6 +14,7 @@ struct World;
 
 inline constexpr Duration kTriggerTimeout = 2s;
 inline constexpr int kRouteCount = 3;
+inline constexpr const char* kBlackHoleCause = "excused: black hole";
 
 struct Route {
   Duration delay;
@@ -31,6 +32,8 @@ struct Link {
   };
 
   wire::FormatSet get_blocked_formats() const;
+  /// With the jitter, and without a fault.
+  Duration get_max_base_delay() const;
   Duration get_max_extra_delay() const;
 
   std::array<Route, kRouteCount> routes;
@@ -38,6 +41,12 @@ struct Link {
   std::array<std::array<Path, kSourcePortCount>, wire::kFormatCount> paths;
   /// The number of active faults that block each format.
   std::array<int, wire::kFormatCount> block_counts = {};
+  /// Added to the packets of each format.
+  std::array<Duration, wire::kFormatCount> format_delays = {};
+  /// This route discards every packet.
+  std::optional<int> dead_route;
+  /// The latest send time of any packet that has arrived.
+  Instant latest_delivered_send_time = kLongAgo;
   double control_loss_share = 0;
   double control_duplication_share = 0;
 };

@@ -27,9 +27,24 @@ bool is_connected(World& world, int source, int destination) {
   return (usable & ~blocked) != 0 && (shared & ~blocked_back) != 0;
 }
 
-bool is_degraded(const Link& link, const Link& return_link) {
-  return link.get_max_extra_delay() + return_link.get_max_extra_delay() > 100ms ||
-         std::max(link.control_loss_share, return_link.control_loss_share) > 0.1;
+void record_pair(World& world, int source, int destination) {
+  const Instant now = world.scheduler.now();
+  const Link& link = world.underlay.get_link(source, destination);
+  const Link& return_link = world.underlay.get_link(destination, source);
+  PairHistory& pair = world.history.pairs[source][destination];
+  pair.is_connected.set_value(now, is_connected(world, source, destination));
+  pair.is_cut.set_value(now, !pair.is_connected.get_value() && world.hosts[source]->is_serving() &&
+                                 world.hosts[destination]->is_serving());
+  pair.extra_round_trip.set_value(now,
+                                  link.get_max_extra_delay() + return_link.get_max_extra_delay());
+  pair.control_loss_share.set_value(
+      now, std::max(link.control_loss_share, return_link.control_loss_share));
+  pair.is_degraded.set_value(now, pair.extra_round_trip.get_value() > kDegradedRoundTrip ||
+                                      pair.control_loss_share.get_value() > kDegradedLossShare);
+  for (wire::Format format : wire::kFormats) {
+    pair.is_blocked[format].set_value(now, link.block_counts[format] > 0);
+  }
+  pair.has_dead_route.set_value(now, link.dead_route.has_value());
 }
 
 }  // namespace
@@ -52,21 +67,16 @@ World::World(uint64_t seed, bool is_tracing) : scheduler(seed, is_tracing) {
     scheduler.trace("flow {}: vm{} to vm{}, kind {}", flow, spec.source_vm, spec.destination_vm,
                     static_cast<int>(spec.kind));
   }
+  record_connectivity();
 }
 
 void World::record_connectivity() {
   for (int source = 0; source < fleet.get_host_count(); ++source) {
+    HostHistory& host = history.hosts[source];
+    host.is_down.set_value(scheduler.now(), hosts[source]->get_bound_formats() == 0);
+    host.is_paused.set_value(scheduler.now(), hosts[source]->is_suspended());
     for (int destination = 0; destination < fleet.get_host_count(); ++destination) {
-      PairHistory& pair = history.pairs[source][destination];
-      const Link& link = underlay.get_link(source, destination);
-      pair.is_connected.set_value(scheduler.now(), is_connected(*this, source, destination));
-      pair.is_degraded.set_value(scheduler.now(),
-                                 is_degraded(link, underlay.get_link(destination, source)));
-      pair.receiver_build_formats.set_value(scheduler.now(),
-                                            hosts[destination]->get_build_formats());
-      for (wire::Format format : wire::kFormats) {
-        pair.is_blocked[format].set_value(scheduler.now(), link.block_counts[format] > 0);
-      }
+      record_pair(*this, source, destination);
       filter_checker.on_connectivity_changed(source, destination);
     }
   }

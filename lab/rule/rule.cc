@@ -1,0 +1,332 @@
+#include "lab/rule/rule.h"
+
+#include <algorithm>
+
+namespace overlay::rule {
+namespace {
+
+/// No fault concerns a frame that is sent this long after its end.
+constexpr Nanoseconds kMaxFaultMemory = 15 * kSecond;
+
+bool is_blocking(const Fault& fault) { return fault.effect <= Effect::kInterruption; }
+
+bool has_host(const HostList& hosts, uint32_t host) {
+  return std::ranges::find(hosts, host) != hosts.end();
+}
+
+/// The time in which the fault concerns frames, its aftermath included.
+Interval get_affected_time(const Fault& fault) {
+  return fault.interval.widen(0, fault.effect == Effect::kInterruption
+                                     ? kQueueRecoveryTime
+                                     : kRecoveryTime + kRoundTripCount * fault.round_trip);
+}
+
+/// The hosts that have the VM at some time in `interval`, without those that it has left.
+HostList list_residence_hosts(const FaultLog& log, uint32_t vm, const Interval& interval) {
+  HostList hosts;
+  for (const Residence& residence : log.get_residences(vm)) {
+    if (residence.interval.overlaps(interval) && !has_host(hosts, residence.host)) {
+      hosts.push_back(residence.host);
+    }
+  }
+  return hosts;
+}
+
+void sort_faults(FaultList& faults) {
+  std::ranges::sort(faults, {}, [](const Fault& fault) { return fault.interval.start; });
+}
+
+/// The hosts of one copy's way during an interval, and their faults.
+class Way {
+ public:
+  Way(const FaultLog& log, const Copy& copy, const Interval& interval)
+      : log_(log), copy_(copy), interval_(interval) {
+    for (const uint32_t vm : {copy.source_vm, copy.receiver_vm}) {
+      for (const Residence& residence : log.get_residences(vm)) {
+        if (residence.interval.start > interval.end) {
+          break;
+        }
+        const Interval period = {residence.interval.start, find_move_end(residence)};
+        if (period.overlaps(interval)) {
+          members_.push_back({period, residence.interval.end, residence.host, vm});
+        }
+      }
+    }
+  }
+
+  HostList list_hosts() const {
+    HostList hosts;
+    for (const Member& member : members_) {
+      if (!has_host(hosts, member.host)) {
+        hosts.push_back(member.host);
+      }
+    }
+    return hosts;
+  }
+
+  /// When one of the VMs first has two hosts, or kNever.
+  Nanoseconds find_move_start() const {
+    Nanoseconds start = kNever;
+    for (size_t index = 1; index < members_.size(); ++index) {
+      if (members_[index].vm == members_[index - 1].vm) {
+        start = std::min(start, members_[index].period.start);
+      }
+    }
+    return start;
+  }
+
+  /// True if one of the VMs had left `host` by `time`.
+  bool is_old_host(uint32_t host, Nanoseconds time) const {
+    return std::ranges::any_of(members_, [&](const Member& member) {
+      return member.host == host && member.departure_time <= time;
+    });
+  }
+
+  /// The faults of the hosts and links, each cut to the time in which it is on the way.
+  FaultList list_network_faults() const {
+    const Interval recent = interval_.widen(kMaxFaultMemory, 0);
+    FaultList faults;
+    for (const Member& first : members_) {
+      append_faults(faults, first.period,
+                    [&](FaultList& list) { log_.list_host_faults(first.host, recent, list); });
+      for (const Member& second : members_) {
+        // The two hosts of a VM exchange messages, and so do its hosts and the other VM's.
+        if (&first < &second) {
+          append_faults(faults,
+                        {std::max(first.period.start, second.period.start),
+                         std::min(first.period.end, second.period.end)},
+                        [&](FaultList& list) { list_pair_faults(first, second, recent, list); });
+        }
+      }
+    }
+    return faults;
+  }
+
+  FaultList list_faults() const {
+    FaultList faults = list_network_faults();
+    log_.list_guest_faults(copy_.receiver_vm, interval_.widen(kMaxFaultMemory, 0), faults);
+    FaultList source_faults;
+    log_.list_guest_faults(copy_.source_vm, interval_.widen(kMaxFaultMemory, 0), source_faults);
+    // A guest that does not read still sends, so its stall blocks only its signals.
+    std::ranges::copy_if(source_faults, std::back_inserter(faults), [&](const Fault& fault) {
+      return copy_.is_signal || !fault.can_time_out;
+    });
+    return faults;
+  }
+
+ private:
+  struct Member {
+    Interval period;
+    Nanoseconds departure_time;
+    uint32_t host;
+    uint32_t vm;
+  };
+
+  template <typename ListFaults>
+  static void append_faults(FaultList& faults, const Interval& period, ListFaults list_faults) {
+    FaultList found;
+    list_faults(found);
+    for (Fault& fault : found) {
+      if (period.start <= period.end && get_affected_time(fault).overlaps(period)) {
+        fault.interval.end = std::min(fault.interval.end, period.end);
+        faults.push_back(fault);
+      }
+    }
+  }
+
+  void list_pair_faults(const Member& first, const Member& second, const Interval& interval,
+                        FaultList& faults) const {
+    log_.list_link_faults(first.host, second.host, interval, faults);
+    if (members_.size() > 2) {
+      log_.list_link_faults(second.host, first.host, interval, faults);
+    }
+  }
+
+  /// When the host leaves the way. A move cannot end while the remaining hosts are blocked.
+  Nanoseconds find_move_end(const Residence& residence) const {
+    const Nanoseconds departure_time = residence.interval.end;
+    if (departure_time + kMoveDuration >= interval_.end) {
+      return departure_time + kMoveDuration;
+    }
+    const Interval later = {departure_time + 1, interval_.end};
+    HostList hosts = list_residence_hosts(log_, copy_.source_vm, later);
+    std::ranges::copy(list_residence_hosts(log_, copy_.receiver_vm, later),
+                      std::back_inserter(hosts));
+    FaultList faults;
+    for (const uint32_t first : hosts) {
+      log_.list_host_faults(first, later, faults);
+      for (const uint32_t second : hosts) {
+        log_.list_link_faults(first, second, later, faults);
+      }
+    }
+    sort_faults(faults);
+    Nanoseconds end = departure_time + kMoveDuration;
+    for (const Fault& fault : faults) {
+      if (fault.can_time_out && fault.interval.start <= end) {
+        end = std::max(end, std::min(fault.interval.end + kMoveDuration, kNever));
+      }
+    }
+    return end;
+  }
+
+  const FaultLog& log_;
+  const Copy& copy_;
+  Interval interval_;
+  /// The source VM's hosts, then the receiver's.
+  absl::InlinedVector<Member, 4> members_;
+};
+
+/// When a copy whose clock starts at `start` is due.
+Nanoseconds find_due_time(FaultList faults, const Copy& copy, Nanoseconds start,
+                          Nanoseconds move_start) {
+  sort_faults(faults);
+  Nanoseconds blocked_time = 0;
+  Nanoseconds blocked_until = start;
+  Nanoseconds round_trip = 0;
+  bool has_small_mtu = false;
+  const auto get_due_time = [&] {
+    const auto add_round_trips = [&](int count) {
+      const Nanoseconds allowance = kMaxUncontainedDelay + count * round_trip;
+      return start + blocked_time + copy.scheduling_delay +
+             std::max(allowance, copy.is_signal ? kMaxSignalDelay : 0);
+    };
+    const int count = kRoundTripCount + (has_small_mtu ? kMtuSearchRoundTripCount : 0);
+    const Nanoseconds due_time = add_round_trips(count);
+    return move_start <= due_time ? add_round_trips(count + kMoveRoundTripCount) : due_time;
+  };
+  Nanoseconds previous_dead_path_start = kNever;
+  for (const Fault& fault : faults) {
+    const Interval affected = get_affected_time(fault);
+    if (affected.start > get_due_time()) {
+      break;
+    }
+    if (affected.end < start) {
+      continue;
+    }
+    if (is_blocking(fault)) {
+      blocked_time +=
+          std::max(affected.end, blocked_until) - std::max(affected.start, blocked_until);
+      blocked_until = std::max(affected.end, blocked_until);
+    } else if (fault.effect == Effect::kDeadPath && affected.start != previous_dead_path_start) {
+      blocked_time += kRecoveryTime;
+      previous_dead_path_start = affected.start;
+    }
+    round_trip = std::max(round_trip, fault.round_trip);
+    has_small_mtu |= fault.effect == Effect::kSmallMtu;
+  }
+  return get_due_time();
+}
+
+/// The faults that keep a copy in `host` from reaching its receiver's host, or there its guest.
+FaultList list_next_hop_faults(const FaultLog& log, const Copy& copy, uint32_t host,
+                               const Interval& interval) {
+  const Interval recent = interval.widen(kMaxFaultMemory, 0);
+  FaultList faults;
+  log.list_host_faults(host, recent, faults);
+  for (const uint32_t next_host : list_residence_hosts(log, copy.receiver_vm, interval)) {
+    log.list_link_faults(host, next_host, recent, faults);
+    if (next_host == host) {
+      log.list_guest_faults(copy.receiver_vm, recent, faults);
+    } else {
+      log.list_host_faults(next_host, recent, faults);
+    }
+  }
+  return faults;
+}
+
+/// A fault of an outage that lasted kMoveTimeout and overlaps `interval`. Faults that leave no time
+/// to recover between them are one outage.
+const Fault* find_move_timeout(FaultList& faults, const Interval& interval) {
+  sort_faults(faults);
+  Interval outage = {-kNever, -kNever};
+  for (const Fault& fault : faults) {
+    const bool is_too_slow =
+        (kRoundTripCount + kMoveRoundTripCount) * fault.round_trip >= kMoveTimeout;
+    if (!fault.can_time_out || !(is_blocking(fault) || is_too_slow)) {
+      continue;
+    }
+    const Nanoseconds end = fault.interval.end + fault.round_trip;
+    outage = fault.interval.start > outage.end + kRecoveryTime
+                 ? Interval{fault.interval.start, end}
+                 : Interval{outage.start, std::max(outage.end, end)};
+    if (outage.end - outage.start >= kMoveTimeout && outage.overlaps(interval)) {
+      return &fault;
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+Nanoseconds get_lateness(const FaultLog& log, const Copy& copy, Nanoseconds arrival_time) {
+  const Way way(log, copy, {copy.send_time.start, arrival_time});
+  return arrival_time -
+         find_due_time(way.list_faults(), copy, copy.send_time.end, way.find_move_start());
+}
+
+std::optional<std::string_view> find_loss_cause(const FaultLog& log, const Copy& copy,
+                                                const Location& location) {
+  // A path that was silent for its timeout may have been fenced.
+  if (const auto& fault = location.overtaking;
+      fault && fault->interval.end - fault->interval.start >= kPathTimeout) {
+    return fault->cause;
+  }
+  const Interval& arrival = location.arrival_time;
+  const Interval holding = arrival.widen(0, kHoldTimeout);
+  const Way way(log, copy, {copy.send_time.start, holding.end});
+  const Nanoseconds move_start = way.find_move_start();
+  FaultList next_hop_faults = list_next_hop_faults(log, copy, location.host, holding);
+  if (copy.is_signal) {
+    next_hop_faults = way.list_faults();
+  }
+  // In a move, a copy also waits for the hosts that are not its next hop.
+  const Nanoseconds due_time =
+      find_due_time(move_start <= holding.end ? way.list_faults() : next_hop_faults, copy,
+                    arrival.end, move_start);
+  const Interval stay = {arrival.start, std::min(due_time, location.departure_time)};
+
+  FaultList local_faults;
+  log.list_host_faults(location.host, stay, local_faults);
+  for (const uint32_t vm : {copy.source_vm, copy.receiver_vm}) {
+    log.list_guest_faults(vm, stay, local_faults);
+  }
+  for (const Fault& fault : local_faults) {
+    if (fault.effect == Effect::kCrash && fault.interval.overlaps(stay)) {
+      return fault.cause;
+    }
+  }
+
+  for (const Fault& fault : next_hop_faults) {
+    if (!fault.can_time_out) {
+      continue;
+    }
+    const bool has_timed_out =
+        due_time >= holding.end && get_affected_time(fault).overlaps(holding);
+    if (has_timed_out ||
+        (is_blocking(fault) && fault.interval.widen(0, kQueueRecoveryTime).overlaps(stay) &&
+         log.is_queue_full(location.host, fault.interval))) {
+      return fault.cause;
+    }
+  }
+
+  // Once a move has stopped waiting for an old host, what comes through it would be out of order.
+  FaultList network_faults = way.list_network_faults();
+  const Nanoseconds end = std::min(due_time, holding.end);
+  if (way.is_old_host(location.host, end) ||
+      (location.previous_host && way.is_old_host(*location.previous_host, end))) {
+    if (const Fault* fault = find_move_timeout(network_faults, {copy.send_time.start, end})) {
+      return fault->cause;
+    }
+  }
+  return std::nullopt;
+}
+
+HostList list_way_hosts(const FaultLog& log, const Copy& copy, const Interval& interval) {
+  return Way(log, copy, interval).list_hosts();
+}
+
+bool is_moving(const FaultLog& log, const Copy& copy, const Interval& interval) {
+  return Way(log, copy, interval).find_move_start() != kNever;
+}
+
+}  // namespace overlay::rule

@@ -1,0 +1,176 @@
+#include "tests/simulation/fate_checker.h"
+
+#include "tests/simulation/fault_log.h"
+#include "tests/simulation/world.h"
+
+namespace overlay::simulation {
+namespace {
+
+using Cause = std::optional<std::string_view>;
+
+class FateChecker {
+ public:
+  explicit FateChecker(World& world)
+      : world_(world), frames_(world.delivery_checker.get_frames()), log_(world) {}
+
+  void check_loss(size_t id) const {
+    const FrameRecord& frame = frames_[id];
+    if (frame.visits.empty()) {
+      world_.scheduler.fail("P6 lost", "no host took frame {} of flow {}", id, frame.flow);
+    }
+    auto& statistics = world_.scheduler.statistics;
+    bool is_missing = false;
+    for (const FrameRecord::Copy& copy : frame.copies) {
+      is_missing |= !copy.delivered_at;
+      if (copy.delivered_at || frame.signalled_at) {
+        ++statistics[copy.delivered_at ? "frames delivered" : "frames refused as too big"];
+      } else if (const Cause cause = find_loss_cause(frame, copy.vm)) {
+        ++statistics[*cause];
+      } else if (frame.size_loss) {
+        fail("P5 silent", id, copy.vm,
+             fmt::format("was too big from h{} to h{} at {:.6f} and got no signal",
+                         frame.size_loss->source, frame.size_loss->destination,
+                         to_seconds(frame.size_loss->time)));
+      } else {
+        const rule::Location& location = frame.visits.back().location;
+        fail("P6 lost", id, copy.vm,
+             fmt::format("was last read by h{} at {:.6f}", location.host,
+                         to_seconds(Instant(location.arrival_time.start))));
+      }
+    }
+    if (frame.is_suspected && !is_missing && !frame.size_loss && frame.drops.empty()) {
+      world_.scheduler.fail("P5 false suspicion", "frame {} was not lost", id);
+    }
+  }
+
+  void check_delay(size_t id) {
+    const FrameRecord& frame = frames_[id];
+    for (const FrameRecord::Copy& copy : frame.copies) {
+      if (copy.delivered_at) {
+        check_lateness("P7 uncontained delay", id, make_copy(frame, copy.vm), *copy.delivered_at);
+      }
+      check_dead_path(id, copy);
+    }
+    // Any one receiver's way may have caused the signal.
+    const auto is_on_time = [&](const FrameRecord::Copy& copy) {
+      return rule::get_lateness(log_, make_signal(frame, copy.vm), frame.signalled_at->count()) <=
+             0;
+    };
+    if (frame.signalled_at && !frame.copies.empty() &&
+        std::ranges::none_of(frame.copies, is_on_time)) {
+      check_lateness("P5 late signal", id, make_signal(frame, frame.copies[0].vm),
+                     *frame.signalled_at);
+    }
+  }
+
+ private:
+  rule::Copy make_copy(const FrameRecord& frame, int vm) const {
+    return {static_cast<uint32_t>(world_.fleet.flows[frame.flow].source_vm),
+            static_cast<uint32_t>(vm),
+            {frame.sent_at.count(), frame.sent_at.count()}};
+  }
+
+  /// The clock of a signal starts when a path drops the frame.
+  rule::Copy make_signal(const FrameRecord& frame, int vm) const {
+    rule::Copy signal = make_copy(frame, vm);
+    signal.is_signal = true;
+    signal.send_time.end = frame.size_loss ? frame.size_loss->time.count() : signal.send_time.end;
+    return signal;
+  }
+
+  bool is_on_way(const rule::Copy& copy, uint32_t host, rule::Nanoseconds time) const {
+    const rule::HostList hosts = rule::list_way_hosts(log_, copy, {copy.send_time.start, time});
+    return std::ranges::find(hosts, host) != hosts.end();
+  }
+
+  Cause find_loss_cause(const FrameRecord& frame, int vm) const {
+    const rule::Copy copy = make_copy(frame, vm);
+    for (const FrameRecord::Drop& drop : frame.drops) {
+      if (is_on_way(copy, drop.destination, drop.time.count())) {
+        return drop.cause;
+      }
+    }
+    const bool is_broadcast = world_.fleet.flows[frame.flow].destination_vm == kBroadcast;
+    for (const auto& [location, has_left] : frame.visits) {
+      if (!has_left &&
+          (!is_broadcast || is_on_way(copy, location.host, location.arrival_time.end))) {
+        if (const Cause cause = rule::find_loss_cause(log_, copy, location)) {
+          return cause;
+        }
+      }
+    }
+    return frame.size_loss ? find_signal_loss_cause(frame, vm) : std::nullopt;
+  }
+
+  /// The sender has the frame's headers, the receiver has its receipts, and the signal follows a
+  /// moving VM. So a signal is located on every host of the way.
+  Cause find_signal_loss_cause(const FrameRecord& frame, int vm) const {
+    const rule::Copy signal = make_signal(frame, vm);
+    const rule::Interval time = {signal.send_time.end, signal.send_time.end};
+    for (const uint32_t host : rule::list_way_hosts(log_, signal, time)) {
+      if (const Cause cause = rule::find_loss_cause(log_, signal, {host, time})) {
+        return cause;
+      }
+    }
+    return std::nullopt;
+  }
+
+  /// A flow that loses frames to a dead path must leave it as soon as a waiting frame would.
+  void check_dead_path(size_t id, const FrameRecord::Copy& copy) {
+    const FrameRecord& frame = frames_[id];
+    const auto drop = std::ranges::find(frame.drops, kBlackHoleCause, &FrameRecord::Drop::cause);
+    if (drop == frame.drops.end() || copy.delivered_at) {
+      return;
+    }
+    rule::Interval& drop_times = dead_path_times_[{frame.flow, copy.vm}];
+    if (drop_times.end == rule::kNever ||
+        drop->time.count() > drop_times.end + rule::kRecoveryTime) {
+      drop_times.start = drop->time.count();
+    }
+    drop_times.end = drop->time.count();
+    rule::Copy first = make_copy(frame, copy.vm);
+    first.send_time = {drop_times.start, drop_times.start};
+    check_lateness("P7 dead path in use", id, first, drop->time);
+  }
+
+  void check_lateness(std::string_view kind, size_t id, const rule::Copy& copy,
+                      Instant time) const {
+    if (time.count() - copy.send_time.end <= rule::kMaxUncontainedDelay) {
+      return;
+    }
+    if (const Duration lateness(rule::get_lateness(log_, copy, time.count())); lateness > 0ns) {
+      fail(kind, id, copy.receiver_vm,
+           fmt::format("was {:.6f} s overdue at {:.6f}", to_seconds(lateness), to_seconds(time)));
+    }
+  }
+
+  [[noreturn]] void fail(std::string_view kind, size_t id, int vm, std::string_view text) const {
+    const FrameRecord& frame = frames_[id];
+    const rule::Copy copy = make_copy(frame, vm);
+    const bool is_moving = rule::is_moving(log_, copy, copy.send_time.widen(0, rule::kSecond));
+    throw Violation{fmt::format("{}{}", kind, is_moving ? " in a move" : ""),
+                    fmt::format("frame {} of flow {} for vm{}, sent at {:.6f}, {}", id, frame.flow,
+                                vm, to_seconds(frame.sent_at), text)};
+  }
+
+  World& world_;
+  const std::vector<FrameRecord>& frames_;
+  FaultLog log_;
+  /// By flow and receiver: from the first to the last of its latest drops on a dead path.
+  std::map<std::pair<int, int>, rule::Interval> dead_path_times_;
+};
+
+}  // namespace
+
+void check_frame_fates(World& world) {
+  FateChecker checker(world);
+  const size_t frame_count = world.delivery_checker.get_frames().size();
+  for (size_t id = 0; id < frame_count; ++id) {
+    checker.check_loss(id);
+  }
+  for (size_t id = 0; id < frame_count; ++id) {
+    checker.check_delay(id);
+  }
+}
+
+}  // namespace overlay::simulation
