@@ -6,6 +6,8 @@
 namespace overlay::simulation {
 namespace {
 
+constexpr size_t kMinPathMtu = 1200;
+
 using Cause = std::optional<std::string_view>;
 
 class FateChecker {
@@ -38,7 +40,12 @@ class FateChecker {
                          to_seconds(Instant(location.arrival_time.start))));
       }
     }
-    if (frame.is_suspected && !is_missing && !frame.size_loss && frame.drops.empty()) {
+    // Only a crash of the receiver can destroy the proof that a frame arrived.
+    const auto has_lost_proof = [&](const FrameRecord::Copy& copy) {
+      return find_signal_loss_cause(frame, copy.vm).has_value();
+    };
+    if (frame.is_suspected && !is_missing && !frame.size_loss && frame.drops.empty() &&
+        std::ranges::none_of(frame.copies, has_lost_proof)) {
       world_.scheduler.fail("P5 false suspicion", "frame {} was not lost", id);
     }
   }
@@ -99,7 +106,19 @@ class FateChecker {
         }
       }
     }
-    return frame.size_loss ? find_signal_loss_cause(frame, vm) : std::nullopt;
+    return frame.size_loss || may_await_stalled_sender(frame) ? find_signal_loss_cause(frame, vm)
+                                                              : std::nullopt;
+  }
+
+  /// True if the host may have refused the frame while its guest did not read the signal.
+  bool may_await_stalled_sender(const FrameRecord& frame) const {
+    const Instant taken_at(frame.visits.front().location.arrival_time.start);
+    return frame.packet_size + wire::kOuterHeaderSize + wire::kMaxTunnelHeaderSize +
+                   wire::kEthernetHeaderSize >
+               kMinPathMtu &&
+           frame.max_outer_size == 0 &&
+           world_.history.is_guest_stalled[world_.fleet.flows[frame.flow].source_vm].has_value(
+               taken_at, taken_at + Duration(rule::kMaxSignalDelay), true);
   }
 
   /// The sender has the frame's headers, the receiver has its receipts, and the signal follows a

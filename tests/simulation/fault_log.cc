@@ -71,6 +71,7 @@ Faults collect_link_faults(World& world, int source, int destination) {
     }
   });
   for (const PairHistory* direction : {&pair, &pairs[destination][source]}) {
+    add_periods(faults, direction->has_unbound_port, {kDeadPath, "unbound port"});
     add_periods(faults, direction->has_dead_route, {kDeadPath, "black hole"});
     for (const Timeline<bool>& is_blocked : direction->is_blocked) {
       add_periods(faults, is_blocked, {kDeadPath, "port filter"});

@@ -83,6 +83,8 @@ struct PairHistory {
   Timeline<bool> is_degraded;
   std::array<Timeline<bool>, wire::kFormatCount> is_blocked;
   Timeline<bool> has_dead_route;
+  /// The receiver's build lacks a format that the sender's has.
+  Timeline<bool> has_unbound_port;
 };
 
 /// What one host has to do with one VM.

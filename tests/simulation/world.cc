@@ -44,6 +44,8 @@ void record_pair(World& world, int source, int destination) {
   for (wire::Format format : wire::kFormats) {
     pair.is_blocked[format].set_value(now, link.block_counts[format] > 0);
   }
+  pair.has_unbound_port.set_value(now, (world.hosts[source]->get_build_formats() &
+                                        ~world.hosts[destination]->get_build_formats()) != 0);
   pair.has_dead_route.set_value(now, link.dead_route.has_value());
 }
 
