@@ -15,10 +15,11 @@ namespace overlay::daemon {
 namespace {
 
 using namespace std::chrono_literals;
+using datapath::TableSource;
 
 constexpr uint32_t kHostApiVersion = 1;
-/// The disk may be stale, so a starting host gives the controllers this long to answer before it
-/// forwards from the saved tables.
+/// Unless a witness confirms the saved tables, a starting host gives the controllers this long to
+/// answer before it forwards from them.
 constexpr protocol::Duration kRejoinTimeout = 500ms;
 /// Telemetry, and retries of failed saves and ports.
 constexpr protocol::Duration kPeriodicInterval = 1s;
@@ -65,9 +66,11 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
                   *message.mutable_result() = std::move(result);
                   controller_.send_message(std::move(message));
                 }),
-      may_be_backup_(!host_.data_plane &&
-                     !host_.state.get_tables().get_witness_list().witnesses().empty() &&
-                     !state_file_.has_copy()),
+      // An unmanaged host has no witnesses, and its kernel carries its frames.
+      table_source_(host_.data_plane || state_file_.has_copy() ||
+                            host_.state.get_tables().is_unmanaged(config.uplink.address)
+                        ? TableSource::kThisBoot
+                        : TableSource::kEarlierBoot),
       gate_timer_(loop_, [this] { become_live_if_allowed(); }),
       rejoin_timer_(loop_, [this] { become_live_if_allowed(); }),
       report_timer_(loop_, [this] { refresh_engine_report(); }),
@@ -90,6 +93,7 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
     gate_timer_.start(delay);
   }
   rejoin_timer_.start(kRejoinTimeout);
+  become_live_if_allowed();
 }
 
 HostResources Daemon::open_host() const {
@@ -159,8 +163,8 @@ schema::HostStatus Daemon::get_host_status() const {
   schema::HostStatus status = host_.state.get_status();
   if (status.error().empty() && host_.data_plane) {
     status.set_error(host_.data_plane->get_ports().get_error());
-  } else if (status.error().empty() && witness_check_) {
-    status.set_error(witness_check_->get_error());
+  } else if (status.error().empty()) {
+    status.set_error(start_error_);
   }
   return status;
 }
@@ -169,34 +173,67 @@ StatusSources Daemon::get_status_sources() const {
   return {config_, host_, get_host_status(), controller_endpoint_};
 }
 
-bool Daemon::may_become_live() const {
+bool Daemon::has_usable_state() const {
   const HostState& state = host_.state;
-  if (gate_timer_.is_pending() || !state.get_tables().is_loaded() || !state.get_assignment()) {
-    return false;
-  }
-  const bool has_tried_controllers =
-      !rejoin_timer_.is_pending() || endpoint_errors_.size() == config_.controller.endpoints.size();
-  return state.has_rejoined() ||
-         (has_tried_controllers && !is_absent_from_inventory_ &&
-          !find_build_conflict(config_.uplink.formats, *state.get_assignment()));
+  return state.get_tables().is_loaded() && state.get_assignment() &&
+         (state.has_rejoined() ||
+          (!is_absent_from_inventory_ &&
+           !find_build_conflict(config_.uplink.formats, *state.get_assignment())));
 }
 
-void Daemon::start_witness_check() {
-  witness_check_ =
-      std::make_unique<WitnessCheck>(get_dependencies(), host_.state.get_tables(), loop_, [this] {
-        may_be_backup_ = false;
-        loop_.post_task([this] { become_live_if_allowed(); });
-      });
+bool Daemon::may_trust_tables() const {
+  const bool has_tried_controllers =
+      !rejoin_timer_.is_pending() || endpoint_errors_.size() == config_.controller.endpoints.size();
+  const bool is_confirmed = start_check_ && start_check_->get_check().are_tables_confirmed();
+  switch (table_source_) {
+    case TableSource::kController:
+      return true;
+    case TableSource::kThisBoot:
+      return has_tried_controllers || is_confirmed;
+    case TableSource::kEarlierBoot:
+      return has_tried_controllers && is_confirmed;
+  }
+  return false;
+}
+
+void Daemon::begin_start_check() {
+  const TableSet& tables = host_.state.get_tables();
+  if (start_check_ || may_trust_tables() ||
+      (table_source_ == TableSource::kThisBoot && tables.get_witness_list().witnesses_size() < 2)) {
+    return;
+  }
+  if (table_source_ == TableSource::kEarlierBoot) {
+    start_error_ =
+        fmt::format("waiting for a controller, or for a witness to confirm table revision {}",
+                    tables.get_revision());
+    spdlog::info("{}", start_error_);
+  }
+  start_check_ = std::make_unique<StartCheckRunner>(
+      config_.uplink, DataPlane::make_engine_config(get_dependencies(), host_.record),
+      tables.make_snapshot(), table_source_, loop_, [this] { on_start_check_polled(); });
+}
+
+void Daemon::on_start_check_polled() {
+  const protocol::WitnessCheck& check = start_check_->get_check().get_witness_check();
+  if (check.get_phase() == protocol::WitnessCheck::Phase::kOutdated &&
+      table_source_ != TableSource::kController) {
+    const std::string error = fmt::format(
+        "waiting for a controller: the saved tables have revision {}, and witness {} requires {}",
+        host_.state.get_tables().get_revision(), common::format_ipv4(check.get_objection().witness),
+        check.get_objection().required_revision);
+    if (std::exchange(start_error_, error) != error) {
+      spdlog::warn("{}", error);
+    }
+  }
+  loop_.post_task([this] { become_live_if_allowed(); });
 }
 
 void Daemon::become_live_if_allowed() {
-  if (host_.data_plane || !may_become_live()) {
+  if (host_.data_plane || !has_usable_state()) {
     return;
   }
-  if (may_be_backup_) {
-    if (!witness_check_) {
-      start_witness_check();
-    }
+  begin_start_check();
+  if (gate_timer_.is_pending() || !may_trust_tables()) {
     return;
   }
   const HostState& state = host_.state;
@@ -204,8 +241,8 @@ void Daemon::become_live_if_allowed() {
   gate_.record_open_formats(config_.uplink.formats);
   host_.data_plane = std::make_unique<DataPlane>(
       get_dependencies(), host_.record,
-      witness_check_ ? witness_check_->release_uplinks() : io::create_uplinks(config_.uplink));
-  witness_check_.reset();
+      start_check_ ? start_check_->release_uplinks() : io::create_uplinks(config_.uplink));
+  start_check_.reset();
   const schema::TableUpdate snapshot = state.get_tables().make_snapshot();
   host_.data_plane->apply_changes({.tables = &snapshot}, state.get_tables());
   host_.data_plane->start_forwarding([&](Worker& worker) {
@@ -280,7 +317,9 @@ void Daemon::handle_controller_message(const schema::ControllerMessage& message)
     return;
   }
   const HostState::Changes changes = host_.state.on_controller_message(message);
-  may_be_backup_ &= changes.tables == nullptr;
+  if (changes.tables != nullptr) {
+    table_source_ = TableSource::kController;
+  }
   if (changes.assignment != nullptr) {
     spdlog::info("assigned stage {} at epoch {}{}", get_stage_info(assignment).name,
                  assignment.epoch(), assignment.finalized() ? ", finalized" : "");
@@ -298,7 +337,7 @@ void Daemon::handle_controller_message(const schema::ControllerMessage& message)
 
 void Daemon::start_save() {
   // The next process of this boot would trust the copy.
-  if (handover_.is_active() || may_be_backup_) {
+  if (handover_.is_active() || (!host_.data_plane && table_source_ == TableSource::kEarlierBoot)) {
     return;
   }
   if (std::optional<SavedState> state = host_.state.start_save()) {

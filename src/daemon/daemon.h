@@ -8,9 +8,9 @@
 #include "daemon/controller_client.h"
 #include "daemon/handover_source.h"
 #include "daemon/metrics_server.h"
+#include "daemon/start_check_runner.h"
 #include "daemon/state_file.h"
 #include "daemon/status_report.h"
-#include "daemon/witness_check.h"
 
 namespace overlay::daemon {
 
@@ -33,8 +33,12 @@ class Daemon {
   schema::HostStatus get_host_status() const;
   StatusSources get_status_sources() const;
 
-  bool may_become_live() const;
-  void start_witness_check();
+  /// True if the host has tables and an assignment under which this build may run.
+  bool has_usable_state() const;
+  bool may_trust_tables() const;
+  /// Opens the uplinks for a start check, if the host needs one.
+  void begin_start_check();
+  void on_start_check_polled();
   void become_live_if_allowed();
   void on_live();
 
@@ -72,11 +76,11 @@ class Daemon {
   HandoverSource handover_;
   AdminServer admin_server_;
   CommandRunner commands_;
-  /// The tables are from before the boot, and neither a controller nor a witness has vouched for
-  /// them.
-  bool may_be_backup_;
-  /// Null unless the host waits for its witnesses.
-  std::unique_ptr<WitnessCheck> witness_check_;
+  datapath::TableSource table_source_;
+  /// Null unless the host is starting and asks its peers.
+  std::unique_ptr<StartCheckRunner> start_check_;
+  /// Why the host is not live yet.
+  std::string start_error_;
 
   /// Empty while there is no usable stream.
   std::string controller_endpoint_;

@@ -37,27 +37,31 @@ void merge_peer_summary(schema::PeerReport& total, const schema::PeerReport& par
   }
 }
 
+datapath::EngineConfig DataPlane::make_engine_config(
+    const Dependencies& dependencies, const std::shared_ptr<protocol::RuntimeRecord>& record) {
+  const Config& config = dependencies.config;
+  return {.address = config.uplink.address,
+          .underlay_mtu = config.underlay_mtu,
+          .codecs = dependencies.codecs,
+          .control_keys = dependencies.control_keys,
+          .incarnation = generate_incarnation(),
+          .worker_count = config.uplink.worker_count,
+          .hold_capacity_bytes = config.hold_capacity_bytes,
+          .runtime_record = record};
+}
+
 DataPlane::DataPlane(const Dependencies& dependencies,
                      const std::shared_ptr<protocol::RuntimeRecord>& record,
                      std::vector<std::unique_ptr<io::Uplink>> uplinks)
     : ports_(dependencies.config, *record) {
   const Config& config = dependencies.config;
-  const auto move_fences = std::make_shared<datapath::MoveFences>();
+  datapath::EngineConfig engine_config = make_engine_config(dependencies, record);
   for (uint32_t index = 0; index < uplinks.size(); ++index) {
-    datapath::EngineConfig engine_config = {.address = config.uplink.address,
-                                            .underlay_mtu = config.underlay_mtu,
-                                            .codecs = dependencies.codecs,
-                                            .control_keys = dependencies.control_keys,
-                                            .incarnation = generate_incarnation(),
-                                            .worker_index = index,
-                                            .worker_count = config.uplink.worker_count,
-                                            .hold_capacity_bytes = config.hold_capacity_bytes,
-                                            .move_fences = move_fences,
-                                            .runtime_record = record};
+    engine_config.incarnation = generate_incarnation();
+    engine_config.worker_index = index;
     engine_config.record_fence =
         std::bind_front(&StartGate::record_fence, std::ref(*record), index);
-    workers_.push_back(std::make_unique<Worker>(config, std::move(engine_config),
-                                                std::move(uplinks[index]),
+    workers_.push_back(std::make_unique<Worker>(config, engine_config, std::move(uplinks[index]),
                                                 dependencies.notifications, workers_));
   }
 }

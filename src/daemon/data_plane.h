@@ -26,6 +26,10 @@ class DataPlane {
     WorkerNotifications& notifications;
   };
 
+  /// The configuration of worker 0.
+  static datapath::EngineConfig make_engine_config(
+      const Dependencies& dependencies, const std::shared_ptr<protocol::RuntimeRecord>& record);
+
   /// The workers start out stopped, and without ports.
   DataPlane(const Dependencies& dependencies,
             const std::shared_ptr<protocol::RuntimeRecord>& record,

@@ -21,6 +21,10 @@ class TableSet {
   uint64_t get_revision() const { return revision_; }
   size_t get_host_count() const { return hosts_.size(); }
   const std::map<VmIdentifier, schema::Vm>& get_vms() const { return vms_; }
+  bool is_unmanaged(uint32_t address) const {
+    const auto entry = hosts_.find(address);
+    return entry != hosts_.end() && entry->second.unmanaged();
+  }
   const schema::WitnessList& get_witness_list() const { return witness_list_; }
 
  private:

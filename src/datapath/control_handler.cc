@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "protocol/witness.h"
+#include "protocol/legacy_witness.h"
 
 namespace overlay::datapath {
 namespace {
@@ -14,6 +14,10 @@ using wire::MessageType;
 constexpr size_t kMaxDeferredRequestCount = 8192;
 constexpr protocol::Duration kTakeOverCheckInterval = std::chrono::microseconds(200);
 constexpr protocol::Duration kReadCheckInterval = std::chrono::milliseconds(100);
+
+bool is_answered_while_starting(const ControlMessage& request) {
+  return request.type == protocol::kWitnessRequest || protocol::is_legacy_witness_request(request);
+}
 
 }  // namespace
 
@@ -42,7 +46,11 @@ void ControlHandler::handle_packet(const InboundPacket& packet, wire::Bytes fram
     ++context_.counters[kDropControlInvalid];
     return;
   }
+  protocol::translate_legacy_witness_reply(*message);
   const MessageRole role = get_role(message->type);
+  if (config.is_starting && role != MessageRole::kReply && !is_answered_while_starting(*message)) {
+    return;
+  }
   if (role != MessageRole::kRequest && message->worker != config.worker_index) {
     if (message->worker < config.worker_count) {
       observer_.on_redirect(message->worker, packet);
@@ -131,10 +139,8 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
     ControlMessage reply = responder_.make_reply(peer.get_inbound(), request, context_.now);
     reply.is_granted = true;
     transmitter_.add_reply(packet.source, reply);
-  } else if (protocol::is_witness_request(request)) {
-    ControlMessage reply = responder_.make_reply(peer.get_inbound(), request, context_.now);
-    protocol::set_required_revision(tables_.get_witness_list(), packet.source, reply);
-    transmitter_.add_reply(packet.source, reply);
+  } else if (protocol::is_legacy_witness_request(request)) {
+    witnesses_.answer_legacy_request(peer, request);
   } else if (request.type == MessageType::kMarker || request.type == MessageType::kReceiptRequest) {
     if (request.is_flush_marker && request.is_unmanaged) {
       order_all_backlogs();
@@ -274,6 +280,7 @@ bool ControlHandler::is_backlog_read(uint64_t token) const {
 }
 
 void ControlHandler::run_deferred() {
+  witnesses_.send_requests();
   release_take_over_requests();
   for (; !deferred_requests_.empty() && is_backlog_read(deferred_requests_.front().backlog_token);
        deferred_requests_.pop_front()) {
@@ -330,7 +337,8 @@ protocol::Time ControlHandler::get_deadline() const {
   if (!deferred_requests_.empty() || !requested_reads_.empty() || deferred_close_ || read_check_) {
     return context_.now;
   }
-  return std::min({responder_.get_close_time(), get_read_check_time(), take_over_check_at_});
+  return std::min({responder_.get_close_time(), get_read_check_time(), take_over_check_at_,
+                   witnesses_.get_deadline()});
 }
 
 }  // namespace overlay::datapath

@@ -4,6 +4,7 @@
 
 #include "datapath/message_handler.h"
 #include "datapath/moves.h"
+#include "datapath/witnesses.h"
 
 namespace overlay::datapath {
 
@@ -17,6 +18,8 @@ class ControlHandler {
 
   /// Passes the messages of the payload type `type` to `handler`, which must outlive this object.
   void register_handler(wire::MessageType type, MessageRole role, MessageHandler& handler);
+
+  Witnesses& get_witnesses() { return witnesses_; }
 
   /// Call once every frame that arrived before `packet` has been delivered.
   void handle_packet(const InboundPacket& packet, wire::Bytes frame);
@@ -78,6 +81,7 @@ class ControlHandler {
   EngineObserver& observer_;
   /// By message type.
   std::array<Registration, 256> registrations_;
+  Witnesses witnesses_{context_, transmitter_, tables_, *this};
   std::deque<DeferredRequest> deferred_requests_;
   std::deque<DeferredRequest> take_over_requests_;
   /// Backlogs that another worker waits for.

@@ -26,6 +26,8 @@
 
 namespace overlay::datapath {
 
+class Witnesses;
+
 class Clock {
  public:
   virtual ~Clock() = default;
@@ -72,6 +74,8 @@ struct EngineConfig {
   /// Called before a fence is granted. No later process may go live before the given time, except
   /// by handover. Returns false if that cannot be ensured, and the fence is then refused.
   std::function<bool(protocol::Time)> record_fence = [](protocol::Time) { return true; };
+  /// The engine belongs to a StartCheck, and grants no lease or fence.
+  bool is_starting = false;
 };
 
 class Engine {
@@ -137,6 +141,8 @@ class Engine {
   /// Empty if the peer is not in the tables.
   std::optional<schema::PeerReport> describe_peer(wire::Ipv4Address peer) const;
   schema::TraceReport trace_frame(VmKey source, wire::Bytes frame) const;
+
+  Witnesses& get_witnesses();
 
  private:
   class Implementation;

@@ -27,6 +27,16 @@ def wait_until(condition):
     return result
 
 
+@contextlib.contextmanager
+def open_hung_replicas():
+    """The kernel accepts connections to every endpoint, and nothing answers them."""
+    with contextlib.ExitStack() as stack:
+        for endpoint in ENDPOINTS:
+            address, port = endpoint.split(":")
+            stack.enter_context(socket.create_server((address, int(port))))
+        yield
+
+
 class Process:
     """One start of a daemon, with its own notification socket and log."""
 

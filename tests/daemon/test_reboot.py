@@ -1,6 +1,6 @@
 """Reboots without a controller, on a current disk and on one restored from a backup."""
 import pytest
-from daemon_fleet import ENDPOINTS, VNI, wait_until
+from daemon_fleet import ENDPOINTS, VNI, open_hung_replicas, wait_until
 from tap_guest import FrameStream
 
 
@@ -120,11 +120,30 @@ def test_crash_within_one_boot_needs_no_witness(fleet):
     first.start_daemon()
 
 
-def test_witness_whose_tables_have_no_witness_list_confirms(fleet):
+def test_witness_whose_tables_have_no_witness_list_does_not_confirm(fleet):
     first, _ = start_witnesses(fleet, 2)
     disk = first.state_path.read_bytes()
     fleet.controller.tables.ClearField("witness_list")
     publish_change(fleet, [])
     fleet.controller.stop_replicas()
     reboot_host(first, disk)
-    first.process.wait_until_ready()
+    assert_waiting(first, "for a witness to confirm")
+
+
+def test_disk_without_witnesses_waits_for_a_controller(fleet):
+    first, _ = fleet.start_pair()
+    fleet.controller.stop_replicas()
+    reboot_host(first)
+    assert_waiting(first, "waiting for a controller")
+
+
+def test_crashed_host_with_outdated_tables_hears_so_from_a_witness(fleet):
+    first, second = start_witnesses(fleet, 2)
+    first.process.kill()
+    fleet.hosts.remove(first)
+    publish_change(fleet, [first])
+    fleet.hosts.append(first)
+    fleet.controller.stop_replicas()
+    with open_hung_replicas():
+        first.start_daemon()
+    assert "witness 127.0.1.2 requires 2" in first.process.read_log()

@@ -1,0 +1,33 @@
+// Runs a datapath::StartCheck on the control thread, with the uplinks that the workers get later.
+#pragma once
+
+#include "daemon/data_plane.h"
+#include "daemon/event_loop.h"
+#include "datapath/start_check.h"
+
+namespace overlay::daemon {
+
+class StartCheckRunner final : private datapath::Clock {
+ public:
+  /// Opens the uplinks. `on_polled` follows every poll, and may destroy the runner only through a
+  /// posted task.
+  StartCheckRunner(const io::UplinkConfig& uplink_config, const datapath::EngineConfig& config,
+                   const schema::TableUpdate& snapshot, datapath::TableSource source,
+                   EventLoop& loop, Task on_polled);
+  ~StartCheckRunner() override;
+
+  datapath::StartCheck& get_check() { return *check_; }
+  /// Returns the uplinks, stopped. Destroy the runner afterwards.
+  std::vector<std::unique_ptr<io::Uplink>> release_uplinks();
+
+ private:
+  protocol::Time now() override { return get_monotonic_time(); }
+  void poll_uplinks();
+
+  const Task on_polled_;
+  std::vector<std::unique_ptr<io::Uplink>> uplinks_;
+  std::optional<datapath::StartCheck> check_;
+  EventLoop::Timer poll_timer_;
+};
+
+}  // namespace overlay::daemon

@@ -1,0 +1,72 @@
+#include "protocol/witness.h"
+
+#include <algorithm>
+
+namespace overlay::protocol {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// The interval grows by this much with each attempt.
+constexpr Duration kRetryStep = 2ms;
+constexpr Duration kMaxRetryInterval = 25ms;
+
+}  // namespace
+
+uint64_t find_required_revision(const schema::WitnessList& list, wire::Ipv4Address requester) {
+  const auto entry = std::ranges::find(list.witnesses(), requester, &schema::Witness::address);
+  return entry != list.witnesses().end() ? entry->required_revision() : kUnknownRevision;
+}
+
+std::vector<uint8_t> encode_witness_reply(uint64_t required_revision) {
+  std::vector<uint8_t> payload(sizeof(required_revision));
+  wire::store_big_endian(payload.data(), required_revision);
+  return payload;
+}
+
+uint64_t decode_witness_reply(wire::Bytes payload) {
+  return payload.size() >= sizeof(uint64_t) ? wire::load_big_endian<uint64_t>(payload.data())
+                                            : kUnknownRevision;
+}
+
+WitnessCheck::WitnessCheck(const schema::WitnessList& list, wire::Ipv4Address own_address,
+                           uint64_t revision, Duration confirmation_delay)
+    : revision_(revision), confirmation_delay_(confirmation_delay) {
+  for (const schema::Witness& witness : list.witnesses()) {
+    pending_witnesses_.insert(witness.address());
+  }
+  pending_witnesses_.erase(own_address);
+}
+
+std::optional<unsigned> WitnessCheck::advance_time(Time now) {
+  if (now < get_deadline()) {
+    return std::nullopt;
+  }
+  if (now >= confirm_at_) {
+    phase_ = Phase::kConfirmed;
+    return std::nullopt;
+  }
+  retry_at_ = now + std::min(kRetryStep * (attempt_count_ + 1), kMaxRetryInterval);
+  return attempt_count_++;
+}
+
+void WitnessCheck::on_answer(wire::Ipv4Address witness, uint64_t required_revision, Time now) {
+  if (phase_ == Phase::kOutdated || required_revision == kUnknownRevision) {
+    return;
+  }
+  if (required_revision > revision_) {
+    phase_ = Phase::kOutdated;
+    objection_ = {witness, required_revision};
+  } else if (pending_witnesses_.erase(witness) != 0) {
+    confirm_at_ = std::min(confirm_at_, now + confirmation_delay_);
+    phase_ = pending_witnesses_.empty() || now >= confirm_at_ ? Phase::kConfirmed
+                                                              : Phase::kPartlyConfirmed;
+  }
+}
+
+Time WitnessCheck::get_deadline() const {
+  const bool is_asking = phase_ == Phase::kAsking || phase_ == Phase::kPartlyConfirmed;
+  return is_asking && !pending_witnesses_.empty() ? std::min(retry_at_, confirm_at_) : kNever;
+}
+
+}  // namespace overlay::protocol
