@@ -471,15 +471,20 @@ bool Peer::has_held_frames() const {
 }
 
 void Peer::take_frames_for(VmKey vm, HoldQueue& output) {
+  take_frames(
+      [&](const HeldFrame& frame) {
+        return VmKey{frame.owner.vni, wire::get_addressed_vm(frame.get_bytes())} == vm;
+      },
+      output);
+}
+
+void Peer::take_frames(const HoldPool::Predicate& predicate, HoldQueue& output) {
   HoldPool& pool = context_.hold_pool;
   for (LaneState& state : lanes_) {
     HoldQueue kept;
     while (!state.queue.empty()) {
       HeldFrame* frame = pool.pop(state.queue);
-      const wire::Bytes bytes = frame->get_bytes();
-      const wire::MacAddress destination =
-          wire::load_mac(bytes.data()) & ~(wire::is_directed_copy(bytes) ? wire::kGroupBit : 0);
-      pool.push(VmKey{frame->owner.vni, destination} == vm ? output : kept, frame);
+      pool.push(predicate(*frame) ? output : kept, frame);
     }
     while (!kept.empty()) {
       pool.push(state.queue, pool.pop(kept));
@@ -527,28 +532,37 @@ void Peer::drop_held_frames(const HoldPool::Predicate& predicate) {
   }
 }
 
-bool Peer::advance_flush(Flush& flush) {
+uint16_t Peer::get_flushed_lanes(Flush& flush) {
   flush_polled_at_ = context_.now;
-  if (flush.sent_at == kNever) {
-    const auto holds_earlier_frame = [&](const LaneState& state) {
-      return !state.queue.empty() && state.queue.front()->enqueued_at <= flush.requested_at;
-    };
-    if (std::ranges::any_of(lanes_, holds_earlier_frame)) {
-      return false;
+  if (flush.sent_at == kNever || flush.holding_lanes != 0) {
+    uint16_t holding_lanes = 0;
+    for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
+      const HoldQueue& queue = lanes_[lane].queue;
+      holding_lanes |=
+          !queue.empty() && queue.front()->enqueued_at <= flush.requested_at ? 1U << lane : 0;
     }
-    transmitter_.flush();
-    flush.sent_at = context_.now;
+    if (std::exchange(flush.holding_lanes, holding_lanes) != holding_lanes ||
+        flush.sent_at == kNever) {
+      transmitter_.flush();
+      flush.sent_at = context_.now;
+    }
   }
-  // A stock host acknowledges nothing.
-  const bool is_flushed =
-      session_.is_stock() || std::ranges::all_of(lanes_, [&](const LaneState& state) {
-        return state.lane.is_flushed(session_, flush.sent_at);
-      });
-  if (!is_flushed && flush_time_ < flush.sent_at) {
-    flush_time_ = context_.now;
-    schedule_now();
+  for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
+    LaneState& state = lanes_[lane];
+    if (((flush.holding_lanes | flush.flushed_lanes) >> lane & 1U) != 0) {
+      continue;
+    }
+    // A stock host acknowledges nothing.
+    if (session_.is_stock()) {
+      flush.flushed_lanes |= 1U << lane;
+    } else if (state.lane.is_flushed(session_, flush.sent_at)) {
+      flush.flushed_lanes |= settle_large_frames(state, flush.sent_at) ? 1U << lane : 0;
+    } else if (flush_time_ < flush.sent_at) {
+      flush_time_ = context_.now;
+      schedule_now();
+    }
   }
-  return is_flushed && (session_.is_stock() || settle_large_frames(flush.sent_at));
+  return flush.flushed_lanes;
 }
 
 void Peer::request_answer() {

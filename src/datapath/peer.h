@@ -24,6 +24,9 @@ struct Flush {
   protocol::Time requested_at;
   /// When the last of those frames had left the hold queues.
   protocol::Time sent_at = protocol::kNever;
+  /// Masks of the lanes that still hold some of them, and of those that are proven.
+  uint16_t holding_lanes = 0;
+  uint16_t flushed_lanes = 0;
 };
 
 /// The frames toward one host. send() is the fast path: two comparisons admit a frame. Any other
@@ -56,6 +59,11 @@ class alignas(64) Peer final : private protocol::RequestSink {
   void prefetch_for_receive() const { __builtin_prefetch(&may_be_stock_); }
 
   static uint8_t select_lane(const wire::FlowInfo& flow) { return flow.hash % wire::kLaneCount; }
+
+  /// A mask of the lanes that `frame` may take, on this host or any other.
+  static uint16_t get_possible_lanes(wire::Bytes frame) {
+    return 1U << select_lane(wire::classify_flow(frame));
+  }
 
   [[gnu::always_inline]] void send(const std::shared_ptr<const Encapsulation>& encapsulation,
                                    const ValidatedFrame& frame, uint32_t broadcast_id = 0) {
@@ -128,9 +136,15 @@ class alignas(64) Peer final : private protocol::RequestSink {
   void on_timer(protocol::Time deadline);
 
   /// Call until it returns true.
-  bool advance_flush(Flush& flush);
+  bool advance_flush(Flush& flush) {
+    return get_flushed_lanes(flush) == (1U << wire::kLaneCount) - 1;
+  }
+  /// The same for each lane, so that a dead path delays no other. Returns a mask.
+  uint16_t get_flushed_lanes(Flush& flush);
   /// Asks the peer for a sign of life, even if no frame is for it.
   void request_answer();
+  /// Appends the matching held frames to `output`, each lane's in order.
+  void take_frames(const HoldPool::Predicate& predicate, HoldQueue& output);
   /// Appends the held frames that are addressed to `vm` to `output`, each lane's in order.
   void take_frames_for(VmKey vm, HoldQueue& output);
   /// Replaces each held plain broadcast of the network `vni` with a directed copy for each of
@@ -228,9 +242,9 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// These two return when the lane's unconfirmed frames next need attention.
   protocol::Time request_confirmation(uint8_t lane);
   protocol::Time request_receipts(uint8_t lane, HeaderLog::Audit& audit);
-  /// Returns true once the large frames sent up to `time` are confirmed or signalled. After a move,
-  /// their signals could no longer be routed.
-  bool settle_large_frames(protocol::Time time);
+  /// Returns true once the lane's large frames sent up to `time` are confirmed or signalled. After
+  /// a move, their signals could no longer be routed.
+  bool settle_large_frames(LaneState& state, protocol::Time time);
 
   // Read for every frame.
   Context& context_;

@@ -191,18 +191,15 @@ bool Peer::is_settling_hand_back() const {
   return session_.is_stock() && std::ranges::any_of(lanes_, has_large_frames_on_path);
 }
 
-bool Peer::settle_large_frames(Time time) {
-  bool is_settled = true;
-  for (LaneState& state : lanes_) {
-    if (!state.header_log.empty() && state.header_log.get_oldest_time() <= time) {
-      if (state.header_log.get_audit() == nullptr) {
-        state.lane.start_mtu_check(state.lane.get_format());
-        schedule_now();
-      }
-      is_settled = false;
-    }
+bool Peer::settle_large_frames(LaneState& state, Time time) {
+  if (state.header_log.empty() || state.header_log.get_oldest_time() > time) {
+    return true;
   }
-  return is_settled;
+  if (state.header_log.get_audit() == nullptr) {
+    state.lane.start_mtu_check(state.lane.get_format());
+    schedule_now();
+  }
+  return false;
 }
 
 void Peer::forget_network(uint32_t vni) {

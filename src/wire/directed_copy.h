@@ -33,6 +33,11 @@ inline bool has_directed_trailer(Bytes frame) {
   return is_directed_copy(frame) && is_multicast(load_mac(frame.data()));
 }
 
+/// The VM that a unicast frame or a directed copy is for. A group address for any other frame.
+inline MacAddress get_addressed_vm(Bytes frame) {
+  return load_mac(frame.data()) & ~(is_directed_copy(frame) ? kGroupBit : 0);
+}
+
 /// Rewrites the frame in the first `size` bytes of `buffer`, which has room for the trailer.
 inline Bytes make_directed_copy(MutableBytes buffer, size_t size, MacAddress vm) {
   const MacAddress group = load_mac(buffer.data());
