@@ -22,6 +22,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.host }} uses VXLAN toward peers that do not answer in Geneve"
+      - alert: OverlayPathsLoseFrames
+        expr: max by (symptom, scope, rack, host) (overlay_failing_pairs{symptom!="fallback"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Host pairs lose every frame; overlayctl status says where
+      - alert: OverlayBadUnderlayPaths
+        expr: max by (host) (overlay_host_bad_paths) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.host }} avoids dead, narrow or slow underlay paths"
       - alert: OverlayTooBigSurge
         expr: sum(max by (host) (rate(overlay_host_events_total{event="too_big"}[5m]))) > 100
         for: 10m
@@ -61,4 +73,4 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: No controller reaches an etcd quorum; hosts forward from their saved tables
+          summary: etcd has no quorum or is full; hosts forward from their saved tables

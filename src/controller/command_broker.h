@@ -6,6 +6,7 @@
 #include <condition_variable>
 
 #include "controller/fleet_state.h"
+#include "controller/host_directory.h"
 #include "controller/host_stream.h"
 #include "store/ephemeral_store.h"
 
@@ -17,10 +18,13 @@ class CommandBroker {
   using FindStream = std::function<std::shared_ptr<HostStream>(const std::string& host_name)>;
   using SetValues = std::function<void(const store::EphemeralStore::Values&)>;
 
-  CommandBroker(FindStream find_stream, SetValues set_values)
-      : find_stream_(std::move(find_stream)), set_values_(std::move(set_values)) {}
+  CommandBroker(const HostDirectory& directory, FindStream find_stream, SetValues set_values)
+      : directory_(directory),
+        find_stream_(std::move(find_stream)),
+        set_values_(std::move(set_values)) {}
 
-  /// Blocks, and returns a result for every host. One that did not answer in time has an error.
+  /// Blocks, and returns a result for every host. One that did not answer in time, or whose
+  /// connection ended, has an error.
   std::map<std::string, schema::RemoteResult> run_commands(
       const std::map<std::string, schema::Command>& commands_by_host, Clock::duration timeout);
   /// Makes every current and later run_commands() throw StoreUnavailable.
@@ -30,8 +34,14 @@ class CommandBroker {
   void on_command_result(const std::string& host_name, schema::CommandResult result);
 
  private:
+  struct ForwardedCommand {
+    std::string host_name;
+    uint32_t probed_lane_count;
+  };
+
   void forward_command(const std::string& id, const std::string& value);
 
+  const HostDirectory& directory_;
   const FindStream find_stream_;
   const SetValues set_values_;
   std::mutex mutex_;
@@ -39,8 +49,8 @@ class CommandBroker {
   bool is_cancelled_ = false;
   /// By command ID, in decimal.
   std::map<std::string, std::optional<schema::RemoteResult>> awaited_results_;
-  /// The host to which this replica forwarded each command that is still published.
-  std::map<std::string, std::string> forwarded_commands_;
+  /// The commands that this replica has sent to a host and that are still published, by ID.
+  std::map<std::string, ForwardedCommand> forwarded_commands_;
 };
 
 }  // namespace overlay::controller

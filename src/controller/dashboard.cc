@@ -12,11 +12,24 @@ using Json = nlohmann::ordered_json;
 constexpr uint32_t kEventCount = 40;
 constexpr size_t kMaxProblemCount = 50;
 constexpr char kFallbackCell = '4';
+constexpr char kUnreachableCell = '5';
 
 struct HostColumn {
   size_t index;
   uint32_t underlay_mtu;
 };
+
+/// `formats` is an element of HostPeers.formats.
+char select_cell(uint32_t formats) {
+  if ((formats & kUnreachableFlag) != 0) {
+    return kUnreachableCell;
+  }
+  if ((formats & kFallbackFlag) != 0) {
+    return kFallbackCell;
+  }
+  return static_cast<char>('0' + (wire::has_format(formats, wire::kOldFormat) ? 1 : 0) +
+                           (wire::has_format(formats, wire::kNewFormat) ? 2 : 0));
+}
 
 /// Adds the format matrix, and the paths that carry less than both of their hosts are set to.
 void add_paths(const api::FleetStatus& status,
@@ -40,8 +53,7 @@ void add_paths(const api::FleetStatus& status,
       }
       const HostColumn& destination = column->second;
       const uint32_t formats = peers.formats(index);
-      row[destination.index] =
-          (formats & kFallbackFlag) != 0 ? kFallbackCell : static_cast<char>('0' + formats);
+      row[destination.index] = select_cell(formats);
       if (const uint32_t mtu = peers.path_mtus(index);
           mtu != 0 && mtu < std::min(source.underlay_mtu, destination.underlay_mtu)) {
         narrow_paths.emplace_back(mtu, source.index, destination.index);
@@ -63,18 +75,16 @@ void add_paths(const api::FleetStatus& status,
 }  // namespace
 
 std::string make_dashboard_json(Replica& replica) {
-  api::FleetStatus status;
   absl::flat_hash_map<uint32_t, HostColumn> columns;
-  const inventory::MtuReductions reductions = replica.read_state([&](const FleetState& state) {
-    status =
-        make_status(state, *replica.get_directory().get_presence(), replica.is_store_available());
+  inventory::MtuReductions reductions;
+  const api::FleetStatus status = make_status(replica, [&](const FleetState& state) {
     inventory::AddressSet addresses;
     for (const auto& [name, entry] : state.inventory.get_hosts()) {
       const uint32_t address = entry.host.address();
       columns[address] = {addresses.size(), get_underlay_mtu(state, address)};
       addresses.insert(address);
     }
-    return check_switch_mtu(state, addresses);
+    reductions = check_switch_mtu(state, addresses);
   });
 
   Json result = {{"version", 1}, {"status", schema::convert_to_json(status)}};

@@ -17,6 +17,7 @@ schema::HostRecord encode_host(const std::string& name, const protocol::HostRoll
   schema::HostRecord record;
   record.set_name(name);
   record.set_is_managed(host.is_managed);
+  record.set_is_exempt(host.is_exempt);
   record.set_build_formats(host.build_formats);
   record.set_target(host.target);
   record.set_stage(host.stage);
@@ -31,6 +32,7 @@ schema::HostRecord encode_host(const std::string& name, const protocol::HostRoll
 
 protocol::HostRollout decode_host(const schema::HostRecord& record) {
   return {.is_managed = record.is_managed(),
+          .is_exempt = record.is_exempt(),
           .build_formats = static_cast<wire::FormatSet>(record.build_formats()),
           .target = record.target(),
           .stage = record.stage(),
@@ -52,6 +54,20 @@ schema::FleetRecord encode_fleet(const protocol::Rollout& rollout, uint64_t lost
 }
 
 }  // namespace
+
+std::string get_format_name(uint32_t format) {
+  return format < wire::kFormatCount ? std::string(wire::kFormatInfo[format].name)
+                                     : std::to_string(format);
+}
+
+api::Blocker make_blocker(const std::string& host, const std::string& reason,
+                          const std::string& detail) {
+  api::Blocker blocker;
+  blocker.set_host(host);
+  blocker.set_reason(reason);
+  blocker.set_detail(detail);
+  return blocker;
+}
 
 void FleetState::apply_change(const schema::StateChange& change, inventory::DirtyKeys& dirty_keys) {
   inventory.apply_change(change.inventory(), dirty_keys);
@@ -119,7 +135,7 @@ void Decision::record_event(std::string action, std::string detail) {
 }
 
 bool Decision::finish() {
-  rollout.advance();
+  rollout.advance([&](const std::string& name) { return checked_hosts.contains(name); });
   std::map<schema::Stage, std::vector<std::string>> assigned_hosts;
   for (const auto& [name, host] : rollout.hosts) {
     const auto previous = state.rollout.hosts.find(name);

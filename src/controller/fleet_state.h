@@ -12,9 +12,17 @@ namespace overlay::controller {
 namespace api = schema::v1;
 using Clock = std::chrono::steady_clock;
 
+inline constexpr std::string_view kOldFormatTitle = wire::kFormatInfo[wire::kOldFormat].title;
+inline constexpr std::string_view kNewFormatTitle = wire::kFormatInfo[wire::kNewFormat].title;
+
 inline std::string get_stage_name(schema::Stage stage) {
   return std::string(protocol::kStageInfo.at(stage).name);
 }
+
+/// Also for a format that only a newer host knows.
+std::string get_format_name(uint32_t format);
+api::Blocker make_blocker(const std::string& host, const std::string& reason,
+                          const std::string& detail);
 
 struct FleetState {
   store::LogPosition position;
@@ -47,6 +55,8 @@ struct Decision {
   protocol::Rollout rollout;
   schema::WavePlan plan;
   uint64_t lost_revision;
+  /// The hosts whose paths have just passed the check that `contracted` needs.
+  std::set<std::string> checked_hosts;
   /// Callers write the inventory, the processes and the requests. finish() writes the rest.
   schema::StateChange change;
   std::string actor = "controller";

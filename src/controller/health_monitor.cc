@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "controller/path_evidence.h"
 #include "datapath/counters.h"
 #include "inventory/edit.h"
 
@@ -42,6 +43,44 @@ std::optional<std::string> check_gate(const std::map<std::string, uint64_t>& cou
                      inventory::describe_names("host", names));
 }
 
+struct PairCounts {
+  uint64_t fallback_count = 0;
+  /// Without the pairs toward absent hosts, which have a gate of their own.
+  uint64_t unreachable_count = 0;
+};
+
+PairCounts count_failing_pairs(const FleetState& state, const HostDirectory& directory) {
+  const std::shared_ptr<const Presence> presence = directory.get_presence();
+  PairCounts counts;
+  for (const auto& [name, peers] : directory.get_peers()) {
+    for (int index = 0; index < peers->addresses_size(); ++index) {
+      if ((peers->formats(index) & kUnreachableFlag) != 0) {
+        const inventory::HostEntry* peer = state.inventory.find_host(peers->addresses(index));
+        counts.unreachable_count += peer != nullptr && presence->contains(peer->host.name());
+      } else if ((peers->formats(index) & kFallbackFlag) != 0) {
+        ++counts.fallback_count;
+      }
+    }
+  }
+  return counts;
+}
+
+/// "; FINDING; FINDING" for the largest groups of pairs that fell back, or that lose their frames.
+std::string locate_pairs(const FleetState& state, const HostDirectory& directory,
+                         bool is_fallback) {
+  constexpr size_t kMaxListedCount = 3;
+  PathEvidence evidence(state.inventory);
+  evidence.add_telemetry(directory.get_peers());
+  std::string text;
+  size_t count = 0;
+  for (const api::PathFinding& finding : evidence.locate_failures()) {
+    if ((finding.symptom() == kSymptomNames.back()) == is_fallback && count++ < kMaxListedCount) {
+      text += "; " + finding.summary();
+    }
+  }
+  return text;
+}
+
 }  // namespace
 
 void HealthMonitor::update(const FleetState& state, const HostDirectory& directory,
@@ -59,7 +98,18 @@ void HealthMonitor::update(const FleetState& state, const HostDirectory& directo
   if (std::exchange(period_, state.plan.period()) != state.plan.period()) {
     mismatch_counts_.clear();
   }
-  update_counters(directory.get_counters());
+  const HostMessages<schema::HostCounters> counters = directory.get_counters();
+  update_counters(counters);
+  // The pairs are counted in the reports that locate them, which can arrive after the counters.
+  const bool has_failures = std::ranges::any_of(counters, [](const auto& entry) {
+    return entry.second->fallback_count() + entry.second->unreachable_count() != 0;
+  });
+  const PairCounts counts = has_failures ? count_failing_pairs(state, directory) : PairCounts();
+  fallback_count_ = counts.fallback_count;
+  unreachable_count_ = counts.unreachable_count;
+  unreachable_duration_ = unreachable_count_ > state.plan.options().gates().max_unreachable_pairs()
+                              ? unreachable_duration_ + elapsed
+                              : 0s;
   too_big_samples_.emplace_back(now, too_big_count_);
   while (too_big_samples_.size() > 2 && now - too_big_samples_[1].first >= kTooBigWindow) {
     too_big_samples_.pop_front();
@@ -67,7 +117,6 @@ void HealthMonitor::update(const FleetState& state, const HostDirectory& directo
 }
 
 void HealthMonitor::update_counters(const HostMessages<schema::HostCounters>& counters) {
-  fallback_counts_.clear();
   for (const auto& [name, report] : counters) {
     const HostTotals reported = {
         report->incarnation(), get_counter(*report, datapath::kDropFormatMismatch),
@@ -80,9 +129,6 @@ void HealthMonitor::update_counters(const HostMessages<schema::HostCounters>& co
     too_big_count_ += raise_total(totals.too_big_count, reported.too_big_count);
     if (const uint64_t increase = raise_total(totals.mismatch_count, reported.mismatch_count)) {
       mismatch_counts_[name] += increase;
-    }
-    if (report->fallback_count() != 0) {
-      fallback_counts_[name] = report->fallback_count();
     }
   }
 }
@@ -102,7 +148,9 @@ double HealthMonitor::get_too_big_rate() const {
   return static_cast<double>(too_big_count_ - start_count) / window.count();
 }
 
-std::optional<std::string> HealthMonitor::find_failed_gate(const schema::WavePlan& plan) const {
+std::optional<std::string> HealthMonitor::find_failed_gate(const FleetState& state,
+                                                           const HostDirectory& directory) const {
+  const schema::WavePlan& plan = state.plan;
   const schema::HealthGates& gates = plan.options().gates();
   std::map<std::string, uint64_t> lost_hosts;
   for (const auto& [name, absence] : absences_) {
@@ -113,8 +161,22 @@ std::optional<std::string> HealthMonitor::find_failed_gate(const schema::WavePla
   if (auto failure = check_gate(lost_hosts, gates.max_lost_hosts(), "lost hosts")) {
     return failure;
   }
-  if (auto failure = check_gate(fallback_counts_, gates.max_fallbacks(), "fallbacks to VXLAN")) {
-    return failure;
+  if (unreachable_duration_ >= kLostHostTimeout &&
+      unreachable_count_ > gates.max_unreachable_pairs()) {
+    return fmt::format("pairs that lose every frame: {}, above the limit of {}{}",
+                       unreachable_count_, gates.max_unreachable_pairs(),
+                       locate_pairs(state, directory, /*is_fallback=*/false));
+  }
+  if (fallback_count_ > gates.max_fallbacks()) {
+    return fmt::format("fallbacks to {}: {}, above the limit of {}{}", kOldFormatTitle,
+                       fallback_count_, gates.max_fallbacks(),
+                       locate_pairs(state, directory, /*is_fallback=*/true));
+  }
+  const schema::PathCheck path_check = directory.get_path_check();
+  for (const api::Blocker& blocker : path_check.blockers()) {
+    if (blocker.reason() == "blocked_path") {
+      return "stage contracted needs every path: " + blocker.detail();
+    }
   }
   if (auto failure = check_gate(mismatch_counts_, gates.max_mismatches(), "format mismatches");
       failure && period_ == plan.period()) {

@@ -18,7 +18,8 @@ class HealthMonitor {
   /// Per second, over the whole fleet.
   double get_too_big_rate() const;
   /// Describes the first of the plan's gates that fails.
-  std::optional<std::string> find_failed_gate(const schema::WavePlan& plan) const;
+  std::optional<std::string> find_failed_gate(const FleetState& state,
+                                              const HostDirectory& directory) const;
 
  private:
   struct HostTotals {
@@ -35,7 +36,11 @@ class HealthMonitor {
   /// The WavePlan.period that the mismatches belong to.
   uint64_t period_ = 0;
   std::map<std::string, uint64_t> mismatch_counts_;
-  std::map<std::string, uint64_t> fallback_counts_;
+  uint64_t fallback_count_ = 0;
+  /// Pairs of connected hosts that lose all their frames, and for how long there have been too
+  /// many.
+  uint64_t unreachable_count_ = 0;
+  Clock::duration unreachable_duration_ = {};
   uint64_t too_big_count_ = 0;
   std::deque<std::pair<Clock::time_point, uint64_t>> too_big_samples_;
 };

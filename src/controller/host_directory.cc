@@ -22,6 +22,16 @@ bool apply_update(const Update& update, const std::string& key_prefix,
   return true;
 }
 
+/// For a key of which each replica has one.
+template <typename Message>
+void apply_replica_update(const Update& update, const std::string& key,
+                          std::map<std::string, Message>& messages) {
+  if (update.key == key &&
+      !(update.value && messages[update.replica_id].ParseFromString(*update.value))) {
+    messages.erase(update.replica_id);
+  }
+}
+
 }  // namespace
 
 bool HostDirectory::apply_updates(const std::vector<Update>& updates, bool is_snapshot) {
@@ -29,6 +39,8 @@ bool HostDirectory::apply_updates(const std::vector<Update>& updates, bool is_sn
   if (is_snapshot) {
     replicas_.clear();
     priority_request_times_.clear();
+    heartbeats_.clear();
+    path_checks_.clear();
   }
   bool is_presence_changed = is_snapshot;
   for (const Update& update : updates) {
@@ -37,6 +49,8 @@ bool HostDirectory::apply_updates(const std::vector<Update>& updates, bool is_sn
     } else if (update.key == kPriorityKey) {
       priority_request_times_.erase(update.replica_id);
     }
+    apply_replica_update(update, kHeartbeatKey, heartbeats_);
+    apply_replica_update(update, kPathCheckKey, path_checks_);
     Replica& replica = replicas_[update.replica_id];
     apply_update(update, kCountersKeyPrefix, replica.counters);
     apply_update(update, kPeersKeyPrefix, replica.peers);
@@ -81,7 +95,8 @@ const std::shared_ptr<const Presence>& HostDirectory::get_or_build_presence() co
                       raise_revision(host.saved_revision()),
                       raise_revision(host.settled_revision()),
                       host.error(),
-                      host.is_unresponsive()};
+                      host.is_unresponsive(),
+                      {host.failed_vms().begin(), host.failed_vms().end()}};
         }
       }
     }
@@ -92,6 +107,16 @@ const std::shared_ptr<const Presence>& HostDirectory::get_or_build_presence() co
 std::shared_ptr<const Presence> HostDirectory::get_presence() const {
   const std::scoped_lock lock(mutex_);
   return get_or_build_presence();
+}
+
+std::map<std::string, schema::ReplicaHeartbeat> HostDirectory::get_heartbeats() const {
+  const std::scoped_lock lock(mutex_);
+  return heartbeats_;
+}
+
+schema::PathCheck HostDirectory::get_path_check() const {
+  const std::scoped_lock lock(mutex_);
+  return path_checks_.empty() ? schema::PathCheck() : path_checks_.begin()->second;
 }
 
 std::optional<std::chrono::steady_clock::time_point> HostDirectory::get_priority_request_time()

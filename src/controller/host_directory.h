@@ -18,9 +18,12 @@ inline const std::string kProgressKey = "progress";
 inline const std::string kPriorityKey = "priority";
 inline const std::string kCountersKeyPrefix = "counters/";
 inline const std::string kPeersKeyPrefix = "peers/";
+inline const std::string kHeartbeatKey = "heartbeat";
+inline const std::string kPathCheckKey = "path-check";
 
 /// In HostPeers.formats.
 inline constexpr uint32_t kFallbackFlag = 128;
+inline constexpr uint32_t kUnreachableFlag = 64;
 
 /// A host receives only the changes that affect it. Its revisions here are raised to the replica's
 /// latest one if it has everything that the replica sent it, so they compare with any revision.
@@ -32,6 +35,7 @@ struct HostProgress {
   uint64_t settled_revision = 0;
   std::string error;
   bool is_unresponsive = false;
+  std::vector<std::string> failed_vms;
 };
 
 /// The connected hosts, by name.
@@ -48,6 +52,10 @@ class HostDirectory {
   std::shared_ptr<const Presence> get_presence() const;
   HostMessages<schema::HostCounters> get_counters() const;
   HostMessages<schema::HostPeers> get_peers() const;
+  /// By replica ID.
+  std::map<std::string, schema::ReplicaHeartbeat> get_heartbeats() const;
+  /// Empty unless a replica has published one.
+  schema::PathCheck get_path_check() const;
   /// When a replica last set its priority key, if one still has it.
   std::optional<std::chrono::steady_clock::time_point> get_priority_request_time() const;
 
@@ -68,6 +76,8 @@ class HostDirectory {
   std::map<std::string, Replica> replicas_;
   /// By replica ID.
   std::map<std::string, std::chrono::steady_clock::time_point> priority_request_times_;
+  std::map<std::string, schema::ReplicaHeartbeat> heartbeats_;
+  std::map<std::string, schema::PathCheck> path_checks_;
   /// Null after an update, until the next reader needs it.
   mutable std::shared_ptr<const Presence> presence_;
 };

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/address.h"
+#include "controller/exempt_hosts.h"
 #include "controller/host_directory.h"
 #include "controller/waves.h"
 #include "inventory/validation.h"
@@ -16,6 +17,9 @@ constexpr size_t kShardCount = 8;
 constexpr uint32_t kMaxSilentTickCount = 20;
 constexpr size_t kMaxErrorLength = 300;
 constexpr size_t kMaxCounterCount = 128;
+constexpr int kMaxListedBadPathCount = 64;
+constexpr int kMaxFailedVmCount = 64;
+constexpr size_t kMaxUrgentTelemetryKeyCount = 16;
 
 size_t select_shard(const std::string& host_name) {
   return std::hash<std::string>()(host_name) % kShardCount;
@@ -42,9 +46,9 @@ void join_rollout(const schema::Hello& hello, const std::optional<schema::Assign
     stop_waves(decision, cause);
   }
   if (result.started_rollback) {
-    const std::string cause = fmt::format(
-        "host '{}' returned with a VXLAN-only build; every target is lowered to switched",
-        hello.host_name());
+    const std::string cause =
+        fmt::format("host '{}' returned with a {}-only build; every target is lowered to switched",
+                    hello.host_name(), kOldFormatTitle);
     decision.record_event("automatic-rollback", cause);
     stop_waves(decision, cause);
   }
@@ -72,6 +76,9 @@ grpc::Status decide_join(const schema::Hello& hello, Decision& decision) {
                         common::format_ipv4(entry->host.address()),
                         common::format_ipv4(hello.address()))};
   }
+  if (grpc::Status status = check_exempt_peers(state, hello); !status.ok()) {
+    return status;
+  }
   try {
     join_rollout(
         hello,
@@ -85,6 +92,7 @@ grpc::Status decide_join(const schema::Hello& hello, Decision& decision) {
   process.set_incarnation(hello.incarnation());
   process.set_software_version(hello.software_version());
   process.set_underlay_mtu(hello.underlay_mtu());
+  process.set_supports_exempt_hosts(hello.supports_exempt_hosts());
   const auto current = state.processes.find(hello.host_name());
   if (current == state.processes.end() ||
       current->second.SerializeAsString() != process.SerializeAsString()) {
@@ -110,8 +118,14 @@ schema::HostCounters summarize_counters(const schema::Hello& hello,
       (*summary.mutable_counters())[name] = value;
     }
   }
-  summary.set_fallback_count(
-      std::ranges::count_if(telemetry.peers(), &schema::PeerReport::is_fallback));
+  for (const schema::PeerReport& peer : telemetry.peers()) {
+    if (peer.is_unreachable()) {
+      summary.set_unreachable_count(summary.unreachable_count() + 1);
+    } else if (peer.is_fallback()) {
+      summary.set_fallback_count(summary.fallback_count() + 1);
+    }
+    summary.set_bad_path_count(summary.bad_path_count() + peer.bad_paths_size());
+  }
   return summary;
 }
 
@@ -123,9 +137,19 @@ schema::HostPeers summarize_peers(schema::HostTelemetry& telemetry) {
   for (int index = 0; index < std::min<int>(peers.size(), inventory::kMaxHostCount); ++index) {
     const schema::PeerReport& peer = peers[index];
     summary.add_addresses(peer.address());
-    summary.add_formats((peer.active_formats() & wire::kAllFormats) |
-                        (peer.is_fallback() ? kFallbackFlag : 0));
+    if (peer.is_unreachable()) {
+      summary.add_formats((peer.answering_formats() & wire::kAllFormats) | kUnreachableFlag);
+    } else {
+      summary.add_formats((peer.active_formats() & wire::kAllFormats) |
+                          (peer.is_fallback() ? kFallbackFlag : 0));
+    }
     summary.add_path_mtus(peer.min_path_mtu());
+    for (const schema::BadPath& path : peer.bad_paths()) {
+      if (summary.bad_paths_size() < kMaxListedBadPathCount) {
+        summary.add_bad_path_addresses(peer.address());
+        *summary.add_bad_paths() = path;
+      }
+    }
   }
   return summary;
 }
@@ -300,6 +324,11 @@ void HostSessions::publish_presence(store::EphemeralStore& ephemeral_store) {
       host.set_settled_revision(session.status.settled_revision());
       host.set_is_unresponsive(session.silent_tick_count >= kMaxSilentTickCount);
       host.set_error(truncate_text(session.status.error(), kMaxErrorLength));
+      for (const std::string& vm_name : session.status.failed_vms()) {
+        if (inventory::is_valid_name(vm_name) && host.failed_vms_size() < kMaxFailedVmCount) {
+          host.add_failed_vms(vm_name);
+        }
+      }
     }
   }
   store::EphemeralStore::Values values;
@@ -317,14 +346,22 @@ void HostSessions::publish_telemetry(store::EphemeralStore& ephemeral_store) {
   for (const std::string& name : std::exchange(departed_hosts_, {})) {
     values[kCountersKeyPrefix + name] = values[kPeersKeyPrefix + name] = std::nullopt;
   }
-  for (const auto& [name, session] : sessions_) {
+  // The first reports of a failure pass the queue, so that the health gates see it at once.
+  store::EphemeralStore::Values urgent_values;
+  for (auto& [name, session] : sessions_) {
     if (auto telemetry = session.stream->take_telemetry()) {
-      values[kCountersKeyPrefix + name] =
-          summarize_counters(session.stream->get_hello(), *telemetry).SerializeAsString();
-      values[kPeersKeyPrefix + name] = summarize_peers(*telemetry).SerializeAsString();
+      const schema::HostCounters counters =
+          summarize_counters(session.stream->get_hello(), *telemetry);
+      const bool has_failures = counters.fallback_count() + counters.unreachable_count() != 0;
+      const bool is_urgent = std::exchange(session.has_failures, has_failures) != has_failures &&
+                             urgent_values.size() < kMaxUrgentTelemetryKeyCount;
+      store::EphemeralStore::Values& target = is_urgent ? urgent_values : values;
+      target[kCountersKeyPrefix + name] = counters.SerializeAsString();
+      target[kPeersKeyPrefix + name] = summarize_peers(*telemetry).SerializeAsString();
     }
   }
   ephemeral_store.set_values(values, store::EphemeralStore::kBackground);
+  ephemeral_store.set_values(urgent_values, store::EphemeralStore::kUrgent);
 }
 
 void HostSessions::close_all(const grpc::Status& status) {

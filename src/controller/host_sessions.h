@@ -53,6 +53,8 @@ class HostSessions {
     /// 0: no snapshot has been sent.
     uint64_t sent_revision = 0;
     inventory::SentKeys sent_keys;
+    /// The last telemetry had a pair that fell back or is unreachable.
+    bool has_failures = false;
     uint64_t received_count = 0;
     /// Ticks on which the host was pinged since its last message.
     uint32_t silent_tick_count = 0;

@@ -3,6 +3,7 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
+#include "controller/path_evidence.h"
 #include "controller/status.h"
 #include "datapath/counters.h"
 
@@ -35,7 +36,7 @@ class MetricSet {
 };
 
 void add_fleet_metrics(const api::FleetStatus& status, MetricSet& metrics) {
-  metrics.add_sample("store_available", "1 if this replica reaches an etcd quorum",
+  metrics.add_sample("store_available", "1 if etcd accepts the reads and writes of this replica",
                      status.is_store_available());
   metrics.add_sample("inventory_revision", "Revision of the inventory", status.revision());
   metrics.add_sample("inventory_stale", "1 if tables are withheld after a restore",
@@ -50,17 +51,45 @@ void add_fleet_metrics(const api::FleetStatus& status, MetricSet& metrics) {
     metrics.add_sample("rollout_state", "1 for the state of the rollout in waves",
                        status.rollout().state() == state, {{"state", state}});
   }
+  std::map<std::string, size_t> host_counts = {{"unconfirmed", 0}, {"unmanaged", 0}};
   for (const protocol::StageInfo& stage : protocol::kStageInfo) {
-    metrics.add_sample(
-        "hosts", "Hosts by the lowest stage that they may be in",
-        std::ranges::count(status.hosts(), stage.name, &api::HostState::lowest_stage),
-        {{"stage", std::string(stage.name)}});
+    host_counts[std::string(stage.name)];
   }
-  for (const char* reason :
-       {"absent", "unconfirmed", "error", "lacks_geneve", "unmanaged", "needs_readback"}) {
+  for (const api::HostState& host : status.hosts()) {
+    const std::string stage = host.is_confirmed() ? host.confirmed_stage() : "unconfirmed";
+    ++host_counts[host.is_managed() ? stage : "unmanaged"];
+  }
+  for (const auto& [stage, count] : host_counts) {
+    metrics.add_sample("hosts", "Hosts by the stage that they have confirmed", count,
+                       {{"stage", stage}});
+  }
+  for (const std::string& reason : std::vector<std::string>{
+           "absent", "unconfirmed", "error", "lacks_" + get_format_name(wire::kNewFormat),
+           "unmanaged", "needs_readback", "checking_paths", "blocked_path", "unreachable"}) {
     metrics.add_sample("blocking_hosts", "Hosts that the rollout is waiting for",
                        std::ranges::count(status.blockers(), reason, &api::Blocker::reason),
                        {{"reason", reason}});
+  }
+}
+
+void add_path_metrics(const api::FleetStatus& status, MetricSet& metrics) {
+  // By symptom, scope, rack and host. Single pairs are summed, to bound the number of series.
+  std::map<std::array<std::string, 4>, uint64_t> pair_counts;
+  for (const std::string_view symptom : kSymptomNames) {
+    pair_counts[{std::string(symptom), "other"}];
+  }
+  for (const api::PathFinding& finding : status.path_findings()) {
+    std::array<std::string, 4> key = {finding.symptom(), "other"};
+    if (finding.scope() != "pair") {
+      key = {finding.symptom(), finding.scope(), finding.rack(),
+             finding.hosts_size() == 1 ? finding.hosts(0) : ""};
+    }
+    pair_counts[key] += finding.pair_count();
+  }
+  for (const auto& [key, count] : pair_counts) {
+    metrics.add_sample(
+        "failing_pairs", "Host pairs with traffic that fail, by the end that they share", count,
+        {{"symptom", key[0]}, {"scope", key[1]}, {"rack", key[2]}, {"host", key[3]}});
   }
 }
 
@@ -74,8 +103,13 @@ void add_host_metrics(const api::HostState& host, const schema::HostCounters* re
   if (report == nullptr) {
     return;
   }
-  metrics.add_sample("host_fallback_peers", "Peers toward which the host fell back to VXLAN",
+  metrics.add_sample("host_fallback_peers",
+                     "Peers toward which the host uses the old format instead of the new",
                      report->fallback_count(), {host_label});
+  metrics.add_sample("host_unreachable_peers", "Peers toward which the host loses every frame",
+                     report->unreachable_count(), {host_label});
+  metrics.add_sample("host_bad_paths", "Underlay paths that the host finds dead, narrow or slow",
+                     report->bad_path_count(), {host_label});
   // Reports omit zeros, but increase() needs the sample before a counter's first event.
   std::map<std::string, uint64_t> counters(report->counters().begin(), report->counters().end());
   for (const datapath::CounterInfo& counter : datapath::kCounterInfo) {
@@ -96,10 +130,7 @@ void add_host_metrics(const api::HostState& host, const schema::HostCounters* re
 }  // namespace
 
 std::string format_metrics(const Replica& replica) {
-  const api::FleetStatus status = replica.read_state([&](const FleetState& state) {
-    return make_status(state, *replica.get_directory().get_presence(),
-                       replica.is_store_available());
-  });
+  const api::FleetStatus status = make_status(replica);
   MetricSet metrics;
   metrics.add_sample("controller_commits_total", "Decisions that this replica committed",
                      replica.get_commit_count());
@@ -107,6 +138,7 @@ std::string format_metrics(const Replica& replica) {
                      "Decisions that this replica made again because another one committed first",
                      replica.get_conflict_count());
   add_fleet_metrics(status, metrics);
+  add_path_metrics(status, metrics);
   const auto counters = replica.get_directory().get_counters();
   for (const api::HostState& host : status.hosts()) {
     if (host.is_managed()) {

@@ -12,7 +12,7 @@ wire::Format get_target_format(const FleetState& state, const schema::Vm& vm) {
   const inventory::HostEntry* entry = state.inventory.find_host(inventory::get_final_location(vm));
   const schema::Stage target = entry != nullptr ? state.rollout.hosts.at(entry->host.name()).target
                                                 : state.rollout.fleet_target;
-  return target >= schema::STAGE_SWITCHED ? wire::kGeneve : wire::kVxlan;
+  return target >= schema::STAGE_SWITCHED ? wire::kNewFormat : wire::kOldFormat;
 }
 
 }  // namespace
@@ -48,7 +48,8 @@ inventory::MtuReductions check_switch_mtu(const FleetState& state,
     for (const auto& [mac, vm] : entry.vms_by_mac) {
       if (host_addresses.contains(inventory::get_final_location(*vm))) {
         reductions.check_vm(*vm, entry.network,
-                            inventory::get_usable_mtu(*vm, entry.network, wire::kVxlan, mtu), mtu);
+                            inventory::get_usable_mtu(*vm, entry.network, wire::kOldFormat, mtu),
+                            mtu);
       }
     }
   }
@@ -79,7 +80,7 @@ inventory::MtuReductions check_change_mtu(const FleetState& state,
   for (const auto& [name, vm] : new_vms) {
     const schema::Vm* old_vm = state.inventory.find_vm(vm->name());
     if (old_vm == nullptr || old_vm->vni() != vm->vni() ||
-        get_target_format(state, *vm) != wire::kGeneve) {
+        get_target_format(state, *vm) != wire::kNewFormat) {
       continue;
     }
     const inventory::NetworkEntry& entry = *state.inventory.find_network(vm->vni());

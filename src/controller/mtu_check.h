@@ -11,7 +11,7 @@ uint32_t get_underlay_mtu(const FleetState& state, uint32_t host_address);
 /// The smallest underlay MTU among the network's hosts.
 uint32_t get_underlay_mtu(const FleetState& state, const inventory::NetworkEntry& network);
 
-/// For the VMs on `host_addresses`, if those hosts change from VXLAN to Geneve.
+/// For the VMs on `host_addresses`, if those hosts change to the new format.
 inventory::MtuReductions check_switch_mtu(const FleetState& state,
                                           const inventory::AddressSet& host_addresses);
 /// For existing VMs that `change` alters and whose host has target `switched` or later.

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "controller/exempt_hosts.h"
+#include "controller/memory_budget.h"
 #include "controller/mtu_check.h"
 #include "controller/waves.h"
 #include "inventory/edit.h"
@@ -43,10 +45,36 @@ std::vector<std::string> select_hosts(const inventory::Inventory& inventory,
   return {names.begin(), names.end()};
 }
 
+/// The hosts whose tables hold the entries of an edit that changes nothing.
+std::set<std::string> find_edited_hosts(const inventory::Inventory& inventory,
+                                        const schema::InventoryEdit& edit) {
+  schema::InventoryChange rewrite;
+  if (edit.has_set_tags() || edit.has_move_vm()) {
+    *rewrite.add_vms() = inventory::get_vm(
+        inventory, edit.has_set_tags() ? edit.set_tags().name() : edit.move_vm().name());
+  } else if (edit.has_set_omit_tags_to_fit()) {
+    *rewrite.add_networks() = inventory.find_network(edit.set_omit_tags_to_fit().name())->network;
+  } else if (edit.has_set_managed() || edit.has_set_exempt()) {
+    const auto& flag = edit.has_set_managed() ? edit.set_managed() : edit.set_exempt();
+    *rewrite.add_hosts() = inventory::get_host(inventory, flag.name()).host;
+  } else {
+    for (const auto& [name, entry] : inventory.get_hosts()) {
+      rewrite.add_hosts()->set_name(name);
+    }
+  }
+  return inventory.find_affected_hosts(rewrite);
+}
+
 class CommandHandler {
  public:
-  CommandHandler(const api::ChangeRequest& request, const Presence& presence, Decision& decision)
-      : request_(request), presence_(presence), decision_(decision), state_(decision.state) {}
+  CommandHandler(const api::ChangeRequest& request, const HostDirectory& directory,
+                 Decision& decision)
+      : request_(request),
+        directory_(directory),
+        presence_owner_(directory.get_presence()),
+        presence_(*presence_owner_),
+        decision_(decision),
+        state_(decision.state) {}
 
   api::ChangeResponse run(const HealthMonitor& health) && {
     response_.set_revision(state_.inventory.get_revision());
@@ -83,7 +111,9 @@ class CommandHandler {
         require_readback();
         require_no_waves();
         decision_.rollout.finalize();
-        return decision_.record_event("finalize", "VXLAN is retired; no rollback is possible");
+        forget_ended_waves();
+        return decision_.record_event(
+            "finalize", fmt::format("{} is retired; no rollback is possible", kOldFormatTitle));
       case api::ChangeRequest::kStartRollout:
         require_readback();
         start_waves(decision_, request_.start_rollout(), health.get_too_big_rate());
@@ -126,6 +156,13 @@ class CommandHandler {
       throw RequestError(RequestError::kRefused,
                          fmt::format("a rollout in waves is {}; let it complete or abort it",
                                      get_state_name(state_.plan)));
+    }
+  }
+
+  /// Call after a command that may have changed the targets.
+  void forget_ended_waves() {
+    if (decision_.rollout != state_.rollout) {
+      stop_waves(decision_, {});
     }
   }
 
@@ -223,9 +260,12 @@ class CommandHandler {
     decision_.record_event(is_eviction ? "evict" : "change-inventory",
                            inventory::describe_change(state_.inventory, change));
     if (change.revision() == 0) {
-      return;
+      // The edit may repeat one that is not yet in effect.
+      return set_affected_hosts(find_edited_hosts(state_.inventory, edit));
     }
+    check_change_memory(state_, change, directory_);
     if (!is_recovery) {
+      check_exempt_peers(state_, change);
       require_move_members(change);
       require_acceptance(check_change_mtu(state_, change));
     }
@@ -273,9 +313,10 @@ class CommandHandler {
     }
     try {
       if (decision_.rollout.hosts.contains(host.name())) {
+        decision_.rollout.set_exempt(host.name(), host.exempt());
         decision_.rollout.set_managed(host.name(), !host.unmanaged());
       } else {
-        decision_.rollout.add_host(host.name(), !host.unmanaged());
+        decision_.rollout.add_host(host.name(), !host.unmanaged(), host.exempt());
       }
     } catch (const protocol::RolloutError& error) {
       throw RequestError(RequestError::kRefused, error.what(), "host " + host.name());
@@ -296,6 +337,7 @@ class CommandHandler {
     } else {
       decision_.rollout.set_target(names, target);
     }
+    forget_ended_waves();
     check_switch(names, target);
     set_affected_hosts(names);
     response_.set_target(get_stage_name(target));
@@ -326,10 +368,15 @@ class CommandHandler {
     set_affected_hosts(names);
     decision_.record_event("rollback", fmt::format("back to {} for {}", get_stage_name(stage),
                                                    inventory::describe_names("host", names)));
-    stop_waves(decision_, "rolled back by " + decision_.actor);
+    response_.set_target(get_stage_name(stage));
+    if (is_active(state_.plan) || decision_.rollout != state_.rollout) {
+      stop_waves(decision_, "rolled back by " + decision_.actor);
+    }
   }
 
   const api::ChangeRequest& request_;
+  const HostDirectory& directory_;
+  const std::shared_ptr<const Presence> presence_owner_;
   const Presence& presence_;
   Decision& decision_;
   const FleetState& state_;
@@ -338,8 +385,9 @@ class CommandHandler {
 
 }  // namespace
 
-api::ChangeResponse decide_request(const api::ChangeRequest& request, const Presence& presence,
-                                   const HealthMonitor& health, Decision& decision) {
+api::ChangeResponse decide_request(const api::ChangeRequest& request,
+                                   const HostDirectory& directory, const HealthMonitor& health,
+                                   Decision& decision) {
   for (const schema::RequestRecord& record : decision.state.requests) {
     if (request.request_id() != 0 && record.request_id() == request.request_id()) {
       return record.response();
@@ -350,7 +398,7 @@ api::ChangeResponse decide_request(const api::ChangeRequest& request, const Pres
   api::ChangeResponse response;
   try {
     response =
-        CommandHandler(request, presence, request.is_dry_run() ? scratch : decision).run(health);
+        CommandHandler(request, directory, request.is_dry_run() ? scratch : decision).run(health);
   } catch (const protocol::RolloutError& error) {
     throw RequestError(RequestError::kRefused, error.what());
   }

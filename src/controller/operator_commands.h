@@ -7,7 +7,8 @@ namespace overlay::controller {
 
 /// Drafts the operator's request in `decision`, which a dry run or a repeated request leaves
 /// unchanged. Throws RequestError.
-api::ChangeResponse decide_request(const api::ChangeRequest& request, const Presence& presence,
-                                   const HealthMonitor& health, Decision& decision);
+api::ChangeResponse decide_request(const api::ChangeRequest& request,
+                                   const HostDirectory& directory, const HealthMonitor& health,
+                                   Decision& decision);
 
 }  // namespace overlay::controller

@@ -1,10 +1,14 @@
 #include "controller/operator_service.h"
 
+#include <fmt/format.h>
+
 #include "controller/authentication.h"
 #include "controller/identity.h"
+#include "controller/memory_budget.h"
 #include "controller/preflight.h"
 #include "controller/status.h"
 #include "controller/trace.h"
+#include "inventory/inventory_size.h"
 #include "inventory/request_error.h"
 
 namespace overlay::controller {
@@ -17,6 +21,7 @@ constexpr auto kMaxWaitTime = 5000ms;
 constexpr auto kWaitPollInterval = 4ms;
 constexpr auto kMaxChangeTime = 60s;
 constexpr uint32_t kMaxAuditCount = 100'000;
+constexpr size_t kMaxListedProblemCount = 10;
 
 /// Authenticates the operator, calls `handle` with its name and converts exceptions to statuses.
 grpc::Status serve_call(const grpc::ServerContext& context,
@@ -40,16 +45,76 @@ grpc::Status serve_call(const grpc::ServerContext& context,
   }
 }
 
+Clock::time_point get_change_deadline(const grpc::ServerContext& context) {
+  return Clock::now() + std::min<Clock::duration>(
+                            context.deadline() - std::chrono::system_clock::now(), kMaxChangeTime);
+}
+
+/// The hosts were checked before they contracted, but that may be weeks ago.
+void check_finalize(Replica& replica, const grpc::ServerContext& context,
+                    const std::string& operator_name) {
+  api::ChangeRequest trial;
+  trial.mutable_finalize();
+  trial.set_is_dry_run(true);
+  if (!replica.make_change(trial, operator_name, get_change_deadline(context)).is_changed()) {
+    return;
+  }
+  std::set<std::string> names;
+  replica.read_state([&](const FleetState& state) {
+    for (const auto& [name, entry] : state.inventory.get_hosts()) {
+      names.insert(name);
+    }
+  });
+  const std::vector<api::Blocker> blockers =
+      find_path_blockers(replica, names, [&] { return context.IsCancelled(); });
+  if (context.IsCancelled()) {
+    throw RequestError(RequestError::kRetryLater, "the request was cancelled");
+  }
+  if (blockers.empty()) {
+    return;
+  }
+  std::string message =
+      fmt::format("cannot finalize until every pair of hosts answers in {}", kNewFormatTitle);
+  for (size_t index = 0; index < std::min(blockers.size(), kMaxListedProblemCount); ++index) {
+    const api::Blocker& blocker = blockers[index];
+    message += fmt::format("\n  {} ({}): {}", blocker.host(), blocker.reason(), blocker.detail());
+  }
+  throw RequestError(RequestError::kRetryLater, message);
+}
+
+void add_stage_warnings(const Replica& replica, api::ChangeResponse& response) {
+  const std::vector<api::PathFinding> findings = find_failing_paths(replica);
+  for (size_t index = 0; index < std::min(findings.size(), kMaxListedProblemCount); ++index) {
+    response.add_warnings(findings[index].summary());
+  }
+  if (!findings.empty() && response.target() == get_stage_name(schema::STAGE_CONTRACTED)) {
+    response.add_warnings(
+        fmt::format("no host contracts until every pair answers in {}", kNewFormatTitle));
+  }
+}
+
 }  // namespace
 
 grpc::Status OperatorService::MakeChange(grpc::ServerContext* context,
                                          const api::ChangeRequest* request,
                                          api::ChangeResponse* response) {
   return serve_call(*context, [&](const std::string& operator_name) {
-    const Clock::duration timeout = std::min<Clock::duration>(
-        context->deadline() - std::chrono::system_clock::now(), kMaxChangeTime);
-    *response = replica_.make_change(*request, operator_name, Clock::now() + timeout);
+    if (request->has_finalize()) {
+      check_finalize(replica_, *context, operator_name);
+    } else if (request->edit().has_replace()) {
+      check_request_memory(inventory::measure_inventory(request->edit().replace()));
+    }
+    *response = replica_.make_change(*request, operator_name, get_change_deadline(*context));
+    if (!request->has_edit()) {
+      add_stage_warnings(replica_, *response);
+    }
   });
+}
+
+grpc::Status OperatorService::CheckCapacity(grpc::ServerContext* context,
+                                            const api::CapacityRequest* request,
+                                            api::CapacityResponse*) {
+  return serve_call(*context, [&](const std::string&) { check_request_memory(*request); });
 }
 
 grpc::Status OperatorService::Wait(grpc::ServerContext* context, const api::WaitRequest* request,
@@ -71,7 +136,8 @@ grpc::Status OperatorService::Wait(grpc::ServerContext* context, const api::Wait
         if (current_presence != presence || state.position.sequence != sequence) {
           presence = std::move(current_presence);
           sequence = state.position.sequence;
-          *response = check_wait_conditions(state, *presence, resolved);
+          *response = check_wait_conditions(state, *presence,
+                                            replica_.get_directory().get_path_check(), resolved);
         }
       });
       if (response->is_done() || !response->failure().empty() || Clock::now() >= deadline ||
@@ -86,17 +152,19 @@ grpc::Status OperatorService::Wait(grpc::ServerContext* context, const api::Wait
 grpc::Status OperatorService::GetStatus(grpc::ServerContext* context, const api::StatusRequest*,
                                         api::FleetStatus* response) {
   return serve_call(*context, [&](const std::string&) {
-    bool is_current = replica_.is_store_available();
+    std::string error = replica_.get_store_error();
     try {
-      if (is_current) {
+      if (error.empty()) {
         replica_.synchronize();
       }
-    } catch (const store::StoreUnavailable&) {
-      is_current = false;
+    } catch (const store::StoreUnavailable& cause) {
+      error = cause.what();
     }
-    *response = replica_.read_state([&](const FleetState& state) {
-      return make_status(state, *replica_.get_directory().get_presence(), is_current);
-    });
+    *response = make_status(replica_);
+    if (!error.empty()) {
+      response->set_store_error(error);
+      response->set_is_store_available(false);
+    }
   });
 }
 

@@ -13,6 +13,8 @@ class OperatorService : public api::OperatorApi::Service {
 
   grpc::Status MakeChange(grpc::ServerContext* context, const api::ChangeRequest* request,
                           api::ChangeResponse* response) override;
+  grpc::Status CheckCapacity(grpc::ServerContext* context, const api::CapacityRequest* request,
+                             api::CapacityResponse* response) override;
   grpc::Status Wait(grpc::ServerContext* context, const api::WaitRequest* request,
                     api::WaitResponse* response) override;
   grpc::Status GetStatus(grpc::ServerContext* context, const api::StatusRequest* request,

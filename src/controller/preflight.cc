@@ -1,23 +1,37 @@
 #include "controller/preflight.h"
 
 #include "controller/mtu_check.h"
+#include "controller/path_evidence.h"
+#include "controller/path_prober.h"
 #include "inventory/validation.h"
 
 namespace overlay::controller {
 namespace {
 
-constexpr auto kProbeTimeout = std::chrono::seconds(30);
 constexpr int kMaxListedPairCount = 1000;
-/// Each lane of each pair takes several full-size packets in each format. Probing a whole fleet at
-/// once overflows the underlay, which drops tenant frames and makes healthy pairs look blocked.
-constexpr size_t kMaxConcurrentLaneCount = 8192;
 
-using Commands = std::map<std::string, schema::Command>;
-using Results = std::map<std::string, schema::RemoteResult>;
+struct HostTraits {
+  /// The formats in which the host answers a probe.
+  wire::FormatSet formats = 0;
+  uint32_t underlay_mtu = 0;
+};
 
-/// By source and destination address.
-using Probes =
-    absl::flat_hash_map<uint32_t, absl::flat_hash_map<uint32_t, const schema::ProbeSummary*>>;
+/// The hosts that probe and are probed, as of the start of the preflight.
+struct Participants {
+  absl::flat_hash_map<std::string, uint32_t> addresses;
+  absl::flat_hash_map<uint32_t, HostTraits> traits;
+
+  /// What a healthy path between the two hosts has.
+  HostTraits get_expected_traits(const std::string& source, uint32_t destination) const {
+    const HostTraits& first = traits.at(addresses.at(source));
+    const HostTraits& second = traits.at(destination);
+    return {static_cast<wire::FormatSet>(first.formats & second.formats),
+            std::min(first.underlay_mtu, second.underlay_mtu)};
+  }
+};
+
+/// By source name and destination address.
+using Probes = std::map<std::string, std::map<uint32_t, schema::ProbeSummary>>;
 
 /// Spreads the sample evenly over the peers, from an offset that depends on the host. So in a
 /// network that spans the fleet every host is probed about equally often.
@@ -35,87 +49,62 @@ std::vector<uint32_t> sample_peers(std::vector<uint32_t> peers, uint32_t own_add
   return sample;
 }
 
-void add_unprobed_host(api::PreflightReport& report, const std::string& name,
-                       const std::string& reason, const std::string& detail) {
-  api::Blocker& blocker = *report.add_unprobed_hosts();
-  blocker.set_host(name);
-  blocker.set_reason(reason);
-  blocker.set_detail(detail);
-}
-
-bool has_geneve(const FleetState& state, const std::string& host_name) {
-  const protocol::HostRollout& host = state.rollout.hosts.at(host_name);
-  return host.is_managed && host.build_formats != wire::to_set(wire::kVxlan);
-}
-
-Commands plan_probes(const FleetState& state, const Presence& presence,
-                     const api::PreflightRequest& request, api::PreflightReport& report) {
-  inventory::AddressSet probing_hosts;
+Participants select_participants(const FleetState& state, const Presence& presence,
+                                 schema::Stage target, api::PreflightReport& report) {
+  Participants participants;
   for (const auto& [name, entry] : state.inventory.get_hosts()) {
-    if (!has_geneve(state, name)) {
+    const protocol::HostRollout& host = state.rollout.hosts.at(name);
+    if (host.is_managed ? host.lacks_format(wire::kNewFormat)
+                        : target > schema::STAGE_SWITCHED && !host.is_exempt) {
       report.add_hosts_without_geneve(name);
+    } else if (!host.is_managed) {
+      report.add_unmanaged_hosts(name);
     }
-    if (!entry.host.unmanaged() && presence.contains(name)) {
-      probing_hosts.insert(entry.host.address());
-    } else if (!entry.host.unmanaged()) {
-      add_unprobed_host(report, name, "absent", "is not connected");
+    if (host.is_managed && presence.contains(name)) {
+      const uint32_t address = participants.addresses[name] = entry.host.address();
+      const wire::FormatSet formats = host.highest == schema::STAGE_CONTRACTED
+                                          ? wire::to_set(wire::kNewFormat)
+                                          : host.build_formats;
+      participants.traits[address] = {formats, get_underlay_mtu(state, address)};
+    } else if (host.is_managed) {
+      *report.add_unprobed_hosts() = make_blocker(name, "absent", "is not connected");
     }
   }
-  Commands commands;
+  return participants;
+}
+
+ProbePlan plan_probes(const FleetState& state, const Participants& participants,
+                      uint32_t max_peer_count, api::PreflightReport& report) {
+  ProbePlan plan;
   for (const auto& [name, entry] : state.inventory.get_hosts()) {
     const inventory::AddressSet all_peers = state.inventory.find_peers(entry);
     report.set_pair_count(report.pair_count() + all_peers.size());
     std::vector<uint32_t> peers;
     std::ranges::copy_if(all_peers, std::back_inserter(peers),
-                         [&](uint32_t address) { return probing_hosts.contains(address); });
-    if (probing_hosts.contains(entry.host.address()) && !peers.empty()) {
-      peers = sample_peers(std::move(peers), entry.host.address(), request.max_peer_count());
-      schema::ProbeCommand& probe = *commands[name].mutable_probe();
-      probe.mutable_peer_addresses()->Add(peers.begin(), peers.end());
-      probe.set_lane_count(request.lane_count());
+                         [&](uint32_t address) { return participants.traits.contains(address); });
+    if (participants.addresses.contains(name) && !peers.empty()) {
+      plan[name] = sample_peers(std::move(peers), entry.host.address(), max_peer_count);
     }
   }
-  return commands;
+  return plan;
 }
 
-Results run_probes(CommandBroker& broker, Commands commands,
-                   const std::function<bool()>& is_cancelled) {
-  Results results;
-  while (!commands.empty() && !is_cancelled()) {
-    Commands batch;
-    for (size_t lane_count = 0; !commands.empty() && lane_count < kMaxConcurrentLaneCount;) {
-      const schema::ProbeCommand& probe = commands.begin()->second.probe();
-      lane_count += probe.peer_addresses_size() *
-                    (probe.lane_count() != 0 ? probe.lane_count() : wire::kLaneCount);
-      batch.insert(commands.extract(commands.begin()));
-    }
-    results.merge(broker.run_commands(batch, kProbeTimeout));
+/// The formats in which some probed lane did not answer.
+wire::FormatSet get_silent_formats(const schema::ProbeSummary& probe) {
+  wire::FormatSet formats = probe.blocked_formats();
+  for (const uint32_t path : probe.silent_paths()) {
+    formats |= wire::to_set(static_cast<wire::Format>(path % wire::kFormatCount));
   }
-  return results;
+  return formats;
 }
 
-/// Probes each pair that had a silent lane once more, so that a brief loss is not reported.
-void repeat_silent_probes(CommandBroker& broker, uint32_t lane_count,
-                          const std::function<bool()>& is_cancelled, Results& results) {
-  Commands commands;
-  absl::flat_hash_map<std::pair<std::string, uint32_t>, schema::ProbeSummary*> silent_probes;
-  for (auto& [name, result] : results) {
-    for (schema::ProbeSummary& probe : *result.mutable_probes()) {
-      if (probe.silent_formats() != 0) {
-        commands[name].mutable_probe()->add_peer_addresses(probe.address());
-        commands[name].mutable_probe()->set_lane_count(lane_count);
-        silent_probes[{name, probe.address()}] = &probe;
-      }
-    }
-  }
-  for (const auto& [name, result] : run_probes(broker, std::move(commands), is_cancelled)) {
-    for (const schema::ProbeSummary& probe : result.probes()) {
-      if (const auto first = silent_probes.find({name, probe.address()});
-          first != silent_probes.end()) {
-        *first->second = probe;
-      }
-    }
-  }
+/// Loss under load can make a lane look silent or narrow.
+bool is_suspect(const schema::ProbeSummary& probe, HostTraits expected) {
+  return std::ranges::any_of(wire::kFormats, [&](wire::Format format) {
+    return wire::has_format(expected.formats, format) &&
+           (wire::has_format(get_silent_formats(probe), format) ||
+            probe.path_mtus(format) < expected.underlay_mtu);
+  });
 }
 
 void add_pair(const FleetState& state, uint32_t source, uint32_t destination, uint32_t path_mtu,
@@ -128,36 +117,46 @@ void add_pair(const FleetState& state, uint32_t source, uint32_t destination, ui
   }
 }
 
-Probes classify_pairs(const FleetState& state, const Results& results,
-                      api::PreflightReport& report) {
-  Probes probes;
-  for (const auto& [name, result] : results) {
-    if (!result.error().empty()) {
-      add_unprobed_host(report, name, "error", result.error());
-    }
-    const inventory::HostEntry* source = state.inventory.find_host(name);
-    for (const schema::ProbeSummary& probe : result.probes()) {
-      const inventory::HostEntry* destination = state.inventory.find_host(probe.address());
-      if (source == nullptr || destination == nullptr) {
-        continue;
-      }
-      probes[source->host.address()][probe.address()] = &probe;
+void classify_pairs(const FleetState& state, const Participants& participants, const Probes& probes,
+                    api::PreflightReport& report) {
+  PathEvidence evidence(state.inventory);
+  for (const auto& [name, probes_by_destination] : probes) {
+    const uint32_t source = participants.addresses.at(name);
+    for (const auto& [destination, probe] : probes_by_destination) {
       report.set_probed_pair_count(report.probed_pair_count() + 1);
-      const uint32_t vxlan_mtu = probe.path_mtus(wire::kVxlan);
-      const uint32_t geneve_mtu = probe.path_mtus(wire::kGeneve);
-      if (vxlan_mtu == 0 && geneve_mtu == 0) {
+      const wire::FormatSet expected = participants.get_expected_traits(name, destination).formats;
+      if (std::ranges::max(probe.path_mtus()) == 0) {
+        evidence.add_failure(name, destination, Symptom::kUnreachable);
         report.set_unreachable_pair_count(report.unreachable_pair_count() + 1);
-        add_pair(state, source->host.address(), probe.address(), 0,
-                 *report.mutable_unreachable_pairs());
-      } else if ((geneve_mtu == 0 || wire::has_format(probe.silent_formats(), wire::kGeneve)) &&
-                 has_geneve(state, name) && has_geneve(state, destination->host.name())) {
+        add_pair(state, source, destination, 0, *report.mutable_unreachable_pairs());
+      } else if (wire::has_format(get_silent_formats(probe) & expected, wire::kNewFormat)) {
+        evidence.add_failure(name, destination, Symptom::kNewFormatBlocked);
         report.set_blocked_pair_count(report.blocked_pair_count() + 1);
-        add_pair(state, source->host.address(), probe.address(), vxlan_mtu,
+        add_pair(state, source, destination, probe.path_mtus(wire::kOldFormat),
                  *report.mutable_blocked_pairs());
+      } else if (wire::has_format(probe.blocked_formats() & expected, wire::kOldFormat)) {
+        evidence.add_failure(name, destination, Symptom::kOldFormatBlocked);
+      } else {
+        evidence.add_success(name, destination, expected);
       }
     }
   }
-  return probes;
+  for (api::PathFinding& finding : evidence.locate_failures()) {
+    *report.add_path_findings() = std::move(finding);
+  }
+}
+
+/// Hosts can leave the inventory during the preflight.
+void erase_removed_hosts(const inventory::Inventory& inventory, const Participants& participants,
+                         Probes& probes) {
+  const auto is_removed = [&](uint32_t address) { return inventory.find_host(address) == nullptr; };
+  std::erase_if(probes, [&](const auto& entry) {
+    return is_removed(participants.addresses.at(entry.first));
+  });
+  for (auto& [name, probes_by_destination] : probes) {
+    std::erase_if(probes_by_destination,
+                  [&](const auto& entry) { return is_removed(entry.first); });
+  }
 }
 
 /// The MTU of the path in `format`, or in the other format if that one did not answer.
@@ -179,25 +178,28 @@ void check_networks(const FleetState& state, const Probes& probes, api::Prefligh
     for (const auto& vm_entry : entry.vms_by_mac) {
       const schema::Vm& vm = *vm_entry.second;
       const uint32_t source = inventory::get_final_location(vm);
-      // The narrowest path on which the VM loses MTU, as (Geneve path MTU, usable MTU today).
+      // The narrowest path on which the VM loses MTU, as (its MTU in the new format, usable MTU
+      // today).
       std::optional<std::pair<uint32_t, uint32_t>> worst;
-      const auto check_path = [&](uint32_t vxlan_mtu, uint32_t geneve_mtu) {
+      const auto check_path = [&](uint32_t old_format_mtu, uint32_t new_format_mtu) {
         const uint32_t current_mtu =
-            inventory::get_usable_mtu(vm, network, wire::kVxlan, vxlan_mtu);
-        if (inventory::get_usable_mtu(vm, network, wire::kGeneve, geneve_mtu) >= current_mtu) {
+            inventory::get_usable_mtu(vm, network, wire::kOldFormat, old_format_mtu);
+        if (inventory::get_usable_mtu(vm, network, wire::kNewFormat, new_format_mtu) >=
+            current_mtu) {
           return false;
         }
-        const std::pair path(geneve_mtu, current_mtu);
+        const std::pair path(new_format_mtu, current_mtu);
         worst = std::min(worst.value_or(path), path);
         return true;
       };
       check_path(configured_mtu, configured_mtu);
-      if (const auto measured = probes.find(source); measured != probes.end()) {
+      if (const auto measured = probes.find(state.inventory.find_host(source)->host.name());
+          measured != probes.end()) {
         for (const auto& [destination, probe] : measured->second) {
-          const uint32_t geneve_mtu = get_path_mtu(*probe, wire::kGeneve);
-          if (geneve_mtu != 0 && entry.port_counts.contains(destination) &&
-              check_path(get_path_mtu(*probe, wire::kVxlan), geneve_mtu)) {
-            narrow_paths[{source, destination}] = geneve_mtu;
+          const uint32_t new_format_mtu = get_path_mtu(probe, wire::kNewFormat);
+          if (new_format_mtu != 0 && entry.port_counts.contains(destination) &&
+              check_path(get_path_mtu(probe, wire::kOldFormat), new_format_mtu)) {
+            narrow_paths[{source, destination}] = new_format_mtu;
           }
         }
       }
@@ -226,7 +228,8 @@ void check_networks(const FleetState& state, const Probes& probes, api::Prefligh
 api::PreflightReport run_preflight(Replica& replica, const api::PreflightRequest& request,
                                    const std::function<bool()>& is_cancelled) {
   api::PreflightReport report;
-  auto commands = replica.read_state([&](const FleetState& state) {
+  Participants participants;
+  ProbePlan plan = replica.read_state([&](const FleetState& state) {
     size_t remaining_count = state.rollout.hosts.size();
     for (const schema::Wave& wave : plan_waves(state, request.options())) {
       api::PlannedWave& planned = *report.add_waves();
@@ -237,15 +240,34 @@ api::PreflightReport run_preflight(Replica& replica, const api::PreflightRequest
       planned.set_host_count(wave.hosts().empty() ? fleet_count : wave.hosts_size());
       remaining_count -= wave.hosts_size();
     }
-    return plan_probes(state, *replica.get_directory().get_presence(), request, report);
+    participants = select_participants(state, *replica.get_directory().get_presence(),
+                                       request.options().target(), report);
+    return plan_probes(state, participants, request.max_peer_count(), report);
   });
-  Results results = run_probes(replica.get_broker(), std::move(commands), is_cancelled);
-  repeat_silent_probes(replica.get_broker(), request.lane_count(), is_cancelled, results);
+  Probes probes;
+  const auto errors = probe_paths(
+      replica.get_broker(), std::move(plan),
+      {.lane_count = request.lane_count(),
+       .repeated_lane_count = request.lane_count(),
+       .is_suspect =
+           [&](const std::string& name, const schema::ProbeSummary& probe) {
+             return is_suspect(probe, participants.get_expected_traits(name, probe.address()));
+           },
+       .on_result =
+           [&](const std::string& name, const schema::ProbeSummary& probe) {
+             probes[name][probe.address()] = probe;
+           },
+       .is_cancelled = is_cancelled});
+  for (const auto& [name, error] : errors) {
+    *report.add_unprobed_hosts() = make_blocker(name, "error", error);
+  }
   replica.read_state([&](const FleetState& state) {
-    check_networks(state, classify_pairs(state, results, report), report);
+    erase_removed_hosts(state.inventory, participants, probes);
+    classify_pairs(state, participants, probes, report);
+    check_networks(state, probes, report);
   });
   report.set_is_ready(report.unprobed_hosts().empty() && report.hosts_without_geneve().empty() &&
-                      report.blocked_pairs().empty() && report.unreachable_pairs().empty());
+                      report.path_findings().empty());
   return report;
 }
 

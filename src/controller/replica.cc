@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "controller/memory_budget.h"
 #include "controller/operator_commands.h"
 #include "inventory/request_error.h"
 
@@ -20,6 +21,7 @@ constexpr auto kMinPassInterval = 4ms;
 constexpr auto kPollInterval = 500ms;
 /// After this long without etcd, hosts are sent away to find a replica that has it.
 constexpr auto kStoreLossTimeout = 3s;
+constexpr auto kHeartbeatInterval = 1s;
 constexpr auto kCompactionInterval = 60s;
 constexpr size_t kMaxAttemptCount = 100;
 constexpr auto kSlowDecisionTime = 30ms;
@@ -35,7 +37,7 @@ Replica::Replica(store::EtcdClient& client, const ReplicaOptions& options)
     : client_(client),
       options_(options),
       log_(client, options.key_prefix),
-      broker_(std::bind_front(&HostSessions::find_stream, &sessions_),
+      broker_(directory_, std::bind_front(&HostSessions::find_stream, &sessions_),
               [this](const store::EphemeralStore::Values& values) {
                 ephemeral_store_.set_values(values, store::EphemeralStore::kUrgent);
               }),
@@ -124,7 +126,8 @@ void Replica::process_inbox(Inbox& inbox) {
     commit_decision([&](Decision& decision) {
       sessions_.decide_reports(decision);
       inventory_driver_.decide(decision, {sessions_, directory_, health_, Clock::now()});
-      wave_driver_.decide(decision, health_, Clock::now());
+      wave_driver_.decide(decision, health_, directory_, Clock::now());
+      decision.checked_hosts = contract_gate_.get_checked_hosts(state_);
     });
     sessions_.send_updates(state_, dirty_keys_);
   }
@@ -266,12 +269,32 @@ bool Replica::run_periodic_work(Clock::time_point now) {
   }
   health_time_ = now;
   health_.update(state_, directory_, now);
+  contract_gate_.advance_check(state_, now);
+  publish_heartbeat(now);
   sessions_.ping_old_hosts(state_);
   sessions_.publish_telemetry(ephemeral_store_);
   if (!maintenance_.valid() || maintenance_.wait_for(0s) == std::future_status::ready) {
     start_maintenance(now);
   }
   return true;
+}
+
+void Replica::publish_heartbeat(Clock::time_point now) {
+  if (now - heartbeat_time_ < kHeartbeatInterval) {
+    return;
+  }
+  heartbeat_time_ = now;
+  schema::ReplicaHeartbeat heartbeat;
+  heartbeat.set_count(++heartbeat_count_);
+  heartbeat.set_available_memory(read_available_memory());
+  heartbeat.set_boot_id(read_boot_id());
+  ephemeral_store_.set_values({{kHeartbeatKey, heartbeat.SerializeAsString()}},
+                              store::EphemeralStore::kUrgent);
+}
+
+std::string Replica::get_store_error() const {
+  std::string error = ephemeral_store_.get_write_error();
+  return error.empty() && !is_store_available_ ? "the last request to etcd failed" : error;
 }
 
 void Replica::start_maintenance(Clock::time_point now) {
@@ -326,7 +349,7 @@ api::ChangeResponse Replica::make_change(const api::ChangeRequest& request,
                                       "the request expired before it could commit");
       }
       decision.actor = actor;
-      response = decide_request(request, *directory_.get_presence(), health_, decision);
+      response = decide_request(request, directory_, health_, decision);
     });
   });
   return response;

@@ -8,6 +8,7 @@
 #include <shared_mutex>
 
 #include "controller/command_broker.h"
+#include "controller/contract_gate.h"
 #include "controller/inventory_driver.h"
 #include "controller/waves.h"
 
@@ -41,7 +42,9 @@ class Replica : public HostStreamListener {
   const HostDirectory& get_directory() const { return directory_; }
   CommandBroker& get_broker() { return broker_; }
   store::ChangeLog& get_log() { return log_; }
-  bool is_store_available() const { return is_store_available_; }
+  store::EphemeralStore& get_ephemeral_store() { return ephemeral_store_; }
+  /// Empty if etcd has accepted the last read and the last write.
+  std::string get_store_error() const;
   uint64_t get_commit_count() const { return commit_count_; }
   uint64_t get_conflict_count() const { return conflict_count_; }
 
@@ -75,6 +78,7 @@ class Replica : public HostStreamListener {
   void admit_candidates(const HostSessions::Streams& candidates);
   /// Returns whether a tick was due.
   bool run_periodic_work(Clock::time_point now);
+  void publish_heartbeat(Clock::time_point now);
   void start_maintenance(Clock::time_point now);
 
   store::EtcdClient& client_;
@@ -102,6 +106,8 @@ class Replica : public HostStreamListener {
   size_t log_size_since_checkpoint_ = 0;
   Clock::time_point read_time_;
   Clock::time_point health_time_;
+  Clock::time_point heartbeat_time_;
+  uint64_t heartbeat_count_ = 0;
   Clock::time_point compaction_time_ = Clock::now();
   HealthMonitor health_;
   InventoryDriver inventory_driver_;
@@ -114,6 +120,7 @@ class Replica : public HostStreamListener {
   // Last, because their threads use the other members.
   store::EphemeralStore ephemeral_store_;
   store::EtcdWatcher head_watcher_;
+  ContractGate contract_gate_{*this};
 };
 
 }  // namespace overlay::controller

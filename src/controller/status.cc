@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/address.h"
+#include "controller/path_evidence.h"
 #include "controller/waves.h"
 
 namespace overlay::controller {
@@ -11,14 +12,7 @@ namespace {
 using protocol::BlockReason;
 using protocol::HostRollout;
 
-api::Blocker make_blocker(const std::string& host, const std::string& reason,
-                          const std::string& detail) {
-  api::Blocker blocker;
-  blocker.set_host(host);
-  blocker.set_reason(reason);
-  blocker.set_detail(detail);
-  return blocker;
-}
+constexpr int kMaxListedBadPathCount = 1000;
 
 /// Explains why a host has not done what `omission` says.
 api::Blocker explain_delay(const std::string& name, const Presence& presence,
@@ -40,9 +34,11 @@ api::Blocker explain_blocker(const FleetState& state, const Presence& presence,
       return make_blocker(blocker.host, "needs_readback",
                           "has not rejoined since the store was restored");
     case BlockReason::kUnmanaged:
-      return make_blocker(blocker.host, "unmanaged", "must be adopted before stage committed");
-    case BlockReason::kLacksGeneve:
-      return make_blocker(blocker.host, "lacks_geneve", "runs a VXLAN-only build");
+      return make_blocker(blocker.host, "unmanaged",
+                          "must be adopted, or made exempt, before stage committed");
+    case BlockReason::kLacksNewFormat:
+      return make_blocker(blocker.host, "lacks_" + get_format_name(wire::kNewFormat),
+                          fmt::format("runs a {}-only build", kOldFormatTitle));
     case BlockReason::kUnconfirmed:
       break;
   }
@@ -50,6 +46,25 @@ api::Blocker explain_blocker(const FleetState& state, const Presence& presence,
   return explain_delay(
       blocker.host, presence,
       fmt::format("has not confirmed stage {} (epoch {})", get_stage_name(host.stage), host.epoch));
+}
+
+std::vector<api::Blocker> find_rollout_blockers(const FleetState& state, const Presence& presence,
+                                                const schema::PathCheck& path_check) {
+  std::vector<api::Blocker> blockers;
+  for (const protocol::Blocker& blocker : state.rollout.find_blockers()) {
+    blockers.push_back(explain_blocker(state, presence, blocker));
+  }
+  const std::vector<std::string> contracting_hosts = state.rollout.find_contracting_hosts();
+  if (!contracting_hosts.empty() && !path_check.blockers().empty()) {
+    blockers.insert(blockers.end(), path_check.blockers().begin(), path_check.blockers().end());
+    return blockers;
+  }
+  for (const std::string& name : contracting_hosts) {
+    blockers.push_back(make_blocker(
+        name, "checking_paths",
+        fmt::format("contracts once its paths have answered a probe in {}", kNewFormatTitle)));
+  }
+  return blockers;
 }
 
 api::HostState make_host_state(const FleetState& state, const Presence& presence,
@@ -60,6 +75,7 @@ api::HostState make_host_state(const FleetState& state, const Presence& presence
   result.set_address(common::format_ipv4(record.address()));
   result.set_rack(record.rack());
   result.set_is_managed(host.is_managed);
+  result.set_is_exempt(host.is_exempt);
   for (const wire::Format format : wire::kFormats) {
     if (wire::has_format(host.build_formats, format)) {
       result.add_formats(std::string(wire::kFormatInfo[format].name));
@@ -106,11 +122,11 @@ void add_next_stage_blockers(const FleetState& state, const Presence& presence,
     const auto progress = presence.find(name);
     std::optional<api::Blocker> blocker;
     if (!host.is_managed) {
-      if (next_stage > schema::STAGE_SWITCHED) {
+      if (next_stage > schema::STAGE_SWITCHED && !host.is_exempt) {
         blocker = explain_blocker(state, presence, {name, BlockReason::kUnmanaged});
       }
-    } else if (host.build_formats == wire::to_set(wire::kVxlan)) {
-      blocker = explain_blocker(state, presence, {name, BlockReason::kLacksGeneve});
+    } else if (host.lacks_format(wire::kNewFormat)) {
+      blocker = explain_blocker(state, presence, {name, BlockReason::kLacksNewFormat});
     } else if (host.lowest < next_stage &&
                (progress == presence.end() || !progress->second.error.empty())) {
       blocker = explain_delay(name, presence, "cannot confirm stage " + status.next_stage());
@@ -151,8 +167,9 @@ std::vector<api::Blocker> find_move_blockers(const FleetState& state, const Pres
 
 class WaitChecker {
  public:
-  WaitChecker(const FleetState& state, const Presence& presence, const api::WaitRequest& request)
-      : state_(state), presence_(presence), request_(request) {}
+  WaitChecker(const FleetState& state, const Presence& presence,
+              const schema::PathCheck& path_check, const api::WaitRequest& request)
+      : state_(state), presence_(presence), path_check_(path_check), request_(request) {}
 
   api::WaitResponse check() && {
     if (request_.hosts().empty()) {
@@ -179,8 +196,8 @@ class WaitChecker {
       check_waves();
     }
     if (awaits_rollout_) {
-      for (const protocol::Blocker& blocker : state_.rollout.find_blockers()) {
-        add_blocker(explain_blocker(state_, presence_, blocker));
+      for (api::Blocker& blocker : find_rollout_blockers(state_, presence_, path_check_)) {
+        add_blocker(std::move(blocker));
       }
     }
     response_.set_is_done(!awaits_rollout_ && !awaits_moves_ && response_.blockers().empty() &&
@@ -211,10 +228,14 @@ class WaitChecker {
       add_blocker(explain_delay(name, presence_,
                                 fmt::format("has not applied revision {}", request_.revision())));
     }
-    if (!request_.needs_targets()) {
+    if (is_connected) {
+      check_ports(name, progress->second);
+    }
+    if (!request_.needs_targets() || host.is_exempt) {
       return;
     }
-    if (request_.has_expected_target() && host.target != request_.expected_target()) {
+    if ((request_.has_expected_target() && host.target != request_.expected_target()) ||
+        (request_.has_max_target() && host.target > request_.max_target())) {
       response_.set_failure(
           fmt::format("the target of host '{}' was changed to {}; overlayctl audit shows the cause",
                       name, get_stage_name(host.target)));
@@ -224,6 +245,15 @@ class WaitChecker {
         host.is_managed ? host.is_confirmed() && host.stage == host.target && !host.needs_readback
                         : host.target <= schema::STAGE_SWITCHED;
     awaits_rollout_ = awaits_rollout_ || !is_at_target;
+  }
+
+  void check_ports(const std::string& name, const HostProgress& progress) {
+    for (const std::string& vm_name : progress.failed_vms) {
+      if (request_.needs_all_ports() || std::ranges::count(request_.port_vms(), vm_name) > 0) {
+        add_blocker(
+            explain_delay(name, presence_, fmt::format("has no port for vm '{}'", vm_name)));
+      }
+    }
   }
 
   void check_moves() {
@@ -237,6 +267,8 @@ class WaitChecker {
     const schema::WavePlan& plan = state_.plan;
     if (plan.state() == schema::WavePlan::STATE_RUNNING) {
       awaits_rollout_ = true;
+    } else if (plan.state() == schema::WavePlan::STATE_NONE) {
+      response_.set_failure("the targets were changed; overlayctl audit shows the cause");
     } else if (plan.state() != schema::WavePlan::STATE_COMPLETED) {
       response_.set_failure(
           fmt::format("the rollout is {}: {}", get_state_name(plan), plan.reason()));
@@ -245,6 +277,7 @@ class WaitChecker {
 
   const FleetState& state_;
   const Presence& presence_;
+  const schema::PathCheck& path_check_;
   const api::WaitRequest& request_;
   bool awaits_rollout_ = false;
   bool awaits_moves_ = false;
@@ -252,10 +285,8 @@ class WaitChecker {
   api::WaitResponse response_;
 };
 
-}  // namespace
-
-api::FleetStatus make_status(const FleetState& state, const Presence& presence,
-                             bool is_store_available) {
+api::FleetStatus describe_state(const FleetState& state, const Presence& presence,
+                                const schema::PathCheck& path_check) {
   api::FleetStatus status;
   status.set_revision(state.inventory.get_revision());
   status.set_epoch(state.rollout.epoch);
@@ -263,7 +294,6 @@ api::FleetStatus make_status(const FleetState& state, const Presence& presence,
   status.set_is_finalized(state.rollout.is_finalized);
   status.set_is_recovering(state.rollout.is_recovering());
   status.set_is_inventory_stale(state.lost_revision != 0);
-  status.set_is_store_available(is_store_available);
   status.set_host_count(state.inventory.get_hosts().size());
   status.set_network_count(state.inventory.get_networks().size());
   status.set_vm_count(state.inventory.get_vms().size());
@@ -275,11 +305,14 @@ api::FleetStatus make_status(const FleetState& state, const Presence& presence,
   }
   for (const auto& [name, entry] : state.inventory.get_hosts()) {
     *status.add_hosts() = make_host_state(state, presence, entry.host);
+    if (!entry.host.unmanaged() && !presence.contains(name)) {
+      status.add_absent_hosts(name);
+    }
   }
   status.set_connected_host_count(
       std::ranges::count_if(status.hosts(), &api::HostState::is_connected));
-  for (const protocol::Blocker& blocker : state.rollout.find_blockers()) {
-    *status.add_blockers() = explain_blocker(state, presence, blocker);
+  for (api::Blocker& blocker : find_rollout_blockers(state, presence, path_check)) {
+    *status.add_blockers() = std::move(blocker);
   }
   for (api::Blocker& blocker : find_move_blockers(state, presence)) {
     *status.add_move_blockers() = std::move(blocker);
@@ -289,13 +322,19 @@ api::FleetStatus make_status(const FleetState& state, const Presence& presence,
 
   std::optional<schema::Stage> lowest;
   std::optional<schema::Stage> lowest_managed;
+  schema::Stage highest = schema::STAGE_LEGACY;
   for (const auto& [name, host] : state.rollout.hosts) {
+    if (host.is_exempt) {
+      continue;
+    }
+    highest = std::max(highest, host.highest);
     lowest = std::min(lowest.value_or(host.lowest), host.lowest);
     if (host.is_managed) {
       lowest_managed = std::min(lowest_managed.value_or(host.lowest), host.lowest);
     }
   }
   status.set_stage(get_stage_name(lowest.value_or(schema::STAGE_LEGACY)));
+  status.set_highest_stage(get_stage_name(highest));
   if (const int next = lowest_managed.value_or(schema::STAGE_LEGACY) + 1;
       schema::Stage_IsValid(next)) {
     add_next_stage_blockers(state, presence, static_cast<schema::Stage>(next), status);
@@ -303,9 +342,61 @@ api::FleetStatus make_status(const FleetState& state, const Presence& presence,
   return status;
 }
 
+void add_bad_paths(const HostDirectory& directory,
+                   const HostMessages<schema::HostPeers>& peers_by_host,
+                   const PathEvidence& evidence, api::FleetStatus& status) {
+  for (const auto& [name, counters] : directory.get_counters()) {
+    status.set_bad_path_count(status.bad_path_count() + counters->bad_path_count());
+  }
+  for (const api::HostState& host : status.hosts()) {
+    const auto entry = peers_by_host.find(host.name());
+    for (int index = 0; entry != peers_by_host.end() && index < entry->second->bad_paths_size() &&
+                        status.bad_paths_size() < kMaxListedBadPathCount;
+         ++index) {
+      const schema::HostPeers& peers = *entry->second;
+      if (const std::string* peer = evidence.find_host_name(peers.bad_path_addresses(index))) {
+        *status.add_bad_paths() = describe_bad_path(host.name(), *peer, peers.bad_paths(index));
+      }
+    }
+  }
+  status.set_bad_path_count(std::max<uint64_t>(status.bad_path_count(), status.bad_paths_size()));
+}
+
+}  // namespace
+
+api::FleetStatus make_status(const Replica& replica,
+                             const std::function<void(const FleetState&)>& on_state) {
+  const HostDirectory& directory = replica.get_directory();
+  api::FleetStatus status;
+  PathEvidence evidence = replica.read_state([&](const FleetState& state) {
+    status = describe_state(state, *directory.get_presence(), directory.get_path_check());
+    if (on_state) {
+      on_state(state);
+    }
+    return PathEvidence(state.inventory);
+  });
+  status.set_store_error(replica.get_store_error());
+  status.set_is_store_available(status.store_error().empty());
+  const HostMessages<schema::HostPeers> peers_by_host = directory.get_peers();
+  evidence.add_telemetry(peers_by_host);
+  for (api::PathFinding& finding : evidence.locate_failures()) {
+    *status.add_path_findings() = std::move(finding);
+  }
+  add_bad_paths(directory, peers_by_host, evidence, status);
+  return status;
+}
+
+std::vector<api::PathFinding> find_failing_paths(const Replica& replica) {
+  PathEvidence evidence =
+      replica.read_state([](const FleetState& state) { return PathEvidence(state.inventory); });
+  evidence.add_telemetry(replica.get_directory().get_peers());
+  return evidence.locate_failures();
+}
+
 api::WaitResponse check_wait_conditions(const FleetState& state, const Presence& presence,
+                                        const schema::PathCheck& path_check,
                                         const api::WaitRequest& request) {
-  return WaitChecker(state, presence, request).check();
+  return WaitChecker(state, presence, path_check, request).check();
 }
 
 }  // namespace overlay::controller

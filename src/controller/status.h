@@ -1,16 +1,19 @@
 // Read-only views of the fleet for operators.
 #pragma once
 
-#include "controller/fleet_state.h"
-#include "controller/host_directory.h"
+#include "controller/replica.h"
 
 namespace overlay::controller {
 
-api::FleetStatus make_status(const FleetState& state, const Presence& presence,
-                             bool is_store_available);
+/// `on_state`, if given, is called with the state that the status describes.
+api::FleetStatus make_status(const Replica& replica,
+                             const std::function<void(const FleetState&)>& on_state = {});
+/// What the hosts report about their paths now.
+std::vector<api::PathFinding> find_failing_paths(const Replica& replica);
 
 /// Evaluates the request's conditions once. A revision of 0 must have been resolved.
 api::WaitResponse check_wait_conditions(const FleetState& state, const Presence& presence,
+                                        const schema::PathCheck& path_check,
                                         const api::WaitRequest& request);
 
 }  // namespace overlay::controller

@@ -6,6 +6,7 @@
 #include <netinet/ip.h>
 #include <netinet/ip6.h>
 
+#include "controller/path_evidence.h"
 #include "inventory/edit.h"
 #include "inventory/mtu.h"
 #include "inventory/request_error.h"
@@ -62,14 +63,10 @@ std::string build_frame(const schema::Vm& source, const schema::Vm& destination,
   return frame;
 }
 
-std::string get_format_name(uint32_t format) {
-  return format < wire::kFormatCount ? std::string(wire::kFormatInfo[format].name)
-                                     : std::to_string(format);
-}
-
 /// `tag_count` is the number of tags that a frame of the largest size carries.
 void add_report(const schema::TraceReport& report, size_t tag_count, api::TraceResponse& response) {
-  const std::string delivery = report.is_local() ? "local" : "forwarded";
+  const std::string remote_delivery = report.peer().is_unreachable() ? "unreachable" : "forwarded";
+  const std::string delivery = report.is_local() ? "local" : remote_delivery;
   response.set_verdict(report.drop_reason().empty() ? delivery : report.drop_reason());
   response.set_is_allowed_by_policy(report.is_allowed_by_policy());
   response.set_lane(report.lane());
@@ -81,8 +78,12 @@ void add_report(const schema::TraceReport& report, size_t tag_count, api::TraceR
     result.set_remaining_ms(lease.remaining_ms());
     result.set_is_unreachable(lease.is_unreachable());
   }
+  for (const schema::BadPath& path : report.peer().bad_paths()) {
+    *response.add_bad_paths() =
+        describe_bad_path(response.source_host(), response.destination_host(), path);
+  }
   for (const schema::PathReport& path : report.peer().paths()) {
-    if (path.lane() == report.lane() && path.is_current()) {
+    if (path.lane() == report.lane() && path.is_current() && path.format() < wire::kFormatCount) {
       const uint32_t overhead =
           inventory::get_overhead(static_cast<wire::Format>(path.format()), tag_count);
       response.set_format(get_format_name(path.format()));

@@ -188,9 +188,10 @@ void resume_waves(Decision& decision, const schema::HealthGates& changed_gates) 
   decision.record_event(
       "resume-rollout",
       fmt::format("wave {} of {}; at most {} fallbacks, {} mismatches, {} more too-big signals per "
-                  "second and {} lost hosts",
+                  "second, {} lost hosts and {} unreachable pairs",
                   plan.wave_index() + 1, plan.waves_size(), gates.max_fallbacks(),
-                  gates.max_mismatches(), gates.max_too_big_rate(), gates.max_lost_hosts()));
+                  gates.max_mismatches(), gates.max_too_big_rate(), gates.max_lost_hosts(),
+                  gates.max_unreachable_pairs()));
 }
 
 void abort_waves(Decision& decision, const std::string& reason) {
@@ -210,15 +211,20 @@ void stop_waves(Decision& decision, const std::string& reason) {
     decision.plan.set_state(WavePlan::STATE_ABORTED);
     decision.plan.set_reason(reason);
     decision.record_event("abort-rollout", reason);
+  } else {
+    WavePlan plan;
+    plan.set_period(decision.plan.period());
+    decision.plan = plan;
   }
 }
 
-void WaveDriver::decide(Decision& decision, const HealthMonitor& health, Clock::time_point now) {
+void WaveDriver::decide(Decision& decision, const HealthMonitor& health,
+                        const HostDirectory& directory, Clock::time_point now) {
   WavePlan& plan = decision.plan;
   if (plan.state() != WavePlan::STATE_RUNNING) {
     return reset_timer();
   }
-  if (const auto failure = health.find_failed_gate(plan)) {
+  if (const auto failure = health.find_failed_gate(decision.state, directory)) {
     const auto react = plan.options().is_rollback_automatic() ? abort_waves : pause_waves;
     return react(decision, "a health gate failed: " + *failure);
   }

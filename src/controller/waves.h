@@ -20,13 +20,15 @@ void resume_waves(Decision& decision, const schema::HealthGates& changed_gates);
 /// Also returns every host to its target from before the rollout.
 void abort_waves(Decision& decision, const std::string& reason);
 
-/// Ends an active plan and leaves the targets as they are.
+/// Aborts an active plan and leaves the targets as they are. Forgets one that has ended, because
+/// its outcome no longer describes the fleet.
 void stop_waves(Decision& decision, const std::string& reason);
 
 /// Checks the health gates, times the bake and starts the next wave.
 class WaveDriver {
  public:
-  void decide(Decision& decision, const HealthMonitor& health, Clock::time_point now);
+  void decide(Decision& decision, const HealthMonitor& health, const HostDirectory& directory,
+              Clock::time_point now);
   /// Call when the gates cannot be checked. That time does not count as bake time.
   void reset_timer() { timed_progress_.reset(); }
 

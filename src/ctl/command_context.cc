@@ -13,6 +13,12 @@
 namespace overlay::ctl {
 namespace {
 
+schema::Stage find_stage(std::string_view name) {
+  return static_cast<schema::Stage>(
+      std::ranges::find(protocol::kStageInfo, name, &protocol::StageInfo::name) -
+      protocol::kStageInfo.begin());
+}
+
 /// What --wait waits for after `request`. Nothing if the change is already in effect.
 std::optional<api::WaitRequest> make_wait_request(const api::ChangeRequest& request,
                                                   const api::ChangeResponse& response) {
@@ -20,12 +26,17 @@ std::optional<api::WaitRequest> make_wait_request(const api::ChangeRequest& requ
   *wait.mutable_hosts() = response.affected_hosts();
   switch (request.kind_case()) {
     case api::ChangeRequest::kEdit:
-      if (response.is_changed() && response.affected_hosts().empty()) {
+      if (response.affected_hosts().empty()) {
         return std::nullopt;
       }
-      // An edit that changes nothing may repeat one that is not yet in effect on every host.
       wait.set_revision(response.revision());
-      wait.set_skips_absent_hosts(!response.is_changed() && !request.edit().has_replace());
+      wait.set_needs_all_ports(request.edit().has_replace());
+      for (const schema::VmSpec& spec : request.edit().add().vms()) {
+        wait.add_port_vms(spec.vm().name());
+      }
+      if (request.edit().has_move_vm()) {
+        wait.add_port_vms(request.edit().move_vm().name());
+      }
       if (request.edit().has_set_managed()) {
         wait.add_confirming_hosts(request.edit().set_managed().name());
       }
@@ -36,6 +47,9 @@ std::optional<api::WaitRequest> make_wait_request(const api::ChangeRequest& requ
       return wait;
     case api::ChangeRequest::kRollBack:
       wait.set_needs_targets(true);
+      if (!response.target().empty()) {
+        wait.set_max_target(find_stage(response.target()));
+      }
       return response.affected_hosts().empty() ? std::nullopt : std::optional(wait);
     case api::ChangeRequest::kStartRollout:
     case api::ChangeRequest::kResumeRollout:
@@ -106,9 +120,8 @@ void CommandContext::make_change(api::ChangeRequest request) {
     return;
   }
   if (std::optional<api::WaitRequest> wait = make_wait_request(request, response)) {
-    wait->set_skips_absent_hosts(
-        wait->skips_absent_hosts() ||
-        (change_options_.skips_absent_hosts && !response.starts_unforced_move()));
+    wait->set_skips_absent_hosts(change_options_.skips_absent_hosts &&
+                                 !response.starts_unforced_move());
     try {
       get_client().wait_until(*std::move(wait));
     } catch (const CallError& error) {
@@ -170,9 +183,8 @@ CLI::Option* add_stage_option(CLI::App& command, const std::string& name,
   return command
       .add_option_function<std::string>(
           name,
-          [names, set_stage = std::move(set_stage)](const std::string& value) {
-            set_stage(static_cast<schema::Stage>(
-                std::ranges::find(names, absl::AsciiStrToLower(value)) - names.begin()));
+          [set_stage = std::move(set_stage)](const std::string& value) {
+            set_stage(find_stage(absl::AsciiStrToLower(value)));
           },
           description)
       ->check(CLI::IsMember(names, CLI::ignore_case));

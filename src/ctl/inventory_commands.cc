@@ -29,6 +29,7 @@ struct Arguments {
   std::string address;
   std::string rack;
   bool is_unmanaged = false;
+  bool is_exempt = false;
   uint32_t underlay_mtu = 0;
   uint32_t vni = 0;
   std::string default_verdict = "allow";
@@ -181,25 +182,35 @@ class InventoryCommands {
           host.set_address(require_value(common::parse_ipv4(arguments.address), arguments.address,
                                          "an IPv4 address"));
           host.set_rack(arguments.rack);
-          host.set_unmanaged(arguments.is_unmanaged);
+          host.set_unmanaged(arguments.is_unmanaged || arguments.is_exempt);
+          host.set_exempt(arguments.is_exempt);
           host.set_underlay_mtu(arguments.underlay_mtu);
         });
     add.add_option("--address", arguments_->address, "Underlay IPv4 address")->required();
     add.add_option("--rack", arguments_->rack, "Rack name");
-    add.add_flag("--unmanaged", arguments_->is_unmanaged, "A stock kernel VXLAN host");
+    add.add_flag("--unmanaged", arguments_->is_unmanaged, "A host without overlayd");
+    const std::string exempt_help = "An unmanaged host that keeps the old format for good";
+    add.add_flag("--exempt", arguments_->is_exempt, exempt_help);
     add.add_option("--underlay-mtu", arguments_->underlay_mtu, "MTU toward an unmanaged host");
 
     add_edit(group, "remove", "Remove a host that has no VMs",
              [](const Arguments& arguments, auto& edit) {
                edit.mutable_remove_hosts()->add_names(arguments.name);
              });
+    add_edit(group, "set", "Change a host's setting",
+             [](const Arguments& arguments, auto& edit) {
+               edit.mutable_set_exempt()->set_name(arguments.name);
+               edit.mutable_set_exempt()->set_value(arguments.is_exempt);
+             })
+        .add_option("--exempt", arguments_->is_exempt, exempt_help)
+        ->required();
     add_edit(group, "manage", "Mark a host as running overlayd",
              [](const Arguments& arguments, auto& edit) {
                edit.mutable_set_managed()->set_name(arguments.name);
                edit.mutable_set_managed()->set_value(true);
              });
     CLI::App& unmanage = context_.add_change_command(
-        group, "unmanage", "Mark a host as stock kernel VXLAN",
+        group, "unmanage", "Mark a host as running without overlayd",
         [arguments = arguments_](api::ChangeRequest& request) {
           inventory::validate_name("host", arguments->name);
           request.mutable_edit()->mutable_set_managed()->set_name(arguments->name);
@@ -240,8 +251,7 @@ class InventoryCommands {
         ->transform(CLI::IsMember({"allow", "deny"}, CLI::ignore_case));
     add_list_option(add, "--rule", arguments_->rules,
                     "allow|deny:SOURCE_TAG:DESTINATION_TAG, where a tag may be 'any'");
-    const std::string omit_help =
-        "Send a frame that fits only without its tags as optionless Geneve";
+    const std::string omit_help = "Send a frame without its tags if it fits only that way";
     add.add_flag("--omit-tags-to-fit", arguments_->omits_tags_to_fit, omit_help);
 
     add_edit(group, "set", "Change a network's setting",

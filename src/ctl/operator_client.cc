@@ -7,6 +7,7 @@
 #include "common/address.h"
 #include "common/credentials.h"
 #include "controller/identity.h"
+#include "inventory/inventory_size.h"
 
 namespace overlay::ctl {
 namespace {
@@ -17,7 +18,7 @@ constexpr auto kRetryInterval = 100ms;
 constexpr auto kConnectTimeout = 2s;
 constexpr auto kShortCallTimeout = 5s;
 constexpr auto kLongCallTimeout = 45s;
-constexpr auto kPreflightTimeout = 1h;
+constexpr auto kProbingCallTimeout = 1h;
 constexpr auto kWaitSlice = 2000ms;
 constexpr double kMaxTimeoutSeconds = 365 * 24 * 3600;
 constexpr int kMaxListedBlockerCount = 20;
@@ -136,13 +137,45 @@ Response OperatorClient::call(grpc::Status (Stub::*method)(grpc::ClientContext*,
   throw CallError({grpc::UNAVAILABLE, message});
 }
 
+// Probing takes time in proportion to the fleet, so the timeout applies only to finding a replica.
+template <typename Request, typename Response>
+Response OperatorClient::call_with_probes(grpc::Status (Stub::*method)(grpc::ClientContext*,
+                                                                       const Request&, Response*),
+                                          const Request& request) {
+  get_audit_log(1);
+  const Clock::time_point deadline = std::exchange(deadline_, Clock::now() + kProbingCallTimeout);
+  try {
+    Response response = call(method, request, kProbingCallTimeout);
+    reset_deadline();
+    return response;
+  } catch (const CallError&) {
+    deadline_ = deadline;
+    throw;
+  }
+}
+
+void OperatorClient::check_capacity(const schema::InventorySpec& spec) {
+  try {
+    call(&Stub::CheckCapacity, inventory::measure_inventory(spec), kShortCallTimeout);
+  } catch (const CallError& error) {
+    // A controller of the previous release.
+    if (error.get_status().error_code() != grpc::UNIMPLEMENTED) {
+      throw;
+    }
+  }
+}
+
 api::ChangeResponse OperatorClient::make_change(api::ChangeRequest request, bool retries_refusal) {
   request.set_request_id(absl::Uniform<uint64_t>(absl::BitGen()));
   const Clock::duration timeout =
       request.edit().has_replace() ? kLongCallTimeout : kShortCallTimeout;
+  if (request.edit().has_replace()) {
+    check_capacity(request.edit().replace());
+  }
   while (true) {
     try {
-      return call(&Stub::MakeChange, request, timeout);
+      return request.has_finalize() ? call_with_probes(&Stub::MakeChange, request)
+                                    : call(&Stub::MakeChange, request, timeout);
     } catch (const CallError& error) {
       if (!retries_refusal || error.get_status().error_code() != grpc::ABORTED ||
           Clock::now() + 3 * kRetryInterval >= deadline_) {
@@ -205,13 +238,7 @@ api::AuditLog OperatorClient::get_audit_log(uint32_t limit) {
 }
 
 api::PreflightReport OperatorClient::run_preflight(const api::PreflightRequest& request) {
-  // Probing takes time in proportion to the fleet, so the timeout applies only to finding a
-  // replica.
-  get_audit_log(1);
-  deadline_ = Clock::now() + kPreflightTimeout;
-  api::PreflightReport report = call(&Stub::RunPreflight, request, kPreflightTimeout);
-  reset_deadline();
-  return report;
+  return call_with_probes(&Stub::RunPreflight, request);
 }
 
 api::TraceResponse OperatorClient::trace(const api::TraceRequest& request) {

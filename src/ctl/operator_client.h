@@ -66,6 +66,11 @@ class OperatorClient {
   template <typename Request, typename Response>
   Response call(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Response*),
                 const Request& request, Clock::duration attempt_timeout);
+  template <typename Request, typename Response>
+  Response call_with_probes(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&,
+                                                         Response*),
+                            const Request& request);
+  void check_capacity(const schema::InventorySpec& spec);
   void connect();
   void select_next_replica();
 

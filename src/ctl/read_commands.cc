@@ -39,7 +39,9 @@ void print_status(CommandContext& context, const Arguments& arguments) {
     }
     if (!arguments.watches) {
       if (!status.is_store_available()) {
-        throw CallError({grpc::UNAVAILABLE, "etcd is unavailable; the status may be out of date"});
+        throw CallError(
+            {grpc::UNAVAILABLE,
+             "etcd is unavailable, so the status may be out of date: " + status.store_error()});
       }
       return;
     }

@@ -100,7 +100,7 @@ void add_gate_options(CLI::App& command, const SharedArguments& arguments) {
   schema::HealthGates* gates = &arguments->gates;
   command.add_option_function<uint32_t>(
       "--max-fallbacks", [gates](uint32_t limit) { gates->set_max_fallbacks(limit); },
-      "Host pairs that may fall back to VXLAN (initially 0)");
+      "Host pairs that may fall back to the old format (initially 0)");
   command.add_option_function<uint32_t>(
       "--max-mismatches", [gates](uint32_t limit) { gates->set_max_mismatches(limit); },
       "Frames that may be dropped for their format in one wave (initially 0)");
@@ -110,6 +110,10 @@ void add_gate_options(CLI::App& command, const SharedArguments& arguments) {
   command.add_option_function<uint32_t>(
       "--max-lost-hosts", [gates](uint32_t limit) { gates->set_max_lost_hosts(limit); },
       "Hosts that may be absent for over 10 s (initially 0)");
+  command.add_option_function<uint32_t>(
+      "--max-unreachable-pairs",
+      [gates](uint32_t limit) { gates->set_max_unreachable_pairs(limit); },
+      "Pairs of connected hosts that may lose every frame for over 10 s (initially 0)");
 }
 
 void add_stage_commands(CLI::App& app, CommandContext& context, const SharedArguments& arguments) {
@@ -141,7 +145,7 @@ void add_stage_commands(CLI::App& app, CommandContext& context, const SharedArgu
       });
   add_stage_option(rollback, "stage", set_stage, "Default: one below the highest target");
 
-  context.add_change_command(app, "finalize", "Give up VXLAN and rollback for good",
+  context.add_change_command(app, "finalize", "Give up the old format and rollback for good",
                              [](api::ChangeRequest& request) { request.mutable_finalize(); });
 }
 

@@ -16,6 +16,7 @@ namespace api = schema::v1;
 using Row = std::vector<std::string>;
 
 constexpr size_t kMaxListedCount = 20;
+constexpr const wire::FormatInfo& kNewFormatInfo = wire::kFormatInfo[wire::kNewFormat];
 
 std::string format_table(const std::vector<Row>& rows) {
   std::vector<size_t> widths;
@@ -48,8 +49,8 @@ std::string format_section(std::string_view heading, const Items& items, size_t 
   for (int index = 0; index < std::min<int>(items.size(), kMaxListedCount); ++index) {
     text += fmt::format("  {}\n", format_item(items[index]));
   }
-  if (total_count > kMaxListedCount) {
-    text += fmt::format("  and {} more; see --json\n", total_count - kMaxListedCount);
+  if (const size_t count = std::min<size_t>(items.size(), kMaxListedCount); total_count > count) {
+    text += fmt::format("  and {} more; see --json\n", total_count - count);
   }
   return text;
 }
@@ -67,6 +68,38 @@ std::string format_reductions(const auto& reductions) {
 
 std::string format_path(const api::PathProblem& path) {
   return fmt::format("{} -> {}", path.source(), path.destination());
+}
+
+std::string format_findings(std::string_view heading, const auto& findings) {
+  return format_section(heading, findings, findings.size(),
+                        std::mem_fn(&api::PathFinding::summary));
+}
+
+std::string format_bad_path(const api::BadPathState& path) {
+  return fmt::format("{} -> {}, {} from source port {}: {}{}", path.source(), path.destination(),
+                     path.format(), path.source_port(), path.cause(),
+                     path.path_mtu() != 0 ? fmt::format(", MTU {}", path.path_mtu()) : "");
+}
+
+std::string format_problems(const api::FleetStatus& status) {
+  std::vector<api::PathFinding> losses;
+  std::vector<api::PathFinding> fallbacks;
+  for (const api::PathFinding& finding : status.path_findings()) {
+    (finding.symptom() == "fallback" ? fallbacks : losses).push_back(finding);
+  }
+  std::vector<std::string> errors;
+  for (const api::HostState& host : status.hosts()) {
+    if (!host.error().empty()) {
+      errors.push_back(fmt::format("{}: {}", host.name(), host.error()));
+    }
+  }
+  return format_findings("Paths that lose every frame", losses) +
+         format_section("Hosts that are down or cut off from the controllers",
+                        status.absent_hosts(), status.absent_hosts_size(), std::identity()) +
+         format_section("Hosts that report an error", errors, errors.size(), std::identity()) +
+         format_findings("Paths that fell back", fallbacks) +
+         format_section("Bad underlay paths", status.bad_paths(), status.bad_path_count(),
+                        format_bad_path);
 }
 
 std::string format_duration(uint64_t milliseconds) {
@@ -93,18 +126,21 @@ std::string format_stage_table(const api::FleetStatus& status) {
   return format_table(rows);
 }
 
+std::string format_stage_range(const std::string& lowest, const std::string& highest) {
+  return highest.empty() || lowest == highest ? lowest : lowest + ".." + highest;
+}
+
 std::string format_host_table(const api::FleetStatus& status) {
   std::vector<Row> rows = {
       {"HOST", "ADDRESS", "RACK", "CONNECTION", "FORMATS", "MAY BE", "TARGET", "EPOCH", "ERROR"}};
   for (const api::HostState& host : status.hosts()) {
     const std::string connection = host.is_connected() ? "connected" : "absent";
+    const std::string unmanaged_kind = host.is_exempt() ? "exempt" : "unmanaged";
     rows.push_back({host.name(), host.address(), host.rack(),
-                    host.is_managed() ? connection : "unmanaged",
+                    host.is_managed() ? connection : unmanaged_kind,
                     fmt::to_string(fmt::join(host.formats(), ",")),
-                    host.lowest_stage() == host.highest_stage()
-                        ? host.lowest_stage()
-                        : host.lowest_stage() + ".." + host.highest_stage(),
-                    host.target(), std::to_string(host.epoch()), host.error()});
+                    format_stage_range(host.lowest_stage(), host.highest_stage()), host.target(),
+                    std::to_string(host.epoch()), host.error()});
   }
   return format_table(rows);
 }
@@ -124,18 +160,25 @@ std::string escape_control_characters(const std::string& text) {
 }
 
 std::string format_change(const api::ChangeResponse& response) {
-  return fmt::format("{}{}\n{}", response.is_dry_run() ? "dry run: " : "", response.summary(),
-                     format_reductions(response.mtu_reductions()));
+  std::string text = fmt::format("{}{}\n{}", response.is_dry_run() ? "dry run: " : "",
+                                 response.summary(), format_reductions(response.mtu_reductions()));
+  for (const std::string& warning : response.warnings()) {
+    text += fmt::format("warning: {}\n", warning);
+  }
+  return text;
 }
 
 std::string format_status(const api::FleetStatus& status, bool lists_hosts) {
   const auto unmanaged_count =
       std::ranges::count(status.hosts(), false, &api::HostState::is_managed);
+  const auto exempt_count = std::ranges::count_if(status.hosts(), &api::HostState::is_exempt);
   std::vector<Row> rows = {
-      {"Fleet", fmt::format("stage {}, target {}{}", status.stage(), status.target(),
-                            status.is_finalized() ? ", finalized" : "")},
-      {"Hosts", fmt::format("{} of {} connected, {} unmanaged", status.connected_host_count(),
-                            status.host_count(), unmanaged_count)},
+      {"Fleet", fmt::format("stage {}, target {}{}",
+                            format_stage_range(status.stage(), status.highest_stage()),
+                            status.target(), status.is_finalized() ? ", finalized" : "")},
+      {"Hosts", fmt::format("{} of {} connected, {} unmanaged{}", status.connected_host_count(),
+                            status.host_count(), unmanaged_count,
+                            exempt_count > 0 ? fmt::format(" ({} exempt)", exempt_count) : "")},
       {"Inventory",
        fmt::format("revision {}; networks: {}, VMs: {}, moving: {}, quarantined VNIs: {}",
                    status.revision(), status.network_count(), status.vm_count(),
@@ -152,6 +195,7 @@ std::string format_status(const api::FleetStatus& status, bool lists_hosts) {
   }
   if (!status.is_store_available()) {
     rows.push_back({"Warning", "etcd is unavailable; this is the controller's last known state"});
+    rows.push_back({"", status.store_error()});
   }
   if (status.is_recovering()) {
     rows.push_back(
@@ -162,6 +206,7 @@ std::string format_status(const api::FleetStatus& status, bool lists_hosts) {
   }
   std::string text = format_table(rows) + "\n" + format_stage_table(status) + "\n";
   text += lists_hosts ? format_host_table(status) + "\n" : "";
+  text += format_problems(status);
   text += format_blockers("VM moves wait for hosts", status.move_blockers());
   if (!status.blockers().empty()) {
     return text + format_blockers("Waiting for hosts", status.blockers());
@@ -181,14 +226,20 @@ std::string format_preflight(const api::PreflightReport& report) {
   text += fmt::format("\nProbed {} of the {} ordered host pairs that share a network.\n",
                       report.probed_pair_count(), report.pair_count());
   text += format_blockers("Hosts that did not probe", report.unprobed_hosts());
-  text += format_section("Hosts that lack Geneve", report.hosts_without_geneve(),
-                         report.hosts_without_geneve_size(), std::identity());
-  text += format_section("Pairs on which Geneve (UDP port 6081) is blocked", report.blocked_pairs(),
-                         report.blocked_pair_count(), format_path);
+  text += format_section("Unmanaged hosts, whose paths are not probed", report.unmanaged_hosts(),
+                         report.unmanaged_hosts_size(), std::identity());
+  text += format_section(fmt::format("Hosts that lack {}", kNewFormatInfo.title),
+                         report.hosts_without_geneve(), report.hosts_without_geneve_size(),
+                         std::identity());
+  text += format_findings("Failing paths", report.path_findings());
+  text += format_section(fmt::format("Pairs on which {} (UDP port {}) is blocked",
+                                     kNewFormatInfo.title, kNewFormatInfo.udp_port),
+                         report.blocked_pairs(), report.blocked_pair_count(), format_path);
   text += format_section("Pairs that answer in no format", report.unreachable_pairs(),
                          report.unreachable_pair_count(), format_path);
-  text += format_section("Paths too narrow for their VMs in Geneve", report.narrow_paths(),
-                         report.narrow_path_count(), [](const api::PathProblem& path) {
+  text += format_section(fmt::format("Paths too narrow for their VMs in {}", kNewFormatInfo.title),
+                         report.narrow_paths(), report.narrow_path_count(),
+                         [](const api::PathProblem& path) {
                            return fmt::format("{}: MTU {}", format_path(path), path.path_mtu());
                          });
   text += format_reductions(report.mtu_reductions());
@@ -229,6 +280,9 @@ std::string format_trace(const api::TraceResponse& response) {
                                                 response.inner_mtu())});
   if (response.round_trip_us() != 0) {
     rows.push_back({"Round trip", fmt::format("{} us", response.round_trip_us())});
+  }
+  for (const api::BadPathState& path : response.bad_paths()) {
+    rows.push_back({"Bad path", format_bad_path(path)});
   }
   return format_table(rows);
 }

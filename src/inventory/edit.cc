@@ -65,6 +65,11 @@ class ChangePlanner {
         host.set_unmanaged(!edit.set_managed().value());
         return write_host(host);
       }
+      case InventoryEdit::kSetExempt: {
+        schema::Host host = get_host(inventory_, edit.set_exempt().name()).host;
+        host.set_exempt(edit.set_exempt().value());
+        return write_host(host);
+      }
       case InventoryEdit::kRemoveNetwork:
         return remove_network(edit.remove_network());
       case InventoryEdit::kSetOmitTagsToFit: {

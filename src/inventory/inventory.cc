@@ -63,6 +63,7 @@ void Inventory::apply_change(const schema::InventoryChange& change, DirtyKeys& d
     const uint32_t address = hosts_.at(name).host.address();
     dirty_keys.hosts.insert(address);
     hosts_by_address_.erase(address);
+    exempt_addresses_.erase(address);
     witness_ring_.erase(get_ring_position(address));
     hosts_.erase(name);
   }
@@ -75,6 +76,11 @@ void Inventory::apply_change(const schema::InventoryChange& change, DirtyKeys& d
     entry.host = host;
     hosts_by_address_[host.address()] = &entry;
     dirty_keys.hosts.insert(host.address());
+    if (host.exempt()) {
+      exempt_addresses_.insert(host.address());
+    } else {
+      exempt_addresses_.erase(host.address());
+    }
     if (host.unmanaged()) {
       witness_ring_.erase(get_ring_position(host.address()));
     } else {

@@ -75,6 +75,7 @@ class Inventory {
 
   uint64_t get_revision() const { return revision_; }
   const auto& get_hosts() const { return hosts_; }
+  const AddressSet& get_exempt_addresses() const { return exempt_addresses_; }
   const auto& get_networks() const { return networks_; }
   const auto& get_vms() const { return vms_; }
   const auto& get_moves() const { return moves_; }
@@ -96,6 +97,7 @@ class Inventory {
   uint64_t revision_ = 0;
   std::map<std::string, HostEntry> hosts_;
   absl::flat_hash_map<uint32_t, HostEntry*> hosts_by_address_;
+  AddressSet exempt_addresses_;
   /// The managed hosts, by get_ring_position().
   std::map<uint32_t, const HostEntry*> witness_ring_;
   absl::node_hash_map<uint32_t, NetworkEntry> networks_;

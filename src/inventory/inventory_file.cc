@@ -22,7 +22,8 @@ void read_host(TomlReader& table, schema::Host& host) {
   host.set_name(table.get<std::string>("name"));
   host.set_address(table.get_ipv4("address"));
   host.set_rack(table.get<std::string>("rack", ""));
-  host.set_unmanaged(!table.get<bool>("managed", true));
+  host.set_exempt(table.get<bool>("exempt", false));
+  host.set_unmanaged(!table.get<bool>("managed", !host.exempt()));
   host.set_underlay_mtu(table.get_integer<uint32_t>("underlay_mtu", kMinUnderlayMtu, kMaxMtu, 0));
 }
 
@@ -79,6 +80,7 @@ void append_host(std::string& text, const schema::Host& host) {
   append_string(text, "address", common::format_ipv4(host.address()));
   append_string(text, "rack", host.rack());
   text += host.unmanaged() ? "managed = false\n" : "";
+  text += host.exempt() ? "exempt = true\n" : "";
   text += host.underlay_mtu() != 0 ? fmt::format("underlay_mtu = {}\n", host.underlay_mtu()) : "";
 }
 

@@ -7,10 +7,9 @@
 namespace overlay::inventory {
 
 uint32_t get_overhead(wire::Format format, size_t tag_count) {
-  constexpr uint32_t kFixedTunnelHeaderSize = 8;
   constexpr uint32_t kEthernetHeaderSize = 14;
-  const size_t option_size = format == wire::kGeneve && tag_count > 0 ? 4 + 4 * tag_count : 0;
-  return wire::kOuterHeaderSize + kFixedTunnelHeaderSize + option_size + kEthernetHeaderSize;
+  return wire::kOuterHeaderSize + wire::get_tunnel_header_size(format, tag_count) +
+         kEthernetHeaderSize;
 }
 
 uint32_t get_usable_mtu(const schema::Vm& vm, const schema::Network& network, wire::Format format,
@@ -21,12 +20,12 @@ uint32_t get_usable_mtu(const schema::Vm& vm, const schema::Network& network, wi
 
 void MtuReductions::check_vm(const schema::Vm& vm, const schema::Network& network,
                              uint32_t current_mtu, uint32_t path_mtu) {
-  const uint32_t reduced_mtu = get_usable_mtu(vm, network, wire::kGeneve, path_mtu);
+  const uint32_t reduced_mtu = get_usable_mtu(vm, network, wire::kNewFormat, path_mtu);
   if (reduced_mtu >= current_mtu) {
     return;
   }
   schema::v1::MtuReduction& reduction = networks_[network.name()];
-  const bool is_avoidable = current_mtu + get_overhead(wire::kGeneve, 0) <= path_mtu;
+  const bool is_avoidable = current_mtu + get_overhead(wire::kNewFormat, 0) <= path_mtu;
   reduction.set_is_avoided_by_omitting_tags(
       is_avoidable && (reduction.vm_count() == 0 || reduction.is_avoided_by_omitting_tags()));
   reduction.set_network(network.name());

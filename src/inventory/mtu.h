@@ -1,4 +1,4 @@
-// Predicts how Geneve's tag option changes the MTU that VMs can use.
+// Predicts how the new format's tag option changes the MTU that VMs can use.
 #pragma once
 
 #include <map>
@@ -20,7 +20,7 @@ uint32_t get_usable_mtu(const schema::Vm& vm, const schema::Network& network, wi
 /// Groups VMs that lose MTU by network.
 class MtuReductions {
  public:
-  /// Records `vm` if its usable MTU in Geneve, over `path_mtu`, is below `current_mtu`.
+  /// Records `vm` if its usable MTU in the new format, over `path_mtu`, is below `current_mtu`.
   void check_vm(const schema::Vm& vm, const schema::Network& network, uint32_t current_mtu,
                 uint32_t path_mtu);
 

@@ -184,6 +184,9 @@ void validate_host(const schema::Host& host) {
     reject(fmt::format("rack '{}' must have 1 to {} {}", escape_text(host.rack()), kMaxNameLength,
                        kNameRule));
   }
+  if (host.exempt() && !host.unmanaged()) {
+    reject("only an unmanaged host can be exempt");
+  }
   if (host.underlay_mtu() != 0 &&
       (host.underlay_mtu() < kMinUnderlayMtu || host.underlay_mtu() > kMaxMtu)) {
     reject(fmt::format("underlay_mtu {} is not from {} to {}", host.underlay_mtu(), kMinUnderlayMtu,

@@ -22,12 +22,10 @@ Stage get_floor(Stage highest) {
   return highest > STAGE_SWITCHED ? static_cast<Stage>(highest - 1) : STAGE_LEGACY;
 }
 
-bool lacks_geneve(const HostRollout& host) {
-  return host.build_formats != 0 && !wire::has_format(host.build_formats, wire::kGeneve);
-}
+std::string get_title(wire::Format format) { return std::string(wire::kFormatInfo[format].title); }
 
 Stage get_reachable_target(const HostRollout& host) {
-  return host.is_managed && !lacks_geneve(host) ? host.target : STAGE_LEGACY;
+  return host.is_managed && !host.lacks_format(wire::kNewFormat) ? host.target : STAGE_LEGACY;
 }
 
 struct FleetBounds {
@@ -43,6 +41,9 @@ struct FleetBounds {
 FleetBounds compute_bounds(const Rollout& rollout) {
   FleetBounds bounds;
   for (const auto& [name, host] : rollout.hosts) {
+    if (host.is_exempt) {
+      continue;
+    }
     bounds.lowest_confirmed =
         std::min(bounds.lowest_confirmed, host.has_ever_confirmed ? host.lowest : STAGE_LEGACY);
     bounds.highest_possible = std::max(bounds.highest_possible, host.highest);
@@ -89,7 +90,8 @@ auto& get_host(RolloutType& rollout, const std::string& name) {
 void check_unmanaged_is_allowed(const Rollout& rollout, const std::string& name) {
   if (rollout.is_finalized || compute_bounds(rollout).highest_possible > STAGE_SWITCHED) {
     throw RolloutError("host '" + name +
-                       "' cannot be unmanaged while any host may be above stage switched");
+                       "' cannot be unmanaged while any host may be above stage switched, unless "
+                       "it is exempt");
   }
 }
 
@@ -117,9 +119,11 @@ void mark_finalized(Rollout& rollout) {
   rollout.fleet_target = STAGE_CONTRACTED;
   ++rollout.epoch;
   for (auto& [name, host] : rollout.hosts) {
-    host.is_managed = true;
     host.target = STAGE_CONTRACTED;
-    assign_stage(host, STAGE_CONTRACTED, rollout.epoch);
+    if (!host.is_exempt) {
+      host.is_managed = true;
+      assign_stage(host, STAGE_CONTRACTED, rollout.epoch);
+    }
   }
 }
 
@@ -127,7 +131,7 @@ void mark_finalized(Rollout& rollout) {
 void start_recovery(Rollout& rollout) {
   for (auto& [name, host] : rollout.hosts) {
     host.needs_readback = host.is_managed;
-    host.target = host.stage;
+    host.target = host.is_exempt ? host.target : host.stage;
   }
 }
 
@@ -138,6 +142,7 @@ void read_back_assignment(Rollout& rollout, HostRollout& host, const schema::Ass
   }
   // Only a managed host is ever assigned more than `legacy`.
   host.is_managed = host.is_managed || saved.stage() > STAGE_LEGACY;
+  host.is_exempt = host.is_exempt && !host.is_managed;
   host.target = rollout.is_finalized ? STAGE_CONTRACTED : saved.stage();
   host.confirmed_epoch = rollout.epoch;
   assign_stage(host, host.target, ++rollout.epoch);
@@ -150,17 +155,19 @@ void read_back_assignment(Rollout& rollout, HostRollout& host, const schema::Ass
 
 }  // namespace
 
-void Rollout::add_host(const std::string& name, bool is_managed) {
+void Rollout::add_host(const std::string& name, bool is_managed, bool is_exempt) {
   if (hosts.contains(name)) {
     throw RolloutError("host '" + name + "' already exists");
   }
-  if (!is_managed) {
+  if (!is_managed && !is_exempt) {
     check_unmanaged_is_allowed(*this, name);
   }
   const FleetBounds bounds = compute_bounds(*this);
-  const Stage stage = is_finalized ? STAGE_CONTRACTED : get_floor(bounds.highest_possible);
+  const Stage floor = is_finalized ? STAGE_CONTRACTED : get_floor(bounds.highest_possible);
+  const Stage stage = is_exempt ? STAGE_LEGACY : floor;
   ++epoch;
   hosts[name] = {.is_managed = is_managed,
+                 .is_exempt = is_exempt,
                  .target = std::max(fleet_target, get_floor(bounds.highest_target)),
                  .stage = stage,
                  .epoch = epoch,
@@ -187,6 +194,19 @@ void Rollout::set_managed(const std::string& name, bool is_managed) {
   assign_stage(host, STAGE_LEGACY, ++epoch);
 }
 
+void Rollout::set_exempt(const std::string& name, bool is_exempt) {
+  HostRollout& host = get_host(*this, name);
+  if (host.is_exempt && !is_exempt) {
+    if (is_finalized || compute_bounds(*this).highest_possible > STAGE_SWITCHED) {
+      throw RolloutError("host '" + name +
+                         "' must stay exempt while any host may be above stage switched; roll "
+                         "back, or remove the host and add it again");
+    }
+    host.target = std::max(fleet_target, get_floor(compute_bounds(*this).highest_target));
+  }
+  host.is_exempt = is_exempt;
+}
+
 void Rollout::set_fleet_target(Stage target) {
   check_target_is_allowed(*this, target);
   fleet_target = target;
@@ -202,7 +222,8 @@ void Rollout::set_target(std::span<const std::string> names, Stage target) {
     get_host(updated, name).target = target;
   }
   for (const auto& [name, host] : updated.hosts) {
-    if (!names.empty() && (host.target > get_ceiling(target) || host.target < get_floor(target))) {
+    if (!names.empty() && !host.is_exempt &&
+        (host.target > get_ceiling(target) || host.target < get_floor(target))) {
       throw RolloutError("stage " + get_name(target) + " cannot coexist with target " +
                          get_name(host.target) + " of host '" + name +
                          "'; move the whole fleet instead");
@@ -220,7 +241,8 @@ void Rollout::finalize() {
     throw RolloutError("cannot finalize: the inventory has no hosts");
   }
   for (const auto& [name, host] : hosts) {
-    if (!host.is_confirmed() || host.stage != STAGE_CONTRACTED || host.target != STAGE_CONTRACTED) {
+    if (!host.is_exempt && (!host.is_confirmed() || host.stage != STAGE_CONTRACTED ||
+                            host.target != STAGE_CONTRACTED)) {
       throw RolloutError("cannot finalize: host '" + name + "' has not confirmed stage contracted");
     }
   }
@@ -232,13 +254,17 @@ JoinResult Rollout::join(const std::string& name, wire::FormatSet build_formats,
   HostRollout& host = get_host(*this, name);
   const bool will_be_finalized =
       is_finalized || (saved_assignment && saved_assignment->finalized());
-  if (will_be_finalized && !wire::has_format(build_formats, wire::kGeneve)) {
-    throw RolloutError("the rollout is finalized and the build on host '" + name +
-                       "' lacks Geneve; run overlayd or overlayd-geneve");
+  if (will_be_finalized && !wire::has_format(build_formats, wire::kNewFormat)) {
+    throw RolloutError("the rollout is finalized and the build on host '" + name + "' lacks " +
+                       get_title(wire::kNewFormat) + "; run overlayd");
   }
-  if (!will_be_finalized && !wire::has_format(build_formats, wire::kVxlan)) {
-    throw RolloutError("the rollout is not finalized and the build on host '" + name +
-                       "' lacks VXLAN; run overlayd, or run overlayctl finalize first");
+  if (!will_be_finalized && !wire::has_format(build_formats, wire::kOldFormat)) {
+    throw RolloutError("the rollout is not finalized and the build on host '" + name + "' lacks " +
+                       get_title(wire::kOldFormat) + "; run overlayd until overlayctl finalize");
+  }
+  if (is_finalized && host.is_exempt) {
+    throw RolloutError("the rollout is finalized and host '" + name +
+                       "' is exempt; remove the host and add it again");
   }
 
   JoinResult result;
@@ -258,7 +284,7 @@ JoinResult Rollout::join(const std::string& name, wire::FormatSet build_formats,
   }
 
   host.build_formats = build_formats;
-  if (lacks_geneve(host) && host.stage != STAGE_LEGACY) {
+  if (host.lacks_format(wire::kNewFormat) && host.stage != STAGE_LEGACY) {
     result.started_rollback = compute_bounds(*this).highest_possible > STAGE_SWITCHED;
     assign_stage(host, STAGE_LEGACY, ++epoch);
   }
@@ -280,19 +306,34 @@ void Rollout::confirm(const std::string& name, const schema::Assignment& assignm
   }
 }
 
-bool Rollout::advance() {
+bool Rollout::advance(const std::function<bool(const std::string&)>& may_contract) {
   if (is_finalized || is_recovering()) {
     return false;
   }
   const FleetBounds bounds = compute_bounds(*this);
   const uint64_t next_epoch = epoch + 1;
   for (auto& [name, host] : hosts) {
-    if (const Stage next = select_next_stage(host, bounds); next != host.stage) {
+    const Stage next = select_next_stage(host, bounds);
+    if (next != host.stage && (next != STAGE_CONTRACTED || !may_contract || may_contract(name))) {
       epoch = next_epoch;
       assign_stage(host, next, epoch);
     }
   }
   return epoch == next_epoch;
+}
+
+std::vector<std::string> Rollout::find_contracting_hosts() const {
+  std::vector<std::string> names;
+  if (is_finalized || is_recovering()) {
+    return names;
+  }
+  const FleetBounds bounds = compute_bounds(*this);
+  for (const auto& [name, host] : hosts) {
+    if (host.stage != STAGE_CONTRACTED && select_next_stage(host, bounds) == STAGE_CONTRACTED) {
+      names.push_back(name);
+    }
+  }
+  return names;
 }
 
 schema::Assignment Rollout::get_assignment(const std::string& name) const {
@@ -315,11 +356,11 @@ std::vector<Blocker> Rollout::find_blockers() const {
     if (host.needs_readback) {
       blockers.push_back({name, BlockReason::kNeedsReadback});
     } else if (!host.is_managed) {
-      if (highest_target > STAGE_SWITCHED || host.highest > STAGE_SWITCHED) {
+      if (!host.is_exempt && (highest_target > STAGE_SWITCHED || host.highest > STAGE_SWITCHED)) {
         blockers.push_back({name, BlockReason::kUnmanaged});
       }
-    } else if (lacks_geneve(host) && host.target > STAGE_LEGACY) {
-      blockers.push_back({name, BlockReason::kLacksGeneve});
+    } else if (host.lacks_format(wire::kNewFormat) && host.target > STAGE_LEGACY) {
+      blockers.push_back({name, BlockReason::kLacksNewFormat});
     } else if (!host.is_confirmed()) {
       blockers.push_back({name, BlockReason::kUnconfirmed});
     }

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <span>
@@ -23,6 +24,8 @@ class RolloutError : public std::runtime_error {
 
 struct HostRollout {
   bool is_managed = true;
+  /// An unmanaged host that keeps the old format for good. It takes part in no barrier.
+  bool is_exempt = false;
   /// From the latest Hello. 0: the host has never joined.
   wire::FormatSet build_formats = 0;
   /// The stage that the operator requested.
@@ -40,12 +43,17 @@ struct HostRollout {
   bool needs_readback = false;
 
   bool is_confirmed() const { return confirmed_epoch == epoch; }
-  /// An unmanaged host acknowledges no drain, so its overlayd must hold no Geneve frame. One that
-  /// is only paused would deliver them after the VXLAN frames that follow, and one that is absent
-  /// may have restarted, which opens Geneve.
+  /// False until the host has joined.
+  bool lacks_format(wire::Format format) const {
+    return build_formats != 0 && !wire::has_format(build_formats, format);
+  }
+  /// An unmanaged host acknowledges no drain, so its overlayd must hold no frame in the new format.
+  /// One that is only paused would deliver them after the frames that follow in the old format, and
+  /// one that is absent may have restarted, which opens the new format.
   bool can_become_unmanaged(bool is_connected, bool is_daemon_stopped) const {
-    const bool has_closed_geneve = is_connected && is_confirmed() && stage == schema::STAGE_LEGACY;
-    return !is_managed || build_formats == 0 || has_closed_geneve ||
+    const bool has_closed_new_format =
+        is_connected && is_confirmed() && stage == schema::STAGE_LEGACY;
+    return !is_managed || build_formats == 0 || has_closed_new_format ||
            (!is_connected && is_daemon_stopped);
   }
   bool operator==(const HostRollout&) const = default;
@@ -54,7 +62,7 @@ struct HostRollout {
 enum class BlockReason : uint8_t {
   kNeedsReadback,
   kUnmanaged,
-  kLacksGeneve,
+  kLacksNewFormat,
   kUnconfirmed,
 };
 
@@ -64,7 +72,7 @@ struct Blocker {
 };
 
 struct JoinResult {
-  /// A VXLAN-only build returned to a fleet above `switched`; all targets were lowered.
+  /// A build without the new format returned to a fleet above `switched`; all targets were lowered.
   bool started_rollback = false;
   /// The host is ahead of the store; the rollout stops until every host has been read back.
   bool detected_restore = false;
@@ -81,10 +89,12 @@ struct Rollout {
   // Operator commands. Each throws RolloutError if it is refused.
 
   /// Assigns the lowest stage that the other hosts permit.
-  void add_host(const std::string& name, bool is_managed);
+  void add_host(const std::string& name, bool is_managed, bool is_exempt = false);
   /// Removes or evicts a host. It no longer blocks any barrier.
   void remove_host(const std::string& name);
   void set_managed(const std::string& name, bool is_managed);
+  /// Only for an unmanaged host.
+  void set_exempt(const std::string& name, bool is_exempt);
   void set_fleet_target(schema::Stage target);
   /// Refused if the other hosts' targets cannot coexist with `target`.
   void set_target(std::span<const std::string> names, schema::Stage target);
@@ -93,8 +103,8 @@ struct Rollout {
   // Host events.
 
   /// Call for each Hello, and for a connected host whose needs_readback is set. Idempotent. Throws
-  /// RolloutError if the build may not join. A VXLAN-only build is assigned `legacy` at once,
-  /// whatever the other hosts' stages are, because it cannot be in any other stage.
+  /// RolloutError if the build may not join. A build without the new format is assigned `legacy`
+  /// at once, whatever the other hosts' stages are, because it cannot be in any other stage.
   JoinResult join(const std::string& name, wire::FormatSet build_formats,
                   const std::optional<schema::Assignment>& saved_assignment);
   /// Ignores anything but the latest assignment.
@@ -102,12 +112,15 @@ struct Rollout {
 
   /// Moves every host one step toward its target where the barriers permit. Call after any command
   /// or event. Returns whether an assignment changed.
-  bool advance();
+  /// `may_contract`, if given, is a further barrier into `contracted`.
+  bool advance(const std::function<bool(const std::string& name)>& may_contract = {});
+  /// The hosts that only `may_contract` keeps from `contracted`.
+  std::vector<std::string> find_contracting_hosts() const;
 
   schema::Assignment get_assignment(const std::string& name) const;
   bool is_recovering() const;
   /// The hosts that the rollout is waiting for. After advance(), empty means that every managed
-  /// host has confirmed its target.
+  /// host has confirmed its target or is listed by find_contracting_hosts().
   std::vector<Blocker> find_blockers() const;
 
   bool operator==(const Rollout&) const = default;

@@ -22,7 +22,8 @@ constexpr std::array<size_t, 2> kMaxTransactionSizes = {kMaxValueSize / 2, kMaxV
 EphemeralStore::EphemeralStore(EtcdClient& client, const std::string& prefix, Listener listener)
     : client_(client),
       prefix_(prefix + "replica/"),
-      own_prefix_(fmt::format("{}{:016x}/", prefix_, absl::Uniform<uint64_t>(absl::BitGen()))),
+      replica_id_(fmt::format("{:016x}", absl::Uniform<uint64_t>(absl::BitGen()))),
+      own_prefix_(prefix_ + replica_id_ + "/"),
       listener_(std::move(listener)),
       writer_(std::bind_front(&EphemeralStore::write_until_stopped, this)),
       watcher_(client, prefix_, std::bind_front(&EphemeralStore::on_events, this)) {}
@@ -56,6 +57,11 @@ void EphemeralStore::set_values(const Values& values, Priority priority) {
   if (!dirty_keys_[kUrgent].empty()) {
     has_urgent_keys_.notify_one();
   }
+}
+
+std::string EphemeralStore::get_write_error() const {
+  const std::scoped_lock lock(mutex_);
+  return write_error_;
 }
 
 void EphemeralStore::on_events(const EtcdWatcher::Events& events, bool is_snapshot) {
@@ -102,6 +108,9 @@ void EphemeralStore::write_until_stopped(const std::stop_token& stop_token) {
     } catch (const StoreUnavailable& error) {
       spdlog::debug("cannot write {}: {}", own_prefix_, error.what());
       next_renewal_time_ = {};
+      std::unique_lock lock(mutex_);
+      write_error_ = error.what();
+      lock.unlock();
       std::this_thread::sleep_for(100ms);
     }
     std::unique_lock lock(mutex_);
@@ -145,14 +154,20 @@ void EphemeralStore::write_dirty_keys(Priority priority) {
     written_keys.insert(dirty_keys.extract(key++));
   }
   lock.unlock();
+  if (written_keys.empty()) {
+    return;
+  }
   try {
-    if (!written_keys.empty()) {
-      client_.run_transaction(request);
-    }
+    client_.run_transaction(request);
   } catch (const StoreUnavailable&) {
     lock.lock();
     dirty_keys.merge(written_keys);
     throw;
+  }
+  // A full etcd accepts deletions.
+  if (std::ranges::any_of(request.success(), &etcd::RequestOp::has_put)) {
+    lock.lock();
+    write_error_.clear();
   }
 }
 

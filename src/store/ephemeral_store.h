@@ -37,6 +37,9 @@ class EphemeralStore {
 
   /// Does not block. Only the latest value of a key is written, and only if it differs.
   void set_values(const Values& values, Priority priority);
+  const std::string& get_replica_id() const { return replica_id_; }
+  /// Empty if the last write succeeded. A full etcd still answers reads.
+  std::string get_write_error() const;
 
  private:
   void on_events(const EtcdWatcher::Events& events, bool is_snapshot);
@@ -46,10 +49,12 @@ class EphemeralStore {
 
   EtcdClient& client_;
   const std::string prefix_;
+  const std::string replica_id_;
   const std::string own_prefix_;
   const Listener listener_;
 
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
+  std::string write_error_;
   std::condition_variable_any has_urgent_keys_;
   std::map<std::string, std::string> values_;
   std::array<std::set<std::string>, 2> dirty_keys_;

@@ -13,6 +13,10 @@ enum Format : uint8_t { kVxlan = 0, kGeneve = 1 };
 inline constexpr size_t kFormatCount = 2;
 inline constexpr std::array<Format, kFormatCount> kFormats = {kVxlan, kGeneve};
 
+/// The formats that the rollout goes from and to.
+inline constexpr Format kOldFormat = kFormats[kFormatCount - 2];
+inline constexpr Format kNewFormat = kFormats[kFormatCount - 1];
+
 /// A bit mask of formats.
 using FormatSet = uint8_t;
 constexpr FormatSet to_set(Format format) { return 1U << format; }
@@ -22,11 +26,22 @@ inline constexpr FormatSet kAllFormats = (1U << kFormatCount) - 1;
 struct FormatInfo {
   std::string_view name;
   uint16_t udp_port;
+  /// The name in prose.
+  std::string_view title;
+  uint8_t fixed_header_size;
+  /// The bytes before the tags. 0: the format carries no tags.
+  uint8_t tag_option_header_size;
 };
 inline constexpr std::array<FormatInfo, kFormatCount> kFormatInfo = {{
-    {"vxlan", 4789},
-    {"geneve", 6081},
+    {"vxlan", 4789, "VXLAN", 8, 0},
+    {"geneve", 6081, "Geneve", 8, 4},
 }};
+
+constexpr size_t get_tunnel_header_size(Format format, size_t tag_count) {
+  const FormatInfo& info = kFormatInfo[format];
+  const bool has_option = tag_count > 0 && info.tag_option_header_size > 0;
+  return info.fixed_header_size + (has_option ? info.tag_option_header_size + 4 * tag_count : 0);
+}
 
 /// Carries control messages in every format. No tenant network has it.
 inline constexpr uint32_t kManagementVni = 0xFFFFFF;

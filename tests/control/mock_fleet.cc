@@ -82,7 +82,7 @@ class MockHost : public grpc::ClientBidiReactor<schema::HostMessage, schema::Con
       peer.set_address(address);
       peer.set_is_fallback(is_switched && is_blocked);
       peer.set_active_formats(
-          wire::to_set(is_switched && !is_blocked ? wire::kGeneve : wire::kVxlan));
+          wire::to_set(is_switched && !is_blocked ? wire::kNewFormat : wire::kOldFormat));
       peer.set_min_path_mtu(1600);
     }
     if (outgoing_.empty()) {
@@ -130,6 +130,21 @@ class MockHost : public grpc::ClientBidiReactor<schema::HostMessage, schema::Con
     status_.set_settled_revision(tables.revision());
   }
 
+  void answer_probe(const schema::Command& command) {
+    schema::HostMessage message;
+    message.mutable_result()->set_id(command.id());
+    for (const uint32_t address : command.probe().peer_addresses()) {
+      schema::PeerReport& peer = *message.mutable_result()->add_peers();
+      peer.set_address(address);
+      for (const wire::Format format : wire::kFormats) {
+        schema::PathReport& path = *peer.add_paths();
+        path.set_format(format);
+        path.set_path_mtu(format == wire::kNewFormat && peers_[address] ? 0 : 1600);
+      }
+    }
+    send_message(std::move(message));
+  }
+
   void OnReadDone(bool is_ok) override {
     std::unique_lock lock(mutex_);
     if (!is_ok) {
@@ -143,6 +158,9 @@ class MockHost : public grpc::ClientBidiReactor<schema::HostMessage, schema::Con
     }
     if (incoming_.has_assignment()) {
       *status_.mutable_confirmed_assignment() = incoming_.assignment();
+    }
+    if (incoming_.has_command()) {
+      answer_probe(incoming_.command());
     }
     schema::HostMessage message;
     *message.mutable_status() = status_;
@@ -177,7 +195,7 @@ class MockHost : public grpc::ClientBidiReactor<schema::HostMessage, schema::Con
   std::deque<schema::HostMessage> outgoing_;
   schema::HostStatus status_;
   absl::flat_hash_set<std::pair<uint32_t, uint64_t>> vms_;
-  /// Whether Geneve is blocked, by address.
+  /// Whether the new format is blocked, by address.
   absl::flat_hash_map<uint32_t, bool> peers_;
   uint64_t report_count_ = 0;
 };

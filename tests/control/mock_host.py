@@ -13,6 +13,7 @@ from schema import host_api_pb2, tables_pb2
 
 STAGES = ["legacy", "expanded", "switched", "committed", "contracted"]
 VXLAN, GENEVE = 1, 2
+LANE_COUNT = 16
 INCARNATIONS = itertools.count(1)
 
 
@@ -47,7 +48,10 @@ class MockHost:
         # Each flag, if false, withholds one kind of progress report.
         self.confirms = self.applies = self.saves = self.settles = True
         self.is_hung = False
-        self.answer_command = lambda command: host_api_pb2.CommandResult()
+        self.supports_exempt_hosts = True
+        # The formats in which a probe toward each address goes unanswered.
+        self.blocked_formats = {}
+        self.answer_command = self.answer_probe
         self.status = host_api_pb2.HostStatus()
         self.assignment = None
         self.assignments = []
@@ -113,12 +117,22 @@ class MockHost:
         self._outgoing.put(
             host_api_pb2.HostMessage(telemetry={"counters": counters, "peers": peers}))
 
+    def answer_probe(self, command):
+        """Like overlayd, lists the lanes that it did not probe as silent."""
+        lane_count = command.probe.lane_count or LANE_COUNT
+        return host_api_pb2.CommandResult(peers=[
+            {"address": address,
+             "paths": [{"lane": lane, "format": index, "path_mtu": 0 if lane >= lane_count
+                        or self.blocked_formats.get(address, 0) & 1 << index else 1600}
+                       for lane in range(LANE_COUNT) for index in range(2)]}
+            for address in command.probe.peer_addresses])
+
     def make_hello(self, incarnation):
         return host_api_pb2.HostMessage(hello={
             "api_version": 1, "host_name": self.name, "address": self.address,
             "incarnation": incarnation, "build_formats": self.formats, "software_version": "mock",
             "saved_assignment": self.assignment, "underlay_mtu": self.underlay_mtu,
-            "table_revision": self.revision})
+            "table_revision": self.revision, "supports_exempt_hosts": self.supports_exempt_hosts})
 
     def _run(self, incarnation):
         for endpoint in itertools.cycle(self.endpoints):

@@ -101,7 +101,7 @@ def test_thousand_hosts_are_grouped_and_can_be_zoomed(make_cluster, browser):
         open_dashboard(browser, cluster)
         wait_until(lambda: "VXLAN 599,400\nGeneve 383,600" in get_text(browser, "formats"), 120)
         assert "A cell is 10 × 10 hosts" in get_text(browser, "matrix-range")
-        assert "fallbacks to VXLAN" in get_text(browser, "warnings")
+        assert "toward rack r17" in get_text(browser, "warnings")
         assert [get_cell_color(browser, *cell, 1000)
                 for cell in [(5, 105), (5, 695), (905, 695)]] == [GENEVE, FALLBACK, VXLAN]
         if screenshot_path := os.environ.get("OVERLAY_SCREENSHOT"):

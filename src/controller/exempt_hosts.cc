@@ -1,0 +1,108 @@
+#include "controller/exempt_hosts.h"
+
+#include <fmt/format.h>
+
+#include "inventory/validation.h"
+
+namespace overlay::controller {
+namespace {
+
+/// Empty if the build can exchange frames with `exempt_name` at every stage.
+std::string describe_conflict(const std::string& name, wire::FormatSet build_formats,
+                              bool supports_exempt_hosts, const std::string& exempt_name) {
+  const bool has_old_format = wire::has_format(build_formats, wire::kOldFormat);
+  if (has_old_format && supports_exempt_hosts) {
+    return {};
+  }
+  return fmt::format(
+      "host '{}' cannot share a network with exempt host '{}', because its build {}; run the "
+      "current overlayd on it",
+      name, exempt_name,
+      has_old_format ? "predates exempt hosts" : fmt::format("lacks {}", kOldFormatTitle));
+}
+
+void check_members(const FleetState& state, const inventory::AddressSet& members,
+                   const std::string& exempt_name) {
+  for (const uint32_t address : members) {
+    const inventory::HostEntry* entry = state.inventory.find_host(address);
+    if (entry == nullptr || entry->host.unmanaged()) {
+      continue;
+    }
+    // A host that has never joined is checked when it does.
+    const std::string& name = entry->host.name();
+    if (const auto process = state.processes.find(name); process != state.processes.end()) {
+      const std::string conflict =
+          describe_conflict(name, state.rollout.hosts.at(name).build_formats,
+                            process->second.supports_exempt_hosts(), exempt_name);
+      if (!conflict.empty()) {
+        throw inventory::RequestError(inventory::RequestError::kRefused, conflict, "host " + name);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+void check_exempt_peers(const FleetState& state, const schema::InventoryChange& change) {
+  const inventory::Inventory& inventory = state.inventory;
+  std::map<uint32_t, std::string> exempt_names;
+  for (const uint32_t address : inventory.get_exempt_addresses()) {
+    exempt_names[address] = inventory.find_host(address)->host.name();
+  }
+  // The networks that gain a member or an exempt host, with the members that they gain.
+  absl::flat_hash_map<uint32_t, inventory::AddressSet> members_by_vni;
+  for (const schema::Host& host : change.hosts()) {
+    exempt_names.erase(host.address());
+    if (host.exempt()) {
+      exempt_names[host.address()] = host.name();
+    }
+    if (const inventory::HostEntry* entry = inventory.find_host(host.address())) {
+      for (const uint32_t vni : entry->vnis) {
+        members_by_vni[vni];
+      }
+    }
+  }
+  if (exempt_names.empty()) {
+    return;
+  }
+  for (const schema::Vm& vm : change.vms()) {
+    const auto locations = inventory::get_locations(vm);
+    members_by_vni[vm.vni()].insert(locations.begin(), locations.end());
+  }
+  for (auto& [vni, members] : members_by_vni) {
+    const inventory::NetworkEntry* network = inventory.find_network(vni);
+    for (const auto& [exempt_address, exempt_name] : exempt_names) {
+      const bool was_member = network != nullptr && network->port_counts.contains(exempt_address);
+      if (!was_member && !members.contains(exempt_address)) {
+        continue;
+      }
+      if (network != nullptr) {
+        for (const auto& [address, port_count] : network->port_counts) {
+          members.insert(address);
+        }
+      }
+      check_members(state, members, exempt_name);
+      break;
+    }
+  }
+}
+
+grpc::Status check_exempt_peers(const FleetState& state, const schema::Hello& hello) {
+  const inventory::HostEntry& host = *state.inventory.find_host(hello.host_name());
+  for (const uint32_t address : state.inventory.get_exempt_addresses()) {
+    const inventory::HostEntry& exempt = *state.inventory.find_host(address);
+    const std::string conflict =
+        describe_conflict(hello.host_name(), hello.build_formats(), hello.supports_exempt_hosts(),
+                          exempt.host.name());
+    if (!conflict.empty() && &exempt != &host &&
+        std::ranges::any_of(host.vnis, [&](uint32_t vni) { return exempt.vnis.contains(vni); })) {
+      // FAILED_PRECONDITION ends overlayd. An older build with the old format keeps forwarding,
+      // and its absence keeps the fleet from the stages in which it would cut the exempt host off.
+      const bool has_old_format = wire::has_format(hello.build_formats(), wire::kOldFormat);
+      return {has_old_format ? grpc::UNIMPLEMENTED : grpc::FAILED_PRECONDITION, conflict};
+    }
+  }
+  return grpc::Status::OK;
+}
+
+}  // namespace overlay::controller
