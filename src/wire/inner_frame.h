@@ -62,10 +62,11 @@ inline size_t get_link_header_size(Bytes frame) { return parse_link_header(frame
 inline constexpr size_t kMaxTooBigReplySize = 1280 + 32;
 
 /// Writes the ICMP fragmentation-needed or ICMPv6 packet-too-big frame that answers `frame`, which
-/// may be truncated after its headers. The reply comes from the original destination. Returns its
-/// size, or 0 where ICMP is forbidden or meaningless: non-IP, multicast, ICMP errors, later
-/// IPv4 fragments, invalid sources or IPv4 headers, IPv4 without DF, an `ip_mtu` below the IP
-/// version's minimum. `output` has kMaxTooBigReplySize bytes.
+/// may be truncated after its headers. The reply comes from the original destination, or for IPv6
+/// multicast from fe80::4f:ff:fe00:0. Returns its size, or 0 where ICMP is forbidden or
+/// meaningless: non-IP, IPv4 multicast, ICMP errors, later IPv4 fragments, invalid sources or IPv4
+/// headers, IPv4 without DF, an `ip_mtu` below the IP version's minimum. `output` has
+/// kMaxTooBigReplySize bytes.
 size_t build_too_big_reply(Bytes frame, uint32_t ip_mtu, MutableBytes output);
 
 /// True if `frame` has the headers that build_too_big_reply() writes.

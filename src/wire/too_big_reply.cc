@@ -11,6 +11,11 @@ constexpr size_t kMinIpv4Mtu = 68;
 constexpr size_t kMinIpv6Mtu = 1280;
 constexpr size_t kMaxIcmpErrorSize = 576;
 constexpr uint8_t kInternetworkControl = 0xC0;
+/// A group cannot be a source, so the reply to IPv6 multicast comes from a locally administered MAC
+/// address and the link-local address that is derived from it.
+constexpr MacAddress kReplyMac = 0x024F00000000;
+constexpr Ipv6Address kReplyAddress = {0xFE, 0x80, 0, 0, 0, 0, 0, 0, 0, 0x4F, 0, 0xFF, 0xFE};
+constexpr uint8_t kIpv6MulticastPrefix = 0xFF;
 
 /// Excludes 0/8, loopback, multicast, class E and the limited broadcast address.
 bool is_unicast_host(Ipv4Address address) {
@@ -19,7 +24,7 @@ bool is_unicast_host(Ipv4Address address) {
 }
 
 bool is_unicast_host(const Ipv6Address& address) {
-  return address[0] != 0xFF && address != Ipv6Address{};
+  return address[0] != kIpv6MulticastPrefix && address != Ipv6Address{};
 }
 
 bool is_icmp_error(uint8_t type) {
@@ -101,15 +106,17 @@ size_t build_ipv6_reply(Bytes packet, uint32_t ip_mtu, uint8_t* reply) {
   const Bytes quote = copy_quote(packet, kIpv6HeaderSize, kMinIpv6Mtu, reply);
   const std::optional<Ipv6Header> original = parse_ipv6_header(quote);
   if (!original || ip_mtu < kMinIpv6Mtu || !is_unicast_host(original->source) ||
-      !is_unicast_host(original->destination) ||
+      original->destination == Ipv6Address{} ||
       is_icmpv6_error_or_redirect(original->next_header, quote.subspan(kIpv6HeaderSize))) {
     return 0;
   }
   const auto message_size = static_cast<uint16_t>(kIcmpHeaderSize + quote.size());
-  uint8_t* message = write_ipv6_header(reply, {.source = original->destination,
-                                               .destination = original->source,
-                                               .next_header = kProtocolIcmpv6,
-                                               .payload_size = message_size});
+  const bool is_to_group = original->destination[0] == kIpv6MulticastPrefix;
+  uint8_t* message =
+      write_ipv6_header(reply, {.source = is_to_group ? kReplyAddress : original->destination,
+                                .destination = original->source,
+                                .next_header = kProtocolIcmpv6,
+                                .payload_size = message_size});
   write_icmp_header(
       {message, message_size}, kIcmpv6PacketTooBig, 0, ip_mtu,
       Checksum().add_ipv6_pseudo_header({reply + 8, 32}, kProtocolIcmpv6, message_size));
@@ -121,13 +128,14 @@ size_t build_ipv6_reply(Bytes packet, uint32_t ip_mtu, uint8_t* reply) {
 size_t build_too_big_reply(Bytes frame, uint32_t ip_mtu, MutableBytes output) {
   const MacAddress destination = load_mac(frame.data());
   const MacAddress source = load_mac(frame.data() + 6);
-  if (is_multicast(destination) || is_multicast(source)) {
+  if (is_multicast(source)) {
     return 0;
   }
   const LinkHeader link = parse_link_header(frame);
   const Bytes packet = frame.subspan(link.size);
   size_t packet_size = 0;
-  if (link.ether_type == kEtherTypeIpv4) {
+  // Only ICMPv6 packet-too-big may answer multicast, RFC 4443 section 2.4 (e.3) to (e.5).
+  if (link.ether_type == kEtherTypeIpv4 && !is_multicast(destination)) {
     packet_size = build_ipv4_reply(packet, ip_mtu, &output[link.size]);
   } else if (link.ether_type == kEtherTypeIpv6) {
     packet_size = build_ipv6_reply(packet, ip_mtu, &output[link.size]);
@@ -137,7 +145,7 @@ size_t build_too_big_reply(Bytes frame, uint32_t ip_mtu, MutableBytes output) {
   }
   std::copy_n(frame.data(), link.size, output.data());
   store_mac(output.data(), source);
-  store_mac(output.data() + 6, destination);
+  store_mac(output.data() + 6, is_multicast(destination) ? kReplyMac : destination);
   return link.size + packet_size;
 }
 

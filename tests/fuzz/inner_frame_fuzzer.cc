@@ -5,6 +5,7 @@
 #include "tests/fuzz/check.h"
 #include "wire/directed_copy.h"
 #include "wire/inner_frame.h"
+#include "wire/tcp_mss.h"
 
 namespace overlay::wire {
 namespace {
@@ -42,6 +43,18 @@ void check_fragments(Bytes frame, size_t max_frame_size) {
   }
 }
 
+void check_mss_clamp(Bytes frame, size_t max_frame_size) {
+  std::vector<uint8_t> copy(frame.begin(), frame.end());
+  if (clamp_tcp_mss(copy, max_frame_size)) {
+    const size_t offset = find_tcp_syn(frame);
+    FUZZ_CHECK(compute_checksum(Bytes(copy).subspan(offset)) % 0xFFFF ==
+               compute_checksum(frame.subspan(offset)) % 0xFFFF);
+    FUZZ_CHECK(!clamp_tcp_mss(copy, max_frame_size));
+  } else {
+    FUZZ_CHECK(std::ranges::equal(copy, frame));
+  }
+}
+
 void check_directed_copy(Bytes frame) {
   constexpr MacAddress kVmMac = 0x020000000009;
   std::vector<uint8_t> buffer(frame.begin(), frame.end());
@@ -73,6 +86,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   }
   check_too_big_reply(frame, size_limit);
   check_fragments(frame, size_limit);
+  check_mss_clamp(frame, size_limit);
   check_directed_copy(frame);
 
   const uint32_t hash = classify_flow(frame).hash;

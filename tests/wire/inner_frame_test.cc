@@ -136,6 +136,19 @@ TEST(TooBigReply, Ipv6ReplyFillsTheMinimumMtu) {
   EXPECT_EQ(to_buffer(message.subspan(8)), to_buffer(Bytes(frame).subspan(14, 1232)));
 }
 
+TEST(TooBigReply, Ipv6MulticastIsAnsweredFromUnicastAddresses) {
+  const Buffer reply = build_reply(PacketBuilder(1460)
+                                       .add_ipv6({.destination = {0xFF, 2}})
+                                       .add_ethernet(0x333300000001)
+                                       .build());
+  ASSERT_EQ(reply.size(), 14 + 1280);
+  EXPECT_EQ(load_mac(&reply[0]), testing::kSourceMac);
+  EXPECT_FALSE(is_multicast(load_mac(&reply[6])));
+  const Ipv6Header header = parse_ipv6_header(Bytes(reply).subspan(14)).value_or(Ipv6Header{});
+  EXPECT_EQ(load_big_endian<uint16_t>(header.source.data()), 0xFE80);
+  EXPECT_EQ(header.destination, testing::kSourceIpv6);
+}
+
 TEST(TooBigReply, IsSentOnlyWhereIcmpIsAllowed) {
   const auto make_icmp = [](uint8_t type) {
     return PacketBuilder(1480, type).add_ipv4({.protocol = kProtocolIcmp}).add_ethernet().build();
@@ -172,7 +185,7 @@ TEST(TooBigReply, IsSentOnlyWhereIcmpIsAllowed) {
       {"ICMPv6 error behind an extension header", make_icmpv6(1), false},
       {"ICMPv6 redirect", make_icmpv6(137), false},
       {"unspecified IPv6 source", make_ipv6_frame({.source = {}}), false},
-      {"IPv6 multicast", make_ipv6_frame({.destination = {0xFF, 2}}), false},
+      {"IPv6 multicast", make_ipv6_frame({.destination = {0xFF, 2}}), true},
       {"MTU below the IPv6 minimum", make_ipv6_frame(), false, 1279},
   };
   for (const auto& test_case : cases) {
