@@ -22,6 +22,8 @@ constexpr int kIdleIntervalCount = 8;
 /// This many batches cover the largest ring, so a guest that never pauses cannot delay a flush.
 constexpr uint32_t kFlushPollCount = 32768 / datapath::kBatchSize;
 constexpr Duration kFlushCheckInterval = 100us;
+/// Under overload: how long the uplink is read between two rounds of ports.
+constexpr Duration kMaxReadDuration = PortScheduler::kReadWeight * PortScheduler::kSliceDuration;
 
 void add_device_counters(const io::Device& device, CounterMap& counters) {
   for (const auto& [name, value] : device.get_counters()) {
@@ -202,17 +204,24 @@ void Worker::run_loop() {
 void Worker::run_iteration() {
   const protocol::Time previous_round_time = std::exchange(round_time_, now());
   publish_guest_states();
-  const size_t frame_count = poll_devices();
+  size_t frame_count = read_uplink();
+  frame_count += poll_ports();
   if (frame_count > 0) {
     poll_budget_.on_frames(frame_count);
     last_activity_time_.store(round_time_, std::memory_order_relaxed);
   } else {
     poll_budget_.on_idle(round_time_ - previous_round_time);
   }
-  if (round_time_ >= engine_.get_next_deadline()) {
+  protocol::Time end_time = frame_count > 0 ? now() : round_time_;
+  is_engine_backlogged_ = false;
+  if (end_time >= engine_.get_next_deadline()) {
     engine_.run_timers();
     last_activity_time_.store(round_time_, std::memory_order_relaxed);
+    end_time = now();
+    is_engine_backlogged_ = end_time >= engine_.get_next_deadline();
   }
+  port_scheduler_.finish_round(end_time - round_time_, is_uplink_backlogged_,
+                               is_engine_backlogged_);
   if (!flushes_.empty()) {
     finish_flushes();
   }
@@ -224,41 +233,65 @@ size_t Worker::poll_uplink() {
   if (packet_count > 0) {
     uplink_source_.last_input_time = round_time_;
   }
+  is_uplink_backlogged_ = packet_count >= datapath::kBatchSize;
   return packet_count;
 }
 
-// Each port gets one batch per round. The uplink gets one for each port batch, because it carries
-// the input of all ports and drops packets when it is full, whereas a guest waits.
-size_t Worker::poll_devices() {
-  size_t uplink_count = uplink_source_.is_polled ? poll_uplink() : 0;
-  size_t frame_count = uplink_count;
-  for (size_t index = 0; index < polled_ports_.size(); ++index) {
+// The uplink's queue is the one that all tenants share, so it is emptied first.
+size_t Worker::read_uplink() {
+  if (!uplink_source_.is_polled) {
+    is_uplink_backlogged_ = false;
+    return 0;
+  }
+  size_t packet_count = poll_uplink();
+  if (!port_scheduler_.is_contended() && !is_engine_backlogged_) {
+    return packet_count;
+  }
+  // A short batch may have emptied only one format's socket.
+  for (size_t short_count = is_uplink_backlogged_ ? 0 : 1;
+       packet_count != 0 && short_count < wire::kFormatCount &&
+       now() - round_time_ < kMaxReadDuration;
+       short_count = is_uplink_backlogged_ ? 0 : short_count + 1) {
+    packet_count += poll_uplink();
+  }
+  return packet_count;
+}
+
+// A backlogged uplink gets one batch for each port batch, because it carries the input of all ports
+// and drops packets when it is full, whereas a guest waits.
+size_t Worker::poll_ports() {
+  size_t frame_count = 0;
+  protocol::Time start_time = polled_ports_.empty() ? round_time_ : now();
+  port_scheduler_.run_round(polled_ports_, [&](PortSlot& slot) -> PortScheduler::Turn {
     if (uplink_->is_congested()) {
-      // The next round starts with the ports that this one did not reach.
-      std::rotate(polled_ports_.begin(), polled_ports_.begin() + index, polled_ports_.end());
-      break;
+      return {.is_backlogged = slot.account.is_backlogged, .ends_round = true};
     }
-    PortSlot& slot = *polled_ports_[index];
     const size_t port_count = engine_.poll_port(slot.id);
     if (port_count == 0) {
       slot.flush_polls_left = 0;
-      continue;
+      return {};
     }
-    slot.flush_polls_left -= slot.flush_polls_left > 0 ? 1 : 0;
+    const bool has_unsent_frames = engine_.has_unsent_frames(slot.id);
+    slot.flush_polls_left -= slot.flush_polls_left > 0 && !has_unsent_frames ? 1 : 0;
     slot.last_input_time = round_time_;
     frame_count += port_count;
-    if (uplink_count >= datapath::kBatchSize) {
-      uplink_count = poll_uplink();
-      frame_count += uplink_count;
+    const protocol::Time end_time = now();
+    const Duration duration = end_time - std::exchange(start_time, end_time);
+    if (is_uplink_backlogged_) {
+      frame_count += poll_uplink();
+      start_time = now();
     }
-  }
+    return {std::max(duration, 1ns), port_count >= datapath::kBatchSize || has_unsent_frames};
+  });
   return frame_count;
 }
 
 // Tasks run in dispatch_events() and may stop the worker, so that call comes last.
 void Worker::wait_for_input(size_t frame_count) {
   const bool is_coalescing = coalesce_interval_ > Duration{};
-  if (frame_count >= datapath::kBatchSize || (!is_coalescing && poll_budget_.allows_polling())) {
+  const bool is_busy = frame_count >= datapath::kBatchSize || is_engine_backlogged_ ||
+                       (port_scheduler_.is_contended() && !uplink_->is_congested());
+  if (is_busy || (!is_coalescing && poll_budget_.allows_polling())) {
     if (round_time_ - last_dispatch_time_ >= kDispatchInterval) {
       last_dispatch_time_ = round_time_;
       arm_idle_devices(std::max(kIdleDuration, kIdleIntervalCount * coalesce_interval_));
@@ -293,7 +326,8 @@ void Worker::arm_idle_devices(Duration idle_duration) {
     arm_if_idle(uplink_source_, idle_duration);
   }
   std::erase_if(polled_ports_, [&](PortSlot* slot) {
-    return slot->flush_polls_left == 0 && arm_if_idle(*slot, idle_duration);
+    return slot->flush_polls_left == 0 && !engine_.has_unsent_frames(slot->id) &&
+           arm_if_idle(*slot, idle_duration);
   });
 }
 

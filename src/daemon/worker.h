@@ -12,6 +12,7 @@
 
 #include "daemon/config.h"
 #include "daemon/poll_budget.h"
+#include "daemon/port_scheduler.h"
 #include "daemon/redirect_queue.h"
 #include "daemon/task_queue.h"
 #include "daemon/worker_notifications.h"
@@ -75,6 +76,7 @@ class Worker final : private datapath::Clock, private datapath::EngineObserver {
     datapath::Engine::PortId id = 0;
     bool is_owner = false;
     uint32_t flush_polls_left = 0;
+    PortScheduler::Account account;
   };
 
   struct Flush {
@@ -95,7 +97,10 @@ class Worker final : private datapath::Clock, private datapath::EngineObserver {
 
   void run_loop();
   void run_iteration();
-  size_t poll_devices();
+  size_t poll_ports();
+  /// Reads one batch or, if the worker has other work that the uplink's queue has waited behind,
+  /// as much as it can in kMaxReadDuration.
+  size_t read_uplink();
   size_t poll_uplink();
   void wait_for_input(size_t frame_count);
   void arm_idle_devices(protocol::Duration idle_duration);
@@ -124,6 +129,11 @@ class Worker final : private datapath::Clock, private datapath::EngineObserver {
   std::vector<Flush> flushes_;
   CounterMap detached_port_counters_;
   PollBudget poll_budget_;
+  PortScheduler port_scheduler_;
+  /// The last poll of the uplink returned a full batch.
+  bool is_uplink_backlogged_ = false;
+  /// The engine's timers left work that is due at once, such as deferred deliveries.
+  bool is_engine_backlogged_ = false;
   /// The time of the last round of polls.
   protocol::Time round_time_;
   protocol::Time last_dispatch_time_;

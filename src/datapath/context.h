@@ -40,6 +40,8 @@ struct Context {
   Clock& clock;
   protocol::Time now = protocol::kDistantPast;
   protocol::SendPolicy policy;
+  /// The new format may be used soon, so TCP connections must already leave room for its header.
+  bool clamps_mss = false;
   /// This host's own entry in the tables. It waits for a take-over or has been handed back.
   bool is_unmanaged = false;
   /// From this time the kernel may receive this host's VXLAN, which leaves no receipts.

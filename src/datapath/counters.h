@@ -17,6 +17,8 @@ namespace overlay::datapath {
   X(kHeld, "held", "Frames that waited for a lease, a drain, a probe or a guest")                 \
   X(kFragmented, "fragmented", "IPv4 packets without DF that were fragmented")                    \
   X(kTagsOmitted, "tags_omitted", "Frames sent without the tag option in order to fit")           \
+  X(kMssClamped, "mss_clamped", "TCP SYN segments whose MSS option was lowered")                  \
+  X(kDeferred, "deferred", "Frames that waited in a port's queue for the worker's time")          \
   X(kTooBig, "too_big", "Frames refused with a too-big signal")                                   \
   X(kTooBigLate, "too_big_late", "Too-big signals for frames sent before a path's MTU fell")      \
   X(kTooBigSuspected, "too_big_suspected", "Large frames lost on a path that carries them now")   \
@@ -39,6 +41,9 @@ namespace overlay::datapath {
   X(kDropHoldOverflow, "drop_hold_overflow", "Frames evicted from a full hold queue")             \
   X(kDropHoldTimeout, "drop_hold_timeout", "Frames held for a peer that did not answer")          \
   X(kDropPortOverflow, "drop_port_overflow", "Frames that a guest did not accept in time")        \
+  X(kDropOverload, "drop_overload",                                                               \
+    "Frames of the heaviest sources, beyond the worker's capacity")                               \
+  X(kDropLimit, "drop_limit", "Frames over their VM's rate or broadcast limit")                   \
   X(kDropLateAfterMove, "drop_late_after_move", "Frames that a move stopped waiting for")         \
   X(kDropUplink, "drop_uplink", "Packets that the uplink could not send")
 

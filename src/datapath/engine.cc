@@ -48,6 +48,7 @@ void Engine::Implementation::apply_assignment(const schema::Assignment& new_assi
   assignment = new_assignment;
   context.policy = protocol::make_send_policy(wire::get_formats(context.config.codecs), assignment,
                                               is_from_controller);
+  context.clamps_mss = assignment.stage() >= schema::STAGE_EXPANDED;
   const bool has_new_offer = is_from_controller && pipeline.responder.set_assignment(assignment);
   for (const auto& [address, peer] : pipeline.tables.get_peers()) {
     peer->apply_policy();
@@ -208,6 +209,7 @@ void Engine::detach_port(PortId id) {
   LocalPort& port = *std::exchange(implementation_->attached_ports.at(id), nullptr);
   port.device->get_backlog_order().set_oldest_time(
       implementation_->pipeline.context.config.worker_index, protocol::kNever);
+  port.input.drop_unsent_frames();
   port.device = nullptr;
   port.is_polled = false;
   implementation_->pipeline.ports.release(port);
@@ -232,6 +234,18 @@ size_t Engine::poll_port(PortId id) {
   return frame_count;
 }
 
+bool Engine::has_unsent_frames(PortId id) const {
+  return !implementation_->attached_ports[id]->input.get_unsent_frames().empty();
+}
+
+const VmCounters& Engine::get_vm_counters(PortId id) const {
+  return implementation_->attached_ports.at(id)->counters;
+}
+
+void Engine::set_frame_observer(PortId id, std::shared_ptr<FrameObserver> observer) {
+  implementation_->attached_ports.at(id)->observer = std::move(observer);
+}
+
 size_t Engine::poll_uplink() {
   const size_t packet_count = implementation_->pipeline.poll_uplink();
   implementation_->schedule_expiry();
@@ -246,7 +260,7 @@ void Engine::handle_redirected_packet(const InboundPacket& packet) {
 Time Engine::get_next_deadline() const {
   const Pipeline& pipeline = implementation_->pipeline;
   const auto& timers = pipeline.schedule.timers;
-  return std::min({timers.empty() ? kNever : timers.top().first, pipeline.ports.get_retry_time(),
+  return std::min({timers.empty() ? kNever : timers.top().first, pipeline.ports.get_deadline(),
                    pipeline.moves.get_deadline(), pipeline.control.get_deadline(),
                    implementation_->expiry_at, implementation_->assignment_check_at,
                    implementation_->resume_at});
@@ -272,9 +286,7 @@ void Engine::run_timers() {
       peer->on_timer(timers.top().first);
     }
   }
-  if (now >= pipeline.ports.get_retry_time()) {
-    pipeline.ports.retry_backlogs();
-  }
+  pipeline.ports.send_waiting_frames();
   if (now >= pipeline.moves.get_deadline()) {
     pipeline.moves.update();
   }

@@ -14,9 +14,11 @@
 
 #include "datapath/counters.h"
 #include "datapath/direct_sender_record.h"
+#include "datapath/frame_observer.h"
 #include "datapath/move_fences.h"
 #include "datapath/port.h"
 #include "datapath/uplink.h"
+#include "datapath/vm_counters.h"
 #include "datapath/vm_key.h"
 #include "protocol/runtime_record.h"
 #include "protocol/time.h"
@@ -117,6 +119,8 @@ class Engine {
 
   /// Forwards one batch and returns its size. 0 means that the source is empty.
   size_t poll_port(PortId id);
+  /// True if poll_port() has frames to forward even if the device has none.
+  bool has_unsent_frames(PortId id) const;
   size_t poll_uplink();
   void handle_redirected_packet(const InboundPacket& packet);
 
@@ -132,6 +136,10 @@ class Engine {
   void import_state(const std::string& state);
 
   const Counters& get_counters() const;
+  /// This worker's part of the port's counters.
+  const VmCounters& get_vm_counters(PortId id) const;
+  /// Null removes the port's observer.
+  void set_frame_observer(PortId id, std::shared_ptr<FrameObserver> observer);
   /// Summaries of the peers with recent traffic.
   std::vector<schema::PeerReport> summarize_peers() const;
   /// Starts measuring the first `lane_count` lanes to a peer in every format of the build.

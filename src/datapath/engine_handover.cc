@@ -87,6 +87,10 @@ std::string Engine::export_state() const {
       saved_event.set_ip_mtu(event.ip_mtu);
     }
     codec.save(port->backlog, *saved_vm.mutable_backlog());
+    for (const std::vector<uint8_t>& frame : port->input.get_unsent_frames()) {
+      saved_vm.add_unsent_frames(frame.data(), frame.size());
+    }
+    saved_vm.mutable_counters()->Add(port->counters.begin(), port->counters.end());
   }
   pipeline.moves.save(saved, codec);
   return saved.SerializeAsString();
@@ -136,6 +140,13 @@ void Engine::import_state(const std::string& state) {
         port->waiting_too_big_events.push_back(
             {{event.headers().begin(), event.headers().end()}, event.frame_size(), event.ip_mtu()});
       }
+      for (const std::string& frame : saved_vm.unsent_frames()) {
+        port->input.add_unsent_frame(
+            {reinterpret_cast<const uint8_t*>(frame.data()), frame.size()});
+      }
+      std::copy_n(saved_vm.counters().begin(),
+                  std::min<size_t>(saved_vm.counters_size(), kVmCounterCount),
+                  port->counters.begin());
       codec.restore(saved_vm.backlog(), port->backlog, port->key);
       pipeline.ports.publish_order(*port);
       restore_barriers(saved_vm, *port);

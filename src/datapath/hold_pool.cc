@@ -13,7 +13,7 @@ constexpr size_t kEvictionBytes = size_t{32} << 10;
 /// A restarted host receives what all its peers held for it at once, before its guests have
 /// reconnected, and its own lease replies queue behind that.
 constexpr protocol::Duration kStartDuration = std::chrono::seconds(2);
-constexpr size_t kStartCapacityFactor = 16;
+constexpr size_t kExtensionFactor = 16;
 constexpr size_t kRetainedBytes = size_t{256} << 10;
 
 size_t get_allocation_size(const HeldFrame& frame) { return sizeof(HeldFrame) + frame.size; }
@@ -22,7 +22,7 @@ size_t get_allocation_size(const HeldFrame& frame) { return sizeof(HeldFrame) + 
 
 HoldPool::HoldPool(size_t capacity_bytes, Counters& counters, protocol::Time now)
     : capacity_bytes_(capacity_bytes),
-      started_at_(now),
+      extended_until_(now + kStartDuration),
       counters_(counters),
       memory_({.max_blocks_per_chunk = 256,
                .largest_required_pool_block = sizeof(HeldFrame) + wire::kMaxFrameSize}) {}
@@ -64,6 +64,47 @@ void HoldPool::free(HeldFrame* frame) {
 }
 
 void HoldPool::push(HoldQueue& queue, HeldFrame* frame) {
+  link_to_queue(queue, frame);
+  link_to_share(frame);
+  if (is_over_capacity(frame->enqueued_at)) {
+    evict_frames();
+  }
+}
+
+void HoldPool::push_deferred(HoldQueue& queue, HeldFrame* frame) {
+  link_to_queue(queue, frame);
+  frame->share = nullptr;
+  deferred_bytes_ += get_allocation_size(*frame);
+}
+
+void HoldPool::charge_deferred_frames(HoldQueue& queue) {
+  HeldFrame* first = nullptr;
+  for (HeldFrame* frame = queue.tail_; frame != nullptr && frame->share == nullptr;
+       frame = frame->previous) {
+    first = frame;
+  }
+  if (first == nullptr) {
+    return;
+  }
+  for (HeldFrame* frame = first; frame != nullptr; frame = frame->next) {
+    deferred_bytes_ -= get_allocation_size(*frame);
+    link_to_share(frame);
+  }
+  for (const protocol::Time now = queue.tail_->enqueued_at;
+       is_over_capacity(now) && evict_frames();) {
+  }
+}
+
+bool HoldPool::is_over_capacity(protocol::Time now) const {
+  return used_bytes_ - deferred_bytes_ >
+         capacity_bytes_ * (now < extended_until_ ? kExtensionFactor : 1);
+}
+
+bool HoldPool::is_nearly_full() const {
+  return used_bytes_ - deferred_bytes_ > capacity_bytes_ * kExtensionFactor / 2;
+}
+
+void HoldPool::link_to_queue(HoldQueue& queue, HeldFrame* frame) {
   if (queue.empty()) {
     queue.index_ = queues_.size();
     queues_.push_back(&queue);
@@ -72,26 +113,27 @@ void HoldPool::push(HoldQueue& queue, HeldFrame* frame) {
   frame->next = nullptr;
   frame->previous = std::exchange(queue.tail_, frame);
   (frame->previous != nullptr ? frame->previous->next : queue.head_) = frame;
+}
 
+void HoldPool::link_to_share(HeldFrame* frame) {
   HoldShare& share = shares_[{frame->owner, frame->encapsulation != nullptr}];
   share.byte_count += get_allocation_size(*frame);
   frame->share = &share;
   frame->newer = nullptr;
   frame->older = std::exchange(share.newest, frame);
   (frame->older != nullptr ? frame->older->newer : share.oldest) = frame;
-  const bool is_starting = frame->enqueued_at - started_at_ < kStartDuration;
-  if (used_bytes_ > capacity_bytes_ * (is_starting ? kStartCapacityFactor : 1)) {
-    evict();
-  }
 }
 
 HeldFrame* HoldPool::pop(HoldQueue& queue) { return unlink(queue.head_); }
 
 HeldFrame* HoldPool::unlink(HeldFrame* frame) {
-  HoldShare& share = *frame->share;
-  share.byte_count -= get_allocation_size(*frame);
-  (frame->older != nullptr ? frame->older->newer : share.oldest) = frame->newer;
-  (frame->newer != nullptr ? frame->newer->older : share.newest) = frame->older;
+  if (HoldShare* share = frame->share) {
+    share->byte_count -= get_allocation_size(*frame);
+    (frame->older != nullptr ? frame->older->newer : share->oldest) = frame->newer;
+    (frame->newer != nullptr ? frame->newer->older : share->newest) = frame->older;
+  } else {
+    deferred_bytes_ -= get_allocation_size(*frame);
+  }
 
   HoldQueue& queue = *frame->queue;
   (frame->previous != nullptr ? frame->previous->next : queue.head_) = frame->next;
@@ -106,6 +148,9 @@ HeldFrame* HoldPool::unlink(HeldFrame* frame) {
 
 void HoldPool::drop(HeldFrame* frame, Counter reason) {
   ++counters_[frame->encapsulation ? reason : kDropPortOverflow];
+  if (on_drop) {
+    on_drop(*frame);
+  }
   free(frame);
 }
 
@@ -131,15 +176,34 @@ void HoldPool::drop_if(const Predicate& predicate, Counter reason) {
   }
 }
 
-void HoldPool::evict() {
-  HoldShare& victim = std::ranges::max_element(shares_, {}, [](const auto& entry) {
-                        return entry.second.byte_count;
-                      })->second;
-  const size_t remaining_bytes =
-      victim.byte_count - std::min(kEvictionBytes, (victim.byte_count + 1) / 2);
+HoldShare& HoldPool::select_victim() {
+  HoldShare* victim = &shares_.begin()->second;
+  size_t max_network_bytes = 0;
+  // The shares of one network are adjacent.
+  for (auto entry = shares_.begin(); entry != shares_.end();) {
+    const uint32_t vni = entry->first.first.vni;
+    HoldShare* largest = &entry->second;
+    size_t network_bytes = 0;
+    for (; entry != shares_.end() && entry->first.first.vni == vni; ++entry) {
+      network_bytes += entry->second.byte_count;
+      largest = entry->second.byte_count > largest->byte_count ? &entry->second : largest;
+    }
+    if (network_bytes > max_network_bytes) {
+      max_network_bytes = network_bytes;
+      victim = largest;
+    }
+  }
+  return *victim;
+}
+
+bool HoldPool::evict_frames() {
+  HoldShare& victim = select_victim();
+  const size_t initial_bytes = victim.byte_count;
+  const size_t remaining_bytes = initial_bytes - std::min(kEvictionBytes, (initial_bytes + 1) / 2);
   while (victim.byte_count > remaining_bytes) {
     drop(unlink(victim.oldest), kDropHoldOverflow);
   }
+  return initial_bytes != 0;
 }
 
 void HoldPool::expire(protocol::Time now) {

@@ -34,6 +34,7 @@ struct HeldFrame {
   HeldFrame* older = nullptr;
   HeldFrame* newer = nullptr;
   HoldQueue* queue = nullptr;
+  /// Null for a deferred frame.
   HoldShare* share = nullptr;
 
   uint8_t* data() { return reinterpret_cast<uint8_t*>(this + 1); }
@@ -65,9 +66,9 @@ struct HoldShare {
   HeldFrame* newest = nullptr;
 };
 
-/// Bounds the memory of all held frames. When it is full, the VM that holds the most loses its
-/// oldest frames, so a dead peer or a stalled guest costs no other VM a frame, and costs its own VM
-/// none of those that wait one round trip for a healthy peer.
+/// Bounds the memory of all held frames. When it is full, the largest holder in the network that
+/// holds the most loses its oldest frames. A dead peer or a stalled guest therefore costs no other
+/// VM a frame, and costs its own VM none of those that wait one round trip for a healthy peer.
 class HoldPool {
  public:
   using Predicate = std::function<bool(const HeldFrame&)>;
@@ -76,6 +77,12 @@ class HoldPool {
   ~HoldPool();
 
   bool empty() const { return queues_.empty(); }
+  /// Multiplies the capacity by 16 until `end_time`, as in the first seconds after a start.
+  void extend_capacity(protocol::Time end_time) {
+    extended_until_ = std::max(extended_until_, end_time);
+  }
+  /// True if more than half of the extended capacity is in use.
+  bool is_nearly_full() const;
 
   /// Copies a frame. The caller passes it to push() or free().
   HeldFrame* allocate(const ValidatedFrame& frame,
@@ -89,6 +96,11 @@ class HoldPool {
 
   /// May evict frames from any queue.
   void push(HoldQueue& queue, HeldFrame* frame);
+  /// For a frame that waits only for the worker's time. The DeliveryScheduler bounds those, so it
+  /// uses no share of the capacity and is never evicted.
+  void push_deferred(HoldQueue& queue, HeldFrame* frame);
+  /// Makes the deferred frames at the end of `queue` ordinary ones. May evict frames.
+  void charge_deferred_frames(HoldQueue& queue);
   /// The caller passes the frame to push() or free().
   HeldFrame* pop(HoldQueue& queue);
 
@@ -99,17 +111,26 @@ class HoldPool {
   /// Drops frames older than kMaxHoldTime, and returns unused memory.
   void expire(protocol::Time now);
 
+  /// Sees every frame that the pool drops.
+  std::function<void(const HeldFrame&)> on_drop;
+
  private:
-  void evict();
+  void link_to_queue(HoldQueue& queue, HeldFrame* frame);
+  void link_to_share(HeldFrame* frame);
+  bool is_over_capacity(protocol::Time now) const;
+  HoldShare& select_victim();
+  /// Returns false if no frame can be evicted.
+  bool evict_frames();
   /// Takes a frame out of its queue and its share.
   HeldFrame* unlink(HeldFrame* frame);
   /// A frame that waits for a guest is dropped as port overflow, whatever `reason` is.
   void drop(HeldFrame* frame, Counter reason);
 
   size_t capacity_bytes_;
-  protocol::Time started_at_;
+  protocol::Time extended_until_;
   Counters& counters_;
   size_t used_bytes_ = 0;
+  size_t deferred_bytes_ = 0;
   size_t peak_bytes_ = 0;
   std::pmr::unsynchronized_pool_resource memory_;
   std::vector<HoldQueue*> queues_;

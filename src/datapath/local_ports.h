@@ -2,7 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
-#include "datapath/context.h"
+#include "datapath/delivery_scheduler.h"
+#include "datapath/guest_input.h"
 
 namespace overlay::datapath {
 
@@ -16,6 +17,10 @@ struct TooBigEvent {
 
 /// A local VM's side of the pipeline. It exists while the VM is in the tables or has a device.
 struct LocalPort {
+  LocalPort(Context& context, VmKey key) : key(key), input(context, key, counters) {}
+
+  /// Applies the VM's entry in the tables.
+  void configure(const schema::Vm& entry);
   /// Empties `waiting_too_big_events`, and reports them unless the guest has taken its backlog.
   void report_waiting_too_big_events(EngineObserver& observer);
 
@@ -27,7 +32,13 @@ struct LocalPort {
   /// This worker has read a frame from the device, so it is the one that polls it.
   bool is_polled = false;
   uint8_t staged_count = 0;
-  /// Frames that the guest has not accepted yet. They precede the staged ones.
+  /// A staged frame is one of several copies, so its network is charged for the send.
+  bool has_staged_broadcast = false;
+  PortLoad load;
+  VmCounters counters = {};
+  /// Null unless the port is captured.
+  std::shared_ptr<FrameObserver> observer;
+  /// Frames that wait for the guest or for the worker's time. They precede the staged ones.
   HoldQueue backlog;
   /// The newest frame in the backlog that a move's marker was about.
   protocol::Time order_requested_at = protocol::kDistantPast;
@@ -37,13 +48,15 @@ struct LocalPort {
   /// For the ICMP replies that joined the backlog since it was last empty. They are raised if the
   /// guest leaves.
   std::vector<TooBigEvent> waiting_too_big_events;
+  GuestInput input;
 };
 
-/// Delivers frames to guests in batches. A frame that a guest cannot take yet joins its port's
-/// backlog, so delivery never blocks and a stalled guest delays no other.
+/// Delivers frames to guests in batches. A frame that a guest cannot take yet, or that the
+/// DeliveryScheduler defers, joins its port's backlog. Delivery therefore never blocks, and neither
+/// a stalled guest nor a flooded one delays another.
 class LocalPorts {
  public:
-  explicit LocalPorts(Context& context);
+  LocalPorts(Context& context, Uplink& uplink);
   ~LocalPorts();
 
   LocalPort& get_or_create(VmKey key);
@@ -51,6 +64,7 @@ class LocalPorts {
   /// Destroys the port if it has neither a VM nor a device. Nothing may be staged.
   void release(LocalPort& port);
   const auto& get_all() const { return ports_; }
+  DeliveryScheduler& get_scheduler() { return scheduler_; }
 
   /// `frame` must stay unchanged until flush().
   [[gnu::always_inline]] void deliver(LocalPort& port, wire::Bytes frame) {
@@ -88,14 +102,30 @@ class LocalPorts {
 
   /// Offers the backlogs again at once.
   void wake();
-  protocol::Time get_retry_time() const { return retry_at_; }
-  void retry_backlogs();
+  /// When send_waiting_frames() has work.
+  protocol::Time get_deadline() const {
+    return scheduler_.has_scheduled_ports() ? context_.now : retry_at_;
+  }
+  /// Gives the deferred frames one turn, and offers guests their backlogs again if that is due.
+  void send_waiting_frames();
 
  private:
-  /// Returns true if the guest accepted a frame.
-  bool send_backlog(LocalPort& port);
+  /// The slow part of flush().
+  void send_or_enqueue(LocalPort& port, std::span<const wire::Bytes> frames, bool is_metered);
+  /// Returns how many of `frames` the guest accepted.
+  size_t send_frames(LocalPort& port, std::span<const wire::Bytes> frames);
+  /// The same, and charges the time to the port's network.
+  size_t send_metered_frames(LocalPort& port, std::span<const wire::Bytes> frames);
+  void defer_frames(LocalPort& port, std::span<const wire::Bytes> frames);
+  /// For frames that the guest has not accepted.
+  void hold_frames(LocalPort& port, std::span<const wire::Bytes> frames);
+  /// Sends up to `max_count` frames and returns their count. Afterward the port is scheduled if it
+  /// has further frames that its guest may accept.
+  size_t send_backlog(LocalPort& port, size_t max_count);
+  void retry_backlogs();
 
   Context& context_;
+  DeliveryScheduler scheduler_;
   absl::btree_map<VmKey, std::unique_ptr<LocalPort>> ports_;
   std::vector<LocalPort*> staged_ports_;
   std::unique_ptr<uint8_t[]> copies_;

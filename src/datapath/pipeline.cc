@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "wire/directed_copy.h"
+#include "wire/tcp_mss.h"
 
 namespace overlay::datapath {
 namespace {
@@ -34,7 +35,7 @@ bool has_valid_size(wire::Bytes frame) {
 Pipeline::Pipeline(EngineConfig config, Clock& clock, Uplink& uplink, EngineObserver& observer)
     : context(std::move(config), clock),
       transmitter(context, uplink),
-      ports(context),
+      ports(context, uplink),
       tables(context, transmitter, schedule, ports),
       responder(wire::get_formats(context.config.codecs), context.config.incarnation, context.now),
       moves(context, transmitter, ports, tables, observer, *this),
@@ -43,42 +44,60 @@ Pipeline::Pipeline(EngineConfig config, Clock& clock, Uplink& uplink, EngineObse
       observer_(observer) {}
 
 size_t Pipeline::poll_port(LocalPort& port) {
-  const size_t frame_count = forward_port_batch(port);
+  const size_t frame_count = forward_port_batch(port, kBatchSize);
   if (frame_count != 0) {
     complete_batch();
   }
   return frame_count;
 }
 
-size_t Pipeline::forward_port_batch(LocalPort& port) {
-  const size_t frame_count = port.device->receive(port_frames_);
-  if (frame_count == 0) {
+size_t Pipeline::forward_port_batch(LocalPort& port, size_t max_copy_count) {
+  const GuestInput::Batch batch =
+      port.input.read_batch(*port.device, port_frames_, port.observer.get());
+  if (batch.read_count == 0) {
     return 0;
   }
-  context.update_time();
   port.is_polled = true;
+  size_t consumed_count = batch.frames.size();
   if (port.vm != nullptr) {
-    forward_frames(*port.vm, std::span(port_frames_).first(frame_count));
+    consumed_count = forward_frames(*port.vm, batch.frames, max_copy_count);
   } else {
-    context.counters[kDropUnknownSource] += frame_count;
+    context.counters[kDropUnknownSource] += consumed_count;
   }
   transmitter.flush();
-  port.device->release();
-  return frame_count;
+  port.input.finish_batch(*port.device, batch, consumed_count);
+  return batch.read_count - std::min(batch.read_count - 1, batch.frames.size() - consumed_count);
 }
 
-void Pipeline::forward_frames(Vm& source, std::span<const wire::Bytes> frames) {
+void Pipeline::count_sent_drop(const Vm& source, Counter reason) {
+  ++context.counters[reason];
+  if (source.port != nullptr) {
+    ++source.port->counters[kVmSentDrops];
+  }
+}
+
+size_t Pipeline::forward_frames(Vm& source, std::span<const wire::Bytes> frames,
+                                size_t max_copy_count) {
   const VmKey source_key = source.key;
   size_t valid_count = 0;
-  for (wire::Bytes bytes : frames) {
+  size_t consumed_count = 0;
+  for (size_t broadcast_copy_count = 0;
+       consumed_count < frames.size() && valid_count + broadcast_copy_count < max_copy_count;) {
+    const wire::Bytes bytes = frames[consumed_count++];
     if (!has_valid_size(bytes)) [[unlikely]] {
-      ++context.counters[kDropMalformed];
+      count_sent_drop(source, kDropMalformed);
       continue;
     }
     const ValidatedFrame frame = ValidatedFrame::from_bytes(bytes);
     if (frame.source != source_key.mac) [[unlikely]] {
-      ++context.counters[kDropSpoofedSource];
+      count_sent_drop(source, kDropSpoofedSource);
       continue;
+    }
+    if (wire::is_multicast(frame.destination)) [[unlikely]] {
+      Network& network = *source.network;
+      tables.update_members(network);
+      broadcast_copy_count +=
+          network.peers.size() + network.directed_vms.size() + network.local_vms.size() - 1;
     }
     tables.prefetch_vm({source_key.vni, frame.destination});
     valid_frames_[valid_count++] = frame;
@@ -100,12 +119,13 @@ void Pipeline::forward_frames(Vm& source, std::span<const wire::Bytes> frames) {
       forward(source, destinations[index], valid_frames_[index]);
     }
   }
+  return consumed_count;
 }
 
 void Pipeline::read_port_empty(LocalPort& port) {
   for (int batch = 0; batch < kMaxDepartedBatchCount && port.device != nullptr && port.is_polled;
        ++batch) {
-    if (forward_port_batch(port) == 0) {
+    if (forward_port_batch(port, SIZE_MAX) == 0) {
       break;
     }
   }
@@ -138,7 +158,7 @@ void Pipeline::forward_held_frame(HeldFrame& frame) {
     return;
   }
   if (destination == nullptr || destination == &source) [[unlikely]] {
-    ++context.counters[kDropUnknownDestination];
+    count_sent_drop(source, kDropUnknownDestination);
     return;
   }
   if (destination->move != nullptr || destination->accepts_late_relays) [[unlikely]] {
@@ -148,7 +168,7 @@ void Pipeline::forward_held_frame(HeldFrame& frame) {
   } else if (destination->port != nullptr) {
     deliver(source, {}, *destination, ports.copy_frame(frame));
   } else {
-    ++context.counters[kDropUnknownDestination];
+    count_sent_drop(source, kDropUnknownDestination);
   }
 }
 
@@ -167,7 +187,7 @@ void Pipeline::forward_to_vm(Vm& source, Vm& destination, const ValidatedFrame& 
     moves.record_direct_frame(context.config.address, source, destination, frame.bytes);
     deliver(source, {}, destination, ports.copy_frame(frame));
   } else {
-    ++context.counters[kDropUnknownDestination];
+    count_sent_drop(source, kDropUnknownDestination);
   }
 }
 
@@ -201,6 +221,7 @@ void Pipeline::broadcast(Vm& source, const ValidatedFrame& frame) {
             tags.empty() ? Policy::Tags(source.tags) : Policy::Tags(option_tags.data(), tag_count),
             destination.tags)) {
       ++context.counters[kDropPolicy];
+      ++destination.port->counters[kVmReceivedDrops];
       return;
     }
   }
@@ -217,6 +238,7 @@ void Pipeline::deliver_broadcast(wire::Ipv4Address sender, const Vm& source, wir
       if (destination->accepts_late_relays) [[unlikely]] {
         moves.record_direct_frame(sender, source, *destination, frame);
       }
+      destination->port->has_staged_broadcast = true;
       deliver(source, tags, *destination, frame);
     }
   }
@@ -259,8 +281,10 @@ size_t Pipeline::poll_uplink() {
     control.handle_error(error);
   }
   if (packet_count != 0) {
+    ports.get_scheduler().begin_uplink_batch(packet_count);
     handle_packets(std::span(inbound_packets_).first(packet_count));
     ports.flush();
+    ports.get_scheduler().end_uplink_batch();
     uplink_.release();
   }
   control.run_deferred();
@@ -413,6 +437,10 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
       return;
     }
   }
+  if (ports.get_scheduler().is_shedding() &&
+      shed_frame(*source, is_broadcast ? nullptr : destination)) [[unlikely]] {
+    return;
+  }
   // Only these two outer values can change the inner packet.
   if (packet.ecn == kEcnCongestionExperienced || packet.ecn == kEcnCapable1) [[unlikely]] {
     const wire::MutableBytes copy = ports.copy_frame(frame);
@@ -425,9 +453,39 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
 
   if (is_broadcast) [[unlikely]] {
     receive_broadcast(packet, *source, header.tags, frame);
-  } else {
-    receive_for_vm(packet.source, *source, header.tags, *destination, frame);
+    return;
   }
+  if (context.clamps_mss && wire::find_tcp_syn(frame.bytes) != 0) [[unlikely]] {
+    frame.bytes = clamp_mss(*destination, frame);
+  }
+  receive_for_vm(packet.source, *source, header.tags, *destination, frame);
+}
+
+bool Pipeline::shed_frame(const Vm& source, const Vm* destination) {
+  tables.update_members(*source.network);
+  const std::span<const Vm* const> receivers =
+      destination != nullptr ? std::span<const Vm* const>(&destination, 1)
+                             : std::span<const Vm* const>(source.network->local_vms);
+  if (receivers.empty() || !ports.get_scheduler().should_shed(*receivers[0]->port->load.network,
+                                                              source.key.mac, receivers.size())) {
+    return false;
+  }
+  ++context.counters[kDropOverload];
+  for (const Vm* receiver : receivers) {
+    ++receiver->port->counters[kVmReceivedDrops];
+  }
+  return true;
+}
+
+wire::Bytes Pipeline::clamp_mss(const Vm& destination, const ValidatedFrame& frame) {
+  const Encapsulation& encapsulation = *destination.encapsulation;
+  const PrebuiltHeader header =
+      std::ranges::max(encapsulation.may_omit_tags ? encapsulation.untagged : encapsulation.tagged,
+                       {}, &PrebuiltHeader::size);
+  const wire::MutableBytes copy = ports.copy_frame(frame);
+  const size_t max_frame_size = context.get_link_mtu() - wire::kOuterHeaderSize - header.size;
+  context.counters[kMssClamped] += wire::clamp_tcp_mss(copy, max_frame_size) ? 1 : 0;
+  return copy;
 }
 
 void Pipeline::route_too_big_signal(TooBigSignal& signal) {

@@ -48,11 +48,15 @@ class Pipeline final : private MoveForwarder {
   void forward_held_frame(HeldFrame& frame) override;
   void read_port_empty(LocalPort& port) override;
 
-  /// Forwards one batch from a port, and leaves peers that need service scheduled.
-  size_t forward_port_batch(LocalPort& port);
+  /// Forwards one batch from a port, and leaves peers that need service scheduled. The batch ends
+  /// with the frame that brings its copies to `max_copy_count`.
+  size_t forward_port_batch(LocalPort& port, size_t max_copy_count);
   /// `destination` is the VM with the frame's destination MAC, or null.
   void forward(Vm& source, Vm* destination, const ValidatedFrame& frame);
-  void forward_frames(Vm& source, std::span<const wire::Bytes> frames);
+  /// Returns how many of `frames` it has forwarded or dropped.
+  size_t forward_frames(Vm& source, std::span<const wire::Bytes> frames, size_t max_copy_count);
+  /// Counts a dropped frame of `source`, which need not be local.
+  void count_sent_drop(const Vm& source, Counter reason);
   /// The slow path to one VM: it is moving, or the frame has a group address.
   void forward_to_vm(Vm& source, Vm& destination, const ValidatedFrame& frame,
                      uint32_t broadcast_id = 0);
@@ -64,6 +68,12 @@ class Pipeline final : private MoveForwarder {
   /// `source` and `destination` are the VMs with the frame's MAC addresses, or null.
   void receive_frame(const InboundPacket& packet, const wire::TunnelHeader& header, Vm* source,
                      Vm* destination);
+  /// Returns true, after counting the drop, if the frame is shed. `destination` is null for a
+  /// broadcast.
+  bool shed_frame(const Vm& source, const Vm* destination);
+  /// Returns a copy of the SYN `frame` that keeps the segments of `destination` small enough for
+  /// every format.
+  wire::Bytes clamp_mss(const Vm& destination, const ValidatedFrame& frame);
   /// Applies the policy. `tags` is the tag option, or empty to use the inventory's tags.
   void deliver(const Vm& source, wire::Bytes tags, const Vm& destination, wire::Bytes frame);
   /// Delivers to the local VMs that are not in a relayed move.

@@ -8,10 +8,14 @@
 namespace overlay::datapath {
 
 inline constexpr size_t kBatchSize = 64;
+/// The largest IPv6 packet, with its link header. A port passes on frames that no path carries, so
+/// that they get their too-big signal.
+inline constexpr size_t kMaxGuestFrameSize = (size_t{64} << 10) + 64;
 
 enum class GuestState : uint8_t { kUnknown, kAttached, kDetached };
 
-/// A VM's network interface. Frames are complete: checksummed and at most wire::kMaxFrameSize.
+/// A VM's network interface. Frames are complete and checksummed. Those from the guest have at most
+/// kMaxGuestFrameSize bytes, and those for it at most wire::kMaxFrameSize.
 /// One worker calls receive() and release(). With several workers, any of them calls send().
 class Port {
  public:

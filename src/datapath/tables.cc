@@ -158,6 +158,9 @@ void Tables::set_vm(const schema::Vm& entry, VmListener& listener) {
   set_local(*vm, is_local || vm->port != nullptr);
   listener.on_vm_changed(*vm);
   set_local(*vm, is_local);
+  if (is_local) {
+    vm->port->configure(entry);
+  }
 }
 
 void Tables::remove_vm(Vm& vm, VmListener& listener) {

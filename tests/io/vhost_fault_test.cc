@@ -67,7 +67,7 @@ TEST_F(VhostFaultTest, DropsInvalidTransmitBuffersAndReturnsThem) {
 
 TEST_F(VhostFaultTest, DropsAnOversizeFrameAndAHeadBeyondTheTable) {
   expect_forwarding();
-  guest_.transmit_frame(make_frame(wire::kMaxFrameSize + 1));
+  guest_.transmit_frame(make_frame(datapath::kMaxGuestFrameSize + 1));
   guest_.publish_head(kTransmitQueue, TestGuest::kQueueSize);
   EXPECT_THAT(receive_batch(*port_), IsEmpty());
   EXPECT_EQ(get_counter(*port_, "drop_oversize_frame"), 1);

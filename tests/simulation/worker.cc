@@ -123,7 +123,8 @@ void Worker::poll_once() {
     work_count += engine_.poll_uplink();
   }
   for (auto& [vm, attachment] : attachments_) {
-    if (host_.get_polling_worker(vm) == index_ && attachment.port->has_frames()) {
+    if (host_.get_polling_worker(vm) == index_ &&
+        (attachment.port->has_frames() || engine_.has_unsent_frames(attachment.id))) {
       work_count += engine_.poll_port(attachment.id);
     }
   }

@@ -22,10 +22,10 @@ Announcement make_announcement(wire::MacAddress mac) {
 class VhostUserPort final : public Port {
  public:
   VhostUserPort(const std::filesystem::path& socket_path, wire::MacAddress mac)
-      : backend_(socket_path, wire::kMaxFrameSize), mac_(mac) {}
+      : backend_(socket_path, datapath::kMaxGuestFrameSize), mac_(mac) {}
 
   VhostUserPort(const state::VhostUserPort& state, ExportReader& reader)
-      : backend_(state.backend(), reader, wire::kMaxFrameSize), mac_(state.mac()) {}
+      : backend_(state.backend(), reader, datapath::kMaxGuestFrameSize), mac_(state.mac()) {}
 
   void start(Poller& poller, DeviceCallbacks callbacks) override {
     backend_.start(poller, std::move(callbacks));

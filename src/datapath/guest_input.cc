@@ -1,0 +1,110 @@
+#include "datapath/guest_input.h"
+
+#include "wire/inner_frame.h"
+
+namespace overlay::datapath {
+
+void GuestInput::set_limits(uint64_t max_bits_per_second, uint32_t max_broadcasts_per_second) {
+  // The segments of two TCP packets with segmentation offload fit the bucket at any rate.
+  byte_limiter_.set_rate(static_cast<double>(max_bits_per_second) / 8, 2 * kMaxGuestFrameSize);
+  constexpr double kMinBroadcastBurst = 16;
+  broadcast_limiter_.set_rate(max_broadcasts_per_second, kMinBroadcastBurst);
+}
+
+GuestInput::Batch GuestInput::read_batch(Port& device, std::span<wire::Bytes> buffer,
+                                         FrameObserver* observer) {
+  is_batch_in_device_ = unsent_frames_.empty();
+  if (!is_batch_in_device_) [[unlikely]] {
+    context_.update_time();
+    const std::span<const wire::Bytes> frames = peek_unsent_frames(buffer);
+    return {frames.size(), frames};
+  }
+  const size_t read_count = device.receive(buffer);
+  if (read_count == 0) {
+    return {};
+  }
+  context_.update_time();
+  std::span<wire::Bytes> frames = buffer.first(read_count);
+  size_t byte_count = 0;
+  size_t max_size = 0;
+  for (const wire::Bytes frame : frames) {
+    byte_count += frame.size();
+    max_size = std::max(max_size, frame.size());
+  }
+  counters_[kVmSentFrames] += read_count;
+  counters_[kVmSentBytes] += byte_count;
+  if (observer != nullptr) [[unlikely]] {
+    observer->on_frames(frames);
+  }
+  if (byte_limiter_.is_enabled() || broadcast_limiter_.is_enabled()) [[unlikely]] {
+    frames = apply_limits(frames);
+  }
+  if (max_size <= wire::kMaxFrameSize) [[likely]] {
+    return {read_count, frames};
+  }
+  split_oversize_frames(frames);
+  device.release();
+  is_batch_in_device_ = false;
+  return {read_count, peek_unsent_frames(buffer)};
+}
+
+void GuestInput::finish_batch(Port& device, const Batch& batch, size_t consumed_count) {
+  if (!is_batch_in_device_) [[unlikely]] {
+    unsent_frames_.erase(unsent_frames_.begin(),
+                         unsent_frames_.begin() + static_cast<ptrdiff_t>(consumed_count));
+    return;
+  }
+  for (const wire::Bytes frame : batch.frames.subspan(consumed_count)) {
+    add_unsent_frame(frame);
+  }
+  device.release();
+}
+
+void GuestInput::drop_unsent_frames() {
+  context_.counters[kDropUnknownSource] += unsent_frames_.size();
+  counters_[kVmSentDrops] += unsent_frames_.size();
+  unsent_frames_.clear();
+}
+
+std::span<const wire::Bytes> GuestInput::peek_unsent_frames(std::span<wire::Bytes> buffer) const {
+  const size_t count = std::min(buffer.size(), unsent_frames_.size());
+  std::copy_n(unsent_frames_.begin(), count, buffer.begin());
+  return buffer.first(count);
+}
+
+std::span<wire::Bytes> GuestInput::apply_limits(std::span<wire::Bytes> frames) {
+  const auto exceeds_limit = [&](wire::Bytes frame) {
+    const bool is_broadcast = frame.size() >= wire::kEthernetHeaderSize &&
+                              wire::is_multicast(wire::load_mac(frame.data()));
+    return (is_broadcast && !broadcast_limiter_.try_consume(1, context_.now)) ||
+           !byte_limiter_.try_consume(static_cast<double>(frame.size()), context_.now);
+  };
+  const size_t drop_count = std::ranges::remove_if(frames, exceeds_limit).size();
+  context_.counters[kDropLimit] += drop_count;
+  counters_[kVmSentDrops] += drop_count;
+  counters_[kVmLimitDrops] += drop_count;
+  return frames.first(frames.size() - drop_count);
+}
+
+void GuestInput::split_oversize_frames(std::span<const wire::Bytes> frames) {
+  for (const wire::Bytes frame : frames) {
+    // The pipeline counts a frame with a forged source, and nobody may get a signal for it.
+    if (frame.size() <= wire::kMaxFrameSize || wire::load_mac(&frame[6]) != vm_.mac) {
+      add_unsent_frame(frame.first(std::min(frame.size(), wire::kMaxFrameSize)));
+    } else if (wire::is_fragmentable(frame)) {
+      ++context_.counters[kFragmented];
+      wire::fragment_ipv4(frame, wire::kMaxFrameSize,
+                          [&](wire::Bytes fragment) { add_unsent_frame(fragment); });
+    } else {
+      ++context_.counters[kTooBig];
+      TooBigSignal signal = {.vni = vm_.vni,
+                             .headers = {frame.begin(), frame.begin() + wire::kMaxTooBigReplySize},
+                             .frame_size = static_cast<uint32_t>(frame.size()),
+                             .max_frame_size = wire::kMaxFrameSize};
+      wire::store_mac(&signal.headers[6], vm_.mac);  // The guest may have rewritten it since.
+      context_.too_big_signals.push_back(std::move(signal));
+    }
+  }
+}
+
+}  // namespace overlay::datapath

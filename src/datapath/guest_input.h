@@ -1,0 +1,57 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "datapath/context.h"
+#include "datapath/frame_observer.h"
+#include "datapath/rate_limiter.h"
+#include "datapath/vm_counters.h"
+
+namespace overlay::datapath {
+
+/// The frames from one guest, in order. It counts them, applies the VM's limits, and fragments or
+/// refuses those over wire::kMaxFrameSize.
+///
+/// The caller may consume only a prefix of a batch. The rest is copied, and the next read returns
+/// it, as if it had stayed in the guest's ring.
+class GuestInput {
+ public:
+  GuestInput(Context& context, VmKey vm, VmCounters& counters)
+      : context_(context), vm_(vm), counters_(counters) {}
+
+  /// Limits of 0 mean none.
+  void set_limits(uint64_t max_bits_per_second, uint32_t max_broadcasts_per_second);
+
+  struct Batch {
+    /// 0 if the guest has sent nothing. It includes dropped frames, which `frames` does not.
+    size_t read_count = 0;
+    std::span<const wire::Bytes> frames;
+  };
+  /// The frames are a prefix of `buffer`. `observer` may be null.
+  Batch read_batch(Port& device, std::span<wire::Bytes> buffer, FrameObserver* observer);
+  /// Follows every read_batch() with a `read_count`, once its frames are no longer used.
+  void finish_batch(Port& device, const Batch& batch, size_t consumed_count);
+
+  const std::deque<std::vector<uint8_t>>& get_unsent_frames() const { return unsent_frames_; }
+  void add_unsent_frame(wire::Bytes frame) {
+    unsent_frames_.emplace_back(frame.begin(), frame.end());
+  }
+  void drop_unsent_frames();
+
+ private:
+  std::span<const wire::Bytes> peek_unsent_frames(std::span<wire::Bytes> buffer) const;
+  std::span<wire::Bytes> apply_limits(std::span<wire::Bytes> frames);
+  /// Makes `frames` the unsent ones, without those that are too big.
+  void split_oversize_frames(std::span<const wire::Bytes> frames);
+
+  Context& context_;
+  VmKey vm_;
+  VmCounters& counters_;
+  bool is_batch_in_device_ = false;
+  std::deque<std::vector<uint8_t>> unsent_frames_;
+  RateLimiter byte_limiter_;
+  RateLimiter broadcast_limiter_;
+};
+
+}  // namespace overlay::datapath

@@ -1,0 +1,286 @@
+// One receiving engine in virtual time, in which reading and delivering take as long as they do
+// with a UDP uplink and TAP ports.
+#include "datapath/delivery_scheduler.h"
+#include "tests/datapath/pair_test.h"
+
+namespace overlay::testing {
+namespace {
+
+using datapath::DeliveryScheduler;
+
+constexpr Duration kReadCost = 800ns;
+constexpr Duration kWriteCost = 3us;
+constexpr size_t kSocketCapacity = 80'000;
+constexpr uint32_t kQuietVni = 1;
+constexpr uint32_t kNoisyVni = 2;
+constexpr size_t kStampOffset = 34;
+
+struct VirtualClock final : datapath::Clock {
+  Time now() override { return time; }
+  Time time = Time(1h);
+};
+
+struct Flow {
+  Datagram datagram;
+  Duration interval;
+  Time next_time;
+  uint64_t sent_count = 0;
+};
+
+struct FlowResult {
+  uint64_t received_count = 0;
+  Time last_sent_time;
+  Duration last_delay{};
+  Duration max_delay{};
+};
+
+struct CostlyPort final : datapath::Port {
+  explicit CostlyPort(VirtualClock& clock) : clock(clock) {}
+
+  size_t receive(std::span<wire::Bytes> /*frames*/) override { return 0; }
+  void release() override {}
+  size_t send(std::span<const wire::Bytes> frames) override {
+    for (const wire::Bytes frame : is_stalled ? frames.first(0) : frames) {
+      clock.time += kWriteCost;
+      const Time sent_time(Duration(wire::load_big_endian<uint64_t>(&frame[kStampOffset])));
+      FlowResult& result = results[wire::load_mac(&frame[6])];
+      EXPECT_GT(sent_time, std::exchange(result.last_sent_time, sent_time)) << "out of order";
+      ++result.received_count;
+      result.last_delay = clock.time - sent_time;
+      result.max_delay = std::max(result.max_delay, result.last_delay);
+    }
+    return is_stalled ? 0 : frames.size();
+  }
+  datapath::GuestState get_guest_state() const override { return datapath::GuestState::kUnknown; }
+
+  VirtualClock& clock;
+  wire::MacAddress mac = 0;
+  bool is_stalled = false;
+  /// By source.
+  std::map<wire::MacAddress, FlowResult> results;
+};
+
+class Overload : public ::testing::Test, datapath::Uplink, datapath::EngineObserver {
+ protected:
+  Overload() {
+    schema::TableUpdate update;
+    update.add_hosts()->set_address(get_address(1));
+    engine.apply_tables(update);
+    engine.set_assignment({});
+    clock.time += 10s;
+  }
+
+  wire::MacAddress add_vm(uint32_t vni, int host) {
+    schema::TableUpdate update;
+    update.add_networks()->set_vni(vni);
+    schema::Vm& vm = *update.add_vms();
+    vm.set_vni(vni);
+    vm.set_mac(++last_mac_);
+    vm.set_host_address(get_address(host));
+    vm.set_port_type(schema::PORT_TYPE_TAP);
+    engine.apply_tables(update);
+    return vm.mac();
+  }
+
+  CostlyPort& add_port(uint32_t vni) {
+    CostlyPort& port = ports_.emplace_back(clock);
+    port.mac = add_vm(vni, 0);
+    engine.attach_port({vni, port.mac}, port);
+    return port;
+  }
+
+  /// Starts a flow from a new VM on another host, and returns that VM's MAC address.
+  wire::MacAddress start_flow(uint32_t vni, wire::MacAddress destination, int frames_per_second,
+                              size_t payload_size = 30) {
+    const wire::MacAddress source = add_vm(vni, 1);
+    const Buffer frame =
+        PacketBuilder(payload_size).add_ipv4().add_ethernet(destination, source).build();
+    flows[source] = {encapsulate_frame(1, 0, kVxlan, vni, frame), Duration(1s) / frames_per_second,
+                     clock.time};
+    return source;
+  }
+
+  /// Reads until a batch is short and then runs the timers, as a worker does.
+  void run_for(Duration duration) {
+    for (const Time end_time = clock.time + duration; clock.time < end_time; clock.time += 1us) {
+      const Time start_time = clock.time;
+      while (engine.poll_uplink() == datapath::kBatchSize && clock.time - start_time < 400us) {
+      }
+      if (engine.get_next_deadline() <= clock.time) {
+        engine.run_timers();
+      }
+    }
+  }
+
+  /// Ends all flows, and delivers what is queued.
+  void drain() {
+    receive({});
+    for (auto& [source, flow] : flows) {
+      flow.next_time = protocol::kNever;
+    }
+    while (!socket_.empty() || engine.get_next_deadline() <= clock.time) {
+      run_for(1ms);
+    }
+  }
+
+  void expect_complete(CostlyPort& port, wire::MacAddress source, Duration max_delay) {
+    EXPECT_EQ(port.results[source].received_count, flows[source].sent_count);
+    EXPECT_LT(port.results[source].max_delay, max_delay);
+  }
+
+  uint64_t get_shed_count() const { return engine.get_counters()[datapath::kDropOverload]; }
+
+  VirtualClock clock;
+  std::map<wire::MacAddress, Flow> flows;
+
+ private:
+  size_t receive(std::span<datapath::InboundPacket> packets) override {
+    fill_socket();
+    const size_t count = std::min(packets.size(), socket_.size());
+    for (size_t index = 0; index < count; ++index, socket_.pop_front()) {
+      const auto [time, flow] = socket_.front();
+      Buffer& payload = payloads_[index] = flow->datagram.payload;
+      wire::store_big_endian<uint64_t>(&payload[8 + kStampOffset], time.time_since_epoch().count());
+      packets[index] = {payload, get_address(1), wire::kFirstLanePort, kVxlan, 0};
+    }
+    read_count_ += count;
+    clock.time += kReadCost * static_cast<int64_t>(count);
+    return count;
+  }
+
+  void fill_socket() {
+    const auto get_time = [](const auto& entry) { return entry.second.next_time; };
+    for (;;) {
+      Flow& flow = std::ranges::min_element(flows, {}, get_time)->second;
+      if (flow.next_time > clock.time) {
+        return;
+      }
+      if (socket_.size() < kSocketCapacity) {
+        socket_.emplace_back(flow.next_time, &flow);
+      }
+      ++flow.sent_count;
+      flow.next_time += flow.interval;
+    }
+  }
+
+  void release() override {}
+  size_t send(std::span<const datapath::OutboundPacket> /*packets*/) override { return 0; }
+  std::span<const datapath::UplinkError> receive_errors() override { return {}; }
+  uint64_t mark_backlog() override { return read_count_ + socket_.size(); }
+  bool is_backlog_read(uint64_t token) const override { return read_count_ >= token; }
+  void on_too_big(datapath::VmKey /*vm*/, wire::Bytes /*headers*/, uint32_t /*frame_size*/,
+                  uint32_t /*ip_mtu*/) override {}
+  void on_suspected_too_big(datapath::VmKey /*vm*/, wire::Bytes /*headers*/,
+                            uint32_t /*frame_size*/, uint32_t /*ip_mtu*/) override {}
+  void on_guest_arrived(datapath::VmKey /*vm*/) override {}
+  void on_redirect(uint32_t /*worker_index*/, const datapath::InboundPacket& /*packet*/) override {}
+
+  std::deque<std::pair<Time, const Flow*>> socket_;
+  std::array<Buffer, datapath::kBatchSize> payloads_;
+  uint64_t read_count_ = 0;
+  wire::MacAddress last_mac_ = 0x020000000000;
+  std::deque<CostlyPort> ports_;
+
+ protected:
+  datapath::Engine engine{{.address = get_address(0), .codecs = kAllCodecs, .control_keys = {kKey}},
+                          clock,
+                          *this,
+                          *this};
+};
+
+TEST_F(Overload, ABroadcastStormCostsAnotherNetworkNoFrameAndUnderAMillisecond) {
+  CostlyPort& quiet_port = add_port(kQuietVni);
+  CostlyPort& member = add_port(kNoisyVni);
+  for (int index = 1; index < 30; ++index) {
+    add_port(kNoisyVni);
+  }
+  const auto quiet = start_flow(kQuietVni, quiet_port.mac, 1000);
+  const auto storm = start_flow(kNoisyVni, wire::kBroadcastMac, 60'000);
+  run_for(1s);
+  EXPECT_LT(member.results[storm].last_delay, 2 * DeliveryScheduler::kShedQueueWork);
+  drain();
+  expect_complete(quiet_port, quiet, 1ms);
+  EXPECT_EQ(member.results[storm].received_count + get_shed_count(), flows[storm].sent_count);
+  // The storm still gets most of the time that nobody else needs.
+  EXPECT_GT(member.results[storm].received_count * 30 * kWriteCost, 900ms);
+}
+
+TEST_F(Overload, OnlyTheHeavySourceOfAFloodedPortLosesFrames) {
+  CostlyPort& quiet_port = add_port(kQuietVni);
+  CostlyPort& flooded_port = add_port(kNoisyVni);
+  CostlyPort& other_port = add_port(kNoisyVni);
+  const auto quiet = start_flow(kQuietVni, quiet_port.mac, 1000);
+  const auto light = start_flow(kNoisyVni, flooded_port.mac, 1000);
+  const auto bystander = start_flow(kNoisyVni, other_port.mac, 1000);
+  start_flow(kNoisyVni, flooded_port.mac, 700'000);
+  run_for(600ms);
+  drain();
+  EXPECT_GT(get_shed_count(), 0);
+  expect_complete(quiet_port, quiet, 1ms);
+  expect_complete(other_port, bystander, 1ms);
+  expect_complete(flooded_port, light, 2s);
+}
+
+TEST_F(Overload, ManyFloodingNetworksDoNotDelayAQuietOne) {
+  CostlyPort& quiet_port = add_port(kQuietVni);
+  const auto quiet = start_flow(kQuietVni, quiet_port.mac, 1000);
+  for (uint32_t vni = 10; vni < 26; ++vni) {
+    start_flow(vni, add_port(vni).mac, 40'000);
+  }
+  run_for(600ms);
+  drain();
+  EXPECT_GT(get_shed_count(), 0);
+  expect_complete(quiet_port, quiet, 1ms);
+}
+
+TEST_F(Overload, ANetworkWithinItsShareLosesNothingBesideAFlood) {
+  CostlyPort& busy_port = add_port(kQuietVni);
+  const auto busy = start_flow(kQuietVni, busy_port.mac, 60'000);
+  start_flow(kNoisyVni, add_port(kNoisyVni).mac, 600'000);
+  run_for(600ms);
+  drain();
+  EXPECT_GT(get_shed_count(), 0);
+  expect_complete(busy_port, busy, 1ms);
+}
+
+TEST_F(Overload, TheBacklogOfAPauseIsNotShedEvenWithAFanOut) {
+  CostlyPort& member = add_port(kNoisyVni);
+  for (int index = 1; index < 30; ++index) {
+    add_port(kNoisyVni);
+  }
+  // Delivering the backlog takes 0.9 s, and copying it for every member would take 300 MB.
+  const auto source = start_flow(kNoisyVni, wire::kBroadcastMac, 2500, 1000);
+  run_for(10ms);
+  clock.time += 4s;
+  run_for(1500ms);
+  drain();
+  expect_complete(member, source, 5s);
+}
+
+TEST_F(Overload, DeferredFramesAreNotEvictedForAStalledGuest) {
+  CostlyPort& stalled_port = add_port(kQuietVni);
+  stalled_port.is_stalled = true;
+  start_flow(kQuietVni, stalled_port.mac, 50'000, 1400);
+  CostlyPort& port = add_port(kNoisyVni);
+  const auto burst = start_flow(kNoisyVni, port.mac, 400'000, 1400);
+  run_for(300ms);
+  drain();
+  EXPECT_GT(engine.get_counters()[datapath::kDropPortOverflow], 0);
+  expect_complete(port, burst, 1s);
+}
+
+TEST_F(Overload, ANetworkMayBurstAgainAfterItsFlood) {
+  CostlyPort& port = add_port(kNoisyVni);
+  start_flow(kNoisyVni, port.mac, 900'000);
+  run_for(300ms);
+  drain();
+  EXPECT_GT(get_shed_count(), 0);
+  clock.time += 200ms;
+  const auto burst = start_flow(kNoisyVni, port.mac, 900'000);
+  run_for(50ms);
+  drain();
+  expect_complete(port, burst, 1s);
+}
+
+}  // namespace
+}  // namespace overlay::testing
