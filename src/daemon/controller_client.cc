@@ -16,14 +16,20 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A replica that does not finish the handshake is left after this long. The timeout doubles, so
-/// that an overloaded replica still gets to finish one. After the handshake the maximum is added:
-/// pings find a hung replica, and leaving a busy one would only add to the load.
-constexpr std::chrono::milliseconds kMinAnswerTimeout = 2s;
-constexpr std::chrono::milliseconds kMaxAnswerTimeout = 16s;
-/// A replica that stops answering pings is left after the sum of these.
+/// A replica that does not finish the handshake is left after the link timeout. That doubles, so
+/// that a slow link or an overloaded replica gets to finish one, and is then twice the handshake's
+/// duration. The maximum covers the four round trips of a handshake at 10 s each.
+constexpr std::chrono::milliseconds kMinLinkTimeout = 2s;
+constexpr std::chrono::milliseconds kMaxLinkTimeout = 64s;
+/// Added for the first answer. Pings find a hung replica, and leaving a busy one would only add to
+/// the load.
+constexpr std::chrono::milliseconds kAnswerMargin = 16s;
+/// A replica is left if it has not answered a ping within the link timeout and this margin.
+constexpr std::chrono::milliseconds kPingMargin = 1s;
 constexpr std::chrono::milliseconds kPingInterval = 2s;
-constexpr std::chrono::milliseconds kPingTimeout = 3s;
+/// See Hello.max_silence_ms, which is the link timeout and this margin.
+constexpr std::chrono::milliseconds kSilenceMargin = 5s;
+constexpr std::chrono::milliseconds kHeartbeatInterval = 2s;
 /// The delay after a stream ends or every replica has failed. Each is drawn from 50% to 100%.
 constexpr std::chrono::milliseconds kMinBackoff = 100ms;
 constexpr std::chrono::milliseconds kMaxBackoff = 2s;
@@ -37,7 +43,7 @@ ControllerClient::ControllerClient(const ControllerConfig& config, schema::Hello
                                    Callbacks callbacks)
     : config_(config),
       callbacks_(std::move(callbacks)),
-      answer_timeout_(kMinAnswerTimeout),
+      link_timeout_(kMinLinkTimeout),
       hello_(std::move(hello)),
       thread_([this] { run_attempts(); }) {}
 
@@ -89,7 +95,6 @@ void ControllerClient::run_attempts() {
                             std::chrono::steady_clock::now() - start_time > kStableStreamDuration;
     if (was_stable) {
       backoff = kMinBackoff;
-      answer_timeout_ = kMinAnswerTimeout;
     }
     if (was_stable || ++failure_count == endpoint_count) {
       failure_count = 0;
@@ -109,7 +114,9 @@ std::shared_ptr<grpc::Channel> ControllerClient::create_channel(const std::strin
   arguments.SetSslTargetNameOverride(config_.server_name);
   arguments.SetMaxReceiveMessageSize(kMaxMessageSize);
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kPingInterval.count());
-  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kPingTimeout.count());
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, (link_timeout_ + kPingMargin).count());
+  // Despite its name, this is the timeout for connecting.
+  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, kMaxLinkTimeout.count());
   arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
@@ -134,14 +141,30 @@ grpc::Status ControllerClient::run_stream(const std::string& endpoint) {
   }
   context_ = &context;
   has_timed_out_ = false;
-  std::thread writer([this, channel] { run_writer(*channel); });
+  is_connected_ = false;
+  const std::chrono::milliseconds timeout = link_timeout_;
+  std::thread writer([this, timeout] { run_writer(timeout); });
   lock.unlock();
 
+  const auto start_time = std::chrono::steady_clock::now();
   const std::unique_ptr<Stream> stream = stub->Join(&context);
+  const bool is_ready = channel->GetState(false) == GRPC_CHANNEL_READY;
+  if (is_ready) {
+    const auto duration = std::chrono::steady_clock::now() - start_time;
+    link_timeout_ = std::clamp(2 * std::chrono::ceil<std::chrono::milliseconds>(duration),
+                               kMinLinkTimeout, kMaxLinkTimeout);
+  }
+  // A channel's ping timeout is fixed, and this one would be slow to notice a hung replica.
+  const bool needs_new_channel = timeout > 4 * link_timeout_;
   schema::HostMessage hello;
   lock.lock();
   *hello.mutable_hello() = hello_;
+  hello.mutable_hello()->set_max_silence_ms((link_timeout_ + kSilenceMargin).count());
+  is_connected_ = is_ready;
   lock.unlock();
+  if (needs_new_channel) {
+    context.TryCancel();
+  }
   schema::ControllerMessage message;
   if (stream->Write(hello) && stream->Read(&message)) {
     lock.lock();
@@ -161,29 +184,37 @@ grpc::Status ControllerClient::run_stream(const std::string& endpoint) {
   condition_.notify_all();
   writer.join();
   grpc::Status status = stream->Finish();
+  if (needs_new_channel) {
+    return run_stream(endpoint);
+  }
   if (has_timed_out_) {
     status = {grpc::StatusCode::DEADLINE_EXCEEDED, "no answer in time"};
-    answer_timeout_ = std::min(2 * answer_timeout_, kMaxAnswerTimeout);
+    // Starting over keeps a dead replica from hiding one that has recovered.
+    link_timeout_ =
+        timeout < kMaxLinkTimeout ? std::min(2 * timeout, kMaxLinkTimeout) : kMinLinkTimeout;
   }
   return status;
 }
 
 // Also enforces the timeouts, because the synchronous calls above have none.
-void ControllerClient::run_writer(grpc::Channel& channel) {
+void ControllerClient::run_writer(std::chrono::milliseconds link_timeout) {
   std::unique_lock lock(mutex_);
   const auto wait_for_answer = [&](std::chrono::milliseconds timeout) {
     return condition_.wait_for(lock, timeout,
                                [this] { return context_ == nullptr || joined_stream_ != nullptr; });
   };
-  if (!wait_for_answer(answer_timeout_) &&
-      (channel.GetState(false) != GRPC_CHANNEL_READY || !wait_for_answer(kMaxAnswerTimeout))) {
+  if (!wait_for_answer(link_timeout) &&
+      (!is_connected_ || !wait_for_answer(link_timeout + kAnswerMargin))) {
     has_timed_out_ = true;
     context_->TryCancel();
     return;
   }
   Stream* stream = joined_stream_;
   while (true) {
-    condition_.wait(lock, [this] { return context_ == nullptr || !unsent_messages_.empty(); });
+    if (!condition_.wait_for(lock, kHeartbeatInterval,
+                             [this] { return context_ == nullptr || !unsent_messages_.empty(); })) {
+      unsent_messages_.emplace_back();
+    }
     if (context_ == nullptr) {
       return;
     }

@@ -40,12 +40,13 @@ class ControllerClient {
 
   void run_attempts();
   grpc::Status run_stream(const std::string& endpoint);
-  void run_writer(grpc::Channel& channel);
+  void run_writer(std::chrono::milliseconds link_timeout);
   std::shared_ptr<grpc::Channel> create_channel(const std::string& endpoint) const;
 
   const ControllerConfig& config_;
   const Callbacks callbacks_;
-  std::chrono::milliseconds answer_timeout_;
+  /// Belongs to the client's thread.
+  std::chrono::milliseconds link_timeout_;
 
   std::mutex mutex_;
   std::condition_variable condition_;
@@ -55,6 +56,8 @@ class ControllerClient {
   grpc::ClientContext* context_ = nullptr;
   /// Set from the first answer of an attempt until the next attempt.
   Stream* joined_stream_ = nullptr;
+  /// The attempt has finished its handshake.
+  bool is_connected_ = false;
   bool has_timed_out_ = false;
   bool should_exit_ = false;
   std::thread thread_;

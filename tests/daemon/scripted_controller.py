@@ -22,8 +22,7 @@ class Session:
             for message in messages:
                 if message.HasField("result"):
                     self.results[message.result.id] = message.result
-                else:
-                    kind = message.WhichOneof("kind")
+                elif kind := message.WhichOneof("kind"):
                     setattr(self, kind, getattr(message, kind))
         except grpc.RpcError:
             pass
