@@ -44,7 +44,6 @@ class HandoverMemory {
   void load_frozen_state(admin::Response& response) const;
 
  private:
-  /// Release 0.1.0 commits without a claim, and takes a claim for a commit.
   enum Value : uint32_t { kPending, kCommitted, kAborted, kClaimed };
 
   struct Layout {

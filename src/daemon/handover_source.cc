@@ -10,6 +10,7 @@
 #include "common/program.h"
 #include "daemon/exit_status.h"
 #include "daemon/format_names.h"
+#include "daemon/realtime_priority.h"
 
 namespace overlay::daemon {
 namespace {
@@ -69,16 +70,6 @@ std::optional<HandoverSource::Refusal> HandoverSource::find_refusal(
   if (auto conflict = find_build_conflict(request.build_formats(), assignment)) {
     return Refusal{*std::move(conflict)};
   }
-  const auto is_moving_here = [&](const auto& entry) {
-    const schema::Vm& vm = entry.second;
-    return (vm.previous_host_address() != 0 ? vm.host_address() : vm.next_host_address()) ==
-           config_.uplink.address;
-  };
-  if (!request.accepts_relay_marks() &&
-      std::ranges::any_of(host_.state.get_tables().get_vms(), is_moving_here)) {
-    return Refusal{"a VM is moving to this host, and the new build cannot read its relayed frames",
-                   true};
-  }
   const wire::FormatSet missing_formats =
       host_.data_plane->get_engine_report().open_formats & ~request.build_formats();
   if (missing_formats == 0) {
@@ -109,6 +100,8 @@ void HandoverSource::handle_prepare(const admin::PrepareRequest& request,
   auto attempt = std::make_unique<Attempt>(memory_file.get());
   const pid_t pid = get_peer_credentials(connection.lock()->get_descriptor()).pid;
   attempt->process = {connection, pid, common::FileDescriptor(::syscall(SYS_pidfd_open, pid, 0))};
+
+  attempt->worker_threads = get_worker_threads(*host_.data_plane);
 
   admin::Response response;
   admin::Preparation& preparation = *response.mutable_preparation();
@@ -186,14 +179,20 @@ void HandoverSource::freeze() {
   for (uint32_t index = 0; index < config_.uplink.worker_count; ++index) {
     state.add_engine_states();
   }
-  const std::chrono::milliseconds timeout = attempt_->freeze_timeout.value();
-  state.set_freeze_time_ns(get_monotonic_time().time_since_epoch().count());
+  const RealtimePriority priority(attempt_->worker_threads);
+  const protocol::Time freeze_time = get_monotonic_time();
+  state.set_freeze_time_ns(freeze_time.time_since_epoch().count());
   std::string failure;
   try {
     host_.data_plane->stop_forwarding([&](Worker& worker) {
       state.set_engine_states(worker.get_index(), worker.get_engine().export_state());
     });
     send_frozen_state(response);
+    // A large state takes about as long to import as to export.
+    const auto timeout = std::min(
+        attempt_->freeze_timeout.value() +
+            std::chrono::floor<std::chrono::milliseconds>(2 * (get_monotonic_time() - freeze_time)),
+        kMaxFreezeTimeout);
     failure = attempt_->process.connection.lock()->wait_until_readable(timeout)
                   ? "it gave up"
                   : fmt::format("it did not commit within {} ms", timeout.count());

@@ -46,6 +46,7 @@ class HandoverSource {
     HandoverMemory memory;
     HeapReserve heap;
     NewProcess process;
+    std::vector<pthread_t> worker_threads;
     std::vector<uint64_t> uplink_generations;
     std::map<datapath::VmKey, uint64_t> port_generations;
     /// Set once the new process has asked for the freeze.

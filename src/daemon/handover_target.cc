@@ -7,6 +7,7 @@
 #include "daemon/exit_status.h"
 #include "daemon/handover.h"
 #include "daemon/heap_reserve.h"
+#include "daemon/realtime_priority.h"
 #include "daemon/signals.h"
 
 namespace overlay::daemon {
@@ -132,6 +133,7 @@ HostResources attempt_handover(const DataPlane::Dependencies& dependencies, Even
   const HeapReserve heap;
   heap.prefault_memory();
   spdlog::info("handover: requesting the freeze");
+  const RealtimePriority priority(get_worker_threads(*host.data_plane));
   request.mutable_freeze()->set_timeout_ms(freeze_timeout.count());
   admin::Response frozen = call_old_process(channel, request, descriptors);
   memory.load_frozen_state(frozen);
