@@ -42,7 +42,8 @@ schema::ProbeSummary summarize_probe(const schema::PeerReport& peer, uint32_t la
 /// Whether the host still has the connection that it had in `before`.
 bool has_same_connection(const Presence& before, const Presence& now, const std::string& name) {
   return before.contains(name) && now.contains(name) &&
-         before.at(name).join_order == now.at(name).join_order;
+         before.get_members().at(name).host.join_order() ==
+             now.get_members().at(name).host.join_order();
 }
 
 }  // namespace

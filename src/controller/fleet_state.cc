@@ -11,8 +11,6 @@ namespace {
 
 using google::protobuf::util::MessageDifferencer;
 
-constexpr size_t kMaxRequestCount = 256;
-
 schema::HostRecord encode_host(const std::string& name, const protocol::HostRollout& host) {
   schema::HostRecord record;
   record.set_name(name);
@@ -90,9 +88,8 @@ void FleetState::apply_change(const schema::StateChange& change, inventory::Dirt
   if (change.has_plan()) {
     plan = change.plan();
   }
-  requests.insert(requests.end(), change.requests().begin(), change.requests().end());
-  while (requests.size() > kMaxRequestCount) {
-    requests.pop_front();
+  for (const schema::RequestRecord& record : change.requests()) {
+    requests.add_record(record);
   }
 }
 
@@ -107,7 +104,7 @@ schema::StateChange FleetState::make_snapshot() const {
     *snapshot.add_processes() = process;
   }
   *snapshot.mutable_plan() = plan;
-  snapshot.mutable_requests()->Add(requests.begin(), requests.end());
+  snapshot.mutable_requests()->Add(requests.get_records().begin(), requests.get_records().end());
   return snapshot;
 }
 
@@ -134,10 +131,10 @@ void Decision::record_event(std::string action, std::string detail) {
   event.set_detail(std::move(detail));
 }
 
-bool Decision::finish() {
-  rollout.advance([&](const std::string& name) { return checked_hosts.contains(name); });
+void Decision::finish_rollout() {
+  rollout.edit().advance([&](const std::string& name) { return checked_hosts.contains(name); });
   std::map<schema::Stage, std::vector<std::string>> assigned_hosts;
-  for (const auto& [name, host] : rollout.hosts) {
+  for (const auto& [name, host] : rollout->hosts) {
     const auto previous = state.rollout.hosts.find(name);
     const bool is_new = previous == state.rollout.hosts.end();
     if (is_new || previous->second != host) {
@@ -148,22 +145,27 @@ bool Decision::finish() {
     }
   }
   for (const auto& [name, host] : state.rollout.hosts) {
-    if (!rollout.hosts.contains(name)) {
+    if (!rollout->hosts.contains(name)) {
       change.add_removed_hosts(name);
     }
   }
-  actor = "controller";
   for (const auto& [stage, names] : assigned_hosts) {
     record_event("assign", fmt::format("stage {} to {} in epoch {}", get_stage_name(stage),
-                                       inventory::describe_names("host", names), rollout.epoch));
+                                       inventory::describe_names("host", names), rollout->epoch));
   }
+}
 
-  const schema::FleetRecord fleet = encode_fleet(rollout, lost_revision);
+bool Decision::finish() {
+  actor = "controller";
+  if (rollout.is_edited() || !checked_hosts.empty()) {
+    finish_rollout();
+  }
+  const schema::FleetRecord fleet = encode_fleet(*rollout, lost_revision);
   if (!MessageDifferencer::Equals(fleet, encode_fleet(state.rollout, state.lost_revision))) {
     *change.mutable_fleet() = fleet;
   }
-  if (!MessageDifferencer::Equals(plan, state.plan)) {
-    *change.mutable_plan() = plan;
+  if (plan.is_edited() && !MessageDifferencer::Equals(*plan, state.plan)) {
+    *change.mutable_plan() = *plan;
   }
   return change.ByteSizeLong() != 0;
 }

@@ -1,8 +1,7 @@
 // The state that the change log replicates, and the decisions that extend it.
 #pragma once
 
-#include <deque>
-
+#include "controller/request_history.h"
 #include "inventory/inventory.h"
 #include "protocol/rollout.h"
 #include "store/change_log.h"
@@ -32,11 +31,26 @@ struct FleetState {
   schema::WavePlan plan;
   /// See FleetRecord.lost_revision. While it is set, no tables are sent.
   uint64_t lost_revision = 0;
-  /// The latest operator requests, oldest first.
-  std::deque<schema::RequestRecord> requests;
+  RequestHistory requests;
 
   void apply_change(const schema::StateChange& change, inventory::DirtyKeys& dirty_keys);
   schema::StateChange make_snapshot() const;
+};
+
+/// A value that is copied only once it is edited, because most decisions leave it alone.
+template <typename Value>
+class Draft {
+ public:
+  explicit Draft(const Value& original) : original_(original) {}
+
+  const Value& operator*() const { return copy_ ? *copy_ : original_; }
+  const Value* operator->() const { return &**this; }
+  Value& edit() { return copy_ ? *copy_ : copy_.emplace(original_); }
+  bool is_edited() const { return copy_.has_value(); }
+
+ private:
+  const Value& original_;
+  std::optional<Value> copy_;
 };
 
 /// The draft of one etcd transaction. It commits only if `state` is still the store's latest state;
@@ -52,8 +66,8 @@ struct Decision {
   bool finish();
 
   const FleetState& state;
-  protocol::Rollout rollout;
-  schema::WavePlan plan;
+  Draft<protocol::Rollout> rollout;
+  Draft<schema::WavePlan> plan;
   uint64_t lost_revision;
   /// The hosts whose paths have just passed the check that `contracted` needs.
   std::set<std::string> checked_hosts;
@@ -61,6 +75,9 @@ struct Decision {
   schema::StateChange change;
   std::string actor = "controller";
   api::AuditLog audit_log;
+
+ private:
+  void finish_rollout();
 };
 
 }  // namespace overlay::controller

@@ -39,6 +39,8 @@ bool HostDirectory::apply_updates(const std::vector<Update>& updates, bool is_sn
   if (is_snapshot) {
     replicas_.clear();
     priority_request_times_.clear();
+    progress_.clear();
+    members_.reset();
     heartbeats_.clear();
     path_checks_.clear();
   }
@@ -54,17 +56,22 @@ bool HostDirectory::apply_updates(const std::vector<Update>& updates, bool is_sn
     Replica& replica = replicas_[update.replica_id];
     apply_update(update, kCountersKeyPrefix, replica.counters);
     apply_update(update, kPeersKeyPrefix, replica.peers);
-    is_presence_changed |= apply_update(update, kPresenceKeyPrefix, replica.shards);
-    if (schema::ReplicaProgress progress;
-        update.key == kProgressKey && progress.ParseFromString(update.value.value_or(""))) {
-      replica.published_revision = progress.published_revision();
+    if (apply_update(update, kPresenceKeyPrefix, replica.shards)) {
+      members_.reset();
+      is_presence_changed = true;
+    }
+    if (update.key == kProgressKey) {
+      progress_.erase(update.replica_id);
+      if (schema::ReplicaProgress progress;
+          update.value && progress.ParseFromString(*update.value)) {
+        progress_[update.replica_id] = std::make_shared<ReplicaProgress>(progress);
+      }
       is_presence_changed = true;
     }
   }
   std::erase_if(replicas_, [](const auto& entry) {
     const Replica& replica = entry.second;
-    return replica.published_revision == 0 && replica.shards.empty() && replica.counters.empty() &&
-           replica.peers.empty();
+    return replica.shards.empty() && replica.counters.empty() && replica.peers.empty();
   });
   if (is_presence_changed) {
     presence_.reset();
@@ -73,35 +80,24 @@ bool HostDirectory::apply_updates(const std::vector<Update>& updates, bool is_sn
 }
 
 const std::shared_ptr<const Presence>& HostDirectory::get_or_build_presence() const {
-  if (presence_ != nullptr) {
-    return presence_;
-  }
-  auto presence = std::make_shared<Presence>();
-  for (const auto& [replica_id, replica] : replicas_) {
-    const uint64_t published_revision = replica.published_revision;
-    for (const auto& [shard_name, shard] : replica.shards) {
-      for (const schema::HostPresence& host : shard->hosts()) {
-        const auto raise_revision = [&](uint64_t revision) -> uint64_t {
-          if (host.sent_revision() == 0) {
-            return 0;
+  if (members_ == nullptr) {
+    auto members = std::make_shared<Presence::Members>();
+    for (const auto& [replica_id, replica] : replicas_) {
+      for (const auto& [shard_name, shard] : replica.shards) {
+        for (const schema::HostPresence& host : shard->hosts()) {
+          Presence::Member& member = (*members)[host.name()];
+          if (host.join_order() >= member.host.join_order()) {
+            member = {replica_id, host};
           }
-          return revision < host.sent_revision() ? revision : published_revision;
-        };
-        HostProgress& progress = (*presence)[host.name()];
-        if (host.join_order() >= progress.join_order) {
-          progress = {replica_id,
-                      host.join_order(),
-                      raise_revision(host.applied_revision()),
-                      raise_revision(host.saved_revision()),
-                      raise_revision(host.settled_revision()),
-                      host.error(),
-                      host.is_unresponsive(),
-                      {host.failed_vms().begin(), host.failed_vms().end()}};
         }
       }
     }
+    members_ = std::move(members);
   }
-  return presence_ = std::move(presence);
+  if (presence_ == nullptr) {
+    presence_ = std::make_shared<Presence>(members_, progress_);
+  }
+  return presence_;
 }
 
 std::shared_ptr<const Presence> HostDirectory::get_presence() const {
@@ -133,8 +129,8 @@ template <typename Message>
 HostMessages<Message> HostDirectory::collect_messages(HostMessages<Message> Replica::*field) const {
   const std::scoped_lock lock(mutex_);
   HostMessages<Message> result;
-  for (const auto& [name, progress] : *get_or_build_presence()) {
-    const HostMessages<Message>& messages = replicas_.at(progress.replica_id).*field;
+  for (const auto& [name, member] : get_or_build_presence()->get_members()) {
+    const HostMessages<Message>& messages = replicas_.at(member.replica_id).*field;
     if (const auto message = messages.find(name); message != messages.end()) {
       result.insert(*message);
     }

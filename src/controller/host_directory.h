@@ -5,13 +5,13 @@
 
 #include <memory>
 
-#include "schema/store.pb.h"
+#include "controller/presence.h"
 #include "store/ephemeral_store.h"
 
 namespace overlay::controller {
 
 // Keys in the ephemeral store. The progress key sorts after the presence keys, so it is never
-// written before them.
+// written before them: a host that has left never appears to have caught up.
 inline const std::string kPresenceKeyPrefix = "presence/";
 inline const std::string kProgressKey = "progress";
 /// Present while a replica asks the others to delay their commits.
@@ -25,21 +25,6 @@ inline const std::string kPathCheckKey = "path-check";
 inline constexpr uint32_t kFallbackFlag = 128;
 inline constexpr uint32_t kUnreachableFlag = 64;
 
-/// A host receives only the changes that affect it. Its revisions here are raised to the replica's
-/// latest one if it has everything that the replica sent it, so they compare with any revision.
-struct HostProgress {
-  std::string replica_id;
-  int64_t join_order = 0;
-  uint64_t applied_revision = 0;
-  uint64_t saved_revision = 0;
-  uint64_t settled_revision = 0;
-  std::string error;
-  bool is_unresponsive = false;
-  std::vector<std::string> failed_vms;
-};
-
-/// The connected hosts, by name.
-using Presence = absl::flat_hash_map<std::string, HostProgress>;
 template <typename Message>
 using HostMessages = absl::flat_hash_map<std::string, std::shared_ptr<const Message>>;
 
@@ -61,7 +46,6 @@ class HostDirectory {
 
  private:
   struct Replica {
-    uint64_t published_revision = 0;
     HostMessages<schema::PresenceShard> shards;
     HostMessages<schema::HostCounters> counters;
     HostMessages<schema::HostPeers> peers;
@@ -74,11 +58,13 @@ class HostDirectory {
 
   mutable std::mutex mutex_;
   std::map<std::string, Replica> replicas_;
+  Presence::Replicas progress_;
   /// By replica ID.
   std::map<std::string, std::chrono::steady_clock::time_point> priority_request_times_;
   std::map<std::string, schema::ReplicaHeartbeat> heartbeats_;
   std::map<std::string, schema::PathCheck> path_checks_;
   /// Null after an update, until the next reader needs it.
+  mutable std::shared_ptr<const Presence::Members> members_;
   mutable std::shared_ptr<const Presence> presence_;
 };
 

@@ -15,6 +15,10 @@ namespace {
 constexpr size_t kShardCount = 8;
 /// 2 s. Ticks are counted, not timed, so that a pause of this replica is not blamed on the host.
 constexpr uint32_t kMaxSilentTickCount = 20;
+constexpr uint32_t kTickMs = 100;
+/// For a host that announces no limit, which is pinged instead.
+constexpr uint32_t kDefaultMaxSilenceMs = 7000;
+constexpr uint32_t kIdleTickCountPerPing = 20;
 constexpr size_t kMaxErrorLength = 300;
 constexpr size_t kMaxCounterCount = 128;
 constexpr int kMaxListedBadPathCount = 64;
@@ -37,7 +41,7 @@ std::string truncate_text(const std::string& text, size_t max_length) {
 void join_rollout(const schema::Hello& hello, const std::optional<schema::Assignment>& saved,
                   Decision& decision) {
   const protocol::JoinResult result =
-      decision.rollout.join(hello.host_name(), hello.build_formats(), saved);
+      decision.rollout.edit().join(hello.host_name(), hello.build_formats(), saved);
   if (result.detected_restore) {
     const std::string cause = fmt::format(
         "host '{}' holds an assignment that the store lacks; reading back every host's stage",
@@ -108,6 +112,18 @@ bool is_current_process(const FleetState& state, const schema::Hello& hello) {
          state.rollout.hosts.at(hello.host_name()).build_formats == hello.build_formats();
 }
 
+std::set<std::string> add_witnesses(const inventory::Inventory& inventory,
+                                    const std::set<std::string>& host_names) {
+  std::set<std::string> names = host_names;
+  for (const std::string& name : host_names) {
+    const schema::WitnessList list = inventory.make_witness_list(*inventory.find_host(name));
+    for (const schema::Witness& witness : list.witnesses()) {
+      names.insert(inventory.find_host(witness.address())->host.name());
+    }
+  }
+  return names;
+}
+
 schema::HostCounters summarize_counters(const schema::Hello& hello,
                                         const schema::HostTelemetry& telemetry) {
   schema::HostCounters summary;
@@ -156,34 +172,81 @@ schema::HostPeers summarize_peers(schema::HostTelemetry& telemetry) {
 
 }  // namespace
 
-bool HostSessions::collect_reports() {
-  bool has_new_status = false;
-  const std::scoped_lock lock(mutex_);
-  for (auto entry = sessions_.begin(); entry != sessions_.end();) {
-    auto& [name, session] = *entry;
-    if (auto status = session.stream->take_status()) {
-      session.status = *std::move(status);
-      has_new_status = true;
-      mark_presence_dirty(name);
-    }
-    if (session.stream->is_closed()) {
-      spdlog::debug("host '{}' disconnected", name);
-      mark_presence_dirty(name);
-      departed_hosts_.push_back(name);
-      entry = sessions_.erase(entry);
-    } else {
-      ++entry;
+bool HostSessions::collect_reports(const FleetState& state,
+                                   const std::vector<std::string>& host_names) {
+  bool has_new_confirmation = false;
+  for (const std::string& name : host_names) {
+    if (const auto entry = sessions_.find(name); entry != sessions_.end()) {
+      has_new_confirmation |= collect_report(state, entry);
     }
   }
-  return has_new_status;
+  return has_new_confirmation;
 }
 
-bool HostSessions::has_new_confirmation(const FleetState& state) const {
-  return std::ranges::any_of(sessions_, [&](const auto& entry) {
-    const auto host = state.rollout.hosts.find(entry.first);
-    return host != state.rollout.hosts.end() && !host->second.is_confirmed() &&
-           entry.second.status.confirmed_assignment().epoch() == host->second.epoch;
-  });
+bool HostSessions::collect_report(const FleetState& state, Sessions::iterator entry) {
+  auto& [name, session] = *entry;
+  if (session.stream->is_closed()) {
+    erase_session(entry);
+    return false;
+  }
+  std::optional<schema::HostStatus> status = session.stream->take_status();
+  if (!status) {
+    return false;
+  }
+  if (status->error() != session.status.error() ||
+      !std::ranges::equal(status->failed_vms(), session.status.failed_vms())) {
+    mark_presence_dirty(name);
+  }
+  session.status = *std::move(status);
+  update_lag(session);
+  const auto host = state.rollout.hosts.find(name);
+  return host != state.rollout.hosts.end() && !host->second.is_confirmed() &&
+         session.status.confirmed_assignment().epoch() == host->second.epoch;
+}
+
+void HostSessions::erase_session(Sessions::iterator entry) {
+  spdlog::debug("host '{}' disconnected", entry->first);
+  mark_presence_dirty(entry->first);
+  departed_hosts_.push_back(entry->first);
+  lagging_hosts_.erase(entry->second.number);
+  const std::scoped_lock lock(mutex_);
+  sessions_.erase(entry);
+}
+
+void HostSessions::update_lag(const Session& session) {
+  const schema::HostStatus& status = session.status;
+  if (session.sent_revision != 0 &&
+      std::min({status.applied_revision(), status.saved_revision(), status.settled_revision()}) >=
+          session.sent_revision) {
+    lagging_hosts_.erase(session.number);
+    return;
+  }
+  schema::LaggingHost& host = lagging_hosts_[session.number];
+  host.set_session_number(session.number);
+  host.set_sent_revision(session.sent_revision);
+  host.set_applied_revision(status.applied_revision());
+  host.set_saved_revision(status.saved_revision());
+  host.set_settled_revision(status.settled_revision());
+}
+
+// Ticks are counted, not timed, so that a pause of this replica is not blamed on the hosts.
+void HostSessions::close_silent_streams(const FleetState& state) {
+  for (auto entry = sessions_.begin(); entry != sessions_.end();) {
+    Session& session = entry->second;
+    const uint64_t count = session.stream->get_received_count();
+    const bool is_idle = std::exchange(session.idle_received_count, count) == count;
+    session.idle_tick_count = is_idle ? session.idle_tick_count + 1 : 0;
+    const uint32_t max_silence_ms = session.stream->get_hello().max_silence_ms();
+    if (session.idle_tick_count * kTickMs >=
+        (max_silence_ms != 0 ? max_silence_ms : kDefaultMaxSilenceMs)) {
+      session.stream->close({grpc::UNAVAILABLE, "the host has been silent for too long"});
+    } else if (max_silence_ms == 0 && session.idle_tick_count == kIdleTickCountPerPing) {
+      schema::ControllerMessage ping;
+      ping.mutable_command();
+      session.stream->send(std::move(ping));
+    }
+    collect_report(state, entry++);
+  }
 }
 
 std::vector<grpc::Status> HostSessions::decide_joins(const Streams& candidates,
@@ -203,16 +266,18 @@ void HostSessions::admit(std::shared_ptr<HostStream> stream, int64_t join_order)
   Session& session = sessions_[name];
   if (session.stream != nullptr) {
     session.stream->close({grpc::ABORTED, "the host has opened a newer stream"});
+    lagging_hosts_.erase(session.number);
   }
-  session = {.stream = std::move(stream), .join_order = join_order};
+  session = {.stream = std::move(stream), .join_order = join_order, .number = ++session_count_};
   mark_presence_dirty(name);
-  sent_sequence_.reset();
+  update_lag(session);
+  needs_full_update_ = true;
 }
 
 void HostSessions::decide_reports(Decision& decision) const {
   for (const auto& [name, session] : sessions_) {
-    const auto host = decision.rollout.hosts.find(name);
-    if (host == decision.rollout.hosts.end() ||
+    const auto host = decision.rollout->hosts.find(name);
+    if (host == decision.rollout->hosts.end() ||
         (host->second.is_confirmed() && !host->second.needs_readback) ||
         !is_current_process(decision.state, session.stream->get_hello())) {
       continue;
@@ -225,8 +290,8 @@ void HostSessions::decide_reports(Decision& decision) const {
         spdlog::debug("{}", error.what());
       }
     }
-    if (session.status.has_confirmed_assignment()) {
-      decision.rollout.confirm(name, session.status.confirmed_assignment());
+    if (session.status.confirmed_assignment().epoch() == decision.rollout->hosts.at(name).epoch) {
+      decision.rollout.edit().confirm(name, session.status.confirmed_assignment());
     }
   }
 }
@@ -263,43 +328,26 @@ void HostSessions::ping_old_hosts(const FleetState& state) {
 }
 
 void HostSessions::send_updates(const FleetState& state, inventory::DirtyKeys& dirty_keys) {
-  if (std::exchange(sent_sequence_, state.position.sequence) == state.position.sequence) {
+  const bool can_send_tables = state.lost_revision == 0;
+  if (!needs_full_update_ && (!can_send_tables || dirty_keys.is_empty())) {
+    published_revision_ = can_send_tables ? state.inventory.get_revision() : published_revision_;
     return;
   }
-  const bool can_send_tables = state.lost_revision == 0;
   if (!encoder_ || encoder_revision_ != state.inventory.get_revision()) {
     encoder_.emplace(state.inventory);
     encoder_revision_ = state.inventory.get_revision();
   }
-  inventory::TableEncoder& encoder = *encoder_;
-  for (auto& [name, session] : sessions_) {
-    const schema::Hello& hello = session.stream->get_hello();
-    if (!is_current_process(state, hello)) {
-      session.stream->close({grpc::ABORTED, "the host was removed or has joined again"});
-      continue;
+  // Each affected host has four witnesses, so looking them up pays only for a small change.
+  if (std::exchange(needs_full_update_, false) || !dirty_keys.hosts.empty() ||
+      dirty_keys.affected_hosts.size() * 4 > state.inventory.get_hosts().size()) {
+    for (auto& [name, session] : sessions_) {
+      send_update(state, dirty_keys, name, session);
     }
-    const inventory::HostEntry& host = *state.inventory.find_host(name);
-    std::optional<std::string> tables;
-    if (can_send_tables && session.sent_revision == 0) {
-      tables = encoder.encode_snapshot(host, session.sent_keys);
-    } else if (can_send_tables && !dirty_keys.is_empty()) {
-      tables = encoder.encode_delta(host, dirty_keys, session.sent_keys);
-    }
-
-    schema::ControllerMessage message;
-    if (const schema::Assignment assignment = state.rollout.get_assignment(name);
-        assignment.epoch() != session.sent_assignment.epoch()) {
-      *message.mutable_assignment() = session.sent_assignment = assignment;
-    }
-    if (tables) {
-      // An unknown field is serialized verbatim, which avoids parsing the encoded tables.
-      *message.GetReflection()->MutableUnknownFields(&message)->AddLengthDelimited(
-          schema::ControllerMessage::kTablesFieldNumber) = *std::move(tables);
-      session.sent_revision = state.inventory.get_revision();
-      mark_presence_dirty(name);
-    }
-    if (message.ByteSizeLong() != 0) {
-      session.stream->send(std::move(message));
+  } else {
+    for (const std::string& name : add_witnesses(state.inventory, dirty_keys.affected_hosts)) {
+      if (const auto entry = sessions_.find(name); entry != sessions_.end()) {
+        send_update(state, dirty_keys, name, entry->second);
+      }
     }
   }
   if (can_send_tables) {
@@ -308,20 +356,52 @@ void HostSessions::send_updates(const FleetState& state, inventory::DirtyKeys& d
   }
 }
 
+void HostSessions::send_update(const FleetState& state, const inventory::DirtyKeys& dirty_keys,
+                               const std::string& name, Session& session) {
+  if (!is_current_process(state, session.stream->get_hello())) {
+    return session.stream->close({grpc::ABORTED, "the host was removed or has joined again"});
+  }
+  const inventory::HostEntry& host = *state.inventory.find_host(name);
+  std::optional<std::string> tables;
+  if (state.lost_revision == 0 && session.sent_revision == 0) {
+    tables = encoder_.value().encode_snapshot(host, session.sent_keys);
+  } else if (state.lost_revision == 0 && !dirty_keys.is_empty()) {
+    tables = encoder_.value().encode_delta(host, dirty_keys, session.sent_keys);
+  }
+
+  schema::ControllerMessage message;
+  if (const schema::Assignment assignment = state.rollout.get_assignment(name);
+      assignment.epoch() != session.sent_assignment.epoch()) {
+    *message.mutable_assignment() = session.sent_assignment = assignment;
+  }
+  if (tables) {
+    // An unknown field is serialized verbatim, which avoids parsing the encoded tables.
+    *message.GetReflection()->MutableUnknownFields(&message)->AddLengthDelimited(
+        schema::ControllerMessage::kTablesFieldNumber) = *std::move(tables);
+    // Nothing waits for an update that only tells a witness of another host's revision.
+    if (session.sent_revision == 0 || !dirty_keys.hosts.empty() ||
+        dirty_keys.affected_hosts.contains(name)) {
+      session.sent_revision = state.inventory.get_revision();
+      update_lag(session);
+    }
+  }
+  if (message.ByteSizeLong() != 0) {
+    session.stream->send(std::move(message));
+  }
+}
+
 void HostSessions::publish_presence(store::EphemeralStore& ephemeral_store) {
   std::map<size_t, schema::PresenceShard> shards;
   for (const size_t index : std::exchange(dirty_shards_, {})) {
     shards[index];
   }
-  for (const auto& [name, session] : sessions_) {
+  for (auto entry = sessions_.begin(); !shards.empty() && entry != sessions_.end(); ++entry) {
+    const auto& [name, session] = *entry;
     if (const auto shard = shards.find(select_shard(name)); shard != shards.end()) {
       schema::HostPresence& host = *shard->second.add_hosts();
       host.set_name(name);
       host.set_join_order(session.join_order);
-      host.set_sent_revision(session.sent_revision);
-      host.set_applied_revision(session.status.applied_revision());
-      host.set_saved_revision(session.status.saved_revision());
-      host.set_settled_revision(session.status.settled_revision());
+      host.set_session_number(session.number);
       host.set_is_unresponsive(session.silent_tick_count >= kMaxSilentTickCount);
       host.set_error(truncate_text(session.status.error(), kMaxErrorLength));
       for (const std::string& vm_name : session.status.failed_vms()) {
@@ -337,6 +417,10 @@ void HostSessions::publish_presence(store::EphemeralStore& ephemeral_store) {
   }
   schema::ReplicaProgress progress;
   progress.set_published_revision(published_revision_);
+  progress.set_last_session_number(session_count_);
+  for (const auto& [number, host] : lagging_hosts_) {
+    *progress.add_lagging_hosts() = host;
+  }
   values[kProgressKey] = progress.SerializeAsString();
   ephemeral_store.set_values(values, store::EphemeralStore::kUrgent);
 }
@@ -365,11 +449,10 @@ void HostSessions::publish_telemetry(store::EphemeralStore& ephemeral_store) {
 }
 
 void HostSessions::close_all(const grpc::Status& status) {
-  for (const auto& [name, session] : sessions_) {
-    session.stream->close(status);
+  while (!sessions_.empty()) {
+    sessions_.begin()->second.stream->close(status);
+    erase_session(sessions_.begin());
   }
-  collect_reports();
-  sent_sequence_.reset();
   encoder_.reset();
 }
 

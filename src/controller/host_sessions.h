@@ -13,9 +13,13 @@ class HostSessions {
  public:
   using Streams = std::vector<std::shared_ptr<HostStream>>;
 
-  /// Drops closed sessions and takes the others' latest status. Returns whether there was any.
-  bool collect_reports();
-  bool has_new_confirmation(const FleetState& state) const;
+  /// Takes the latest status of these hosts, or drops their closed sessions. Returns whether one
+  /// has confirmed its assignment.
+  bool collect_reports(const FleetState& state, const std::vector<std::string>& host_names);
+  /// Call on every tick. Also collects every report.
+  void close_silent_streams(const FleetState& state);
+  /// Call when an assignment or a process may have changed.
+  void on_hosts_changed() { needs_full_update_ = true; }
 
   /// Records the joins of `candidates`, and returns for each one OK or its refusal. The state must
   /// have been read from etcd after their Hello arrived, or they could be moved backward.
@@ -48,9 +52,10 @@ class HostSessions {
   struct Session {
     std::shared_ptr<HostStream> stream;
     int64_t join_order = 0;
+    uint64_t number = 0;
     schema::HostStatus status;
     schema::Assignment sent_assignment;
-    /// 0: no snapshot has been sent.
+    /// Of the last update that changed the host's own tables. 0: no snapshot has been sent.
     uint64_t sent_revision = 0;
     inventory::SentKeys sent_keys;
     /// The last telemetry had a pair that fell back or is unreachable.
@@ -58,16 +63,29 @@ class HostSessions {
     uint64_t received_count = 0;
     /// Ticks on which the host was pinged since its last message.
     uint32_t silent_tick_count = 0;
+    /// The received count at the last tick, and the ticks since it changed.
+    uint64_t idle_received_count = 0;
+    uint32_t idle_tick_count = 0;
   };
 
+  using Sessions = std::map<std::string, Session>;
+
+  bool collect_report(const FleetState& state, Sessions::iterator entry);
+  void erase_session(Sessions::iterator entry);
+  void send_update(const FleetState& state, const inventory::DirtyKeys& dirty_keys,
+                   const std::string& name, Session& session);
+  void update_lag(const Session& session);
   void mark_presence_dirty(const std::string& host_name);
 
   /// Held to change the set of sessions, and by find_stream().
   mutable std::mutex mutex_;
-  std::map<std::string, Session> sessions_;
+  Sessions sessions_;
+  uint64_t session_count_ = 0;
+  /// By session number.
+  std::map<uint64_t, schema::LaggingHost> lagging_hosts_;
+  /// Hosts other than those of the dirty keys may need an update.
+  bool needs_full_update_ = true;
   uint64_t published_revision_ = 0;
-  /// The log position up to which send_updates() has nothing to do.
-  std::optional<uint64_t> sent_sequence_;
   /// Kept for one revision, so that hosts that join one after another share its cache.
   std::optional<inventory::TableEncoder> encoder_;
   uint64_t encoder_revision_ = 0;

@@ -114,18 +114,20 @@ void HostStream::OnReadDone(bool is_ok) {
   }
 
   std::unique_lock lock(mutex_);
-  const bool is_urgent = !incoming_.has_telemetry() || close_status_;
+  const bool is_urgent = incoming_.has_status() || close_status_;
   if (status.ok() && incoming_.has_status()) {
     status_ = std::move(*incoming_.mutable_status());
   } else if (status.ok() && incoming_.has_telemetry()) {
     telemetry_ = std::move(*incoming_.mutable_telemetry());
   }
+  const std::string host_name = hello_.host_name();
+  HostStreamListener& listener = listener_;
   if (!close_status_) {
     StartRead(&incoming_);
   }
   lock.unlock();
   if (is_urgent) {
-    listener_.on_stream_changed();
+    listener.on_stream_changed(host_name);
   }
 }
 

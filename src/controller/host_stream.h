@@ -20,8 +20,8 @@ class HostStreamListener {
   virtual ~HostStreamListener() = default;
   /// The host has proven that it is the one that its Hello names.
   virtual void on_hello(std::shared_ptr<HostStream> stream) = 0;
-  /// The stream has a new status or new telemetry, or it has closed.
-  virtual void on_stream_changed() = 0;
+  /// The stream has a new status, or it has closed.
+  virtual void on_stream_changed(const std::string& host_name) = 0;
   virtual void on_command_result(const std::string& host_name, schema::CommandResult result) = 0;
 };
 

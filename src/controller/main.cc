@@ -45,9 +45,9 @@ std::unique_ptr<grpc::Server> start_server(
   builder.RegisterService(&operator_service);
   builder.SetMaxReceiveMessageSize(kMaxRequestSize);
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
-  // A silent host counts as absent within 7 s.
+  // This also limits the round trip of a link. A silent host is found sooner, by its session.
   builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, 3000);
-  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 4000);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 45'000);
   builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
   builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
   // Bandwidth probing adds a ping exchange to every burst of small status messages.

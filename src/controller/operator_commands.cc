@@ -14,6 +14,8 @@ namespace {
 
 using inventory::RequestError;
 
+constexpr int kMaxRecordedHostCount = 32;
+
 schema::Stage validate_stage(schema::Stage stage) {
   if (!schema::Stage_IsValid(stage)) {
     throw RequestError(RequestError::kInvalid,
@@ -80,10 +82,9 @@ class CommandHandler {
     response_.set_revision(state_.inventory.get_revision());
     response_.set_is_dry_run(request_.is_dry_run());
     dispatch(health);
-    response_.set_is_changed(decision_.change.has_inventory() ||
-                             decision_.rollout != state_.rollout ||
-                             decision_.plan.state() != state_.plan.state() ||
-                             decision_.plan.period() != state_.plan.period());
+    response_.set_is_changed(decision_.change.has_inventory() || is_rollout_changed() ||
+                             decision_.plan->state() != state_.plan.state() ||
+                             decision_.plan->period() != state_.plan.period());
     if (!decision_.audit_log.events().empty()) {
       response_.set_summary(decision_.audit_log.events(0).detail());
     }
@@ -99,6 +100,10 @@ class CommandHandler {
   }
 
  private:
+  bool is_rollout_changed() const {
+    return decision_.rollout.is_edited() && *decision_.rollout != state_.rollout;
+  }
+
   void dispatch(const HealthMonitor& health) {
     switch (request_.kind_case()) {
       case api::ChangeRequest::kEdit:
@@ -110,7 +115,7 @@ class CommandHandler {
       case api::ChangeRequest::kFinalize:
         require_readback();
         require_no_waves();
-        decision_.rollout.finalize();
+        decision_.rollout.edit().finalize();
         forget_ended_waves();
         return decision_.record_event(
             "finalize", fmt::format("{} is retired; no rollback is possible", kOldFormatTitle));
@@ -161,7 +166,7 @@ class CommandHandler {
 
   /// Call after a command that may have changed the targets.
   void forget_ended_waves() {
-    if (decision_.rollout != state_.rollout) {
+    if (is_rollout_changed()) {
       stop_waves(decision_, {});
     }
   }
@@ -270,14 +275,14 @@ class CommandHandler {
       require_acceptance(check_change_mtu(state_, change));
     }
     for (const std::string& name : change.removed_hosts()) {
-      decision_.rollout.remove_host(name);
+      decision_.rollout.edit().remove_host(name);
     }
     for (const schema::Host& host : change.hosts()) {
       update_rollout_host(host);
     }
     if (is_recovery) {
       // Every host's tables were withheld.
-      for (const auto& [name, host] : decision_.rollout.hosts) {
+      for (const auto& [name, host] : decision_.rollout->hosts) {
         response_.add_affected_hosts(name);
       }
     } else {
@@ -312,11 +317,11 @@ class CommandHandler {
       require_legacy_for_hand_back(host);
     }
     try {
-      if (decision_.rollout.hosts.contains(host.name())) {
-        decision_.rollout.set_exempt(host.name(), host.exempt());
-        decision_.rollout.set_managed(host.name(), !host.unmanaged());
+      if (decision_.rollout->hosts.contains(host.name())) {
+        decision_.rollout.edit().set_exempt(host.name(), host.exempt());
+        decision_.rollout.edit().set_managed(host.name(), !host.unmanaged());
       } else {
-        decision_.rollout.add_host(host.name(), !host.unmanaged(), host.exempt());
+        decision_.rollout.edit().add_host(host.name(), !host.unmanaged(), host.exempt());
       }
     } catch (const protocol::RolloutError& error) {
       throw RequestError(RequestError::kRefused, error.what(), "host " + host.name());
@@ -333,9 +338,9 @@ class CommandHandler {
     require_readback();
     require_no_waves();
     if (command.selector().is_all()) {
-      decision_.rollout.set_fleet_target(target);
+      decision_.rollout.edit().set_fleet_target(target);
     } else {
-      decision_.rollout.set_target(names, target);
+      decision_.rollout.edit().set_target(names, target);
     }
     forget_ended_waves();
     check_switch(names, target);
@@ -357,9 +362,9 @@ class CommandHandler {
     const auto stage = command.has_stage()
                            ? validate_stage(command.stage())
                            : static_cast<schema::Stage>(std::max(highest_target - 1, 0));
-    decision_.rollout.fleet_target = std::min(decision_.rollout.fleet_target, stage);
+    decision_.rollout.edit().fleet_target = std::min(decision_.rollout->fleet_target, stage);
     std::vector<std::string> names;
-    for (auto& [name, host] : decision_.rollout.hosts) {
+    for (auto& [name, host] : decision_.rollout.edit().hosts) {
       if (std::max(host.target, host.highest) > stage) {
         host.target = std::min(host.target, stage);
         names.push_back(name);
@@ -369,7 +374,7 @@ class CommandHandler {
     decision_.record_event("rollback", fmt::format("back to {} for {}", get_stage_name(stage),
                                                    inventory::describe_names("host", names)));
     response_.set_target(get_stage_name(stage));
-    if (is_active(state_.plan) || decision_.rollout != state_.rollout) {
+    if (is_active(state_.plan) || is_rollout_changed()) {
       stop_waves(decision_, "rolled back by " + decision_.actor);
     }
   }
@@ -388,10 +393,15 @@ class CommandHandler {
 api::ChangeResponse decide_request(const api::ChangeRequest& request,
                                    const HostDirectory& directory, const HealthMonitor& health,
                                    Decision& decision) {
-  for (const schema::RequestRecord& record : decision.state.requests) {
-    if (request.request_id() != 0 && record.request_id() == request.request_id()) {
-      return record.response();
+  if (const schema::RequestRecord* record =
+          decision.state.requests.find_record(request.request_id())) {
+    api::ChangeResponse response = record->response();
+    if (record->omits_affected_hosts()) {
+      for (const auto& [name, entry] : decision.state.inventory.get_hosts()) {
+        response.add_affected_hosts(name);
+      }
     }
+    return response;
   }
   Decision scratch(decision.state);
   scratch.actor = decision.actor;
@@ -406,7 +416,15 @@ api::ChangeResponse decide_request(const api::ChangeRequest& request,
     // Recorded even if nothing changed: a delayed copy could otherwise undo a later command.
     schema::RequestRecord& record = *decision.change.add_requests();
     record.set_request_id(request.request_id());
+    google::protobuf::RepeatedPtrField<std::string> omitted_hosts;
+    if (request.has_edit() && response.affected_hosts_size() > kMaxRecordedHostCount) {
+      record.set_omits_affected_hosts(true);
+      omitted_hosts.Swap(response.mutable_affected_hosts());
+    }
     *record.mutable_response() = response;
+    if (record.omits_affected_hosts()) {
+      omitted_hosts.Swap(response.mutable_affected_hosts());
+    }
     record.mutable_response()->clear_mtu_reductions();
   }
   return response;

@@ -82,6 +82,29 @@ void check_finalize(Replica& replica, const grpc::ServerContext& context,
   throw RequestError(RequestError::kRetryLater, message);
 }
 
+/// Spares the usual wait after an edit a read of the store and all but one full evaluation. Returns
+/// false at once if `request` needs more than a revision that the replica has.
+bool wait_for_tables(const Replica& replica, const api::WaitRequest& request,
+                     Clock::time_point deadline) {
+  if (request.revision() == 0 || request.needs_targets() || request.needs_moves() ||
+      request.needs_waves() || !request.confirming_hosts().empty() ||
+      replica.read_state([&](const FleetState& state) {
+        return state.lost_revision != 0 || state.inventory.get_revision() < request.revision();
+      })) {
+    return false;
+  }
+  std::shared_ptr<const Presence> presence = replica.get_directory().get_presence();
+  for (const std::string& name : request.hosts()) {
+    for (auto host = presence->find(name);
+         host && host->second.applied_revision < request.revision() && Clock::now() < deadline;
+         host = presence->find(name)) {
+      std::this_thread::sleep_for(kWaitPollInterval);
+      presence = replica.get_directory().get_presence();
+    }
+  }
+  return true;
+}
+
 void add_stage_warnings(const Replica& replica, api::ChangeResponse& response) {
   const std::vector<api::PathFinding> findings = find_failing_paths(replica);
   for (size_t index = 0; index < std::min(findings.size(), kMaxListedProblemCount); ++index) {
@@ -122,7 +145,9 @@ grpc::Status OperatorService::Wait(grpc::ServerContext* context, const api::Wait
   return serve_call(*context, [&](const std::string&) {
     const Clock::time_point deadline =
         Clock::now() + std::min(std::chrono::milliseconds(request->timeout_ms()), kMaxWaitTime);
-    replica_.synchronize();
+    if (!wait_for_tables(replica_, *request, deadline)) {
+      replica_.synchronize();
+    }
     api::WaitRequest resolved = *request;
     if (request->has_revision() && request->revision() == 0) {
       resolved.set_revision(replica_.read_state(

@@ -24,12 +24,15 @@ constexpr auto kStoreLossTimeout = 3s;
 constexpr auto kHeartbeatInterval = 1s;
 constexpr auto kCompactionInterval = 60s;
 constexpr size_t kMaxAttemptCount = 100;
+constexpr size_t kAttemptCountPerUpdate = 4;
 constexpr auto kSlowDecisionTime = 30ms;
 /// Priority is advice: a replica that dies with it delays the others for at most this long.
 constexpr auto kMaxPriorityTime = 3s;
 /// A checkpoint follows this many bytes of log, with each entry counted as at least kMinEntrySize.
 constexpr size_t kCheckpointLogSize = size_t{8} << 20;
 constexpr size_t kMinEntrySize = 4096;
+/// A large inventory raises that, so that a change bears a fixed share of a checkpoint's cost.
+constexpr size_t kCheckpointLogSizePerVm = 256;
 
 }  // namespace
 
@@ -45,7 +48,7 @@ Replica::Replica(store::EtcdClient& client, const ReplicaOptions& options)
                        [this](const auto& updates, bool is_snapshot) {
                          broker_.apply_updates(updates, is_snapshot);
                          if (directory_.apply_updates(updates, is_snapshot)) {
-                           on_stream_changed();
+                           update_inbox([](Inbox&) {});
                          }
                        }),
       head_watcher_(client, log_.get_head_key(), [this](const auto&, bool) {
@@ -88,8 +91,9 @@ void Replica::run(const std::stop_token& stop_token, const std::function<void()>
 }
 
 void Replica::process_inbox(Inbox& inbox) {
-  if (inbox.is_head_changed || !inbox.tasks.empty() || !inbox.candidates.empty() ||
-      !is_store_available_ || Clock::now() - read_time_ >= kPollInterval) {
+  if (inbox.is_head_changed || !inbox.reads.empty() || !inbox.changes.empty() ||
+      !inbox.candidates.empty() || !is_store_available_ ||
+      Clock::now() - read_time_ >= kPollInterval) {
     read_log();
   }
   if (highest_revision_ > std::max(state_.inventory.get_revision(), state_.lost_revision)) {
@@ -105,33 +109,63 @@ void Replica::process_inbox(Inbox& inbox) {
     });
   }
   // Hosts first: their Hello may reveal a restore, which operator commands must not overlook.
-  const bool has_new_reports = sessions_.collect_reports();
+  const bool has_new_confirmation = sessions_.collect_reports(state_, inbox.reporting_hosts);
   admit_candidates(inbox.candidates);
   inbox.candidates.clear();
-  for (; !inbox.tasks.empty(); inbox.tasks.pop_front()) {
-    Task& task = inbox.tasks.front();
-    try {
-      task.run();
-      task.completion.set_value();
-    } catch (const inventory::RequestError&) {
-      task.completion.set_exception(std::current_exception());
-    }
+  for (std::promise<void>& read : std::exchange(inbox.reads, {})) {
+    read.set_value();
   }
+  commit_changes(inbox.changes);
   sessions_.send_updates(state_, dirty_keys_);
 
   const bool is_tick = run_periodic_work(Clock::now());
-  // A decision copies and compares every host's record, which most reports do not warrant.
-  if (is_tick || !state_.inventory.get_moves().empty() ||
-      (has_new_reports && sessions_.has_new_confirmation(state_))) {
+  const bool advances_rollout = is_tick && std::exchange(may_advance_rollout_, false);
+  if (is_tick || has_new_confirmation || !state_.inventory.get_moves().empty()) {
     commit_decision([&](Decision& decision) {
-      sessions_.decide_reports(decision);
+      // These steps take time in proportion to the fleet.
+      if (is_tick || has_new_confirmation) {
+        sessions_.decide_reports(decision);
+        wave_driver_.decide(decision, health_, directory_, Clock::now());
+        decision.checked_hosts = contract_gate_.get_checked_hosts(state_);
+      }
+      if (advances_rollout) {
+        decision.rollout.edit();
+      }
       inventory_driver_.decide(decision, {sessions_, directory_, health_, Clock::now()});
-      wave_driver_.decide(decision, health_, directory_, Clock::now());
-      decision.checked_hosts = contract_gate_.get_checked_hosts(state_);
     });
     sessions_.send_updates(state_, dirty_keys_);
   }
   sessions_.publish_presence(ephemeral_store_);
+}
+
+void Replica::commit_changes(std::vector<PendingChange>& changes) {
+  const auto edits_vm = [](const PendingChange& change) {
+    return find_edited_vm(*change.request) != nullptr;
+  };
+  std::ranges::stable_partition(changes, edits_vm);
+  while (!changes.empty()) {
+    const std::span vm_edits(changes.begin(), std::ranges::partition_point(changes, edits_vm));
+    std::vector<Outcome> outcomes;
+    try {
+      commit_decision([&](Decision& decision) {
+        if (vm_edits.empty()) {
+          outcomes = {decide_pending_change(changes.front(), directory_, health_, decision)};
+        } else {
+          outcomes = decide_edit_batch(vm_edits, directory_, health_, decision);
+        }
+      });
+    } catch (const inventory::RequestError&) {
+      outcomes = {std::current_exception()};
+    }
+    for (size_t index = 0; index < outcomes.size(); ++index) {
+      if (auto* response = std::get_if<api::ChangeResponse>(&outcomes[index])) {
+        changes[index].result.set_value(std::move(*response));
+      } else {
+        changes[index].result.set_exception(std::get<std::exception_ptr>(outcomes[index]));
+      }
+    }
+    changes.erase(changes.begin(), changes.begin() + std::ssize(outcomes));
+  }
 }
 
 void Replica::admit_candidates(const HostSessions::Streams& candidates) {
@@ -154,8 +188,11 @@ void Replica::admit_candidates(const HostSessions::Streams& candidates) {
 }
 
 void Replica::fail_inbox(Inbox& inbox, const std::string& cause) {
-  for (Task& task : std::exchange(inbox.tasks, {})) {
-    task.completion.set_exception(std::make_exception_ptr(StoreUnavailable(cause)));
+  for (std::promise<void>& read : std::exchange(inbox.reads, {})) {
+    read.set_exception(std::make_exception_ptr(StoreUnavailable(cause)));
+  }
+  for (PendingChange& change : std::exchange(inbox.changes, {})) {
+    change.result.set_exception(std::make_exception_ptr(StoreUnavailable(cause)));
   }
   for (const auto& stream : std::exchange(inbox.candidates, {})) {
     stream->close({grpc::UNAVAILABLE, cause});
@@ -170,6 +207,7 @@ void Replica::on_store_failure(const std::string& cause) {
   if (is_store_available_.exchange(false) || is_first_attempt) {
     spdlog::warn("the store is unavailable: {}", cause);
   }
+  may_advance_rollout_ = true;
   health_.reset_absences();
   wave_driver_.reset_timer();
   if (Clock::now() - read_time_ >= kStoreLossTimeout) {
@@ -209,6 +247,11 @@ void Replica::apply_change(const schema::StateChange& change, store::LogPosition
     highest_revision_ = 0;
   }
   state_.apply_change(change, dirty_keys_);
+  if (change.has_fleet() || !change.hosts().empty() || !change.removed_hosts().empty() ||
+      !change.processes().empty()) {
+    may_advance_rollout_ = true;
+    sessions_.on_hosts_changed();
+  }
   state_.position = position;
   highest_revision_ = std::max(highest_revision_, state_.inventory.get_revision());
   log_size_since_checkpoint_ += std::max(change.ByteSizeLong(), kMinEntrySize);
@@ -247,8 +290,11 @@ void Replica::commit_decision(const std::function<void(Decision&)>& decide) {
       ephemeral_store_.set_values({{kPriorityKey, std::to_string(attempt)}},
                                   store::EphemeralStore::kUrgent);
     }
+    // The time from the read to the next attempt is the window for another conflict.
+    if (attempt % kAttemptCountPerUpdate == kAttemptCountPerUpdate - 1) {
+      sessions_.send_updates(state_, dirty_keys_);
+    }
     read_log();
-    sessions_.send_updates(state_, dirty_keys_);
   }
   throw StoreUnavailable(fmt::format("{} transactions in a row conflicted", kMaxAttemptCount));
 }
@@ -271,6 +317,7 @@ bool Replica::run_periodic_work(Clock::time_point now) {
   health_.update(state_, directory_, now);
   contract_gate_.advance_check(state_, now);
   publish_heartbeat(now);
+  sessions_.close_silent_streams(state_);
   sessions_.ping_old_hosts(state_);
   sessions_.publish_telemetry(ephemeral_store_);
   if (!maintenance_.valid() || maintenance_.wait_for(0s) == std::future_status::ready) {
@@ -299,7 +346,8 @@ std::string Replica::get_store_error() const {
 
 void Replica::start_maintenance(Clock::time_point now) {
   std::function<void()> job;
-  if (log_size_since_checkpoint_ >= kCheckpointLogSize) {
+  if (log_size_since_checkpoint_ >=
+      std::max(kCheckpointLogSize, state_.inventory.get_vms().size() * kCheckpointLogSizePerVm)) {
     log_size_since_checkpoint_ = 0;
     job = [this, position = state_.position,
            snapshot = std::make_shared<schema::StateChange>(state_.make_snapshot())] {
@@ -332,39 +380,28 @@ void Replica::update_inbox(const std::function<void(Inbox&)>& update) {
   }
 }
 
-void Replica::run_task(std::function<void()> run) {
-  Task task = {.run = std::move(run)};
-  std::future<void> completion = task.completion.get_future();
-  update_inbox([&](Inbox& inbox) { inbox.tasks.push_back(std::move(task)); });
-  completion.get();
-}
-
 api::ChangeResponse Replica::make_change(const api::ChangeRequest& request,
                                          const std::string& actor, Clock::time_point deadline) {
-  api::ChangeResponse response;
-  run_task([&] {
-    commit_decision([&](Decision& decision) {
-      if (Clock::now() > deadline) {
-        throw inventory::RequestError(inventory::RequestError::kRetryLater,
-                                      "the request expired before it could commit");
-      }
-      decision.actor = actor;
-      response = decide_request(request, directory_, health_, decision);
-    });
+  std::future<api::ChangeResponse> result;
+  update_inbox([&](Inbox& inbox) {
+    inbox.changes.push_back({&request, actor, deadline});
+    result = inbox.changes.back().result.get_future();
   });
-  return response;
+  return result.get();
 }
 
 void Replica::synchronize() {
-  run_task([] {});
+  std::future<void> completion;
+  update_inbox([&](Inbox& inbox) { completion = inbox.reads.emplace_back().get_future(); });
+  completion.get();
 }
 
 void Replica::on_hello(std::shared_ptr<HostStream> stream) {
   update_inbox([&](Inbox& inbox) { inbox.candidates.push_back(std::move(stream)); });
 }
 
-void Replica::on_stream_changed() {
-  update_inbox([](Inbox&) {});
+void Replica::on_stream_changed(const std::string& host_name) {
+  update_inbox([&](Inbox& inbox) { inbox.reporting_hosts.push_back(host_name); });
 }
 
 void Replica::on_command_result(const std::string& host_name, schema::CommandResult result) {

@@ -9,6 +9,7 @@
 
 #include "controller/command_broker.h"
 #include "controller/contract_gate.h"
+#include "controller/edit_batch.h"
 #include "controller/inventory_driver.h"
 #include "controller/waves.h"
 
@@ -49,25 +50,24 @@ class Replica : public HostStreamListener {
   uint64_t get_conflict_count() const { return conflict_count_; }
 
   void on_hello(std::shared_ptr<HostStream> stream) override;
-  void on_stream_changed() override;
+  void on_stream_changed(const std::string& host_name) override;
   void on_command_result(const std::string& host_name, schema::CommandResult result) override;
 
  private:
-  struct Task {
-    /// Runs on the decision thread, after a linearizable read.
-    std::function<void()> run;
-    std::promise<void> completion;
-  };
   struct Inbox {
-    std::deque<Task> tasks;
+    /// Each is completed after a linearizable read.
+    std::vector<std::promise<void>> reads;
+    std::vector<PendingChange> changes;
+    std::vector<std::string> reporting_hosts;
     HostSessions::Streams candidates;
     bool is_head_changed = false;
     bool is_signalled = false;
   };
 
   void update_inbox(const std::function<void(Inbox&)>& update);
-  void run_task(std::function<void()> run);
   void process_inbox(Inbox& inbox);
+  /// Completes and removes each of `changes`, unless the store fails.
+  void commit_changes(std::vector<PendingChange>& changes);
   void fail_inbox(Inbox& inbox, const std::string& cause);
   void on_store_failure(const std::string& cause);
   void read_log();
@@ -99,6 +99,8 @@ class Replica : public HostStreamListener {
 
   // Used by the decision thread only.
   inventory::DirtyKeys dirty_keys_;
+  /// The rollout has changed since a tick last found that it can take no further step.
+  bool may_advance_rollout_ = true;
   /// The highest inventory revision that this process has seen, in any history of the store.
   uint64_t highest_revision_ = 0;
   int64_t etcd_revision_ = 0;

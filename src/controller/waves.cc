@@ -26,18 +26,18 @@ void require_state(const WavePlan& plan, bool is_permitted, std::string_view com
 }
 
 void start_current_wave(Decision& decision) {
-  WavePlan& plan = decision.plan;
+  WavePlan& plan = decision.plan.edit();
   const schema::Wave& wave = plan.waves(static_cast<int>(plan.wave_index()));
   plan.set_baked_ms(0);
   plan.set_period(plan.period() + 1);
   const std::set<std::string> names(wave.hosts().begin(), wave.hosts().end());
-  for (auto& [name, host] : decision.rollout.hosts) {
+  for (auto& [name, host] : decision.rollout.edit().hosts) {
     if (names.empty() || names.contains(name)) {
       host.target = std::max(host.target, wave.stage());
     }
   }
   if (names.empty()) {
-    decision.rollout.fleet_target = std::max(decision.rollout.fleet_target, wave.stage());
+    decision.rollout.edit().fleet_target = std::max(decision.rollout->fleet_target, wave.stage());
   }
   decision.record_event("start-wave",
                         fmt::format("wave {} of {} ({}) to stage {}", plan.wave_index() + 1,
@@ -145,8 +145,8 @@ std::string get_state_name(const WavePlan& plan) {
 }
 
 void start_waves(Decision& decision, const schema::WaveOptions& options, double too_big_rate) {
-  require_state(decision.plan, !is_active(decision.plan), "start");
-  if (decision.rollout.is_finalized) {
+  require_state(*decision.plan, !is_active(*decision.plan), "start");
+  if (decision.rollout->is_finalized) {
     throw RequestError(RequestError::kRefused, "the rollout is finalized");
   }
   const std::vector<schema::Wave> waves = plan_waves(decision.state, options);
@@ -155,14 +155,14 @@ void start_waves(Decision& decision, const schema::WaveOptions& options, double 
   *plan.mutable_options() = options;
   plan.mutable_waves()->Add(waves.begin(), waves.end());
   plan.set_baseline_too_big_rate(too_big_rate);
-  plan.set_period(decision.plan.period());
-  plan.set_initial_fleet_target(decision.rollout.fleet_target);
-  for (const auto& [name, host] : decision.rollout.hosts) {
+  plan.set_period(decision.plan->period());
+  plan.set_initial_fleet_target(decision.rollout->fleet_target);
+  for (const auto& [name, host] : decision.rollout->hosts) {
     if (host.target != plan.initial_fleet_target()) {
       (*plan.mutable_initial_targets())[name] = host.target;
     }
   }
-  decision.plan = std::move(plan);
+  decision.plan.edit() = std::move(plan);
   decision.record_event("start-rollout",
                         fmt::format("to stage {} in {} waves, with a bake time of {} s",
                                     get_stage_name(options.target()), waves.size(),
@@ -171,14 +171,14 @@ void start_waves(Decision& decision, const schema::WaveOptions& options, double 
 }
 
 void pause_waves(Decision& decision, const std::string& reason) {
-  require_state(decision.plan, is_active(decision.plan), "pause");
-  decision.plan.set_state(WavePlan::STATE_PAUSED);
-  decision.plan.set_reason(reason);
+  require_state(*decision.plan, is_active(*decision.plan), "pause");
+  decision.plan.edit().set_state(WavePlan::STATE_PAUSED);
+  decision.plan.edit().set_reason(reason);
   decision.record_event("pause-rollout", reason);
 }
 
 void resume_waves(Decision& decision, const schema::HealthGates& changed_gates) {
-  WavePlan& plan = decision.plan;
+  WavePlan& plan = decision.plan.edit();
   require_state(plan, is_active(plan), "resume");
   plan.set_state(WavePlan::STATE_RUNNING);
   plan.clear_reason();
@@ -195,10 +195,10 @@ void resume_waves(Decision& decision, const schema::HealthGates& changed_gates) 
 }
 
 void abort_waves(Decision& decision, const std::string& reason) {
-  const WavePlan& plan = decision.plan;
+  const WavePlan& plan = *decision.plan;
   require_state(plan, is_active(plan), "abort");
-  decision.rollout.fleet_target = plan.initial_fleet_target();
-  for (auto& [name, host] : decision.rollout.hosts) {
+  decision.rollout.edit().fleet_target = plan.initial_fleet_target();
+  for (auto& [name, host] : decision.rollout.edit().hosts) {
     const auto initial = plan.initial_targets().find(name);
     host.target =
         initial != plan.initial_targets().end() ? initial->second : plan.initial_fleet_target();
@@ -207,28 +207,28 @@ void abort_waves(Decision& decision, const std::string& reason) {
 }
 
 void stop_waves(Decision& decision, const std::string& reason) {
-  if (is_active(decision.plan)) {
-    decision.plan.set_state(WavePlan::STATE_ABORTED);
-    decision.plan.set_reason(reason);
+  if (is_active(*decision.plan)) {
+    decision.plan.edit().set_state(WavePlan::STATE_ABORTED);
+    decision.plan.edit().set_reason(reason);
     decision.record_event("abort-rollout", reason);
   } else {
     WavePlan plan;
-    plan.set_period(decision.plan.period());
-    decision.plan = plan;
+    plan.set_period(decision.plan->period());
+    decision.plan.edit() = plan;
   }
 }
 
 void WaveDriver::decide(Decision& decision, const HealthMonitor& health,
                         const HostDirectory& directory, Clock::time_point now) {
-  WavePlan& plan = decision.plan;
-  if (plan.state() != WavePlan::STATE_RUNNING) {
+  if (decision.plan->state() != WavePlan::STATE_RUNNING) {
     return reset_timer();
   }
+  WavePlan& plan = decision.plan.edit();
   if (const auto failure = health.find_failed_gate(decision.state, directory)) {
     const auto react = plan.options().is_rollback_automatic() ? abort_waves : pause_waves;
     return react(decision, "a health gate failed: " + *failure);
   }
-  if (!is_wave_confirmed(decision.rollout, plan.waves(static_cast<int>(plan.wave_index())))) {
+  if (!is_wave_confirmed(*decision.rollout, plan.waves(static_cast<int>(plan.wave_index())))) {
     return reset_timer();
   }
   if (const std::pair progress(plan.period(), plan.baked_ms()); timed_progress_ != progress) {

@@ -89,6 +89,7 @@ void Inventory::apply_change(const schema::InventoryChange& change, DirtyKeys& d
   }
   for (const std::string& name : affected_hosts) {
     hosts_.at(name).required_revision = revision_;
+    dirty_keys.affected_hosts.insert(dirty_keys.affected_hosts.end(), name);
   }
   for (const schema::Witness& witness : change.required_revisions()) {
     hosts_by_address_.at(witness.address())->required_revision = witness.required_revision();

@@ -44,6 +44,8 @@ struct DirtyKeys {
   };
   absl::flat_hash_map<uint32_t, Network> networks;
   AddressSet hosts;
+  /// The names of the hosts whose tables changed. Incomplete if `hosts` has any.
+  std::set<std::string> affected_hosts;
 
   bool is_empty() const { return networks.empty() && hosts.empty(); }
 };

@@ -4,10 +4,13 @@ overlay_add_test(control_test
 
 add_executable(mock_fleet mock_fleet.cc)
 target_link_libraries(mock_fleet PRIVATE overlay_credentials overlay_host_api overlay_inventory)
-set_target_properties(mock_fleet PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
+add_executable(change_load change_load.cc)
+target_link_libraries(change_load PRIVATE overlay_operator_client)
+set_target_properties(change_load mock_fleet
+  PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
 
-foreach(topic access capacity contract dashboard diagnosis etcd_client exempt faults inventory
-    path_findings scale stages waits waves)
+foreach(topic access capacity contract dashboard diagnosis edit_batch etcd_client exempt faults
+    inventory path_findings scale stages waits waves)
   add_test(NAME control_${topic}_test COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider
     ${CMAKE_CURRENT_SOURCE_DIR}/test_${topic}.py)
   set_tests_properties(control_${topic}_test PROPERTIES LABELS system PROCESSORS 1 TIMEOUT 400

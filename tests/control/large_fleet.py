@@ -9,13 +9,17 @@ from control_environment import BIN_DIRECTORY
 
 
 def make_large_inventory(host_count):
-    """Has 35 VMs and 22.5 networks for each host. Network n0 has one VM on every host."""
+    """Has 35 VMs and 22.5 networks for each host, up to 240,000 VMs.
+
+    Network n0 has one VM on each of the first 1,000 hosts.
+    """
     generator = random.Random(1)
-    network_count = host_count * 45 // 2
-    placements = [(0, host) for host in range(host_count)]
+    vm_count = min(35 * host_count, 240_000)
+    network_count = vm_count * 9 // 14
+    placements = [(0, host) for host in range(min(host_count, 1000))]
     placements += [(network, generator.randrange(host_count))
                    for network in range(1, network_count)]
-    while len(placements) < 35 * host_count:
+    while len(placements) < vm_count:
         network = 1 + int((network_count - 1) * generator.random() ** 3)
         placements.append((network, generator.randrange(host_count)))
     return {
@@ -23,7 +27,8 @@ def make_large_inventory(host_count):
                    "rack": f"r{index // 40:02}"} for index in range(host_count)],
         "networks": [{"name": f"n{index}", "vni": index + 1} for index in range(network_count)],
         "vms": [{"name": f"vm-{index}", "network": f"n{network}", "host": f"h{host:04}",
-                 "mac": f"{0x020000000000 + index:012x}", "ip": f"10.0.{index >> 8}.{index & 255}",
+                 "mac": f"{0x020000000000 + index:012x}",
+                 "ip": f"10.{index >> 16}.{index >> 8 & 255}.{index & 255}",
                  "tags": generator.sample(range(1 << 32), generator.randrange(5))}
                 for index, (network, host) in enumerate(placements)],
     }

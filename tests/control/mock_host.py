@@ -167,7 +167,9 @@ class MockHost:
             self.assignment = message.assignment
             self.assignments.append(STAGES[message.assignment.stage])
         if message.HasField("command"):
-            result = self.answer_command(message.command)
+            is_ping = message.command.WhichOneof("kind") is None
+            result = host_api_pb2.CommandResult() if is_ping else self.answer_command(
+                message.command)
             result.id = message.command.id
             self._outgoing.put(host_api_pb2.HostMessage(result=result))
         self.update()

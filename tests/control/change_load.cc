@@ -1,0 +1,135 @@
+// Adds and removes VMs of the fleet of large_fleet.py on a fixed schedule, and times each change
+// from when it was due until all its hosts have applied it. Prints the figures as JSON.
+#include <absl/random/random.h>
+#include <absl/synchronization/mutex.h>
+#include <fmt/format.h>
+
+#include <atomic>
+#include <deque>
+#include <future>
+#include <thread>
+
+#include "common/program.h"
+#include "ctl/operator_client.h"
+
+namespace overlay {
+namespace {
+
+namespace api = schema::v1;
+using Clock = std::chrono::steady_clock;
+using Seconds = std::chrono::duration<double>;
+
+struct Options {
+  ctl::ClientOptions client;
+  double rate = 500;
+  double duration_s = 10;
+  uint32_t client_count = 128;
+  uint32_t host_count = 1000;
+  uint32_t first_network = 1;
+  uint32_t network_count = 1;
+  bool spreads_clients = false;
+};
+
+class LoadClient {
+ public:
+  LoadClient(const Options& options, uint32_t index)
+      : options_(options), client_(select_endpoints(options, index)) {
+    client_.get_audit_log(1);
+  }
+
+  /// Returns the latency of each change, in milliseconds.
+  std::vector<double> run_changes(Clock::time_point start_time, std::atomic<uint64_t>& count) {
+    std::vector<double> latencies;
+    while (true) {
+      const auto due_time = start_time + Seconds(static_cast<double>(count++) / options_.rate);
+      if (std::max<Seconds>(due_time - start_time, Clock::now() - start_time).count() >=
+          options_.duration_s) {
+        return latencies;
+      }
+      std::this_thread::sleep_until(due_time);
+      make_change();
+      latencies.push_back(1000 * Seconds(Clock::now() - due_time).count());
+    }
+  }
+
+ private:
+  static ctl::ClientOptions select_endpoints(const Options& options, uint32_t index) {
+    ctl::ClientOptions client = options.client;
+    if (options.spreads_clients) {
+      client.endpoints = {client.endpoints[index % client.endpoints.size()]};
+    }
+    return client;
+  }
+
+  void make_change() {
+    api::ChangeRequest request;
+    if (vm_name_.empty()) {
+      const uint64_t number = absl::Uniform<uint64_t>(generator_, 0, uint64_t{1} << 40);
+      schema::VmSpec& spec = *request.mutable_edit()->mutable_add()->add_vms();
+      spec.set_network(fmt::format(
+          "n{}", options_.first_network + absl::Uniform(generator_, 0U, options_.network_count)));
+      spec.set_host(fmt::format("h{:04}", absl::Uniform(generator_, 0U, options_.host_count)));
+      spec.mutable_vm()->set_name(vm_name_ = fmt::format("load-{}", number));
+      spec.mutable_vm()->set_mac(0x060000000000 + number);
+      spec.mutable_vm()->set_guest_mtu(1500);
+    } else {
+      request.mutable_edit()->set_remove_vm(std::exchange(vm_name_, {}));
+    }
+    client_.reset_deadline();
+    api::ChangeResponse response = client_.make_change(request, /*retries_refusal=*/true);
+    api::WaitRequest wait;
+    wait.mutable_hosts()->Swap(response.mutable_affected_hosts());
+    wait.set_revision(response.revision());
+    client_.wait_until(wait);
+  }
+
+  const Options& options_;
+  ctl::OperatorClient client_;
+  absl::BitGen generator_;
+  std::string vm_name_;
+};
+
+int run_load(const Options& options) {
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
+  std::deque<LoadClient> clients;
+  for (uint32_t index = 0; index < options.client_count; ++index) {
+    clients.emplace_back(options, index);
+  }
+  const Clock::time_point start_time = Clock::now() + std::chrono::milliseconds(100);
+  std::atomic<uint64_t> count = 0;
+  std::vector<std::future<std::vector<double>>> results;
+  results.reserve(clients.size());
+  for (LoadClient& client : clients) {
+    results.push_back(
+        std::async(std::launch::async, [&] { return client.run_changes(start_time, count); }));
+  }
+  std::vector<double> latencies;
+  for (auto& result : results) {
+    std::ranges::copy(result.get(), std::back_inserter(latencies));
+  }
+  std::ranges::sort(latencies);
+  const double rate =
+      static_cast<double>(latencies.size()) / Seconds(Clock::now() - start_time).count();
+  fmt::print(R"({{"rate": {:.0f}, "median_ms": {:.0f}, "p99_ms": {:.0f}, "max_ms": {:.0f}}})"
+             "\n",
+             rate, latencies.at(latencies.size() / 2), latencies.at(latencies.size() * 99 / 100),
+             latencies.back());
+  return 0;
+}
+
+}  // namespace
+}  // namespace overlay
+
+int main(int argc, char** argv) {
+  CLI::App app("Measures the rate and the latency of VM changes", "change_load");
+  overlay::Options options;
+  overlay::ctl::add_client_options(app, options.client);
+  app.add_option("--rate", options.rate, "Changes that are due each second");
+  app.add_option("--duration", options.duration_s, "Seconds");
+  app.add_option("--clients", options.client_count, "Changes that can be in progress at once");
+  app.add_option("--hosts", options.host_count, "Hosts to choose from");
+  app.add_option("--first-network", options.first_network, "The first network to choose from");
+  app.add_option("--networks", options.network_count, "Networks to choose from");
+  app.add_flag("--spread", options.spreads_clients, "Use every controller, and not the first");
+  return overlay::common::run_program(app, argc, argv, [&] { return overlay::run_load(options); });
+}
