@@ -9,8 +9,11 @@ target_link_libraries(bench-generator PRIVATE
 add_executable(bench-copy-limit tools/copy_limit.cc)
 target_link_libraries(bench-copy-limit PRIVATE overlay_common)
 
-add_executable(bench-tap-relay tools/tap_relay.cc)
-target_link_libraries(bench-tap-relay PRIVATE overlay_common)
+add_executable(bench-guest-relay tools/guest_relay.cc tools/offload_driver.cc)
+target_link_libraries(bench-guest-relay PRIVATE overlay_common overlay_virtio)
+
+add_executable(bench-tcp-streams tools/tcp_streams.cc)
+target_link_libraries(bench-tcp-streams PRIVATE overlay_common nlohmann_json::nlohmann_json)
 
 add_executable(bench-packing tools/packing.cc)
 target_link_libraries(bench-packing PRIVATE overlay_common)

@@ -74,11 +74,21 @@ GuestGroup::GuestGroup(std::vector<Guest> guests, const WorkloadOptions& options
 }
 
 void GuestGroup::send_frames() {
-  if (in_flight_count_ + kBatchSize > window_) {
-    return;
+  if (in_flight_count_ + kBatchSize <= window_) {
+    send_batch(kBatchSize);
   }
+}
+
+void GuestGroup::send_due_frames(uint64_t due_count) {
+  if (const size_t count = std::min(due_count - offered_count_, kBatchSize); count > 0) {
+    refused_count.add(count - send_batch(count));
+    offered_count_ += count;
+  }
+}
+
+size_t GuestGroup::send_batch(size_t limit) {
   size_t count = 0;
-  for (; count < kBatchSize; ++count) {
+  for (; count < limit; ++count) {
     const auto [flow_index, frame_size] = schedule_[schedule_position_];
     Flow& flow = flows_[flow_index];
     const Guest& guest = guests_[flow.guest_index];
@@ -99,6 +109,7 @@ void GuestGroup::send_frames() {
   }
   in_flight_count_ += count;
   sent_count.add(count);
+  return count;
 }
 
 void GuestGroup::receive_frames() {
@@ -120,6 +131,7 @@ void GuestGroup::receive_frames() {
 
 void GuestGroup::reset_window() {
   in_flight_count_ = 0;
+  offered_count_ = 0;
   for (Flow& flow : flows_) {
     flow.next_received_sequence = flow.next_sent_sequence;
   }

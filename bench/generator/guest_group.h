@@ -27,12 +27,17 @@ class alignas(128) GuestGroup {
  public:
   GuestGroup(std::vector<Guest> guests, const WorkloadOptions& options);
 
+  /// Closed loop: sends a batch if the window has room for it.
   void send_frames();
+  /// Open loop: sends toward a total of `due_count` since reset_window(). A frame that finds its
+  /// device full is counted in `refused_count`.
+  void send_due_frames(uint64_t due_count);
   void receive_frames();
   /// Gives up on the frames in flight, so that the next frame of each flow is expected.
   void reset_window();
 
   SharedCounter sent_count;
+  SharedCounter refused_count;
   SharedCounter received_count;
   /// Frames that were corrupted, misdelivered, repeated or out of order, or that followed a gap.
   SharedCounter invalid_count;
@@ -49,11 +54,14 @@ class alignas(128) GuestGroup {
     uint16_t frame_size;
   };
 
+  /// Returns how many of `limit` frames the devices took.
+  size_t send_batch(size_t limit);
   bool check_frame(size_t guest_index, wire::Bytes frame);
 
   std::vector<Guest> guests_;
   uint32_t window_;
   uint32_t in_flight_count_ = 0;
+  uint64_t offered_count_ = 0;
   std::vector<Flow> flows_;
   std::vector<ScheduleEntry> schedule_;
   size_t schedule_position_ = 0;

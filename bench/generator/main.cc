@@ -1,5 +1,6 @@
 // Saturates one switch with a bounded number of frames in flight, and prints what it forwarded and
-// the CPU time that took as one JSON object.
+// the CPU time that took as one JSON object. It can then search for the highest constant rate at
+// which the switch loses nothing.
 #include <absl/strings/escaping.h>
 
 #include <deque>
@@ -22,6 +23,7 @@ using Seconds = std::chrono::duration<double>;
 
 constexpr int kMaxStartAttemptCount = 100;
 constexpr auto kQuietDuration = 50ms;
+constexpr auto kOpenLoopDuration = 100ms;
 
 struct Options {
   std::vector<std::string> guests;
@@ -36,6 +38,7 @@ struct Options {
   WorkloadOptions workload{
       .seed = 1, .flow_count = 50000, .peer_count = 2, .window = 1024, .frame_sizes = {64}};
   bool use_hugepages = false;
+  bool searches_loss_free_rate = false;
 };
 
 /// Totals by name.
@@ -107,19 +110,48 @@ class Generator {
       }
     }
     run_phase(Seconds(options_.warm_up_seconds), 2s);
-    if (!options_.switch_cpu) {
-      return run_phase(Seconds(options_.seconds), 2s);
+    if (options_.switch_cpu) {
+      sort_by_latency(cpus_, *options_.switch_cpu);
     }
-    sort_by_latency(cpus_, *options_.switch_cpu);
     Sample result = run_phase(Seconds(options_.seconds), 2s);
-    for (const uint16_t cpu : std::span(cpus_).first(get_thread_count())) {
-      result["core_latency_ns"] +=
-          measure_latency_ns(*options_.switch_cpu, cpu) / static_cast<double>(get_thread_count());
+    for (size_t index = 0; options_.switch_cpu && index < get_thread_count(); ++index) {
+      result["core_latency_ns"] += measure_latency_ns(*options_.switch_cpu, cpus_[index]) /
+                                   static_cast<double>(get_thread_count());
+    }
+    if (options_.searches_loss_free_rate) {
+      result["loss_free_share"] = search_loss_free_share(result["sent_frames"] / result["seconds"]);
     }
     return result;
   }
 
  private:
+  /// Bisects for the highest share of `closed_loop_fps` at which most trials lose nothing. A single
+  /// trial would measure the machine's longest pause instead of the switch.
+  double search_loss_free_share(double closed_loop_fps) {
+    constexpr int kStepCount = 6;
+    constexpr int kTrialCount = 3;
+    double passed_share = 0;
+    double failed_share = 1.28;
+    for (int step = 0; step < kStepCount; ++step) {
+      const double share = (passed_share + failed_share) / 2;
+      int pass_count = 0;
+      for (int trial = 0; trial < kTrialCount; ++trial) {
+        pass_count += is_loss_free(share * closed_loop_fps) ? 1 : 0;
+      }
+      (2 * pass_count > kTrialCount ? passed_share : failed_share) = share;
+    }
+    return passed_share;
+  }
+
+  bool is_loss_free(double fps) {
+    // A generator that falls short of the rate has not tested it.
+    constexpr double kMinOfferedShare = 0.98;
+    offered_fps_ = fps;
+    Sample sample = run_phase(kOpenLoopDuration, 300ms);
+    return sample["lost_frames"] + sample["invalid_frames"] + sample["refused_frames"] == 0 &&
+           sample["sent_frames"] >= kMinOfferedShare * fps * sample["seconds"];
+  }
+
   /// Rates cover `duration`. Lost and invalid frames also cover the time until all have returned.
   Sample run_phase(Seconds duration, Clock::duration drain_timeout) {
     for (GuestGroup& group : groups_) {
@@ -127,6 +159,7 @@ class Generator {
     }
     is_sending_ = true;
     const Sample start = take_sample();
+    phase_start_time_ = Clock::now();
     std::vector<std::jthread> threads;
     for (size_t index = 0; index < get_thread_count(); ++index) {
       threads.emplace_back([this, index](const std::stop_token& stop) { run_thread(index, stop); });
@@ -173,7 +206,10 @@ class Generator {
           continue;
         }
         GuestGroup& group = groups_[index - mirrors_.size()];
-        if (is_sending) {
+        if (is_sending && offered_fps_ > 0) {
+          const double seconds = Seconds(Clock::now() - phase_start_time_).count();
+          group.send_due_frames(std::llround(seconds * offered_fps_) / groups_.size());
+        } else if (is_sending) {
           group.send_frames();
         }
         group.receive_frames();
@@ -193,6 +229,7 @@ class Generator {
     }
     for (const GuestGroup& group : groups_) {
       sample["sent_frames"] += group.sent_count.get();
+      sample["refused_frames"] += group.refused_count.get();
       sample["received_frames"] += group.received_count.get();
       sample["invalid_frames"] += group.invalid_count.get();
     }
@@ -216,6 +253,9 @@ class Generator {
   std::vector<FrameDevice*> devices_;
   std::deque<Mirror> mirrors_;
   std::deque<GuestGroup> groups_;
+  /// 0 in a closed loop.
+  double offered_fps_ = 0;
+  Clock::time_point phase_start_time_;
   std::atomic<bool> is_sending_ = false;
   std::atomic<size_t> idle_thread_count_ = 0;
 };
@@ -238,6 +278,7 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--window", options.workload.window, "Frames in flight")
       ->check(CLI::Range(64, 16384));
   app.add_option("--sizes", options.workload.frame_sizes)->check(CLI::Range(60, 1514));
+  app.add_flag("--open-loop", options.searches_loss_free_rate, "Search for the loss-free rate");
   app.add_flag("--hugepages", options.use_hugepages);
 }
 

@@ -11,9 +11,9 @@ SIZE_MIX = (64,) * 7 + (594,) * 4 + (1514,)
 class Setup:
     """One switch under one workload."""
 
-    switch: Literal["overlayd", "ovs", "kernel", "copy-limit"] = "overlayd"
+    switch: Literal["overlayd", "ovs", "kernel", "vpp", "copy-limit"] = "overlayd"
     uplink: Literal["vhost-user", "udp", "af-xdp"] = "vhost-user"
-    port: Literal["vhost-user", "tap"] = "vhost-user"
+    port: Literal["vhost-user", "tap", "adopted"] = "vhost-user"
     frame_sizes: tuple[int, ...] = (64,)
     vm_count: int = 2
     peer_count: int = 2
@@ -22,7 +22,11 @@ class Setup:
     guest_thread_count: int = 2
     # See generator/cpu_placement.h.
     uses_nearest_cpus: bool = True
-    is_tcp_stream: bool = False
+    workload: Literal["frames", "tcp", "ping"] = "frames"
+    # For TCP: the guests' own CPU time is charged too.
+    counts_guest_time: bool = True
+    # Long enough for a switch that installs flows to see every one.
+    min_warm_up_s: float = 0
     # Runs the build that --baseline names.
     is_baseline: bool = False
     # Open vSwitch's fastest settings for this workload; journal/benchmark.md has the search.
@@ -45,34 +49,53 @@ def _compare_with_ovs(name: str, ours: Setup) -> Case:
     peer = ours.replace(switch="ovs")
     if ours.uplink == "af-xdp" or ours.vm_count > 2:
         peer = peer.replace(ovs_settings=(*peer.ovs_settings, "tx-flush-interval=50"))
+    if ours.peer_count > 2:
+        # 400 peers need 26,000 datapath flows, and the limit starts at 10,000.
+        peer = peer.replace(ovs_settings=(*peer.ovs_settings, "upcall/set-flow-limit 200000"),
+                            min_warm_up_s=3)
     return Case(name, peer_name, ours, peer)
 
 
+def _compare_with_vpp(name: str, ours: Setup) -> Case:
+    return Case(name, "VPP", ours, ours.replace(switch="vpp", is_mixed=False))
+
+
 def _compare_with_kernel(name: str, ours: Setup) -> Case:
-    return Case(name, "kernel VXLAN", ours, ours.replace(switch="kernel", port="tap"))
+    return Case(name, "kernel VXLAN", ours,
+                ours.replace(switch="kernel", uplink="udp", port="tap", is_mixed=False))
 
 
 def _compare_with_copy_limit(name: str, ours: Setup) -> Case:
     return Case(name, "copy limit", ours, ours.replace(switch="copy-limit", is_mixed=False))
 
 
-def list_cases() -> list[Case]:
+def list_cases(has_vpp: bool = False) -> list[Case]:
     small = Setup()
     mix = small.replace(frame_sizes=SIZE_MIX)
     large = small.replace(frame_sizes=(1400,))
     wide = small.replace(vm_count=35, peer_count=400)
     single = small.replace(peer_count=1, is_mixed=False)
-    # The kernel has no Geneve to compare with.
     udp_single = single.replace(uplink="udp")
     udp_wide = wide.replace(uplink="udp", is_mixed=False)
     # Four workers and their generator do not fit under one last-level cache, so neither side tries.
     parallel = small.replace(vm_count=8, peer_count=8, guest_thread_count=8,
                              uses_nearest_cpus=False)
+    adopted = small.replace(uplink="udp", port="adopted")
+    tcp = adopted.replace(workload="tcp", vm_count=1)
+    vhost_tcp = tcp.replace(port="vhost-user", counts_guest_time=False)
+    compare_with_userspace = _compare_with_vpp if has_vpp else _compare_with_ovs
     return [
-        _compare_with_ovs("vhost-64", small),
-        _compare_with_ovs("vhost-size-mix", mix),
-        _compare_with_ovs("vhost-1400", large),
-        _compare_with_ovs("vhost-400-peers", wide),
+        compare_with_userspace("vhost-64", small),
+        compare_with_userspace("vhost-size-mix", mix),
+        compare_with_userspace("vhost-1400", large),
+        compare_with_userspace("vhost-400-peers", wide),
+        _compare_with_kernel("adopted-64", adopted),
+        _compare_with_kernel("adopted-400-peers", wide.replace(uplink="udp", port="adopted")),
+        _compare_with_kernel("adopted-tcp", tcp),
+        _compare_with_kernel("adopted-tcp-8-streams", tcp.replace(vm_count=8)),
+        _compare_with_kernel("adopted-ping", tcp.replace(workload="ping")),
+        _compare_with_kernel("vhost-tcp", vhost_tcp),
+        _compare_with_kernel("vhost-tcp-af-xdp", vhost_tcp.replace(uplink="af-xdp")),
         _compare_with_copy_limit("roofline-64", small),
         _compare_with_copy_limit("roofline-size-mix", mix),
         _compare_with_copy_limit("roofline-1400", large),
@@ -83,7 +106,7 @@ def list_cases() -> list[Case]:
         _compare_with_kernel("udp-400-peers-tap-ports", udp_wide.replace(port="tap")),
         _compare_with_ovs("af-xdp-1-peer", single.replace(uplink="af-xdp")),
         _compare_with_ovs("af-xdp-400-peers", wide.replace(uplink="af-xdp")),
-        _compare_with_kernel("tcp-stream", udp_single.replace(port="tap", is_tcp_stream=True)),
+        _compare_with_kernel("tcp-stream", tcp.replace(port="tap", is_mixed=False)),
         Case("mixed-formats", "overlayd, all VXLAN", small, small.replace(is_mixed=False)),
         Case("4-workers", "overlayd, 1 worker", parallel.replace(worker_count=4), parallel),
     ]

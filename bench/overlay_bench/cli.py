@@ -19,13 +19,14 @@ from overlay_lab.errors import LabError
 
 from .cases import Case, Setup, list_cases
 from .frame_rate import measure_frame_rate
-from .tcp_stream import measure_tcp_stream
+from .linux_guests import measure_round_trip, measure_tcp_streams
 from .trial import Measurement, Settings, Trial
 
 HUGEPAGE_COUNT_PATH = Path("/proc/sys/vm/nr_hugepages")
 # 2 MiB pages for Open vSwitch's memory pools and the generator's rings.
 HUGEPAGE_COUNT = 1024
-SETUP_TIMEOUT_S = 60
+SETUP_TIMEOUT_S = 90
+WORKLOADS = {"frames": measure_frame_rate, "tcp": measure_tcp_streams, "ping": measure_round_trip}
 
 
 def _parse_arguments(root_directory: Path) -> argparse.Namespace:
@@ -50,6 +51,10 @@ def _parse_arguments(root_directory: Path) -> argparse.Namespace:
     parser.add_argument("--bin-directory", type=Path, default=root_directory / "build" / "bin")
     parser.add_argument("--baseline", type=Path, metavar="BIN_DIRECTORY",
                         help="compare with this build of overlayd instead of each case's peer")
+    parser.add_argument("--vpp", type=Path, metavar="BUILD_DIRECTORY",
+                        help="compare the vhost-user rows with this build of VPP")
+    parser.add_argument("--open-loop", action="store_true",
+                        help="also search for the highest constant rate that loses no frame")
     parser.add_argument("--only", choices=["ours", "peer"], help="run only one side")
     parser.add_argument("--ovs-setting", action="append", metavar="SETTING",
                         help="replace Open vSwitch's tuning: KEY=VALUE for other_config, or an "
@@ -64,13 +69,16 @@ def _parse_arguments(root_directory: Path) -> argparse.Namespace:
         for name in ("bench-generator", "overlayd", "overlay-controller", "overlayctl"):
             if not (directory / name).exists():
                 parser.error(f"{directory / name} does not exist; run make first")
+    if arguments.vpp and not (arguments.vpp / "bin" / "vpp").exists():
+        parser.error(f"{arguments.vpp / 'bin' / 'vpp'} does not exist")
     if arguments.report and not arguments.report.resolve().parent.is_dir():
         parser.error(f"the directory of {arguments.report} does not exist")
     return arguments
 
 
 def _select_cases(arguments: argparse.Namespace) -> Iterator[Case]:
-    cases = [case for case in list_cases() if case.name in (arguments.case or [case.name])]
+    cases = [case for case in list_cases(has_vpp=arguments.vpp is not None)
+             if case.name in (arguments.case or [case.name])]
     for case in cases[:1] if arguments.quick else cases:
         if arguments.baseline:
             yield Case(case.name, "baseline", case.ours, case.ours.replace(is_baseline=True))
@@ -84,10 +92,9 @@ def _select_cases(arguments: argparse.Namespace) -> Iterator[Case]:
 async def _run_trial(settings: Settings, setup: Setup, seed: int) -> Measurement:
     if setup.worker_count >= len(settings.cpus):
         raise LabError(f"{setup.worker_count} workers need more than {len(settings.cpus)} CPUs")
-    measure = measure_tcp_stream if setup.is_tcp_stream else measure_frame_rate
     timeout_s = SETUP_TIMEOUT_S + 2 * settings.seconds
     async with Trial(settings, setup, seed) as trial:
-        task = asyncio.create_task(measure(trial))
+        task = asyncio.create_task(WORKLOADS[setup.workload](trial))
         failure = asyncio.create_task(trial.failures.get())
         finished, _ = await asyncio.wait([task, failure], timeout=timeout_s,
                                          return_when=asyncio.FIRST_COMPLETED)
@@ -98,6 +105,20 @@ async def _run_trial(settings: Settings, setup: Setup, seed: int) -> Measurement
         if not finished:
             raise LabError(f"the run did not end within {timeout_s:.0f} s")
         return task.result()
+
+
+def _format_run(run: Measurement) -> str:
+    details = run.details
+    if "round_trip_ms" in details:
+        return f"{details['round_trip_ms']:.3f} ms"
+    notes = [f"{run.fps / 1e6:.3f} M on {run.core_count:.2f} cores"]
+    if "bits_per_second" in details:
+        notes.append(f"{details['bits_per_second'] / 1e9:.1f} Gbit/s")
+    if "core_latency_ns" in details:
+        notes.append(f"{details['core_latency_ns']:.0f} ns from the generator")
+    if "loss_free_share" in details:
+        notes.append(f"an open loop loses nothing at {details['loss_free_share']:.0%} of that")
+    return f"{run.fps_per_core / 1e6:.3f} M frames/s per core ({', '.join(notes)})"
 
 
 def _summarize_runs(side: str, runs: Sequence[Measurement]) -> dict[str, Any]:
@@ -124,11 +145,7 @@ async def _run_case(settings: Settings, case: Case, arguments: argparse.Namespac
                 print(f"{label}: FAILED: {error}", flush=True)
                 return {**row, "error": f"{label}: {error}"}
             runs[side].append(run)
-            latency_ns = run.details.get("core_latency_ns")
-            print(f"{label}: {run.fps_per_core / 1e6:.3f} M frames/s per core "
-                  f"({run.fps / 1e6:.3f} M on {run.core_count:.2f} cores"
-                  f"{f', {latency_ns:.0f} ns from the generator' if latency_ns else ''})",
-                  flush=True)
+            print(f"{label}: {_format_run(run)}", flush=True)
     for side in setups:
         row.update(_summarize_runs(side, runs[side]))
     if not arguments.only:
@@ -148,7 +165,8 @@ def _run_cases(arguments: argparse.Namespace) -> int:
     settings = Settings(arguments.bin_directory.resolve(),
                         arguments.baseline and arguments.baseline.resolve(), arguments.cpus,
                         not arguments.fixed_cpus, not arguments.no_hugepages, arguments.seconds,
-                        arguments.window, arguments.profile)
+                        arguments.window, arguments.profile,
+                        arguments.vpp and arguments.vpp.resolve(), arguments.open_loop)
     if arguments.profile:
         arguments.profile.mkdir(parents=True, exist_ok=True)
     rows = []

@@ -10,6 +10,7 @@ from .kernel_switch import start_kernel_vxlan
 from .overlay_switch import start_overlayd
 from .ovs_switch import start_ovs
 from .trial import Attachments, Measurement, Trial
+from .vpp_switch import start_vpp
 
 FORMAT_SHARE_TOLERANCE = 0.02
 
@@ -24,7 +25,7 @@ async def _start_copy_limit(trial: Trial) -> Attachments:
 
 
 SWITCH_STARTERS = {"overlayd": start_overlayd, "ovs": start_ovs, "kernel": start_kernel_vxlan,
-                   "copy-limit": _start_copy_limit}
+                   "vpp": start_vpp, "copy-limit": _start_copy_limit}
 
 
 def _list_generator_arguments(trial: Trial, attachments: Attachments) -> list[str | Path]:
@@ -37,9 +38,11 @@ def _list_generator_arguments(trial: Trial, attachments: Attachments) -> list[st
         "--host-pids": [process.pid for process in trial.processes],
         "--guest-threads": [setup.guest_thread_count], "--peers": [setup.peer_count],
         "--window": [settings.window * setup.worker_count], "--seed": [trial.seed],
-        "--seconds": [settings.seconds], "--warm-up-seconds": [settings.seconds / 3]}
+        "--seconds": [settings.seconds],
+        "--warm-up-seconds": [max(settings.seconds / 3, setup.min_warm_up_s)]}
     return [trial.get_program("bench-generator"), *attachments.options,
             *(["--hugepages"] if settings.uses_hugepages else []),
+            *(["--open-loop"] if settings.searches_loss_free_rate else []),
             *(str(word) for name, values in options.items() if values for word in (name, *values))]
 
 

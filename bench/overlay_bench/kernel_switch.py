@@ -30,12 +30,17 @@ async def add_kernel_network(namespace: str, vm_index: int, local_address: str, 
     return tap
 
 
-async def start_kernel_vxlan(trial: Trial) -> Attachments:
-    uplink = await trial.create_tap_uplink()
-    await trial.add_underlay_routes(UPLINK_INTERFACE)
+async def add_kernel_networks(trial: Trial) -> list[str]:
+    """Creates the networks of the mirrored host, and returns the generator's attachments."""
     hosts_by_mac = {addressing.get_remote_mac(peer): addressing.get_peer_address(peer)
                     for peer in range(trial.setup.peer_count)}
     taps = [await add_kernel_network(trial.namespace, vm, addressing.HOST_ADDRESS,
                                      addressing.get_local_mac(vm), hosts_by_mac)
             for vm in range(trial.setup.vm_count)]
-    return Attachments([f"tap:{tap}" for tap in taps], [uplink])
+    return [f"tap:{tap}" for tap in taps]
+
+
+async def start_kernel_vxlan(trial: Trial) -> Attachments:
+    uplink = await trial.create_tap_uplink()
+    await trial.add_underlay_routes(UPLINK_INTERFACE)
+    return Attachments(await add_kernel_networks(trial), [uplink])

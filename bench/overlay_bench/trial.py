@@ -3,7 +3,6 @@
 import asyncio
 import dataclasses
 import itertools
-import os
 import shutil
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -31,6 +30,8 @@ class Settings:
     seconds: float
     window: int
     profile_directory: Path | None
+    vpp_directory: Path | None
+    searches_loss_free_rate: bool
 
 
 @dataclasses.dataclass(frozen=True)
@@ -85,6 +86,10 @@ class Trial:
         baseline_directory = self.setup.is_baseline and self.settings.baseline_directory
         return (baseline_directory or self.settings.bin_directory) / name
 
+    def get_tool(self, name: str) -> Path:
+        """For a program that knows nothing of overlayd, and that a baseline may lack."""
+        return self.settings.bin_directory / name
+
     async def create_namespace(self, role: str) -> str:
         name = f"{self.name}-{role}"
         sandbox.create_namespace(name)
@@ -132,13 +137,10 @@ class Trial:
             "perf", "record", "--quiet", "--event", "cpu-clock", "--cpu", cpus, "--sample-cpu",
             "--output", directory / f"{self.name}-{self.setup.switch}.data", "--", *arguments)
 
-    def read_cpu_seconds(self) -> float:
-        """CPU time of every process that the trial has started."""
-        tick_count = 0
-        for process in self.processes:
-            fields = Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()
-            tick_count += int(fields[11]) + int(fields[12])
-        return tick_count / os.sysconf("SC_CLK_TCK")
+    def read_cpu_seconds(self, excluded_prefix: str | None = None) -> float:
+        """CPU time of the processes that the trial has started, selected by name."""
+        return sum(process.get_cpu_ns() for process in self.processes
+                   if not (excluded_prefix and process.name.startswith(excluded_prefix))) / 1e9
 
     async def create_tap_uplink(self) -> str:
         """Creates the host's NIC, and returns the generator's attachment to it."""

@@ -162,7 +162,7 @@ void FrontEnd::handle_reply(uint32_t request, uint64_t payload) {
     if ((payload & kFeatureVersion1) == 0) {
       throw std::runtime_error("backend " + socket_path_.string() + " lacks VIRTIO_F_VERSION_1");
     }
-    features_ = payload & (kFeatureVersion1 | kFeatureProtocolFeatures);
+    features_ = payload & (kFeatureVersion1 | kFeatureProtocolFeatures | layout_.optional_features);
     if ((features_ & kFeatureProtocolFeatures) != 0) {
       send_request(kGetProtocolFeatures);
     } else {

@@ -24,6 +24,8 @@ struct DeviceLayout {
   std::array<const Virtqueue*, 2> queues = {};
   std::array<int, 2> kick_descriptors = {-1, -1};
   int receive_call_descriptor = -1;
+  /// Feature bits that the driver takes if the backend offers them.
+  uint64_t optional_features = 0;
 };
 
 class FrontEnd {
@@ -33,6 +35,7 @@ class FrontEnd {
   FrontEnd(std::filesystem::path socket_path, const DeviceLayout& layout);
 
   State get_state() const { return state_; }
+  uint64_t get_features() const { return features_; }
   int get_socket() const { return socket_.get(); }
   /// Valid in kStopped: the position of the first available entry that the backend did not take.
   uint16_t get_stop_position(size_t queue_index) const { return stop_positions_[queue_index]; }

@@ -20,8 +20,9 @@ def run_compare(*arguments):
 @pytest.mark.parametrize("selection, case, peer", [
     (["--quick"], "vhost-64", "OVS-DPDK"),
     (["--case", "roofline-1400"], "roofline-1400", "copy limit"),
-    (["--case", "udp-1-peer"], "udp-1-peer", "kernel VXLAN"),
-    (["--case", "tcp-stream"], "tcp-stream", "kernel VXLAN")])
+    (["--case", "adopted-64"], "adopted-64", "kernel VXLAN"),
+    (["--case", "adopted-ping"], "adopted-ping", "kernel VXLAN"),
+    (["--case", "vhost-tcp"], "vhost-tcp", "kernel VXLAN")])
 def test_report_has_a_row_with_both_rates(tmp_path, selection, case, peer):
     report_path = tmp_path / "report.json"
     result = run_compare(*selection, "--repeats", "1", "--seconds", "0.5", "--report", report_path)

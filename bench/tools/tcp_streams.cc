@@ -1,0 +1,133 @@
+// Runs TCP streams between network namespaces, compares every received byte with what was sent,
+// and prints the totals as one JSON object.
+#include <arpa/inet.h>
+#include <fcntl.h>
+#include <netinet/tcp.h>
+#include <sched.h>
+
+#include <cstring>
+#include <future>
+#include <iostream>
+#include <nlohmann/json.hpp>
+#include <random>
+
+#include "common/program.h"
+#include "common/system_error.h"
+
+namespace overlay::bench {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using common::check_system_call;
+
+constexpr size_t kChunkSize = size_t{128} << 10;
+/// A prime, so that no misplaced segment or page compares as equal.
+constexpr size_t kPatternPeriod = 131'101;
+
+/// The paths of the sender's and the receiver's namespace, and the receiver's address.
+using StreamOption = std::tuple<std::string, std::string, std::string>;
+
+struct Stream {
+  common::FileDescriptor sender;
+  common::FileDescriptor receiver;
+};
+
+common::FileDescriptor create_socket(const std::string& namespace_path) {
+  const auto file =
+      common::check_descriptor(open(namespace_path.c_str(), O_RDONLY), namespace_path);
+  check_system_call(setns(file.get(), CLONE_NEWNET), "enter " + namespace_path);
+  return common::check_descriptor(socket(AF_INET, SOCK_STREAM, 0), "create a TCP socket");
+}
+
+Stream connect_stream(const StreamOption& option) {
+  const auto& [sender_namespace, receiver_namespace, address_text] = option;
+  sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(5201)};
+  if (inet_pton(AF_INET, address_text.c_str(), &address.sin_addr) != 1) {
+    throw std::invalid_argument(address_text + " is not an IPv4 address");
+  }
+  const auto* generic_address = reinterpret_cast<const sockaddr*>(&address);
+  const common::FileDescriptor listener = create_socket(receiver_namespace);
+  check_system_call(bind(listener.get(), generic_address, sizeof(address)), "bind " + address_text);
+  check_system_call(listen(listener.get(), 1), "listen");
+  common::FileDescriptor sender = create_socket(sender_namespace);
+  check_system_call(connect(sender.get(), generic_address, sizeof(address)), "connect");
+  return {std::move(sender),
+          common::check_descriptor(accept(listener.get(), nullptr, nullptr), "accept")};
+}
+
+/// Byte `offset` of a stream is entry `offset % kPatternPeriod`, and a chunk follows each entry.
+std::vector<uint8_t> make_pattern() {
+  std::vector<uint8_t> pattern(kPatternPeriod + kChunkSize);
+  std::generate_n(pattern.begin(), kPatternPeriod, std::mt19937());
+  std::copy_n(pattern.begin(), kChunkSize, pattern.begin() + kPatternPeriod);
+  return pattern;
+}
+
+uint64_t send_pattern(int socket, std::span<const uint8_t> pattern, Clock::time_point end_time) {
+  uint64_t offset = 0;
+  while (Clock::now() < end_time) {
+    offset += check_system_call(
+        send(socket, &pattern[offset % kPatternPeriod], kChunkSize, MSG_NOSIGNAL), "send");
+  }
+  shutdown(socket, SHUT_WR);
+  return offset;
+}
+
+/// Returns the number of bytes that arrived intact.
+uint64_t receive_pattern(int socket, std::span<const uint8_t> pattern) {
+  std::vector<uint8_t> chunk(kChunkSize);
+  uint64_t intact_size = 0;
+  for (ssize_t offset = 0, size = 0; (size = recv(socket, chunk.data(), chunk.size(), 0)) > 0;) {
+    intact_size += std::memcmp(chunk.data(), &pattern[offset], size) == 0 ? size : 0;
+    offset = (offset + size) % kPatternPeriod;
+  }
+  return intact_size;
+}
+
+nlohmann::json run_streams(const std::vector<StreamOption>& options, double seconds) {
+  std::vector<Stream> streams;
+  std::ranges::transform(options, std::back_inserter(streams), connect_stream);
+  const std::vector<uint8_t> pattern = make_pattern();
+  const std::clock_t start_cpu_time = std::clock();
+  const Clock::time_point start_time = Clock::now();
+  const auto end_time = start_time + std::chrono::nanoseconds(std::llround(seconds * 1e9));
+  std::vector<std::pair<std::future<uint64_t>, std::future<uint64_t>>> results;
+  results.reserve(streams.size());
+  for (const Stream& stream : streams) {
+    results.emplace_back(
+        std::async(std::launch::async, send_pattern, stream.sender.get(), std::span(pattern),
+                   end_time),
+        std::async(std::launch::async, receive_pattern, stream.receiver.get(), std::span(pattern)));
+  }
+  std::map<std::string, double> totals;
+  for (auto& [sent_size, intact_size] : results) {
+    totals["sent_bytes"] += sent_size.get();
+    totals["intact_bytes"] += intact_size.get();
+  }
+  totals["seconds"] = std::chrono::duration<double>(Clock::now() - start_time).count();
+  totals["cpu_seconds"] = static_cast<double>(std::clock() - start_cpu_time) / CLOCKS_PER_SEC;
+  for (const Stream& stream : streams) {
+    tcp_info info = {};
+    socklen_t size = sizeof(info);
+    check_system_call(getsockopt(stream.sender.get(), IPPROTO_TCP, TCP_INFO, &info, &size),
+                      "TCP_INFO");
+    totals["retransmits"] += info.tcpi_total_retrans;
+    totals["segment_size"] = info.tcpi_snd_mss;
+  }
+  return totals;
+}
+
+}  // namespace
+}  // namespace overlay::bench
+
+int main(int argc, char** argv) {
+  CLI::App app("TCP load of bench/compare", "bench-tcp-streams");
+  std::vector<overlay::bench::StreamOption> streams;
+  double seconds = 2;
+  app.add_option("--stream", streams, "SENDER_NAMESPACE RECEIVER_NAMESPACE ADDRESS")->required();
+  app.add_option("--seconds", seconds)->check(CLI::Range(0.01, 600.0));
+  return overlay::common::run_program(app, argc, argv, [&] {
+    std::cout << overlay::bench::run_streams(streams, seconds) << "\n";
+    return 0;
+  });
+}
