@@ -17,3 +17,24 @@ asked the operator to change a sysctl.
 It is set over netlink, because the service has `CAP_NET_ADMIN` and a read-only `/proc/sys`. The price is
 that other traffic on that interface also gives up on a neighbor after 0.9 s. A router's own ARP queue is part of
 the underlay, and stays under the 2 s assumption.
+
+## Packets that die after a partition
+
+The shorter interval left a second fault. A resolution sends requests at 0, 300 and 600 ms, and at 900 ms
+discards its whole queue. If the partition heals after the last request, the packets of the remaining time
+die on a working path.
+
+| Option | Outcome |
+|---|---|
+| More requests at a shorter interval | Only shrinks the window, and floods the segment. |
+| Hold packets in the daemon until netlink reports the neighbor | A second neighbor table, route lookups and more handover state. |
+| `MSG_CONFIRM` on evidence from the peer | Does not survive a loss of carrier. |
+| Keep the known MAC address while probing | Chosen, as on the Ethernet uplinks. |
+
+`mcast_resolicit` extends the probing state, in which packets still flow, to 60 s, and its broadcasts
+find a changed address. `arp_evict_nocarrier = 0` covers a loss of carrier. A managed peer's lease ends
+after 3 s, and frames then wait in the hold queue. Toward an unmanaged peer, a partition of over 60 s still
+has the window. The price is that the kernel takes 60 s longer to declare a neighbor dead, which delays
+`fib_multipath_use_neigh`.
+
+libnl cannot set these, so all settings now go through `/proc/sys/net`, which the unit makes writable.

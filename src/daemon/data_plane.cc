@@ -1,5 +1,6 @@
 #include "daemon/data_plane.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/random.h>
 
 #include <barrier>
@@ -122,6 +123,23 @@ void DataPlane::apply_changes(HostState::Changes changes, const TableSet& tables
       worker.get_engine().set_assignment(*changes.assignment);
     }
   });
+}
+
+bool DataPlane::check_devices() {
+  std::string error = ports_.check_ports();
+  const io::DeviceHealth uplink_health = workers_[0]->get_uplink().check_health();
+  if (uplink_health.needs_reopen) {
+    spdlog::info("opening the uplink again: {}", uplink_health.error);
+    stop_forwarding();
+    run_on_workers([](Worker& worker) { worker.get_uplink().reopen_device(); });
+    start_forwarding();
+  } else if (!uplink_health.error.empty()) {
+    error = "the uplink is down: " + uplink_health.error;
+  }
+  if (!error.empty() && error != device_error_) {
+    spdlog::error("{}", error);
+  }
+  return std::exchange(device_error_, error) != error;
 }
 
 void DataPlane::import_port(const schema::Vm& vm, io::ExportedDevice exported,

@@ -53,6 +53,13 @@ class DataPlane {
   /// Gives the engines `changes`, and makes the ports match `tables`, which includes the changes.
   /// Without changes, it retries ports that could not be created.
   void apply_changes(HostState::Changes changes, const TableSet& tables);
+  /// Follows the deletion and the return of the kernel's devices. apply_changes() then creates the
+  /// ports. Returns true if get_error() has changed.
+  bool check_devices();
+  /// Why the uplink or a port carries no traffic. Empty if all work.
+  const std::string& get_error() const {
+    return device_error_.empty() ? ports_.get_error() : device_error_;
+  }
   /// For use while the workers are stopped. Replaces any earlier port of the VM.
   void import_port(const schema::Vm& vm, io::ExportedDevice exported, uint32_t worker_index);
 
@@ -72,6 +79,7 @@ class DataPlane {
 
   PortTable ports_;
   Worker::Group workers_;
+  std::string device_error_;
 };
 
 }  // namespace overlay::daemon

@@ -25,11 +25,26 @@ bool PortTable::is_local(const schema::Vm& vm) const {
          vm.previous_host_address() == address;
 }
 
+std::string PortTable::check_ports() {
+  std::string error;
+  for (auto& [key, entry] : entries_) {
+    const io::DeviceHealth health = entry.port->check_health();
+    entry.needs_reopen = health.needs_reopen;
+    may_lack_ports_ |= health.needs_reopen;
+    if (health.needs_reopen) {
+      spdlog::info("opening the port of VM '{}' again: {}", entry.vm.name(), health.error);
+    } else if (!health.error.empty()) {
+      error = fmt::format("the port of VM '{}' is down: {}", entry.vm.name(), health.error);
+    }
+  }
+  return error;
+}
+
 std::vector<datapath::VmKey> PortTable::find_obsolete_ports(const TableSet& tables) const {
   std::vector<datapath::VmKey> obsolete_ports;
   for (const auto& [key, entry] : entries_) {
     const auto current = tables.get_vms().find({key.vni, key.mac});
-    if (current == tables.get_vms().end() || !is_local(current->second) ||
+    if (entry.needs_reopen || current == tables.get_vms().end() || !is_local(current->second) ||
         !has_same_device(entry.vm, current->second)) {
       obsolete_ports.push_back(key);
     }
@@ -39,7 +54,9 @@ std::vector<datapath::VmKey> PortTable::find_obsolete_ports(const TableSet& tabl
 
 void PortTable::remove_port(datapath::VmKey vm) {
   const auto node = entries_.extract(vm);
-  record_.erase_entry(make_port_worker_key(node.mapped().vm.name()));
+  if (!node.mapped().needs_reopen) {
+    record_.erase_entry(make_port_worker_key(node.mapped().vm.name()));
+  }
   try {
     node.mapped().port->remove_endpoint();
   } catch (const std::runtime_error& error) {

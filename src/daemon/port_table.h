@@ -17,6 +17,7 @@ class PortTable {
     schema::Vm vm;
     std::unique_ptr<io::Port> port;
     uint32_t worker_index = 0;
+    bool needs_reopen = false;
   };
 
   PortTable(const Config& config, protocol::RuntimeRecord& record)
@@ -29,6 +30,9 @@ class PortTable {
   /// False once create_missing_ports() has run without an error.
   bool may_lack_ports() const { return may_lack_ports_; }
 
+  /// Returns why a port's device carries no traffic, or nothing. A port that can be opened again
+  /// becomes obsolete.
+  std::string check_ports();
   /// Ports whose VM has left this host or needs a different device.
   std::vector<datapath::VmKey> find_obsolete_ports(const TableSet& tables) const;
   /// The port must be detached. Also removes its socket file or interface.

@@ -1,11 +1,11 @@
 // What a worker's event loop and a handover need from ports and uplinks.
 //
 // Threads. Any thread may create, import or destroy a stopped device. Between start() and stop()
-// one worker owns it and makes every call, with two exceptions that any thread may make:
-// Port::send() and Port::get_guest_state(). Control traffic, such as vhost-user messages, is served
-// in the owner's Poller::dispatch_events(), so it never overlaps receive(), and it excludes send()
-// through the lock that send() takes once per batch. Do not call dispatch_events() between
-// receive() and release().
+// one worker owns it and makes every call, except that any thread may call Port::send() and
+// Port::get_guest_state(), and one other thread check_health(). Control traffic, such as vhost-user
+// messages, is served in the owner's Poller::dispatch_events(), so it never overlaps receive(), and
+// it excludes send() through the lock that send() takes once per batch. Do not call
+// dispatch_events() between receive() and release().
 //
 // Event loop. A device is either polled or armed:
 //
@@ -61,6 +61,14 @@ struct DeviceCounter {
   uint64_t value;
 };
 
+struct DeviceHealth {
+  /// Why the device carries no traffic, for the operator.
+  std::string error;
+  /// The kernel's device is gone, and another can replace it now. Create such a port again. For an
+  /// uplink, stop those of all workers, call reopen_device() on each, and start them.
+  bool needs_reopen = false;
+};
+
 class Device {
  public:
   virtual ~Device() = default;
@@ -85,6 +93,9 @@ class Device {
   virtual void import_position(const std::string& /*position*/) {}
 
   virtual std::vector<DeviceCounter> get_counters() const = 0;
+  /// Follows changes to the kernel's device. Call it about once a second, and for uplinks only on
+  /// worker 0's. It may block for milliseconds, so call it outside the workers.
+  virtual DeviceHealth check_health() { return {}; }
 };
 
 class Port : public Device, public datapath::Port {
@@ -100,6 +111,8 @@ class Uplink : public Device, public datapath::Uplink {
   /// guests, do not poll ports meanwhile. Keep treating the uplink as usual: receive() transmits
   /// the queue, and on_readable announces free space.
   virtual bool is_congested() const { return false; }
+  /// See DeviceHealth::needs_reopen.
+  virtual void reopen_device() {}
 };
 
 }  // namespace overlay::io

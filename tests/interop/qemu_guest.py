@@ -16,6 +16,12 @@ IMAGE_DIRECTORY = BIN_DIRECTORY.parent / "guest"
 MEMORY_KIB = 192 * 1024 + 8
 
 
+def get_reconnect_option():
+    output = subprocess.check_output(["qemu-system-x86_64", "--version"], text=True)
+    version = tuple(map(int, re.search(r"version (\d+)\.(\d+)", output).groups()))
+    return "reconnect-ms=1000" if version >= (9, 2) else "reconnect=1"
+
+
 class QemuGuest:
     def __init__(self, lab, directory, vm_name, host, is_incoming=False):
         subprocess.run(["flock", BIN_DIRECTORY, SOURCE_DIRECTORY / "guest" / "build-image",
@@ -28,7 +34,7 @@ class QemuGuest:
             backend = ["-netdev", f"tap,id=net0,ifname={vm['interface']},script=no,downscript=no"]
         else:
             path = f"{lab.info['hosts'][host]['runtime_directory']}/ports/{vm_name}.sock"
-            backend = ["-chardev", f"socket,id=port0,path={path},reconnect=1",
+            backend = ["-chardev", f"socket,id=port0,path={path},{get_reconnect_option()}",
                        "-netdev", "vhost-user,id=net0,chardev=port0"]
         self._process = lab.start_command(
             host, "qemu-system-x86_64", "-nodefaults", "-display", "none", "-no-reboot",

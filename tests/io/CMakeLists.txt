@@ -6,7 +6,7 @@ overlay_add_test(io_test
   LIBRARIES io_test_support)
 # These create network namespaces, which needs root.
 overlay_add_test(io_kernel_test
-  SOURCES kernel_uplink_test.cc tap_port_test.cc
+  SOURCES kernel_uplink_test.cc tap_port_test.cc udp_uplink_test.cc
   LIBRARIES io_test_support)
 overlay_add_test(io_load_test SOURCES load_test.cc LIBRARIES io_test_support)
 overlay_add_test(io_testpmd_test SOURCES testpmd_test.cc LIBRARIES io_test_support)

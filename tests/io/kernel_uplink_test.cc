@@ -24,9 +24,16 @@ class KernelUplinkTest : public ::testing::TestWithParam<UplinkType> {
  protected:
   KernelUplinkTest() {
     // veth queues a packet on the sending CPU, so only one CPU makes it a FIFO path.
-    cpu_set_t cpus = {};
-    CPU_SET(::sched_getcpu(), &cpus);
-    common::check_system_call(::sched_setaffinity(0, sizeof(cpus), &cpus), "set CPU affinity");
+    pin_thread(::sched_getcpu());
+    create_wire();
+    if (GetParam() == UplinkType::kXdp) {
+      config_.device = io::XdpUplinkConfig{"wire"};
+    } else {
+      config_.device = io::UdpUplinkConfig{GetParam() == UplinkType::kUdp};
+    }
+  }
+
+  void create_wire() {
     const auto configure_interface = [](const char* address) {
       return fmt::format("ip link set lo up; ip address add {}/16 dev wire; ip link set wire up\n",
                          address);
@@ -39,9 +46,6 @@ class KernelUplinkTest : public ::testing::TestWithParam<UplinkType> {
     if (GetParam() == UplinkType::kXdp) {
       // With checksum offload, veth would hand XDP packets whose checksum is unfinished.
       peer_namespace_.run_shell("ethtool -K wire tx off >/dev/null");
-      config_.device = io::XdpUplinkConfig{"wire"};
-    } else {
-      config_.device = io::UdpUplinkConfig{GetParam() == UplinkType::kUdp};
     }
   }
 
@@ -50,6 +54,10 @@ class KernelUplinkTest : public ::testing::TestWithParam<UplinkType> {
     peer_ = start_uplinks(io::create_uplinks(peer_config_), poller_);
     host_namespace_.enter();
     host_ = start_uplinks(io::create_uplinks(config_), poller_);
+    exchange_first_packets();
+  }
+
+  void exchange_first_packets() {
     // The links come up asynchronously, and the first exchange resolves the neighbors.
     std::vector<ReceivedPacket> received;
     send_packet(*host_[0], make_outbound(payload_, kPeer));
@@ -167,7 +175,9 @@ TEST(UdpReceiveGroupTest, IncompleteGroupAcceptsOnlyItsOwnPathsAndCannotBeJoined
   const sockaddr_in destination = io::udp::make_socket_address(kLoopback, kPort);
   for (const uint16_t port : {wire::kFirstLanePort + 0, wire::kFirstLanePort + 16}) {
     const uint8_t worker_index = wire::select_receive_worker(kLoopback, port, 2);
-    ASSERT_EQ(::sendto(io::udp::open_lane_socket(kLoopback, port).get(), &worker_index, 1, 0,
+    const common::FileDescriptor sender = io::udp::create_socket();
+    io::udp::bind_socket(sender.get(), kLoopback, port);
+    ASSERT_EQ(::sendto(sender.get(), &worker_index, 1, 0,
                        reinterpret_cast<const sockaddr*>(&destination), sizeof(destination)),
               1);
   }
@@ -214,20 +224,40 @@ TEST_P(KernelUplinkTest, PacketDoesNotWaitForArpBeyondItsLifetime) {
   EXPECT_EQ(received.front().payload, payload_);
 }
 
-TEST(ArpQueueTest, IsLimitedOnlyOnTheInterfacesThatCanSend) {
-  const NetworkNamespace host_namespace;
-  host_namespace.run_shell(
-      "ip link add first type veth peer name second; ip link set lo up\n"
-      "ip address add 10.0.0.1/24 dev first; ip address add 10.0.1.1/24 dev second\n"
-      "ip address add 10.0.2.1/32 dev lo; echo 9 >/proc/sys/net/ipv4/neigh/second/mcast_solicit");
-  const auto read_intervals = [](wire::Ipv4Address address) {
-    io::create_uplinks({.address = address});
-    return common::read_file("/proc/sys/net/ipv4/neigh/first/retrans_time_ms") +
-           common::read_file("/proc/sys/net/ipv4/neigh/second/retrans_time_ms");
-  };
-  EXPECT_EQ(read_intervals(0x7F000001), "1000\n1000\n");
-  EXPECT_EQ(read_intervals(0x0A000001), "300\n1000\n");
-  EXPECT_EQ(read_intervals(0x0A000201), "300\n100\n");
+TEST_P(KernelUplinkTest, DeletedInterfaceIsReportedAndWorksAgainOnceRecreated) {
+  config_.worker_count = 2;
+  start_hosts();
+  EXPECT_EQ(host_[0]->check_health().error, "");
+  host_namespace_.run_shell("ip link delete wire");
+  const io::DeviceHealth deleted = host_[0]->check_health();
+  EXPECT_THAT(deleted.error, ::testing::ContainsRegex("wire was deleted|address 10.0.0.2"));
+  EXPECT_FALSE(deleted.needs_reopen);
+
+  create_wire();
+  host_namespace_.enter();
+  if (host_[0]->check_health().needs_reopen) {
+    std::ranges::for_each(host_, &io::Uplink::stop);
+    std::ranges::for_each(host_, &io::Uplink::reopen_device);
+    host_ = start_uplinks(std::move(host_), poller_);
+  }
+  EXPECT_EQ(host_[0]->check_health().error, "");
+  if (GetParam() != UplinkType::kXdp) {
+    EXPECT_EQ(common::read_file("/proc/sys/net/ipv4/neigh/wire/retrans_time_ms"), "300\n");
+  }
+  exchange_first_packets();
+  expect_delivery(peer_, host_, kPeer, kHost);
+}
+
+TEST(XdpUplinkTest, RefusesStackedInterfacesAndTheirMembersByName) {
+  const NetworkNamespace network;
+  network.run_shell(
+      "ip link add upper type bridge; ip link add member master upper type veth peer name other");
+  for (const auto& [interface, cause] : {std::pair{"upper", "upper is a bridge device"},
+                                         {"member", "member is a member of upper"}}) {
+    const io::UplinkConfig config = {.address = kHost, .device = io::XdpUplinkConfig{interface}};
+    EXPECT_THAT([&] { io::create_uplinks(config); },
+                ::testing::ThrowsMessage<std::runtime_error>(::testing::HasSubstr(cause)));
+  }
 }
 
 TEST_P(KernelUplinkTest, PortUnreachableIsReportedAndFailsNoOtherPacket) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sched.h>
+
 #include <algorithm>
 #include <chrono>
 #include <cstdlib>
@@ -30,6 +32,12 @@ class TemporaryDirectory {
  private:
   std::filesystem::path path_;
 };
+
+inline void pin_thread(int cpu) {
+  cpu_set_t cpus = {};
+  CPU_SET(cpu, &cpus);
+  common::check_system_call(::sched_setaffinity(0, sizeof(cpus), &cpus), "set CPU affinity");
+}
 
 /// Dispatches events until `condition` holds. Returns false after 20 seconds.
 inline bool wait_until(io::Poller& poller, const std::function<bool()>& condition) {

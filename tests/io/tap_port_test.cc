@@ -6,6 +6,7 @@
 
 #include <random>
 
+#include "io/arp.h"
 #include "tests/io/network_namespace.h"
 #include "tests/io/support.h"
 
@@ -14,13 +15,17 @@ namespace {
 
 struct Guest {
   Guest(int number, io::Poller& poller) : port(io::create_tap_port("guest")) {
+    host.run_shell("ip link set guest netns " + network.get_path());
+    port->check_health();
     network.run_shell(fmt::format(
+        "ip link set guest up\n"
         "ip address add 10.0.0.{0}/24 dev guest; ip address add fd00::{0}/64 dev guest nodad",
         number));
     port->start(poller, {});
   }
 
   NetworkNamespace network;
+  NetworkNamespace host;
   std::unique_ptr<io::Port> port;
 };
 
@@ -103,6 +108,7 @@ TEST_P(TapPortTest, NotifiesAgainAfterSustainedLoad) {
 TEST_P(TapPortTest, HandoverWithinASegmentedPacketLosesNothing) {
   int partial_count = 0;
   expect_transfer([&] {
+    client_.host.enter();
     auto successor = io::import_tap_port(client_.port->export_device());
     client_.port->stop();
     const std::string position = client_.port->export_position();
@@ -136,6 +142,96 @@ TEST(TapDeviceTest, HoldsFramesWhileDownAndGoesQuietOnceDeleted) {
   guest.network.run_shell("ip link delete guest");
   EXPECT_THAT(receive_batch(*guest.port), ::testing::IsEmpty());
   EXPECT_EQ(poller.dispatch_events({}), 0);
+}
+
+TEST(TapDeviceTest, DeletedDeviceIsReportedUntilItCanBeOpenedAgain) {
+  const NetworkNamespace network;
+  network.run_shell("ip tuntap add mode tap name foreign");
+  const auto own = io::create_tap_port("own");
+  auto foreign = io::create_tap_port("foreign");
+  EXPECT_EQ(foreign->check_health().error, "");
+  network.run_shell("ip link delete own; ip link delete foreign");
+  EXPECT_TRUE(own->check_health().needs_reopen);
+  foreign = io::import_tap_port(foreign->export_device());
+  EXPECT_EQ(foreign->check_health().error, "TAP device foreign was deleted");
+  EXPECT_FALSE(foreign->check_health().needs_reopen);
+  network.run_shell("ip tuntap add mode tap name foreign");
+  EXPECT_TRUE(foreign->check_health().needs_reopen);
+}
+
+/// A host with the kernel's defaults, and a guest on a macvlan device above the port.
+class StackIsolationTest : public ::testing::Test {
+ protected:
+  StackIsolationTest() {
+    host_.run_shell("ip link set lo up; ip address add 10.0.0.2/32 dev lo");
+    port_->start(poller_, {});
+  }
+
+  void expect_isolation(const std::string& interface) {
+    const NetworkNamespace guest;
+    host_.run_shell(fmt::format("ip link add link {} name eth0 netns {} type macvlan", interface,
+                                guest.get_path()));
+    guest.run_shell("ip link set eth0 up");
+    host_.enter();
+    constexpr wire::Ipv6Address kAllNodes = {0xFF, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
+    Buffer arp_request(io::kArpPacketSize);
+    io::write_arp_packet(arp_request.data(),
+                         {io::kArpRequest, kSourceMac, kSourceIpv4, 0, kDestinationIpv4});
+    const std::vector frames = {
+        PacketBuilder(0).add_bytes(arp_request).add_ethernet(wire::kBroadcastMac).build(),
+        PacketBuilder(40).add_udp().add_ipv4().add_ethernet(wire::kBroadcastMac).build(),
+        PacketBuilder(40)
+            .add_udp()
+            .add_ipv4()
+            .add_vlan(0)
+            .add_ethernet(wire::kBroadcastMac)
+            .build(),
+        PacketBuilder(40)
+            .add_udp()
+            .add_ipv6({.destination = kAllNodes})
+            .add_ethernet(0x333300000001)
+            .build()};
+    ASSERT_EQ(send_batch(*port_, frames), frames.size());
+    const std::string prelude = "get() { nstat -asz \"$1\" | awk 'NR == 2 { print $2 }'; }\n";
+    guest.run_shell(prelude + R"sh(
+      for attempt in $(seq 300); do
+        test "$(get IpInReceives) $(get Udp6IgnoredMulti)" = "2 1" && exit
+        sleep 0.01
+      done
+      false)sh");
+    host_.run_shell(prelude + R"sh(
+      test "$(get IpInReceives) $(get Udp6IgnoredMulti)" = "0 0"
+      test -z "$(ip -4 neighbor)")sh");
+    guest.run_shell("ip link delete eth0");
+    host_.enter();
+  }
+
+  NetworkNamespace host_;
+  io::Poller poller_;
+  std::unique_ptr<io::Port> port_ = io::create_tap_port("port");
+};
+
+TEST_F(StackIsolationTest, FramesReachTheGuestAndNotTheHost) { expect_isolation("port"); }
+
+TEST_F(StackIsolationTest, LastsThroughAHandoverAndAFirewallReload) {
+  auto successor = io::import_tap_port(port_->export_device());
+  port_->stop();
+  port_ = std::move(successor);
+  port_->start(poller_, {});
+  host_.run_shell("nft flush ruleset");
+  expect_isolation("port");
+}
+
+TEST_F(StackIsolationTest, FollowsARenameAndCoversABridge) {
+  host_.run_shell(
+      "ip link set port down; ip link set port name renamed up\n"
+      "ip link add bridge up type bridge mcast_snooping 0");
+  EXPECT_EQ(port_->check_health().error, "");
+  expect_isolation("renamed");
+  host_.run_shell(
+      "ip link set renamed master bridge\n"
+      "until bridge link | grep -q forwarding; do sleep 0.01; done");
+  expect_isolation("bridge");
 }
 
 TEST(TapDeviceTest, RefusesInvalidNames) {

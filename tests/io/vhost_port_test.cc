@@ -75,6 +75,34 @@ TEST_F(LegacyVhostPortTest, DropsAFrameThatExceedsTheBufferAndKeepsTheBuffer) {
   EXPECT_EQ(get_counter(*port_, "drop_buffer_too_small"), 1);
 }
 
+TEST_F(VhostPortTest, DisabledTransmitQueueIsDrainedWithoutForwarding) {
+  const auto set_enabled = [&](uint32_t is_enabled) {
+    guest_.send_request(Request::kSetRingEnable,
+                        get_object_bytes(vhost::RingState{kTransmitQueue, is_enabled}));
+  };
+  // A frame survives the short disabled state of a reconnection or a migration.
+  guest_.transmit_frame(frame_);
+  set_enabled(0);
+  set_enabled(1);
+  poller_.dispatch_events({});
+  EXPECT_THAT(receive_batch(*port_), IsEmpty());
+  guest_.synchronize_backend();
+  EXPECT_THAT(receive_batch(*port_), ElementsAre(frame_));
+
+  set_enabled(0);
+  guest_.synchronize_backend();
+  guest_.transmit_frame(frame_);
+  EXPECT_TRUE(wait_until(poller_, [&] {
+    EXPECT_THAT(receive_batch(*port_), IsEmpty());
+    return guest_.get_queue(kTransmitQueue).used_header.index == 2;
+  }));
+  EXPECT_EQ(get_counter(*port_, "drop_disabled_queue"), 1);
+  EXPECT_EQ(port_->get_guest_state(), datapath::GuestState::kDetached);
+  set_enabled(1);
+  guest_.synchronize_backend();
+  expect_forwarding();
+}
+
 TEST_F(VhostPortTest, IsKickedOnlyWhileArmed) {
   const int initial_count = readable_count_;
   guest_.transmit_frame(frame_);

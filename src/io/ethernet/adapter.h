@@ -16,6 +16,8 @@ class Adapter {
   virtual void export_state(state::EthernetUplink& state, ExportWriter& writer) const = 0;
   /// Called when this process starts serving.
   virtual void activate() {}
+  /// Any thread. `needs_reopen` means that a new adapter can be made now.
+  virtual DeviceHealth check_health() const { return {}; }
 
   wire::MacAddress mac = 0;
   /// Worker `i % worker_count` owns link `i`.

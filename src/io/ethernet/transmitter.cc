@@ -55,7 +55,7 @@ Transmitter::Transmitter(const EthernetConfig& config, HostIdentity host, uint32
       host_(host),
       first_port_(wire::kFirstLanePort + worker_index * wire::kLaneCount),
       checksummed_formats_(config.geneve_checksum ? wire::to_set(wire::kGeneve) : 0),
-      link_(link) {
+      link_(&link) {
   if (config.prefix_length > 32) {
     throw std::runtime_error("the uplink's prefix length exceeds 32");
   }
@@ -121,7 +121,7 @@ size_t Transmitter::send_packets(std::span<const OutboundPacket> packets) {
 }
 
 [[gnu::flatten]] void Transmitter::send_batch(const Batch& batch) {
-  const size_t sent_count = link_.write_frames(
+  const size_t sent_count = link_->write_frames(
       std::span(batch.sizes).first(backlog_.is_empty() ? batch.count : 0),
       [&](size_t index) { return batch.packets[index]->body; },
       [&](size_t index, uint8_t* buffer) {
@@ -155,7 +155,7 @@ void Transmitter::send_backlog() {
     for (size_t index = 0; index < count; ++index) {
       frames[index] = backlog_.get_frame(index);
     }
-    const size_t sent_count = link_.send_frames(std::span(frames).first(count));
+    const size_t sent_count = link_->send_frames(std::span(frames).first(count));
     if (sent_count == 0) {
       return;
     }

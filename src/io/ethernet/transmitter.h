@@ -34,6 +34,12 @@ class Transmitter {
   void send_port_unreachable(wire::MacAddress source_mac, wire::Ipv4Address source,
                              wire::Bytes packet);
   void learn_neighbor(const ArpPacket& packet);
+  /// Continues on another interface. Its ARP requests tell the neighbors of the new address.
+  void replace_link(Link& link, wire::MacAddress mac) {
+    link_ = &link;
+    host_.mac = mac;
+    neighbors_.clear();
+  }
 
   /// Sends frames that wait for the link.
   void flush_backlog() {
@@ -79,7 +85,7 @@ class Transmitter {
   HostIdentity host_;
   uint16_t first_port_;
   wire::FormatSet checksummed_formats_;
-  Link& link_;
+  Link* link_;
 
   absl::flat_hash_map<wire::Ipv4Address, Neighbor> neighbors_;
   /// Frames without a destination MAC address, by next hop.

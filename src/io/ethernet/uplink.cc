@@ -25,7 +25,8 @@ using wire::load_big_endian;
 
 struct SharedState {
   UplinkConfig config;
-  std::unique_ptr<Adapter> adapter;
+  /// The newest one. Each uplink changes to it in reopen_device().
+  std::shared_ptr<Adapter> adapter;
   std::vector<Mailbox> mailboxes;
   std::atomic<uint64_t> latest_token = 0;
 };
@@ -33,6 +34,12 @@ struct SharedState {
 const EthernetConfig& get_ethernet_config(const UplinkConfig& config) {
   const auto* xdp = std::get_if<XdpUplinkConfig>(&config.device);
   return xdp != nullptr ? xdp->ethernet : std::get<VhostUserUplinkConfig>(config.device).ethernet;
+}
+
+std::unique_ptr<Adapter> make_adapter(const UplinkConfig& config, ExportReader* reader) {
+  return std::holds_alternative<XdpUplinkConfig>(config.device)
+             ? make_xdp_adapter(config, reader)
+             : make_vhost_user_adapter(config, reader);
 }
 
 class EthernetUplink final : public Uplink {
@@ -48,6 +55,8 @@ class EthernetUplink final : public Uplink {
   std::string export_position() const override;
   void import_position(const std::string& position) override;
   std::vector<DeviceCounter> get_counters() const override;
+  DeviceHealth check_health() override;
+  void reopen_device() override;
   bool is_congested() const override { return transmitter_.is_congested(); }
 
   size_t receive(std::span<InboundPacket> packets) override;
@@ -60,6 +69,10 @@ class EthernetUplink final : public Uplink {
  private:
   enum class Origin : bool { kLink, kMailbox };
 
+  Link& get_transmit_link() const {
+    return *adapter_->links[worker_index_ % adapter_->transmit_link_count];
+  }
+  void select_own_links();
   size_t receive_from_link(Link& link, std::span<InboundPacket> packets);
   size_t receive_from_mailbox(std::span<InboundPacket> packets);
   /// Returns true if `frame` is a tunnel packet for this worker.
@@ -74,12 +87,12 @@ class EthernetUplink final : public Uplink {
   Mailbox& get_mailbox() const { return shared_->mailboxes[worker_index_]; }
 
   std::shared_ptr<SharedState> shared_;
+  std::shared_ptr<Adapter> adapter_;
   uint32_t worker_index_;
   uint32_t worker_count_;
   wire::FormatSet formats_;
   HostIdentity host_;
   std::vector<Link*> links_;
-  Link& transmit_link_;
   Transmitter transmitter_;
   ErrorList errors_;
   uint64_t invalid_count_ = 0;
@@ -108,27 +121,50 @@ class EthernetUplink final : public Uplink {
 
 EthernetUplink::EthernetUplink(std::shared_ptr<SharedState> shared, uint32_t worker_index)
     : shared_(std::move(shared)),
+      adapter_(shared_->adapter),
       worker_index_(worker_index),
       worker_count_(shared_->config.worker_count),
       formats_(shared_->config.formats),
       host_{shared_->adapter->mac, shared_->config.address},
-      transmit_link_(
-          *shared_->adapter->links[worker_index % shared_->adapter->transmit_link_count]),
-      transmitter_(get_ethernet_config(shared_->config), host_, worker_index, transmit_link_),
+      transmitter_(get_ethernet_config(shared_->config), host_, worker_index, get_transmit_link()),
       staged_frames_(worker_count_),
       timer_(common::check_descriptor(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC),
                                       "create timerfd")) {
-  const auto& links = shared_->adapter->links;
-  for (size_t index = worker_index; index < links.size(); index += worker_count_) {
-    links_.push_back(links[index].get());
+  select_own_links();
+}
+
+void EthernetUplink::select_own_links() {
+  links_.clear();
+  for (size_t index = worker_index_; index < adapter_->links.size(); index += worker_count_) {
+    links_.push_back(adapter_->links[index].get());
   }
   link_marks_.resize(links_.size());
+}
+
+DeviceHealth EthernetUplink::check_health() {
+  DeviceHealth health = shared_->adapter->check_health();
+  if (health.needs_reopen) {
+    try {
+      shared_->adapter = make_adapter(shared_->config, nullptr);
+    } catch (const std::runtime_error& error) {
+      return {error.what()};
+    }
+  }
+  return health;
+}
+
+void EthernetUplink::reopen_device() {
+  adapter_ = shared_->adapter;
+  host_.mac = adapter_->mac;
+  select_own_links();
+  transmitter_.replace_link(get_transmit_link(), host_.mac);
+  marked_token_ = read_token_;  // The marks were positions in the previous links.
 }
 
 void EthernetUplink::start(Poller& poller, DeviceCallbacks callbacks) {
   callbacks_ = std::move(callbacks);
   if (worker_index_ == 0) {
-    shared_->adapter->activate();
+    adapter_->activate();
   }
   for (Link* link : links_) {
     link->start(poller, {callbacks_.on_readable, callbacks_.on_readable});
@@ -161,8 +197,9 @@ void EthernetUplink::schedule_timer() {
 
 bool EthernetUplink::enable_notifications() {
   // Only the owner of a link hears that it has space again.
-  const bool owns_transmit_link = worker_index_ < shared_->adapter->transmit_link_count;
-  if (is_congested() && (!owns_transmit_link || !transmit_link_.request_space_notification())) {
+  const bool owns_transmit_link = worker_index_ < adapter_->transmit_link_count;
+  if (is_congested() &&
+      (!owns_transmit_link || !get_transmit_link().request_space_notification())) {
     return false;
   }
   return std::ranges::all_of(links_, &Link::enable_notifications) && taken_frames_.is_empty() &&
@@ -384,14 +421,14 @@ ExportedDevice EthernetUplink::export_device() const {
   state::EthernetUplink& state = *writer.get_state().mutable_ethernet_uplink();
   *state.mutable_identity() = make_identity(shared_->config);
   if (worker_index_ == 0) {
-    shared_->adapter->export_state(state, writer);
+    adapter_->export_state(state, writer);
   }
   return writer.finish_export();
 }
 
 uint64_t EthernetUplink::get_generation() const {
   uint64_t generation = 0;
-  for (const auto& link : shared_->adapter->links) {
+  for (const auto& link : adapter_->links) {
     generation += link->get_generation();
   }
   return generation;
@@ -440,9 +477,6 @@ std::vector<std::unique_ptr<Uplink>> make_uplinks(const UplinkConfig& config,
     reader.emplace(std::move(exported[0]), state::Device::kEthernetUplink);
     check_identity(reader->get_state().ethernet_uplink().identity(), config);
   }
-  const auto make_adapter = std::holds_alternative<XdpUplinkConfig>(config.device)
-                                ? make_xdp_adapter
-                                : make_vhost_user_adapter;
   auto shared = std::make_shared<SharedState>();
   shared->config = config;
   shared->adapter = make_adapter(config, reader ? &*reader : nullptr);

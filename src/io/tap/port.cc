@@ -13,6 +13,7 @@
 #include "io/tap/coalescer.h"
 #include "io/tap/interface.h"
 #include "io/tap/segmenter.h"
+#include "io/tap/stack_isolation.h"
 #include "wire/inner_frame.h"
 
 namespace overlay::io {
@@ -30,7 +31,11 @@ constexpr size_t kBufferSize = kReadLimit + 2 * kMaxPacketSize + wire::kMaxFrame
 class TapPort final : public Port {
  public:
   TapPort(std::string interface, common::FileDescriptor device, bool is_created)
-      : interface_(std::move(interface)), device_(std::move(device)), is_created_(is_created) {}
+      : interface_(std::move(interface)), device_(std::move(device)), is_created_(is_created) {
+    if (!is_deleted()) {
+      isolation_.isolate_device(device_.get());
+    }
+  }
 
   void start(Poller& poller, DeviceCallbacks callbacks) override {
     watch_.add_descriptor(poller, device_.get(), Poller::Trigger::kLevel, callbacks.on_readable);
@@ -57,6 +62,7 @@ class TapPort final : public Port {
   std::vector<DeviceCounter> get_counters() const override {
     return {{"drop_invalid_frame", invalid_count_}, {"drop_write_failed", write_failure_count_}};
   }
+  DeviceHealth check_health() override;
 
   size_t receive(std::span<wire::Bytes> frames) override;
   void release() override {}
@@ -64,12 +70,17 @@ class TapPort final : public Port {
   datapath::GuestState get_guest_state() const override { return datapath::GuestState::kUnknown; }
 
  private:
+  bool is_deleted() const {
+    ifreq request = {};
+    return ::ioctl(device_.get(), TUNGETIFF, &request) < 0 && errno == EBADFD;
+  }
   /// Returns the frame, or nothing if the packet is invalid or has become `segmenter_`'s.
   wire::Bytes accept_packet(wire::MutableBytes packet);
 
   std::string interface_;
   common::FileDescriptor device_;
   bool is_created_;
+  tap::StackIsolation isolation_;
   std::atomic<bool> is_started_ = false;
   InputWatch watch_;
   Mapping buffer_ = map_private_memory(kBufferSize);
@@ -160,6 +171,20 @@ size_t TapPort::send(std::span<const wire::Bytes> frames) {
     sent_count += count;
   }
   return sent_count;
+}
+
+DeviceHealth TapPort::check_health() {
+  if (is_deleted()) {
+    // Whoever created a foreign device creates it again, which would fail if the port were faster.
+    return {"TAP device " + interface_ + " was deleted",
+            is_created_ || ::if_nametoindex(interface_.c_str()) != 0};
+  }
+  try {
+    isolation_.isolate_device(device_.get());
+    return {};
+  } catch (const std::runtime_error& error) {
+    return {error.what()};
+  }
 }
 
 ExportedDevice TapPort::export_device() const {

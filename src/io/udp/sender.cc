@@ -3,10 +3,12 @@
 #include <netinet/udp.h>
 
 #include <algorithm>
-#include <cerrno>
 #include <tuple>
+#include <vector>
 
+#include "io/copy.h"
 #include "io/udp/socket.h"
+#include "wire/headers.h"
 
 namespace overlay::io::udp {
 namespace {
@@ -32,21 +34,8 @@ void append_control(msghdr& message, int level, int type, Value value) {
 }
 
 /// Returns the length of the prefix that was sent, which is 0 only if the first message is refused.
-///
-/// Each ICMP error, about any peer, makes the socket's next send fail once without sending. Such a
-/// failure has the same errno as a real one, but does not repeat unless further errors arrive.
 size_t send_messages(int socket, std::span<mmsghdr> messages) {
-  constexpr int kMaxAttemptCount = 16;
-  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
-    const int count = ::sendmmsg(socket, messages.data(), messages.size(), 0);
-    if (count > 0) {
-      return count;
-    }
-    if (errno == EAGAIN || errno == ENOBUFS || errno == EFAULT || errno == EINVAL) {
-      break;  // No ICMP error has these codes.
-    }
-  }
-  return 0;
+  return std::max(::sendmmsg(socket, messages.data(), messages.size(), 0), 0);
 }
 
 }  // namespace
@@ -77,7 +66,12 @@ size_t Sender::send(std::span<const OutboundPacket> packets) {
 }
 
 size_t Sender::send_lane(Packets packets) {
-  const int socket = sockets_[packets[0]->lane].get();
+  const LaneSocket& lane = sockets_[packets[0]->lane];
+  if (lane.is_raw()) [[unlikely]] {
+    return std::ranges::count_if(
+        packets, [&](const OutboundPacket* packet) { return !send_raw(lane, *packet); });
+  }
+  const int socket = lane.sender.get();
   size_t message_count = 0;
   for (size_t offset = 0; offset < packets.size(); ++message_count) {
     const Packets run = packets.subspan(offset, count_segments(packets.subspan(offset)));
@@ -149,6 +143,25 @@ size_t Sender::send_separately(int socket, Packets packets) {
     drop_count += 1 - send_messages(socket, {&message, 1});
   }
   return drop_count;
+}
+
+bool Sender::send_raw(const LaneSocket& lane, const OutboundPacket& packet) const {
+  std::vector<uint8_t> datagram(wire::kUdpHeaderSize + get_payload_size(packet));
+  uint8_t* payload =
+      wire::write_udp_header(datagram.data(), lane.port, wire::kFormatInfo[packet.format].udp_port,
+                             get_payload_size(packet));
+  copy_bytes(copy_bytes(payload, {packet.header.data(), packet.header_size}), packet.body);
+  wire::Checksum checksum;
+  checksum.add_ipv4_pseudo_header(address_, packet.destination, wire::kProtocolUdp, datagram.size())
+      .add_bytes(datagram);
+  wire::store_big_endian(payload - sizeof(uint16_t), wire::finish_udp_checksum(checksum));
+
+  Slot slot;
+  std::array<iovec, 2> vectors;
+  const std::array run = {&packet};
+  mmsghdr message = build_message(run, slot, vectors.data());
+  vectors = {iovec{datagram.data(), datagram.size()}};
+  return send_messages(lane.sender.get(), {&message, 1}) == 1;
 }
 
 }  // namespace overlay::io::udp

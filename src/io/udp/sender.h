@@ -5,19 +5,19 @@
 
 #include <array>
 
-#include "common/file_descriptor.h"
 #include "datapath/uplink.h"
+#include "io/udp/lane_socket.h"
 
 namespace overlay::io::udp {
 
-using LaneSockets = std::array<common::FileDescriptor, wire::kLaneCount>;
+using LaneSockets = std::array<LaneSocket, wire::kLaneCount>;
 
 /// Sends a batch with one sendmmsg() per lane, and one message per run of packets that the kernel
 /// can segment.
 class Sender {
  public:
-  Sender(const LaneSockets& sockets, bool segmentation_offload)
-      : sockets_(sockets), segmentation_offload_(segmentation_offload) {}
+  Sender(wire::Ipv4Address address, const LaneSockets& sockets, bool segmentation_offload)
+      : address_(address), sockets_(sockets), segmentation_offload_(segmentation_offload) {}
 
   /// Returns the number of packets that were dropped.
   size_t send(std::span<const datapath::OutboundPacket> packets);
@@ -37,7 +37,10 @@ class Sender {
   static mmsghdr build_message(Packets packets, Slot& slot, iovec* vectors);
   /// Sends a run that the kernel has refused as a whole.
   static size_t send_separately(int socket, Packets packets);
+  /// Returns false if the packet is dropped.
+  bool send_raw(const LaneSocket& lane, const datapath::OutboundPacket& packet) const;
 
+  wire::Ipv4Address address_;
   const LaneSockets& sockets_;
   bool segmentation_offload_;
   std::array<Slot, kMaxPacketCount> slots_;

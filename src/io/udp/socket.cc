@@ -15,11 +15,26 @@
 namespace overlay::io::udp {
 namespace {
 
-/// Datagrams that wait for ARP are charged to the sending socket, up to 208 KiB per dead neighbor
-/// (net.ipv4.neigh.default.unres_qlen_bytes). The kernel doubles this limit, so 5,000 dead
-/// neighbors cannot stall a live one. It reserves no memory.
-constexpr int kSendBufferSize = 512 << 20;
 constexpr int kReceiveBufferSize = 32 << 20;
+
+/// Computes wire::select_receive_worker() in the accumulator, then runs `ending`.
+std::vector<sock_filter> make_worker_program(uint32_t worker_count,
+                                             std::initializer_list<sock_filter> ending) {
+  constexpr auto kIpHeader = static_cast<uint32_t>(SKF_NET_OFF);
+  std::vector<sock_filter> program = {
+      BPF_STMT(BPF_LDX | BPF_B | BPF_MSH, kIpHeader),  // Header size.
+      BPF_STMT(BPF_LD | BPF_H | BPF_IND, kIpHeader),   // Source port.
+      BPF_STMT(BPF_ALU | BPF_DIV | BPF_K, wire::kLaneCount),
+      BPF_STMT(BPF_MISC | BPF_TAX, 0),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kIpHeader + 12),  // Source address.
+      BPF_STMT(BPF_ALU | BPF_ADD | BPF_X, 0),
+      BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, worker_count),
+  };
+  program.insert(program.end(), ending);
+  return program;
+}
+
+}  // namespace
 
 void set_buffer_size(int socket, int privileged_option, int option, int size) {
   if (::setsockopt(socket, SOL_SOCKET, privileged_option, &size, sizeof(size)) == 0) {
@@ -44,36 +59,6 @@ void bind_socket(int socket, wire::Ipv4Address address, uint16_t port) {
   const std::string operation = fmt::format("bind UDP {}:{}", common::format_ipv4(address), port);
   common::check_system_call(
       ::bind(socket, reinterpret_cast<const sockaddr*>(&local), sizeof(local)), operation);
-}
-
-/// Computes wire::select_receive_worker() in the accumulator, then runs `ending`.
-std::vector<sock_filter> make_worker_program(uint32_t worker_count,
-                                             std::initializer_list<sock_filter> ending) {
-  constexpr auto kIpHeader = static_cast<uint32_t>(SKF_NET_OFF);
-  std::vector<sock_filter> program = {
-      BPF_STMT(BPF_LDX | BPF_B | BPF_MSH, kIpHeader),  // Header size.
-      BPF_STMT(BPF_LD | BPF_H | BPF_IND, kIpHeader),   // Source port.
-      BPF_STMT(BPF_ALU | BPF_DIV | BPF_K, wire::kLaneCount),
-      BPF_STMT(BPF_MISC | BPF_TAX, 0),
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kIpHeader + 12),  // Source address.
-      BPF_STMT(BPF_ALU | BPF_ADD | BPF_X, 0),
-      BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, worker_count),
-  };
-  program.insert(program.end(), ending);
-  return program;
-}
-
-}  // namespace
-
-common::FileDescriptor open_lane_socket(wire::Ipv4Address address, uint16_t port) {
-  common::FileDescriptor socket = create_socket();
-  set_socket_option(socket.get(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
-  set_socket_option(socket.get(), IPPROTO_IP, IP_RECVERR, 1);
-  set_buffer_size(socket.get(), SO_SNDBUFFORCE, SO_SNDBUF, kSendBufferSize);
-  // Unread datagrams would take the buffer space of ICMP errors.
-  attach_socket_filter(socket.get(), SO_ATTACH_FILTER, {BPF_STMT(BPF_RET | BPF_K, 0)});
-  bind_socket(socket.get(), address, port);
-  return socket;
 }
 
 common::FileDescriptor open_receive_socket(wire::Ipv4Address address, uint16_t port,

@@ -11,9 +11,10 @@ inline sockaddr_in make_socket_address(wire::Ipv4Address address, uint16_t port)
   return {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(address)}};
 }
 
-/// A socket that sends with DF regardless of the kernel's path MTU cache, queues ICMP errors and
-/// discards datagrams.
-common::FileDescriptor open_lane_socket(wire::Ipv4Address address, uint16_t port);
+common::FileDescriptor create_socket();
+void bind_socket(int socket, wire::Ipv4Address address, uint16_t port);
+/// Uses `option`, which net.core limits, if `privileged_option` is refused.
+void set_buffer_size(int socket, int privileged_option, int option, int size);
 
 /// Open one for each worker, in the order of their indexes: the kernel then steers datagrams as
 /// wire::select_receive_worker() does.

@@ -3,12 +3,11 @@
 #include <ctime>
 // <linux/errqueue.h> needs timespec.
 #include <linux/errqueue.h>
-#include <poll.h>
 
 #include "io/error_list.h"
 #include "io/export.h"
 #include "io/input_watch.h"
-#include "io/udp/arp_queue.h"
+#include "io/udp/kernel_settings.h"
 #include "io/udp/receiver.h"
 #include "io/udp/sender.h"
 #include "io/udp/socket.h"
@@ -18,10 +17,6 @@ namespace {
 
 static_assert(wire::kFormatCount <= 2, "a backlog token has 32 bits for each format");
 
-/// How often the lane sockets are checked for errors while they are not watched. A busy worker
-/// dispatches events at the same interval.
-constexpr std::chrono::microseconds kErrorCheckInterval(40);
-
 class UdpUplink final : public Uplink {
  public:
   /// Takes the sockets that `reader` has, if it is not null, and opens the others.
@@ -30,30 +25,30 @@ class UdpUplink final : public Uplink {
   void start(Poller& poller, DeviceCallbacks callbacks) override;
   void stop() override {
     receive_watch_.clear();
-    error_watch_.clear();
+    error_watches_.clear();
   }
   bool enable_notifications() override;
-  void disable_notifications() override {
-    receive_watch_.disarm();
-    error_watch_.disarm();
-  }
+  void disable_notifications() override { receive_watch_.disarm(); }
   ExportedDevice export_device() const override;
   std::string export_position() const override;
   void import_position(const std::string& position) override;
   std::vector<DeviceCounter> get_counters() const override;
+  DeviceHealth check_health() override { return {settings_ ? settings_->refresh_settings() : ""}; }
 
   size_t receive(std::span<datapath::InboundPacket> packets) override;
   void release() override {}
   size_t send(std::span<const datapath::OutboundPacket> packets) override;
-  std::span<const datapath::UplinkError> receive_errors() override;
+  std::span<const datapath::UplinkError> receive_errors() override { return errors_.take_errors(); }
   uint64_t mark_backlog() override;
   bool is_backlog_read(uint64_t token) const override;
 
  private:
-  void poll_lane_errors();
+  void open_lanes(wire::Ipv4Address address, uint32_t worker_index, ExportReader* reader);
   void read_errors(uint8_t lane);
 
   state::UplinkIdentity identity_;
+  /// Only worker 0 has them.
+  std::optional<KernelSettings> settings_;
   LaneSockets lane_sockets_;
   Sender sender_;
   /// By format. Null for a format that is not in the build.
@@ -65,24 +60,17 @@ class UdpUplink final : public Uplink {
   DeviceCallbacks callbacks_;
   /// Both are empty while the uplink is stopped.
   InputWatch receive_watch_;
-  InputWatch error_watch_;
-  std::chrono::steady_clock::time_point next_error_check_time_;
+  std::vector<Poller::Watch> error_watches_;
 };
 
 UdpUplink::UdpUplink(const UplinkConfig& config, uint32_t worker_index, ExportReader* reader)
     : identity_(make_identity(config)),
-      sender_(lane_sockets_, std::get<UdpUplinkConfig>(config.device).segmentation_offload) {
+      sender_(config.address, lane_sockets_,
+              std::get<UdpUplinkConfig>(config.device).segmentation_offload) {
   const state::UdpUplink& state =
       reader != nullptr ? reader->get_state().udp_uplink() : state::UdpUplink::default_instance();
   if (reader != nullptr) {
     check_identity(state.identity(), config);
-  }
-  // Lane ports come first: unlike SO_REUSEPORT sockets, they fail if another daemon is running.
-  for (int lane = 0; lane < std::ssize(lane_sockets_); ++lane) {
-    const uint16_t port = wire::kFirstLanePort + worker_index * wire::kLaneCount + lane;
-    lane_sockets_[lane] = reader != nullptr && lane < state.lane_sockets_size()
-                              ? reader->take_descriptor(state.lane_sockets(lane))
-                              : open_lane_socket(config.address, port);
   }
   for (const wire::Format format : wire::kFormats) {
     if (!wire::has_format(config.formats, format)) {
@@ -101,6 +89,25 @@ UdpUplink::UdpUplink(const UplinkConfig& config, uint32_t worker_index, ExportRe
     }
     receivers_[format] = std::make_unique<Receiver>(std::move(socket), format);
   }
+  open_lanes(config.address, worker_index, reader);
+  if (worker_index == 0) {
+    settings_.emplace(config.address);
+  }
+}
+
+void UdpUplink::open_lanes(wire::Ipv4Address address, uint32_t worker_index, ExportReader* reader) {
+  for (int index = 0; index < std::ssize(lane_sockets_); ++index) {
+    LaneSocket& lane = lane_sockets_[index];
+    lane.port = wire::kFirstLanePort + worker_index * wire::kLaneCount + index;
+    if (reader != nullptr) {
+      const auto take_socket = [&](const auto& references) {
+        return reader->take_optional_descriptor(index < references.size() ? references[index] : 0);
+      };
+      lane.error_receiver = take_socket(reader->get_state().udp_uplink().lane_error_receivers());
+      lane.sender = take_socket(reader->get_state().udp_uplink().lane_senders());
+    }
+    open_lane_socket(address, lane);
+  }
 }
 
 void UdpUplink::start(Poller& poller, DeviceCallbacks callbacks) {
@@ -112,38 +119,18 @@ void UdpUplink::start(Poller& poller, DeviceCallbacks callbacks) {
     }
   }
   for (size_t lane = 0; lane < lane_sockets_.size(); ++lane) {
-    error_watch_.add_descriptor(poller, lane_sockets_[lane].get(), Poller::Trigger::kErrorOnly,
-                                [this, lane] {
-                                  read_errors(lane);
-                                  callbacks_.on_readable();
-                                });
-  }
-}
-
-std::span<const datapath::UplinkError> UdpUplink::receive_errors() {
-  if (error_watch_.is_suspended()) {
-    if (const auto now = std::chrono::steady_clock::now(); now >= next_error_check_time_) {
-      next_error_check_time_ = now + kErrorCheckInterval;
-      poll_lane_errors();
-    }
-  }
-  return errors_.take_errors();
-}
-
-void UdpUplink::poll_lane_errors() {
-  std::array<pollfd, wire::kLaneCount> descriptors;
-  std::ranges::transform(lane_sockets_, descriptors.begin(),
-                         [](const auto& socket) { return pollfd{.fd = socket.get()}; });
-  ::poll(descriptors.data(), descriptors.size(), 0);
-  for (size_t lane = 0; lane < descriptors.size(); ++lane) {
-    if ((descriptors[lane].revents & POLLERR) != 0) {
-      read_errors(lane);
+    if (const common::FileDescriptor& socket = lane_sockets_[lane].error_receiver) {
+      error_watches_.push_back(
+          poller.watch_descriptor(socket.get(), Poller::Trigger::kErrorOnly, [this, lane] {
+            read_errors(lane);
+            callbacks_.on_readable();
+          }));
     }
   }
 }
 
 void UdpUplink::read_errors(uint8_t lane) {
-  const int socket = lane_sockets_[lane].get();
+  const int socket = lane_sockets_[lane].error_receiver.get();
   for (size_t count = 0; count < ErrorList::kCapacity; ++count) {
     std::array<uint8_t, ErrorList::kMaxQuoteSize> quote;
     alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(sock_extended_err) + sizeof(sockaddr_in))>
@@ -173,7 +160,6 @@ void UdpUplink::read_errors(uint8_t lane) {
 
 bool UdpUplink::enable_notifications() {
   receive_watch_.arm();
-  error_watch_.arm();
   return std::ranges::none_of(receivers_, [](const auto& receiver) {
     return receiver && receiver->has_buffered_packets();
   });
@@ -192,8 +178,7 @@ size_t UdpUplink::receive(std::span<datapath::InboundPacket> packets) {
 }
 
 size_t UdpUplink::send(std::span<const datapath::OutboundPacket> packets) {
-  error_watch_.count_packets(packets.size());
-  const size_t drop_count = error_watch_.is_empty() ? packets.size() : sender_.send(packets);
+  const size_t drop_count = receive_watch_.is_empty() ? packets.size() : sender_.send(packets);
   send_drop_count_ += drop_count;
   return drop_count;
 }
@@ -221,8 +206,9 @@ ExportedDevice UdpUplink::export_device() const {
   ExportWriter writer;
   state::UdpUplink& state = *writer.get_state().mutable_udp_uplink();
   *state.mutable_identity() = identity_;
-  for (const common::FileDescriptor& socket : lane_sockets_) {
-    state.add_lane_sockets(writer.add_descriptor(socket));
+  for (const LaneSocket& lane : lane_sockets_) {
+    state.add_lane_error_receivers(writer.add_descriptor(lane.error_receiver));
+    state.add_lane_senders(writer.add_descriptor(lane.sender));
   }
   for (const auto& receiver : receivers_) {
     state.add_receive_sockets(receiver ? writer.add_descriptor(receiver->get_socket()) : 0);
@@ -263,7 +249,6 @@ std::vector<DeviceCounter> UdpUplink::get_counters() const {
 
 std::vector<std::unique_ptr<Uplink>> make_uplinks(const UplinkConfig& config,
                                                   std::vector<ExportedDevice> exported) {
-  limit_arp_queue_time(config.address);
   std::vector<std::unique_ptr<Uplink>> uplinks;
   for (uint32_t index = 0; index < config.worker_count; ++index) {
     std::optional<ExportReader> reader;

@@ -1,13 +1,19 @@
 #include "io/vhost/backend.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/timerfd.h>
 
 #include "common/cpu_hints.h"
+#include "common/system_error.h"
 #include "common/unix_socket.h"
 #include "io/vhost/interrupt.h"
 
 namespace overlay::io::vhost {
 namespace {
+
+/// A front end also passes through the started but disabled state whenever it reconnects, resumes
+/// or stops for a migration. The frames in the ring must survive that.
+constexpr std::chrono::nanoseconds kDiscardDelay = std::chrono::milliseconds(500);
 
 /// Another worker holds `mutex` for one batch, which is shorter than a sleep and its wakeup. The
 /// spin is bounded, because that worker may have been preempted.
@@ -135,24 +141,46 @@ void Backend::create_queues() {
   if (!session_) {
     return;
   }
-  // A kick descriptor is edge-triggered and never read, because a read could block.
-  const auto watch_kicks = [&](uint32_t queue_index, const std::function<void()>& callback) {
-    kick_watches_[queue_index] = poller_->watch_descriptor(
-        session_->get_queue(queue_index).kick.get(), Poller::Trigger::kEdge, callback);
-  };
   if (session_->is_queue_running(kReceiveQueue)) {
     receive_queue_.emplace(session_->get_memory(), session_->get_queue(kReceiveQueue),
                            session_->get_features(), receive_counters_);
     watch_kicks(kReceiveQueue, callbacks_.on_state_changed);
   }
-  if (session_->is_queue_running(kTransmitQueue)) {
-    transmit_queue_.emplace(session_->get_memory(), session_->get_queue(kTransmitQueue),
-                            session_->get_features(), transmit_counters_, max_frame_size_);
-    watch_kicks(kTransmitQueue, callbacks_.on_readable);
+  if (is_discarding_ || session_->is_queue_running(kTransmitQueue)) {
+    create_transmit_queue();
+  } else if (session_->is_queue_started(kTransmitQueue)) {
+    schedule_discard();
   }
 }
 
+void Backend::create_transmit_queue() {
+  transmit_queue_.emplace(session_->get_memory(), session_->get_queue(kTransmitQueue),
+                          session_->get_features(), transmit_counters_, max_frame_size_);
+  watch_kicks(kTransmitQueue, callbacks_.on_readable);
+}
+
+// A kick descriptor is edge-triggered and never read, because a read could block.
+void Backend::watch_kicks(uint32_t queue_index, const std::function<void()>& callback) {
+  kick_watches_[queue_index] = poller_->watch_descriptor(
+      session_->get_queue(queue_index).kick.get(), Poller::Trigger::kEdge, callback);
+}
+
+void Backend::schedule_discard() {
+  if (!discard_timer_) {
+    discard_timer_ =
+        common::check_descriptor(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "create timerfd");
+  }
+  const itimerspec timeout = {.it_value = {0, kDiscardDelay.count()}};
+  ::timerfd_settime(discard_timer_.get(), 0, &timeout, nullptr);
+  discard_watch_ = poller_->watch_descriptor(discard_timer_.get(), Poller::Trigger::kEdge, [this] {
+    reconfigure_queues([this] { is_discarding_ = true; });
+    callbacks_.on_readable();
+  });
+}
+
 void Backend::destroy_queues() {
+  is_discarding_ = false;
+  discard_watch_ = {};
   kick_watches_ = {};
   if (receive_queue_) {
     session_->get_queue(kReceiveQueue).base_index = receive_queue_->get_position();
@@ -238,6 +266,7 @@ void Backend::append_counters(std::vector<DeviceCounter>& counters) const {
   add_counter(counters, "interrupts", input.interrupts + output.interrupts);
   add_counter(counters, "drop_invalid_buffer", input.invalid_buffers);
   add_counter(counters, "drop_oversize_frame", input.oversize_frames);
+  add_counter(counters, "drop_disabled_queue", discarded_frame_count_);
   add_counter(counters, "drop_buffer_too_small", output.oversize_frames);
 }
 

@@ -31,7 +31,13 @@ class Backend final : public Link {
   void append_counters(std::vector<DeviceCounter>& counters) const override;
 
   size_t receive(std::span<wire::Bytes> frames) override {
-    return transmit_queue_ ? transmit_queue_->read_frames(frames) : 0;
+    const size_t count = transmit_queue_ ? transmit_queue_->read_frames(frames) : 0;
+    if (is_discarding_ && count > 0) [[unlikely]] {
+      discarded_frame_count_ += count;
+      transmit_queue_->release_frames();
+      return 0;
+    }
+    return count;
   }
   void release() override { transmit_queue_->release_frames(); }
   uint64_t mark_backlog() override;
@@ -53,6 +59,9 @@ class Backend final : public Link {
   /// Runs `change` without the queues and rebuilds them. If either throws, the session ends.
   void reconfigure_queues(const std::function<void()>& change);
   void create_queues();
+  void create_transmit_queue();
+  void watch_kicks(uint32_t queue_index, const std::function<void()>& callback);
+  void schedule_discard();
   void destroy_queues();
   void end_session();
   void report_error(const std::exception& error);
@@ -74,6 +83,11 @@ class Backend final : public Link {
 
   std::optional<TransmitQueue> transmit_queue_;
   QueueCounters transmit_counters_;
+  /// The transmit queue is started but disabled, so its buffers are returned unsent.
+  bool is_discarding_ = false;
+  uint64_t discarded_frame_count_ = 0;
+  common::FileDescriptor discard_timer_;
+  Poller::Watch discard_watch_;
 
   /// Guards the receive queue, which all workers write, and changes to the session.
   alignas(kCacheLineSize) mutable std::mutex mutex_;

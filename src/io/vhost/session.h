@@ -26,6 +26,7 @@ class Session {
   uint64_t get_features() const { return features_; }
   const GuestMemory& get_memory() const { return memory_; }
   QueueConfig& get_queue(uint64_t queue_index);
+  bool is_queue_started(uint32_t queue_index) const { return queues_[queue_index].kick.is_valid(); }
   /// True if the queue is started and enabled.
   bool is_queue_running(uint32_t queue_index) const;
   /// True once after each VHOST_USER_SEND_RARP.

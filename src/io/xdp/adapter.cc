@@ -5,6 +5,7 @@
 #include <linux/sockios.h>
 
 #include "io/interface_request.h"
+#include "io/netlink.h"
 #include "io/xdp/control_socket.h"
 #include "io/xdp/program.h"
 #include "io/xdp/socket.h"
@@ -35,6 +36,26 @@ uint32_t count_queues(ifreq request) {
   return count;
 }
 
+/// An AF_XDP socket takes only packets from its own device's queues, and only such a queue keeps
+/// the order of what it sends. A bond, VLAN, bridge or macvlan device has another device's packets.
+void refuse_stacked_interface(const std::string& interface) {
+  const NetlinkLink link = query_link(interface);
+  const char* type = ::rtnl_link_get_type(link.get());
+  std::string cause;
+  if (type != nullptr && std::string_view(type) != "veth" && std::string_view(type) != "tun") {
+    cause = fmt::format("is a {} device", type);
+  } else if (const int master_index = ::rtnl_link_get_master(link.get()); master_index != 0) {
+    std::array<char, IF_NAMESIZE> master_name = {};
+    ::if_indextoname(master_index, master_name.data());
+    cause = fmt::format("is a member of {}", master_name.data());
+  } else {
+    return;
+  }
+  throw std::runtime_error(
+      fmt::format("interface {} {}, which the af-xdp uplink does not support: use the udp uplink",
+                  interface, cause));
+}
+
 /// The links are one AF_XDP socket per queue, and then the control socket.
 class XdpAdapter final : public Adapter {
  public:
@@ -52,6 +73,20 @@ class XdpAdapter final : public Adapter {
 
   void activate() override { xdp::set_redirected_formats(port_map_.get(), formats_); }
 
+  DeviceHealth check_health() const override {
+    if (get_control_socket().is_bound()) {
+      return {};
+    }
+    DeviceHealth health = {fmt::format("uplink interface {} was deleted", interface_)};
+    try {
+      // Its MTU and its queues are set by the time that it is up.
+      health.needs_reopen = (::rtnl_link_get_flags(query_link(interface_).get()) & IFF_UP) != 0;
+    } catch (const std::runtime_error&) {
+      // It does not exist again yet.
+    }
+    return health;
+  }
+
   void export_state(state::EthernetUplink& state, ExportWriter& writer) const override {
     state::XdpInterface& interface = *state.mutable_xdp_interface();
     interface.set_name(interface_);
@@ -61,12 +96,16 @@ class XdpAdapter final : public Adapter {
     for (const auto& link : std::span(links).first(transmit_link_count)) {
       static_cast<const xdp::Socket&>(*link).export_state(*interface.add_sockets(), writer);
     }
-    interface.set_control_socket(
-        writer.add_descriptor(static_cast<const xdp::ControlSocket&>(*links.back()).get_socket()));
+    interface.set_control_socket(writer.add_descriptor(get_control_socket().get_socket()));
   }
 
  private:
+  const xdp::ControlSocket& get_control_socket() const {
+    return static_cast<const xdp::ControlSocket&>(*links.back());
+  }
+
   void open_links(const ifreq& request, wire::Ipv4Address address) {
+    refuse_stacked_interface(interface_);
     constexpr int kMaxMtu = xdp::Socket::kMaxFrameSize - wire::kEthernetHeaderSize;
     if (const int mtu = run_interface_request(SIOCGIFMTU, request).ifr_mtu; mtu > kMaxMtu) {
       throw std::runtime_error(fmt::format("interface {} has MTU {}, and the AF_XDP limit is {}",

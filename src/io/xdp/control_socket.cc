@@ -34,6 +34,13 @@ common::FileDescriptor ControlSocket::open_socket(uint32_t interface_index) {
   return socket;
 }
 
+bool ControlSocket::is_bound() const {
+  sockaddr_ll address = {};
+  socklen_t size = sizeof(address);
+  ::getsockname(socket_.get(), reinterpret_cast<sockaddr*>(&address), &size);
+  return address.sll_ifindex > 0;
+}
+
 void ControlSocket::start(Poller& poller, DeviceCallbacks callbacks) {
   watch_ = poller.watch_descriptor(socket_.get(), Poller::Trigger::kLevel,
                                    [this, on_readable = std::move(callbacks.on_readable)] {

@@ -11,6 +11,8 @@ class ControlSocket final : public Link {
   static common::FileDescriptor open_socket(uint32_t interface_index);
   explicit ControlSocket(common::FileDescriptor socket) : socket_(std::move(socket)) {}
   const common::FileDescriptor& get_socket() const { return socket_; }
+  /// False once the interface has been deleted. Any thread may call it.
+  bool is_bound() const;
 
   void start(Poller& poller, DeviceCallbacks callbacks) override;
   void stop() override { watch_ = {}; }

@@ -1,0 +1,29 @@
+#include "io/netlink.h"
+
+#include <fmt/format.h>
+
+#include <stdexcept>
+
+namespace overlay::io {
+
+void check_netlink_result(int result, std::string_view operation) {
+  if (result < 0) {
+    throw std::runtime_error(fmt::format("{}: {}", operation, ::nl_geterror(result)));
+  }
+}
+
+NetlinkSocket open_netlink_socket(int protocol) {
+  NetlinkSocket socket(::nl_socket_alloc(), ::nl_socket_free);
+  check_netlink_result(::nl_connect(socket.get(), protocol), "create netlink socket");
+  return socket;
+}
+
+NetlinkLink query_link(const std::string& interface) {
+  rtnl_link* link = nullptr;
+  check_netlink_result(
+      ::rtnl_link_get_kernel(open_netlink_socket(NETLINK_ROUTE).get(), 0, interface.c_str(), &link),
+      "interface " + interface);
+  return {link, ::rtnl_link_put};
+}
+
+}  // namespace overlay::io

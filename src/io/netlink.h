@@ -1,0 +1,20 @@
+#pragma once
+
+#include <netlink/route/link.h>
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+namespace overlay::io {
+
+using NetlinkSocket = std::unique_ptr<nl_sock, decltype(&::nl_socket_free)>;
+using NetlinkLink = std::unique_ptr<rtnl_link, decltype(&::rtnl_link_put)>;
+
+/// Throws std::runtime_error if `result` is a libnl error code.
+void check_netlink_result(int result, std::string_view operation);
+NetlinkSocket open_netlink_socket(int protocol);
+/// Throws std::runtime_error if the interface does not exist.
+NetlinkLink query_link(const std::string& interface);
+
+}  // namespace overlay::io

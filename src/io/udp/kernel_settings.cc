@@ -1,0 +1,137 @@
+#include "io/udp/kernel_settings.h"
+
+#include <fcntl.h>
+#include <ifaddrs.h>
+#include <linux/rtnetlink.h>
+#include <net/if.h>
+#include <netinet/in.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+#include "common/address.h"
+#include "common/file.h"
+#include "common/system_error.h"
+
+namespace overlay::io::udp {
+namespace {
+
+/// The kernel's timers can fire an eighth late.
+constexpr int kMaxResolutionTimeMs = 900;
+/// A next hop that stops answering keeps its MAC address this long, while broadcast requests look
+/// for a new one. It far exceeds a lease, after which frames wait in the hold queue.
+constexpr int kRefreshTimeMs = 60'000;
+
+struct SendingInterfaces {
+  bool has_address = false;
+  std::set<std::string> names;
+};
+
+/// The interface that has `address`. If that one has no ARP, as when a routed host keeps its
+/// address on lo, every other interface with an IPv4 address.
+SendingInterfaces find_sending_interfaces(wire::Ipv4Address address) {
+  ifaddrs* first = nullptr;
+  common::check_system_call(::getifaddrs(&first), "list the interface addresses");
+  const std::unique_ptr<ifaddrs, decltype(&::freeifaddrs)> list(first, ::freeifaddrs);
+  SendingInterfaces interfaces;
+  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
+    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET) {
+      continue;
+    }
+    const bool has_address =
+        ntohl(reinterpret_cast<const sockaddr_in*>(entry->ifa_addr)->sin_addr.s_addr) == address;
+    interfaces.has_address |= has_address;
+    if ((entry->ifa_flags & (IFF_LOOPBACK | IFF_NOARP)) != 0) {
+      continue;
+    }
+    // An address label has the form INTERFACE:SUFFIX.
+    const std::string name(entry->ifa_name, std::strcspn(entry->ifa_name, ":"));
+    if (has_address) {
+      return {true, {name}};
+    }
+    interfaces.names.insert(name);
+  }
+  return interfaces;
+}
+
+int read_setting(const std::filesystem::path& path) { return std::stoi(common::read_file(path)); }
+
+/// Moves the setting into the range from `minimum` to `maximum`, and returns its value there.
+int clamp_setting(const std::filesystem::path& path, int minimum, int maximum) {
+  const int previous_value = read_setting(path);
+  const int value = std::clamp(previous_value, minimum, maximum);
+  if (value == previous_value) {
+    return value;
+  }
+  try {
+    const auto file = common::check_descriptor(::open(path.c_str(), O_WRONLY | O_CLOEXEC), "open");
+    common::write_all(file.get(), std::to_string(value), path.string());
+    spdlog::info("set {} to {}", path.string(), value);
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot set {} to {}: {}; until it is set, packets can be reordered or lost",
+                 path.string(), value, error.what());
+  }
+  return value;
+}
+
+/// For a setting that older kernels lack.
+void turn_off_setting(const std::filesystem::path& path) {
+  if (std::filesystem::exists(path)) {
+    clamp_setting(path, 0, 0);
+  }
+}
+
+void configure_arp(const std::string& interface) {
+  const auto directory = std::filesystem::path("/proc/sys/net/ipv4/neigh") / interface;
+  const int request_count =
+      read_setting(directory / "mcast_solicit") + read_setting(directory / "app_solicit");
+  const int interval_ms = clamp_setting(directory / "retrans_time_ms", 0,
+                                        kMaxResolutionTimeMs / std::max(request_count, 1));
+  clamp_setting(directory / "mcast_resolicit", kRefreshTimeMs / std::max(interval_ms, 1), INT_MAX);
+  turn_off_setting(fmt::format("/proc/sys/net/ipv4/conf/{}/arp_evict_nocarrier", interface));
+}
+
+}  // namespace
+
+KernelSettings::KernelSettings(wire::Ipv4Address address) : address_(address) {
+  if (address >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET) {
+    return;
+  }
+  monitor_ = common::check_descriptor(
+      ::socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE),
+      "create netlink socket");
+  const sockaddr_nl groups = {.nl_family = AF_NETLINK, .nl_groups = RTMGRP_IPV4_IFADDR};
+  common::check_system_call(
+      ::bind(monitor_.get(), reinterpret_cast<const sockaddr*>(&groups), sizeof(groups)),
+      "subscribe to address changes");
+  turn_off_setting("/proc/sys/net/core/txq_reselection_ms");
+  apply_settings();
+}
+
+const std::string& KernelSettings::refresh_settings() {
+  bool has_changed = false;
+  while (monitor_ && (::recv(monitor_.get(), nullptr, 0, 0) >= 0 || errno == ENOBUFS)) {
+    has_changed = true;
+  }
+  if (has_changed) {
+    apply_settings();
+  }
+  return error_;
+}
+
+void KernelSettings::apply_settings() {
+  try {
+    const SendingInterfaces interfaces = find_sending_interfaces(address_);
+    if (!interfaces.has_address) {
+      error_ = "no interface has the host's address " + common::format_ipv4(address_);
+      return;
+    }
+    std::ranges::for_each(interfaces.names, configure_arp);
+    error_.clear();
+  } catch (const std::system_error& error) {
+    error_ = error.what();  // An interface has just been deleted, and a notification follows.
+  }
+}
+
+}  // namespace overlay::io::udp
