@@ -10,14 +10,19 @@ namespace {
 
 using Excuse = std::optional<std::string_view>;
 
+Explanation make_excuse(std::string_view cause) {
+  return cause == kRemovalCause ? Explanation{Fate::kNoVm} : Explanation{Fate::kExcused, cause};
+}
+
 /// Explains one frame that `receiver` did not get.
 class MissingFrame {
  public:
-  MissingFrame(const Run& run, const MtuModel& mtu_model,
+  MissingFrame(const Run& run, const FaultLog& fault_log, const MtuModel& mtu_model,
                const FallbackDeadlines& fallback_deadlines, const Channel& channel,
                uint32_t receiver, uint32_t sequence)
       : run_(run),
         history_(run.history),
+        fault_log_(fault_log),
         mtu_model_(mtu_model),
         fallback_deadlines_(fallback_deadlines),
         channel_(channel),
@@ -37,9 +42,7 @@ class MissingFrame {
     }
     for (const Track& track : evidence_.tracks) {
       if (track.sequences.contains(sequence) && track.outcome != WireOutcome::kDuplicated &&
-          (channel.destination_vm != kNoIndex ||
-           std::ranges::find(destination_hosts_, track.destination_host) !=
-               destination_hosts_.end())) {
+          (channel.destination_vm != kNoIndex || is_toward_receiver(track))) {
         crossings_.push_back(&track);
       }
     }
@@ -61,12 +64,23 @@ class MissingFrame {
         return {Fate::kFormatMismatch, "reached a live host whose build lacks the format"};
       }
       if (track->outcome == WireOutcome::kTooBig) {
-        return is_signalled(true) ? Explanation{Fate::kRefused} : explain_size_drop(*track);
+        return is_signalled(true)
+                   ? Explanation{Fate::kRefused}
+                   : explain_missing_signal(get_arrival_time(*track),
+                                            "dropped by the path's MTU, and no signal came");
       }
     }
     for (const Track* track : crossings_) {
       if (track->outcome == WireOutcome::kDroppedByRule) {
         return explain_rule_drop(*track);
+      }
+    }
+    // The fabric discards a packet that waits too long for the ring of a host that does not read.
+    for (const Track* track : crossings_) {
+      const Interval waiting = {send_time_.start, get_arrival_time(*track).end};
+      const Outage* outage = history_.find_outage(track->destination_host, waiting);
+      if (track->outcome == WireOutcome::kUndeliverable && outage != nullptr) {
+        return {Fate::kExcused, outage->cause};
       }
     }
     // check_ecn() reports a mark that the fabric did not make.
@@ -75,15 +89,13 @@ class MissingFrame {
         })) {
       return {Fate::kExcused, "ecn_marking"};
     }
-    if (const Excuse excuse = find_excuse()) {
-      return {Fate::kExcused, *excuse};
-    }
-    if (std::ranges::any_of(crossings_,
-                            [&](const Track* track) { return was_held_until_removal(*track); })) {
-      return {Fate::kNoVm};
+    for (const rule::Location& location : list_locations()) {
+      if (const std::optional<Explanation> explanation = explain_loss_at(location)) {
+        return *explanation;
+      }
     }
     if (crossings_.empty()) {
-      return may_be_too_big() ? explain_missing_signal("too big for the path, and no signal came")
+      return may_be_too_big() ? explain_refusal()
                               : Explanation{Fate::kUnexplained, "lost inside the sending host"};
     }
     if (std::ranges::any_of(crossings_,
@@ -96,6 +108,12 @@ class MissingFrame {
  private:
   Interval get_arrival_time(const Track& track) const {
     return run_.evidence.get_arrival_time(channel_, track, sequence_);
+  }
+
+  bool is_toward_receiver(const Track& track) const {
+    const HostList hosts = rule::list_way_hosts(fault_log_, {receiver_, receiver_, send_time_},
+                                                {send_time_.start, get_arrival_time(track).end});
+    return std::ranges::find(hosts, track.destination_host) != hosts.end();
   }
 
   bool is_signalled(bool is_suspected) const {
@@ -128,23 +146,6 @@ class MissingFrame {
     });
   }
 
-  /// True if a fault kept the frame in its sender, and one of its VMs was gone when it arrived.
-  bool was_held_until_removal(const Track& track) const {
-    const Interval arrival = get_arrival_time(track);
-    const Interval lifetime = {send_time_.start, arrival.end + kInFlightTime};
-    const auto was_removed = [&](uint32_t vm) {
-      return std::ranges::any_of(history_.vms[vm].presences, [&](const Presence& presence) {
-        return lifetime.overlaps({presence.removal_time, presence.removal_time});
-      });
-    };
-    const HostList sender = {track.source_host};
-    return (was_removed(receiver_) || was_removed(channel_.source_vm)) &&
-           find_excuse_at(sender, flight_time_) &&
-           arrival.start <=
-               history_.find_last_recovery(track.source_host, track.destination_host, arrival.end) +
-                   kReconnectTime;
-  }
-
   bool is_unreadable(const Track& track) const {
     const Interval arrival = get_arrival_time(track);
     return history_.find_outage(track.destination_host, arrival) == nullptr &&
@@ -160,33 +161,33 @@ class MissingFrame {
            host.get_sample(interval.end).confirmed == closing_stage;
   }
 
-  /// The signal is due within kMaxSignalDelay, unless its sender or the probes cannot work.
-  Explanation explain_size_drop(const Track& track) const {
-    const Interval waiting = flight_time_.widen(0, traffic::kMaxSignalDelay);
-    for (const uint32_t host : {track.source_host, track.destination_host}) {
-      if (const Outage* outage = history_.find_outage(host, waiting);
-          outage != nullptr && outage->cause != "pause") {
-        return {Fate::kExcused, outage->cause};
+  /// The sender has the frame's headers, the receiver has its receipts, and the signal follows a
+  /// moving VM. So a signal is located on every host of the way.
+  Explanation explain_missing_signal(const Interval& time, std::string_view cause) const {
+    rule::Copy signal =
+        fault_log_.make_copy(channel_, receiver_, send_time_, time.end + rule::kMaxSignalDelay);
+    signal.is_signal = true;
+    for (const uint32_t host : rule::list_way_hosts(fault_log_, signal, time)) {
+      if (const Excuse excuse = rule::find_loss_cause(fault_log_, signal, {host, time})) {
+        return make_excuse(*excuse);
       }
     }
-    if (const Excuse excuse = find_partition(track.source_host, track.destination_host, waiting)) {
-      return {Fate::kExcused, *excuse};
-    }
-    return explain_missing_signal("dropped by the path's MTU, and no signal came");
+    return {Fate::kSilentTooBig, cause};
   }
 
-  /// An ICMP signal is a frame for the sender, which it can lose while it is stalled.
-  Explanation explain_missing_signal(std::string_view cause) const {
-    return history_.is_stalled(channel_.source_vm, send_time_.widen(0, traffic::kMaxSignalDelay))
-               ? Explanation{Fate::kExcused, "guest_stall"}
-               : Explanation{Fate::kSilentTooBig, cause};
+  /// The host refuses a frame at once, so only a guest that does not read keeps the signal there.
+  Explanation explain_refusal() const {
+    constexpr std::string_view kCause = "too big for the path, and no signal came";
+    return history_.is_stalled(channel_.source_vm, flight_time_)
+               ? explain_missing_signal(send_time_, kCause)
+               : Explanation{Fate::kSilentTooBig, kCause};
   }
 
   Explanation explain_rule_drop(const Track& track) const {
     const uint32_t source = track.source_host;
     const uint32_t destination = track.destination_host;
     const Interval drop_time = get_arrival_time(track).widen(kClockError, kClockError);
-    if (const Excuse excuse = find_partition(source, destination, drop_time)) {
+    if (const Excuse excuse = fault_log_.find_cut(source, destination, drop_time)) {
       return {Fate::kExcused, *excuse};
     }
     if (history_.find_pair_fault(PairFault::kPacketLoss, source, destination, drop_time) !=
@@ -198,6 +199,10 @@ class MissingFrame {
       if (const Outage* outage = history_.find_outage(host, drop_time)) {
         return {Fate::kExcused, outage->cause};
       }
+    }
+    if (history_.find_pair_fault(PairFault::kBlackHole, source, destination, drop_time) !=
+        nullptr) {
+      return explain_dead_path_drop(track);
     }
     bool is_filtered = false;
     for (const PairFault& fault : history_.pair_faults) {
@@ -216,100 +221,79 @@ class MissingFrame {
     return {Fate::kUnexplained, "dropped by a fabric rule that the history does not record"};
   }
 
-  /// A filter separates a pair like a partition if the pair cannot use the other format.
-  Excuse find_partition(uint32_t source, uint32_t destination, const Interval& interval) const {
-    if (history_.find_pair_fault(PairFault::kPartition, source, destination, interval) != nullptr) {
-      return "partition";
+  /// A host must stop using a dead path as soon as a frame that waits for another would be due.
+  Explanation explain_dead_path_drop(const Track& track) const {
+    const Nanoseconds window_start = send_time_.start - 2 * rule::kRecoveryTime;
+    const uint32_t first =
+        track.sequences.find_first(channel_.find_sequence_at(window_start - run_.evidence.origin))
+            .value_or(sequence_);
+    const Interval first_drop = run_.evidence.get_arrival_time(channel_, track, first);
+    const Interval drop = get_arrival_time(track);
+    const bool is_stock = history_.may_be_stock(track.source_host, drop) ||
+                          history_.may_be_stock(track.destination_host, drop);
+    if (!is_stock &&
+        rule::get_lateness(fault_log_,
+                           fault_log_.make_copy(channel_, receiver_, first_drop, drop.end),
+                           drop.start) > 0) {
+      return {Fate::kUnexplained, "sent into a dead path after the host should have left it"};
     }
-    for (const PairFault& fault : history_.pair_faults) {
-      if (fault.type != PairFault::kPortFilter || !fault.interval.overlaps(interval) ||
-          !fault.affects_pair(source, destination)) {
-        continue;
-      }
-      const Format other = fault.format == kVxlan ? kGeneve : kVxlan;
-      const auto cannot_use_other = [&](uint32_t host) {
-        const StageRange stages = history_.get_stage_range(host, interval);
-        return history_.may_run(host, interval, [&](Build build) {
-          return !has_format(build, other);
-        }) || (other == kVxlan ? stages.highest == kContracted : stages.lowest < kSwitched);
-      };
-      if (cannot_use_other(source) || cannot_use_other(destination)) {
-        return "port_filter";
-      }
-    }
-    return std::nullopt;
+    return {Fate::kExcused, "black_hole"};
   }
 
-  /// Only a fault at the place where the frame was last seen excuses it.
-  Excuse find_excuse() const {
-    Interval last_seen = flight_time_;
-    HostList holders;
-    for (const Track* track : crossings_) {
-      const bool was_relayed = std::ranges::any_of(crossings_, [&](const Track* next) {
-        return next->source_host == track->destination_host;
-      });
-      if (!was_relayed || has_reached_broadcast_receiver(*track)) {
-        if (const Excuse excuse = find_abandoned_drain(*track)) {
-          return excuse;
-        }
-      }
-      if (!was_relayed) {
-        holders.push_back(track->destination_host);
-        last_seen = get_arrival_time(*track).widen(0, flight_time_.end - send_time_.end);
-        if (track->outcome == WireOutcome::kUndeliverable) {
-          // The packet waited for the host's ring from its arrival until the fabric discarded it.
-          last_seen.start = send_time_.start;
-        }
-      }
-    }
-    if (history_.is_stalled(receiver_, last_seen)) {
-      return "guest_stall";
-    }
-    if (const Excuse excuse = find_excuse_at(holders, last_seen)) {
-      return excuse;
-    }
-    // Some fragments of a packet can cross while others do not.
-    return crossings_.empty() || traffic::is_fragmentable_kind(channel_.kind)
-               ? find_excuse_at(find_sending_hosts(), get_time_at_sender())
-               : std::nullopt;
-  }
-
-  /// True if the hop brought a broadcast to the only host of the receiver. What that host relays,
-  /// as in a swap, is another VM's copy.
-  bool has_reached_broadcast_receiver(const Track& track) const {
-    return channel_.destination_vm == kNoIndex &&
-           history_.find_running_hosts(receiver_, get_arrival_time(track)) ==
-               HostList{track.destination_host};
-  }
-
-  /// For a hop from or to the old host of a move: the fault that held the frame before the hop, if
-  /// it lasted until the move had stopped waiting. Delivering the frame then would reorder it.
-  Excuse find_abandoned_drain(const Track& track) const {
-    const Interval arrival = get_arrival_time(track);
-    const auto has_left_hop = [&](uint32_t vm, const HostList& earlier_hosts) {
-      const HostList hosts = history_.find_running_hosts(vm, arrival);
-      return std::ranges::any_of(earlier_hosts, [&](uint32_t host) {
-        return (host == track.source_host || host == track.destination_host) &&
-               std::ranges::find(hosts, host) == hosts.end();
-      });
-    };
-    if (!has_left_hop(receiver_, destination_hosts_) &&
-        !has_left_hop(channel_.source_vm, source_hosts_)) {
+  std::optional<Explanation> explain_loss_at(const rule::Location& location) const {
+    const rule::Copy copy = fault_log_.make_copy(channel_, receiver_, send_time_,
+                                                 location.arrival_time.end + kInFlightTime);
+    const Excuse excuse = rule::find_loss_cause(fault_log_, copy, location);
+    // A frame that was already late would have arrived before its VM was removed.
+    if (!excuse || (excuse == kRemovalCause &&
+                    rule::get_lateness(fault_log_, copy, location.arrival_time.start) > 0)) {
       return std::nullopt;
     }
-    const auto has_outlasted_drain = [&](const Interval& fault) {
-      return fault.overlaps(flight_time_) &&
-             std::min(fault.end, arrival.end) >= fault.start + kMoveDrainTimeout;
-    };
-    for (const Outage& outage : history_.hosts[track.source_host].outages) {
-      if (has_outlasted_drain(outage.interval)) {
-        return outage.cause;
+    return make_excuse(*excuse);
+  }
+
+  /// The hosts in which the frame, or one of its fragments, was last observed.
+  absl::InlinedVector<rule::Location, 2> list_locations() const {
+    absl::InlinedVector<rule::Location, 2> locations;
+    for (const Track* track : crossings_) {
+      const bool was_passed_on = std::ranges::any_of(crossings_, [&](const Track* next) {
+        return next->source_host == track->destination_host;
+      });
+      if (!was_passed_on || is_at_receiver(*track)) {
+        locations.push_back(get_location_after(*track));
       }
     }
-    const PairFault* partition = history_.find_pair_fault(PairFault::kPartition, track.source_host,
-                                                          track.destination_host, flight_time_);
-    return partition != nullptr && has_outlasted_drain(partition->interval) ? Excuse("partition")
-                                                                            : std::nullopt;
+    if (crossings_.empty() || traffic::is_fragmentable_kind(channel_.kind)) {
+      for (const uint32_t host : find_sending_hosts()) {
+        locations.push_back({.host = host,
+                             .arrival_time = send_time_,
+                             .departure_time = find_departure_time(host)});
+      }
+    }
+    return locations;
+  }
+
+  /// True if the hop ended on the receiver's only host. What that host sent, as in a swap, was
+  /// another VM's copy or an earlier hop.
+  bool is_at_receiver(const Track& track) const {
+    return history_.find_running_hosts(receiver_, get_arrival_time(track)) ==
+           HostList{track.destination_host};
+  }
+
+  rule::Location get_location_after(const Track& track) const {
+    rule::Location location = {track.destination_host, get_arrival_time(track), track.source_host};
+    const Nanoseconds arrival_time = location.arrival_time.start;
+    for (const PairFault& fault : history_.pair_faults) {
+      const Interval transit = {std::max(send_time_.start, arrival_time - fault.delay),
+                                arrival_time};
+      if (fault.type == PairFault::kDelay && fault.interval.overlaps(transit) &&
+          fault.affects_pair(track.source_host, track.destination_host) &&
+          (fault.is_partial || fault.interval.end < arrival_time) &&
+          (!location.overtaking || transit.start < location.overtaking->interval.start)) {
+        location.overtaking = {rule::Effect::kLatency, "delay", transit};
+      }
+    }
+    return location;
   }
 
   /// The host on which the guest sent the frame, and any to which it took its ring right after.
@@ -325,66 +309,24 @@ class MissingFrame {
     return hosts;
   }
 
-  bool may_be_fenced(uint32_t source, uint32_t destination) const {
-    const auto was_filtered = [&](Format format, Nanoseconds max_age) {
-      return std::ranges::any_of(history_.pair_faults, [&](const PairFault& fault) {
-        return fault.type == PairFault::kPortFilter && fault.format == format &&
-               fault.affects_pair(source, destination) &&
-               fault.interval.overlaps(send_time_.widen(max_age, 0));
-      });
-    };
-    return (was_filtered(kVxlan, 0) && was_filtered(kGeneve, kFenceRecoveryTime)) ||
-           (was_filtered(kGeneve, 0) && was_filtered(kVxlan, kFenceRecoveryTime));
-  }
-
-  /// After a partition or an outage a sender needs time to resume, and holds its frames meanwhile.
-  /// That ends once a later frame of the channel has crossed.
-  Interval get_time_at_sender() const {
-    Nanoseconds end = -kNever;
-    for (const uint32_t source : source_hosts_) {
-      for (const uint32_t destination : destination_hosts_) {
-        // With one port filtered and the other still fenced, the sender waits for the fence to end.
-        const Nanoseconds resume_time =
-            kReconnectTime + (may_be_fenced(source, destination) ? kMaxPacketLifetime : 0);
-        end = std::max(
-            end, history_.find_last_recovery(source, destination, send_time_.start) + resume_time);
-      }
-    }
+  /// A frame leaves before the later ones of its flow, and soon after those of its channel.
+  Nanoseconds find_departure_time(uint32_t host) const {
+    Nanoseconds time = kNever;
     for (const Track& track : evidence_.tracks) {
       const auto later = track.sequences.find_first(sequence_ + 1);
-      if (later && std::ranges::find(destination_hosts_, track.destination_host) !=
-                       destination_hosts_.end()) {
-        end = std::min(end, run_.evidence.get_due_time(channel_, *later) + kInFlightTime);
+      if (later && track.source_host == host &&
+          std::ranges::find(destination_hosts_, track.destination_host) !=
+              destination_hosts_.end()) {
+        time = std::min(
+            time, run_.evidence.get_arrival_time(channel_, track, *later).end + kInFlightTime);
       }
     }
-    return {flight_time_.start, std::max(flight_time_.end, end)};
-  }
-
-  /// For a frame inside one of `holders`, which may have had to pass it on.
-  Excuse find_excuse_at(const HostList& holders, const Interval& interval) const {
-    for (const uint32_t holder : holders) {
-      if (const Outage* outage = history_.find_outage(holder, interval)) {
-        return outage->cause;
-      }
-      for (const uint32_t destination :
-           history_.find_running_hosts(receiver_, {send_time_.start, interval.end})) {
-        if (const Outage* outage = history_.find_outage(destination, interval)) {
-          return outage->cause;
-        }
-        if (const Excuse excuse = find_partition(holder, destination, interval)) {
-          return excuse;
-        }
-        if (std::min(history_.hosts[holder].eviction_time,
-                     history_.hosts[destination].eviction_time) <= interval.end) {
-          return "eviction";
-        }
-      }
-    }
-    return std::nullopt;
+    return time;
   }
 
   const Run& run_;
   const History& history_;
+  const FaultLog& fault_log_;
   const MtuModel& mtu_model_;
   const FallbackDeadlines& fallback_deadlines_;
   const Channel& channel_;
@@ -422,7 +364,8 @@ bool is_skip_excused(const Run& run, const Channel& channel, const Transmission&
              });
 }
 
-Accounting account_for_frames(const Run& run, const MtuModel& mtu_model) {
+Accounting account_for_frames(const Run& run, const FaultLog& fault_log,
+                              const MtuModel& mtu_model) {
   const FallbackDeadlines fallback_deadlines(run);
   Accounting accounting;
   for (const Channel& channel : run.plan.channels) {
@@ -454,7 +397,8 @@ Accounting account_for_frames(const Run& run, const MtuModel& mtu_model) {
         groups[{Fate::kExcused, "exceeds_capacity"}] = std::exchange(missing, {});
       }
       missing.visit_members([&](uint32_t sequence) {
-        groups[MissingFrame(run, mtu_model, fallback_deadlines, channel, receiver, sequence)
+        groups[MissingFrame(run, fault_log, mtu_model, fallback_deadlines, channel, receiver,
+                            sequence)
                    .explain()]
             .insert(sequence);
       });

@@ -1,6 +1,7 @@
 // Gives every frame that a VM should have received, and did not, exactly one fate.
 #pragma once
 
+#include "lab/check/fault_log.h"
 #include "lab/check/mtu_model.h"
 
 namespace overlay::check {
@@ -52,6 +53,6 @@ std::vector<uint32_t> list_receivers(const Plan& plan, const Channel& channel);
 bool is_skip_excused(const Run& run, const Channel& channel, const Transmission& transmission,
                      const Interval& interval);
 
-Accounting account_for_frames(const Run& run, const MtuModel& mtu_model);
+Accounting account_for_frames(const Run& run, const FaultLog& fault_log, const MtuModel& mtu_model);
 
 }  // namespace overlay::check

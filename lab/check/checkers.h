@@ -15,13 +15,16 @@ void check_order(const Run& run, Findings& findings);
 /// P4: the rollout never moves forward unconfirmed, and a confirmed stage is on disk.
 void check_stage(const Run& run, Findings& findings);
 /// P5: a frame gets a true too-big signal exactly if it does not fit.
-void check_size(const Run& run, const MtuModel& mtu_model, const Accounting& accounting,
-                Findings& findings);
+void check_size(const Run& run, const FaultLog& fault_log, const MtuModel& mtu_model,
+                const Accounting& accounting, Findings& findings);
 /// P6: every other frame is delivered once, intact and with its tags.
 void check_delivery(const Run& run, const MtuModel& mtu_model, const Accounting& accounting,
                     Findings& findings);
 /// P6: the ECN field crosses the tunnel as RFC 6040 specifies for its normal mode.
 void check_ecn(const Run& run, Findings& findings);
+/// P7: a frame waits only for what is on its own way. Returns the most room for scheduling that a
+/// frame used.
+Nanoseconds check_delay(const Run& run, const FaultLog& fault_log, Findings& findings);
 
 /// Reports the missing frames whose fate is `fate` as `violation`.
 inline void report_missing_frames(const Accounting& accounting, Fate fate, Violation violation,

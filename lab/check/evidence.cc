@@ -4,6 +4,19 @@
 #include "lab/traffic/record_file.h"
 
 namespace overlay::check {
+namespace {
+
+std::vector<Arrival> decode_arrivals(const traffic::records::Arrivals& message) {
+  std::vector<Arrival> arrivals;
+  for (int index = 0; index < message.sequences_size(); ++index) {
+    const Nanoseconds send_time = message.send_times_ns().at(index);
+    arrivals.push_back({message.sequences(index),
+                        {send_time, send_time + message.delays_us().at(index) * kMicrosecond}});
+  }
+  return arrivals;
+}
+
+}  // namespace
 
 const Reception& ChannelEvidence::get_reception(uint32_t vm) const {
   static const Reception kNothing;
@@ -57,6 +70,8 @@ void Evidence::add_guest_record(const traffic::records::GuestRecord& record) {
     reception.duplicated.insert_all(SequenceSet(message.duplicated()));
     reception.reordered.insert_all(SequenceSet(message.reordered()));
     reception.corrupted.insert_all(SequenceSet(message.corrupted()));
+    std::ranges::copy(decode_arrivals(message.slow_arrivals()),
+                      std::back_inserter(reception.slow_arrivals));
   }
   for (const auto& message : record.ecn_changes()) {
     Reception& reception = channels.at(message.channel()).receptions[message.vm()];
@@ -67,7 +82,7 @@ void Evidence::add_guest_record(const traffic::records::GuestRecord& record) {
     channels.at(message.channel())
         .signals.push_back({message.vm(), message.ip_mtu(), SequenceSet(message.signalled()),
                             SequenceSet(message.late()), message.max_delay_ns(),
-                            message.is_suspected()});
+                            message.is_suspected(), decode_arrivals(message.late_arrivals())});
   }
   for (const auto& message : record.latencies()) {
     std::vector<uint16_t> codes(message.codes().size() / sizeof(uint16_t));
@@ -84,6 +99,40 @@ void Evidence::add_guest_record(const traffic::records::GuestRecord& record) {
   guest_overflow_count += record.overflow_count();
   lost_event_count += record.lost_event_count();
   generator_cpu_seconds += record.cpu_seconds();
+  add_generator_delays(record);
+}
+
+/// A generator that sends late also reads late.
+void Evidence::add_generator_delays(const traffic::records::GuestRecord& record) {
+  DelaySeries& series = generator_delays.emplace_back(DelaySeries{HostSet(plan_.hosts.size())});
+  for (const auto& message : record.transmissions()) {
+    series.hosts.at(message.host()) = true;
+  }
+  for (const auto& message : record.receptions()) {
+    series.hosts[plan_.vms.at(message.vm()).host] = true;
+  }
+  for (int index = 0; index < record.max_lag_us_size(); ++index) {
+    const Nanoseconds start = origin + index * traffic::kLagInterval;
+    if (const Nanoseconds lag = record.max_lag_us(index) * kMicrosecond; lag >= kMillisecond) {
+      series.samples.push_back({{start, start + traffic::kLagInterval + lag}, lag});
+    }
+  }
+  std::ranges::sort(series.samples, {}, [](const auto& sample) { return sample.interval.end; });
+}
+
+void Evidence::add_fabric_delays(const records::WireRecord& record) {
+  DelaySeries& series = fabric_delays.emplace_back(DelaySeries{HostSet(plan_.hosts.size())});
+  for (const records::Track& track : record.tracks()) {
+    const uint32_t host = find_host(track.destination_address());
+    if (host != kNoIndex && static_cast<WireOutcome>(track.outcome()) == WireOutcome::kDelivered) {
+      series.hosts[host] = true;
+    }
+  }
+  for (const records::Lateness& sample : record.latenesses()) {
+    series.samples.push_back(
+        {{sample.time_ns() - sample.lateness_ns(), sample.time_ns() + traffic::kLagInterval},
+         sample.lateness_ns()});
+  }
 }
 
 void Evidence::add_wire_record(const records::WireRecord& record) {
@@ -107,6 +156,7 @@ void Evidence::add_wire_record(const records::WireRecord& record) {
   tenant_packet_counts[kGeneve] += record.geneve_packet_count();
   control_packet_count += record.control_packet_count();
   malformed_packet_count += record.malformed_packet_count();
+  add_fabric_delays(record);
 }
 
 Interval Evidence::get_send_time(const Channel& channel, uint32_t sequence) const {

@@ -23,7 +23,14 @@ struct Transmission {
   const std::vector<uint32_t>* max_lag_us;
 };
 
+struct Arrival {
+  uint32_t sequence;
+  /// From the guest's send until the frame or its signal arrived.
+  Interval transit;
+};
+
 struct Reception {
+  std::vector<Arrival> slow_arrivals;
   SequenceSet received;
   SequenceSet duplicated;
   SequenceSet reordered;
@@ -39,6 +46,7 @@ struct Signals {
   SequenceSet late;
   Nanoseconds max_delay;
   bool is_suspected;
+  std::vector<Arrival> late_arrivals;
 };
 
 /// RFC 6040, section 4.2: congestion cannot be signalled to a packet that is not ECN-capable.
@@ -117,6 +125,11 @@ class Evidence {
   uint64_t unidentified_count = 0;
   std::vector<std::string> unidentified_examples;
   uint64_t fabric_overflow_count = 0;
+  /// The longest time for which a link between two machines queued a packet.
+  Nanoseconds max_link_delay = 0;
+  /// One for each fabric thread, and one for each generator.
+  std::vector<DelaySeries> fabric_delays;
+  std::vector<DelaySeries> generator_delays;
   uint64_t guest_overflow_count = 0;
   uint64_t lost_event_count = 0;
   std::vector<uint32_t> unconnected_vms;
@@ -125,6 +138,8 @@ class Evidence {
 
  private:
   Track decode_track(const records::Track& message) const;
+  void add_generator_delays(const traffic::records::GuestRecord& record);
+  void add_fabric_delays(const records::WireRecord& record);
   void add_track(uint32_t channel, Track track);
   void add_later_fragment(const records::LaterFragment& fragment);
   uint32_t find_host(uint32_t address) const;

@@ -21,6 +21,8 @@ enum Violation : uint8_t {
   kCorrupted,
   kWrongTag,
   kWrongEcn,
+  kUncontainedDelay,
+  kHostStack,
   kViolationCount,
 };
 
@@ -43,6 +45,8 @@ inline constexpr std::array<ViolationInfo, kViolationCount> kViolationInfo = {{
     {"corrupted", 6},
     {"wrong_tag", 6},
     {"wrong_ecn", 6},
+    {"uncontained_delay", 7},
+    {"host_stack", 2},
 }};
 
 /// Counts violations, and keeps the descriptions of the earliest ones.

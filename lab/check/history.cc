@@ -80,24 +80,6 @@ bool History::has_fault(uint32_t first, uint32_t second, const Interval& interva
          });
 }
 
-Nanoseconds History::find_last_recovery(uint32_t first, uint32_t second, Nanoseconds time) const {
-  Nanoseconds last = -kNever;
-  const auto include = [&](const Interval& fault) {
-    last = fault.end <= time ? std::max(last, fault.end) : last;
-  };
-  std::ranges::for_each(hosts[first].outages, include, &Outage::interval);
-  std::ranges::for_each(hosts[second].outages, include, &Outage::interval);
-  for (const PairFault& fault : pair_faults) {
-    if (fault.type == PairFault::kPartition && fault.affects_pair(first, second)) {
-      include(fault.interval);
-    } else if (fault.type == PairFault::kControlLoss && fault.affects_pair(first, second) &&
-               fault.interval.start <= time) {
-      last = std::max(last, std::min(fault.interval.end, time));
-    }
-  }
-  return last;
-}
-
 Nanoseconds History::get_in_flight_time(uint32_t first, uint32_t second,
                                         const Interval& interval) const {
   Nanoseconds delay = 0;

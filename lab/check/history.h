@@ -1,12 +1,11 @@
 // What the runner did to the fleet, and when. lab/check/README.md defines the records.
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <array>
 #include <optional>
 
 #include "lab/check/interval.h"
+#include "lab/rule/fault_log.h"
 #include "lab/traffic/plan.h"
 
 namespace overlay::check {
@@ -31,7 +30,7 @@ constexpr bool has_format(Build build, Format format) {
 
 /// By host index.
 using HostSet = std::vector<bool>;
-using HostList = absl::InlinedVector<uint32_t, 2>;
+using rule::HostList;
 
 struct Outage {
   Interval interval;
@@ -43,6 +42,13 @@ template <typename Value>
 struct Period {
   Interval interval;
   Value value;
+};
+
+/// How late one part of the lab ran, for the hosts that depend on it.
+struct DelaySeries {
+  HostSet hosts;
+  /// In the order of their ends.
+  std::vector<Period<Nanoseconds>> samples;
 };
 
 struct StageSample {
@@ -73,6 +79,8 @@ struct ReceiveOverflow {
 };
 
 struct HostHistory {
+  /// Tenant packets that the host's own network stack received.
+  uint64_t stack_packet_count = 0;
   std::vector<Outage> outages;
   std::vector<Period<Build>> builds;
   std::vector<Interval> upgrades;
@@ -103,6 +111,8 @@ struct VmHistory {
   std::vector<Period<uint32_t>> relay_periods;
   std::vector<Period<Tags>> tags;
   std::vector<Interval> stalls;
+  /// The guest was stopped for a move.
+  std::vector<Interval> downtimes;
 };
 
 struct PairFault {
@@ -113,11 +123,12 @@ struct PairFault {
     kDuplication,
     kDelay,
     kControlLoss,
-    kEcnMarking
+    kEcnMarking,
+    kBlackHole,
   };
-  static constexpr std::array<std::string_view, 7> kTypeNames = {
+  static constexpr std::array<std::string_view, 8> kTypeNames = {
       "partition", "port_filter",  "packet_loss", "duplication",
-      "delay",     "control_loss", "ecn_marking"};
+      "delay",     "control_loss", "ecn_marking", "black_hole"};
 
   Type type;
   Interval interval;
@@ -126,6 +137,9 @@ struct PairFault {
   Format format = kVxlan;
   Nanoseconds delay = 0;
   wire::Ecn ecn = wire::kNotEct;
+  /// A delay that spares some of the pair's paths.
+  bool is_partial = false;
+  bool drops_arp = false;
 
   /// Leases and markers need both directions, so a fault in either one concerns the pair.
   bool affects_pair(uint32_t first, uint32_t second) const {
@@ -155,6 +169,10 @@ struct History {
   std::vector<Interval> mtu_changes;
   std::vector<Interval> store_restores;
   std::vector<StageCommand> stage_commands;
+  /// The longest configured one-way delay.
+  Nanoseconds max_path_delay = 0;
+  /// One for each machine: how long the kernel kept a thread waiting.
+  std::vector<DelaySeries> scheduling_delays;
 
   /// The hosts that may run the VM or relay its frames during `interval`.
   HostList find_hosts(uint32_t vm, const Interval& interval) const;
@@ -170,9 +188,6 @@ struct History {
   /// True if either host was down, or a fault affected the pair's tenant packets, during
   /// `interval`.
   bool has_fault(uint32_t first, uint32_t second, const Interval& interval) const;
-  /// The end of the pair's last partition, or of either host's last outage, up to `time`. While
-  /// the pair loses control packets, it is `time` itself.
-  Nanoseconds find_last_recovery(uint32_t first, uint32_t second, Nanoseconds time) const;
   /// How long before a fault a frame sent in `interval` may have been sent and still be affected.
   Nanoseconds get_in_flight_time(uint32_t first, uint32_t second, const Interval& interval) const;
   /// When an inventory change that ended at `time` must be in effect on `host`.
@@ -188,6 +203,9 @@ struct History {
     return std::ranges::any_of(hosts[host].builds, [&](const Period<Build>& period) {
       return period.interval.overlaps(interval) && predicate(period.value);
     });
+  }
+  bool may_be_stock(uint32_t host, const Interval& interval) const {
+    return may_run(host, interval, [](Build build) { return build == Build::kStock; });
   }
   bool may_have_format(uint32_t host, Format format, const Interval& interval) const {
     return may_run(host, interval, [&](Build build) { return has_format(build, format); });

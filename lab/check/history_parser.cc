@@ -37,12 +37,12 @@ class HistoryBuilder {
 
   void add_record(const Json& record) {
     traffic::reject_unknown_keys(record, "a record",
-                                 {"type",      "time_ns", "end_ns",          "note",
-                                  "host",      "hosts",   "sources",         "destinations",
-                                  "vm",        "build",   "cause",           "format",
-                                  "delay_ms",  "tags",    "stage",           "assigned",
-                                  "confirmed", "epoch",   "confirmed_epoch", "packet_count",
-                                  "ecn"});
+                                 {"type",      "time_ns",    "end_ns",          "note",
+                                  "host",      "hosts",      "sources",         "destinations",
+                                  "vm",        "build",      "cause",           "format",
+                                  "delay_ms",  "tags",       "stage",           "assigned",
+                                  "confirmed", "epoch",      "confirmed_epoch", "packet_count",
+                                  "ecn",       "is_partial", "drops_arp",       "samples"});
     const std::string type = record.at("type");
     const Interval interval = {record.at("time_ns"),
                                find_number<Nanoseconds>(record, "end_ns").value_or(kNever)};
@@ -50,6 +50,10 @@ class HistoryBuilder {
       add_pair_fault(type, record, interval);
     } else if (type == "mtu_change") {
       history_.mtu_changes.push_back(interval);
+    } else if (type == "path_delay") {
+      history_.max_path_delay = read_delay(record);
+    } else if (type == "scheduling_delay") {
+      add_scheduling_delays(record);
     } else if (type == "store_restored") {
       history_.store_restores.push_back(interval);
     } else if (type == "stage_command") {
@@ -118,14 +122,28 @@ class HistoryBuilder {
     return hosts;
   }
 
+  static Nanoseconds read_delay(const Json& record) {
+    return static_cast<Nanoseconds>(record.at("delay_ms").get<double>() * kMillisecond);
+  }
+
+  void add_scheduling_delays(const Json& record) {
+    DelaySeries& series = history_.scheduling_delays.emplace_back();
+    series.hosts = read_hosts(record, "hosts");
+    for (const Json& sample : record.at("samples")) {
+      series.samples.push_back({{sample.at(0), sample.at(1)}, sample.at(2)});
+    }
+  }
+
   void add_pair_fault(const std::string& type, const Json& record, const Interval& interval) {
     PairFault fault = {
         static_cast<PairFault::Type>(find_choice(PairFault::kTypeNames, type, "type")), interval,
         read_hosts(record, "sources"), read_hosts(record, "destinations")};
+    fault.is_partial = record.value("is_partial", false);
+    fault.drops_arp = record.value("drops_arp", false);
     if (fault.type == PairFault::kPortFilter) {
       fault.format = read_choice<Format>(record, "format", kFormatNames);
     } else if (fault.type == PairFault::kDelay) {
-      fault.delay = static_cast<Nanoseconds>(record.at("delay_ms").get<double>() * kMillisecond);
+      fault.delay = read_delay(record);
     } else if (fault.type == PairFault::kEcnMarking) {
       fault.ecn = read_choice<wire::Ecn>(record, "ecn", traffic::kEcnNames);
     }
@@ -150,6 +168,8 @@ class HistoryBuilder {
     };
     if (type == "guest_stall") {
       get_vm().stalls.push_back(interval);
+    } else if (type == "guest_stopped") {
+      get_vm().downtimes.push_back(interval);
     } else if (type == "vm_added") {
       get_vm().presences.push_back({interval});
     } else if (type == "vm_removed") {
@@ -193,6 +213,8 @@ class HistoryBuilder {
           {interval, read_stage(record, "stage"), record.at("epoch")});
     } else if (type == "receive_overflow") {
       get_host().receive_overflows.push_back({interval, record.at("packet_count")});
+    } else if (type == "host_stack") {
+      get_host().stack_packet_count += record.at("packet_count").get<uint64_t>();
     } else if (type == "host_evicted") {
       get_host().eviction_time = time;
     } else {

@@ -17,9 +17,8 @@ bool is_allowed(const traffic::Network& network, const Tags& source, const Tags&
 }
 
 bool may_be_stock(const Run& run, const HostList& hosts, const Interval& interval) {
-  return std::ranges::any_of(hosts, [&](uint32_t host) {
-    return run.history.may_run(host, interval, [](Build build) { return build == Build::kStock; });
-  });
+  return std::ranges::any_of(
+      hosts, [&](uint32_t host) { return run.history.may_be_stock(host, interval); });
 }
 
 }  // namespace

@@ -9,8 +9,8 @@ namespace overlay::check {
 namespace {
 
 constexpr int kReportVersion = 1;
-constexpr std::array<std::string_view, 6> kPromiseNames = {"format", "isolation", "order",
-                                                           "stage",  "size",      "no outage"};
+constexpr std::array<std::string_view, 7> kPromiseNames = {
+    "format", "isolation", "order", "stage", "size", "no outage", "containment"};
 constexpr size_t kMaxExcusedDetailCount = 30;
 constexpr size_t kMaxPrintedDetailCount = 6;
 
@@ -70,6 +70,11 @@ std::vector<std::string> find_void_reasons(const Run& run, const Accounting& acc
   add_if_any(count_overload_drops(run), "packets overflowed hosts' receive queues without a fault");
   if (evidence.malformed_packet_count == 0) {
     add_if_any(count_unrecorded_frames(run), "frames passed between hosts without a wire record");
+  }
+  if (evidence.max_link_delay > kMaxPacketLifetime) {
+    reasons.push_back(fmt::format(
+        "a link between machines queued a packet for {} ms, longer than a packet's lifetime",
+        evidence.max_link_delay / kMillisecond));
   }
   add_if_any(evidence.lost_event_count, "too-big events were not read in time");
   add_if_any(evidence.unconnected_vms.size(), "guests never connected to their hosts");
@@ -176,13 +181,17 @@ void add_frame_counts(const Run& run, const Accounting& accounting, Json& report
 }
 
 /// Nothing records which frames and control messages an overflow dropped, so after one a missing
-/// frame or signal proves nothing. Every other violation still does.
+/// frame or signal, or a late one, proves nothing. Nor does a closed format after a packet outlived
+/// its lifetime between two machines. Every other violation still does.
 bool has_proven_violation(const Run& run, const Findings& findings) {
-  const bool has_overflow = run.evidence.fabric_overflow_count > 0 ||
+  const bool has_expired_packet = run.evidence.max_link_delay > kMaxPacketLifetime;
+  const bool has_overflow = has_expired_packet || run.evidence.fabric_overflow_count > 0 ||
                             run.evidence.guest_overflow_count > 0 || count_overload_drops(run) > 0;
   for (size_t index = 0; index < kViolationCount; ++index) {
     const auto violation = static_cast<Violation>(index);
-    const bool is_loss = violation == kUnexplainedLoss || violation == kSilentTooBig;
+    const bool is_loss = violation == kUnexplainedLoss || violation == kSilentTooBig ||
+                         violation == kUncontainedDelay ||
+                         (violation == kFormatMismatch && has_expired_packet);
     if (findings.get_count(violation) > 0 && !(is_loss && has_overflow)) {
       return true;
     }
@@ -210,7 +219,7 @@ void add_violations(const Findings& findings, Json& report) {
 std::string format_promise(const Json& report, size_t promise) {
   const bool has_held = report["promises"][fmt::format("P{}", promise)];
   const std::string_view failure = report["verdict"] == "void" ? "not judged" : "VIOLATED";
-  std::string text = fmt::format("P{} {:<10} {}\n", promise, kPromiseNames[promise - 1],
+  std::string text = fmt::format("P{} {:<11} {}\n", promise, kPromiseNames[promise - 1],
                                  has_held ? "held" : failure);
   for (const ViolationInfo& info : kViolationInfo) {
     const std::string name(info.name);
@@ -232,15 +241,17 @@ Json judge_run(const Plan& plan, History history, const Evidence& evidence) {
   shorten_outages(plan, evidence, history);
   const Run run = {plan, history, evidence};
   const MtuModel mtu_model(run);
-  const Accounting accounting = account_for_frames(run, mtu_model);
+  const FaultLog fault_log(run);
+  const Accounting accounting = account_for_frames(run, fault_log, mtu_model);
   Findings findings(run);
   check_format(accounting, findings);
   check_isolation(run, findings);
   check_order(run, findings);
   check_stage(run, findings);
-  check_size(run, mtu_model, accounting, findings);
+  check_size(run, fault_log, mtu_model, accounting, findings);
   check_delivery(run, mtu_model, accounting, findings);
   check_ecn(run, findings);
+  const Nanoseconds scheduling_room = check_delay(run, fault_log, findings);
 
   Json report = measure_timing(run);
   add_max_delay(run, report);
@@ -249,6 +260,7 @@ Json judge_run(const Plan& plan, History history, const Evidence& evidence) {
                  {"vms", plan.vms.size()},
                  {"networks", plan.networks.size()},
                  {"channels", plan.channels.size()},
+                 {"scheduling_room_ms", static_cast<double>(scheduling_room) / kMillisecond},
                  {"origin_ns", evidence.origin},
                  {"final_stage", kStageNames[get_final_stage(history)]},
                  {"void_reasons", find_void_reasons(run, accounting)}});
@@ -288,8 +300,9 @@ std::string format_report(const Json& report) {
                           summary["samples"].dump());
     }
   }
-  text +=
-      fmt::format("fault_free_delay_ms: max {:.1f}\n", report["fault_free_delay_ms"].get<double>());
+  text += fmt::format("fault_free_delay_ms: max {:.1f}; scheduling_room_ms: max {:.1f}\n",
+                      report["fault_free_delay_ms"].get<double>(),
+                      report["scheduling_room_ms"].get<double>());
   if (report.contains("rollback_ms")) {
     text += fmt::format("rollback_ms: {:.1f}\n", report["rollback_ms"].get<double>());
   }

@@ -8,9 +8,10 @@ namespace {
 /// Judges the signals that one VM got for one channel with one MTU.
 class SignalChecker {
  public:
-  SignalChecker(const Run& run, const MtuModel& mtu_model, const Channel& channel,
-                const Signals& signals)
+  SignalChecker(const Run& run, const FaultLog& fault_log, const MtuModel& mtu_model,
+                const Channel& channel, const Signals& signals)
       : run_(run),
+        fault_log_(fault_log),
         mtu_model_(mtu_model),
         channel_(channel),
         evidence_(run.evidence.channels[channel.index]),
@@ -31,15 +32,16 @@ class SignalChecker {
                       fmt::join(find_limits(*sequences.find_first(0)), " or "), error));
     }
     SequenceSet late;
-    signals_.late.visit_members([&](uint32_t sequence) {
-      // A frame that never left its host may first wait there as long as any other frame.
-      const bool was_held_too_long =
-          !signals_.is_suspected && signals_.max_delay > kMaxHoldTime + kInFlightTime;
-      if ((evidence_.was_dropped_for_size(sequence) || was_held_too_long) &&
-          !is_delay_excused(sequence)) {
-        late.insert(sequence);
+    for (const Arrival& arrival : signals_.late_arrivals) {
+      // Any one receiver's way may have caused the signal.
+      const auto is_on_time = [&](uint32_t receiver) {
+        return rule::get_lateness(fault_log_, make_signal(arrival, receiver),
+                                  arrival.transit.end) <= 0;
+      };
+      if (!channel_.exceeds_capacity && std::ranges::none_of(receivers_, is_on_time)) {
+        late.insert(arrival.sequence);
       }
-    });
+    }
     findings.add_frames(kSilentTooBig, channel_, channel_.destination_vm, late,
                         fmt::format("the signal came up to {} ms after the frame",
                                     signals_.max_delay / kMillisecond));
@@ -146,17 +148,18 @@ class SignalChecker {
     return false;
   }
 
-  bool is_delay_excused(uint32_t sequence) const {
-    const Interval waiting =
-        run_.evidence.get_send_time(channel_, sequence).widen(0, traffic::kMaxSignalDelay);
-    return run_.history.is_stalled(channel_.source_vm, waiting) ||
-           std::ranges::any_of(receivers_,
-                               [&](uint32_t receiver) { return has_fault(receiver, waiting); });
+  rule::Copy make_signal(const Arrival& arrival, uint32_t receiver) const {
+    const Interval& transit = arrival.transit;
+    rule::Copy signal =
+        fault_log_.make_copy(channel_, receiver, {transit.start, transit.start}, transit.end);
+    signal.is_signal = true;
+    return signal;
   }
 
   static constexpr Nanoseconds kLimitsLifetime = 50 * kMillisecond;
 
   const Run& run_;
+  const FaultLog& fault_log_;
   const MtuModel& mtu_model_;
   const Channel& channel_;
   const ChannelEvidence& evidence_;
@@ -168,12 +171,12 @@ class SignalChecker {
 
 }  // namespace
 
-void check_size(const Run& run, const MtuModel& mtu_model, const Accounting& accounting,
-                Findings& findings) {
+void check_size(const Run& run, const FaultLog& fault_log, const MtuModel& mtu_model,
+                const Accounting& accounting, Findings& findings) {
   report_missing_frames(accounting, Fate::kSilentTooBig, kSilentTooBig, findings);
   for (const Channel& channel : run.plan.channels) {
     for (const Signals& signals : run.evidence.channels[channel.index].signals) {
-      SignalChecker(run, mtu_model, channel, signals).check_signals(findings);
+      SignalChecker(run, fault_log, mtu_model, channel, signals).check_signals(findings);
     }
   }
 }

@@ -1,18 +1,19 @@
-// Every tolerance of the checkers. docs/checkers.md explains each.
+// The lab's tolerances, beside the limits of lab/rule/rule.h. docs/checkers.md explains each.
 #pragma once
 
 #include "lab/check/interval.h"
+#include "lab/rule/rule.h"
+#include "lab/traffic/record_file.h"
 
 namespace overlay::check {
 
-/// A frame sent this long before a fault may still be inside a host when the fault begins.
+/// A frame may see the inventory, the tags and the MTU of up to this long after it was sent.
 inline constexpr Nanoseconds kInFlightTime = 250 * kMillisecond;
 /// Between the fabric's time of a drop and the runner's record of the rule.
 inline constexpr Nanoseconds kClockError = 20 * kMillisecond;
 /// On a slow path a frame can wait for a lease, a drain and a probe: this many one-way delays.
 inline constexpr int kInFlightDelayCount = 8;
-/// After a pause or a stall, the queues that filled meanwhile are still full for this long.
-inline constexpr Nanoseconds kQueueRecoveryTime = 100 * kMillisecond;
+using rule::kQueueRecoveryTime;
 /// A restarted host must read its guests' rings again, and a pair resume, within this time.
 inline constexpr Nanoseconds kReconnectTime = kSecond;
 /// A killed or paused process has certainly stopped this long after the runner's record.
@@ -23,8 +24,19 @@ inline constexpr Nanoseconds kSettleTime = 2 * kSecond;
 inline constexpr Nanoseconds kRejoinTime = 5 * kSecond;
 /// The product holds a frame for a peer or a guest at most this long.
 inline constexpr Nanoseconds kMaxHoldTime = 5 * kSecond;
-/// A move waits at least this long for a silent host, and then gives up the frames behind it.
-inline constexpr Nanoseconds kMoveDrainTimeout = 3400 * kMillisecond;
+/// A queue for frames that wait holds at least this many frames or this many bytes.
+inline constexpr double kMinQueueFrameCount = 8000;
+inline constexpr double kMinQueueSize = 8 << 20;
+/// A one-way delay up to this must not make a frame time out.
+inline constexpr Nanoseconds kMaxToleratedDelay = 1500 * kMillisecond;
+/// A frame's room for scheduling is a constant, plus multiples of the longest wait for a CPU and of
+/// the fabric's lateness, plus the generator's lag, as measured while the frame was on its way.
+inline constexpr Nanoseconds kMinSchedulingRoom =
+    traffic::kMinRecordedDelay - rule::kMaxUncontainedDelay;
+inline constexpr int kSchedulingWaitCount = 6;
+inline constexpr int kFabricCrossingCount = 3;
+/// No measurement of those ends later than this after a frame that it delayed.
+inline constexpr Nanoseconds kMaxSampleLength = 2 * kSecond;
 /// The assumed limit on a packet's time in the underlay.
 inline constexpr Nanoseconds kMaxPacketLifetime = 2 * kSecond;
 /// No frame may be sent into a filtered port after its lease has run out.
@@ -37,8 +49,6 @@ inline constexpr Nanoseconds kMaxHeartbeatInterval = 500 * kMillisecond;
 inline constexpr Nanoseconds kFallbackTime = 500 * kMillisecond;
 /// It can take this much longer if the pair had another fault this recently.
 inline constexpr Nanoseconds kBackoffTime = 400 * kMillisecond;
-/// A format that was filtered may be fenced for 2 s, and is then tried again.
-inline constexpr Nanoseconds kFenceRecoveryTime = 3500 * kMillisecond;
 /// A stage can still show on the wire this long after it was left.
 inline constexpr Nanoseconds kStageEffectTime = 6 * kSecond;
 /// A too-big signal may reflect an MTU that is this old.

@@ -217,8 +217,17 @@ class WireRecorder::Implementation {
     }
   }
 
+  void add_lateness(Nanoseconds lateness, int64_t monotonic_ns) {
+    const Nanoseconds time = monotonic_ns + clock_offset_;
+    if (latenesses_.empty() || time >= latenesses_.back().time_ns() + traffic::kLagInterval) {
+      latenesses_.emplace_back().set_time_ns(time);
+    }
+    latenesses_.back().set_lateness_ns(std::max(latenesses_.back().lateness_ns(), lateness));
+  }
+
   records::WireRecord build_record() const {
     records::WireRecord record;
+    record.mutable_latenesses()->Add(latenesses_.begin(), latenesses_.end());
     for (const auto& [key, track] : tracks_) {
       records::Track& message = *record.add_tracks();
       store_track_key(key, message);
@@ -295,6 +304,7 @@ class WireRecorder::Implementation {
   absl::flat_hash_map<PathKey, std::vector<records::MtuSpan>> mtu_spans_;
   std::deque<std::vector<uint32_t>> tag_lists_;
   std::deque<records::LaterFragment> later_fragments_;
+  std::deque<records::Lateness> latenesses_;
   uint64_t control_packet_count_ = 0;
   std::array<uint64_t, 2> tenant_packet_counts_ = {};
   uint64_t malformed_packet_count_ = 0;
@@ -313,6 +323,10 @@ void WireRecorder::record_path_mtu(std::span<const uint8_t> ip_packet, uint32_t 
 void WireRecorder::record_packet(std::span<const uint8_t> ip_packet, WireOutcome outcome,
                                  int64_t monotonic_ns) {
   implementation_->record_packet(ip_packet, outcome, monotonic_ns);
+}
+
+void WireRecorder::add_lateness(int64_t lateness_ns, int64_t monotonic_ns) {
+  implementation_->add_lateness(lateness_ns, monotonic_ns);
 }
 
 records::WireRecord WireRecorder::build_record() const { return implementation_->build_record(); }

@@ -44,12 +44,21 @@ class WireRecorder {
   void record_path_mtu(std::span<const uint8_t> ip_packet, uint32_t mtu, int64_t monotonic_ns);
   /// Call once for each of those packets, on the machine and at the time of its final outcome.
   void record_packet(std::span<const uint8_t> ip_packet, WireOutcome outcome, int64_t monotonic_ns);
+  /// Call for each packet that a thread, or the link from another machine, handles after its time.
+  void record_lateness(int64_t lateness_ns, int64_t monotonic_ns) {
+    if (lateness_ns >= kMinRecordedLateness) {
+      add_lateness(lateness_ns, monotonic_ns);
+    }
+  }
 
   records::WireRecord build_record() const;
   /// Writes the record, by convention to OUTPUT_DIRECTORY/wire-THREAD.record.
   void write_record(const std::filesystem::path& path) const;
 
  private:
+  static constexpr int64_t kMinRecordedLateness = 1'000'000;
+  void add_lateness(int64_t lateness_ns, int64_t monotonic_ns);
+
   class Implementation;
   std::unique_ptr<Implementation> implementation_;
 };

@@ -291,7 +291,9 @@ void Worker::read_link(uint32_t machine_index) {
           fmt::format("machine {} sent a packet for endpoint {}, which is not local", machine_index,
                       header.destination));
     }
-    counters_.link_delay.add_delay(now_ns_ + config_.clock_offset_ns - header.due_ns);
+    const int64_t link_delay_ns = now_ns_ + config_.clock_offset_ns - header.due_ns;
+    counters_.link_delay.add_delay(link_delay_ns);
+    recorder_.record_lateness(link_delay_ns, now_ns_);
     header.due_ns = now_ns_;
     append_record(get_batch(header.destination), header, record.get_frame());
   });
@@ -349,7 +351,9 @@ void Worker::enqueue_batch(RecordBatch batch) {
 void Worker::deliver_due_records() {
   now_ns_ = get_time_ns();
   while (delay_queue_.get_next_due_ns() <= now_ns_) {
-    counters_.lateness.add_delay(now_ns_ - delay_queue_.get_next_due_ns());
+    const int64_t lateness_ns = now_ns_ - delay_queue_.get_next_due_ns();
+    counters_.lateness.add_delay(lateness_ns);
+    recorder_.record_lateness(lateness_ns, now_ns_);
     deliver_record(delay_queue_.pop_record());
   }
   flush_rings();

@@ -104,13 +104,15 @@ class Way {
 
   FaultList list_faults() const {
     FaultList faults = list_network_faults();
-    log_.list_guest_faults(copy_.receiver_vm, interval_.widen(kMaxFaultMemory, 0), faults);
-    FaultList source_faults;
-    log_.list_guest_faults(copy_.source_vm, interval_.widen(kMaxFaultMemory, 0), source_faults);
-    // A guest that does not read still sends, so its stall blocks only its signals.
-    std::ranges::copy_if(source_faults, std::back_inserter(faults), [&](const Fault& fault) {
-      return copy_.is_signal || !fault.can_time_out;
-    });
+    for (const uint32_t vm : {copy_.source_vm, copy_.receiver_vm}) {
+      FaultList guest_faults;
+      log_.list_guest_faults(vm, interval_.widen(kMaxFaultMemory, 0), guest_faults);
+      // A guest that does not read still sends, so its stall blocks only its signals.
+      const bool is_reader = vm == copy_.receiver_vm || copy_.is_signal;
+      std::ranges::copy_if(guest_faults, std::back_inserter(faults), [&](const Fault& fault) {
+        return fault.effect == Effect::kInterruption && (is_reader || !fault.can_time_out);
+      });
+    }
     return faults;
   }
 
@@ -194,7 +196,6 @@ Nanoseconds find_due_time(FaultList faults, const Copy& copy, Nanoseconds start,
     const Nanoseconds due_time = add_round_trips(count);
     return move_start <= due_time ? add_round_trips(count + kMoveRoundTripCount) : due_time;
   };
-  Nanoseconds previous_dead_path_start = kNever;
   for (const Fault& fault : faults) {
     const Interval affected = get_affected_time(fault);
     if (affected.start > get_due_time()) {
@@ -203,13 +204,11 @@ Nanoseconds find_due_time(FaultList faults, const Copy& copy, Nanoseconds start,
     if (affected.end < start) {
       continue;
     }
-    if (is_blocking(fault)) {
-      blocked_time +=
-          std::max(affected.end, blocked_until) - std::max(affected.start, blocked_until);
-      blocked_until = std::max(affected.end, blocked_until);
-    } else if (fault.effect == Effect::kDeadPath && affected.start != previous_dead_path_start) {
-      blocked_time += kRecoveryTime;
-      previous_dead_path_start = affected.start;
+    if (is_blocking(fault) || fault.effect == Effect::kDeadPath) {
+      const Nanoseconds end =
+          is_blocking(fault) ? affected.end : std::max(affected.start, start) + kRecoveryTime;
+      blocked_time += std::max(end, blocked_until) - std::max(affected.start, blocked_until);
+      blocked_until = std::max(end, blocked_until);
     }
     round_trip = std::max(round_trip, fault.round_trip);
     has_small_mtu |= fault.effect == Effect::kSmallMtu;
@@ -280,9 +279,15 @@ std::optional<std::string_view> find_loss_cause(const FaultLog& log, const Copy&
     next_hop_faults = way.list_faults();
   }
   // In a move, a copy also waits for the hosts that are not its next hop.
+  FaultList waiting_faults = move_start <= holding.end ? way.list_faults() : next_hop_faults;
+  for (Fault& fault : waiting_faults) {
+    // An outage that must not make a frame time out does not keep it in a host for long either.
+    if (fault.effect == Effect::kOutage && !fault.can_time_out) {
+      fault.effect = Effect::kDeadPath;
+    }
+  }
   const Nanoseconds due_time =
-      find_due_time(move_start <= holding.end ? way.list_faults() : next_hop_faults, copy,
-                    arrival.end, move_start);
+      find_due_time(std::move(waiting_faults), copy, arrival.end, move_start);
   const Interval stay = {arrival.start, std::min(due_time, location.departure_time)};
 
   FaultList local_faults;
@@ -290,6 +295,7 @@ std::optional<std::string_view> find_loss_cause(const FaultLog& log, const Copy&
   for (const uint32_t vm : {copy.source_vm, copy.receiver_vm}) {
     log.list_guest_faults(vm, stay, local_faults);
   }
+  sort_faults(local_faults);
   for (const Fault& fault : local_faults) {
     if (fault.effect == Effect::kCrash && fault.interval.overlaps(stay)) {
       return fault.cause;
@@ -301,7 +307,7 @@ std::optional<std::string_view> find_loss_cause(const FaultLog& log, const Copy&
       continue;
     }
     const bool has_timed_out =
-        due_time >= holding.end && get_affected_time(fault).overlaps(holding);
+        stay.end >= holding.end && get_affected_time(fault).overlaps(holding);
     if (has_timed_out ||
         (is_blocking(fault) && fault.interval.widen(0, kQueueRecoveryTime).overlaps(stay) &&
          log.is_queue_full(location.host, fault.interval))) {
@@ -319,6 +325,22 @@ std::optional<std::string_view> find_loss_cause(const FaultLog& log, const Copy&
     }
   }
   return std::nullopt;
+}
+
+Nanoseconds get_blocked_time(const FaultLog& log, const Copy& copy, const Interval& interval) {
+  FaultList faults = Way(log, copy, interval).list_faults();
+  sort_faults(faults);
+  Nanoseconds blocked_time = 0;
+  Nanoseconds blocked_until = interval.start;
+  for (const Fault& fault : faults) {
+    const Nanoseconds start = std::max(fault.interval.start, blocked_until);
+    const Nanoseconds end = std::min(fault.interval.end, interval.end);
+    if (is_blocking(fault) && start < end) {
+      blocked_time += end - start;
+      blocked_until = end;
+    }
+  }
+  return blocked_time;
 }
 
 HostList list_way_hosts(const FaultLog& log, const Copy& copy, const Interval& interval) {

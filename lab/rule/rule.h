@@ -67,6 +67,9 @@ Nanoseconds get_lateness(const FaultLog& log, const Copy& copy, Nanoseconds arri
 std::optional<std::string_view> find_loss_cause(const FaultLog& log, const Copy& copy,
                                                 const Location& location);
 
+/// For how much of `interval` a fault blocked the way of `copy`.
+Nanoseconds get_blocked_time(const FaultLog& log, const Copy& copy, const Interval& interval);
+
 /// The hosts on the way of `copy` at some time in `interval`.
 HostList list_way_hosts(const FaultLog& log, const Copy& copy, const Interval& interval);
 

@@ -69,6 +69,12 @@ bool has_later_frame_of_flow(const Channel& channel, const SequenceSet& received
   return false;
 }
 
+void add_arrival(records::Arrivals& arrivals, const TestHeader& header, Nanoseconds now) {
+  arrivals.add_sequences(header.sequence);
+  arrivals.add_send_times_ns(header.send_time);
+  arrivals.add_delays_us((now - header.send_time) / kMicrosecond);
+}
+
 wire::Bytes view_bytes(std::string_view text) {
   return {reinterpret_cast<const uint8_t*>(text.data()), text.size()};
 }
@@ -145,6 +151,9 @@ void Receiver::add_to_record(records::GuestRecord& record) const {
     reception.duplicated.encode(*message.mutable_duplicated());
     reception.reordered.encode(*message.mutable_reordered());
     reception.corrupted.encode(*message.mutable_corrupted());
+    if (reception.slow_arrivals) {
+      *message.mutable_slow_arrivals() = *reception.slow_arrivals;
+    }
     if (!reception.latency_codes.empty()) {
       records::Latencies& latencies = *record.add_latencies();
       latencies.set_channel(key.first);
@@ -161,6 +170,7 @@ void Receiver::add_to_record(records::GuestRecord& record) const {
     signals.signalled.encode(*message.mutable_signalled());
     signals.late.encode(*message.mutable_late());
     message.set_max_delay_ns(signals.max_delay);
+    *message.mutable_late_arrivals() = signals.late_arrivals;
   }
   for (const auto& [key, sequences] : ecn_changes_) {
     records::EcnChange& message = *record.add_ecn_changes();
@@ -220,6 +230,12 @@ void Receiver::handle_test_frame(uint32_t vm, const TestHeader& header, wire::By
     reception.reordered.insert(sequence);
     ++violation_count_;
   }
+  if (now - header.send_time > kMinRecordedDelay && !channel.exceeds_capacity) [[unlikely]] {
+    if (!reception.slow_arrivals) {
+      reception.slow_arrivals = std::make_unique<records::Arrivals>();
+    }
+    add_arrival(*reception.slow_arrivals, header, now);
+  }
   if (channel.is_latency_sampled && vm == channel.destination_vm) {
     if (sequence >= reception.latency_codes.size()) {
       reception.latency_codes.resize(sequence + 32);
@@ -255,6 +271,7 @@ void Receiver::record_signal(uint32_t vm, const TestHeader& header, uint32_t ip_
     ++signal_count_;
     if (delay > kMaxSignalDelay) {
       signals.late.insert(header.sequence);
+      add_arrival(signals.late_arrivals, header, now);
     }
   }
 }

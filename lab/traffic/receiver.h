@@ -37,11 +37,13 @@ class Receiver {
     SequenceSet duplicated;
     SequenceSet reordered;
     SequenceSet corrupted;
+    std::unique_ptr<records::Arrivals> slow_arrivals;
   };
   struct Signals {
     SequenceSet signalled;
     SequenceSet late;
     Nanoseconds max_delay = 0;
+    records::Arrivals late_arrivals;
   };
   /// A channel and a VM.
   using ReceptionKey = std::pair<uint32_t, uint32_t>;

@@ -12,10 +12,13 @@
 
 namespace overlay::traffic {
 
-inline constexpr uint32_t kRecordVersion = 2;
+inline constexpr uint32_t kRecordVersion = 3;
 inline constexpr Nanoseconds kLagInterval = 10 * kMillisecond;
 /// The promised limit on the delay of a too-big signal.
 inline constexpr Nanoseconds kMaxSignalDelay = 2 * kSecond;
+
+/// A frame that takes longer has its times recorded. No faster one can be late.
+inline constexpr Nanoseconds kMinRecordedDelay = 25 * kMillisecond;
 
 namespace latency_code {
 /// Leaves room for an error in the clock offset between two machines.

@@ -100,6 +100,15 @@ TEST_F(Verdict, DeclaredFloodExcusesOnlyItsOwnLoss) {
   EXPECT_EQ(report_["verdict"], "passed");
 }
 
+TEST_F(Verdict, LinkThatQueuesForLongerThanThePacketLifetimeVoidsTheRun) {
+  max_link_delay_ = 2 * kSecond;
+  judge(drop_between(3, 4, {}));
+  EXPECT_EQ(report_["verdict"], "failed");
+  max_link_delay_ += kMillisecond;
+  judge(drop_between(3, 4, {}));
+  EXPECT_EQ(report_["verdict"], "void");
+}
+
 TEST_F(Verdict, FrameWithoutAWireRecordVoidsTheRun) {
   judge(change_frame(5, [](Frame& frame) { frame.crossings.clear(); }));
   EXPECT_EQ(report_["verdict"], "void");
@@ -240,6 +249,12 @@ TEST_F(IsolationPromise, FrameAtAVmWithTheSameAddressesIsCrossNetwork) {
   EXPECT_EQ(counts, (Counts{{"cross_network", 1}, {"unexplained_loss", 1}}));
 }
 
+TEST_F(IsolationPromise, TenantPacketInAHostsStackIsAViolation) {
+  add_record("host_stack", 10, {{"host", "h1"}, {"packet_count", 3}});
+  EXPECT_EQ(judge(), (Counts{{"host_stack", 3}}));
+  EXPECT_EQ(report_["promises"]["P2"], false);
+}
+
 TEST_F(IsolationPromise, WrongVniOnTheWireIsCrossNetwork) {
   EXPECT_EQ(judge(change_frame(5, [](Frame& frame) { frame.vni = 0xFFFFFF; })),
             (Counts{{"cross_network", 1}}));
@@ -369,13 +384,16 @@ TEST_F(SizePromise, FramesLostToAFallingMtuNeedASignalWithinTwoSeconds) {
   EXPECT_EQ(judge(fall_silently(std::nullopt)), (Counts{{"silent_too_big", 40}}));
 }
 
-TEST_F(SizePromise, HeldFrameNeedsItsSignalWithinTheHoldLimit) {
+TEST_F(SizePromise, RefusedFrameNeedsItsSignalWithinTwoSecondsLessItsFaults) {
   const auto signal_after = [](Nanoseconds delay) {
     return [=](Frame& frame) {
       refuse_above(1550, 1550)(frame);
       frame.latency = frame.sequence == 60 ? delay : kLatency;
     };
   };
+  EXPECT_EQ(judge(signal_after(2 * kSecond)), Counts());
+  EXPECT_EQ(judge(signal_after(4 * kSecond)), (Counts{{"silent_too_big", 1}}));
+  add_interval("partition", 0.5, 2);
   EXPECT_EQ(judge(signal_after(4 * kSecond)), Counts());
   EXPECT_EQ(judge(signal_after(6 * kSecond)), (Counts{{"silent_too_big", 1}}));
 }
@@ -439,10 +457,11 @@ TEST_F(DeliveryPromise, LostFrameIsUnexplainedAndDescribed) {
   EXPECT_THAT(format_report(report_), HasSubstr("vxlan h0:61440>h1 delivered at 9.99"));
 }
 
-TEST_F(DeliveryPromise, OutageExcusesOnlyItsOwnInterval) {
+TEST_F(DeliveryPromise, ReceiversCrashExcusesOnlyFramesThatReachedIt) {
   add_outage("h1", 3.005, 4.005);
-  EXPECT_EQ(judge(drop_between(2.005, 5.005, {})), (Counts{{"unexplained_loss", 175}}));
-  EXPECT_EQ(report_["excused_loss_by_fault"], (Json{{"kill", 125}}));
+  EXPECT_EQ(judge(drop_between(2.005, 5.005, {})), (Counts{{"unexplained_loss", 300}}));
+  EXPECT_EQ(judge(drop_between(2.005, 5.005, {kDelivered})), (Counts{{"unexplained_loss", 187}}));
+  EXPECT_EQ(report_["excused_loss_by_fault"], (Json{{"kill", 113}}));
 }
 
 TEST_F(DeliveryPromise, FaultsOfOtherHostsAndOfControllersExcuseNothing) {
@@ -457,7 +476,7 @@ TEST_F(DeliveryPromise, FaultsOfOtherHostsAndOfControllersExcuseNothing) {
 
 TEST_F(DeliveryPromise, SenderCrashDoesNotExcuseFramesThatCrossed) {
   add_outage("h0", 3, 3.5);
-  EXPECT_EQ(judge(drop_between(2.9, 3, {})), Counts());
+  EXPECT_EQ(judge(drop_between(2.9, 3, {})), (Counts{{"unexplained_loss", 8}}));
   EXPECT_EQ(judge(drop_between(2.9, 3, {kDelivered})), (Counts{{"unexplained_loss", 10}}));
 }
 
@@ -465,22 +484,20 @@ TEST_F(DeliveryPromise, CrashExcusesFramesHeldSinceAHealForOneSecond) {
   add_interval("partition", 1, 1.995);
   add_outage("h0", 2.905, 3.005);
   EXPECT_EQ(judge(drop_between(1, 3, {})), Counts());
-  EXPECT_EQ(judge(drop_between(1, 2.2, {})), (Counts{{"unexplained_loss", 20}}));
+  EXPECT_EQ(judge(drop_between(1, 2.2, {})), (Counts{{"unexplained_loss", 120}}));
   add_interval("partition", 5, 5.995);
   add_outage("h0", 7.205, 7.305);
-  EXPECT_EQ(judge(drop_between(5, 7.3, {})), (Counts{{"unexplained_loss", 96}}));
+  EXPECT_EQ(judge(drop_between(5, 7.3, {})), (Counts{{"unexplained_loss", 218}}));
 }
 
-TEST_F(FormatPromise, RestartedSenderMayWaitBesideAFilterOnlyForAFence) {
+TEST_F(FormatPromise, FiltersDoNotExtendARestartedSendersRecovery) {
   add_record("stage_command", -20, {{"stage", "switched"}});
   add_outage("h0", 1, 1.495);
   add_outage("h0", 3.405, 3.505);
-  EXPECT_EQ(judge(drop_between(1, 3.5, {})), (Counts{{"unexplained_loss", 166}}));
+  EXPECT_EQ(judge(drop_between(1, 2.3, {})), (Counts{{"unexplained_loss", 80}}));
   add_interval("port_filter", 1, 4, {{"format", "geneve"}});
-  add_interval("port_filter", -4, -3, {{"format", "vxlan"}});
-  EXPECT_EQ(judge(drop_between(1, 3.5, {})), (Counts{{"unexplained_loss", 166}}));
   add_interval("port_filter", 0, 0.5, {{"format", "vxlan"}});
-  EXPECT_EQ(judge(drop_between(1, 3.5, {})), Counts());
+  EXPECT_EQ(judge(drop_between(1, 3.5, {})), (Counts{{"unexplained_loss", 88}}));
 }
 
 TEST_F(DeliveryPromise, ControlLossExcusesOnlyFramesStillHeldAtACrash) {
@@ -489,7 +506,7 @@ TEST_F(DeliveryPromise, ControlLossExcusesOnlyFramesStillHeldAtACrash) {
   add_outage("h0", 2.905, 3.005);
   EXPECT_EQ(judge(drop_between(2.5, 3, {})), Counts());
   EXPECT_EQ(judge(drop_between(2.4, 2.5, {})), (Counts{{"unexplained_loss", 10}}));
-  EXPECT_EQ(judge(drop_between(1.5, 3, {})), (Counts{{"unexplained_loss", 41}}));
+  EXPECT_EQ(judge(drop_between(1.5, 3, {})), (Counts{{"unexplained_loss", 38}}));
 }
 
 TEST_F(DeliveryPromise, OldHostOfAMoveExcusesOnlyFramesThatWentThere) {
@@ -499,7 +516,7 @@ TEST_F(DeliveryPromise, OldHostOfAMoveExcusesOnlyFramesThatWentThere) {
   EXPECT_EQ(judge(drop_between(3, 4, {})), (Counts{{"unexplained_loss", 100}}));
 }
 
-TEST_F(DeliveryPromise, OldHostRelaysBroadcastsForAsLongAsNoControllerEndsTheMove) {
+TEST_F(DeliveryPromise, ControllerFaultDoesNotKeepAnOldHostOnTheWay) {
   document_["vms"].erase(2);
   get_stream().erase("destination");
   get_stream()["kind"] = "broadcast";
@@ -510,7 +527,7 @@ TEST_F(DeliveryPromise, OldHostRelaysBroadcastsForAsLongAsNoControllerEndsTheMov
   add_interval("controller_fault", 7.2, 8);
   EXPECT_EQ(judge(drop_between(9, 9.5, {kDelivered})), all_lost);
   add_interval("controller_fault", 1.05, 2);
-  EXPECT_EQ(judge(drop_between(9, 9.5, {kDelivered})), Counts());
+  EXPECT_EQ(judge(drop_between(9, 9.5, {kDelivered})), all_lost);
   EXPECT_EQ(judge(drop_between(9, 9.5, {})), all_lost);
 }
 
@@ -641,17 +658,60 @@ TEST_F(DeliveryPromise, VmRemovalExplainsOnlyFramesThatAFaultHeldUntilThen) {
   add_record("host_down", 2, {{"host", "h0"}, {"cause", "pause"}});
   add_record("host_live", 2.5, {{"host", "h0"}, {"build", "overlayd"}});
   EXPECT_EQ(judge(hold_until(2.7)), all_lost);
-  EXPECT_EQ(judge(hold_until(2.8)), Counts());
+  EXPECT_EQ(judge(hold_until(2.99)), Counts());
   EXPECT_EQ(judge(hold_until(3.45)), Counts());
   EXPECT_EQ(judge(hold_until(3.55)), all_lost);
 }
 
-TEST_F(DeliveryPromise, PartitionInEitherDirectionAndStallExcuseLoss) {
-  add_interval("partition", 3, 4, {{"sources", {"h1"}}, {"destinations", {"h0"}}});
-  add_interval("guest_stall", 6, 7, {{"vm", "b"}});
-  EXPECT_EQ(judge(drop_between(3, 4, {})), Counts());
-  EXPECT_EQ(judge(drop_between(6, 7, {kDelivered})), Counts());
-  EXPECT_EQ(report_["excused_loss_by_fault"], (Json{{"guest_stall", 100}}));
+TEST_F(DeliveryPromise, PartitionExcusesOnlyFramesThatItBlockedForAWholeTimeout) {
+  add_interval("partition", 1, 2, {{"sources", {"h1"}}, {"destinations", {"h0"}}});
+  EXPECT_EQ(judge(drop_between(1, 2, {})), (Counts{{"unexplained_loss", 100}}));
+  add_interval("partition", 4, 9, {{"sources", {"h1"}}, {"destinations", {"h0"}}});
+  EXPECT_EQ(judge(drop_between(4, 9, {})), (Counts{{"unexplained_loss", 454}}));
+  EXPECT_EQ(report_["excused_loss_by_fault"], (Json{{"partition", 46}}));
+}
+
+TEST_F(DeliveryPromise, StallExcusesOnlyFramesThatTimedOutOrFoundTheQueueFull) {
+  add_interval("guest_stall", 1, 4, {{"vm", "b"}});
+  EXPECT_EQ(judge(drop_between(1, 2, {kDelivered})), (Counts{{"unexplained_loss", 100}}));
+  get_stream()["fps"] = 3000;
+  EXPECT_EQ(judge(drop_between(1, 2, {kDelivered})), Counts());
+  EXPECT_EQ(report_["excused_loss_by_fault"], (Json{{"guest_stall", 3000}}));
+  get_stream()["fps"] = 100;
+  add_interval("guest_stall", 4, 7, {{"vm", "b"}});
+  EXPECT_EQ(judge(drop_between(1, 2, {kDelivered})), Counts());
+}
+
+TEST_F(DeliveryPromise, PauseExcusesFramesInTheSocketOnlyIfItOverflowed) {
+  add_record("host_down", 3, {{"host", "h1"}, {"cause", "pause"}});
+  add_record("host_live", 4, {{"host", "h1"}, {"build", "overlayd"}});
+  EXPECT_EQ(judge(drop_between(3, 4, {kDelivered})), (Counts{{"unexplained_loss", 100}}));
+  add_interval("receive_overflow", 3.5, 3.6, {{"host", "h1"}, {"packet_count", 10}});
+  EXPECT_EQ(judge(drop_between(3, 4, {kDelivered})), Counts());
+}
+
+TEST_F(DeliveryPromise, BlackHoleExcusesDropsOnlyUntilThePathMustBeLeft) {
+  add_interval("black_hole", 2, 8);
+  EXPECT_EQ(judge(drop_between(2, 3, {kDroppedByRule})), Counts());
+  EXPECT_EQ(judge(drop_between(2, 4, {kDroppedByRule})), (Counts{{"unexplained_loss", 87}}));
+  EXPECT_EQ(judge(drop_between(2, 3, {})), (Counts{{"unexplained_loss", 100}}));
+}
+
+TEST_F(DeliveryPromise, DelayExcusesOnlyFramesThatAnotherPathCouldOvertake) {
+  const auto discard_after = [](Nanoseconds delay) {
+    return [=](Frame& frame) {
+      frame.wire_delay = frame.is_sent_between(2, 2.1) ? delay : frame.wire_delay;
+      drop_between(2, 2.1, {kDelivered})(frame);
+    };
+  };
+  const Counts all_lost = {{"unexplained_loss", 10}};
+  add_interval("delay", 1, 5, {{"delay_ms", 300}});
+  EXPECT_EQ(judge(discard_after(300 * kMillisecond)), all_lost);
+  add_interval("delay", 1, 5, {{"delay_ms", 90}, {"is_partial", true}});
+  EXPECT_EQ(judge(discard_after(300 * kMillisecond)), all_lost);
+  add_interval("delay", 1, 5, {{"delay_ms", 300}, {"is_partial", true}});
+  EXPECT_EQ(judge(discard_after(300 * kMillisecond)), Counts());
+  EXPECT_EQ(judge(discard_after(kLatency)), all_lost);
 }
 
 TEST_F(DeliveryPromise, RingThatStaysFullOnALiveHostIsLoss) {

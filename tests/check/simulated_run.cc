@@ -175,6 +175,7 @@ SimulatedRun::Counts SimulatedRun::judge(const std::function<void(Frame&)>& trea
   evidence.add_wire_record(source_recorder.build_record());
   evidence.add_wire_record(destination_recorder.build_record());
   evidence.fabric_overflow_count = fabric_overflow_count_;
+  evidence.max_link_delay = max_link_delay_;
   report_ = judge_run(plan, parse_history(plan, history_), evidence);
   Counts counts = report_["violations"];
   std::erase_if(counts, [](const auto& entry) { return entry.second == 0; });

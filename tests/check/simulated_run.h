@@ -86,6 +86,7 @@ class SimulatedRun : public testing::Test {
   Json document_;
   Json report_;
   uint64_t fabric_overflow_count_ = 0;
+  Nanoseconds max_link_delay_ = 0;
 
  private:
   std::string history_;

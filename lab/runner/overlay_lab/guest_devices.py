@@ -87,4 +87,3 @@ class GuestDevices:
         namespace = get_guest_namespace(vm.name)
         await run_ip_commands(namespace, [f"address add {vm.ip}/8 dev eth0", "link set lo up",
                                           f"link set eth0 mtu {vm.mtu} up"])
-        await check_command(["sysctl", "net.ipv6.conf.eth0.disable_ipv6=0"], namespace)

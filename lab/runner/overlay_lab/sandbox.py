@@ -81,13 +81,12 @@ def _restore_namespace() -> Iterator[None]:
 
 
 def create_namespace(name: str) -> None:
-    """Creates a network namespace that `ip netns` knows as `name`. It starts without IPv6."""
+    """Creates a network namespace with the kernel's defaults. `ip netns` knows it as `name`."""
     path = get_namespace_path(name)
     path.touch(exist_ok=False)
     with _restore_namespace():
         linux.unshare(linux.CLONE_NEWNET)
         linux.mount(THREAD_NAMESPACE, path, flags=linux.MS_BIND)
-        Path("/proc/sys/net/ipv6/conf/default/disable_ipv6").write_text("1")
 
 
 @contextlib.contextmanager

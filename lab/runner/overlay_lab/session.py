@@ -11,6 +11,7 @@ from . import sandbox
 from .actions.step import Context, Step, run_sequence
 from .environment import Environment, Options
 from .errors import LabError, get_first_error
+from .host_stack import record_tenant_packets
 from .json_socket import JsonObject
 from .lab import Lab
 from .machines import Machines
@@ -18,6 +19,7 @@ from .measures import CpuMeter
 from .processes import Supervisor
 from .receive_queues import record_overflows_forever
 from .scenario import Scenario
+from .scheduling import SchedulingMonitor
 from .server import LabServer
 from .verdict import judge_run
 
@@ -46,6 +48,7 @@ class Session:
             options, scenario.fleet, scenario.table.underlay, self._machines,
             Supervisor(output_directory / "logs", self._report_failure), output_directory)
         self._lab = Lab(self._environment)
+        self._scheduling_monitor = SchedulingMonitor(self._environment)
         self._context = Context(self._lab, "step", {})
 
     def _report_failure(self, message: str) -> None:
@@ -108,6 +111,7 @@ class Session:
             await self._machines.measure_clock_offset(f"clock/{self._machines.index}"))
         await self._machines.exchange("clocks-measured")
         delay_us = max(path.delay_us for path in table.underlay.paths)
+        await self._context.open_record("path_delay", delay_ms=delay_us / 1000)
         if delay_us > UNRECORDED_DELAY_US:
             await self._context.open_record("delay", delay_ms=-(-delay_us // 1000))
         own_disk_hosts = scenario.validation.own_disk_hosts
@@ -124,6 +128,7 @@ class Session:
             await asyncio.sleep(table.idle_measurement_s)
             lab.measures.idle_cpu_percent = [
                 value for name, value in meter.read_percentages().items() if name in lab.hosts]
+        await self._scheduling_monitor.start()
 
     async def _run_traffic(self) -> str | None:
         """On one machine a failed timeline is still judged, which helps to find the cause."""
@@ -216,6 +221,8 @@ class Session:
         await lab.traffic.send_to_all("stop")
         self._environment.print_progress("traffic stopped; waiting for frames in flight")
         await self._drain_traffic()
+        await self._scheduling_monitor.stop()
+        record_tenant_packets(self._environment, list(lab.hosts))
         final_stage = None
         if self._machines.is_leader:
             try:

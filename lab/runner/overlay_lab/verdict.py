@@ -55,9 +55,11 @@ async def judge_run(lab: Lab, scenario: Scenario, fabric_summary: JsonObject,
     history_path.write_text("".join(json.dumps(record) + "\n" for record in history))
     report_path = environment.output_directory / "report.json"
     overflow = sum(result["fabric"]["counters"]["overflow"] for result in results)
+    link_delay_us = max(result["fabric"]["counters"]["link_delay_us"]["max"] for result in results)
     check = await run_command([
         environment.get_program("overlay-check"), "--plan", lab.traffic.plan_path,
         "--history", history_path, "--report", report_path, "--fabric-overflow", str(overflow),
+        "--link-delay-us", str(round(link_delay_us)),
         "--guests", *guest_paths, "--wire", *wire_paths])
     if check.exit_code not in (CHECK_PASSED, CHECK_VIOLATION, CHECK_VOID):
         raise LabError(f"overlay-check could not judge the run: {check.stderr.strip()}")

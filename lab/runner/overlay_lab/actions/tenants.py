@@ -147,12 +147,13 @@ class MoveVm(VmStep):
         context.print_progress(f"move {vm.name} from {vm.host} to {host_name}")
         record = await context.open_record("vm_moved", vm=vm.name, host=host_name)
         await _change_inventory(context, "vm", "move", vm.name, host_name)
+        downtime = await context.open_record("guest_stopped", vm=vm.name)
         states = await context.exchange(await context.lab.traffic.detach_vm(vm))
         state = states[context.environment.get_machine_index(vm.host)]
         vm.host = host_name
         await asyncio.sleep(self.downtime_ms / 1000)
         await context.lab.traffic.attach_vms([vm], state)
-        await context.close_records(record)
+        await context.close_records(record, downtime)
 
 
 @register_action("stall_guest")

@@ -147,7 +147,9 @@ class Isolate(RuleFault):
         return Rule(f"isolate {describe_names(names)}",
                     {"sources": names, "both_directions": True, "classes": ALL_CLASSES},
                     {"drop": True},
-                    [("partition", {"sources": names}), ("controller_fault", {"hosts": names})])
+                    [("partition", {"sources": names,
+                                    "drops_arp": context.environment.underlay.on_link}),
+                     ("controller_fault", {"hosts": names})])
 
     async def complete_injection(self, context: Context, rule: Rule) -> None:
         """Expires the neighbor entries now, which Linux would do only after about 30 s."""
@@ -184,18 +186,40 @@ class PathFault(PairFault):
         return "all paths" if self.paths is None else f"paths {self.paths}"
 
 
+@register_action("black_hole")
+@dataclass(kw_only=True)
+class BlackHole(PathFault):
+    """Some of the equal-cost paths discard every tunnel packet."""
+
+    def validate(self, validation: Validation) -> None:
+        super().validate(validation)
+        if self.paths is None or len(set(self.paths)) == len(validation.underlay.paths):
+            raise InvalidValue(("paths",), "expected some but not all paths; use a partition to "
+                                           "cut all")
+
+    def build_rule(self, context: Context) -> Rule:
+        return self.build_pair_rule(context, f"black-hole {self.describe_paths()}",
+                                    {"classes": TUNNEL_CLASSES, "paths": self.paths},
+                                    {"drop": True}, {"black_hole": {}})
+
+
 @register_action("delay")
 @dataclass(kw_only=True)
 class Delay(PathFault):
-    extra_ms: Annotated[float, Range(0, 1500)]
+    extra_ms: Annotated[float, Range(0, 10_000)]
+    format: Format | None = None
 
     def build_rule(self, context: Context) -> Rule:
-        base_us = max(path.delay_us for path in context.environment.underlay.paths)
+        paths = context.environment.underlay.paths
+        base_us = max(path.delay_us for path in paths)
+        is_partial = self.format is not None or 0 < len(set(self.paths or [])) < len(paths)
         return self.build_pair_rule(
-            context, f"delay {self.describe_paths()} by {self.extra_ms:g} ms",
-            {"classes": TUNNEL_CLASSES, "paths": self.paths},
+            context, f"delay {self.format or 'both formats'} on {self.describe_paths()} by "
+            f"{self.extra_ms:g} ms",
+            {"classes": TUNNEL_CLASSES, "paths": self.paths, "format": self.format},
             {"extra_delay_us": round(self.extra_ms * 1000)},
-            {"delay": {"delay_ms": math.ceil(self.extra_ms + base_us / 1000)}})
+            {"delay": {"delay_ms": math.ceil(self.extra_ms + base_us / 1000),
+                       "is_partial": is_partial}})
 
 
 @register_action("set_mtu")

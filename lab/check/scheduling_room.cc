@@ -1,0 +1,57 @@
+#include "lab/check/scheduling_room.h"
+
+#include "lab/check/tolerances.h"
+
+namespace overlay::check {
+namespace {
+
+constexpr std::array<int, 3> kGroupFactors = {kSchedulingWaitCount, kFabricCrossingCount, 1};
+
+Nanoseconds find_max_delay(const DelaySeries& series, const Interval& interval) {
+  const auto get_end = [](const Period<Nanoseconds>& sample) { return sample.interval.end; };
+  Nanoseconds max_delay = 0;
+  // A long delay is recorded when it ends, after samples that start later.
+  for (auto sample = std::ranges::lower_bound(series.samples, interval.start, {}, get_end);
+       sample != series.samples.end() && sample->interval.end <= interval.end + kMaxSampleLength;
+       ++sample) {
+    if (sample->interval.overlaps(interval)) {
+      max_delay = std::max(max_delay, sample->value);
+    }
+  }
+  return max_delay;
+}
+
+}  // namespace
+
+SchedulingRoom::SchedulingRoom(const Run& run) {
+  const std::array sources = {&run.history.scheduling_delays, &run.evidence.fabric_delays,
+                              &run.evidence.generator_delays};
+  for (size_t group = 0; group < groups_.size(); ++group) {
+    groups_[group].resize(run.plan.hosts.size());
+    for (const DelaySeries& series : *sources[group]) {
+      for (uint32_t host = 0; host < series.hosts.size(); ++host) {
+        if (series.hosts[host]) {
+          groups_[group][host].push_back(&series);
+        }
+      }
+    }
+  }
+}
+
+Nanoseconds SchedulingRoom::get_room(const HostList& hosts, const Interval& interval) const {
+  // The backlog of an earlier delay may still be ahead of the frame.
+  const Interval recent = interval.widen(kQueueRecoveryTime, 0);
+  Nanoseconds room = kMinSchedulingRoom;
+  for (size_t group = 0; group < groups_.size(); ++group) {
+    Nanoseconds max_delay = 0;
+    for (const uint32_t host : hosts) {
+      for (const DelaySeries* series : groups_[group][host]) {
+        max_delay = std::max(max_delay, find_max_delay(*series, recent));
+      }
+    }
+    room += kGroupFactors[group] * max_delay;
+  }
+  return room;
+}
+
+}  // namespace overlay::check

@@ -1,0 +1,108 @@
+// P7: which faults a frame may wait for, and for how long.
+#include "tests/check/simulated_run.h"
+
+namespace overlay::check {
+namespace {
+
+class Containment : public SimulatedRun {
+ protected:
+  /// The frames that are sent from `start_s` on wait until `end_s`. Returns how many were late.
+  uint64_t count_late_frames(double start_s, double end_s) {
+    Counts counts = judge([=](Frame& frame) {
+      if (frame.is_sent_between(start_s, end_s)) {
+        frame.wire_delay = frame.latency = to_time(end_s) - frame.send_time;
+      }
+    });
+    const uint64_t count = counts["uncontained_delay"];
+    EXPECT_EQ(counts.size(), 1);
+    EXPECT_EQ(report_["promises"]["P7"], count == 0);
+    return count;
+  }
+
+  void add_pause(const std::string& host, double start_s, double end_s) {
+    add_record("host_down", start_s, {{"host", host}, {"cause", "pause"}});
+    add_record("host_live", end_s, {{"host", host}, {"build", "overlayd"}});
+  }
+
+  void add_scheduling_delay(const std::string& host, double start_s, double end_s,
+                            Nanoseconds delay) {
+    add_record("scheduling_delay", 10,
+               {{"hosts", {host}}, {"samples", {{to_time(start_s), to_time(end_s), delay}}}});
+  }
+};
+
+TEST_F(Containment, FrameWithoutAFaultHas25Milliseconds) {
+  EXPECT_EQ(count_late_frames(2, 2.024), 0);
+  EXPECT_EQ(count_late_frames(2, 2.026), 1);
+}
+
+TEST_F(Containment, BystandersAndTheControlPlaneCountInFull) {
+  add_pause("h2", 2, 3);
+  add_interval("partition", 2, 3, {{"sources", {"h0"}}, {"destinations", {"h2"}}});
+  add_interval("delay", 2, 3, {{"sources", {"h0"}}, {"destinations", {"h2"}}, {"delay_ms", 500}});
+  add_interval("controller_fault", 2, 3);
+  add_interval("upgrade", 2, 3, {{"hosts", {"h2"}}});
+  add_interval("guest_stall", 2, 3, {{"vm", "c"}});
+  add_interval("guest_stall", 2, 3, {{"vm", "a"}});
+  add_record("stage_command", 2, {{"stage", "expanded"}});
+  EXPECT_EQ(count_late_frames(2, 3), 98);
+}
+
+TEST_F(Containment, OwnFaultCountsLessItsTimeAndItsRecovery) {
+  add_pause("h1", 2, 3);
+  EXPECT_EQ(count_late_frames(2, 4.02), 0);
+  EXPECT_EQ(count_late_frames(2, 4.5), 248);
+}
+
+TEST_F(Containment, LaterFaultDoesNotExcuseAFrameThatWasAlreadyLate) {
+  add_interval("partition", 3, 4);
+  EXPECT_EQ(count_late_frames(2, 4), 98);
+}
+
+TEST_F(Containment, SlowPathAllowsItsOwnRoundTrips) {
+  add_record("path_delay", -1, {{"delay_ms", 10}});
+  EXPECT_EQ(count_late_frames(2, 2.14), 0);
+  EXPECT_EQ(count_late_frames(2, 2.15), 1);
+}
+
+TEST_F(Containment, MoveExcusesTheGuestsDowntimeAndNotTheCommand) {
+  add_interval("vm_moved", 1, 3, {{"vm", "b"}, {"host", "h2"}});
+  add_interval("guest_stopped", 2.5, 3, {{"vm", "b"}});
+  EXPECT_EQ(count_late_frames(2.5, 3.1), 0);
+  EXPECT_EQ(count_late_frames(1, 2), 98);
+}
+
+TEST_F(Containment, OldHostIsOnTheWayOnlyWhileTheMoveCanLast) {
+  add_interval("vm_moved", 0.9, 1, {{"vm", "b"}, {"host", "h2"}});
+  add_record("host_down", 1, {{"host", "h1"}, {"cause", "kill"}});
+  EXPECT_EQ(count_late_frames(1, 6), 0);
+  EXPECT_EQ(count_late_frames(8, 9), 98);
+}
+
+TEST_F(Containment, RoomComesFromTheDelayMeasuredOnItsOwnMachinesMeanwhile) {
+  add_scheduling_delay("h2", 2, 2.1, 50 * kMillisecond);
+  add_scheduling_delay("h0", 5, 5.1, 50 * kMillisecond);
+  EXPECT_EQ(count_late_frames(2, 2.3), 28);
+  add_scheduling_delay("h1", 2, 2.3, 50 * kMillisecond);
+  EXPECT_EQ(count_late_frames(2, 2.3), 0);
+  EXPECT_EQ(report_["scheduling_room_ms"], 290);
+}
+
+TEST_F(Containment, SteadyLoadDoesNotAddUpToALongStall) {
+  Json samples = Json::array();
+  for (int index = 0; index < 500; ++index) {
+    samples.push_back({to_time(index * 0.02), to_time((index + 1) * 0.02), 20 * kMillisecond});
+  }
+  add_record("scheduling_delay", 10, {{"samples", samples}});
+  EXPECT_EQ(count_late_frames(2, 2.3), 16);
+}
+
+TEST_F(Containment, BroadcastIsJudgedToo) {
+  document_["vms"].erase(2);
+  get_stream().erase("destination");
+  get_stream()["kind"] = "broadcast";
+  EXPECT_EQ(count_late_frames(2, 3), 98);
+}
+
+}  // namespace
+}  // namespace overlay::check
