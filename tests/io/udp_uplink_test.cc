@@ -1,7 +1,6 @@
 // The UDP uplink's dependence on the kernel: its transmit queues, its ARP table and its ports.
 #include <gmock/gmock.h>
 
-#include <numeric>
 #include <thread>
 
 #include "common/file.h"
@@ -80,11 +79,13 @@ class UdpUplinkTest : public ::testing::Test {
       receive_batch(*peer_[0], received_);
       return received_.size() >= sent_.size();
     }));
-    const auto mismatch_count =
-        std::inner_product(sent_.begin(), sent_.begin() + std::min(sent_.size(), received_.size()),
-                           received_.begin(), 0, std::plus(), std::not_equal_to());
-    EXPECT_EQ(mismatch_count, 0) << "of " << sent_.size();
-    EXPECT_EQ(received_.size(), sent_.size());
+    std::string jumps;
+    for (uint32_t expected = 0; const ReceivedPacket& packet : received_) {
+      const auto number = wire::load_big_endian<uint32_t>(packet.payload.data());
+      jumps += number == expected ? "" : fmt::format(" {} instead of {};", number, expected);
+      expected = number + 1;
+    }
+    EXPECT_TRUE(received_ == sent_) << received_.size() << " of " << sent_.size() << ":" << jumps;
   }
 
   /// Sends while `partition_script` is in effect, then once after `heal_script`. A packet can

@@ -1,18 +1,16 @@
 #include "io/udp/kernel_settings.h"
 
 #include <fcntl.h>
-#include <ifaddrs.h>
 #include <linux/rtnetlink.h>
-#include <net/if.h>
 #include <netinet/in.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <set>
 
 #include "common/address.h"
 #include "common/file.h"
 #include "common/system_error.h"
+#include "io/sending_interfaces.h"
 
 namespace overlay::io::udp {
 namespace {
@@ -22,38 +20,6 @@ constexpr int kMaxResolutionTimeMs = 900;
 /// A next hop that stops answering keeps its MAC address this long, while broadcast requests look
 /// for a new one. It far exceeds a lease, after which frames wait in the hold queue.
 constexpr int kRefreshTimeMs = 60'000;
-
-struct SendingInterfaces {
-  bool has_address = false;
-  std::set<std::string> names;
-};
-
-/// The interface that has `address`. If that one has no ARP, as when a routed host keeps its
-/// address on lo, every other interface with an IPv4 address.
-SendingInterfaces find_sending_interfaces(wire::Ipv4Address address) {
-  ifaddrs* first = nullptr;
-  common::check_system_call(::getifaddrs(&first), "list the interface addresses");
-  const std::unique_ptr<ifaddrs, decltype(&::freeifaddrs)> list(first, ::freeifaddrs);
-  SendingInterfaces interfaces;
-  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
-    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET) {
-      continue;
-    }
-    const bool has_address =
-        ntohl(reinterpret_cast<const sockaddr_in*>(entry->ifa_addr)->sin_addr.s_addr) == address;
-    interfaces.has_address |= has_address;
-    if ((entry->ifa_flags & (IFF_LOOPBACK | IFF_NOARP)) != 0) {
-      continue;
-    }
-    // An address label has the form INTERFACE:SUFFIX.
-    const std::string name(entry->ifa_name, std::strcspn(entry->ifa_name, ":"));
-    if (has_address) {
-      return {true, {name}};
-    }
-    interfaces.names.insert(name);
-  }
-  return interfaces;
-}
 
 int read_setting(const std::filesystem::path& path) { return std::stoi(common::read_file(path)); }
 

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "wire/bytes.h"
+
+namespace overlay::io {
+
+struct SendingInterfaces {
+  bool has_address = false;
+  std::set<std::string> names;
+};
+
+/// The interface that has `address`. If that one has no ARP, as when a routed host keeps its
+/// address on lo, every other interface with an IPv4 address.
+SendingInterfaces find_sending_interfaces(wire::Ipv4Address address);
+
+}  // namespace overlay::io
