@@ -9,7 +9,10 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr uint32_t kEventCount = 40;
+constexpr uint32_t kTransactionCount = 200;
+constexpr size_t kMaxEventCount = 50;
+/// The steps with which the controllers carry out a command. `overlayctl audit` lists them.
+constexpr std::array<std::string_view, 3> kRoutineActions = {"assign", "move-vm", "release-vni"};
 constexpr size_t kMaxProblemCount = 50;
 constexpr char kFallbackCell = '4';
 constexpr char kUnreachableCell = '5';
@@ -72,6 +75,18 @@ void add_paths(const api::FleetStatus& status,
   }
 }
 
+Json select_events(const api::AuditLog& audit_log) {
+  Json events = Json::array();
+  for (auto event = audit_log.events().rbegin();
+       event != audit_log.events().rend() && events.size() < kMaxEventCount; ++event) {
+    if (std::ranges::count(kRoutineActions, event->action()) == 0) {
+      events.push_back(schema::convert_to_json(*event));
+    }
+  }
+  std::reverse(events.begin(), events.end());
+  return events;
+}
+
 }  // namespace
 
 std::string make_dashboard_json(Replica& replica) {
@@ -87,7 +102,10 @@ std::string make_dashboard_json(Replica& replica) {
     reductions = check_switch_mtu(state, addresses);
   });
 
-  Json result = {{"version", 1}, {"status", schema::convert_to_json(status)}};
+  Json result = {{"version", 1},
+                 {"old_format", kOldFormatTitle},
+                 {"new_format", kNewFormatTitle},
+                 {"status", schema::convert_to_json(status)}};
   add_paths(status, columns, replica.get_directory().get_peers(), result);
   result["mtu_reduction_count"] = reductions.get_networks().size();
   Json& listed = result["mtu_reductions"] = Json::array();
@@ -99,12 +117,12 @@ std::string make_dashboard_json(Replica& replica) {
   api::AuditLog audit_log;
   try {
     if (status.is_store_available()) {
-      audit_log = replica.get_log().read_audit_log(kEventCount);
+      audit_log = replica.get_log().read_audit_log(kTransactionCount);
     }
   } catch (const store::StoreUnavailable&) {
     result["status"]["is_store_available"] = false;
   }
-  result["events"] = schema::convert_to_json(audit_log)["events"];
+  result["events"] = select_events(audit_log);
   return result.dump();
 }
 

@@ -1,5 +1,6 @@
-"""The dashboard in headless Chromium. OVERLAY_SCREENSHOT names a PNG file of the large fleet."""
+"""The dashboard in headless Chromium. OVERLAY_SCREENSHOTS names a directory for PNG files."""
 import os
+import re
 import shutil
 
 import pytest
@@ -8,11 +9,13 @@ from large_fleet import MockFleet, make_large_inventory
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
 
 # The matrix's colors as (red, green, blue).
-VXLAN, GENEVE, FALLBACK = (0xAA, 0xB4, 0xBE), (0x18, 0x64, 0xAB), (0xD6, 0x20, 0x4B)
-# The matrix's cells fill the canvas from this fraction of its width and height.
-AXIS_FRACTION = 190 / 1400
+VXLAN, GENEVE, FALLBACK = (0xAA, 0xB4, 0xBE), (0x18, 0x64, 0xAB), (0xF2, 0x91, 0x00)
+UNREACHABLE = (0xC2, 0x12, 0x3C)
+# The matrix's cells begin this many pixels into the canvas: with and without the hosts' names.
+HOST_MARGIN, RACK_MARGIN = 112, 54
 
 
 @pytest.fixture
@@ -21,11 +24,27 @@ def browser():
     options.binary_location = shutil.which("chromium")
     for flag in ["headless", "disable-gpu", "disable-quic", "no-first-run", "disable-sync",
                  "disable-background-networking", "disable-component-update",
-                 "window-size=1500,1290", *(["no-sandbox"] if os.geteuid() == 0 else [])]:
+                 *(["no-sandbox"] if os.geteuid() == 0 else [])]:
         options.add_argument(f"--{flag}")
     options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
     with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
+        set_viewport(driver, 1366, 768)
         yield driver
+
+
+def set_viewport(browser, width, height):
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", {
+        "width": width, "height": height, "deviceScaleFactor": 1, "mobile": False})
+
+
+def save_screenshot(browser, name):
+    if directory := os.environ.get("OVERLAY_SCREENSHOTS"):
+        browser.save_screenshot(f"{directory}/{name}.png")
+
+
+def get_bounds(browser, selector):
+    return browser.execute_script(
+        "return document.querySelector(arguments[0]).getBoundingClientRect().toJSON()", selector)
 
 
 def open_dashboard(browser, cluster):
@@ -37,26 +56,32 @@ def get_text(browser, element_id):
     return browser.find_element(By.ID, element_id).text
 
 
-def get_canvas_fractions(row, column, host_count):
-    return [AXIS_FRACTION + (1 - AXIS_FRACTION) * (index + 0.5) / host_count
-            for index in [column, row]]
+def get_cell_position(browser, row, column, host_count):
+    """In the canvas."""
+    bounds = get_bounds(browser, "#matrix")
+    margin = HOST_MARGIN if host_count <= 20 else RACK_MARGIN
+    return [int(margin + (bounds[side] - margin) * (index + 0.5) / host_count)
+            for side, index in [("width", column), ("height", row)]]
 
 
 def get_cell_color(browser, *cell):
     return tuple(browser.execute_script("""
-        const canvas = document.getElementById('matrix');
         const pixel = new OffscreenCanvas(1, 1).getContext('2d');
-        pixel.drawImage(canvas, -Math.round(arguments[0] * canvas.width),
-                        -Math.round(arguments[1] * canvas.height));
+        pixel.drawImage(document.getElementById('matrix'), -arguments[0], -arguments[1]);
         return [...pixel.getImageData(0, 0, 1, 1).data];
-        """, *get_canvas_fractions(*cell))[:3])
+        """, *get_cell_position(browser, *cell))[:3])
 
 
 def move_to_cell(browser, *cell):
-    canvas = browser.find_element(By.ID, "matrix")
-    return webdriver.ActionChains(browser).move_to_element_with_offset(
-        canvas, *[(fraction - 0.5) * canvas.size["width"]
-                  for fraction in get_canvas_fractions(*cell)])
+    bounds = get_bounds(browser, "#matrix")
+    left, top = get_cell_position(browser, *cell)
+    actions = webdriver.ActionChains(browser)
+    actions.w3c_actions.pointer_action.move_to_location(bounds["left"] + left, bounds["top"] + top)
+    return actions
+
+
+def press_keys(browser, *keys):
+    webdriver.ActionChains(browser).send_keys(*keys).perform()
 
 
 def test_small_fleet_shows_problems_and_keeps_host_text_as_text(cluster, browser):
@@ -76,7 +101,21 @@ def test_small_fleet_shows_problems_and_keeps_host_text_as_text(cluster, browser
     assert "admin: target switched for 4 hosts" in get_text(browser, "events")
     assert get_cell_color(browser, 1, 3, 4) == GENEVE != get_cell_color(browser, 3, 1, 4)
     move_to_cell(browser, 1, 3, 4).perform()
-    assert get_text(browser, "cell") == "h2 (switched) → h4 (switched): Geneve"
+    assert get_text(browser, "cell") == "r1/h2 (switched) → r2/h4 (switched): Geneve"
+    assert "assign" not in get_text(browser, "events")
+    assert re.match(r"\d{4}-\d\d-\d\d \d\d:\d\d:\d\d UTC ", get_text(browser, "events"))
+    assert re.fullmatch(r"Last update .* UTC", get_text(browser, "updated"))
+    save_screenshot(browser, "small")
+
+    # The text under a resting pointer follows the data.
+    cluster.hosts["h2"].send_telemetry(
+        peers=[{"address": cluster.hosts["h4"].address, "is_unreachable": True}])
+    wait_until(lambda: "losing frames 1" in get_text(browser, "formats"))
+    assert get_cell_color(browser, 1, 3, 4) == UNREACHABLE
+    assert get_text(browser, "cell").endswith("r2/h4 (switched): losing frames")
+    assert "carries only" not in get_text(browser, "mtu-problems")
+    assert "h2 (r1) → h4 (r2) losing frames" in get_text(browser, "pairs")
+    assert "lose every frame: 1" in get_text(browser, "warnings")
     assert browser.get_log("browser") == []
     resources = browser.execute_script(
         "return performance.getEntriesByType('resource').map((entry) => new URL(entry.name).host)")
@@ -86,7 +125,41 @@ def test_small_fleet_shows_problems_and_keeps_host_text_as_text(cluster, browser
     wait_until(lambda: "out of date" in get_text(browser, "warnings"))
 
 
-def test_thousand_hosts_are_grouped_and_can_be_zoomed(make_cluster, browser):
+def test_rollback_shows_what_is_unconfirmed_and_no_old_outcome(cluster, browser):
+    cluster.run_ctl("rollout", "start", "--bake", "0s", "--wait")
+    open_dashboard(browser, cluster)
+    wait_until(lambda: "Rollout to switched completed" in get_text(browser, "rollout"))
+    cluster.hosts["h4"].stop()
+    cluster.run_ctl("rollback", "legacy")
+    wait_until(lambda: "legacy 3" in get_text(browser, "stages"))
+    assert "unconfirmed 1" in get_text(browser, "stages")
+    assert "stage legacy to switched" in get_text(browser, "summary")
+    assert get_text(browser, "rollout") == ""
+    wait_until(lambda: "h4 is down" in get_text(browser, "problems"))
+
+    cluster.run_ctl("rollout", "start", "--skip-preflight", "--max-lost-hosts", 1)
+    cluster.run_ctl("rollout", "abort")
+    wait_until(lambda: "Rollout aborted" in get_text(browser, "warnings"))
+    cluster.hosts["h4"].start()
+    wait_until(lambda: get_text(browser, "warnings") == "")
+    assert "aborted by admin" in get_text(browser, "rollout")
+
+
+def test_keyboard_reaches_the_matrix_and_the_host_table(cluster, browser):
+    open_dashboard(browser, cluster)
+    wait_until(lambda: "h4 r2 192.0.2.4 connected legacy" in get_text(browser, "hosts"))
+    press_keys(browser, Keys.TAB, Keys.DOWN, Keys.DOWN, Keys.RIGHT, Keys.RIGHT)
+    assert get_text(browser, "cell") == "r1/h2 (legacy) → r2/h3 (legacy): no traffic"
+    press_keys(browser, *[Keys.TAB] * 7, "R2 connected", Keys.TAB, Keys.TAB)
+    assert [line.split()[0] for line in get_text(browser, "hosts").splitlines()] == [
+        "Host", "h3", "h4"]
+    cluster.run_ctl("stage", "expanded", "--all", "--wait")
+    wait_until(lambda: "legacy" not in get_text(browser, "hosts"))
+    press_keys(browser, Keys.ENTER)
+    assert get_text(browser, "cell").startswith("r2/h4 (expanded)")
+
+
+def test_thousand_hosts_are_grouped_and_fit_a_laptop_and_a_phone(make_cluster, browser):
     cluster = make_cluster()
     inventory = make_large_inventory(1000)
     inventory["vms"][0]["tags"] = list(range(15))
@@ -100,12 +173,24 @@ def test_thousand_hosts_are_grouped_and_can_be_zoomed(make_cluster, browser):
                         "--canary", 400, "--percent", "70,100", "--bake", "1h")
         open_dashboard(browser, cluster)
         wait_until(lambda: "VXLAN 599,400\nGeneve 383,600" in get_text(browser, "formats"), 120)
-        assert "A cell is 10 × 10 hosts" in get_text(browser, "matrix-range")
+        assert "A cell is up to 10 × 10 hosts" in get_text(browser, "matrix-range")
         assert "toward rack r17" in get_text(browser, "warnings")
         assert [get_cell_color(browser, *cell, 1000)
                 for cell in [(5, 105), (5, 695), (905, 695)]] == [GENEVE, FALLBACK, VXLAN]
-        if screenshot_path := os.environ.get("OVERLAY_SCREENSHOT"):
-            browser.save_screenshot(screenshot_path)
+        assert "toward rack r17, 40 hosts" in get_text(browser, "problems")
+        assert get_bounds(browser, "#matrix-panel")["bottom"] <= 768
+        save_screenshot(browser, "laptop")
+        browser.find_element(By.ID, "pair-search").send_keys("h0100 h069")
+        assert get_text(browser, "pairs").count("(r17) fallback to VXLAN") == 10
         move_to_cell(browser, 105, 695, 1000).click().perform()
-        move_to_cell(browser, 7, 7, 25).perform()
-        assert get_text(browser, "cell") == "h0100 (switched) → h0690 (legacy): fallback to VXLAN"
+        move_to_cell(browser, 10, 10, 20).perform()
+        assert re.fullmatch(r"r02/h010\d \(switched\) → r17/h069\d \(legacy\): fallback to VXLAN",
+                            get_text(browser, "cell"))
+        save_screenshot(browser, "zoomed")
+
+        browser.find_element(By.ID, "zoom-out").click()
+        set_viewport(browser, 390, 2300)
+        assert browser.execute_script("return document.documentElement.scrollWidth") <= 390
+        assert get_bounds(browser, "#events td:last-child")["width"] > 300
+        save_screenshot(browser, "phone")
+        assert browser.get_log("browser") == []
