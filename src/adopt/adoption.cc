@@ -1,8 +1,9 @@
 #include "adopt/adoption.h"
 
-#include <arpa/inet.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/if_bridge.h>
+#include <linux/if_link.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 
@@ -11,28 +12,26 @@
 
 #include "adopt/daemon_client.h"
 #include "adopt/fdb_sync.h"
-#include "adopt/gro.h"
 #include "adopt/preconditions.h"
-#include "common/address.h"
-#include "common/relay_name.h"
+#include "adopt/previous_classifier.h"
+#include "bridge/port_binder.h"
 #include "common/system_error.h"
 
 namespace overlay::adopt {
 namespace {
 
 using namespace std::chrono_literals;
+using bridge::AdoptionRecord;
 
 constexpr auto kDeviceTimeout = 10s;
 constexpr auto kDevicePollInterval = 10ms;
-/// Takes the burst that the gate releases while overlayd waits for a lease or for the CPU.
-constexpr uint32_t kRelayQueuePackets = 16384;
 
-template <typename Predicate>
-void wait_until(Predicate predicate, std::string_view description) {
+template <typename Predicate, typename Describe>
+void wait_until(Predicate predicate, Describe describe) {
   for (const auto deadline = std::chrono::steady_clock::now() + kDeviceTimeout; !predicate();) {
     if (std::chrono::steady_clock::now() > deadline) {
       throw std::runtime_error(
-          fmt::format("timeout after {} s waiting until {}", kDeviceTimeout.count(), description));
+          fmt::format("timeout after {} s waiting until {}", kDeviceTimeout.count(), describe()));
     }
     std::this_thread::sleep_for(kDevicePollInterval);
   }
@@ -55,64 +54,83 @@ class Adoption {
         options_(options),
         lock_(acquire_lock(options.runtime_directory)),
         links_(netlink_.list_links()),
-        networks_(find_stock_networks(links_, netlink_.list_fdb_entries())),
-        uplinks_(select_uplinks()),
-        steering_(Steering::find_attached(links_)) {}
+        networks_(read_stock_networks(netlink_, links_)),
+        steering_(Steering::find_classifier()),
+        previous_(PreviousClassifier::find_attached(links_)) {
+    get_address_holder(links_, view.address);
+  }
 
   std::optional<OwnerChangeResult> take_over_host() {
-    const bool is_adopted = steering_ && steering_->get_owner() == kOwnerDaemon;
+    const bool is_adopted = steering_ && steering_->get_owner() == bridge::kOwnerDaemon;
+    AdoptionRecord record = select_record();
+    const std::vector<int> uplinks = find_uplinks(record);
+    LiveDaemon daemon = connect_to_live_daemon(options_.runtime_directory, view_.address);
     if (!is_adopted) {
-      check_problems(list_take_over_problems(view_, networks_));
+      check_problems(list_take_over_problems({.netlink = netlink_,
+                                              .view = view_,
+                                              .links = links_,
+                                              .underlay_mtu = daemon.underlay_mtu,
+                                              .ignored_macs = options_.ignored_macs},
+                                             networks_));
     }
-    const LiveDaemon daemon = connect_to_live_daemon(options_.runtime_directory, view_.address);
-    Steering& steering =
-        steering_ ? *steering_ : steering_.emplace(Steering::load_program(options_.ingress_hook));
-    steering.get_state().host_address = htonl(view_.address);
-    steering.get_state().receive_port = htons(daemon.receive_port);
-    attach_devices(steering);
+    Steering& steering = steering_ ? *steering_
+                                   : steering_.emplace(Steering::install_classifier(
+                                         netlink_, {record.hook_type, view_.address,
+                                                    daemon.receive_port, bridge::kOwnerKernel}));
+    record.hook_type = static_cast<bridge::HookType>(steering.get_state().hook_type);
+    steering.get_state().is_being_removed = false;
+    steering.get_state().receive_port = daemon.receive_port;
+    if (!is_adopted && previous_ && previous_->is_active()) {
+      steering.set_owner(bridge::kOwnerPreviousClassifier);
+    }
+    for (const int ifindex : uplinks) {
+      steering.attach_uplink(ifindex);
+    }
 
     std::optional<OwnerChangeResult> result;
     if (!is_adopted) {
-      suspend_gro(uplinks_, steering.get_state());
-      result =
-          run_owner_change(steering, {.new_owner = kOwnerDaemon,
-                                      .flush_old_owner = [](auto) { return true; },
-                                      .is_new_owner_running = [&] { return daemon.is_running(); }});
+      wait_for_ports(daemon);
+      result = give_traffic_to_daemon(steering, daemon);
     }
-    set_vxlan_devices_up(false);
-    restore_gro(steering.get_state());
+    if (previous_) {
+      previous_->deactivate();
+      PreviousClassifier::detach_from_devices(links_);
+    }
+    bridge::save_adoption_record(options_.runtime_directory, record);
+    for (const std::string& problem : daemon.bind_ports()) {
+      spdlog::warn("{}", problem);
+    }
     options_.set_managed(true);
     return result;
   }
 
   std::optional<OwnerChangeResult> hand_back_host() {
+    if (previous_) {
+      throw RefusalError("release 0.2.0 adopted this host; run take-over first");
+    }
     check_problems(list_hand_back_problems(view_, networks_));
     options_.set_managed(false);
-    if (!steering_) {
-      return std::nullopt;
-    }
-    Steering& steering = *steering_;
     std::optional<OwnerChangeResult> result;
-    if (steering.get_owner() == kOwnerDaemon) {
-      suspend_gro(uplinks_, steering.get_state());
-      prepare_kernel_path();
+    if (steering_ && steering_->get_owner() == bridge::kOwnerDaemon) {
+      // The kernel's entries have not followed the VMs since the take-over.
+      apply_fdb_changes(netlink_, plan_fdb_changes(view_, networks_).changes);
       result = run_owner_change(
-          steering, {.new_owner = kOwnerKernel, .flush_old_owner = [this](auto timeout) {
-                       return flush_daemon(options_.runtime_directory, timeout) ||
-                              options_.is_forced;
-                     }});
+          *steering_, {.new_owner = bridge::kOwnerKernel,
+                       .flush_old_owner = std::bind_front(&Adoption::flush_old_owner, this)});
     }
-    restore_gro(steering.get_state());
-    for (const Link& link : links_) {
-      detach_classifier(link.ifindex);
+    bridge::remove_adoption_record(options_.runtime_directory);
+    if (steering_) {
+      steering_->get_state().is_being_removed = true;
+      restore_tunnel_mtus(netlink_, *steering_);
     }
+    Steering::remove_classifier(netlink_);
     return result;
   }
 
  private:
   void check_problems(const std::vector<std::string>& problems) const {
     if (!problems.empty() && !options_.is_forced) {
-      throw RefusalError(fmt::format("traffic would be cut off (--force proceeds):\n  {}",
+      throw RefusalError(fmt::format("the host would behave differently (--force proceeds):\n  {}",
                                      fmt::join(problems, "\n  ")));
     }
     for (const std::string& problem : problems) {
@@ -120,81 +138,65 @@ class Adoption {
     }
   }
 
-  std::vector<Link> select_uplinks() const {
-    const Link& holder = get_address_holder(links_, view_.address);
-    if (options_.uplink_names.empty()) {
-      if (holder.name == "lo") {
-        throw RefusalError(common::format_ipv4(view_.address) +
-                           " is on lo; name each device that receives VXLAN with --uplink");
-      }
-      return {holder};
+  /// A repeated command keeps the uplinks of the first.
+  AdoptionRecord select_record() const {
+    AdoptionRecord record = options_.record;
+    if (const auto saved = bridge::load_adoption_record(options_.runtime_directory);
+        saved && record.uplink_names.empty()) {
+      record.uplink_names = saved->uplink_names;
     }
-    std::vector<Link> uplinks;
-    for (const std::string& name : options_.uplink_names) {
-      const auto link = std::ranges::find(links_, name, &Link::name);
-      if (link == links_.end()) {
-        throw RefusalError(fmt::format("--uplink {}: no such device", name));
-      }
-      uplinks.push_back(*link);
+    if (previous_) {
+      record.hook_type = previous_->get_hook_type();
+    }
+    return record;
+  }
+
+  std::vector<int> find_uplinks(const AdoptionRecord& record) const {
+    std::vector<std::string> problems;
+    std::vector<int> uplinks = record.find_uplinks(links_, view_.address, problems);
+    if (!problems.empty()) {
+      throw RefusalError(problems.front());
     }
     return uplinks;
   }
 
-  /// A relay has a carrier while overlayd holds its descriptor.
-  Link wait_for_relay(const std::string& interface) {
-    const std::string name = common::get_relay_name(interface);
-    const auto is_open_relay = [&](const Link& link) {
-      return link.name == name && link.has_carrier;
-    };
+  /// overlayd's tables can be behind the inventory that the checks have read.
+  void wait_for_ports(LiveDaemon& daemon) const {
+    std::vector<std::string> problems;
+    wait_until([&] { return (problems = daemon.bind_ports()).empty() || options_.is_forced; },
+               [&] { return fmt::format("the ports are ready: {}", fmt::join(problems, "; ")); });
+  }
+
+  bool flush_old_owner(std::chrono::milliseconds timeout) const {
+    return flush_daemon(options_.runtime_directory, timeout) || options_.is_forced;
+  }
+
+  OwnerChangeResult give_traffic_to_daemon(Steering& steering, const LiveDaemon& daemon) {
+    OwnerChange change{.new_owner = bridge::kOwnerDaemon,
+                       .flush_old_owner = [](auto) { return true; },
+                       .is_new_owner_running = [&] { return daemon.is_running(); }};
+    if (previous_ && steering.get_owner() == bridge::kOwnerPreviousClassifier) {
+      // That release sets the VXLAN devices down, and sends local frames through overlayd.
+      set_vxlan_devices_up();
+      change.flush_old_owner = std::bind_front(&Adoption::flush_old_owner, this);
+      change.on_owner_changed = [&previous = *previous_] { previous.deactivate(); };
+    }
+    return run_owner_change(steering, change);
+  }
+
+  void set_vxlan_devices_up() {
+    for (const StockNetwork& network : networks_) {
+      netlink_.set_link_up(network.vxlan_device.ifindex, true);
+    }
     wait_until(
         [&] {
-          if (std::ranges::none_of(links_, is_open_relay)) {
-            links_ = netlink_.list_links();
-          }
-          return std::ranges::any_of(links_, is_open_relay);
+          return std::ranges::all_of(
+              bridge::find_stock_networks(netlink_.list_links(), {}), [](const auto& network) {
+                return !network.bridge.is_up || network.vxlan_device.port_settings.get_integer(
+                                                    IFLA_BRPORT_STATE) == BR_STATE_FORWARDING;
+              });
         },
-        fmt::format("overlayd opens {}, the relay of {}", name, interface));
-    return *std::ranges::find_if(links_, is_open_relay);
-  }
-
-  void attach_devices(Steering& steering) {
-    steering.remove_stale_devices(links_);
-    for (const Link& uplink : uplinks_) {
-      steering.attach_uplink(uplink.ifindex);
-    }
-    for (const auto& [vni, network] : view_.networks_by_vni) {
-      for (const LocalVm& vm : network.local_vms) {
-        const auto port = std::ranges::find(links_, vm.interface, &Link::name);
-        if (port == links_.end()) {
-          continue;
-        }
-        const int guest_ifindex = port->ifindex;
-        const Link relay = wait_for_relay(vm.interface);
-        if (relay.queue_length < kRelayQueuePackets) {
-          netlink_.set_queue_length(relay.ifindex, kRelayQueuePackets);
-        }
-        steering.attach_guest(guest_ifindex, relay.ifindex);
-      }
-    }
-  }
-
-  void set_vxlan_devices_up(bool is_up) {
-    for (const StockNetwork& network : networks_) {
-      netlink_.set_link_up(network.vxlan_device.ifindex, is_up);
-    }
-  }
-
-  /// The kernel's entries have not followed the VMs since the take-over.
-  void prepare_kernel_path() {
-    set_vxlan_devices_up(true);
-    apply_fdb_changes(netlink_, plan_fdb_changes(view_, networks_).changes);
-    for (const StockNetwork& network : networks_) {
-      if (network.bridge.is_up) {
-        wait_until([&] { return netlink_.is_port_forwarding(network.vxlan_device.ifindex); },
-                   fmt::format("bridge {} forwards to {}", network.bridge.name,
-                               network.vxlan_device.name));
-      }
-    }
+        [] { return "the bridges forward to their VXLAN devices"; });
   }
 
   OwnerChangeResult run_owner_change(Steering& steering, OwnerChange change) {
@@ -210,8 +212,8 @@ class Adoption {
   Netlink netlink_;
   std::vector<Link> links_;
   std::vector<StockNetwork> networks_;
-  std::vector<Link> uplinks_;
   std::optional<Steering> steering_;
+  std::optional<PreviousClassifier> previous_;
 };
 
 }  // namespace

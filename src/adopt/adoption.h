@@ -10,15 +10,16 @@
 #include "adopt/host_view.h"
 #include "adopt/owner_change.h"
 #include "adopt/refusal_error.h"
+#include "bridge/adoption_record.h"
 
 namespace overlay::adopt {
 
 struct AdoptionOptions {
   std::filesystem::path runtime_directory = "/run/overlayd";
-  /// The devices on which VXLAN arrives. Empty selects the one that has the host's address.
-  std::vector<std::string> uplink_names;
+  bridge::AdoptionRecord record;
   uint32_t path_delay_spread_us = 4000;
-  IngressHook ingress_hook = IngressHook::kTcx;
+  /// Addresses outside the inventory that need no connectivity.
+  std::set<uint64_t> ignored_macs;
   /// Proceeds although some traffic will be cut off.
   bool is_forced = false;
   /// Records in the inventory whether the host is managed, and waits until that is in effect.

@@ -9,6 +9,9 @@
 #include "adopt/daemon_client.h"
 #include "adopt/fdb_sync.h"
 #include "adopt/import.h"
+#include "adopt/libvirt_hook.h"
+#include "adopt/preconditions.h"
+#include "adopt/previous_classifier.h"
 #include "common/address.h"
 #include "common/file.h"
 #include "common/toml_reader.h"
@@ -59,7 +62,7 @@ void sync_entries(const Arguments& arguments) {
   Netlink netlink;
   const std::vector<Link> links = netlink.list_links();
   get_address_holder(links, view.address);
-  FdbPlan plan = plan_fdb_changes(view, find_stock_networks(links, netlink.list_fdb_entries()));
+  FdbPlan plan = plan_fdb_changes(view, read_stock_networks(netlink, links));
   if (arguments.adoption.is_forced) {
     std::ranges::move(plan.foreign_removals, std::back_inserter(plan.changes));
   } else {
@@ -118,6 +121,13 @@ void run_adoption_command(const Arguments& arguments, decltype(take_over_host) c
   const HostView view =
       build_host_view(ctl::OperatorClient(arguments.client).get_inventory(), arguments.host_name);
   AdoptionOptions options = arguments.adoption;
+  for (const std::string& text : arguments.ignored_macs) {
+    const auto mac = common::parse_mac(text);
+    if (!mac) {
+      throw common::InputError(fmt::format("--ignore-mac {}: not a MAC address", text));
+    }
+    options.ignored_macs.insert(*mac);
+  }
   options.set_managed = [&](bool is_managed) { set_host_managed(arguments, is_managed); };
   const std::optional<OwnerChangeResult> result = command(view, options);
   const auto [hold_duration, packet_count] = result.value_or(OwnerChangeResult{});
@@ -141,10 +151,18 @@ void run_import(const Arguments& arguments) {
   schema::InventorySpec spec;
   if (!arguments.inventory_path.empty()) {
     spec = inventory::parse_inventory_file(arguments.inventory_path).spec;
+    if (spec.hosts().empty()) {
+      throw common::InputError(
+          fmt::format("--merge {}: the inventory has no host; did the import before it fail?",
+                      arguments.inventory_path));
+    }
   }
   Netlink netlink;
   const std::vector<Link> links = netlink.list_links();
-  const std::vector<StockNetwork> networks = find_stock_networks(links, netlink.list_fdb_entries());
+  const std::vector<StockNetwork> networks = read_stock_networks(netlink, links);
+  for (const std::string& problem : list_other_port_problems(links)) {
+    spdlog::warn("not imported: {}", problem);
+  }
   import_host(options, links, networks, spec);
   const std::string text = inventory::format_inventory(spec);
   // Finds the conflicts between hosts, such as one MAC address twice in a network.
@@ -170,17 +188,27 @@ void run_sync(const Arguments& arguments) {
 
 void run_status(const Arguments& arguments) {
   const std::vector<Link> links = Netlink().list_links();
-  const std::optional<Steering> steering = Steering::find_attached(links);
-  const char* owner = steering && steering->get_owner() == kOwnerDaemon ? "overlayd" : "kernel";
+  const std::optional<Steering> steering = Steering::find_classifier();
+  const std::optional<PreviousClassifier> previous = PreviousClassifier::find_attached(links);
+  const bool is_adopted = (steering && steering->get_owner() == bridge::kOwnerDaemon) ||
+                          (previous && previous->is_active());
+  const char* owner = is_adopted ? "overlayd" : "kernel";
   std::vector<std::string> devices;
   for (const Link& link : links) {
-    if (find_classifier(link.ifindex)) {
+    if (find_program(link.ifindex, bridge::kIngressSite) ||
+        find_program(link.ifindex, bridge::kEgressSite) ||
+        find_program(link.ifindex, bridge::kPreviousSite)) {
       devices.push_back(link.name);
     }
   }
   print_output(arguments.is_json
                    ? nlohmann::json{{"owner", owner}, {"devices", devices}}.dump() + "\n"
                    : fmt::format("owner: {}\ndevices: {}\n", owner, fmt::join(devices, " ")));
+}
+
+void run_wait_for_ports(const Arguments& arguments) {
+  wait_for_domain_ports(common::read_file("/dev/stdin"), arguments.adoption.runtime_directory,
+                        std::chrono::duration<double>(arguments.client.timeout_seconds));
 }
 
 void run_take_over(const Arguments& arguments) {

@@ -18,6 +18,7 @@ struct Arguments {
   std::string address;
   /// Each is INTERFACE=MAC.
   std::vector<std::string> mac_assignments;
+  std::vector<std::string> ignored_macs;
   bool is_dry_run = false;
   std::optional<double> interval_seconds;
   bool is_json = false;
@@ -26,6 +27,7 @@ struct Arguments {
 
 void run_import(const Arguments& arguments);
 void run_sync(const Arguments& arguments);
+void run_wait_for_ports(const Arguments& arguments);
 void run_status(const Arguments& arguments);
 void run_take_over(const Arguments& arguments);
 void run_hand_back(const Arguments& arguments);

@@ -12,6 +12,7 @@ namespace overlay::adopt {
 namespace {
 
 constexpr auto kStatusTimeout = std::chrono::seconds(10);
+constexpr auto kBindTimeout = std::chrono::seconds(120);
 
 std::optional<daemon::AdminChannel> find_daemon(const std::filesystem::path& runtime_directory) {
   try {
@@ -22,7 +23,18 @@ std::optional<daemon::AdminChannel> find_daemon(const std::filesystem::path& run
   }
 }
 
+nlohmann::json request_status(daemon::AdminChannel& channel) {
+  daemon::admin::Request request;
+  request.mutable_get_status();
+  return nlohmann::json::parse(channel.call_daemon(request, kStatusTimeout).status_json());
+}
+
 }  // namespace
+
+nlohmann::json read_daemon_status(const std::filesystem::path& runtime_directory) {
+  auto channel = daemon::AdminChannel::connect_to_daemon(runtime_directory);
+  return request_status(channel);
+}
 
 LiveDaemon connect_to_live_daemon(const std::filesystem::path& runtime_directory,
                                   uint32_t host_address) {
@@ -30,19 +42,29 @@ LiveDaemon connect_to_live_daemon(const std::filesystem::path& runtime_directory
   if (!channel) {
     throw RefusalError("no overlayd serves " + runtime_directory.string() + "; start it first");
   }
-  daemon::admin::Request request;
-  request.mutable_get_status();
-  const auto status =
-      nlohmann::json::parse(channel->call_daemon(request, kStatusTimeout).status_json());
+  const nlohmann::json status = request_status(*channel);
   if (const std::string address = status.at("address");
       address != common::format_ipv4(host_address)) {
     throw RefusalError(fmt::format("overlayd has the address {}, expected {}", address,
                                    common::format_ipv4(host_address)));
   }
+  if (!status.contains("underlay_mtu")) {
+    throw RefusalError("overlayd is not of this release; reload it first");
+  }
   if (!status.at("is_live") || !status.at("is_connected")) {
     throw RefusalError("overlayd is not live or not connected to a controller");
   }
-  return {std::move(*channel), status.at("vxlan_receive_port")};
+  return {std::move(*channel), status.at("vxlan_receive_port"), status.at("underlay_mtu")};
+}
+
+std::vector<std::string> LiveDaemon::bind_ports() {
+  daemon::admin::Request request;
+  request.mutable_bind_ports();
+  const daemon::admin::Response response = channel.call_daemon(request, kBindTimeout);
+  if (!response.error().empty()) {
+    throw std::runtime_error("overlayd cannot attach the ports: " + response.error());
+  }
+  return {response.problems().begin(), response.problems().end()};
 }
 
 bool is_daemon_running(const std::filesystem::path& runtime_directory) {

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 #include <filesystem>
+#include <nlohmann/json_fwd.hpp>
 
 #include "daemon/admin_channel.h"
 
@@ -12,16 +13,22 @@ namespace overlay::adopt {
 struct LiveDaemon {
   /// False once this process has exited. A successor may not be live yet.
   bool is_running() const { return !channel.wait_until_readable({}); }
+  /// Makes it find the classifier and attach the ports. Returns the devices that carry no traffic.
+  std::vector<std::string> bind_ports();
 
   daemon::AdminChannel channel;
   /// The UDP port on which it receives VXLAN.
   uint16_t receive_port;
+  uint32_t underlay_mtu;
 };
 
 /// Throws RefusalError unless overlayd is live, has `host_address` and has its tables from a
 /// controller.
 LiveDaemon connect_to_live_daemon(const std::filesystem::path& runtime_directory,
                                   uint32_t host_address);
+
+/// Returns the output of `overlayd status --json`. Throws std::runtime_error if it does not run.
+nlohmann::json read_daemon_status(const std::filesystem::path& runtime_directory);
 
 /// True for a paused overlayd too.
 bool is_daemon_running(const std::filesystem::path& runtime_directory);

@@ -22,11 +22,8 @@ std::vector<FdbChange> list_expected_entries(const NetworkView& view, const Stoc
       add_entry(network.vxlan_device, 0, address);
     }
   }
-  for (const LocalVm& vm : view.local_vms) {
-    const auto port = std::ranges::find(network.guest_ports, vm.interface, &Link::name);
-    if (port != network.guest_ports.end()) {
-      add_entry(*port, vm.mac, std::nullopt);
-    }
+  for (const auto& [ifindex, mac] : view.identify_ports(network, /*needs_strong_evidence=*/false)) {
+    add_entry(*bridge::find_link(network.guest_ports, ifindex), mac, std::nullopt);
   }
   return additions;
 }

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "adopt/bridge_types.h"
 #include "adopt/host_view.h"
-#include "adopt/stock_host.h"
 
 namespace overlay::adopt {
 

@@ -1,6 +1,5 @@
 #include "adopt/gate.h"
 
-#include <arpa/inet.h>
 #include <fcntl.h>
 #include <linux/if_tun.h>
 #include <net/if.h>
@@ -34,8 +33,7 @@ uint64_t get_time_ns() { return std::chrono::nanoseconds(Clock::now().time_since
 }  // namespace
 
 Gate::Gate(Netlink& netlink, Steering& steering, std::chrono::nanoseconds path_delay_spread)
-    : steering_(steering),
-      path_delay_spread_(path_delay_spread),
+    : path_delay_spread_(path_delay_spread),
       state_(steering.get_state()),
       hold_queue_(common::check_descriptor(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC),
                                            "open /dev/net/tun")) {
@@ -60,7 +58,7 @@ void Gate::close_gate() {
   state_.released_count = 0;
   state_.close_time_ns = get_time_ns();
   extend_deadline({});
-  std::atomic_ref(state_.gate).store(kGateClosed);
+  std::atomic_ref(state_.gate).store(bridge::kGateClosed);
 }
 
 void Gate::extend_deadline(std::chrono::nanoseconds duration) {
@@ -74,14 +72,14 @@ std::chrono::nanoseconds Gate::get_hold_duration() const {
 
 void Gate::wait_at_source_port_change(wire::Bytes frame) {
   const auto datagram = wire::parse_ipv4_udp(frame.subspan(wire::parse_link_header(frame).size));
-  if (!datagram || htonl(datagram->ip.destination) != state_.host_address) {
+  if (!datagram || datagram->ip.destination != state_.host_address) {
     return;
   }
   const uint16_t tag = wire::load_big_endian<uint16_t>(&frame[wire::kEthernetHeaderSize]);
   const bool has_lane_port = wire::is_lane_port(datagram->source_port);
   Source& source =
       sources_.try_emplace({tag, datagram->ip.source}, Source{has_lane_port}).first->second;
-  if (source.has_lane_port != has_lane_port && steering_.is_uplink_tag(tag)) {
+  if (source.has_lane_port != has_lane_port && tag < bridge::kFirstGuestSlot) {
     extend_deadline(path_delay_spread_);
     std::this_thread::sleep_until(source.released_at + path_delay_spread_);
   }
@@ -113,7 +111,7 @@ void Gate::release_packets() {
   for (const auto release_deadline = Clock::now() + kReleaseTimeout;;) {
     extend_deadline({});
     auto gate_value = gate.load();
-    const bool is_closed = (gate_value & kGateClosed) != 0;
+    const bool is_closed = (gate_value & bridge::kGateClosed) != 0;
     if (is_closed && Clock::now() > release_deadline) {
       spdlog::warn("packets arrive faster than they are released; some will be reordered");
       gate.store(0);
@@ -125,7 +123,7 @@ void Gate::release_packets() {
       return;
     }
     state_.open_time_ns = get_time_ns();
-    const uint64_t held_count = gate_value / kGateIncrement;
+    const uint64_t held_count = gate_value / bridge::kGateIncrement;
     if (state_.released_count >= held_count) {
       enqueue_deadline.reset();
       gate.compare_exchange_strong(gate_value, 0);

@@ -5,7 +5,7 @@
 #include <chrono>
 #include <map>
 
-#include "adopt/steering.h"
+#include "adopt/bridge_types.h"
 #include "wire/bytes.h"
 
 namespace overlay::adopt {
@@ -39,11 +39,10 @@ class Gate {
   /// lead to different workers. The hold has closed that gap, and this restores it.
   void wait_at_source_port_change(wire::Bytes frame);
 
-  Steering& steering_;
   std::chrono::nanoseconds path_delay_spread_;
   /// By VLAN tag and outer source address.
   std::map<std::pair<uint16_t, uint32_t>, Source> sources_;
-  SteeringState& state_;
+  bridge::SteeringState& state_;
   common::FileDescriptor hold_queue_;
 };
 

@@ -3,7 +3,11 @@
 #include <algorithm>
 #include <unordered_map>
 
+#include "adopt/refusal_error.h"
+#include "bridge/port_identity.h"
+#include "common/address.h"
 #include "common/toml_reader.h"
+#include "datapath/policy.h"
 #include "schema/inventory.pb.h"
 
 namespace overlay::adopt {
@@ -20,13 +24,31 @@ std::set<uint32_t> HostView::list_peers() const {
   return peers;
 }
 
-const LocalVm* HostView::find_adopted_vm(uint32_t vni, const std::string& interface) const {
+const NetworkView& HostView::get_network(uint32_t vni) const {
+  static const NetworkView kEmptyNetwork;
   const auto network = networks_by_vni.find(vni);
-  if (network == networks_by_vni.end()) {
-    return nullptr;
+  return network == networks_by_vni.end() ? kEmptyNetwork : network->second;
+}
+
+std::map<int, uint64_t> NetworkView::identify_ports(const StockNetwork& network,
+                                                    bool needs_strong_evidence) const {
+  bridge::InterfaceByMac interfaces;
+  for (const LocalVm& vm : local_vms) {
+    if (vm.is_adopted) {
+      interfaces[vm.mac] = vm.interface;
+    }
   }
-  const auto vm = std::ranges::find(network->second.local_vms, interface, &LocalVm::interface);
-  return vm == network->second.local_vms.end() ? nullptr : &*vm;
+  return bridge::identify_ports(bridge::collect_evidence(network.guest_ports, network.fdb_entries),
+                                interfaces, needs_strong_evidence);
+}
+
+const Link& get_address_holder(std::span<const Link> links, uint32_t address) {
+  const Link* holder = bridge::find_address_holder(links, address);
+  if (holder == nullptr) {
+    throw RefusalError("no device of this machine has the host's address " +
+                       common::format_ipv4(address));
+  }
+  return *holder;
 }
 
 HostView build_host_view(const schema::InventorySpec& inventory, const std::string& host_name) {
@@ -44,13 +66,14 @@ HostView build_host_view(const schema::InventorySpec& inventory, const std::stri
   std::unordered_map<std::string, NetworkView*> network_by_name;
   for (const schema::Network& network : inventory.networks()) {
     network_by_name[network.name()] = &view.networks_by_vni[network.vni()];
+    view.networks_by_vni[network.vni()].has_tag_rules = !datapath::Policy(network).allows_all();
   }
   for (const schema::VmSpec& spec : inventory.vms()) {
     NetworkView& network = *network_by_name.at(spec.network());
     const schema::Vm& vm = spec.vm();
     if (spec.host() == host_name) {
       const bool is_adopted = vm.port_type() == schema::PORT_TYPE_ADOPTED;
-      network.local_vms.push_back({vm.name(), vm.mac(), is_adopted ? vm.interface() : ""});
+      network.local_vms.push_back({vm.name(), vm.mac(), is_adopted, vm.interface()});
     } else {
       network.remote_address_by_mac[vm.mac()] = address_by_host.at(spec.host());
     }

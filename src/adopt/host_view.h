@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "adopt/bridge_types.h"
+
 namespace overlay::schema {
 class InventorySpec;
 }
@@ -16,13 +18,18 @@ namespace overlay::adopt {
 struct LocalVm {
   std::string name;
   uint64_t mac = 0;
-  /// Empty unless the port type is adopted.
+  bool is_adopted = false;
   std::string interface;
 };
 
 struct NetworkView {
   std::vector<LocalVm> local_vms;
   std::map<uint64_t, uint32_t> remote_address_by_mac;
+  bool has_tag_rules = false;
+
+  /// Returns the MAC address of the adopted VM behind each identified port, by ifindex.
+  std::map<int, uint64_t> identify_ports(const StockNetwork& network,
+                                         bool needs_strong_evidence) const;
 };
 
 struct HostView {
@@ -34,10 +41,14 @@ struct HostView {
 
   /// The hosts that share a network with this one.
   std::set<uint32_t> list_peers() const;
-  const LocalVm* find_adopted_vm(uint32_t vni, const std::string& interface) const;
+  /// Returns an empty view for a VNI that the inventory lacks.
+  const NetworkView& get_network(uint32_t vni) const;
 };
 
 /// Throws common::InputError if `inventory` has no host `host_name`.
 HostView build_host_view(const schema::InventorySpec& inventory, const std::string& host_name);
+
+/// Returns the device that has `address`. Throws RefusalError if this is another machine.
+const Link& get_address_holder(std::span<const Link> links, uint32_t address);
 
 }  // namespace overlay::adopt

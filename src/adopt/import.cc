@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "adopt/host_view.h"
 #include "common/address.h"
 #include "common/toml_reader.h"
 #include "inventory/validation.h"
@@ -47,7 +48,7 @@ uint64_t select_mac(const ImportOptions& options, const StockNetwork& network, c
       macs.push_back(entry.mac);
     }
   }
-  if (macs.empty() && inventory_mac != 0) {
+  if (inventory_mac != 0 && (macs.empty() || std::ranges::count(macs, inventory_mac) != 0)) {
     return inventory_mac;
   }
   if (macs.size() != 1) {
@@ -58,28 +59,49 @@ uint64_t select_mac(const ImportOptions& options, const StockNetwork& network, c
   return macs.front();
 }
 
+std::string select_vm_name(const schema::InventorySpec& inventory, const std::string& prefix) {
+  std::string name = prefix;
+  const auto has_name = [&](const schema::VmSpec& spec) { return spec.vm().name() == name; };
+  for (int suffix = 2; std::any_of(inventory.vms().begin(), inventory.vms().end(), has_name);
+       ++suffix) {
+    name = fmt::format("{}-{}", prefix, suffix);
+  }
+  return name;
+}
+
+/// An entry is the same VM if it has the same network and MAC address, whatever its interface.
 void import_network(const ImportOptions& options, const StockNetwork& stock_network,
-                    schema::InventorySpec& inventory) {
+                    const NetworkView& known_vms, schema::InventorySpec& inventory) {
   schema::Network& network = find_or_add_entry(
       *inventory.mutable_networks(), [&](auto& entry) { return entry.vni() == stock_network.vni; });
   if (network.name().empty()) {
     network.set_name(fmt::format("vni-{}", stock_network.vni));
     network.set_vni(stock_network.vni);
   }
+  std::map<int, uint64_t> known_macs =
+      known_vms.identify_ports(stock_network, /*needs_strong_evidence=*/false);
   for (const Link& port : stock_network.guest_ports) {
+    const uint64_t mac = select_mac(options, stock_network, port, known_macs[port.ifindex]);
+    for (schema::VmSpec& other : *inventory.mutable_vms()) {
+      if (other.host() == options.host_name && other.vm().interface() == port.name) {
+        other.mutable_vm()->clear_interface();
+      }
+    }
     schema::VmSpec& spec = find_or_add_entry(*inventory.mutable_vms(), [&](auto& entry) {
-      return entry.host() == options.host_name && entry.vm().interface() == port.name;
+      return entry.host() == options.host_name && entry.network() == network.name() &&
+             entry.vm().mac() == mac;
     });
     schema::Vm& vm = *spec.mutable_vm();
     if (vm.name().empty()) {
-      vm.set_name(options.host_name + "-" + port.name);
-      vm.set_guest_mtu(std::min(port.mtu, stock_network.vxlan_device.mtu));
+      vm.set_name(select_vm_name(inventory, options.host_name + "-" + port.name));
+      vm.set_guest_mtu(
+          std::min({port.mtu, stock_network.bridge.mtu, stock_network.vxlan_device.mtu}));
     }
     spec.set_host(options.host_name);
     spec.set_network(network.name());
     vm.set_port_type(schema::PORT_TYPE_ADOPTED);
     vm.set_interface(port.name);
-    vm.set_mac(select_mac(options, stock_network, port, vm.mac()));
+    vm.set_mac(mac);
   }
 }
 
@@ -106,8 +128,9 @@ void import_host(const ImportOptions& options, std::span<const Link> links,
                                  host.name(), common::format_ipv4(host.address()),
                                  common::format_ipv4(address)));
   }
+  const HostView view = build_host_view(inventory, options.host_name);
   for (const StockNetwork& network : networks) {
-    import_network(options, network, inventory);
+    import_network(options, network, view.get_network(network.vni), inventory);
   }
 }
 

@@ -6,7 +6,7 @@
 #include <span>
 #include <string>
 
-#include "adopt/stock_host.h"
+#include "adopt/bridge_types.h"
 #include "schema/inventory.pb.h"
 
 namespace overlay::adopt {

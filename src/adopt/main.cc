@@ -28,11 +28,17 @@ class CommandLine {
     CLI::App& take_over = add_command("take-over", "Give the traffic to overlayd", run_take_over);
     add_adoption_options(take_over);
     take_over.add_flag_callback(
-        "--clsact", [this] { arguments_.adoption.ingress_hook = IngressHook::kClsact; },
+        "--clsact", [this] { arguments_.adoption.record.hook_type = bridge::HookType::kClsact; },
         "For Linux before 6.6. Adding the clsact qdisc to a device drops some of its packets");
+    take_over.add_option("--ignore-mac", arguments_.ignored_macs,
+                         "An address outside the inventory that needs no connectivity");
     app.add_subcommand("status", "Print who forwards, and the devices that have the classifier")
         ->callback([this] { selected_command_ = run_status; });
     add_adoption_options(add_command("hand-back", "Give the traffic to the kernel", run_hand_back));
+    add_runtime_directory_option(
+        *app.add_subcommand("wait-for-ports",
+                            "Wait until overlayd has the ports of the libvirt domain on stdin")
+             ->callback([this] { selected_command_ = run_wait_for_ports; }));
   }
 
   int run_selected_command() const {
@@ -86,12 +92,18 @@ class CommandLine {
                      "Also remove the entries that lead outside the inventory");
   }
 
+  void add_runtime_directory_option(CLI::App& command) {
+    command
+        .add_option("--runtime-directory", arguments_.adoption.runtime_directory,
+                    "As in overlayd.toml")
+        ->capture_default_str();
+  }
+
   void add_adoption_options(CLI::App& command) {
     AdoptionOptions& options = arguments_.adoption;
-    command.add_option("--runtime-directory", options.runtime_directory, "As in overlayd.toml")
-        ->capture_default_str();
+    add_runtime_directory_option(command);
     command.add_option(
-        "--uplink", options.uplink_names,
+        "--uplink", options.record.uplink_names,
         "A device on which VXLAN arrives (default: the one with the host's address)");
     command
         .add_option("--path-delay-spread-us", options.path_delay_spread_us,

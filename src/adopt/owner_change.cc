@@ -40,6 +40,7 @@ void run_steps(Gate& gate, Steering& steering, EchoProber& prober, const OwnerCh
     std::this_thread::sleep_for(change.path_delay_spread);
     if (change.is_new_owner_running()) {
       steering.set_owner(change.new_owner);
+      change.on_owner_changed();
       spdlog::debug("the owner has changed");
     }
   }

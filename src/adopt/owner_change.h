@@ -15,12 +15,12 @@
 #include <functional>
 #include <set>
 
-#include "adopt/steering.h"
+#include "adopt/bridge_types.h"
 
 namespace overlay::adopt {
 
 struct OwnerChange {
-  SteeringOwner new_owner = kOwnerKernel;
+  bridge::SteeringOwner new_owner = bridge::kOwnerKernel;
   uint32_t host_address = 0;
   std::set<uint32_t> peers;
   std::chrono::microseconds path_delay_spread{};
@@ -28,6 +28,8 @@ struct OwnerChange {
   std::function<bool(std::chrono::milliseconds timeout)> flush_old_owner;
   /// Called last, and must not wait. False cancels the change.
   std::function<bool()> is_new_owner_running = [] { return true; };
+  /// Called before the held packets are released.
+  std::function<void()> on_owner_changed = [] {};
 };
 
 struct OwnerChangeResult {

@@ -1,51 +1,170 @@
 #include "adopt/preconditions.h"
 
 #include <fmt/format.h>
+#include <linux/if_link.h>
 
 #include <algorithm>
 
 #include "adopt/fdb_sync.h"
+#include "adopt/refusal_error.h"
+#include "adopt/vxlan_settings.h"
 #include "common/address.h"
 
 namespace overlay::adopt {
 namespace {
 
-void check_guest_port(const HostView& view, const StockNetwork& network, const Link& port,
-                      std::vector<std::string>& problems) {
-  const LocalVm* vm = view.find_adopted_vm(network.vni, port.name);
-  if (vm == nullptr) {
-    problems.push_back(
-        fmt::format("port {} of bridge {} is not an adopted VM of VNI {} in the inventory",
-                    port.name, network.bridge.name, network.vni));
-    return;
-  }
-  for (const FdbEntry& entry : network.fdb_entries) {
-    if (entry.ifindex == port.ifindex && entry.mac != vm->mac) {
-      problems.push_back(fmt::format("port {} uses MAC address {}, but VM {} has {}", port.name,
-                                     common::format_mac(entry.mac), vm->name,
-                                     common::format_mac(vm->mac)));
+using common::format_mac;
+
+/// The inner Ethernet header and the outer IPv4, UDP and VXLAN headers.
+constexpr uint32_t kVxlanOverhead = 50;
+
+/// The bridge and its ports keep forwarding, so their other settings keep their effect.
+class NetworkCheck {
+ public:
+  NetworkCheck(const TakeOverContext& context, const StockNetwork& network,
+               std::vector<std::string>& problems)
+      : context_(context),
+        network_(network),
+        view_(context.view.get_network(network.vni)),
+        problems_(problems) {}
+
+  void check_bridge() {
+    const Link& bridge = network_.bridge;
+    for (const std::string& address : bridge.address_texts) {
+      add_problem("bridge {} has the address {}, which no VM could reach", bridge.name, address);
+    }
+    for (const auto& [type, name] : {std::pair{IFLA_BR_VLAN_FILTERING, "vlan_filtering"},
+                                     {IFLA_BR_STP_STATE, "stp_state"},
+                                     {IFLA_BR_GROUP_FWD_MASK, "group_fwd_mask"}}) {
+      if (bridge.settings.get_integer(type) != 0) {
+        add_problem("bridge {} has {}, which is not supported", bridge.name, name);
+      }
     }
   }
-}
+
+  void check_tunnel() {
+    const Link& tunnel = network_.vxlan_device;
+    std::vector<std::string> settings = list_unsupported_settings(tunnel.settings);
+    if (network_.local_address != 0 && network_.local_address != context_.view.address) {
+      settings.push_back("local " + common::format_ipv4(network_.local_address));
+    }
+    // No forwarding entries are written for remote VMs, so their frames may be flooded.
+    if (tunnel.port_settings.get_integer(IFLA_BRPORT_UNICAST_FLOOD) == 0) {
+      settings.emplace_back("flood off");
+    }
+    if (tunnel.root_qdisc != "noqueue" && tunnel.root_qdisc != "noop") {
+      settings.push_back("the qdisc " + tunnel.root_qdisc);
+    }
+    if (std::ranges::any_of(
+            context_.netlink.list_filter_handles(tunnel.ifindex),
+            [](uint32_t handle) { return handle != bridge::kEgressSite.filter_handle; })) {
+      settings.emplace_back("a tc filter");
+    }
+    for (const std::string& setting : settings) {
+      add_problem("VXLAN device {} has {}, which overlayd does not preserve", tunnel.name, setting);
+    }
+    const uint32_t required_mtu = std::min(
+        tunnel.mtu + kVxlanOverhead, get_address_holder(context_.links, context_.view.address).mtu);
+    if (context_.underlay_mtu < required_mtu) {
+      add_problem(
+          "VXLAN device {} sends packets of up to {} bytes, but overlayd's underlay_mtu is {}",
+          tunnel.name, required_mtu, context_.underlay_mtu);
+    }
+  }
+
+  void check_guest_ports() {
+    const std::map<int, uint64_t> macs = view_.identify_ports(network_, view_.has_tag_rules);
+    for (const Link& port : network_.guest_ports) {
+      const auto mac = macs.find(port.ifindex);
+      if (mac == macs.end()) {
+        add_problem("port {} of bridge {} matches no adopted VM of VNI {} in the inventory",
+                    port.name, network_.bridge.name, network_.vni);
+        continue;
+      }
+      for (const FdbEntry& entry : network_.fdb_entries) {
+        if (entry.ifindex == port.ifindex && entry.mac != mac->second &&
+            !context_.ignored_macs.contains(entry.mac)) {
+          add_problem("port {} uses MAC address {}, but its VM has {}", port.name,
+                      format_mac(entry.mac), format_mac(mac->second));
+        }
+      }
+    }
+  }
+
+  void check_remote_entries() {
+    const Link& tunnel = network_.vxlan_device;
+    std::set<uint64_t> unlisted_macs;
+    for (const FdbEntry& entry : network_.fdb_entries) {
+      if (entry.has_overrides) {
+        add_problem("{} forwards {} with its own UDP port, VNI, next hop or IPv6 address",
+                    tunnel.name, format_mac(entry.mac));
+      }
+      if (entry.ifindex == tunnel.ifindex && entry.mac != 0 &&
+          !view_.remote_address_by_mac.contains(entry.mac) &&
+          std::ranges::count(view_.local_vms, entry.mac, &LocalVm::mac) == 0 &&
+          !context_.ignored_macs.contains(entry.mac)) {
+        unlisted_macs.insert(entry.mac);
+      }
+    }
+    for (const uint64_t mac : unlisted_macs) {
+      add_problem(
+          "{0} leads to MAC address {1}, which no VM of VNI {2} has; add it to the inventory, or "
+          "pass --ignore-mac {1} if it is that of another host's bridge",
+          tunnel.name, format_mac(mac), network_.vni);
+    }
+  }
+
+ private:
+  template <typename... Arguments>
+  void add_problem(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    problems_.push_back(fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+  const TakeOverContext& context_;
+  const StockNetwork& network_;
+  const NetworkView& view_;
+  std::vector<std::string>& problems_;
+};
 
 }  // namespace
 
-std::vector<std::string> list_take_over_problems(const HostView& view,
-                                                 std::span<const StockNetwork> networks) {
+std::vector<StockNetwork> read_stock_networks(Netlink& netlink, std::span<const Link> links) {
+  if (const auto problems = bridge::list_layout_problems(links); !problems.empty()) {
+    throw RefusalError(fmt::to_string(fmt::join(problems, "\n  ")));
+  }
+  return bridge::find_stock_networks(links, netlink.list_fdb_entries());
+}
+
+std::vector<std::string> list_other_port_problems(std::span<const Link> links) {
   std::vector<std::string> problems;
-  for (const StockNetwork& network : networks) {
-    if (!network.bridge.addresses.empty()) {
-      problems.push_back(fmt::format("bridge {} has the address {}, which no VM could reach",
-                                     network.bridge.name,
-                                     common::format_ipv4(network.bridge.addresses.front())));
-    }
-    for (const Link& port : network.guest_ports) {
-      check_guest_port(view, network, port, problems);
+  for (const Link& link : links) {
+    if (link.vxlan && link.vxlan->udp_port != bridge::kVxlanUdpPort && link.master_ifindex != 0) {
+      problems.push_back(fmt::format("VXLAN device {} has dstport {}, and overlayd uses only {}",
+                                     link.name, link.vxlan->udp_port, bridge::kVxlanUdpPort));
     }
   }
-  for (const FdbChange& removal : plan_fdb_changes(view, networks).foreign_removals) {
+  return problems;
+}
+
+std::vector<std::string> list_take_over_problems(const TakeOverContext& context,
+                                                 std::span<const StockNetwork> networks) {
+  // A device on another UDP port is left alone unless it carries one of the inventory's networks.
+  std::vector<Link> inventory_tunnels;
+  std::ranges::copy_if(context.links, std::back_inserter(inventory_tunnels), [&](const Link& link) {
+    return link.vxlan && context.view.networks_by_vni.contains(link.vxlan->vni);
+  });
+  std::vector<std::string> problems =
+      list_other_port_problems(networks.empty() ? context.links : inventory_tunnels);
+  for (const StockNetwork& network : networks) {
+    NetworkCheck check(context, network, problems);
+    check.check_bridge();
+    check.check_tunnel();
+    check.check_guest_ports();
+    check.check_remote_entries();
+  }
+  for (const FdbChange& removal : plan_fdb_changes(context.view, networks).foreign_removals) {
     problems.push_back(fmt::format("{} forwards {} to {}, which is not a host in the inventory",
-                                   removal.device_name, common::format_mac(removal.entry.mac),
+                                   removal.device_name, format_mac(removal.entry.mac),
                                    common::format_ipv4(removal.entry.remote_address.value_or(0))));
   }
   return problems;
@@ -57,7 +176,7 @@ std::vector<std::string> list_hand_back_problems(const HostView& view,
   for (const auto& [vni, network_view] : view.networks_by_vni) {
     const auto network = std::ranges::find(networks, vni, &StockNetwork::vni);
     for (const LocalVm& vm : network_view.local_vms) {
-      if (vm.interface.empty()) {
+      if (!vm.is_adopted) {
         problems.push_back(fmt::format("the port type of VM {} is not adopted", vm.name));
       } else if (network == networks.end()) {
         problems.push_back(fmt::format("no VXLAN device has VNI {} of VM {}", vni, vm.name));

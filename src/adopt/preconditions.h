@@ -1,18 +1,32 @@
-// Finds the traffic that a change of owner would cut off. Each function returns one sentence for
-// each problem.
+// Finds what a change of owner would not preserve. Each list has one sentence for each problem.
 #pragma once
 
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "adopt/host_view.h"
-#include "adopt/stock_host.h"
 
 namespace overlay::adopt {
 
-/// What the kernel forwards and overlayd would not.
-std::vector<std::string> list_take_over_problems(const HostView& view,
+/// Throws RefusalError for a layout that overlayd cannot replace, even by force.
+std::vector<StockNetwork> read_stock_networks(Netlink& netlink, std::span<const Link> links);
+
+/// The bridges whose VXLAN device uses a UDP port other than 4789.
+std::vector<std::string> list_other_port_problems(std::span<const Link> links);
+
+struct TakeOverContext {
+  Netlink& netlink;
+  const HostView& view;
+  std::span<const Link> links;
+  /// That of overlayd.
+  uint32_t underlay_mtu;
+  std::set<uint64_t> ignored_macs;
+};
+
+/// What the kernel does and overlayd would not.
+std::vector<std::string> list_take_over_problems(const TakeOverContext& context,
                                                  std::span<const StockNetwork> networks);
 /// What overlayd forwards and the kernel would not.
 std::vector<std::string> list_hand_back_problems(const HostView& view,

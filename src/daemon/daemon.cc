@@ -57,6 +57,7 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
           config, loop_, host_, gate_,
           {.collect_notifications = [this] { collect_notifications(); },
            .on_aborted = [this] { loop_.post_task([this] { handle_controller_messages(); }); }}),
+      adopted_ports_(config, loop_, host_, [this] { return handover_.is_active(); }),
       admin_server_(loop_, host_.admin_listener.get(),
                     {.on_request = std::bind_front(&Daemon::handle_admin_request, this),
                      .on_connection_closed = [this] { handover_.on_connection_closed(); }}),
@@ -162,15 +163,25 @@ schema::Hello Daemon::make_hello() const {
 schema::HostStatus Daemon::get_host_status() const {
   schema::HostStatus status = host_.state.get_status();
   if (status.error().empty() && host_.data_plane) {
-    status.set_error(host_.data_plane->get_ports().get_error());
+    status.set_error(host_.data_plane->get_error());
   } else if (status.error().empty()) {
     status.set_error(start_error_);
+  }
+  if (status.error().empty()) {
+    status.set_error(adopted_ports_.get_error());
   }
   return status;
 }
 
 StatusSources Daemon::get_status_sources() const {
-  return {config_, host_, get_host_status(), controller_endpoint_};
+  return {config_, host_, get_host_status(), controller_endpoint_,
+          [this] { return collect_counters(); }};
+}
+
+CounterMap Daemon::collect_counters() const {
+  CounterMap counters = host_.data_plane->collect_counters();
+  adopted_ports_.add_counters(counters);
+  return counters;
 }
 
 bool Daemon::has_usable_state() const {
@@ -252,6 +263,7 @@ void Daemon::become_live_if_allowed() {
     }
   });
   host_.data_plane->get_ports().remove_stale_sockets();
+  adopted_ports_.update_ports();
   on_ready_();
   on_live();
 }
@@ -300,6 +312,7 @@ void Daemon::handle_controller_messages() {
       handle_controller_message(message);
     }
   }
+  adopted_ports_.update_ports();
   controller_.set_hello(make_hello());
   start_save();
   become_live_if_allowed();
@@ -397,7 +410,7 @@ void Daemon::send_telemetry() {
   }
   // A protobuf map has no stable encoding, so the counters are hashed separately.
   std::string content = telemetry.SerializeAsString();
-  for (const auto& [name, value] : host_.data_plane->collect_counters()) {
+  for (const auto& [name, value] : collect_counters()) {
     (*telemetry.mutable_counters())[name] = value;
     fmt::format_to(std::back_inserter(content), "{},", value);
   }
@@ -415,6 +428,9 @@ void Daemon::run_periodic_work() {
   }
   if (!handover_.is_active()) {
     host_.record->compact_log();
+  }
+  if (!handover_.is_active() && host_.data_plane->check_devices()) {
+    send_status();
   }
   if (!handover_.is_active() && host_.data_plane->get_ports().may_lack_ports()) {
     host_.data_plane->apply_changes({}, host_.state.get_tables());
@@ -456,6 +472,11 @@ void Daemon::handle_admin_request(const admin::Request& request,
     case admin::Request::kGetStatus:
       refresh_engine_report();
       response.set_status_json(format_status_json(get_status_sources()));
+      break;
+    case admin::Request::kBindPorts:
+      for (const std::string& problem : adopted_ports_.reload_classifier()) {
+        response.add_problems(problem);
+      }
       break;
     case admin::Request::kReloadKeys:
       reload_control_keys();

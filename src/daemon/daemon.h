@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "daemon/admin_server.h"
+#include "daemon/adopted_ports.h"
 #include "daemon/command_runner.h"
 #include "daemon/controller_client.h"
 #include "daemon/handover_source.h"
@@ -32,6 +33,7 @@ class Daemon {
   schema::Hello make_hello() const;
   schema::HostStatus get_host_status() const;
   StatusSources get_status_sources() const;
+  CounterMap collect_counters() const;
 
   /// True if the host has tables and an assignment under which this build may run.
   bool has_usable_state() const;
@@ -74,6 +76,7 @@ class Daemon {
   StartGate gate_{*host_.record};
   StateFile state_file_;
   HandoverSource handover_;
+  AdoptedPorts adopted_ports_;
   AdminServer admin_server_;
   CommandRunner commands_;
   datapath::TableSource table_source_;

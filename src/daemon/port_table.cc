@@ -5,16 +5,24 @@
 #include <algorithm>
 #include <set>
 
-#include "common/relay_name.h"
+#include "bridge/device_identity.h"
 #include "daemon/record_entries.h"
 
 namespace overlay::daemon {
 namespace {
 
 bool has_same_device(const schema::Vm& left, const schema::Vm& right) {
-  return left.port_type() == right.port_type() &&
-         (left.port_type() == schema::PORT_TYPE_VHOST_USER ? left.name() == right.name()
-                                                           : left.interface() == right.interface());
+  if (left.port_type() != right.port_type()) {
+    return false;
+  }
+  switch (left.port_type()) {
+    case schema::PORT_TYPE_VHOST_USER:
+      return left.name() == right.name();
+    case schema::PORT_TYPE_ADOPTED:
+      return left.vni() == right.vni() && left.mac() == right.mac();
+    default:
+      return left.interface() == right.interface();
+  }
 }
 
 }  // namespace
@@ -107,10 +115,15 @@ std::unique_ptr<io::Port> PortTable::create_port(const schema::Vm& vm) const {
         throw std::runtime_error("its name is not a file name");
       }
       return io::create_vhost_user_port(get_socket_path(vm), vm.mac());
-    case schema::PORT_TYPE_TAP:
-      return io::create_tap_port(vm.interface());
+    case schema::PORT_TYPE_TAP: {
+      // A device of another VM is not even opened. A new one can be marked only afterwards.
+      bridge::claim_tap_device(vm);
+      std::unique_ptr<io::Port> port = io::create_tap_port(vm.interface());
+      bridge::claim_tap_device(vm);
+      return port;
+    }
     case schema::PORT_TYPE_ADOPTED:
-      return io::create_tap_port(common::get_relay_name(vm.interface()));
+      return io::create_tap_port(bridge::resolve_relay_name(vm));
     default:
       throw std::runtime_error(fmt::format("unknown port type {}", int{vm.port_type()}));
   }
@@ -118,6 +131,16 @@ std::unique_ptr<io::Port> PortTable::create_port(const schema::Vm& vm) const {
 
 void PortTable::import_port(const schema::Vm& vm, io::ExportedDevice exported,
                             uint32_t worker_index) {
+  // Release 0.2.0 left its devices without an identity.
+  try {
+    if (vm.port_type() == schema::PORT_TYPE_ADOPTED) {
+      bridge::resolve_relay_name(vm);
+    } else if (vm.port_type() == schema::PORT_TYPE_TAP) {
+      bridge::claim_tap_device(vm);
+    }
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("cannot mark the device of VM '{}': {}", vm.name(), error.what());
+  }
   entries_[{vm.vni(), vm.mac()}] = {vm,
                                     vm.port_type() == schema::PORT_TYPE_VHOST_USER
                                         ? io::import_vhost_user_port(std::move(exported))

@@ -124,7 +124,7 @@ void add_peer_metrics(const std::vector<schema::PeerReport>& peers, MetricList& 
 }  // namespace
 
 std::string format_status_json(const StatusSources& sources) {
-  const auto& [config, host, status, controller_endpoint] = sources;
+  const auto& [config, host, status, controller_endpoint, collect_counters] = sources;
   const auto& assignment = host.state.get_assignment();
   const auto* udp_config = std::get_if<io::UdpUplinkConfig>(&config.uplink.device);
   DataPlane* data_plane = host.data_plane.get();
@@ -136,6 +136,7 @@ std::string format_status_json(const StatusSources& sources) {
       {"formats", get_format_names(config.uplink.formats)},
       {"vxlan_receive_port", udp_config != nullptr ? udp_config->vxlan_receive_port
                                                    : wire::kFormatInfo[wire::kVxlan].udp_port},
+      {"underlay_mtu", config.underlay_mtu},
       {"is_live", data_plane != nullptr},
       {"is_connected", !controller_endpoint.empty()},
       {"controller", controller_endpoint},
@@ -150,7 +151,7 @@ std::string format_status_json(const StatusSources& sources) {
       {"ports", data_plane != nullptr ? describe_ports(data_plane->get_ports()) : Json::array()},
       {"peers",
        data_plane != nullptr ? describe_peers(data_plane->summarize_peers()) : Json::array()},
-      {"counters", data_plane != nullptr ? data_plane->collect_counters() : CounterMap()}};
+      {"counters", data_plane != nullptr ? collect_counters() : CounterMap()}};
   return document.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
@@ -187,7 +188,7 @@ std::string format_status_text(const std::string& status_json) {
 }
 
 std::string format_metrics(const StatusSources& sources) {
-  const auto& [config, host, status, controller_endpoint] = sources;
+  const auto& [config, host, status, controller_endpoint, collect_counters] = sources;
   MetricList metrics;
   metrics.add_gauge(
       "build_info", "The host's name and build", 1,
@@ -213,7 +214,7 @@ std::string format_metrics(const StatusSources& sources) {
   if (host.data_plane) {
     metrics.add_gauge("ports", "VM ports", host.data_plane->get_ports().get_entries().size());
     add_peer_metrics(host.data_plane->summarize_peers(), metrics);
-    add_counter_metrics(host.data_plane->collect_counters(), metrics);
+    add_counter_metrics(sources.collect_counters(), metrics);
   }
   return metrics.serialize_families();
 }

@@ -13,6 +13,8 @@ struct StatusSources {
   schema::HostStatus status;
   /// Empty while the host has no controller.
   std::string controller_endpoint;
+  /// Only while the host is live.
+  std::function<CounterMap()> collect_counters;
 };
 
 /// The fields are listed in docs/overlayd.md.

@@ -20,6 +20,7 @@ class TableSet {
   bool is_loaded() const { return is_loaded_; }
   uint64_t get_revision() const { return revision_; }
   size_t get_host_count() const { return hosts_.size(); }
+  const std::map<uint32_t, schema::Network>& get_networks() const { return networks_; }
   const std::map<VmIdentifier, schema::Vm>& get_vms() const { return vms_; }
   bool is_unmanaged(uint32_t address) const {
     const auto entry = hosts_.find(address);

@@ -1,6 +1,7 @@
 overlay_add_test(adopt_test
-  SOURCES owner_change_test.cc stock_host_test.cc
+  SOURCES identity_test.cc owner_change_test.cc stock_host_test.cc
   LIBRARIES overlay_adopt overlay_wire)
 
 include(../interop/lab_tests.cmake)
 add_lab_tests(adopt test_commands.py)
+add_lab_tests(adopt test_bridges.py)

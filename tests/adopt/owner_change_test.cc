@@ -15,6 +15,8 @@
 #include <thread>
 
 #include "adopt/gate.h"
+#include "bridge/device_identity.h"
+#include "bridge/port_binder.h"
 #include "tests/adopt/private_network.h"
 #include "tests/wire/packet_builder.h"
 
@@ -22,6 +24,7 @@ namespace overlay::adopt {
 namespace {
 
 using namespace std::chrono_literals;
+using namespace bridge;
 using common::FileDescriptor;
 using overlay::testing::Buffer;
 using overlay::testing::PacketBuilder;
@@ -96,8 +99,7 @@ Sequences read_sequences(const FileDescriptor& source) {
   return sequences;
 }
 
-class OwnerChangeTest : public PrivateNetworkTest,
-                        public ::testing::WithParamInterface<IngressHook> {
+class OwnerChangeTest : public PrivateNetworkTest, public ::testing::WithParamInterface<HookType> {
  protected:
   void SetUp() override {
     run_shell(R"(
@@ -106,20 +108,21 @@ class OwnerChangeTest : public PrivateNetworkTest,
       ip neighbour add 192.0.2.2 lladdr 02:00:00:00:00:98 dev uplink
       ip link add br7 up type bridge
       ip link add vx7 master br7 up type vxlan id 7 dstport 4789 local 192.0.2.1 remote 192.0.2.2
-      ip link set guest master br7 txqueuelen 32767 up
-      ip link set relay txqueuelen 32767 up)");
+      ip link set guest address fe:00:00:00:00:0a master br7 txqueuelen 32767 up)");
+    run_shell("ip link set " + get_relay_name(7, kGuestMac) + " txqueuelen 32767 up");
     const int buffer_size = 256 << 20;
     setsockopt(socket_.get(), SOL_SOCKET, SO_RCVBUFFORCE, &buffer_size, sizeof buffer_size);
     const sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(kReceivePort)};
     ASSERT_EQ(bind(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
-    steering_.get_state().host_address = htonl(kHostAddress);
-    steering_.get_state().receive_port = htons(kReceivePort);
     attach_devices();
   }
 
   void attach_devices() {
     steering_.attach_uplink(if_nametoindex("uplink"));
-    steering_.attach_guest(if_nametoindex("guest"), if_nametoindex("relay"));
+    AdoptedNetworks networks;
+    networks[7].vms_by_mac[kGuestMac] = {.interface = "guest"};
+    EXPECT_THAT(PortBinder(netlink_, steering_).bind_ports(netlink_.list_links(), networks),
+                IsEmpty());
   }
 
   OwnerChangeResult run_change(SteeringOwner new_owner, std::function<bool()> flush) {
@@ -166,10 +169,11 @@ class OwnerChangeTest : public PrivateNetworkTest,
   }
 
   FileDescriptor guest_ = create_tap("guest");
-  FileDescriptor relay_ = create_tap("relay");
+  FileDescriptor relay_ = create_tap(get_relay_name(7, kGuestMac));
   FileDescriptor uplink_ = create_tap("uplink");
   FileDescriptor socket_{socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
-  Steering steering_ = Steering::load_program(GetParam());
+  Steering steering_ = Steering::install_classifier(
+      netlink_, {GetParam(), kHostAddress, kReceivePort, kOwnerKernel});
 };
 
 TEST_P(OwnerChangeTest, TakeOverSplitsEachDirectionAtOnePacket) {
@@ -266,21 +270,20 @@ TEST_P(OwnerChangeTest, HeldOffloadPacketsAndVlanFramesEqualThoseThatPassDirectl
 
 TEST_P(OwnerChangeTest, LaterProcessFindsTheStateThroughTheAttachments) {
   steering_.set_owner(kOwnerDaemon);
-  const std::vector<Link> links = netlink_.list_links();
-  const std::optional<Steering> found = Steering::find_attached(links);
+  const std::optional<Steering> found = Steering::find_classifier();
   EXPECT_TRUE(found && found->get_owner() == kOwnerDaemon);
-  for (const Link& link : links) {
-    detach_classifier(link.ifindex);
-  }
-  EXPECT_FALSE(Steering::find_attached(links));
+  Steering::remove_classifier(netlink_);
+  EXPECT_FALSE(Steering::find_classifier());
 }
 
 // SetUp() has added the clsact qdiscs, so this holds for both hooks.
 TEST_P(OwnerChangeTest, DetachingAndAttachingUnderTrafficLosesNothing) {
   const Sequences sent = run_under_traffic([&] {
     for (int round = 0; round < 3; ++round) {
-      detach_classifier(if_nametoindex("uplink"));
-      detach_classifier(if_nametoindex("guest"));
+      for (const char* name : {"uplink", "guest", "vx7"}) {
+        detach_program(if_nametoindex(name), kIngressSite);
+        detach_program(if_nametoindex(name), kEgressSite);
+      }
       attach_devices();
     }
   });
@@ -289,7 +292,7 @@ TEST_P(OwnerChangeTest, DetachingAndAttachingUnderTrafficLosesNothing) {
 }
 
 INSTANTIATE_TEST_SUITE_P(BothHooks, OwnerChangeTest,
-                         ::testing::Values(IngressHook::kTcx, IngressHook::kClsact));
+                         ::testing::Values(HookType::kTcx, HookType::kClsact));
 
 }  // namespace
 }  // namespace overlay::adopt

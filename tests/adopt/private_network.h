@@ -8,7 +8,7 @@
 #include <cstdlib>
 #include <string>
 
-#include "adopt/stock_host.h"
+#include "adopt/preconditions.h"
 #include "common/system_error.h"
 
 namespace overlay::adopt {
@@ -24,7 +24,7 @@ class PrivateNetworkTest : public ::testing::Test {
   }
 
   std::vector<StockNetwork> read_networks() {
-    return find_stock_networks(netlink_.list_links(), netlink_.list_fdb_entries());
+    return read_stock_networks(netlink_, netlink_.list_links());
   }
 };
 

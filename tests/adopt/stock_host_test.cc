@@ -1,10 +1,12 @@
 // Import, forwarding entries and preconditions, against real bridges and VXLAN devices.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <linux/if_link.h>
 
 #include "adopt/fdb_sync.h"
 #include "adopt/import.h"
 #include "adopt/preconditions.h"
+#include "adopt/vxlan_settings.h"
 #include "inventory/inventory_file.h"
 #include "tests/adopt/private_network.h"
 
@@ -66,6 +68,12 @@ class StockHostTest : public PrivateNetworkTest {
     std::vector<std::string> lines;
     std::ranges::transform(changes, std::back_inserter(lines), format_fdb_change);
     return lines;
+  }
+
+  std::vector<std::string> list_problems(std::set<uint64_t> ignored_macs = {}) {
+    return list_take_over_problems(
+        {netlink_, build_view(""), netlink_.list_links(), 1600, std::move(ignored_macs)},
+        read_networks());
   }
 
   const std::string local_vm_ =
@@ -142,20 +150,91 @@ TEST_F(StockHostTest, PrintedChangesAreInputForBridgeBatch) {
 TEST_F(StockHostTest, EntryToUnknownHostSurvivesSyncAndBlocksTakeOver) {
   run_shell("bridge fdb append 00:00:00:00:00:00 dev vx7 self permanent dst 192.0.2.77");
   EXPECT_THAT(run_sync(build_view("")), IsEmpty());
-  EXPECT_THAT(list_take_over_problems(build_view(""), read_networks()),
-              ElementsAre(HasSubstr("192.0.2.77, which is not a host")));
+  EXPECT_THAT(list_problems(), ElementsAre(HasSubstr("192.0.2.77, which is not a host")));
 }
 
 TEST_F(StockHostTest, TakeOverNamesTheTrafficThatItWouldCutOff) {
-  EXPECT_THAT(list_take_over_problems(build_view(""), read_networks()), IsEmpty());
+  EXPECT_THAT(list_problems(), IsEmpty());
   run_shell(R"(
     ip address add 10.0.0.254/24 dev br7
     bridge fdb add 02:00:00:00:00:08 dev vnet0 master static
     ip tuntap add vnet1 mode tap
     ip link set vnet1 master br7)");
-  EXPECT_THAT(list_take_over_problems(build_view(""), read_networks()),
+  EXPECT_THAT(list_problems(),
               UnorderedElementsAre(HasSubstr("10.0.0.254"), HasSubstr("02:00:00:00:00:08"),
                                    HasSubstr("port vnet1")));
+}
+
+TEST_F(StockHostTest, TakeOverNamesEachVxlanSettingThatItWouldNotPreserve) {
+  for (const std::string setting : {"tos inherit", "tos 0x28", "ttl 8", "ttl inherit", "remcsumtx",
+                                    "remcsumrx", "gbp", "proxy", "rsc", "srcport 1000 2000"}) {
+    run_shell("ip link delete vx7; ip link add vx7 master br7 type vxlan id 7 dstport 4789 " +
+              setting);
+    const std::string name = setting.starts_with("srcport") ? "srcport" : setting;
+    EXPECT_THAT(list_problems(), ElementsAre(HasSubstr("vx7 has " + name)));
+  }
+}
+
+TEST(VxlanSettingsTest, UnknownAttributeIsAcceptedOnlyWithValueZero) {
+  EXPECT_THAT(list_unsupported_settings({{{900, std::string(4, '\0')}}}), IsEmpty());
+  EXPECT_THAT(list_unsupported_settings({{{900, "\1"}, {901, ""}}}),
+              ElementsAre(HasSubstr("attribute 900"), HasSubstr("attribute 901")));
+}
+
+TEST_F(StockHostTest, TakeOverNamesWhatElseItWouldNotPreserve) {
+  struct Case {
+    std::string change, undo, problem;
+  };
+  for (const auto& [change, undo, problem] : std::vector<Case>{
+           {"tc qdisc add dev vx7 root tbf rate 1mbit burst 9k limit 9k",
+            "tc qdisc delete dev vx7 root", "the qdisc tbf"},
+           {"tc qdisc add dev vx7 clsact; tc filter add dev vx7 egress u32 match u8 0 0 flowid :1",
+            "tc qdisc delete dev vx7 clsact", "a tc filter"},
+           {"bridge link set dev vx7 flood off", "bridge link set dev vx7 flood on", "flood off"},
+           {"ip link set br7 type bridge stp_state 1", "ip link set br7 type bridge stp_state 0",
+            "stp_state"},
+           {"ip address add fd00::1/64 dev br7", "ip address flush dev br7", "fd00::1"},
+           {"ip link set uplink mtu 9000; ip link set vx7 mtu 8950", "ip link set vx7 mtu 1450",
+            "up to 9000 bytes"},
+           {"bridge fdb append 00:00:00:00:00:00 dev vx7 dst 192.0.2.2 port 8472",
+            "bridge fdb delete 00:00:00:00:00:00 dev vx7", "its own UDP port"},
+           {"ip link delete vx7; ip link add vx7 master br7 type vxlan id 7 dstport 8472",
+            "ip link delete vx7", "dstport 8472"}}) {
+    run_shell(change);
+    EXPECT_THAT(list_problems(), ElementsAre(HasSubstr(problem)));
+    run_shell(undo);
+    EXPECT_THAT(list_problems(), IsEmpty());
+  }
+}
+
+// Some kernels are built without VLAN filtering, so the attribute is set here.
+TEST_F(StockHostTest, TakeOverNamesVlanFiltering) {
+  std::vector<StockNetwork> networks = read_networks();
+  networks.at(0).bridge.settings[IFLA_BR_VLAN_FILTERING] = "\1";
+  EXPECT_THAT(
+      list_take_over_problems({netlink_, build_view(""), netlink_.list_links(), 1600}, networks),
+      ElementsAre(HasSubstr("br7 has vlan_filtering")));
+}
+
+TEST_F(StockHostTest, TakeOverNamesAnUnlistedAddressBehindAnotherHost) {
+  run_shell("bridge fdb add 00:00:5e:00:01:07 dev vx7 master dynamic");
+  EXPECT_THAT(list_problems(), ElementsAre(HasSubstr("00:00:5e:00:01:07")));
+  EXPECT_THAT(list_problems({0x00005e000107}), IsEmpty());
+}
+
+TEST_F(StockHostTest, ImportFollowsAVmToItsNewInterfaceAndDoesNotReuseItsEntry) {
+  run_shell(R"(
+    ip link set vnet0 down; ip link set vnet0 name vnet1
+    ip tuntap add vnet0 mode tap
+    ip link set vnet0 master br7 up
+    bridge fdb add 02:00:00:00:00:05 dev vnet0 master static)");
+  const schema::InventorySpec spec = run_import(parse_fleet(local_vm_));
+  std::vector<std::string> vms;
+  for (const schema::VmSpec& entry : spec.vms()) {
+    const schema::Vm& vm = entry.vm();
+    vms.push_back(fmt::format("{} {} {} tags", vm.name(), vm.interface(), vm.tags_size()));
+  }
+  EXPECT_THAT(vms, UnorderedElementsAre("web vnet1 1 tags", "local-vnet0 vnet0 0 tags"));
 }
 
 TEST_F(StockHostTest, HandBackNamesTheTrafficThatItWouldCutOff) {

@@ -46,23 +46,23 @@ def change_owner(lab, command, host="h0"):
 
 
 def read_host_state(lab, host="h0"):
-    """Returns whether it is managed, has the classifier, has GRO and has a VXLAN device up."""
+    """Returns whether it is managed, has the classifier, has its record and has a raised MTU."""
     hosts = json.loads(lab.run_overlayctl("status", "--json"))["hosts"]
-    devices = lab.run_shell(host, f"{PROGRAM} status; ethtool -k eth0; "
-                                  "ip -details link show up type vxlan")
+    record = f"{lab.info['hosts'][host]['runtime_directory']}/adoption.json"
+    output = lab.run_shell(host, f"{PROGRAM} status; ip link show type vxlan; cat {record} || :")
     return (next(entry["is_managed"] for entry in hosts if entry["name"] == host),
-            "devices: eth0" in devices, "generic-receive-offload: on" in devices,
-            "dstport 4789" in devices)
+            "devices: eth0" in output, "uplinks" in output, "mtu 65535" in output)
 
 
-STATE_AFTER = {"take-over": (True, True, True, False), "hand-back": (False, False, True, True)}
+STATE_AFTER = {"take-over": (True, True, True, True), "hand-back": (False, False, False, False)}
 OPPOSITE = {"take-over": "hand-back", "hand-back": "take-over"}
 
 
 def test_import_of_every_host_gives_the_fleets_inventory(lab):
     text = ""
     for host in lab.info["hosts"]:
-        text = lab.run_command(host, PROGRAM, "import", "--host", host, "--merge", "/dev/stdin",
+        options = ["--merge", "/dev/stdin"] if text else []
+        text = lab.run_command(host, PROGRAM, "import", "--host", host, *options,
                                input_text=text).stdout
     inventory = tomllib.loads(text)
     assert {host["name"]: host["address"] for host in inventory["host"]} == {
@@ -145,7 +145,7 @@ def list_steps(lab, command):
     for line in trace.splitlines():
         system_call = line.partition("(")[0]
         counts[system_call] += 1
-        if re.search(r"BPF_PROG_(AT|DE)TACH|RTM_(NEW|SET)|TUNSETIFF|SIOCETHTOOL|^wait4", line):
+        if re.search(r"BPF_PROG_(AT|DE)TACH|RTM_(NEW|SET|DEL)|TUNSETIFF|SIOCETHTOOL|^wait4", line):
             steps.append((system_call, counts[system_call]))
     return steps
 

@@ -3,22 +3,30 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "common/file_descriptor.h"
+
 struct nl_sock;
 
-namespace overlay::adopt {
+namespace overlay::bridge {
+
+/// The payloads of nested netlink attributes, by type.
+class Attributes : public std::map<uint16_t, std::string> {
+ public:
+  /// Returns the payload in the byte order of the message, or 0 if the attribute is absent.
+  uint64_t get_integer(uint16_t type) const;
+};
 
 struct VxlanSettings {
   uint32_t vni = 0;
   uint32_t udp_port = 0;
   /// 0 if the route selects the source address.
   uint32_t local_address = 0;
-  /// The device takes the VNI from packet metadata, or uses GBP or GPE.
-  bool has_extensions = false;
 };
 
 struct Link {
@@ -27,12 +35,21 @@ struct Link {
   /// As in `ip link add type KIND`. Empty for a physical device.
   std::string kind;
   int master_ifindex = 0;
+  uint64_t mac = 0;
   uint32_t mtu = 0;
+  uint32_t max_mtu = 0;
   uint32_t queue_length = 0;
   bool is_up = false;
   bool has_carrier = false;
   /// IPv4 addresses of global scope.
   std::vector<uint32_t> addresses;
+  /// IPv4 and IPv6 addresses of global scope.
+  std::vector<std::string> address_texts;
+  std::vector<std::string> alternative_names;
+  std::string root_qdisc;
+  /// The settings of its kind, and those as a port of its master.
+  Attributes settings;
+  Attributes port_settings;
   std::optional<VxlanSettings> vxlan;
 };
 
@@ -45,9 +62,24 @@ struct FdbEntry {
   /// Set in the table of a VXLAN device, and absent in the table of a bridge.
   std::optional<uint32_t> remote_address;
   Kind kind = Kind::kStatic;
+  /// It has its own UDP port, VNI or next hop, or an IPv6 destination.
+  bool has_overrides = false;
 
   // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads a defaulted comparison.
   auto operator<=>(const FdbEntry&) const = default;
+};
+
+/// Tells whether any device has changed.
+class LinkMonitor {
+ public:
+  LinkMonitor();
+  /// Readable after a change.
+  int get_descriptor() const { return socket_.get(); }
+  /// True if there was a change since the last call.
+  bool consume_changes();
+
+ private:
+  common::FileDescriptor socket_;
 };
 
 class Netlink {
@@ -55,10 +87,18 @@ class Netlink {
   Netlink();
 
   std::vector<Link> list_links();
+  /// Leaves the addresses empty.
+  Link get_link(const std::string& name);
   void set_link_up(int ifindex, bool is_up);
   void set_queue_length(int ifindex, uint32_t packet_count);
-  /// True if the bridge of this port forwards to and from it.
-  bool is_port_forwarding(int ifindex);
+  void set_mtu(int ifindex, uint32_t mtu);
+  void add_alternative_name(int ifindex, const std::string& name);
+  void add_veth_pair(const std::string& name, const std::string& peer_name);
+  void delete_link(int ifindex);
+  /// Returns the kinds of the device's qdiscs, such as "htb" and "ingress".
+  std::vector<std::string> list_qdiscs(int ifindex);
+  /// Returns the handles of the device's tc ingress and egress filters.
+  std::vector<uint32_t> list_filter_handles(int ifindex);
 
   std::vector<FdbEntry> list_fdb_entries();
   /// Replaces the entry for a unicast MAC address, or appends a destination for MAC address 0.
@@ -69,4 +109,4 @@ class Netlink {
   std::unique_ptr<nl_sock, void (*)(nl_sock*)> socket_;
 };
 
-}  // namespace overlay::adopt
+}  // namespace overlay::bridge

@@ -4,9 +4,9 @@
 #include <span>
 #include <vector>
 
-#include "adopt/netlink.h"
+#include "bridge/netlink.h"
 
-namespace overlay::adopt {
+namespace overlay::bridge {
 
 struct StockNetwork {
   uint32_t vni = 0;
@@ -20,12 +20,17 @@ struct StockNetwork {
   std::vector<FdbEntry> fdb_entries;
 };
 
-/// Returns the networks on UDP port 4789 in VNI order. Throws RefusalError for a
-/// configuration that overlayd cannot replace.
+/// Returns the bridges that have a VXLAN device on UDP port 4789, in VNI order.
 std::vector<StockNetwork> find_stock_networks(std::span<const Link> links,
                                               std::span<const FdbEntry> fdb_entries);
 
-/// Returns the device that has `address`. Throws RefusalError if this is another machine.
-const Link& get_address_holder(std::span<const Link> links, uint32_t address);
+/// Returns one sentence for each VXLAN device on UDP port 4789 that does not have one VNI and one
+/// bridge to itself.
+std::vector<std::string> list_layout_problems(std::span<const Link> links);
 
-}  // namespace overlay::adopt
+/// Each returns null if there is no such device.
+const Link* find_link(std::span<const Link> links, int ifindex);
+const Link* find_link(std::span<const Link> links, std::string_view name);
+const Link* find_address_holder(std::span<const Link> links, uint32_t address);
+
+}  // namespace overlay::bridge

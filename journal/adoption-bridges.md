@@ -1,0 +1,63 @@
+# Where overlayd joins a stock host
+
+## Problem
+
+Release 0.2.0 redirected each guest's TAP device straight to its relay, and matched the two by
+interface name. Reproductions showed what that costs: isolated ports, bridge rules and rate caps
+stopped applying without a word, two restarted VMs that swapped `vnetN` names swapped their traffic,
+and every new TAP device needed a command with operator credentials.
+
+## Options
+
+Only the first and the last were built.
+
+| Design | Bridge rules, isolation, rate caps | Tag rules between local VMs | Cost |
+|---|---|---|---|
+| Redirect at the guest port (0.2.0, commit 4fbdbdc) | Lost. Each would have to be refused, or copied into `overlayd` | In `overlayd` | No bridge. Local frames cross `overlayd` |
+| One TAP device for each network in place of the VXLAN device | Kept, but rules that name the VXLAN device stop matching | None, and no source check for each port | A new port type. Fairness, moves and counters lose their unit, the VM |
+| Through the bridge, then every frame through `overlayd` | A local broadcast must be the intersection of two replications. Either it crosses the bridge twice, so limits count twice, or a rule toward the tunnel also blocks local copies | In `overlayd` | Local frames cross `overlayd` |
+| Through the bridge; relays behind the VXLAN device (chosen) | Kept: each frame crosses the bridge once, between the same two ports | One bit for each pair of ports, computed by `overlayd`'s own `Policy` | The bridge's cost on each frame. A broadcast from the tunnel to k local guests makes k² clones |
+
+The egress hook of the VXLAN device still sees the port on which the frame entered, so each VM keeps
+its own relay and `overlayd` needs no new port type. A frame from `overlayd` carries its destination's
+slot in `tc_index`, and the guests' egress hooks drop the other flooded copies. The mark would be the
+usual field, but any `meta mark set` rule overwrites it.
+
+The same egress hook is where an in-kernel fast path belongs: after the bridge's rules and in place of
+the relay.
+
+## Details that the design forced
+
+- A bridge learns from every frame, so the source check is in the classifier, before the bridge.
+  Otherwise a guest could draw another VM's frames to its port.
+- `overlayd` also replicates a local broadcast to local relays. The relay drops a frame whose source is
+  a resident of this host. The same rule drops what a migrated guest sent from its old host after the
+  bridge has carried newer frames, so a move costs frames in flight and no order.
+- A bridge drops a frame above the VXLAN device's MTU in silence. Sending such frames around the
+  bridge would let a guest escape its filters with large frames, so the MTU is raised instead.
+- A bridge passes frames for 01:80:c2:00:00:01-0f to the host's stack on the port itself, whatever they
+  contain. Dropping at the bridge device alone does not stop a router advertisement with that address.
+- `overlayd` keeps the maps itself. A separate agent would spare it `CAP_SYS_ADMIN`, but a host could
+  then confirm a rule change that a dead agent had not applied.
+
+## GRO and offloads
+
+The VXLAN devices now stay up, so GRO merges inner TCP segments before tc sees them. 0.2.0 turned GRO
+off on one device for the length of a command, which missed NICs below a bridge, bond or VLAN and any
+VXLAN device that came up later. A stock peer behind a veth pair also sends unsegmented packets with
+unfinished checksums. A UDP socket reports neither.
+
+| Option | Why not |
+|---|---|
+| Keep GRO off on every lower device | Slows the host's own traffic, and does nothing for veth |
+| Write the segment size into the VXLAN header and split in `overlayd` | Needs a guess for unfinished checksums, a UDP segmenter, and cannot know whether the IP IDs were fixed |
+| Send those packets through a veth pair without offloads (chosen) | Linux splits them as a NIC would. Costs two more passes through the backlog |
+
+A marker must not overtake a merged packet, so the classifier counts the packets of managed peers in
+the pair, and diverts all of them while the count is not zero.
+
+## C++ for BPF
+
+clang 14 compiles the program with `wire/headers.h` and the host's libstdc++ headers. libbpf takes a
+member function of a map's type for an unknown field, and the kernel rejects the BTF of a function with
+a reference parameter, so lookups are free functions and everything is inlined.

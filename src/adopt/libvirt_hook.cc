@@ -1,0 +1,103 @@
+#include "adopt/libvirt_hook.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <pugixml.hpp>
+#include <thread>
+
+#include "adopt/bridge_types.h"
+#include "adopt/daemon_client.h"
+#include "adopt/refusal_error.h"
+#include "bridge/adoption_record.h"
+#include "common/address.h"
+#include "common/toml_reader.h"
+
+namespace overlay::adopt {
+namespace {
+
+constexpr auto kPollInterval = std::chrono::milliseconds(50);
+
+/// Returns the fields of an entry of overlayd's list of ports, or null if the interface is not on
+/// the overlay.
+nlohmann::json describe_expected_port(pugi::xml_node interface,
+                                      const std::filesystem::path& runtime_directory,
+                                      std::span<const StockNetwork> adopted_networks) {
+  const std::string mac_text = interface.child("mac").attribute("address").value();
+  const auto mac = common::parse_mac(mac_text);
+  if (!mac) {
+    throw common::InputError(fmt::format("the domain has an invalid MAC address '{}'", mac_text));
+  }
+  const pugi::xml_node source = interface.child("source");
+  const std::filesystem::path path = source.attribute("path").value();
+  if (path.parent_path() == runtime_directory / "ports") {
+    return {{"type", "vhost-user"}, {"mac", common::format_mac(*mac)}, {"vm", path.stem()}};
+  }
+  for (const StockNetwork& network : adopted_networks) {
+    if (network.bridge.name == source.attribute("bridge").value()) {
+      return {{"type", "adopted"}, {"mac", common::format_mac(*mac)}, {"vni", network.vni}};
+    }
+  }
+  return nullptr;
+}
+
+/// Returns why the domain cannot start yet, or nothing.
+std::string find_missing_port(const std::vector<nlohmann::json>& expected_ports,
+                              const std::filesystem::path& runtime_directory) {
+  nlohmann::json ports;
+  try {
+    ports = read_daemon_status(runtime_directory).at("ports");
+  } catch (const std::runtime_error& error) {
+    return error.what();
+  }
+  for (const nlohmann::json& expected : expected_ports) {
+    const auto has_expected_fields = [&](nlohmann::json port) {
+      const nlohmann::json original = port;
+      port.update(expected);
+      return port == original;
+    };
+    if (std::none_of(ports.begin(), ports.end(), has_expected_fields)) {
+      return fmt::format(
+          "overlayd has no port {}; run `overlayctl vm add` or `overlayctl vm move` first",
+          expected.dump());
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+void wait_for_domain_ports(const std::string& domain_xml,
+                           const std::filesystem::path& runtime_directory,
+                           std::chrono::duration<double> timeout) {
+  pugi::xml_document document;
+  if (const pugi::xml_parse_result result = document.load_string(domain_xml.c_str()); !result) {
+    throw common::InputError(fmt::format("the domain's XML is invalid: {}", result.description()));
+  }
+  std::vector<StockNetwork> adopted_networks;
+  if (bridge::load_adoption_record(runtime_directory)) {
+    adopted_networks = bridge::find_stock_networks(Netlink().list_links(), {});
+  }
+  std::vector<nlohmann::json> expected_ports;
+  for (const pugi::xml_node interface :
+       document.child("domain").child("devices").children("interface")) {
+    if (auto port = describe_expected_port(interface, runtime_directory, adopted_networks);
+        !port.is_null()) {
+      expected_ports.push_back(std::move(port));
+    }
+  }
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  while (!expected_ports.empty()) {
+    const std::string problem = find_missing_port(expected_ports, runtime_directory);
+    if (problem.empty()) {
+      return;
+    }
+    if (std::chrono::steady_clock::now() > deadline) {
+      throw RefusalError(problem);
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+}  // namespace overlay::adopt

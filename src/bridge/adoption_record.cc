@@ -1,0 +1,80 @@
+#include "bridge/adoption_record.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "bridge/stock_host.h"
+#include "common/address.h"
+#include "common/file.h"
+
+namespace overlay::bridge {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kFileName = "adoption.json";
+
+}  // namespace
+
+std::vector<int> AdoptionRecord::find_uplinks(std::span<const Link> links, uint32_t host_address,
+                                              std::vector<std::string>& problems) const {
+  if (uplink_names.empty()) {
+    const Link* holder = find_address_holder(links, host_address);
+    if (holder == nullptr || holder->name == "lo") {
+      problems.push_back(
+          common::format_ipv4(host_address) +
+          " is on lo or on no device; name each device that receives VXLAN with --uplink");
+      return {};
+    }
+    return {holder->ifindex};
+  }
+  std::vector<int> ifindexes;
+  for (const std::string& name : uplink_names) {
+    if (const Link* link = find_link(links, name)) {
+      ifindexes.push_back(link->ifindex);
+    } else {
+      problems.push_back(fmt::format("--uplink {}: no such device", name));
+    }
+  }
+  return ifindexes;
+}
+
+void link_adoption_record(const fs::path& runtime_directory, const fs::path& state_directory) {
+  const fs::path link = runtime_directory / kFileName;
+  const fs::path target = fs::absolute(state_directory) / kFileName;
+  if (!fs::is_symlink(link) || fs::read_symlink(link) != target) {
+    fs::remove(link);
+    fs::create_symlink(target, link);
+  }
+}
+
+std::optional<AdoptionRecord> load_adoption_record(const fs::path& runtime_directory) {
+  const fs::path path = runtime_directory / kFileName;
+  if (!fs::exists(path)) {
+    return std::nullopt;
+  }
+  try {
+    const auto document = nlohmann::json::parse(common::read_file(path));
+    return AdoptionRecord{document.at("uplinks"),
+                          document.at("uses_clsact") ? HookType::kClsact : HookType::kTcx};
+  } catch (const nlohmann::json::exception& error) {
+    throw std::runtime_error(fmt::format("{}: {}", path.string(), error.what()));
+  }
+}
+
+void save_adoption_record(const fs::path& runtime_directory, const AdoptionRecord& record) {
+  const nlohmann::json document{{"uplinks", record.uplink_names},
+                                {"uses_clsact", record.hook_type == HookType::kClsact}};
+  common::write_file_atomically(fs::read_symlink(runtime_directory / kFileName), document.dump());
+}
+
+void remove_adoption_record(const fs::path& runtime_directory) {
+  if (const fs::path link = runtime_directory / kFileName; fs::exists(link)) {
+    const fs::path path = fs::read_symlink(link);
+    fs::remove(path);
+    common::sync_directory(path.parent_path());
+  }
+}
+
+}  // namespace overlay::bridge

@@ -1,0 +1,33 @@
+// The file that makes overlayd adopt its host again after a reboot. It is in the state directory,
+// and overlay-adopt reaches it through a symbolic link in the runtime directory.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "bridge/netlink.h"
+#include "bridge/tc_hook.h"
+
+namespace overlay::bridge {
+
+struct AdoptionRecord {
+  /// The devices on which VXLAN arrives. Empty selects the one that has the host's address.
+  std::vector<std::string> uplink_names;
+  HookType hook_type = HookType::kTcx;
+
+  /// Returns those that exist, and adds one sentence to `problems` for each other.
+  std::vector<int> find_uplinks(std::span<const Link> links, uint32_t host_address,
+                                std::vector<std::string>& problems) const;
+};
+
+void link_adoption_record(const std::filesystem::path& runtime_directory,
+                          const std::filesystem::path& state_directory);
+std::optional<AdoptionRecord> load_adoption_record(const std::filesystem::path& runtime_directory);
+void save_adoption_record(const std::filesystem::path& runtime_directory,
+                          const AdoptionRecord& record);
+void remove_adoption_record(const std::filesystem::path& runtime_directory);
+
+}  // namespace overlay::bridge

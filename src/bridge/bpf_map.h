@@ -1,0 +1,45 @@
+// The maps of a loaded BPF program. Every function throws std::runtime_error.
+#pragma once
+
+#include <bpf/bpf.h>
+
+#include <map>
+#include <memory>
+#include <string_view>
+
+#include "common/system_error.h"
+
+namespace overlay::bridge {
+
+common::FileDescriptor open_map(int program, std::string_view name);
+
+/// Maps the first `size` bytes of an array.
+std::shared_ptr<void> map_array(int program, std::string_view name, size_t size);
+
+template <typename Key, typename Value>
+class HashMap {
+ public:
+  HashMap(int program, std::string_view name) : map_(open_map(program, name)) {}
+
+  std::map<Key, Value> list_entries() const {
+    std::map<Key, Value> entries;
+    Key key{};
+    for (const Key* previous = nullptr; bpf_map_get_next_key(map_.get(), previous, &key) == 0;
+         previous = &key) {
+      if (Value value{}; bpf_map_lookup_elem(map_.get(), &key, &value) == 0) {
+        entries[key] = value;
+      }
+    }
+    return entries;
+  }
+  void set_entry(const Key& key, const Value& value) {
+    common::check_system_call(bpf_map_update_elem(map_.get(), &key, &value, BPF_ANY),
+                              "configure the classifier");
+  }
+  void remove_entry(const Key& key) { bpf_map_delete_elem(map_.get(), &key); }
+
+ private:
+  common::FileDescriptor map_;
+};
+
+}  // namespace overlay::bridge

@@ -1,0 +1,89 @@
+#include "bridge/device_identity.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+#include <net/if.h>
+
+#include <array>
+
+#include "bridge/stock_host.h"
+#include "wire/bytes.h"
+
+namespace overlay::bridge {
+namespace {
+
+constexpr std::string_view kMarkPrefix = "overlay-vni";
+
+/// 48 bits of an FNV-1a hash.
+std::string get_previous_relay_name(std::string_view interface) {
+  uint64_t hash = 0xcbf29ce484222325;
+  for (const unsigned char character : interface) {
+    hash = (hash ^ character) * 0x100000001b3;
+  }
+  return fmt::format("ovr{:012x}", hash & 0xffffffffffff);
+}
+
+}  // namespace
+
+std::string get_relay_name(uint32_t vni, uint64_t mac) {
+  // Nine bytes are twelve characters, which fill an interface name.
+  std::array<uint8_t, 10> bytes{};
+  wire::store_big_endian(bytes.data(), vni);
+  wire::store_mac(&bytes[4], mac);
+  return "ovr" + absl::WebSafeBase64Escape({reinterpret_cast<const char*>(&bytes[1]), 9});
+}
+
+std::string resolve_relay_name(const schema::Vm& vm) {
+  std::string name = get_relay_name(vm.vni(), vm.mac());
+  std::array<char, IFNAMSIZ> primary_name{};
+  if (if_indextoname(if_nametoindex(name.c_str()), primary_name.data()) != nullptr) {
+    return primary_name.data();
+  }
+  std::string previous_name = get_previous_relay_name(vm.interface());
+  if (if_nametoindex(previous_name.c_str()) != 0) {
+    Netlink netlink;
+    const Link link = netlink.get_link(previous_name);
+    if (link.alternative_names.empty()) {
+      netlink.add_alternative_name(link.ifindex, name);
+      return previous_name;
+    }
+  }
+  return name;
+}
+
+void claim_tap_device(const schema::Vm& vm) {
+  if (if_nametoindex(vm.interface().c_str()) == 0) {
+    return;
+  }
+  Netlink netlink;
+  const Link device = netlink.get_link(vm.interface());
+  if (device.kind != "tun") {
+    return;
+  }
+  if (device.master_ifindex != 0) {
+    for (const Link& link : netlink.list_links()) {
+      if (link.vxlan && link.master_ifindex == device.master_ifindex) {
+        throw std::runtime_error(
+            fmt::format("{} is on the bridge of VXLAN device {}; expected port type adopted",
+                        device.name, link.name));
+      }
+    }
+  }
+  // An alternative name is unique in its network namespace, and a VM can change its device.
+  const std::string mark =
+      fmt::format("{}{}-mac{:012x}-{}", kMarkPrefix, vm.vni(), vm.mac(), device.ifindex);
+  for (const std::string& name : device.alternative_names) {
+    if (name == mark) {
+      return;
+    }
+    if (name.starts_with(kMarkPrefix)) {
+      throw std::runtime_error(fmt::format(
+          "{0} belongs to another VM; if that guest has left it, run `ip link property del dev {0} "
+          "altname {1}`",
+          device.name, name));
+    }
+  }
+  netlink.add_alternative_name(device.ifindex, mark);
+}
+
+}  // namespace overlay::bridge

@@ -1,0 +1,355 @@
+#include "bridge/netlink.h"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+#include <linux/if.h>
+#include <linux/if_ether.h>
+#include <linux/pkt_sched.h>
+#include <netlink/msg.h>
+#include <netlink/route/addr.h>
+#include <netlink/route/classifier.h>
+#include <netlink/route/link.h>
+#include <netlink/route/link/veth.h>
+#include <netlink/route/neighbour.h>
+#include <netlink/route/qdisc.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <functional>
+#include <stdexcept>
+
+#include "common/address.h"
+#include "common/system_error.h"
+
+namespace overlay::bridge {
+namespace {
+
+using Cache = std::unique_ptr<nl_cache, decltype(&nl_cache_free)>;
+using LinkObject = std::unique_ptr<rtnl_link, decltype(&rtnl_link_put)>;
+
+void check_result(int result, std::string_view operation) {
+  if (result < 0) {
+    throw std::runtime_error(fmt::format("{}: {}", operation, nl_geterror(result)));
+  }
+}
+
+uint64_t load_big_endian(const void* data, size_t size) {
+  uint64_t value = 0;
+  for (size_t index = 0; index < size; ++index) {
+    value = value << 8 | static_cast<const uint8_t*>(data)[index];
+  }
+  return value;
+}
+
+template <typename Object, typename Load>
+void visit_objects(Load load, std::string_view operation,
+                   const std::function<void(Object*)>& visit) {
+  nl_cache* cache = nullptr;
+  check_result(load(&cache), operation);
+  const Cache owner(cache, nl_cache_free);
+  for (nl_object* object = nl_cache_get_first(cache); object != nullptr;
+       object = nl_cache_get_next(object)) {
+    visit(reinterpret_cast<Object*>(object));
+  }
+}
+
+int receive_entries(nl_sock* socket, nl_recvmsg_msg_cb_t append_entry, void* entries) {
+  const std::unique_ptr<nl_cb, decltype(&nl_cb_put)> callbacks(nl_cb_alloc(NL_CB_DEFAULT),
+                                                               nl_cb_put);
+  nl_cb_set(callbacks.get(), NL_CB_VALID, NL_CB_CUSTOM, append_entry, entries);
+  return nl_recvmsgs(socket, callbacks.get());
+}
+
+/// Repeats a dump that a concurrent change has interrupted.
+template <typename Entry, typename Request>
+std::vector<Entry> dump_entries(nl_sock* socket, int type, Request request,
+                                nl_recvmsg_msg_cb_t append_entry, std::string_view operation) {
+  constexpr int kMaxAttemptCount = 20;
+  for (int attempt = 1;; ++attempt) {
+    check_result(nl_send_simple(socket, type, NLM_F_DUMP, &request, sizeof request), operation);
+    std::vector<Entry> entries;
+    const int result = receive_entries(socket, append_entry, &entries);
+    if (result != -NLE_DUMP_INTR || attempt == kMaxAttemptCount) {
+      check_result(result, operation);
+      return entries;
+    }
+  }
+}
+
+std::vector<std::pair<uint16_t, std::string>> split_attributes(std::string_view bytes) {
+  std::vector<std::pair<uint16_t, std::string>> attributes;
+  int size = static_cast<int>(bytes.size());
+  for (const auto* attribute = reinterpret_cast<const nlattr*>(bytes.data());
+       nla_ok(attribute, size) != 0; attribute = nla_next(attribute, &size)) {
+    attributes.emplace_back(
+        nla_type(attribute),
+        std::string(static_cast<const char*>(nla_data(attribute)), nla_len(attribute)));
+  }
+  return attributes;
+}
+
+Attributes parse_attributes(std::string_view bytes) {
+  Attributes attributes;
+  std::ranges::move(split_attributes(bytes), std::inserter(attributes, attributes.end()));
+  return attributes;
+}
+
+std::string get_text(const std::string& payload) { return payload.substr(0, payload.find('\0')); }
+
+// libnl's link objects drop the attributes that it does not know, and a take-over must see them.
+int append_link(nl_msg* message, void* links) {
+  nlmsghdr* header = nlmsg_hdr(message);
+  const auto* info = static_cast<const ifinfomsg*>(nlmsg_data(header));
+  Attributes attributes =
+      parse_attributes({reinterpret_cast<const char*>(nlmsg_attrdata(header, sizeof *info)),
+                        static_cast<size_t>(nlmsg_attrlen(header, sizeof *info))});
+  Attributes kind = parse_attributes(attributes[IFLA_LINKINFO]);
+  const std::string& mac = attributes[IFLA_ADDRESS];
+  Link link{.ifindex = info->ifi_index,
+            .name = get_text(attributes[IFLA_IFNAME]),
+            .kind = get_text(kind[IFLA_INFO_KIND]),
+            .master_ifindex = static_cast<int>(attributes.get_integer(IFLA_MASTER)),
+            .mac = mac.size() == ETH_ALEN ? load_big_endian(mac.data(), ETH_ALEN) : 0,
+            .mtu = static_cast<uint32_t>(attributes.get_integer(IFLA_MTU)),
+            .max_mtu = static_cast<uint32_t>(attributes.get_integer(IFLA_MAX_MTU)),
+            .queue_length = static_cast<uint32_t>(attributes.get_integer(IFLA_TXQLEN)),
+            .is_up = (info->ifi_flags & IFF_UP) != 0,
+            .has_carrier = (info->ifi_flags & IFF_LOWER_UP) != 0,
+            .root_qdisc = get_text(attributes[IFLA_QDISC]),
+            .settings = parse_attributes(kind[IFLA_INFO_DATA]),
+            .port_settings = parse_attributes(kind[IFLA_INFO_SLAVE_DATA])};
+  for (const auto& [type, name] : split_attributes(attributes[IFLA_PROP_LIST])) {
+    link.alternative_names.push_back(get_text(name));
+  }
+  if (link.kind == "vxlan") {
+    link.vxlan = {.vni = static_cast<uint32_t>(link.settings.get_integer(IFLA_VXLAN_ID)),
+                  .udp_port = ntohs(link.settings.get_integer(IFLA_VXLAN_PORT)),
+                  .local_address = ntohl(link.settings.get_integer(IFLA_VXLAN_LOCAL))};
+  }
+  static_cast<std::vector<Link>*>(links)->push_back(std::move(link));
+  return NL_OK;
+}
+
+template <typename Modify>
+void change_link(nl_sock* socket, int ifindex, Modify modify) {
+  const LinkObject link(rtnl_link_alloc(), rtnl_link_put);
+  const LinkObject changes(rtnl_link_alloc(), rtnl_link_put);
+  rtnl_link_set_ifindex(link.get(), ifindex);
+  modify(changes.get());
+  check_result(rtnl_link_change(socket, link.get(), changes.get(), 0),
+               fmt::format("change network device {}", ifindex));
+}
+
+// libnl's neighbor objects omit the destination of an AF_BRIDGE entry and merge the entries of one
+// MAC address, so forwarding entries are built and parsed as attributes.
+int append_fdb_entry(nl_msg* message, void* entries) {
+  nlmsghdr* header = nlmsg_hdr(message);
+  std::array<nlattr*, NDA_MAX + 1> attributes{};
+  if (nlmsg_parse(header, sizeof(ndmsg), attributes.data(), NDA_MAX, nullptr) < 0 ||
+      attributes[NDA_LLADDR] == nullptr || nla_len(attributes[NDA_LLADDR]) != ETH_ALEN) {
+    return NL_SKIP;
+  }
+  const auto* neighbor = static_cast<const ndmsg*>(nlmsg_data(header));
+  FdbEntry entry{.ifindex = neighbor->ndm_ifindex,
+                 .mac = load_big_endian(nla_data(attributes[NDA_LLADDR]), ETH_ALEN)};
+  if (attributes[NDA_DST] != nullptr || attributes[NDA_NH_ID] != nullptr) {
+    const bool is_ipv4 = attributes[NDA_DST] != nullptr && nla_len(attributes[NDA_DST]) == 4;
+    entry.remote_address = is_ipv4 ? ntohl(nla_get_u32(attributes[NDA_DST])) : 0;
+    entry.has_overrides =
+        !is_ipv4 || attributes[NDA_PORT] != nullptr || attributes[NDA_VNI] != nullptr;
+  } else if (attributes[NDA_MASTER] == nullptr || attributes[NDA_VLAN] != nullptr) {
+    return NL_SKIP;
+  }
+  if ((neighbor->ndm_state & (NUD_PERMANENT | NUD_NOARP)) == 0) {
+    entry.kind = FdbEntry::Kind::kLearned;
+  } else if (!entry.remote_address && (neighbor->ndm_state & NUD_PERMANENT) != 0) {
+    entry.kind = FdbEntry::Kind::kBridgeAddress;
+  }
+  static_cast<std::vector<FdbEntry>*>(entries)->push_back(entry);
+  return NL_OK;
+}
+
+int send_fdb_request(nl_sock* socket, int type, int flags, const FdbEntry& entry) {
+  ndmsg neighbor{.ndm_family = AF_BRIDGE, .ndm_ifindex = entry.ifindex};
+  neighbor.ndm_state = entry.remote_address ? NUD_PERMANENT : NUD_NOARP;
+  neighbor.ndm_flags = entry.remote_address ? NTF_SELF : NTF_MASTER;
+  const uint64_t mac = htobe64(entry.mac << 16);
+  nl_msg* message = nlmsg_alloc_simple(type, flags);
+  nlmsg_append(message, &neighbor, sizeof neighbor, NLMSG_ALIGNTO);
+  nla_put(message, NDA_LLADDR, ETH_ALEN, &mac);
+  if (entry.remote_address) {
+    nla_put_u32(message, NDA_DST, htonl(*entry.remote_address));
+  }
+  return nl_send_sync(socket, message);
+}
+
+}  // namespace
+
+uint64_t Attributes::get_integer(uint16_t type) const {
+  const auto found = find(type);
+  const auto load_value = [&]<typename Integer>(Integer value) -> uint64_t {
+    std::memcpy(&value, found->second.data(), sizeof value);
+    return value;
+  };
+  switch (found == end() ? 0 : found->second.size()) {
+    case 1:
+      return load_value(uint8_t{});
+    case 2:
+      return load_value(uint16_t{});
+    case 4:
+      return load_value(uint32_t{});
+    case 8:
+      return load_value(uint64_t{});
+    default:
+      return 0;
+  }
+}
+
+LinkMonitor::LinkMonitor()
+    : socket_(common::check_descriptor(
+          socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE),
+          "open a netlink socket")) {
+  const sockaddr_nl address{.nl_family = AF_NETLINK, .nl_groups = RTMGRP_LINK};
+  common::check_system_call(
+      bind(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
+      "subscribe to changes of network devices");
+}
+
+bool LinkMonitor::consume_changes() {
+  bool has_changed = false;
+  while (recv(socket_.get(), nullptr, 0, MSG_TRUNC) >= 0 || errno == ENOBUFS) {
+    has_changed = true;
+  }
+  return has_changed;
+}
+
+Netlink::Netlink() : socket_(nl_socket_alloc(), nl_socket_free) {
+  check_result(nl_connect(socket_.get(), NETLINK_ROUTE), "open a netlink socket");
+}
+
+std::vector<Link> Netlink::list_links() {
+  std::vector<Link> links = dump_entries<Link>(socket_.get(), RTM_GETLINK, ifinfomsg{}, append_link,
+                                               "list network devices");
+  visit_objects<rtnl_addr>(
+      [&](nl_cache** cache) { return rtnl_addr_alloc_cache(socket_.get(), cache); },
+      "list addresses",
+      [&](rtnl_addr* address) {
+        const auto link = std::ranges::find(links, rtnl_addr_get_ifindex(address), &Link::ifindex);
+        if (link == links.end() || rtnl_addr_get_scope(address) != RT_SCOPE_UNIVERSE) {
+          return;
+        }
+        nl_addr* local = rtnl_addr_get_local(address);
+        std::array<char, 64> text{};
+        link->address_texts.emplace_back(nl_addr2str(local, text.data(), text.size()));
+        if (rtnl_addr_get_family(address) == AF_INET) {
+          link->addresses.push_back(load_big_endian(nl_addr_get_binary_addr(local), 4));
+        }
+      });
+  return links;
+}
+
+Link Netlink::get_link(const std::string& name) {
+  const std::string operation = "query network device " + name;
+  nl_msg* request = nullptr;
+  check_result(rtnl_link_build_get_request(0, name.c_str(), &request), operation);
+  const int result = nl_send_auto(socket_.get(), request);
+  nlmsg_free(request);
+  check_result(result, operation);
+  std::vector<Link> links;
+  check_result(receive_entries(socket_.get(), append_link, &links), operation);
+  check_result(nl_wait_for_ack(socket_.get()), operation);
+  return links.at(0);
+}
+
+void Netlink::set_link_up(int ifindex, bool is_up) {
+  change_link(socket_.get(), ifindex, [&](rtnl_link* changes) {
+    (is_up ? rtnl_link_set_flags : rtnl_link_unset_flags)(changes, IFF_UP);
+  });
+}
+
+void Netlink::set_queue_length(int ifindex, uint32_t packet_count) {
+  change_link(socket_.get(), ifindex,
+              [&](rtnl_link* changes) { rtnl_link_set_txqlen(changes, packet_count); });
+}
+
+void Netlink::set_mtu(int ifindex, uint32_t mtu) {
+  change_link(socket_.get(), ifindex, [&](rtnl_link* changes) { rtnl_link_set_mtu(changes, mtu); });
+}
+
+void Netlink::add_alternative_name(int ifindex, const std::string& name) {
+  ifinfomsg info{.ifi_index = ifindex};
+  nl_msg* message = nlmsg_alloc_simple(RTM_NEWLINKPROP, NLM_F_CREATE);
+  nlmsg_append(message, &info, sizeof info, NLMSG_ALIGNTO);
+  nlattr* properties = nla_nest_start(message, IFLA_PROP_LIST | NLA_F_NESTED);
+  nla_put_string(message, IFLA_ALT_IFNAME, name.c_str());
+  nla_nest_end(message, properties);
+  check_result(nl_send_sync(socket_.get(), message), "add the alternative name " + name);
+}
+
+void Netlink::add_veth_pair(const std::string& name, const std::string& peer_name) {
+  const LinkObject link(rtnl_link_veth_alloc(), rtnl_link_put);
+  const LinkObject peer(rtnl_link_veth_get_peer(link.get()), rtnl_link_put);
+  rtnl_link_set_name(link.get(), name.c_str());
+  rtnl_link_set_name(peer.get(), peer_name.c_str());
+  check_result(rtnl_link_add(socket_.get(), link.get(), NLM_F_CREATE | NLM_F_EXCL),
+               "create the veth pair " + name);
+}
+
+void Netlink::delete_link(int ifindex) {
+  const LinkObject link(rtnl_link_alloc(), rtnl_link_put);
+  rtnl_link_set_ifindex(link.get(), ifindex);
+  check_result(rtnl_link_delete(socket_.get(), link.get()),
+               fmt::format("delete network device {}", ifindex));
+}
+
+std::vector<std::string> Netlink::list_qdiscs(int ifindex) {
+  std::vector<std::string> kinds;
+  visit_objects<rtnl_tc>(
+      [&](nl_cache** cache) { return rtnl_qdisc_alloc_cache(socket_.get(), cache); }, "list qdiscs",
+      [&](rtnl_tc* qdisc) {
+        if (rtnl_tc_get_ifindex(qdisc) == ifindex) {
+          kinds.emplace_back(rtnl_tc_get_kind(qdisc));
+        }
+      });
+  return kinds;
+}
+
+std::vector<uint32_t> Netlink::list_filter_handles(int ifindex) {
+  std::vector<uint32_t> handles;
+  for (const uint32_t direction : {TC_H_MIN_INGRESS, TC_H_MIN_EGRESS}) {
+    visit_objects<rtnl_tc>(
+        [&](nl_cache** cache) {
+          return rtnl_cls_alloc_cache(socket_.get(), ifindex, TC_H_MAKE(TC_H_CLSACT, direction),
+                                      cache);
+        },
+        "list tc filters",
+        [&](rtnl_tc* filter) {
+          // Each priority is also listed once without a handle.
+          if (const uint32_t handle = rtnl_tc_get_handle(filter)) {
+            handles.push_back(handle);
+          }
+        });
+  }
+  return handles;
+}
+
+std::vector<FdbEntry> Netlink::list_fdb_entries() {
+  return dump_entries<FdbEntry>(socket_.get(), RTM_GETNEIGH, ndmsg{.ndm_family = AF_BRIDGE},
+                                append_fdb_entry, "list forwarding entries");
+}
+
+void Netlink::add_fdb_entry(const FdbEntry& entry) {
+  const int flags = NLM_F_CREATE | (entry.mac == 0 ? NLM_F_APPEND : NLM_F_REPLACE);
+  check_result(send_fdb_request(socket_.get(), RTM_NEWNEIGH, flags, entry),
+               "add the forwarding entry for " + common::format_mac(entry.mac));
+}
+
+void Netlink::remove_fdb_entry(const FdbEntry& entry) {
+  if (const int result = send_fdb_request(socket_.get(), RTM_DELNEIGH, 0, entry);
+      result != -NLE_OBJ_NOTFOUND) {
+    check_result(result, "remove the forwarding entry for " + common::format_mac(entry.mac));
+  }
+}
+
+}  // namespace overlay::bridge

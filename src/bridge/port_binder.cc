@@ -1,0 +1,320 @@
+#include "bridge/port_binder.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+
+#include "bridge/device_identity.h"
+#include "bridge/port_identity.h"
+
+namespace overlay::bridge {
+namespace {
+
+/// Takes the burst that the gate releases while overlayd waits for a lease or for the CPU.
+constexpr uint32_t kRelayQueuePackets = 16384;
+
+template <typename Value>
+Value load_shared(Value& value) {
+  return std::atomic_ref(value).load();
+}
+
+template <typename Value>
+void store_shared(Value& value, std::type_identity_t<Value> new_value) {
+  std::atomic_ref(value).store(new_value);
+}
+
+}  // namespace
+
+std::vector<std::string> PortBinder::bind_ports(std::span<const Link> links,
+                                                const AdoptedNetworks& networks,
+                                                std::span<const FdbEntry> fdb_entries) {
+  devices_ = steering_.list_devices();
+  used_ifindexes_.clear();
+  awaited_claims_.clear();
+  problems_ = list_layout_problems(links);
+  const std::vector<StockNetwork> stock_networks = find_stock_networks(links, fdb_entries);
+
+  // A port that has left its network gives up its VM before any other port takes it.
+  std::map<int, uint32_t> vni_by_port;
+  for (const StockNetwork& network : stock_networks) {
+    for (const Link& port : network.guest_ports) {
+      vni_by_port[port.ifindex] = network.vni;
+    }
+  }
+  for (auto& [ifindex, device] : devices_) {
+    const auto port = vni_by_port.find(ifindex);
+    if (device.role == kRoleGuest && (port == vni_by_port.end() || port->second != device.vni)) {
+      set_identity(device.slot, device.vni, 0);
+    }
+  }
+
+  const AdoptedNetwork empty_network;
+  for (const StockNetwork& network : stock_networks) {
+    const auto found = networks.find(network.vni);
+    bind_network(network, found == networks.end() ? empty_network : found->second, links);
+  }
+  for (const auto& [vni, network] : networks) {
+    if (std::ranges::count(stock_networks, vni, &StockNetwork::vni) == 0) {
+      attach_relays(network, links, {.role = kRoleRelay, .vni = vni}, {});
+    }
+  }
+  detach_unused_devices();
+  return std::move(problems_);
+}
+
+void PortBinder::bind_network(const StockNetwork& stock_network, const AdoptedNetwork& network,
+                              std::span<const Link> links) {
+  const uint32_t vni = stock_network.vni;
+  attach_device(stock_network.bridge, {.role = kRoleBridge, .vni = vni});
+  attach_tunnel(stock_network);
+
+  std::vector<PortEvidence> ports =
+      collect_evidence(stock_network.guest_ports, stock_network.fdb_entries);
+  std::map<int, uint32_t> slot_by_ifindex;
+  for (PortEvidence& port : ports) {
+    const uint32_t slot_index = assign_slot(*port.link, vni);
+    slot_by_ifindex[port.link->ifindex] = slot_index;
+    SteeringSlot& slot = steering_.get_slots()[slot_index];
+    port.current_mac = slot.mac;
+    awaited_claims_[slot_index] = load_shared(slot.claimed_mac);
+    port.source_macs.insert(
+        {awaited_claims_[slot_index], load_shared(slot.is_confirmed) != 0 ? slot.mac : 0});
+    port.source_macs.erase(0);
+  }
+  std::erase_if(ports, [&](const auto& port) { return slot_by_ifindex[port.link->ifindex] == 0; });
+  InterfaceByMac interfaces;
+  for (const auto& [mac, vm] : network.vms_by_mac) {
+    interfaces[mac] = vm.interface;
+  }
+  std::map<int, uint64_t> mac_by_ifindex =
+      identify_ports(ports, interfaces, !network.policy.allows_all());
+
+  std::map<uint64_t, uint32_t> slot_by_mac;
+  for (const PortEvidence& port : ports) {
+    const uint32_t slot_index = slot_by_ifindex[port.link->ifindex];
+    const uint64_t mac = mac_by_ifindex[port.link->ifindex];
+    if (mac != port.current_mac) {
+      set_identity(slot_index, vni, 0);
+    }
+    if (mac != 0) {
+      slot_by_mac[mac] = slot_index;
+    } else if (port.link->has_carrier) {
+      problems_.push_back(fmt::format(
+          "port {} of bridge {} is blocked: it matches no adopted VM of VNI {} on this host",
+          port.link->name, stock_network.bridge.name, vni));
+    }
+  }
+  apply_tag_rules(network, slot_by_mac);
+  attach_relays(network, links,
+                {.role = kRoleRelay,
+                 .vni = vni,
+                 .tunnel_ifindex = static_cast<uint32_t>(stock_network.vxlan_device.ifindex)},
+                slot_by_mac);
+  for (const PortEvidence& port : ports) {
+    const uint32_t slot_index = slot_by_ifindex[port.link->ifindex];
+    SteeringSlot& slot = steering_.get_slots()[slot_index];
+    if (const uint64_t mac = mac_by_ifindex[port.link->ifindex]) {
+      record_failure(*port.link, [&] {
+        set_identity(slot_index, vni, mac);
+        if (port.source_macs.contains(mac)) {
+          store_shared(slot.is_confirmed, 1);
+        }
+        set_location(slot, network.vms_by_mac.at(mac).location);
+      });
+      if (slot.is_confirmed != 0 || get_port_address(mac) == port.link->mac) {
+        awaited_claims_.erase(slot_index);
+      }
+    }
+  }
+}
+
+bool PortBinder::has_new_evidence() const {
+  return std::ranges::any_of(awaited_claims_, [&](const auto& claim) {
+    SteeringSlot& slot = steering_.get_slots()[claim.first];
+    return load_shared(slot.claimed_mac) != claim.second || load_shared(slot.is_confirmed) != 0;
+  });
+}
+
+/// Slot 0 belongs to no VM, so it blocks the ports for which there is no other.
+uint32_t PortBinder::assign_slot(const Link& port, uint32_t vni) {
+  const std::span<SteeringSlot> slots = steering_.get_slots();
+  const auto device = devices_.find(port.ifindex);
+  uint32_t slot_index =
+      device != devices_.end() && device->second.role == kRoleGuest ? device->second.slot : 0;
+  if (slot_index == 0) {
+    const auto slot = std::ranges::find(slots.subspan(kFirstGuestSlot), 0U, &SteeringSlot::ifindex);
+    if (slot == slots.end()) {
+      problems_.push_back(fmt::format("port {} is blocked: a host can have at most {} guest ports",
+                                      port.name, kSlotCount - kFirstGuestSlot));
+    } else {
+      *slot = {.ifindex = static_cast<uint32_t>(port.ifindex)};
+      slot_index = slot - slots.begin();
+    }
+  }
+  attach_device(port, {.role = kRoleGuest, .slot = slot_index, .vni = vni});
+  return slot_index;
+}
+
+/// A slot goes from one VM to another only through `mac` 0.
+void PortBinder::set_identity(uint32_t slot_index, uint32_t vni, uint64_t mac) {
+  SteeringSlot& slot = steering_.get_slots()[slot_index];
+  if (slot.mac == mac) {
+    return;
+  }
+  if (mac != 0) {
+    steering_.get_addresses().set_entry({mac, vni}, slot_index);
+    store_shared(slot.mac, mac);
+    return;
+  }
+  set_location(slot, kAway);
+  steering_.get_addresses().remove_entry({slot.mac, vni});
+  store_shared(slot.mac, 0);
+  store_shared(slot.relay_ifindex, 0);
+  store_shared(slot.is_confirmed, 0);
+}
+
+/// A static forwarding entry replaces any that still leads to the VM's previous host or port.
+void PortBinder::set_location(SteeringSlot& slot, GuestLocation location) {
+  const FdbEntry entry{.ifindex = static_cast<int>(slot.ifindex), .mac = slot.mac};
+  const bool was_resident = load_shared(slot.location) == kResident;
+  if (location == kArriving && was_resident) {
+    return;
+  }
+  if (location == kArriving) {
+    GuestLocation expected = kAway;
+    std::atomic_ref(slot.location).compare_exchange_strong(expected, kArriving);
+    return;
+  }
+  store_shared(slot.location, location);
+  if (location == kAway) {
+    slots_with_entries_.erase(&slot);
+    if (was_resident) {
+      try {
+        netlink_.remove_fdb_entry(entry);
+      } catch (const std::runtime_error&) {
+        // The entry has gone with the port.
+      }
+    }
+  } else if (steering_.get_owner() == kOwnerDaemon && !slots_with_entries_.contains(&slot)) {
+    netlink_.add_fdb_entry(entry);
+    slots_with_entries_.insert(&slot);
+  }
+}
+
+void PortBinder::apply_tag_rules(const AdoptedNetwork& network,
+                                 const std::map<uint64_t, uint32_t>& slots) {
+  for (const auto& [mac, slot_index] : slots) {
+    SteeringSlot& slot = steering_.get_slots()[slot_index];
+    std::array<uint64_t, std::extent_v<decltype(slot.denied_sources)>> denied_sources{};
+    for (const auto& [source_mac, source_index] : slots) {
+      if (!network.policy.allows_all() && source_mac != mac &&
+          !network.policy.allows(network.vms_by_mac.at(source_mac).tags,
+                                 network.vms_by_mac.at(mac).tags)) {
+        denied_sources[source_index / 64] |= uint64_t{1} << source_index % 64;
+      }
+    }
+    for (size_t index = 0; index < denied_sources.size(); ++index) {
+      store_shared(slot.denied_sources[index], denied_sources[index]);
+    }
+  }
+}
+
+/// A bridge silently drops a frame that exceeds the MTU of the VXLAN device, and overlayd must get
+/// it in order to signal it.
+void PortBinder::attach_tunnel(const StockNetwork& network) {
+  const Link& tunnel = network.vxlan_device;
+  SteeringDevice device{.role = kRoleTunnel, .vni = network.vni};
+  if (const auto found = devices_.find(tunnel.ifindex); found != devices_.end()) {
+    device.original_mtu = found->second.original_mtu;
+  }
+  const bool raises_mtu = steering_.get_owner() == kOwnerDaemon && tunnel.mtu < tunnel.max_mtu;
+  if (raises_mtu) {
+    device.original_mtu = tunnel.mtu;
+  }
+  attach_device(tunnel, device);
+  if (raises_mtu) {
+    record_failure(tunnel, [&] {
+      // New guests inherit the bridge's MTU, which follows its ports until it has been changed.
+      netlink_.set_mtu(network.bridge.ifindex, network.bridge.mtu + 1);
+      netlink_.set_mtu(network.bridge.ifindex, network.bridge.mtu);
+      netlink_.set_mtu(tunnel.ifindex, tunnel.max_mtu);
+    });
+  }
+}
+
+void PortBinder::attach_relays(const AdoptedNetwork& network, std::span<const Link> links,
+                               const SteeringDevice& device,
+                               const std::map<uint64_t, uint32_t>& slots) {
+  for (const auto& [mac, vm] : network.vms_by_mac) {
+    const std::string relay_name = get_relay_name(device.vni, mac);
+    const Link* relay = find_link(links, relay_name);
+    const auto slot = slots.find(mac);
+    SteeringDevice relay_device = device;
+    if (slot != slots.end()) {
+      relay_device.slot = slot->second;
+    }
+    if (relay != nullptr) {
+      attach_device(*relay, relay_device);
+      if (relay->queue_length < kRelayQueuePackets) {
+        record_failure(*relay,
+                       [&] { netlink_.set_queue_length(relay->ifindex, kRelayQueuePackets); });
+      }
+    }
+    if (slot != slots.end()) {
+      if (relay == nullptr) {
+        problems_.push_back(fmt::format("the relay {} is missing", relay_name));
+      }
+      store_shared(steering_.get_slots()[slot->second].relay_ifindex,
+                   relay != nullptr ? relay->ifindex : 0);
+    }
+  }
+}
+
+void PortBinder::attach_device(const Link& link, const SteeringDevice& device) {
+  used_ifindexes_.insert(link.ifindex);
+  const auto found = devices_.find(link.ifindex);
+  if (found == devices_.end() || found->second != device ||
+      !attached_ifindexes_.contains(link.ifindex)) {
+    record_failure(link, [&] {
+      steering_.attach_device(link.ifindex, device);
+      attached_ifindexes_.insert(link.ifindex);
+    });
+  }
+}
+
+void PortBinder::detach_unused_devices() {
+  for (const auto& [ifindex, device] : devices_) {
+    const bool is_bound_here = device.role == kRoleGuest || device.role == kRoleTunnel ||
+                               device.role == kRoleBridge || device.role == kRoleRelay;
+    if (!is_bound_here || used_ifindexes_.contains(ifindex)) {
+      continue;
+    }
+    steering_.detach_device(ifindex);
+    attached_ifindexes_.erase(ifindex);
+    if (device.role == kRoleGuest) {
+      store_shared(steering_.get_slots()[device.slot].ifindex, 0);
+    }
+  }
+}
+
+void PortBinder::record_failure(const Link& link, const std::function<void()>& operation) {
+  try {
+    operation();
+  } catch (const std::runtime_error& error) {
+    problems_.push_back(fmt::format("{}: {}", link.name, error.what()));
+  }
+}
+
+void restore_tunnel_mtus(Netlink& netlink, const Steering& steering) {
+  const std::map<int, SteeringDevice> devices = steering.list_devices();
+  for (const Link& link : netlink.list_links()) {
+    const auto device = devices.find(link.ifindex);
+    if (device != devices.end() && device->second.original_mtu != 0) {
+      netlink.set_mtu(link.ifindex, device->second.original_mtu);
+    }
+  }
+}
+
+}  // namespace overlay::bridge

@@ -1,0 +1,77 @@
+// Keeps the classifier's maps and attachments in step with the host's devices and its adopted VMs.
+// All state is in the kernel, so the next process continues where this one ends.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "bridge/steering.h"
+#include "bridge/stock_host.h"
+#include "datapath/policy.h"
+
+namespace overlay::bridge {
+
+struct AdoptedVm {
+  std::string interface;
+  GuestLocation location = kResident;
+  std::vector<uint32_t> tags;
+};
+
+struct AdoptedNetwork {
+  datapath::Policy policy;
+  std::map<uint64_t, AdoptedVm> vms_by_mac;
+};
+
+/// By VNI.
+using AdoptedNetworks = std::map<uint32_t, AdoptedNetwork>;
+
+class PortBinder {
+ public:
+  PortBinder(Netlink& netlink, Steering& steering) : netlink_(netlink), steering_(steering) {}
+
+  /// Returns one sentence for each device that carries no traffic. With `fdb_entries`, the
+  /// addresses that the bridges have seen count as evidence.
+  std::vector<std::string> bind_ports(std::span<const Link> links, const AdoptedNetworks& networks,
+                                      std::span<const FdbEntry> fdb_entries = {});
+  /// True while a guest's next frame may change a port's identity.
+  bool is_waiting_for_frames() const { return !awaited_claims_.empty(); }
+  /// True if such a frame has come since bind_ports().
+  bool has_new_evidence() const;
+
+ private:
+  void bind_network(const StockNetwork& stock_network, const AdoptedNetwork& network,
+                    std::span<const Link> links);
+  uint32_t assign_slot(const Link& port, uint32_t vni);
+  void set_identity(uint32_t slot_index, uint32_t vni, uint64_t mac);
+  void set_location(SteeringSlot& slot, GuestLocation location);
+  void apply_tag_rules(const AdoptedNetwork& network, const std::map<uint64_t, uint32_t>& slots);
+  void attach_tunnel(const StockNetwork& network);
+  void attach_relays(const AdoptedNetwork& network, std::span<const Link> links,
+                     const SteeringDevice& device, const std::map<uint64_t, uint32_t>& slots);
+  void attach_device(const Link& link, const SteeringDevice& device);
+  void detach_unused_devices();
+  /// A device can vanish at any time, and that must not keep the others from being configured.
+  void record_failure(const Link& link, const std::function<void()>& operation);
+
+  Netlink& netlink_;
+  Steering& steering_;
+  /// The devices that this process has attached.
+  std::set<int> attached_ifindexes_;
+  /// The slots whose static forwarding entry this process has written.
+  std::set<const SteeringSlot*> slots_with_entries_;
+  /// By slot.
+  std::map<uint32_t, uint64_t> awaited_claims_;
+
+  /// These three belong to one call of bind_ports().
+  std::map<int, SteeringDevice> devices_;
+  std::set<int> used_ifindexes_;
+  std::vector<std::string> problems_;
+};
+
+/// Undoes the change that bind_ports() has made to the VXLAN devices.
+void restore_tunnel_mtus(Netlink& netlink, const Steering& steering);
+
+}  // namespace overlay::bridge

@@ -1,0 +1,47 @@
+// Decides which VM is behind each guest port of one network's bridge. Interface names are reused,
+// so a port's identity is the bridge's network and a MAC address. The evidence, strongest first:
+//
+//   1. The port's own address is the VM's with the first byte fe, as libvirt sets it.
+//   2. The port has the VM's interface name, and the guest has sent from the VM's address.
+//   3. The port is the VM's already, and the guest has sent from the VM's address.
+//
+// A guest chooses its source address and names go stale, so either alone could give a guest the
+// tags or the frames of another VM. Each is enough only in a network without tag rules:
+//
+//   4. The guest has sent from the VM's address.
+//   5. The port has the VM's interface name, and nothing indicates another VM.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <span>
+#include <string>
+
+#include "bridge/netlink.h"
+
+namespace overlay::bridge {
+
+struct PortEvidence {
+  const Link* link = nullptr;
+  /// Addresses from which the guest has sent.
+  std::set<uint64_t> source_macs;
+  /// The VM that the port has now, or 0.
+  uint64_t current_mac = 0;
+};
+
+/// The interface name of each adopted VM of the network on this host, by MAC address.
+using InterfaceByMac = std::map<uint64_t, std::string>;
+
+/// Returns the address that libvirt gives the host's end of the interface with `guest_mac`.
+uint64_t get_port_address(uint64_t guest_mac);
+
+/// Returns the MAC address of each identified port's VM, by ifindex. No VM has two ports.
+std::map<int, uint64_t> identify_ports(std::span<const PortEvidence> ports,
+                                       const InterfaceByMac& vms, bool has_tag_rules);
+
+/// Returns the evidence in the bridge's forwarding entries.
+std::vector<PortEvidence> collect_evidence(std::span<const Link> guest_ports,
+                                           std::span<const FdbEntry> fdb_entries);
+
+}  // namespace overlay::bridge

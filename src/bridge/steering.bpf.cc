@@ -1,0 +1,338 @@
+// The tc classifier of an adopted host. Guests stay on their bridges, so every frame crosses the
+// bridge once, between the same two ports as before. While overlayd is the owner, it takes the
+// place of the tunnel behind each VXLAN device:
+//
+//   guest -> bridge -> VXLAN device, egress -> the guest's relay -> overlayd
+//   uplink (UDP port rewritten) -> overlayd -> relay -> VXLAN device, ingress -> bridge -> guest
+//   guest -> bridge -> local guest, if the tag rules allow it
+//
+// While the gate is closed, guest ports and uplinks divert tenant traffic to the hold queue.
+#include <linux/bpf.h>
+#include <linux/pkt_cls.h>
+
+#include "bridge/bpf_support.h"
+#include "bridge/steering_maps.h"
+#include "wire/headers.h"
+
+using namespace overlay::bridge;
+using namespace overlay::bridge::bpf;
+using namespace overlay::wire;
+
+extern "C" {
+[[gnu::section(".maps")]] Map<BPF_MAP_TYPE_ARRAY, uint32_t, SteeringState, 1, BPF_F_MMAPABLE>
+    state_map;
+[[gnu::section(
+    ".maps")]] Map<BPF_MAP_TYPE_ARRAY, uint32_t, SteeringSlot, kSlotCount, BPF_F_MMAPABLE>
+    slot_map;
+[[gnu::section(
+    ".maps")]] Map<BPF_MAP_TYPE_HASH, uint32_t, SteeringDevice, 8 * kSlotCount, BPF_F_NO_PREALLOC>
+    device_map;
+[[gnu::section(
+    ".maps")]] Map<BPF_MAP_TYPE_HASH, AddressKey, uint32_t, 64 * kSlotCount, BPF_F_NO_PREALLOC>
+    address_map;
+}
+
+// The kernel rejects the type information of a function with a reference parameter.
+#pragma clang attribute push([[gnu::always_inline]], apply_to = function)
+namespace {
+
+/// Lets the device's other tc programs and filters run.
+constexpr int kContinue = TC_ACT_UNSPEC;
+constexpr int kDrop = TC_ACT_SHOT;
+
+/// skb->mark of a packet that comes back from the hold queue.
+constexpr uint32_t kReleasedMark = 0x4f564c5a;
+/// skb->mark on the way through the segmenter, with the uplink's slot and kCountedFlag.
+constexpr uint32_t kSegmenterMark = 0x4f560000;
+constexpr uint32_t kCountedFlag = 0x1000;
+constexpr uint32_t kSlotMask = 0xfff;
+/// skb->tc_index of a frame from overlayd, with its destination's slot. Unlike the mark, no
+/// netfilter rule reads or writes it.
+constexpr uint32_t kDeliveryFlag = 0x8000;
+/// Packets that have not left the segmenter after this time were dropped in it.
+constexpr uint64_t kSegmenterTimeoutNs = 1'000'000'000;
+/// A bridge gives frames to 01:80:c2:00:00:01-0f to the host's stack, on the port itself.
+constexpr MacAddress kSpanningTreeGroup = 0x0180c2000000;
+
+using State = volatile SteeringState;
+using Slot = volatile SteeringSlot;
+
+struct Addresses {
+  MacAddress destination;
+  MacAddress source;
+};
+
+Addresses load_addresses(const __sk_buff* skb) {
+  alignas(8) uint8_t header[12];
+  load_bytes(skb, 0, header, sizeof header);
+  return {load_mac(header), load_mac(header + 6)};
+}
+
+bool is_link_local_group(MacAddress mac) { return mac - kSpanningTreeGroup - 1 < 15; }
+
+int count_drop(State& state, SteeringCounter counter) {
+  __sync_fetch_and_add(&state.drop_counts[counter], 1);
+  return kDrop;
+}
+
+bool consume_released_mark(__sk_buff* skb) {
+  if (skb->mark != kReleasedMark) {
+    return false;
+  }
+  skb->mark = 0;
+  return true;
+}
+
+bool claim_hold(State& state, uint64_t packet_count) {
+  return (state.gate & kGateClosed) != 0 && get_time_ns() < state.gate_deadline_ns &&
+         (__sync_fetch_and_add(&state.gate, packet_count * kGateIncrement) & kGateClosed) != 0;
+}
+
+int hold_packet(__sk_buff* skb, State& state, const SteeringDevice& device) {
+  return push_vlan(skb, swap_big_endian(kEtherTypeVlan), device.slot) == 0
+             ? redirect_packet(state.hold_queue_ifindex, 0)
+             : kDrop;
+}
+
+int return_to_device(uint32_t slot_index) {
+  Slot* slot = find_value(slot_map, slot_index);
+  return slot != nullptr ? redirect_packet(slot->ifindex, BPF_F_INGRESS) : kDrop;
+}
+
+int release_packet(__sk_buff* skb) {
+  const uint32_t slot_index = skb->vlan_tci;
+  if (skb->vlan_present == 0 || pop_vlan(skb) != 0) {
+    return kDrop;
+  }
+  skb->mark = kReleasedMark;
+  return return_to_device(slot_index);
+}
+
+bool has_segmenter_mark(const __sk_buff* skb) {
+  return (skb->mark & ~(kCountedFlag | kSlotMask)) == kSegmenterMark;
+}
+
+/// True if GRO or a sender behind a veth pair has made one inner packet of several. The datagrams
+/// of outer UDP segmentation each have their own inner header, and overlayd's socket splits those.
+bool is_merged_inside_tunnel(const __sk_buff* skb, uint32_t frame_offset) {
+  if (skb->gso_size == 0) {
+    return false;
+  }
+  alignas(8) uint8_t frame[kEthernetHeaderSize + 6];
+  load_bytes(skb, frame_offset, frame, sizeof frame);
+  const uint8_t* ip = frame + kEthernetHeaderSize;
+  const auto ether_type = load_big_endian<uint16_t>(ip - 2);
+  const uint32_t ip_size = skb->len - frame_offset - kEthernetHeaderSize;
+  if (ether_type == kEtherTypeIpv4) {
+    return load_big_endian<uint16_t>(ip + 2) == ip_size;
+  }
+  return ether_type != kEtherTypeIpv6 ||
+         load_big_endian<uint16_t>(ip + 4) + kIpv6HeaderSize == ip_size;
+}
+
+/// A UDP socket gets neither the segment size nor the unfinished checksum of an inner packet, so
+/// those packets first cross the segmenter: a veth pair without offloads. A stock peer's checksum
+/// can be unfinished in any packet. A managed peer's packets follow a merged one to keep the order.
+uint32_t select_segmenter_mark(const __sk_buff* skb, State& state, uint16_t source_port,
+                               uint32_t frame_offset, uint32_t packet_count) {
+  if (!is_lane_port(source_port)) {
+    return kSegmenterMark;
+  }
+  const bool is_merged = is_merged_inside_tunnel(skb, frame_offset);
+  if (!is_merged && state.segmenter_packet_count <= 0) {
+    return 0;
+  }
+  const uint64_t merged_packet_time_ns = state.merged_packet_time_ns;
+  const uint64_t now = get_time_ns();
+  if (now > merged_packet_time_ns + kSegmenterTimeoutNs) {
+    state.segmenter_packet_count = 0;
+  }
+  if (is_merged) {
+    state.merged_packet_time_ns = now;
+  }
+  __sync_fetch_and_add(&state.segmenter_packet_count, packet_count);
+  return kSegmenterMark | kCountedFlag;
+}
+
+int rewrite_port(__sk_buff* skb, State& state, uint32_t udp_offset) {
+  const auto port = swap_big_endian<uint16_t>(state.receive_port);
+  replace_l4_checksum(skb, udp_offset + 6, swap_big_endian(kVxlanUdpPort), port,
+                      BPF_F_MARK_MANGLED_0 | sizeof port);
+  store_bytes(skb, udp_offset + 2, &port, sizeof port, 0);
+  return kContinue;
+}
+
+int receive_from_uplink(__sk_buff* skb, State& state, const SteeringDevice& device) {
+  alignas(8) uint8_t ip[kIpv4HeaderSize];
+  if (skb->protocol != swap_big_endian(kEtherTypeIpv4) ||
+      load_bytes(skb, kEthernetHeaderSize, ip, sizeof ip) != 0 || ip[9] != kProtocolUdp ||
+      load_big_endian<uint32_t>(ip + 16) != state.host_address ||
+      (load_big_endian<uint16_t>(ip + 6) & kFragmentOffsetMask) != 0) {
+    return kContinue;
+  }
+  const uint32_t udp_offset = kEthernetHeaderSize + (ip[0] & 0x0f) * 4;
+  alignas(8) uint8_t tunnel[kUdpHeaderSize + 8];
+  if (load_bytes(skb, udp_offset, tunnel, sizeof tunnel) != 0 ||
+      load_big_endian<uint16_t>(tunnel + 2) != kVxlanUdpPort) {
+    return kContinue;
+  }
+  if (has_segmenter_mark(skb)) {
+    if ((skb->mark & kCountedFlag) != 0 && state.segmenter_packet_count > 0) {
+      __sync_fetch_and_add(&state.segmenter_packet_count, -1);
+    }
+    skb->mark = 0;
+    return rewrite_port(skb, state, udp_offset);
+  }
+  // Control messages always reach overlayd: it may need a lease in order to flush its frames.
+  const bool is_control = load_big_endian<uint32_t>(tunnel + 12) >> 8 == kManagementVni;
+  const uint32_t packet_count = skb->gso_size != 0 && skb->gso_segs != 0 ? skb->gso_segs : 1;
+  if (!is_control && !consume_released_mark(skb) && claim_hold(state, packet_count)) {
+    return hold_packet(skb, state, device);
+  }
+  if (!is_control && state.owner == kOwnerKernel) {
+    return kContinue;
+  }
+  if (const uint32_t mark = select_segmenter_mark(skb, state, load_big_endian<uint16_t>(tunnel),
+                                                  udp_offset + sizeof tunnel, packet_count)) {
+    skb->mark = mark | device.slot;
+    return redirect_packet(state.segmenter_ifindex, 0);
+  }
+  return rewrite_port(skb, state, udp_offset);
+}
+
+/// The source address is checked before the bridge learns it.
+int receive_from_guest(__sk_buff* skb, State& state, const SteeringDevice& device) {
+  if (!consume_released_mark(skb) && claim_hold(state, 1)) {
+    return hold_packet(skb, state, device);
+  }
+  Slot* slot = find_value(slot_map, device.slot);
+  if (slot == nullptr) {
+    return kDrop;
+  }
+  const Addresses addresses = load_addresses(skb);
+  const bool is_own_address = addresses.source == slot->mac && addresses.source != 0;
+  if (!is_own_address) {
+    slot->claimed_mac = addresses.source;
+  } else if (slot->is_confirmed == 0 || slot->location == kArriving) {
+    slot->is_confirmed = 1;
+    __sync_val_compare_and_swap(reinterpret_cast<volatile uint32_t*>(&slot->location), kArriving,
+                                kResident);
+  }
+  if (state.owner != kOwnerDaemon) {
+    return kContinue;
+  }
+  if (!is_own_address) {
+    return count_drop(state, slot->mac == 0 ? kNoPort : kSpoofedSource);
+  }
+  return is_link_local_group(addresses.destination) ? kDrop : kContinue;
+}
+
+bool is_resident(uint32_t vni, MacAddress mac) {
+  const uint32_t* slot_index = find_value(address_map, {mac, vni});
+  Slot* slot = slot_index != nullptr ? find_value(slot_map, *slot_index) : nullptr;
+  return slot != nullptr && slot->location == kResident;
+}
+
+int receive_from_relay(__sk_buff* skb, State& state, const SteeringDevice& device) {
+  if (state.owner == kOwnerPreviousClassifier) {
+    return kContinue;
+  }
+  if (device.slot == 0) {
+    return count_drop(state, kNoPort);
+  }
+  // The bridge has delivered a resident's frames already. Those that come from the resident's old
+  // host have been overtaken.
+  const Addresses addresses = load_addresses(skb);
+  if (is_resident(device.vni, addresses.source) || is_link_local_group(addresses.destination)) {
+    return kDrop;
+  }
+  skb->tc_index = kDeliveryFlag | device.slot;
+  return redirect_packet(device.tunnel_ifindex, BPF_F_INGRESS);
+}
+
+int send_to_tunnel(State& state, const SteeringDevice* origin) {
+  if (state.owner == kOwnerKernel) {
+    return kContinue;
+  }
+  Slot* source = origin != nullptr && origin->role == kRoleGuest
+                     ? find_value(slot_map, origin->slot)
+                     : nullptr;
+  if (source == nullptr) {
+    return kDrop;
+  }
+  const uint32_t relay_ifindex = source->relay_ifindex;
+  return relay_ifindex != 0 ? redirect_packet(relay_ifindex, 0) : count_drop(state, kNoPort);
+}
+
+int send_to_guest(__sk_buff* skb, State& state, const SteeringDevice& device,
+                  const SteeringDevice* origin) {
+  // overlayd makes a copy for each VM, and the bridge may flood every one of them.
+  if (origin != nullptr && origin->role == kRoleTunnel && (skb->tc_index & kDeliveryFlag) != 0) {
+    return skb->tc_index == (kDeliveryFlag | device.slot) ? kContinue : kDrop;
+  }
+  // The host's own frames include the replies of `reject` rules.
+  if (state.owner != kOwnerDaemon || skb->ingress_ifindex == 0) {
+    return kContinue;
+  }
+  if (origin == nullptr || origin->role != kRoleGuest) {
+    return kDrop;
+  }
+  const uint32_t source_index = origin->slot & kSlotMask;
+  Slot* source = find_value(slot_map, source_index);
+  Slot* destination = find_value(slot_map, device.slot);
+  if (source == nullptr || destination == nullptr || source->location != kResident ||
+      destination->location != kResident) {
+    return kDrop;
+  }
+  const bool is_denied =
+      (destination->denied_sources[source_index / 64] >> source_index % 64 & 1) != 0;
+  return is_denied ? count_drop(state, kDeniedByRules) : kContinue;
+}
+
+}  // namespace
+#pragma clang attribute pop
+
+extern "C" [[gnu::section("tc")]] int overlay_ingress(__sk_buff* skb) {
+  State* state = find_value(state_map, 0);
+  const SteeringDevice* device = find_value(device_map, skb->ifindex);
+  if (state == nullptr || device == nullptr) {
+    return kContinue;
+  }
+  switch (device->role) {
+    case kRoleUplink:
+      return receive_from_uplink(skb, *state, *device);
+    case kRoleGuest:
+      return receive_from_guest(skb, *state, *device);
+    case kRoleRelay:
+      return receive_from_relay(skb, *state, *device);
+    case kRoleBridge:
+      return state->owner == kOwnerKernel ? kContinue : kDrop;
+    case kRoleHoldQueue:
+      return release_packet(skb);
+    case kRoleSegmenter:
+      return has_segmenter_mark(skb) ? return_to_device(skb->mark & kSlotMask) : kDrop;
+    default:
+      return kContinue;
+  }
+}
+
+extern "C" [[gnu::section("tc")]] int overlay_egress(__sk_buff* skb) {
+  State* state = find_value(state_map, 0);
+  const SteeringDevice* device = find_value(device_map, skb->ifindex);
+  if (state == nullptr || device == nullptr) {
+    return kContinue;
+  }
+  // A port that has moved to another bridge has no origin until overlayd has identified it again.
+  const SteeringDevice* origin = find_value(device_map, skb->ingress_ifindex);
+  if (origin != nullptr && origin->vni != device->vni) {
+    origin = nullptr;
+  }
+  switch (device->role) {
+    case kRoleTunnel:
+      return send_to_tunnel(*state, origin);
+    case kRoleGuest:
+      return send_to_guest(skb, *state, *device, origin);
+    default:
+      return kDrop;
+  }
+}

@@ -1,0 +1,59 @@
+// Loads, finds and configures the classifier in steering.bpf.cc. Its attachments keep it and its
+// maps in the kernel, so no process and no file is needed to keep a host adopted or to resume a
+// command. Every function throws std::runtime_error.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "bridge/bpf_map.h"
+#include "bridge/netlink.h"
+#include "bridge/steering_maps.h"
+#include "bridge/tc_hook.h"
+
+namespace overlay::bridge {
+
+class Steering {
+ public:
+  struct Settings {
+    HookType hook_type;
+    wire::Ipv4Address host_address;
+    /// The UDP port on which overlayd receives VXLAN.
+    uint16_t receive_port;
+    SteeringOwner owner;
+  };
+
+  /// Creates the segmenter and attaches a new classifier to it.
+  static Steering install_classifier(Netlink& netlink, const Settings& settings);
+  /// Returns the classifier on the segmenter.
+  static std::optional<Steering> find_classifier();
+  /// Detaches it from every device and deletes the segmenter.
+  static void remove_classifier(Netlink& netlink);
+
+  /// Each of these replaces the earlier role of the device.
+  void attach_device(int ifindex, const SteeringDevice& device);
+  void attach_uplink(int ifindex);
+  void attach_hold_queue(int ifindex);
+  /// The device may have been deleted.
+  void detach_device(int ifindex);
+  std::map<int, SteeringDevice> list_devices() const { return devices_.list_entries(); }
+
+  /// Memory shared with the classifier.
+  SteeringState& get_state() const { return *state_; }
+  std::span<SteeringSlot> get_slots() const { return {slots_.get(), kSlotCount}; }
+  HashMap<AddressKey, uint32_t>& get_addresses() { return addresses_; }
+  SteeringOwner get_owner() const;
+  void set_owner(SteeringOwner owner);
+
+ private:
+  Steering(common::FileDescriptor ingress_program, common::FileDescriptor egress_program);
+
+  common::FileDescriptor ingress_program_;
+  common::FileDescriptor egress_program_;
+  std::shared_ptr<SteeringState> state_;
+  std::shared_ptr<SteeringSlot> slots_;
+  HashMap<int, SteeringDevice> devices_;
+  HashMap<AddressKey, uint32_t> addresses_;
+};
+
+}  // namespace overlay::bridge

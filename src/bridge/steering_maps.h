@@ -1,0 +1,119 @@
+// The maps that steering.bpf.cc shares with overlayd and overlay-adopt.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+
+#include "wire/format.h"
+
+namespace overlay::bridge {
+
+/// The layout of these maps. They stay in the kernel while the programs are upgraded.
+inline constexpr uint32_t kSteeringVersion = 2;
+/// The UDP port of the kernel's VXLAN devices.
+inline constexpr uint16_t kVxlanUdpPort = wire::kFormatInfo[wire::kVxlan].udp_port;
+
+/// Each uplink and guest port has a slot. A held packet carries its slot as a VLAN ID.
+inline constexpr uint32_t kSlotCount = 4095;
+inline constexpr uint32_t kFirstUplinkSlot = 1;
+inline constexpr uint32_t kFirstGuestSlot = 17;
+
+/// Bit 0 of SteeringState::gate.
+inline constexpr uint64_t kGateClosed = 1;
+/// Added to SteeringState::gate for each held packet.
+inline constexpr uint64_t kGateIncrement = 2;
+
+/// The forwarder that gets the host's tunnel traffic.
+enum SteeringOwner : uint32_t {
+  kOwnerKernel,
+  kOwnerDaemon,
+  /// overlayd, through the classifier of release 0.2.0, which runs after this one.
+  kOwnerPreviousClassifier,
+};
+
+enum SteeringRole : uint32_t {
+  kRoleUplink,
+  kRoleGuest,
+  /// A VXLAN device.
+  kRoleTunnel,
+  kRoleBridge,
+  kRoleRelay,
+  kRoleHoldQueue,
+  kRoleSegmenter,
+};
+
+struct SteeringDevice {
+  SteeringRole role;
+  /// Of an uplink or a guest port. A relay has that of its guest port, or 0.
+  uint32_t slot;
+  uint32_t vni;
+  /// Of a relay: the VXLAN device of its network.
+  uint32_t tunnel_ifindex;
+  /// Of a VXLAN device whose MTU was raised.
+  uint32_t original_mtu;
+
+  bool operator==(const SteeringDevice&) const = default;
+};
+
+/// Only residents exchange frames through the bridge. All other frames pass through overlayd.
+enum GuestLocation : uint32_t {
+  kAway,
+  /// The VM moves to this host. Its first frame makes it a resident.
+  kArriving,
+  kResident,
+};
+
+struct SteeringSlot {
+  /// The VM's address, or 0 while the port is not identified.
+  uint64_t mac;
+  /// The last source address other than `mac`.
+  uint64_t claimed_mac;
+  /// 0 in a free slot.
+  uint32_t ifindex;
+  uint32_t relay_ifindex;
+  GuestLocation location;
+  /// The guest has sent a frame from `mac`.
+  uint32_t is_confirmed;
+  /// One bit for each slot whose frames the network's tag rules do not allow to this one.
+  uint64_t denied_sources[(kSlotCount + 63) / 64];
+};
+
+/// The key of an address from which a guest port may send. The value is the port's slot.
+struct AddressKey {
+  uint64_t mac;
+  uint64_t vni;
+
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads a defaulted comparison.
+  auto operator<=>(const AddressKey&) const = default;
+};
+
+enum SteeringCounter : uint32_t { kSpoofedSource, kDeniedByRules, kNoPort, kSteeringCounterCount };
+
+struct SteeringState {
+  uint32_t version;
+  SteeringOwner owner;
+  /// kGateClosed, plus the count of held packets. One word, so that a compare-and-swap opens the
+  /// gate only if no packet was held since the last one was released.
+  uint64_t gate;
+  /// CLOCK_MONOTONIC time after which a closed gate passes packets: its process has died.
+  uint64_t gate_deadline_ns;
+  /// For the processes that share the gate. The classifier does not use these three.
+  uint64_t released_count;
+  uint64_t close_time_ns;
+  uint64_t open_time_ns;
+  /// Packets of managed peers that are in the segmenter, and when a merged one last entered it.
+  int64_t segmenter_packet_count;
+  uint64_t merged_packet_time_ns;
+  uint64_t drop_counts[kSteeringCounterCount];
+  uint32_t hold_queue_ifindex;
+  uint32_t segmenter_ifindex;
+  wire::Ipv4Address host_address;
+  /// The UDP port on which overlayd receives VXLAN.
+  uint16_t receive_port;
+  /// A HookType.
+  uint8_t hook_type;
+  /// A hand-back is detaching the classifier, so overlayd must not attach it.
+  bool is_being_removed;
+};
+
+}  // namespace overlay::bridge

@@ -1,0 +1,102 @@
+#include "bridge/stock_host.h"
+
+#include <fmt/format.h>
+#include <linux/if_link.h>
+
+#include <algorithm>
+#include <set>
+
+#include "bridge/steering_maps.h"
+
+namespace overlay::bridge {
+namespace {
+
+bool is_tunnel(const Link& link) { return link.vxlan && link.vxlan->udp_port == kVxlanUdpPort; }
+
+template <typename Predicate>
+const Link* find_link_if(std::span<const Link> links, Predicate predicate) {
+  const auto link = std::ranges::find_if(links, predicate);
+  return link == links.end() ? nullptr : &*link;
+}
+
+const Link* find_bridge(std::span<const Link> links, const Link& port) {
+  const Link* master = find_link(links, port.master_ifindex);
+  return master != nullptr && master->kind == "bridge" ? master : nullptr;
+}
+
+StockNetwork read_network(const Link& bridge, const Link& vxlan_device,
+                          const VxlanSettings& settings, std::span<const Link> links,
+                          std::span<const FdbEntry> fdb_entries) {
+  StockNetwork network{.vni = settings.vni,
+                       .local_address = settings.local_address,
+                       .bridge = bridge,
+                       .vxlan_device = vxlan_device};
+  std::set<int> port_ifindexes{vxlan_device.ifindex};
+  for (const Link& link : links) {
+    if (link.master_ifindex == bridge.ifindex && link.ifindex != vxlan_device.ifindex) {
+      network.guest_ports.push_back(link);
+      port_ifindexes.insert(link.ifindex);
+    }
+  }
+  std::ranges::copy_if(fdb_entries, std::back_inserter(network.fdb_entries),
+                       [&](const FdbEntry& entry) {
+                         return entry.kind != FdbEntry::Kind::kBridgeAddress &&
+                                port_ifindexes.contains(entry.ifindex);
+                       });
+  return network;
+}
+
+}  // namespace
+
+std::vector<StockNetwork> find_stock_networks(std::span<const Link> links,
+                                              std::span<const FdbEntry> fdb_entries) {
+  std::vector<StockNetwork> networks;
+  std::set<const Link*> bridges;
+  for (const Link& link : links) {
+    const Link* bridge = is_tunnel(link) ? find_bridge(links, link) : nullptr;
+    if (link.vxlan && bridge != nullptr && bridges.insert(bridge).second) {
+      networks.push_back(read_network(*bridge, link, *link.vxlan, links, fdb_entries));
+    }
+  }
+  std::ranges::sort(networks, {}, &StockNetwork::vni);
+  return networks;
+}
+
+std::vector<std::string> list_layout_problems(std::span<const Link> links) {
+  std::vector<std::string> problems;
+  for (const Link& link : links) {
+    if (!is_tunnel(link)) {
+      continue;
+    }
+    const Link* other = find_link_if(links, [&](const Link& port) {
+      return port.vxlan && port.master_ifindex == link.master_ifindex && &port != &link;
+    });
+    if (link.settings.get_integer(IFLA_VXLAN_COLLECT_METADATA) != 0) {
+      problems.push_back(fmt::format(
+          "VXLAN device {} uses external mode; expected one fixed VNI per device", link.name));
+    } else if (find_bridge(links, link) == nullptr) {
+      problems.push_back(fmt::format("VXLAN device {} is not a port of a Linux bridge", link.name));
+    } else if (other != nullptr) {
+      problems.push_back(
+          fmt::format("VXLAN devices {} and {} are ports of one bridge", link.name, other->name));
+    }
+  }
+  return problems;
+}
+
+const Link* find_link(std::span<const Link> links, int ifindex) {
+  return find_link_if(links, [&](const Link& link) { return link.ifindex == ifindex; });
+}
+
+const Link* find_link(std::span<const Link> links, std::string_view name) {
+  return find_link_if(links, [&](const Link& link) {
+    return link.name == name || std::ranges::count(link.alternative_names, name) != 0;
+  });
+}
+
+const Link* find_address_holder(std::span<const Link> links, uint32_t address) {
+  return find_link_if(
+      links, [&](const Link& link) { return std::ranges::count(link.addresses, address) > 0; });
+}
+
+}  // namespace overlay::bridge

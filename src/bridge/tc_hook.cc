@@ -1,0 +1,119 @@
+#include "bridge/tc_hook.h"
+
+#include <bpf/bpf.h>
+#include <bpf/libbpf.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <span>
+
+#include "bridge/netlink.h"
+#include "common/system_error.h"
+
+namespace overlay::bridge {
+namespace {
+
+using common::check_system_call;
+using common::FileDescriptor;
+
+// Debian 12's headers lack BPF_TCX_INGRESS, BPF_TCX_EGRESS and BPF_F_BEFORE.
+constexpr int kTcxIngress = 46;
+constexpr int kTcxEgress = 47;
+constexpr uint32_t kAttachBefore = 1 << 3;
+constexpr size_t kMaxTcxProgramCount = 64;
+constexpr uint32_t kFilterPriority = 1;
+
+bpf_attach_type get_tcx_type(const ProgramSite& site) {
+  return static_cast<bpf_attach_type>(site.is_egress ? kTcxEgress : kTcxIngress);
+}
+
+bpf_tc_hook make_clsact_hook(int ifindex, const ProgramSite& site) {
+  return {.sz = sizeof(bpf_tc_hook),
+          .ifindex = ifindex,
+          .attach_point = site.is_egress ? BPF_TC_EGRESS : BPF_TC_INGRESS};
+}
+
+bpf_tc_opts make_clsact_filter(const ProgramSite& site) {
+  return {.sz = sizeof(bpf_tc_opts), .handle = site.filter_handle, .priority = kFilterPriority};
+}
+
+bpf_prog_info get_program_info(int program) {
+  bpf_prog_info info{};
+  uint32_t size = sizeof info;
+  check_system_call(bpf_obj_get_info_by_fd(program, &info, &size), "query a BPF program");
+  return info;
+}
+
+/// Returns an invalid descriptor if the program has another name.
+FileDescriptor open_program(uint32_t program_id, const ProgramSite& site) {
+  auto program = common::check_descriptor(bpf_prog_get_fd_by_id(program_id),
+                                          "open a BPF program (needs CAP_SYS_ADMIN)");
+  return get_program_info(program.get()).name == site.program_name ? std::move(program)
+                                                                   : FileDescriptor();
+}
+
+FileDescriptor find_on_tcx(int ifindex, const ProgramSite& site) {
+  std::array<uint32_t, kMaxTcxProgramCount> ids{};
+  uint32_t count = ids.size();
+  if (bpf_prog_query(ifindex, get_tcx_type(site), 0, nullptr, ids.data(), &count) == 0) {
+    for (const uint32_t id : std::span(ids).first(count)) {
+      if (FileDescriptor program = open_program(id, site)) {
+        return program;
+      }
+    }
+  }
+  return {};
+}
+
+FileDescriptor find_on_clsact(int ifindex, const ProgramSite& site) {
+  const bpf_tc_hook hook = make_clsact_hook(ifindex, site);
+  bpf_tc_opts filter = make_clsact_filter(site);
+  return bpf_tc_query(&hook, &filter) == 0 ? open_program(filter.prog_id, site) : FileDescriptor();
+}
+
+}  // namespace
+
+FileDescriptor find_program(int ifindex, const ProgramSite& site) {
+  FileDescriptor program = find_on_tcx(ifindex, site);
+  return program ? std::move(program) : find_on_clsact(ifindex, site);
+}
+
+void attach_program(int program, int ifindex, const ProgramSite& site, HookType type) {
+  if (const FileDescriptor present = find_program(ifindex, site)) {
+    if (get_program_info(present.get()).id == get_program_info(program).id) {
+      return;
+    }
+    detach_program(ifindex, site);
+  }
+  const std::string operation = fmt::format("attach the classifier to device {}", ifindex);
+  if (type == HookType::kTcx) {
+    check_system_call(bpf_prog_attach(program, ifindex, get_tcx_type(site), kAttachBefore),
+                      operation + " (before Linux 6.6, pass --clsact)");
+    return;
+  }
+  bpf_tc_hook clsact_hook = make_clsact_hook(ifindex, site);
+  if (const int result = bpf_tc_hook_create(&clsact_hook); result != -EEXIST) {
+    check_system_call(result, operation);
+  } else if (site.is_egress && std::ranges::count(Netlink().list_qdiscs(ifindex), "ingress") != 0) {
+    // That qdisc would accept the filter and run it on ingress.
+    throw std::runtime_error(operation + ": its ingress qdisc excludes --clsact");
+  }
+  bpf_tc_opts filter = make_clsact_filter(site);
+  filter.prog_fd = program;
+  check_system_call(bpf_tc_attach(&clsact_hook, &filter), operation);
+}
+
+void detach_program(int ifindex, const ProgramSite& site) {
+  const std::string operation = fmt::format("detach the classifier from device {}", ifindex);
+  if (const FileDescriptor program = find_on_tcx(ifindex, site)) {
+    check_system_call(bpf_prog_detach2(program.get(), ifindex, get_tcx_type(site)), operation);
+  } else if (find_on_clsact(ifindex, site)) {
+    // The qdisc stays, because removing it would drop packets.
+    const bpf_tc_hook hook = make_clsact_hook(ifindex, site);
+    const bpf_tc_opts filter = make_clsact_filter(site);
+    check_system_call(bpf_tc_detach(&hook, &filter), operation);
+  }
+}
+
+}  // namespace overlay::bridge

@@ -1,0 +1,38 @@
+// Attaches BPF programs to a device, so that they stay without a process or a file.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "common/file_descriptor.h"
+
+namespace overlay::bridge {
+
+enum class HookType : uint8_t {
+  /// Needs Linux 6.6.
+  kTcx,
+  /// For older kernels only. Linux deactivates a device while it adds the qdisc, which drops the
+  /// packets sent meanwhile (journal/adoption.md).
+  kClsact,
+};
+
+/// Where a program runs, and the names by which it is found there.
+struct ProgramSite {
+  std::string_view program_name;
+  bool is_egress;
+  /// On the clsact hook.
+  uint32_t filter_handle;
+};
+
+inline constexpr ProgramSite kIngressSite = {"overlay_ingress", false, 0x4f57};
+inline constexpr ProgramSite kEgressSite = {"overlay_egress", true, 0x4f57};
+/// The classifier of release 0.2.0.
+inline constexpr ProgramSite kPreviousSite = {"overlay_steer", false, 0x4f56};
+
+/// Returns the program on either hook type of the device, or an invalid descriptor.
+common::FileDescriptor find_program(int ifindex, const ProgramSite& site);
+/// Puts it before the device's other programs. Replaces another program of the same name.
+void attach_program(int program, int ifindex, const ProgramSite& site, HookType type);
+void detach_program(int ifindex, const ProgramSite& site);
+
+}  // namespace overlay::bridge

@@ -1,0 +1,65 @@
+// Connects the guests on this host's bridges to their relays, as they come and go, and adopts the
+// host again after a reboot. It does nothing on a host that is not adopted. Control thread only.
+#pragma once
+
+#include <optional>
+
+#include "bridge/adoption_record.h"
+#include "bridge/port_binder.h"
+#include "daemon/config.h"
+#include "daemon/event_loop.h"
+#include "daemon/host_resources.h"
+
+namespace overlay::daemon {
+
+class AdoptedPorts {
+ public:
+  /// `is_paused` is true while another process may be taking over.
+  AdoptedPorts(const Config& config, EventLoop& loop, const HostResources& host,
+               std::function<bool()> is_paused);
+
+  /// Call after the tables or the ports have changed.
+  void update_ports();
+  /// For overlay-adopt, which has installed the classifier or changed its owner. Returns the
+  /// devices that carry no traffic, and throws if there is no usable classifier.
+  std::vector<std::string> reload_classifier();
+
+  /// Empty if all is well.
+  std::string get_error() const;
+  /// Adds the frames that the classifier has dropped.
+  void add_counters(CounterMap& counters) const;
+
+ private:
+  struct Classifier {
+    Classifier(bridge::Steering steering, AdoptedPorts& owner);
+
+    bridge::Steering steering;
+    bridge::Netlink netlink;
+    bridge::PortBinder binder{netlink, steering};
+    bridge::LinkMonitor monitor;
+    io::Poller::Watch watch;
+    std::vector<bridge::Link> links;
+    std::vector<std::string> uplink_problems;
+  };
+
+  void open_classifier();
+  void refresh_links(Classifier& classifier);
+  void bind_ports(Classifier& classifier, std::span<const bridge::FdbEntry> fdb_entries);
+  bridge::AdoptedNetworks collect_networks() const;
+  void set_problems(std::vector<std::string> problems);
+  void handle_timer();
+
+  const Config& config_;
+  EventLoop& loop_;
+  const HostResources& host_;
+  std::function<bool()> is_paused_;
+  std::optional<bridge::AdoptionRecord> record_;
+  std::unique_ptr<Classifier> classifier_;
+  bool needs_classifier_ = true;
+  bool needs_links_ = true;
+  bool needs_update_ = false;
+  std::vector<std::string> problems_;
+  EventLoop::Timer timer_;
+};
+
+}  // namespace overlay::daemon
