@@ -10,6 +10,7 @@
 #include <set>
 
 #include "common/file.h"
+#include "io/underlay_mtu.h"
 
 namespace overlay::daemon {
 namespace {
@@ -132,7 +133,8 @@ Config load_config(const std::filesystem::path& path, wire::FormatSet build_form
   }
   config.uplink.formats = build_formats;
   config.control_key_file = root.get_path("control_key_file");
-  config.underlay_mtu = root.get_integer<uint32_t>("underlay_mtu", 1200, 9216, 1600);
+  config.underlay_mtu =
+      root.get_integer<uint32_t>("underlay_mtu", io::kMinUnderlayMtu, io::kMaxUnderlayMtu, 0);
   config.state_directory = root.get_path("state_directory", "/var/lib/overlayd");
   config.runtime_directory = root.get_path("runtime_directory", kDefaultRuntimeDirectory);
   read_worker_settings(root, config);

@@ -25,6 +25,7 @@ struct ControllerConfig {
 /// The keys are described in docs/overlayd.md.
 struct Config {
   std::string name;
+  /// 0 if the file does not set it, until the start takes it from the device.
   uint32_t underlay_mtu = 0;
   std::filesystem::path control_key_file;
   std::filesystem::path state_directory;

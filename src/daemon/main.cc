@@ -1,6 +1,7 @@
 #include <absl/synchronization/mutex.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <systemd/sd-daemon.h>
 
@@ -10,6 +11,7 @@
 #include "daemon/daemon.h"
 #include "daemon/exit_status.h"
 #include "daemon/format_names.h"
+#include "io/underlay_mtu.h"
 
 namespace overlay::daemon {
 namespace {
@@ -17,6 +19,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::chrono::milliseconds kAdminTimeout = 5s;
+constexpr int kLowestPriority = 19;
 
 std::string get_program_name() {
   const wire::FormatSet formats = wire::get_formats(kBuildCodecs);
@@ -52,8 +55,24 @@ common::FileDescriptor detach_process() {
   std::_Exit(WIFEXITED(status) ? WEXITSTATUS(status) : common::kExitFailure);
 }
 
+Config resolve_underlay_mtu(Config config) {
+  if (config.underlay_mtu == 0) {
+    config.underlay_mtu = io::find_underlay_mtu(config.uplink);
+  }
+  return config;
+}
+
 int run_daemon(const Config& config, Daemon::StartMode mode, bool should_detach) {
-  check_credential_files(config);
+  if (mode == Daemon::StartMode::kHandover) {
+    // The old process still serves. On a saturated machine, this step waits for forwarding, which
+    // spreads out the rest of the start too.
+    std::async(std::launch::async, [&config] {
+      ::setpriority(PRIO_PROCESS, ::gettid(), kLowestPriority);
+      check_credential_files(config);
+    }).get();
+  } else {
+    check_credential_files(config);
+  }
   // Debian's Abseil otherwise takes one global lock for every lock in gRPC.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   common::FileDescriptor parent = should_detach ? detach_process() : common::FileDescriptor();
@@ -161,7 +180,7 @@ int run_command_line(int argc, char** argv) {
       check_credential_files(config);
       fmt::print("{} is valid\n", config_file);
     } else {
-      return run_daemon(config,
+      return run_daemon(resolve_underlay_mtu(config),
                         is_handover ? Daemon::StartMode::kHandover : Daemon::StartMode::kColdStart,
                         should_detach);
     }

@@ -133,3 +133,24 @@ def test_flush_answers_only_after_held_frame_has_left(fleet):
         connection.settimeout(TIMEOUT)
         assert connection.recv(4096) == b"\x02"
     assert destination.receive_number(TIMEOUT) == 5
+
+
+@pytest.mark.parametrize("settings, device_mtu, expected_mtu", [
+    ("", 9000, 9000), ("", 1500, 1500), ("", 65000, 9216), ("underlay_mtu = 1600", 9000, 1600),
+    ("", 1000, None)])
+def test_underlay_mtu_comes_from_the_device_unless_set(fleet, settings, device_mtu, expected_mtu):
+    subprocess.run(["ip", "-batch", "-"], text=True, check=True, input=f"""
+        link add uplink mtu {device_mtu} type veth peer name switch
+        address add 192.0.2.1/24 dev uplink
+        link set uplink up""")
+    try:
+        host = fleet.add_host(settings)
+        host.config_path.write_text(host.config_path.read_text().replace("127.0.1.1", "192.0.2.1"))
+        if expected_mtu is None:
+            result = host.run_command()
+            assert result.returncode == 1 and "the MTU of uplink is 1000" in result.stderr
+        else:
+            host.start_daemon()
+            assert fleet.controller.sessions[host.name].hello.underlay_mtu == expected_mtu
+    finally:
+        subprocess.run(["ip", "link", "delete", "uplink"], check=True)
