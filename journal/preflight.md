@@ -10,3 +10,16 @@ problem showed only with 1,000 real hosts on the lab's underlay, on one busy mac
 
 One run of each; the three changes were not measured separately. All 999,000 pairs on all lanes would
 take about eight minutes at that rate, so sampling is the default and the report states its coverage.
+
+## Judging silence
+
+On a loaded machine 7 of 11 preflights still reported blocks with no fault injected. A second probe
+replaced the first, so a pair failed if any of its 32 paths was silent in that one probe. Reading the code
+showed two more causes. A host lists all 16 lanes whichever it probed, so `--lanes 1`, which the runbook
+recommended, took the other 15 for silent. And a host that answered late or with an error was never asked
+again.
+
+An answer is proof and silence is not, so results now accumulate: a path passes if any probe crossed it,
+and its MTU is the best seen. Rounds repeat until one improves nothing. Overload shrinks with the set of
+suspects, while a real filter costs one repeat, as before. A fixed three rounds was the alternative: it
+is slower for a real filter and no safer under load.

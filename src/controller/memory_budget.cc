@@ -15,10 +15,10 @@ namespace overlay::controller {
 namespace {
 
 // Measured peaks with a margin: see journal/apply-memory.md.
-constexpr uint64_t kRequestBytesPerEntry = 1000;
-constexpr uint64_t kChangeBytesPerEntry = 1500;
+constexpr uint64_t kRequestBytesPerEntry = 500;
+constexpr uint64_t kChangeBytesPerEntry = 900;
 /// Copies of an encoding, and strings beyond those of a usual entry.
-constexpr uint64_t kBytesPerEncodedByte = 6;
+constexpr uint64_t kBytesPerEncodedByte = 4;
 /// A VM's entry in one host's update, in the queue and in the transport's buffer.
 constexpr uint64_t kBytesPerTableEntry = 200;
 /// Smaller changes are always accepted, so that an operator can still shrink the inventory.

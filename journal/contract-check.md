@@ -1,0 +1,33 @@
+# Checking every pair before `contracted`
+
+## Problem
+
+With UDP 6081 filtered into a host, `stage contracted` exited 0 and cut that host off, and `finalize`
+passed. The barriers asked whether hosts had confirmed a stage, never whether their paths carried the format.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Refuse while telemetry shows a fallback | Misses idle pairs, which at 9,000 small networks are most pairs. Kept as a first, free test |
+| Probe when the command is given | `stage contracted` can be given at `legacy` and take effect days later. Waves and new hosts bypass it |
+| Hosts probe idle peers all the time | An idle pair would no longer be free: 999 probes for each host and interval, for weeks |
+| A barrier in the rollout, opened by a probe of every pair | Chosen. `finalize` is one transaction, so it probes at the command |
+
+One lane for each pair shows that the port is open, and a silent one is repeated on all 16 so that a dead
+underlay path does not hold the fleet. The check stops at 256 confirmed failures, which is enough to name a
+rack. Witnesses count as peers, because a spare host shares no network yet. The result is not stored: a
+replica that dies during a check costs a repeat, and a stored one would go stale.
+
+The price is that an absent host now blocks `contracted` and `finalize` even if it has confirmed, and that
+both take time in proportion to the pairs.
+
+## Naming the cause
+
+The health gate listed the hosts that reported fallbacks, which are the healthy senders. Failing pairs are
+now covered greedily by racks and hosts in which most observed pairs fail. Destinations come first: a
+single canary that fails toward two racks has few pairs that would clear it.
+
+The first version counted fallbacks from the counters and located them from the peer lists. With 1,000
+hosts the lists arrive seconds later, and the browser test got a pause with no location. Both now come from
+the lists, and a host's first failure passes the telemetry queue.
