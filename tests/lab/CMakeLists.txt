@@ -21,15 +21,24 @@ function(add_scenario_test name)
   set_tests_properties(scenario_${name} PROPERTIES LABELS "system;scenario" PROCESSORS 2 TIMEOUT 300)
 endfunction()
 
-foreach(name demo faults upgrade adopt adopt-two-hosts control-faults restore-barriers tenants vlan-ecn)
+foreach(name demo faults upgrade adopt adopt-two-hosts control-faults restore-barriers tenants vlan-ecn
+    evacuate dead-paths)
   add_scenario_test(${name})
 endforeach()
 foreach(name host-faults downgrade underlay-faults mtu forgery random-faults size-faults move-faults
     move-outages upgrade-faults delay-jumps restart-races random-tenants random-builds
     random-adoption mixed-faults receiver-restarts crash-after-move stale-after-move
-    move-controller-outage move-paused-peer)
+    move-controller-outage move-paused-peer endurance)
   add_scenario_test(${name} EXTENDED)
 endforeach()
+
+# The last release, 0.2.0, is built once from the repository's history.
+set(previous_release_directory ${PROJECT_BINARY_DIR}/previous-release)
+add_test(NAME build_previous_release CONFIGURATIONS Extended
+  COMMAND ${PROJECT_SOURCE_DIR}/scripts/build-release 4fbdbdc ${previous_release_directory})
+set_tests_properties(build_previous_release PROPERTIES FIXTURES_SETUP previous_release TIMEOUT 3600)
+add_scenario_test(mixed-releases EXTENDED OPTIONS --previous-release ${previous_release_directory}/bin)
+set_tests_properties(scenario_mixed-releases PROPERTIES FIXTURES_REQUIRED previous_release)
 
 # These options reproduced a defect.
 add_scenario_test(filters-and-moves OPTIONS --seed 415 --uplink af-xdp)

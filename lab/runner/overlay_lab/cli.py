@@ -59,6 +59,8 @@ def _build_execution_parser() -> argparse.ArgumentParser:
     parser.add_argument("--log-level", default="info", help="of hosts and controllers")
     parser.add_argument("--generators", type=int, metavar="N",
                         help="traffic processes on this machine (default: by VMs and rate)")
+    parser.add_argument("--previous-release", type=Path, metavar="DIRECTORY",
+                        help='the programs of the nodes with release = "previous"')
     parser.add_argument("--hugepages", action="store_true", help="for the guests' memory")
     return parser
 
@@ -151,6 +153,19 @@ def _build_options(arguments: argparse.Namespace, bin_directory: Path) -> Option
     return options
 
 
+def _find_previous_release(arguments: argparse.Namespace, scenario: Scenario) -> Path | None:
+    directory: Path | None = arguments.previous_release
+    releases = {scenario.table.fleet.controller_release,
+                *(host.release for host in scenario.fleet.hosts.values())}
+    if directory is None:
+        if "previous" in releases or scenario.validation.uses_previous_release:
+            raise ScenarioError('the scenario has release = "previous"; pass --previous-release')
+        return None
+    if not (directory / "overlayd").is_file():
+        raise ScenarioError(f"--previous-release: {directory} has no overlayd")
+    return directory.absolute()
+
+
 def _add_machine_options(arguments: argparse.Namespace, options: Options) -> None:
     addresses = [_resolve_address(name.strip()) for name in arguments.machines.split(",")
                  ] if arguments.machines else []
@@ -194,6 +209,7 @@ def _is_local_address(address: str) -> bool:
 
 def _run_scenario(arguments: argparse.Namespace, bin_directory: Path) -> int:
     scenario, options = _load_scenario(arguments), _build_options(arguments, bin_directory)
+    options.previous_bin_directory = _find_previous_release(arguments, scenario)
     server = LabServer(arguments.name) if arguments.command == "up" else None
 
     async def run_session() -> int:

@@ -50,7 +50,7 @@ class ControllerNode(Node):
         environment = self.environment
         address = environment.fleet.controllers[self.name]
         self.process = environment.supervisor.start_process(self.name, [
-            environment.get_program("overlay-controller"), "--etcd", _join_endpoints(
+            environment.get_program("overlay-controller", self.release), "--etcd", _join_endpoints(
                 environment.fleet.etcd_members, ETCD_CLIENT_PORT), "--etcd-plaintext",
             "--listen", f"{address}:{CONTROLLER_PORT}",
             "--http-listen", f"127.0.0.1:{DASHBOARD_PORT}",
@@ -103,14 +103,20 @@ class ControlPlane:
             await disk.create(ETCD_DISK_MIB)
             self._etcd_nodes.append(EtcdNode(environment, name, disk))
         controllers = [ControllerNode(environment, name) for name in environment.fleet.controllers]
+        for controller in controllers:
+            controller.release = environment.fleet.table.controller_release
         self.nodes = {node.name: node for node in [*self._etcd_nodes, *controllers]}
         await _start_nodes(self._etcd_nodes)
         await _start_nodes(controllers)
         await self.apply_inventory()
 
     async def run_overlayctl(self, *arguments: str | Path) -> CommandResult:
-        return await run_command([self._environment.get_program("overlayctl"), *arguments],
-                                 OPERATOR, self.operator_environment)
+        """The operator upgrades overlayctl after the last controller."""
+        is_previous = any(isinstance(node, ControllerNode) and node.release == "previous"
+                          for node in self.nodes.values())
+        program = self._environment.get_program("overlayctl",
+                                                "previous" if is_previous else "current")
+        return await run_command([program, *arguments], OPERATOR, self.operator_environment)
 
     async def check_overlayctl(self, *arguments: str | Path) -> str:
         return (await self.run_overlayctl(*arguments)).require_success()

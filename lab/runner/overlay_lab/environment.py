@@ -8,11 +8,12 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, TypeVar
 
+from .errors import LabError
 from .fleet import Fleet
 from .json_socket import JsonObject
 from .machines import Machines
 from .processes import Supervisor
-from .schema import UnderlayTable
+from .schema import Release, UnderlayTable
 
 T = TypeVar("T")
 
@@ -33,6 +34,7 @@ class Options:
     machine_index: int = 0
     port: int = 7100
     is_control_dedicated: bool = False
+    previous_bin_directory: Path | None = None
 
 
 @dataclass
@@ -53,8 +55,13 @@ class Environment:
         """Returns the reference time, which is machine 0's monotonic clock."""
         return time.monotonic_ns() + self.clock_offset_ns
 
-    def get_program(self, name: str) -> Path:
-        return self.options.bin_directory / name
+    def get_program(self, name: str, release: Release = "current") -> Path:
+        options = self.options
+        directory = (options.bin_directory if release == "current"
+                     else options.previous_bin_directory)
+        if directory is None:
+            raise LabError('release = "previous" needs --previous-release')
+        return directory / name
 
     def get_machine_index(self, name: str) -> int:
         """The control plane is on machine 0. Hosts are spread round-robin, so that the load of a

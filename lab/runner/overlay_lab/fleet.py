@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import TypeVar
 
-from .schema import FleetTable, HostsTable, Network, PolicyRule, Vm
+from .schema import FleetTable, HostsTable, Network, PolicyRule, Release, Vm
 from .host_sets import Selector
 from .toml_reader import InvalidValue, KeyPath
 
@@ -24,6 +24,7 @@ class Host:
     address: str
     rack: str
     build: str
+    release: Release
     present: bool = True
 
 
@@ -68,6 +69,7 @@ class Fleet:
             for name in selector.resolve_names(generator):
                 host = self.hosts[name]
                 host.build = override.build or host.build
+                host.release = override.release or host.release
                 host.present = host.present if override.present is None else override.present
 
     def _generate_tenants(self, generator: random.Random) -> None:
@@ -139,7 +141,7 @@ def _generate_hosts(table: FleetTable) -> Iterable[Host]:
     for index in range(table.hosts):
         rack, position = divmod(index, table.rack_size)
         address = f"10.{64 + rack // 256}.{rack % 256}.{position + 1}"
-        yield Host(f"h{index}", index, address, f"rack{rack}", table.build)
+        yield Host(f"h{index}", index, address, f"rack{rack}", table.build, table.release)
 
 
 def _draw_sizes(network_count: int, vm_count: int, generator: random.Random) -> list[int]:

@@ -18,6 +18,7 @@ from .host_files import HostFiles
 from .json_socket import JsonObject
 from .nodes import Node
 from .processes import READY_TIMEOUT_S, Process, check_command
+from .schema import Release
 from .toml_writer import format_table
 
 FAKETIME_LIBRARY = Path(
@@ -37,6 +38,7 @@ class HostNode(Node):
                  shared_directory: Path, has_fake_clock: bool) -> None:
         super().__init__(environment, host.name, disk)
         self.host = host
+        self.release = host.release
         self.files = HostFiles(host.name)
         self.is_stock = host.build == "stock"
         self.build = "overlayd" if self.is_stock else host.build
@@ -106,10 +108,12 @@ class HostNode(Node):
         self._clock_offset_s += step_s
         self._write_clock_offset()
 
-    def _spawn(self, build: str, *options: str, wrapper: Sequence[str] = ()) -> Process:
+    def _spawn(self, build: str, release: Release, *options: str,
+               wrapper: Sequence[str] = ()) -> Process:
         environment = self.environment
+        program = environment.get_program(build, release)
         return environment.supervisor.start_process(
-            self.name, [*wrapper, environment.get_program(build), "--config", self.files.config,
+            self.name, [*wrapper, program, "--config", self.files.config,
                         "--log-level", environment.options.log_level, *options],
             self.name, self._process_environment)
 
@@ -138,7 +142,7 @@ class HostNode(Node):
                                     cause=cause)
 
     async def start(self) -> None:
-        self.process = self._spawn(self.build)
+        self.process = self._spawn(self.build, self.release)
         ready_ns = await self.process.wait_until_ready()
         if self._is_recorded_down:
             self.record_live(ready_ns)
@@ -161,8 +165,8 @@ class HostNode(Node):
 
     async def query_daemon(self, command: str) -> JsonObject:
         return dict(json.loads(await check_command(
-            [self.environment.get_program("overlayd"), "--config", self.files.config, command,
-             "--json"], self.name)))
+            [self.environment.get_program("overlayd", self.release), "--config", self.files.config,
+             command, "--json"], self.name)))
 
     def mark_disk_damaged(self) -> None:
         """The disk need not hold a confirmed stage until the host confirms one again."""
@@ -199,9 +203,9 @@ class HostNode(Node):
         self.environment.add_record("saved_stage", self.environment.get_time_ns(), host=self.name,
                                     stage=assignment["stage"], epoch=assignment["epoch"])
 
-    async def require_refusal(self, build: str, is_handover: bool) -> None:
+    async def require_refusal(self, build: str, release: Release, is_handover: bool) -> None:
         """Starts `build`, which must exit with a refusal without having become ready."""
-        process = self._spawn(build, *(["--handover"] if is_handover else []))
+        process = self._spawn(build, release, *(["--handover"] if is_handover else []))
         process.is_exit_expected = True
         await asyncio.wait([process.exit_code, process.ready_time_ns], timeout=READY_TIMEOUT_S,
                            return_when=asyncio.FIRST_COMPLETED)
@@ -211,19 +215,20 @@ class HostNode(Node):
                                                                     EXIT_HANDOVER_REFUSED):
             raise LabError(f"expected a refusal of {build}, but {process.describe_failure()}")
 
-    async def hand_over(self, build: str) -> None:
+    async def hand_over(self, build: str, release: Release) -> None:
         old_process = self.get_process()
         old_process.is_exit_expected = True
-        self.process, self.build = self._spawn(build, "--handover"), build
+        self.process = self._spawn(build, release, "--handover")
+        self.build, self.release = build, release
         self.record_live(await self.process.wait_until_ready())
         await asyncio.wait([old_process.exit_code], timeout=READY_TIMEOUT_S)
         if old_process.is_running or old_process.exit_code.result() != 0:
             raise LabError(f"after a handover the old process of {old_process.describe_failure()}")
 
-    async def abort_handover(self, build: str, phase: str) -> None:
+    async def abort_handover(self, build: str, release: Release, phase: str) -> None:
         """Has strace kill the new process in `phase`. The old one must keep serving."""
         call, number = HANDOVER_SYSTEM_CALLS[phase]
-        process = self._spawn(build, "--handover", wrapper=[
+        process = self._spawn(build, release, "--handover", wrapper=[
             "strace", "--daemonize", "--output=/dev/null", f"--trace={call}",
             f"--inject={call}:signal=KILL:when={number}"])
         process.is_exit_expected = True

@@ -104,7 +104,8 @@ class Lab:
 
     async def run_overlay_adopt(self, host: HostNode, command: str, *options: str) -> CommandResult:
         result = await run_command(
-            [self.environment.get_program("overlay-adopt"), command, "--host", host.name, *options],
+            [self.environment.get_program("overlay-adopt", host.release), command,
+             "--host", host.name, *options],
             host.name, self.control_plane.operator_environment)
         log_path = self.environment.supervisor.log_directory / f"{host.name}.log"
         with log_path.open("a") as log:

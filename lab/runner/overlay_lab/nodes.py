@@ -7,6 +7,7 @@ from .disks import Disk
 from .environment import Environment
 from .errors import LabError
 from .processes import Process
+from .schema import Release
 
 
 class Node(abc.ABC):
@@ -16,6 +17,7 @@ class Node(abc.ABC):
         self.environment = environment
         self.name = name
         self.disk = disk
+        self.release: Release = "current"
         self.process: Process | None = None
 
     @abc.abstractmethod

@@ -10,6 +10,7 @@ from .toml_reader import InvalidValue, Range
 Stage = Literal["legacy", "expanded", "switched", "committed", "contracted"]
 Build = Literal["overlayd", "overlayd-vxlan", "overlayd-geneve"]
 InitialBuild = Literal["overlayd", "overlayd-vxlan", "stock"]
+Release = Literal["current", "previous"]
 Uplink = Literal["udp", "vhost-user", "af-xdp"]
 Format = Literal["vxlan", "geneve"]
 Ecn = Literal["not_ect", "ect0", "ect1", "ce"]
@@ -53,6 +54,8 @@ class FleetTable:
     max_tags: Annotated[int, Range(0, MAX_TAG_COUNT)] = MAX_TAG_COUNT
     rack_size: Annotated[int, Range(1, 250)] = 4
     build: InitialBuild = "overlayd"
+    release: Release = "current"
+    controller_release: Release = "current"
     uplink: Uplink = "udp"
     workers: Annotated[int, Range(1, 8)] = 1
     busy_poll_us: Annotated[int, Range(0, 1_000_000)] | None = None
@@ -75,6 +78,7 @@ class FleetTable:
 class HostsTable:
     select: str
     build: InitialBuild | None = None
+    release: Release | None = None
     present: bool | None = None
 
 

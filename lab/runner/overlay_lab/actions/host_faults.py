@@ -8,7 +8,7 @@ from ..environment import gather_all
 from ..hosts import HostNode
 from ..json_socket import JsonObject
 from ..nodes import Node
-from ..schema import Build, Count
+from ..schema import Build, Count, Release
 from ..toml_reader import Range
 from .step import Context, Fault, Revert, Step, Validation, describe_names, register_action
 
@@ -22,15 +22,17 @@ async def _open_control_records(context: Context, names: list[str]) -> list[Json
 @register_action("kill", "stop", "power_loss")
 @dataclass(kw_only=True)
 class Outage(Fault):
-    """Ends processes. When the fault ends they start again, as `build` and on `disk`."""
+    """Ends processes. When the fault ends they start again, as `build` of `release`."""
 
     hosts: str
     build: Build | None = None
+    release: Release | None = None
     refused_build: Build | None = None
     disk: Literal["intact", "empty", "stale", "corrupt"] = "intact"
 
     def validate(self, validation: Validation) -> None:
         super().validate(validation)
+        validation.uses_previous_release |= self.release == "previous"
         is_host_only = bool(self.build or self.refused_build) or self.disk != "intact"
         names = validation.check_selector(self.hosts, "hosts", allow_control=not is_host_only)
         if self.action == "power_loss" or self.disk != "intact":
@@ -58,6 +60,7 @@ class Outage(Fault):
                 await context.lab.fabric.remove_rule(rule_id)
                 await context.synchronize()
             details = "".join([f" as {self.build}" if self.build else "",
+                               f" of the {self.release} release" if self.release else "",
                                f", disk {self.disk}" if self.disk != "intact" else ""])
             context.print_progress(f"start {describe_names(names)}{details}")
             await gather_all(self._restart_node(context, node) for node in nodes)
@@ -73,11 +76,12 @@ class Outage(Fault):
         elif self.disk == "corrupt":
             seed = f"{context.environment.options.seed}/{context.key}/{node.name}"
             node.get_disk().corrupt_files(random.Random(seed))
+        node.release = self.release or node.release
         if isinstance(node, HostNode):
             if self.disk != "intact":
                 node.mark_disk_damaged()
             if self.refused_build:
-                await node.require_refusal(self.refused_build, is_handover=False)
+                await node.require_refusal(self.refused_build, node.release, is_handover=False)
             node.build = self.build or node.build
         await node.start()
 
@@ -144,22 +148,29 @@ def open_upgrade_record(context: Context, host: HostNode) -> JsonObject:
 @dataclass(kw_only=True)
 class Upgrade(HostStep):
     build: Build
+    release: Release | None = None
     expect_refusal: bool = False
     kill_at: Literal["prepared", "frozen"] | None = None
+
+    def validate(self, validation: Validation) -> None:
+        super().validate(validation)
+        validation.uses_previous_release |= self.release == "previous"
 
     def describe_action(self) -> str:
         outcome = (", expecting a refusal" if self.expect_refusal else
                    f", killing the new process once {self.kill_at}" if self.kill_at else "")
-        return f"hand over to {self.build}{outcome}"
+        release = f" of the {self.release} release" if self.release else ""
+        return f"hand over to {self.build}{release}{outcome}"
 
     async def run_on_host(self, context: Context, host: HostNode) -> None:
         record = open_upgrade_record(context, host)
+        release = self.release or host.release
         if self.expect_refusal:
-            await host.require_refusal(self.build, is_handover=True)
+            await host.require_refusal(self.build, release, is_handover=True)
         elif self.kill_at:
-            await host.abort_handover(self.build, self.kill_at)
+            await host.abort_handover(self.build, release, self.kill_at)
         else:
-            await host.hand_over(self.build)
+            await host.hand_over(self.build, release)
         record["end_ns"] = context.environment.get_time_ns()
 
 

@@ -41,6 +41,7 @@ class Validation:
     fault_names: set[str] = field(default_factory=set)
     own_disk_hosts: set[str] = field(default_factory=set)
     fake_clock_hosts: set[str] = field(default_factory=set)
+    uses_previous_release: bool = False
 
     def check_selector(self, text: str | None, key: str, allow_control: bool = False) -> list[str]:
         """Returns every name that the selector can resolve to."""

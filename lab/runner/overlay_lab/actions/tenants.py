@@ -1,6 +1,8 @@
 """Changes of the inventory, and of what guests do."""
 
 import asyncio
+import itertools
+from collections.abc import Awaitable
 from dataclasses import dataclass
 from typing import Annotated, Any
 
@@ -9,7 +11,7 @@ from ..errors import LabError
 from ..fleet import get_entry
 from ..host_files import HostFiles
 from ..json_socket import JsonObject
-from ..schema import Tag, Vm, check_tags
+from ..schema import Count, Tag, Vm, check_tags
 from ..toml_reader import InvalidValue, Range
 from .step import Context, Fault, Revert, Step, Validation, describe_names, register_action
 
@@ -63,6 +65,22 @@ async def _remove_vms(context: Context, vms: list[Vm], *arguments: str) -> None:
         vm.present = False
     await _change_inventory(context, *arguments)
     await context.close_records(*records)
+
+
+def _can_move(vm: Vm) -> bool:
+    return vm.guest == "generator" and vm.port == "vhost-user"
+
+
+async def _move_vm(context: Context, vm: Vm, host_name: str, downtime_ms: float) -> None:
+    record = await context.open_record("vm_moved", vm=vm.name, host=host_name)
+    await _change_inventory(context, "vm", "move", vm.name, host_name)
+    downtime = await context.open_record("guest_stopped", vm=vm.name)
+    states = await context.exchange(await context.lab.traffic.detach_vm(vm))
+    state = states[context.environment.get_machine_index(vm.host)]
+    vm.host = host_name
+    await asyncio.sleep(downtime_ms / 1000)
+    await context.lab.traffic.attach_vms([vm], state)
+    await context.close_records(record, downtime)
 
 
 @dataclass(kw_only=True)
@@ -136,7 +154,7 @@ class MoveVm(VmStep):
             raise InvalidValue(("to",), "expected one host")
         has_stock_host = any(fleet.hosts[name].build == "stock"
                              for name in [vm.host, *selector.candidates])
-        if vm.guest != "generator" or vm.port != "vhost-user" or has_stock_host:
+        if not _can_move(vm) or has_stock_host:
             raise InvalidValue(("vm",), "only a generator's VM on a vhost-user port can move, and "
                                         "not from or to a stock host")
 
@@ -145,15 +163,49 @@ class MoveVm(VmStep):
         if host_name == vm.host:
             return
         context.print_progress(f"move {vm.name} from {vm.host} to {host_name}")
-        record = await context.open_record("vm_moved", vm=vm.name, host=host_name)
-        await _change_inventory(context, "vm", "move", vm.name, host_name)
-        downtime = await context.open_record("guest_stopped", vm=vm.name)
-        states = await context.exchange(await context.lab.traffic.detach_vm(vm))
-        state = states[context.environment.get_machine_index(vm.host)]
-        vm.host = host_name
-        await asyncio.sleep(self.downtime_ms / 1000)
-        await context.lab.traffic.attach_vms([vm], state)
-        await context.close_records(record, downtime)
+        await _move_vm(context, vm, host_name, self.downtime_ms)
+
+
+@register_action("evacuate")
+@dataclass(kw_only=True)
+class Evacuate(Step):
+    """Moves the VMs of `hosts` to those of `to` in turn, `parallel` at a time from each host."""
+
+    hosts: str
+    to: str
+    parallel: Count = 4
+    downtime_ms: Annotated[float, Range(0, 60_000)] = 0.0
+
+    def validate(self, validation: Validation) -> None:
+        fleet = validation.fleet
+        sources = set(validation.check_selector(self.hosts, "hosts"))
+        destinations = set(validation.check_selector(self.to, "to"))
+        if sources & destinations:
+            raise InvalidValue(("to",), f"{min(sources & destinations)} is also in hosts")
+        for name in sources | destinations:
+            if fleet.hosts[name].build == "stock":
+                raise InvalidValue(("hosts" if name in sources else "to",),
+                                   f"{name} is a stock host")
+        for vm in fleet.vms.values():
+            if vm.host in sources and not _can_move(vm):
+                raise InvalidValue(("hosts",), f"{vm.name} on {vm.host} is not a generator's VM "
+                                               "on a vhost-user port, and cannot move")
+
+    async def run(self, context: Context) -> None:
+        names = context.resolve_names(self.hosts)
+        destinations = itertools.cycle(context.resolve_names(self.to))
+
+        def move_vms(host_name: str) -> Awaitable[object]:
+            # Every machine must create the same contexts in the same order.
+            return gather_all([_move_vm(context.create_child(), vm, next(destinations),
+                                        self.downtime_ms)
+                               for vm in context.lab.inventory.list_vms([host_name])],
+                              self.parallel)
+
+        vm_count = len(context.lab.inventory.list_vms(names))
+        context.print_progress(f"evacuate {vm_count} VMs from {describe_names(names)}")
+        await gather_all([move_vms(name) for name in names])
+        context.print_progress(f"evacuated {describe_names(names)}")
 
 
 @register_action("stall_guest")
