@@ -42,7 +42,8 @@ class HistoryBuilder {
                                   "vm",        "build",      "cause",           "format",
                                   "delay_ms",  "tags",       "stage",           "assigned",
                                   "confirmed", "epoch",      "confirmed_epoch", "packet_count",
-                                  "ecn",       "is_partial", "drops_arp",       "samples"});
+                                  "ecn",       "is_partial", "drops_arp",       "samples",
+                                  "started_ns"});
     const std::string type = record.at("type");
     const Interval interval = {record.at("time_ns"),
                                find_number<Nanoseconds>(record, "end_ns").value_or(kNever)};

@@ -7,18 +7,22 @@ namespace {
 
 constexpr std::array<int, 3> kGroupFactors = {kSchedulingWaitCount, kFabricCrossingCount, 1};
 
-Nanoseconds find_max_delay(const DelaySeries& series, const Interval& interval) {
+/// A frame can meet the longest delay `factor` times, but only while there are delays, and then
+/// behind their backlog.
+Nanoseconds find_room(const DelaySeries& series, const Interval& interval, int factor) {
   const auto get_end = [](const Period<Nanoseconds>& sample) { return sample.interval.end; };
   Nanoseconds max_delay = 0;
+  Nanoseconds disturbed_time = 0;
   // A long delay is recorded when it ends, after samples that start later.
   for (auto sample = std::ranges::lower_bound(series.samples, interval.start, {}, get_end);
        sample != series.samples.end() && sample->interval.end <= interval.end + kMaxSampleLength;
        ++sample) {
     if (sample->interval.overlaps(interval)) {
       max_delay = std::max(max_delay, sample->value);
+      disturbed_time += sample->interval.end - sample->interval.start;
     }
   }
-  return max_delay;
+  return std::min(factor * max_delay, 2 * disturbed_time);
 }
 
 }  // namespace
@@ -43,13 +47,13 @@ Nanoseconds SchedulingRoom::get_room(const HostList& hosts, const Interval& inte
   const Interval recent = interval.widen(kQueueRecoveryTime, 0);
   Nanoseconds room = kMinSchedulingRoom;
   for (size_t group = 0; group < groups_.size(); ++group) {
-    Nanoseconds max_delay = 0;
+    Nanoseconds group_room = 0;
     for (const uint32_t host : hosts) {
       for (const DelaySeries* series : groups_[group][host]) {
-        max_delay = std::max(max_delay, find_max_delay(*series, recent));
+        group_room = std::max(group_room, find_room(*series, recent, kGroupFactors[group]));
       }
     }
-    room += kGroupFactors[group] * max_delay;
+    room += group_room;
   }
   return room;
 }

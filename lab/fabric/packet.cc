@@ -13,6 +13,15 @@
 namespace overlay::fabric {
 namespace {
 
+constexpr size_t kUnknownIndex = kMessageNames.size() - 1;
+
+/// A batch of move messages counts as the request that began a move's drain in release 0.2.0.
+size_t get_message_index(size_t type) {
+  constexpr size_t kMoveBatchType = 32;
+  constexpr size_t kMoveFlushRequestIndex = 6;
+  return type == kMoveBatchType ? kMoveFlushRequestIndex : std::min(type, kUnknownIndex);
+}
+
 using wire::kEthernetHeaderSize;
 using wire::kIcmpHeaderSize;
 using wire::kIpv4HeaderSize;
@@ -53,9 +62,7 @@ void parse_tunnel(wire::Bytes datagram, ParsedPacket& packet) {
   if (load_big_endian<uint32_t>(&payload[4]) >> 8 == wire::kManagementVni) {
     packet.packet_class = PacketClass::kControl;
     const auto type = wire::peek_message_type(packet.inner_frame);
-    const size_t unknown_index = kMessageNames.size() - 1;
-    packet.message_index =
-        type ? std::min(static_cast<size_t>(*type), unknown_index) : unknown_index;
+    packet.message_index = type ? get_message_index(static_cast<size_t>(*type)) : kUnknownIndex;
   }
 }
 

@@ -77,7 +77,8 @@ void Worker::run_loop() {
     // The mutex is not fair, so a busy loop would otherwise starve pause_and_run().
     is_pause_requested_.wait(true);
     std::unique_lock lock(iteration_mutex_);
-    const int64_t next_poll_ns = get_time_ns() + config_.poll_interval_ns;
+    const int64_t start_ns = get_time_ns();
+    const int64_t next_poll_ns = start_ns + config_.poll_interval_ns;
     has_unread_input_ = event_count == tokens.size();
     deliver_due_records();
     for (const uint64_t token : std::span(tokens).first(event_count)) {
@@ -91,6 +92,9 @@ void Worker::run_loop() {
     for (MachineLink& link : links_) {
       link.flush_records(now_ns_);
     }
+    // Packets that arrived meanwhile have waited for this iteration, whatever slowed it.
+    const int64_t end_ns = get_time_ns();
+    recorder_.record_lateness(end_ns - start_ns, end_ns);
     deadline_ns = get_deadline_ns();
     lock.unlock();
     if (!has_unread_input_ && now_ns_ < next_poll_ns) {

@@ -255,16 +255,8 @@ const Fault* find_move_timeout(FaultList& faults, const Interval& interval) {
   return nullptr;
 }
 
-}  // namespace
-
-Nanoseconds get_lateness(const FaultLog& log, const Copy& copy, Nanoseconds arrival_time) {
-  const Way way(log, copy, {copy.send_time.start, arrival_time});
-  return arrival_time -
-         find_due_time(way.list_faults(), copy, copy.send_time.end, way.find_move_start());
-}
-
-std::optional<std::string_view> find_loss_cause(const FaultLog& log, const Copy& copy,
-                                                const Location& location) {
+std::optional<std::string_view> find_loss_cause_at(const FaultLog& log, const Copy& copy,
+                                                   const Location& location) {
   // A path that was silent for its timeout may have been fenced.
   if (const auto& fault = location.overtaking;
       fault && fault->interval.end - fault->interval.start >= kPathTimeout) {
@@ -322,6 +314,40 @@ std::optional<std::string_view> find_loss_cause(const FaultLog& log, const Copy&
       (location.previous_host && way.is_old_host(*location.previous_host, end))) {
     if (const Fault* fault = find_move_timeout(network_faults, {copy.send_time.start, end})) {
       return fault->cause;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Nanoseconds get_lateness(const FaultLog& log, const Copy& copy, Nanoseconds arrival_time) {
+  const Way way(log, copy, {copy.send_time.start, arrival_time});
+  return arrival_time -
+         find_due_time(way.list_faults(), copy, copy.send_time.end, way.find_move_start());
+}
+
+std::optional<std::string_view> find_loss_cause(const FaultLog& log, const Copy& copy,
+                                                const Location& location) {
+  if (const auto cause = find_loss_cause_at(log, copy, location)) {
+    return cause;
+  }
+  // A new host fetches the old one's frames in control messages, in which no frame is observed.
+  for (const uint32_t vm : {copy.source_vm, copy.receiver_vm}) {
+    const std::span<const Residence> residences = log.get_residences(vm);
+    for (size_t index = 0; index + 1 < residences.size(); ++index) {
+      const Nanoseconds start =
+          std::max(location.arrival_time.start, residences[index].interval.end);
+      const Nanoseconds end = std::max(location.arrival_time.end, start);
+      if (residences[index].host != location.host ||
+          location.arrival_time.start > residences[index].interval.end + kMoveDuration ||
+          start > location.departure_time || get_lateness(log, copy, start) > 0) {
+        continue;
+      }
+      if (const auto cause = find_loss_cause_at(
+              log, copy, {residences[index + 1].host, {start, end}, location.host})) {
+        return cause;
+      }
     }
   }
   return std::nullopt;

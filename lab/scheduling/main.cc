@@ -106,8 +106,33 @@ class ThreadSet {
   absl::flat_hash_map<pid_t, Thread> threads_;
 };
 
+/// The time in which a hypervisor kept the machine's CPUs from running.
+class StealMeter {
+ public:
+  /// The longest that one CPU has certainly lost since the last call.
+  Nanoseconds take_max_steal_time() {
+    constexpr size_t kStealFieldIndex = 8;
+    int64_t max_tick_count = 0;
+    std::ifstream file("/proc/stat");
+    std::string line;
+    std::getline(file, line);  // The sum of all CPUs.
+    while (std::getline(file, line) && line.starts_with("cpu")) {
+      const std::vector<std::string> fields = absl::StrSplit(line, ' ');
+      const int64_t total = std::stoll(fields.at(kStealFieldIndex));
+      int64_t& previous = tick_counts_.try_emplace(fields[0], total).first->second;
+      max_tick_count = std::max(max_tick_count, total - std::exchange(previous, total));
+    }
+    return (max_tick_count - 1) * traffic::kSecond / ::sysconf(_SC_CLK_TCK);
+  }
+
+ private:
+  /// By the CPU's name.
+  absl::flat_hash_map<std::string, int64_t> tick_counts_;
+};
+
 [[noreturn]] void monitor_forever(const traffic::ReferenceClock& clock, std::ostream& output) {
   ThreadSet threads;
+  StealMeter steal_meter;
   Nanoseconds previous_time = clock.now();
   for (uint64_t count = 0;; ++count) {
     if (count % kSamplesPerScan == 0) {
@@ -117,9 +142,10 @@ class ThreadSet {
         std::max<Nanoseconds>(kMinSampleInterval, threads.get_thread_count() * kIntervalPerThread);
     const Nanoseconds due_time = clock.now() + interval;
     std::this_thread::sleep_for(std::chrono::nanoseconds(interval));
-    // The monitor's own lateness shows the times in which a hypervisor stopped the machine.
+    // The monitor's own lateness shows the times in which the whole machine was stopped.
     const Nanoseconds lateness = clock.now() - due_time;
-    const Nanoseconds delay = std::max(lateness, threads.take_max_wait_time());
+    const Nanoseconds delay =
+        std::max({lateness, threads.take_max_wait_time(), steal_meter.take_max_steal_time()});
     const Nanoseconds time = clock.now();
     if (delay >= kMinReportedDelay) {
       // The kernel counts a wait when it ends.

@@ -59,7 +59,17 @@ void check_too_big_signal(World& world, const FrameRecord& frame, TooBigSignal s
                           uint32_t lanes) {
   const FlowSpec& flow = world.fleet.flows[frame.flow];
   bool is_explained = false;
-  for (const auto& [location, has_left] : frame.visits) {
+  std::vector<rule::Location> locations;
+  std::ranges::transform(frame.visits, std::back_inserter(locations),
+                         &FrameRecord::Visit::location);
+  // The VM's later hosts fetch its unsent frames, and may refuse them.
+  for (int host = 0; host < world.fleet.get_host_count() && !locations.empty(); ++host) {
+    if (world.history.guest_host[flow.source_vm].has_value(frame.sent_at, world.scheduler.now(),
+                                                           host)) {
+      locations.push_back({static_cast<uint32_t>(host), locations.front().arrival_time});
+    }
+  }
+  for (const rule::Location& location : locations) {
     for (int destination = 0; destination < world.fleet.get_host_count(); ++destination) {
       const bool is_possible_destination =
           flow.destination_vm == kBroadcast ||

@@ -117,13 +117,13 @@ class HostNode(Node):
                         "--log-level", environment.options.log_level, *options],
             self.name, self._process_environment)
 
-    def record_live(self, monotonic_ns: int | None = None) -> None:
+    def record_live(self, monotonic_ns: int | None = None, **keys: int) -> None:
         environment = self.environment
         time_ns = (environment.get_time_ns() if monotonic_ns is None
                    else monotonic_ns + environment.clock_offset_ns)
         self._is_recorded_down = False
         environment.add_record("host_live", time_ns, host=self.name,
-                               build="stock" if self.is_stock else self.build)
+                               build="stock" if self.is_stock else self.build, **keys)
 
     def begin_owner_change(self) -> None:
         self._is_changing_owner = True
@@ -142,10 +142,11 @@ class HostNode(Node):
                                     cause=cause)
 
     async def start(self) -> None:
+        started_ns = self.environment.get_time_ns()
         self.process = self._spawn(self.build, self.release)
         ready_ns = await self.process.wait_until_ready()
         if self._is_recorded_down:
-            self.record_live(ready_ns)
+            self.record_live(ready_ns, started_ns=started_ns)
 
     async def stop(self, cause: str) -> None:
         self._record_down(cause)
