@@ -40,3 +40,8 @@ Any program can bind a lane's port while `overlayd` is down, also by chance if t
 widened. Reserving the ports covers only chance, and peers derive the lane from the port, so another one
 cannot stand in. Such a lane sends through a raw socket, connected in the same way, without GSO and
 without ICMP errors, on which the protocol does not depend.
+
+The first raw socket let the kernel write the IP header, and reordered in 7 of about 400 runs. That path
+locks the socket, and `ip4_datagram_release_cb` then replaces a stale cached route, which clears the queue.
+A late carrier event had changed the routing table. With `IP_HDRINCL` a send takes no lock, as on a UDP
+socket, and the test now changes a route on purpose.

@@ -120,7 +120,7 @@ class UdpUplinkTest : public ::testing::Test {
 class TransmitQueueTest : public UdpUplinkTest,
                           public ::testing::WithParamInterface<std::string> {};
 
-TEST_P(TransmitQueueTest, LaneKeepsItsQueueAcrossCpusAndHandovers) {
+TEST_P(TransmitQueueTest, LaneKeepsItsQueueAcrossCpusRouteChangesAndHandovers) {
   if (cpus_.size() < 2) {
     GTEST_SKIP() << "XPS needs two CPUs to choose different queues";
   }
@@ -145,6 +145,9 @@ TEST_P(TransmitQueueTest, LaneKeepsItsQueueAcrossCpusAndHandovers) {
   for (int round = 0; round < 24; ++round) {
     for (const int cpu : {cpus_[0], cpus_[1]}) {
       pin_thread(cpu);
+      if (round % 8 == 3 && cpu == cpus_[1]) {
+        host_namespace_.run_shell(fmt::format("ip route add 10.{}.0.0/16 dev wire", round));
+      }
       for (int count = 0; count < 50; ++count) {
         send_numbered_packet();
       }

@@ -54,6 +54,9 @@ common::FileDescriptor open_raw_sender(wire::Ipv4Address address, uint16_t port)
   common::FileDescriptor socket = common::check_descriptor(
       ::socket(AF_INET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, IPPROTO_UDP),
       fmt::format("another socket has UDP port {}, and a raw socket needs CAP_NET_RAW", port));
+  // Otherwise each send locks the socket, which after any change of the routing table replaces its
+  // cached route and forgets its queue.
+  set_socket_option(socket.get(), IPPROTO_IP, IP_HDRINCL, 1);
   bind_socket(socket.get(), address, 0);
   spdlog::warn("another socket has UDP port {}: its lane sends through a slower raw socket", port);
   return socket;

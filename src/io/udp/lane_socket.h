@@ -18,7 +18,7 @@ struct LaneSocket {
   common::FileDescriptor error_receiver;
   uint16_t port = 0;
 
-  /// A raw sender needs no port of its own. Its messages start with the UDP header.
+  /// A raw sender needs no port of its own. Its messages start with the IP header.
   bool is_raw() const { return !error_receiver; }
 };
 

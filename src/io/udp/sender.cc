@@ -146,7 +146,12 @@ size_t Sender::send_separately(int socket, Packets packets) {
 }
 
 bool Sender::send_raw(const LaneSocket& lane, const OutboundPacket& packet) const {
-  std::vector<uint8_t> datagram(wire::kUdpHeaderSize + get_payload_size(packet));
+  std::vector<uint8_t> bytes(wire::kOuterHeaderSize + get_payload_size(packet));
+  wire::write_ipv4_header(bytes.data(), {.source = address_,
+                                         .destination = packet.destination,
+                                         .total_size = static_cast<uint16_t>(bytes.size()),
+                                         .traffic_class = packet.ecn});
+  const wire::MutableBytes datagram = std::span(bytes).subspan(wire::kIpv4HeaderSize);
   uint8_t* payload =
       wire::write_udp_header(datagram.data(), lane.port, wire::kFormatInfo[packet.format].udp_port,
                              get_payload_size(packet));
@@ -155,13 +160,9 @@ bool Sender::send_raw(const LaneSocket& lane, const OutboundPacket& packet) cons
   checksum.add_ipv4_pseudo_header(address_, packet.destination, wire::kProtocolUdp, datagram.size())
       .add_bytes(datagram);
   wire::store_big_endian(payload - sizeof(uint16_t), wire::finish_udp_checksum(checksum));
-
-  Slot slot;
-  std::array<iovec, 2> vectors;
-  const std::array run = {&packet};
-  mmsghdr message = build_message(run, slot, vectors.data());
-  vectors = {iovec{datagram.data(), datagram.size()}};
-  return send_messages(lane.sender.get(), {&message, 1}) == 1;
+  const sockaddr_in destination = make_socket_address(packet.destination, 0);
+  return ::sendto(lane.sender.get(), bytes.data(), bytes.size(), 0,
+                  reinterpret_cast<const sockaddr*>(&destination), sizeof(destination)) >= 0;
 }
 
 }  // namespace overlay::io::udp
