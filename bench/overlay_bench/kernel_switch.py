@@ -19,6 +19,8 @@ async def add_kernel_network(namespace: str, vm_index: int, local_address: str, 
             switch.write_text("0")
     await run_ip_commands(namespace, [
         f"link add {bridge} up type bridge mcast_snooping 0", *list_tap_commands(tap),
+        # As libvirt does. It identifies an adopted port's VM.
+        f"link set {tap} address fe{local_mac[2:]}",
         f"link add {tunnel} type vxlan id {addressing.FIRST_VNI + vm_index} dstport 4789 "
         f"local {local_address} nolearning noudpcsum",
         *(f"link set {name} master {bridge} up" for name in (tap, tunnel))])

@@ -94,6 +94,8 @@ class Trial:
         name = f"{self.name}-{role}"
         sandbox.create_namespace(name)
         self._namespaces.append(name)
+        # The host's own neighbor discovery on its bridges would count as invalid frames.
+        await check_command(["sysctl", "net.ipv6.conf.default.disable_ipv6=1"], name)
         await run_ip_commands(name, ["link set lo up"])
         return name
 
