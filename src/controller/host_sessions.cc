@@ -7,14 +7,14 @@
 #include "controller/host_directory.h"
 #include "controller/waves.h"
 #include "inventory/validation.h"
+#include "protocol/move_steps.h"
 
 namespace overlay::controller {
 namespace {
 
 /// etcd's cost is mostly per key, so few shards are cheaper although each write is larger.
 constexpr size_t kShardCount = 8;
-/// 2 s. Ticks are counted, not timed, so that a pause of this replica is not blamed on the host.
-constexpr uint32_t kMaxSilentTickCount = 20;
+/// Ticks are counted, not timed, so that a pause of this replica is not blamed on the host.
 constexpr uint32_t kTickMs = 100;
 /// For a host that announces no limit, which is pinged instead.
 constexpr uint32_t kDefaultMaxSilenceMs = 7000;
@@ -96,6 +96,7 @@ grpc::Status decide_join(const schema::Hello& hello, Decision& decision) {
   process.set_incarnation(hello.incarnation());
   process.set_software_version(hello.software_version());
   process.set_underlay_mtu(hello.underlay_mtu());
+  process.set_capabilities(hello.capabilities());
   process.set_supports_exempt_hosts(hello.supports_exempt_hosts());
   const auto current = state.processes.find(hello.host_name());
   if (current == state.processes.end() ||
@@ -296,35 +297,20 @@ void HostSessions::decide_reports(Decision& decision) const {
   }
 }
 
-bool HostSessions::has_vm_arrived(const std::string& host_name, const schema::Vm& vm,
-                                  uint64_t move_revision) const {
+schema::MoveProgress HostSessions::get_move_progress(const std::string& host_name,
+                                                     const schema::Vm& vm,
+                                                     uint64_t revision) const {
   const auto session = sessions_.find(host_name);
-  return session != sessions_.end() && session->second.status.applied_revision() >= move_revision &&
-         std::ranges::any_of(session->second.status.arrived_vms(), [&](const schema::VmKey& key) {
-           return key.vni() == vm.vni() && key.mac() == vm.mac();
-         });
-}
-
-void HostSessions::ping_old_hosts(const FleetState& state) {
-  inventory::AddressSet old_hosts;
-  for (const auto& [name, move] : state.inventory.get_moves()) {
-    old_hosts.insert(state.inventory.find_vm(name)->previous_host_address());
+  if (session == sessions_.end() || session->second.status.applied_revision() < revision) {
+    return schema::MOVE_PROGRESS_NONE;
   }
-  for (auto& [name, session] : sessions_) {
-    const bool is_pinged = old_hosts.contains(session.stream->get_hello().address());
-    const uint64_t received_count = session.stream->get_received_count();
-    const bool is_silent = std::exchange(session.received_count, received_count) == received_count;
-    const bool was_unresponsive = session.silent_tick_count >= kMaxSilentTickCount;
-    session.silent_tick_count = is_pinged && is_silent ? session.silent_tick_count + 1 : 0;
-    if (was_unresponsive != (session.silent_tick_count >= kMaxSilentTickCount)) {
-      mark_presence_dirty(name);
-    }
-    if (is_pinged) {
-      schema::ControllerMessage ping;
-      ping.mutable_command();
-      session.stream->send(std::move(ping));
-    }
-  }
+  const schema::HostStatus& status = session->second.status;
+  // Release 0.2.0 reports only arrivals.
+  const bool has_arrived = std::ranges::any_of(status.arrived_vms(), [&](const schema::VmKey& key) {
+    return key.vni() == vm.vni() && key.mac() == vm.mac();
+  });
+  return std::max(protocol::find_move_progress(status.moves(), vm),
+                  has_arrived ? schema::MOVE_PROGRESS_ARRIVED : schema::MOVE_PROGRESS_NONE);
 }
 
 void HostSessions::send_updates(const FleetState& state, inventory::DirtyKeys& dirty_keys) {
@@ -402,7 +388,6 @@ void HostSessions::publish_presence(store::EphemeralStore& ephemeral_store) {
       host.set_name(name);
       host.set_join_order(session.join_order);
       host.set_session_number(session.number);
-      host.set_is_unresponsive(session.silent_tick_count >= kMaxSilentTickCount);
       host.set_error(truncate_text(session.status.error(), kMaxErrorLength));
       for (const std::string& vm_name : session.status.failed_vms()) {
         if (inventory::is_valid_name(vm_name) && host.failed_vms_size() < kMaxFailedVmCount) {

@@ -29,13 +29,9 @@ class HostSessions {
 
   /// Records confirmations, and readbacks after a restore.
   void decide_reports(Decision& decision) const;
-  /// Whether the guest of `vm` has arrived on `host_name` since the move of `move_revision` began.
-  bool has_vm_arrived(const std::string& host_name, const schema::Vm& vm,
-                      uint64_t move_revision) const;
-
-  /// Call on every tick. A hung host stays connected until its keepalive fails, which is too late
-  /// for the senders that hold frames while they drain through it.
-  void ping_old_hosts(const FleetState& state);
+  /// What `host_name` reports of `vm`, if its session is here and it has applied `revision`.
+  schema::MoveProgress get_move_progress(const std::string& host_name, const schema::Vm& vm,
+                                         uint64_t revision) const;
 
   /// Brings every host up to `state`, which must be committed. Clears `dirty_keys` once sent.
   void send_updates(const FleetState& state, inventory::DirtyKeys& dirty_keys);
@@ -60,9 +56,6 @@ class HostSessions {
     inventory::SentKeys sent_keys;
     /// The last telemetry had a pair that fell back or is unreachable.
     bool has_failures = false;
-    uint64_t received_count = 0;
-    /// Ticks on which the host was pinged since its last message.
-    uint32_t silent_tick_count = 0;
     /// The received count at the last tick, and the ticks since it changed.
     uint64_t idle_received_count = 0;
     uint32_t idle_tick_count = 0;

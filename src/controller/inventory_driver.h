@@ -22,17 +22,9 @@ class InventoryDriver {
   /// When this replica first saw a condition hold, by the name of its subject and a revision.
   using StartTimes = std::map<std::pair<std::string, uint64_t>, Clock::time_point>;
 
-  /// Whether a move's current step need not wait for a revision of the host at an address.
-  using IsDone = std::function<bool(uint32_t address, uint64_t HostProgress::*field)>;
-
   /// Carries the key's start time over to `timers`, and returns the time since.
   Clock::duration get_age(const StartTimes::key_type& key, Clock::time_point now,
                           StartTimes& timers) const;
-  bool should_abandon_drains(const inventory::Inventory& inventory, const schema::Move& move,
-                             const Presence& presence, const IsDone& is_done, Clock::time_point now,
-                             StartTimes& timers) const;
-  void decide_moves(Decision& decision, const Observations& observations, const Presence& presence,
-                    StartTimes& timers) const;
   void decide_quarantines(Decision& decision, const Observations& observations,
                           const Presence& presence, StartTimes& timers) const;
 

@@ -4,6 +4,7 @@
 
 #include "controller/exempt_hosts.h"
 #include "controller/memory_budget.h"
+#include "controller/move_admission.h"
 #include "controller/mtu_check.h"
 #include "controller/waves.h"
 #include "inventory/edit.h"
@@ -211,43 +212,31 @@ class CommandHandler {
     }
   }
 
-  /// An absent member would not learn the VM's second location, and would drop its frames.
-  void require_move_members(const schema::InventoryChange& change) {
+  /// Names the hosts that the moves of `edit` need, which it starts or repeats.
+  void set_required_hosts(const schema::InventoryEdit& edit,
+                          const schema::InventoryChange& change) {
     const inventory::Inventory& inventory = state_.inventory;
-    const std::set<std::string> removed_hosts(change.removed_hosts().begin(),
-                                              change.removed_hosts().end());
-    std::set<std::string> moving_vms;
-    for (const schema::Move& move : change.moves()) {
-      if (!move.is_forced()) {
-        moving_vms.insert(move.vm_name());
+    std::map<std::string, const schema::Vm*> vms;
+    for (const auto& [name, move] : inventory.get_moves()) {
+      if (edit.has_replace() || name == edit.move_vm().name()) {
+        vms[name] = inventory.find_vm(name);
       }
     }
-    response_.set_starts_unforced_move(!moving_vms.empty());
     for (const schema::Vm& vm : change.vms()) {
-      if (!moving_vms.contains(vm.name())) {
-        continue;
+      if (edit.has_replace() || edit.has_move_vm()) {
+        vms[vm.name()] = &vm;
       }
-      std::set<uint32_t> addresses = {vm.next_host_address()};
-      for (const auto& [address, port_count] : inventory.find_network(vm.vni())->port_counts) {
-        addresses.insert(address);
+    }
+    std::set<std::string> names;
+    for (const auto& [name, vm] : vms) {
+      if (inventory::get_locations(*vm).size() > 1) {
+        names.merge(find_required_hosts(inventory, presence_, *vm, edit.forces_moves()));
       }
-      std::vector<std::string> absent_hosts;
-      for (const uint32_t address : addresses) {
-        const inventory::HostEntry* entry = inventory.find_host(address);
-        if (entry != nullptr && !entry->host.unmanaged() &&
-            !presence_.contains(entry->host.name()) &&
-            !removed_hosts.contains(entry->host.name())) {
-          absent_hosts.push_back(entry->host.name());
-        }
-      }
-      if (!absent_hosts.empty()) {
-        inventory::reject_entry(
-            "vm", vm.name(),
-            fmt::format("it cannot move while {} of its network cannot be told; wait for them, "
-                        "evict them, or pass --force to accept that they lose frames",
-                        inventory::describe_names("absent host", absent_hosts)),
-            RequestError::kRetryLater);
-      }
+    }
+    response_.mutable_required_hosts()->Assign(names.begin(), names.end());
+    response_.set_starts_unforced_move(!names.empty());
+    if (edit.has_move_vm() && !names.empty()) {
+      set_affected_hosts(names);
     }
   }
 
@@ -266,12 +255,13 @@ class CommandHandler {
                            inventory::describe_change(state_.inventory, change));
     if (change.revision() == 0) {
       // The edit may repeat one that is not yet in effect.
-      return set_affected_hosts(find_edited_hosts(state_.inventory, edit));
+      set_affected_hosts(find_edited_hosts(state_.inventory, edit));
+      return set_required_hosts(edit, change);
     }
     check_change_memory(state_, change, directory_);
     if (!is_recovery) {
       check_exempt_peers(state_, change);
-      require_move_members(change);
+      check_new_moves(state_, presence_, change);
       require_acceptance(check_change_mtu(state_, change));
     }
     for (const std::string& name : change.removed_hosts()) {
@@ -287,6 +277,7 @@ class CommandHandler {
       }
     } else {
       set_affected_hosts(state_.inventory.find_affected_hosts(change));
+      set_required_hosts(edit, change);
     }
     response_.set_revision(change.revision());
     decision_.lost_revision = 0;

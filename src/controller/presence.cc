@@ -35,7 +35,6 @@ std::optional<Presence::Entry> Presence::find(const std::string& name) const {
   HostProgress progress = {.replica_id = replica_id,
                            .join_order = host.join_order(),
                            .error = host.error(),
-                           .is_unresponsive = host.is_unresponsive(),
                            .failed_vms = {host.failed_vms().begin(), host.failed_vms().end()}};
   const auto entry = replicas_.find(replica_id);
   if (entry == replicas_.end() || host.session_number() > entry->second->last_session_number) {

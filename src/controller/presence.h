@@ -21,7 +21,6 @@ struct HostProgress {
   uint64_t saved_revision = 0;
   uint64_t settled_revision = 0;
   std::string error;
-  bool is_unresponsive = false;
   std::vector<std::string> failed_vms;
 };
 

@@ -318,7 +318,6 @@ bool Replica::run_periodic_work(Clock::time_point now) {
   contract_gate_.advance_check(state_, now);
   publish_heartbeat(now);
   sessions_.close_silent_streams(state_);
-  sessions_.ping_old_hosts(state_);
   sessions_.publish_telemetry(ephemeral_store_);
   if (!maintenance_.valid() || maintenance_.wait_for(0s) == std::future_status::ready) {
     start_maintenance(now);

@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include "common/address.h"
+#include "controller/move_admission.h"
 #include "controller/path_evidence.h"
 #include "controller/waves.h"
+#include "protocol/move_steps.h"
 
 namespace overlay::controller {
 namespace {
@@ -140,26 +142,29 @@ void add_next_stage_blockers(const FleetState& state, const Presence& presence,
 /// The hosts that the moves' current steps are waiting for, each with its first move.
 std::vector<api::Blocker> find_move_blockers(const FleetState& state, const Presence& presence) {
   std::vector<api::Blocker> blockers;
-  inventory::AddressSet listed_addresses;
+  std::set<std::string> listed_hosts;
   for (const auto& [name, move] : state.inventory.get_moves()) {
     const schema::Vm& vm = *state.inventory.find_vm(name);
-    const bool is_draining = vm.next_host_address() == 0 && !move.is_withdrawn_at_destination();
-    for (const auto& [address, port_count] : state.inventory.find_network(vm.vni())->port_counts) {
-      const schema::Host& host = state.inventory.find_host(address)->host;
-      const auto progress = presence.find(host.name());
-      const auto field =
-          is_draining ? &HostProgress::settled_revision : &HostProgress::applied_revision;
-      const bool is_behind = !host.unmanaged() && (progress == presence.end() ||
-                                                   progress->second.*field < move.revision());
-      if (is_behind && listed_addresses.insert(address).second) {
-        blockers.push_back(
-            explain_delay(host.name(), presence,
-                          fmt::format("has not {} the move of vm '{}'",
-                                      is_draining ? "drained its lanes for" : "applied", name)));
-      } else if (address == vm.next_host_address() && listed_addresses.insert(address).second) {
-        blockers.push_back(
-            make_blocker(host.name(), "moving", fmt::format("vm '{}' has not arrived", name)));
+    const bool has_arrived = vm.next_host_address() == 0;
+    const auto field = has_arrived && protocol::is_unordered_move(vm)
+                           ? &HostProgress::settled_revision
+                           : &HostProgress::applied_revision;
+    for (const std::string& host :
+         find_required_hosts(state.inventory, presence, vm, move.is_forced())) {
+      const auto progress = presence.find(host);
+      if ((progress == presence.end() || progress->second.*field < move.revision()) &&
+          listed_hosts.insert(host).second) {
+        blockers.push_back(explain_delay(host, presence,
+                                         fmt::format("has not applied the move of vm '{}'", name)));
       }
+    }
+    const std::string& host =
+        state.inventory.find_host(inventory::get_final_location(vm))->host.name();
+    if (listed_hosts.insert(host).second) {
+      blockers.push_back(
+          make_blocker(host, "moving",
+                       fmt::format("vm '{}' {}", name,
+                                   has_arrived ? "still needs its old host" : "has not arrived")));
     }
   }
   return blockers;
@@ -216,7 +221,9 @@ class WaitChecker {
     const auto progress = presence_.find(name);
     const bool is_connected = progress != presence_.end();
     // An unmanaged host that runs overlayd, as during an adoption, is waited for.
-    if (!is_connected && (!host.is_managed || request_.skips_absent_hosts())) {
+    if (!is_connected &&
+        (!host.is_managed || (request_.skips_absent_hosts() &&
+                              std::ranges::count(request_.required_hosts(), name) == 0))) {
       return;
     }
     const auto revision_field = request_.needs_settled_revision() ? &HostProgress::settled_revision

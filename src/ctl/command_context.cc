@@ -120,8 +120,8 @@ void CommandContext::make_change(api::ChangeRequest request) {
     return;
   }
   if (std::optional<api::WaitRequest> wait = make_wait_request(request, response)) {
-    wait->set_skips_absent_hosts(change_options_.skips_absent_hosts &&
-                                 !response.starts_unforced_move());
+    wait->set_skips_absent_hosts(change_options_.skips_absent_hosts);
+    *wait->mutable_required_hosts() = response.required_hosts();
     try {
       get_client().wait_until(*std::move(wait));
     } catch (const CallError& error) {

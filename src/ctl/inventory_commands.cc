@@ -19,7 +19,7 @@ namespace {
 using common::InputError;
 using Json = nlohmann::ordered_json;
 
-constexpr const char* kForceHelp = "Move VMs without absent hosts, which then lose frames";
+constexpr const char* kForceHelp = "Move VMs although their old or new host is absent";
 
 /// The values of all inventory commands. One invocation runs one command.
 struct Arguments {
@@ -314,10 +314,12 @@ class InventoryCommands {
                                 edit.mutable_move_vm()->set_name(arguments.name);
                                 edit.mutable_move_vm()->set_host(arguments.host);
                                 edit.mutable_move_vm()->set_is_cold(arguments.is_cold);
+                                edit.mutable_move_vm()->set_interface(arguments.interface);
                                 edit.set_forces_moves(arguments.forces_moves);
                               });
     move.add_option("host", arguments_->host, "The new host")->required();
     move.add_flag("--force", arguments_->forces_moves, kForceHelp);
+    move.add_option("--interface", arguments_->interface, "Device of the port on the new host");
     move.add_flag("--cold", arguments_->is_cold, "Relocate a stopped VM in one step");
     add_edit(group, "remove", "Remove a VM",
              [](const Arguments& arguments, auto& edit) { edit.set_remove_vm(arguments.name); });

@@ -150,6 +150,7 @@ schema::Hello Daemon::make_hello() const {
   hello.set_host_name(config_.name);
   hello.set_address(config_.uplink.address);
   hello.set_incarnation(incarnation_);
+  hello.set_capabilities(wire::kLocalCapabilities);
   hello.set_build_formats(config_.uplink.formats);
   hello.set_software_version(OVERLAY_VERSION);
   hello.set_underlay_mtu(config_.underlay_mtu);
@@ -454,8 +455,8 @@ void Daemon::collect_notifications() {
         format_too_big_event(event, vm != vms.end() ? vm->second.name() : ""));
   }
   host_.events->count_lost_events(batch.lost_event_count);
-  for (const datapath::VmKey vm : batch.arrived_vms) {
-    host_.state.on_guest_arrived({vm.vni, vm.mac});
+  if (batch.has_move_progress) {
+    refresh_engine_report();
   }
 }
 

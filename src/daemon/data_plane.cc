@@ -189,11 +189,12 @@ EngineReport DataPlane::get_engine_report() {
   for (const EngineReport& report : collect_from_workers([](Worker& worker) {
          const datapath::Engine& engine = worker.get_engine();
          return EngineReport{engine.is_assignment_in_effect(), engine.is_settling(),
-                             engine.get_open_formats()};
+                             engine.get_open_formats(), engine.get_move_reports()};
        })) {
     total.is_assignment_in_effect &= report.is_assignment_in_effect;
     total.is_settling |= report.is_settling;
     total.open_formats |= report.open_formats;
+    total.moves.insert(total.moves.end(), report.moves.begin(), report.moves.end());
   }
   return total;
 }

@@ -70,6 +70,14 @@ std::optional<HandoverSource::Refusal> HandoverSource::find_refusal(
   if (auto conflict = find_build_conflict(request.build_formats(), assignment)) {
     return Refusal{*std::move(conflict)};
   }
+  const auto is_moving = [](const auto& entry) {
+    return entry.second.next_host_address() != 0 || entry.second.previous_host_address() != 0;
+  };
+  if (!wire::has_capability(request.capabilities(), wire::Capability::kRoutes) &&
+      std::ranges::any_of(host_.state.get_tables().get_vms(), is_moving)) {
+    return Refusal{"a VM of this host's networks is moving, and the new build cannot continue that",
+                   true};
+  }
   const wire::FormatSet missing_formats =
       host_.data_plane->get_engine_report().open_formats & ~request.build_formats();
   if (missing_formats == 0) {
@@ -272,7 +280,6 @@ void HandoverSource::send_frozen_state(admin::Response& response) const {
   }
   callbacks_.collect_notifications();
   host_.events->export_queues(state, descriptors);
-  *state.mutable_arrived_vms() = host_.state.get_status().arrived_vms();
   attempt_->memory.store_frozen_state(response);
   attempt_->process.connection.lock()->send_message(response, descriptors);
 }

@@ -108,9 +108,6 @@ void import_frozen_state(HostResources& host, const admin::FrozenState& state,
     worker->get_engine().import_state(state.engine_states(worker->get_index()));
   }
   host.events->import_queues(state, descriptors);
-  for (const schema::VmKey& vm : state.arrived_vms()) {
-    host.state.on_guest_arrived({vm.vni(), vm.mac()});
-  }
 }
 
 HostResources attempt_handover(const DataPlane::Dependencies& dependencies, EventLoop& loop,
@@ -123,7 +120,7 @@ HostResources attempt_handover(const DataPlane::Dependencies& dependencies, Even
   request.mutable_prepare()->set_address(config.uplink.address);
   request.mutable_prepare()->set_build_formats(config.uplink.formats);
   request.mutable_prepare()->set_worker_count(config.uplink.worker_count);
-  request.mutable_prepare()->set_accepts_relay_marks(true);
+  request.mutable_prepare()->set_capabilities(wire::kLocalCapabilities);
   DescriptorList descriptors;
   const admin::Response prepared = call_old_process(channel, request, descriptors);
   spdlog::info("handover: loading the tables and devices of the running process");

@@ -31,7 +31,6 @@ HostState::Changes HostState::on_controller_message(const schema::ControllerMess
   if (message.has_tables()) {
     changes.tables = &message.tables();
     tables_.apply_update(message.tables());
-    std::erase_if(arrived_vms_, [this](const auto& vm) { return !is_moving_here(vm); });
     ++version_;
     if (message.tables().is_snapshot()) {
       forget_revisions();
@@ -60,12 +59,6 @@ void HostState::on_engine_report(const EngineReport& report) {
   applied_revision_ = tables_.get_revision();
   if (!report.is_settling) {
     settled_revision_ = applied_revision_;
-  }
-}
-
-void HostState::on_guest_arrived(TableSet::VmIdentifier vm) {
-  if (is_moving_here(vm)) {
-    arrived_vms_.insert(vm);
   }
 }
 
@@ -102,12 +95,12 @@ schema::HostStatus HostState::get_status() const {
   }
   status.set_applied_revision(applied_revision_);
   status.set_saved_revision(std::min(finished_save_.revision, applied_revision_));
-  // The old host of a move must keep relaying while a crash could bring back tables that name it.
   status.set_settled_revision(std::min(settled_revision_, finished_save_.revision));
-  for (const auto& [vni, mac] : arrived_vms_) {
-    schema::VmKey& key = *status.add_arrived_vms();
-    key.set_vni(vni);
-    key.set_mac(mac);
+  for (const schema::MoveReport& move : report_.moves) {
+    *status.add_moves() = move;
+    if (is_moving_here({move.vm().vni(), move.vm().mac()})) {
+      *status.add_arrived_vms() = move.vm();
+    }
   }
   status.set_open_formats(report_.open_formats);
   status.set_error(save_error_);

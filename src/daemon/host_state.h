@@ -33,6 +33,7 @@ struct EngineReport {
   bool is_assignment_in_effect = false;
   bool is_settling = false;
   wire::FormatSet open_formats = 0;
+  std::vector<schema::MoveReport> moves = {};
 };
 
 /// Why a build with `build_formats` may not run under `assignment`. Empty if it may.
@@ -55,7 +56,6 @@ class HostState {
   bool is_stale(const schema::ControllerMessage& message) const;
   Changes on_controller_message(const schema::ControllerMessage& message);
   void on_engine_report(const EngineReport& report);
-  void on_guest_arrived(TableSet::VmIdentifier vm);
 
   /// For a state from the previous process, which may not have saved all of it.
   void mark_unsaved() { ++version_; }
@@ -96,7 +96,6 @@ class HostState {
   EngineReport report_;
   uint64_t applied_revision_ = 0;
   uint64_t settled_revision_ = 0;
-  std::set<TableSet::VmIdentifier> arrived_vms_;
 };
 
 }  // namespace overlay::daemon

@@ -35,11 +35,6 @@ bool read_legacy_files(const std::filesystem::path& runtime_directory, std::stri
   if (int64_t time_ns = 0; open_file("fenced-until") >> time_ns) {
     entries[{RecordKind::kFencedUntil}] = protocol::encode_number(time_ns);
   }
-  std::ifstream senders = open_file("direct-senders");
-  for (protocol::RecordKey key = {RecordKind::kDirectSender};
-       senders >> key.first >> key.second >> key.third;) {
-    entries[key] = "";
-  }
   const auto workers =
       nlohmann::json::parse(std::ifstream(runtime_directory / "port-workers.json"), nullptr, false);
   if (workers.contains("workers_v1")) {

@@ -96,7 +96,13 @@ void Worker::on_suspected_too_big(datapath::VmKey vm, wire::Bytes headers, uint3
   notifications_.add_too_big_event(event);
 }
 
-void Worker::on_guest_arrived(datapath::VmKey vm) { notifications_.add_arrived_vm(vm); }
+void Worker::on_move_progress() { notifications_.add_move_progress(); }
+
+void Worker::wake_worker(uint32_t worker_index) {
+  if (worker_index != index_) {
+    group_[worker_index]->post_task([] {});
+  }
+}
 
 void Worker::on_redirect(uint32_t worker_index, const datapath::InboundPacket& packet) {
   Worker& target = *group_[worker_index];
@@ -117,7 +123,7 @@ void Worker::attach_port(datapath::VmKey vm, io::Port& port, bool is_owner) {
   PortSlot& slot = ports_[vm];
   slot.device = &port;
   slot.vm = vm;
-  slot.id = engine_.attach_port(vm, port);
+  slot.id = engine_.attach_port(vm, port, is_owner);
   slot.is_owner = is_owner;
   if (is_forwarding_ && is_owner) {
     start_port(slot);

@@ -1,5 +1,5 @@
 // One forwarding thread: an engine, its uplink and the ports that it owns. It never touches the
-// controller, and its only files are the FenceRecord and the DirectSenderRecord.
+// controller, and its only file is the runtime record.
 //
 // Any thread may call post_task(). The other methods belong to the worker's thread, except that
 // the control thread may use get_engine() while the worker is stopped.
@@ -92,7 +92,8 @@ class Worker final : private datapath::Clock, private datapath::EngineObserver {
                   uint32_t ip_mtu) override;
   void on_suspected_too_big(datapath::VmKey vm, wire::Bytes headers, uint32_t frame_size,
                             uint32_t ip_mtu) override;
-  void on_guest_arrived(datapath::VmKey vm) override;
+  void on_move_progress() override;
+  void wake_worker(uint32_t worker_index) override;
   void on_redirect(uint32_t worker_index, const datapath::InboundPacket& packet) override;
 
   void run_loop();

@@ -25,7 +25,7 @@ class WorkerNotifications {
     std::vector<TooBigEvent> too_big_events;
     /// Events that followed `too_big_events` and did not fit.
     uint64_t lost_event_count = 0;
-    std::vector<datapath::VmKey> arrived_vms;
+    bool has_move_progress = false;
   };
 
   /// A worker calls `on_pending` when it adds the first entry after take_batch().
@@ -41,10 +41,10 @@ class WorkerNotifications {
     }
   }
 
-  void add_arrived_vm(datapath::VmKey vm) {
+  void add_move_progress() {
     const std::lock_guard lock(mutex_);
     announce_entry();
-    batch_.arrived_vms.push_back(vm);
+    batch_.has_move_progress = true;
   }
 
   Batch take_batch() {
@@ -56,7 +56,7 @@ class WorkerNotifications {
   static constexpr size_t kMaxEventCount = 16384;
 
   void announce_entry() {
-    if (batch_.too_big_events.empty() && batch_.arrived_vms.empty()) {
+    if (batch_.too_big_events.empty() && !batch_.has_move_progress) {
       on_pending_();
     }
   }

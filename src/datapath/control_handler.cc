@@ -13,7 +13,6 @@ using wire::MessageType;
 /// Requests beyond this are ignored, and their senders repeat them.
 constexpr size_t kMaxDeferredRequestCount = 8192;
 constexpr protocol::Duration kTakeOverCheckInterval = std::chrono::microseconds(200);
-constexpr protocol::Duration kReadCheckInterval = std::chrono::milliseconds(100);
 
 bool is_answered_while_starting(const ControlMessage& request) {
   return request.type == protocol::kWitnessRequest || protocol::is_legacy_witness_request(request);
@@ -22,12 +21,11 @@ bool is_answered_while_starting(const ControlMessage& request) {
 }  // namespace
 
 ControlHandler::ControlHandler(Context& context, Transmitter& transmitter, Uplink& uplink,
-                               LocalPorts& ports, Tables& tables, Moves& moves,
-                               protocol::Responder& responder, EngineObserver& observer)
+                               Tables& tables, Moves& moves, protocol::Responder& responder,
+                               EngineObserver& observer)
     : context_(context),
       transmitter_(transmitter),
       uplink_(uplink),
-      ports_(ports),
       tables_(tables),
       moves_(moves),
       responder_(responder),
@@ -36,7 +34,9 @@ ControlHandler::ControlHandler(Context& context, Transmitter& transmitter, Uplin
 void ControlHandler::handle_packet(const InboundPacket& packet, wire::Bytes frame) {
   const EngineConfig& config = context_.config;
   Peer* peer = tables_.find_peer(packet.source);
-  if (peer == nullptr) {
+  // A VM may have moved to a host that the tables do not list yet.
+  if (peer == nullptr &&
+      (config.is_starting || wire::peek_message_type(frame) != wire::kMoveBatch)) {
     ++context_.counters[kDropUnknownSource];
     return;
   }
@@ -45,6 +45,9 @@ void ControlHandler::handle_packet(const InboundPacket& packet, wire::Bytes fram
   if (!message) {
     ++context_.counters[kDropControlInvalid];
     return;
+  }
+  if (peer == nullptr) {
+    peer = &tables_.get_or_add_peer(packet.source);
   }
   protocol::translate_legacy_witness_reply(*message);
   const MessageRole role = get_role(message->type);
@@ -76,8 +79,6 @@ void ControlHandler::handle_packet(const InboundPacket& packet, wire::Bytes fram
     }
   } else if (role == MessageRole::kNotice) {
     peer->on_reply(*message);
-  } else if (message->type == MessageType::kMoveFlushReply) {
-    moves_.on_flush_reply(packet.source, *message);
   } else if (wire::is_known_format(message->format)) {
     peer->on_agent_message(*message);
     peer->on_reply(*message);
@@ -142,17 +143,10 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
   } else if (protocol::is_legacy_witness_request(request)) {
     witnesses_.answer_legacy_request(peer, request);
   } else if (request.type == MessageType::kMarker || request.type == MessageType::kReceiptRequest) {
-    if (request.is_flush_marker && request.is_unmanaged) {
-      order_all_backlogs();
-    } else if (request.is_flush_marker) {
-      moves_.order_backlogs(packet.source);
-    }
     transmitter_.add_reply(packet.source,
                            responder_.make_reply(peer.get_inbound(), request, context_.now));
-  } else if (request.type == MessageType::kMoveFlushRequest) {
-    handle_move_flush(peer, packet, request);
   } else if (deferred_requests_.size() + take_over_requests_.size() < kMaxDeferredRequestCount &&
-             moves_.may_grant_lease(packet.source)) {
+             moves_.may_grant_lease(packet.source, request.incarnation)) {
     DeferredRequest deferred = {.source = packet.source,
                                 .request = request,
                                 .arrived_at = context_.now,
@@ -180,22 +174,13 @@ void ControlHandler::handle_request_after_take_over(const InboundPacket& packet,
 
 bool ControlHandler::have_all_workers_read(protocol::Time time) const {
   const EngineConfig& config = context_.config;
-  return std::ranges::all_of(std::span(config.move_fences->read_times).first(config.worker_count),
+  return std::ranges::all_of(std::span(config.shared_state->read_times).first(config.worker_count),
                              [&](const auto& read_time) { return read_time.load() >= time; });
-}
-
-void ControlHandler::order_all_backlogs() {
-  for (const auto& [vm, port] : ports_.get_all()) {
-    if (!port->backlog.empty()) {
-      ports_.add_barrier(*port, context_.now);
-    }
-  }
 }
 
 void ControlHandler::release_take_over_requests() {
   for (; !requested_reads_.empty() && is_backlog_read(requested_reads_.front().backlog_token);
        requested_reads_.pop_front()) {
-    order_all_backlogs();
     publish_read_time(requested_reads_.front().time);
   }
   for (; !take_over_requests_.empty(); take_over_requests_.pop_front()) {
@@ -208,51 +193,6 @@ void ControlHandler::release_take_over_requests() {
   }
   take_over_check_at_ =
       take_over_requests_.empty() ? protocol::kNever : context_.now + kTakeOverCheckInterval;
-}
-
-void ControlHandler::handle_move_flush(Peer& peer, const InboundPacket& packet,
-                                       const ControlMessage& request) {
-  Move* move = moves_.find_outgoing(request);
-  ControlMessage reply = responder_.make_reply(peer.get_inbound(), request, context_.now);
-  if (request.flush_kind == wire::FlushKind::kRelayed) {
-    // It changes no state, so it needs no cookie.
-    reply.is_granted = move == nullptr || !moves_.is_relaying(*move);
-    if (reply.is_granted) {
-      transmitter_.add_reply(packet.source, reply);
-    } else {
-      moves_.start_flush(*move, packet.source, reply);
-    }
-    return;
-  }
-  if (request.flush_kind == wire::FlushKind::kFence) {
-    // Without such a move, this host accepts nothing from the old host.
-    Move* incoming = moves_.find_incoming(request);
-    reply.is_granted = incoming == nullptr ||
-                       responder_.is_fresh(request.cookie, context_.now, incoming->started_at);
-    if (reply.is_granted && incoming != nullptr) {
-      moves_.fence_sender(*incoming, packet.source);
-    }
-    transmitter_.add_reply(packet.source, reply);
-    return;
-  }
-  if (move == nullptr) {
-    return;
-  }
-  if (request.flush_kind == wire::FlushKind::kEgress && !move->vm->port->is_polled) {
-    // The VM's frames are on the lanes of the worker that polls its port. Ask each in turn.
-    const EngineConfig& config = context_.config;
-    const uint32_t next_worker = (config.worker_index + 1) % config.worker_count;
-    if (next_worker !=
-        wire::select_receive_worker(packet.source, packet.source_port, config.worker_count)) {
-      observer_.on_redirect(next_worker, packet);
-      return;
-    }
-  }
-  if (responder_.is_fresh(request.cookie, context_.now, move->started_at)) {
-    moves_.start_flush(*move, packet.source, reply);
-  } else {
-    transmitter_.add_reply(packet.source, reply);
-  }
 }
 
 void ControlHandler::handle_error(const UplinkError& error) {
@@ -307,38 +247,19 @@ void ControlHandler::run_deferred() {
     responder_.close_formats(deferred_close_->time);
     deferred_close_.reset();
   }
-  check_read_time();
-}
-
-protocol::Time ControlHandler::get_read_check_time() const {
-  const EngineConfig& config = context_.config;
-  return !moves_.empty()
-             ? config.move_fences->read_times[config.worker_index].load() + kReadCheckInterval
-             : protocol::kNever;
 }
 
 void ControlHandler::publish_read_time(protocol::Time time) const {
   std::atomic<protocol::Time>& read_time =
-      context_.config.move_fences->read_times[context_.config.worker_index];
+      context_.config.shared_state->read_times[context_.config.worker_index];
   read_time = std::max(read_time.load(), time);
 }
 
-void ControlHandler::check_read_time() {
-  if (!read_check_ && context_.now >= get_read_check_time()) {
-    read_check_ = {.time = context_.now, .backlog_token = uplink_.mark_backlog()};
-  }
-  if (read_check_ && uplink_.is_backlog_read(read_check_->backlog_token)) {
-    publish_read_time(read_check_->time);
-    read_check_.reset();
-  }
-}
-
 protocol::Time ControlHandler::get_deadline() const {
-  if (!deferred_requests_.empty() || !requested_reads_.empty() || deferred_close_ || read_check_) {
+  if (!deferred_requests_.empty() || !requested_reads_.empty() || deferred_close_) {
     return context_.now;
   }
-  return std::min({responder_.get_close_time(), get_read_check_time(), take_over_check_at_,
-                   witnesses_.get_deadline()});
+  return std::min({responder_.get_close_time(), take_over_check_at_, witnesses_.get_deadline()});
 }
 
 }  // namespace overlay::datapath

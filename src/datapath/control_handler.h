@@ -12,9 +12,8 @@ namespace overlay::datapath {
 /// requests.
 class ControlHandler {
  public:
-  ControlHandler(Context& context, Transmitter& transmitter, Uplink& uplink, LocalPorts& ports,
-                 Tables& tables, Moves& moves, protocol::Responder& responder,
-                 EngineObserver& observer);
+  ControlHandler(Context& context, Transmitter& transmitter, Uplink& uplink, Tables& tables,
+                 Moves& moves, protocol::Responder& responder, EngineObserver& observer);
 
   /// Passes the messages of the payload type `type` to `handler`, which must outlive this object.
   void register_handler(wire::MessageType type, MessageRole role, MessageHandler& handler);
@@ -56,25 +55,16 @@ class ControlHandler {
   /// The kernel's frames of a host that was just adopted may wait in any worker, so its lease
   /// requests wait until all workers have read their backlogs.
   void handle_request_after_take_over(const InboundPacket& packet, DeferredRequest request);
-  /// Puts the frames that wait for guests before later ones in other workers, which a peer's change
-  /// of source ports may use.
-  void order_all_backlogs();
   /// Defers the requests whose wait for the other workers has ended.
   void release_take_over_requests();
-  void handle_move_flush(Peer& peer, const InboundPacket& packet,
-                         const wire::ControlMessage& request);
   bool have_all_workers_read(protocol::Time time) const;
   bool is_backlog_read(uint64_t token) const;
   /// Tells the other workers that this one has read every packet that arrived before `time`.
   void publish_read_time(protocol::Time time) const;
-  /// Does so periodically during a move.
-  void check_read_time();
-  protocol::Time get_read_check_time() const;
 
   Context& context_;
   Transmitter& transmitter_;
   Uplink& uplink_;
-  LocalPorts& ports_;
   Tables& tables_;
   Moves& moves_;
   protocol::Responder& responder_;
@@ -88,7 +78,6 @@ class ControlHandler {
   std::deque<BacklogMark> requested_reads_;
   protocol::Time take_over_check_at_ = protocol::kNever;
   std::optional<BacklogMark> deferred_close_;
-  std::optional<BacklogMark> read_check_;
 };
 
 }  // namespace overlay::datapath

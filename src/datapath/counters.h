@@ -13,7 +13,7 @@ namespace overlay::datapath {
   X(kReceivedVxlan, "received_vxlan", "Tenant frames received in VXLAN")                          \
   X(kReceivedGeneve, "received_geneve", "Tenant frames received in Geneve")                       \
   X(kDelivered, "delivered", "Frames given to a guest")                                           \
-  X(kRelayed, "relayed", "Frames forwarded to the new host of a moving VM")                       \
+  X(kRelayed, "relayed", "Frames passed to the new host of a moving VM")                          \
   X(kHeld, "held", "Frames that waited for a lease, a drain, a probe or a guest")                 \
   X(kFragmented, "fragmented", "IPv4 packets without DF that were fragmented")                    \
   X(kTagsOmitted, "tags_omitted", "Frames sent without the tag option in order to fit")           \

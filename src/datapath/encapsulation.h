@@ -5,7 +5,6 @@
 
 #include "datapath/vm_key.h"
 #include "wire/format.h"
-#include "wire/relay_mark.h"
 
 namespace overlay::datapath {
 
@@ -20,11 +19,8 @@ static_assert(sizeof(PrebuiltHeader::bytes) >= wire::kMaxTunnelHeaderSize);
 /// It is immutable, so a held frame keeps the tags that its VM had when it was sent.
 struct Encapsulation {
   Encapsulation(VmKey source, std::vector<uint32_t> tags, bool may_omit_tags,
-                const wire::CodecTable& codecs, wire::RelayMark relay_mark = wire::kNoRelayMark)
-      : source(source),
-        tags(std::move(tags)),
-        may_omit_tags(may_omit_tags),
-        relay_mark(relay_mark) {
+                const wire::CodecTable& codecs)
+      : source(source), tags(std::move(tags)), may_omit_tags(may_omit_tags) {
     for (wire::Format format : wire::kFormats) {
       if (const wire::Codec* codec = codecs[format]) {
         tagged[format].size =
@@ -39,8 +35,6 @@ struct Encapsulation {
   VmKey source;
   std::vector<uint32_t> tags;
   bool may_omit_tags;
-  /// For a frame that waits to be relayed.
-  wire::RelayMark relay_mark;
 };
 
 /// A frame whose MAC addresses have been read once and validated. The guest can still rewrite

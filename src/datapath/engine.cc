@@ -114,8 +114,7 @@ void Engine::read_backlog() {
 
 void Engine::apply_tables(const schema::TableUpdate& update) {
   Pipeline& pipeline = implementation_->begin_operation();
-  pipeline.tables.apply(update, pipeline.moves);
-  pipeline.moves.forward_released_frames();
+  pipeline.moves.apply_tables(update);
   implementation_->complete_operation();
 }
 
@@ -158,15 +157,18 @@ wire::FormatSet Engine::Implementation::get_recent_formats() const {
 }
 
 bool Engine::is_settling() const {
-  const Pipeline& pipeline = implementation_->pipeline;
-  return pipeline.moves.has_pending() ||
-         std::ranges::any_of(pipeline.tables.get_peers(), [](const auto& entry) {
-           return entry.second->is_settling_hand_back();
-         });
+  return std::ranges::any_of(implementation_->pipeline.tables.get_peers(), [](const auto& entry) {
+    return entry.second->is_settling_hand_back();
+  });
 }
 
 bool Engine::has_held_frames() const {
-  return !implementation_->pipeline.context.hold_pool.empty();
+  const Pipeline& pipeline = implementation_->pipeline;
+  return !pipeline.context.hold_pool.empty() || pipeline.ports.has_queued_frames();
+}
+
+std::vector<schema::MoveReport> Engine::get_move_reports() const {
+  return implementation_->pipeline.moves.get_reports();
 }
 
 bool Engine::advance_flush(Time time) {
@@ -190,7 +192,7 @@ void Engine::set_control_keys(std::vector<ControlKey> keys) {
   implementation_->pipeline.context.config.control_keys = std::move(keys);
 }
 
-Engine::PortId Engine::attach_port(VmKey vm, Port& port) {
+Engine::PortId Engine::attach_port(VmKey vm, Port& port, bool is_polled) {
   Pipeline& pipeline = implementation_->begin_operation();
   std::vector<LocalPort*>& attached = implementation_->attached_ports;
   LocalPort& local_port = pipeline.ports.get_or_create(vm);
@@ -198,6 +200,8 @@ Engine::PortId Engine::attach_port(VmKey vm, Port& port) {
     throw std::logic_error(fmt::format("VM {:012x} on VNI {} already has a port", vm.mac, vm.vni));
   }
   local_port.device = &port;
+  local_port.is_polled = is_polled;
+  pipeline.moves.follow_tables();
   const auto id = static_cast<PortId>(std::ranges::find(attached, nullptr) - attached.begin());
   attached.resize(std::max<size_t>(attached.size(), id + 1));
   attached[id] = &local_port;
@@ -207,21 +211,21 @@ Engine::PortId Engine::attach_port(VmKey vm, Port& port) {
 
 void Engine::detach_port(PortId id) {
   LocalPort& port = *std::exchange(implementation_->attached_ports.at(id), nullptr);
-  port.device->get_backlog_order().set_oldest_time(
-      implementation_->pipeline.context.config.worker_index, protocol::kNever);
   port.input.drop_unsent_frames();
   port.device = nullptr;
   port.is_polled = false;
+  implementation_->begin_operation().moves.follow_tables();
+  implementation_->complete_operation();
   implementation_->pipeline.ports.release(port);
 }
 
 void Engine::update_guest_state(PortId id) {
   Pipeline& pipeline = implementation_->begin_operation();
   const LocalPort& port = *implementation_->attached_ports.at(id);
-  if (port.vm != nullptr && port.vm->move != nullptr) {
-    pipeline.moves.on_guest_state_changed(*port.vm->move);
+  if (!pipeline.moves.empty()) {
+    pipeline.moves.request_update();
   }
-  if (!port.backlog.empty()) {
+  if (!port.queue->empty()) {
     pipeline.ports.wake();
   }
   implementation_->complete_operation();
@@ -262,20 +266,16 @@ Time Engine::get_next_deadline() const {
   const auto& timers = pipeline.schedule.timers;
   return std::min({timers.empty() ? kNever : timers.top().first, pipeline.ports.get_deadline(),
                    pipeline.moves.get_deadline(), pipeline.control.get_deadline(),
-                   implementation_->expiry_at, implementation_->assignment_check_at,
-                   implementation_->resume_at});
+                   implementation_->expiry_at, implementation_->assignment_check_at});
 }
 
 void Engine::run_timers() {
   Pipeline& pipeline = implementation_->begin_operation();
   const Time now = pipeline.context.now;
-  if (std::exchange(implementation_->resume_at, kNever) != kNever) {
-    pipeline.moves.forward_released_frames();
-  }
   // Before anything is sent: after a long pause, held frames may be too old to send.
   if (now >= implementation_->expiry_at) {
     implementation_->expiry_at = kNever;
-    pipeline.expire_held_frames();
+    pipeline.context.hold_pool.expire(now);
   }
   if (now >= pipeline.control.get_deadline()) {
     pipeline.poll_uplink();
@@ -288,7 +288,7 @@ void Engine::run_timers() {
   }
   pipeline.ports.send_waiting_frames();
   if (now >= pipeline.moves.get_deadline()) {
-    pipeline.moves.update();
+    pipeline.moves.update_moves();
   }
   implementation_->complete_operation();
   if (now >= implementation_->assignment_check_at) {

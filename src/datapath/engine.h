@@ -13,10 +13,9 @@
 #include <vector>
 
 #include "datapath/counters.h"
-#include "datapath/direct_sender_record.h"
 #include "datapath/frame_observer.h"
-#include "datapath/move_fences.h"
 #include "datapath/port.h"
+#include "datapath/shared_state.h"
 #include "datapath/uplink.h"
 #include "datapath/vm_counters.h"
 #include "datapath/vm_key.h"
@@ -25,6 +24,7 @@
 #include "schema/diagnostics.pb.h"
 #include "schema/tables.pb.h"
 #include "wire/control_message.h"
+#include "wire/inner_frame.h"
 
 namespace overlay::datapath {
 
@@ -46,8 +46,10 @@ class EngineObserver {
   /// and risen again. No ICMP is sent, and `ip_mtu` is the path's present MTU.
   virtual void on_suspected_too_big(VmKey vm, wire::Bytes headers, uint32_t frame_size,
                                     uint32_t ip_mtu) = 0;
-  /// The guest of a VM that is moving to this host runs here.
-  virtual void on_guest_arrived(VmKey vm) = 0;
+  /// get_move_reports() has changed.
+  virtual void on_move_progress() = 0;
+  /// That worker's get_next_deadline() has moved earlier. It may be this one.
+  virtual void wake_worker(uint32_t worker_index) = 0;
   /// `packet` is for another worker. Pass a copy to that worker's handle_redirected_packet().
   virtual void on_redirect(uint32_t worker_index, const InboundPacket& packet) = 0;
 };
@@ -67,12 +69,10 @@ struct EngineConfig {
   /// Limit on the memory for frames that wait.
   size_t hold_capacity_bytes = size_t{16} << 20;
   /// All workers of a host must get the same object.
-  std::shared_ptr<MoveFences> move_fences = std::make_shared<MoveFences>();
+  std::shared_ptr<SharedState> shared_state = std::make_shared<SharedState>();
   /// All workers of a host, and of its next process, must get the same content.
   std::shared_ptr<protocol::RuntimeRecord> runtime_record =
       std::make_shared<protocol::RuntimeRecord>();
-  std::shared_ptr<DirectSenderRecord> direct_senders =
-      std::make_shared<DirectSenderRecord>(*runtime_record);
   /// Called before a fence is granted. No later process may go live before the given time, except
   /// by handover. Returns false if that cannot be ensured, and the fence is then refused.
   std::function<bool(protocol::Time)> record_fence = [](protocol::Time) { return true; };
@@ -89,7 +89,7 @@ class Engine {
   ~Engine();
 
   /// During a move, handles the packets that have arrived so far. Call it on every forwarding
-  /// worker before apply_tables() on any, because the update may withdraw their sender.
+  /// worker before apply_tables() on any, because the update may retire their sender.
   void read_backlog();
   void apply_tables(const schema::TableUpdate& update);
   /// Uses the assignment read from disk. It only chooses which format to ask for first: until
@@ -102,17 +102,20 @@ class Engine {
   /// Formats for which a peer may hold a lease or that may be in flight from this host. A handover
   /// needs a build that has all of them. Opening a format happens only within set_assignment().
   wire::FormatSet get_open_formats() const;
-  /// True while a moving VM is drained, or large frames toward a newly unmanaged host are checked.
+  /// True while large frames toward a newly unmanaged host are checked.
   bool is_settling() const;
   /// True while any frame waits for a lease, a drain, a probe or a guest.
   bool has_held_frames() const;
   /// True once the managed peers have acknowledged the recent frames that were sent up to `time`.
   /// Call repeatedly, with a time at which no frame was held.
   bool advance_flush(protocol::Time time);
+  /// For the ports that this worker polls.
+  std::vector<schema::MoveReport> get_move_reports() const;
   void set_control_keys(std::vector<ControlKey> keys);
 
   /// `port` must outlive the attachment. Frames for a local VM without a port wait for one.
-  PortId attach_port(VmKey vm, Port& port);
+  /// `is_polled` is true for exactly one worker.
+  PortId attach_port(VmKey vm, Port& port, bool is_polled = true);
   void detach_port(PortId id);
   /// Call when the port's guest state may have changed.
   void update_guest_state(PortId id);
@@ -128,8 +131,8 @@ class Engine {
   protocol::Time get_next_deadline() const;
   void run_timers();
 
-  /// Serializes leases, lanes and held frames for a handover. The engine is unchanged, so the old
-  /// process can carry on if the handover fails.
+  /// Serializes leases, lanes and held frames for a handover. All workers must have stopped. The
+  /// old process can carry on if the handover fails.
   std::string export_state() const;
   /// Call after apply_tables() and attach_port(), before any poll. The state includes the
   /// assignment. Throws std::runtime_error if it is invalid or needs a format that is not linked.

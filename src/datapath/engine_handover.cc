@@ -1,6 +1,8 @@
 // Engine's export and import of state.
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "datapath/engine_implementation.h"
 #include "datapath/held_frame_codec.h"
 
@@ -19,36 +21,54 @@ google::protobuf::ArenaOptions get_arena_options() {
   return options;
 }
 
-void save_barriers(const LocalPort& port, state::LocalVm& saved) {
-  saved.set_order_requested_at(write_time(protocol::kDistantPast));
-  if (port.device == nullptr) {
-    return;
+void save_event(const TooBigEvent& event, state::TooBigEvent& saved) {
+  saved.set_headers(event.headers.data(), event.headers.size());
+  saved.set_frame_size(event.frame_size);
+  saved.set_ip_mtu(event.ip_mtu);
+}
+
+std::shared_ptr<const TooBigEvent> restore_event(const state::TooBigEvent& saved) {
+  return std::make_shared<TooBigEvent>(TooBigEvent{
+      {saved.headers().begin(), saved.headers().end()}, saved.frame_size(), saved.ip_mtu()});
+}
+
+void save_queue(const ReceiveQueue& queue, protocol::Time now, state::LocalVm& saved) {
+  for (const ReceiveQueue::Frame& frame : queue.copy_frames()) {
+    state::HeldFrame& saved_frame = *saved.add_backlog();
+    saved_frame.set_enqueued_at(write_time(frame.enqueued_at));
+    saved_frame.set_data(frame.bytes.data(), frame.bytes.size());
+    if (frame.too_big_event) {
+      save_event(*frame.too_big_event, *saved_frame.mutable_too_big_event());
+    }
   }
-  for (protocol::Time time : port.device->get_backlog_order().get_barriers()) {
-    saved.add_barriers(write_time(time));
-    saved.set_order_requested_at(write_time(time));
+  if (!saved.backlog().empty()) {
+    saved.add_barriers(write_time(now));
   }
 }
 
-void restore_barriers(const state::LocalVm& saved, const LocalPort& port) {
-  if (port.device == nullptr) {
-    return;
-  }
-  BacklogOrder& order = port.device->get_backlog_order();
-  for (int64_t time : saved.barriers()) {
-    order.restore_barrier(read_time(time));
-  }
-  for (const state::HeldFrame& frame : saved.backlog()) {
-    if (saved.barriers().empty() && frame.enqueued_at() <= saved.order_requested_at()) {
-      order.restore_barrier(read_time(frame.enqueued_at()));
+void restore_queue(const state::LocalVm& saved, ReceiveQueue& queue) {
+  ReceiveQueue::Frames frames;
+  auto unattached_event = saved.waiting_too_big_events().rbegin();
+  for (const state::HeldFrame& saved_frame : saved.backlog() | std::views::reverse) {
+    const std::string& data = saved_frame.data();
+    check_state(data.size() >= wire::kEthernetHeaderSize && data.size() <= wire::kMaxFrameSize,
+                "queued frame");
+    ReceiveQueue::Frame& frame = frames.emplace_front(
+        ReceiveQueue::Frame{read_time(saved_frame.enqueued_at()), {data.begin(), data.end()}});
+    if (saved_frame.has_too_big_event()) {
+      frame.too_big_event = restore_event(saved_frame.too_big_event());
+    } else if (unattached_event != saved.waiting_too_big_events().rend() &&
+               wire::is_too_big_reply(frame.bytes)) {
+      frame.too_big_event = restore_event(*unattached_event++);
     }
   }
+  queue.restore_frames(std::move(frames));
 }
 
 }  // namespace
 
 std::string Engine::export_state() const {
-  const Pipeline& pipeline = implementation_->begin_operation();
+  Pipeline& pipeline = implementation_->begin_operation();
   const Context& context = pipeline.context;
   google::protobuf::Arena arena(get_arena_options());
   state::Engine& saved = *google::protobuf::Arena::CreateMessage<state::Engine>(&arena);
@@ -69,6 +89,7 @@ std::string Engine::export_state() const {
   }
 
   HeldFrameCodec codec(saved);
+  pipeline.moves.save(saved, codec);
   for (const auto& [address, peer] : pipeline.tables.get_peers()) {
     if (peer->has_state()) {
       peer->save(*saved.add_peers(), codec);
@@ -78,21 +99,14 @@ std::string Engine::export_state() const {
     state::LocalVm& saved_vm = *saved.add_local_vms();
     saved_vm.mutable_key()->set_vni(key.vni);
     saved_vm.mutable_key()->set_mac(key.mac);
-    saved_vm.set_is_polled(port->is_polled);
-    save_barriers(*port, saved_vm);
-    for (const TooBigEvent& event : port->waiting_too_big_events) {
-      state::TooBigEvent& saved_event = *saved_vm.add_waiting_too_big_events();
-      saved_event.set_headers(event.headers.data(), event.headers.size());
-      saved_event.set_frame_size(event.frame_size);
-      saved_event.set_ip_mtu(event.ip_mtu);
+    if (context.config.worker_index == 0) {
+      save_queue(*port->queue, context.now, saved_vm);
     }
-    codec.save(port->backlog, *saved_vm.mutable_backlog());
     for (const std::vector<uint8_t>& frame : port->input.get_unsent_frames()) {
       saved_vm.add_unsent_frames(frame.data(), frame.size());
     }
     saved_vm.mutable_counters()->Add(port->counters.begin(), port->counters.end());
   }
-  pipeline.moves.save(saved, codec);
   return saved.SerializeAsString();
 }
 
@@ -135,11 +149,6 @@ void Engine::import_state(const std::string& state) {
   }
   for (const state::LocalVm& saved_vm : saved.local_vms()) {
     if (LocalPort* port = pipeline.ports.find({saved_vm.key().vni(), saved_vm.key().mac()})) {
-      port->is_polled = saved_vm.is_polled();
-      for (const state::TooBigEvent& event : saved_vm.waiting_too_big_events()) {
-        port->waiting_too_big_events.push_back(
-            {{event.headers().begin(), event.headers().end()}, event.frame_size(), event.ip_mtu()});
-      }
       for (const std::string& frame : saved_vm.unsent_frames()) {
         port->input.add_unsent_frame(
             {reinterpret_cast<const uint8_t*>(frame.data()), frame.size()});
@@ -147,15 +156,12 @@ void Engine::import_state(const std::string& state) {
       std::copy_n(saved_vm.counters().begin(),
                   std::min<size_t>(saved_vm.counters_size(), kVmCounterCount),
                   port->counters.begin());
-      codec.restore(saved_vm.backlog(), port->backlog, port->key);
-      pipeline.ports.publish_order(*port);
-      restore_barriers(saved_vm, *port);
+      restore_queue(saved_vm, *port->queue);
     }
   }
   pipeline.moves.restore(saved, codec);
   // Nothing is sent here, because the predecessor carries on if the handover fails.
   pipeline.ports.wake();
-  implementation_->resume_at = context.now;
 }
 
 }  // namespace overlay::datapath

@@ -28,8 +28,6 @@ class Engine::Implementation {
   bool is_in_effect = false;
   protocol::Time assignment_check_at = protocol::kNever;
   protocol::Time expiry_at = protocol::kNever;
-  /// When the work that an imported state brought is started.
-  protocol::Time resume_at = protocol::kNever;
   /// By PortId. Null where an identifier is free.
   std::vector<LocalPort*> attached_ports;
 };

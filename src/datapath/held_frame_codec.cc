@@ -8,14 +8,13 @@ using protocol::check_state;
 
 HeldFrameCodec::HeldFrameCodec(Context& context, const state::Engine& input) : context_(&context) {
   for (const state::Source& source : input.sources()) {
-    check_state(source.tags_size() <= int{wire::kMaxTagCount} &&
-                    source.vni() < wire::kManagementVni &&
-                    source.relay_mark() <= wire::kMaxRelayMark,
-                "source");
+    check_state(
+        source.tags_size() <= int{wire::kMaxTagCount} && source.vni() < wire::kManagementVni,
+        "source");
     sources_.push_back(std::make_shared<Encapsulation>(
         VmKey{source.vni(), source.mac()},
         std::vector<uint32_t>(source.tags().begin(), source.tags().end()), source.may_omit_tags(),
-        context.config.codecs, source.relay_mark()));
+        context.config.codecs));
   }
 }
 
@@ -25,9 +24,6 @@ void HeldFrameCodec::save(const HoldQueue& queue, SavedFrames& saved) {
     saved_frame.set_enqueued_at(protocol::write_time(frame->enqueued_at));
     saved_frame.set_data(frame->get_bytes().data(), frame->size);
     const Encapsulation* encapsulation = frame->encapsulation.get();
-    if (encapsulation == nullptr) {
-      continue;
-    }
     const auto [entry, is_new] = source_indexes_.emplace(encapsulation, source_indexes_.size());
     saved_frame.set_source(entry->second);
     if (is_new) {
@@ -36,23 +32,21 @@ void HeldFrameCodec::save(const HoldQueue& queue, SavedFrames& saved) {
       source.set_mac(encapsulation->source.mac);
       source.mutable_tags()->Add(encapsulation->tags.begin(), encapsulation->tags.end());
       source.set_may_omit_tags(encapsulation->may_omit_tags);
-      source.set_relay_mark(encapsulation->relay_mark);
     }
   }
 }
 
-void HeldFrameCodec::restore(const SavedFrames& saved, HoldQueue& queue,
-                             std::optional<VmKey> guest) {
+void HeldFrameCodec::restore(const SavedFrames& saved, HoldQueue& queue) {
   for (const state::HeldFrame& saved_frame : saved) {
     const wire::Bytes bytes(reinterpret_cast<const uint8_t*>(saved_frame.data().data()),
                             saved_frame.data().size());
     check_state(bytes.size() >= wire::kEthernetHeaderSize && bytes.size() <= wire::kMaxFrameSize &&
-                    (guest || saved_frame.source() < sources_.size()),
+                    saved_frame.source() < sources_.size(),
                 "held frame");
-    const auto encapsulation = guest ? nullptr : sources_[saved_frame.source()];
+    const auto& encapsulation = sources_[saved_frame.source()];
     context_->hold_pool.push(
         queue, context_->hold_pool.allocate(ValidatedFrame::from_bytes(bytes), encapsulation,
-                                            guest ? *guest : encapsulation->source,
+                                            encapsulation->source,
                                             protocol::read_time(saved_frame.enqueued_at())));
   }
 }

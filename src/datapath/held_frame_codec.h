@@ -17,8 +17,7 @@ class HeldFrameCodec {
   HeldFrameCodec(Context& context, const state::Engine& input);
 
   void save(const HoldQueue& queue, SavedFrames& saved);
-  /// `guest` is the VM that a port's backlog waits for. Other frames need an encapsulation.
-  void restore(const SavedFrames& saved, HoldQueue& queue, std::optional<VmKey> guest = {});
+  void restore(const SavedFrames& saved, HoldQueue& queue);
 
  private:
   state::Engine* output_ = nullptr;

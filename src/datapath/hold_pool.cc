@@ -66,42 +66,23 @@ void HoldPool::free(HeldFrame* frame) {
 void HoldPool::push(HoldQueue& queue, HeldFrame* frame) {
   link_to_queue(queue, frame);
   link_to_share(frame);
-  if (is_over_capacity(frame->enqueued_at)) {
+  if (used_bytes_ > get_capacity(frame->enqueued_at)) {
     evict_frames();
   }
 }
 
-void HoldPool::push_deferred(HoldQueue& queue, HeldFrame* frame) {
-  link_to_queue(queue, frame);
-  frame->share = nullptr;
-  deferred_bytes_ += get_allocation_size(*frame);
-}
-
-void HoldPool::charge_deferred_frames(HoldQueue& queue) {
-  HeldFrame* first = nullptr;
-  for (HeldFrame* frame = queue.tail_; frame != nullptr && frame->share == nullptr;
-       frame = frame->previous) {
-    first = frame;
-  }
-  if (first == nullptr) {
-    return;
-  }
-  for (HeldFrame* frame = first; frame != nullptr; frame = frame->next) {
-    deferred_bytes_ -= get_allocation_size(*frame);
-    link_to_share(frame);
-  }
-  for (const protocol::Time now = queue.tail_->enqueued_at;
-       is_over_capacity(now) && evict_frames();) {
+void HoldPool::append_frames(HoldQueue& queue, HoldQueue& source) {
+  while (!source.empty()) {
+    push(queue, pop(source));
   }
 }
 
-bool HoldPool::is_over_capacity(protocol::Time now) const {
-  return used_bytes_ - deferred_bytes_ >
-         capacity_bytes_ * (now < extended_until_ ? kExtensionFactor : 1);
+size_t HoldPool::get_capacity(protocol::Time now) const {
+  return capacity_bytes_ * (now < extended_until_ ? kExtensionFactor : 1);
 }
 
 bool HoldPool::is_nearly_full() const {
-  return used_bytes_ - deferred_bytes_ > capacity_bytes_ * kExtensionFactor / 2;
+  return used_bytes_ > capacity_bytes_ * kExtensionFactor / 2;
 }
 
 void HoldPool::link_to_queue(HoldQueue& queue, HeldFrame* frame) {
@@ -116,7 +97,7 @@ void HoldPool::link_to_queue(HoldQueue& queue, HeldFrame* frame) {
 }
 
 void HoldPool::link_to_share(HeldFrame* frame) {
-  HoldShare& share = shares_[{frame->owner, frame->encapsulation != nullptr}];
+  HoldShare& share = shares_[frame->owner];
   share.byte_count += get_allocation_size(*frame);
   frame->share = &share;
   frame->newer = nullptr;
@@ -127,13 +108,10 @@ void HoldPool::link_to_share(HeldFrame* frame) {
 HeldFrame* HoldPool::pop(HoldQueue& queue) { return unlink(queue.head_); }
 
 HeldFrame* HoldPool::unlink(HeldFrame* frame) {
-  if (HoldShare* share = frame->share) {
-    share->byte_count -= get_allocation_size(*frame);
-    (frame->older != nullptr ? frame->older->newer : share->oldest) = frame->newer;
-    (frame->newer != nullptr ? frame->newer->older : share->newest) = frame->older;
-  } else {
-    deferred_bytes_ -= get_allocation_size(*frame);
-  }
+  HoldShare& share = *frame->share;
+  share.byte_count -= get_allocation_size(*frame);
+  (frame->older != nullptr ? frame->older->newer : share.oldest) = frame->newer;
+  (frame->newer != nullptr ? frame->newer->older : share.newest) = frame->older;
 
   HoldQueue& queue = *frame->queue;
   (frame->previous != nullptr ? frame->previous->next : queue.head_) = frame->next;
@@ -147,7 +125,7 @@ HeldFrame* HoldPool::unlink(HeldFrame* frame) {
 }
 
 void HoldPool::drop(HeldFrame* frame, Counter reason) {
-  ++counters_[frame->encapsulation ? reason : kDropPortOverflow];
+  ++counters_[reason];
   if (on_drop) {
     on_drop(*frame);
   }
@@ -181,10 +159,10 @@ HoldShare& HoldPool::select_victim() {
   size_t max_network_bytes = 0;
   // The shares of one network are adjacent.
   for (auto entry = shares_.begin(); entry != shares_.end();) {
-    const uint32_t vni = entry->first.first.vni;
+    const uint32_t vni = entry->first.vni;
     HoldShare* largest = &entry->second;
     size_t network_bytes = 0;
-    for (; entry != shares_.end() && entry->first.first.vni == vni; ++entry) {
+    for (; entry != shares_.end() && entry->first.vni == vni; ++entry) {
       network_bytes += entry->second.byte_count;
       largest = entry->second.byte_count > largest->byte_count ? &entry->second : largest;
     }
@@ -196,14 +174,13 @@ HoldShare& HoldPool::select_victim() {
   return *victim;
 }
 
-bool HoldPool::evict_frames() {
+void HoldPool::evict_frames() {
   HoldShare& victim = select_victim();
   const size_t initial_bytes = victim.byte_count;
   const size_t remaining_bytes = initial_bytes - std::min(kEvictionBytes, (initial_bytes + 1) / 2);
   while (victim.byte_count > remaining_bytes) {
     drop(unlink(victim.oldest), kDropHoldOverflow);
   }
-  return initial_bytes != 0;
 }
 
 void HoldPool::expire(protocol::Time now) {

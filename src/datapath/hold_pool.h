@@ -22,7 +22,6 @@ struct HoldShare;
 struct HeldFrame {
   HeldFrame* next = nullptr;
   protocol::Time enqueued_at;
-  /// Null for a frame that waits for a guest.
   std::shared_ptr<const Encapsulation> encapsulation;
   /// The VM whose share of the pool this frame uses.
   VmKey owner;
@@ -34,7 +33,6 @@ struct HeldFrame {
   HeldFrame* older = nullptr;
   HeldFrame* newer = nullptr;
   HoldQueue* queue = nullptr;
-  /// Null for a deferred frame.
   HoldShare* share = nullptr;
 
   uint8_t* data() { return reinterpret_cast<uint8_t*>(this + 1); }
@@ -59,7 +57,7 @@ class HoldQueue {
   uint32_t index_ = 0;
 };
 
-/// The queued frames that one VM sends, or that wait for its guest.
+/// The queued frames that one VM sends.
 struct HoldShare {
   size_t byte_count = 0;
   HeldFrame* oldest = nullptr;
@@ -67,7 +65,7 @@ struct HoldShare {
 };
 
 /// Bounds the memory of all held frames. When it is full, the largest holder in the network that
-/// holds the most loses its oldest frames. A dead peer or a stalled guest therefore costs no other
+/// holds the most loses its oldest frames. A dead peer therefore costs no other
 /// VM a frame, and costs its own VM none of those that wait one round trip for a healthy peer.
 class HoldPool {
  public:
@@ -77,6 +75,7 @@ class HoldPool {
   ~HoldPool();
 
   bool empty() const { return queues_.empty(); }
+  size_t get_capacity(protocol::Time now) const;
   /// Multiplies the capacity by 16 until `end_time`, as in the first seconds after a start.
   void extend_capacity(protocol::Time end_time) {
     extended_until_ = std::max(extended_until_, end_time);
@@ -96,11 +95,8 @@ class HoldPool {
 
   /// May evict frames from any queue.
   void push(HoldQueue& queue, HeldFrame* frame);
-  /// For a frame that waits only for the worker's time. The DeliveryScheduler bounds those, so it
-  /// uses no share of the capacity and is never evicted.
-  void push_deferred(HoldQueue& queue, HeldFrame* frame);
-  /// Makes the deferred frames at the end of `queue` ordinary ones. May evict frames.
-  void charge_deferred_frames(HoldQueue& queue);
+  /// Moves all frames of `source` to the end of `queue`.
+  void append_frames(HoldQueue& queue, HoldQueue& source);
   /// The caller passes the frame to push() or free().
   HeldFrame* pop(HoldQueue& queue);
 
@@ -117,25 +113,21 @@ class HoldPool {
  private:
   void link_to_queue(HoldQueue& queue, HeldFrame* frame);
   void link_to_share(HeldFrame* frame);
-  bool is_over_capacity(protocol::Time now) const;
   HoldShare& select_victim();
-  /// Returns false if no frame can be evicted.
-  bool evict_frames();
+  void evict_frames();
   /// Takes a frame out of its queue and its share.
   HeldFrame* unlink(HeldFrame* frame);
-  /// A frame that waits for a guest is dropped as port overflow, whatever `reason` is.
   void drop(HeldFrame* frame, Counter reason);
 
   size_t capacity_bytes_;
   protocol::Time extended_until_;
   Counters& counters_;
   size_t used_bytes_ = 0;
-  size_t deferred_bytes_ = 0;
   size_t peak_bytes_ = 0;
   std::pmr::unsynchronized_pool_resource memory_;
   std::vector<HoldQueue*> queues_;
-  /// By owner and by whether the frames are outbound.
-  std::map<std::pair<VmKey, bool>, HoldShare> shares_;
+  /// By owner.
+  std::map<VmKey, HoldShare> shares_;
 };
 
 }  // namespace overlay::datapath

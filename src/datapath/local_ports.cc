@@ -5,48 +5,46 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kMaxWaitingEventCount = 1024;
+/// An eviction compares all queues, so it frees this much more.
+constexpr size_t kEvictionBytes = size_t{32} << 10;
 constexpr size_t kCopiesCapacity = size_t{128} << 10;
 // A guest does not signal free buffers, so a backlog is offered again with exponential backoff.
 constexpr protocol::Duration kMinRetryInterval = 50us;
 constexpr protocol::Duration kMaxRetryInterval = 10ms;
 
-}  // namespace
-
-void LocalPort::report_waiting_too_big_events(EngineObserver& observer) {
-  for (const TooBigEvent& event : std::exchange(waiting_too_big_events, {})) {
-    if (!backlog.empty()) {
-      observer.on_too_big(key, event.headers, event.frame_size, event.ip_mtu);
-    }
+size_t get_memory_size(std::span<const wire::Bytes> frames) {
+  size_t size = frames.size() * sizeof(ReceiveQueue::Frame);
+  for (const wire::Bytes frame : frames) {
+    size += frame.size();
   }
+  return size;
 }
+
+}  // namespace
 
 void LocalPort::configure(const schema::Vm& entry) {
   load.has_costly_send = entry.port_type() != schema::PORT_TYPE_VHOST_USER;
 }
 
-LocalPorts::LocalPorts(Context& context, Uplink& uplink)
+LocalPorts::LocalPorts(Context& context, Uplink& uplink, EngineObserver& observer)
     : context_(context),
+      observer_(observer),
       scheduler_(context, uplink),
       copies_(std::make_unique_for_overwrite<uint8_t[]>(kCopiesCapacity)) {
   context_.hold_pool.on_drop = [this](const HeldFrame& frame) {
     if (LocalPort* port = find(frame.owner)) {
-      ++port->counters[frame.encapsulation ? kVmSentDrops : kVmReceivedDrops];
+      ++port->counters[kVmSentDrops];
     }
   };
 }
 
-LocalPorts::~LocalPorts() {
-  context_.hold_pool.on_drop = nullptr;
-  for (const auto& [key, port] : ports_) {
-    context_.hold_pool.clear(port->backlog, kDropPortOverflow);
-  }
-}
+LocalPorts::~LocalPorts() { context_.hold_pool.on_drop = nullptr; }
 
 LocalPort& LocalPorts::get_or_create(VmKey key) {
   std::unique_ptr<LocalPort>& port = ports_[key];
   if (!port) {
     port = std::make_unique<LocalPort>(context_, key);
+    port->queue = context_.config.shared_state->receive_queues.get_or_create(key);
     scheduler_.add_port(key.vni, port->load);
   }
   return *port;
@@ -61,8 +59,7 @@ void LocalPorts::release(LocalPort& port) {
   if (port.vm != nullptr) {
     return;
   }
-  context_.hold_pool.clear(port.backlog, kDropPortOverflow);
-  publish_order(port);
+  clear_queue(port, kDropPortOverflow);
   if (port.device == nullptr) {
     scheduler_.remove_port(port.key.vni, port.load);
     ports_.erase(VmKey(port.key));
@@ -81,10 +78,13 @@ wire::MutableBytes LocalPorts::copy_frame(const ValidatedFrame& frame) {
 
 void LocalPorts::deliver_too_big_reply(LocalPort& port, const ValidatedFrame& reply,
                                        TooBigEvent event) {
-  deliver(port, copy_frame(reply));
+  const std::array frames = {reply.bytes};
   flush();
-  if (!port.backlog.empty() && port.waiting_too_big_events.size() < kMaxWaitingEventCount) {
-    port.waiting_too_big_events.push_back(std::move(event));
+  if (!port.queue->empty() || send_frames(port, frames) == 0) {
+    port.queue->append_frames(frames, context_.now,
+                              std::make_shared<TooBigEvent>(std::move(event)));
+    wake();
+    evict_frames();
   }
 }
 
@@ -99,7 +99,7 @@ void LocalPorts::flush() {
     // Copying unicast to a guest's ring costs no more than deferring it would.
     const bool is_metered =
         std::exchange(port->has_staged_broadcast, false) || port->load.has_costly_send;
-    if (is_metered || !port->backlog.empty()) {
+    if (is_metered || !port->queue->empty()) {
       send_or_enqueue(*port, frames, is_metered);
     } else if (const size_t sent_count = send_frames(*port, frames); sent_count < frames.size()) {
       hold_frames(*port, frames.subspan(sent_count));
@@ -110,24 +110,23 @@ void LocalPorts::flush() {
 
 void LocalPorts::send_or_enqueue(LocalPort& port, std::span<const wire::Bytes> frames,
                                  bool is_metered) {
-  if (!port.backlog.empty() && !port.load.is_scheduled) {
+  if (!port.queue->empty() && !port.load.is_scheduled) {
     send_backlog(port, kBatchSize);
   }
-  if (port.load.is_scheduled && !port.backlog.empty()) {
+  if (port.load.is_scheduled && !port.queue->empty()) {
     defer_frames(port, frames);
     if (!scheduler_.should_defer(port.load)) {
       send_backlog(port, frames.size());
     }
-  } else if (is_metered && port.backlog.empty() && scheduler_.should_defer(port.load)) {
+  } else if (is_metered && port.queue->empty() && scheduler_.should_defer(port.load)) {
     defer_frames(port, frames);
   } else {
-    hold_frames(port, frames.subspan(port.backlog.empty() ? send_metered_frames(port, frames) : 0));
+    hold_frames(port, frames.subspan(port.queue->empty() ? send_metered_frames(port, frames) : 0));
   }
 }
 
 size_t LocalPorts::send_frames(LocalPort& port, std::span<const wire::Bytes> frames) {
-  // A backlog's frames have been checked against the limit one by one.
-  if (port.device == nullptr || (port.backlog.empty() && context_.now > get_order_limit(port))) {
+  if (port.device == nullptr || port.is_departed) {
     return 0;
   }
   const size_t sent_count = port.device->send(frames);
@@ -152,64 +151,111 @@ size_t LocalPorts::send_metered_frames(LocalPort& port, std::span<const wire::By
 }
 
 void LocalPorts::defer_frames(LocalPort& port, std::span<const wire::Bytes> frames) {
-  HoldPool& pool = context_.hold_pool;
-  size_t byte_count = 0;
-  for (const wire::Bytes frame : frames) {
-    byte_count += sizeof(HeldFrame) + frame.size();
-    pool.push_deferred(port.backlog, pool.allocate(ValidatedFrame::from_bytes(frame), nullptr,
-                                                   port.key, context_.now));
-  }
+  port.queue->append_frames(frames, context_.now);
   context_.counters[kDeferred] += frames.size();
-  scheduler_.on_frames_deferred(port, port.load, frames.size(), byte_count);
-  publish_order(port);
+  scheduler_.on_frames_deferred(port, port.load, frames.size(), get_memory_size(frames));
 }
 
 void LocalPorts::hold_frames(LocalPort& port, std::span<const wire::Bytes> frames) {
   if (frames.empty()) {
     return;
   }
-  if (port.backlog.empty()) {
-    scheduler_.unschedule_port(port.load);
+  if (port.queue->empty() || retry_at_ == protocol::kNever) {
     wake();
   }
-  HoldPool& pool = context_.hold_pool;
-  for (const wire::Bytes frame : frames) {
-    pool.push(port.backlog,
-              pool.allocate(ValidatedFrame::from_bytes(frame), nullptr, port.key, context_.now));
-  }
+  scheduler_.unschedule_port(port.load);
+  port.queue->append_frames(frames, context_.now);
+  port.queue->is_stalled = true;
   context_.counters[kHeld] += frames.size();
-  publish_order(port);
+  evict_frames();
 }
 
 size_t LocalPorts::send_backlog(LocalPort& port, size_t max_count) {
-  std::array<wire::Bytes, kBatchSize> frames;
-  size_t frame_count = 0;
-  const protocol::Time limit = get_order_limit(port);
-  for (const HeldFrame* frame = port.backlog.front();
-       frame != nullptr && frame->enqueued_at <= limit && frame_count < max_count;
-       frame = frame->next) {
-    frames[frame_count++] = frame->get_bytes();
-  }
-  const size_t sent_count =
-      frame_count == 0 ? 0 : send_metered_frames(port, std::span(frames).first(frame_count));
+  ReceiveQueue& queue = *port.queue;
   size_t byte_count = 0;
-  for (size_t index = 0; index < sent_count; ++index) {
-    byte_count += sizeof(HeldFrame) + frames[index].size();
-    context_.hold_pool.free(context_.hold_pool.pop(port.backlog));
-  }
-  scheduler_.on_frames_dequeued(port.load, sent_count, byte_count);
-  if (port.backlog.empty()) {
+  const size_t sent_count = queue.send_frames(max_count, [&](std::span<const wire::Bytes> frames) {
+    const size_t accepted_count = send_metered_frames(port, frames);
+    byte_count = get_memory_size(frames.first(accepted_count));
+    return accepted_count;
+  });
+  // Other workers may have sent frames that this one deferred.
+  const auto get_excess = [](size_t own, size_t total) { return own - std::min(own, total); };
+  scheduler_.on_frames_dequeued(
+      port.load,
+      std::max(sent_count, get_excess(port.load.deferred_count, queue.get_frame_count())),
+      std::max(byte_count, get_excess(port.load.deferred_bytes, queue.get_memory_size())));
+  if (queue.empty()) {
     scheduler_.unschedule_port(port.load);
-    port.waiting_too_big_events.clear();
-  } else if (sent_count == max_count) {
+  } else if (!queue.is_stalled) {
     scheduler_.on_frames_deferred(port, port.load, 0, 0);
   } else if (port.load.is_scheduled) {
     scheduler_.unschedule_port(port.load);
-    context_.hold_pool.charge_deferred_frames(port.backlog);
     wake();
+    evict_frames();
   }
-  publish_order(port);
   return sent_count;
+}
+
+ReceiveQueue::Frames LocalPorts::take_frames(
+    LocalPort& port, const std::function<bool(const ReceiveQueue::Frame&)>& predicate) {
+  ReceiveQueue::Frames frames = port.queue->take_frames(predicate);
+  for (const ReceiveQueue::Frame& frame : frames) {
+    if (const TooBigEvent* event = frame.too_big_event.get()) {
+      observer_.on_too_big(port.key, event->headers, event->frame_size, event->ip_mtu);
+    }
+  }
+  return frames;
+}
+
+ReceiveQueue::Frames LocalPorts::take_queued_frames(LocalPort& port) {
+  return take_frames(port, [](const ReceiveQueue::Frame&) { return true; });
+}
+
+void LocalPorts::clear_queue(LocalPort& port, Counter reason) {
+  count_drops(port, reason, take_queued_frames(port).size());
+}
+
+void LocalPorts::count_drops(LocalPort& port, Counter reason, size_t frame_count) {
+  context_.counters[reason] += frame_count;
+  port.counters[kVmReceivedDrops] += frame_count;
+}
+
+bool LocalPorts::has_queued_frames() const {
+  return std::ranges::any_of(ports_,
+                             [](const auto& entry) { return !entry.second->queue->empty(); });
+}
+
+void LocalPorts::evict_frames() {
+  const size_t capacity =
+      context_.hold_pool.get_capacity(context_.now) * context_.config.worker_count;
+  const auto get_size = [](const auto& entry) {
+    const ReceiveQueue& queue = *entry.second->queue;
+    return queue.is_stalled ? queue.get_memory_size() : 0;
+  };
+  for (;;) {
+    size_t total_size = 0;
+    std::map<uint32_t, size_t> sizes_by_vni;
+    for (const auto& entry : ports_) {
+      if (const size_t size = get_size(entry)) {
+        total_size += size;
+        sizes_by_vni[entry.first.vni] += size;
+      }
+    }
+    if (total_size <= capacity) {
+      return;
+    }
+    const auto largest = std::ranges::max_element(ports_, {}, [&](const auto& entry) {
+      return std::pair(sizes_by_vni[entry.first.vni], get_size(entry));
+    });
+    const size_t evicted_size =
+        std::min(total_size - capacity + kEvictionBytes, (get_size(*largest) + 1) / 2);
+    size_t taken_size = 0;
+    const ReceiveQueue::Frames frames =
+        take_frames(*largest->second, [&](const ReceiveQueue::Frame& frame) {
+          return std::exchange(taken_size, taken_size + frame.get_memory_size()) < evicted_size;
+        });
+    count_drops(*largest->second, kDropPortOverflow, frames.size());
+  }
 }
 
 void LocalPorts::send_waiting_frames() {
@@ -228,23 +274,6 @@ void LocalPorts::send_waiting_frames() {
   }
 }
 
-void LocalPorts::publish_order(const LocalPort& port) const {
-  if (port.device == nullptr) {
-    return;
-  }
-  const protocol::Time oldest =
-      port.backlog.empty() ? protocol::kNever : port.backlog.front()->enqueued_at;
-  port.device->get_backlog_order().set_oldest_time(context_.config.worker_index,
-                                                   std::min(oldest, port.oldest_relayed_at));
-}
-
-void LocalPorts::add_barrier(const LocalPort& port, protocol::Time time) const {
-  if (port.device != nullptr) {
-    publish_order(port);
-    port.device->get_backlog_order().add_barrier(time);
-  }
-}
-
 void LocalPorts::wake() {
   retry_interval_ = kMinRetryInterval;
   retry_at_ = std::min(retry_at_, context_.now + retry_interval_);
@@ -254,10 +283,17 @@ void LocalPorts::retry_backlogs() {
   bool has_progress = false;
   bool has_backlog = false;
   for (const auto& [key, port] : ports_) {
-    if (!port->backlog.empty() && !port->load.is_scheduled) {
+    if (!port->queue->empty() && !port->load.is_scheduled) {
       // One frame shows whether the guest accepts any. The rest then waits for a turn.
-      has_progress |= send_backlog(*port, 1) != 0;
-      has_backlog |= !port->backlog.empty();
+      if (send_backlog(*port, 1) != 0) {
+        has_progress = true;
+      } else {
+        const auto is_expired = [&](const ReceiveQueue::Frame& frame) {
+          return context_.now - frame.enqueued_at > kMaxHoldTime;
+        };
+        count_drops(*port, kDropPortOverflow, take_frames(*port, is_expired).size());
+      }
+      has_backlog |= !port->queue->empty();
     }
   }
   retry_interval_ =

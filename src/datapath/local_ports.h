@@ -9,28 +9,22 @@ namespace overlay::datapath {
 
 struct Vm;
 
-struct TooBigEvent {
-  std::vector<uint8_t> headers;
-  uint32_t frame_size;
-  uint32_t ip_mtu;
-};
-
 /// A local VM's side of the pipeline. It exists while the VM is in the tables or has a device.
 struct LocalPort {
   LocalPort(Context& context, VmKey key) : key(key), input(context, key, counters) {}
 
   /// Applies the VM's entry in the tables.
   void configure(const schema::Vm& entry);
-  /// Empties `waiting_too_big_events`, and reports them unless the guest has taken its backlog.
-  void report_waiting_too_big_events(EngineObserver& observer);
 
   VmKey key;
   /// Null until the daemon attaches a device.
   Port* device = nullptr;
   /// Null unless the VM is local in the tables.
   Vm* vm = nullptr;
-  /// This worker has read a frame from the device, so it is the one that polls it.
+  /// This worker is the one that reads from the device.
   bool is_polled = false;
+  /// The guest runs on another host, which pulls the queue.
+  bool is_departed = false;
   uint8_t staged_count = 0;
   /// A staged frame is one of several copies, so its network is charged for the send.
   bool has_staged_broadcast = false;
@@ -39,24 +33,17 @@ struct LocalPort {
   /// Null unless the port is captured.
   std::shared_ptr<FrameObserver> observer;
   /// Frames that wait for the guest or for the worker's time. They precede the staged ones.
-  HoldQueue backlog;
-  /// The newest frame in the backlog that a move's marker was about.
-  protocol::Time order_requested_at = protocol::kDistantPast;
-  /// The oldest frame that was for the departed guest and may not have reached its new host.
-  protocol::Time oldest_relayed_at = protocol::kNever;
+  std::shared_ptr<ReceiveQueue> queue;
   std::array<wire::Bytes, kBatchSize> staged;
-  /// For the ICMP replies that joined the backlog since it was last empty. They are raised if the
-  /// guest leaves.
-  std::vector<TooBigEvent> waiting_too_big_events;
   GuestInput input;
 };
 
 /// Delivers frames to guests in batches. A frame that a guest cannot take yet, or that the
-/// DeliveryScheduler defers, joins its port's backlog. Delivery therefore never blocks, and neither
+/// DeliveryScheduler defers, joins its port's queue. Delivery therefore never blocks, and neither
 /// a stalled guest nor a flooded one delays another.
 class LocalPorts {
  public:
-  LocalPorts(Context& context, Uplink& uplink);
+  LocalPorts(Context& context, Uplink& uplink, EngineObserver& observer);
   ~LocalPorts();
 
   LocalPort& get_or_create(VmKey key);
@@ -86,27 +73,21 @@ class LocalPorts {
   /// Flushes, and ends the life of all copies.
   void reset_copies();
 
-  /// Afterward, every staged frame is with its guest or in its port's backlog.
+  /// Afterward, every staged frame is with its guest or in its port's queue.
   void flush();
 
-  /// Tells the other workers the time of the port's oldest waiting frame.
-  void publish_order(const LocalPort& port) const;
-  /// See BacklogOrder::add_barrier().
-  void add_barrier(const LocalPort& port, protocol::Time time) const;
-  /// The time of the newest frame that this worker may deliver or relay.
-  protocol::Time get_order_limit(const LocalPort& port) const {
-    return port.device == nullptr ? protocol::kNever
-                                  : port.device->get_backlog_order().get_limit(
-                                        context_.config.worker_index, context_.config.worker_count);
-  }
+  /// Empties the port's queue, and raises the events of its too-big replies.
+  ReceiveQueue::Frames take_queued_frames(LocalPort& port);
+  void clear_queue(LocalPort& port, Counter reason);
+  bool has_queued_frames() const;
 
-  /// Offers the backlogs again at once.
+  /// Offers the queues again at once.
   void wake();
   /// When send_waiting_frames() has work.
   protocol::Time get_deadline() const {
     return scheduler_.has_scheduled_ports() ? context_.now : retry_at_;
   }
-  /// Gives the deferred frames one turn, and offers guests their backlogs again if that is due.
+  /// Gives the deferred frames one turn, and offers guests their queues again if that is due.
   void send_waiting_frames();
 
  private:
@@ -123,8 +104,15 @@ class LocalPorts {
   /// has further frames that its guest may accept.
   size_t send_backlog(LocalPort& port, size_t max_count);
   void retry_backlogs();
+  /// Until the stalled queues fit the hold capacity, drops the oldest frames of the largest one in
+  /// the network that has the most.
+  void evict_frames();
+  ReceiveQueue::Frames take_frames(
+      LocalPort& port, const std::function<bool(const ReceiveQueue::Frame&)>& predicate);
+  void count_drops(LocalPort& port, Counter reason, size_t frame_count);
 
   Context& context_;
+  EngineObserver& observer_;
   DeliveryScheduler scheduler_;
   absl::btree_map<VmKey, std::unique_ptr<LocalPort>> ports_;
   std::vector<LocalPort*> staged_ports_;

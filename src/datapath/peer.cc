@@ -190,19 +190,6 @@ void Peer::send_reply(const wire::ControlMessage& request, std::vector<uint8_t> 
   transmitter_.add_reply(address_, reply);
 }
 
-void Peer::send_move_flush(VmKey vm, wire::FlushKind kind, Time request_time,
-                           const wire::Cookie& cookie, unsigned attempt) {
-  const wire::Format format = select_request_format(attempt);
-  wire::ControlMessage request =
-      session_.make_request(MessageType::kMoveFlushRequest, format,
-                            attempt / wire::kFormatCount % kLaneCount, request_time, attempt / 3);
-  request.cookie = cookie;
-  request.vni = vm.vni;
-  request.mac = vm.mac;
-  request.flush_kind = kind;
-  send_request(request, format);
-}
-
 void Peer::send_stage_notices() {
   for (size_t worker = 0; worker < inbound_.workers.size(); ++worker) {
     const auto& last_heard = inbound_.workers[worker].last_heard;
@@ -470,14 +457,6 @@ bool Peer::has_held_frames() const {
   return std::ranges::any_of(lanes_, [](const LaneState& state) { return !state.queue.empty(); });
 }
 
-void Peer::take_frames_for(VmKey vm, HoldQueue& output) {
-  take_frames(
-      [&](const HeldFrame& frame) {
-        return VmKey{frame.owner.vni, wire::get_addressed_vm(frame.get_bytes())} == vm;
-      },
-      output);
-}
-
 void Peer::take_frames(const HoldPool::Predicate& predicate, HoldQueue& output) {
   HoldPool& pool = context_.hold_pool;
   for (LaneState& state : lanes_) {
@@ -518,17 +497,6 @@ void Peer::direct_held_broadcasts(uint32_t vni, std::span<const wire::MacAddress
     while (!output.empty()) {
       pool.push(state.queue, pool.pop(output));
     }
-  }
-}
-
-bool Peer::may_have_frames_in_flight() const {
-  const Time last_sent = std::max(session_.get_last_sent(), created_at_);
-  return has_held_frames() || context_.now - last_sent < protocol::kSilenceDuration;
-}
-
-void Peer::drop_held_frames(const HoldPool::Predicate& predicate) {
-  for (LaneState& state : lanes_) {
-    context_.hold_pool.drop_if(state.queue, predicate, kDropHoldTimeout);
   }
 }
 

@@ -126,9 +126,6 @@ class alignas(64) Peer final : private protocol::RequestSink {
                     std::optional<uint8_t> worker = std::nullopt);
   /// Sends the type after `request.type`, on the path that `request` asked for.
   void send_reply(const wire::ControlMessage& request, std::vector<uint8_t> payload);
-  /// Sends a move flush request on a path that works. Each `attempt` tries another.
-  void send_move_flush(VmKey vm, wire::FlushKind kind, protocol::Time request_time,
-                       const wire::Cookie& cookie, unsigned attempt);
 
   /// Runs the protocol, releases held frames and schedules the next call.
   void service();
@@ -145,8 +142,6 @@ class alignas(64) Peer final : private protocol::RequestSink {
   void request_answer();
   /// Appends the matching held frames to `output`, each lane's in order.
   void take_frames(const HoldPool::Predicate& predicate, HoldQueue& output);
-  /// Appends the held frames that are addressed to `vm` to `output`, each lane's in order.
-  void take_frames_for(VmKey vm, HoldQueue& output);
   /// Replaces each held plain broadcast of the network `vni` with a directed copy for each of
   /// `vms`.
   void direct_held_broadcasts(uint32_t vni, std::span<const wire::MacAddress> vms);
@@ -155,8 +150,6 @@ class alignas(64) Peer final : private protocol::RequestSink {
   wire::FormatSet get_unconfirmed_formats() const;
   /// The peer has become unmanaged, and large frames from before are not settled.
   bool is_settling_hand_back() const;
-  bool may_have_frames_in_flight() const;
-  void drop_held_frames(const HoldPool::Predicate& predicate);
   /// Keeps the frames of a deleted network from causing signals on a successor with its VNI.
   void forget_network(uint32_t vni);
 

@@ -35,13 +35,15 @@ bool has_valid_size(wire::Bytes frame) {
 Pipeline::Pipeline(EngineConfig config, Clock& clock, Uplink& uplink, EngineObserver& observer)
     : context(std::move(config), clock),
       transmitter(context, uplink),
-      ports(context, uplink),
+      ports(context, uplink, observer),
       tables(context, transmitter, schedule, ports),
       responder(wire::get_formats(context.config.codecs), context.config.incarnation, context.now),
       moves(context, transmitter, ports, tables, observer, *this),
-      control(context, transmitter, uplink, ports, tables, moves, responder, observer),
+      control(context, transmitter, uplink, tables, moves, responder, observer),
       uplink_(uplink),
-      observer_(observer) {}
+      observer_(observer) {
+  control.register_handler(wire::kMoveBatch, MessageRole::kRequest, moves);
+}
 
 size_t Pipeline::poll_port(LocalPort& port) {
   const size_t frame_count = forward_port_batch(port, kBatchSize);
@@ -57,7 +59,6 @@ size_t Pipeline::forward_port_batch(LocalPort& port, size_t max_copy_count) {
   if (batch.read_count == 0) {
     return 0;
   }
-  port.is_polled = true;
   size_t consumed_count = batch.frames.size();
   if (port.vm != nullptr) {
     consumed_count = forward_frames(*port.vm, batch.frames, max_copy_count);
@@ -97,7 +98,9 @@ size_t Pipeline::forward_frames(Vm& source, std::span<const wire::Bytes> frames,
       Network& network = *source.network;
       tables.update_members(network);
       broadcast_copy_count +=
-          network.peers.size() + network.directed_vms.size() + network.local_vms.size() - 1;
+          source.is_routed
+              ? network.routed_vms.size() - 1
+              : network.peers.size() + network.directed_vms.size() + network.local_vms.size() - 1;
     }
     tables.prefetch_vm({source_key.vni, frame.destination});
     valid_frames_[valid_count++] = frame;
@@ -112,12 +115,12 @@ size_t Pipeline::forward_frames(Vm& source, std::span<const wire::Bytes> frames,
       destination->peer->prefetch_for_send();
     }
   }
+  if (source.is_moving && valid_count != 0) [[unlikely]] {
+    moves.on_guest_frames(source);
+  }
   for (size_t index = 0; index < valid_count; ++index) {
     prefetch_body(valid_frames_[index].bytes);
-    if (source.move == nullptr || !moves.hold_egress(*source.move, valid_frames_[index]))
-        [[likely]] {
-      forward(source, destinations[index], valid_frames_[index]);
-    }
+    forward(source, destinations[index], valid_frames_[index]);
   }
   return consumed_count;
 }
@@ -133,22 +136,21 @@ void Pipeline::read_port_empty(LocalPort& port) {
 
 void Pipeline::forward_held_frame(HeldFrame& frame) {
   Vm* source = tables.find_vm(frame.encapsulation->source);
-  if (source == nullptr) {
+  if (source == nullptr || source->port == nullptr) {
     ++context.counters[kDropUnknownSource];
     return;
   }
-  tables.get_encapsulation(*source);
-  if (!wire::is_directed_copy(frame.get_bytes())) {
-    const ValidatedFrame validated = ValidatedFrame::from_bytes(frame.get_bytes());
-    forward(*source, tables.find_vm({source->key.vni, validated.destination}), validated);
+  Vm* destination = tables.find_vm({source->key.vni, wire::get_addressed_vm(frame.get_bytes())});
+  if (destination == nullptr) {
+    count_sent_drop(*source, kDropUnknownDestination);
     return;
   }
-  const wire::RestoredCopy copy = wire::restore_directed_copy({frame.data(), frame.size});
-  if (Vm* destination = tables.find_vm({source->key.vni, copy.vm})) {
-    forward_to_vm(*source, *destination, ValidatedFrame::from_bytes(copy.frame));
-  } else {
-    ++context.counters[kDropUnknownDestination];
-  }
+  forward_to_vm(
+      *source, *destination,
+      ValidatedFrame::from_bytes(wire::is_directed_copy(frame.get_bytes())
+                                     ? wire::restore_directed_copy({frame.data(), frame.size}).frame
+                                     : frame.get_bytes()),
+      frame.broadcast_id);
 }
 
 [[gnu::always_inline]] inline void Pipeline::forward(Vm& source, Vm* destination,
@@ -161,9 +163,11 @@ void Pipeline::forward_held_frame(HeldFrame& frame) {
     count_sent_drop(source, kDropUnknownDestination);
     return;
   }
-  if (destination->move != nullptr || destination->accepts_late_relays) [[unlikely]] {
-    forward_to_vm(source, *destination, frame);
-  } else if (destination->peer != nullptr) {
+  if ((source.is_routed || destination->is_moving) && needs_route(source, *destination) &&
+      moves.hold_frame(source, *destination, frame)) [[unlikely]] {
+    return;
+  }
+  if (destination->peer != nullptr) {
     destination->peer->send(source.encapsulation, frame);
   } else if (destination->port != nullptr) {
     deliver(source, {}, *destination, ports.copy_frame(frame));
@@ -174,17 +178,14 @@ void Pipeline::forward_held_frame(HeldFrame& frame) {
 
 void Pipeline::forward_to_vm(Vm& source, Vm& destination, const ValidatedFrame& frame,
                              uint32_t broadcast_id) {
-  Move* move = destination.move;
-  if (move != nullptr && moves.hold_ingress(*move, source, frame)) {
+  if (needs_route(source, destination) && moves.hold_frame(source, destination, frame)) {
     return;
   }
-  if (move != nullptr && moves.is_relaying(*move)) {
-    ports.flush();
-    moves.relay(*move, source, frame, context.config.address);
+  if (destination.peer != nullptr && destination.peer->is_unmanaged()) {
+    destination.peer->send(source.encapsulation, frame, broadcast_id);
   } else if (destination.peer != nullptr) {
     destination.peer->send_to(destination.key.mac, source.encapsulation, frame, broadcast_id);
   } else if (destination.port != nullptr) {
-    moves.record_direct_frame(context.config.address, source, destination, frame.bytes);
     deliver(source, {}, destination, ports.copy_frame(frame));
   } else {
     count_sent_drop(source, kDropUnknownDestination);
@@ -194,14 +195,16 @@ void Pipeline::forward_to_vm(Vm& source, Vm& destination, const ValidatedFrame& 
 void Pipeline::broadcast(Vm& source, const ValidatedFrame& frame) {
   Network& network = *source.network;
   tables.update_members(network);
-  if (network.local_vms.size() > 1) {
-    deliver_broadcast(context.config.address, source, {}, ports.copy_frame(frame));
-  }
   broadcast_count_ = std::max(broadcast_count_ + 1, 1U);
-  for (Peer* peer : network.peers) {
-    peer->send(source.encapsulation, frame, broadcast_count_);
+  if (!source.is_routed) {
+    if (network.local_vms.size() > 1) {
+      deliver_broadcast(context.config.address, source, {}, ports.copy_frame(frame));
+    }
+    for (Peer* peer : network.peers) {
+      peer->send(source.encapsulation, frame, broadcast_count_);
+    }
   }
-  for (Vm* destination : network.directed_vms) {
+  for (Vm* destination : source.is_routed ? network.routed_vms : network.directed_vms) {
     if (destination != &source) {
       forward_to_vm(source, *destination, frame, broadcast_count_);
     }
@@ -233,40 +236,11 @@ void Pipeline::deliver_broadcast(wire::Ipv4Address sender, const Vm& source, wir
   tables.update_members(*source.network);
   for (const Vm* destination : source.network->local_vms) {
     if (destination != &source &&
-        (destination->move == nullptr || (!tables.is_in_relayed_move(*destination) &&
-                                          moves.is_guest_present(*destination->move)))) {
-      if (destination->accepts_late_relays) [[unlikely]] {
-        moves.record_direct_frame(sender, source, *destination, frame);
-      }
+        (!(source.is_moving || destination->is_moving) ||
+         moves.admits_frame(sender, source, *destination, /*is_shared=*/true))) {
       destination->port->has_staged_broadcast = true;
       deliver(source, tags, *destination, frame);
     }
-  }
-}
-
-void Pipeline::receive_broadcast(const InboundPacket& packet, Vm& source, wire::Bytes tags,
-                                 const ValidatedFrame& frame) {
-  deliver_broadcast(packet.source, source, tags, frame.bytes);
-  const uint64_t sender =
-      get_sender_id(packet.source, (packet.source_port - wire::kFirstLanePort) / wire::kLaneCount);
-  // A sender that does not know of a move yet leaves its VM to the old host.
-  for (const Vm* destination : source.network->directed_vms) {
-    if (destination != &source && destination->move != nullptr &&
-        destination->move->old_host == context.config.address &&
-        !destination->move->retargeted_senders.contains(sender)) {
-      receive_for_vm(packet.source, source, tags, *destination, frame);
-    }
-  }
-}
-
-[[gnu::always_inline]] inline void Pipeline::receive_for_vm(wire::Ipv4Address sender, Vm& source,
-                                                            wire::Bytes tags, const Vm& destination,
-                                                            const ValidatedFrame& frame) {
-  if (destination.move != nullptr && moves.is_relaying(*destination.move)) [[unlikely]] {
-    ports.flush();
-    moves.relay(*destination.move, source, frame, sender);
-  } else {
-    deliver(source, tags, destination, frame.bytes);
   }
 }
 
@@ -372,6 +346,7 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
       // A marker's reply promises that the frames before it are with their guests.
       ports.flush();
       control.handle_packet(*packet, header.frame);
+      moves.on_control_packet();
     } else {
       receive_frame(*packet, header, source, destination);
     }
@@ -383,34 +358,22 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
                                                            Vm* source, Vm* destination) {
   ValidatedFrame frame = ValidatedFrame::from_bytes(header.frame);
   bool is_broadcast = wire::is_multicast(frame.destination);
-  wire::RelayMark mark = wire::kNoRelayMark;
   if (wire::is_multicast(frame.source)) [[unlikely]] {
-    const RestoredFrame copy =
-        moves.restore_frame(header.vni, packet.source, ports.copy_frame(frame));
-    frame = ValidatedFrame::from_bytes(copy.bytes);
-    mark = copy.mark;
+    const wire::RestoredCopy copy = wire::restore_directed_copy(ports.copy_frame(frame));
+    frame = ValidatedFrame::from_bytes(copy.frame);
     source = tables.find_vm({header.vni, frame.source});
     destination = tables.find_vm({header.vni, copy.vm});
     is_broadcast = false;
   }
   Peer* peer = source != nullptr && source->host == packet.source ? source->peer : nullptr;
   if (peer == nullptr) [[unlikely]] {
-    const bool is_relayed =
-        destination != nullptr &&
-        (destination->move != nullptr
-             ? destination->move->old_host == packet.source
-             : wire::is_origin_mark(mark) && moves.was_withdrawn(packet.source, destination));
-    if (source != nullptr && (is_relayed || source->is_on_host(packet.source))) {
-      peer = tables.find_peer(packet.source);
-    }
-    if (peer == nullptr) {
+    peer = tables.find_peer(packet.source);
+    if (peer == nullptr || source == nullptr || !source->placement.may_send_from(packet.source)) {
       // The path did carry the frame, so it counts in the lane's digest.
-      if (Peer* sender = tables.find_peer(packet.source)) {
-        sender->on_frame_received(packet, header.frame);
+      if (peer != nullptr) {
+        peer->on_frame_received(packet, header.frame);
       }
-      const bool is_late = (source != nullptr && wire::is_origin_mark(mark)) ||
-                           moves.was_withdrawn(packet.source, source) ||
-                           moves.was_withdrawn(packet.source, destination);
+      const bool is_late = source != nullptr && source->placement.has_left(packet.source);
       ++context.counters[is_late ? kDropLateAfterMove : kDropUnknownSource];
       return;
     }
@@ -425,17 +388,15 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
   }
   ++context.counters[get_format_counter(kReceivedVxlan, packet.format)];
   if (!is_broadcast && (destination == nullptr || destination->port == nullptr)) [[unlikely]] {
-    const bool is_late = moves.was_withdrawn(context.config.address, destination);
+    const bool is_late =
+        destination != nullptr && destination->placement.has_left(context.config.address);
     ++context.counters[is_late ? kDropLateAfterMove : kDropUnknownDestination];
     return;
   }
-  if (source->move != nullptr ||
-      (destination != nullptr &&
-       (destination->move != nullptr || destination->accepts_late_relays)) ||
-      mark != wire::kNoRelayMark) [[unlikely]] {
-    if (!moves.admit_frame(packet.source, mark, *source, destination, frame.bytes)) {
-      return;
-    }
+  if (!is_broadcast && (source->is_moving || destination->is_moving) &&
+      !moves.admits_frame(packet.source, *source, *destination, /*is_shared=*/false)) [[unlikely]] {
+    ++context.counters[kDropLateAfterMove];
+    return;
   }
   if (ports.get_scheduler().is_shedding() &&
       shed_frame(*source, is_broadcast ? nullptr : destination)) [[unlikely]] {
@@ -452,13 +413,13 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
   }
 
   if (is_broadcast) [[unlikely]] {
-    receive_broadcast(packet, *source, header.tags, frame);
+    deliver_broadcast(packet.source, *source, header.tags, frame.bytes);
     return;
   }
   if (context.clamps_mss && wire::find_tcp_syn(frame.bytes) != 0) [[unlikely]] {
     frame.bytes = clamp_mss(*destination, frame);
   }
-  receive_for_vm(packet.source, *source, header.tags, *destination, frame);
+  deliver(*source, header.tags, *destination, frame.bytes);
 }
 
 bool Pipeline::shed_frame(const Vm& source, const Vm* destination) {
@@ -490,7 +451,7 @@ wire::Bytes Pipeline::clamp_mss(const Vm& destination, const ValidatedFrame& fra
 
 void Pipeline::route_too_big_signal(TooBigSignal& signal) {
   if (wire::is_directed_copy(signal.headers)) {
-    moves.restore_frame(signal.vni, context.config.address, signal.headers, false);
+    wire::restore_directed_copy(signal.headers, /*is_complete=*/false);
   }
   const ValidatedFrame frame = ValidatedFrame::from_bytes(signal.headers);
   Vm* source = tables.find_vm({signal.vni, frame.source});
@@ -506,40 +467,16 @@ void Pipeline::route_too_big_signal(TooBigSignal& signal) {
     observer_.on_suspected_too_big(source->key, headers, signal.frame_size, ip_mtu);
     return;
   }
-  const bool is_guest_here =
-      source->port != nullptr && (source->move == nullptr || moves.is_guest_present(*source->move));
-  // A tag rule or the end of the move can drop a reply that crosses the underlay, so it gets an
-  // event too.
   const size_t reply_size = wire::build_too_big_reply(frame.bytes, ip_mtu, buffer);
-  if (reply_size == 0 || !is_guest_here) {
+  if (reply_size == 0 || source->port == nullptr) {
     observer_.on_too_big(source->key, headers, signal.frame_size, ip_mtu);
-  }
-  if (reply_size == 0) {
     return;
   }
-  const ValidatedFrame reply = ValidatedFrame::from_bytes(wire::Bytes(buffer).first(reply_size));
-  Vm* destination = tables.find_vm({signal.vni, frame.destination});
-  if (is_guest_here) {
-    // The reply is this host's, not the destination's, so no tag rule applies to it.
-    ports.deliver_too_big_reply(*source->port, reply,
-                                {{headers.begin(), headers.end()}, signal.frame_size, ip_mtu});
-  } else if (destination != nullptr) {
-    // The frame was relayed, or its sender has moved since.
-    tables.get_encapsulation(*destination);
-    forward(*destination, source, reply);
-    transmitter.flush();
-  }
-}
-
-void Pipeline::expire_held_frames() {
-  for (const auto& [vm, port] : ports.get_all()) {
-    // A too-big reply that a stalled guest will not get becomes an event.
-    if (!port->backlog.empty() &&
-        context.now - port->backlog.front()->enqueued_at >= kMaxHoldTime) {
-      port->report_waiting_too_big_events(observer_);
-    }
-  }
-  context.hold_pool.expire(context.now);
+  // The reply is this host's, not the destination's, so no tag rule applies to it. If the guest has
+  // left, its new host pulls the reply.
+  ports.deliver_too_big_reply(*source->port,
+                              ValidatedFrame::from_bytes(wire::Bytes(buffer).first(reply_size)),
+                              {{headers.begin(), headers.end()}, signal.frame_size, ip_mtu});
 }
 
 void Pipeline::complete_batch() {
@@ -557,7 +494,6 @@ void Pipeline::complete_batch() {
   }
   transmitter.flush();
   ports.reset_copies();
-  moves.on_batch_complete();
 }
 
 }  // namespace overlay::datapath

@@ -18,14 +18,13 @@ class Pipeline final : private MoveForwarder {
 
   size_t poll_port(LocalPort& port);
   size_t poll_uplink();
-  void read_uplink_backlog();
+  void read_uplink_backlog() override;
   /// Takes at most kBatchSize packets.
   void handle_packets(std::span<const InboundPacket> packets);
 
   /// Routes signals, services peers and sends what is batched. It ends every public operation, so
   /// that nothing is batched between them.
   void complete_batch();
-  void expire_held_frames();
 
   // In order of construction.
   Context context;
@@ -57,7 +56,7 @@ class Pipeline final : private MoveForwarder {
   size_t forward_frames(Vm& source, std::span<const wire::Bytes> frames, size_t max_copy_count);
   /// Counts a dropped frame of `source`, which need not be local.
   void count_sent_drop(const Vm& source, Counter reason);
-  /// The slow path to one VM: it is moving, or the frame has a group address.
+  /// The slow path to one VM: the frame has waited for a move, or has a group address.
   void forward_to_vm(Vm& source, Vm& destination, const ValidatedFrame& frame,
                      uint32_t broadcast_id = 0);
   void broadcast(Vm& source, const ValidatedFrame& frame);
@@ -76,13 +75,9 @@ class Pipeline final : private MoveForwarder {
   wire::Bytes clamp_mss(const Vm& destination, const ValidatedFrame& frame);
   /// Applies the policy. `tags` is the tag option, or empty to use the inventory's tags.
   void deliver(const Vm& source, wire::Bytes tags, const Vm& destination, wire::Bytes frame);
-  /// Delivers to the local VMs that are not in a relayed move.
+  /// Delivers a broadcast that is addressed to this whole host.
   void deliver_broadcast(wire::Ipv4Address sender, const Vm& source, wire::Bytes tags,
                          wire::Bytes frame);
-  void receive_broadcast(const InboundPacket& packet, Vm& source, wire::Bytes tags,
-                         const ValidatedFrame& frame);
-  void receive_for_vm(wire::Ipv4Address sender, Vm& source, wire::Bytes tags, const Vm& destination,
-                      const ValidatedFrame& frame);
 
   void route_too_big_signal(TooBigSignal& signal);
 

@@ -2,7 +2,6 @@
 
 #include <span>
 
-#include "datapath/backlog_order.h"
 #include "wire/bytes.h"
 
 namespace overlay::datapath {
@@ -33,12 +32,6 @@ class Port {
 
   /// Tells a VM move whether the guest runs here. kUnknown if the port type cannot tell.
   virtual GuestState get_guest_state() const = 0;
-
-  /// For the engines, which all attach the same object.
-  BacklogOrder& get_backlog_order() { return backlog_order_; }
-
- private:
-  BacklogOrder backlog_order_;
 };
 
 }  // namespace overlay::datapath

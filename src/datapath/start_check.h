@@ -45,7 +45,8 @@ class StartCheck final : private EngineObserver {
 
   void on_too_big(VmKey, wire::Bytes, uint32_t, uint32_t) override {}
   void on_suspected_too_big(VmKey, wire::Bytes, uint32_t, uint32_t) override {}
-  void on_guest_arrived(VmKey) override {}
+  void on_move_progress() override {}
+  void wake_worker(uint32_t) override {}
   void on_redirect(uint32_t worker_index, const InboundPacket& packet) override;
 
   Clock& clock_;

@@ -9,6 +9,7 @@ Tables::Tables(Context& context, Transmitter& transmitter, PeerSchedule& schedul
     : context_(context), transmitter_(transmitter), schedule_(schedule), ports_(ports) {}
 
 void Tables::apply(const schema::TableUpdate& update, VmListener& listener) {
+  revision_ = update.revision();
   const schema::TableUpdate snapshot_removals =
       update.is_snapshot() ? get_removals(update) : schema::TableUpdate();
   const schema::TableUpdate& removals = update.is_snapshot() ? snapshot_removals : update;
@@ -87,8 +88,53 @@ void Tables::remove_entries(const schema::TableUpdate& update, VmListener& liste
     remove_network(vni, listener);
   }
   for (wire::Ipv4Address address : update.removed_hosts()) {
-    peers_.erase(address);
+    // Tables from before a move may lack the VM's new host.
+    if (std::ranges::none_of(learned_locations_, [&](const auto& entry) {
+          return entry.second.epoch > revision_ && entry.second.host == address;
+        })) {
+      peers_.erase(address);
+    }
   }
+}
+
+Peer& Tables::get_or_add_peer(wire::Ipv4Address address) {
+  if (Peer* peer = find_peer(address)) {
+    return *peer;
+  }
+  Peer& peer =
+      *(peers_[address] = std::make_unique<Peer>(context_, transmitter_, schedule_, address));
+  peer.configure({});
+  link_peers();
+  return peer;
+}
+
+bool Tables::is_plausible(VmKey key, const protocol::Location& location) const {
+  const Vm* vm = find_vm(key);
+  return vm != nullptr ? vm->placement.is_plausible(location, revision_)
+                       : protocol::Placement().is_plausible(location, revision_);
+}
+
+void Tables::learn_location(VmKey key, const protocol::Location& location, VmListener& listener) {
+  if (!location.is_newer_than(learned_locations_[key])) {
+    return;
+  }
+  learned_locations_[key] = location;
+  if (Vm* vm = find_vm(key)) {
+    set_placement(*vm, vm->placement, listener);
+  }
+}
+
+std::vector<std::pair<VmKey, protocol::Location>> Tables::take_outdated_locations() {
+  std::vector<std::pair<VmKey, protocol::Location>> outdated;
+  for (auto entry = learned_locations_.begin(); entry != learned_locations_.end();) {
+    if (is_plausible(entry->first, entry->second)) {
+      ++entry;
+    } else {
+      outdated.emplace_back(*entry);
+      entry = learned_locations_.erase(entry);
+    }
+  }
+  return outdated;
 }
 
 void Tables::set_network(const schema::Network& entry, VmListener& listener) {
@@ -148,18 +194,30 @@ void Tables::set_vm(const schema::Vm& entry, VmListener& listener) {
     vm->tags.assign(entry.tags().begin(), entry.tags().end());
     vm->encapsulation = nullptr;
   }
-  vm->host = entry.host_address();
-  vm->next_host = entry.next_host_address();
-  vm->previous_host = entry.previous_host_address();
-  vm->peer = find_peer(vm->host);
-  network.are_members_current = false;
-
-  const bool is_local = vm->is_on_host(context_.config.address);
-  set_local(*vm, is_local || vm->port != nullptr);
-  listener.on_vm_changed(*vm);
-  set_local(*vm, is_local);
-  if (is_local) {
+  set_placement(*vm, protocol::Placement(entry), listener);
+  if (vm->port != nullptr) {
     vm->port->configure(entry);
+  }
+}
+
+void Tables::set_placement(Vm& vm, protocol::Placement placement, VmListener& listener) {
+  const wire::Ipv4Address address = context_.config.address;
+  if (const auto learned = learned_locations_.find(vm.key);
+      learned != learned_locations_.end() && placement.learn_location(learned->second, revision_) &&
+      learned->second.host != address) {
+    get_or_add_peer(learned->second.host);
+  }
+  listener.on_placement_changing(vm, placement);
+  const protocol::PortRole role = placement.get_role(address);
+  vm.host = placement.get_current().host;
+  vm.peer = find_peer(vm.host);
+  vm.is_moving = placement.is_moving();
+  vm.is_routed = !placement.is_settled() || role == protocol::PortRole::kArmed;
+  vm.placement = std::move(placement);
+  vm.network->are_members_current = false;
+  set_local(vm, role != protocol::PortRole::kNone);
+  if (vm.port != nullptr) {
+    vm.port->is_departed = role == protocol::PortRole::kDeparted;
   }
 }
 
@@ -209,32 +267,37 @@ void Tables::set_unmanaged(bool is_unmanaged) {
   }
 }
 
-bool Tables::is_in_relayed_move(const Vm& vm) const {
-  const auto has_agent = [&](wire::Ipv4Address address) {
-    const Peer* peer = find_peer(address);
-    return address == context_.config.address || (peer != nullptr && !peer->is_unmanaged());
-  };
-  return vm.move != nullptr && has_agent(vm.host) && has_agent(vm.next_host | vm.previous_host);
-}
-
 void Tables::update_members(Network& network) const {
   if (std::exchange(network.are_members_current, true)) {
     return;
   }
   std::set<wire::Ipv4Address> addresses;
   std::set<wire::Ipv4Address> directed_addresses;
+  const auto is_unmanaged = [&](wire::Ipv4Address address) {
+    const Peer* peer = find_peer(address);
+    return peer != nullptr && peer->is_unmanaged();
+  };
   for (const auto& [mac, vm] : network.vms) {
-    (is_in_relayed_move(*vm) ? directed_addresses : addresses)
-        .insert({vm->host, vm->next_host, vm->previous_host});
+    addresses.insert({vm->host, vm->placement.get_unordered_host()});
+    if (!vm->placement.is_settled()) {
+      directed_addresses.insert({vm->host, vm->placement.get_current().previous_host});
+    }
   }
+  std::erase_if(directed_addresses, is_unmanaged);
   network.local_vms.clear();
   network.directed_vms.clear();
+  network.routed_vms.clear();
+  std::set<wire::Ipv4Address> unmanaged_addresses;
   for (const auto& [mac, vm] : network.vms) {
     if (vm->port != nullptr) {
       network.local_vms.push_back(vm.get());
     }
-    if (is_in_relayed_move(*vm) || (vm->peer != nullptr && directed_addresses.contains(vm->host))) {
+    if (directed_addresses.contains(vm->host) &&
+        (vm->peer != nullptr || !vm->placement.is_settled())) {
       network.directed_vms.push_back(vm.get());
+    }
+    if (!is_unmanaged(vm->host) || unmanaged_addresses.insert(vm->host).second) {
+      network.routed_vms.push_back(vm.get());
     }
   }
   network.peers.clear();

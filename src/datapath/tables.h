@@ -6,35 +6,29 @@
 #include "datapath/local_ports.h"
 #include "datapath/peer.h"
 #include "datapath/policy.h"
+#include "protocol/placement.h"
 
 namespace overlay::datapath {
 
 struct Network;
-struct Move;
 
 /// The fields that a frame needs share the first cache line.
 struct alignas(64) Vm {
-  /// Where frames for the VM go: one of these two, or neither if its host is unknown. A VM that is
-  /// moving to or from this host has both, and `move` decides.
+  /// Frames for the VM go to `peer` or, if that is null, to `port`. Both are null if its host is
+  /// unknown. A VM that is moving to or from this host has both.
   Peer* peer = nullptr;
   LocalPort* port = nullptr;
-  /// Null unless the VM is moving.
-  Move* move = nullptr;
   Network* network = nullptr;
-  /// Built for local VMs, and on demand for sources of relayed frames.
+  /// Only for local VMs.
   std::shared_ptr<const Encapsulation> encapsulation;
+  /// These three follow from `placement`.
   wire::Ipv4Address host = 0;
-  wire::Ipv4Address next_host = 0;
-  wire::Ipv4Address previous_host = 0;
-  /// The VM has just moved to this host, and relayed frames may still arrive.
-  mutable bool accepts_late_relays = false;
+  bool is_moving = false;
+  /// Every frame from the VM needs a route.
+  bool is_routed = false;
   VmKey key;
   std::vector<uint32_t> tags;
-
-  wire::Ipv4Address get_final_host() const { return next_host != 0 ? next_host : host; }
-  bool is_on_host(wire::Ipv4Address address) const {
-    return address == host || (address != 0 && (address == next_host || address == previous_host));
-  }
+  protocol::Placement placement;
 };
 
 struct Network {
@@ -46,17 +40,19 @@ struct Network {
   bool are_members_current = false;
   std::vector<Vm*> local_vms;
   std::vector<Peer*> peers;
-  /// VMs that get a copy of their own: those in a relayed move, and those that share a remote host
-  /// with one. Their hosts are not in `peers`.
+  /// VMs that get a copy of their own: those that have not settled, and those that share a remote
+  /// host with one. Their hosts are not in `peers`.
   std::vector<Vm*> directed_vms;
+  /// For a source that is routed: every VM, but only one for each unmanaged host.
+  std::vector<Vm*> routed_vms;
 };
 
 /// Lets moves follow the tables.
 class VmListener {
  public:
   virtual ~VmListener() = default;
-  /// The entry has its new hosts and peer, but still its port from before.
-  virtual void on_vm_changed(Vm& vm) = 0;
+  /// `vm` is as it was before.
+  virtual void on_placement_changing(Vm& vm, const protocol::Placement& placement) = 0;
   virtual void on_vm_removed(Vm& vm) = 0;
 };
 
@@ -68,6 +64,12 @@ class Tables {
 
   /// No packet or frame may be batched.
   void apply(const schema::TableUpdate& update, VmListener& listener);
+  /// False for a location that the tables contradict.
+  bool is_plausible(VmKey key, const protocol::Location& location) const;
+  /// Keeps `location`, which another host has announced, until the tables supersede it.
+  void learn_location(VmKey key, const protocol::Location& location, VmListener& listener);
+  /// Forgets and returns the learned locations that the tables have superseded.
+  std::vector<std::pair<VmKey, protocol::Location>> take_outdated_locations();
 
   [[gnu::always_inline]] Vm* find_vm(VmKey key) const {
     const auto entry = vm_index_.find(key, KeyHash()(key));
@@ -81,6 +83,9 @@ class Tables {
     return entry == peers_.end() ? nullptr : entry->second.get();
   }
 
+  /// A VM can move to a host that the tables do not list yet.
+  Peer& get_or_add_peer(wire::Ipv4Address address);
+
   Network* find_network(uint32_t vni) const {
     const auto entry = networks_.find(vni);
     return entry == networks_.end() ? nullptr : entry->second.get();
@@ -88,9 +93,6 @@ class Tables {
 
   const auto& get_peers() const { return peers_; }
   const schema::WitnessList& get_witness_list() const { return witness_list_; }
-  /// True if the VM moves between two hosts that run overlayd. Its broadcasts then take the path of
-  /// its unicast frames, so it gets each once and in order.
-  bool is_in_relayed_move(const Vm& vm) const;
   void update_members(Network& network) const;
   const std::shared_ptr<const Encapsulation>& get_encapsulation(Vm& vm) const;
 
@@ -109,6 +111,7 @@ class Tables {
   void remove_entries(const schema::TableUpdate& update, VmListener& listener);
   void set_network(const schema::Network& entry, VmListener& listener);
   void set_vm(const schema::Vm& entry, VmListener& listener);
+  void set_placement(Vm& vm, protocol::Placement placement, VmListener& listener);
   void remove_network(uint32_t vni, VmListener& listener);
   void remove_vm(Vm& vm, VmListener& listener);
   void set_local(Vm& vm, bool is_local);
@@ -123,6 +126,8 @@ class Tables {
   absl::btree_map<uint32_t, std::unique_ptr<Network>> networks_;
   absl::flat_hash_map<VmKey, Vm*, KeyHash> vm_index_;
   schema::WitnessList witness_list_;
+  uint64_t revision_ = 0;
+  absl::btree_map<VmKey, protocol::Location> learned_locations_;
 };
 
 }  // namespace overlay::datapath

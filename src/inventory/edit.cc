@@ -7,6 +7,7 @@
 #include <span>
 
 #include "inventory/validation.h"
+#include "protocol/move_steps.h"
 
 namespace overlay::inventory {
 namespace {
@@ -28,10 +29,30 @@ const Entry& require_entry(const Entry* entry, std::string_view entry_type,
   return *entry;
 }
 
-void set_single_location(schema::Vm& vm, uint32_t address) {
-  vm.set_host_address(address);
-  vm.clear_next_host_address();
-  vm.clear_previous_host_address();
+/// Copies the fields that say where the VM is and has been.
+void copy_placement(const schema::Vm& source, schema::Vm& vm) {
+  vm.set_host_address(source.host_address());
+  vm.set_next_host_address(source.next_host_address());
+  vm.set_previous_host_address(source.previous_host_address());
+  vm.set_epoch(source.epoch());
+  vm.set_next_epoch(source.next_epoch());
+  *vm.mutable_former_host_addresses() = source.former_host_addresses();
+  vm.set_old_interface(source.old_interface());
+}
+
+void erase_former_hosts(schema::Vm& vm, const auto& is_erased) {
+  auto& addresses = *vm.mutable_former_host_addresses();
+  addresses.erase(std::remove_if(addresses.begin(), addresses.end(), is_erased), addresses.end());
+}
+
+/// The name of the device of `vm` on `host`: its present one, or else one that is free there.
+std::string select_interface(const schema::Vm& vm, const HostEntry& host) {
+  std::string name = get_interface(vm, host.host.address());
+  for (uint64_t suffix = vm.mac();
+       host.interfaces.contains(name) && host.interfaces.at(name) != &vm; ++suffix) {
+    name = fmt::format("vm{:012x}", suffix);
+  }
+  return name;
 }
 
 class ChangePlanner {
@@ -84,11 +105,8 @@ class ChangePlanner {
         *vm.mutable_tags() = edit.set_tags().tags();
         return write_vm(std::move(vm));
       }
-      case InventoryEdit::kMoveVm: {
-        schema::Vm vm = get_vm(inventory_, edit.move_vm().name());
-        relocate_vm(vm, get_host(inventory_, edit.move_vm().host()).host, edit.move_vm().is_cold());
-        return write_vm(std::move(vm));
-      }
+      case InventoryEdit::kMoveVm:
+        return move_vm(edit.move_vm());
       case InventoryEdit::KIND_NOT_SET:
         break;
     }
@@ -192,7 +210,8 @@ class ChangePlanner {
     vm.set_vni(resolve_name(listed_networks_, current_network ? &current_network->network : nullptr,
                             "network", spec.network(), vm)
                    .vni());
-    set_single_location(vm, host.address());
+    copy_placement({}, vm);
+    vm.set_host_address(host.address());
 
     const schema::Vm* current = inventory_.find_vm(vm.name());
     const auto is_host_kept = [&](uint32_t address) {
@@ -200,16 +219,35 @@ class ChangePlanner {
     };
     if (current != nullptr && !is_recovery_ && current->vni() == vm.vni() &&
         current->mac() == vm.mac() && std::ranges::all_of(get_locations(*current), is_host_kept)) {
-      vm.set_host_address(current->host_address());
-      vm.set_next_host_address(current->next_host_address());
-      vm.set_previous_host_address(current->previous_host_address());
+      copy_placement(*current, vm);
+      erase_former_hosts(vm, std::not_fn(is_host_kept));
       relocate_vm(vm, host, /*is_cold=*/false);
+    } else if (current != nullptr && current->vni() == vm.vni() && current->mac() == vm.mac()) {
+      // Hosts may have learned a location that the new one must supersede.
+      vm.set_epoch(revision_);
     }
     return vm;
   }
 
+  void move_vm(const InventoryEdit::MoveVm& move) {
+    const schema::Vm& current = get_vm(inventory_, move.name());
+    const HostEntry& destination = get_host(inventory_, move.host());
+    schema::Vm vm = current;
+    vm.set_interface(move.interface().empty() ? select_interface(current, destination)
+                                              : move.interface());
+    relocate_vm(vm, destination.host, move.is_cold());
+    write_vm(std::move(vm));
+  }
+
+  void set_single_location(schema::Vm& vm, uint32_t address) const {
+    protocol::relocate_vm(vm, address, revision_);
+    vm.clear_old_interface();
+  }
+
+  /// `vm` has the name of its device on `destination`.
   void relocate_vm(schema::Vm& vm, const schema::Host& destination, bool is_cold) {
-    if (!is_cold && get_final_location(vm) == destination.address()) {
+    const bool is_moving = get_locations(vm).size() > 1;
+    if (get_final_location(vm) == destination.address() && !(is_cold && is_moving)) {
       const auto move = inventory_.get_moves().find(vm.name());
       if (forces_moves_ && move != inventory_.get_moves().end() && !move->second.is_forced()) {
         (*change_.add_moves() = move->second).set_is_forced(true);
@@ -222,13 +260,18 @@ class ChangePlanner {
     if (is_cold || is_cancellation || destination.unmanaged()) {
       return set_single_location(vm, destination.address());
     }
-    if (get_locations(vm).size() > 1) {
+    if (is_moving) {
       reject_entry("vm", vm.name(),
                    "its previous move has not finished; if that migration failed, cancel it by "
                    "moving the VM to its old host with --force",
                    RequestError::kRetryLater);
     }
-    vm.set_next_host_address(destination.address());
+    const bool is_ordered = !inventory_.find_host(vm.host_address())->host.unmanaged();
+    protocol::arm_move(vm, destination.address(), is_ordered, revision_);
+    if (const std::string& name = inventory_.find_vm(vm.name())->interface();
+        name != vm.interface()) {
+      vm.set_old_interface(name);
+    }
     schema::Move& move = *change_.add_moves();
     move.set_vm_name(vm.name());
     move.set_revision(revision_);
@@ -257,24 +300,30 @@ class ChangePlanner {
     AddressSet addresses;
     for (const std::string& name : removal.names()) {
       const HostEntry& entry = get_host(inventory_, name);
-      if (!removal.with_vms() && !entry.vnis.empty()) {
-        reject_entry("host", name, "it has VMs; move or remove them, or evict the host",
-                     RequestError::kRefused);
-      }
       if (addresses.insert(entry.host.address()).second) {
         change_.add_removed_hosts(name);
       }
     }
+    const auto is_removed = [&](uint32_t address) { return addresses.contains(address); };
     for (const auto& [name, vm] : inventory_.get_vms()) {
       auto remaining = get_locations(vm);
-      const size_t location_count = remaining.size();
-      remaining.erase(std::remove_if(remaining.begin(), remaining.end(),
-                                     [&](uint32_t address) { return addresses.contains(address); }),
+      const auto removed = std::ranges::find_if(remaining, is_removed);
+      const bool loses_port = removed != remaining.end();
+      if (loses_port && !removal.with_vms()) {
+        reject_entry("host", inventory_.find_host(*removed)->host.name(),
+                     "it has VMs; move or remove them, or evict the host", RequestError::kRefused);
+      }
+      remaining.erase(std::remove_if(remaining.begin(), remaining.end(), is_removed),
                       remaining.end());
       if (remaining.empty() || remaining.front() == vm.previous_host_address()) {
         change_.add_removed_vms(name);
-      } else if (remaining.size() < location_count) {
-        set_single_location(*change_.add_vms() = vm, remaining.front());
+      } else if (loses_port || std::ranges::any_of(vm.former_host_addresses(), is_removed)) {
+        schema::Vm& kept = *change_.add_vms() = vm;
+        erase_former_hosts(kept, is_removed);
+        if (loses_port) {
+          kept.set_interface(get_interface(vm, remaining.front()));
+          set_single_location(kept, remaining.front());
+        }
       }
     }
   }
@@ -336,6 +385,14 @@ std::string describe_change(const Inventory& inventory, const schema::InventoryC
       verb = vm.next_host_address() != 0 ? "started moving" : "relocated";
     }
     groups[{verb, "VM"}].push_back(vm.name());
+  }
+  for (const schema::Vm& vm : change.vms()) {
+    const schema::Vm* current = inventory.find_vm(vm.name());
+    if (current != nullptr && get_final_location(*current) != get_final_location(vm) &&
+        current->interface() != vm.interface()) {
+      groups[{"chose", "new interface"}].push_back(
+          fmt::format("{} for {}", vm.interface(), vm.name()));
+    }
   }
   for (const schema::Move& move : change.moves()) {
     if (move.is_forced()) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/move_steps.h"
+
 namespace overlay::inventory {
 namespace {
 
@@ -38,6 +40,18 @@ absl::InlinedVector<uint32_t, 2> get_locations(const schema::Vm& vm) {
     }
   }
   return locations;
+}
+
+std::set<uint32_t> get_member_hosts(const schema::Vm& vm) {
+  const auto locations = get_locations(vm);
+  std::set<uint32_t> addresses(locations.begin(), locations.end());
+  addresses.insert(vm.former_host_addresses().begin(), vm.former_host_addresses().end());
+  return addresses;
+}
+
+const std::string& get_interface(const schema::Vm& vm, uint32_t address) {
+  return address == get_final_location(vm) || vm.old_interface().empty() ? vm.interface()
+                                                                         : vm.old_interface();
 }
 
 uint32_t get_final_location(const schema::Vm& vm) {
@@ -124,15 +138,19 @@ void Inventory::insert_vm(const schema::Vm& vm, DirtyKeys& dirty_keys) {
   const schema::Vm& stored = vms_[vm.name()] = vm;
   NetworkEntry& network = networks_.at(vm.vni());
   network.vms_by_mac[vm.mac()] = &stored;
-  const auto locations = get_locations(vm);
-  for (const uint32_t address : locations) {
-    HostEntry& host = *hosts_by_address_.at(address);
+  for (const uint32_t address : get_member_hosts(vm)) {
     ++network.port_counts[address];
     network.all_time_members.insert(address);
-    host.vnis.insert(vm.vni());
+    hosts_by_address_.at(address)->vnis.insert(vm.vni());
+  }
+  const auto locations = get_locations(vm);
+  for (const uint32_t address : locations) {
     if (!vm.interface().empty()) {
-      host.interfaces[vm.interface()] = &stored;
+      hosts_by_address_.at(address)->interfaces[get_interface(vm, address)] = &stored;
     }
+  }
+  if (protocol::get_move_phase(vm) == protocol::MovePhase::kRetired) {
+    retired_vms_.insert(vm.name());
   }
   if (locations.size() == 1) {
     moves_.erase(vm.name());
@@ -149,8 +167,11 @@ void Inventory::erase_vm(const std::string& name, DirtyKeys& dirty_keys) {
   NetworkEntry& network = networks_.at(vm.vni());
   network.vms_by_mac.erase(vm.mac());
   for (const uint32_t address : get_locations(vm)) {
+    hosts_by_address_.at(address)->interfaces.erase(get_interface(vm, address));
+  }
+  retired_vms_.erase(name);
+  for (const uint32_t address : get_member_hosts(vm)) {
     HostEntry& host = *hosts_by_address_.at(address);
-    host.interfaces.erase(vm.interface());
     if (--network.port_counts[address] == 0) {
       network.port_counts.erase(address);
       host.vnis.erase(vm.vni());

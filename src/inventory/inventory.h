@@ -19,7 +19,7 @@ using AddressSet = absl::flat_hash_set<uint32_t>;
 
 struct HostEntry {
   schema::Host host;
-  /// The networks that have a port on the host.
+  /// The networks that have a port on the host, or a VM that has left it and has not settled.
   std::set<uint32_t> vnis;
   /// The VM that uses each TAP or adopted interface.
   absl::flat_hash_map<std::string, const schema::Vm*> interfaces;
@@ -52,6 +52,10 @@ struct DirtyKeys {
 
 /// The addresses of the one or two hosts that have the VM's port.
 absl::InlinedVector<uint32_t, 2> get_locations(const schema::Vm& vm);
+/// Those, and the hosts that the VM has left and that still need its network's tables.
+std::set<uint32_t> get_member_hosts(const schema::Vm& vm);
+/// The name of the VM's device on the host at `address`.
+const std::string& get_interface(const schema::Vm& vm, uint32_t address);
 /// The host on which the VM will be once any move has finished.
 uint32_t get_final_location(const schema::Vm& vm);
 
@@ -81,6 +85,8 @@ class Inventory {
   const auto& get_networks() const { return networks_; }
   const auto& get_vms() const { return vms_; }
   const auto& get_moves() const { return moves_; }
+  /// The VMs whose move is finished, and that have not settled.
+  const auto& get_retired_vms() const { return retired_vms_; }
   const auto& get_quarantines() const { return quarantines_; }
 
   // Each returns null if there is no such entry.
@@ -106,6 +112,7 @@ class Inventory {
   absl::flat_hash_map<std::string, uint32_t> vnis_by_name_;
   absl::node_hash_map<std::string, schema::Vm> vms_;
   std::map<std::string, schema::Move> moves_;
+  std::set<std::string> retired_vms_;
   std::map<uint32_t, schema::VniHistory> quarantines_;
 };
 

@@ -13,9 +13,9 @@ void add_removed_vm(schema::TableUpdate& update, uint32_t vni, uint64_t mac) {
 
 TableEncoder::TableEncoder(const Inventory& inventory) : inventory_(inventory) {
   for (const auto& [name, move] : inventory.get_moves()) {
-    if (move.is_withdrawn_at_destination()) {
-      const schema::Vm& vm = *inventory.find_vm(name);
-      distinct_views_.emplace(vm.vni(), vm.host_address());
+    if (const schema::Vm& vm = *inventory.find_vm(name); !vm.old_interface().empty()) {
+      distinct_views_.emplace(vm.vni(), vm.previous_host_address() != 0 ? vm.previous_host_address()
+                                                                        : vm.host_address());
     }
   }
 }
@@ -94,12 +94,12 @@ TableEncoder::Fragment TableEncoder::encode_network(const NetworkEntry& network,
   AddressSet addresses;
   const auto add_vm = [&](const schema::Vm& vm) {
     schema::Vm& copy = *update.add_vms() = vm;
-    if (vm.previous_host_address() != 0 && vm.host_address() == receiver_address &&
-        inventory_.get_moves().at(vm.name()).is_withdrawn_at_destination()) {
-      copy.clear_previous_host_address();
-    }
     const auto locations = get_locations(vm);
+    if (!vm.old_interface().empty() && std::ranges::count(locations, receiver_address) != 0) {
+      copy.set_interface(get_interface(vm, receiver_address));
+    }
     addresses.insert(locations.begin(), locations.end());
+    addresses.insert(vm.former_host_addresses().begin(), vm.former_host_addresses().end());
   };
   if (dirty == nullptr || dirty->is_record_dirty) {
     *update.add_networks() = network.network;

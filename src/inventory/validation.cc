@@ -49,7 +49,8 @@ void validate_vm(const schema::Vm& vm) {
     if (!vm.interface().empty()) {
       reject("'interface' needs port type tap or adopted");
     }
-  } else if (vm.interface().size() >= IFNAMSIZ || !is_valid_name(vm.interface())) {
+  } else if ((vm.port_type() != schema::PORT_TYPE_ADOPTED || !vm.interface().empty()) &&
+             (vm.interface().size() >= IFNAMSIZ || !is_valid_name(vm.interface()))) {
     reject(fmt::format("a tap or adopted port needs an 'interface' of 1 to {} {}, not '{}'",
                        IFNAMSIZ - 1, kNameRule, escape_text(vm.interface())));
   }
@@ -129,13 +130,14 @@ void validate_vms(const Inventory& inventory, const schema::InventoryChange& cha
     }
     for (const uint32_t address : get_locations(vm)) {
       const HostEntry* host = inventory.find_host(address);
-      const bool is_in_use = host != nullptr && host->interfaces.contains(vm.interface());
-      owner = claim_key(interface_owners, std::pair(address, vm.interface()),
-                        is_in_use ? host->interfaces.at(vm.interface()) : nullptr, vm);
+      const std::string& interface = get_interface(vm, address);
+      const bool is_in_use = host != nullptr && host->interfaces.contains(interface);
+      owner = claim_key(interface_owners, std::pair(address, interface),
+                        is_in_use ? host->interfaces.at(interface) : nullptr, vm);
       if (owner != &vm) {
         reject_entry("vm", vm.name(),
-                     fmt::format("interface '{}' belongs to vm '{}' on the same host",
-                                 vm.interface(), owner->name()));
+                     fmt::format("interface '{}' belongs to vm '{}' on the same host", interface,
+                                 owner->name()));
       }
     }
   }

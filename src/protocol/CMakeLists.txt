@@ -1,4 +1,5 @@
-overlay_add_proto(overlay_engine_state FILES engine_state.proto LIBRARIES overlay_schema)
+overlay_add_proto(overlay_engine_state FILES engine_state.proto move_state.proto
+  LIBRARIES overlay_move_messages overlay_schema)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_library(overlay_protocol STATIC ${sources})

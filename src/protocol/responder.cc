@@ -118,7 +118,7 @@ ControlMessage Responder::make_reply(InboundPeer& peer, const ControlMessage& re
   for (Format format : kFormats) {
     reply.open_formats |= accepts(peer, format) ? wire::to_set(format) : 0;
   }
-  reply.max_tag_count = wire::kMaxTagCount | wire::kRelayMarkFlag;
+  reply.max_tag_count = wire::kMaxTagCount;
   reply.cookie = {.incarnation = incarnation_, .time_ns = write_time(now)};
   ReceiptLog& receipts = peer.get_worker(request.worker, now).receipts;
   reply.lane_digests = receipts.get_digests();

@@ -20,6 +20,10 @@ enum class Safeguard : uint8_t {
   kRepeatedSweep,
   kFenceRecord,
   kTakeOverOrder,
+  kRouteDrain,
+  kSourceDrain,
+  kPullBeforeGrant,
+  kDepartureGate,
 };
 
 #ifdef OVERLAY_SIMULATION

@@ -9,6 +9,8 @@ namespace overlay::wire {
 enum class Capability : uint8_t {
   /// Reads a message's payload, and ignores message types and formats that it does not know.
   kPayloads = 0,
+  /// Moves VMs route by route.
+  kRoutes = 1,
 };
 
 using CapabilitySet = uint32_t;
@@ -21,6 +23,7 @@ constexpr bool has_capability(CapabilitySet capabilities, Capability capability)
 }
 
 /// What this release announces.
-inline constexpr CapabilitySet kLocalCapabilities = to_set(Capability::kPayloads);
+inline constexpr CapabilitySet kLocalCapabilities =
+    to_set(Capability::kPayloads) | to_set(Capability::kRoutes);
 
 }  // namespace overlay::wire

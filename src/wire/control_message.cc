@@ -56,11 +56,6 @@ void visit_fields(Message& message, Visitor visit) {
   } else if (message.type == MessageType::kMarkerReply) {
     visit(message.is_flush_marker);
     visit(message.lane_digests[message.lane % kLaneCount]);
-  } else if (message.type == MessageType::kMoveFlushRequest ||
-             message.type == MessageType::kMoveFlushReply) {
-    visit(message.vni);
-    visit(message.mac);
-    visit(message.flush_kind);
   } else if (message.type == MessageType::kReceiptRequest) {
     visit(message.receipt_digest);
   } else if (message.type == MessageType::kReceiptReply) {
@@ -139,7 +134,8 @@ std::optional<MessageType> peek_message_type(Bytes frame) {
     return std::nullopt;
   }
   const auto type = static_cast<MessageType>(frame[kTypeOffset]);
-  const bool is_known = type <= MessageType::kStageNotice || type == MessageType::kReceiptRequest ||
+  const bool is_known = type <= MessageType::kFenceReply || type == MessageType::kStageNotice ||
+                        type == MessageType::kReceiptRequest ||
                         type == MessageType::kReceiptReply || is_payload_type(type);
   return is_known ? std::optional(type) : std::nullopt;
 }
@@ -200,8 +196,7 @@ std::optional<ControlMessage> decode_control_frame(Bytes frame, Ipv4Address sour
     message.payload.assign(&frame[payload_offset], &frame[signed_size]);
   }
   if (message.payload.size() > kMaxPayloadSize || message.lane >= kLaneCount ||
-      message.reply_lane >= kLaneCount || message.worker >= kMaxWorkerCount ||
-      message.flush_kind > FlushKind::kFence) {
+      message.reply_lane >= kLaneCount || message.worker >= kMaxWorkerCount) {
     return std::nullopt;
   }
   return message;

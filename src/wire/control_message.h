@@ -23,8 +23,6 @@ enum class MessageType : uint8_t {
   kMarkerReply = 3,
   kFenceRequest = 4,
   kFenceReply = 5,
-  kMoveFlushRequest = 6,
-  kMoveFlushReply = 7,
   /// The sender's offered formats changed. It has no reply.
   kStageNotice = 8,
   /// Asks for the hashes of the large frames that arrived on a lane.
@@ -36,25 +34,13 @@ constexpr bool is_reply(MessageType type) { return (static_cast<uint8_t>(type) &
 /// True for a type that has only the common fields and a payload. Release 0.2.0 drops it.
 constexpr bool is_payload_type(MessageType type) { return static_cast<uint8_t>(type) >= 16; }
 
-/// The frames that the old host of a moving VM is asked to drain.
-enum class FlushKind : uint8_t {
-  /// Those relayed to the VM, whose guest has left.
-  kIngress = 0,
-  /// Those from the VM.
-  kEgress = 1,
-  /// Those relayed to the VM so far, if any.
-  kRelayed = 2,
-  /// To the new host instead: discard what the old host still relays for the requester.
-  kFence = 3,
-};
-
 /// A reading of the responder's clock. Echoing it proves that a request is recent.
 struct Cookie {
   uint64_t incarnation = 0;
   int64_t time_ns = 0;
 };
 
-/// The responder accepts relay marks. An earlier release reads a tag count that it never exceeds.
+/// Release 0.2.0 adds it to `max_tag_count`.
 inline constexpr uint8_t kRelayMarkFlag = 0x80;
 
 struct ControlMessage {
@@ -68,7 +54,7 @@ struct ControlMessage {
   uint8_t reply_lane = 0;
   /// The requester's worker.
   uint8_t worker = 0;
-  /// In a reply: the lease, fence or flush was granted. In a marker's reply: the responder answers
+  /// In a reply: the lease or fence was granted. In a marker's reply: the responder answers
   /// receipt requests.
   bool is_granted = false;
   /// The sender's tables call it unmanaged, so the kernel may be the one that receives its VXLAN.
@@ -79,7 +65,7 @@ struct ControlMessage {
   /// request, `offered_formats` holds those that the requester may send.
   FormatSet offered_formats = 0;
   FormatSet open_formats = 0;
-  /// In a reply: the most tags that the responder accepts in the tag option, plus kRelayMarkFlag.
+  /// In a reply: the most tags that the responder accepts in the tag option.
   uint8_t max_tag_count = 0;
   /// Outer IP size of a padded marker, 0 for an unpadded one.
   uint16_t probe_size = 0;
@@ -88,10 +74,6 @@ struct ControlMessage {
   uint64_t nonce = 0;
   /// A reply issues a cookie, and a request echoes one.
   Cookie cookie;
-  /// The VM of a move flush.
-  uint32_t vni = 0;
-  MacAddress mac = 0;
-  FlushKind flush_kind = FlushKind::kIngress;
   /// The marker serves a move, so the frames before it must also precede those on other workers.
   bool is_flush_marker = false;
   /// Only in lease and marker replies: a digest of the large frames received on each lane.

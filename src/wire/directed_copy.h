@@ -1,5 +1,5 @@
 // A directed copy is a broadcast or multicast frame addressed to one VM, so that it can be held and
-// relayed like unicast while that VM moves. Only overlayd hosts exchange them.
+// routed like unicast while a VM moves. Only overlayd hosts exchange them.
 //
 // The VM's MAC replaces the destination, and the group bit of the source MAC, which is otherwise
 // never set, marks the copy. The original destination is usually implied by the packet, so the copy

@@ -25,8 +25,18 @@ TEST_F(InventoryEditTest, ChangedHostInAFileStartsAMoveAndTheSameFileKeepsIt) {
   EXPECT_EQ(format_inventory(inventory_.make_spec()).find("host = \"b\""), std::string::npos);
 }
 
-TEST_F(InventoryEditTest, MoveOntoAnInterfaceThatIsInUseIsRejected) {
-  EXPECT_THROW(apply_edit("move_vm { name: 'r1' host: 'c' }"), RequestError);
+TEST_F(InventoryEditTest, MoveToAHostThatHasTheInterfaceNameTakesAFreeOne) {
+  EXPECT_THROW(apply_edit("move_vm { name: 'r1' host: 'c' interface: 't0' }"), RequestError);
+  apply_edit("move_vm { name: 'r1' host: 'c' }");
+  apply_edit("move_vm { name: 'r1' host: 'c' }");
+  EXPECT_EQ(inventory_.get_revision(), 2);
+  const schema::Vm* vm = inventory_.find_vm("r1");
+  EXPECT_EQ(inventory_.find_host("a")->interfaces.at("t0"), vm);
+  EXPECT_EQ(inventory_.find_host("c")->interfaces.at("vm020000000001"), vm);
+
+  apply_edit("move_vm { name: 'r1' host: 'a' } forces_moves: true");
+  EXPECT_EQ(inventory_.find_vm("r1")->interface(), "t0");
+  EXPECT_EQ(inventory_.find_host("c")->interfaces.size(), 1);
 }
 
 TEST_F(InventoryEditTest, EvictingEitherHostOfAMoveKeepsTheVmOnTheOther) {

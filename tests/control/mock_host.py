@@ -13,6 +13,7 @@ from schema import host_api_pb2, tables_pb2
 
 STAGES = ["legacy", "expanded", "switched", "committed", "contracted"]
 VXLAN, GENEVE = 1, 2
+ROUTES_CAPABILITY = 2
 LANE_COUNT = 16
 INCARNATIONS = itertools.count(1)
 
@@ -49,6 +50,7 @@ class MockHost:
         self.confirms = self.applies = self.saves = self.settles = True
         self.is_hung = False
         self.supports_exempt_hosts = True
+        self.capabilities = ROUTES_CAPABILITY
         # The formats in which a probe toward each address goes unanswered.
         self.blocked_formats = {}
         self.answer_command = self.answer_probe
@@ -107,10 +109,16 @@ class MockHost:
                     setattr(self.status, f"{field}_revision", self.revision)
             self._outgoing.put(host_api_pb2.HostMessage(status=self.status))
 
-    def report_arrival(self, vm_name):
+    def report_move(self, vm_name, progress):
+        """`progress` is "arrived", "retired" or "granted". Release 0.2.0 reports only the first."""
         with self.cluster.lock:
             vm = self.find_vm(vm_name)
-            self.status.arrived_vms.add(vni=vm.vni, mac=vm.mac)
+            key = {"vni": vm.vni, "mac": vm.mac}
+            del self.status.moves[:]
+            if self.capabilities & ROUTES_CAPABILITY:
+                self.status.moves.add(vm=key, progress=f"MOVE_PROGRESS_{progress.upper()}")
+            else:
+                self.status.arrived_vms.add(**key)
             self.update()
 
     def send_telemetry(self, peers=(), **counters):
@@ -132,7 +140,8 @@ class MockHost:
             "api_version": 1, "host_name": self.name, "address": self.address,
             "incarnation": incarnation, "build_formats": self.formats, "software_version": "mock",
             "saved_assignment": self.assignment, "underlay_mtu": self.underlay_mtu,
-            "table_revision": self.revision, "supports_exempt_hosts": self.supports_exempt_hosts})
+            "table_revision": self.revision, "capabilities": self.capabilities,
+            "supports_exempt_hosts": self.supports_exempt_hosts})
 
     def _run(self, incarnation):
         for endpoint in itertools.cycle(self.endpoints):
@@ -206,5 +215,6 @@ class MockHost:
             locations = {vm.host_address, vm.next_host_address, vm.previous_host_address} - {0}
             self._require(vm.vni in self.networks and locations <= self.hosts.keys(),
                           f"vm {vm.name} refers to a missing network or host")
-            own_vnis |= {vm.vni} if self.address in locations else set()
+            members = {*locations, *vm.former_host_addresses}
+            own_vnis |= {vm.vni} if self.address in members else set()
         self._require(own_vnis == self.networks.keys(), "holds a network without a port on it")

@@ -87,77 +87,83 @@ def test_invalid_or_conflicting_edits_name_their_cause(cluster):
     assert cluster.get_status()["revision"] == 1
 
 
-def test_move_withdraws_the_old_host_last(cluster):
+def test_move_follows_the_reports_of_its_new_host(cluster):
     cluster.run_ctl("vm", "move", "p1", "h3", "--wait")
-    assert {get_locations(cluster, name, "p1") for name in ["h1", "h2", "h3"]} == {(1, 3, 0)}
+    wait_until(lambda: {get_locations(cluster, name, "p1") for name in ["h1", "h2", "h3"]}
+               == {(1, 3, 0)})
     assert "has not finished" in cluster.run_ctl("vm", "move", "p1", "h4", status=3)
     cluster.hosts["h2"].update(saves=False, settles=False)
-    cluster.hosts["h3"].report_arrival("p1")
+    cluster.hosts["h3"].report_move("p1", "arrived")
     wait_until(lambda: get_locations(cluster, "h2", "p1") == (3, 0, 1))
-    output = cluster.run_ctl("wait", "--moves", "--timeout", 2, status=4)
-    assert "h2 (unconfirmed): has not drained its lanes for the move of vm 'p1'" in output
-    assert get_locations(cluster, "h3", "p1") == (3, 0, 1)
+    output = cluster.run_ctl("wait", "--moves", "--timeout", 1, status=4)
+    assert "h3 (moving): vm 'p1' still needs its old host" in output
 
-    cluster.hosts["h3"].update(applies=False)
-    cluster.hosts["h2"].update(saves=True, settles=True)
-    wait_until(lambda: get_locations(cluster, "h3", "p1") == (3, 0, 0))
-    cluster.run_ctl("wait", "--moves", "--timeout", 1, status=4)
-    assert get_locations(cluster, "h2", "p1") == (3, 0, 1)
-    cluster.hosts["h3"].update(applies=True)
+    cluster.hosts["h3"].report_move("p1", "granted")
     cluster.run_ctl("wait", "--moves")
     cluster.run_ctl("wait")
-    assert get_locations(cluster, "h2", "p1") == (3, 0, 0)
-    assert cluster.hosts["h1"].find_vm("p1") is None
+    assert {get_locations(cluster, name, "p1") for name in ["h1", "h2", "h3"]} == {(3, 0, 0)}
+    cluster.hosts["h2"].update(saves=True)
+    wait_until(lambda: cluster.hosts["h1"].find_vm("p1") is None)
+    assert not cluster.hosts["h3"].find_vm("p1").former_host_addresses
 
 
-def test_absent_member_blocks_a_move_unless_it_is_forced(cluster):
-    cluster.run_ctl("vm", "move", "v1", "h3", "--wait")
-    cluster.hosts["h4"].stop()
+def test_absent_bystander_neither_delays_a_move_nor_the_removal_of_its_old_host(cluster):
+    cluster.hosts["h2"].stop()
     wait_until(lambda: cluster.get_status()["connected_host_count"] == 3)
-    assert "1 absent host (h4)" in cluster.run_ctl("vm", "move", "v2", "h3", status=3)
-    cluster.hosts["h3"].report_arrival("v1")
-    cluster.run_ctl("wait", "--moves", "--connected", "--timeout", 7, status=4)
-    assert get_locations(cluster, "h3", "v1") == (3, 0, 1)
-    assert "h4 (absent): is not connected and has not drained" in cluster.run_ctl("status")
-    cluster.run_ctl("vm", "move", "v1", "h3", "--force")
-    cluster.run_ctl("wait", "--moves", "--connected")
-    cluster.run_ctl("vm", "move", "v2", "h3", "--force", "--wait", "--skip-absent")
+    for host in ["h3", "h4"]:
+        cluster.run_ctl("vm", "move", "p1", host, "--wait")
+        cluster.hosts[host].report_move("p1", "granted")
+        cluster.run_ctl("wait", "--moves", "--connected")
+    # Until the bystander is back, the former hosts can tell it where the VM is.
+    wait_until(lambda: get_locations(cluster, "h1", "p1") == (4, 0, 0))
+    cluster.run_ctl("vm", "remove", "v1")
+    cluster.run_ctl("host", "remove", "h1")
+    wait_until(lambda: len(cluster.hosts["h4"].find_vm("p1").former_host_addresses) == 1)
+    cluster.hosts["h2"].start()
+    wait_until(lambda: cluster.hosts["h3"].find_vm("p1") is None)
 
 
-@pytest.mark.parametrize("is_hung", [False, True])
-def test_unsaved_move_ends_only_once_the_old_host_is_silent(cluster, is_hung):
-    cluster.run_ctl("vm", "move", "v1", "h3", "--wait")
-    cluster.hosts["h2"].update(saves=False, settles=False)
-    cluster.hosts["h3"].report_arrival("v1")
-    cluster.run_ctl("wait", "--moves", "--timeout", 6, status=4)
-    assert get_locations(cluster, "h3", "v1") == (3, 0, 1)
-    if is_hung:
-        cluster.hosts["h1"].is_hung = True
-    else:
-        cluster.hosts["h1"].stop()
-    wait_until(lambda: get_locations(cluster, "h2", "v1") == (3, 0, 0))
-
-
-def test_absent_old_host_is_not_withdrawn_while_a_sender_lacks_the_move(cluster):
-    cluster.run_ctl("vm", "move", "v1", "h3", "--wait")
+def test_absent_old_host_blocks_a_move_unless_it_is_forced(cluster):
     cluster.hosts["h1"].stop()
-    cluster.hosts["h4"].stop()
-    cluster.hosts["h2"].update(settles=False)
-    cluster.hosts["h3"].report_arrival("v1")
-    cluster.run_ctl("wait", "--moves", "--timeout", 6, status=4)
-    assert get_locations(cluster, "h3", "v1") == (3, 0, 1)
+    wait_until(lambda: cluster.get_status()["connected_host_count"] == 3)
+    assert "1 host (h1), now absent" in cluster.run_ctl("vm", "move", "v1", "h3", status=3)
+    cluster.run_ctl("vm", "move", "v1", "h3", "--force", "--wait")
+    cluster.hosts["h3"].report_move("v1", "retired")
+    cluster.run_ctl("wait", "--moves", "--connected")
 
 
-@pytest.mark.parametrize("is_old_host_absent", [False, True])
-def test_stalled_drain_is_abandoned_after_its_timeout(cluster, is_old_host_absent):
-    cluster.run_ctl("vm", "move", "v1", "h3", "--wait")
-    if is_old_host_absent:
-        cluster.hosts["h1"].stop()
+def test_live_move_is_refused_until_the_hosts_of_its_network_use_routes(cluster):
+    old_release = cluster.hosts["h2"]
+    old_release.stop()
+    old_release.capabilities = 0
+    count = len(old_release.updates)
+    old_release.start()
+    wait_until(lambda: len(old_release.updates) > count)
+    assert "0.3.0 or later on 1 host (h2)" in cluster.run_ctl("vm", "move", "p1", "h3", status=3)
+    cluster.run_ctl("vm", "move", "p1", "h3", "--cold", "--wait")
+
+
+def test_move_without_an_epoch_ends_once_every_host_has_drained(cluster):
+    """An open move of release 0.2.0 has none, like one from an unmanaged host."""
+    cluster.run_ctl("host", "unmanage", "h1", "--wait")
+    cluster.run_ctl("vm", "move", "p1", "h3", "--wait")
+    assert cluster.hosts["h2"].find_vm("p1").next_epoch == 0
     cluster.hosts["h2"].update(settles=False)
-    start_time = time.monotonic()
-    cluster.hosts["h3"].report_arrival("v1")
-    wait_until(lambda: get_locations(cluster, "h2", "v1") == (3, 0, 0))
-    assert time.monotonic() - start_time >= 3.5
+    cluster.hosts["h3"].capabilities = 0
+    cluster.hosts["h3"].report_move("p1", "arrived")
+    assert "h2 (" in cluster.run_ctl("wait", "--moves", "--timeout", 1, status=4)
+    assert get_locations(cluster, "h3", "p1") == (3, 0, 1)
+    cluster.hosts["h2"].update(settles=True)
+    cluster.run_ctl("wait", "--moves")
+
+
+def test_each_host_of_a_move_gets_its_own_interface_name(cluster):
+    for name, host, mac in [("a", "h1", "060000000001"), ("b", "h3", "060000000002")]:
+        cluster.run_ctl("vm", "add", name, "--network", "pair", "--host", host, "--mac", mac,
+                        "--port", "tap", "--interface", "tap0")
+    assert "vm060000000001 for a" in cluster.run_ctl("vm", "move", "a", "h3", "--wait")
+    assert [cluster.hosts[host].find_vm("a").interface for host in ["h1", "h3"]] == [
+        "tap0", "vm060000000001"]
 
 
 @pytest.mark.parametrize("arguments, expected", [(["h1", "--force"], (1, 0, 0)),

@@ -24,11 +24,13 @@ def test_repeated_edit_waits_for_the_absent_hosts_that_it_affects(cluster):
     assert list(cluster.hosts["h2"].find_vm("p1").tags) == [7]
 
 
-def test_repeated_move_waits_for_an_absent_member(cluster):
-    cluster.hosts["h2"].update(applies=False)
-    assert "h2 (" in cluster.run_ctl("vm", "move", "p1", "h3", *WAIT, status=4)
-    stop_host(cluster, "h2")
-    assert "h2 (absent)" in cluster.run_ctl("vm", "move", "p1", "h3", *WAIT, status=4)
+@pytest.mark.parametrize("host", ["h1", "h3"])
+def test_repeated_move_waits_for_its_two_hosts_even_if_absent(cluster, host):
+    cluster.hosts[host].update(applies=False)
+    assert f"{host} (" in cluster.run_ctl("vm", "move", "p1", "h3", *WAIT, status=4)
+    stop_host(cluster, host)
+    output = cluster.run_ctl("vm", "move", "p1", "h3", *WAIT, "--skip-absent", status=4)
+    assert f"{host} (absent)" in output
 
 
 def test_new_vm_waits_for_its_own_port_only(cluster):

@@ -118,7 +118,7 @@ TEST(HostStateTest, AssignmentWithoutTablesIsNotSaved) {
   EXPECT_FALSE(state.start_save());
 }
 
-TEST(HostStateTest, MoveHoldsSettledRevisionAndReportsArrival) {
+TEST(HostStateTest, SettlingHoldsSettledRevisionAndAnArrivalIsReported) {
   HostState state(kAddress, std::nullopt);
   state.on_controller_message(make_answer(1, 10));
   state.on_engine_report({});
@@ -128,8 +128,7 @@ TEST(HostStateTest, MoveHoldsSettledRevisionAndReportsArrival) {
   schema::Vm& vm = *delta.mutable_tables()->add_vms();
   vm.set_next_host_address(kAddress);
   state.on_controller_message(delta);
-  state.on_guest_arrived({0, 0});
-  state.on_engine_report({.is_settling = true});
+  state.on_engine_report({.is_settling = true, .moves = {schema::MoveReport()}});
   EXPECT_EQ(state.get_status().applied_revision(), 11U);
   EXPECT_EQ(state.get_status().settled_revision(), 10U);
   EXPECT_EQ(state.get_status().arrived_vms_size(), 1);

@@ -10,7 +10,6 @@
 
 #include "common/file.h"
 #include "daemon/record_entries.h"
-#include "datapath/direct_sender_record.h"
 #include "tests/common/temporary_directory.h"
 
 namespace overlay::daemon {
@@ -135,8 +134,6 @@ TEST_F(RecordFileTest, FilesOfThePreviousReleaseReplaceAnOlderRecord) {
   EXPECT_EQ(next.find_entry(kOpenFormatsKey), "3");
   EXPECT_EQ(next.find_entry({RecordKind::kFencedUntil}), "12345");
   EXPECT_EQ(next.find_entry(make_port_worker_key("web-1")), "2");
-  EXPECT_THAT(datapath::DirectSenderRecord(next).get_senders({100, 7}),
-              ::testing::ElementsAre(8, 9));
 }
 
 }  // namespace

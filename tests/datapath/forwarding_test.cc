@@ -142,28 +142,6 @@ TEST_F(Broadcast, EachHostGetsOneCopyInItsOwnFormat) {
   EXPECT_THAT(find_tenant_frames(kVxlan), ElementsAre(::testing::Field(&Datagram::destination, 2)));
 }
 
-using VmMove = PairTest<STAGE_SWITCHED>;
-
-TEST_F(VmMove, FramesHeldForADeadOldHostGoToTheNewHostInOrder) {
-  const auto place_receiver = [&](int host, wire::Ipv4Address previous_host_address) {
-    schema::TableUpdate update;
-    schema::Vm& entry = *update.add_vms();
-    entry.set_vni(kVni);
-    entry.set_mac(receiver.mac);
-    entry.set_host_address(get_address(host));
-    entry.set_previous_host_address(previous_host_address);
-    fleet.apply_tables(update);
-  };
-  forward_link.blocked_formats = wire::kAllFormats;
-  send_stream(10ms, 1ms);
-  place_receiver(2, get_address(1));
-  fleet.get_engine(2).attach_port({kVni, receiver.mac}, receiver);
-  send_stream(3s, 100ms);
-  EXPECT_THAT(receiver.received_frames, IsEmpty());
-  place_receiver(2, 0);
-  expect_all_delivered();
-}
-
 using Ecn = PairTest<STAGE_SWITCHED>;
 
 TEST_F(Ecn, TheInnerFieldIsCopiedOutAndACongestionMarkIsCopiedIn) {

@@ -1,75 +1,94 @@
+#include "protocol/move_steps.h"
 #include "tests/datapath/pair_test.h"
+#include "wire/move_message.h"
 
 namespace overlay::testing {
 namespace {
 
-using datapath::BacklogOrder;
+using datapath::GuestState;
+using ::testing::ElementsAreArray;
 
-/// A VM moves from host 1 to host 2, and talks to one on host 0.
+constexpr wire::MacAddress kBroadcast = 0xFFFFFFFFFFFF;
+constexpr int kPeerHost = 0;
+constexpr int kOldHost = 1;
+constexpr int kNewHost = 2;
+constexpr int kOtherHost = 3;
+constexpr int kHostCount = 4;
+
+/// A VM is armed to move from kOldHost to kNewHost, and talks to `peer`. No controller takes a
+/// further step unless a test does.
 class MoveTest : public ::testing::Test {
  protected:
-  MoveTest() { place_vm(1, get_address(2), 0); }
-
-  schema::TableUpdate make_update(int host, uint32_t next_host, uint32_t previous_host) const {
-    schema::TableUpdate update;
-    schema::Vm& entry = *update.add_vms();
+  MoveTest() {
+    set_guest_running(new_port, false);
     entry.set_vni(kVni);
     entry.set_mac(old_port.mac);
-    entry.set_host_address(get_address(host));
-    entry.set_next_host_address(next_host);
-    entry.set_previous_host_address(previous_host);
+    entry.set_host_address(get_address(kOldHost));
+    protocol::arm_move(entry, get_address(kNewHost), /*is_ordered=*/true, revision + 1);
+    fleet.apply_tables(make_update());
+    // Every pair has its leases.
+    exchange_frames(old_port, 1);
+    fleet.advance(10ms);
+  }
+
+  schema::TableUpdate make_update() {
+    schema::TableUpdate update;
+    update.set_revision(++revision);
+    *update.add_vms() = entry;
     return update;
   }
 
-  void place_vm(int host, uint32_t next_host, uint32_t previous_host) {
-    fleet.apply_tables(make_update(host, next_host, previous_host));
+  void set_guest_running(TestVm& port, bool is_running) {
+    port.guest_state = is_running ? GuestState::kAttached : GuestState::kDetached;
+    port.is_stalled = !is_running;
+    fleet.get_engine(port.host).update_guest_state(port.port_id);
   }
 
-  void place_peer(int host, uint32_t next_host, uint32_t previous_host) {
-    schema::TableUpdate update = make_update(host, next_host, previous_host);
-    update.mutable_vms(0)->set_mac(peer.mac);
-    fleet.apply_tables(update);
+  void migrate_guest() {
+    set_guest_running(old_port, false);
+    set_guest_running(new_port, true);
   }
 
-  /// Gives the old host a frame from `peer` on the host `origin`. Returns the relayed datagram,
-  /// which does not arrive.
-  Datagram intercept_relay(int origin, uint8_t sequence) {
-    std::optional<Datagram> relayed;
-    fleet.get_link(1, 2).filter = [&](Datagram& datagram) {
-      if (datagram.is_tenant_frame()) {
-        relayed = datagram;
-      }
-      return !datagram.is_tenant_frame();
-    };
-    fleet.inject_datagram(
-        encapsulate_frame(origin, 1, kGeneve, kVni, peer.make_frame(new_port.mac, 100, sequence)));
-    fleet.advance(10ms);
-    fleet.get_link(1, 2).filter = nullptr;
-    return relayed.value();
+  void set_connected(int host, int other, bool is_connected) {
+    fleet.get_link(host, other).blocked_formats = fleet.get_link(other, host).blocked_formats =
+        is_connected ? 0 : wire::kAllFormats;
   }
 
-  void retarget_senders() { place_vm(2, 0, get_address(1)); }
-
-  void cut_off_old_host() {
-    for (int host : {0, 2}) {
-      fleet.get_link(1, host).blocked_formats = wire::kAllFormats;
-      fleet.get_link(host, 1).blocked_formats = wire::kAllFormats;
+  void isolate_host(int host) {
+    for (int other = 0; other < kHostCount; ++other) {
+      set_connected(host, other, false);
     }
   }
 
-  /// Sends 60 frames in 6 s, and returns them.
-  std::vector<Buffer> send_stream(TestVm& source, wire::MacAddress destination) {
-    std::vector<Buffer> frames;
-    for (uint8_t sequence = 1; sequence <= 60; ++sequence, fleet.advance(100ms)) {
-      fleet.send_frame(source, frames.emplace_back(source.make_frame(destination, 100, sequence)));
+  void send_to_vm(size_t packet_size = 100) {
+    inbound_frames.push_back(peer.make_frame(old_port.mac, packet_size, inbound_frames.size()));
+    fleet.send_frame(peer, inbound_frames.back());
+  }
+
+  void send_from_vm(TestVm& port) {
+    outbound_frames.push_back(port.make_frame(peer.mac, 100, outbound_frames.size()));
+    fleet.send_frame(port, outbound_frames.back());
+  }
+
+  /// Sends `count` frames in each direction, with the guest on `port`.
+  void exchange_frames(TestVm& port, int count, Duration interval = 1ms) {
+    for (; count > 0; --count, fleet.advance(interval)) {
+      send_to_vm();
+      send_from_vm(port);
     }
+  }
+
+  std::vector<Buffer> get_vm_frames() const {
+    std::vector<Buffer> frames = old_port.received_frames;
+    frames.insert(frames.end(), new_port.received_frames.begin(), new_port.received_frames.end());
     return frames;
   }
 
-  /// A frame that the old host sent before all others reaches `destination` now.
-  void inject_late_frame(const TestVm& source, const TestVm& destination) {
-    fleet.inject_datagram(
-        encapsulate_frame(1, destination.host, kGeneve, kVni, source.make_frame(destination.mac)));
+  void expect_all_delivered() const {
+    EXPECT_TRUE(get_vm_frames() == inbound_frames)
+        << get_vm_frames().size() << " of " << inbound_frames.size();
+    EXPECT_TRUE(peer.received_frames == outbound_frames)
+        << peer.received_frames.size() << " of " << outbound_frames.size();
   }
 
   void hand_over(int host) {
@@ -78,266 +97,263 @@ class MoveTest : public ::testing::Test {
     fleet.get_engine(host).import_state(state);
   }
 
-  uint64_t count_late_frames(int host) {
-    return fleet.get_counter(host, datapath::kDropLateAfterMove);
+  schema::MoveProgress get_progress() {
+    const std::vector<schema::MoveReport> reports = fleet.get_engine(kNewHost).get_move_reports();
+    return reports.empty() ? schema::MOVE_PROGRESS_NONE : reports.front().progress();
   }
 
-  TestFleet fleet{4, STAGE_SWITCHED};
-  TestVm& peer = fleet.add_vm(0);
-  TestVm& new_port = fleet.add_vm(2);
-  TestVm& old_port = fleet.add_vm(1, {}, kVni, new_port.mac);
+  /// Takes the controller's next step on every host.
+  void advance_controller() {
+    ASSERT_TRUE(protocol::advance_move(entry, {get_progress(), /*is_saved_everywhere=*/true}));
+    fleet.apply_tables(make_update());
+    fleet.advance(10ms);
+  }
+
+  TestFleet fleet{kHostCount, STAGE_SWITCHED, /*hold_capacity_bytes=*/size_t{16} << 20};
+  TestVm& peer = fleet.add_vm(kPeerHost);
+  TestVm& new_port = fleet.add_vm(kNewHost);
+  TestVm& old_port = fleet.add_vm(kOldHost, {}, kVni, new_port.mac);
+  schema::Vm entry;
+  uint64_t revision = 1;
+  std::vector<Buffer> inbound_frames;
+  std::vector<Buffer> outbound_frames;
 };
 
-TEST_F(MoveTest, FramesToTheVmSurviveADeadOldHostWithoutAController) {
-  cut_off_old_host();
-  retarget_senders();
-  const std::vector<Buffer> frames = send_stream(peer, new_port.mac);
-  inject_late_frame(peer, new_port);
-  EXPECT_EQ(new_port.received_frames, frames);
-  EXPECT_EQ(count_late_frames(2), 1);
+TEST_F(MoveTest, FramesOfTheDowntimeFollowTheGuestWithoutAController) {
+  set_guest_running(old_port, false);
+  for (int count = 0; count < 2000; ++count, fleet.advance(100us)) {
+    send_to_vm(1400);
+  }
+  set_guest_running(new_port, true);
+  exchange_frames(new_port, 5);
+  expect_all_delivered();
+  EXPECT_EQ(get_progress(), schema::MOVE_PROGRESS_RETIRED);
 }
 
-TEST_F(MoveTest, FramesFromTheVmSurviveADeadOldHostWithoutAController) {
-  cut_off_old_host();
-  const std::vector<Buffer> frames = send_stream(new_port, peer.mac);
-  inject_late_frame(old_port, peer);
-  EXPECT_EQ(peer.received_frames, frames);
-  EXPECT_EQ(count_late_frames(0), 1);
+TEST_F(MoveTest, TheControllersStepsEndWithASettledVm) {
+  migrate_guest();
+  for (int step = 0; step < 3; ++step) {
+    exchange_frames(new_port, 5);
+    advance_controller();
+  }
+  exchange_frames(new_port, 5);
+  expect_all_delivered();
+  EXPECT_EQ(protocol::get_move_phase(entry), protocol::MovePhase::kSettled);
+  EXPECT_EQ(get_progress(), schema::MOVE_PROGRESS_NONE);
 }
 
-TEST_F(MoveTest, AnOvertakenRelayIsRefusedAfterTheNewHostHasCrashed) {
-  fleet.get_link(0, 1).blocked_formats = wire::kAllFormats;
-  retarget_senders();
+TEST_F(MoveTest, ADeadOldHostCostsOneTimeoutAndNoFrameThatItDidNotHave) {
+  isolate_host(kOldHost);
+  migrate_guest();
+  fleet.advance(1ms);
+  exchange_frames(new_port, 41, 100ms);
+  expect_all_delivered();
+
+  const Buffer late_frame = old_port.make_frame(peer.mac, 100, 0);
+  fleet.inject_datagram(encapsulate_frame(kOldHost, kPeerHost, kGeneve, kVni, late_frame));
+  expect_all_delivered();
+  EXPECT_EQ(fleet.get_counter(kPeerHost, datapath::kDropLateAfterMove) +
+                fleet.get_counter(kPeerHost, datapath::kDropUnknownSource),
+            1);
+}
+
+TEST_F(MoveTest, FramesThatWaitForADeadOldHostGoToTheNewOne) {
+  fleet.advance(4s);
+  isolate_host(kOldHost);
+  set_guest_running(old_port, false);
+  send_to_vm();
+  fleet.advance(500ms);
+  set_guest_running(new_port, true);
+  fleet.advance(4100ms);
+  expect_all_delivered();
+}
+
+TEST_F(MoveTest, ASilentBystanderDelaysNoOtherRoute) {
+  TestVm& bystander = fleet.add_vm(kOtherHost);
+  fleet.send_frame(old_port, old_port.make_frame(bystander.mac));
+  fleet.send_frame(bystander, bystander.make_frame(peer.mac, 100, 0));
   fleet.advance(10ms);
-  const Datagram relay = intercept_relay(0, 0);
-  const std::vector<Buffer> frames = send_stream(peer, new_port.mac);
-  fleet.restart_host(2);
-  fleet.inject_datagram(relay);
-  EXPECT_EQ(fleet.get_counter(2, datapath::kDropLateAfterMove), 1);
-  EXPECT_EQ(new_port.received_frames.back(), frames.back());
+  peer.received_frames.pop_back();
+  isolate_host(kOtherHost);
+  fleet.send_frame(old_port, old_port.make_frame(bystander.mac));
+  migrate_guest();
+  exchange_frames(new_port, 2);
+  expect_all_delivered();
 }
 
-TEST_F(MoveTest, FencesSurviveAHandover) {
-  cut_off_old_host();
-  retarget_senders();
-  const std::vector<Buffer> inbound_frames = send_stream(peer, new_port.mac);
-  const std::vector<Buffer> outbound_frames = send_stream(new_port, peer.mac);
-  hand_over(0);
-  hand_over(2);
-  inject_late_frame(peer, new_port);
-  inject_late_frame(old_port, peer);
-  EXPECT_EQ(new_port.received_frames, inbound_frames);
-  EXPECT_EQ(peer.received_frames, outbound_frames);
-}
-
-TEST_F(MoveTest, FramesFromAWithdrawnHostAreCountedAsLate) {
-  retarget_senders();
-  place_vm(2, 0, 0);
-  inject_late_frame(peer, new_port);
-  inject_late_frame(old_port, peer);
-  EXPECT_THAT(new_port.received_frames, IsEmpty());
-  EXPECT_THAT(peer.received_frames, IsEmpty());
-  EXPECT_EQ(count_late_frames(0), 1);
-  EXPECT_EQ(count_late_frames(2), 1);
-}
-
-TEST_F(MoveTest, UnreadFramesAreDeliveredBeforeTheWithdrawal) {
-  retarget_senders();
-  const Buffer frame = peer.make_frame(new_port.mac);
-  fleet.get_host(2).inbox.push_back(encapsulate_frame(1, 2, kGeneve, kVni, frame));
-  fleet.get_engine(2).read_backlog();
-  place_vm(2, 0, 0);
-  fleet.advance(1s);
-  EXPECT_THAT(new_port.received_frames, ElementsAre(frame));
-}
-
-TEST_F(MoveTest, ALaterMoveBetweenTheSameHostsStartsAfresh) {
-  retarget_senders();
-  send_stream(new_port, peer.mac);
-  // The host missed the end of that move and the move back.
-  fleet.get_engine(0).apply_tables(make_update(1, get_address(2), 0));
-  peer.received_frames.clear();
-  const Buffer frame = old_port.make_frame(peer.mac);
-  fleet.inject_datagram(encapsulate_frame(1, 0, kGeneve, kVni, frame));
-  EXPECT_THAT(peer.received_frames, ElementsAre(frame));
-}
-
-TEST_F(MoveTest, ALateRelayIsRefusedAlthoughItsSourceHasMovedToTheOldHost) {
-  retarget_senders();
-  const Datagram relayed = intercept_relay(0, 1);
-  place_peer(1, 0, 0);
-  place_vm(2, 0, 0);
-  const Buffer newer_frame = peer.make_frame(new_port.mac, 100, 2);
-  fleet.inject_datagram(encapsulate_frame(1, 2, kGeneve, kVni, newer_frame));
-  fleet.inject_datagram(relayed);
-  EXPECT_THAT(new_port.received_frames, ElementsAre(newer_frame));
-  EXPECT_EQ(count_late_frames(2), 1);
-}
-
-TEST_F(MoveTest, ASwapOnASlowPathLosesNoDirectFrameAfterTheWithdrawal) {
-  fleet.get_link(1, 2).delays = {400ms, 400ms};
-  fleet.get_link(1, 2).filter = [](Datagram& datagram) {
-    return !datagram.is_message(wire::MessageType::kMoveFlushReply);
-  };
-  place_peer(0, get_address(1), 0);
-  retarget_senders();
-  fleet.advance(4200ms);
-  place_vm(2, 0, 0);
-  const Buffer frame = peer.make_frame(new_port.mac);
-  fleet.inject_datagram(encapsulate_frame(1, 2, kGeneve, kVni, frame));
-  EXPECT_THAT(new_port.received_frames, ElementsAre(frame));
-}
-
-TEST_F(MoveTest, ARelayFromTheOldHostOfItsSourceDoesNotFollowOneFromTheNewHost) {
-  retarget_senders();
-  place_peer(0, get_address(3), 0);
-  const Datagram older = intercept_relay(0, 1);
-  fleet.inject_datagram(intercept_relay(3, 2));
-  hand_over(2);
-  fleet.inject_datagram(older);
-  EXPECT_THAT(new_port.received_frames, ElementsAre(peer.make_frame(new_port.mac, 100, 2)));
-}
-
-TEST_F(MoveTest, ARelayFromTheNewHostOfItsSourceFencesTheOldHost) {
-  retarget_senders();
-  place_peer(0, get_address(3), 0);
-  fleet.inject_datagram(intercept_relay(3, 2));
-  fleet.inject_datagram(
-      encapsulate_frame(0, 2, kGeneve, kVni, peer.make_frame(new_port.mac, 100, 1)));
-  EXPECT_THAT(new_port.received_frames, ElementsAre(peer.make_frame(new_port.mac, 100, 2)));
-}
-
-TEST_F(MoveTest, AnUnmarkedRelayOfAnEarlierReleaseDoesNotFenceItsSource) {
-  retarget_senders();
-  place_peer(0, get_address(1), 0);
-  const Buffer relayed_frame = peer.make_frame(new_port.mac, 100, 1);
-  const Buffer direct_frame = peer.make_frame(new_port.mac, 100, 2);
-  fleet.inject_datagram(encapsulate_frame(1, 2, kGeneve, kVni, relayed_frame));
-  fleet.inject_datagram(encapsulate_frame(0, 2, kGeneve, kVni, direct_frame));
-  EXPECT_THAT(new_port.received_frames, ElementsAre(relayed_frame, direct_frame));
-}
-
-TEST_F(MoveTest, ABroadcastHeldForTheOldHostReachesEachVmOnce) {
-  place_vm(1, 0, 0);
-  TestVm& neighbor = fleet.add_vm(1);
-  fleet.get_link(0, 1).blocked_formats = wire::kAllFormats;
-  const Buffer frame = peer.make_frame(0xFFFFFFFFFFFF);
-  fleet.send_frame(peer, frame);
-  place_vm(1, get_address(2), 0);
-  retarget_senders();
+TEST_F(MoveTest, ASenderThatMissedTheWholeMoveLosesNoFrame) {
+  isolate_host(kPeerHost);
+  migrate_guest();
+  fleet.advance(6s);
+  ASSERT_EQ(get_progress(), schema::MOVE_PROGRESS_RETIRED);
+  // Its lease request reaches the old host before any notice reaches it.
+  set_connected(kPeerHost, kOldHost, true);
+  send_to_vm();
   fleet.advance(100ms);
-  place_vm(2, 0, 0);
-  fleet.get_link(0, 1).blocked_formats = 0;
+  set_connected(kPeerHost, kNewHost, true);
+  fleet.advance(1s);
+  expect_all_delivered();
+}
+
+TEST_F(MoveTest, ADeadPathToTheOldHostDelaysNoOtherLane) {
+  constexpr uint8_t kFlowCount = 64;
+  const auto send_flows = [&] {
+    for (uint8_t flow = 0; flow < kFlowCount; ++flow) {
+      fleet.send_frame(peer,
+                       peer.make_frame(old_port.mac, 100, flow, {.source = 0x0A000100U + flow}));
+    }
+  };
+  size_t dead_flow_count = 0;
+  fleet.get_link(kPeerHost, kOldHost).filter = [&](Datagram& datagram) {
+    const bool is_dead = datagram.source_port == wire::kFirstLanePort + 5;
+    dead_flow_count += is_dead && datagram.is_tenant_frame() ? 1 : 0;
+    return !is_dead;
+  };
+  send_flows();
+  fleet.advance(1ms);
+  ASSERT_GT(dead_flow_count, 0);
+  migrate_guest();
+  fleet.advance(500us);
+  send_flows();
+  fleet.advance(15ms);
+  EXPECT_GE(new_port.received_frames.size(), kFlowCount - dead_flow_count);
+}
+
+TEST_F(MoveTest, FramesThatReachTheOldHostAfterTheCutAreDiscardedAlsoAfterACrash) {
+  // The lease of a silent source keeps the old host's log open.
+  TestVm& bystander = fleet.add_vm(kOtherHost);
+  inbound_frames.push_back(bystander.make_frame(old_port.mac));
+  fleet.send_frame(bystander, inbound_frames.back());
+  fleet.advance(1ms);
+  isolate_host(kOtherHost);
+  set_connected(kPeerHost, kOldHost, false);
+  const Buffer late_frame = peer.make_frame(old_port.mac, 100, 200);
+  fleet.send_frame(peer, late_frame);
+  migrate_guest();
+  fleet.advance(1ms);
+  for (int count = 0; count < 41; ++count, fleet.advance(100ms)) {
+    send_to_vm();
+  }
+  fleet.restart_host(kNewHost);
+  fleet.inject_datagram(encapsulate_frame(kPeerHost, kOldHost, kGeneve, kVni, late_frame));
+  fleet.advance(100ms);
+  EXPECT_TRUE(get_vm_frames() == inbound_frames);
+  EXPECT_EQ(fleet.get_counter(kNewHost, datapath::kDropLateAfterMove), 1);
+}
+
+TEST_F(MoveTest, AHandoverOfEachHostAtAnyMomentOfASlowMoveLosesNothing) {
+  for (int host = 0; host < kHostCount; ++host) {
+    for (int other = 0; other < kHostCount; ++other) {
+      fleet.get_link(host, other).delays = {5ms, 5ms};
+    }
+  }
+  exchange_frames(old_port, 10);
+  set_guest_running(old_port, false);
+  for (int count = 0; count < 1000; ++count) {
+    send_to_vm(1400);
+  }
+  set_guest_running(new_port, true);
+  for (int count = 0; count < 30; ++count) {
+    exchange_frames(new_port, 3);
+    hand_over(count % 3);
+  }
+  fleet.advance(1s);
+  expect_all_delivered();
+}
+
+TEST_F(MoveTest, ALossyPathBetweenTheTwoHostsLosesNoPulledFrame) {
+  int packet_count = 0;
+  fleet.get_link(kOldHost, kNewHost).filter = fleet.get_link(kNewHost, kOldHost).filter =
+      [&](Datagram&) { return ++packet_count % 3 != 0; };
+  set_guest_running(old_port, false);
+  for (int count = 0; count < 1000; ++count) {
+    send_to_vm(1400);
+  }
+  set_guest_running(new_port, true);
+  exchange_frames(new_port, 100, 10ms);
+  expect_all_delivered();
+}
+
+TEST_F(MoveTest, ABroadcastThatIsHeldForTheOldHostReachesEachVmOnce) {
+  TestVm& neighbor = fleet.add_vm(kOldHost);
+  TestVm& new_neighbor = fleet.add_vm(kNewHost);
+  fleet.advance(4s);
+  set_connected(kPeerHost, kOldHost, false);
+  const Buffer frame = peer.make_frame(kBroadcast);
+  fleet.send_frame(peer, frame);
+  migrate_guest();
+  fleet.advance(100ms);
+  set_connected(kPeerHost, kOldHost, true);
   fleet.advance(3s);
   EXPECT_THAT(neighbor.received_frames, ElementsAre(frame));
+  EXPECT_THAT(new_neighbor.received_frames, ElementsAre(frame));
   EXPECT_THAT(new_port.received_frames, ElementsAre(frame));
 }
 
-TEST_F(MoveTest, ALateRelayIsDeliveredUnlessANewerFrameOfItsSourceHasPassedIt) {
-  retarget_senders();
-  const Datagram first = intercept_relay(0, 1);
-  const Datagram second = intercept_relay(0, 2);
-  place_vm(2, 0, 0);
-  fleet.inject_datagram(first);
-  fleet.send_frame(peer, peer.make_frame(new_port.mac, 100, 3));
-  fleet.advance(10ms);
-  fleet.inject_datagram(second);
-  EXPECT_THAT(new_port.received_frames, ElementsAre(peer.make_frame(new_port.mac, 100, 1),
-                                                    peer.make_frame(new_port.mac, 100, 3)));
-}
-
-TEST_F(MoveTest, ARestartedNewHostResolvesTheAliasesOfAnOldHostThatMissedTheWithdrawal) {
-  TestVm& neighbor = fleet.add_vm(1);
-  // The tables that the new host restarts on do not show where the VM came from.
-  place_vm(1, 0, 0);
-  place_vm(2, 0, 0);
-  fleet.restart_host(2);
-  fleet.get_engine(1).apply_tables(make_update(2, 0, get_address(1)));
-  const std::vector<Buffer> frames = send_stream(neighbor, new_port.mac);
-  // Nothing shows any more whether a newer frame from host 0 has passed this one.
-  fleet.inject_datagram(intercept_relay(0, 1));
-  EXPECT_EQ(new_port.received_frames, frames);
-  EXPECT_EQ(count_late_frames(2), 1);
-}
-
-TEST_F(MoveTest, ATooBigReplyDoesNotFenceTheVmInWhoseNameItIsSent) {
-  retarget_senders();
-  place_peer(0, get_address(3), 0);
-  Buffer reply(wire::kMaxTooBigReplySize);
-  reply.resize(wire::build_too_big_reply(new_port.make_frame(peer.mac, 1500), 1400, reply));
-  const Buffer frame = peer.make_frame(new_port.mac);
-  fleet.inject_datagram(encapsulate_frame(3, 2, kGeneve, kVni, reply));
-  fleet.inject_datagram(encapsulate_frame(0, 2, kGeneve, kVni, frame));
-  EXPECT_THAT(new_port.received_frames, ElementsAre(reply, frame));
-}
-
-TEST_F(MoveTest, ANewHostOfAnEarlierReleaseGetsUnchangedFrames) {
-  place_vm(1, 0, 0);
-  fleet.get_link(2, 1).filter = [](Datagram& datagram) {
-    if (std::optional<wire::ControlMessage> message = datagram.decode_message()) {
-      message->max_tag_count &= ~wire::kRelayMarkFlag;
-      const size_t header_size = datagram.decode_header().frame.data() - datagram.payload.data();
-      wire::encode_control_frame(*message, get_address(2), get_address(1), kKey,
-                                 std::span(datagram.payload).subspan(header_size));
-    }
-    return true;
+TEST_F(MoveTest, FramesThatTheOldHostCouldNotSendPrecedeTheGuestsNewOnes) {
+  fleet.get_engine(kOldHost).advance_flush(fleet.now());
+  fleet.advance(4s);
+  fleet.get_link(kOldHost, kPeerHost).filter = [](Datagram& datagram) {
+    return !datagram.is_message(MessageType::kLeaseRequest);
   };
-  fleet.advance(1s);
-  retarget_senders();
-  const Datagram relayed = intercept_relay(0, 1);
-  EXPECT_TRUE(
-      std::ranges::equal(relayed.decode_header().frame, peer.make_frame(new_port.mac, 100, 1)));
-}
-
-TEST_F(MoveTest, ARestartedOldHostKeepsFramesForAGuestThatHasYetToReconnect) {
-  old_port.guest_state = new_port.guest_state = datapath::GuestState::kDetached;
-  old_port.is_stalled = true;
-  for (int host : {2, 1}) {
-    fleet.restart_host(host);
-    fleet.set_stage(host, STAGE_SWITCHED);
-  }
-  const Buffer frame = peer.make_frame(new_port.mac);
-  fleet.inject_datagram(encapsulate_frame(0, 1, kGeneve, kVni, frame));
-  fleet.advance(100ms);
-  old_port.guest_state = datapath::GuestState::kAttached;
-  old_port.is_stalled = false;
-  fleet.get_engine(1).update_guest_state(old_port.port_id);
-  fleet.advance(100ms);
-  EXPECT_THAT(old_port.received_frames, ElementsAre(frame));
-  EXPECT_EQ(fleet.get_counter(1, datapath::kRelayed), 0);
-}
-
-TEST_F(MoveTest, AnOldHostKeepsRelayingAfterAHandover) {
-  // The new host does not see the guest yet, so only the detach shows that it has left.
-  place_vm(1, 0, 0);
-  new_port.guest_state = datapath::GuestState::kDetached;
-  place_vm(1, get_address(2), 0);
+  send_from_vm(old_port);
+  migrate_guest();
+  send_from_vm(new_port);
   fleet.advance(10ms);
-  old_port.guest_state = datapath::GuestState::kDetached;
-  old_port.is_stalled = true;
-  fleet.get_engine(1).update_guest_state(old_port.port_id);
-  fleet.get_link(2, 1).filter = [](Datagram& datagram) {
-    return !datagram.is_message(wire::MessageType::kMoveFlushRequest);
-  };
-  hand_over(1);
-  const Buffer frame = peer.make_frame(new_port.mac);
-  fleet.inject_datagram(encapsulate_frame(0, 1, kGeneve, kVni, frame));
-  fleet.advance(1s);
-  EXPECT_THAT(new_port.received_frames, ElementsAre(frame));
+  EXPECT_THAT(peer.received_frames, ElementsAreArray(outbound_frames));
 }
 
-TEST(BacklogOrderTest, WorkersWaitOnlyAtABarrierOrForMuchOlderFrames) {
-  BacklogOrder order;
-  const Time start(1h);
-  EXPECT_EQ(order.get_limit(1, 2), protocol::kNever);
-  order.set_oldest_time(0, start);
-  EXPECT_EQ(order.get_limit(0, 2), protocol::kNever);
-  EXPECT_EQ(order.get_limit(1, 2), start + BacklogOrder::kMaxLead);
-  order.add_barrier(start + 1ms);
-  order.add_barrier(start + 5ms);
-  EXPECT_EQ(order.get_limit(1, 2), start + 1ms);
-  order.set_oldest_time(0, start + 2ms);
-  EXPECT_EQ(order.get_limit(1, 2), start + 5ms);
+TEST_F(MoveTest, ATooBigReplyFollowsTheGuest) {
+  fleet.get_link(kOldHost, kPeerHost).mtu = 1400;
+  set_guest_running(old_port, false);
+  fleet.send_frame(old_port, old_port.make_frame(peer.mac, 1500));
+  fleet.advance(100ms);
+  set_guest_running(new_port, true);
+  fleet.advance(10ms);
+  ASSERT_THAT(new_port.received_frames, SizeIs(1));
+  EXPECT_TRUE(wire::is_too_big_reply(new_port.received_frames[0]));
+}
+
+TEST_F(MoveTest, APortThatCannotSeeItsGuestArrivesWithItsFirstFrame) {
+  old_port.guest_state = new_port.guest_state = GuestState::kUnknown;
+  new_port.is_stalled = false;
+  exchange_frames(old_port, 5);
+  EXPECT_EQ(get_progress(), schema::MOVE_PROGRESS_NONE);
+  send_from_vm(new_port);
+  fleet.advance(1ms);
+  exchange_frames(new_port, 5);
+  expect_all_delivered();
+  EXPECT_THAT(new_port.received_frames, SizeIs(5));
+}
+
+TEST_F(MoveTest, ACancelledMoveLosesNothing) {
+  set_guest_running(old_port, false);
+  send_to_vm();
+  protocol::relocate_vm(entry, get_address(kOldHost), revision + 1);
+  fleet.apply_tables(make_update());
+  set_guest_running(old_port, true);
+  exchange_frames(old_port, 5);
+  expect_all_delivered();
+}
+
+TEST_F(MoveTest, ALocationThatTheTablesContradictIsIgnored) {
+  wire::MoveBatch batch;
+  wire::MoveMessage& message = *batch.add_messages();
+  message.set_vni(kVni);
+  *message.mutable_vm() =
+      protocol::Location{.epoch = revision, .host = get_address(kOtherHost)}.to_message(
+          old_port.mac);
+  const std::string payload = batch.SerializeAsString();
+  Buffer frame(wire::kMaxControlFrameSize);
+  frame.resize(wire::encode_control_frame(
+      {.type = wire::kMoveBatch, .payload = {payload.begin(), payload.end()}},
+      get_address(kOtherHost), get_address(kPeerHost), kKey, frame));
+  const uint64_t received_count = fleet.get_counter(kPeerHost, datapath::kControlReceived);
+  fleet.inject_datagram(
+      encapsulate_frame(kOtherHost, kPeerHost, kGeneve, wire::kManagementVni, frame));
+  ASSERT_EQ(fleet.get_counter(kPeerHost, datapath::kControlReceived), received_count + 1);
+  exchange_frames(old_port, 5);
+  expect_all_delivered();
 }
 
 }  // namespace

@@ -172,7 +172,8 @@ class Overload : public ::testing::Test, datapath::Uplink, datapath::EngineObser
                   uint32_t /*ip_mtu*/) override {}
   void on_suspected_too_big(datapath::VmKey /*vm*/, wire::Bytes /*headers*/,
                             uint32_t /*frame_size*/, uint32_t /*ip_mtu*/) override {}
-  void on_guest_arrived(datapath::VmKey /*vm*/) override {}
+  void on_move_progress() override {}
+  void wake_worker(uint32_t /*worker_index*/) override {}
   void on_redirect(uint32_t /*worker_index*/, const datapath::InboundPacket& /*packet*/) override {}
 
   std::deque<std::pair<Time, const Flow*>> socket_;

@@ -49,7 +49,6 @@ void mutate_message(FuzzedDataProvider& input, Datagram& datagram) {
   };
   message->type = static_cast<wire::MessageType>(input.ConsumeIntegralInRange(0, 8));
   message->format = input.PickValueInArray({wire::kVxlan, wire::kGeneve});
-  message->flush_kind = static_cast<wire::FlushKind>(input.ConsumeIntegralInRange(0, 2));
   message->is_granted = input.ConsumeBool();
   message->is_unmanaged = input.ConsumeBool();
   for (uint8_t* field :

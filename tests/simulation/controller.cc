@@ -124,9 +124,7 @@ void Controller::delay_stream(int host, Duration duration) {
 
 void Controller::close_stream(int host) {
   Stream& stream = streams_[host];
-  stream = {.id = stream.id + 1,
-            .blocked_until = stream.blocked_until,
-            .absent_since = stream.has_joined ? world_.scheduler.now() : stream.absent_since};
+  stream = {.id = stream.id + 1, .blocked_until = stream.blocked_until};
 }
 
 void Controller::accept_hosts() {
@@ -173,15 +171,6 @@ void Controller::transmit(int host, std::function<void()> action) {
 }
 
 void Controller::send_message(int host, schema::ControllerMessage message) {
-  // The old host is withdrawn from the new host's tables first.
-  for (int index = 0; index < message.tables().vms_size(); ++index) {
-    schema::Vm& vm = *message.mutable_tables()->mutable_vms(index);
-    const auto move = moves_.find(world_.fleet.find_vm(vm.vni(), vm.mac()));
-    if (move != moves_.end() && move->second.step == Move::Step::kWithdrawing &&
-        host == move->second.new_host) {
-      vm.clear_previous_host_address();
-    }
-  }
   transmit(host, [this, host, message] { world_.hosts[host]->on_controller_message(message); });
 }
 

@@ -26,8 +26,10 @@ class Controller {
   void set_managed(int host, bool is_managed);
   /// Publishes the VM's current tags.
   void publish_tags(int vm);
-  /// Refused while the VM is moving or, unless `is_forced`, while a host is absent.
-  void start_move(int vm, int new_host, bool is_forced);
+  /// Refused while the VM is moving, or while its new host or, unless `is_forced`, its old one is
+  /// absent. If `is_cancelled`, the guest stays.
+  void start_move(int vm, int new_host, bool is_forced, bool is_cancelled);
+  /// True until every VM has settled.
   bool is_moving() const { return !moves_.empty(); }
 
   // Faults.
@@ -41,8 +43,6 @@ class Controller {
   void accept_hosts();
   void close_stream(int host);
   void send_status(int host, const schema::HostStatus& status);
-  /// Call when the tables of a host may have changed.
-  void record_stale_tables();
 
  private:
   struct Stream {
@@ -50,7 +50,6 @@ class Controller {
     bool is_open = false;
     bool has_joined = false;
     Instant blocked_until = kLongAgo;
-    Instant absent_since{};
     /// Messages in both directions arrive in order, none before this time.
     Instant last_arrival = kLongAgo;
     schema::HostStatus status;
@@ -58,19 +57,13 @@ class Controller {
   };
 
   struct Move {
-    enum class Step : uint8_t { kAuthorizing, kMigrating, kSettling, kWithdrawing, kFinished };
-    int vm;
     int old_host;
     int new_host;
-    /// Absent hosts are skipped.
     bool is_forced;
-    Step step = Step::kAuthorizing;
+    bool is_cancelled;
+    bool is_guest_migrating = false;
+    /// That of the last step.
     uint64_t revision = 0;
-    Instant step_start{};
-    /// When each host was last seen without the step's revision.
-    std::array<Instant, kMaxHostCount> last_lagged_at = {};
-    /// When an earlier move of the network was last seen unfinished.
-    Instant last_followed_at = kLongAgo;
   };
 
   /// Runs `action` at the other end of the stream, unless the stream closes first.
@@ -81,12 +74,9 @@ class Controller {
   schema::Vm get_vm(int vm) const;
   void publish_vm(const schema::Vm& vm);
   void publish_update(schema::TableUpdate update);
-  void advance_move(Move& move);
-  void start_step(Move& move, Move::Step step, const schema::Vm& entry);
-  /// True if `host` has been absent for the skip timeout during the move's current step.
-  bool is_gone(const Move& move, int host) const;
-  /// True once the controller stops waiting for the hosts to finish the current step.
-  bool is_step_complete(Move& move);
+  void poll_move(int vm);
+  /// Returns true once the hosts that `vm move --wait` waits for have applied the move.
+  bool is_armed(const Move& move) const;
 
   World& world_;
   protocol::Rollout rollout_;
@@ -94,11 +84,6 @@ class Controller {
   std::array<Stream, kMaxHostCount> streams_;
   /// By VM.
   std::map<int, Move> moves_;
-  /// By VM: the revisions that authorized its last migration, and that retargeted the senders
-  /// before its last withdrawal.
-  std::map<int, uint64_t> authorization_revisions_;
-  /// The latter is by host, because the new host must have the withdrawal too.
-  std::map<int, std::array<uint64_t, kMaxHostCount>> retarget_revisions_;
 };
 
 }  // namespace overlay::simulation

@@ -434,7 +434,8 @@ void move_vm(World& world) {
   const int vm = moves_source ? flow.source_vm : flow.destination_vm;
   if (!has_unmanaged_host(world)) {
     const int new_host = draw_host(world);
-    world.controller.start_move(vm, new_host, world.scheduler.random.draw_chance(0.2));
+    const bool is_forced = world.scheduler.random.draw_chance(0.2);
+    world.controller.start_move(vm, new_host, is_forced, world.scheduler.random.draw_chance(0.1));
   }
 }
 

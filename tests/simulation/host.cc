@@ -68,7 +68,6 @@ void Host::start_if_ready() {
     }
     worker->wake();
   }
-  world_.controller.record_stale_tables();
   world_.record_connectivity();
   world_.start_bursts(index_);
   update_status();
@@ -77,7 +76,7 @@ void Host::start_if_ready() {
 std::vector<std::shared_ptr<Worker>> Host::create_workers(wire::FormatSet build_formats) {
   workers_.clear();
   ports_.clear();
-  move_fences_ = std::make_shared<datapath::MoveFences>();
+  shared_state_ = std::make_shared<datapath::SharedState>();
   std::vector<std::shared_ptr<Worker>> workers;
   const schema::TableUpdate snapshot = state_->get_tables().make_snapshot();
   for (uint32_t index = 0; index < sockets_.size(); ++index) {
@@ -244,11 +243,14 @@ void Host::on_guest_state_changed(int vm) {
   });
 }
 
-void Host::on_guest_arrived(datapath::VmKey vm) {
-  run_in_process(10us, [this, vm] {
-    state_->on_guest_arrived({vm.vni, vm.mac});
-    update_status();
-  });
+void Host::on_move_progress() {
+  run_in_process(10us, [this] { update_status(); });
+}
+
+void Host::wake_worker(uint32_t index) {
+  if (index < workers_.size()) {
+    workers_[index]->wake();
+  }
 }
 
 std::optional<schema::Hello> Host::make_hello() {
@@ -291,7 +293,6 @@ void Host::on_controller_message(const schema::ControllerMessage& message) {
       worker->wake();
     }
     start_if_ready();
-    world_.controller.record_stale_tables();
     world_.record_connectivity();
     world_.start_bursts(index_);
     update_status();
@@ -313,6 +314,7 @@ void Host::update_status() {
     for (const auto& worker : workers_) {
       report.is_assignment_in_effect &= worker->get_engine().is_assignment_in_effect();
       report.is_settling |= worker->get_engine().is_settling();
+      std::ranges::move(worker->get_engine().get_move_reports(), std::back_inserter(report.moves));
     }
     recorded_open_formats_ = report.open_formats;
     state_->on_engine_report(report);

@@ -44,11 +44,12 @@ class Host {
 
   int get_index() const { return index_; }
   HostClock& get_clock() { return clock_; }
-  const std::shared_ptr<datapath::MoveFences>& get_move_fences() const { return move_fences_; }
+  const auto& get_shared_state() const { return shared_state_; }
   Worker& get_worker(uint32_t index) { return *workers_.at(index); }
   GuestPort& get_port(int vm) { return ports_.try_emplace(vm, world_, vm, index_).first->second; }
   uint32_t get_polling_worker(int vm) const { return vm % sockets_.size(); }
-  void on_guest_arrived(datapath::VmKey vm);
+  void on_move_progress();
+  void wake_worker(uint32_t index);
   const auto& get_runtime_record() const { return runtime_record_; }
   void record_fence(protocol::Time time) { fenced_until_ = clock_.to_instant(time); }
 
@@ -105,7 +106,7 @@ class Host {
   wire::FormatSet build_formats_ = wire::to_set(wire::kVxlan);
   std::optional<daemon::HostState> state_;
   std::map<int, GuestPort> ports_;
-  std::shared_ptr<datapath::MoveFences> move_fences_;
+  std::shared_ptr<datapath::SharedState> shared_state_;
   /// Empty until the host is live.
   std::vector<std::shared_ptr<Worker>> workers_;
   bool has_passed_gate_ = false;

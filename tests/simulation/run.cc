@@ -2,6 +2,7 @@
 
 #include "tests/simulation/fate_checker.h"
 #include "tests/simulation/faults.h"
+#include "wire/move_message.h"
 
 namespace overlay::simulation {
 namespace {
@@ -64,8 +65,8 @@ void inject_faults(World& world, std::vector<Fault>& faults) {
       // The middle of an exchange is too short to hit by chance.
       using enum wire::MessageType;
       world.underlay.run_after_message(
-          random.draw_choice({kLeaseRequest, kLeaseReply, kMarker, kMarkerReply, kFenceRequest,
-                              kMoveFlushRequest}),
+          random.draw_choice(
+              {kLeaseRequest, kLeaseReply, kMarker, kMarkerReply, kFenceRequest, wire::kMoveBatch}),
           [=](int, int) { inject_fault(); });
     } else {
       inject_fault();

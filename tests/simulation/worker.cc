@@ -15,7 +15,7 @@ datapath::EngineConfig make_engine_config(World& world, int host, uint32_t worke
                                    .incarnation = world.scheduler.random.draw_bits(),
                                    .worker_index = worker,
                                    .worker_count = world.fleet.hosts[host].worker_count,
-                                   .move_fences = world.hosts[host]->get_move_fences(),
+                                   .shared_state = world.hosts[host]->get_shared_state(),
                                    .runtime_record = world.hosts[host]->get_runtime_record()};
   for (wire::Format format : wire::kFormats) {
     config.codecs[format] = wire::has_format(build_formats, format) ? kAllCodecs[format] : nullptr;
@@ -46,7 +46,8 @@ void Worker::update_ports(const daemon::TableSet& tables) {
                           entry.previous_host_address() == address;
     if (is_local && !attachments_.contains(vm)) {
       GuestPort& port = host_.get_port(vm);
-      const datapath::Engine::PortId id = engine_.attach_port({entry.vni(), entry.mac()}, port);
+      const datapath::Engine::PortId id = engine_.attach_port(
+          {entry.vni(), entry.mac()}, port, host_.get_polling_worker(vm) == index_);
       attachments_[vm] = {&port, id};
     } else if (!is_local && attachments_.contains(vm)) {
       engine_.detach_port(attachments_[vm].id);
@@ -173,7 +174,9 @@ void Worker::on_suspected_too_big(datapath::VmKey vm, wire::Bytes headers, uint3
                                                read_frame_id(headers));
 }
 
-void Worker::on_guest_arrived(datapath::VmKey vm) { host_.on_guest_arrived(vm); }
+void Worker::on_move_progress() { host_.on_move_progress(); }
+
+void Worker::wake_worker(uint32_t worker_index) { host_.wake_worker(worker_index); }
 
 void Worker::on_redirect(uint32_t worker_index, const datapath::InboundPacket& packet) {
   Worker& worker = host_.get_worker(worker_index);

@@ -34,7 +34,8 @@ class Worker final : public datapath::EngineObserver, public std::enable_shared_
                   uint32_t ip_mtu) override;
   void on_suspected_too_big(datapath::VmKey vm, wire::Bytes headers, uint32_t frame_size,
                             uint32_t ip_mtu) override;
-  void on_guest_arrived(datapath::VmKey vm) override;
+  void on_move_progress() override;
+  void wake_worker(uint32_t worker_index) override;
   void on_redirect(uint32_t worker_index, const datapath::InboundPacket& packet) override;
 
  private:

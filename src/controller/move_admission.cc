@@ -1,0 +1,93 @@
+#include "controller/move_admission.h"
+
+#include <fmt/format.h>
+
+#include "inventory/edit.h"
+#include "inventory/validation.h"
+#include "protocol/move_steps.h"
+#include "wire/capability.h"
+
+namespace overlay::controller {
+namespace {
+
+/// The managed hosts among those of `vm` and, if `includes_members`, those of its network.
+std::set<std::string> list_managed_hosts(const inventory::Inventory& inventory,
+                                         const schema::Vm& vm, bool includes_members) {
+  std::set<std::string> names;
+  const auto add_hosts = [&](const schema::Vm& member) {
+    for (const uint32_t address : inventory::get_locations(member)) {
+      const inventory::HostEntry* entry = inventory.find_host(address);
+      if (entry != nullptr && !entry->host.unmanaged()) {
+        names.insert(entry->host.name());
+      }
+    }
+  };
+  add_hosts(vm);
+  if (includes_members) {
+    for (const auto& [mac, member] : inventory.find_network(vm.vni())->vms_by_mac) {
+      add_hosts(*member);
+    }
+  }
+  return names;
+}
+
+/// Rejects `vm` if `is_blocking` holds for any of `hosts` that `change` keeps.
+void reject_blocking_hosts(const schema::InventoryChange& change, const schema::Vm& vm,
+                           const std::set<std::string>& hosts, const auto& is_blocking,
+                           fmt::format_string<std::string> cause,
+                           inventory::RequestError::Kind kind) {
+  std::vector<std::string> names;
+  std::ranges::copy_if(hosts, std::back_inserter(names), [&](const std::string& name) {
+    return is_blocking(name) && std::ranges::count(change.removed_hosts(), name) == 0;
+  });
+  if (!names.empty()) {
+    inventory::reject_entry("vm", vm.name(),
+                            fmt::format(cause, inventory::describe_names("host", names)), kind);
+  }
+}
+
+}  // namespace
+
+void check_new_moves(const FleetState& state, const Presence& presence,
+                     const schema::InventoryChange& change) {
+  std::map<std::string, const schema::Move*> moves;
+  for (const schema::Move& move : change.moves()) {
+    moves[move.vm_name()] = &move;
+  }
+  const auto lacks_routes = [&](const std::string& name) {
+    const auto process = state.processes.find(name);
+    return process != state.processes.end() &&
+           !wire::has_capability(process->second.capabilities(), wire::Capability::kRoutes);
+  };
+  const auto is_absent = [&](const std::string& name) { return !presence.contains(name); };
+  for (const schema::Vm& vm : change.vms()) {
+    const auto move = moves.find(vm.name());
+    if (move == moves.end() || move->second->revision() != change.revision()) {
+      continue;
+    }
+    reject_blocking_hosts(change, vm, list_managed_hosts(state.inventory, vm, true), lacks_routes,
+                          "a live move needs release 0.3.0 or later on {}; upgrade first, or stop "
+                          "the VM and move it with --cold",
+                          inventory::RequestError::kRefused);
+    if (!move->second->is_forced()) {
+      reject_blocking_hosts(change, vm, find_required_hosts(state.inventory, presence, vm, false),
+                            is_absent,
+                            "its move needs {}, now absent; wait, or pass --force to accept that "
+                            "frames are lost there",
+                            inventory::RequestError::kRetryLater);
+    }
+  }
+}
+
+std::set<std::string> find_required_hosts(const inventory::Inventory& inventory,
+                                          const Presence& presence, const schema::Vm& vm,
+                                          bool is_forced) {
+  std::set<std::string> names = list_managed_hosts(inventory, vm, protocol::is_unordered_move(vm));
+  std::erase_if(names, [&](const std::string& name) {
+    return is_forced && !presence.contains(name) &&
+           inventory.find_host(name)->host.address() != inventory::get_final_location(vm);
+  });
+  return names;
+}
+
+}  // namespace overlay::controller

@@ -1,0 +1,20 @@
+// Which hosts a VM move needs.
+#pragma once
+
+#include "controller/fleet_state.h"
+#include "controller/host_directory.h"
+
+namespace overlay::controller {
+
+/// Throws inventory::RequestError if a move that `change` starts cannot start now.
+void check_new_moves(const FleetState& state, const Presence& presence,
+                     const schema::InventoryChange& change);
+
+/// The hosts that must have applied the move of `vm` before its guest migrates: its two hosts,
+/// which tell the others. A move that keeps no order needs all of its network. A forced move needs
+/// no absent host but the new one.
+std::set<std::string> find_required_hosts(const inventory::Inventory& inventory,
+                                          const Presence& presence, const schema::Vm& vm,
+                                          bool is_forced);
+
+}  // namespace overlay::controller

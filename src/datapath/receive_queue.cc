@@ -1,0 +1,87 @@
+#include "datapath/receive_queue.h"
+
+#include <algorithm>
+#include <array>
+
+#include "datapath/port.h"
+
+namespace overlay::datapath {
+
+void ReceiveQueue::append_frames(std::span<const wire::Bytes> frames, protocol::Time now,
+                                 const std::shared_ptr<const TooBigEvent>& too_big_event) {
+  const std::lock_guard lock(mutex_);
+  size_t memory_size = 0;
+  for (const wire::Bytes bytes : frames) {
+    frames_.push_back({now, {bytes.begin(), bytes.end()}, too_big_event});
+    memory_size += frames_.back().get_memory_size();
+  }
+  memory_size_ += memory_size;
+  frame_count_ = frames_.size();
+}
+
+ReceiveQueue::Frame ReceiveQueue::pop_frame() {
+  Frame frame = std::move(frames_.front());
+  frames_.pop_front();
+  memory_size_.fetch_sub(frame.get_memory_size(), std::memory_order_relaxed);
+  return frame;
+}
+
+size_t ReceiveQueue::send_frames(size_t max_count, const Sender& sender) {
+  const std::lock_guard lock(mutex_);
+  std::array<wire::Bytes, kBatchSize> batch;
+  const size_t frame_count = std::min({max_count, batch.size(), frames_.size()});
+  for (size_t index = 0; index < frame_count; ++index) {
+    batch[index] = frames_[index].bytes;
+  }
+  const size_t sent_count = frame_count == 0 ? 0 : sender(std::span(batch).first(frame_count));
+  for (size_t index = 0; index < sent_count; ++index) {
+    pop_frame();
+  }
+  is_stalled = sent_count < frame_count;
+  // Only now may another worker find the queue empty and send directly.
+  frame_count_ = frames_.size();
+  return sent_count;
+}
+
+ReceiveQueue::Frames ReceiveQueue::take_frames(const std::function<bool(const Frame&)>& predicate) {
+  const std::lock_guard lock(mutex_);
+  Frames taken;
+  while (!frames_.empty() && predicate(frames_.front())) {
+    taken.push_back(pop_frame());
+  }
+  frame_count_ = frames_.size();
+  return taken;
+}
+
+ReceiveQueue::Frames ReceiveQueue::copy_frames() const {
+  const std::lock_guard lock(mutex_);
+  return frames_;
+}
+
+void ReceiveQueue::restore_frames(Frames frames) {
+  const std::lock_guard lock(mutex_);
+  Frames merged;
+  for (Frame& frame : frames) {
+    while (!frames_.empty() && frames_.front().enqueued_at <= frame.enqueued_at) {
+      merged.push_back(std::move(frames_.front()));
+      frames_.pop_front();
+    }
+    memory_size_ += frame.get_memory_size();
+    merged.push_back(std::move(frame));
+  }
+  std::ranges::move(frames_, std::back_inserter(merged));
+  frames_ = std::move(merged);
+  frame_count_ = frames_.size();
+}
+
+std::shared_ptr<ReceiveQueue> ReceiveQueues::get_or_create(VmKey vm) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(queues_, [](const auto& entry) { return entry.second.expired(); });
+  std::shared_ptr<ReceiveQueue> queue = queues_[vm].lock();
+  if (!queue) {
+    queues_[vm] = queue = std::make_shared<ReceiveQueue>();
+  }
+  return queue;
+}
+
+}  // namespace overlay::datapath

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "datapath/vm_key.h"
+#include "protocol/time.h"
+
+namespace overlay::datapath {
+
+struct TooBigEvent {
+  std::vector<uint8_t> headers;
+  uint32_t frame_size;
+  uint32_t ip_mtu;
+};
+
+/// The frames that wait for one guest. All workers share it, so a frame that one has queued
+/// precedes whatever any of them receives later.
+class ReceiveQueue {
+ public:
+  struct Frame {
+    size_t get_memory_size() const { return sizeof(Frame) + bytes.size(); }
+
+    protocol::Time enqueued_at;
+    std::vector<uint8_t> bytes;
+    /// Set for a too-big reply. It is raised if the reply leaves the queue for anything but the
+    /// guest.
+    std::shared_ptr<const TooBigEvent> too_big_event = nullptr;
+  };
+  using Frames = std::deque<Frame>;
+  /// Returns how many of the frames the guest has accepted.
+  using Sender = std::function<size_t(std::span<const wire::Bytes>)>;
+
+  bool empty() const { return get_frame_count() == 0; }
+  size_t get_frame_count() const { return frame_count_.load(); }
+  size_t get_memory_size() const { return memory_size_.load(); }
+
+  void append_frames(std::span<const wire::Bytes> frames, protocol::Time now,
+                     const std::shared_ptr<const TooBigEvent>& too_big_event = nullptr);
+  /// Offers up to `max_count` frames, at most kBatchSize, and returns how many were accepted.
+  size_t send_frames(size_t max_count, const Sender& sender);
+  /// Removes the oldest frames while `predicate` holds for them.
+  Frames take_frames(const std::function<bool(const Frame&)>& predicate);
+
+  Frames copy_frames() const;
+  /// `frames` are merged by time, because each worker of release 0.2.0 has its own.
+  void restore_frames(Frames frames);
+
+  /// The guest accepts no more. Otherwise the frames wait for a worker's time, and that worker's
+  /// DeliveryScheduler bounds them.
+  std::atomic<bool> is_stalled = false;
+
+ private:
+  Frame pop_frame();
+
+  mutable std::mutex mutex_;
+  Frames frames_;
+  std::atomic<size_t> frame_count_ = 0;
+  std::atomic<size_t> memory_size_ = 0;
+};
+
+/// The receive queues of one host.
+class ReceiveQueues {
+ public:
+  /// Returns the same object to every worker, for as long as one of them keeps it.
+  std::shared_ptr<ReceiveQueue> get_or_create(VmKey vm);
+
+ private:
+  std::mutex mutex_;
+  std::map<VmKey, std::weak_ptr<ReceiveQueue>> queues_;
+};
+
+}  // namespace overlay::datapath

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "datapath/receive_queue.h"
+#include "datapath/shared_move_state.h"
+
+namespace overlay::datapath {
+
+/// What the workers of one process share.
+struct SharedState {
+  SharedState() {
+    for (std::atomic<protocol::Time>& time : read_times) {
+      time = protocol::kDistantPast;
+    }
+  }
+
+  ReceiveQueues receive_queues;
+  SharedMoveState moves;
+  /// By worker: it has read every packet that arrived before this time. It advances in take-overs.
+  std::array<std::atomic<protocol::Time>, wire::kMaxWorkerCount> read_times;
+};
+
+}  // namespace overlay::datapath

@@ -1,0 +1,95 @@
+#include "protocol/move_steps.h"
+
+#include <algorithm>
+
+namespace overlay::protocol {
+namespace {
+
+ptrdiff_t count_departures(const schema::Vm& vm, uint32_t address) {
+  return std::ranges::count(vm.former_host_addresses(), address);
+}
+
+void record_arrival(schema::Vm& vm) {
+  if (!is_unordered_move(vm)) {
+    vm.set_epoch(vm.next_epoch());
+    if (count_departures(vm, vm.host_address()) < 2) {
+      vm.add_former_host_addresses(vm.host_address());
+    }
+  }
+  vm.set_previous_host_address(vm.host_address());
+  vm.set_host_address(vm.next_host_address());
+  vm.clear_next_host_address();
+  vm.clear_next_epoch();
+}
+
+}  // namespace
+
+MovePhase get_move_phase(const schema::Vm& vm) {
+  if (vm.next_host_address() != 0) {
+    return MovePhase::kArmed;
+  }
+  if (vm.previous_host_address() != 0) {
+    return MovePhase::kArrived;
+  }
+  return vm.former_host_addresses().empty() ? MovePhase::kSettled : MovePhase::kRetired;
+}
+
+bool is_unordered_move(const schema::Vm& vm) {
+  return vm.next_host_address() != 0 ? vm.next_epoch() == 0
+                                     : vm.previous_host_address() != 0 &&
+                                           count_departures(vm, vm.previous_host_address()) == 0;
+}
+
+void arm_move(schema::Vm& vm, uint32_t address, bool is_ordered, uint64_t revision) {
+  vm.set_next_host_address(address);
+  vm.set_next_epoch(is_ordered ? revision : 0);
+  if (!is_ordered) {
+    vm.clear_former_host_addresses();
+  }
+}
+
+void relocate_vm(schema::Vm& vm, uint32_t address, uint64_t revision) {
+  vm.set_host_address(address);
+  vm.set_epoch(revision);
+  vm.clear_next_host_address();
+  vm.clear_next_epoch();
+  vm.clear_previous_host_address();
+}
+
+schema::MoveProgress find_move_progress(
+    const google::protobuf::RepeatedPtrField<schema::MoveReport>& reports, const schema::Vm& vm) {
+  const auto report = std::ranges::find_if(reports, [&](const schema::MoveReport& other) {
+    return other.vm().vni() == vm.vni() && other.vm().mac() == vm.mac();
+  });
+  return report == reports.end() ? schema::MOVE_PROGRESS_NONE : report->progress();
+}
+
+std::optional<std::string_view> advance_move(schema::Vm& vm, const MoveEvidence& evidence) {
+  switch (get_move_phase(vm)) {
+    case MovePhase::kArmed:
+      if (evidence.progress >= schema::MOVE_PROGRESS_ARRIVED) {
+        record_arrival(vm);
+        return "recorded the arrival";
+      }
+      break;
+    case MovePhase::kArrived:
+      if (is_unordered_move(vm) ? evidence.is_saved_everywhere
+                                : evidence.progress >= schema::MOVE_PROGRESS_RETIRED) {
+        vm.clear_previous_host_address();
+        vm.clear_old_interface();
+        return "finished the move";
+      }
+      break;
+    case MovePhase::kRetired:
+      if (evidence.progress >= schema::MOVE_PROGRESS_GRANTED && evidence.is_saved_everywhere) {
+        vm.clear_former_host_addresses();
+        return "released the former hosts";
+      }
+      break;
+    case MovePhase::kSettled:
+      break;
+  }
+  return std::nullopt;
+}
+
+}  // namespace overlay::protocol

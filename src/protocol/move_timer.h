@@ -1,0 +1,51 @@
+#pragma once
+
+#include <algorithm>
+
+#include "protocol/time.h"
+
+namespace overlay::protocol {
+
+/// The only timeout of a move. After this much silence, what the silent host still has is given up.
+inline constexpr Duration kMoveTimeout = std::chrono::seconds(4);
+
+/// Paces the retransmissions of one request. It counts only the intervals that it has scheduled, so
+/// a pause of this host is not taken for another's silence.
+class MoveTimer {
+ public:
+  static constexpr Duration kMinInterval = std::chrono::milliseconds(10);
+
+  /// Returns true, and schedules the next one, if a transmission is due.
+  bool poll(Time now) {
+    if (now < deadline_) {
+      return false;
+    }
+    attempt_ += interval_ != Duration{} ? 1 : 0;
+    waited_ += interval_;
+    interval_ = waited_ >= 2 * kMoveTimeout ? kIdleInterval
+                                            : std::clamp(waited_ / 4, kMinInterval, kMaxInterval);
+    deadline_ = now + interval_;
+    return true;
+  }
+
+  void on_answer() {
+    waited_ = {};
+    attempt_ = 0;
+  }
+
+  bool has_timed_out() const { return waited_ >= kMoveTimeout; }
+  Time get_deadline() const { return deadline_; }
+  /// The number of retransmissions since the last answer.
+  unsigned get_attempt() const { return attempt_; }
+
+ private:
+  static constexpr Duration kMaxInterval = std::chrono::milliseconds(40);
+  static constexpr Duration kIdleInterval = std::chrono::milliseconds(200);
+
+  Time deadline_ = kDistantPast;
+  Duration interval_{};
+  Duration waited_{};
+  unsigned attempt_ = 0;
+};
+
+}  // namespace overlay::protocol

@@ -1,0 +1,81 @@
+#include "protocol/placement.h"
+
+#include <algorithm>
+#include <set>
+
+#include "protocol/move_steps.h"
+
+namespace overlay::protocol {
+
+Location Location::from_message(const wire::VmLocation& message) {
+  return {message.epoch(), message.host(), message.previous_host(), message.is_return()};
+}
+
+wire::VmLocation Location::to_message(wire::MacAddress mac) const {
+  wire::VmLocation message;
+  message.set_mac(mac);
+  message.set_epoch(epoch);
+  message.set_host(host);
+  message.set_previous_host(previous_host);
+  message.set_is_return(is_return);
+  return message;
+}
+
+Placement::Placement(const schema::Vm& entry)
+    : former_hosts_(entry.former_host_addresses().begin(), entry.former_host_addresses().end()) {
+  std::multiset<wire::Ipv4Address> hosts(former_hosts_.begin(), former_hosts_.end());
+  hosts.insert(entry.host_address());
+  listed_ = {entry.epoch(), entry.host_address(), 0,
+             std::ranges::adjacent_find(hosts) != hosts.end()};
+  if (is_unordered_move(entry)) {
+    unordered_host_ = entry.next_host_address() | entry.previous_host_address();
+  } else {
+    listed_.previous_host = entry.previous_host_address();
+    next_ = {entry.next_epoch(), entry.next_host_address(), entry.host_address(),
+             listed_.is_return || hosts.contains(entry.next_host_address())};
+  }
+  current_ = listed_;
+}
+
+bool Placement::is_plausible(const Location& location, uint64_t revision) const {
+  const auto matches = [&](const Location& known) {
+    return location.epoch == known.epoch && location.host == known.host;
+  };
+  return location.host != 0 && (location.epoch > revision || matches(listed_) || matches(next_));
+}
+
+bool Placement::learn_location(const Location& location, uint64_t revision) {
+  if (!is_plausible(location, revision) || !location.is_newer_than(current_)) {
+    return false;
+  }
+  current_ = location;
+  return true;
+}
+
+bool Placement::has_port(wire::Ipv4Address host) const {
+  return host == listed_.host || host == listed_.previous_host || host == next_.host ||
+         host == unordered_host_;
+}
+
+PortRole Placement::get_role(wire::Ipv4Address host) const {
+  if (!has_port(host)) {
+    return PortRole::kNone;
+  }
+  if (host == current_.host || host == unordered_host_) {
+    return PortRole::kCurrent;
+  }
+  return host == get_next().host ? PortRole::kArmed : PortRole::kDeparted;
+}
+
+bool Placement::has_left(wire::Ipv4Address host) const {
+  return (host == listed_.host && host != current_.host) || host == current_.previous_host ||
+         std::ranges::count(former_hosts_, host) != 0;
+}
+
+std::vector<wire::Ipv4Address> Placement::list_hosts() const {
+  std::vector<wire::Ipv4Address> hosts = {current_.host, current_.previous_host, get_next().host};
+  std::erase(hosts, 0);
+  return hosts;
+}
+
+}  // namespace overlay::protocol

@@ -1,0 +1,86 @@
+// Where a VM is, from the tables and from what other hosts have said since.
+#pragma once
+
+#include <vector>
+
+#include "schema/tables.pb.h"
+#include "wire/move_message.h"
+
+namespace overlay::protocol {
+
+struct Location {
+  static Location from_message(const wire::VmLocation& message);
+  wire::VmLocation to_message(wire::MacAddress mac) const;
+
+  /// Within an epoch, the only change is that the previous host is retired.
+  bool is_newer_than(const Location& other) const {
+    return epoch != other.epoch ? epoch > other.epoch
+                                : previous_host == 0 && other.previous_host != 0;
+  }
+  bool operator==(const Location&) const = default;
+
+  /// The table revision that gave the VM this host.
+  uint64_t epoch = 0;
+  wire::Ipv4Address host = 0;
+  /// The host that may still have frames from or for the VM, or 0 once it is retired.
+  wire::Ipv4Address previous_host = 0;
+  /// Since it last settled, the VM has returned to a host, whose earlier frames may be in flight.
+  bool is_return = false;
+};
+
+enum class PortRole : uint8_t {
+  kNone,
+  /// The guest has yet to arrive.
+  kArmed,
+  kCurrent,
+  kDeparted,
+};
+
+class Placement {
+ public:
+  Placement() = default;
+  explicit Placement(const schema::Vm& entry);
+
+  /// False for a location that tables of `revision` contradict.
+  bool is_plausible(const Location& location, uint64_t revision) const;
+  /// Returns true if `location` is plausible and newer than the current one, which it replaces.
+  bool learn_location(const Location& location, uint64_t revision);
+
+  const Location& get_current() const { return current_; }
+  /// What the tables alone say.
+  const Location& get_listed() const { return listed_; }
+  /// The location for which the VM is armed. Its host is 0 if there is none.
+  Location get_next() const { return next_.epoch > current_.epoch ? next_ : Location(); }
+  /// The other host of a move from an unmanaged host or of release 0.2.0, or 0. Such a move follows
+  /// the tables alone, and keeps no order.
+  wire::Ipv4Address get_unordered_host() const { return unordered_host_; }
+
+  /// Every host has saved the location, so routes need no grant.
+  bool is_settled() const { return former_hosts_.empty() && current_.epoch == listed_.epoch; }
+  /// The VM was settled on its previous host.
+  bool was_settled() const {
+    return former_hosts_.empty() || former_hosts_ == std::vector{current_.previous_host};
+  }
+  bool is_moving() const { return !is_settled() || next_.host != 0 || unordered_host_ != 0; }
+  /// True if the tables give the VM a port on `host`.
+  bool has_port(wire::Ipv4Address host) const;
+  PortRole get_role(wire::Ipv4Address host) const;
+  /// True if the VM has left `host` since it last settled, even if it has returned.
+  bool has_left(wire::Ipv4Address host) const;
+  /// True if frames of the VM may still, or already, come from `host`.
+  bool may_send_from(wire::Ipv4Address host) const {
+    return host != 0 && (host == current_.host || host == current_.previous_host ||
+                         host == get_next().host || host == unordered_host_);
+  }
+  /// The current, previous and next host, as far as they exist.
+  std::vector<wire::Ipv4Address> list_hosts() const;
+
+ private:
+  Location current_;
+  Location listed_;
+  Location next_;
+  wire::Ipv4Address unordered_host_ = 0;
+  std::vector<wire::Ipv4Address> former_hosts_;
+};
+
+}  // namespace overlay::protocol
