@@ -70,7 +70,8 @@ class PortScheduler {
         round_duration += turn.duration;
       }
       account.is_backlogged = turn.is_backlogged;
-      if (turn.ends_round || round_duration >= kSliceDuration) {
+      if (turn.ends_round ||
+          round_duration >= (turn.is_backlogged ? kSliceDuration : kMaxLightDuration)) {
         is_contended_ = true;
         break;
       }
@@ -97,6 +98,8 @@ class PortScheduler {
  private:
   /// Above one broadcast to 1,000 hosts. A longer turn was preempted.
   static constexpr protocol::Duration kMaxCharge = std::chrono::milliseconds(10);
+  /// A round that ends early costs extra polls, so ports that keep up may make it longer.
+  static constexpr protocol::Duration kMaxLightDuration = 3 * kSliceDuration;
   static constexpr protocol::Duration kLightLead = std::chrono::milliseconds(1);
 
   protocol::Duration virtual_time_{};

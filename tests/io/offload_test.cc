@@ -46,7 +46,6 @@ TEST_P(OffloadTest, SegmenterRefusesInconsistentHeaders) {
   using Change = void (*)(tap::OffloadHeader&);
   for (const Change change : std::initializer_list<Change>{
            [](auto& header) { header.segment_size = 0; },
-           [](auto& header) { header.segment_size = wire::kMaxFrameSize; },
            [](auto& header) { header.flags = 0; },
            [](auto& header) { header.checksum_start = 20; },
            [](auto& header) { header.checksum_start = 65535; },

@@ -40,6 +40,9 @@ set_tests_properties(build_previous_release PROPERTIES FIXTURES_SETUP previous_r
 add_scenario_test(mixed-releases EXTENDED OPTIONS --previous-release ${previous_release_directory}/bin)
 set_tests_properties(scenario_mixed-releases PROPERTIES FIXTURES_REQUIRED previous_release)
 
+add_scenario_test(broadcast-storm EXTENDED OPTIONS --generators 3)
+add_scenario_test(floods EXTENDED OPTIONS --generators 4 --fabric-threads 2)
+
 # These options reproduced a defect.
 add_scenario_test(filters-and-moves OPTIONS --seed 415 --uplink af-xdp)
 add_scenario_test(filters-and-sizes EXTENDED OPTIONS --seed 101)

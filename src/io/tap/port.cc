@@ -14,7 +14,7 @@
 #include "io/tap/interface.h"
 #include "io/tap/segmenter.h"
 #include "io/tap/stack_isolation.h"
-#include "wire/inner_frame.h"
+#include "wire/headers.h"
 
 namespace overlay::io {
 namespace {
@@ -22,11 +22,11 @@ namespace {
 using tap::OffloadHeader;
 
 /// A 64 KiB IP packet with its offload and link headers.
-constexpr size_t kMaxPacketSize = (size_t{64} << 10) + 64;
+constexpr size_t kMaxPacketSize = sizeof(OffloadHeader) + datapath::kMaxGuestFrameSize;
 /// A batch reads no further packet once it has filled this much of the buffer.
 constexpr size_t kReadLimit = 2 * kMaxPacketSize;
 /// Leaves room for segments behind a packet that was read just below the limit.
-constexpr size_t kBufferSize = kReadLimit + 2 * kMaxPacketSize + wire::kMaxFrameSize;
+constexpr size_t kBufferSize = kReadLimit + 3 * kMaxPacketSize;
 
 class TapPort final : public Port {
  public:
@@ -99,7 +99,7 @@ size_t TapPort::receive(std::span<wire::Bytes> frames) {
   size_t count = 0;
   for (size_t read_count = 0; count < frames.size();) {
     uint8_t* output = buffer_.get() + offset;
-    if (segmenter_ && offset + wire::kMaxFrameSize <= kBufferSize) {
+    if (segmenter_ && offset + kMaxPacketSize <= kBufferSize) {
       const size_t size = segmenter_->write_segment(segment_index_++, output);
       frames[count++] = {output, size};
       offset += size;
@@ -137,7 +137,7 @@ wire::Bytes TapPort::accept_packet(wire::MutableBytes packet) {
       segmenter_ = tap::Segmenter::parse_packet(header, frame);
       segmented_packet_ = packet;
       segment_index_ = 0;
-    } else if (frame.size() <= wire::kMaxFrameSize && tap::complete_checksum(header, frame)) {
+    } else if (tap::complete_checksum(header, frame)) {
       return frame;
     }
   }

@@ -3,7 +3,6 @@
 #include "io/copy.h"
 #include "io/tap/ip_size.h"
 #include "wire/headers.h"
-#include "wire/inner_frame.h"
 
 namespace overlay::io::tap {
 
@@ -43,8 +42,7 @@ std::optional<Segmenter> Segmenter::parse_packet(const OffloadHeader& header, wi
   const size_t headers_size = header.checksum_start + tcp_size;
   if (link.ether_type != (segmenter.is_ipv4_ ? wire::kEtherTypeIpv4 : wire::kEtherTypeIpv6) ||
       link.size + min_ip_size > header.checksum_start || tcp_size < kTcpHeaderSize ||
-      headers_size >= frame.size() ||
-      std::min(frame.size(), headers_size + header.segment_size) > wire::kMaxFrameSize) {
+      headers_size >= frame.size()) {
     return std::nullopt;
   }
   segmenter.headers_ = frame.first(headers_size);

@@ -13,7 +13,7 @@ bool complete_checksum(const OffloadHeader& header, wire::MutableBytes frame);
 /// Splits a TCP packet into checksummed frames, as a NIC with segmentation offload does.
 class Segmenter {
  public:
-  /// Empty unless `frame` is a TCP packet whose segments are at most wire::kMaxFrameSize.
+  /// Empty unless `frame` is a TCP packet that agrees with `header`.
   static std::optional<Segmenter> parse_packet(const OffloadHeader& header, wire::Bytes frame);
 
   size_t get_segment_count() const { return (payload_.size() + segment_size_ - 1) / segment_size_; }
