@@ -35,6 +35,7 @@ struct Options {
   uint32_t guest_thread_count = 1;
   double warm_up_seconds = 1;
   double seconds = 2;
+  double offered_fps = 0;
   WorkloadOptions workload{
       .seed = 1, .flow_count = 50000, .peer_count = 2, .window = 1024, .frame_sizes = {64}};
   bool use_hugepages = false;
@@ -254,7 +255,7 @@ class Generator {
   std::deque<Mirror> mirrors_;
   std::deque<GuestGroup> groups_;
   /// 0 in a closed loop.
-  double offered_fps_ = 0;
+  double offered_fps_ = options_.offered_fps;
   Clock::time_point phase_start_time_;
   std::atomic<bool> is_sending_ = false;
   std::atomic<size_t> idle_thread_count_ = 0;
@@ -272,6 +273,7 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--guest-threads", options.guest_thread_count)->check(CLI::Range(1, 64));
   app.add_option("--warm-up-seconds", options.warm_up_seconds)->check(CLI::Range(0.0, 600.0));
   app.add_option("--seconds", options.seconds)->check(CLI::Range(0.01, 600.0));
+  app.add_option("--fps", options.offered_fps, "Send at this rate instead of in a closed loop");
   app.add_option("--seed", options.workload.seed);
   app.add_option("--flows", options.workload.flow_count)->check(CLI::Range(64, 65535));
   app.add_option("--peers", options.workload.peer_count)->check(CLI::Range(1, 65535));

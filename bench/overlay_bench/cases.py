@@ -23,6 +23,8 @@ class Setup:
     # See generator/cpu_placement.h.
     uses_nearest_cpus: bool = True
     workload: Literal["frames", "tcp", "ping"] = "frames"
+    # A constant rate, at which only the forwarding process is charged. 0 saturates the switch.
+    offered_fps: int = 0
     # For TCP: the guests' own CPU time is charged too.
     counts_guest_time: bool = True
     # Long enough for a switch that installs flows to see every one.
@@ -83,6 +85,7 @@ def list_cases(has_vpp: bool = False) -> list[Case]:
     adopted = small.replace(uplink="udp", port="adopted")
     tcp = adopted.replace(workload="tcp", vm_count=1)
     vhost_tcp = tcp.replace(port="vhost-user", counts_guest_time=False)
+    light = wide.replace(offered_fps=7500, min_warm_up_s=3)
     compare_with_userspace = _compare_with_vpp if has_vpp else _compare_with_ovs
     return [
         compare_with_userspace("vhost-64", small),
@@ -107,6 +110,8 @@ def list_cases(has_vpp: bool = False) -> list[Case]:
         _compare_with_ovs("af-xdp-1-peer", single.replace(uplink="af-xdp")),
         _compare_with_ovs("af-xdp-400-peers", wide.replace(uplink="af-xdp")),
         _compare_with_kernel("tcp-stream", tcp.replace(port="tap", is_mixed=False)),
+        _compare_with_kernel("light-load", light),
+        _compare_with_kernel("light-load-udp", light.replace(uplink="udp")),
         Case("mixed-formats", "overlayd, all VXLAN", small, small.replace(is_mixed=False)),
         Case("4-workers", "overlayd, 1 worker", parallel.replace(worker_count=4), parallel),
     ]

@@ -111,7 +111,7 @@ def _format_run(run: Measurement) -> str:
     details = run.details
     if "round_trip_ms" in details:
         return f"{details['round_trip_ms']:.3f} ms"
-    notes = [f"{run.fps / 1e6:.3f} M on {run.core_count:.2f} cores"]
+    notes = [f"{run.fps / 1e6:.3f} M on {run.core_count:.3f} cores"]
     if "bits_per_second" in details:
         notes.append(f"{details['bits_per_second'] / 1e9:.1f} Gbit/s")
     if "core_latency_ns" in details:

@@ -35,7 +35,9 @@ def _list_generator_arguments(trial: Trial, attachments: Attachments) -> list[st
         "--guests": attachments.guests, "--uplinks": attachments.uplinks,
         "--cpus": trial.generator_cpus, "--sizes": setup.frame_sizes,
         "--switch-cpu": trial.switch_cpus if uses_nearest_cpus else [],
-        "--host-pids": [process.pid for process in trial.processes],
+        "--host-pids": [process.pid for process in trial.processes
+                        if not setup.offered_fps or process.name == "host"],
+        "--fps": [setup.offered_fps] if setup.offered_fps else [],
         "--guest-threads": [setup.guest_thread_count], "--peers": [setup.peer_count],
         "--window": [settings.window * setup.worker_count], "--seed": [trial.seed],
         "--seconds": [settings.seconds],
@@ -62,6 +64,8 @@ async def measure_frame_rate(trial: Trial) -> Measurement:
     attachments = await SWITCH_STARTERS[trial.setup.switch](trial)
     sample = json.loads(await trial.run_profiled(*_list_generator_arguments(trial, attachments)))
     check_sample(sample, trial.setup.is_mixed)
-    # A worker that sleeps is charged its whole core, as one that polls is.
-    core_count = max(sample["host_cpu_seconds"] / sample["seconds"], trial.setup.worker_count)
+    core_count = sample["host_cpu_seconds"] / sample["seconds"]
+    if not trial.setup.offered_fps:
+        # A saturated worker that sleeps is charged its whole core, as one that polls is.
+        core_count = max(core_count, trial.setup.worker_count)
     return Measurement(2 * sample["received_frames"] / sample["seconds"], core_count, sample)
