@@ -20,8 +20,11 @@ constexpr uint32_t kTickMs = 100;
 constexpr uint32_t kDefaultMaxSilenceMs = 7000;
 constexpr uint32_t kIdleTickCountPerPing = 20;
 constexpr size_t kMaxErrorLength = 300;
-constexpr size_t kMaxCounterCount = 128;
-constexpr int kMaxListedBadPathCount = 64;
+/// The pause after an update, for each host that got it. Changes accumulate meanwhile, so a busy
+/// network of 1,000 hosts costs each of them some 30 updates a second, whatever the rate of
+/// changes.
+constexpr auto kUpdatePausePerHost = std::chrono::microseconds(100);
+constexpr Clock::duration kMaxUpdatePause = std::chrono::milliseconds(35);
 constexpr int kMaxFailedVmCount = 64;
 constexpr size_t kMaxUrgentTelemetryKeyCount = 16;
 
@@ -123,52 +126,6 @@ std::set<std::string> add_witnesses(const inventory::Inventory& inventory,
     }
   }
   return names;
-}
-
-schema::HostCounters summarize_counters(const schema::Hello& hello,
-                                        const schema::HostTelemetry& telemetry) {
-  schema::HostCounters summary;
-  summary.set_incarnation(hello.incarnation());
-  for (const auto& [name, value] : telemetry.counters()) {
-    if (value != 0 && inventory::is_valid_name(name) &&
-        summary.counters().size() < kMaxCounterCount) {
-      (*summary.mutable_counters())[name] = value;
-    }
-  }
-  for (const schema::PeerReport& peer : telemetry.peers()) {
-    if (peer.is_unreachable()) {
-      summary.set_unreachable_count(summary.unreachable_count() + 1);
-    } else if (peer.is_fallback()) {
-      summary.set_fallback_count(summary.fallback_count() + 1);
-    }
-    summary.set_bad_path_count(summary.bad_path_count() + peer.bad_paths_size());
-  }
-  return summary;
-}
-
-schema::HostPeers summarize_peers(schema::HostTelemetry& telemetry) {
-  auto& peers = *telemetry.mutable_peers();
-  std::sort(peers.pointer_begin(), peers.pointer_end(),
-            [](const auto* left, const auto* right) { return left->address() < right->address(); });
-  schema::HostPeers summary;
-  for (int index = 0; index < std::min<int>(peers.size(), inventory::kMaxHostCount); ++index) {
-    const schema::PeerReport& peer = peers[index];
-    summary.add_addresses(peer.address());
-    if (peer.is_unreachable()) {
-      summary.add_formats((peer.answering_formats() & wire::kAllFormats) | kUnreachableFlag);
-    } else {
-      summary.add_formats((peer.active_formats() & wire::kAllFormats) |
-                          (peer.is_fallback() ? kFallbackFlag : 0));
-    }
-    summary.add_path_mtus(peer.min_path_mtu());
-    for (const schema::BadPath& path : peer.bad_paths()) {
-      if (summary.bad_paths_size() < kMaxListedBadPathCount) {
-        summary.add_bad_path_addresses(peer.address());
-        *summary.add_bad_paths() = path;
-      }
-    }
-  }
-  return summary;
 }
 
 }  // namespace
@@ -319,6 +276,9 @@ void HostSessions::send_updates(const FleetState& state, inventory::DirtyKeys& d
     published_revision_ = can_send_tables ? state.inventory.get_revision() : published_revision_;
     return;
   }
+  if (!needs_full_update_ && (sender_.is_busy() || Clock::now() < next_update_time_)) {
+    return;
+  }
   if (!encoder_ || encoder_revision_ != state.inventory.get_revision()) {
     encoder_.emplace(state.inventory);
     encoder_revision_ = state.inventory.get_revision();
@@ -336,6 +296,9 @@ void HostSessions::send_updates(const FleetState& state, inventory::DirtyKeys& d
       }
     }
   }
+  next_update_time_ =
+      Clock::now() +
+      std::min<Clock::duration>(sender_.flush_messages() * kUpdatePausePerHost, kMaxUpdatePause);
   if (can_send_tables) {
     dirty_keys = {};
     published_revision_ = state.inventory.get_revision();
@@ -372,7 +335,7 @@ void HostSessions::send_update(const FleetState& state, const inventory::DirtyKe
     }
   }
   if (message.ByteSizeLong() != 0) {
-    session.stream->send(std::move(message));
+    sender_.queue_message(session.stream, std::move(message));
   }
 }
 
@@ -419,14 +382,12 @@ void HostSessions::publish_telemetry(store::EphemeralStore& ephemeral_store) {
   store::EphemeralStore::Values urgent_values;
   for (auto& [name, session] : sessions_) {
     if (auto telemetry = session.stream->take_telemetry()) {
-      const schema::HostCounters counters =
-          summarize_counters(session.stream->get_hello(), *telemetry);
-      const bool has_failures = counters.fallback_count() + counters.unreachable_count() != 0;
+      const bool has_failures = telemetry->has_failures;
       const bool is_urgent = std::exchange(session.has_failures, has_failures) != has_failures &&
                              urgent_values.size() < kMaxUrgentTelemetryKeyCount;
       store::EphemeralStore::Values& target = is_urgent ? urgent_values : values;
-      target[kCountersKeyPrefix + name] = counters.SerializeAsString();
-      target[kPeersKeyPrefix + name] = summarize_peers(*telemetry).SerializeAsString();
+      target[kCountersKeyPrefix + name] = std::move(telemetry->counters);
+      target[kPeersKeyPrefix + name] = std::move(telemetry->peers);
     }
   }
   ephemeral_store.set_values(values, store::EphemeralStore::kBackground);

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "controller/fleet_state.h"
-#include "controller/host_stream.h"
+#include "controller/update_sender.h"
 #include "inventory/table_encoder.h"
 #include "store/ephemeral_store.h"
 
@@ -33,7 +33,8 @@ class HostSessions {
   schema::MoveProgress get_move_progress(const std::string& host_name, const schema::Vm& vm,
                                          uint64_t revision) const;
 
-  /// Brings every host up to `state`, which must be committed. Clears `dirty_keys` once sent.
+  /// Brings every host up to `state`, which must be committed. Clears `dirty_keys` once sent,
+  /// which takes further calls while the last update is still being sent.
   void send_updates(const FleetState& state, inventory::DirtyKeys& dirty_keys);
   /// Call after send_updates().
   void publish_presence(store::EphemeralStore& ephemeral_store);
@@ -79,6 +80,8 @@ class HostSessions {
   /// Hosts other than those of the dirty keys may need an update.
   bool needs_full_update_ = true;
   uint64_t published_revision_ = 0;
+  UpdateSender sender_;
+  Clock::time_point next_update_time_;
   /// Kept for one revision, so that hosts that join one after another share its cache.
   std::optional<inventory::TableEncoder> encoder_;
   uint64_t encoder_revision_ = 0;

@@ -33,7 +33,7 @@ std::optional<schema::HostStatus> HostStream::take_status() {
   return std::exchange(status_, std::nullopt);
 }
 
-std::optional<schema::HostTelemetry> HostStream::take_telemetry() {
+std::optional<TelemetrySummary> HostStream::take_telemetry() {
   const std::scoped_lock lock(mutex_);
   return std::exchange(telemetry_, std::nullopt);
 }
@@ -102,8 +102,12 @@ grpc::Status HostStream::check_message() const {
 void HostStream::OnReadDone(bool is_ok) {
   ++received_count_;
   const grpc::Status status = is_ok ? check_message() : grpc::Status::CANCELLED;
+  std::optional<TelemetrySummary> telemetry;
   if (!status.ok()) {
     close(status);
+  } else if (incoming_.has_telemetry()) {
+    telemetry = summarize_telemetry(hello_, *incoming_.mutable_telemetry());
+    incoming_.Clear();
   } else if (incoming_.has_hello()) {
     hello_ = std::move(*incoming_.mutable_hello());
     hello_.set_build_formats(hello_.build_formats() & wire::kAllFormats);
@@ -117,8 +121,8 @@ void HostStream::OnReadDone(bool is_ok) {
   const bool is_urgent = incoming_.has_status() || close_status_;
   if (status.ok() && incoming_.has_status()) {
     status_ = std::move(*incoming_.mutable_status());
-  } else if (status.ok() && incoming_.has_telemetry()) {
-    telemetry_ = std::move(*incoming_.mutable_telemetry());
+  } else if (telemetry) {
+    telemetry_ = std::move(telemetry);
   }
   const std::string host_name = hello_.host_name();
   HostStreamListener& listener = listener_;

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <optional>
 
+#include "controller/telemetry_summary.h"
 #include "schema/host_api.grpc.pb.h"
 
 namespace overlay::controller {
@@ -35,7 +36,7 @@ class HostStream : public grpc::ServerBidiReactor<schema::HostMessage, schema::C
   const schema::Hello& get_hello() const { return hello_; }
   /// Each returns what arrived last since the previous call.
   std::optional<schema::HostStatus> take_status();
-  std::optional<schema::HostTelemetry> take_telemetry();
+  std::optional<TelemetrySummary> take_telemetry();
   bool is_closed() const;
   uint64_t get_received_count() const { return received_count_; }
 
@@ -64,7 +65,7 @@ class HostStream : public grpc::ServerBidiReactor<schema::HostMessage, schema::C
 
   mutable std::mutex mutex_;
   std::optional<schema::HostStatus> status_;
-  std::optional<schema::HostTelemetry> telemetry_;
+  std::optional<TelemetrySummary> telemetry_;
   /// The front message is being written.
   std::deque<schema::ControllerMessage> outgoing_;
   /// Once set, Finish() has been called or follows the write in progress.

@@ -44,6 +44,8 @@ std::unique_ptr<grpc::Server> start_server(
   builder.RegisterService(&host_service);
   builder.RegisterService(&operator_service);
   builder.SetMaxReceiveMessageSize(kMaxRequestSize);
+  // The default of 2 would end and start a thread for nearly every concurrent operator call.
+  builder.SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, 64);
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
   // This also limits the round trip of a link. A silent host is found sooner, by its session.
   builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, 3000);

@@ -61,7 +61,8 @@ void Replica::run(const std::stop_token& stop_token, const std::function<void()>
   std::exception_ptr fatal_error;
   while (!stop_token.stop_requested() && !fatal_error) {
     std::unique_lock lock(inbox_mutex_);
-    is_inbox_signalled_.wait_for(lock, stop_token, kTickInterval,
+    const bool has_unsent_updates = !dirty_keys_.is_empty() && state_.lost_revision == 0;
+    is_inbox_signalled_.wait_for(lock, stop_token, has_unsent_updates ? 0ms : kTickInterval,
                                  [&] { return inbox_.is_signalled; });
     inbox = std::exchange(inbox_, {});
     lock.unlock();

@@ -275,9 +275,18 @@ std::set<std::string> Inventory::find_affected_hosts(const schema::InventoryChan
       }
     }
   }
-  for (const uint32_t address : addresses) {
-    if (const HostEntry* host = find_host(address)) {
-      names.insert(host->host.name());
+  // The names of most hosts are cheaper to filter than to sort.
+  if (addresses.size() * 4 > hosts_.size()) {
+    for (const auto& [name, entry] : hosts_) {
+      if (addresses.contains(entry.host.address())) {
+        names.insert(names.end(), name);
+      }
+    }
+  } else {
+    for (const uint32_t address : addresses) {
+      if (const HostEntry* host = find_host(address)) {
+        names.insert(host->host.name());
+      }
     }
   }
   for (const std::string& name : change.removed_hosts()) {

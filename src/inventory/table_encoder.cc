@@ -9,6 +9,25 @@ void add_removed_vm(schema::TableUpdate& update, uint32_t vni, uint64_t mac) {
   key.set_mac(mac);
 }
 
+/// The dirty networks that the host has or had, found from the smaller side.
+std::set<uint32_t> find_dirty_vnis(const HostEntry& host, const DirtyKeys& dirty_keys,
+                                   const SentKeys& sent_keys) {
+  std::set<uint32_t> vnis;
+  if (dirty_keys.networks.size() * 4 < host.vnis.size()) {
+    for (const auto& [vni, dirty] : dirty_keys.networks) {
+      if (host.vnis.contains(vni) || sent_keys.vnis.contains(vni)) {
+        vnis.insert(vni);
+      }
+    }
+    return vnis;
+  }
+  for (const std::set<uint32_t>* own_vnis : {&host.vnis, &sent_keys.vnis}) {
+    std::ranges::copy_if(*own_vnis, std::inserter(vnis, vnis.end()),
+                         [&](uint32_t vni) { return dirty_keys.networks.contains(vni); });
+  }
+  return vnis;
+}
+
 }  // namespace
 
 TableEncoder::TableEncoder(const Inventory& inventory) : inventory_(inventory) {
@@ -52,12 +71,16 @@ std::optional<std::string> TableEncoder::encode_delta(const HostEntry& host,
     }
   }
 
-  std::erase_if(sent_keys.vnis, [&](uint32_t vni) {
+  for (const uint32_t vni : find_dirty_vnis(host, dirty_keys, sent_keys)) {
+    const DirtyKeys::Network& dirty = dirty_keys.networks.at(vni);
     if (host.vnis.contains(vni)) {
-      return false;
+      const bool is_new = sent_keys.vnis.insert(vni).second;
+      append_network(vni, is_new ? nullptr : &dirty, host.host.address(), sent_keys, output);
+      continue;
     }
+    sent_keys.vnis.erase(vni);
     header.add_removed_networks(vni);
-    std::set<uint64_t> macs = dirty_keys.networks.at(vni).macs;
+    std::set<uint64_t> macs = dirty.macs;
     if (const NetworkEntry* network = inventory_.find_network(vni)) {
       for (const auto& [mac, vm] : network->vms_by_mac) {
         macs.insert(mac);
@@ -65,15 +88,6 @@ std::optional<std::string> TableEncoder::encode_delta(const HostEntry& host,
     }
     for (const uint64_t mac : macs) {
       add_removed_vm(header, vni, mac);
-    }
-    return true;
-  });
-
-  for (const uint32_t vni : host.vnis) {
-    if (const auto dirty = dirty_keys.networks.find(vni); dirty != dirty_keys.networks.end()) {
-      const bool is_new = sent_keys.vnis.insert(vni).second;
-      append_network(vni, is_new ? nullptr : &dirty->second, host.host.address(), sent_keys,
-                     output);
     }
   }
 

@@ -3,12 +3,16 @@
 
 Run as root: tests/control/measure_changes.py [HOST_COUNT [RATE]]
 """
+import contextlib
 import subprocess
 import sys
 import tempfile
 from pathlib import Path
 
 from control_environment import BIN_DIRECTORY, prepare_environment
+
+# One process handles about 15,000 updates a second, which would be the limit.
+FLEET_PROCESS_COUNT = 8
 
 
 def measure_changes(cluster, host_count, rate):
@@ -20,7 +24,10 @@ def measure_changes(cluster, host_count, rate):
     cluster.run_ctl("apply", path)
     small = ["--networks", len(inventory["networks"]) - 1]
     spanning = ["--first-network", 0, "--hosts", min(host_count, 1000)]
-    with MockFleet(cluster, path, "--telemetry"):
+    with contextlib.ExitStack() as stack:
+        for index in range(FLEET_PROCESS_COUNT):
+            stack.enter_context(MockFleet(cluster, path, "--telemetry", "--first", str(index),
+                                          "--stride", str(FLEET_PROCESS_COUNT)))
         cluster.run_ctl("wait", "--timeout", 170)
         for label, options in [
             ("small networks", [*small, "--hosts", host_count, "--rate", rate]),

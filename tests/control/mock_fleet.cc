@@ -28,6 +28,8 @@ struct Options {
   std::vector<std::string> endpoints;
   std::string blocked_rack;
   bool sends_telemetry = false;
+  int first_index = 0;
+  int stride = 1;
 };
 
 class MockHost : public grpc::ClientBidiReactor<schema::HostMessage, schema::ControllerMessage> {
@@ -205,8 +207,8 @@ class MockHost : public grpc::ClientBidiReactor<schema::HostMessage, schema::Con
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   const inventory::InventoryFile file = inventory::parse_inventory_file(options.inventory_file);
   std::deque<MockHost> hosts;
-  for (const schema::Host& host : file.spec.hosts()) {
-    hosts.emplace_back(options, host, hosts.size());
+  for (int index = options.first_index; index < file.spec.hosts_size(); index += options.stride) {
+    hosts.emplace_back(options, file.spec.hosts(index), hosts.size());
   }
   std::thread([&] {
     constexpr size_t kTicksPerSecond = 20;
@@ -247,6 +249,8 @@ int main(int argc, char** argv) {
   app.add_option("--inventory", options.inventory_file)->required();
   app.add_option("--credentials", options.credentials_directory)->required();
   app.add_option("--controller", options.endpoints)->delimiter(',')->required();
+  app.add_option("--first", options.first_index, "The index of the first host to run");
+  app.add_option("--stride", options.stride, "Run one host in this many");
   app.add_flag("--telemetry", options.sends_telemetry, "Report traffic to every peer");
   app.add_option("--blocked-rack", options.blocked_rack, "Report fallbacks toward this rack");
   return overlay::common::run_program(app, argc, argv,

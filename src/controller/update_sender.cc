@@ -1,0 +1,48 @@
+#include "controller/update_sender.h"
+
+namespace overlay::controller {
+
+UpdateSender::UpdateSender() {
+  for (Worker& worker : workers_) {
+    worker.thread = std::jthread(
+        [this, &worker](const std::stop_token& token) { send_until_stopped(worker, token); });
+  }
+}
+
+void UpdateSender::queue_message(std::shared_ptr<HostStream> stream,
+                                 schema::ControllerMessage message) {
+  const size_t index = std::hash<std::string>()(stream->get_hello().host_name()) % workers_.size();
+  workers_[index].queued.emplace_back(std::move(stream), std::move(message));
+}
+
+size_t UpdateSender::flush_messages() {
+  size_t count = 0;
+  for (Worker& worker : workers_) {
+    if (worker.queued.empty()) {
+      continue;
+    }
+    count += worker.queued.size();
+    unsent_count_ += worker.queued.size();
+    const std::scoped_lock lock(worker.mutex);
+    std::ranges::move(worker.queued, std::back_inserter(worker.flushed));
+    worker.queued.clear();
+    worker.has_flushed.notify_one();
+  }
+  return count;
+}
+
+void UpdateSender::send_until_stopped(Worker& worker, const std::stop_token& stop_token) {
+  std::unique_lock lock(worker.mutex);
+  while (worker.has_flushed.wait(lock, stop_token, [&] { return !worker.flushed.empty(); })) {
+    Messages messages = std::exchange(worker.flushed, {});
+    lock.unlock();
+    for (auto& [stream, message] : messages) {
+      stream->send(std::move(message));
+    }
+    unsent_count_ -= messages.size();
+    messages.clear();
+    lock.lock();
+  }
+}
+
+}  // namespace overlay::controller
