@@ -1,0 +1,167 @@
+#include <tuple>
+
+#include "model/moves/steps.h"
+
+namespace overlay::model {
+namespace {
+
+void add_route_steps(Expansion& expansion, int host, int source, int destination) {
+  const State& state = expansion.state;
+  const Bounds& bounds = expansion.bounds;
+  const Route& route = state.hosts[host].ports[source].routes[destination];
+  const int source_epoch = get_epoch(state.get_version(host, source));
+  const int target_epoch = get_epoch(state.get_version(host, destination));
+  const Request& request = state.requests[source][destination][source_epoch][target_epoch];
+  const auto add_step = [&](std::string_view name) -> State& {
+    return expansion.add_step(StepKind::kProtocol, {name, {host, source, destination}});
+  };
+  const auto get_route = [&](State& next) -> Route& {
+    return next.hosts[host].ports[source].routes[destination];
+  };
+
+  if (route.is_confirmed == 0 &&
+      (state.get_guest_host(source) == host || !bounds.has_rule(Rule::kConfirmSource))) {
+    get_route(add_step("confirm (host, source, destination)")).is_confirmed = 1;
+  }
+  if (route.is_source_drained == 0 && state.get_previous_host(host, source) != kNoHost &&
+      bounds.has_rule(Rule::kAwaitSource)) {
+    return;
+  }
+  const int previous_host = state.get_previous_host(host, destination);
+  const Location& target = state.get_location(host, destination);
+  const bool is_cut = state.hosts[target.host].ports[destination].grants[source].exists != 0;
+  if (route.is_previous_drained == 0 && !is_cut && bounds.has_rule(Rule::kDrainPreviousHost) &&
+      !is_drained(state, host, previous_host, source, destination)) {
+    if (State* next = expansion.add_timeout(
+            state.is_silent(previous_host),
+            {"TIMEOUT drain (host, source, destination)", {host, source, destination}})) {
+      get_route(*next).is_previous_drained = 1;
+      next->may_lose[source] |= 1 << destination;
+    }
+    return;
+  }
+  const bool is_target_drained = is_drained(state, host, target.host, source, destination);
+  const bool is_return = (state.get_location(host, source).is_return | target.is_return) != 0;
+  const bool has_news =
+      request.phase == Request::kUnsent || (is_target_drained && request.is_target_drained == 0);
+  if (has_news && (is_target_drained || !is_return || !bounds.has_rule(Rule::kDrainBeforeReturn))) {
+    State& next = add_step("request (host, source, destination)");
+    Request& sent = next.requests[source][destination][source_epoch][target_epoch];
+    sent = {std::max(sent.phase, Request::kSent), is_target_drained};
+    get_route(next).is_previous_drained = 1;
+  }
+  if (request.phase == Request::kGranted && route.is_granted == 0) {
+    Route& next = get_route(add_step("open (host, source, destination)"));
+    next.is_granted = next.is_previous_drained = 1;
+  }
+}
+
+/// True if `vm` has left `target`, `host` does not know it, and the log takes no more frames.
+bool is_lease_withheld(const State& state, int host, int target, int vm) {
+  const int last_epoch = get_epoch(state.get_version(target, vm));
+  for (int epoch = get_epoch(state.get_version(host, vm)) + 1; epoch <= last_epoch; ++epoch) {
+    if (state.vms[vm].locations[epoch].previous_host == target &&
+        (epoch < last_epoch || !state.is_departed(target, vm) ||
+         state.hosts[target].ports[vm].is_gate_closed != 0)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+/// `recipients` is a mask of the VMs whose copy of `copy.frame` the packet is.
+void add_transmission(Expansion& expansion, int host, int target, Copy copy, int recipients) {
+  const Frame& frame = expansion.state.frames.items[copy.frame];
+  for (int vm = 0; vm < expansion.bounds.vm_count; ++vm) {
+    if (has_bit(recipients, vm) && is_lease_withheld(expansion.state, host, target, vm) &&
+        expansion.bounds.has_rule(Rule::kWithholdLease)) {
+      return;
+    }
+  }
+  State& next = expansion.add_step(
+      StepKind::kProtocol, {copy.destination == kBroadcast ? "send shared copy (frame, from, to)"
+                                                           : "send (frame, from, to)",
+                            {copy.frame, host, target}});
+  auto& unsent = next.hosts[host].ports[frame.source].unsent;
+  Byte& inherited_count = next.hosts[host].ports[frame.source].inherited_count;
+  for (int index = unsent.size; index-- > 0;) {
+    if (unsent.items[index].frame == copy.frame &&
+        has_bit(recipients, unsent.items[index].destination)) {
+      unsent.remove_at(index);
+      inherited_count -= index < inherited_count ? 1 : 0;
+    }
+  }
+  const auto lane = static_cast<Byte>(frame.source * (kBroadcast + 1) + frame.destination);
+  next.packets.push_back({static_cast<Byte>(host), static_cast<Byte>(target), lane, copy});
+  const auto get_path = [](const Packet& packet) {
+    return std::tuple(packet.from, packet.to, packet.lane);
+  };
+  const auto last = next.packets.items.begin() + next.packets.size - 1;
+  std::rotate(
+      std::ranges::upper_bound(next.packets.items.begin(), last, get_path(*last), {}, get_path),
+      last, last + 1);
+}
+
+/// True if the broadcasts of `source` for the VMs on `target` take one packet.
+bool shares_copies(const Expansion& expansion, int host, int source, int target) {
+  const State& state = expansion.state;
+  for (int vm = 0; vm < expansion.bounds.vm_count; ++vm) {
+    if (vm != source && state.needs_route(host, source, vm) &&
+        (state.get_location(host, vm).host == target ||
+         state.get_previous_host(host, vm) == target) &&
+        expansion.bounds.has_rule(Rule::kDirectedCopies)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+void add_transmit_steps(Expansion& expansion, int host, int source) {
+  const State& state = expansion.state;
+  const Port& port = state.hosts[host].ports[source];
+  // By frame and host: the VMs whose flow has the frame next, on an open route.
+  std::array<std::array<int, kMaxHostCount>, kMaxFrameCount> shared_recipients = {};
+  int seen_destinations = 0;
+  for (const Copy& copy : port.unsent) {
+    const Route& route = port.routes[copy.destination];
+    const bool is_first = !has_bit(seen_destinations, copy.destination);
+    seen_destinations |= 1 << copy.destination;
+    if (!is_first || (state.needs_route(host, source, copy.destination) &&
+                      (route.is_granted & route.is_confirmed) == 0)) {
+      continue;
+    }
+    const int target = state.get_location(host, copy.destination).host;
+    if (state.frames.items[copy.frame].destination == kBroadcast &&
+        shares_copies(expansion, host, source, target)) {
+      shared_recipients[copy.frame][target] |= 1 << copy.destination;
+    } else {
+      add_transmission(expansion, host, target, copy, 1 << copy.destination);
+    }
+  }
+  for (Byte frame = 0; frame < state.frames.size; ++frame) {
+    for (int target = 0; target < expansion.bounds.host_count; ++target) {
+      const int recipients = shared_recipients[frame][target];
+      const bool is_complete = std::ranges::none_of(port.unsent, [&](const Copy& copy) {
+        return copy.frame == frame && !has_bit(recipients, copy.destination) &&
+               state.get_location(host, copy.destination).host == target;
+      });
+      if (recipients != 0 && is_complete) {
+        add_transmission(expansion, host, target, {frame, kBroadcast}, recipients);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+void add_sender_steps(Expansion& expansion, int host, int source) {
+  for (int destination = 0; destination < expansion.bounds.vm_count; ++destination) {
+    if (expansion.bounds.has_flow(source, destination) &&
+        expansion.state.needs_route(host, source, destination)) {
+      add_route_steps(expansion, host, source, destination);
+    }
+  }
+  add_transmit_steps(expansion, host, source);
+}
+
+}  // namespace overlay::model
