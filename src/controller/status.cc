@@ -220,13 +220,14 @@ class WaitChecker {
   void check_host(const std::string& name, const HostRollout& host) {
     const auto progress = presence_.find(name);
     const bool is_connected = progress != presence_.end();
+    const bool is_required = std::ranges::count(request_.required_hosts(), name) != 0;
     // An unmanaged host that runs overlayd, as during an adoption, is waited for.
-    if (!is_connected &&
-        (!host.is_managed || (request_.skips_absent_hosts() &&
-                              std::ranges::count(request_.required_hosts(), name) == 0))) {
+    if (!is_connected && (!host.is_managed || (request_.skips_absent_hosts() && !is_required))) {
       return;
     }
+    // A host of a move must still have the port after a reboot.
     const auto revision_field = request_.needs_settled_revision() ? &HostProgress::settled_revision
+                                : is_required                     ? &HostProgress::saved_revision
                                                                   : &HostProgress::applied_revision;
     if (request_.has_revision() && state_.lost_revision != 0 && !request_.skips_absent_hosts()) {
       response_.set_failure("the store was restored; apply the current inventory file");

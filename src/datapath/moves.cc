@@ -43,10 +43,10 @@ void Moves::on_placement_changing(Vm& vm, const protocol::Placement& placement) 
           moves_.released);
     }
   }
-  if (vm.host == moves_.get_address() && new_host != vm.host && !placement.is_settled()) {
-    moves_.shared.use_gate(vm.key, [&](protocol::DepartureGate& gate) {
-      gate.on_departure(placement.get_current().epoch);
-    });
+  if ((vm.host == moves_.get_address()) != (new_host == moves_.get_address()) &&
+      !placement.is_settled()) {
+    moves_.shared.use_gate(
+        vm.key, [&](protocol::MoveGate& gate) { gate.on_move(placement.get_current().epoch); });
   }
   const PortRole old_role = vm.placement.get_role(moves_.get_address());
   const PortRole role = placement.get_role(moves_.get_address());

@@ -4,8 +4,8 @@
 // new host pulls what the old one has. No other host, and no controller, is waited for.
 #pragma once
 
-#include "datapath/departure_notices.h"
 #include "datapath/message_handler.h"
+#include "datapath/move_notices.h"
 #include "datapath/moving_port.h"
 
 namespace overlay::datapath {
@@ -71,7 +71,7 @@ class Moves final : public VmListener, public MessageHandler {
 
   MoveContext moves_;
   Transmitter& transmitter_;
-  DepartureNotices notices_;
+  MoveNotices notices_;
   std::set<VmKey> moving_vms_;
   std::map<VmKey, MovingPort> ports_;
   /// The networks of which a VM has changed since follow_tables().

@@ -107,7 +107,7 @@ void SharedMoveState::on_lease_requested(wire::Ipv4Address peer, protocol::Time 
 bool SharedMoveState::close_gate(VmKey vm, const std::vector<wire::Ipv4Address>& peers,
                                  protocol::Time now) {
   const std::lock_guard lock(mutex_);
-  protocol::DepartureGate& gate = gates_[vm];
+  protocol::MoveGate& gate = gates_[vm];
   const bool is_quiet = std::ranges::all_of(peers, [&](wire::Ipv4Address peer) {
     return now >=
            gate.get_quiet_time(peer, lease_times_.try_emplace(peer, started_at_).first->second);

@@ -13,7 +13,7 @@
 #include <variant>
 
 #include "datapath/vm_key.h"
-#include "protocol/departure_gate.h"
+#include "protocol/move_gate.h"
 #include "protocol/route.h"
 #include "protocol/runtime_record.h"
 
@@ -67,7 +67,8 @@ class SharedMoveState {
   /// when that may have changed.
   bool is_applied(uint64_t sequence, uint32_t worker);
 
-  /// Calls `function` with the gate of a VM that has left this host, and returns its result.
+  /// Calls `function` with the gate of a VM that has left or reached this host, and returns its
+  /// result.
   template <typename Function>
   auto use_gate(VmKey vm, const Function& function) {
     const std::lock_guard lock(mutex_);
@@ -95,7 +96,7 @@ class SharedMoveState {
   std::array<Worker, wire::kMaxWorkerCount> workers_;
   uint32_t worker_count_ = 0;
   uint64_t sequence_ = 0;
-  std::map<VmKey, protocol::DepartureGate> gates_;
+  std::map<VmKey, protocol::MoveGate> gates_;
   /// An earlier process may have granted any peer a lease until this time.
   protocol::Time started_at_ = protocol::kDistantPast;
   std::map<wire::Ipv4Address, protocol::Time> lease_times_;

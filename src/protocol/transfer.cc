@@ -36,12 +36,10 @@ std::optional<uint64_t> TransferLog::get_session() const {
 
 bool TransferLog::on_pull(const wire::PullRequest& request) {
   const bool is_new = std::ranges::count(state_.sessions(), request.session()) == 0;
-  if (!is_new && request.session() != get_session()) {
-    return false;
-  }
   unanswered_session_ = request.session();
-  if (request.log_id() != 0 && request.log_id() != state_.id()) {
-    // The answer shows that this host has restarted.
+  // The answer makes the reader begin another session.
+  if ((!is_new && request.session() != get_session()) ||
+      (request.log_id() != 0 && request.log_id() != state_.id())) {
     return false;
   }
   if (is_new) {
@@ -114,7 +112,7 @@ std::vector<wire::TransferChunk> TransferLog::poll_chunks(Duration resend_interv
   if (pulled_session && (chunks.empty() || pulled_session != get_session())) {
     wire::TransferChunk& answer = chunks.emplace_back();
     answer.set_session(*pulled_session);
-    answer.set_log_id(state_.id());
+    answer.set_log_id(pulled_session == get_session() ? state_.id() : 0);
   }
   return chunks;
 }
@@ -144,8 +142,9 @@ std::vector<wire::TransferRecord> TransferReader::on_chunk(const wire::TransferC
     return records;
   }
   timer_.on_answer();
-  if (state_.log_id() != 0 && chunk.log_id() != state_.log_id()) {
-    // A new session excludes the chunks of the old host's earlier process.
+  if (chunk.log_id() == 0 || (state_.log_id() != 0 && chunk.log_id() != state_.log_id())) {
+    // The old host has restarted, or has seen a delayed pull. A new session excludes its old
+    // chunks.
     *this = TransferReader(state_.session() + 1);
     return records;
   }

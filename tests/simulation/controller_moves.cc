@@ -34,11 +34,11 @@ void Controller::start_move(int vm, int new_host, bool is_forced, bool is_cancel
 }
 
 bool Controller::is_armed(const Move& move) const {
-  const auto has_applied = [&](int host) {
-    return streams_[host].status.applied_revision() >= move.revision;
+  const auto has_saved = [&](int host) {
+    return streams_[host].status.saved_revision() >= move.revision;
   };
-  return has_applied(move.new_host) &&
-         (has_applied(move.old_host) || (move.is_forced && !streams_[move.old_host].has_joined));
+  return has_saved(move.new_host) &&
+         (has_saved(move.old_host) || (move.is_forced && !streams_[move.old_host].has_joined));
 }
 
 void Controller::poll_move(int vm) {

@@ -8,14 +8,15 @@
 
 namespace overlay::protocol {
 
-/// Keeps a sender that has missed a VM's move from sending its frames to the host that it has left.
+/// Keeps a sender that has missed a VM's move, or has forgotten it in a reboot, from sending by the
+/// old location. The old host would lose its frames, and the new one would repeat its broadcasts.
 ///
 /// A host sends only under a lease. So the old host need not wait for a silent one beyond that
 /// lease, provided that it tells the host of the move before it grants another.
-class DepartureGate {
+class MoveGate {
  public:
-  /// The VM has left this host, for the location of `epoch`.
-  void on_departure(uint64_t epoch) {
+  /// The VM has left or reached this host in `epoch`.
+  void on_move(uint64_t epoch) {
     if (epoch > epoch_) {
       *this = {};
       epoch_ = epoch;
@@ -26,7 +27,7 @@ class DepartureGate {
   /// A peer that has restarted may have forgotten.
   bool is_informed(wire::Ipv4Address peer, uint64_t incarnation) const;
   bool has_acknowledged(wire::Ipv4Address peer) const { return peers_.contains(peer); }
-  /// True if the port's log still takes the frames of `peer`, so that it may send uninformed.
+  /// True if `peer` may send uninformed: its routes have no grant yet, and the old host still logs.
   bool is_open_for(wire::Ipv4Address peer) const { return is_open_ && !has_acknowledged(peer); }
 
   /// When no frame that `peer` sent uninformed is left in the underlay.

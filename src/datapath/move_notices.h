@@ -6,11 +6,11 @@
 
 namespace overlay::datapath {
 
-/// Tells the hosts of a network where the VMs are that have left this host, and withholds leases
-/// from those that may not know. See protocol::DepartureGate.
-class DepartureNotices {
+/// Tells the hosts of a network where the VMs are that have left or reached this host, and
+/// withholds leases from those that may not know. See protocol::MoveGate.
+class MoveNotices {
  public:
-  explicit DepartureNotices(MoveContext& moves) : moves_(moves) {}
+  explicit MoveNotices(MoveContext& moves) : moves_(moves) {}
 
   void follow_tables(const std::set<VmKey>& moving_vms);
   bool may_grant_lease(wire::Ipv4Address peer, uint64_t incarnation);
@@ -19,7 +19,7 @@ class DepartureNotices {
   void send_notices();
 
  private:
-  struct DepartedVm {
+  struct MovedVm {
     const Vm* vm = nullptr;
     std::set<wire::Ipv4Address> members = {};
     protocol::MoveTimer timer = {};
@@ -29,7 +29,7 @@ class DepartureNotices {
   void send_notice(const Vm& vm, wire::Ipv4Address peer, unsigned attempt);
 
   MoveContext& moves_;
-  std::map<VmKey, DepartedVm> departed_vms_;
+  std::map<VmKey, MovedVm> moved_vms_;
   unsigned lease_notice_count_ = 0;
 };
 
