@@ -55,24 +55,28 @@ common::FileDescriptor detach_process() {
   std::_Exit(WIFEXITED(status) ? WEXITSTATUS(status) : common::kExitFailure);
 }
 
-Config resolve_underlay_mtu(Config config) {
+Config complete_config(Config config) {
+  check_credential_files(config);
   if (config.underlay_mtu == 0) {
     config.underlay_mtu = io::find_underlay_mtu(config.uplink);
   }
   return config;
 }
 
-int run_daemon(const Config& config, Daemon::StartMode mode, bool should_detach) {
-  if (mode == Daemon::StartMode::kHandover) {
-    // The old process still serves. On a saturated machine, this step waits for forwarding, which
-    // spreads out the rest of the start too.
-    std::async(std::launch::async, [&config] {
-      ::setpriority(PRIO_PROCESS, ::gettid(), kLowestPriority);
-      check_credential_files(config);
-    }).get();
-  } else {
-    check_credential_files(config);
-  }
+/// While the old process serves, nothing is urgent. On a saturated machine this step waits for
+/// forwarding, which spreads out the rest of the start too.
+Config complete_config_at_lowest_priority(const Config& config) {
+  const auto run_step = [&config] {
+    ::setpriority(PRIO_PROCESS, ::gettid(), kLowestPriority);
+    return complete_config(config);
+  };
+  return std::async(std::launch::async, run_step).get();
+}
+
+int run_daemon(const Config& file_config, Daemon::StartMode mode, bool should_detach) {
+  const Config config = mode == Daemon::StartMode::kHandover
+                            ? complete_config_at_lowest_priority(file_config)
+                            : complete_config(file_config);
   // Debian's Abseil otherwise takes one global lock for every lock in gRPC.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   common::FileDescriptor parent = should_detach ? detach_process() : common::FileDescriptor();
@@ -180,7 +184,7 @@ int run_command_line(int argc, char** argv) {
       check_credential_files(config);
       fmt::print("{} is valid\n", config_file);
     } else {
-      return run_daemon(resolve_underlay_mtu(config),
+      return run_daemon(config,
                         is_handover ? Daemon::StartMode::kHandover : Daemon::StartMode::kColdStart,
                         should_detach);
     }

@@ -10,14 +10,14 @@ import pytest
 from daemon_fleet import TIMEOUT, VNI, wait_until
 from tap_guest import FrameStream
 
-# System calls of the new process, as (name, occurrence).
+# System calls of the new process, as (name, occurrence). The second sendmsg is a netlink request.
 STEPS = {
     "prepare": ("recvmsg", 1),
     "load": ("recvmsg", 2),
-    "freeze": ("sendmsg", 2),
+    "freeze": ("sendmsg", 3),
     "commit": ("rt_sigpending", 2),
-    "ready": ("sendmsg", 3),
-    "complete": ("sendmsg", 4),
+    "ready": ("sendmsg", 4),
+    "complete": ("sendmsg", 5),
 }
 
 
