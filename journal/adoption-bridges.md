@@ -40,6 +40,15 @@ the relay.
 - `overlayd` keeps the maps itself. A separate agent would spare it `CAP_SYS_ADMIN`, but a host could
   then confirm a rule change that a dead agent had not applied.
 
+## Unlisted addresses behind other hosts
+
+The first check refused every learned address that no VM has, and then refused healthy fleets: a
+bridge sends IGMP and IPv6 packets of its own. An ARP probe for the peer's underlay address would tell
+the two apart, but not once that peer is adopted, and it puts frames into tenant networks. So `sync`
+gives the bridges a recognizable address. For fleets that have not run it for an ageing time, a
+random address that nobody answers gets a warning. An idle container can fall into that class; its own
+host's `take-over` refuses it exactly.
+
 ## GRO and offloads
 
 The VXLAN devices now stay up, so GRO merges inner TCP segments before tc sees them. 0.2.0 turned GRO

@@ -62,7 +62,11 @@ void sync_entries(const Arguments& arguments) {
   Netlink netlink;
   const std::vector<Link> links = netlink.list_links();
   get_address_holder(links, view.address);
-  FdbPlan plan = plan_fdb_changes(view, read_stock_networks(netlink, links));
+  const std::vector<StockNetwork> networks = read_stock_networks(netlink, links);
+  if (!arguments.is_dry_run) {
+    set_host_macs(netlink, view, networks);
+  }
+  FdbPlan plan = plan_fdb_changes(view, networks);
   if (arguments.adoption.is_forced) {
     std::ranges::move(plan.foreign_removals, std::back_inserter(plan.changes));
   } else {

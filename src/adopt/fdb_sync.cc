@@ -79,6 +79,22 @@ void apply_fdb_changes(Netlink& netlink, std::span<const FdbChange> changes) {
   }
 }
 
+uint64_t get_host_mac(uint32_t host_address) { return uint64_t{0x024f} << 32 | host_address; }
+
+void set_host_macs(Netlink& netlink, const HostView& view, std::span<const StockNetwork> networks) {
+  const uint64_t mac = get_host_mac(view.address);
+  for (const StockNetwork& network : networks) {
+    if (!view.networks_by_vni.contains(network.vni) || !network.bridge.address_texts.empty()) {
+      continue;
+    }
+    for (const Link* link : {&network.bridge, &network.vxlan_device}) {
+      if (link->mac != mac) {
+        netlink.set_mac(link->ifindex, mac);
+      }
+    }
+  }
+}
+
 std::string format_fdb_change(const FdbChange& change) {
   const FdbEntry& entry = change.entry;
   const char* addition_verb = entry.mac == 0 ? "append" : "replace";

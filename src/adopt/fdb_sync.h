@@ -28,6 +28,13 @@ struct FdbPlan {
 /// Leaves out the networks whose VNI is not in the inventory.
 FdbPlan plan_fdb_changes(const HostView& view, std::span<const StockNetwork> networks);
 void apply_fdb_changes(Netlink& netlink, std::span<const FdbChange> changes);
+/// A stock host sends IGMP and IPv6 packets of its own into each network, and its peers learn their
+/// source address. This one tells a take-over there that no guest is behind it.
+uint64_t get_host_mac(uint32_t host_address);
+/// Gives that address to the VXLAN devices and bridges of the inventory's networks, unless the
+/// bridge has an IP address.
+void set_host_macs(Netlink& netlink, const HostView& view, std::span<const StockNetwork> networks);
+
 /// Returns a line of input for `bridge -batch`.
 std::string format_fdb_change(const FdbChange& change);
 

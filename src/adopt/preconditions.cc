@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <linux/if_link.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -17,6 +18,7 @@ using common::format_mac;
 
 /// The inner Ethernet header and the outer IPv4, UDP and VXLAN headers.
 constexpr uint32_t kVxlanOverhead = 50;
+constexpr uint64_t kLocallyAdministeredBit = uint64_t{2} << 40;
 
 /// The bridge and its ports keep forwarding, so their other settings keep their effect.
 class NetworkCheck {
@@ -93,7 +95,7 @@ class NetworkCheck {
 
   void check_remote_entries() {
     const Link& tunnel = network_.vxlan_device;
-    std::set<uint64_t> unlisted_macs;
+    std::map<uint64_t, bool> is_unanswered_by_mac;
     for (const FdbEntry& entry : network_.fdb_entries) {
       if (entry.has_overrides) {
         add_problem("{} forwards {} with its own UDP port, VNI, next hop or IPv6 address",
@@ -102,11 +104,17 @@ class NetworkCheck {
       if (entry.ifindex == tunnel.ifindex && entry.mac != 0 &&
           !view_.remote_address_by_mac.contains(entry.mac) &&
           std::ranges::count(view_.local_vms, entry.mac, &LocalVm::mac) == 0 &&
-          !context_.ignored_macs.contains(entry.mac)) {
-        unlisted_macs.insert(entry.mac);
+          !context_.ignored_macs.contains(entry.mac) && !is_host_mac(entry.mac)) {
+        is_unanswered_by_mac[entry.mac] |= entry.is_unanswered;
       }
     }
-    for (const uint64_t mac : unlisted_macs) {
+    for (const auto& [mac, is_unanswered] : is_unanswered_by_mac) {
+      // This is how the bridge of a host that has not run `sync` looks.
+      if (is_unanswered && (mac & kLocallyAdministeredBit) != 0) {
+        spdlog::warn("{} will drop the frames of {}, which no VM has and no guest has answered",
+                     tunnel.name, format_mac(mac));
+        continue;
+      }
       add_problem(
           "{0} leads to MAC address {1}, which no VM of VNI {2} has; add it to the inventory, or "
           "pass --ignore-mac {1} if it is that of another host's bridge",
@@ -115,6 +123,11 @@ class NetworkCheck {
   }
 
  private:
+  bool is_host_mac(uint64_t mac) const {
+    const auto address = static_cast<uint32_t>(mac);
+    return mac == get_host_mac(address) && context_.view.fleet_addresses.contains(address);
+  }
+
   template <typename... Arguments>
   void add_problem(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
     problems_.push_back(fmt::format(format, std::forward<Arguments>(arguments)...));

@@ -163,6 +163,12 @@ int append_fdb_entry(nl_msg* message, void* entries) {
   }
   if ((neighbor->ndm_state & (NUD_PERMANENT | NUD_NOARP)) == 0) {
     entry.kind = FdbEntry::Kind::kLearned;
+    if (attributes[NDA_CACHEINFO] != nullptr) {
+      // Ages in units of 10 ms. The margin covers the round trip of a request and its reply.
+      constexpr uint32_t kReplyMargin = 5;
+      const auto* ages = static_cast<const nda_cacheinfo*>(nla_data(attributes[NDA_CACHEINFO]));
+      entry.is_unanswered = ages->ndm_used > ages->ndm_updated + kReplyMargin;
+    }
   } else if (!entry.remote_address && (neighbor->ndm_state & NUD_PERMANENT) != 0) {
     entry.kind = FdbEntry::Kind::kBridgeAddress;
   }
@@ -271,6 +277,14 @@ void Netlink::set_link_up(int ifindex, bool is_up) {
 void Netlink::set_queue_length(int ifindex, uint32_t packet_count) {
   change_link(socket_.get(), ifindex,
               [&](rtnl_link* changes) { rtnl_link_set_txqlen(changes, packet_count); });
+}
+
+void Netlink::set_mac(int ifindex, uint64_t mac) {
+  const uint64_t bytes = htobe64(mac << 16);
+  const std::unique_ptr<nl_addr, decltype(&nl_addr_put)> address(
+      nl_addr_build(AF_LLC, &bytes, ETH_ALEN), nl_addr_put);
+  change_link(socket_.get(), ifindex,
+              [&](rtnl_link* changes) { rtnl_link_set_addr(changes, address.get()); });
 }
 
 void Netlink::set_mtu(int ifindex, uint32_t mtu) {

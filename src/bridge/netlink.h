@@ -64,6 +64,8 @@ struct FdbEntry {
   Kind kind = Kind::kStatic;
   /// It has its own UDP port, VNI or next hop, or an IPv6 destination.
   bool has_overrides = false;
+  /// Of a learned entry: the address has sent frames since a frame last went to it.
+  bool is_unanswered = false;
 
   // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads a defaulted comparison.
   auto operator<=>(const FdbEntry&) const = default;
@@ -91,6 +93,7 @@ class Netlink {
   Link get_link(const std::string& name);
   void set_link_up(int ifindex, bool is_up);
   void set_queue_length(int ifindex, uint32_t packet_count);
+  void set_mac(int ifindex, uint64_t mac);
   void set_mtu(int ifindex, uint32_t mtu);
   void add_alternative_name(int ifindex, const std::string& name);
   void add_veth_pair(const std::string& name, const std::string& peer_name);

@@ -4,5 +4,9 @@ overlay_add_proto(overlay_control_schema FILES inventory.proto waves.proto LIBRA
 overlay_add_proto(overlay_operator_api GRPC FILES operator_api.proto LIBRARIES overlay_control_schema)
 overlay_add_proto(overlay_store_schema FILES store.proto LIBRARIES overlay_operator_api overlay_host_api)
 
+# For the clients of the operator API.
+install(FILES diagnostics.proto inventory.proto operator_api.proto tables.proto waves.proto
+  DESTINATION ${CMAKE_INSTALL_DATADIR}/overlay/schema)
+
 add_library(overlay_message_json STATIC message_json.cc)
 target_link_libraries(overlay_message_json PUBLIC nlohmann_json::nlohmann_json protobuf::libprotobuf)

@@ -5,3 +5,4 @@ overlay_add_test(adopt_test
 include(../interop/lab_tests.cmake)
 add_lab_tests(adopt test_commands.py)
 add_lab_tests(adopt test_bridges.py)
+add_lab_tests(adopt test_libvirt.py)

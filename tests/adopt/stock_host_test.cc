@@ -222,6 +222,20 @@ TEST_F(StockHostTest, TakeOverNamesAnUnlistedAddressBehindAnotherHost) {
   EXPECT_THAT(list_problems({0x00005e000107}), IsEmpty());
 }
 
+TEST_F(StockHostTest, TakeOverAcceptsTheAddressesOfOtherHostsBridges) {
+  set_host_macs(netlink_, build_view(""), read_networks());
+  EXPECT_EQ(netlink_.get_link("br7").mac, 0x024fc0000201);
+  run_shell("bridge fdb add 02:4f:c0:00:02:02 dev vx7 master dynamic");
+  EXPECT_THAT(list_problems(), IsEmpty());
+
+  const std::string learn_address = "bridge fdb replace 3a:00:00:00:00:01 dev vx7 master dynamic";
+  run_shell(learn_address);
+  EXPECT_THAT(list_problems(), ElementsAre(HasSubstr("3a:00:00:00:00:01")));
+  // `use` refreshes the entry as a further frame from that address does.
+  run_shell("sleep 0.1; " + learn_address + " use");
+  EXPECT_THAT(list_problems(), IsEmpty());
+}
+
 TEST_F(StockHostTest, ImportFollowsAVmToItsNewInterfaceAndDoesNotReuseItsEntry) {
   run_shell(R"(
     ip link set vnet0 down; ip link set vnet0 name vnet1

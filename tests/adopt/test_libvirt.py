@@ -5,14 +5,14 @@ import uuid
 from pathlib import Path
 
 from qemu_guest import IMAGE_DIRECTORY, MEMORY_KIB, SOURCE_DIRECTORY, EchoTransfer
-from running_lab import BIN_DIRECTORY, format_vm, start_lab, wait_until
+from running_lab import BIN_DIRECTORY, format_fleet, format_vm, start_lab, wait_until
 
 # The VMs "first" and "second" make the lab create the bridges.
-SCENARIO = ('fleet = { hosts = 3, controllers = 1, build = "stock" }\n'
-            'networks = [{ name = "tenant", vni = 7, rules = [{ source_tag = 9, allow = false }] }]\n'
+SCENARIO = (format_fleet(3).replace("[fleet]", '[fleet]\nbuild = "stock"')
+            + "rules = [{ source_tag = 9, allow = false }]\n"
             + format_vm("client", "h0", "192.168.7.1") + format_vm("first", "h1", "192.168.7.11")
             + format_vm("second", "h2", "192.168.7.12"))
-GUEST_MAC = "52:54:00:00:00:02"
+GUEST_MAC = "52:54:00:77:00:02"
 GUEST_IP = "192.168.7.2"
 BLOCKED_IP = "192.168.7.66"
 FILTER = f"""
@@ -48,7 +48,8 @@ def run_virsh(lab, host, *arguments, **options):
 
 
 def start_libvirtd(lab, host, directory):
-    lab.start_command(host, "unshare", "--mount", "--uts", Path(__file__).parent / "run-libvirtd",
+    lab.start_command(host, "unshare", "--uts", "--pid", "--fork", "--mount-proc",
+                      Path(__file__).parent / "run-libvirtd",
                       host, lab.info["hosts"][host]["runtime_directory"], BIN_DIRECTORY)
     wait_until(lambda: run_virsh(lab, host, "uri", check=False).returncode == 0, "libvirtd runs")
     run_virsh(lab, host, "nwfilter-define", directory / "filter.xml")

@@ -40,6 +40,11 @@ def test_systemd_accepts_the_units(prefix):
     assert len(units) == 3 and result.returncode == 0 and "overlay" not in result.stderr
 
 
+def test_schema_of_the_operator_api_compiles_by_itself(prefix, tmp_path):
+    subprocess.run(["protoc", f"--python_out={tmp_path}", "schema/operator_api.proto"],
+                   cwd=prefix / "share" / "overlay", check=True)
+
+
 def test_example_configuration_matches_generated_credentials(prefix, tmp_path):
     subprocess.run([prefix / "bin" / "overlayctl", "credentials", tmp_path / "credentials",
                     "--host", "host-1"], check=True)

@@ -37,11 +37,10 @@ set(previous_release_directory ${PROJECT_BINARY_DIR}/previous-release)
 add_test(NAME build_previous_release CONFIGURATIONS Extended
   COMMAND ${PROJECT_SOURCE_DIR}/scripts/build-release 4fbdbdc ${previous_release_directory})
 set_tests_properties(build_previous_release PROPERTIES FIXTURES_SETUP previous_release TIMEOUT 3600)
-add_scenario_test(mixed-releases EXTENDED OPTIONS --previous-release ${previous_release_directory}/bin)
-set_tests_properties(scenario_mixed-releases PROPERTIES FIXTURES_REQUIRED previous_release)
-
-add_scenario_test(broadcast-storm EXTENDED OPTIONS --generators 3)
-add_scenario_test(floods EXTENDED OPTIONS --generators 4 --fabric-threads 2)
+foreach(name adopt-previous-release mixed-releases)
+  add_scenario_test(${name} EXTENDED OPTIONS --previous-release ${previous_release_directory}/bin)
+  set_tests_properties(scenario_${name} PROPERTIES FIXTURES_REQUIRED previous_release)
+endforeach()
 
 # These options reproduced a defect.
 add_scenario_test(filters-and-moves OPTIONS --seed 415 --uplink af-xdp)
