@@ -86,7 +86,7 @@ bool flush_daemon(const std::filesystem::path& runtime_directory,
     error = exception.what();
   }
   if (!error.empty()) {
-    spdlog::error(
+    spdlog::warn(
         "overlayd still holds frames or lacks their acknowledgement, for example for a dead peer "
         "(--force proceeds): {}",
         error);

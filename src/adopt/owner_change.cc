@@ -16,13 +16,17 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto kFlushTimeout = 500ms;
-constexpr auto kEchoTimeout = 500ms;
+/// For the flush and for the echoes. An attempt that exceeds it is cancelled, and the next has
+/// twice as long.
+constexpr std::chrono::milliseconds kFirstTimeout = 32ms;
+constexpr std::chrono::milliseconds kMaxTimeout = 512ms;
 /// Lets a packet that passed the classifier just before the gate closed reach its queue.
 constexpr auto kClassifierExitDelay = 100us;
 
-void run_steps(Gate& gate, Steering& steering, EchoProber& prober, const OwnerChange& change) {
-  const std::set<uint32_t> responsive_peers = prober.probe_peers(change.peers, kEchoTimeout);
+/// Returns true if the old paths are empty. The gate is closed afterwards.
+bool drain_old_paths(Gate& gate, EchoProber& prober, const OwnerChange& change,
+                     std::chrono::milliseconds timeout) {
+  const std::set<uint32_t> responsive_peers = prober.probe_peers(change.peers, kMaxTimeout);
   if (responsive_peers.size() < change.peers.size()) {
     spdlog::warn(
         "{} of {} peers answer no ICMP echo; only --path-delay-spread-us orders frames to them",
@@ -31,20 +35,35 @@ void run_steps(Gate& gate, Steering& steering, EchoProber& prober, const OwnerCh
   spdlog::debug("closing the gate");
   gate.close_gate();
   std::this_thread::sleep_for(kClassifierExitDelay);
-  gate.extend_deadline(kFlushTimeout);
-  if (change.flush_old_owner(kFlushTimeout)) {
-    spdlog::debug("the old owner is flushed");
-    gate.extend_deadline(kEchoTimeout + change.path_delay_spread);
-    prober.probe_peers(responsive_peers, kEchoTimeout);
-    spdlog::debug("the peers have answered");
-    std::this_thread::sleep_for(change.path_delay_spread);
-    if (change.is_new_owner_running()) {
+  gate.extend_deadline(timeout);
+  if (!change.flush_old_owner(timeout)) {
+    return false;
+  }
+  spdlog::debug("the old owner is flushed");
+  gate.extend_deadline(timeout + change.path_delay_spread);
+  if (prober.probe_peers(responsive_peers, timeout) != responsive_peers && timeout < kMaxTimeout) {
+    return false;
+  }
+  spdlog::debug("the peers have answered");
+  std::this_thread::sleep_for(change.path_delay_spread);
+  return true;
+}
+
+void run_steps(Gate& gate, Steering& steering, EchoProber& prober, const OwnerChange& change) {
+  // A flush with the gate open finds a dead peer without delaying the frames of the others.
+  for (auto timeout = kFirstTimeout; timeout <= kMaxTimeout && change.flush_old_owner(kMaxTimeout);
+       timeout *= 2) {
+    const bool is_drained = drain_old_paths(gate, prober, change, timeout);
+    if (is_drained && change.is_new_owner_running()) {
       steering.set_owner(change.new_owner);
       change.on_owner_changed();
       spdlog::debug("the owner has changed");
     }
+    gate.release_packets();
+    if (is_drained) {
+      return;
+    }
   }
-  gate.release_packets();
 }
 
 /// Keeps the child running when the terminal or the parent's process group gets a signal.

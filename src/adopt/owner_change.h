@@ -24,7 +24,7 @@ struct OwnerChange {
   uint32_t host_address = 0;
   std::set<uint32_t> peers;
   std::chrono::microseconds path_delay_spread{};
-  /// Returns within `timeout`. False cancels the change.
+  /// Called before and during each hold. Returns within `timeout`. False cancels the attempt.
   std::function<bool(std::chrono::milliseconds timeout)> flush_old_owner;
   /// Called last, and must not wait. False cancels the change.
   std::function<bool()> is_new_owner_running = [] { return true; };

@@ -125,12 +125,15 @@ class OwnerChangeTest : public PrivateNetworkTest, public ::testing::WithParamIn
                 IsEmpty());
   }
 
+  /// `flush` is the flush during the hold.
   OwnerChangeResult run_change(SteeringOwner new_owner, std::function<bool()> flush) {
     return change_owner(netlink_, steering_,
                         {.new_owner = new_owner,
                          .host_address = kHostAddress,
                          .path_delay_spread = 2ms,
-                         .flush_old_owner = [&](auto) { return flush(); }});
+                         .flush_old_owner = [&](auto) {
+                           return (steering_.get_state().gate & kGateClosed) == 0 || flush();
+                         }});
   }
 
   /// Runs `action` while numbered packets flow in both directions, and returns their sequence.
@@ -218,6 +221,14 @@ TEST_P(OwnerChangeTest, FailedFlushLeavesEveryPacketToOldOwner) {
       [&] { EXPECT_THROW(run_change(kOwnerKernel, [] { return false; }), std::runtime_error); });
   EXPECT_EQ(read_sequences(relay_), sent);
   EXPECT_EQ(read_sequences(socket_), sent);
+}
+
+TEST_P(OwnerChangeTest, OwnerThatCannotFlushCausesNoHold) {
+  steering_.set_owner(kOwnerDaemon);
+  const OwnerChange change = {.host_address = kHostAddress,
+                              .flush_old_owner = [](auto) { return false; }};
+  EXPECT_THROW(change_owner(netlink_, steering_, change), std::runtime_error);
+  EXPECT_EQ(steering_.get_state().close_time_ns, 0);
 }
 
 TEST_P(OwnerChangeTest, AbandonedGateOpensAtItsDeadline) {

@@ -129,6 +129,8 @@ def test_tag_rules_hold_between_local_guests_and_broadcasts_arrive_once(lab):
     assert count_requests(lab, "web", receivers[1:], "10.255.255.255") == [1, 1, 0, 0]
     assert count_requests(lab, "remote", receivers[:2], "10.255.255.255") == [1, 1]
     assert count_requests(lab, "web", receivers[1:], "10.0.0.2") == [1, 0, 0, 0]
+    lab.run_shell("web", "ip neighbour replace 10.0.0.2 lladdr 02:00:00:00:00:02 dev eth0")
+    lab.run_shell("cache", "ip neighbour replace 10.0.0.1 lladdr 02:00:00:00:00:01 dev eth0")
     lab.run_overlayctl("vm", "set-tags", "web", "9", "--wait")
     for address in ("10.0.0.2", "10.255.255.255"):
         assert count_requests(lab, "web", receivers[1:], address) == [0, 0, 0, 0]
@@ -182,8 +184,8 @@ def test_oversize_frame_gets_its_signal_and_hand_back_restores_the_mtu(lab):
 
     lab.run_step(action="adopt", hosts="all")
     lab.run_shell("web", "ip link set eth0 mtu 9000")
-    assert "mtu = 1550" in lab.run_command("web", "ping", "-c1", "-W5", "-s8000", "-Mdo", "10.0.0.3",
-                                           check=False).stdout
+    result = lab.run_command("web", "ping", "-c1", "-W5", "-s8000", "-Mdo", "10.0.0.3", check=False)
+    assert "mtu = 1550" in result.stdout
     assert read_mtus()[0] == 1550
     lab.run_step(action="hand_back", hosts="h0")
     assert read_mtus() == [1550, 1550]
