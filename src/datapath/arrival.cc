@@ -20,7 +20,8 @@ Arrival::Arrival(MoveContext& moves, Vm& vm, IncomingRoutes& incoming, OutgoingR
       vm_(vm),
       incoming_(incoming),
       outgoing_(outgoing),
-      reader_(moves.engine.config.incarnation + protocol::write_time(moves.engine.now)) {}
+      reader_(moves.engine.config.incarnation + protocol::write_time(moves.engine.now),
+              moves.restore_timer(vm, MoveWait::kPull)) {}
 
 void Arrival::on_chunk(const wire::TransferChunk& chunk) {
   for (const wire::TransferRecord& record : reader_.on_chunk(chunk)) {
@@ -85,6 +86,7 @@ void Arrival::retire_old_host() {
 }
 
 void Arrival::update_transfer() {
+  moves_.record_timer(vm_, MoveWait::kPull, reader_.get_timer().get_waited());
   if (auto request = reader_.poll_request(moves_.engine.now)) {
     wire::MoveMessage message = make_move_message(vm_, nullptr, reader_.get_timer().get_attempt());
     *message.mutable_pull_request() = std::move(*request);
@@ -102,7 +104,7 @@ void Arrival::save(state::MovingPort& saved, HeldFrameCodec& codec) const {
 }
 
 void Arrival::restore(const state::MovingPort& saved, HeldFrameCodec& codec) {
-  reader_ = protocol::TransferReader(saved.reader());
+  reader_ = protocol::TransferReader(saved.reader(), moves_.restore_timer(vm_, MoveWait::kPull));
   codec.restore(saved.unsent_frames(), unsent_frames_);
 }
 

@@ -113,6 +113,10 @@ void Departure::log_drains(Session& session) {
   if (!drains.routes().empty()) {
     log_.append_record(std::move(record));
   }
+  moves_.record_timer(vm_, MoveWait::kDepartureDrain,
+                      session.is_drained && !session.drain_timer.has_timed_out()
+                          ? protocol::Duration{}
+                          : session.drain_timer.get_waited());
   if (!session.is_drained) {
     moves_.is_draining = true;
     moves_.schedule_update(session.drain_timer.get_deadline());
@@ -139,7 +143,7 @@ bool Departure::close_gate() {
 void Departure::update_transfer() {
   Context& engine = moves_.engine;
   if (has_started() && !session_) {
-    session_ = Session{.started_at = engine.now};
+    session_ = Session{engine.now, moves_.restore_timer(vm_, MoveWait::kDepartureDrain)};
     log_locations();
     log_unsent_frames();
   }

@@ -30,7 +30,7 @@ class Departure {
   /// Progress that the new host must be told again in each session.
   struct Session {
     protocol::Time started_at;
-    protocol::MoveTimer drain_timer = {};
+    protocol::MoveTimer drain_timer;
     /// By host.
     std::map<wire::Ipv4Address, Flush> flushes = {};
     /// By destination.

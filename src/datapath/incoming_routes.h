@@ -11,7 +11,7 @@ class IncomingRoutes {
   IncomingRoutes(MoveContext& moves, const Vm& destination)
       : moves_(moves), destination_(destination) {}
 
-  void follow_tables() { prompt_timer_ = {}; }
+  void follow_tables() { prompt_timer_ = protocol::MoveTimer(); }
   void on_request(const wire::MoveMessage& message);
   /// The frames that the previous host had when it got that sync request are in the port's queue.
   void on_synced(const wire::TransferRecord::Synced& synced);

@@ -5,6 +5,7 @@ namespace {
 
 /// A peer that has left this many retransmissions unanswered is asked for its capabilities.
 constexpr unsigned kCapabilityCheckAttempt = 3;
+constexpr protocol::Duration kSilenceResolution = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -63,6 +64,23 @@ const protocol::Grant* MoveContext::find_grant(const Vm& destination,
                                                wire::MacAddress source) const {
   const auto entry = grants.find({destination.key, source});
   return entry == grants.end() ? nullptr : &entry->second;
+}
+
+protocol::MoveTimer MoveContext::restore_timer(const Vm& vm, MoveWait wait) const {
+  // A host that has just started must first have had the time to get an answer.
+  return protocol::MoveTimer(std::min(
+      read_silence(*engine.config.runtime_record, vm.key, vm.placement.get_current().epoch, wait),
+      protocol::kMoveTimeout - kSilenceResolution));
+}
+
+void MoveContext::record_timer(const Vm& vm, MoveWait wait, protocol::Duration waited) {
+  protocol::RuntimeRecord& record = *engine.config.runtime_record;
+  const uint64_t epoch = vm.placement.get_current().epoch;
+  const protocol::Duration recorded = read_silence(record, vm.key, epoch, wait);
+  if (waited >= recorded + kSilenceResolution ||
+      (waited == protocol::Duration{} && recorded > waited)) {
+    record_silence(record, vm.key, epoch, wait, waited);
+  }
 }
 
 void MoveContext::publish_location(uint32_t vni, const wire::VmLocation& location) {

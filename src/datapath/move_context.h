@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "datapath/shared_move_state.h"
+#include "datapath/move_record.h"
 #include "datapath/tables.h"
 
 namespace overlay::datapath {
@@ -37,6 +37,10 @@ class MoveContext {
   /// Replaces the network's held broadcasts for `host` with a copy for each of its VMs.
   void direct_held_broadcasts(const Vm& member, wire::Ipv4Address host);
   const protocol::Grant* find_grant(const Vm& destination, wire::MacAddress source) const;
+  /// Continues from the silence that is recorded for the VM's present epoch.
+  protocol::MoveTimer restore_timer(const Vm& vm, MoveWait wait) const;
+  /// `waited` is that of the timer, or 0 after an answer.
+  void record_timer(const Vm& vm, MoveWait wait, protocol::Duration waited);
   /// Has every worker apply `location`, if it is plausible and new.
   void publish_location(uint32_t vni, const wire::VmLocation& location);
   uint64_t publish_event(const MoveEvent& event) { return shared.publish_event(event, observer); }

@@ -22,7 +22,7 @@ class MoveNotices {
   struct MovedVm {
     const Vm* vm = nullptr;
     std::set<wire::Ipv4Address> members = {};
-    protocol::MoveTimer timer = {};
+    protocol::MoveTimer timer = protocol::MoveTimer();
     bool has_pending_notices = false;
   };
 

@@ -13,6 +13,10 @@ protocol::Location decode_location(const std::string& value) {
                                         : protocol::Location();
 }
 
+protocol::RecordKey make_silence_key(VmKey vm, MoveWait wait) {
+  return {RecordKind::kMove, vm.vni, vm.mac, static_cast<uint64_t>(wait)};
+}
+
 }  // namespace
 
 bool record_location(protocol::RuntimeRecord& record, const LocationEvent& event) {
@@ -29,6 +33,10 @@ void erase_location(protocol::RuntimeRecord& record, const LocationEvent& event)
   const protocol::RecordKey key = {RecordKind::kMove, event.vm.vni, event.vm.mac};
   if (!decode_location(record.find_entry(key).value_or("")).is_newer_than(event.location)) {
     record.erase_entry(key);
+    for (const MoveWait wait :
+         {MoveWait::kPull, MoveWait::kRouteDrain, MoveWait::kDepartureDrain}) {
+      record.erase_entry(make_silence_key(event.vm, wait));
+    }
   }
 }
 
@@ -48,11 +56,30 @@ void erase_grant(protocol::RuntimeRecord& record, VmKey destination, wire::MacAd
   record.erase_entry({RecordKind::kMoveRoute, destination.vni, destination.mac, source});
 }
 
+void record_silence(protocol::RuntimeRecord& record, VmKey vm, uint64_t epoch, MoveWait wait,
+                    protocol::Duration duration) {
+  state::Silence saved;
+  saved.set_epoch(epoch);
+  saved.set_duration_ns(duration.count());
+  std::ignore = record.put_entry(make_silence_key(vm, wait), saved.SerializeAsString());
+}
+
+protocol::Duration read_silence(const protocol::RuntimeRecord& record, VmKey vm, uint64_t epoch,
+                                MoveWait wait) {
+  state::Silence saved;
+  const bool is_current =
+      saved.ParseFromString(record.find_entry(make_silence_key(vm, wait)).value_or("")) &&
+      saved.epoch() == epoch;
+  return protocol::Duration(is_current ? saved.duration_ns() : 0);
+}
+
 std::vector<MoveEvent> read_move_entries(const protocol::RuntimeRecord& record) {
   std::vector<MoveEvent> events;
   for (const auto& [key, value] : record.list_entries(RecordKind::kMove)) {
-    events.emplace_back(
-        LocationEvent{{static_cast<uint32_t>(key.first), key.second}, decode_location(value)});
+    if (key.third == 0) {
+      events.emplace_back(
+          LocationEvent{{static_cast<uint32_t>(key.first), key.second}, decode_location(value)});
+    }
   }
   for (const auto& [key, value] : record.list_entries(RecordKind::kMoveRoute)) {
     if (state::Grant saved; saved.ParseFromString(value)) {

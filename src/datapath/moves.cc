@@ -173,7 +173,7 @@ bool Moves::admits_frame(wire::Ipv4Address sender, const Vm& source, const Vm& d
   const bool is_current = placement.get_role(address) == PortRole::kCurrent;
   if (sender == address) {
     // Every other VM gets a copy of its own.
-    return is_current && placement.is_settled();
+    return is_current && !destination.needs_grants;
   }
   const protocol::Grant* grant = moves_.find_grant(destination, source.key.mac);
   const protocol::Grant implied = {.source_host = sender, .is_cut = true, .is_drained = true};
@@ -183,6 +183,15 @@ bool Moves::admits_frame(wire::Ipv4Address sender, const Vm& source, const Vm& d
   return protocol::admits_sender(source.placement, sender, grant) &&
          protocol::admits_to_port(placement, address, is_shared, grant) &&
          (grant != &implied || !is_shared || is_current);
+}
+
+void Moves::on_misdirected_frame(wire::Ipv4Address sender, const Vm& vm) {
+  if (moves_.uses_routes(sender) && misdirection_timer_.poll(moves_.engine.now)) {
+    wire::MoveMessage request = make_move_message(vm, nullptr, misdirection_timer_.get_attempt());
+    request.mutable_location_request();
+    moves_.send_message(sender, std::move(request));
+    request_update();
+  }
 }
 
 void Moves::on_message(Peer& peer, const InboundPacket& /*packet*/,

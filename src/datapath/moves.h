@@ -31,6 +31,8 @@ class Moves final : public VmListener, public MessageHandler {
   /// broadcast that is addressed to the whole host.
   bool admits_frame(wire::Ipv4Address sender, const Vm& source, const Vm& destination,
                     bool is_shared) const;
+  /// `sender` takes `vm` to be elsewhere than this host does. Whichever knows less is told.
+  void on_misdirected_frame(wire::Ipv4Address sender, const Vm& vm);
   bool may_grant_lease(wire::Ipv4Address peer, uint64_t incarnation) {
     return notices_.may_grant_lease(peer, incarnation);
   }
@@ -76,6 +78,7 @@ class Moves final : public VmListener, public MessageHandler {
   std::map<VmKey, MovingPort> ports_;
   /// The networks of which a VM has changed since follow_tables().
   std::set<uint32_t> changed_vnis_;
+  protocol::MoveTimer misdirection_timer_;
   bool has_snapshot_ = false;
   protocol::Time backlog_read_at_ = protocol::kDistantPast;
 };

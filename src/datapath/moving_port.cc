@@ -50,16 +50,38 @@ void MovingPort::on_message(wire::Ipv4Address sender, const wire::MoveMessage& m
   } else if (!is_same_location(message.vm(), vm_)) {
     // Worker 0 tells the sender if its location is outdated.
   } else if (message.has_open_request() && is_current) {
-    incoming_.on_request(message);
+    if (sender != moves_.get_address() || is_guest_confirmed()) {
+      incoming_.on_request(message);
+    }
   } else if (message.has_chunk() && arrival_) {
     arrival_->on_chunk(message.chunk());
   } else if ((message.has_pull_request() || message.has_sync_request()) && departure_) {
     departure_->on_message(message);
   } else if (message.location_reply().has_nonce() && sender == vm_.placement.get_next().host &&
              message.location_reply().nonce() <= protocol::write_time(moves_.engine.now)) {
-    outgoing_.on_source_confirmed(
-        protocol::Time(protocol::Duration(message.location_reply().nonce())));
+    confirmed_at_ = std::max(confirmed_at_,
+                             protocol::Time(protocol::Duration(message.location_reply().nonce())));
   }
+}
+
+bool MovingPort::is_guest_confirmed() const {
+  return vm_.placement.get_next().host == 0 || confirmed_at_ != protocol::kDistantPast ||
+         confirmation_timer_.has_timed_out();
+}
+
+void MovingPort::request_confirmation() {
+  const wire::Ipv4Address next_host = vm_.placement.get_next().host;
+  if (next_host == 0 ||
+      (confirmed_at_ != protocol::kDistantPast && outgoing_.are_all_confirmed())) {
+    confirmation_timer_ = protocol::MoveTimer();
+    return;
+  }
+  if (confirmation_timer_.poll(moves_.engine.now)) {
+    wire::MoveMessage message = make_move_message(vm_, nullptr, confirmation_timer_.get_attempt());
+    message.mutable_location_request()->set_nonce(protocol::write_time(moves_.engine.now));
+    moves_.send_message(next_host, std::move(message));
+  }
+  moves_.schedule_update(confirmation_timer_.get_deadline());
 }
 
 void MovingPort::update_moves() {
@@ -73,8 +95,14 @@ void MovingPort::update_moves() {
     departure_->update_transfer();
   }
   if (get_role() == PortRole::kCurrent) {
+    const GuestState state = vm_.port->device->get_guest_state();
+    if (state == GuestState::kAttached ||
+        (state == GuestState::kUnknown && vm_.placement.get_next().host == 0)) {
+      confirmed_at_ = moves_.engine.now;
+    }
     incoming_.update_routes();
-    outgoing_.update_routes(arrival_ ? &arrival_->get_reader() : nullptr);
+    outgoing_.update_routes(arrival_ ? &arrival_->get_reader() : nullptr, confirmed_at_);
+    request_confirmation();
   }
   if (const schema::MoveProgress progress = get_progress();
       std::exchange(notified_progress_, progress) != progress) {

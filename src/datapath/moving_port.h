@@ -26,6 +26,10 @@ class MovingPort {
 
  private:
   protocol::PortRole get_role() const { return vm_.placement.get_role(moves_.get_address()); }
+  /// A host that has missed the guest's arrival elsewhere must neither send its old frames on a new
+  /// route nor accept frames that nobody would pull.
+  void request_confirmation();
+  bool is_guest_confirmed() const;
 
   MoveContext& moves_;
   Vm& vm_;
@@ -33,6 +37,9 @@ class MovingPort {
   OutgoingRoutes outgoing_;
   std::optional<Arrival> arrival_;
   std::optional<Departure> departure_;
+  /// The last time at which the guest is known not to have arrived on another host.
+  protocol::Time confirmed_at_ = protocol::kDistantPast;
+  protocol::MoveTimer confirmation_timer_;
   bool has_unordered_arrival_ = false;
   schema::MoveProgress notified_progress_ = schema::MOVE_PROGRESS_NONE;
 };

@@ -1,7 +1,6 @@
 #include "datapath/outgoing_routes.h"
 
 #include "datapath/held_frame_codec.h"
-#include "protocol/state_fields.h"
 
 namespace overlay::datapath {
 
@@ -25,7 +24,11 @@ OutgoingRoutes::Entry& OutgoingRoutes::get_entry(const Vm& destination) {
   const protocol::Time now = moves_.engine.now;
   const bool is_return =
       source_.placement.get_current().is_return || destination.placement.get_current().is_return;
-  entry.reset(new Entry{get_identity(destination), protocol::Route(is_return, now), {now}, {now}});
+  entry.reset(new Entry{
+      get_identity(destination),
+      protocol::Route(is_return, moves_.restore_timer(destination, MoveWait::kRouteDrain), now),
+      {now},
+      {now}});
   moves_.schedule_update(now);
   return *entry;
 }
@@ -94,32 +97,9 @@ void OutgoingRoutes::on_message(const wire::MoveMessage& message) {
   }
 }
 
-void OutgoingRoutes::on_source_confirmed(protocol::Time time) {
-  for (const auto& [mac, entry] : entries_) {
-    entry->route.on_source_confirmed(time);
-  }
-}
-
-void OutgoingRoutes::confirm_source() {
-  const protocol::Time now = moves_.engine.now;
-  const GuestState state = source_.port->device->get_guest_state();
-  const wire::Ipv4Address next_host = source_.placement.get_next().host;
-  if (state == GuestState::kAttached || (state == GuestState::kUnknown && next_host == 0)) {
-    on_source_confirmed(now);
-  }
-  if (next_host == 0 || std::ranges::all_of(entries_, [](const auto& entry) {
-        return entry.second->route.is_confirmed();
-      })) {
-    confirmation_timer_ = {};
-    return;
-  }
-  if (confirmation_timer_.poll(now)) {
-    wire::MoveMessage message =
-        make_move_message(source_, nullptr, confirmation_timer_.get_attempt());
-    message.mutable_location_request()->set_nonce(protocol::write_time(now));
-    moves_.send_message(next_host, std::move(message));
-  }
-  moves_.schedule_update(confirmation_timer_.get_deadline());
+bool OutgoingRoutes::are_all_confirmed() const {
+  return std::ranges::all_of(entries_,
+                             [](const auto& entry) { return entry.second->route.is_confirmed(); });
 }
 
 wire::LaneSet OutgoingRoutes::advance_route(Entry& entry, const Vm& destination,
@@ -142,6 +122,11 @@ wire::LaneSet OutgoingRoutes::advance_route(Entry& entry, const Vm& destination,
     wire::MoveMessage message =
         make_move_message(destination, &source_, route.get_timer().get_attempt());
     *message.mutable_open_request() = std::move(*request);
+    if (!route.get_timer().has_timed_out()) {
+      moves_.record_timer(
+          destination, MoveWait::kRouteDrain,
+          route.awaits_previous_host() ? route.get_timer().get_waited() : protocol::Duration{});
+    }
     moves_.send_message(destination.host, std::move(message));
   }
   moves_.is_draining |= !route.get_timer().has_timed_out();
@@ -149,13 +134,14 @@ wire::LaneSet OutgoingRoutes::advance_route(Entry& entry, const Vm& destination,
   return route.get_open_lanes();
 }
 
-void OutgoingRoutes::update_routes(const protocol::TransferReader* reader) {
+void OutgoingRoutes::update_routes(const protocol::TransferReader* reader,
+                                   protocol::Time confirmed_at) {
   // A peer's capabilities can change a route's identity at any time.
   for (const auto& [mac, entry] : entries_) {
     get_entry(*source_.network->vms.at(mac));
   }
-  confirm_source();
   for (const auto& [mac, entry] : entries_) {
+    entry->route.on_source_confirmed(confirmed_at);
     const wire::LaneSet lanes =
         advance_route(*entry, *source_.network->vms.at(mac),
                       reader == nullptr ? kAllLanes : reader->get_drained_lanes(mac));

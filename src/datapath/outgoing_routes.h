@@ -7,7 +7,7 @@ namespace overlay::datapath {
 
 /// True if the frames from `source` to `destination` need a grant.
 inline bool needs_route(const Vm& source, const Vm& destination) {
-  return source.is_routed || !destination.placement.is_settled();
+  return source.is_routed || destination.needs_grants;
 }
 
 /// The routes from one local port, and the frames that wait for them.
@@ -25,10 +25,10 @@ class OutgoingRoutes {
 
   /// `message` is about a route from this port.
   void on_message(const wire::MoveMessage& message);
-  /// The host for which the VM is armed had not seen its guest at `time`.
-  void on_source_confirmed(protocol::Time time);
-  /// `reader` is null unless the port still pulls from its previous host.
-  void update_routes(const protocol::TransferReader* reader);
+  /// `reader` is null unless the port still pulls from its previous host. At `confirmed_at`, the
+  /// guest had not arrived on another host.
+  void update_routes(const protocol::TransferReader* reader, protocol::Time confirmed_at);
+  bool are_all_confirmed() const;
   bool are_all_granted() const;
 
   /// The next process opens the routes again.
@@ -53,14 +53,11 @@ class OutgoingRoutes {
   Entry& get_entry(const Vm& destination);
   /// Returns the lanes that are open afterward.
   wire::LaneSet advance_route(Entry& entry, const Vm& destination, wire::LaneSet source_lanes);
-  /// A host that is cut off from a VM's new one must not open routes with that VM's old frames.
-  void confirm_source();
 
   MoveContext& moves_;
   Vm& source_;
   /// By destination.
   std::map<wire::MacAddress, std::unique_ptr<Entry>> entries_;
-  protocol::MoveTimer confirmation_timer_;
 };
 
 }  // namespace overlay::datapath

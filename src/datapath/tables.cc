@@ -213,6 +213,8 @@ void Tables::set_placement(Vm& vm, protocol::Placement placement, VmListener& li
   vm.peer = find_peer(vm.host);
   vm.is_moving = placement.is_moving();
   vm.is_routed = !placement.is_settled() || role == protocol::PortRole::kArmed;
+  vm.needs_grants =
+      !placement.is_settled() || (vm.host == address && placement.get_next().host != 0);
   vm.placement = std::move(placement);
   vm.network->are_members_current = false;
   set_local(vm, role != protocol::PortRole::kNone);
@@ -292,8 +294,7 @@ void Tables::update_members(Network& network) const {
     if (vm->port != nullptr) {
       network.local_vms.push_back(vm.get());
     }
-    if (directed_addresses.contains(vm->host) &&
-        (vm->peer != nullptr || !vm->placement.is_settled())) {
+    if (vm->peer != nullptr ? directed_addresses.contains(vm->host) : vm->needs_grants) {
       network.directed_vms.push_back(vm.get());
     }
     if (!is_unmanaged(vm->host) || unmanaged_addresses.insert(vm->host).second) {

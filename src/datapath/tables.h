@@ -21,11 +21,13 @@ struct alignas(64) Vm {
   Network* network = nullptr;
   /// Only for local VMs.
   std::shared_ptr<const Encapsulation> encapsulation;
-  /// These three follow from `placement`.
+  /// These four follow from `placement`.
   wire::Ipv4Address host = 0;
   bool is_moving = false;
   /// Every frame from the VM needs a route.
   bool is_routed = false;
+  /// So does every frame for it. After a reboot, a VM that is armed to leave this host may have.
+  bool needs_grants = false;
   VmKey key;
   std::vector<uint32_t> tags;
   protocol::Placement placement;

@@ -15,6 +15,9 @@ class MoveTimer {
  public:
   static constexpr Duration kMinInterval = std::chrono::milliseconds(10);
 
+  /// `waited` is the silence that an earlier process has counted.
+  explicit MoveTimer(Duration waited = {}) : waited_(waited) {}
+
   /// Returns true, and schedules the next one, if a transmission is due.
   bool poll(Time now) {
     if (now < deadline_) {
@@ -22,8 +25,9 @@ class MoveTimer {
     }
     attempt_ += interval_ != Duration{} ? 1 : 0;
     waited_ += interval_;
-    interval_ = waited_ >= 2 * kMoveTimeout ? kIdleInterval
-                                            : std::clamp(waited_ / 4, kMinInterval, kMaxInterval);
+    interval_ = attempt_ > kMaxBusyAttempt
+                    ? kIdleInterval
+                    : std::clamp<Duration>(attempt_ * kMinInterval / 4, kMinInterval, kMaxInterval);
     deadline_ = now + interval_;
     return true;
   }
@@ -34,17 +38,19 @@ class MoveTimer {
   }
 
   bool has_timed_out() const { return waited_ >= kMoveTimeout; }
+  Duration get_waited() const { return waited_; }
   Time get_deadline() const { return deadline_; }
   /// The number of retransmissions since the last answer.
   unsigned get_attempt() const { return attempt_; }
 
  private:
   static constexpr Duration kMaxInterval = std::chrono::milliseconds(40);
+  static constexpr unsigned kMaxBusyAttempt = 2 * kMoveTimeout / kMaxInterval;
   static constexpr Duration kIdleInterval = std::chrono::milliseconds(200);
 
   Time deadline_ = kDistantPast;
   Duration interval_{};
-  Duration waited_{};
+  Duration waited_;
   unsigned attempt_ = 0;
 };
 

@@ -38,14 +38,14 @@ void Route::on_reply(const wire::OpenReply& reply) {
 
 void Route::on_prompt() {
   if (std::exchange(is_granted_, false)) {
-    timer_ = {};
+    timer_ = MoveTimer();
   }
 }
 
 void Grant::extend(const Location& source, const wire::OpenRequest& request) {
   is_fenced = request.is_source_drained() || (is_fenced && source_epoch == source.epoch);
   is_cut |= request.lanes() == kAllLanes;
-  is_drained |= request.is_target_drained();
+  is_drained |= request.is_source_drained() && request.is_target_drained();
   source_epoch = source.epoch;
   source_host = source.host;
 }

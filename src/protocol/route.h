@@ -24,7 +24,8 @@ class Route {
   };
 
   /// `is_return` is true if that of either VM's location is.
-  Route(bool is_return, Time now) : created_at_(now), is_return_(is_return) {}
+  Route(bool is_return, MoveTimer timer, Time now)
+      : created_at_(now), timer_(timer), is_return_(is_return) {}
 
   /// Returns the request that is due, if any. Call until is_granted().
   std::optional<wire::OpenRequest> poll_request(const Drains& drains, Time now);
@@ -35,6 +36,7 @@ class Route {
   void on_source_confirmed(Time time) { is_confirmed_ |= time >= created_at_; }
 
   wire::LaneSet get_open_lanes() const { return is_confirmed_ ? granted_lanes_ : 0; }
+  bool awaits_previous_host() const { return drains_.previous_lanes != wire::kAllLanes; }
   bool is_granted() const { return is_granted_; }
   bool is_confirmed() const { return is_confirmed_; }
   const MoveTimer& get_timer() const { return timer_; }

@@ -43,8 +43,11 @@ class TransferLog {
 class TransferReader {
  public:
   /// `session` is random.
-  explicit TransferReader(uint64_t session) { state_.set_session(session); }
-  explicit TransferReader(state::TransferReader state) : state_(std::move(state)) {}
+  explicit TransferReader(uint64_t session, MoveTimer timer = MoveTimer()) : timer_(timer) {
+    state_.set_session(session);
+  }
+  TransferReader(state::TransferReader state, MoveTimer timer)
+      : state_(std::move(state)), timer_(timer) {}
 
   std::optional<wire::PullRequest> poll_request(Time now);
   /// Returns the records that `chunk` completes.
