@@ -76,7 +76,7 @@ class FloodTrial:
     def __init__(self, trial: Trial, case: FloodCase) -> None:
         self._trial = trial
         self._case = case
-        self._fleet = OverlayFleet(trial)
+        self._fleet = OverlayFleet(trial, CONTROLLER_ADDRESS)
         placements = [("quiet", 0), ("quiet", 1),
                       *(("noisy", host) for host in (*case.sender_hosts, *case.receiver_hosts))]
         self._guests = [Guest(index, *placement) for index, placement in enumerate(placements)]
@@ -107,7 +107,7 @@ class FloodTrial:
             f"link set {UPLINK_INTERFACE} up",
             f"address add 10.0.0.{host + 1}/24 dev {UPLINK_INTERFACE}"])
         await self._fleet.start_host(name, namespace, {"address": f"10.0.0.{host + 1}"},
-                                     {"type": "udp"}, CONTROLLER_ADDRESS)
+                                     {"type": "udp"})
 
     async def _start_guest(self, guest: Guest) -> None:
         namespace = await self._trial.create_namespace(guest.name)
@@ -206,7 +206,7 @@ def _run_cases(arguments: argparse.Namespace) -> int:
             continue
         for bin_directory in arguments.bin_directory * arguments.repeats:
             settings = Settings(bin_directory, None, sorted(os.sched_getaffinity(0)), False, False,
-                                arguments.seconds, 0, None)
+                                arguments.seconds, 0, None, None, False)
             try:
                 row = asyncio.run(_run_case(settings, case))
                 text = " ".join(f"{key}={value}" for key, value in row.items())
