@@ -30,7 +30,7 @@ Nanoseconds get_fault_free_time(const History& history, const Channel& channel,
     for (const uint32_t second : hosts) {
       for (const PairFault& fault : history.pair_faults) {
         if (fault.type != PairFault::kDelay && fault.type != PairFault::kDuplication &&
-            fault.affects_pair(first, second)) {
+            fault.type != PairFault::kBlackHole && fault.affects_pair(first, second)) {
           skip_fault(fault.interval);
         }
       }

@@ -516,6 +516,15 @@ TEST_F(DeliveryPromise, OldHostOfAMoveExcusesOnlyFramesThatWentThere) {
   EXPECT_EQ(judge(drop_between(3, 4, {})), (Counts{{"unexplained_loss", 100}}));
 }
 
+TEST_F(DeliveryPromise, NewHostsCrashExcusesOnlyFramesThatItCouldStillHaveFetched) {
+  add_interval("vm_moved", 2, 2.5, {{"vm", "b"}, {"host", "h2"}});
+  add_interval("guest_stopped", 2.2, 2.5, {{"vm", "b"}});
+  add_outage("h2", 2.55, 2.6);
+  EXPECT_EQ(judge(drop_between(2.2, 2.5, {kDelivered})), Counts());
+  EXPECT_EQ(judge(drop_between(2, 2.05, {kDelivered})), (Counts{{"unexplained_loss", 5}}));
+  EXPECT_EQ(judge(drop_between(2.2, 2.5, {})), (Counts{{"unexplained_loss", 30}}));
+}
+
 TEST_F(DeliveryPromise, ControllerFaultDoesNotKeepAnOldHostOnTheWay) {
   document_["vms"].erase(2);
   get_stream().erase("destination");

@@ -1,0 +1,87 @@
+# One rule for loss and delay
+
+## Problem
+
+The simulation and the lab each had a list of excuses. Each had been added after a failing
+seed, and they disagreed:
+
+- The lab excused any frame that overlapped a fault of its pair, so a 100 ms partition could lose frames
+  that the product promises to hold for 5 s. Its only limit on delay was 5 s.
+- The simulation read the product's drop counters and table revisions, excused reordering by a host
+  that had missed a move, and checked no delay of a VM that had ever moved.
+
+Neither could see a frame that waited 3 s for a paused bystander, which an independent recorder did.
+
+## The rule
+
+Loss is infinite delay. A frame has a clock that stops while a fault blocks its own way, and an
+allowance. One function gives the time at which it is due. An arrival after that is P7. A missing frame
+needs a crash of its holder, a whole timeout or a full queue before that time. `lab/rule` has it, and
+each checker only describes its faults in six effects.
+
+| Option | Why not |
+|---|---|
+| Subtract exactly the fault's time, as the design says | A sender learns of a heal by retransmitting, so every outage would fail. The recovery is a named constant instead |
+| A flat 10 ms | A first frame needs a lease, a drain and a probe on its own path, which has round trips of up to 68 ms in the simulation |
+| Add the recovery of each fault | A restart beside a filter then had 2 s, where the old lab gave 1 s. They overlap now |
+| Parse the chunks in which a new host fetches a moved VM's frames | It would make the lab's recorder depend on the product's transfer code. A frame in an old host counts as also in the new one from the guest's arrival |
+
+One excuse is new, and follows from re-steering: a frame that an injected delay held for 100 ms while
+later packets passed it may meet a fence. The old lab excused no loss by delay.
+
+The simulation still fails on three counters of drops that must never happen. They excuse nothing.
+
+## Room for scheduling
+
+| Option | Result |
+|---|---|
+| A constant | The shared test machine froze for 390 ms in a 10 s run, so a safe constant hides a stall of that length |
+| The sum of the threads' run-queue time over a frame's transit | Not built: on two busy cores it is half of any stall, so a 3 s stall would pass |
+| The maximum per 20 ms of any forwarding thread's run-queue time, times 6 | Chosen. It is the kernel's figure, and a sleeping, stopped or busy thread adds nothing |
+
+Wrong guess: that the run queue shows every stall. The first run of `evacuate.toml` had a 100 ms stall of
+all flows with at most 2 ms in any run queue, on a virtual machine with 4% of stolen time. The monitor now
+reads each CPU's stolen time, and the fabric reports its own long iterations. The cause of that one stall
+was not established.
+
+## What it finds in release 0.2.0
+
+Simulation, seeds 1 to 10,000 with all faults, at 9e92006 (0.2.0's lanes and moves; `black-hole` and
+`slow-port` are new faults). The old checker passed 100,000 seeds.
+
+| Violation | Seeds | Notes |
+|---|---|---|
+| P3 reordered | 149 | 148 had a port slower than the packet lifetime |
+| P7 dead path in use | 74 | A black hole is never left |
+| P6 lost | 72 | 52 had a black hole, and 17 others a move |
+| P6 lost in a move | 34 | |
+| P7 uncontained delay | 31 | 30 had a black hole |
+| P7 uncontained delay in a move | 29 | |
+| P5 late signal, P5 false suspicion, P1 late resumption | 4, 1, 1 | |
+
+Four of these 395 were the checker's own errors, fixed in b6d527e: a signal that waits for a stalled
+guest is lost in a crash of its host (589, 8086, 8372), and a receiver's crash destroys the proof of
+delivery (425).
+
+| `--faults`, 500 seeds each | Failed | Examples |
+|---|---|---|
+| `stage,slow-port` | 167 | 2, 17 |
+| `stage,black-hole` | 183 | 4, 5, 9 |
+| `move,pause` | 7 | 60, 273 |
+| `move,partition` | 24 | 8, 53 |
+| `move,kill` | 18 | 50, 62 |
+| `move,controller-loss` | 21 | 98, 101 |
+| `move` alone, and 12 sets without moves | 0 | |
+
+Lab, 0.2.0's programs, seed 1, on a loaded machine. Of 23 shipped scenarios 17 passed and one was void.
+
+| Scenario | Found |
+|---|---|
+| `move-paused-peer.toml` | 2,341 frames late, by up to 2.8 s |
+| `move-swaps.toml` | 5,976 late, by 2.6 s |
+| `move-controller-outage.toml` | 4,393 late; 27 sent to an old host after its move should have ended |
+| `filters-and-moves.toml` | 402 late, by 0.9 s |
+| `random-tenants.toml` | 6,159 tenant packets in a host's own stack, from a TAP port |
+
+`mixed-releases.toml` keeps broadcasts away from its TAP port, because that last defect is in every
+0.2.0 host.
