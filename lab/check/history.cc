@@ -23,7 +23,7 @@ StageSample HostHistory::get_sample(Nanoseconds time) const {
 }
 
 HostList History::find_hosts(uint32_t vm, const Interval& interval) const {
-  return select_hosts(vms[vm].relay_periods, interval);
+  return select_hosts(vms[vm].way_periods, interval);
 }
 
 HostList History::find_running_hosts(uint32_t vm, const Interval& interval) const {

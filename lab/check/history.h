@@ -107,8 +107,8 @@ struct VmHistory {
   std::vector<Presence> presences;
   std::vector<Period<uint32_t>> locations;
   std::vector<Interval> moves;
-  /// As `locations`, but until the host has certainly stopped relaying the VM's frames.
-  std::vector<Period<uint32_t>> relay_periods;
+  /// As `locations`, but until an old host has had the time to pass the VM's frames on.
+  std::vector<Period<uint32_t>> way_periods;
   std::vector<Period<Tags>> tags;
   std::vector<Interval> stalls;
   /// The guest was stopped for a move.
@@ -174,7 +174,7 @@ struct History {
   /// One for each machine: how long the kernel kept a thread waiting.
   std::vector<DelaySeries> scheduling_delays;
 
-  /// The hosts that may run the VM or relay its frames during `interval`.
+  /// The hosts that may run the VM or still have its frames during `interval`.
   HostList find_hosts(uint32_t vm, const Interval& interval) const;
   /// The same without a host that the guest has left.
   HostList find_running_hosts(uint32_t vm, const Interval& interval) const;

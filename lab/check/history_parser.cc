@@ -82,24 +82,13 @@ class HistoryBuilder {
     }
     for (VmHistory& vm : history_.vms) {
       for (const auto& [period, host] : vm.locations) {
-        vm.relay_periods.push_back({{period.start, find_relay_end(host, period.end)}, host});
+        vm.way_periods.push_back({period.widen(0, rule::kMoveDuration), host});
       }
     }
     return std::move(history_);
   }
 
  private:
-  /// The old host of a move relays frames until a controller withdraws it.
-  Nanoseconds find_relay_end(uint32_t host, Nanoseconds departure_time) const {
-    Interval relaying = {departure_time, departure_time + kStageEffectTime};
-    for (const Interval& fault : history_.hosts[host].controller_faults) {
-      if (fault.overlaps(relaying)) {
-        relaying.end = std::max(relaying.end, fault.end + kStageEffectTime);
-      }
-    }
-    return relaying.end;
-  }
-
   template <typename Number>
   static std::optional<Number> find_number(const Json& record, const char* key) {
     return record.contains(key) && !record[key].is_null() ? std::optional(record[key].get<Number>())

@@ -91,12 +91,6 @@ struct PairHistory {
 struct PlacementHistory {
   /// The VM runs on the host, or the host is the old or the new one of its move.
   Timeline<bool> is_located;
-  /// The guest has left for a move that the host's tables do not have. They came from its disk, or
-  /// the move was forced.
-  Timeline<bool> has_missed_move;
-  /// The move has gone on without this host: its tables still send to the withdrawn old host
-  /// or, on the new host, lack the withdrawal.
-  Timeline<bool> has_missed_retarget;
 };
 
 struct History {
