@@ -201,7 +201,8 @@ void RecordFile::replace_log(const EntryMap& entries, size_t offset) {
     }
     std::filesystem::rename(temporary_path, directory_ / "record");
     std::swap(file_, file);
-    log_size_ = compacted_size_ = log.size() + tail.size();
+    compacted_size_ = log.size();
+    log_size_ = log.size() + tail.size();
     remove_legacy_files(directory_);
   } catch (const std::system_error& error) {
     spdlog::warn("cannot rewrite the runtime record: {}", error.what());
