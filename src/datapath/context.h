@@ -1,11 +1,16 @@
 #pragma once
 
 #include <algorithm>
+#include <numeric>
 #include <vector>
 
 #include "datapath/engine.h"
+#include "datapath/fragment_cache.h"
 #include "datapath/header_log.h"
 #include "datapath/hold_pool.h"
+#include "datapath/sent_frames.h"
+#include "protocol/control_budget.h"
+#include "protocol/lane_record.h"
 #include "protocol/round_trip.h"
 #include "protocol/send_policy.h"
 
@@ -27,7 +32,10 @@ struct Context {
   Context(EngineConfig config, Clock& clock)
       : config(std::move(config)),
         clock(clock),
-        hold_pool(this->config.hold_capacity_bytes, counters, clock.now()) {
+        hold_pool(this->config.hold_capacity_bytes, counters, clock.now()),
+        budget(this->config.worker_count),
+        lane_record(*this->config.runtime_record, this->config.worker_index,
+                    this->config.worker_count, this->config.incarnation, clock.now()) {
     update_time();
   }
 
@@ -35,6 +43,10 @@ struct Context {
   void update_time() { now = std::max(clock.now(), now + protocol::Duration(1)); }
 
   uint16_t get_link_mtu() const { return config.underlay_mtu; }
+  /// The sum over the formats of the counters that begin with `first`.
+  uint64_t sum_format_counters(Counter first) const {
+    return std::accumulate(&counters[first], &counters[first] + wire::kFormatCount, uint64_t{0});
+  }
 
   EngineConfig config;
   Clock& clock;
@@ -50,6 +62,12 @@ struct Context {
   Counters counters = {};
   HoldPool hold_pool;
   HeaderRecordPool header_records;
+  SentFrames sent_frames;
+  FragmentCache fragments;
+  protocol::ControlBudget budget;
+  protocol::LaneRecord lane_record;
+  /// How many more held frames all peers may release before the worker polls again.
+  uint32_t release_quota = 0;
   /// Signals are raised deep inside a peer and routed once the pipeline is between batches.
   std::vector<TooBigSignal> too_big_signals;
   uint32_t last_signalled_broadcast_id = 0;

@@ -12,6 +12,8 @@ using wire::MessageType;
 
 /// Requests beyond this are ignored, and their senders repeat them.
 constexpr size_t kMaxDeferredRequestCount = 8192;
+/// A worker that is this many frames behind its uplink may be losing packets there.
+constexpr uint64_t kOverloadFrameCount = 512;
 constexpr protocol::Duration kTakeOverCheckInterval = std::chrono::microseconds(200);
 
 bool is_answered_while_starting(const ControlMessage& request) {
@@ -29,7 +31,12 @@ ControlHandler::ControlHandler(Context& context, Transmitter& transmitter, Uplin
       tables_(tables),
       moves_(moves),
       responder_(responder),
-      observer_(observer) {}
+      observer_(observer) {
+  register_handler(protocol::kPathFenceRequest, MessageRole::kRequest, fences_);
+  register_handler(protocol::kPathFenceReply, MessageRole::kReply, fences_);
+  register_handler(protocol::kEpochFenceRequest, MessageRole::kRequest, fences_);
+  register_handler(protocol::kEpochFenceReply, MessageRole::kReply, fences_);
+}
 
 void ControlHandler::handle_packet(const InboundPacket& packet, wire::Bytes frame) {
   const EngineConfig& config = context_.config;
@@ -142,7 +149,10 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
     transmitter_.add_reply(packet.source, reply);
   } else if (protocol::is_legacy_witness_request(request)) {
     witnesses_.answer_legacy_request(peer, request);
-  } else if (request.type == MessageType::kMarker || request.type == MessageType::kReceiptRequest) {
+  } else if (request.type == MessageType::kMarker) {
+    transmitter_.add_reply(packet.source,
+                           responder_.answer_marker(peer.get_inbound(), request, context_.now));
+  } else if (request.type == MessageType::kReceiptRequest) {
     transmitter_.add_reply(packet.source,
                            responder_.make_reply(peer.get_inbound(), request, context_.now));
   } else if (deferred_requests_.size() + take_over_requests_.size() < kMaxDeferredRequestCount &&
@@ -150,7 +160,8 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
     DeferredRequest deferred = {.source = packet.source,
                                 .request = request,
                                 .arrived_at = context_.now,
-                                .backlog_token = uplink_.mark_backlog()};
+                                .backlog_token = uplink_.mark_backlog(),
+                                .received_count = context_.sum_format_counters(kReceivedVxlan)};
     if (request.type == MessageType::kLeaseRequest && config.worker_count > 1 &&
         !have_all_workers_read(peer.get_kernel_frames_end()) &&
         is_enabled(protocol::Safeguard::kTakeOverOrder)) {
@@ -222,9 +233,13 @@ bool ControlHandler::is_backlog_read(uint64_t token) const {
 void ControlHandler::run_deferred() {
   witnesses_.send_requests();
   release_take_over_requests();
+  fences_.answer_requests();
   for (; !deferred_requests_.empty() && is_backlog_read(deferred_requests_.front().backlog_token);
        deferred_requests_.pop_front()) {
-    const auto& [source, request, arrived_at, token] = deferred_requests_.front();
+    const auto& [source, request, arrived_at, token, received_count] = deferred_requests_.front();
+    if (context_.sum_format_counters(kReceivedVxlan) - received_count > kOverloadFrameCount) {
+      responder_.on_overload(context_.now);
+    }
     if (Peer* peer = tables_.find_peer(source)) {
       protocol::InboundPeer& inbound = peer->get_inbound();
       if (context_.is_unmanaged) {
@@ -233,10 +248,7 @@ void ControlHandler::run_deferred() {
       ControlMessage reply =
           request.type == MessageType::kLeaseRequest
               ? responder_.answer_lease(inbound, request, arrived_at, context_.now)
-              : responder_.answer_fence(inbound, request, context_.now);
-      if (request.type == MessageType::kFenceRequest && reply.is_granted) {
-        reply.is_granted = context_.config.record_fence(context_.now + protocol::kFenceDuration);
-      }
+              : responder_.answer_format_fence(inbound, request, context_.now);
       transmitter_.add_reply(source, reply);
     }
   }
@@ -256,7 +268,8 @@ void ControlHandler::publish_read_time(protocol::Time time) const {
 }
 
 protocol::Time ControlHandler::get_deadline() const {
-  if (!deferred_requests_.empty() || !requested_reads_.empty() || deferred_close_) {
+  if (!deferred_requests_.empty() || !requested_reads_.empty() || fences_.has_requests() ||
+      deferred_close_) {
     return context_.now;
   }
   return std::min({responder_.get_close_time(), take_over_check_at_, witnesses_.get_deadline()});

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "datapath/fence_handler.h"
 #include "datapath/message_handler.h"
 #include "datapath/moves.h"
 #include "datapath/witnesses.h"
@@ -36,6 +37,8 @@ class ControlHandler {
     wire::ControlMessage request;
     protocol::Time arrived_at;
     uint64_t backlog_token;
+    /// The tenant frames that the worker had received by then.
+    uint64_t received_count;
   };
 
   struct Registration {
@@ -72,6 +75,7 @@ class ControlHandler {
   /// By message type.
   std::array<Registration, 256> registrations_;
   Witnesses witnesses_{context_, transmitter_, tables_, *this};
+  FenceHandler fences_{context_, transmitter_, uplink_, tables_, responder_, observer_};
   std::deque<DeferredRequest> deferred_requests_;
   std::deque<DeferredRequest> take_over_requests_;
   /// Backlogs that another worker waits for.

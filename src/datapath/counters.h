@@ -26,12 +26,14 @@ namespace overlay::datapath {
   X(kControlSent, "control_sent", "Control messages sent")                                        \
   X(kControlReceived, "control_received", "Authentic control messages received")                  \
   X(kLaneSwitches, "lane_switches", "Lanes that changed format")                                  \
+  X(kLaneReroutes, "lane_reroutes", "Lanes that changed their source port")                       \
+  X(kResent, "resent", "Frames sent again because their path was fenced")                         \
   X(kFallbacks, "fallbacks", "Times a format stopped answering while another one answered")       \
-  X(kFences, "fences", "Unreachable formats that a peer fenced on request")                       \
+  X(kFences, "fences", "Silent paths that a peer fenced on request")                              \
   X(kDropMalformed, "drop_malformed", "Truncated, oversize or invalid frames and headers")        \
   X(kDropUnsupportedOption, "drop_unsupported_option", "Unknown critical or oversize options")    \
   X(kDropFormatMismatch, "drop_format_mismatch", "Frames in a format that is closed")             \
-  X(kDropFenced, "drop_fenced", "Frames that arrived on a fenced format")                         \
+  X(kDropFenced, "drop_fenced", "Frames that arrived on a fenced path")                           \
   X(kDropControlInvalid, "drop_control_invalid", "Control messages that are not authentic")       \
   X(kDropSpoofedSource, "drop_spoofed_source", "Frames whose source MAC is not the port's")       \
   X(kDropUnknownSource, "drop_unknown_source", "Packets from a VM or host not in the inventory")  \

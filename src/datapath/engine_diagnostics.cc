@@ -7,7 +7,7 @@ std::vector<schema::PeerReport> Engine::summarize_peers() const {
   const Pipeline& pipeline = implementation_->begin_operation();
   std::vector<schema::PeerReport> reports;
   for (const auto& [address, peer] : pipeline.tables.get_peers()) {
-    if (pipeline.context.now - peer->get_session().get_last_sent() < protocol::kLeaseDuration) {
+    if (peer->has_recent_frames()) {
       reports.push_back(peer->summarize());
     }
   }
@@ -56,10 +56,10 @@ schema::TraceReport Engine::trace_frame(VmKey source, wire::Bytes frame) const {
   }
   report.set_is_local(destination->peer == nullptr);
   if (destination->peer != nullptr) {
-    report.set_lane(Peer::select_lane(wire::classify_flow(frame)));
+    report.set_lane(Peer::select_lane(wire::classify_flow(frame).hash));
     report.set_outer_source_port(wire::kFirstLanePort +
                                  pipeline.context.config.worker_index * wire::kLaneCount +
-                                 report.lane());
+                                 destination->peer->get_port_index(report.lane()));
     *report.mutable_peer() = destination->peer->describe();
   }
   report.set_is_allowed_by_policy(

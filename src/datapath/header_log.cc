@@ -84,9 +84,6 @@ void HeaderLog::align(uint64_t received_digest, uint64_t receiver_incarnation,
 
 void HeaderLog::settle(HeaderRecordPool& pool, const Measurement& measurement, protocol::Time now,
                        const LossHandler& on_loss) {
-  if (audit_ && !measurement.has_receipts) {
-    abandon_audit(pool, now, on_loss);
-  }
   if (audit_ || measurement.marker_time < min_request_time_) {
     return;
   }
@@ -107,7 +104,7 @@ void HeaderLog::settle(HeaderRecordPool& pool, const Measurement& measurement, p
   if (missing_sum == 0 || (records.empty() && end == nullptr)) {
     lost.emplace();
   } else if (is_comparable) {
-    lost = find_size_loss(records, missing_sum, measurement.mtu);
+    lost = find_size_loss(records, missing_sum, measurement.mtu.value_or(0));
   }
   receiver_incarnation_ = measurement.receiver_incarnation;
   if (lost) {
@@ -125,9 +122,6 @@ void HeaderLog::settle(HeaderRecordPool& pool, const Measurement& measurement, p
                                          .unknown_until = is_aligned_ && !has_restart_risk
                                                               ? protocol::kDistantPast
                                                               : protocol::kNever});
-  if (!measurement.has_receipts) {
-    abandon_audit(pool, now, on_loss);
-  }
 }
 
 void HeaderLog::on_receipt_reply(HeaderRecordPool& pool, const wire::ControlMessage& reply,
@@ -229,6 +223,24 @@ void HeaderLog::discard_before(HeaderRecordPool& pool, protocol::Time time) {
   }
 }
 
+void HeaderLog::remove_newest(HeaderRecordPool& pool, size_t count) {
+  std::vector<HeaderRecord*> records;
+  for (HeaderRecord* record = std::exchange(head_, nullptr); record != nullptr;
+       record = record->next) {
+    records.push_back(record);
+  }
+  for (; count != 0 && !records.empty(); --count, records.pop_back()) {
+    sent_digest_ = get_digest_before(records.back());
+    pool.free(records.back());
+  }
+  for (HeaderRecord* record : records) {
+    link(record);
+  }
+  if (empty()) {
+    audit_.reset();
+  }
+}
+
 void HeaderLog::forget_network(uint32_t vni) {
   for (HeaderRecord* record = head_; record != nullptr; record = record->next) {
     if (record->vni == vni) {
@@ -237,7 +249,7 @@ void HeaderLog::forget_network(uint32_t vni) {
   }
 }
 
-void HeaderLog::save(state::Lane& saved) const {
+void HeaderLog::save(state::HeaderLog& saved) const {
   saved.set_sent_digest(sent_digest_);
   saved.set_digest_offset(digest_offset_);
   saved.set_receiver_incarnation(receiver_incarnation_);
@@ -249,12 +261,11 @@ void HeaderLog::save(state::Lane& saved) const {
     saved_record.set_outer_size(record->outer_size);
     saved_record.set_frame_size(record->frame_size);
     saved_record.set_min_overhead(record->min_overhead);
-    saved_record.set_format(record->format);
     saved_record.set_headers(record->headers.data(), record->headers.size());
   }
 }
 
-void HeaderLog::restore(HeaderRecordPool& pool, const state::Lane& saved) {
+void HeaderLog::restore(HeaderRecordPool& pool, const state::HeaderLog& saved) {
   sent_digest_ = saved.sent_digest();
   digest_offset_ = saved.digest_offset();
   receiver_incarnation_ = saved.receiver_incarnation();
@@ -262,8 +273,6 @@ void HeaderLog::restore(HeaderRecordPool& pool, const state::Lane& saved) {
     protocol::check_state(saved_record.headers().size() == HeaderRecord::kHeadersSize,
                           "header record");
     const protocol::Time sent_at = protocol::read_time(saved_record.sent_at());
-    const wire::Format format =
-        protocol::read_format(saved_record.has_format() ? saved_record.format() : saved.format());
     HeaderRecord* record = pool.allocate();
     protocol::check_state(record != nullptr, "header record count");
     record->sent_at = sent_at;
@@ -272,7 +281,6 @@ void HeaderLog::restore(HeaderRecordPool& pool, const state::Lane& saved) {
     record->outer_size = saved_record.outer_size();
     record->frame_size = saved_record.frame_size();
     record->min_overhead = saved_record.min_overhead();
-    record->format = format;
     record->is_received = false;
     std::ranges::copy(saved_record.headers(), record->headers.begin());
     link(record);

@@ -3,6 +3,7 @@
 #include <array>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -20,14 +21,13 @@ struct HeaderRecord {
 
   HeaderRecord* next;
   protocol::Time sent_at;
-  /// The lane's digest after this frame.
+  /// The path's digest after this frame.
   uint64_t digest;
   uint32_t vni;
   uint16_t outer_size;
   uint16_t frame_size;
   /// Outer and tunnel header bytes in the smallest form that this frame may take.
   uint16_t min_overhead;
-  wire::Format format;
   /// An audit has found the frame's receipt.
   bool is_received;
   std::array<uint8_t, kHeadersSize> headers;
@@ -77,7 +77,7 @@ class HeaderRecordPool {
   std::vector<HeaderRecord*> free_records_;
 };
 
-/// The headers of one lane's large frames, kept until their arrival is confirmed. If the path's MTU
+/// The headers of one path's large frames, kept until their arrival is confirmed. If the path's MTU
 /// has fallen silently, they yield the too-big signals.
 ///
 /// The receiver sums wire::hash_large_frame() over the large frames that it gets and reports the
@@ -93,12 +93,11 @@ class HeaderLog {
     /// The receiver's digest at the marker.
     uint64_t digest;
     uint64_t receiver_incarnation;
-    uint16_t mtu;
-    wire::Format format;
-    bool has_receipts;
+    /// Empty for a path that could not be measured.
+    std::optional<uint16_t> mtu = std::nullopt;
 
     bool is_exceeded_by(const HeaderRecord& record) const {
-      return record.format == format && record.outer_size > mtu;
+      return mtu && record.outer_size > *mtu;
     }
   };
 
@@ -118,13 +117,12 @@ class HeaderLog {
 
   bool empty() const { return head_ == nullptr; }
   protocol::Time get_oldest_time() const { return head_->sent_at; }
-  wire::Format get_newest_format() const { return tail_->format; }
   /// Null unless an audit waits for receipts.
   Audit* get_audit() const { return audit_.get(); }
 
   /// Returns false if an older record had to be reused, or none was available.
   bool append(HeaderRecordPool& pool, const ValidatedFrame& frame, uint32_t vni, size_t outer_size,
-              size_t min_overhead, wire::Format format, protocol::Time now) {
+              size_t min_overhead, protocol::Time now) {
     HeaderRecord* record = pool.allocate();
     const bool has_capacity = record != nullptr;
     if (!has_capacity) {
@@ -140,7 +138,6 @@ class HeaderLog {
     record->outer_size = outer_size;
     record->frame_size = frame.bytes.size();
     record->min_overhead = min_overhead;
-    record->format = format;
     record->is_received = false;
     frame.copy_to(record->headers.data(), HeaderRecord::kHeadersSize);
     sent_digest_ += record->get_hash();
@@ -153,8 +150,8 @@ class HeaderLog {
   void confirm(HeaderRecordPool& pool, uint64_t received_digest, protocol::Time now);
   /// Takes the digest of a reply as the receiver's state, if no frame was in flight.
   void align(uint64_t received_digest, uint64_t receiver_incarnation, protocol::Time request_time);
-  /// The lane has left a drained path. Earlier markers say nothing about the frames on it.
-  void on_format_changed(protocol::Time now) { min_request_time_ = now; }
+  /// Frees the newest `count` records, as if their frames had not been sent.
+  void remove_newest(HeaderRecordPool& pool, size_t count);
   /// Settles the records before the measurement's marker, or starts an audit of them.
   void settle(HeaderRecordPool& pool, const Measurement& measurement, protocol::Time now,
               const LossHandler& on_loss);
@@ -168,8 +165,8 @@ class HeaderLog {
   /// Moves the records of `vni` to the management VNI, where no VM can get their signals.
   void forget_network(uint32_t vni);
 
-  void save(state::Lane& saved) const;
-  void restore(HeaderRecordPool& pool, const state::Lane& saved);
+  void save(state::HeaderLog& saved) const;
+  void restore(HeaderRecordPool& pool, const state::HeaderLog& saved);
 
  private:
   /// Our digest before `record`, or after the last record if it is null.
@@ -199,7 +196,7 @@ class HeaderLog {
   /// The receiver's digest less ours, when no frame is in flight.
   uint64_t digest_offset_ = 0;
   uint64_t receiver_incarnation_ = 0;
-  /// Replies to earlier requests may lack frames that have left the log or its current path.
+  /// Replies to earlier requests may lack frames that have left the log.
   protocol::Time min_request_time_ = protocol::kDistantPast;
   std::unique_ptr<Audit> audit_;
   /// False while `digest_offset_` may be wrong: a replayed marker can arrive behind later frames.

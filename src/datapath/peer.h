@@ -2,8 +2,9 @@
 
 #include <queue>
 
+#include "datapath/backlog.h"
+#include "datapath/large_frames.h"
 #include "datapath/transmitter.h"
-#include "protocol/lane.h"
 #include "protocol/responder.h"
 #include "wire/inner_frame.h"
 
@@ -11,8 +12,8 @@ namespace overlay::datapath {
 
 class HeldFrameCodec;
 
-/// Peers whose service() is due now or later. Entries name peers by address, so they can outlive
-/// them.
+/// Peers whose run_protocol() is due now or later. Entries name peers by address, so they can
+/// outlive them.
 struct PeerSchedule {
   using Timer = std::pair<protocol::Time, wire::Ipv4Address>;
   std::vector<wire::Ipv4Address> ready;
@@ -24,18 +25,17 @@ struct Flush {
   protocol::Time requested_at;
   /// When the last of those frames had left the hold queues.
   protocol::Time sent_at = protocol::kNever;
-  /// Masks of the lanes that still hold some of them, and of those that are proven.
-  uint16_t holding_lanes = 0;
-  uint16_t flushed_lanes = 0;
+  /// The lanes that still hold some of them, and those that are proven.
+  protocol::LaneSet holding_lanes = 0;
+  protocol::LaneSet flushed_lanes = 0;
 };
 
-/// The frames toward one host. send() is the fast path: two comparisons admit a frame. Any other
-/// frame joins its lane's hold queue, and service() decides its fate with the protocol state.
+/// The frames to and from one host. send() is the fast path: two comparisons admit a frame. Any
+/// other frame joins the backlog, and run_protocol() decides its fate.
 class alignas(64) Peer final : private protocol::RequestSink {
  public:
   Peer(Context& context, Transmitter& transmitter, PeerSchedule& schedule,
        wire::Ipv4Address address);
-  ~Peer() override;
 
   /// Call when the host's entry or the context's policy changes.
   void configure(const schema::Host& host);
@@ -53,31 +53,36 @@ class alignas(64) Peer final : private protocol::RequestSink {
 
   /// Start loading what send() and on_frame_received() read.
   void prefetch_for_send() const {
-    __builtin_prefetch(&attention_times_);
+    __builtin_prefetch(&renewal_times_);
     __builtin_prefetch(&admissions_);
   }
   void prefetch_for_receive() const { __builtin_prefetch(&may_be_stock_); }
 
-  static uint8_t select_lane(const wire::FlowInfo& flow) { return flow.hash % wire::kLaneCount; }
-
-  /// A mask of the lanes that `frame` may take, on this host or any other.
-  static uint16_t get_possible_lanes(wire::Bytes frame) {
-    return 1U << select_lane(wire::classify_flow(frame));
+  static uint8_t select_lane(uint32_t flow_hash) { return flow_hash % wire::kLaneCount; }
+  /// The lanes that `frame` may take, on this host or any other.
+  static protocol::LaneSet get_possible_lanes(wire::Bytes frame) {
+    const wire::FlowInfo flow = wire::classify_flow(frame);
+    return flow.part == wire::FlowInfo::Part::kLaterFragment ? UINT16_MAX
+                                                             : 1U << select_lane(flow.hash);
+  }
+  /// The index of the source port that `lane` uses now.
+  uint8_t get_port_index(uint8_t lane) const {
+    return protocol::get_port_index(lanes_.get_lane(lane).get_path());
   }
 
   [[gnu::always_inline]] void send(const std::shared_ptr<const Encapsulation>& encapsulation,
                                    const ValidatedFrame& frame, uint32_t broadcast_id = 0) {
     const wire::FlowInfo flow = wire::classify_flow(frame.bytes);
-    const uint8_t lane = select_lane(flow);
+    const uint32_t flow_hash = get_flow_hash(encapsulation->source, flow);
+    const uint8_t lane = select_lane(flow_hash);
     const Admission admission = admissions_[lane];
-    const PrebuiltHeader& header = encapsulation->tagged[admission.format];
+    const wire::Format format = protocol::get_format(admission.path);
+    const PrebuiltHeader& header = encapsulation->tagged[format];
     if (wire::kOuterHeaderSize + header.size + frame.bytes.size() <= admission.max_outer_size &&
-        context_.now < attention_times_[admission.format]) [[likely]] {
-      transmit(lane, *encapsulation, header, frame, flow.ecn);
+        context_.now < renewal_times_[format]) [[likely]] {
+      transmit_frame(lane, encapsulation, header, frame, flow.ecn);
     } else {
-      hold(lane,
-           context_.hold_pool.allocate(frame, encapsulation, encapsulation->source, context_.now),
-           broadcast_id);
+      send_slowly(encapsulation, frame, flow_hash, broadcast_id);
     }
   }
 
@@ -86,25 +91,30 @@ class alignas(64) Peer final : private protocol::RequestSink {
                const std::shared_ptr<const Encapsulation>& encapsulation,
                const ValidatedFrame& frame, uint32_t broadcast_id = 0);
 
-  /// Accounts for a tenant packet from the peer. Returns false if its format is fenced.
+  /// Accounts for a tenant packet from the peer. Returns false if its path is fenced.
   bool on_frame_received(const InboundPacket& packet, wire::Bytes frame) {
-    const uint16_t lane = packet.source_port - wire::kFirstLanePort;
-    // A frame from a lane's port comes from an agent, whatever a stale disk says.
-    if (may_be_stock_ && packet.format == wire::kVxlan && !wire::is_lane_port(packet.source_port))
-        [[unlikely]] {
-      on_stock_traffic();
-    }
-    const size_t outer_size = wire::kOuterHeaderSize + packet.payload.size();
-    if ((outer_size <= protocol::kBasePathMtu && !inbound_.has_fenced) ||
-        !wire::is_lane_port(packet.source_port)) {
+    if (!wire::is_lane_port(packet.source_port)) [[unlikely]] {
+      // A frame from a lane's port comes from an agent, whatever a stale disk says.
+      if (may_be_stock_ && packet.format == wire::kOldFormat) {
+        on_stock_traffic();
+      }
       return true;
     }
-    protocol::InboundLanes& lanes = inbound_.get_worker(lane / wire::kLaneCount, context_.now);
-    if (wire::has_format(lanes.fenced_formats, packet.format)) {
+    const uint16_t port_offset = packet.source_port - wire::kFirstLanePort;
+    const protocol::PathId path = protocol::make_path_id(packet.format, port_offset);
+    protocol::InboundWorker& worker =
+        inbound_.get_worker(port_offset / wire::kLaneCount, context_.now);
+    if (inbound_.may_have_fences() && protocol::has_path(worker.paths.get_fenced_paths(), path)) {
       return false;
     }
+    worker.paths.on_frame(path,
+                          context_.sent_frames.is_enabled() ? wire::get_fingerprint(frame)
+                                                            : wire::kUnknownFingerprint,
+                          context_.now);
+    const size_t outer_size = wire::kOuterHeaderSize + packet.payload.size();
     if (outer_size > protocol::kBasePathMtu && frame.size() >= wire::kDigestedSize) {
-      lanes.receipts.add(lane % wire::kLaneCount, wire::hash_large_frame(frame.data(), outer_size));
+      worker.receipts.add(protocol::get_port_index(path),
+                          wire::hash_large_frame(frame.data(), outer_size));
     }
     return true;
   }
@@ -127,17 +137,18 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// Sends the type after `request.type`, on the path that `request` asked for.
   void send_reply(const wire::ControlMessage& request, std::vector<uint8_t> payload);
 
-  /// Runs the protocol, releases held frames and schedules the next call.
-  void service();
-  /// Schedules service() unless an earlier timer has replaced this one.
+  /// Selects paths, releases held frames, sends requests and schedules the next call.
+  void run_protocol();
+  /// Does nothing if an earlier timer has replaced this one.
   void on_timer(protocol::Time deadline);
 
   /// Call until it returns true.
-  bool advance_flush(Flush& flush) {
-    return get_flushed_lanes(flush) == (1U << wire::kLaneCount) - 1;
-  }
-  /// The same for each lane, so that a dead path delays no other. Returns a mask.
-  uint16_t get_flushed_lanes(Flush& flush);
+  bool advance_flush(Flush& flush) { return get_flushed_lanes(flush) == UINT16_MAX; }
+  /// The same for each lane, so that a dead path delays no other.
+  protocol::LaneSet get_flushed_lanes(Flush& flush);
+  /// Voids the grants of `format` for the requests up to `time`, and drains its paths. Call until
+  /// it returns true, which means that no frame under those grants can still be delivered.
+  bool release_format(wire::Format format, protocol::Time time);
   /// Asks the peer for a sign of life, even if no frame is for it.
   void request_answer();
   /// Appends the matching held frames to `output`, each lane's in order.
@@ -145,99 +156,102 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// Replaces each held plain broadcast of the network `vni` with a directed copy for each of
   /// `vms`.
   void direct_held_broadcasts(uint32_t vni, std::span<const wire::MacAddress> vms);
-  bool has_held_frames() const;
+  bool has_held_frames() const { return backlog_.get_holding_lanes() != 0; }
   /// Formats whose paths must still be measured before their large frames are settled.
-  wire::FormatSet get_unconfirmed_formats() const;
+  wire::FormatSet get_unconfirmed_formats() const { return large_frames_.get_measurable_formats(); }
   /// The peer has become unmanaged, and large frames from before are not settled.
-  bool is_settling_hand_back() const;
-  /// Keeps the frames of a deleted network from causing signals on a successor with its VNI.
+  bool is_settling_hand_back() const {
+    return session_.is_stock() && large_frames_.get_unconfirmed_paths() != 0;
+  }
+  /// Keeps the frames of a deleted network from reaching a successor with its VNI.
   void forget_network(uint32_t vni);
 
   void start_probe(uint32_t lane_count);
-  bool is_probing() const;
+  bool is_probing() const { return probed_paths_ != 0; }
+  /// True if a frame for the peer was sent or held within a lease duration.
+  bool has_recent_frames() const;
   schema::PeerReport summarize() const;
   schema::PeerReport describe() const;
 
   /// False if the peer is as a restart would leave it.
   bool has_state() const;
   void save(state::Peer& saved, HeldFrameCodec& codec) const;
-  void restore(const state::Peer& saved, HeldFrameCodec& codec);
+  /// `has_other_flow_hash` is true for the state of release 0.2.0.
+  void restore(const state::Peer& saved, HeldFrameCodec& codec, bool has_other_flow_hash);
 
  private:
-  /// What send() may do on a lane without service().
+  /// What send() may do on a lane without run_protocol().
   struct Admission {
     /// 0 while the lane is blocked or has held frames.
     uint16_t max_outer_size = 0;
-    wire::Format format = wire::kVxlan;
+    protocol::PathId path = 0;
   };
 
-  struct LaneState {
-    HeaderLog header_log;
-    HoldQueue queue;
-    protocol::Lane lane;
-  };
+  uint32_t get_flow_hash(VmKey source, const wire::FlowInfo& flow) {
+    if (flow.part == wire::FlowInfo::Part::kWhole) [[likely]] {
+      return flow.hash;
+    }
+    return context_.fragments.get_flow_hash(source, flow, context_.now);
+  }
 
-  [[gnu::always_inline]] void transmit(uint8_t lane, const Encapsulation& encapsulation,
-                                       const PrebuiltHeader& header, const ValidatedFrame& frame,
-                                       uint8_t ecn) {
-    const wire::Format format = admissions_[lane].format;
-    transmitter_.add_frame(address_, lane, format, header, frame, ecn);
+  [[gnu::always_inline]] void transmit_frame(
+      uint8_t lane, const std::shared_ptr<const Encapsulation>& encapsulation,
+      const PrebuiltHeader& header, const ValidatedFrame& frame, uint8_t ecn) {
+    const protocol::PathId path = admissions_[lane].path;
+    transmitter_.add_frame(address_, protocol::get_port_index(path), protocol::get_format(path),
+                           header, frame, ecn);
     if (unstamped_lanes_ == 0) {
       transmitter_.notify_after_flush(*this);
-      session_.prefetch_for_sent(format);
+      session_.prefetch_for_sent();
     }
-    lanes_[lane].lane.prefetch_for_sent(format);
+    lanes_.get_lane(lane).prefetch_for_sent();
     unstamped_lanes_ |= 1U << lane;
     const size_t outer_size = wire::kOuterHeaderSize + header.size + frame.bytes.size();
-    if (outer_size > protocol::kBasePathMtu) {
-      log_large_frame(lane, encapsulation, frame, outer_size);
+    if (outer_size > protocol::kBasePathMtu &&
+        large_frames_.add_frame(path, lane, *encapsulation, frame, outer_size, timer_deadline_)) {
+      schedule_now();
+    }
+    if (context_.sent_frames.is_enabled()) {
+      context_.sent_frames.add_frame(newest_copies_[path], encapsulation, frame, lane, outer_size,
+                                     context_.now);
     }
     if (--heartbeat_countdown_ == 0) [[unlikely]] {
-      on_heartbeat_due(format);
+      on_heartbeat_due(protocol::get_format(path));
     }
     transmitter_.flush_if_full();
   }
 
-  void send_request(const wire::ControlMessage& request, wire::Format via) override;
-  void reset_lanes(protocol::Time created_at);
+  void send_request(const wire::ControlMessage& request) override;
   void schedule_now();
-  void hold(uint8_t lane, HeldFrame* frame, uint32_t broadcast_id);
-  /// For a request that may take any path. Each `attempt` tries another format.
-  wire::Format select_request_format(unsigned attempt) const;
   void on_heartbeat_due(wire::Format format);
+  /// A lease reply reports the paths, so one is requested soon after every frame, budget allowing.
+  void schedule_path_check();
+  void run_path_check();
   void on_stock_traffic();
-  void on_lease_reply(const wire::ControlMessage& reply);
-  void on_marker_reply(const wire::ControlMessage& reply);
-  protocol::LaneDemand get_demand(uint8_t lane) const;
+  void on_marker_reply(const wire::ControlMessage& reply, const paths::Status& status);
+  /// Puts the frames that the fenced paths have lost back into their lanes.
+  void on_path_fence_reply(const wire::ControlMessage& reply, const paths::Status& status);
+  protocol::LaneDemand get_lane_demand() const;
+  /// Returns when a request that has backed off should be repeated for the sake of new frames.
+  protocol::Time expedite_lease_request();
+  void select_paths();
+  protocol::Time send_requests();
+  void request_flush(wire::FormatSet formats, protocol::Time time);
+  void update_admissions();
+  void update_probed_paths();
+
+  void send_slowly(const std::shared_ptr<const Encapsulation>& encapsulation,
+                   const ValidatedFrame& frame, uint32_t flow_hash, uint32_t broadcast_id);
+  void hold_frame(HeldFrame* frame, uint32_t flow_hash, uint32_t broadcast_id);
   /// The MTU of the lane's current path, or a lower bound.
   uint16_t get_size_limit(uint8_t lane) const;
-  protocol::Lane::Fit check_size(uint8_t lane, size_t outer_size, protocol::Time enqueued_at);
-  /// Sends, fragments or refuses the frames at the head of a lane, until one has to wait.
-  void release_frames(uint8_t lane);
+  protocol::LaneTable::Fit check_size(uint8_t lane, size_t outer_size, protocol::Time enqueued_at);
+  void release_frames();
+  /// Sends, fragments or refuses the lane's first frame. Returns false if it has to wait.
+  bool release_first_frame(uint8_t lane);
   void handle_oversize_frame(uint8_t lane, const HeldFrame& frame, const PrebuiltHeader& header);
-  /// When a backlog's release may continue.
-  protocol::Time get_release_time() const;
-  /// Call after release_frames() for every lane.
-  void finish_release();
-  void update_admissions();
-
-  void log_large_frame(uint8_t lane, const Encapsulation& encapsulation,
-                       const ValidatedFrame& frame, size_t outer_size);
-  void confirm_large_frames(const wire::ControlMessage& reply);
-  /// `reply` completed a round on its lane's current path.
-  void settle_at_marker(const wire::ControlMessage& reply, bool is_measured);
-  HeaderLog::LossHandler get_loss_handler();
-  static bool has_large_frames_on_path(const LaneState& state);
-  bool is_measurable(wire::Format format) const;
-  /// True while the lane must keep its format for the sake of its unconfirmed frames.
-  bool needs_current_path(uint8_t lane) const;
-  void expire_large_frames(uint8_t lane);
-  /// These two return when the lane's unconfirmed frames next need attention.
-  protocol::Time request_confirmation(uint8_t lane);
-  protocol::Time request_receipts(uint8_t lane, HeaderLog::Audit& audit);
-  /// Returns true once the lane's large frames sent up to `time` are confirmed or signalled. After
-  /// a move, their signals could no longer be routed.
-  bool settle_large_frames(LaneState& state, protocol::Time time);
+  void restore_with_other_flow_hash(const state::Peer& saved, HeldFrameCodec& codec);
+  void add_bad_paths(schema::PeerReport& report) const;
 
   // Read for every frame.
   Context& context_;
@@ -245,35 +259,36 @@ class alignas(64) Peer final : private protocol::RequestSink {
   wire::Ipv4Address address_;
   uint16_t heartbeat_countdown_;
   /// Lanes with a frame in the transmitter's current batch.
-  uint16_t unstamped_lanes_ = 0;
-  std::array<protocol::Time, wire::kFormatCount> attention_times_ = {};
+  protocol::LaneSet unstamped_lanes_ = 0;
+  std::array<protocol::Time, wire::kFormatCount> renewal_times_ = {};
+  protocol::Time path_check_at_ = protocol::kNever;
+  protocol::Time timer_deadline_ = protocol::kNever;
   alignas(64) std::array<Admission, wire::kLaneCount> admissions_;
   bool may_be_stock_ = false;
   protocol::InboundPeer inbound_;
 
   bool is_unmanaged_ = false;
   bool is_ready_ = false;
-  uint8_t probed_lane_count_ = 0;
-  uint16_t stock_mtu_ = 0;
-  uint32_t large_frames_since_request_ = 0;
-  std::optional<wire::CapabilitySet> capabilities_;
-  /// A backlog leaves in windows, each with the frames held since the last one, and waits for a
-  /// reply between them. Sent at once, it would overflow a slower peer and leave our own uplink
-  /// unread.
-  uint32_t release_budget_ = 0;
-  bool is_releasing_ = false;
+  /// A frame was held, or the peer has spoken, since the last lease request.
+  bool has_new_demand_ = false;
   uint8_t first_released_lane_ = 0;
-  protocol::Time release_paused_at_ = protocol::kDistantPast;
+  uint16_t stock_mtu_ = 0;
+  std::optional<wire::CapabilitySet> capabilities_;
   PeerSchedule& schedule_;
-  protocol::Time created_at_;
   protocol::Time kernel_frames_end_ = protocol::kDistantPast;
-  protocol::Time timer_deadline_ = protocol::kNever;
+  protocol::Time last_held_at_ = protocol::kDistantPast;
+  /// Frames sent up to this time must be proven delivered, in `flushed_formats_`.
   protocol::Time flush_time_ = protocol::kDistantPast;
+  wire::FormatSet flushed_formats_ = 0;
   protocol::Time flush_polled_at_ = protocol::kDistantPast;
   protocol::Time answer_requested_at_ = protocol::kDistantPast;
   protocol::Time probe_started_at_ = protocol::kDistantPast;
+  protocol::PathSet probed_paths_ = 0;
   protocol::PeerSession session_;
-  std::array<LaneState, wire::kLaneCount> lanes_;
+  protocol::LaneTable lanes_;
+  Backlog backlog_;
+  LargeFrames large_frames_;
+  std::array<SentFrames::CopyId, protocol::kPathCount> newest_copies_ = {};
 };
 
 }  // namespace overlay::datapath

@@ -5,54 +5,74 @@
 namespace overlay::datapath {
 
 bool Peer::has_state() const {
-  const auto is_recent = [&](protocol::Time time) {
-    return context_.now - time < protocol::kFormatCloseDelay;
-  };
-  const auto has_recent_request = [&](const protocol::InboundLanes& lanes) {
-    return std::ranges::any_of(lanes.last_heard, is_recent);
-  };
-  return has_held_frames() || is_recent(session_.get_last_sent()) ||
-         std::ranges::any_of(inbound_.workers, has_recent_request);
+  return has_held_frames() ||
+         context_.now - session_.get_last_sent() < protocol::kFormatCloseDelay ||
+         inbound_.has_recent_request(context_.now);
 }
 
 void Peer::save(state::Peer& saved, HeldFrameCodec& codec) const {
   saved.set_address(address_);
-  saved.set_created_at(protocol::write_time(created_at_));
   saved.set_heartbeat_countdown(heartbeat_countdown_);
   session_.save(*saved.mutable_session());
   inbound_.save(saved);
-  for (const LaneState& state : lanes_) {
-    if (state.lane.has_state() || !state.queue.empty()) {
-      state::Lane& saved_lane = *saved.add_lanes();
-      state.lane.save(saved_lane);
-      state.header_log.save(saved_lane);
-      codec.save(state.queue, *saved_lane.mutable_frames());
+  lanes_.save(saved);
+  large_frames_.save(saved);
+  for (uint8_t lane = 0; lane < wire::kLaneCount; ++lane) {
+    if (!backlog_.get_queue(lane).empty()) {
+      state::LaneBacklog& saved_backlog = *saved.add_backlogs();
+      saved_backlog.set_lane(lane);
+      codec.save(backlog_.get_queue(lane), *saved_backlog.mutable_frames());
     }
   }
 }
 
-void Peer::restore(const state::Peer& saved, HeldFrameCodec& codec) {
-  reset_lanes(protocol::read_time(saved.created_at()));
+void Peer::restore(const state::Peer& saved, HeldFrameCodec& codec, bool has_other_flow_hash) {
   session_.restore(saved.session());
-  inbound_.restore(saved);
+  inbound_.restore(saved, context_.now);
   heartbeat_countdown_ = std::clamp<uint32_t>(saved.heartbeat_countdown(), 1, heartbeat_countdown_);
-  bool needs_service = saved.session().has_detection();
-  for (const state::Lane& saved_lane : saved.lanes()) {
-    protocol::check_state(saved_lane.index() < wire::kLaneCount, "lane index");
-    LaneState& state = lanes_[saved_lane.index()];
-    state.lane.restore(saved_lane, context_.get_link_mtu());
-    state.header_log.restore(context_.header_records, saved_lane);
-    codec.restore(saved_lane.frames(), state.queue);
-    if (!state.header_log.empty() &&
-        context_.now - state.header_log.get_oldest_time() > protocol::kSilenceDuration) {
-      // The predecessor was measuring a slow path, and only that keeps the records.
-      state.lane.start_mtu_check(state.lane.get_format());
-    }
-    needs_service |= !state.queue.empty() || !state.header_log.empty();
+  if (has_other_flow_hash) {
+    restore_with_other_flow_hash(saved, codec);
+  } else {
+    lanes_.restore(saved, context_.get_link_mtu(), context_.now);
+  }
+  for (const state::HeaderLog& saved_log : saved.header_logs()) {
+    protocol::check_state(saved_log.path() < protocol::kPathCount, "path");
+    large_frames_.restore_log(saved_log.path(), saved_log);
+  }
+  for (const state::LaneBacklog& saved_backlog : saved.backlogs()) {
+    protocol::check_state(saved_backlog.lane() < wire::kLaneCount, "lane index");
+    codec.restore(saved_backlog.frames(), backlog_.edit_queue(saved_backlog.lane()));
   }
   apply_policy();
-  if (needs_service) {
+  if (has_held_frames() || large_frames_.get_unconfirmed_paths() != 0) {
     schedule_now();
+  }
+}
+
+void Peer::restore_with_other_flow_hash(const state::Peer& saved, HeldFrameCodec& codec) {
+  lanes_.restore_earlier_epoch(saved, session_, context_.get_link_mtu(), context_.now);
+  HoldPool& pool = context_.hold_pool;
+  for (const state::PortLane& lane : saved.port_lanes()) {
+    state::HeaderLog log;
+    log.set_sent_digest(lane.sent_digest());
+    log.set_digest_offset(lane.digest_offset());
+    log.set_receiver_incarnation(lane.receiver_incarnation());
+    *log.mutable_records() = lane.records();
+    large_frames_.restore_log(
+        protocol::make_path_id(protocol::read_format(lane.format()), lane.index()), log);
+
+    HoldQueue frames;
+    codec.restore(lane.frames(), frames);
+    while (!frames.empty()) {
+      HeldFrame* frame = pool.pop(frames);
+      const uint16_t ether_type = wire::parse_link_header(frame->get_bytes()).ether_type;
+      // Other frames hash as before, by MAC addresses that a directed copy no longer has.
+      const bool is_ip = ether_type == wire::kEtherTypeIpv4 || ether_type == wire::kEtherTypeIpv6;
+      const uint32_t flow_hash =
+          is_ip ? get_flow_hash(frame->owner, wire::classify_flow(frame->get_bytes()))
+                : lane.index();
+      pool.push(backlog_.edit_queue(select_lane(flow_hash)), frame);
+    }
   }
 }
 

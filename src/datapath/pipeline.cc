@@ -11,6 +11,8 @@ namespace {
 
 /// A guest that has left wrote at most one ring of frames. One that still writes is not waited for.
 constexpr int kMaxDepartedBatchCount = 64;
+/// Held frames that leave between two polls: about a millisecond's work on a kernel uplink.
+constexpr uint32_t kReleaseQuota = 256;
 constexpr uint8_t kEcnCongestionExperienced = 3;
 constexpr uint8_t kEcnCapable1 = 1;
 
@@ -480,11 +482,12 @@ void Pipeline::route_too_big_signal(TooBigSignal& signal) {
 }
 
 void Pipeline::complete_batch() {
+  context.release_quota = kReleaseQuota;
   while (!schedule.ready.empty() || !context.too_big_signals.empty()) {
     // Servicing a peer can append to the list.
     for (size_t index = 0; index < schedule.ready.size(); ++index) {
       if (Peer* peer = tables.find_peer(schedule.ready[index])) {
-        peer->service();
+        peer->run_protocol();
       }
     }
     schedule.ready.clear();

@@ -1,4 +1,4 @@
-overlay_add_proto(overlay_engine_state FILES engine_state.proto move_state.proto
+overlay_add_proto(overlay_engine_state FILES engine_state.proto paths.proto move_state.proto
   LIBRARIES overlay_move_messages overlay_schema)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cc)

@@ -5,22 +5,44 @@
 namespace overlay::protocol {
 namespace {
 
-constexpr int kSearchProbeCount = 8;
+// Two rounds cover the sizes from 1,200 to 1,600.
+constexpr int kSearchProbeCount = 20;
 // A rise goes unnoticed only if all of these are lost: 4e-5 at 20% loss in each direction.
 constexpr int kCheckProbeCount = 10;
-// A size is too big after 36 losses in 3 rounds: 2e-11 by chance if half of all round trips fail.
-constexpr int kConfirmationProbeCount = 12;
-constexpr int kConfirmationRoundCount = 3;
-// The limit itself is probed again in those rounds, because the MTU can fall during a search.
-constexpr int kLimitProbeCount = 2;
-// A pause can separate two rounds.
+constexpr int kVerificationPairCount = 6;
+constexpr int kConfirmationPairCount = 10;
+// Random loss spares this many probes of one size and none of the next with a chance of at most
+// 1e-6, however heavy it is. If half of all round trips fail, the chance is 1e-12.
+constexpr int kConfirmationReferenceCount = 20;
+// After this many rounds in which the limit itself did not pass, the MTU has fallen again.
+constexpr int kMaxEmptyRoundCount = 2;
+// The same for kBasePathMtu, on a path that breaks that assumption.
+constexpr int kMaxEmptyBaseRoundCount = 10;
+// A pause can separate a round's transmissions.
 constexpr Duration kMaxConfirmationAge = std::chrono::milliseconds(500);
+
+/// The larger size comes first, so that a queue that fills up favors it.
+std::vector<uint16_t> make_pairs(uint16_t larger, uint16_t smaller, int count) {
+  std::vector<uint16_t> sizes;
+  for (int pair = 0; pair < count; ++pair) {
+    sizes.insert(sizes.end(), {larger, smaller});
+  }
+  return sizes;
+}
 
 }  // namespace
 
 void PathMtu::start_check() {
   if (phase_ == Phase::kIdle) {
-    phase_ = Phase::kChecking;
+    set_phase(Phase::kChecking);
+  }
+}
+
+void PathMtu::start_scan(uint16_t size) {
+  if (phase_ == Phase::kIdle) {
+    set_phase(Phase::kScanning);
+    rejected_size_ = size;
+    rejected_at_ = kDistantPast;
   }
 }
 
@@ -29,40 +51,63 @@ void PathMtu::restore(uint16_t mtu) {
   is_measured_ = true;
 }
 
+void PathMtu::on_round_start(const Hints& hints) {
+  hints_ = hints;
+  largest_acknowledged_ = 0;
+}
+
+bool PathMtu::is_testing_sibling_mtu() const {
+  return hints_.sibling_mtu > limit_ && hints_.sibling_mtu < upper_bound_;
+}
+
+std::vector<uint16_t> PathMtu::get_search_sizes() const {
+  if (is_testing_sibling_mtu()) {
+    const auto next_size = static_cast<uint16_t>(hints_.sibling_mtu + 1);
+    return {hints_.sibling_mtu, next_size, next_size, upper_bound_};
+  }
+  std::vector<uint16_t> sizes;
+  const int range = upper_bound_ - limit_;
+  const int probe_count = std::min(kSearchProbeCount, range);
+  for (int index = 1; index <= probe_count; ++index) {
+    sizes.push_back(limit_ + range * index / probe_count);
+  }
+  if (hints_.frame_size > limit_ && hints_.frame_size < upper_bound_) {
+    sizes.insert(std::ranges::lower_bound(sizes, hints_.frame_size), hints_.frame_size);
+  }
+  return sizes;
+}
+
 std::vector<uint16_t> PathMtu::get_probe_sizes(uint16_t link_mtu) const {
   const auto next_size = static_cast<uint16_t>(limit_ + 1);
-  std::vector<uint16_t> sizes;
   switch (phase_) {
     case Phase::kIdle:
       break;
+    case Phase::kScanning:
+      return {rejected_size_, link_mtu};
     case Phase::kChecking:
       if (is_measured_ && limit_ < link_mtu) {
-        sizes.assign(1 + kCheckProbeCount, next_size);
+        std::vector<uint16_t> sizes(1 + kCheckProbeCount, next_size);
         sizes.front() = limit_;
-      } else {
-        sizes = {link_mtu};
+        return sizes;
       }
-      break;
-    case Phase::kSearching: {
-      const int range = upper_bound_ - limit_;
-      const int probe_count = std::min(kSearchProbeCount, range);
-      for (int index = 1; index <= probe_count; ++index) {
-        sizes.push_back(limit_ + range * index / probe_count);
-      }
-      break;
-    }
+      return {link_mtu};
+    case Phase::kVerifying:
+      return make_pairs(limit_, kBasePathMtu, kVerificationPairCount);
+    case Phase::kSearching:
+      return get_search_sizes();
     case Phase::kConfirming:
-      sizes.assign(kLimitProbeCount, limit_);
-      sizes.insert(sizes.end(), kConfirmationProbeCount, next_size);
-      break;
+      return make_pairs(next_size, limit_, kConfirmationPairCount);
   }
-  return sizes;
+  return {};
 }
 
 void PathMtu::on_probe_acknowledged(uint16_t size, Time sent_at) {
   if (std::pair(size, sent_at) > std::pair(largest_acknowledged_, largest_sent_at_)) {
     largest_acknowledged_ = size;
     largest_sent_at_ = sent_at;
+  }
+  if (size == (phase_ == Phase::kVerifying ? kBasePathMtu : limit_)) {
+    reference_count_ = std::min(reference_count_ + 1, kConfirmationReferenceCount);
   }
 }
 
@@ -73,58 +118,105 @@ void PathMtu::on_round_complete(uint16_t link_mtu, Time sent_at) {
     // Only an earlier transmission of the round passed, and the MTU may have fallen since.
     return;
   }
+  passed_at_ = passed >= limit_ ? largest_sent_at_ : passed_at_;
+  empty_round_count_ = passed == 0 ? empty_round_count_ + 1 : 0;
   switch (phase_) {
     case Phase::kIdle:
       break;
+    case Phase::kScanning:
+      finish_scan(passed, link_mtu, sent_at);
+      break;
     case Phase::kChecking:
-      if (is_measured_ && passed == limit_) {
-        finish(sent_at);
-      } else {
+      if (!is_measured_ || passed > limit_) {
         start_search(std::max(passed, kBasePathMtu), link_mtu, link_mtu, sent_at);
-      }
-      break;
-    case Phase::kSearching: {
-      const std::vector<uint16_t> sizes = get_probe_sizes(link_mtu);
-      const auto smallest_lost = std::ranges::upper_bound(sizes, passed);
-      start_search(std::max(passed, limit_),
-                   smallest_lost == sizes.end() ? passed : *smallest_lost - 1, link_mtu, sent_at);
-      break;
-    }
-    case Phase::kConfirming:
-      if (passed > limit_) {
-        start_search(passed, link_mtu, link_mtu, sent_at);
-        break;
-      }
-      if (passed == limit_ || limit_ == kBasePathMtu) {
-        limit_confirmed_at_ = sent_at;
-      }
-      if (++confirmation_count_ < kConfirmationRoundCount) {
-        break;
-      }
-      if (sent_at - limit_confirmed_at_ <= kMaxConfirmationAge) {
-        finish(sent_at);
+      } else if (passed < limit_) {
+        set_phase(Phase::kVerifying);
+      } else if (is_estimate_ && !hints_.allows_estimate) {
+        set_phase(Phase::kConfirming);
       } else {
+        finish_measurement(sent_at);
+      }
+      break;
+    case Phase::kVerifying:
+      if (passed == limit_) {
+        finish_measurement(sent_at);
+      } else if (reference_count_ >= kVerificationPairCount ||
+                 empty_round_count_ >= kMaxEmptyBaseRoundCount) {
         start_search(kBasePathMtu, limit_, link_mtu, sent_at);
       }
       break;
+    case Phase::kSearching:
+      advance_search(passed, link_mtu, sent_at);
+      break;
+    case Phase::kConfirming:
+      advance_confirmation(passed, link_mtu, sent_at);
+      break;
+  }
+}
+
+void PathMtu::finish_scan(uint16_t passed, uint16_t link_mtu, Time sent_at) {
+  set_phase(Phase::kIdle);
+  if (passed == link_mtu) {
+    start_search(link_mtu, link_mtu, link_mtu, sent_at);
+  } else if (passed == 0) {
+    rejected_at_ = sent_at;
+  } else {
+    set_limit(passed, sent_at);
+    passed_at_ = sent_at;
+  }
+}
+
+void PathMtu::advance_search(uint16_t passed, uint16_t link_mtu, Time sent_at) {
+  const bool is_estimate =
+      is_testing_sibling_mtu() && passed == hints_.sibling_mtu && hints_.allows_estimate;
+  const std::vector<uint16_t> sizes = get_search_sizes();
+  const auto smallest_lost = std::ranges::upper_bound(sizes, passed);
+  start_search(std::max(passed, limit_), smallest_lost == sizes.end() ? passed : *smallest_lost - 1,
+               link_mtu, sent_at);
+  if (is_estimate) {
+    is_estimate_ = true;
+    finish_measurement(sent_at);
+  }
+}
+
+void PathMtu::advance_confirmation(uint16_t passed, uint16_t link_mtu, Time sent_at) {
+  if (passed > limit_) {
+    start_search(passed, link_mtu, link_mtu, sent_at);
+  } else if ((reference_count_ == kConfirmationReferenceCount &&
+              sent_at - passed_at_ <= kMaxConfirmationAge) ||
+             empty_round_count_ >= kMaxEmptyBaseRoundCount) {
+    is_estimate_ = false;
+    finish_measurement(sent_at);
+  } else if (empty_round_count_ >= kMaxEmptyRoundCount && limit_ > kBasePathMtu) {
+    start_search(kBasePathMtu, limit_, link_mtu, sent_at);
   }
 }
 
 void PathMtu::start_search(uint16_t limit, uint16_t upper_bound, uint16_t link_mtu, Time sent_at) {
-  limit_ = std::min(limit, link_mtu);
+  set_limit(std::min(limit, link_mtu), sent_at);
   upper_bound_ = upper_bound;
-  confirmation_count_ = 0;
-  limit_confirmed_at_ = kDistantPast;
-  is_measured_ = false;
+  link_mtu_ = link_mtu;
   if (limit_ == link_mtu) {
-    finish(sent_at);
+    finish_measurement(sent_at);
   } else {
-    phase_ = limit_ < upper_bound_ ? Phase::kSearching : Phase::kConfirming;
+    set_phase(limit_ < upper_bound_ ? Phase::kSearching : Phase::kConfirming);
   }
 }
 
-void PathMtu::finish(Time sent_at) {
-  phase_ = Phase::kIdle;
+void PathMtu::set_limit(uint16_t limit, Time sent_at) {
+  lowered_at_ = limit < limit_ ? sent_at : lowered_at_;
+  limit_ = limit;
+  is_measured_ = is_estimate_ = false;
+  rejected_at_ = limit >= rejected_size_ ? kDistantPast : rejected_at_;
+}
+
+void PathMtu::set_phase(Phase phase) {
+  phase_ = phase;
+  reference_count_ = empty_round_count_ = 0;
+}
+
+void PathMtu::finish_measurement(Time sent_at) {
+  set_phase(Phase::kIdle);
   is_measured_ = true;
   measured_at_ = sent_at;
 }

@@ -12,25 +12,53 @@ inline constexpr uint16_t kBasePathMtu = 1200;
 
 /// Measures the MTU of one path in rounds. A round is a burst of padded probes with a small marker
 /// behind them. The path is FIFO, so the marker's reply shows that the unanswered probes are lost.
+///
+/// A size counts as too big only if smaller probes that alternate with it keep arriving. Congestion
+/// loses both alike, so it prolongs a measurement but does not lower its result.
 class PathMtu {
  public:
+  /// What shortens a search.
+  struct Hints {
+    /// The MTU of another path to the same peer, or 0.
+    uint16_t sibling_mtu = 0;
+    /// The size of a frame that waits, or 0.
+    uint16_t frame_size = 0;
+    /// No frame depends on the result, so one round suffices to take over `sibling_mtu`.
+    bool allows_estimate = false;
+  };
+
   /// The largest size known to pass.
   uint16_t get_limit() const { return limit_; }
   /// True if get_limit() is the MTU and not only a lower bound.
   bool is_measured() const { return is_measured_; }
+  /// True if that is certain enough to refuse a frame.
+  bool is_confirmed() const { return is_measured_ && !is_estimate_; }
+  /// True if a search found it below the link's MTU.
+  bool is_narrow() const { return is_measured_ && limit_ < link_mtu_; }
   /// When the last probes of the last measurement were sent.
   Time get_measured_at() const { return measured_at_; }
+  /// When the last probe of size get_limit() that arrived was sent.
+  Time get_passed_at() const { return passed_at_; }
+  /// When get_limit() last fell.
+  Time get_lowered_at() const { return lowered_at_; }
+  /// True if a probe of at most `size` was lost since `time`.
+  bool has_rejected(uint16_t size, Time time) const {
+    return (is_measured_ && size > limit_ && measured_at_ >= time) ||
+           (size >= rejected_size_ && rejected_at_ >= time);
+  }
   bool needs_round() const { return phase_ != Phase::kIdle; }
-  bool is_searching() const { return phase_ > Phase::kChecking; }
+  bool is_searching() const { return phase_ >= Phase::kSearching; }
 
   /// Measures again, unless a measurement is running.
   void start_check();
+  /// Tests in one round whether `size` passes, unless a measurement is running.
+  void start_scan(uint16_t size);
   /// Takes an earlier measurement, of unknown age.
   void restore(uint16_t mtu);
 
-  /// Sizes for the current round, ascending. `link_mtu` is the largest size this host can send.
+  /// Sizes for the current round. `link_mtu` is the largest size this host can send.
   std::vector<uint16_t> get_probe_sizes(uint16_t link_mtu) const;
-  void on_round_start() { largest_acknowledged_ = 0; }
+  void on_round_start(const Hints& hints);
   void on_probe_acknowledged(uint16_t size, Time sent_at);
   /// `sent_at` is the time of the marker that was answered.
   void on_round_complete(uint16_t link_mtu, Time sent_at);
@@ -38,26 +66,45 @@ class PathMtu {
  private:
   enum class Phase : uint8_t {
     kIdle,
+    /// Tests rejected_size_.
+    kScanning,
     /// Tests the known MTU and one byte more.
     kChecking,
+    /// Repeats the known MTU after its probe was lost. Frames of that size are still sent.
+    kVerifying,
     /// Narrows (limit_, upper_bound_].
     kSearching,
-    /// Repeats limit_ + 1, so that random loss does not pass for size loss.
+    /// Alternates limit_ + 1 with limit_.
     kConfirming,
   };
 
+  std::vector<uint16_t> get_search_sizes() const;
+  bool is_testing_sibling_mtu() const;
+  void finish_scan(uint16_t passed, uint16_t link_mtu, Time sent_at);
+  void advance_search(uint16_t passed, uint16_t link_mtu, Time sent_at);
+  void advance_confirmation(uint16_t passed, uint16_t link_mtu, Time sent_at);
   void start_search(uint16_t limit, uint16_t upper_bound, uint16_t link_mtu, Time sent_at);
-  void finish(Time sent_at);
+  void set_limit(uint16_t limit, Time sent_at);
+  void set_phase(Phase phase);
+  void finish_measurement(Time sent_at);
 
   Time measured_at_ = kDistantPast;
+  Time passed_at_ = kDistantPast;
+  Time lowered_at_ = kDistantPast;
+  Time rejected_at_ = kDistantPast;
   Time largest_sent_at_ = kDistantPast;
-  Time limit_confirmed_at_ = kDistantPast;
+  Hints hints_;
   uint16_t limit_ = kBasePathMtu;
   uint16_t upper_bound_ = 0;
+  uint16_t link_mtu_ = 0;
+  uint16_t rejected_size_ = 0;
   uint16_t largest_acknowledged_ = 0;
   Phase phase_ = Phase::kIdle;
-  uint8_t confirmation_count_ = 0;
+  /// In this phase: the smaller probes that arrived, and the consecutive rounds in which none did.
+  uint8_t reference_count_ = 0;
+  uint8_t empty_round_count_ = 0;
   bool is_measured_ = false;
+  bool is_estimate_ = false;
 };
 
 }  // namespace overlay::protocol

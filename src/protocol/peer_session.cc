@@ -10,18 +10,17 @@ namespace {
 using namespace std::chrono_literals;
 using wire::Format;
 using wire::kFormats;
+using wire::kNewFormat;
+using wire::kOldFormat;
+using Reachability = FormatMonitor::Reachability;
 
 /// A frame sent this close to the expiry renews a stock host's lease.
 constexpr Duration kRenewalLead = 1s;
 constexpr Duration kMinHeartbeatInterval = 20ms;
-/// A frame sent this long after the last request renews the lease. That bounds how long a
-/// sparse pair sends into a filtered port.
+/// A frame sent this long after the last request renews the lease. That bounds how long a sparse
+/// pair sends into a dead path when the control budget is spent.
 constexpr Duration kMaxHeartbeatInterval = 500ms;
-constexpr Duration kMinCrossCheckInterval = 50ms;
 constexpr Duration kMinSweepTimeout = 30ms;
-/// Lanes of another format that must answer a sweep. If paths are slow and no port is filtered, the
-/// chance that this many avoid them while all lanes of one format take them is below 1e-7.
-constexpr int kMinWitnessCount = 14;
 /// How often an unreachable format is tried while another one works.
 constexpr Duration kRetestInterval = 1s;
 
@@ -29,72 +28,73 @@ Format get_newest(wire::FormatSet formats) {
   return static_cast<Format>(std::bit_width(unsigned{formats}) - 1);
 }
 
-void advance(Time& time, Time candidate) { time = std::max(time, candidate); }
-
 }  // namespace
-
-PeerSession::PeerSession(wire::FormatSet build_formats, HostRoundTrip& host_round_trip, Time now)
-    : round_trip_(host_round_trip) {
-  for (Format format : kFormats) {
-    leases_[format].last_sent = get_inherited_send_time(build_formats, format, now);
-  }
-}
 
 void PeerSession::configure(const SendPolicy& policy, bool is_unmanaged, Time now) {
   policy_ = policy;
   is_unmanaged_ = is_unmanaged;
   if (is_unmanaged && policy.allows_unleased &&
-      wire::has_format(policy.build_formats, wire::kVxlan)) {
+      wire::has_format(policy.build_formats, kOldFormat)) {
     grant_stock_lease(now, kNever);
-  } else if (is_stock_ && (!may_be_stock() || leases_[wire::kVxlan].expires_at == kNever)) {
+  } else if (is_stock_ && (!may_be_stock() || leases_[kOldFormat].expires_at == kNever)) {
     is_stock_ = false;
     offered_formats_ = wire::kAllFormats;
-    leases_[wire::kVxlan].expires_at = kDistantPast;
+    leases_[kOldFormat].expires_at = kDistantPast;
   }
 }
 
 void PeerSession::grant_stock_lease(Time granted_at, Time expires_at) {
   is_stock_ = true;
-  offered_formats_ = wire::to_set(wire::kVxlan);
+  offered_formats_ = wire::to_set(kOldFormat);
   peer_build_formats_ = 0;
-  fence_.reset();
   for (Format format : kFormats) {
+    monitors_[format].mark_reachable();
+    monitors_[format].abandon_request();
     Lease& lease = leases_[format];
-    mark_reachable(lease);
-    lease.is_needed = lease.is_outstanding = false;
-    lease.expires_at = format == wire::kVxlan ? expires_at : kDistantPast;
-    if (format != wire::kVxlan && !lease.has_sent) {
-      advance(lease.drained_until, granted_at);
+    lease.expires_at = format == kOldFormat ? expires_at : kDistantPast;
+    if (format != kOldFormat && lease.last_sent == kDistantPast) {
+      advance_time(lease.drained_until, granted_at);
     }
   }
 }
 
+wire::FormatSet PeerSession::get_reachable_formats() const {
+  wire::FormatSet formats = 0;
+  for (Format format : kFormats) {
+    formats |= is_unreachable(format) ? 0 : wire::to_set(format);
+  }
+  return formats;
+}
+
 wire::FormatSet PeerSession::get_allowed_formats() const {
-  const bool needs_last_resort = (offered_formats_ & policy_.sent_formats) == 0;
+  // Only a controller's answer says that the last resort is an older format, and so harmless.
+  const wire::FormatSet usable = policy_.is_joined ? get_reachable_formats() : wire::kAllFormats;
+  const bool needs_last_resort = (offered_formats_ & policy_.sent_formats & usable) == 0;
   return policy_.sent_formats | (needs_last_resort ? policy_.last_resort_formats : 0);
+}
+
+wire::FormatSet PeerSession::get_usable_formats() const {
+  const wire::FormatSet formats = policy_.sent_formats | policy_.last_resort_formats;
+  return (formats & get_reachable_formats()) != 0 ? formats & get_reachable_formats() : formats;
 }
 
 Format PeerSession::get_candidate() const {
   const wire::FormatSet offered = get_allowed_formats() & offered_formats_;
-  wire::FormatSet viable = offered;
-  for (Format format : kFormats) {
-    viable &= leases_[format].is_unreachable ? ~wire::to_set(format) : wire::kAllFormats;
-  }
+  const wire::FormatSet viable = offered & get_reachable_formats();
   return get_newest(viable != 0 ? viable : offered != 0 ? offered : policy_.sent_formats);
 }
 
-bool PeerSession::update(Time now) {
+bool PeerSession::run_timers(Time now) {
   bool became_unreachable = false;
   for (Format format : kFormats) {
-    Lease& lease = leases_[format];
-    if (lease.is_outstanding && now >= lease.retry_at) {
-      became_unreachable |= handle_timeout(format, now);
+    if (monitors_[format].has_timed_out(now)) {
+      became_unreachable |= handle_timeout(format);
     }
     if (now >= get_cross_check_time(format)) {
       request_cross_check(format, now);
     }
     if (is_stock_) {
-      advance(lease.drained_until, now - kSilenceDuration);
+      advance_time(leases_[format].drained_until, now - kSilenceDuration);
     }
   }
   // A working format stays the target until a better one has been granted.
@@ -106,128 +106,124 @@ bool PeerSession::update(Time now) {
   return became_unreachable;
 }
 
-bool PeerSession::is_answered_elsewhere(Format format) const {
+bool PeerSession::is_answered_elsewhere(Format format, Time time) const {
   return std::ranges::any_of(kFormats, [&](Format other) {
-    return other != format && leases_[other].answered_until > leases_[format].unanswered_since;
+    return other != format && monitors_[other].get_answered_until() > time;
   });
 }
 
-bool PeerSession::handle_timeout(Format format, Time now) {
-  Lease& lease = leases_[format];
-  lease.is_outstanding = false;
-  ++lease.miss_count;
-  if (!lease.is_sweeping) {
-    // With no format left to use, what the peer offers may have changed, and only another can say.
-    if (lease.is_unreachable ? get_candidate() == format : !is_answered_elsewhere(format)) {
-      for (Format other : kFormats) {
-        request_lease(other);
-        // Even a refusal shows that the peer is there, so an earlier one is no reason to wait.
-        if (!lease.is_unreachable && !leases_[other].is_outstanding) {
-          leases_[other].retry_at = kDistantPast;
-        }
+bool PeerSession::is_in_doubt(Format format) const {
+  return is_answered_elsewhere(format, monitors_[format].get_unanswered_since());
+}
+
+bool PeerSession::handle_timeout(Format format) {
+  FormatMonitor& monitor = monitors_[format];
+  monitor.expedite_request();
+  const bool has_failed =
+      monitor.get_reachability() == Reachability::kSweeping && !is_peer_overloaded_ &&
+      is_answered_elsewhere(format, monitor.get_swept_since() + kMinSweepTimeout / 2);
+  if (has_failed) {
+    monitor.mark_unreachable();
+  }
+  // With no format left to use, what the peer offers may have changed, and only another can say.
+  if (!monitor.is_unreachable() || get_candidate() == format) {
+    for (Format other : kFormats) {
+      request_lease(other);
+      // Even a refusal shows that the peer is there, so an earlier one is no reason to wait.
+      if ((has_failed || !monitor.is_unreachable()) && !monitors_[other].is_outstanding()) {
+        monitors_[other].expedite_request();
       }
     }
-    return false;
   }
-  lease.is_sweeping = false;
-  const bool was_reachable = !std::exchange(lease.is_unreachable, true);
-  if (needs_fence(format) && now >= lease.fence_due_at &&
-      std::popcount(lease.witness_lanes) >= kMinWitnessCount) {
-    // The peer will discard frames in this format, so none may be sent without a new grant.
-    lease.expires_at = kDistantPast;
-    lease.revoked_at = now;
-    fence_ = Fence{.format = format};
-  }
-  return was_reachable;
+  return has_failed;
 }
 
 Time PeerSession::get_cross_check_time(Format format) const {
-  const Lease& lease = leases_[format];
-  if (lease.unanswered_since == kNever || !lease.is_needed || lease.is_sweeping ||
-      lease.is_unreachable || !is_enabled(Safeguard::kCrossCheck)) {
-    return kNever;
-  }
   // Under overload every request is late, so only a lease that may be losing frames gets more than
   // one cross-check.
-  const Duration age = lease.cross_checked_at - lease.unanswered_since;
-  const bool is_in_use = lease.has_sent && lease.last_sent > lease.answered_until &&
-                         lease.cross_checked_at < lease.expires_at;
-  if (!is_in_use && (format != target_ || age > Duration{})) {
-    return kNever;
-  }
-  return lease.cross_checked_at +
-         std::clamp(age, kMinCrossCheckInterval, RoundTripEstimator::kMaxTimeout);
+  const FormatMonitor& monitor = monitors_[format];
+  const bool is_in_use = leases_[format].last_sent > monitor.get_answered_until() &&
+                         monitor.get_cross_checked_at() < leases_[format].expires_at;
+  return is_in_use || format == target_ ? monitor.get_cross_check_time(is_in_use) : kNever;
 }
 
 void PeerSession::request_cross_check(Format format, Time now) {
-  leases_[format].cross_checked_at = now;
+  monitors_[format].on_cross_check(now);
   for (Format other : kFormats) {
-    Lease& lease = leases_[other];
-    if (other != format && !lease.is_sweeping &&
-        now - lease.requested_at >= kMinHeartbeatInterval) {
+    FormatMonitor& monitor = monitors_[other];
+    if (other != format && monitor.get_reachability() != Reachability::kSweeping &&
+        now - monitor.get_requested_at() >= kMinHeartbeatInterval) {
       request_lease(other);
-      lease.miss_count += std::exchange(lease.is_outstanding, false) ? 1 : 0;
-      lease.retry_at = kDistantPast;
+      monitor.expedite_request();
     }
   }
 }
 
-bool PeerSession::needs_fence(Format format) const {
-  const Lease& lease = leases_[format];
-  return lease.is_unreachable && get_candidate() != format && lease.last_sent > lease.drained_until;
-}
-
-bool PeerSession::needs_sweep(Format format, Time now) const {
-  const Lease& lease = leases_[format];
-  const bool needs_repetition = needs_fence(format) && !fence_ &&
-                                now - lease.last_sent < kSilenceDuration &&
-                                is_enabled(Safeguard::kRepeatedSweep);
-  return (!lease.is_unreachable || needs_repetition) && is_answered_elsewhere(format);
-}
-
 void PeerSession::request_lease(Format format) {
-  if (wire::has_format(policy_.build_formats, format) &&
-      leases_[wire::kVxlan].expires_at != kNever) {
-    leases_[format].is_needed = true;
+  if (wire::has_format(policy_.build_formats, format) && leases_[kOldFormat].expires_at != kNever) {
+    monitors_[format].request_reply();
   }
 }
 
 bool PeerSession::request_heartbeat(Format format, Time now) {
-  const Lease& lease = leases_[format];
-  if (lease.is_needed || now - lease.requested_at < kMinHeartbeatInterval) {
+  const FormatMonitor& monitor = monitors_[format];
+  if (monitor.needs_reply() || now - monitor.get_requested_at() < kMinHeartbeatInterval) {
     return false;
   }
   request_lease(format);
-  return lease.is_needed;
+  return monitor.needs_reply();
+}
+
+Time PeerSession::get_early_retry_time(Time now) const {
+  const FormatMonitor& monitor = monitors_[target_];
+  if (!monitor.is_outstanding() || monitor.get_miss_count() == 0 || can_send(target_, now) ||
+      is_in_doubt(target_)) {
+    return kNever;
+  }
+  return monitor.get_requested_at() +
+         std::max(kMinHeartbeatInterval, round_trip_.get_timeout(0, now));
+}
+
+bool PeerSession::revoke_grants(Format format, Time time) {
+  Lease& lease = leases_[format];
+  advance_time(lease.revoked_at, time);
+  if (is_stock_ || lease.expires_at == kDistantPast || lease.expires_at > time + kLeaseDuration) {
+    return false;
+  }
+  lease.expires_at = kDistantPast;
+  return true;
 }
 
 void PeerSession::on_stage_notice(Time now) {
-  Lease& lease = leases_[target_];
-  if (!lease.is_needed) {
+  FormatMonitor& monitor = monitors_[target_];
+  if (!monitor.needs_reply()) {
     request_lease(target_);
-    advance(lease.retry_at, std::min(now, lease.requested_at) + kMinHeartbeatInterval);
+    monitor.set_retry_time(
+        std::max(monitor.get_retry_time(),
+                 std::min(now, monitor.get_requested_at()) + kMinHeartbeatInterval));
   }
 }
 
 void PeerSession::on_lease_used(Format format, Time now) {
-  if (now >= get_attention_time(format)) {
+  if (now >= get_renewal_time(format)) {
     request_lease(format);
   }
 }
 
-Time PeerSession::get_attention_time(Format format) const {
-  const Lease& lease = leases_[format];
+Time PeerSession::get_renewal_time(Format format) const {
+  const Time expires_at = leases_[format].expires_at;
   const bool is_renewable = wire::has_format(get_allowed_formats() & offered_formats_, format);
-  if (lease.is_needed || (is_stock_ && !is_renewable)) {
-    return lease.expires_at;
+  if (monitors_[format].needs_reply() || (is_stock_ && !is_renewable)) {
+    return expires_at;
   }
   if (is_stock_) {
-    return lease.expires_at - kRenewalLead;
+    return expires_at - kRenewalLead;
   }
   // A lane may use a lease that cannot be renewed to its end, so that port is tested too. Counting
   // from the last request keeps late replies to retransmissions from each prompting another.
-  const Time tested_at = std::max(lease.expires_at - kLeaseDuration, lease.requested_at);
-  return std::min(lease.expires_at, tested_at + kMaxHeartbeatInterval);
+  const Time tested_at =
+      std::max(expires_at - kLeaseDuration, monitors_[format].get_requested_at());
+  return std::min(expires_at, tested_at + kMaxHeartbeatInterval);
 }
 
 void PeerSession::retain_leases(wire::FormatSet used_formats) {
@@ -240,12 +236,7 @@ void PeerSession::retain_leases(wire::FormatSet used_formats) {
 
 Time PeerSession::send_requests(Time now, bool is_active, bool has_held_frames, RequestSink& sink) {
   if (!is_active) {
-    for (Lease& lease : leases_) {
-      lease.is_needed = lease.is_outstanding = lease.is_sweeping = false;
-      lease.miss_count = 0;
-      lease.unanswered_since = lease.swept_since = kNever;
-    }
-    fence_.reset();
+    std::ranges::for_each(monitors_, &FormatMonitor::abandon_request);
     return kNever;
   }
   if (has_held_frames || has_any_lease(now)) {
@@ -254,127 +245,65 @@ Time PeerSession::send_requests(Time now, bool is_active, bool has_held_frames, 
       request_lease(candidate);
     }
     for (Format format : kFormats) {
-      if (leases_[format].is_unreachable && format > candidate &&
+      if (is_unreachable(format) && format > candidate &&
           wire::has_format(get_allowed_formats() & offered_formats_, format)) {
         request_lease(format);
       }
     }
   }
-  Time deadline = send_fence_request(now, sink);
+  Time deadline = kNever;
   for (Format format : kFormats) {
-    Lease& lease = leases_[format];
-    if (lease.is_needed && !lease.is_outstanding && now >= lease.retry_at) {
+    if (monitors_[format].is_request_due(now)) {
       send_lease_request(format, now, sink);
     }
-    if (lease.is_needed) {
-      deadline = std::min({deadline, lease.retry_at, get_cross_check_time(format)});
+    if (monitors_[format].needs_reply()) {
+      deadline =
+          std::min({deadline, monitors_[format].get_retry_time(), get_cross_check_time(format)});
     }
   }
   return deadline;
 }
 
 void PeerSession::send_lease_request(Format format, Time now, RequestSink& sink) {
-  Lease& lease = leases_[format];
-  if (lease.unanswered_since == kNever) {
-    lease.unanswered_since = lease.cross_checked_at = now;
-  }
-  lease.requested_at = now;
-  lease.is_outstanding = true;
-  lease.is_sweeping = lease.miss_count > 0 && needs_sweep(format, now);
-
-  Duration timeout = round_trip_.get_timeout(lease.miss_count, now);
-  if (lease.is_sweeping) {
+  constexpr wire::MessageType kType = wire::MessageType::kLeaseRequest;
+  FormatMonitor& monitor = monitors_[format];
+  const uint32_t miss_count = monitor.get_miss_count();
+  Duration timeout = round_trip_.get_timeout(miss_count, now);
+  if (!monitor.is_unreachable() && is_in_doubt(format) &&
+      is_answered_elsewhere(format, now - kLeaseDuration)) {
+    monitor.start_sweep(now);
+    if (now - monitor.get_swept_since() < 4 * kMinSweepTimeout) {
+      timeout = round_trip_.get_timeout(0, now);
+    }
     timeout = std::max(timeout, kMinSweepTimeout);
-    send_sweep(format, now, sink);
-    if (lease.is_unreachable && now < lease.fence_due_at) {
-      timeout = std::min(timeout, lease.fence_due_at - now);
+    for (uint8_t port_index = 0; port_index < wire::kLaneCount; ++port_index) {
+      sink.send_request(make_request(kType, format, port_index, now, port_index % 4));
     }
   } else {
-    lease.swept_since = kNever;
-    const uint8_t lane = (request_lane_ + lease.miss_count) % wire::kLaneCount;
-    wire::ControlMessage request =
-        make_request(wire::MessageType::kLeaseRequest, format, lane, now, lease.miss_count);
-    if (reply_format_ && leases_[*reply_format_].unanswered_since < lease.unanswered_since) {
+    const uint8_t port_index = (monitor.get_answered_port() + miss_count) % wire::kLaneCount;
+    wire::ControlMessage request = make_request(kType, format, port_index, now, miss_count);
+    if (reply_format_ && monitors_[*reply_format_].get_unanswered_since() <
+                             std::min(monitor.get_unanswered_since(), now)) {
       // The usual reply format is in doubt, and a port is often filtered in both directions.
-      request.reply_format = lease.miss_count % 2 == 0 ? format : *reply_format_;
+      request.reply_format = miss_count % 2 == 0 ? format : *reply_format_;
     }
-    sink.send_request(request, format);
-    if (lease.is_unreachable && format != target_ && can_send(target_, now)) {
+    sink.send_request(request);
+    if (monitor.is_unreachable() && format != target_ && can_send(target_, now)) {
       timeout = kRetestInterval;
     }
   }
-  lease.retry_at = now + timeout;
+  monitor.on_request_sent(now, timeout);
 
-  if (format == wire::kVxlan && may_be_stock()) {
-    // A stock host answers on the Geneve port with an ICMP port-unreachable, or through an agent
-    // that says that it is unmanaged.
-    sink.send_request(make_request(wire::MessageType::kLeaseRequest, wire::kGeneve, 0, now, 0),
-                      wire::kGeneve);
+  if (format == kOldFormat && may_be_stock()) {
+    // A stock host answers on the new format's port with an ICMP port-unreachable, or through an
+    // agent that says that it is unmanaged.
+    sink.send_request(make_request(kType, kNewFormat, 0, now, 0));
   }
 }
 
-void PeerSession::send_sweep(Format format, Time now, RequestSink& sink) {
-  Lease& lease = leases_[format];
-  if (lease.swept_since == kNever) {
-    lease.swept_since = now;
-    lease.witness_lanes = 0;
-    lease.fence_due_at = now + lease.delay.get_round_trip(now) * 5 / 4;
-    sweep_cookie_ = cookie_;
-  }
-  const unsigned miss_count = lease.swept_since == now ? 0 : lease.miss_count;
-  for (Format swept : kFormats) {
-    for (uint8_t lane = 0; lane < wire::kLaneCount; ++lane) {
-      if (wire::has_format(policy_.build_formats, swept) &&
-          (swept == format || (lease.witness_lanes >> lane & 1) == 0)) {
-        sink.send_request(
-            make_request(wire::MessageType::kLeaseRequest, swept, lane, now, miss_count), swept);
-      }
-    }
-  }
-}
-
-void PeerSession::on_witness_reply(Format format, const wire::ControlMessage& reply, Time now) {
-  Lease& lease = leases_[format];
-  const Time request_time = get_request_time(reply);
-  // By then `format` has had over twice as long as this reply needed.
-  const Time overdue_at = now + (now - request_time) + RoundTripEstimator::kMinTimeout;
-  if (!lease.is_sweeping) {
-    if (lease.is_outstanding && needs_sweep(format, now)) {
-      lease.retry_at = std::min(lease.retry_at, overdue_at);
-    }
-  } else if (request_time >= lease.swept_since) {
-    const bool was_complete = std::popcount(lease.witness_lanes) >= kMinWitnessCount;
-    lease.witness_lanes |= 1U << reply.lane;
-    if (lease.is_unreachable && !was_complete &&
-        std::popcount(lease.witness_lanes) >= kMinWitnessCount) {
-      advance(lease.fence_due_at, overdue_at);
-      lease.retry_at = std::min(lease.retry_at, overdue_at);
-    }
-  }
-}
-
-Time PeerSession::send_fence_request(Time now, RequestSink& sink) {
-  if (!fence_) {
-    return kNever;
-  }
-  const Lease& lease = leases_[fence_->format];
-  if (!lease.is_unreachable || lease.last_sent <= lease.drained_until) {
-    fence_.reset();
-    return kNever;
-  }
-  if (now >= fence_->retry_at) {
-    const uint8_t lane = (request_lane_ + fence_->miss_count) % wire::kLaneCount;
-    wire::ControlMessage request = make_request(wire::MessageType::kFenceRequest, fence_->format,
-                                                lane, lease.revoked_at, fence_->miss_count);
-    request.cookie = sweep_cookie_;
-    sink.send_request(request, target_);
-    fence_->retry_at = now + round_trip_.get_timeout(fence_->miss_count++, now);
-  }
-  return fence_->retry_at;
-}
-
-wire::ControlMessage PeerSession::make_request(wire::MessageType type, Format format, uint8_t lane,
-                                               Time request_time, unsigned miss_count) const {
+wire::ControlMessage PeerSession::make_request(wire::MessageType type, Format format,
+                                               uint8_t port_index, Time request_time,
+                                               unsigned miss_count) const {
   const Format first_reply_format =
       request_time - newest_reply_ < kLeaseDuration ? reply_format_.value_or(format) : format;
   auto reply_format = static_cast<Format>((first_reply_format + miss_count) % wire::kFormatCount);
@@ -383,59 +312,66 @@ wire::ControlMessage PeerSession::make_request(wire::MessageType type, Format fo
   }
   return {.type = type,
           .format = format,
-          .lane = lane,
+          .lane = port_index,
           .reply_format = reply_format,
-          .reply_lane = static_cast<uint8_t>((reply_lane_ + miss_count / wire::kFormatCount) %
-                                             wire::kLaneCount),
+          .reply_lane = static_cast<uint8_t>((reply_port_ + miss_count) % wire::kLaneCount),
           .nonce = to_nonce(request_time),
           .cookie = cookie_};
 }
 
-void PeerSession::mark_reachable(Lease& lease) {
-  lease.is_unreachable = lease.is_sweeping = false;
-  lease.miss_count = 0;
-  lease.unanswered_since = lease.swept_since = kNever;
+wire::ControlMessage PeerSession::make_routed_request(wire::MessageType type, Time request_time,
+                                                      unsigned attempt) const {
+  const bool has_other_answered = is_answered_elsewhere(target_, request_time - kLeaseDuration) &&
+                                  (is_in_doubt(target_) || is_unreachable(target_));
+  auto format =
+      static_cast<Format>((target_ + attempt + (has_other_answered ? 1 : 0)) % wire::kFormatCount);
+  if (!wire::has_format(policy_.build_formats, format)) {
+    format = get_newest(policy_.build_formats);
+  }
+  // Request and reply change formats at different rates, so that every combination is tried.
+  const unsigned step = attempt / wire::kFormatCount;
+  return make_request(type, format,
+                      (monitors_[format].get_answered_port() + step) % wire::kLaneCount,
+                      request_time, step);
 }
 
 void PeerSession::on_agent_message() {
   has_agent_ = true;
-  if (is_stock_ && leases_[wire::kVxlan].expires_at != kNever) {
+  if (is_stock_ && leases_[kOldFormat].expires_at != kNever) {
     is_stock_ = false;
     offered_formats_ = wire::kAllFormats;
   }
 }
 
-void PeerSession::on_reply(const wire::ControlMessage& reply) {
+void PeerSession::on_reply(const wire::ControlMessage& reply, bool is_peer_overloaded, Time now) {
   const Time request_time = get_request_time(reply);
   if (request_time > newest_reply_) {
     if (reply.cookie.incarnation != cookie_.incarnation && cookie_.incarnation != 0) {
       // The peer restarted, which explains every timeout.
-      for (Lease& lease : leases_) {
-        mark_reachable(lease);
-        lease.is_outstanding = false;
-        lease.retry_at = kDistantPast;
+      for (FormatMonitor& monitor : monitors_) {
+        monitor.expedite_request();
+        monitor.mark_reachable();
       }
+    }
+    if (reply.cookie.incarnation != cookie_.incarnation) {
+      first_cookie_ = {reply.cookie, now};
     }
     newest_reply_ = request_time;
     cookie_ = reply.cookie;
     reply_format_ = reply.reply_format;
-    reply_lane_ = reply.reply_lane;
+    reply_port_ = reply.reply_lane;
     peer_build_formats_ = reply.build_formats;
+    can_fence_ = wire::has_capability(reply.capabilities, wire::Capability::kPathFences);
+    is_peer_overloaded_ = is_peer_overloaded;
+  } else if (reply.cookie.incarnation == cookie_.incarnation) {
+    cookie_.time_ns = std::max(cookie_.time_ns, reply.cookie.time_ns);
   }
-  Lease& lease = leases_[reply.format];
-  if (request_time > lease.answered_until) {
-    lease.answered_until = request_time;
-    // While the peer fences a format it refuses leases for it, though markers pass.
-    if (request_time >= lease.unanswered_since && lease.refusal_count < 2) {
-      mark_reachable(lease);
-    }
-  }
+  monitors_[reply.format].on_reply(request_time, reply.lane);
 }
 
 void PeerSession::on_lease_reply(const wire::ControlMessage& reply, Time now) {
   const Time request_time = get_request_time(reply);
-  if (reply.is_unmanaged && may_be_stock() &&
-      wire::has_format(reply.offered_formats, wire::kVxlan)) {
+  if (reply.is_unmanaged && may_be_stock() && wire::has_format(reply.offered_formats, kOldFormat)) {
     on_stock_evidence(request_time);
   }
   if (is_stock_) {
@@ -444,96 +380,66 @@ void PeerSession::on_lease_reply(const wire::ControlMessage& reply, Time now) {
   if (request_time > newest_lease_reply_) {
     newest_lease_reply_ = request_time;
     // A paused peer answers all retransmissions at once, and only the first is a sample.
-    if (leases_[reply.format].is_needed) {
+    if (monitors_[reply.format].needs_reply()) {
       round_trip_.add_sample(now - request_time, now);
     }
-    request_lane_ = reply.lane;
     offered_formats_ = reply.offered_formats;
-    max_tag_count_ = reply.max_tag_count & ~wire::kRelayMarkFlag;
-    accepts_relay_marks_ = (reply.max_tag_count & wire::kRelayMarkFlag) != 0;
+    max_tag_count_ = reply.max_tag_count;
   }
   // The peer read every socket empty after the request arrived.
+  const bool has_fences = wire::has_capability(reply.capabilities, wire::Capability::kPathFences);
   for (Format format : kFormats) {
-    Lease& lease = leases_[format];
-    if (format != reply.format) {
-      on_witness_reply(format, reply, now);
+    FormatMonitor& monitor = monitors_[format];
+    if (!wire::has_format(has_fences ? reply.build_formats : reply.open_formats, format)) {
+      advance_time(leases_[format].drained_until, request_time);
+    } else if (!has_fences) {
+      advance_time(leases_[format].drained_until, request_time - kSilenceDuration);
     }
-    advance(lease.drained_until, wire::has_format(reply.open_formats, format)
-                                     ? request_time - kSilenceDuration
-                                     : request_time);
-    if (!wire::has_format(reply.build_formats, format) && lease.requested_at <= request_time) {
-      mark_reachable(lease);
-      lease.is_needed = lease.is_outstanding = false;
+    if (!wire::has_format(reply.build_formats, format) &&
+        monitor.get_requested_at() <= request_time) {
+      monitor.mark_reachable();
+      monitor.abandon_request();
+    } else if (format != reply.format && monitor.is_outstanding() &&
+               monitor.get_reachability() == Reachability::kReachable && is_in_doubt(format)) {
+      // By then `format` has had over twice as long as this reply needed.
+      monitor.set_retry_time(std::min(
+          monitor.get_retry_time(), now + (now - request_time) + RoundTripEstimator::kMinTimeout));
     }
   }
-
-  Lease& lease = leases_[reply.format];
-  if (request_time <= lease.replied_until) {
-    return;
-  }
-  lease.replied_until = request_time;
-  lease.delay.add_sample(now - request_time, now);
-  lease.is_needed = lease.is_outstanding = false;
-  lease.retry_at = kDistantPast;
-  mark_reachable(lease);
-  if (reply.is_granted) {
-    lease.refusal_count = 0;
-    if (request_time > lease.revoked_at && wire::has_format(get_allowed_formats(), reply.format)) {
-      const Time start = is_enabled(Safeguard::kLeaseFromRequest) ? request_time : now;
-      advance(lease.expires_at, start + kLeaseDuration);
-    }
-    return;
-  }
-  // The first refusal of an offered format may only ask for a fresh cookie.
   const bool is_offered = wire::has_format(reply.offered_formats, reply.format);
-  lease.refusal_count = is_offered ? std::min(lease.refusal_count + 1, 2) : 0;
-  lease.is_unreachable = lease.refusal_count == 2;
-  if (lease.refusal_count != 1) {
-    lease.retry_at = now + RoundTripEstimator::kMaxTimeout;
+  if (monitors_[reply.format].on_lease_reply(request_time, is_offered, reply.is_granted, now) &&
+      reply.is_granted && request_time > leases_[reply.format].revoked_at &&
+      wire::has_format(get_allowed_formats(), reply.format)) {
+    const Time start = is_enabled(Safeguard::kLeaseFromRequest) ? request_time : now;
+    advance_time(leases_[reply.format].expires_at, start + kLeaseDuration);
   }
-}
-
-bool PeerSession::on_fence_reply(const wire::ControlMessage& reply) {
-  Lease& lease = leases_[reply.format];
-  if (!fence_ || fence_->format != reply.format || get_request_time(reply) != lease.revoked_at) {
-    return false;
-  }
-  fence_.reset();
-  if (reply.is_granted) {
-    advance(lease.drained_until, lease.revoked_at);
-  } else {
-    mark_reachable(lease);
-    lease.is_outstanding = false;
-    lease.retry_at = kDistantPast;
-  }
-  return reply.is_granted;
 }
 
 void PeerSession::on_stock_evidence(Time request_time) {
-  if (request_time + kLeaseDuration > leases_[wire::kVxlan].expires_at) {
+  if (request_time + kLeaseDuration > leases_[kOldFormat].expires_at) {
     grant_stock_lease(request_time, request_time + kLeaseDuration);
   }
 }
 
 void PeerSession::on_port_unreachable(const wire::ControlMessage& request, Time now) {
   const Time request_time = get_request_time(request);
-  if (may_be_stock() && request.format == wire::kGeneve) {
+  if (may_be_stock() && request.format == kNewFormat) {
     on_stock_evidence(request_time);
     return;
   }
-  Lease& lease = leases_[request.format];
-  if (!lease.is_outstanding || request_time < lease.unanswered_since) {
+  FormatMonitor& monitor = monitors_[request.format];
+  if (!monitor.is_outstanding() || request_time < monitor.get_unanswered_since()) {
     return;
   }
   // A real grant for the same request still counts, so a forged error costs one round trip.
-  lease.expires_at = kDistantPast;
-  if (lease.miss_count == 0) {
-    lease.retry_at = now;
+  leases_[request.format].expires_at = kDistantPast;
+  if (monitor.get_miss_count() == 0) {
+    monitor.set_retry_time(now);
   }
 }
 
 bool PeerSession::on_stock_traffic(Time now) {
-  if (now + kLeaseDuration - kRenewalLead < leases_[wire::kVxlan].expires_at) {
+  if (now + kLeaseDuration - kRenewalLead < leases_[kOldFormat].expires_at) {
     return false;
   }
   grant_stock_lease(now, now + kLeaseDuration);
@@ -541,11 +447,7 @@ bool PeerSession::on_stock_traffic(Time now) {
 }
 
 Time PeerSession::get_last_sent() const {
-  Time last_sent = kDistantPast;
-  for (Format format : kFormats) {
-    advance(last_sent, get_last_sent(format));
-  }
-  return last_sent;
+  return std::ranges::max(leases_, {}, &Lease::last_sent).last_sent;
 }
 
 bool PeerSession::has_any_lease(Time now) const {
@@ -560,18 +462,19 @@ bool PeerSession::has_disallowed_lease(Time now) const {
 
 bool PeerSession::is_fallback() const {
   const Format preferred = get_newest(policy_.sent_formats);
-  return target_ != preferred && leases_[preferred].is_unreachable &&
+  return target_ != preferred && is_unreachable(preferred) &&
          wire::has_format(offered_formats_, preferred);
 }
 
 bool PeerSession::can_mark(Format format) const {
   if (is_stock_) {
-    // A host that was managed a moment ago still has its agent on the Geneve port.
-    return format != wire::kVxlan && leases_[format].has_sent &&
+    // A host that was managed a moment ago still has its agent on the new format's port.
+    return format != kOldFormat && leases_[format].last_sent != kDistantPast &&
            wire::has_format(policy_.build_formats, format);
   }
-  // Replies of two processes can arrive in either order, so a lease outranks the reported build.
-  return wire::has_format(policy_.build_formats, format) &&
+  // Any port takes a control message in the old format. Replies of two processes can arrive in
+  // either order, so a lease outranks the reported build.
+  return (policy_.build_formats & (wire::to_set(format) | wire::to_set(kOldFormat))) != 0 &&
          (peer_build_formats_ == 0 || leases_[format].expires_at > newest_reply_ ||
           wire::has_format(peer_build_formats_, format));
 }

@@ -16,8 +16,9 @@ constexpr Time get_request_time(const wire::ControlMessage& message) {
 class RequestSink {
  public:
   virtual ~RequestSink() = default;
-  /// Sends on the path (request.lane, via), after filling in the fields that identify this host.
-  virtual void send_request(const wire::ControlMessage& request, wire::Format via) = 0;
+  /// Sends on the path (request.lane, request.format), after filling in the fields that identify
+  /// this host.
+  virtual void send_request(const wire::ControlMessage& request) = 0;
 };
 
 }  // namespace overlay::protocol

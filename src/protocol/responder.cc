@@ -9,41 +9,14 @@ using wire::ControlMessage;
 using wire::Format;
 using wire::kFormats;
 
+/// Outlasts the detection of a dead path.
+constexpr Duration kOverloadDuration = std::chrono::milliseconds(200);
+
 Duration get_close_delay() {
   return is_enabled(Safeguard::kCloseDelay) ? kFormatCloseDelay : Duration{};
 }
 
 }  // namespace
-
-void InboundPeer::save(state::Peer& saved) const {
-  saved.set_has_vxlan_exception(has_vxlan_exception);
-  for (const InboundLanes& lanes : workers) {
-    state::Inbound& inbound = *saved.add_inbound();
-    inbound.set_fenced_formats(lanes.fenced_formats);
-    lanes.receipts.save(inbound);
-    for (Format format : kFormats) {
-      inbound.add_last_heard(write_time(lanes.last_heard[format]));
-      inbound.add_fenced_until(write_time(lanes.fenced_until[format]));
-    }
-  }
-}
-
-void InboundPeer::restore(const state::Peer& saved) {
-  has_vxlan_exception = saved.has_vxlan_exception();
-  workers.clear();
-  for (const state::Inbound& inbound : saved.inbound()) {
-    check_state(workers.size() < wire::kMaxWorkerCount &&
-                    inbound.last_heard_size() == wire::kFormatCount &&
-                    inbound.fenced_until_size() == wire::kFormatCount,
-                "inbound record");
-    InboundLanes& lanes = workers.emplace_back();
-    lanes.fenced_formats = inbound.fenced_formats();
-    has_fenced |= lanes.fenced_formats != 0;
-    lanes.receipts.restore(inbound);
-    std::ranges::transform(inbound.last_heard(), lanes.last_heard.begin(), read_time);
-    std::ranges::transform(inbound.fenced_until(), lanes.fenced_until.begin(), read_time);
-  }
-}
 
 Responder::Responder(wire::FormatSet build_formats, uint64_t incarnation, Time now)
     : open_formats_(build_formats),
@@ -92,21 +65,27 @@ void Responder::close_formats(Time time) {
 }
 
 void Responder::on_request(InboundPeer& peer, const ControlMessage& request, Format via, Time now) {
-  peer.get_worker(request.worker, now).last_heard[via] = now;
+  InboundWorker& worker = peer.get_worker(request.worker, now);
+  worker.last_heard[via] = now;
+  worker.reply_path = make_path_id(request.reply_format, request.reply_lane);
+  worker.paths.on_request(request, now);
 }
 
 bool Responder::is_exception_offered(const ControlMessage& request) const {
   return allows_exception_ && request.offered_formats == wire::to_set(wire::kVxlan);
 }
 
-bool Responder::is_fresh(const wire::Cookie& cookie, Time now, Time earliest) const {
+Time Responder::get_issue_time(const wire::Cookie& cookie, Time now) const {
   const Time issued_at{Duration(cookie.time_ns)};
-  return cookie.incarnation == incarnation_ && issued_at <= now &&
-         issued_at >= std::max(earliest, now - kFormatCloseDelay);
+  return cookie.incarnation == incarnation_ && issued_at <= now ? issued_at : kDistantPast;
 }
 
-ControlMessage Responder::make_reply(InboundPeer& peer, const ControlMessage& request,
-                                     Time now) const {
+bool Responder::is_fresh(const wire::Cookie& cookie, Time now, Time earliest) const {
+  return get_issue_time(cookie, now) >= std::max(earliest, now - kFormatCloseDelay);
+}
+
+ControlMessage Responder::make_reply(InboundPeer& peer, const ControlMessage& request, Time now,
+                                     paths::Status status) const {
   ControlMessage reply = request;
   reply.type = static_cast<wire::MessageType>(static_cast<uint8_t>(request.type) + 1);
   reply.payload.clear();
@@ -120,51 +99,91 @@ ControlMessage Responder::make_reply(InboundPeer& peer, const ControlMessage& re
   }
   reply.max_tag_count = wire::kMaxTagCount;
   reply.cookie = {.incarnation = incarnation_, .time_ns = write_time(now)};
-  ReceiptLog& receipts = peer.get_worker(request.worker, now).receipts;
+  InboundWorker& worker = peer.get_worker(request.worker, now);
+  ReceiptLog& receipts = worker.receipts;
   reply.lane_digests = receipts.get_digests();
   if (request.type == wire::MessageType::kReceiptRequest) {
+    reply.lane = request.payload.empty() ? request.lane : request.payload[0] % wire::kLaneCount;
     receipts.fill_reply(reply);
     reply.uptime_ns = (now - started_at_).count();
+  } else if (wire::has_capability(request.capabilities, wire::Capability::kPathFences)) {
+    status.set_fenced_paths(worker.paths.get_fenced_paths());
+    status.set_is_overloaded(now - overloaded_at_ < kOverloadDuration);
+    set_payload(reply, status);
   }
   receipts.expire(now);
   return reply;
 }
 
+ControlMessage Responder::answer_marker(InboundPeer& peer, const ControlMessage& request,
+                                        Time now) const {
+  peer.get_worker(request.worker, now)
+      .paths.on_marker(request, get_issue_time(request.cookie, now), now);
+  return make_reply(peer, request, now);
+}
+
+bool Responder::expire_fences(InboundPaths& inbound, const ControlMessage& request, Time arrived_at,
+                              Time now) const {
+  const PathSet fenced_paths = inbound.get_fenced_paths() & get_format_paths(request.format);
+  if (fenced_paths == 0 ||
+      wire::has_capability(request.capabilities, wire::Capability::kPathFences)) {
+    return true;
+  }
+  if (arrived_at < inbound.get_fenced_at() + kFenceDuration ||
+      !is_fresh(request.cookie, now, inbound.get_fenced_at())) {
+    return false;
+  }
+  inbound.lift_fences(fenced_paths);
+  return true;
+}
+
 ControlMessage Responder::answer_lease(InboundPeer& peer, const ControlMessage& request,
                                        Time arrived_at, Time now) {
   const Format format = request.format;
-  InboundLanes& lanes = peer.get_worker(request.worker, now);
-  if (wire::has_format(lanes.fenced_formats, format) && arrived_at >= lanes.fenced_until[format]) {
-    lanes.fenced_formats &= ~wire::to_set(format);
-  }
+  InboundPaths& inbound = peer.get_worker(request.worker, now).paths;
   bool is_granted = false;
-  if (wire::has_format(lanes.fenced_formats, format)) {
+  if (!expire_fences(inbound, request, arrived_at, now)) {
     // Stragglers may still arrive, and new frames could not be told from them.
   } else if (wire::has_format(offered_formats_, format)) {
     is_granted = true;
     last_granted_[format] = now;
   } else if (format == wire::kVxlan && is_exception_offered(request) &&
              is_fresh(request.cookie, now)) {
-    is_granted = is_exception_open_ = peer.has_vxlan_exception = true;
+    is_granted = is_exception_open_ = true;
+    peer.grant_exception();
     last_exception_ = now;
   }
-  ControlMessage reply = make_reply(peer, request, now);
+  const auto epoch = parse_payload<paths::SenderEpoch>(request);
+  if (is_granted) {
+    inbound.on_grant(epoch, now);
+  }
+  paths::Status status;
+  inbound.add_idle_times(status, now);
+  status.set_has_earlier_epoch(epoch.is_unsettled() && peer.has_earlier_epoch(epoch, now));
+  ControlMessage reply = make_reply(peer, request, now, std::move(status));
   reply.is_granted = is_granted;
   return reply;
 }
 
-ControlMessage Responder::answer_fence(InboundPeer& peer, const ControlMessage& request,
-                                       Time now) const {
-  InboundLanes& lanes = peer.get_worker(request.worker, now);
+ControlMessage Responder::answer_path_fence(InboundPeer& peer, const ControlMessage& request,
+                                            Time now) const {
+  paths::Status status;
+  peer.edit_fences(request.worker, now)
+      .fence_silent_paths(parse_payload<paths::FenceRequest>(request).paths(),
+                          get_issue_time(request.cookie, now), now, status);
+  return make_reply(peer, request, now, std::move(status));
+}
+
+ControlMessage Responder::answer_format_fence(InboundPeer& peer, const ControlMessage& request,
+                                              Time now) const {
   ControlMessage reply = make_reply(peer, request, now);
   // Any request heard in the format since the cookie was issued shows that it still works, or that
   // this message is older than a lease.
-  reply.is_granted = is_fresh(request.cookie, now, lanes.last_heard[request.format]);
-  if (reply.is_granted && !wire::has_format(lanes.fenced_formats, request.format)) {
-    lanes.fenced_formats |= wire::to_set(request.format);
-    peer.has_fenced = true;
-    lanes.fenced_until[request.format] = now + kFenceDuration;
-  }
+  const Time last_heard =
+      std::max(peer.get_worker(request.worker, now).last_heard[request.format], started_at_);
+  reply.is_granted =
+      is_fresh(request.cookie, now, last_heard) &&
+      peer.edit_fences(request.worker, now).fence_paths(get_format_paths(request.format), now);
   return reply;
 }
 

@@ -3,45 +3,12 @@
 #include <array>
 #include <vector>
 
-#include "protocol/receipt_log.h"
+#include "protocol/inbound_peer.h"
 #include "protocol/stage.h"
 #include "protocol/state_fields.h"
 #include "wire/control_message.h"
 
 namespace overlay::protocol {
-
-/// The receiver's view of one worker of a peer.
-struct InboundLanes {
-  wire::FormatSet fenced_formats = 0;
-  ReceiptLog receipts;
-  /// When a request last arrived in each format.
-  std::array<Time, wire::kFormatCount> last_heard;
-  std::array<Time, wire::kFormatCount> fenced_until = {};
-};
-
-/// The receiver's view of one peer.
-struct InboundPeer {
-  /// By the peer's worker index, up to the highest that has sent a request or a large frame.
-  std::vector<InboundLanes> workers;
-  /// The peer can send only VXLAN and was granted VXLAN at the contracted stage.
-  bool has_vxlan_exception = false;
-  /// False if no format has ever been fenced, which saves small frames a look at `workers`.
-  bool has_fenced = false;
-
-  InboundLanes& get_worker(uint8_t worker, Time now) {
-    while (workers.size() <= worker) [[unlikely]] {
-        workers.emplace_back().last_heard.fill(now);
-      }
-    return workers[worker];
-  }
-  void invalidate_receipts(Time now) {
-    for (InboundLanes& lanes : workers) {
-      lanes.receipts.invalidate(now);
-    }
-  }
-  void save(state::Peer& saved) const;
-  void restore(const state::Peer& saved);
-};
 
 /// The receiver's half of the protocol: it grants leases and fences, and decides which formats are
 /// open. A format stays open until no frame sent under any grant can still arrive.
@@ -55,7 +22,7 @@ class Responder {
 
   bool accepts(const InboundPeer& peer, wire::Format format) const {
     return wire::has_format(open_formats_, format) ||
-           (format == wire::kVxlan && is_exception_open_ && peer.has_vxlan_exception);
+           (format == wire::kVxlan && is_exception_open_ && peer.has_exception());
   }
   /// Formats open to any peer, or that a VXLAN-only build could reopen.
   wire::FormatSet get_open_formats() const;
@@ -67,15 +34,23 @@ class Responder {
   /// Call as each request arrives.
   static void on_request(InboundPeer& peer, const wire::ControlMessage& request, wire::Format via,
                          Time now);
-  /// A reply that grants nothing. It is the whole answer to a marker or a receipt request.
-  wire::ControlMessage make_reply(InboundPeer& peer, const wire::ControlMessage& request,
-                                  Time now) const;
+  /// A reply that grants nothing. It is the whole answer to a receipt request.
+  wire::ControlMessage make_reply(InboundPeer& peer, const wire::ControlMessage& request, Time now,
+                                  paths::Status status = {}) const;
+  /// Lifts the path's fence if the marker may.
+  wire::ControlMessage answer_marker(InboundPeer& peer, const wire::ControlMessage& request,
+                                     Time now) const;
+  /// A request had to wait for a long backlog, so packets may be dropped unread.
+  void on_overload(Time now) { overloaded_at_ = now; }
   /// Call these once every packet that arrived before `arrived_at` has been processed, in every
-  /// format. That lets the sender take the reply as proof that its silent paths are empty.
+  /// format. A fence then discards nothing that had arrived, and an idle time is true.
   wire::ControlMessage answer_lease(InboundPeer& peer, const wire::ControlMessage& request,
                                     Time arrived_at, Time now);
-  wire::ControlMessage answer_fence(InboundPeer& peer, const wire::ControlMessage& request,
-                                    Time now) const;
+  wire::ControlMessage answer_path_fence(InboundPeer& peer, const wire::ControlMessage& request,
+                                         Time now) const;
+  /// Release 0.2.0 asks for a fence of all paths of a format.
+  wire::ControlMessage answer_format_fence(InboundPeer& peer, const wire::ControlMessage& request,
+                                           Time now) const;
   /// A reply that the requester may take as a lease for `format` is about to be sent.
   void on_implied_grant(wire::Format format, Time now) { last_granted_[format] = now; }
   /// True if this process issued `cookie` recently, and not before `earliest`.
@@ -85,6 +60,12 @@ class Responder {
   void restore(const state::Responder& saved, uint64_t incarnation);
 
  private:
+  /// The time of a cookie that this process issued, or else kDistantPast.
+  Time get_issue_time(const wire::Cookie& cookie, Time now) const;
+  /// Release 0.2.0 lifts no fence with a marker. It expects a fence to last kFenceDuration, and its
+  /// format to be refused meanwhile. Returns false while that is so.
+  bool expire_fences(InboundPaths& inbound, const wire::ControlMessage& request, Time arrived_at,
+                     Time now) const;
   bool is_exception_offered(const wire::ControlMessage& request) const;
 
   wire::FormatSet open_formats_;
@@ -94,6 +75,7 @@ class Responder {
   bool is_exception_open_ = false;
   uint64_t incarnation_;
   Time started_at_;
+  Time overloaded_at_ = kDistantPast;
   std::array<Time, wire::kFormatCount> last_granted_;
   Time last_exception_ = kDistantPast;
 };

@@ -32,30 +32,6 @@ class HostRoundTrip {
   Time sampled_at_ = kDistantPast;
 };
 
-/// The smaller of a format's last two round-trip times. A pause of either host inflates only one.
-class PersistentDelay {
- public:
-  void add_sample(Duration sample, Time now) {
-    if (now - sampled_at_ > kBurstDuration) {
-      previous_ = latest_;
-    }
-    latest_ = sample;
-    sampled_at_ = now;
-  }
-
-  Duration get_round_trip(Time now) const {
-    return now - sampled_at_ < kLeaseDuration ? std::min(previous_, latest_) : Duration{};
-  }
-
- private:
-  /// The replies that end a pause arrive within this time and count as one sample.
-  static constexpr Duration kBurstDuration = std::chrono::milliseconds(50);
-
-  Duration previous_{};
-  Duration latest_{};
-  Time sampled_at_ = kDistantPast;
-};
-
 /// One peer's smoothed round-trip time and the retransmission timeout from it, as in RFC 6298.
 class RoundTripEstimator {
  public:
@@ -81,6 +57,7 @@ class RoundTripEstimator {
   }
 
   Duration get_smoothed() const { return smoothed_; }
+  Duration get_latest() const { return latest_; }
 
   Duration get_timeout(unsigned miss_count, Time now) const {
     // A peer that has just answered quickly is not behind whatever delays the others.

@@ -17,7 +17,7 @@ enum class Safeguard : uint8_t {
   kRollbackBarrier,
   kLeaseFromRequest,
   kCrossCheck,
-  kRepeatedSweep,
+  kEpochFence,
   kFenceRecord,
   kTakeOverOrder,
   kRouteDrain,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 
 namespace overlay::protocol {
@@ -11,6 +12,8 @@ using Time = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 inline constexpr Time kNever = Time::max();
 /// Earlier than any clock reading, and safe to add durations to or subtract from a reading.
 inline constexpr Time kDistantPast = Time(Duration::min() / 4);
+
+constexpr void advance_time(Time& time, Time candidate) { time = std::max(time, candidate); }
 
 inline constexpr Duration kLeaseDuration = std::chrono::seconds(3);
 inline constexpr Duration kMaxPacketLifetime = std::chrono::seconds(2);

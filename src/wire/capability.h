@@ -11,6 +11,8 @@ enum class Capability : uint8_t {
   kPayloads = 0,
   /// Moves VMs route by route.
   kRoutes = 1,
+  /// Reports its inbound paths in replies, and fences them one by one.
+  kPathFences = 4,
 };
 
 using CapabilitySet = uint32_t;
@@ -24,6 +26,6 @@ constexpr bool has_capability(CapabilitySet capabilities, Capability capability)
 
 /// What this release announces.
 inline constexpr CapabilitySet kLocalCapabilities =
-    to_set(Capability::kPayloads) | to_set(Capability::kRoutes);
+    to_set(Capability::kPayloads) | to_set(Capability::kPathFences) | to_set(Capability::kRoutes);
 
 }  // namespace overlay::wire

@@ -3,6 +3,8 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include <algorithm>
+
 #include "wire/bytes.h"
 
 namespace overlay::wire {
@@ -13,6 +15,16 @@ inline constexpr size_t kDigestedSize = 128;
 /// at least kDigestedSize bytes.
 inline uint64_t hash_large_frame(const uint8_t* frame, size_t outer_size) {
   return XXH3_64bits_withSeed(frame, kDigestedSize, outer_size);
+}
+
+inline constexpr uint32_t kUnknownFingerprint = 0;
+inline constexpr uint32_t kNoFrameFingerprint = 1;
+
+/// Tells a sender which of its recent frames a path delivered last.
+inline uint32_t get_fingerprint(Bytes frame) {
+  const auto hash = static_cast<uint32_t>(
+      XXH3_64bits_withSeed(frame.data(), std::min(frame.size(), kDigestedSize), frame.size()));
+  return std::max(hash, kNoFrameFingerprint + 1);
 }
 
 }  // namespace overlay::wire

@@ -22,7 +22,9 @@ size_t encode_header(uint32_t vni, std::span<const uint32_t> tags, uint8_t* outp
   const size_t tag_count = std::min(tags.size(), kMaxTagCount);
   const size_t option_word_count = tag_count == 0 ? 0 : 1 + tag_count;
   output[0] = option_word_count;
-  output[1] = vni == kManagementVni ? kControlFlag : 0;
+  // Control messages have no O bit: it lets devices prioritize them, and a marker must not
+  // overtake.
+  output[1] = 0;
   store_big_endian<uint16_t>(output + 2, kTransparentEthernetBridging);
   store_big_endian<uint32_t>(output + 4, vni << 8);
   if (tag_count != 0) {

@@ -7,6 +7,7 @@
 #include <functional>
 
 #include "wire/bytes.h"
+#include "wire/flow_hash.h"
 #include "wire/headers.h"
 
 namespace overlay::wire {
@@ -14,43 +15,6 @@ namespace overlay::wire {
 inline constexpr size_t kMaxFrameSize = 9216;
 
 constexpr bool is_multicast(MacAddress mac) { return (mac >> 40) & 1U; }
-
-struct FlowInfo {
-  /// Covers only fields that every fragment repeats: the IP addresses, or for other frames the MAC
-  /// addresses and the EtherType.
-  uint32_t hash;
-  /// The inner ECN field, 0 for frames that are not IP.
-  uint8_t ecn;
-};
-
-inline FlowInfo classify_flow(Bytes frame) {
-  // Multiplies, folds the high half down and multiplies again, so that every input bit reaches both
-  // ends of the 32-bit result.
-  const auto mix_bits = [](uint64_t value) {
-    value *= 0x9E3779B97F4A7C15;
-    return (value ^ value >> 32) * 0xD6E8FEB86659FD93;
-  };
-  const LinkHeader link = parse_link_header(frame);
-  const uint8_t* packet = frame.data() + link.size;
-  const size_t packet_size = frame.size() - link.size;
-  uint64_t key = 0;
-  uint8_t ecn = 0;
-  if (link.ether_type == kEtherTypeIpv4 && packet_size >= kIpv4HeaderSize) [[likely]] {
-    key = load_big_endian<uint64_t>(packet + 12);
-    ecn = packet[1] & kEcnMask;
-  } else if (link.ether_type == kEtherTypeIpv6 && packet_size >= kIpv6HeaderSize) {
-    for (size_t offset = 8; offset < kIpv6HeaderSize; offset += 8) {
-      key = mix_bits(key) ^ load_big_endian<uint64_t>(packet + offset);
-    }
-    ecn = packet[1] >> 4 & kEcnMask;
-  } else {
-    // In an IEEE 802.3 frame the field is a length, which differs between the frames of one flow.
-    constexpr uint16_t kMinEtherType = 0x0600;
-    const uint64_t ether_type = link.ether_type >= kMinEtherType ? link.ether_type : 0;
-    key = mix_bits(load_mac(frame.data())) ^ load_mac(frame.data() + 6) ^ ether_type << 48;
-  }
-  return {static_cast<uint32_t>(mix_bits(key) >> 32), ecn};
-}
 
 /// Applies an outer ECN field to the inner packet, as RFC 6040 section 4.2 specifies. Returns false
 /// if the frame must be dropped.

@@ -1,3 +1,4 @@
+#include "protocol/path_messages.h"
 #include "tests/datapath/pair_test.h"
 
 namespace overlay::testing {
@@ -81,7 +82,7 @@ TEST_F(Authentication, ReplayingAWholeFallbackChangesNothing) {
   forward_link.blocked_formats = 0;
   send_stream(4s, 1ms);
   fleet.advance(1ms);
-  ASSERT_THAT(find_messages(MessageType::kFenceRequest), ::testing::Not(IsEmpty()));
+  ASSERT_THAT(find_messages(protocol::kPathFenceRequest), ::testing::Not(IsEmpty()));
   const std::vector<Datagram> messages = find_datagrams(std::not_fn(&Datagram::is_tenant_frame));
   sent_frames.clear();
   receiver.received_frames.clear();
@@ -111,6 +112,7 @@ TEST_F(Authentication, ForgedIcmpErrorsNeitherLoseNorRefuseAFrame) {
 
 TEST_F(Authentication, APortUnreachableForAnOutstandingRequestRevokesTheLease) {
   send_stream(100ms, 10ms);
+  fleet.advance(100ms);
   forward_link.blocked_formats = wire::kAllFormats;
   fleet.sent_datagrams.clear();
   send_frame();

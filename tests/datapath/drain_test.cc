@@ -212,14 +212,15 @@ TEST_F(Fallback, APortThatWasAlreadySlowIsNotFencedWhenTheOtherBecomesFast) {
   expect_all_delivered();
 }
 
-TEST_F(Fallback, APortThatAloneIsDelayedIsFencedAndItsStragglersAreCounted) {
+TEST_F(Fallback, APortThatAloneIsDelayedIsFencedAndItsStragglersAreSentAgain) {
   send_stream(100ms, 100us);
   forward_link.delays[kGeneve] = 400ms;
   send_stream(3s, 100us);
   fleet.advance(1s);
   const uint64_t fenced_count = fleet.get_counter(1, Counter::kDropFenced);
   EXPECT_LT(fenced_count, 500);
-  EXPECT_EQ(receiver.received_frames.size() + fenced_count, sent_frames.size());
+  EXPECT_EQ(fleet.get_counter(0, Counter::kResent), fenced_count);
+  expect_all_delivered();
 }
 
 }  // namespace

@@ -72,7 +72,8 @@ TEST_F(Isolation, ATenantsOwnTunnelPacketIsOnlyPayload) {
                             .build());
   fleet.send_frame(sender, sent_frames.back());
   expect_all_delivered();
-  EXPECT_THAT(find_messages(MessageType::kLeaseReply), SizeIs(1));
+  EXPECT_THAT(find_messages(MessageType::kLeaseReply),
+              SizeIs(find_messages(MessageType::kLeaseRequest).size()));
 }
 
 TEST_F(Isolation, HeldFramesOfADeletedNetworkNeverReachTheNextUserOfItsVni) {

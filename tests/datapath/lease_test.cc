@@ -51,10 +51,26 @@ TEST_F(Lease, RenewalNeverDelaysASteadyFlow) {
   }
 }
 
-TEST_F(Lease, ASteadyFlowCostsTwoExchangesASecond) {
+TEST(ControlCost, IsUnderFivePercentAt7500FramesASecondToFortyPeers) {
+  constexpr int kPeerCount = 40;
+  TestFleet fleet(1 + kPeerCount, STAGE_SWITCHED);
+  TestVm& sender = fleet.add_vm(0);
+  std::vector<wire::MacAddress> receivers;
+  for (int peer = 1; peer <= kPeerCount; ++peer) {
+    receivers.push_back(fleet.add_vm(peer).mac);
+  }
+  constexpr uint32_t kFrameCount = 10 * 7500;
+  for (uint32_t index = 0; index < kFrameCount; ++index) {
+    fleet.send_frame(sender, sender.make_frame(receivers[index % kPeerCount], 100, 0,
+                                               {.source = kSourceIpv4 + index % 997}));
+    fleet.advance(133us);
+  }
+  EXPECT_LT(2 * fleet.get_counter(0, Counter::kControlSent), kFrameCount / 20);
+}
+
+TEST_F(Lease, ASparseFlowCostsAtMostOneExchangeEveryFortyMilliseconds) {
   send_stream(20s, 20ms);
-  const size_t control_count = find_datagrams(std::not_fn(&Datagram::is_tenant_frame)).size();
-  EXPECT_LE(control_count, 2 * 41);
+  EXPECT_LE(find_datagrams(std::not_fn(&Datagram::is_tenant_frame)).size(), 2 * 501);
   expect_all_delivered();
 }
 

@@ -131,7 +131,8 @@ TEST_F(SizeAmidLoss, ExactlyTheLostFramesAreReportedIfThePortIsFilteredBeforeThe
   forward_link.blocked_formats = wire::to_set(kGeneve);
   send_frame(1300);
   fleet.advance(2s);
-  ASSERT_THAT(list_lost_headers(), SizeIs(22));
+  // The last frame, which only the filter dropped, is sent again.
+  ASSERT_THAT(list_lost_headers(), SizeIs(21));
   EXPECT_TRUE(list_suspected_headers() == list_lost_headers());
 }
 
@@ -140,21 +141,6 @@ TEST_F(SizeAmidLoss, ADeliveredFrameGetsNoSignal) {
   fleet.advance(2s);
   EXPECT_THAT(get_signals(), SizeIs(17));
   EXPECT_THAT(list_suspected_headers(), SizeIs(4));
-}
-
-TEST_F(SizeAmidLoss, AReceiverThatKeepsNoReceiptsStillCausesSignalsForOversizeFrames) {
-  return_link.filter = [](Datagram& datagram) {
-    wire::ControlMessage reply = datagram.decode_message().value();
-    reply.is_granted &= reply.type != MessageType::kMarkerReply;
-    const size_t offset = datagram.payload.size() - datagram.decode_header().frame.size();
-    wire::encode_control_frame(reply, get_address(1), get_address(0), kKey,
-                               wire::MutableBytes(datagram.payload).subspan(offset));
-    return true;
-  };
-  send_frames(50);
-  fleet.advance(2s);
-  EXPECT_THAT(get_signals(), SizeIs(18));
-  EXPECT_THAT(find_messages(MessageType::kReceiptRequest), IsEmpty());
 }
 
 TEST_F(Size, ABriefMtuDropJustAfterTheReceiverRestartedIsReported) {

@@ -26,8 +26,13 @@ Datagram encapsulate_frame(int source, int destination, wire::Format format, uin
 
 Buffer TestVm::make_frame(wire::MacAddress destination, size_t packet_size, uint8_t sequence,
                           const Ipv4Fields& fields) const {
+  // Under UDP, `sequence` would be the ports, and each frame a flow of its own.
+  constexpr uint8_t kExperimentalProtocol = 253;
+  Ipv4Fields portless = fields;
+  portless.protocol =
+      fields.protocol == wire::kProtocolUdp ? kExperimentalProtocol : fields.protocol;
   return PacketBuilder(packet_size - wire::kIpv4HeaderSize, sequence)
-      .add_ipv4(fields)
+      .add_ipv4(portless)
       .add_ethernet(destination, mac)
       .build();
 }
@@ -71,13 +76,14 @@ size_t TestFleet::Host::send(std::span<const datapath::OutboundPacket> packets) 
         .sent_at = fleet.now_};
     datagram.payload.insert(datagram.payload.end(), packet.body.begin(), packet.body.end());
     fleet.sent_datagrams.push_back(datagram);
-    const TestLink& link = fleet.get_link(index, datagram.destination);
+    TestLink& link = fleet.get_link(index, datagram.destination);
     if (!wire::has_format(link.blocked_formats, packet.format) &&
         wire::kOuterHeaderSize + datagram.payload.size() <= link.mtu &&
         (!link.filter || link.filter(datagram))) {
-      fleet.in_flight_.emplace(fleet.now_ + link.delays[packet.format] +
-                                   link.extra_lane_delays[packet.format][packet.lane],
-                               std::move(datagram));
+      Time& arrival = link.last_arrivals[packet.format][packet.lane];
+      arrival = std::max(arrival, fleet.now_ + link.delays[packet.format] +
+                                      link.extra_lane_delays[packet.format][packet.lane]);
+      fleet.in_flight_.emplace(arrival, std::move(datagram));
     }
   }
   return 0;

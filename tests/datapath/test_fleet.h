@@ -42,10 +42,11 @@ struct Datagram {
 Datagram encapsulate_frame(int source, int destination, wire::Format format, uint32_t vni,
                            const Buffer& frame, const std::vector<uint32_t>& tags = {});
 
-/// One direction between two hosts. Both paths are FIFO while the delays stay the same.
+/// One direction between two hosts. Each path is FIFO.
 struct TestLink {
   std::array<Duration, wire::kFormatCount> delays = {100us, 100us};
   std::array<std::array<Duration, wire::kLaneCount>, wire::kFormatCount> extra_lane_delays = {};
+  std::array<std::array<Time, wire::kLaneCount>, wire::kFormatCount> last_arrivals = {};
   size_t mtu = 1600;
   wire::FormatSet blocked_formats = 0;
   /// Sees each datagram that would pass. It may change it, and returns false to drop it.

@@ -32,9 +32,14 @@ void check_too_big_reply(Bytes frame, uint32_t ip_mtu) {
 void check_fragments(Bytes frame, size_t max_frame_size) {
   const size_t link_header_size = get_link_header_size(frame);
   size_t payload_size = 0;
+  std::optional<uint64_t> datagram_key;
   fragment_ipv4(frame, max_frame_size, [&](Bytes fragment) {
     FUZZ_CHECK(fragment.size() <= max_frame_size && is_fragmentable(fragment));
-    FUZZ_CHECK(classify_flow(fragment).hash == classify_flow(frame).hash);
+    const FlowInfo flow = classify_flow(fragment);
+    FUZZ_CHECK(flow.part == FlowInfo::Part::kLaterFragment
+                   ? flow.datagram_key == datagram_key.value_or(flow.datagram_key)
+                   : flow.hash == classify_flow(frame).hash);
+    datagram_key = flow.datagram_key;
     payload_size += fragment.size() - link_header_size - (fragment[link_header_size] & 0x0F) * 4;
   });
   const std::optional<Ipv4Header> header = parse_ipv4_header(frame.subspan(link_header_size));

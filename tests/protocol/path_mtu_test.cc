@@ -9,7 +9,7 @@ namespace overlay::protocol {
 namespace {
 
 void run_round(PathMtu& mtu, uint16_t path_mtu, uint16_t link_mtu, Time time = {}) {
-  mtu.on_round_start();
+  mtu.on_round_start({});
   for (uint16_t size : mtu.get_probe_sizes(link_mtu)) {
     EXPECT_LE(size, link_mtu);
     if (size <= path_mtu) {
@@ -25,7 +25,8 @@ int measure_path(PathMtu& mtu, uint16_t path_mtu, uint16_t link_mtu,
   int round_count = 0;
   for (mtu.start_check(); mtu.needs_round() && round_count < 100; ++round_count) {
     run_round(mtu, is_lost && is_lost(round_count) ? 0 : path_mtu, link_mtu);
-    EXPECT_LE(mtu.get_limit(), path_mtu);
+    // One lost probe does not withdraw an earlier measurement.
+    EXPECT_TRUE(mtu.get_limit() <= path_mtu || (round_count == 0 && mtu.needs_round()));
   }
   return round_count;
 }
@@ -40,7 +41,7 @@ TEST(PathMtu, AFullSizePathTakesOneRound) {
 TEST(PathMtu, AProbeOfAnEarlierTransmissionDoesNotCompleteTheRound) {
   PathMtu mtu;
   mtu.start_check();
-  mtu.on_round_start();
+  mtu.on_round_start({});
   mtu.on_probe_acknowledged(1600, Time());
   mtu.on_round_complete(1600, Time(std::chrono::milliseconds(10)));
   EXPECT_FALSE(mtu.is_measured());
@@ -64,7 +65,7 @@ TEST(PathMtu, AFallDuringAPauseBeforeTheLastRoundIsNoticed) {
 }
 
 TEST(PathMtu, FindsEveryMtuExactlyAndRechecksItInOneRound) {
-  for (const auto& [link_mtu, max_round_count] : {std::pair(1600, 7), {9000, 9}}) {
+  for (const auto& [link_mtu, max_round_count] : {std::pair(1600, 5), {9000, 6}}) {
     for (uint16_t path_mtu = kBasePathMtu; path_mtu <= link_mtu; ++path_mtu) {
       PathMtu mtu;
       ASSERT_LE(measure_path(mtu, path_mtu, link_mtu), max_round_count) << path_mtu;
@@ -112,7 +113,7 @@ TEST(PathMtu, LosingHalfOfAllProbesDoesNotLowerTheResult) {
   for (int measurement = 0; measurement < 100'000; ++measurement) {
     PathMtu mtu;
     for (mtu.start_check(); mtu.needs_round(); mtu.on_round_complete(1600, Time())) {
-      mtu.on_round_start();
+      mtu.on_round_start({});
       for (uint16_t size : mtu.get_probe_sizes(1600)) {
         if (size <= 1391 && random() % 2 == 0) {
           mtu.on_probe_acknowledged(size, Time());
@@ -120,6 +121,23 @@ TEST(PathMtu, LosingHalfOfAllProbesDoesNotLowerTheResult) {
       }
     }
     ASSERT_EQ(mtu.get_limit(), 1391) << "measurement " << measurement;
+  }
+}
+
+TEST(PathMtu, HeavyLossDoesNotLowerAFullSizePath) {
+  std::mt19937 random(1);
+  for (int measurement = 0; measurement < 20'000; ++measurement) {
+    PathMtu mtu;
+    mtu.restore(1600);
+    for (mtu.start_check(); mtu.needs_round(); mtu.on_round_complete(1600, Time())) {
+      mtu.on_round_start({});
+      for (uint16_t size : mtu.get_probe_sizes(1600)) {
+        if (random() % 10 == 0) {
+          mtu.on_probe_acknowledged(size, Time());
+        }
+      }
+    }
+    ASSERT_EQ(mtu.get_limit(), 1600) << "measurement " << measurement;
   }
 }
 

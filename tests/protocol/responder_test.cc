@@ -37,7 +37,7 @@ class ResponderTest : public ::testing::Test {
   bool request_geneve_fence(wire::Cookie echoed_cookie) {
     now += 1ms;
     return responder
-        .answer_fence(
+        .answer_format_fence(
             peer,
             {.type = wire::MessageType::kFenceRequest, .format = kGeneve, .cookie = echoed_cookie},
             now)
@@ -46,7 +46,8 @@ class ResponderTest : public ::testing::Test {
 
   Time now = Time(1h);
   Responder responder{wire::kAllFormats, 1, now};
-  InboundPeer peer;
+  RuntimeRecord record;
+  InboundPeer peer{record, 1};
   wire::Cookie cookie;
 };
 
@@ -82,7 +83,7 @@ TEST_F(ResponderTest, ReopensVxlanForOneVxlanOnlyPeerUntilFinalize) {
   EXPECT_FALSE(request_lease(kVxlan, kVxlanOnly)) << "the request has no fresh cookie";
   EXPECT_TRUE(request_lease(kVxlan, kVxlanOnly));
   EXPECT_TRUE(responder.accepts(peer, kVxlan));
-  EXPECT_FALSE(responder.accepts(InboundPeer(), kVxlan));
+  EXPECT_FALSE(responder.accepts(InboundPeer(record, 2), kVxlan));
 
   assign_stage(STAGE_CONTRACTED, true);
   EXPECT_FALSE(request_lease(kVxlan, kVxlanOnly));

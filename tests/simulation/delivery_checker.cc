@@ -63,9 +63,6 @@ void DeliveryChecker::on_packet_sent(const Packet& packet, const wire::TunnelHea
     }
   }
   frame.max_outer_size = std::max(frame.max_outer_size, packet.get_outer_size());
-  if (!world_.hosts[packet.source]->is_unmanaged()) {
-    flow_lanes_[frame.flow] |= 1U << packet.source_port % wire::kLaneCount;
-  }
   if (header.vni != world_.fleet.get_vni(flow.source_vm)) {
     world_.scheduler.fail("P2 wrong network", "frame {} was sent with VNI {}", id, header.vni);
   }
@@ -179,7 +176,7 @@ void DeliveryChecker::on_too_big_signal(int vm, TooBigSignal signal) {
   if (vm != world_.fleet.flows[frame.flow].source_vm) {
     world_.scheduler.fail("P2 wrong VM", "the signal for frame {} reached vm{}", signal.id, vm);
   }
-  check_too_big_signal(world_, frame, signal, flow_lanes_[frame.flow]);
+  check_too_big_signal(world_, frame, signal);
   frame.signalled_at = frame.signalled_at.value_or(world_.scheduler.now());
 }
 

@@ -43,8 +43,6 @@ class DeliveryChecker {
   std::vector<FrameRecord> frames_;
   /// The last (frame ID, fragment offset), by (flow, receiving VM).
   std::map<std::pair<int, int>, std::pair<FrameId, size_t>> last_received_;
-  /// The bit mask of lanes that each flow was seen on.
-  std::map<int, uint32_t> flow_lanes_;
   /// When each host last read a frame that had outlived protocol::kMaxPacketLifetime in transit.
   std::array<std::optional<Instant>, kMaxHostCount> expired_frame_times_;
 };

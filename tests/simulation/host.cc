@@ -1,6 +1,6 @@
 #include "tests/simulation/host.h"
 
-#include "protocol/safeguard.h"
+#include "protocol/paths.pb.h"
 #include "protocol/stage.h"
 #include "tests/simulation/world.h"
 
@@ -42,9 +42,7 @@ void Host::start_process(wire::FormatSet build_formats) {
   runtime_record_->start_recording(clock_.now());
   has_passed_gate_ = has_rejoined_since_start_ = false;
   const Duration delay = protocol::get_start_delay(build_formats, recorded_open_formats_);
-  const Instant start_time =
-      std::max(clock_.to_instant(clock_.now() + delay),
-               is_enabled(protocol::Safeguard::kFenceRecord) ? fenced_until_ : kLongAgo);
+  const Instant start_time = std::max(clock_.to_instant(clock_.now() + delay), booted_at_);
   run_in_process(start_time - world_.scheduler.now(), [this] {
     has_passed_gate_ = true;
     start_if_ready();
@@ -124,6 +122,12 @@ void Host::close_sockets(wire::FormatSet formats, bool is_planned) {
 
 void Host::lose_power() {
   kill_process();
+  for (const auto& [key, value] : runtime_record_->list_entries(protocol::RecordKind::kFence)) {
+    if (paths::InboundEntry entry; entry.ParseFromString(value) && entry.fenced_paths() != 0) {
+      const protocol::Time fenced_at{Duration(entry.fenced_at())};
+      booted_at_ = std::max(booted_at_, clock_.to_instant(fenced_at + protocol::kFenceDuration));
+    }
+  }
   clock_.reboot();
   recorded_open_formats_.reset();
   runtime_record_ = std::make_shared<protocol::RuntimeRecord>();

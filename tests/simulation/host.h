@@ -51,7 +51,6 @@ class Host {
   void on_move_progress();
   void wake_worker(uint32_t index);
   const auto& get_runtime_record() const { return runtime_record_; }
-  void record_fence(protocol::Time time) { fenced_until_ = clock_.to_instant(time); }
 
   // The checkers.
 
@@ -97,8 +96,8 @@ class Host {
   std::optional<wire::FormatSet> recorded_open_formats_;
   std::shared_ptr<protocol::RuntimeRecord> runtime_record_ =
       std::make_shared<protocol::RuntimeRecord>();
-  /// Survives a power loss, because a real boot takes longer than a fence.
-  Instant fenced_until_ = kLongAgo;
+  /// A real boot takes longer than the packets that a fence discards stay in the underlay.
+  Instant booted_at_ = kLongAgo;
   std::vector<std::unique_ptr<Sockets>> sockets_;
   std::unique_ptr<StockHost> stock_host_;
 

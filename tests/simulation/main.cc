@@ -76,7 +76,7 @@ int run_program(int argument_count, char** argument_values) {
       {"rollback-barrier", Safeguard::kRollbackBarrier},
       {"lease-from-request", Safeguard::kLeaseFromRequest},
       {"cross-check", Safeguard::kCrossCheck},
-      {"repeated-sweep", Safeguard::kRepeatedSweep},
+      {"epoch-fence", Safeguard::kEpochFence},
       {"fence-record", Safeguard::kFenceRecord},
       {"take-over-order", Safeguard::kTakeOverOrder},
   };

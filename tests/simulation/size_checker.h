@@ -9,8 +9,7 @@ namespace overlay::simulation {
 struct World;
 
 /// Fails unless the frame exceeded the MTU of a path that it could have taken, and the signal's MTU
-/// passed on that path. `lanes` is the bit mask of lanes that the flow has been seen on.
-void check_too_big_signal(World& world, const FrameRecord& frame, TooBigSignal signal,
-                          uint32_t lanes);
+/// passed on that path. A frame may be refused only if no other source port carries it.
+void check_too_big_signal(World& world, const FrameRecord& frame, TooBigSignal signal);
 
 }  // namespace overlay::simulation

@@ -20,10 +20,6 @@ datapath::EngineConfig make_engine_config(World& world, int host, uint32_t worke
   for (wire::Format format : wire::kFormats) {
     config.codecs[format] = wire::has_format(build_formats, format) ? kAllCodecs[format] : nullptr;
   }
-  config.record_fence = [&world, host](protocol::Time time) {
-    world.hosts[host]->record_fence(time);
-    return true;
-  };
   return config;
 }
 

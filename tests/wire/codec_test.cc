@@ -74,7 +74,7 @@ TEST(Geneve, EncodesHeaders) {
   EXPECT_EQ(encode_header(kGeneveCodec, 0x123456, {0x01020304}),
             (Buffer{2, 0, 0x65, 0x58, 0x12, 0x34, 0x56, 0, 0xFF, 0x01, 0x01, 1, 1, 2, 3, 4}));
   EXPECT_EQ(encode_header(kGeneveCodec, kManagementVni, {}),
-            (Buffer{0, 0x80, 0x65, 0x58, 0xFF, 0xFF, 0xFF, 0}));
+            (Buffer{0, 0, 0x65, 0x58, 0xFF, 0xFF, 0xFF, 0}));
 }
 
 TEST(Geneve, FifteenTagsAddSixtyFourBytes) {

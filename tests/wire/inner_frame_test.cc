@@ -35,16 +35,43 @@ std::vector<Buffer> collect_fragments(const Buffer& frame, size_t max_frame_size
   return fragments;
 }
 
-TEST(ClassifyFlow, FragmentsAndWholePacketsShareAHash) {
-  const uint32_t hash = classify_flow(make_ipv4_frame()).hash;
-  EXPECT_EQ(classify_flow(make_ipv4_frame({.fragment_field = 185}, 8)).hash, hash);
-  EXPECT_EQ(classify_flow(make_ipv4_frame({.traffic_class = 0xFF})).hash, hash);
-  EXPECT_EQ(
-      classify_flow(PacketBuilder(9).add_ipv4().add_vlan(1).add_vlan(2).add_ethernet().build())
-          .hash,
-      hash);
-  EXPECT_EQ(classify_flow(make_ipv6_frame({.next_header = 44})).hash,
-            classify_flow(make_ipv6_frame()).hash);
+TEST(ClassifyFlow, CoversThePortsButNotTheTrafficClassOptionsOrVlanTags) {
+  const auto hash_frame = [](PacketBuilder packet) {
+    return classify_flow(packet.add_ethernet().build()).hash;
+  };
+  const auto make_datagram = [](uint16_t port = 1) { return PacketBuilder(9).add_udp(port); };
+  const uint32_t hash = hash_frame(make_datagram().add_ipv4());
+  EXPECT_NE(hash_frame(make_datagram(2).add_ipv4()), hash);
+  EXPECT_EQ(hash_frame(make_datagram().add_ipv4({.traffic_class = 0xFF})), hash);
+  EXPECT_EQ(hash_frame(make_datagram().add_ipv4({.options = {1, 1, 1, 1}})), hash);
+  EXPECT_EQ(hash_frame(make_datagram().add_ipv4().add_vlan(1).add_vlan(2)), hash);
+  EXPECT_NE(hash_frame(make_datagram(2).add_ipv6()), hash_frame(make_datagram().add_ipv6()));
+  EXPECT_EQ(hash_frame(make_datagram(2).add_ipv4({.protocol = kProtocolIcmp})),
+            hash_frame(make_datagram().add_ipv4({.protocol = kProtocolIcmp})));
+}
+
+TEST(ClassifyFlow, AFirstFragmentHasItsFlowsHashAndTheKeyOfTheLaterOnes) {
+  const auto make_ipv4 = [](uint16_t fragment_field) {
+    return PacketBuilder(8).add_udp().add_ipv4({.fragment_field = fragment_field});
+  };
+  // A hop-by-hop header, then a fragment header.
+  const auto make_ipv6 = [](uint8_t offset_and_flag) {
+    return PacketBuilder(8)
+        .add_udp()
+        .add_bytes({kProtocolUdp, 0, 0, offset_and_flag, 1, 2, 3, 4})
+        .add_bytes({44, 0, 1, 4, 0, 0, 0, 0})
+        .add_ipv6({.next_header = 0});
+  };
+  for (auto [whole, first, later] :
+       {std::tuple(make_ipv4(0), make_ipv4(kMoreFragments), make_ipv4(185)),
+        {PacketBuilder(8).add_udp().add_ipv6(), make_ipv6(1), make_ipv6(16)}}) {
+    const FlowInfo first_flow = classify_flow(first.add_ethernet().build());
+    const FlowInfo later_flow = classify_flow(later.add_ethernet().build());
+    EXPECT_EQ(first_flow.part, FlowInfo::Part::kFirstFragment);
+    EXPECT_EQ(first_flow.hash, classify_flow(whole.add_ethernet().build()).hash);
+    EXPECT_EQ(later_flow.part, FlowInfo::Part::kLaterFragment);
+    EXPECT_EQ(later_flow.datagram_key, first_flow.datagram_key);
+  }
 }
 
 TEST(ClassifyFlow, IgnoresTheLengthOfAnIeee8023Frame) {
@@ -53,10 +80,10 @@ TEST(ClassifyFlow, IgnoresTheLengthOfAnIeee8023Frame) {
   EXPECT_EQ(classify_flow(frame.set_byte(13, 50).build()).hash, hash);
 }
 
-TEST(ClassifyFlow, SpreadsConsecutiveAddressesOverTheLanes) {
-  for (size_t offset : {29, 33, 37, 53, 5}) {
+TEST(ClassifyFlow, SpreadsConsecutiveAddressesAndPortsOverTheLanes) {
+  for (size_t offset : {29, 33, 35, 37, 53, 55, 5}) {
     Buffer frame = offset == 5   ? PacketBuilder(46).add_ethernet().build()
-                   : offset < 34 ? make_ipv4_frame()
+                   : offset < 36 ? make_ipv4_frame()
                                  : make_ipv6_frame();
     std::array<int, kLaneCount> flow_counts = {};
     for (uint16_t value = 0; value < 1000 * kLaneCount; ++value) {

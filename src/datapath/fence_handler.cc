@@ -1,0 +1,94 @@
+#include "datapath/fence_handler.h"
+
+namespace overlay::datapath {
+namespace {
+
+/// Requests beyond this are ignored, and their senders repeat them.
+constexpr size_t kMaxRequestCount = 8192;
+
+}  // namespace
+
+FenceHandler::FenceHandler(Context& context, Transmitter& transmitter, Uplink& uplink,
+                           Tables& tables, protocol::Responder& responder, EngineObserver& observer)
+    : context_(context),
+      transmitter_(transmitter),
+      uplink_(uplink),
+      tables_(tables),
+      responder_(responder),
+      observer_(observer) {}
+
+bool FenceHandler::is_receiver_of(wire::Ipv4Address source, uint32_t worker) const {
+  return context_.config.worker_index ==
+         wire::select_receive_worker(source, wire::kFirstLanePort + worker * wire::kLaneCount,
+                                     context_.config.worker_count);
+}
+
+void FenceHandler::on_message(Peer& peer, const InboundPacket& packet,
+                              const wire::ControlMessage& message) {
+  if (wire::is_reply(message.type)) {
+    if (wire::is_known_format(message.format)) {
+      peer.on_reply(message);
+    }
+    return;
+  }
+  // The source port selects the worker that checks the cookie.
+  if (packet.source_port !=
+      wire::kFirstLanePort + message.worker * wire::kLaneCount + message.lane) {
+    ++context_.counters[kDropControlInvalid];
+    return;
+  }
+  if (is_receiver_of(packet.source, message.worker)) {
+    protocol::Responder::on_request(peer.get_inbound(), message, packet.format, context_.now);
+    if (message.type == protocol::kEpochFenceRequest) {
+      if (!responder_.is_fresh(message.cookie, context_.now)) {
+        return;
+      }
+      for (uint32_t worker = 0; worker < context_.config.worker_count; ++worker) {
+        if (worker != context_.config.worker_index) {
+          observer_.on_redirect(worker, packet);
+        }
+      }
+    }
+  }
+  if (requests_.size() < kMaxRequestCount) {
+    requests_.push_back({packet.source, message, uplink_.mark_backlog()});
+  }
+}
+
+void FenceHandler::answer_requests() {
+  for (; !requests_.empty() && uplink_.is_backlog_read(requests_.front().backlog_token);
+       requests_.pop_front()) {
+    const auto& [source, request, token] = requests_.front();
+    Peer* peer = tables_.find_peer(source);
+    if (peer != nullptr && request.type == protocol::kEpochFenceRequest) {
+      fence_earlier_epochs(*peer, request);
+    } else if (peer != nullptr) {
+      transmitter_.add_reply(
+          source, responder_.answer_path_fence(peer->get_inbound(), request, context_.now));
+    }
+  }
+}
+
+void FenceHandler::fence_earlier_epochs(Peer& peer, const wire::ControlMessage& request) {
+  const auto epoch = protocol::parse_payload<paths::SenderEpoch>(request);
+  protocol::InboundPeer& inbound = peer.get_inbound();
+  paths::Status status;
+  for (uint8_t worker = 0; worker < wire::kMaxWorkerCount; ++worker) {
+    if (is_receiver_of(peer.get_address(), worker) &&
+        inbound.fence_earlier_epochs(worker, epoch, context_.now)) {
+      status.set_settled_workers(status.settled_workers() | 1U << worker);
+    }
+  }
+  wire::ControlMessage reply = request;
+  reply.type = protocol::kEpochFenceReply;
+  reply.is_granted = false;
+  if (is_receiver_of(peer.get_address(), request.worker)) {
+    reply = responder_.make_reply(inbound, request, context_.now, status);
+    reply.is_granted = true;
+  } else {
+    protocol::set_payload(reply, status);
+  }
+  transmitter_.add_reply(peer.get_address(), reply);
+}
+
+}  // namespace overlay::datapath

@@ -1,0 +1,63 @@
+#include "datapath/fragment_cache.h"
+
+namespace overlay::datapath {
+namespace {
+
+/// Linux gives up the reassembly of a datagram after 30 s for IPv4, and after 60 s for IPv6.
+constexpr protocol::Duration kLifetime = std::chrono::seconds(60);
+
+}  // namespace
+
+uint32_t FragmentCache::get_flow_hash(VmKey source_key, const wire::FlowInfo& fragment,
+                                      protocol::Time now) {
+  if (now >= expiry_at_) {
+    absl::erase_if(sources_,
+                   [&](const auto& item) { return now - item.second.used_at > kLifetime; });
+    expiry_at_ = now + kLifetime;
+  }
+  Source& source = sources_[source_key];
+  source.used_at = now;
+  std::vector<Datagram>& datagrams = source.datagrams;
+  const auto known = std::ranges::find(datagrams.rbegin(), datagrams.rend(), fragment.datagram_key,
+                                       &Datagram::key);
+  if (fragment.part == wire::FlowInfo::Part::kLaterFragment) {
+    return known != datagrams.rend() ? known->flow_hash : fragment.hash;
+  }
+  if (known != datagrams.rend()) {
+    datagrams.erase(std::prev(known.base()));
+  } else if (datagrams.size() == kDatagramCount) {
+    datagrams.erase(datagrams.begin());
+  }
+  datagrams.push_back({fragment.datagram_key, fragment.hash});
+  return fragment.hash;
+}
+
+void FragmentCache::save(state::Engine& saved, protocol::Time now) const {
+  for (const auto& [key, source] : sources_) {
+    if (now - source.used_at > kLifetime) {
+      continue;
+    }
+    state::FragmentSource& saved_source = *saved.add_fragment_sources();
+    saved_source.mutable_key()->set_vni(key.vni);
+    saved_source.mutable_key()->set_mac(key.mac);
+    for (const Datagram& datagram : source.datagrams) {
+      saved_source.add_datagram_keys(datagram.key);
+      saved_source.add_flow_hashes(datagram.flow_hash);
+    }
+  }
+}
+
+void FragmentCache::restore(const state::Engine& saved, protocol::Time now) {
+  for (const state::FragmentSource& source : saved.fragment_sources()) {
+    protocol::check_state(source.datagram_keys_size() == source.flow_hashes_size(), "fragment");
+    for (int index = 0; index < source.datagram_keys_size(); ++index) {
+      get_flow_hash({source.key().vni(), source.key().mac()},
+                    {.hash = source.flow_hashes(index),
+                     .part = wire::FlowInfo::Part::kFirstFragment,
+                     .datagram_key = source.datagram_keys(index)},
+                    now);
+    }
+  }
+}
+
+}  // namespace overlay::datapath

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <vector>
+
+#include "datapath/vm_key.h"
+#include "protocol/state_fields.h"
+#include "wire/flow_hash.h"
+
+namespace overlay::datapath {
+
+/// Keeps later IP fragments, which have no ports, in the flow of their first fragment. Each VM has
+/// its own entries, so that no other can displace them.
+class FragmentCache {
+ public:
+  /// A guest sends a datagram's fragments back to back, on each of its CPUs.
+  static constexpr size_t kDatagramCount = 64;
+
+  /// The flow hash of a fragment from `source`. One whose first fragment is unknown keeps its own.
+  uint32_t get_flow_hash(VmKey source, const wire::FlowInfo& fragment, protocol::Time now);
+
+  void save(state::Engine& saved, protocol::Time now) const;
+  void restore(const state::Engine& saved, protocol::Time now);
+
+ private:
+  struct Datagram {
+    uint64_t key;
+    uint32_t flow_hash;
+  };
+
+  struct Source {
+    /// The newest comes last.
+    std::vector<Datagram> datagrams;
+    protocol::Time used_at;
+  };
+
+  absl::btree_map<VmKey, Source> sources_;
+  protocol::Time expiry_at_ = protocol::kDistantPast;
+};
+
+}  // namespace overlay::datapath

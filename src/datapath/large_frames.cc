@@ -1,0 +1,308 @@
+#include "datapath/large_frames.h"
+
+namespace overlay::datapath {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::Duration;
+using protocol::get_format;
+using protocol::get_port_index;
+using protocol::kNever;
+using protocol::make_path_id;
+using protocol::Path;
+using protocol::PathId;
+using protocol::Time;
+using protocol::visit_paths;
+
+/// Large frames are confirmed after this many, or after this long, whichever is first. The delay
+/// leaves time to measure the path and still signal within 2 s.
+constexpr uint32_t kConfirmationFrameCount = 512;
+constexpr uint32_t kEarlyConfirmationFrameCount = 32;
+constexpr Duration kConfirmationDelay = 900ms;
+/// After this much longer without a lease reply, the path is measured instead.
+constexpr Duration kConfirmationTimeout = 100ms;
+/// Copies of a receipt request that was not answered.
+constexpr unsigned kReceiptRetryCopyCount = 4;
+/// A path that keeps losing frames, as under congestion, is measured at most this often.
+constexpr Duration kMinMeasurementInterval = 20ms;
+
+/// When a running MTU search last advanced. On a slow path it outlasts kMaxHoldTime.
+Time get_measurement_progress(const Path& path) {
+  return path.get_mtu().needs_round() ? path.get_marked_until() : protocol::kDistantPast;
+}
+
+}  // namespace
+
+LargeFrames::~LargeFrames() {
+  for (HeaderLog& log : logs_) {
+    log.discard_before(context_.header_records, kNever);
+  }
+}
+
+bool LargeFrames::add_frame(PathId path, uint8_t lane, const Encapsulation& encapsulation,
+                            const ValidatedFrame& frame, size_t outer_size, Time next_service) {
+  if (session_.is_stock()) {
+    return false;
+  }
+  const wire::Format format = get_format(path);
+  const PrebuiltHeader& smallest =
+      (encapsulation.may_omit_tags ? encapsulation.untagged : encapsulation.tagged)[format];
+  const bool needs_timer = logs_[path].empty() && next_service > context_.now + kConfirmationDelay;
+  unconfirmed_paths_ |= protocol::to_path_set(path);
+  logged_lanes_[path] |= 1U << lane;
+  if (!logs_[path].append(context_.header_records, frame, encapsulation.source.vni, outer_size,
+                          wire::kOuterHeaderSize + smallest.size, context_.now)) {
+    ++context_.counters[kHeaderLogOverflow];
+  }
+  if (++count_since_request_ < (context_.header_records.is_filling() ? kEarlyConfirmationFrameCount
+                                                                     : kConfirmationFrameCount)) {
+    return needs_timer;
+  }
+  count_since_request_ = 0;
+  session_.request_lease(format);
+  return true;
+}
+
+void LargeFrames::remove_newest_frames(PathId path, size_t count) {
+  logs_[path].remove_newest(context_.header_records, count);
+  update_unconfirmed_paths();
+}
+
+void LargeFrames::update_unconfirmed_paths() {
+  visit_paths(unconfirmed_paths_, [&](PathId path) {
+    if (logs_[path].empty()) {
+      unconfirmed_paths_ &= ~protocol::to_path_set(path);
+      logged_lanes_[path] = 0;
+    }
+  });
+}
+
+bool LargeFrames::is_measurable(PathId path) const {
+  return session_.can_mark(get_format(path)) && !session_.is_unreachable(get_format(path)) &&
+         wire::has_format(session_.get_build_formats(), get_format(path)) &&
+         lanes_.get_path(path).get_health() != Path::Health::kDead;
+}
+
+bool LargeFrames::is_closed(PathId id, Time request_time) const {
+  const Path& path = lanes_.get_path(id);
+  return path.is_drained(session_) &&
+         (!path.is_fenced() || request_time > path.get_fence_granted_at()) &&
+         request_time > path.get_marked_until();
+}
+
+void LargeFrames::on_lease_reply(const wire::ControlMessage& reply) {
+  const Time request_time = protocol::get_request_time(reply);
+  // A frame this much older than the request is not merely on a slower path.
+  const Time overdue_before = request_time - session_.get_round_trip().get_timeout(0, context_.now);
+  for (size_t path = 0; path < protocol::kPathCount; ++path) {
+    HeaderLog& log = logs_[path];
+    const uint64_t digest = reply.lane_digests[get_port_index(path)];
+    log.align(digest, reply.cookie.incarnation, request_time);
+    log.confirm(context_.header_records, digest, context_.now);
+    if (log.empty() || log.get_audit() != nullptr) {
+      continue;
+    }
+    if (!is_measurable(path) && is_closed(path, request_time)) {
+      log.settle(context_.header_records,
+                 {.marker_time = request_time,
+                  .digest = digest,
+                  .receiver_incarnation = reply.cookie.incarnation},
+                 context_.now, get_loss_handler());
+    } else if (log.get_oldest_time() < overdue_before) {
+      on_too_big_hint(path);
+    }
+  }
+  update_unconfirmed_paths();
+}
+
+bool LargeFrames::on_too_big_hint(PathId path) {
+  protocol::PathMtu& mtu = lanes_.get_path(path).get_mtu();
+  if (logs_[path].empty() || context_.now - mtu.get_measured_at() < kMinMeasurementInterval) {
+    return false;
+  }
+  mtu.start_check();
+  return true;
+}
+
+void LargeFrames::on_round_complete(const wire::ControlMessage& reply, bool is_measured) {
+  const PathId path = make_path_id(reply.format, reply.lane);
+  const Time request_time = protocol::get_request_time(reply);
+  const uint64_t digest = reply.lane_digests[reply.lane];
+  logs_[path].confirm(context_.header_records, digest, context_.now);
+  if (is_measured) {
+    logs_[path].settle(context_.header_records,
+                       {.marker_time = request_time,
+                        .digest = digest,
+                        .receiver_incarnation = reply.cookie.incarnation,
+                        .mtu = lanes_.get_path(path).get_mtu().get_limit()},
+                       context_.now, get_loss_handler());
+  }
+  // A lane may be about to continue on this port in another format.
+  for (wire::Format format : wire::kFormats) {
+    if (format != reply.format) {
+      logs_[make_path_id(format, reply.lane)].align(digest, reply.cookie.incarnation, request_time);
+    }
+  }
+  update_unconfirmed_paths();
+}
+
+HeaderLog* LargeFrames::find_auditing_log(uint8_t port_index) {
+  for (wire::Format format : wire::kFormats) {
+    if (HeaderLog& log = logs_[make_path_id(format, port_index)]; log.get_audit() != nullptr) {
+      return &log;
+    }
+  }
+  return nullptr;
+}
+
+void LargeFrames::on_receipt_reply(const wire::ControlMessage& reply) {
+  if (HeaderLog* log = find_auditing_log(reply.lane)) {
+    log->on_receipt_reply(context_.header_records, reply, context_.now, get_loss_handler());
+    update_unconfirmed_paths();
+  }
+}
+
+HeaderLog::LossHandler LargeFrames::get_loss_handler() {
+  return [this](const HeaderRecord& record, const HeaderLog::Measurement& measurement) {
+    const bool is_suspected = !measurement.is_exceeded_by(record);
+    const uint32_t mtu = measurement.mtu.value_or(protocol::kBasePathMtu);
+    ++context_.counters[is_suspected ? kTooBigSuspected : kTooBigLate];
+    context_.too_big_signals.push_back({.vni = record.vni,
+                                        .headers = {record.headers.begin(), record.headers.end()},
+                                        .frame_size = record.frame_size,
+                                        .max_frame_size = mtu - record.min_overhead,
+                                        .is_suspected = is_suspected});
+  };
+}
+
+wire::FormatSet LargeFrames::get_measurable_formats() const {
+  wire::FormatSet formats = 0;
+  visit_paths(unconfirmed_paths_, [&](PathId path) {
+    formats |= is_measurable(path) ? wire::to_set(get_format(path)) : 0;
+  });
+  return formats;
+}
+
+void LargeFrames::expire_frames(PathId path) {
+  HeaderLog& log = logs_[path];
+  const Time expiry = context_.now - kMaxHoldTime;
+  if (session_.is_stock() && get_format(path) != wire::kOldFormat &&
+      !session_.can_mark(get_format(path))) {
+    log.discard_before(context_.header_records, kNever);
+  } else if (log.get_audit() != nullptr) {
+    if (log.get_audit()->advanced_at < expiry) {
+      log.abandon_audit(context_.header_records, context_.now, get_loss_handler());
+    }
+  } else if (get_measurement_progress(lanes_.get_path(path)) < expiry) {
+    log.discard_before(context_.header_records, expiry);
+  }
+}
+
+Time LargeFrames::send_requests(protocol::RequestSink& sink) {
+  Time deadline = kNever;
+  visit_paths(unconfirmed_paths_, [&](PathId path) {
+    expire_frames(path);
+    if (logs_[path].get_audit() != nullptr) {
+      deadline = std::min(deadline, request_receipts(path, sink));
+    } else if (!logs_[path].empty()) {
+      deadline = std::min(deadline, request_confirmation(path));
+    }
+  });
+  update_unconfirmed_paths();
+  return deadline;
+}
+
+Time LargeFrames::request_confirmation(PathId id) {
+  Path& path = lanes_.get_path(id);
+  const Time now = context_.now;
+  if (session_.is_stock()) {
+    // The peer's agent is about to give its port to the kernel.
+    path.get_mtu().start_check();
+  } else if (!is_measurable(id) && path.is_drained(session_)) {
+    session_.request_reply();
+  }
+  const Time oldest = logs_[id].get_oldest_time();
+  const Time due_at = oldest + kConfirmationDelay;
+  if (now < due_at) {
+    return due_at;
+  }
+  if (now < due_at + kConfirmationTimeout) {
+    if (!path.get_mtu().needs_round()) {
+      session_.request_heartbeat(session_.get_target(), now);
+    }
+    return due_at + kConfirmationTimeout;
+  }
+  path.get_mtu().start_check();
+  return std::max(oldest, get_measurement_progress(path)) + kMaxHoldTime + Duration(1);
+}
+
+Time LargeFrames::request_receipts(PathId path, protocol::RequestSink& sink) {
+  const Time now = context_.now;
+  const uint8_t port_index = get_port_index(path);
+  HeaderLog::Audit& audit = *logs_[path].get_audit();
+  if (find_auditing_log(port_index) != &logs_[path]) {
+    // No reply to the other log's requests may count for this one.
+    audit.advanced_at = now + Duration(1);
+    return kNever;
+  }
+  if (now >= audit.retry_at) {
+    const unsigned attempt = audit.attempt_count++;
+    audit.retry_at = now + session_.get_round_trip().get_timeout(attempt, now);
+    for (unsigned copy = 0; copy < (attempt == 0 ? 1 : kReceiptRetryCopyCount); ++copy) {
+      wire::ControlMessage request =
+          session_.make_routed_request(wire::MessageType::kReceiptRequest, now, copy);
+      request.receipt_digest = audit.digest;
+      // The port itself may be dead, but release 0.2.0 answers only about the request's own.
+      if (session_.can_fence()) {
+        request.payload = {port_index};
+      } else {
+        request.lane = port_index;
+      }
+      sink.send_request(request);
+    }
+  }
+  return audit.retry_at;
+}
+
+bool LargeFrames::settle_frames(uint8_t lane, Time time) {
+  bool is_settled = true;
+  visit_paths(unconfirmed_paths_, [&](PathId path) {
+    if (protocol::has_lane(logged_lanes_[path], lane) && logs_[path].get_oldest_time() <= time) {
+      is_settled = false;
+      if (logs_[path].get_audit() == nullptr) {
+        lanes_.get_path(path).get_mtu().start_check();
+      }
+    }
+  });
+  return is_settled;
+}
+
+void LargeFrames::forget_network(uint32_t vni) {
+  visit_paths(unconfirmed_paths_, [&](PathId path) { logs_[path].forget_network(vni); });
+}
+
+void LargeFrames::save(state::Peer& saved) const {
+  for (size_t path = 0; path < protocol::kPathCount; ++path) {
+    if (lanes_.get_path(path).has_state() || !logs_[path].empty()) {
+      state::HeaderLog& saved_log = *saved.add_header_logs();
+      saved_log.set_path(path);
+      logs_[path].save(saved_log);
+    }
+  }
+}
+
+void LargeFrames::restore_log(PathId path, const state::HeaderLog& saved) {
+  HeaderLog& log = logs_[path];
+  log.restore(context_.header_records, saved);
+  if (log.empty()) {
+    return;
+  }
+  unconfirmed_paths_ |= protocol::to_path_set(path);
+  logged_lanes_[path] = UINT16_MAX;
+  if (context_.now - log.get_oldest_time() > protocol::kSilenceDuration) {
+    // The predecessor was measuring a slow path, and only that keeps the records.
+    lanes_.get_path(path).get_mtu().start_check();
+  }
+}
+
+}  // namespace overlay::datapath

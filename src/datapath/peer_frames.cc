@@ -1,0 +1,248 @@
+// Peer's slow path: the frames that wait.
+#include "datapath/peer.h"
+#include "wire/directed_copy.h"
+
+namespace overlay::datapath {
+namespace {
+
+using protocol::Time;
+using wire::kLaneCount;
+using Fit = protocol::LaneTable::Fit;
+
+/// The lanes of a backlog take turns, so that a short queue does not wait for a long one.
+constexpr int kTurnFrameCount = 16;
+/// A too-big reply may have to follow its guest to another host, so it must fit any path itself.
+constexpr size_t kMaxQuoteSize = 1000;
+
+/// A time after which no frame that the fenced path has delivered was sent.
+Time get_last_delivery(const wire::ControlMessage& reply, const paths::LastFrame& last_frame,
+                       const protocol::PeerSession& session, Time now) {
+  using namespace std::chrono_literals;
+  const protocol::Duration idle_time =
+      std::chrono::microseconds(std::min<uint64_t>(last_frame.idle_us(), 24h / 1us));
+  // The receiver's clock may be 2% faster than ours.
+  const Time last_delivery = now - (idle_time - idle_time / 32);
+  // That margin would cost the frames that the first lease has released. Idle times are rounded.
+  const auto [cookie, received_at] = session.get_first_cookie();
+  const bool was_never_used =
+      last_frame.fingerprint() == wire::kNoFrameFingerprint &&
+      cookie.incarnation == reply.cookie.incarnation &&
+      static_cast<uint64_t>(reply.cookie.time_ns) - static_cast<uint64_t>(cookie.time_ns) <=
+          static_cast<uint64_t>((idle_time + 200us).count());
+  return was_never_used ? std::min(last_delivery, received_at - 1ns) : last_delivery;
+}
+
+}  // namespace
+
+void Peer::send_slowly(const std::shared_ptr<const Encapsulation>& encapsulation,
+                       const ValidatedFrame& frame, uint32_t flow_hash, uint32_t broadcast_id) {
+  const uint8_t lane = select_lane(flow_hash);
+  const wire::Format format = protocol::get_format(admissions_[lane].path);
+  const PrebuiltHeader& header = encapsulation->tagged[format];
+  // Order is per flow, so a frame need not wait for the backlog or the MTU search of others. It
+  // does wait while they need the lane's path drained.
+  if (!backlog_.get_queue(lane).empty() &&
+      !backlog_.may_hold_flow(lane, encapsulation->source, flow_hash) &&
+      wire::kOuterHeaderSize + header.size + frame.bytes.size() <= get_size_limit(lane) &&
+      context_.now < renewal_times_[format] && lanes_.can_send(lane, session_, context_.now) &&
+      session_.get_max_tag_count() >= wire::kMaxTagCount) {
+    transmit_frame(lane, encapsulation, header, frame, wire::classify_flow(frame.bytes).ecn);
+    return;
+  }
+  hold_frame(context_.hold_pool.allocate(frame, encapsulation, encapsulation->source, context_.now),
+             flow_hash, broadcast_id);
+}
+
+void Peer::send_to(wire::MacAddress destination,
+                   const std::shared_ptr<const Encapsulation>& encapsulation,
+                   const ValidatedFrame& frame, uint32_t broadcast_id) {
+  // The lane is that of the original, which the flow's other frames take.
+  hold_frame(context_.hold_pool.allocate_for(destination, frame, encapsulation, context_.now),
+             get_flow_hash(encapsulation->source, wire::classify_flow(frame.bytes)), broadcast_id);
+}
+
+void Peer::hold_frame(HeldFrame* frame, uint32_t flow_hash, uint32_t broadcast_id) {
+  const uint8_t lane = select_lane(flow_hash);
+  frame->broadcast_id = broadcast_id;
+  ++context_.counters[kHeld];
+  // Behind other held frames, this one changes little that run_protocol() acts on.
+  const bool must_resume = lanes_.get_lane(lane).get_phase() == protocol::Lane::Phase::kHolding &&
+                           context_.hold_pool.is_nearly_full();
+  if (!std::exchange(has_new_demand_, true) || backlog_.get_queue(lane).empty() || must_resume) {
+    schedule_now();
+  }
+  admissions_[lane].max_outer_size = 0;
+  backlog_.add_frame(lane, frame, flow_hash);
+}
+
+uint16_t Peer::get_size_limit(uint8_t lane) const {
+  return session_.is_stock() ? stock_mtu_ : lanes_.get_lane_path(lane).get_mtu().get_limit();
+}
+
+Fit Peer::check_size(uint8_t lane, size_t outer_size, Time enqueued_at) {
+  if (session_.is_stock()) {
+    return outer_size <= stock_mtu_ ? Fit::kFits : Fit::kTooBig;
+  }
+  return lanes_.check_size(lane, outer_size, enqueued_at, context_.get_link_mtu(), context_.now);
+}
+
+void Peer::release_frames() {
+  if (!backlog_.start_release(session_.get_answered_until())) {
+    return;
+  }
+  for (protocol::LaneSet lanes = backlog_.get_holding_lanes();
+       lanes != 0 && backlog_.has_release_budget();) {
+    const uint8_t lane = first_released_lane_++ % kLaneCount;
+    for (int count = 0; count < kTurnFrameCount && protocol::has_lane(lanes, lane) &&
+                        backlog_.has_release_budget();
+         ++count) {
+      if (!release_first_frame(lane) || backlog_.get_queue(lane).empty()) {
+        lanes &= ~(1U << lane);
+      }
+    }
+  }
+  if (backlog_.finish_release(!session_.is_stock())) {
+    session_.request_reply();
+  }
+}
+
+bool Peer::release_first_frame(uint8_t lane) {
+  if (backlog_.get_queue(lane).empty() || !lanes_.can_send(lane, session_, context_.now)) {
+    return false;
+  }
+  const wire::Format format = protocol::get_format(admissions_[lane].path);
+  const HeldFrame& head = *backlog_.get_queue(lane).front();
+  const Encapsulation& encapsulation = *head.encapsulation;
+  const auto check_header = [&](const PrebuiltHeader& header) {
+    return check_size(lane, wire::kOuterHeaderSize + header.size + head.size, head.enqueued_at);
+  };
+  const bool accepts_tags = encapsulation.tags.size() <= session_.get_max_tag_count();
+  const PrebuiltHeader* header =
+      &(accepts_tags ? encapsulation.tagged : encapsulation.untagged)[format];
+  Fit fit = check_header(*header);
+  if (fit == Fit::kTooBig && encapsulation.may_omit_tags) {
+    header = &encapsulation.untagged[format];
+    fit = check_header(*header);
+    context_.counters[kTagsOmitted] += fit == Fit::kFits ? 1 : 0;
+  }
+  if (fit == Fit::kUnknown) {
+    return false;
+  }
+  session_.on_lease_used(format, context_.now);
+  HeldFrame* frame = backlog_.release_frame(lane);
+  if (fit == Fit::kFits) {
+    transmit_frame(lane, frame->encapsulation, *header,
+                   ValidatedFrame::from_bytes(frame->get_bytes()),
+                   wire::classify_flow(frame->get_bytes()).ecn);
+  } else {
+    handle_oversize_frame(lane, *frame, *header);
+  }
+  transmitter_.free_after_flush(frame);
+  return true;
+}
+
+void Peer::handle_oversize_frame(uint8_t lane, const HeldFrame& frame,
+                                 const PrebuiltHeader& header) {
+  const wire::Bytes bytes = frame.get_bytes();
+  const uint32_t max_frame_size = get_size_limit(lane) - wire::kOuterHeaderSize - header.size;
+  if (wire::is_fragmentable(bytes) && !wire::has_directed_trailer(bytes)) {
+    ++context_.counters[kFragmented];
+    const uint8_t ecn = wire::classify_flow(bytes).ecn;
+    wire::fragment_ipv4(bytes, max_frame_size, [&](wire::Bytes fragment) {
+      HeldFrame* copy = context_.hold_pool.allocate(ValidatedFrame::from_bytes(fragment), nullptr,
+                                                    frame.owner, context_.now);
+      transmit_frame(lane, frame.encapsulation, header,
+                     ValidatedFrame::from_bytes(copy->get_bytes()), ecn);
+      transmitter_.free_after_flush(copy);
+    });
+    return;
+  }
+  if (frame.broadcast_id != 0 && std::exchange(context_.last_signalled_broadcast_id,
+                                               frame.broadcast_id) == frame.broadcast_id) {
+    return;
+  }
+  ++context_.counters[kTooBig];
+  const wire::Bytes quoted = bytes.first(std::min(bytes.size(), kMaxQuoteSize));
+  context_.too_big_signals.push_back({.vni = frame.encapsulation->source.vni,
+                                      .headers = {quoted.begin(), quoted.end()},
+                                      .frame_size = frame.size,
+                                      .max_frame_size = max_frame_size});
+}
+
+void Peer::on_path_fence_reply(const wire::ControlMessage& reply, const paths::Status& status) {
+  session_.on_reply(reply, status.is_overloaded(), context_.now);
+  HoldPool& pool = context_.hold_pool;
+  std::array<HoldQueue, kLaneCount> lost_frames;
+  lanes_.on_path_fence_reply(
+      reply, status, session_, context_.now,
+      [&](const paths::LastFrame& last_frame, Time drained_until) {
+        ++context_.counters[kFences];
+        size_t large_count = 0;
+        for (const SentFrames::Copy* copy : context_.sent_frames.list_lost_frames(
+                 newest_copies_[last_frame.path()], last_frame.fingerprint(),
+                 get_last_delivery(reply, last_frame, session_, context_.now), drained_until,
+                 context_.now)) {
+          large_count += copy->outer_size > protocol::kBasePathMtu ? 1 : 0;
+          if (!context_.sent_frames.is_forgotten(*copy)) {
+            ++context_.counters[kResent];
+            pool.push(lost_frames[copy->lane],
+                      pool.allocate(ValidatedFrame::from_bytes(copy->bytes), copy->encapsulation,
+                                    copy->encapsulation->source, copy->sent_at));
+          }
+        }
+        large_frames_.remove_newest_frames(last_frame.path(), large_count);
+      });
+  for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
+    if (!lost_frames[lane].empty()) {
+      admissions_[lane].max_outer_size = 0;
+      backlog_.add_lost_frames(lane, lost_frames[lane]);
+    }
+  }
+}
+
+void Peer::take_frames(const HoldPool::Predicate& predicate, HoldQueue& output) {
+  HoldPool& pool = context_.hold_pool;
+  for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
+    HoldQueue& queue = backlog_.edit_queue(lane);
+    HoldQueue kept;
+    while (!queue.empty()) {
+      HeldFrame* frame = pool.pop(queue);
+      pool.push(predicate(*frame) ? output : kept, frame);
+    }
+    while (!kept.empty()) {
+      pool.push(queue, pool.pop(kept));
+    }
+  }
+  schedule_now();
+}
+
+void Peer::direct_held_broadcasts(uint32_t vni, std::span<const wire::MacAddress> vms) {
+  HoldPool& pool = context_.hold_pool;
+  for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
+    HoldQueue& queue = backlog_.edit_queue(lane);
+    HoldQueue output;
+    while (!queue.empty()) {
+      HeldFrame* frame = pool.pop(queue);
+      const ValidatedFrame original = ValidatedFrame::from_bytes(frame->get_bytes());
+      if (frame->owner.vni != vni || !wire::is_multicast(original.destination) ||
+          wire::is_directed_copy(original.bytes)) {
+        pool.push(output, frame);
+        continue;
+      }
+      for (wire::MacAddress vm : vms) {
+        if (vm != original.source) {
+          HeldFrame* copy =
+              pool.allocate_for(vm, original, frame->encapsulation, frame->enqueued_at);
+          copy->broadcast_id = frame->broadcast_id;
+          pool.push(output, copy);
+        }
+      }
+      pool.free(frame);
+    }
+    while (!output.empty()) {
+      pool.push(queue, pool.pop(output));
+    }
+  }
+}
+
+}  // namespace overlay::datapath

@@ -1,0 +1,112 @@
+#include "datapath/sent_frames.h"
+
+#include "wire/frame_digest.h"
+
+namespace overlay::datapath {
+namespace {
+
+constexpr size_t kBlockSize = size_t{64} << 10;
+/// 8 MiB hold 200 ms at 330 Mbit/s.
+constexpr size_t kMaxBlockCount = 128;
+constexpr int kCopyIndexBits = 16;
+/// A sparse pair may notice a dead path only with its next lease.
+constexpr protocol::Duration kLifetime = protocol::kLeaseDuration;
+
+}  // namespace
+
+void SentFrames::finish_load_window(uint64_t frame_count, protocol::Time now) {
+  const bool is_window_late = now >= load_window_end_ + kLoadWindow;
+  is_enabled_ = frame_count - window_frame_count_ <= kMaxWindowFrameCount || is_window_late;
+  window_frame_count_ = frame_count;
+  load_window_end_ = now + kLoadWindow;
+  if (!is_enabled_) {
+    // A path's copies must have no gap, or its last delivered frame could be in it.
+    first_block_number_ += blocks_.size();
+    blocks_.clear();
+  }
+}
+
+void SentFrames::start_block(protocol::Time now) {
+  Block block;
+  for (; !blocks_.empty() && (blocks_.size() == kMaxBlockCount ||
+                              now - blocks_.front().copies.back().sent_at > kLifetime);
+       ++first_block_number_) {
+    block = std::move(blocks_.front());
+    blocks_.pop_front();
+  }
+  if (!block.bytes) {
+    block.bytes = std::make_unique_for_overwrite<uint8_t[]>(kBlockSize);
+  }
+  block.copies.clear();
+  block.used_size = 0;
+  blocks_.push_back(std::move(block));
+}
+
+void SentFrames::add_frame(CopyId& newest,
+                           const std::shared_ptr<const Encapsulation>& encapsulation,
+                           const ValidatedFrame& frame, uint8_t lane, size_t outer_size,
+                           protocol::Time now) {
+  const size_t size = frame.bytes.size();
+  if (blocks_.empty() ||
+      blocks_.back().used_size + blocks_.back().copies.size() * sizeof(Copy) + size > kBlockSize) {
+    start_block(now);
+  }
+  Block& block = blocks_.back();
+  uint8_t* bytes = &block.bytes[block.used_size];
+  block.used_size += size;
+  frame.copy_to(bytes, size);
+  const CopyId id =
+      (first_block_number_ + blocks_.size() - 1) << kCopyIndexBits | block.copies.size();
+  block.copies.push_back({encapsulation,
+                          {bytes, size},
+                          now,
+                          std::exchange(newest, id),
+                          static_cast<uint16_t>(outer_size),
+                          lane});
+}
+
+const SentFrames::Copy* SentFrames::find_copy(CopyId id) const {
+  const uint64_t block_number = id >> kCopyIndexBits;
+  return block_number < first_block_number_
+             ? nullptr
+             : &blocks_[block_number - first_block_number_].copies[id % (1U << kCopyIndexBits)];
+}
+
+std::vector<const SentFrames::Copy*> SentFrames::list_lost_frames(CopyId newest,
+                                                                  uint32_t last_fingerprint,
+                                                                  protocol::Time last_delivery,
+                                                                  protocol::Time drained_until,
+                                                                  protocol::Time now) const {
+  // The path is FIFO, so nothing behind its last delivered frame has arrived.
+  std::vector<const Copy*> frames;
+  size_t lost_count = 0;
+  for (const Copy* copy = find_copy(newest); copy != nullptr && now - copy->sent_at < kLifetime;
+       copy = find_copy(copy->previous)) {
+    if (copy->sent_at <= last_delivery && wire::get_fingerprint(copy->bytes) == last_fingerprint) {
+      // Of equal frames this is the latest, so that none is delivered twice.
+      lost_count = frames.size();
+      break;
+    }
+    if (copy->sent_at > drained_until) {
+      frames.push_back(copy);
+      lost_count = copy->sent_at > last_delivery ? frames.size() : lost_count;
+    }
+  }
+  frames.resize(lost_count);
+  std::ranges::reverse(frames);
+  return frames;
+}
+
+void SentFrames::forget_network(uint32_t vni, protocol::Time now) {
+  if (deletion_times_.insert_or_assign(vni, now).second && deletion_times_.size() % 64 == 0) {
+    absl::erase_if(deletion_times_,
+                   [&](const auto& item) { return now - item.second > kLifetime; });
+  }
+}
+
+bool SentFrames::is_forgotten(const Copy& copy) const {
+  const auto entry = deletion_times_.find(copy.encapsulation->source.vni);
+  return entry != deletion_times_.end() && entry->second >= copy.sent_at;
+}
+
+}  // namespace overlay::datapath

@@ -1,0 +1,94 @@
+// One worker's limits on the control traffic that is optional or that can wait.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "protocol/time.h"
+
+namespace overlay::protocol {
+
+/// A token bucket, kept as the time at which it is full again.
+class Pacer {
+ public:
+  constexpr Pacer(Duration unit_cost, int64_t burst_size)
+      : unit_cost_(unit_cost), burst_duration_(unit_cost * burst_size) {}
+
+  bool is_available(Time now) const { return full_at_ - now < burst_duration_; }
+  /// Takes `count` units and returns when they may be used.
+  Time reserve_units(int64_t count, Time now) {
+    const Time available_at = std::max(now, full_at_ - burst_duration_);
+    full_at_ = std::max(full_at_, now) + unit_cost_ * count;
+    return available_at;
+  }
+  /// Takes a unit even if none is available. The debt is at most one burst.
+  void charge_unit(Time now) {
+    full_at_ = std::min(std::max(full_at_, now) + unit_cost_, now + 2 * burst_duration_);
+  }
+  void refill() { full_at_ = kDistantPast; }
+
+ private:
+  Duration unit_cost_;
+  Duration burst_duration_;
+  Time full_at_ = kDistantPast;
+};
+
+class ControlBudget {
+ public:
+  explicit ControlBudget(uint32_t worker_count)
+      : checks_by_time_(kMinCheckCost * worker_count, kCheckBurstSize) {}
+
+  /// Path checks use what the other lease requests leave of the larger of two allowances: 60
+  /// exchanges a second for the host, and one for every 56 tenant frames, which is 3.6% of the
+  /// packets.
+  bool allows_check(uint64_t sent_frame_count, Time now) {
+    frame_credit_ = std::min<int64_t>(frame_credit_ + (sent_frame_count - counted_frame_count_),
+                                      kCheckBurstSize * kFramesPerRequest);
+    counted_frame_count_ = sent_frame_count;
+    return frame_credit_ > 0 || checks_by_time_.is_available(now);
+  }
+  void on_request_sent(Time now) {
+    checks_by_time_.charge_unit(now);
+    frame_credit_ =
+        std::max(frame_credit_ - kFramesPerRequest, -kCheckBurstSize * kFramesPerRequest);
+  }
+  /// A failed link is usually on the paths to other peers too, so they are all checked at once.
+  void on_path_failed(Time now) {
+    if (now - failed_at_ > std::chrono::seconds(1)) {
+      failed_at_ = now;
+      checks_by_time_.refill();
+    }
+  }
+
+  /// Returns true if a lease request may be repeated without backing off.
+  bool try_early_retry(Time now) {
+    if (!early_retries_.is_available(now)) {
+      return false;
+    }
+    early_retries_.charge_unit(now);
+    return true;
+  }
+
+  /// Returns when probes of `byte_count` bytes may be sent. Frames wait for the urgent ones.
+  Time reserve_probes(size_t byte_count, bool is_urgent, Time now) {
+    return (is_urgent ? urgent_probes_ : background_probes_)
+        .reserve_units(static_cast<int64_t>(byte_count), now);
+  }
+
+ private:
+  static constexpr Duration kMinCheckCost = Duration(std::chrono::seconds(1)) / 60;
+  static constexpr int64_t kCheckBurstSize = 64;
+  static constexpr int64_t kFramesPerRequest = 56;
+
+  Pacer checks_by_time_;
+  int64_t frame_credit_ = 0;
+  uint64_t counted_frame_count_ = 0;
+  Time failed_at_ = kDistantPast;
+  /// 2,000 a second.
+  Pacer early_retries_{std::chrono::microseconds(500), 64};
+  /// 25 MB/s and 8 MB/s.
+  Pacer urgent_probes_{Duration(40), 256 << 10};
+  Pacer background_probes_{Duration(125), 32 << 10};
+};
+
+}  // namespace overlay::protocol

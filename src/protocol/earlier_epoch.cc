@@ -1,0 +1,79 @@
+#include "protocol/earlier_epoch.h"
+
+namespace overlay::protocol {
+
+void EarlierEpoch::set_paths(PathSet paths, bool covers_all_workers) {
+  paths_ = paths & kAllPaths;
+  covers_all_workers_ = covers_all_workers;
+  phase_ = paths_ == 0 ? Phase::kSettled : Phase::kDraining;
+}
+
+paths::SenderEpoch EarlierEpoch::describe_epoch(LaneRecord& record, Time now) const {
+  paths::SenderEpoch epoch;
+  epoch.set_epoch(record.get_layout().epoch());
+  epoch.set_is_unsettled(!is_settled());
+  epoch.set_is_recent(!is_settled() && now - record.get_start_time() < kSilenceDuration);
+  return epoch;
+}
+
+void EarlierEpoch::on_lease_reply(const paths::Status& status, const PeerSession& session,
+                                  LaneRecord& record) {
+  if (is_recordable()) {
+    return;
+  }
+  const auto is_silent = [&](wire::Format format) {
+    return session.get_drained_until(format) >= record.get_start_time();
+  };
+  if (session.can_fence()) {
+    if (status.has_earlier_epoch() && is_enabled(Safeguard::kEpochFence)) {
+      phase_ = Phase::kFencing;
+    } else {
+      set_paths(0, true);
+    }
+  } else if (std::ranges::all_of(wire::kFormats, is_silent)) {
+    set_paths(0, false);
+  } else if (record.get_layout().origin() == paths::LayoutEntry::ORIGIN_OTHER_WORKERS) {
+    phase_ = Phase::kAwaitingSilence;
+  } else {
+    set_paths(kAllPaths, false);
+  }
+}
+
+void EarlierEpoch::on_fence_reply(const paths::Status& status) {
+  static_assert(wire::kMaxWorkerCount == 8);
+  settled_workers_ |= status.settled_workers();
+  if (phase_ == Phase::kFencing && settled_workers_ == UINT8_MAX) {
+    set_paths(0, true);
+  }
+}
+
+Time EarlierEpoch::send_requests(PeerSession& session, LaneRecord& record, Time now,
+                                 RequestSink& sink) {
+  if (is_recordable()) {
+    return kNever;
+  }
+  const Time due_at = record.get_start_time() + (phase_ == Phase::kFencing   ? kPathTimeout
+                                                 : phase_ == Phase::kUnknown ? Duration{}
+                                                                             : kSilenceDuration);
+  if (now < due_at) {
+    return due_at;
+  }
+  if (phase_ != Phase::kFencing) {
+    session.request_reply();
+    return kNever;
+  }
+  if (now >= retry_at_) {
+    wire::ControlMessage request =
+        session.make_routed_request(kEpochFenceRequest, now, attempt_count_);
+    set_payload(request, describe_epoch(record, now));
+    sink.send_request(request);
+    retry_at_ = now + session.get_round_trip().get_timeout(attempt_count_ / 4, now);
+    if (attempt_count_++ != 0) {
+      // The cookie may be outdated, or the peer's release.
+      session.request_heartbeat(session.get_target(), now);
+    }
+  }
+  return retry_at_;
+}
+
+}  // namespace overlay::protocol

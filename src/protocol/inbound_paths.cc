@@ -1,0 +1,175 @@
+#include "protocol/inbound_paths.h"
+
+#include "protocol/safeguard.h"
+#include "wire/frame_digest.h"
+
+namespace overlay::protocol {
+namespace {
+
+using std::chrono::duration_cast;
+
+/// A replayed request can name an epoch that has ended.
+constexpr size_t kMaxEpochCount = 4;
+/// Longer idle times are reported as this one, which takes two bytes.
+constexpr std::chrono::milliseconds kMaxReportedIdleTime(16383);
+
+paths::InboundEntry parse_entry(const std::string& value) {
+  paths::InboundEntry entry;
+  if (!entry.ParseFromString(value)) {
+    entry.Clear();
+  }
+  return entry;
+}
+
+/// True if the sender's earlier frames may still arrive under a grant that the record lacks.
+bool may_lack_grants(const RuntimeRecord& record, const paths::SenderEpoch& epoch, Time now) {
+  return epoch.is_recent() && now - kFormatCloseDelay < record.get_complete_since();
+}
+
+}  // namespace
+
+InboundPaths::InboundPaths(RuntimeRecord& record, wire::Ipv4Address peer, uint8_t worker,
+                           Time start_time)
+    : record_(&record), key_{RecordKind::kFence, peer, worker} {
+  last_frames_.fill({to_ticks(start_time), wire::kNoFrameFingerprint});
+  heard_at_.fill(start_time);
+  const paths::InboundEntry entry = parse_entry(record.find_entry(key_).value_or(""));
+  epochs_.assign(entry.epochs().begin(), entry.epochs().end());
+  if (entry.fenced_paths() != 0 && is_enabled(Safeguard::kFenceRecord)) {
+    fenced_paths_ = entry.fenced_paths() & kAllPaths;
+    fenced_at_ = Time(Duration(entry.fenced_at()));
+  }
+}
+
+bool InboundPaths::has_earlier_epoch(const RuntimeRecord& record, wire::Ipv4Address peer,
+                                     const paths::SenderEpoch& epoch, Time now) {
+  const std::vector<RuntimeRecord::Entry> entries = record.list_entries(RecordKind::kFence, peer);
+  return (entries.size() < wire::kMaxWorkerCount && may_lack_grants(record, epoch, now)) ||
+         std::ranges::any_of(entries, [&](const RuntimeRecord::Entry& item) {
+           return std::ranges::count(parse_entry(item.second).epochs(), epoch.epoch()) == 0;
+         });
+}
+
+void InboundPaths::on_request(const wire::ControlMessage& request, Time now) {
+  // A process knows nothing of the fence requests that its predecessor has in flight.
+  if (std::exchange(incarnation_, request.incarnation) != request.incarnation) {
+    incarnation_changed_at_ = now;
+  }
+}
+
+void InboundPaths::on_marker(const wire::ControlMessage& marker, Time issued_at, Time now) {
+  const PathId path = make_path_id(marker.format, marker.lane);
+  heard_at_[path] = now;
+  // The marker was sent after the fence, so the frames that the fence is for came before it.
+  if (has_path(fenced_paths_, path) && issued_at >= fenced_at_ &&
+      parse_payload<paths::Marker>(marker).lifts_fence()) {
+    lift_fences(to_path_set(path));
+  }
+}
+
+void InboundPaths::on_grant(const paths::SenderEpoch& epoch, Time now) {
+  if (has_epoch(epoch.epoch()) || (epoch.is_unsettled() && !epochs_.empty())) {
+    return;
+  }
+  write_entry(fenced_paths_, fenced_at_, may_lack_grants(*record_, epoch, now) ? 0 : epoch.epoch());
+}
+
+Duration InboundPaths::get_idle_time(PathId path, Time now) const {
+  const uint32_t tick_count = to_ticks(now) - last_frames_[path].ticks;
+  return Duration(int64_t{std::max(tick_count, 1U) - 1} << kTickShift);
+}
+
+void InboundPaths::add_idle_times(paths::Status& status, Time now) const {
+  status.mutable_idle_ms()->Reserve(kPathCount);
+  for (size_t path = 0; path < kPathCount; ++path) {
+    const auto idle_time = duration_cast<std::chrono::milliseconds>(get_idle_time(path, now));
+    const bool is_unused = last_frames_[path].fingerprint == wire::kNoFrameFingerprint;
+    status.add_idle_ms(
+        (is_unused ? kMaxReportedIdleTime : std::min(idle_time, kMaxReportedIdleTime)).count());
+  }
+}
+
+void InboundPaths::fence_silent_paths(PathSet paths, Time issued_at, Time now,
+                                      paths::Status& status) {
+  PathSet silent_paths = 0;
+  visit_paths(paths & ~fenced_paths_, [&](PathId path) {
+    if (issued_at > heard_at_[path] && issued_at >= incarnation_changed_at_ &&
+        get_idle_time(path, now) > kPathTimeout / 2) {
+      silent_paths |= to_path_set(path);
+    }
+  });
+  if (silent_paths != 0) {
+    fence_paths(silent_paths, now);
+  }
+  visit_paths(paths, [&](PathId path) {
+    if (!has_path(fenced_paths_, path)) {
+      // The sender may use the path again, so no copy of this request may be granted later.
+      advance_time(heard_at_[path], issued_at);
+      return;
+    }
+    paths::LastFrame& frame = *status.add_last_frames();
+    frame.set_path(path);
+    frame.set_idle_us(duration_cast<std::chrono::microseconds>(get_idle_time(path, now)).count());
+    frame.set_fingerprint(last_frames_[path].fingerprint);
+  });
+}
+
+bool InboundPaths::fence_earlier_epochs(const paths::SenderEpoch& epoch, Time now) {
+  if (has_epoch(epoch.epoch()) || (epochs_.empty() && !may_lack_grants(*record_, epoch, now))) {
+    return true;
+  }
+  return write_entry(kAllPaths, now, epoch.epoch());
+}
+
+bool InboundPaths::fence_paths(PathSet paths, Time now) {
+  return write_entry(fenced_paths_ | paths, now, std::nullopt);
+}
+
+bool InboundPaths::lift_fences(PathSet paths) {
+  fenced_paths_ &= ~paths;
+  return write_entry(fenced_paths_, fenced_at_, std::nullopt);
+}
+
+void InboundPaths::save(state::Inbound& saved) const {
+  for (const LastFrame& frame : last_frames_) {
+    saved.add_last_frames(uint64_t{frame.ticks} << 32 | frame.fingerprint);
+  }
+}
+
+void InboundPaths::restore(const state::Inbound& saved) {
+  for (LastFrame& frame : last_frames_) {
+    frame.fingerprint = wire::kUnknownFingerprint;
+  }
+  for (int path = 0; path < std::min<int>(saved.last_frames_size(), kPathCount); ++path) {
+    last_frames_[path] = {static_cast<uint32_t>(saved.last_frames(path) >> 32),
+                          static_cast<uint32_t>(saved.last_frames(path))};
+  }
+}
+
+bool InboundPaths::has_epoch(uint64_t epoch) const {
+  return std::ranges::find(epochs_, epoch) != epochs_.end();
+}
+
+bool InboundPaths::write_entry(PathSet fenced_paths, Time fenced_at,
+                               std::optional<uint64_t> new_epoch) {
+  std::vector<uint64_t> epochs = epochs_;
+  if (new_epoch && !has_epoch(*new_epoch)) {
+    epochs.push_back(*new_epoch);
+  }
+  if (epochs.size() > kMaxEpochCount) {
+    epochs.erase(epochs.begin());
+  }
+  paths::InboundEntry entry;
+  entry.set_fenced_paths(fenced_paths);
+  entry.set_fenced_at(write_time(fenced_at));
+  entry.mutable_epochs()->Assign(epochs.begin(), epochs.end());
+  if (!record_->put_entry(key_, entry.SerializeAsString())) {
+    return false;
+  }
+  fenced_paths_ = fenced_paths;
+  fenced_at_ = fenced_at;
+  epochs_ = std::move(epochs);
+  return true;
+}
+
+}  // namespace overlay::protocol

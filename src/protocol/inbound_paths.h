@@ -1,0 +1,79 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "protocol/path_id.h"
+#include "protocol/path_messages.h"
+#include "protocol/runtime_record.h"
+#include "protocol/state_fields.h"
+
+namespace overlay::protocol {
+
+/// The receiver's view of the paths from one worker of a peer: what last arrived on each, and which
+/// are fenced. A fence is recorded before it is granted, and only a marker lifts it.
+class InboundPaths {
+ public:
+  /// Nothing is known about arrivals before `start_time`.
+  InboundPaths(RuntimeRecord& record, wire::Ipv4Address peer, uint8_t worker, Time start_time);
+
+  /// True if an epoch other than `epoch` may still have frames on the way from any worker of
+  /// `peer`.
+  static bool has_earlier_epoch(const RuntimeRecord& record, wire::Ipv4Address peer,
+                                const paths::SenderEpoch& epoch, Time now);
+
+  PathSet get_fenced_paths() const { return fenced_paths_; }
+  Time get_fenced_at() const { return fenced_at_; }
+
+  void on_frame(PathId path, uint32_t fingerprint, Time now) {
+    last_frames_[path] = {to_ticks(now), fingerprint};
+  }
+  /// Call as each request arrives.
+  void on_request(const wire::ControlMessage& request, Time now);
+  /// `issued_at` is the time of the marker's cookie, or kDistantPast if another process issued it.
+  void on_marker(const wire::ControlMessage& marker, Time issued_at, Time now);
+  /// Call before a lease is granted.
+  void on_grant(const paths::SenderEpoch& epoch, Time now);
+  void add_idle_times(paths::Status& status, Time now) const;
+
+  /// Fences those of `paths` that have been silent since the cookie was issued.
+  void fence_silent_paths(PathSet paths, Time issued_at, Time now, paths::Status& status);
+  /// Fences all paths, unless `epoch` has no predecessor. Returns false if that cannot be recorded.
+  bool fence_earlier_epochs(const paths::SenderEpoch& epoch, Time now);
+  /// These two return false if the change cannot be recorded. A fence is then not set.
+  bool fence_paths(PathSet paths, Time now);
+  bool lift_fences(PathSet paths);
+
+  /// The fences are in the runtime record.
+  void save(state::Inbound& saved) const;
+  void restore(const state::Inbound& saved);
+
+ private:
+  struct LastFrame {
+    uint32_t ticks;
+    uint32_t fingerprint;
+  };
+
+  /// An idle time wraps after 78 hours, to a shorter one, which is always the safe side.
+  static constexpr int kTickShift = 16;
+  static uint32_t to_ticks(Time time) { return time.time_since_epoch().count() >> kTickShift; }
+
+  /// Never longer than the true one.
+  Duration get_idle_time(PathId path, Time now) const;
+  bool has_epoch(uint64_t epoch) const;
+  bool write_entry(PathSet fenced_paths, Time fenced_at, std::optional<uint64_t> new_epoch);
+
+  PathSet fenced_paths_ = 0;
+  std::array<LastFrame, kPathCount> last_frames_;
+  /// A fence request needs a later cookie: when a marker last arrived, or a fence was refused.
+  std::array<Time, kPathCount> heard_at_;
+  Time fenced_at_ = kDistantPast;
+  /// The process of the last request, and when it took the place of another.
+  uint64_t incarnation_ = 0;
+  Time incarnation_changed_at_ = kDistantPast;
+  std::vector<uint64_t> epochs_;
+  RuntimeRecord* record_;
+  RecordKey key_;
+};
+
+}  // namespace overlay::protocol

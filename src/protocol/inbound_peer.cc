@@ -1,0 +1,80 @@
+#include "protocol/inbound_peer.h"
+
+namespace overlay::protocol {
+
+void InboundPeer::add_workers(size_t count, Time now) {
+  while (workers_.size() < count) {
+    workers_.push_back({InboundPaths(*record_, address_, workers_.size(), now)});
+    workers_.back().last_heard.fill(kDistantPast);
+    may_have_fences_ |= workers_.back().paths.get_fenced_paths() != 0;
+  }
+}
+
+InboundPaths& InboundPeer::edit_fences(uint8_t worker, Time now) {
+  may_have_fences_ = true;
+  return get_worker(worker, now).paths;
+}
+
+bool InboundPeer::fence_earlier_epochs(uint8_t worker, const paths::SenderEpoch& epoch, Time now) {
+  // Most hosts have few workers, and the others need no memory.
+  return worker < workers_.size()
+             ? edit_fences(worker, now).fence_earlier_epochs(epoch, now)
+             : InboundPaths(*record_, address_, worker, now).fence_earlier_epochs(epoch, now);
+}
+
+std::vector<std::pair<uint8_t, PathId>> InboundPeer::list_recent_workers(Time now) const {
+  std::vector<std::pair<uint8_t, PathId>> recent_workers;
+  for (size_t index = 0; index < workers_.size(); ++index) {
+    if (now - std::ranges::max(workers_[index].last_heard) < kLeaseDuration) {
+      recent_workers.emplace_back(index, workers_[index].reply_path);
+    }
+  }
+  return recent_workers;
+}
+
+bool InboundPeer::has_recent_request(Time now) const {
+  return std::ranges::any_of(workers_, [&](const InboundWorker& worker) {
+    return now - std::ranges::max(worker.last_heard) < kFormatCloseDelay;
+  });
+}
+
+void InboundPeer::invalidate_receipts(Time now) {
+  for (InboundWorker& worker : workers_) {
+    worker.receipts.invalidate(now);
+  }
+}
+
+void InboundPeer::save(state::Peer& saved) const {
+  saved.set_has_exception(has_exception_);
+  for (const InboundWorker& worker : workers_) {
+    state::Inbound& inbound = *saved.add_inbound();
+    worker.receipts.save(inbound);
+    worker.paths.save(inbound);
+    inbound.set_reply_path(worker.reply_path);
+    for (Time time : worker.last_heard) {
+      inbound.add_last_heard(write_time(time));
+    }
+  }
+}
+
+void InboundPeer::restore(const state::Peer& saved, Time now) {
+  check_state(saved.inbound_size() <= int{wire::kMaxWorkerCount}, "inbound record");
+  has_exception_ = saved.has_exception();
+  workers_.clear();
+  for (const state::Inbound& inbound : saved.inbound()) {
+    check_state(inbound.last_heard_size() <= int{wire::kFormatCount}, "inbound record");
+    InboundWorker& worker = get_worker(workers_.size(), now);
+    worker.receipts.restore(inbound);
+    worker.paths.restore(inbound);
+    worker.reply_path = inbound.reply_path() % kPathCount;
+    std::ranges::transform(inbound.last_heard(), worker.last_heard.begin(), read_time);
+    for (wire::Format format : wire::kFormats) {
+      if (wire::has_format(inbound.fenced_formats(), format)) {
+        may_have_fences_ = true;
+        check_state(worker.paths.fence_paths(get_format_paths(format), now), "unrecordable fence");
+      }
+    }
+  }
+}
+
+}  // namespace overlay::protocol

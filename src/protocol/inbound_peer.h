@@ -1,0 +1,65 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/inbound_paths.h"
+#include "protocol/receipt_log.h"
+
+namespace overlay::protocol {
+
+/// The receiver's view of one worker of a peer.
+struct InboundWorker {
+  InboundPaths paths;
+  ReceiptLog receipts = {};
+  /// When a request last arrived in each format.
+  std::array<Time, wire::kFormatCount> last_heard = {};
+  /// The path on which the last request asked for its reply.
+  PathId reply_path = 0;
+};
+
+/// The receiver's view of one peer.
+class InboundPeer {
+ public:
+  InboundPeer(RuntimeRecord& record, wire::Ipv4Address address)
+      : record_(&record), address_(address) {}
+
+  InboundWorker& get_worker(uint8_t worker, Time now) {
+    if (worker >= workers_.size()) [[unlikely]] {
+      add_workers(worker + 1, now);
+    }
+    return workers_[worker];
+  }
+  /// False if no path has been fenced, which saves frames a look at their worker's fences.
+  bool may_have_fences() const { return may_have_fences_; }
+  /// Use this to set a fence.
+  InboundPaths& edit_fences(uint8_t worker, Time now);
+  bool fence_earlier_epochs(uint8_t worker, const paths::SenderEpoch& epoch, Time now);
+  bool has_earlier_epoch(const paths::SenderEpoch& epoch, Time now) const {
+    return InboundPaths::has_earlier_epoch(*record_, address_, epoch, now);
+  }
+  wire::Ipv4Address get_address() const { return address_; }
+
+  /// The peer can send only the old format, and was granted it at the contracted stage.
+  bool has_exception() const { return has_exception_; }
+  void grant_exception() { has_exception_ = true; }
+
+  /// The workers that sent a request within a lease duration, with their reply paths.
+  std::vector<std::pair<uint8_t, PathId>> list_recent_workers(Time now) const;
+  bool has_recent_request(Time now) const;
+  void invalidate_receipts(Time now);
+
+  void save(state::Peer& saved) const;
+  void restore(const state::Peer& saved, Time now);
+
+ private:
+  void add_workers(size_t count, Time now);
+
+  /// By the peer's worker index, up to the highest that has sent a packet.
+  std::vector<InboundWorker> workers_;
+  bool may_have_fences_ = false;
+  bool has_exception_ = false;
+  RuntimeRecord* record_;
+  wire::Ipv4Address address_;
+};
+
+}  // namespace overlay::protocol

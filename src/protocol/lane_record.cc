@@ -1,0 +1,81 @@
+#include "protocol/lane_record.h"
+
+#include <mutex>
+
+#include "wire/flow_hash.h"
+
+namespace overlay::protocol {
+namespace {
+
+constexpr RecordKey kLayoutKey = {RecordKind::kLane};
+
+template <typename Entry>
+std::optional<Entry> parse_entry(const std::optional<std::string>& value) {
+  Entry entry;
+  return value && entry.ParseFromString(*value) ? std::optional(entry) : std::nullopt;
+}
+
+}  // namespace
+
+LaneRecord::LaneRecord(RuntimeRecord& record, uint32_t worker_index, uint32_t worker_count,
+                       uint64_t random_value, Time now)
+    : record_(record),
+      worker_index_(worker_index),
+      worker_count_(worker_count),
+      random_value_(random_value),
+      started_at_(now) {}
+
+const paths::LayoutEntry& LaneRecord::get_layout() {
+  if (!layout_) {
+    load_layout(paths::LayoutEntry::ORIGIN_UNKNOWN);
+  }
+  return layout_.value();
+}
+
+void LaneRecord::start_after_handover() { load_layout(paths::LayoutEntry::ORIGIN_HANDOVER); }
+
+void LaneRecord::load_layout(paths::LayoutEntry::Origin origin) {
+  // The first worker that needs an epoch begins it for all.
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
+  const auto recorded = parse_entry<paths::LayoutEntry>(record_.find_entry(kLayoutKey));
+  if (recorded && recorded->worker_count() == worker_count_ &&
+      recorded->flow_hash_version() == wire::kFlowHashVersion) {
+    layout_ = recorded;
+    return;
+  }
+  paths::LayoutEntry& layout = layout_.emplace();
+  layout.set_epoch(random_value_ | uint64_t{1} << 63);
+  layout.set_worker_count(worker_count_);
+  layout.set_flow_hash_version(wire::kFlowHashVersion);
+  layout.set_origin(recorded && recorded->worker_count() != worker_count_
+                        ? paths::LayoutEntry::ORIGIN_OTHER_WORKERS
+                        : origin);
+  if (!record_.put_entry(kLayoutKey, layout.SerializeAsString())) {
+    record_.erase_entry(kLayoutKey);
+  }
+}
+
+std::optional<paths::LanesEntry> LaneRecord::find_lanes(wire::Ipv4Address peer) {
+  auto entry =
+      parse_entry<paths::LanesEntry>(record_.find_entry({RecordKind::kLane, peer, worker_index_}));
+  return entry && entry->epoch() == get_layout().epoch() ? entry : std::nullopt;
+}
+
+bool LaneRecord::is_settled(wire::Ipv4Address peer) {
+  return get_layout().origin() == paths::LayoutEntry::ORIGIN_HANDOVER ||
+         std::ranges::any_of(record_.list_entries(RecordKind::kLane, peer), [&](const auto& item) {
+           const auto entry = parse_entry<paths::LanesEntry>(item.second);
+           return entry && entry->epoch() == get_layout().epoch() && entry->covers_all_workers();
+         });
+}
+
+void LaneRecord::put_lanes(wire::Ipv4Address peer, paths::LanesEntry entry) {
+  entry.set_epoch(get_layout().epoch());
+  if (!record_.put_entry({RecordKind::kLane, peer, worker_index_}, entry.SerializeAsString())) {
+    // Without the layout, the next process begins a new epoch.
+    record_.erase_entry(kLayoutKey);
+  }
+}
+
+}  // namespace overlay::protocol

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/path_messages.h"
+#include "protocol/runtime_record.h"
+#include "protocol/time.h"
+
+namespace overlay::protocol {
+
+/// One worker's entries about its lanes in the runtime record. With them, the next process resumes
+/// each lane on its path, which needs no proof.
+///
+/// That holds within an epoch. A new one begins when the record is lost, or when the flow hash or
+/// the worker count changes, because a flow may then take any lane of any worker.
+class LaneRecord {
+ public:
+  /// `random_value` becomes the epoch if a new one begins.
+  LaneRecord(RuntimeRecord& record, uint32_t worker_index, uint32_t worker_count,
+             uint64_t random_value, Time now);
+
+  /// When this process started.
+  Time get_start_time() const { return started_at_; }
+  const paths::LayoutEntry& get_layout();
+  /// Begins the epoch that follows a handover from a release with another flow hash.
+  void start_after_handover();
+
+  /// This worker's entry for `peer` in this epoch.
+  std::optional<paths::LanesEntry> find_lanes(wire::Ipv4Address peer);
+  /// True if a worker has recorded that no frame of an earlier epoch can reach `peer`.
+  bool is_settled(wire::Ipv4Address peer);
+  /// Call before a frame is sent on a path that the entry names.
+  void put_lanes(wire::Ipv4Address peer, paths::LanesEntry entry);
+
+ private:
+  void load_layout(paths::LayoutEntry::Origin origin);
+
+  RuntimeRecord& record_;
+  uint32_t worker_index_;
+  uint32_t worker_count_;
+  uint64_t random_value_;
+  Time started_at_;
+  std::optional<paths::LayoutEntry> layout_;
+};
+
+}  // namespace overlay::protocol

@@ -1,0 +1,442 @@
+#include "protocol/lane_table.h"
+
+namespace overlay::protocol {
+namespace {
+
+using namespace std::chrono_literals;
+using wire::kLaneCount;
+
+/// A frame is refused only on a measurement this recent, or newer than the frame. At half this age
+/// it is refreshed.
+constexpr Duration kMaxRefusalAge = 1s;
+/// How long the other paths are assumed to stay too small, and how often one that a lane has left
+/// for its size is measured again.
+constexpr Duration kNarrowPathAge = 4s;
+
+}  // namespace
+
+LaneTable::LaneTable(LaneRecord& record, wire::Ipv4Address peer) : record_(record), peer_(peer) {
+  for (size_t path = 0; path < kPathCount; ++path) {
+    paths_[path].set_id(path);
+  }
+  for (size_t lane = 0; lane < kLaneCount; ++lane) {
+    lanes_[lane].join_path(make_path_id(wire::kOldFormat, lane));
+  }
+}
+
+bool LaneTable::can_send(size_t lane, const PeerSession& session, Time now) const {
+  return earlier_epoch_.is_settled() && is_recorded_ && lanes_[lane].is_open() &&
+         session.can_send(get_format(lanes_[lane].get_path()), now) &&
+         !get_lane_path(lane).is_blocked();
+}
+
+bool LaneTable::is_drained(const Lane& lane, const PeerSession& session) const {
+  return lane.is_covered(kNever, paths_[lane.get_path()].get_drained_until(session)) ||
+         !is_enabled(lane.has_sent() ? Safeguard::kDrain : Safeguard::kRestartDrain);
+}
+
+bool LaneTable::is_lane_flushed(size_t lane, const PeerSession& session, Time time) {
+  load_record();
+  return earlier_epoch_.is_settled() &&
+         lanes_[lane].is_covered(time, get_lane_path(lane).get_drained_until(session));
+}
+
+bool LaneTable::is_flushed(wire::FormatSet formats, const PeerSession& session, Time time) {
+  if (formats == 0) {
+    return true;
+  }
+  load_record();
+  bool is_flushed = earlier_epoch_.is_settled();
+  for (size_t lane = 0; lane < kLaneCount; ++lane) {
+    is_flushed &= !wire::has_format(formats, get_format(lanes_[lane].get_path())) ||
+                  is_lane_flushed(lane, session, time);
+  }
+  return is_flushed;
+}
+
+bool LaneTable::has_suspect_path() const { return std::ranges::any_of(paths_, &Path::is_suspect); }
+
+bool LaneTable::is_narrow(PathId path, Time now) const {
+  const PathMtu& mtu = paths_[path].get_mtu();
+  bool is_narrow = false;
+  if (mtu.is_measured() && now - mtu.get_measured_at() < 2 * kNarrowPathAge) {
+    visit_paths(get_format_paths(get_format(path)), [&](PathId other) {
+      const PathMtu& other_mtu = paths_[other].get_mtu();
+      is_narrow |= other_mtu.get_limit() > mtu.get_limit() &&
+                   other_mtu.get_passed_at() >= mtu.get_lowered_at();
+    });
+  }
+  return is_narrow;
+}
+
+LaneTable::Fit LaneTable::check_size(size_t index, size_t outer_size, Time enqueued_at,
+                                     uint16_t link_mtu, Time now) {
+  Lane& lane = lanes_[index];
+  PathMtu& mtu = paths_[lane.get_path()].get_mtu();
+  lane.set_awaited_size(0);
+  if (outer_size <= mtu.get_limit()) {
+    return Fit::kFits;
+  }
+  const Duration age = now - mtu.get_measured_at();
+  if (!mtu.is_confirmed() || age > kMaxRefusalAge / 2) {
+    mtu.start_check();
+  }
+  const bool is_too_big =
+      mtu.is_confirmed() && (age <= kMaxRefusalAge || mtu.get_measured_at() >= enqueued_at);
+  const bool has_alternative = (is_too_big || mtu.is_searching()) && outer_size <= link_mtu &&
+                               search_wider_path(lane, outer_size, now);
+  if (is_too_big && !has_alternative) {
+    return Fit::kTooBig;
+  }
+  lane.set_awaited_size(outer_size);
+  return Fit::kUnknown;
+}
+
+bool LaneTable::search_wider_path(Lane& lane, uint16_t size, Time now) {
+  // What lowered this path's MTU may have lowered the others'.
+  const Time since =
+      std::max(paths_[lane.get_path()].get_mtu().get_lowered_at(), now - kMaxRefusalAge);
+  PathSet unknown_paths = 0;
+  bool is_found = false;
+  visit_paths(get_format_paths(get_format(lane.get_path())), [&](PathId path) {
+    const PathMtu& mtu = paths_[path].get_mtu();
+    if (path != lane.get_path() && paths_[path].get_health() < Path::Health::kDead &&
+        !mtu.has_rejected(size, now - kNarrowPathAge)) {
+      unknown_paths |= to_path_set(path);
+      is_found |=
+          paths_[path].is_healthy() && mtu.get_limit() >= size && mtu.get_passed_at() >= since;
+    }
+  });
+  if (is_found) {
+    lane.require_size(size, since);
+    has_found_path_ = true;
+    return true;
+  }
+  visit_paths(unknown_paths, [&](PathId path) { paths_[path].get_mtu().start_scan(size); });
+  return unknown_paths != 0;
+}
+
+PathId LaneTable::select_path(size_t index, const PeerSession& session) const {
+  const Lane& lane = lanes_[index];
+  const PathId current = lane.get_path();
+  const wire::Format format = session.get_target();
+  if (session.is_stock()) {
+    // Nothing can be learned about its paths, and nothing drains them.
+    return make_path_id(format, get_port_index(current));
+  }
+  const auto is_usable = [&](PathId path) {
+    // While frames still arrive, lost markers are no reason to leave.
+    return paths_[path].is_healthy() ||
+           (path == current && !paths_[path].is_blocked() && !is_drained(lane, session) &&
+            lane.get_awaited_size() == 0);
+  };
+  const auto is_wide = [&](PathId path) { return lane.is_wide_enough(paths_[path].get_mtu()); };
+  const PathId home = make_path_id(format, index);
+  if (is_usable(home) && is_wide(home)) {
+    return home;
+  }
+  // Each lane tries the ports in another order, so that lanes spread over those that work.
+  std::array<PathId, 1 + kLaneCount> candidates = {get_format(current) == format ? current : home};
+  for (size_t step = 0; step < kLaneCount; ++step) {
+    candidates[1 + step] = make_path_id(format, index + step * (2 * index + 1));
+  }
+  auto best = std::ranges::find_if(candidates,
+                                   [&](PathId path) { return is_usable(path) && is_wide(path); });
+  if (best == candidates.end()) {
+    best = std::ranges::find_if(candidates, is_usable);
+  }
+  if (best == candidates.end()) {
+    best = std::ranges::find_if(
+        candidates, [&](PathId path) { return paths_[path].get_health() == Path::Health::kSlow; });
+  }
+  return best == candidates.end() ? candidates.front() : *best;
+}
+
+void LaneTable::advance_lane(size_t index, const PeerSession& session, const LaneDemand& demand,
+                             Time now, Changes& changes) {
+  Lane& lane = lanes_[index];
+  if (!has_lane(demand.holding_lanes, index)) {
+    lane.set_awaited_size(0);
+  }
+  const PathId current = lane.get_path();
+  const PathId next = next_paths_[index] = select_path(index, session);
+  if (next == current) {
+    lane.cancel_switch();
+    return;
+  }
+  const Path& path = paths_[current];
+  const bool can_stay = lane.is_active(now) && session.can_send(get_format(current), now) &&
+                        !path.is_blocked() && lane.get_awaited_size() == 0;
+  // A lane that can stay does so until it will not have to wait on the next path.
+  const PathMtu& next_mtu = paths_[next].get_mtu();
+  const bool is_next_ready =
+      session.can_send(get_format(next), now) &&
+      (session.is_stock() || lane.get_phase() == Lane::Phase::kHolding ||
+       (next_mtu.is_measured() && now - next_mtu.get_measured_at() < kLeaseDuration &&
+        !paths_[next].is_blocked()));
+  if (can_stay && !is_next_ready) {
+    lane.cancel_switch();
+  } else if (is_drained(lane, session)) {
+    (get_format(next) != get_format(current) ? changes.format_change_count
+                                             : changes.port_change_count) += lane.is_active(now);
+    lane.join_path(next);
+    is_recorded_ = false;
+  } else if (!can_stay) {
+    lane.start_leaving();
+  } else if (lane.advance_switch(path, demand.may_hold, now)) {
+    marking_lanes_ |= 1U << index;
+  }
+}
+
+LaneTable::Changes LaneTable::select_paths(const PeerSession& session, const LaneDemand& demand,
+                                           Time now) {
+  load_record();
+  collect_send_times();
+  Changes changes;
+  for (Path& path : paths_) {
+    changes.has_path_failed |= path.update_health(session, now);
+  }
+  if (session.is_stock() && !earlier_epoch_.is_settled()) {
+    earlier_epoch_.set_paths(0, false);
+  }
+  visit_paths(earlier_epoch_.get_paths(), [&](PathId path) {
+    if (paths_[path].is_drained(session) || !is_enabled(Safeguard::kRestartDrain)) {
+      earlier_epoch_.on_path_drained(path);
+      is_recorded_ &= !earlier_epoch_.is_settled();
+    }
+  });
+  marking_lanes_ = 0;
+  has_found_path_ = false;
+  for (size_t index = 0; index < kLaneCount; ++index) {
+    advance_lane(index, session, demand, now, changes);
+    const Lane& lane = lanes_[index];
+    if (lane.get_phase() != Lane::Phase::kLeaving) {
+      changes.used_formats |= wire::to_set(get_format(lane.get_path()));
+    }
+    changes.switching_lanes |= lane.get_phase() == Lane::Phase::kHolding ? 1U << index : 0;
+  }
+  if (!is_recorded_ && earlier_epoch_.is_recordable()) {
+    write_record();
+  }
+  return changes;
+}
+
+void LaneTable::collect_send_times() {
+  for (const Lane& lane : lanes_) {
+    if (lane.has_used_path()) {
+      paths_[lane.get_path()].on_sent(lane.get_last_sent(), lane.has_sent());
+    }
+  }
+}
+
+void LaneTable::add_lane_demands(size_t index, const LaneDemand& demand, const PeerSession& session,
+                                 Time now, PathDemands& demands) {
+  const Lane& lane = lanes_[index];
+  const Path& path = paths_[lane.get_path()];
+  const bool has_held_frames = has_lane(demand.holding_lanes, index);
+  const bool is_leaving = lane.get_phase() == Lane::Phase::kLeaving;
+  PathDemand& current = demands[lane.get_path()];
+  current.is_switching |= has_lane(marking_lanes_, index);
+  current.needs_drain |= is_leaving && has_held_frames;
+  current.needs_drain |= wire::has_format(demand.flushed_formats, get_format(lane.get_path())) &&
+                         !lane.is_covered(demand.flush_time, path.get_drained_until(session));
+  current.is_holding |= lane.get_phase() == Lane::Phase::kHolding;
+  if (!has_held_frames && !lane.is_active(now)) {
+    return;
+  }
+  current.is_urgent |= has_held_frames && !(is_leaving && path.is_fence_requested());
+  if (session.is_stock()) {
+    return;
+  }
+  current.needs_measurement |= !is_leaving;
+  current.hints.frame_size = std::max(current.hints.frame_size, lane.get_awaited_size());
+  if (lane.get_awaited_size() != 0 && !is_leaving) {
+    visit_paths(get_format_paths(get_format(lane.get_path())), [&](PathId other) {
+      if (paths_[other].get_mtu().needs_round() &&
+          paths_[other].get_health() < Path::Health::kDead) {
+        demands[other].needs_measurement = demands[other].is_urgent = true;
+      }
+    });
+  }
+
+  const PathId next_id = next_paths_[index];
+  Path& next = paths_[next_id];
+  demands[next_id].needs_answer |= next.is_fenced() || !next.is_healthy();
+  demands[next_id].is_urgent |= has_held_frames;
+  if (next_id != lane.get_path() && (is_leaving || session.can_send(get_format(next_id), now))) {
+    const PathMtu& mtu = next.get_mtu();
+    if (!mtu.is_measured() || now - mtu.get_measured_at() >= kLeaseDuration) {
+      next.get_mtu().start_check();
+    }
+    demands[next_id].needs_measurement = true;
+  }
+
+  // The lane returns to its own port once that works again.
+  const PathId home_id = make_path_id(session.get_target(), index);
+  Path& home = paths_[home_id];
+  if (home_id != next_id && !home.is_healthy()) {
+    demands[home_id].needs_answer = true;
+  } else if (home_id != next_id) {
+    if (now - home.get_mtu().get_measured_at() >= kNarrowPathAge) {
+      home.get_mtu().start_check();
+    }
+    demands[home_id].needs_measurement = true;
+  }
+}
+
+void LaneTable::add_search_hints(PathDemands& demands, Time now) const {
+  // Paths usually share a few MTUs. A search that nothing waits for therefore runs alone, and the
+  // next one tries its result first.
+  bool is_search_running = false;
+  for (size_t path = 0; path < kPathCount; ++path) {
+    is_search_running |= paths_[path].get_mtu().is_searching() &&
+                         paths_[path].is_round_in_flight() && paths_[path].is_healthy();
+  }
+  const auto get_narrow_time = [](const Path& path) {
+    return path.get_mtu().is_confirmed() && path.get_mtu().is_narrow()
+               ? path.get_mtu().get_measured_at()
+               : kDistantPast;
+  };
+  const Path& sibling = *std::ranges::max_element(paths_, {}, get_narrow_time);
+  const bool has_hint = now - get_narrow_time(sibling) < kNarrowPathAge;
+  for (size_t path = 0; path < kPathCount; ++path) {
+    PathDemand& demand = demands[path];
+    demand.hints.sibling_mtu = has_hint ? sibling.get_mtu().get_limit() : 0;
+    demand.hints.allows_estimate = !demand.is_urgent;
+    if (demand.needs_measurement && !demand.is_urgent && !has_hint &&
+        paths_[path].get_mtu().is_searching() && !paths_[path].is_round_in_flight()) {
+      demand.needs_measurement = !std::exchange(is_search_running, true);
+    }
+  }
+}
+
+Time LaneTable::send_requests(const LaneDemand& demand, bool is_active,
+                              const PathEnvironment& environment) {
+  PeerSession& session = environment.session;
+  const Time now = environment.now;
+  collect_send_times();
+  PathDemands demands = {};
+  Time deadline = kNever;
+  for (size_t index = 0; index < kLaneCount; ++index) {
+    add_lane_demands(index, demand, session, now, demands);
+    deadline = std::min(deadline, lanes_[index].get_deadline(now));
+  }
+  if (demand.holding_lanes != 0 || demand.flushed_formats != 0) {
+    deadline =
+        std::min(deadline, earlier_epoch_.send_requests(session, record_, now, environment.sink));
+    visit_paths(earlier_epoch_.get_paths(),
+                [&](PathId path) { demands[path].needs_drain = demands[path].is_urgent = true; });
+  }
+  visit_paths(demand.unconfirmed_paths, [&](PathId path) {
+    demands[path].needs_measurement = true;
+    demands[path].is_urgent |= paths_[path].get_health() < Path::Health::kDead;
+    // Until a dead path is proven empty, a frame without a receipt may still be delivered.
+    demands[path].needs_drain |= !paths_[path].is_healthy() && !paths_[path].is_drained(session);
+  });
+  visit_paths(demand.probed_paths, [&](PathId path) { demands[path].needs_measurement = true; });
+  if (std::ranges::any_of(paths_, [](const Path& path) { return path.get_mtu().needs_round(); })) {
+    add_search_hints(demands, now);
+  }
+  for (size_t path = 0; path < kPathCount; ++path) {
+    demands[path].is_moving = demand.is_moving;
+    deadline = std::min(deadline, paths_[path].send_markers(demands[path], environment));
+  }
+  return is_active ? std::min(deadline, send_fence_request(demands, environment)) : deadline;
+}
+
+Time LaneTable::send_fence_request(const PathDemands& demands, const PathEnvironment& environment) {
+  const PeerSession& session = environment.session;
+  const Time now = environment.now;
+  Time deadline = kNever;
+  PathSet paths = 0;
+  bool has_new_path = false;
+  for (size_t path = 0; path < kPathCount; ++path) {
+    const Time fence_time = paths_[path].get_fence_time(demands[path], session);
+    if (now >= fence_time || paths_[path].is_fence_requested()) {
+      paths |= to_path_set(path);
+      has_new_path |= now >= fence_time || !has_path(fence_paths_, path);
+    } else {
+      deadline = std::min(deadline, fence_time);
+    }
+  }
+  fence_paths_ = paths;
+  if (paths == 0) {
+    return deadline;
+  }
+  if (has_new_path) {
+    visit_paths(paths, [&](PathId path) { paths_[path].on_fence_requested(now); });
+    fence_requested_at_ = fence_retry_at_ = now;
+    fence_attempt_count_ = 0;
+  }
+  if (now >= fence_retry_at_) {
+    wire::ControlMessage request =
+        session.make_routed_request(kPathFenceRequest, now, fence_attempt_count_);
+    fence_cookie_ = has_new_path ? request.cookie : fence_cookie_;
+    request.cookie = fence_cookie_;
+    request.nonce = to_nonce(fence_requested_at_);
+    paths::FenceRequest payload;
+    payload.set_paths(paths);
+    set_payload(request, payload);
+    environment.sink.send_request(request);
+    fence_retry_at_ = now + session.get_round_trip().get_timeout(fence_attempt_count_++ / 4, now);
+  }
+  return std::min(deadline, fence_retry_at_);
+}
+
+void LaneTable::apply_fenced_paths(PathSet paths, Time request_time, const PeerSession& session,
+                                   Time now) {
+  visit_paths(paths,
+              [&](PathId path) { paths_[path].on_fence_reported(request_time, session, now); });
+}
+
+void LaneTable::on_lease_reply(const wire::ControlMessage& reply, const paths::Status& status,
+                               const PeerSession& session, Time now) {
+  load_record();
+  collect_send_times();
+  const Time request_time = get_request_time(reply);
+  apply_fenced_paths(status.fenced_paths(), request_time, session, now);
+  if (request_time < session.get_newest_lease_reply()) {
+    return;
+  }
+  if (!earlier_epoch_.is_recordable()) {
+    earlier_epoch_.on_lease_reply(status, session, record_);
+    inherit_paths(earlier_epoch_.get_paths(), record_.get_start_time());
+  }
+  for (int path = 0; path < std::min<int>(status.idle_ms_size(), kPathCount); ++path) {
+    if (!status.is_overloaded()) {
+      paths_[path].on_idle_report(std::chrono::milliseconds(status.idle_ms(path)), request_time,
+                                  session, now);
+    }
+  }
+}
+
+void LaneTable::on_path_fence_reply(const wire::ControlMessage& reply, const paths::Status& status,
+                                    const PeerSession& session, Time now,
+                                    const FenceHandler& on_fence) {
+  const Time request_time = get_request_time(reply);
+  for (const paths::LastFrame& frame : status.last_frames()) {
+    if (frame.path() >= kPathCount) {
+      continue;
+    }
+    Path& path = paths_[frame.path()];
+    const Time drained_until = path.get_drained_until(session);
+    if (path.is_fence_requested() && request_time >= path.get_last_sent() &&
+        path.on_fence_granted(request_time, now)) {
+      on_fence(frame, drained_until);
+    }
+  }
+  visit_paths(fence_paths_ & ~status.fenced_paths(),
+              [&](PathId path) { paths_[path].on_fence_refused(request_time, now); });
+}
+
+void LaneTable::on_epoch_fence_reply(const wire::ControlMessage& reply, const paths::Status& status,
+                                     const PeerSession& session, Time now) {
+  apply_fenced_paths(status.fenced_paths(), get_request_time(reply), session, now);
+  earlier_epoch_.on_fence_reply(status);
+}
+
+void LaneTable::inherit_paths(PathSet paths, Time time) {
+  visit_paths(paths, [&](PathId path) { paths_[path].on_sent(time, false); });
+}
+
+}  // namespace overlay::protocol

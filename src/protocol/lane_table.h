@@ -1,0 +1,139 @@
+#pragma once
+
+#include <array>
+#include <functional>
+
+#include "protocol/earlier_epoch.h"
+#include "protocol/lane.h"
+
+namespace overlay::protocol {
+
+/// A bit mask of lanes.
+using LaneSet = uint16_t;
+static_assert(wire::kLaneCount == 16);
+constexpr bool has_lane(LaneSet lanes, size_t lane) { return (lanes >> lane & 1U) != 0; }
+
+/// What the frames toward a peer need from its lanes.
+struct LaneDemand {
+  LaneSet holding_lanes = 0;
+  /// Paths with large frames whose arrival is not confirmed.
+  PathSet unconfirmed_paths = 0;
+  /// Paths that preflight is measuring.
+  PathSet probed_paths = 0;
+  /// Frames sent up to this time in these formats must be proven delivered.
+  Time flush_time = kDistantPast;
+  wire::FormatSet flushed_formats = 0;
+  /// A move waits for this peer.
+  bool is_moving = false;
+  /// There is memory for a lane to hold its frames for a switch that it could do without.
+  bool may_hold = true;
+};
+
+/// Maps one worker's lanes toward a peer to paths. Every change of path is the same three steps:
+/// hold the lane's frames, drain or fence its path, and switch.
+///
+/// A lane prefers the session's format and the source port with its own index. It takes another
+/// port while that path is silent, or too small for its frames.
+class LaneTable {
+ public:
+  enum class Fit : uint8_t { kFits, kTooBig, kUnknown };
+
+  struct Changes {
+    /// Lanes with traffic that changed their format, or only their source port.
+    unsigned format_change_count = 0;
+    unsigned port_change_count = 0;
+    bool has_path_failed = false;
+    /// Formats that a lane sends in.
+    wire::FormatSet used_formats = 0;
+    LaneSet switching_lanes = 0;
+  };
+
+  LaneTable(LaneRecord& record, wire::Ipv4Address peer);
+
+  const Lane& get_lane(size_t lane) const { return lanes_[lane]; }
+  Path& get_path(PathId path) { return paths_[path]; }
+  const Path& get_path(PathId path) const { return paths_[path]; }
+  const Path& get_lane_path(size_t lane) const { return paths_[lanes_[lane].get_path()]; }
+
+  bool can_send(size_t lane, const PeerSession& session, Time now) const;
+  /// True if the lane's frames up to `time` are delivered or never will be.
+  bool is_lane_flushed(size_t lane, const PeerSession& session, Time time);
+  /// The same for all lanes that send in one of `formats`.
+  bool is_flushed(wire::FormatSet formats, const PeerSession& session, Time time);
+  /// True while some path is being tested or fenced because of frames that it may have lost.
+  bool has_suspect_path() const;
+  /// True if a path to the peer is known to carry more than the healthy path `path`.
+  bool is_narrow(PathId path, Time now) const;
+
+  /// Judges the outer size of the lane's first held frame. It starts measurements where they are
+  /// due, and a change of path if another one carries the frame.
+  Fit check_size(size_t lane, size_t outer_size, Time enqueued_at, uint16_t link_mtu, Time now);
+  void on_sent(size_t lane, Time now) { lanes_[lane].on_sent(now); }
+
+  /// Moves each lane toward its best path. Call before frames are released.
+  Changes select_paths(const PeerSession& session, const LaneDemand& demand, Time now);
+  /// True if check_size() has found a reason to call select_paths() again.
+  bool has_found_path() const { return has_found_path_; }
+  /// Sends the markers, probes and fence requests that are due and returns the next deadline.
+  Time send_requests(const LaneDemand& demand, bool is_active, const PathEnvironment& environment);
+
+  paths::SenderEpoch describe_epoch(Time now) {
+    return earlier_epoch_.describe_epoch(record_, now);
+  }
+  void on_lease_reply(const wire::ControlMessage& reply, const paths::Status& status,
+                      const PeerSession& session, Time now);
+  /// Takes a path's last delivered frame, and the time up to which it was drained before its fence.
+  using FenceHandler = std::function<void(const paths::LastFrame&, Time)>;
+  void on_path_fence_reply(const wire::ControlMessage& reply, const paths::Status& status,
+                           const PeerSession& session, Time now, const FenceHandler& on_fence);
+  void on_epoch_fence_reply(const wire::ControlMessage& reply, const paths::Status& status,
+                            const PeerSession& session, Time now);
+
+  void save(state::Peer& saved) const;
+  void restore(const state::Peer& saved, uint16_t link_mtu, Time now);
+  /// Takes the state of release 0.2.0, whose lanes held other flows.
+  void restore_earlier_epoch(const state::Peer& saved, const PeerSession& session,
+                             uint16_t link_mtu, Time now);
+
+ private:
+  using PathDemands = std::array<PathDemand, kPathCount>;
+
+  void load_record();
+  void write_record();
+  /// Copies the lanes' send times to their paths. The fast path stamps only the lanes.
+  void collect_send_times();
+  void inherit_paths(PathSet paths, Time time);
+  bool is_drained(const Lane& lane, const PeerSession& session) const;
+  PathId select_path(size_t lane, const PeerSession& session) const;
+  void advance_lane(size_t index, const PeerSession& session, const LaneDemand& demand, Time now,
+                    Changes& changes);
+  /// Looks for another path that carries `size`. Returns false once all are known not to.
+  bool search_wider_path(Lane& lane, uint16_t size, Time now);
+  void add_lane_demands(size_t index, const LaneDemand& demand, const PeerSession& session,
+                        Time now, PathDemands& demands);
+  void add_search_hints(PathDemands& demands, Time now) const;
+  Time send_fence_request(const PathDemands& demands, const PathEnvironment& environment);
+  void apply_fenced_paths(PathSet paths, Time request_time, const PeerSession& session, Time now);
+
+  std::array<Lane, wire::kLaneCount> lanes_;
+  std::array<Path, kPathCount> paths_;
+  /// By lane: where it is going, as of select_paths().
+  std::array<PathId, wire::kLaneCount> next_paths_ = {};
+  /// Lanes that need a marker to switch from a working path.
+  LaneSet marking_lanes_ = 0;
+  LaneRecord& record_;
+  wire::Ipv4Address peer_;
+  EarlierEpoch earlier_epoch_;
+  /// The request for the fences that are pending. Its copies keep its nonce and its cookie, so that
+  /// the receiver refuses them all once a later marker has arrived.
+  PathSet fence_paths_ = 0;
+  Time fence_requested_at_ = kDistantPast;
+  Time fence_retry_at_ = kDistantPast;
+  wire::Cookie fence_cookie_;
+  uint8_t fence_attempt_count_ = 0;
+  bool is_loaded_ = false;
+  bool is_recorded_ = false;
+  bool has_found_path_ = false;
+};
+
+}  // namespace overlay::protocol

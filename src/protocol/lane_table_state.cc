@@ -1,0 +1,87 @@
+// What a LaneTable passes to the next process: through the runtime record, and in a handover.
+#include "protocol/lane_table.h"
+
+namespace overlay::protocol {
+
+using wire::kLaneCount;
+
+void LaneTable::load_record() {
+  if (std::exchange(is_loaded_, true)) {
+    return;
+  }
+  const std::optional<paths::LanesEntry> entry = record_.find_lanes(peer_);
+  if (entry && entry->lane_paths().size() == kLaneCount) {
+    for (size_t lane = 0; lane < kLaneCount; ++lane) {
+      lanes_[lane].inherit_path(static_cast<uint8_t>(entry->lane_paths()[lane]) % kPathCount,
+                                record_.get_start_time());
+    }
+    earlier_epoch_.set_paths(entry->inherited_paths(), entry->covers_all_workers());
+    inherit_paths(entry->inherited_paths(), record_.get_start_time());
+    is_recorded_ = true;
+  } else if (record_.is_settled(peer_)) {
+    earlier_epoch_.set_paths(0, true);
+  }
+}
+
+void LaneTable::write_record() {
+  paths::LanesEntry entry;
+  for (const Lane& lane : lanes_) {
+    entry.mutable_lane_paths()->push_back(static_cast<char>(lane.get_path()));
+  }
+  entry.set_inherited_paths(earlier_epoch_.get_paths());
+  entry.set_covers_all_workers(earlier_epoch_.covers_all_workers());
+  record_.put_lanes(peer_, std::move(entry));
+  is_recorded_ = true;
+}
+
+void LaneTable::save(state::Peer& saved) const {
+  // A table that was never recorded has sent nothing, and is loaded as after a restart.
+  if (!is_recorded_) {
+    return;
+  }
+  for (const Lane& lane : lanes_) {
+    lane.save(*saved.add_lanes());
+  }
+  for (const Path& path : paths_) {
+    if (path.has_state()) {
+      path.save(*saved.add_paths());
+    }
+  }
+  saved.set_inherited_paths(earlier_epoch_.get_paths());
+  saved.set_covers_all_workers(earlier_epoch_.covers_all_workers());
+}
+
+void LaneTable::restore(const state::Peer& saved, uint16_t link_mtu, Time now) {
+  if (saved.lanes().empty()) {
+    return;
+  }
+  is_loaded_ = is_recorded_ = true;
+  earlier_epoch_.set_paths(saved.inherited_paths(), saved.covers_all_workers());
+  check_state(saved.lanes_size() == kLaneCount, "lane count");
+  for (size_t index = 0; index < kLaneCount; ++index) {
+    lanes_[index].restore(saved.lanes(static_cast<int>(index)));
+  }
+  for (const state::Path& saved_path : saved.paths()) {
+    check_state(saved_path.id() < kPathCount, "path");
+    paths_[saved_path.id()].restore(saved_path, link_mtu, now);
+  }
+}
+
+void LaneTable::restore_earlier_epoch(const state::Peer& saved, const PeerSession& session,
+                                      uint16_t link_mtu, Time now) {
+  PathSet used_paths = 0;
+  for (const state::PortLane& saved_lane : saved.port_lanes()) {
+    for (wire::Format format :
+         std::span(wire::kFormats)
+             .first(std::min<size_t>(saved_lane.paths_size(), wire::kFormatCount))) {
+      const PathId path = make_path_id(format, saved_lane.index());
+      paths_[path].restore(saved_lane.paths(format), link_mtu, now);
+      used_paths |= paths_[path].is_drained(session) ? 0 : to_path_set(path);
+    }
+  }
+  earlier_epoch_.set_paths(used_paths, true);
+  is_loaded_ = true;
+  write_record();
+}
+
+}  // namespace overlay::protocol

@@ -1,0 +1,310 @@
+#include "protocol/path.h"
+
+#include <numeric>
+
+#include "protocol/path_messages.h"
+
+namespace overlay::protocol {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A hold ends with the first reply, so copies that return on different paths shorten it. A search
+/// takes many rounds, and copies keep the loss of a marker from adding a timeout to each.
+constexpr int kMarkerCopyCount = 4;
+/// Covers the rounding of a reported idle time.
+constexpr Duration kIdleTimeMargin = 2ms;
+/// A dead path is tested after this long, then at doubling intervals of up to 4 s.
+constexpr Duration kMinRetestInterval = 500ms;
+constexpr int kMaxRetestDoublingCount = 3;
+constexpr Duration kVerdictLifetime = 5s;
+
+}  // namespace
+
+void Path::on_idle_report(Duration idle_time, Time request_time, const PeerSession& session,
+                          Time now) {
+  if (!has_own_frames_ || is_drained(session) || now - last_sent_ > kLeaseDuration) {
+    return;
+  }
+  // A frame in flight on a slower path than the request's costs a marker, and nothing more.
+  const Duration max_idle_time = now - std::min(last_sent_, request_time) + kIdleTimeMargin +
+                                 std::min(round_trip_, kPathTimeout / 2);
+  const bool has_last_frame_arrived = idle_time <= request_time - last_sent_ + kIdleTimeMargin;
+  is_suspect_ = idle_time > max_idle_time || (is_suspect_ && !has_last_frame_arrived);
+}
+
+Time Path::get_silence_time(const PeerSession& session) const {
+  if (!is_round_in_flight() || session.is_peer_overloaded() ||
+      (!is_suspect_ && session.get_answered_until() < round_time_)) {
+    return kNever;
+  }
+  return round_time_ + RoundTripEstimator::kMinTimeout + 2 * session.get_round_trip().get_latest();
+}
+
+bool Path::update_health(const PeerSession& session, Time now) {
+  // A path that no lane prefers is not tested again, so its verdict expires.
+  if (session.is_stock() || (!is_healthy() && !is_round_in_flight() &&
+                             now - std::max(round_sent_at_, silent_since_) > kVerdictLifetime)) {
+    health_ = Health::kAnswering;
+  }
+  if (!session.can_fence()) {
+    fence_ = Fence::kNone;
+  }
+  if (is_drained(session) || session.is_stock() || now - last_sent_ > 2 * kLeaseDuration) {
+    is_suspect_ = false;
+  } else if (has_own_frames_ && now - last_sent_ < kLeaseDuration &&
+             session.is_in_doubt(get_format(id_)) && !session.is_peer_overloaded()) {
+    is_suspect_ = true;
+  }
+  if (health_ == Health::kAnswering && now >= get_silence_time(session)) {
+    health_ = Health::kSilent;
+    silent_since_ = now;
+    round_sent_at_ = kDistantPast;
+    return is_suspect_;
+  }
+  if (health_ == Health::kSilent && now >= silent_since_ + kPathTimeout &&
+      session.get_answered_until() >= silent_since_ + kPathTimeout / 2 &&
+      !session.is_peer_overloaded()) {
+    health_ = Health::kDead;
+    retest_count_ = 0;
+    round_sent_at_ = kDistantPast;
+  }
+  return false;
+}
+
+Time Path::request_silence_proof(PeerSession& session, Time now) const {
+  const Time silent_at = last_sent_ + kSilenceDuration;
+  if (now >= silent_at) {
+    session.request_reply();
+  }
+  // No reply comes from a stock host. The session's next timer run takes the silence as proof.
+  return now < silent_at || session.is_stock() ? std::max(now, silent_at) : kNever;
+}
+
+Time Path::get_retry_time(const PathDemand& demand, const PeerSession& session, Time now) const {
+  const bool is_abandoned =
+      health_ >= Health::kDead && !demand.is_urgent && !demand.needs_drain && !demand.is_switching;
+  if (is_abandoned) {
+    return round_sent_at_ +
+           kMinRetestInterval * (1 << std::min<int>(retest_count_, kMaxRetestDoublingCount));
+  }
+  // The timeout follows the newest samples, since the peer may have had none at the transmission.
+  const bool is_timing_out = health_ == Health::kSilent && now < silent_since_ + kPathTimeout;
+  const Duration timeout =
+      session.get_round_trip().get_timeout(is_timing_out ? 0 : miss_count_, now);
+  return round_sent_at_ + (demand.is_moving ? std::min(timeout, kMaxFlushRetryInterval) : timeout);
+}
+
+Time Path::reserve_probes(const PathDemand& demand, const PathEnvironment& environment) {
+  if (probes_due_at_ == kNever || (demand.is_urgent && !are_probes_urgent_)) {
+    mtu_.on_round_start(demand.hints);
+    const std::vector<uint16_t> sizes = mtu_.get_probe_sizes(environment.link_mtu);
+    are_probes_urgent_ = demand.is_urgent;
+    probes_due_at_ = environment.budget.reserve_probes(
+        std::accumulate(sizes.begin(), sizes.end(), size_t{0}), demand.is_urgent, environment.now);
+    // One probe costs no more than the frame that waits for it.
+    probes_due_at_ = demand.is_urgent && sizes.size() == 1 ? environment.now : probes_due_at_;
+  }
+  return probes_due_at_;
+}
+
+Time Path::send_markers(const PathDemand& demand, const PathEnvironment& environment) {
+  PeerSession& session = environment.session;
+  const Time now = environment.now;
+  const bool needs_proof = demand.needs_drain || is_suspect_;
+  const bool needs_probes = demand.needs_measurement && mtu_.needs_round();
+  const bool needs_marker = needs_proof || demand.needs_answer || demand.is_switching;
+  Time deadline =
+      needs_proof && !session.can_fence() ? request_silence_proof(session, now) : kNever;
+  // A host that was managed a moment ago still has its agent, which can settle earlier frames.
+  const bool can_mark = session.can_mark(get_format(id_)) || (session.is_stock() && needs_probes);
+  if (!can_mark || (!needs_marker && !needs_probes)) {
+    round_time_ = kNever;
+    return deadline;
+  }
+
+  if (is_round_in_flight() && now - round_time_ <= 2 * kSilenceDuration) {
+    if (now >= get_retry_time(demand, session, now)) {
+      miss_count_ = miss_count_ % 128 + 1;
+      retest_count_ += health_ >= Health::kDead && round_sent_at_ != kDistantPast &&
+                       retest_count_ < kMaxRetestDoublingCount;
+      if (health_ < Health::kDead) {
+        // The reply tells whether the peer is there, and whether frames still arrive.
+        const wire::Format format = get_format(id_);
+        session.request_heartbeat(session.can_send(format, now) ? format : session.get_target(),
+                                  now);
+      }
+      send_round(demand, environment);
+    }
+  } else if (health_ >= Health::kDead && now < get_retry_time(demand, session, now) &&
+             !demand.is_urgent) {
+    round_time_ = kNever;
+    return std::min(deadline, get_retry_time(demand, session, now));
+  } else {
+    const Time probes_due_at = needs_probes ? reserve_probes(demand, environment) : kNever;
+    if (now < probes_due_at && !needs_marker) {
+      round_time_ = kNever;
+      return std::min(deadline, probes_due_at);
+    }
+    start_round(now >= probes_due_at, demand, environment);
+  }
+
+  const Time health_check_at = health_ == Health::kAnswering ? get_silence_time(session)
+                               : health_ == Health::kSilent  ? silent_since_ + kPathTimeout
+                                                             : kNever;
+  return std::min({deadline, get_retry_time(demand, session, now),
+                   health_check_at > now ? health_check_at : kNever});
+}
+
+void Path::start_round(bool has_probes, const PathDemand& demand,
+                       const PathEnvironment& environment) {
+  round_time_ = environment.now;
+  miss_count_ = health_ >= Health::kDead ? miss_count_ % 128 + 1 : 0;
+  has_probes_ = has_probes;
+  if (has_probes) {
+    probes_due_at_ = kNever;
+    mtu_.on_round_start(demand.hints);
+  }
+  send_round(demand, environment);
+}
+
+void Path::send_round(const PathDemand& demand, const PathEnvironment& environment) {
+  wire::ControlMessage marker =
+      environment.session.make_request(wire::MessageType::kMarker, get_format(id_),
+                                       get_port_index(id_), environment.now, miss_count_);
+  round_sent_at_ = environment.now;
+  has_probes_ &= health_ != Health::kDead;
+  if (has_probes_) {
+    // The replies share one path, so the marker's reply comes last.
+    for (uint16_t size : mtu_.get_probe_sizes(environment.link_mtu)) {
+      marker.probe_size = size;
+      environment.sink.send_request(marker);
+    }
+    marker.probe_size = 0;
+  }
+  if (fence_ == Fence::kGranted) {
+    paths::Marker payload;
+    payload.set_lifts_fence(true);
+    set_payload(marker, payload);
+  }
+  const bool needs_copies =
+      demand.is_holding || (has_probes_ && (miss_count_ != 0 || mtu_.is_searching()));
+  for (int copy = 0; copy < (needs_copies ? kMarkerCopyCount : 1); ++copy) {
+    environment.sink.send_request(marker);
+    marker.reply_lane = (marker.reply_lane + (has_probes_ ? 0 : 1)) % wire::kLaneCount;
+  }
+}
+
+Path::RoundResult Path::on_marker_reply(const wire::ControlMessage& reply, bool is_fenced,
+                                        PeerSession& session, uint16_t link_mtu, Time now) {
+  const Time request_time = get_request_time(reply);
+  if (is_fenced) {
+    on_fence_reported(request_time, session, now);
+  } else {
+    // A fence request that this marker has passed will be refused.
+    if (fence_ != Fence::kNone && request_time > fence_time_) {
+      fence_ = Fence::kNone;
+      fence_time_ = request_time;
+    }
+    is_suspect_ &= request_time < std::min(round_time_, last_sent_);
+    advance_time(marked_until_, request_time);
+  }
+  if (request_time < round_time_) {
+    return RoundResult::kNone;
+  }
+  if (reply.probe_size != 0) {
+    mtu_.on_probe_acknowledged(reply.probe_size, request_time);
+    return RoundResult::kNone;
+  }
+  round_time_ = kNever;
+  round_trip_ = now - request_time;
+  if (health_ >= Health::kDead &&
+      round_trip_ > 2 * session.get_round_trip().get_latest() + kPathTimeout / 2) {
+    health_ = Health::kSlow;
+  } else {
+    health_ = Health::kAnswering;
+    session.get_round_trip().add_sample(round_trip_, now);
+  }
+  if (has_probes_) {
+    mtu_.on_round_complete(link_mtu, request_time);
+  }
+  // The digests of a fenced path say nothing about its MTU.
+  return is_fenced ? RoundResult::kNone
+         : has_probes_ && !mtu_.needs_round() && mtu_.get_measured_at() == request_time
+             ? RoundResult::kMeasured
+             : RoundResult::kMarked;
+}
+
+Time Path::get_fence_time(const PathDemand& demand, const PeerSession& session) const {
+  const bool needs_proof = demand.needs_drain || is_suspect_;
+  const bool is_undrainable = health_ >= Health::kDead || !session.can_mark(get_format(id_));
+  if (fence_ != Fence::kNone || !needs_proof || !is_undrainable || !session.can_fence()) {
+    return kNever;
+  }
+  // What a fence discards has therefore taken kPathTimeout longer than the request.
+  return std::max(last_sent_ + kPathTimeout, fence_time_ + RoundTripEstimator::kMinTimeout);
+}
+
+void Path::on_fence_requested(Time now) {
+  fence_ = Fence::kRequested;
+  fence_time_ = now;
+}
+
+void Path::on_fence_refused(Time request_time, Time now) {
+  if (fence_ == Fence::kRequested && request_time >= fence_time_) {
+    fence_ = Fence::kNone;
+    fence_time_ = now;
+  }
+}
+
+void Path::on_fence_reported(Time request_time, const PeerSession& session, Time now) {
+  if (fence_ == Fence::kNone || (fence_ == Fence::kRequested && is_drained(session))) {
+    on_fence_granted(request_time, now);
+  }
+}
+
+bool Path::on_fence_granted(Time request_time, Time now) {
+  // A marker that passed an open path after the request may have lifted the fence.
+  if (fence_ == Fence::kGranted || request_time < marked_until_) {
+    return false;
+  }
+  fence_ = Fence::kGranted;
+  fence_time_ = now;
+  advance_time(fenced_until_, request_time);
+  return true;
+}
+
+bool Path::has_state() const {
+  return last_sent_ != kDistantPast || mtu_.is_measured() || fence_ != Fence::kNone ||
+         !is_healthy();
+}
+
+void Path::save(state::Path& saved) const {
+  saved.set_id(id_);
+  saved.set_last_sent(write_time(last_sent_));
+  saved.set_drained_until(write_time(std::max(marked_until_, fenced_until_)));
+  saved.set_mtu(mtu_.is_confirmed() ? mtu_.get_limit() : 0);
+  saved.set_health(static_cast<uint32_t>(health_));
+  saved.set_fence(static_cast<uint32_t>(fence_));
+  saved.set_is_suspect(is_suspect_);
+  saved.set_has_own_frames(has_own_frames_);
+}
+
+void Path::restore(const state::Path& saved, uint16_t link_mtu, Time now) {
+  check_state(saved.health() <= static_cast<uint32_t>(Health::kSlow) &&
+                  saved.fence() <= static_cast<uint32_t>(Fence::kGranted),
+              "path");
+  last_sent_ = read_time(saved.last_sent());
+  marked_until_ = read_time(saved.drained_until());
+  health_ = static_cast<Health>(saved.health());
+  fence_ = static_cast<Fence>(saved.fence());
+  fence_time_ = fence_ == Fence::kNone ? kDistantPast : now;
+  silent_since_ = now;
+  is_suspect_ = saved.is_suspect();
+  has_own_frames_ = saved.has_own_frames();
+  if (saved.mtu() >= kBasePathMtu && saved.mtu() <= link_mtu) {
+    mtu_.restore(saved.mtu());
+  }
+}
+
+}  // namespace overlay::protocol

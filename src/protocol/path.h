@@ -1,0 +1,150 @@
+#pragma once
+
+#include "protocol/control_budget.h"
+#include "protocol/path_id.h"
+#include "protocol/path_mtu.h"
+#include "protocol/peer_session.h"
+
+namespace overlay::protocol {
+
+/// What a path's users need from it.
+struct PathDemand {
+  /// Its frames so far must be proven delivered or fenced.
+  bool needs_drain = false;
+  /// The same for a switch that can be abandoned, and so needs no fence.
+  bool is_switching = false;
+  /// A marker must get through, to lift a fence or to show that the path works.
+  bool needs_answer = false;
+  /// A pending MTU measurement may run.
+  bool needs_measurement = false;
+  /// Frames or their too-big signals wait for the path.
+  bool is_urgent = false;
+  /// A lane holds its frames until the next reply.
+  bool is_holding = false;
+  /// A move waits for the peer.
+  bool is_moving = false;
+  PathMtu::Hints hints;
+};
+
+/// What a path needs in order to send.
+struct PathEnvironment {
+  PeerSession& session;
+  ControlBudget& budget;
+  RequestSink& sink;
+  uint16_t link_mtu;
+  Time now;
+};
+
+/// The sender's view of one FIFO path: whether it works, its MTU, and up to when it is empty.
+///
+/// There are two proofs that a frame can no longer overtake or be overtaken: a marker sent behind
+/// it was answered, or the receiver has fenced the path. No timeout is a proof. A timeout only
+/// decides to ask for a fence, which then lasts until a later marker has come through the path.
+class Path {
+ public:
+  enum class Health : uint8_t {
+    kAnswering,
+    /// A marker is overdue, and the peer answers on another path.
+    kSilent,
+    /// That has lasted kPathTimeout.
+    kDead,
+    /// It was dead, and its markers now come back, but too late.
+    kSlow,
+  };
+
+  void set_id(PathId id) { id_ = id; }
+  PathMtu& get_mtu() { return mtu_; }
+  const PathMtu& get_mtu() const { return mtu_; }
+  Health get_health() const { return health_; }
+  bool is_healthy() const { return health_ == Health::kAnswering; }
+  /// No frame may be sent, because it would be lost or discarded.
+  bool is_blocked() const { return fence_ != Fence::kNone || (is_suspect_ && !is_healthy()); }
+  bool is_fenced() const { return fence_ == Fence::kGranted; }
+  bool is_suspect() const { return is_suspect_; }
+  bool is_round_in_flight() const { return round_time_ != kNever; }
+  /// When the round in flight began.
+  Time get_round_time() const { return round_time_; }
+  Duration get_round_trip() const { return round_trip_; }
+  /// When the newest acknowledged marker was sent.
+  Time get_marked_until() const { return marked_until_; }
+  Time get_last_sent() const { return last_sent_; }
+  /// Every frame sent up to this time has been delivered or never will be.
+  Time get_drained_until(const PeerSession& session) const {
+    return std::max({marked_until_, fenced_until_, session.get_drained_until(get_format(id_))});
+  }
+  bool is_drained(const PeerSession& session) const {
+    return last_sent_ <= get_drained_until(session);
+  }
+  /// When the reply that granted the last fence arrived.
+  Time get_fence_granted_at() const { return fence_ == Fence::kGranted ? fence_time_ : kNever; }
+
+  /// A frame may have been sent at `time`. `is_own` is false if an earlier process would have.
+  void on_sent(Time time, bool is_own) {
+    advance_time(last_sent_, time);
+    has_own_frames_ |= is_own;
+  }
+  /// A lease reply says that no frame had arrived for `idle_time` when its request did.
+  void on_idle_report(Duration idle_time, Time request_time, const PeerSession& session, Time now);
+  /// Returns true if the path has just become silent with frames missing.
+  bool update_health(const PeerSession& session, Time now);
+  /// Sends the markers and probes that are due and returns the next deadline.
+  Time send_markers(const PathDemand& demand, const PathEnvironment& environment);
+
+  enum class RoundResult : uint8_t { kNone, kMarked, kMeasured };
+  /// `is_fenced` is the receiver's state of the path after the marker.
+  RoundResult on_marker_reply(const wire::ControlMessage& reply, bool is_fenced,
+                              PeerSession& session, uint16_t link_mtu, Time now);
+
+  /// When a fence should be requested, or kNever.
+  Time get_fence_time(const PathDemand& demand, const PeerSession& session) const;
+  bool is_fence_requested() const { return fence_ == Fence::kRequested; }
+  void on_fence_requested(Time now);
+  void on_fence_refused(Time request_time, Time now);
+  /// A reply to a request sent at `request_time` lists the path as fenced. Only the reply to a
+  /// fence request tells which frames were lost, so a pending one is waited for.
+  void on_fence_reported(Time request_time, const PeerSession& session, Time now);
+  /// Returns false if the reply is outdated.
+  bool on_fence_granted(Time request_time, Time now);
+
+  /// False if restoring the path would change nothing.
+  bool has_state() const;
+  void save(state::Path& saved) const;
+  void restore(const state::Path& saved, uint16_t link_mtu, Time now);
+
+ private:
+  enum class Fence : uint8_t { kNone, kRequested, kGranted };
+
+  Time get_silence_time(const PeerSession& session) const;
+  Time get_retry_time(const PathDemand& demand, const PeerSession& session, Time now) const;
+  /// Toward a peer that cannot fence, silence stands in for a marker that gets no reply.
+  Time request_silence_proof(PeerSession& session, Time now) const;
+  /// Returns when the budget allows the next round's probes.
+  Time reserve_probes(const PathDemand& demand, const PathEnvironment& environment);
+  void start_round(bool has_probes, const PathDemand& demand, const PathEnvironment& environment);
+  void send_round(const PathDemand& demand, const PathEnvironment& environment);
+
+  Time last_sent_ = kDistantPast;
+  Time marked_until_ = kDistantPast;
+  Time fenced_until_ = kDistantPast;
+  /// When `fence_` last changed.
+  Time fence_time_ = kDistantPast;
+  Time silent_since_ = kDistantPast;
+  /// A reply to any transmission of the round completes it.
+  Time round_time_ = kNever;
+  Time round_sent_at_ = kDistantPast;
+  Time probes_due_at_ = kNever;
+  Duration round_trip_{};
+  PathMtu mtu_;
+  PathId id_ = 0;
+  Health health_ = Health::kAnswering;
+  Fence fence_ = Fence::kNone;
+  uint8_t miss_count_ = 0;
+  uint8_t retest_count_ = 0;
+  /// The receiver has reported that its latest frames are missing.
+  bool is_suspect_ = false;
+  bool has_own_frames_ = false;
+  bool has_probes_ = false;
+  bool are_probes_urgent_ = false;
+};
+
+}  // namespace overlay::protocol

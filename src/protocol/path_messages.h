@@ -1,0 +1,32 @@
+#pragma once
+
+#include "protocol/paths.pb.h"
+#include "wire/control_message.h"
+
+namespace overlay::protocol {
+
+/// Asks the receiver to discard what still arrives on some paths of the requesting worker.
+inline constexpr wire::MessageType kPathFenceRequest{64};
+inline constexpr wire::MessageType kPathFenceReply{65};
+/// The same for all paths of all workers that an earlier epoch used. Each worker of the receiver
+/// replies.
+inline constexpr wire::MessageType kEpochFenceRequest{66};
+inline constexpr wire::MessageType kEpochFenceReply{67};
+
+inline void set_payload(wire::ControlMessage& message,
+                        const google::protobuf::MessageLite& payload) {
+  message.payload.resize(payload.ByteSizeLong());
+  payload.SerializeWithCachedSizesToArray(message.payload.data());
+}
+
+/// A payload that is absent or malformed has default fields.
+template <typename Payload>
+Payload parse_payload(const wire::ControlMessage& message) {
+  Payload payload;
+  if (!payload.ParseFromArray(message.payload.data(), static_cast<int>(message.payload.size()))) {
+    payload.Clear();
+  }
+  return payload;
+}
+
+}  // namespace overlay::protocol
