@@ -1,30 +1,21 @@
 #include "lab/fabric/pcap_writer.h"
 
-#include <array>
-
 #include "common/system_error.h"
-#include "lab/fabric/clock.h"
+#include "wire/pcap.h"
 
 namespace overlay::fabric {
 
 PcapWriter::PcapWriter(std::filesystem::path path)
     : path_(std::move(path)), file_(path_, std::ios::binary) {
-  const struct {
-    uint32_t nanosecond_magic = 0xA1B23C4D;
-    std::array<uint16_t, 2> version = {2, 4};
-    std::array<uint32_t, 2> reserved = {};
-    uint32_t snapshot_length = 65535;
-    uint32_t link_type_ethernet = 1;
-  } header;
+  const wire::PcapFileHeader header;
   write_bytes(std::as_bytes(std::span(&header, 1)));
 }
 
 void PcapWriter::write_frame(wire::Bytes frame, int64_t time_ns) {
-  const auto size = static_cast<uint32_t>(frame.size());
-  const std::array<uint32_t, 4> header = {static_cast<uint32_t>(time_ns / kSecond),
-                                          static_cast<uint32_t>(time_ns % kSecond), size, size};
+  const wire::PcapRecordHeader header(std::chrono::nanoseconds(time_ns), frame.size(),
+                                      frame.size());
   const std::lock_guard lock(mutex_);
-  write_bytes(std::as_bytes(std::span(header)));
+  write_bytes(std::as_bytes(std::span(&header, 1)));
   write_bytes(std::as_bytes(frame));
 }
 

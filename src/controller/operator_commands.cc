@@ -55,6 +55,8 @@ std::set<std::string> find_edited_hosts(const inventory::Inventory& inventory,
   if (edit.has_set_tags() || edit.has_move_vm()) {
     *rewrite.add_vms() = inventory::get_vm(
         inventory, edit.has_set_tags() ? edit.set_tags().name() : edit.move_vm().name());
+  } else if (edit.has_set_vm_options()) {
+    *rewrite.add_vms() = inventory::get_vm(inventory, edit.set_vm_options().name());
   } else if (edit.has_set_omit_tags_to_fit()) {
     *rewrite.add_networks() = inventory.find_network(edit.set_omit_tags_to_fit().name())->network;
   } else if (edit.has_set_managed() || edit.has_set_exempt()) {

@@ -44,6 +44,8 @@ struct Arguments {
   std::string interface;
   uint32_t guest_mtu = inventory::kDefaultGuestMtu;
   std::string ip;
+  std::optional<uint32_t> rate_limit_mbit;
+  std::optional<uint32_t> broadcast_limit_fps;
   bool is_cold = false;
   bool forces_moves = false;
   bool is_daemon_stopped = false;
@@ -287,6 +289,8 @@ class InventoryCommands {
       vm.set_interface(arguments.interface);
       vm.set_guest_mtu(arguments.guest_mtu);
       vm.set_ip(arguments.ip);
+      vm.set_rate_limit_mbit(arguments.rate_limit_mbit.value_or(0));
+      vm.set_broadcast_limit_fps(arguments.broadcast_limit_fps.value_or(0));
     });
     add.add_option("--network", arguments_->network, "Network name")->required();
     add.add_option("--host", arguments_->host, "Host name")->required();
@@ -299,6 +303,9 @@ class InventoryCommands {
     add.add_option("--interface", arguments_->interface, "Device of a tap or adopted port");
     add.add_option("--mtu", arguments_->guest_mtu, "The guest's MTU")->capture_default_str();
     add.add_option("--ip", arguments_->ip, "The guest's IP address, for trace");
+    add_vm_options(add);
+
+    add_vm_options(add_edit(group, "set", "Change a VM's settings", fill_vm_options));
 
     add_edit(group, "set-tags", "Replace a VM's tags",
              [](const Arguments& arguments, auto& edit) {
@@ -326,6 +333,27 @@ class InventoryCommands {
   }
 
  private:
+  void add_vm_options(CLI::App& command) {
+    command.add_option("--rate-limit-mbit", arguments_->rate_limit_mbit,
+                       "Most Mbit/s that the guest may send; 0 for no limit");
+    command.add_option("--broadcast-limit-fps", arguments_->broadcast_limit_fps,
+                       "Most broadcast and multicast frames a second; 0 for no limit");
+  }
+
+  static void fill_vm_options(const Arguments& arguments, schema::InventoryEdit& edit) {
+    schema::InventoryEdit::SetVmOptions& options = *edit.mutable_set_vm_options();
+    if (arguments.rate_limit_mbit) {
+      options.set_rate_limit_mbit(*arguments.rate_limit_mbit);
+    }
+    if (arguments.broadcast_limit_fps) {
+      options.set_broadcast_limit_fps(*arguments.broadcast_limit_fps);
+    }
+    if (options.ByteSizeLong() == 0) {
+      throw InputError("vm set needs an option that names the setting to change");
+    }
+    options.set_name(arguments.name);
+  }
+
   /// Adds a command whose first argument is the name of the entry.
   CLI::App& add_edit(CLI::App& group, const std::string& name, const std::string& description,
                      std::function<void(const Arguments&, schema::InventoryEdit&)> fill_edit) {

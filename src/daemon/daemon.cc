@@ -60,7 +60,11 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
       adopted_ports_(config, loop_, host_, [this] { return handover_.is_active(); }),
       admin_server_(loop_, host_.admin_listener.get(),
                     {.on_request = std::bind_front(&Daemon::handle_admin_request, this),
-                     .on_connection_closed = [this] { handover_.on_connection_closed(); }}),
+                     .on_connection_closed =
+                         [this] {
+                           handover_.on_connection_closed();
+                           captures_.end_closed_captures(host_.data_plane.get());
+                         }}),
       commands_(loop_, host_,
                 [this](schema::CommandResult result) {
                   schema::HostMessage message;
@@ -478,6 +482,10 @@ void Daemon::handle_admin_request(const admin::Request& request,
       for (const std::string& problem : adopted_ports_.reload_classifier()) {
         response.add_problems(problem);
       }
+      break;
+    case admin::Request::kCapture:
+      *response.mutable_captured_frames() =
+          captures_.handle_request(request.capture(), connection, host_.data_plane.get());
       break;
     case admin::Request::kReloadKeys:
       reload_control_keys();

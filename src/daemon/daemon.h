@@ -9,6 +9,7 @@
 #include "daemon/controller_client.h"
 #include "daemon/handover_source.h"
 #include "daemon/metrics_server.h"
+#include "daemon/port_capture.h"
 #include "daemon/start_check_runner.h"
 #include "daemon/state_file.h"
 #include "daemon/status_report.h"
@@ -77,6 +78,7 @@ class Daemon {
   StateFile state_file_;
   HandoverSource handover_;
   AdoptedPorts adopted_ports_;
+  PortCaptures captures_;
   AdminServer admin_server_;
   CommandRunner commands_;
   datapath::TableSource table_source_;

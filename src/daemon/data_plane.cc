@@ -213,6 +213,17 @@ CounterMap DataPlane::collect_counters() {
   return total;
 }
 
+VmCounterMap DataPlane::collect_vm_counters() {
+  VmCounterMap total;
+  for (const VmCounterMap& part :
+       collect_from_workers([](Worker& worker) { return worker.get_vm_counters(); })) {
+    for (const auto& [vm, counters] : part) {
+      std::ranges::transform(total[vm], counters, total[vm].begin(), std::plus());
+    }
+  }
+  return total;
+}
+
 std::vector<schema::PeerReport> DataPlane::summarize_peers() {
   std::map<wire::Ipv4Address, schema::PeerReport> totals;
   for (const auto& summaries :

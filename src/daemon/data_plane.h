@@ -72,6 +72,7 @@ class DataPlane {
   bool is_idle_for(protocol::Duration duration) const;
   EngineReport get_engine_report();
   CounterMap collect_counters();
+  VmCounterMap collect_vm_counters();
   std::vector<schema::PeerReport> summarize_peers();
 
  private:

@@ -18,11 +18,12 @@ Json describe_assignment(const schema::Assignment& assignment) {
           {"finalized", assignment.finalized()}};
 }
 
-Json describe_ports(const PortTable& ports) {
+Json describe_ports(DataPlane& data_plane) {
   static constexpr std::array kTypeNames = {"vhost-user", "tap", "adopted"};
   static constexpr std::array kGuestStateNames = {"unknown", "attached", "detached"};
   Json result = Json::array();
-  for (const auto& [key, entry] : ports.get_entries()) {
+  VmCounterMap counters = data_plane.collect_vm_counters();
+  for (const auto& [key, entry] : data_plane.get_ports().get_entries()) {
     result.push_back(
         {{"vm", entry.vm.name()},
          {"vni", key.vni},
@@ -30,6 +31,9 @@ Json describe_ports(const PortTable& ports) {
          {"type", kTypeNames.at(entry.vm.port_type())},
          {"worker", entry.worker_index},
          {"guest", kGuestStateNames.at(static_cast<size_t>(entry.port->get_guest_state()))}});
+    for (size_t index = 0; index < datapath::kVmCounterCount; ++index) {
+      result.back()[std::string(datapath::kVmCounterInfo[index].name)] = counters[key][index];
+    }
   }
   return result;
 }
@@ -108,6 +112,19 @@ void add_counter_metrics(const CounterMap& counters, MetricList& metrics) {
   }
 }
 
+void add_vm_metrics(DataPlane& data_plane, MetricList& metrics) {
+  VmCounterMap counters = data_plane.collect_vm_counters();
+  for (size_t index = 0; index < datapath::kVmCounterCount; ++index) {
+    const auto& [name, description] = datapath::kVmCounterInfo[index];
+    metrics.add_family(fmt::format("vm_{}_total", name), description,
+                       prometheus::MetricType::Counter);
+    for (const auto& [key, entry] : data_plane.get_ports().get_entries()) {
+      metrics.add_sample(counters[key][index],
+                         {{"vm", entry.vm.name()}, {"vni", std::to_string(key.vni)}});
+    }
+  }
+}
+
 void add_peer_metrics(const std::vector<schema::PeerReport>& peers, MetricList& metrics) {
   metrics.add_family("active_peers", "Peers that were recently sent tenant frames, by format");
   for (const wire::Format format : wire::kFormats) {
@@ -148,7 +165,7 @@ std::string format_status_json(const StatusSources& sources) {
       {"applied_revision", status.applied_revision()},
       {"saved_revision", status.saved_revision()},
       {"error", status.error()},
-      {"ports", data_plane != nullptr ? describe_ports(data_plane->get_ports()) : Json::array()},
+      {"ports", data_plane != nullptr ? describe_ports(*data_plane) : Json::array()},
       {"peers",
        data_plane != nullptr ? describe_peers(data_plane->summarize_peers()) : Json::array()},
       {"counters", data_plane != nullptr ? collect_counters() : CounterMap()}};
@@ -213,6 +230,7 @@ std::string format_metrics(const StatusSources& sources) {
   }
   if (host.data_plane) {
     metrics.add_gauge("ports", "VM ports", host.data_plane->get_ports().get_entries().size());
+    add_vm_metrics(*host.data_plane, metrics);
     add_peer_metrics(host.data_plane->summarize_peers(), metrics);
     add_counter_metrics(sources.collect_counters(), metrics);
   }

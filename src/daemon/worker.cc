@@ -406,6 +406,21 @@ void Worker::finish_flushes() {
   });
 }
 
+VmCounterMap Worker::get_vm_counters() const {
+  VmCounterMap counters;
+  for (const auto& [vm, slot] : ports_) {
+    counters[vm] = engine_.get_vm_counters(slot.id);
+  }
+  return counters;
+}
+
+void Worker::set_frame_observer(datapath::VmKey vm,
+                                std::shared_ptr<datapath::FrameObserver> observer) {
+  if (const auto entry = ports_.find(vm); entry != ports_.end()) {
+    engine_.set_frame_observer(entry->second.id, std::move(observer));
+  }
+}
+
 void Worker::add_counters(CounterMap& counters) const {
   for (size_t index = 0; index < datapath::kCounterCount; ++index) {
     counters[std::string(datapath::kCounterInfo[index].name)] += engine_.get_counters()[index];

@@ -22,6 +22,7 @@
 namespace overlay::daemon {
 
 using CounterMap = std::map<std::string, uint64_t, std::less<>>;
+using VmCounterMap = std::map<datapath::VmKey, datapath::VmCounters>;
 
 class Worker final : private datapath::Clock, private datapath::EngineObserver {
  public:
@@ -62,6 +63,10 @@ class Worker final : private datapath::Clock, private datapath::EngineObserver {
   /// peers have acknowledged it, unless that takes until `deadline`.
   void start_flush(protocol::Time deadline, Task on_flushed);
   void add_counters(CounterMap& counters) const;
+  /// This worker's part of every port's counters.
+  VmCounterMap get_vm_counters() const;
+  /// Does nothing if the VM has no port.
+  void set_frame_observer(datapath::VmKey vm, std::shared_ptr<datapath::FrameObserver> observer);
 
  private:
   /// A device is either polled or has its notifications enabled.

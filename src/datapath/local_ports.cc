@@ -7,6 +7,9 @@ using namespace std::chrono_literals;
 
 /// An eviction compares all queues, so it frees this much more.
 constexpr size_t kEvictionBytes = size_t{32} << 10;
+/// After an eviction from a port's queue, broadcasts for it are dropped for this long without being
+/// copied. A storm to many stalled guests would otherwise take all of the worker's time.
+constexpr protocol::Duration kOverflowDuration = 10ms;
 constexpr size_t kCopiesCapacity = size_t{128} << 10;
 // A guest does not signal free buffers, so a backlog is offered again with exponential backoff.
 constexpr protocol::Duration kMinRetryInterval = 50us;
@@ -24,6 +27,7 @@ size_t get_memory_size(std::span<const wire::Bytes> frames) {
 
 void LocalPort::configure(const schema::Vm& entry) {
   load.has_costly_send = entry.port_type() != schema::PORT_TYPE_VHOST_USER;
+  input.set_limits(uint64_t{entry.rate_limit_mbit()} * 1'000'000, entry.broadcast_limit_fps());
 }
 
 LocalPorts::LocalPorts(Context& context, Uplink& uplink, EngineObserver& observer)
@@ -97,9 +101,11 @@ void LocalPorts::flush() {
   for (LocalPort* port : staged_ports_) {
     const auto frames = std::span(port->staged).first(std::exchange(port->staged_count, 0));
     // Copying unicast to a guest's ring costs no more than deferring it would.
-    const bool is_metered =
-        std::exchange(port->has_staged_broadcast, false) || port->load.has_costly_send;
-    if (is_metered || !port->queue->empty()) {
+    const bool has_broadcast = std::exchange(port->has_staged_broadcast, false);
+    const bool is_metered = has_broadcast || port->load.has_costly_send;
+    if (has_broadcast && context_.now < port->overflow_end_time && port->queue->is_stalled) {
+      count_drops(*port, kDropPortOverflow, frames.size());
+    } else if (is_metered || !port->queue->empty()) {
       send_or_enqueue(*port, frames, is_metered);
     } else if (const size_t sent_count = send_frames(*port, frames); sent_count < frames.size()) {
       hold_frames(*port, frames.subspan(sent_count));
@@ -255,6 +261,7 @@ void LocalPorts::evict_frames() {
           return std::exchange(taken_size, taken_size + frame.get_memory_size()) < evicted_size;
         });
     count_drops(*largest->second, kDropPortOverflow, frames.size());
+    largest->second->overflow_end_time = context_.now + kOverflowDuration;
   }
 }
 

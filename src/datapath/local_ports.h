@@ -34,6 +34,8 @@ struct LocalPort {
   std::shared_ptr<FrameObserver> observer;
   /// Frames that wait for the guest or for the worker's time. They precede the staged ones.
   std::shared_ptr<ReceiveQueue> queue;
+  /// Until this time the queue counts as full, because it has just lost frames for lack of memory.
+  protocol::Time overflow_end_time = protocol::kDistantPast;
   std::array<wire::Bytes, kBatchSize> staged;
   GuestInput input;
 };

@@ -105,6 +105,8 @@ class ChangePlanner {
         *vm.mutable_tags() = edit.set_tags().tags();
         return write_vm(std::move(vm));
       }
+      case InventoryEdit::kSetVmOptions:
+        return set_vm_options(edit.set_vm_options());
       case InventoryEdit::kMoveVm:
         return move_vm(edit.move_vm());
       case InventoryEdit::KIND_NOT_SET:
@@ -227,6 +229,17 @@ class ChangePlanner {
       vm.set_epoch(revision_);
     }
     return vm;
+  }
+
+  void set_vm_options(const InventoryEdit::SetVmOptions& options) {
+    schema::Vm vm = get_vm(inventory_, options.name());
+    if (options.has_rate_limit_mbit()) {
+      vm.set_rate_limit_mbit(options.rate_limit_mbit());
+    }
+    if (options.has_broadcast_limit_fps()) {
+      vm.set_broadcast_limit_fps(options.broadcast_limit_fps());
+    }
+    write_vm(std::move(vm));
   }
 
   void move_vm(const InventoryEdit::MoveVm& move) {

@@ -58,6 +58,8 @@ void read_vm(TomlReader& table, schema::VmSpec& spec) {
   vm.set_interface(table.get<std::string>("interface", ""));
   vm.set_guest_mtu(table.get_integer<uint32_t>("mtu", kMinGuestMtu, kMaxMtu, kDefaultGuestMtu));
   vm.set_ip(table.get<std::string>("ip", ""));
+  vm.set_rate_limit_mbit(table.get<uint32_t>("rate_limit_mbit", 0));
+  vm.set_broadcast_limit_fps(table.get<uint32_t>("broadcast_limit_fps", 0));
 }
 
 /// Appends `key = "value"` unless the value is empty.
@@ -72,6 +74,11 @@ void append_string(std::string& text, std::string_view key, const std::string& v
     text += needs_escape ? fmt::format("\\u{:04X}", code) : std::string(1, character);
   }
   text += "\"\n";
+}
+
+/// Appends `key = value` unless the value is 0.
+void append_integer(std::string& text, std::string_view key, uint32_t value) {
+  text += value != 0 ? fmt::format("{} = {}\n", key, value) : "";
 }
 
 void append_host(std::string& text, const schema::Host& host) {
@@ -121,6 +128,8 @@ void append_vm(std::string& text, const schema::VmSpec& spec) {
     text += fmt::format("mtu = {}\n", vm.guest_mtu());
   }
   append_string(text, "ip", vm.ip());
+  append_integer(text, "rate_limit_mbit", vm.rate_limit_mbit());
+  append_integer(text, "broadcast_limit_fps", vm.broadcast_limit_fps());
 }
 
 }  // namespace

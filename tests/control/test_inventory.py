@@ -32,6 +32,23 @@ def test_host_gets_only_its_networks_as_a_snapshot_and_then_deltas(cluster):
     cluster.run_ctl("wait")
 
 
+def test_limits_reach_the_host_and_survive_an_export(cluster, tmp_path):
+    def get_limits():
+        vm = cluster.hosts["h3"].find_vm("new")
+        return vm.rate_limit_mbit, vm.broadcast_limit_fps
+
+    cluster.run_ctl(*ADD_VM, "--rate-limit-mbit", 500, "--wait")
+    cluster.run_ctl("vm", "set", "new", "--broadcast-limit-fps", 20, "--wait")
+    assert get_limits() == (500, 20)
+    (tmp_path / "inventory.toml").write_text(cluster.run_ctl("export"))
+    cluster.run_ctl("vm", "set", "new", "--rate-limit-mbit", 0, "--wait")
+    assert get_limits() == (0, 20)
+    cluster.run_ctl("apply", tmp_path / "inventory.toml", "--wait")
+    assert get_limits() == (500, 20)
+    assert "needs an option" in cluster.run_ctl("vm", "set", "new", status=2)
+    cluster.run_ctl("vm", "set", "new", "--rate-limit-mbit", -1, status=2)
+
+
 def test_wait_names_the_host_that_has_not_applied_a_change(cluster):
     cluster.hosts["h2"].update(applies=False)
     output = cluster.run_ctl(*ADD_VM, "--wait", "--timeout", 3, status=4)
