@@ -76,12 +76,8 @@ MtuModel::Limits MtuModel::find_limits(const Channel& channel, uint32_t sequence
   const bool omits_tags =
       run_.plan.networks[run_.plan.vms[channel.source_vm].network].omits_tags_to_fit;
   Limits limits;
-  // The old host of a moving receiver relays frames, and so is a sender too.
-  const HostList destinations = history.find_hosts(receiver, interval);
-  HostList sources = history.find_hosts(channel.source_vm, interval);
-  sources.insert(sources.end(), destinations.begin(), destinations.end());
-  for (const uint32_t source : sources) {
-    for (const uint32_t destination : destinations) {
+  for (const uint32_t source : history.find_hosts(channel.source_vm, interval)) {
+    for (const uint32_t destination : history.find_hosts(receiver, interval)) {
       const auto formats = find_formats(channel, sequence, source, destination, interval);
       for (const Format format : {kVxlan, kGeneve}) {
         if (source == destination || !formats[format]) {
@@ -122,6 +118,14 @@ MtuModel::Limits MtuModel::find_path_mtus(const Channel& channel, uint32_t sourc
         (ports.empty() || std::ranges::find(ports, span.source_port) != ports.end())) {
       add_unique(mtus, std::min(span.mtu, device_mtu));
       add_unique(reduced_ports, span.source_port);
+    }
+  }
+  // A host may leave a path with a small MTU for any other, and refuse the frame there.
+  if (!mtus.empty() && std::ranges::min(mtus) < device_mtu) {
+    for (const PathSpan& span : entry->second) {
+      if (span.format == format && span.interval.overlaps(interval)) {
+        add_unique(mtus, std::min(span.mtu, device_mtu));
+      }
     }
   }
   if (ports.empty() || reduced_ports.size() < ports.size()) {

@@ -266,7 +266,7 @@ class WireRecorder::Implementation {
     track.set_first_ns(time);
     track.set_last_ns(time);
     const uint8_t* ip = traffic::get_link_payload(packet.frame).packet.data();
-    // A relay sets the group bit of the source.
+    // A broadcast's copy for one VM has the group bit set in its source.
     fragment.set_source_mac(wire::load_mac(&packet.frame[6]) & ~(uint64_t{1} << 40));
     fragment.set_source_ip(load_big_endian<uint32_t>(ip + 12));
     fragment.set_destination_ip(load_big_endian<uint32_t>(ip + 16));
