@@ -21,10 +21,23 @@ Arrival::Arrival(MoveContext& moves, Vm& vm, IncomingRoutes& incoming, OutgoingR
       incoming_(incoming),
       outgoing_(outgoing),
       reader_(moves.engine.config.incarnation + protocol::write_time(moves.engine.now),
+              read_position(*moves.engine.config.runtime_record, vm.key,
+                            vm.placement.get_current().epoch),
               moves.restore_timer(vm, MoveWait::kPull)) {}
 
+void Arrival::save_position() {
+  std::string position = reader_.get_position().SerializeAsString();
+  if (position != recorded_position_) {
+    recorded_position_ = std::move(position);
+    record_position(*moves_.engine.config.runtime_record, vm_.key,
+                    vm_.placement.get_current().epoch, reader_.get_position());
+  }
+}
+
 void Arrival::on_chunk(const wire::TransferChunk& chunk) {
-  for (const wire::TransferRecord& record : reader_.on_chunk(chunk)) {
+  const std::vector<wire::TransferRecord> records = reader_.on_chunk(chunk);
+  save_position();
+  for (const wire::TransferRecord& record : records) {
     apply_record(record);
   }
   moves_.ports.flush();
@@ -86,6 +99,7 @@ void Arrival::retire_old_host() {
 }
 
 void Arrival::update_transfer() {
+  save_position();
   moves_.record_timer(vm_, MoveWait::kPull, reader_.get_timer().get_waited());
   if (auto request = reader_.poll_request(moves_.engine.now)) {
     wire::MoveMessage message = make_move_message(vm_, nullptr, reader_.get_timer().get_attempt());

@@ -19,6 +19,7 @@ class Arrival {
   void restore(const state::MovingPort& saved, HeldFrameCodec& codec);
 
  private:
+  void save_position();
   void apply_record(const wire::TransferRecord& record);
   void receive_frame(const std::string& bytes, bool is_signal);
   /// Puts the frames that the old host had not sent before those that wait here.
@@ -30,6 +31,7 @@ class Arrival {
   IncomingRoutes& incoming_;
   OutgoingRoutes& outgoing_;
   protocol::TransferReader reader_;
+  std::string recorded_position_;
   HoldQueue unsent_frames_;
 };
 

@@ -93,7 +93,7 @@ void Departure::log_drains(Session& session) {
   };
   wire::TransferRecord record;
   wire::TransferRecord::Drains& drains = *record.mutable_drains();
-  drains.set_session(log_.get_session().value_or(0));
+  drains.set_reader_id(log_.get_reader_id());
   session.is_drained = true;
   // The VM itself is listed too, so that the first record is never empty.
   for (const auto& [mac, destination] : vm_.network->vms) {

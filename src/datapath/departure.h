@@ -27,7 +27,7 @@ class Departure {
     wire::TransferRecord record;
   };
 
-  /// Progress that the new host must be told again in each session.
+  /// Progress that the new host must be told again after its restart.
   struct Session {
     protocol::Time started_at;
     protocol::MoveTimer drain_timer;

@@ -1,7 +1,5 @@
 #include "datapath/move_record.h"
 
-#include "protocol/move_state.pb.h"
-
 namespace overlay::datapath {
 namespace {
 
@@ -16,6 +14,8 @@ protocol::Location decode_location(const std::string& value) {
 protocol::RecordKey make_silence_key(VmKey vm, MoveWait wait) {
   return {RecordKind::kMove, vm.vni, vm.mac, static_cast<uint64_t>(wait)};
 }
+
+protocol::RecordKey make_position_key(VmKey vm) { return {RecordKind::kMove, vm.vni, vm.mac, 4}; }
 
 }  // namespace
 
@@ -33,6 +33,7 @@ void erase_location(protocol::RuntimeRecord& record, const LocationEvent& event)
   const protocol::RecordKey key = {RecordKind::kMove, event.vm.vni, event.vm.mac};
   if (!decode_location(record.find_entry(key).value_or("")).is_newer_than(event.location)) {
     record.erase_entry(key);
+    record.erase_entry(make_position_key(event.vm));
     for (const MoveWait wait :
          {MoveWait::kPull, MoveWait::kRouteDrain, MoveWait::kDepartureDrain}) {
       record.erase_entry(make_silence_key(event.vm, wait));
@@ -71,6 +72,23 @@ protocol::Duration read_silence(const protocol::RuntimeRecord& record, VmKey vm,
       saved.ParseFromString(record.find_entry(make_silence_key(vm, wait)).value_or("")) &&
       saved.epoch() == epoch;
   return protocol::Duration(is_current ? saved.duration_ns() : 0);
+}
+
+void record_position(protocol::RuntimeRecord& record, VmKey vm, uint64_t epoch,
+                     state::TransferPosition position) {
+  position.set_epoch(epoch);
+  if (!record.put_entry(make_position_key(vm), position.SerializeAsString())) {
+    record.erase_entry(make_position_key(vm));
+  }
+}
+
+std::optional<state::TransferPosition> read_position(const protocol::RuntimeRecord& record,
+                                                     VmKey vm, uint64_t epoch) {
+  state::TransferPosition position;
+  return position.ParseFromString(record.find_entry(make_position_key(vm)).value_or("")) &&
+                 position.epoch() == epoch
+             ? std::optional(position)
+             : std::nullopt;
 }
 
 std::vector<MoveEvent> read_move_entries(const protocol::RuntimeRecord& record) {

@@ -1,7 +1,8 @@
-// The entries of the runtime record that moves keep: learned locations, grants and silences.
+// The entries of the runtime record that moves keep: locations, grants, silences and positions.
 #pragma once
 
 #include "datapath/shared_move_state.h"
+#include "protocol/move_state.pb.h"
 
 namespace overlay::datapath {
 
@@ -16,7 +17,7 @@ enum class MoveWait : uint8_t {
 
 /// Returns false if `record` has the location or a newer one.
 bool record_location(protocol::RuntimeRecord& record, const LocationEvent& event);
-/// Keeps a newer one. Otherwise it also erases the silences.
+/// Keeps a newer one. Otherwise it also erases the silences and the position.
 void erase_location(protocol::RuntimeRecord& record, const LocationEvent& event);
 /// Returns false if the record is full.
 [[nodiscard]] bool record_grant(protocol::RuntimeRecord& record, const GrantEvent& event);
@@ -26,6 +27,11 @@ void record_silence(protocol::RuntimeRecord& record, VmKey vm, uint64_t epoch, M
                     protocol::Duration duration);
 protocol::Duration read_silence(const protocol::RuntimeRecord& record, VmKey vm, uint64_t epoch,
                                 MoveWait wait);
+/// If this fails, the record has no position, and the next process begins a new session.
+void record_position(protocol::RuntimeRecord& record, VmKey vm, uint64_t epoch,
+                     state::TransferPosition position);
+std::optional<state::TransferPosition> read_position(const protocol::RuntimeRecord& record,
+                                                     VmKey vm, uint64_t epoch);
 std::vector<MoveEvent> read_move_entries(const protocol::RuntimeRecord& record);
 
 }  // namespace overlay::datapath

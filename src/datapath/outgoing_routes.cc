@@ -64,9 +64,10 @@ bool OutgoingRoutes::hold_frame(const Vm& destination, const ValidatedFrame& fra
   entry.held_lanes |= lanes;
   Context& engine = moves_.engine;
   ++engine.counters[kHeld];
+  // The frame's hold timeout starts once the move's own could have passed.
   engine.hold_pool.push(
-      entry.queue,
-      engine.hold_pool.allocate_for(destination.key.mac, frame, source_.encapsulation, engine.now));
+      entry.queue, engine.hold_pool.allocate_for(destination.key.mac, frame, source_.encapsulation,
+                                                 engine.now + protocol::kMoveTimeout));
   return true;
 }
 

@@ -56,7 +56,11 @@ class Placement {
   wire::Ipv4Address get_unordered_host() const { return unordered_host_; }
 
   /// Every host has saved the location, so routes need no grant.
-  bool is_settled() const { return former_hosts_.empty() && current_.epoch == listed_.epoch; }
+  bool is_settled() const {
+    // A cancellation changes only the epoch.
+    return former_hosts_.empty() && current_.host == listed_.host && current_.previous_host == 0 &&
+           !current_.is_return;
+  }
   /// The VM was settled on its previous host.
   bool was_settled() const {
     return former_hosts_.empty() || former_hosts_ == std::vector{current_.previous_host};

@@ -47,17 +47,19 @@ bool TransferLog::on_pull(const wire::PullRequest& request) {
     state_.clear_window();
     state_.set_next_index(0);
   }
+  const bool is_new_reader = is_new || request.reader_id() != state_.reader_id();
+  state_.set_reader_id(request.reader_id());
   int acknowledged_count = 0;
   for (state::TransferLog::SentChunk& sent : *state_.mutable_window()) {
     const uint64_t offset = sent.chunk().index() - request.next_index();
     if (sent.chunk().index() < request.next_index()) {
       ++acknowledged_count;
-    } else if (offset < request.arrivals().size() && request.arrivals()[offset] != 0) {
-      sent.set_has_arrived(true);
+    } else {
+      sent.set_has_arrived(offset < request.arrivals().size() && request.arrivals()[offset] != 0);
     }
   }
   state_.mutable_window()->DeleteSubrange(0, acknowledged_count);
-  return is_new;
+  return is_new_reader;
 }
 
 void TransferLog::append_record(wire::TransferRecord record) {
@@ -117,18 +119,31 @@ std::vector<wire::TransferChunk> TransferLog::poll_chunks(Duration resend_interv
   return chunks;
 }
 
+TransferReader::TransferReader(uint64_t id, const std::optional<state::TransferPosition>& position,
+                               MoveTimer timer)
+    : timer_(timer) {
+  state_.set_id(id);
+  if (position) {
+    *state_.mutable_position() = *position;
+  } else {
+    state_.mutable_position()->set_session(id);
+  }
+}
+
 std::optional<wire::PullRequest> TransferReader::poll_request(Time now) {
   const bool is_due = timer_.poll(now);
   if (!std::exchange(owes_request_, false) && !is_due) {
     return std::nullopt;
   }
+  const state::TransferPosition& position = state_.position();
   wire::PullRequest request;
-  request.set_session(state_.session());
-  request.set_log_id(state_.log_id());
-  request.set_next_index(state_.next_index());
+  request.set_reader_id(state_.id());
+  request.set_session(position.session());
+  request.set_log_id(position.log_id());
+  request.set_next_index(position.next_index());
   std::string& arrivals = *request.mutable_arrivals();
-  for (const auto& [index, chunk] : state_.early_chunks()) {
-    if (const uint64_t offset = index - state_.next_index(); offset < kWindowChunkCount) {
+  for (const auto& [index, chunk] : state_.chunks()) {
+    if (const uint64_t offset = index - position.next_index(); offset < kWindowChunkCount) {
       arrivals.resize(std::max<size_t>(arrivals.size(), offset + 1));
       arrivals[offset] = 1;
     }
@@ -138,44 +153,47 @@ std::optional<wire::PullRequest> TransferReader::poll_request(Time now) {
 
 std::vector<wire::TransferRecord> TransferReader::on_chunk(const wire::TransferChunk& chunk) {
   std::vector<wire::TransferRecord> records;
-  if (chunk.session() != state_.session()) {
+  state::TransferPosition& position = *state_.mutable_position();
+  if (chunk.session() != position.session()) {
     return records;
   }
   timer_.on_answer();
-  if (chunk.log_id() == 0 || (state_.log_id() != 0 && chunk.log_id() != state_.log_id())) {
+  if (chunk.log_id() == 0 || (position.log_id() != 0 && chunk.log_id() != position.log_id())) {
     // The old host has restarted, or has seen a delayed pull. A new session excludes its old
     // chunks.
-    *this = TransferReader(state_.session() + 1);
+    *this = TransferReader(state_.id() + 1, std::nullopt, MoveTimer());
     return records;
   }
-  state_.set_log_id(chunk.log_id());
-  auto& early_chunks = *state_.mutable_early_chunks();
-  if (chunk.data().empty() || chunk.index() < state_.next_index()) {
+  position.set_log_id(chunk.log_id());
+  if (chunk.data().empty() || chunk.index() < position.next_index()) {
     return records;
   }
   owes_request_ = true;
-  early_chunks[chunk.index()] = chunk;
-  for (; early_chunks.contains(state_.next_index());
-       state_.set_next_index(state_.next_index() + 1)) {
-    const wire::TransferChunk next = std::move(early_chunks[state_.next_index()]);
-    early_chunks.erase(state_.next_index());
-    *state_.mutable_partial_segment() += next.data();
-    wire::TransferSegment segment;
-    if (next.ends_segment() &&
-        segment.ParseFromString(std::exchange(*state_.mutable_partial_segment(), {}))) {
-      for (wire::TransferRecord& record : *segment.mutable_records()) {
-        if (record.has_drains()) {
-          apply_drains(record.drains());
-        }
-        records.push_back(std::move(record));
-      }
+  auto& chunks = *state_.mutable_chunks();
+  chunks[chunk.index()] = chunk;
+  for (uint64_t last = position.next_index(); chunks.contains(last); ++last) {
+    if (!chunks[last].ends_segment()) {
+      continue;
+    }
+    std::string encoding;
+    for (; position.next_index() <= last; position.set_next_index(position.next_index() + 1)) {
+      encoding += chunks[position.next_index()].data();
+      chunks.erase(position.next_index());
+    }
+    if (wire::TransferSegment segment; segment.ParseFromString(encoding)) {
+      std::ranges::move(*segment.mutable_records(), std::back_inserter(records));
+    }
+  }
+  for (const wire::TransferRecord& record : records) {
+    if (record.has_drains()) {
+      apply_drains(record.drains());
     }
   }
   return records;
 }
 
 void TransferReader::apply_drains(const wire::TransferRecord::Drains& drains) {
-  if (drains.session() != state_.session()) {
+  if (drains.reader_id() != state_.id()) {
     return;
   }
   state_.set_has_drains(true);

@@ -18,7 +18,8 @@ class TransferLog {
   explicit TransferLog(uint64_t id) { state_.set_id(id); }
   explicit TransferLog(state::TransferLog state);
 
-  /// Returns true if `request` begins a session. The last one's unacknowledged chunks are lost.
+  /// Returns true if `request` is a reader's first. If it also begins a session, the last one's
+  /// unacknowledged chunks are lost.
   bool on_pull(const wire::PullRequest& request);
   void append_record(wire::TransferRecord record);
   /// Puts `record` before all that have not been sent.
@@ -28,6 +29,7 @@ class TransferLog {
   std::vector<wire::TransferChunk> poll_chunks(Duration resend_interval, Time now);
 
   std::optional<uint64_t> get_session() const;
+  uint64_t get_reader_id() const { return state_.reader_id(); }
   size_t get_unsent_size() const { return unsent_size_; }
   const state::TransferLog& get_state() const { return state_; }
 
@@ -42,21 +44,21 @@ class TransferLog {
 /// The new host's end.
 class TransferReader {
  public:
-  /// `session` is random.
-  explicit TransferReader(uint64_t session, MoveTimer timer = MoveTimer()) : timer_(timer) {
-    state_.set_session(session);
-  }
+  /// `id` is random. `position` is the last one that was recorded, if any.
+  TransferReader(uint64_t id, const std::optional<state::TransferPosition>& position,
+                 MoveTimer timer);
   TransferReader(state::TransferReader state, MoveTimer timer)
       : state_(std::move(state)), timer_(timer) {}
 
   std::optional<wire::PullRequest> poll_request(Time now);
-  /// Returns the records that `chunk` completes.
+  /// Returns the records that `chunk` completes. Record the position before acting on them.
   std::vector<wire::TransferRecord> on_chunk(const wire::TransferChunk& chunk);
 
   /// True once the guest's unsent frames have all been returned.
   bool has_drains() const { return state_.has_drains(); }
   /// The lanes on which the old host has no frame for `destination` left.
   wire::LaneSet get_drained_lanes(wire::MacAddress destination) const;
+  const state::TransferPosition& get_position() const { return state_.position(); }
   const MoveTimer& get_timer() const { return timer_; }
   const state::TransferReader& get_state() const { return state_; }
 

@@ -36,7 +36,7 @@ class TransferTest : public ::testing::Test {
 
   Time now_{1h};
   TransferLog log_{7};
-  TransferReader reader_{100};
+  TransferReader reader_{100, std::nullopt, MoveTimer()};
   std::vector<std::string> frames_;
 };
 
@@ -56,13 +56,25 @@ TEST_F(TransferTest, RecordsOfAnySizeArriveOnceAndInOrderOverALossyAndReordering
   EXPECT_TRUE(frames_ == expected_frames);
 }
 
-TEST_F(TransferTest, ARestartedReaderGetsNoRecordThatItsPredecessorMayHaveDelivered) {
+TEST_F(TransferTest, ARebootedReaderGetsNoRecordThatItsPredecessorMayHaveDelivered) {
   append_frame("unacknowledged");
   deliver_chunks(pull_chunks());
-  reader_ = TransferReader(200);
+  reader_ = TransferReader(200, std::nullopt, MoveTimer());
   append_frame("later");
   deliver_chunks(pull_chunks());
   EXPECT_THAT(frames_, ElementsAre("unacknowledged", "later"));
+}
+
+TEST_F(TransferTest, ARestartedReaderContinuesFromItsPosition) {
+  append_frame("delivered");
+  deliver_chunks(pull_chunks());
+  const std::string large_frame(3 * wire::kMaxChunkSize, 'x');
+  append_frame(large_frame);
+  deliver_chunks({pull_chunks().front()});
+  pull_chunks();
+  reader_ = TransferReader(200, reader_.get_position(), MoveTimer());
+  deliver_chunks(pull_chunks());
+  EXPECT_THAT(frames_, ElementsAre("delivered", large_frame));
 }
 
 TEST_F(TransferTest, ChunksOfARestartedLogsPredecessorAreIgnored) {
