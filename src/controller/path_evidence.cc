@@ -207,10 +207,10 @@ std::vector<api::PathFinding> PathEvidence::locate_failures(Symptom symptom) con
     if (!scope) {
       break;
     }
-    const auto explained =
-        std::ranges::partition(pairs, [&](Pair pair) { return !contains_pair(*scope, pair); });
-    findings.push_back(describe_scope(symptom, *scope, explained));
-    pairs.erase(explained.begin(), explained.end());
+    const auto first_explained = std::partition(
+        pairs.begin(), pairs.end(), [&](Pair pair) { return !contains_pair(*scope, pair); });
+    findings.push_back(describe_scope(symptom, *scope, {first_explained, pairs.end()}));
+    pairs.erase(first_explained, pairs.end());
   }
   std::ranges::sort(pairs);
   size_t index = 0;

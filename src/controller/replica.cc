@@ -143,7 +143,7 @@ void Replica::commit_changes(std::vector<PendingChange>& changes) {
   const auto edits_vm = [](const PendingChange& change) {
     return find_edited_vm(*change.request) != nullptr;
   };
-  std::ranges::stable_partition(changes, edits_vm);
+  std::stable_partition(changes.begin(), changes.end(), edits_vm);
   while (!changes.empty()) {
     const std::span vm_edits(changes.begin(), std::ranges::partition_point(changes, edits_vm));
     std::vector<Outcome> outcomes;

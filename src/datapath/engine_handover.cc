@@ -1,8 +1,6 @@
 // Engine's export and import of state.
 #include <fmt/format.h>
 
-#include <ranges>
-
 #include "datapath/engine_implementation.h"
 #include "datapath/held_frame_codec.h"
 
@@ -51,7 +49,8 @@ void save_queue(const ReceiveQueue& queue, protocol::Time now, state::LocalVm& s
 void restore_queue(const state::LocalVm& saved, ReceiveQueue& queue) {
   ReceiveQueue::Frames frames;
   auto unattached_event = saved.waiting_too_big_events().rbegin();
-  for (const state::HeldFrame& saved_frame : saved.backlog() | std::views::reverse) {
+  for (int index = saved.backlog_size() - 1; index >= 0; --index) {
+    const state::HeldFrame& saved_frame = saved.backlog(index);
     const std::string& data = saved_frame.data();
     check_state(data.size() >= wire::kEthernetHeaderSize && data.size() <= wire::kMaxFrameSize,
                 "queued frame");
