@@ -203,6 +203,8 @@ class Adoption {
     change.host_address = view_.address;
     change.peers = view_.list_peers();
     change.path_delay_spread = std::chrono::microseconds(options_.path_delay_spread_us);
+    steering.get_state().holds_at_guest_ports =
+        steering.get_owner() == bridge::kOwnerPreviousClassifier;
     return change_owner(netlink_, steering, change);
   }
 

@@ -71,9 +71,17 @@ HostView build_host_view(const schema::InventorySpec& inventory, const std::stri
   for (const schema::VmSpec& spec : inventory.vms()) {
     NetworkView& network = *network_by_name.at(spec.network());
     const schema::Vm& vm = spec.vm();
+    network.listed_macs.insert(vm.mac());
+    network.listed_macs.insert(vm.extra_macs().begin(), vm.extra_macs().end());
+    network.has_gateway |= vm.is_gateway();
     if (spec.host() == host_name) {
       const bool is_adopted = vm.port_type() == schema::PORT_TYPE_ADOPTED;
-      network.local_vms.push_back({vm.name(), vm.mac(), is_adopted, vm.interface()});
+      network.local_vms.push_back({vm.name(),
+                                   vm.mac(),
+                                   is_adopted,
+                                   vm.interface(),
+                                   {vm.extra_macs().begin(), vm.extra_macs().end()},
+                                   vm.is_gateway()});
     } else {
       network.remote_address_by_mac[vm.mac()] = address_by_host.at(spec.host());
     }

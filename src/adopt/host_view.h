@@ -20,11 +20,16 @@ struct LocalVm {
   uint64_t mac = 0;
   bool is_adopted = false;
   std::string interface;
+  std::set<uint64_t> extra_macs;
+  bool is_gateway = false;
 };
 
 struct NetworkView {
   std::vector<LocalVm> local_vms;
   std::map<uint64_t, uint32_t> remote_address_by_mac;
+  /// The primary and further addresses of all its VMs.
+  std::set<uint64_t> listed_macs;
+  bool has_gateway = false;
   bool has_tag_rules = false;
 
   /// Returns the MAC address of the adopted VM behind each identified port, by ifindex.

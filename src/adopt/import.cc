@@ -6,6 +6,7 @@
 #include <set>
 
 #include "adopt/host_view.h"
+#include "bridge/port_identity.h"
 #include "common/address.h"
 #include "common/toml_reader.h"
 #include "inventory/validation.h"
@@ -50,6 +51,11 @@ uint64_t select_mac(const ImportOptions& options, const StockNetwork& network, c
   }
   if (inventory_mac != 0 && (macs.empty() || std::ranges::count(macs, inventory_mac) != 0)) {
     return inventory_mac;
+  }
+  for (const uint64_t mac : macs) {
+    if (bridge::get_port_address(mac) == port.mac) {
+      return mac;
+    }
   }
   if (macs.size() != 1) {
     throw InputError(
@@ -102,6 +108,12 @@ void import_network(const ImportOptions& options, const StockNetwork& stock_netw
     vm.set_port_type(schema::PORT_TYPE_ADOPTED);
     vm.set_interface(port.name);
     vm.set_mac(mac);
+    for (const FdbEntry& entry : stock_network.fdb_entries) {
+      if (entry.ifindex == port.ifindex && entry.mac != mac && !vm.is_gateway() &&
+          std::count(vm.extra_macs().begin(), vm.extra_macs().end(), entry.mac) == 0) {
+        vm.add_extra_macs(entry.mac);
+      }
+    }
   }
 }
 

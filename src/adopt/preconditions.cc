@@ -83,11 +83,14 @@ class NetworkCheck {
                     port.name, network_.bridge.name, network_.vni);
         continue;
       }
+      const LocalVm& vm = *std::ranges::find(view_.local_vms, mac->second, &LocalVm::mac);
       for (const FdbEntry& entry : network_.fdb_entries) {
-        if (entry.ifindex == port.ifindex && entry.mac != mac->second &&
+        const bool is_allowed = entry.mac == vm.mac || vm.extra_macs.contains(entry.mac) ||
+                                (vm.is_gateway && !view_.listed_macs.contains(entry.mac));
+        if (entry.ifindex == port.ifindex && !is_allowed &&
             !context_.ignored_macs.contains(entry.mac)) {
-          add_problem("port {} uses MAC address {}, but its VM has {}", port.name,
-                      format_mac(entry.mac), format_mac(mac->second));
+          add_problem("port {} uses MAC address {}, which is not in the extra_macs of VM {}",
+                      port.name, format_mac(entry.mac), vm.name);
         }
       }
     }
@@ -102,8 +105,7 @@ class NetworkCheck {
                     tunnel.name, format_mac(entry.mac));
       }
       if (entry.ifindex == tunnel.ifindex && entry.mac != 0 &&
-          !view_.remote_address_by_mac.contains(entry.mac) &&
-          std::ranges::count(view_.local_vms, entry.mac, &LocalVm::mac) == 0 &&
+          !view_.listed_macs.contains(entry.mac) && !view_.has_gateway &&
           !context_.ignored_macs.contains(entry.mac) && !is_host_mac(entry.mac)) {
         is_unanswered_by_mac[entry.mac] |= entry.is_unanswered;
       }

@@ -46,7 +46,7 @@ std::vector<std::string> PortBinder::bind_ports(std::span<const Link> links,
   for (auto& [ifindex, device] : devices_) {
     const auto port = vni_by_port.find(ifindex);
     if (device.role == kRoleGuest && (port == vni_by_port.end() || port->second != device.vni)) {
-      set_identity(device.slot, device.vni, 0);
+      clear_identity(steering_.get_slots()[device.slot]);
     }
   }
 
@@ -60,6 +60,9 @@ std::vector<std::string> PortBinder::bind_ports(std::span<const Link> links,
       attach_relays(network, links, {.role = kRoleRelay, .vni = vni}, {});
     }
   }
+  remove_addresses([&](const AddressKey& key) {
+    return std::ranges::count(stock_networks, key.vni, &StockNetwork::vni) == 0;
+  });
   detach_unused_devices();
   return std::move(problems_);
 }
@@ -77,6 +80,7 @@ void PortBinder::bind_network(const StockNetwork& stock_network, const AdoptedNe
     const uint32_t slot_index = assign_slot(*port.link, vni);
     slot_by_ifindex[port.link->ifindex] = slot_index;
     SteeringSlot& slot = steering_.get_slots()[slot_index];
+    store_shared(slot.tunnel_ifindex, stock_network.vxlan_device.ifindex);
     port.current_mac = slot.mac;
     awaited_claims_[slot_index] = load_shared(slot.claimed_mac);
     port.source_macs.insert(
@@ -96,7 +100,7 @@ void PortBinder::bind_network(const StockNetwork& stock_network, const AdoptedNe
     const uint32_t slot_index = slot_by_ifindex[port.link->ifindex];
     const uint64_t mac = mac_by_ifindex[port.link->ifindex];
     if (mac != port.current_mac) {
-      set_identity(slot_index, vni, 0);
+      clear_identity(steering_.get_slots()[slot_index]);
     }
     if (mac != 0) {
       slot_by_mac[mac] = slot_index;
@@ -106,6 +110,7 @@ void PortBinder::bind_network(const StockNetwork& stock_network, const AdoptedNe
           port.link->name, stock_network.bridge.name, vni));
     }
   }
+  write_addresses(vni, network, slot_by_mac);
   apply_tag_rules(network, slot_by_mac);
   attach_relays(network, links,
                 {.role = kRoleRelay,
@@ -117,7 +122,8 @@ void PortBinder::bind_network(const StockNetwork& stock_network, const AdoptedNe
     SteeringSlot& slot = steering_.get_slots()[slot_index];
     if (const uint64_t mac = mac_by_ifindex[port.link->ifindex]) {
       record_failure(*port.link, [&] {
-        set_identity(slot_index, vni, mac);
+        store_shared(slot.is_gateway, network.vms_by_mac.at(mac).is_gateway);
+        store_shared(slot.mac, mac);
         if (port.source_macs.contains(mac)) {
           store_shared(slot.is_confirmed, 1);
         }
@@ -157,22 +163,48 @@ uint32_t PortBinder::assign_slot(const Link& port, uint32_t vni) {
   return slot_index;
 }
 
-/// A slot goes from one VM to another only through `mac` 0.
-void PortBinder::set_identity(uint32_t slot_index, uint32_t vni, uint64_t mac) {
-  SteeringSlot& slot = steering_.get_slots()[slot_index];
-  if (slot.mac == mac) {
-    return;
+/// A slot goes from one VM to another only through this state.
+void PortBinder::clear_identity(SteeringSlot& slot) {
+  if (slot.mac != 0) {
+    set_location(slot, kAway);
+    store_shared(slot.mac, 0);
+    store_shared(slot.relay_ifindex, 0);
+    store_shared(slot.is_confirmed, 0);
   }
-  if (mac != 0) {
-    steering_.get_addresses().set_entry({mac, vni}, slot_index);
-    store_shared(slot.mac, mac);
-    return;
+}
+
+void PortBinder::write_addresses(uint32_t vni, const AdoptedNetwork& network,
+                                 const std::map<uint64_t, uint32_t>& slots) {
+  std::map<AddressKey, uint32_t> expected;
+  for (const uint64_t mac : network.listed_macs) {
+    expected[{mac, vni, 0}] = 0;
   }
-  set_location(slot, kAway);
-  steering_.get_addresses().remove_entry({slot.mac, vni});
-  store_shared(slot.mac, 0);
-  store_shared(slot.relay_ifindex, 0);
-  store_shared(slot.is_confirmed, 0);
+  for (const auto& [mac, slot_index] : slots) {
+    expected[{mac, vni, 0}] = slot_index;
+    for (const uint64_t extra_mac : network.vms_by_mac.at(mac).extra_macs) {
+      expected[{extra_mac, vni, slot_index}] = 0;
+    }
+  }
+  remove_addresses(
+      [&](const AddressKey& key) { return key.vni == vni && !expected.contains(key); });
+  for (const auto& [key, value] : expected) {
+    if (const auto found = addresses_.find(key);
+        found == addresses_.end() || found->second != value) {
+      steering_.get_addresses().set_entry(key, value);
+      addresses_[key] = value;
+    }
+  }
+}
+
+void PortBinder::remove_addresses(const std::function<bool(const AddressKey&)>& is_stale) {
+  for (auto entry = addresses_.begin(); entry != addresses_.end();) {
+    if (is_stale(entry->first)) {
+      steering_.get_addresses().remove_entry(entry->first);
+      entry = addresses_.erase(entry);
+    } else {
+      ++entry;
+    }
+  }
 }
 
 /// A static forwarding entry replaces any that still leads to the VM's previous host or port.

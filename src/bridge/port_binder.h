@@ -18,11 +18,15 @@ struct AdoptedVm {
   std::string interface;
   GuestLocation location = kResident;
   std::vector<uint32_t> tags;
+  std::vector<uint64_t> extra_macs;
+  bool is_gateway = false;
 };
 
 struct AdoptedNetwork {
   datapath::Policy policy;
   std::map<uint64_t, AdoptedVm> vms_by_mac;
+  /// The addresses of all its VMs on all hosts. Needed only if one of `vms_by_mac` is a gateway.
+  std::vector<uint64_t> listed_macs;
 };
 
 /// By VNI.
@@ -45,7 +49,10 @@ class PortBinder {
   void bind_network(const StockNetwork& stock_network, const AdoptedNetwork& network,
                     std::span<const Link> links);
   uint32_t assign_slot(const Link& port, uint32_t vni);
-  void set_identity(uint32_t slot_index, uint32_t vni, uint64_t mac);
+  void clear_identity(SteeringSlot& slot);
+  void write_addresses(uint32_t vni, const AdoptedNetwork& network,
+                       const std::map<uint64_t, uint32_t>& slots);
+  void remove_addresses(const std::function<bool(const AddressKey&)>& is_stale);
   void set_location(SteeringSlot& slot, GuestLocation location);
   void apply_tag_rules(const AdoptedNetwork& network, const std::map<uint64_t, uint32_t>& slots);
   void attach_tunnel(const StockNetwork& network);
@@ -62,6 +69,8 @@ class PortBinder {
   std::set<int> attached_ifindexes_;
   /// The slots whose static forwarding entry this process has written.
   std::set<const SteeringSlot*> slots_with_entries_;
+  /// A copy of the classifier's map.
+  std::map<AddressKey, uint32_t> addresses_ = steering_.get_addresses().list_entries();
   /// By slot.
   std::map<uint32_t, uint64_t> awaited_claims_;
 

@@ -6,7 +6,7 @@
 //   uplink (UDP port rewritten) -> overlayd -> relay -> VXLAN device, ingress -> bridge -> guest
 //   guest -> bridge -> local guest, if the tag rules allow it
 //
-// While the gate is closed, guest ports and uplinks divert tenant traffic to the hold queue.
+// While the gate is closed, VXLAN devices and uplinks divert tenant traffic to the hold queue.
 #include <linux/bpf.h>
 #include <linux/pkt_cls.h>
 
@@ -49,6 +49,8 @@ constexpr uint32_t kSlotMask = 0xfff;
 /// skb->tc_index of a frame from overlayd, with its destination's slot. Unlike the mark, no
 /// netfilter rule reads or writes it.
 constexpr uint32_t kDeliveryFlag = 0x8000;
+/// In the VLAN tag of a held frame that has crossed its bridge, beside its guest port's slot.
+constexpr uint32_t kBridgedFlag = 0x2000;
 /// Packets that have not left the segmenter after this time were dropped in it.
 constexpr uint64_t kSegmenterTimeoutNs = 1'000'000'000;
 /// A bridge gives frames to 01:80:c2:00:00:01-0f to the host's stack, on the port itself.
@@ -88,8 +90,8 @@ bool claim_hold(State& state, uint64_t packet_count) {
          (__sync_fetch_and_add(&state.gate, packet_count * kGateIncrement) & kGateClosed) != 0;
 }
 
-int hold_packet(__sk_buff* skb, State& state, const SteeringDevice& device) {
-  return push_vlan(skb, swap_big_endian(kEtherTypeVlan), device.slot) == 0
+int hold_packet(__sk_buff* skb, State& state, uint32_t tag) {
+  return push_vlan(skb, swap_big_endian(kEtherTypeVlan), tag) == 0
              ? redirect_packet(state.hold_queue_ifindex, 0)
              : kDrop;
 }
@@ -99,13 +101,23 @@ int return_to_device(uint32_t slot_index) {
   return slot != nullptr ? redirect_packet(slot->ifindex, BPF_F_INGRESS) : kDrop;
 }
 
-int release_packet(__sk_buff* skb) {
-  const uint32_t slot_index = skb->vlan_tci;
-  if (skb->vlan_present == 0 || pop_vlan(skb) != 0) {
+int send_to_relay(State& state, Slot& source) {
+  const uint32_t relay_ifindex = source.relay_ifindex;
+  return relay_ifindex != 0 ? redirect_packet(relay_ifindex, 0) : count_drop(state, kNoPort);
+}
+
+int release_packet(__sk_buff* skb, State& state) {
+  const uint32_t tag = skb->vlan_tci;
+  Slot* slot = find_value(slot_map, tag & kSlotMask);
+  if (slot == nullptr || skb->vlan_present == 0 || pop_vlan(skb) != 0) {
     return kDrop;
   }
+  if ((tag & kBridgedFlag) != 0 && state.owner != kOwnerKernel) {
+    return send_to_relay(state, *slot);
+  }
   skb->mark = kReleasedMark;
-  return return_to_device(slot_index);
+  return (tag & kBridgedFlag) != 0 ? redirect_packet(slot->tunnel_ifindex, 0)
+                                   : redirect_packet(slot->ifindex, BPF_F_INGRESS);
 }
 
 bool has_segmenter_mark(const __sk_buff* skb) {
@@ -187,7 +199,7 @@ int receive_from_uplink(__sk_buff* skb, State& state, const SteeringDevice& devi
   const bool is_control = load_big_endian<uint32_t>(tunnel + 12) >> 8 == kManagementVni;
   const uint32_t packet_count = skb->gso_size != 0 && skb->gso_segs != 0 ? skb->gso_segs : 1;
   if (!is_control && !consume_released_mark(skb) && claim_hold(state, packet_count)) {
-    return hold_packet(skb, state, device);
+    return hold_packet(skb, state, device.slot);
   }
   if (!is_control && state.owner == kOwnerKernel) {
     return kContinue;
@@ -200,17 +212,25 @@ int receive_from_uplink(__sk_buff* skb, State& state, const SteeringDevice& devi
   return rewrite_port(skb, state, udp_offset);
 }
 
+bool is_further_address(const SteeringDevice& device, Slot& slot, MacAddress mac) {
+  return find_value(address_map, {mac, device.vni, device.slot}) != nullptr ||
+         (slot.is_gateway != 0 && find_value(address_map, {mac, device.vni, 0}) == nullptr);
+}
+
 /// The source address is checked before the bridge learns it.
 int receive_from_guest(__sk_buff* skb, State& state, const SteeringDevice& device) {
-  if (!consume_released_mark(skb) && claim_hold(state, 1)) {
-    return hold_packet(skb, state, device);
+  // The previous classifier takes frames here. Later frames wait behind those that it has held.
+  if (!consume_released_mark(skb) && state.holds_at_guest_ports && claim_hold(state, 1)) {
+    return hold_packet(skb, state, device.slot);
   }
   Slot* slot = find_value(slot_map, device.slot);
   if (slot == nullptr) {
     return kDrop;
   }
   const Addresses addresses = load_addresses(skb);
-  const bool is_own_address = addresses.source == slot->mac && addresses.source != 0;
+  const MacAddress mac = slot->mac;
+  const bool is_own_address =
+      mac != 0 && (addresses.source == mac || is_further_address(device, *slot, addresses.source));
   if (!is_own_address) {
     slot->claimed_mac = addresses.source;
   } else if (slot->is_confirmed == 0 || slot->location == kArriving) {
@@ -222,13 +242,13 @@ int receive_from_guest(__sk_buff* skb, State& state, const SteeringDevice& devic
     return kContinue;
   }
   if (!is_own_address) {
-    return count_drop(state, slot->mac == 0 ? kNoPort : kSpoofedSource);
+    return count_drop(state, mac == 0 ? kNoPort : kSpoofedSource);
   }
   return is_link_local_group(addresses.destination) ? kDrop : kContinue;
 }
 
 bool is_resident(uint32_t vni, MacAddress mac) {
-  const uint32_t* slot_index = find_value(address_map, {mac, vni});
+  const uint32_t* slot_index = find_value(address_map, {mac, vni, 0});
   Slot* slot = slot_index != nullptr ? find_value(slot_map, *slot_index) : nullptr;
   return slot != nullptr && slot->location == kResident;
 }
@@ -250,18 +270,18 @@ int receive_from_relay(__sk_buff* skb, State& state, const SteeringDevice& devic
   return redirect_packet(device.tunnel_ifindex, BPF_F_INGRESS);
 }
 
-int send_to_tunnel(State& state, const SteeringDevice* origin) {
-  if (state.owner == kOwnerKernel) {
-    return kContinue;
-  }
+/// The hold is here, after any shaper that has delayed the frame.
+int send_to_tunnel(__sk_buff* skb, State& state, const SteeringDevice* origin) {
   Slot* source = origin != nullptr && origin->role == kRoleGuest
                      ? find_value(slot_map, origin->slot)
                      : nullptr;
-  if (source == nullptr) {
-    return kDrop;
+  if (source != nullptr && !state.holds_at_guest_ports && claim_hold(state, 1)) {
+    return hold_packet(skb, state, origin->slot | kBridgedFlag);
   }
-  const uint32_t relay_ifindex = source->relay_ifindex;
-  return relay_ifindex != 0 ? redirect_packet(relay_ifindex, 0) : count_drop(state, kNoPort);
+  if (consume_released_mark(skb) || state.owner == kOwnerKernel) {
+    return kContinue;
+  }
+  return source != nullptr ? send_to_relay(state, *source) : kDrop;
 }
 
 int send_to_guest(__sk_buff* skb, State& state, const SteeringDevice& device,
@@ -308,7 +328,7 @@ extern "C" [[gnu::section("tc")]] int overlay_ingress(__sk_buff* skb) {
     case kRoleBridge:
       return state->owner == kOwnerKernel ? kContinue : kDrop;
     case kRoleHoldQueue:
-      return release_packet(skb);
+      return release_packet(skb, *state);
     case kRoleSegmenter:
       return has_segmenter_mark(skb) ? return_to_device(skb->mark & kSlotMask) : kDrop;
     default:
@@ -329,7 +349,7 @@ extern "C" [[gnu::section("tc")]] int overlay_egress(__sk_buff* skb) {
   }
   switch (device->role) {
     case kRoleTunnel:
-      return send_to_tunnel(*state, origin);
+      return send_to_tunnel(skb, *state, origin);
     case kRoleGuest:
       return send_to_guest(skb, *state, *device, origin);
     default:

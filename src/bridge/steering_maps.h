@@ -71,6 +71,10 @@ struct SteeringSlot {
   /// 0 in a free slot.
   uint32_t ifindex;
   uint32_t relay_ifindex;
+  /// The VXLAN device of the port's bridge.
+  uint32_t tunnel_ifindex;
+  /// The guest may send from any address that no VM of its network has.
+  uint32_t is_gateway;
   GuestLocation location;
   /// The guest has sent a frame from `mac`.
   uint32_t is_confirmed;
@@ -78,10 +82,12 @@ struct SteeringSlot {
   uint64_t denied_sources[(kSlotCount + 63) / 64];
 };
 
-/// The key of an address from which a guest port may send. The value is the port's slot.
+/// With `slot` 0, the key of an address that a VM has. Its value is the slot of the port whose
+/// primary address it is, or 0. With a port's slot, the key of a further address of that port.
 struct AddressKey {
   uint64_t mac;
-  uint64_t vni;
+  uint32_t vni;
+  uint32_t slot;
 
   // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads a defaulted comparison.
   auto operator<=>(const AddressKey&) const = default;
@@ -112,6 +118,8 @@ struct SteeringState {
   uint16_t receive_port;
   /// A HookType.
   uint8_t hook_type;
+  /// During the change from kOwnerPreviousClassifier.
+  bool holds_at_guest_ports;
   /// A hand-back is detaching the classifier, so overlayd must not attach it.
   bool is_being_removed;
 };

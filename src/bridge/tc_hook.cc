@@ -80,7 +80,7 @@ FileDescriptor find_program(int ifindex, const ProgramSite& site) {
 }
 
 void attach_program(int program, int ifindex, const ProgramSite& site, HookType type) {
-  if (const FileDescriptor present = find_program(ifindex, site)) {
+  while (const FileDescriptor present = find_program(ifindex, site)) {
     if (get_program_info(present.get()).id == get_program_info(program).id) {
       return;
     }
@@ -88,8 +88,11 @@ void attach_program(int program, int ifindex, const ProgramSite& site, HookType 
   }
   const std::string operation = fmt::format("attach the classifier to device {}", ifindex);
   if (type == HookType::kTcx) {
-    check_system_call(bpf_prog_attach(program, ifindex, get_tcx_type(site), kAttachBefore),
-                      operation + " (before Linux 6.6, pass --clsact)");
+    // overlayd and overlay-adopt can attach an uplink at the same time.
+    if (const int result = bpf_prog_attach(program, ifindex, get_tcx_type(site), kAttachBefore);
+        result != -EEXIST) {
+      check_system_call(result, operation + " (before Linux 6.6, pass --clsact)");
+    }
     return;
   }
   bpf_tc_hook clsact_hook = make_clsact_hook(ifindex, site);

@@ -20,6 +20,16 @@ bridge::GuestLocation get_location(const schema::Vm& vm, wire::Ipv4Address addre
   return vm.next_host_address() == address ? bridge::kArriving : bridge::kAway;
 }
 
+std::vector<uint64_t> list_macs(const TableSet& tables, uint32_t vni) {
+  std::vector<uint64_t> macs;
+  const auto& vms = tables.get_vms();
+  for (auto vm = vms.lower_bound({vni, 0}); vm != vms.end() && vm->first.first == vni; ++vm) {
+    macs.push_back(vm->second.mac());
+    macs.insert(macs.end(), vm->second.extra_macs().begin(), vm->second.extra_macs().end());
+  }
+  return macs;
+}
+
 }  // namespace
 
 AdoptedPorts::Classifier::Classifier(bridge::Steering steering, AdoptedPorts& owner)
@@ -99,7 +109,12 @@ bridge::AdoptedNetworks AdoptedPorts::collect_networks() const {
     adopted->second.vms_by_mac[key.mac] = {
         .interface = vm->second.interface(),
         .location = get_location(vm->second, config_.uplink.address),
-        .tags = {vm->second.tags().begin(), vm->second.tags().end()}};
+        .tags = {vm->second.tags().begin(), vm->second.tags().end()},
+        .extra_macs = {vm->second.extra_macs().begin(), vm->second.extra_macs().end()},
+        .is_gateway = vm->second.is_gateway()};
+    if (vm->second.is_gateway()) {
+      adopted->second.listed_macs = list_macs(tables, key.vni);
+    }
   }
   return networks;
 }

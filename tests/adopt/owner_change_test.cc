@@ -185,6 +185,49 @@ TEST_P(OwnerChangeTest, TakeOverSplitsEachDirectionAtOnePacket) {
   expect_split(sent, guest_, socket_);
 }
 
+TEST_P(OwnerChangeTest, FramesThatLeaveAShaperDuringTheHoldAreHeld) {
+  run_shell(R"(
+    ip link add shaper up type ifb
+    tc qdisc add dev shaper root tbf rate 100kbit burst 100 limit 100000
+    tc qdisc replace dev guest clsact
+    tc filter add dev guest ingress pref 9 u32 match u8 0 0 action mirred egress redirect dev shaper)");
+  Sequences sent(50);
+  std::iota(sent.begin(), sent.end(), 0);
+  for (const uint32_t sequence : sent) {
+    write_frame(guest_, make_payload(sequence).add_ethernet(kRemoteMac, kGuestMac).build());
+  }
+  Gate gate(netlink_, steering_);
+  gate.close_gate();
+  gate.extend_deadline(60s);
+  std::this_thread::sleep_for(1ms);
+  Sequences received = read_sequences(uplink_);
+  run_shell("until tc -s qdisc show dev shaper | grep -q 'backlog 0b'; do sleep 0.05; done");
+  EXPECT_THAT(read_sequences(uplink_), IsEmpty());
+  steering_.set_owner(kOwnerDaemon);
+  gate.release_packets();
+  std::ranges::copy(read_sequences(relay_), std::back_inserter(received));
+  EXPECT_EQ(received, sent);
+}
+
+TEST_P(OwnerChangeTest, GuestSendsOnlyFromItsListedAddressesAndAGatewayFromUnlistedOnes) {
+  constexpr uint64_t kVirtualMac = 0x00005E000107;
+  constexpr uint64_t kUnlistedMac = 0x020000000077;
+  steering_.set_owner(kOwnerDaemon);
+  const auto list_passed_sources = [&](const AdoptedVm& vm) {
+    AdoptedNetworks networks;
+    networks[7] = {.vms_by_mac = {{kGuestMac, vm}}, .listed_macs = {kRemoteMac, kVirtualMac}};
+    PortBinder(netlink_, steering_).bind_ports(netlink_.list_links(), networks);
+    uint32_t index = 0;
+    for (const uint64_t source : {kGuestMac, kVirtualMac, kUnlistedMac, kRemoteMac}) {
+      write_frame(guest_, make_payload(index++).add_ethernet(wire::kBroadcastMac, source).build());
+    }
+    return read_sequences(relay_);
+  };
+  EXPECT_EQ(list_passed_sources({.extra_macs = {kVirtualMac}}), (Sequences{0, 1}));
+  EXPECT_EQ(list_passed_sources({.is_gateway = true}), (Sequences{0, 2}));
+  EXPECT_EQ(list_passed_sources({}), Sequences{0});
+}
+
 TEST_P(OwnerChangeTest, HandBackSplitsEachDirectionAtOnePacket) {
   steering_.set_owner(kOwnerDaemon);
   const Sequences sent = run_under_traffic([&] { run_change(kOwnerKernel, [] { return true; }); });

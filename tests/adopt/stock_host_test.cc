@@ -114,6 +114,20 @@ TEST_F(StockHostTest, ImportNeedsOneMacAddressOnEachPort) {
               ThrowsMessage<std::runtime_error>(HasSubstr("2 MAC addresses on port vnet0")));
 }
 
+TEST_F(StockHostTest, ImportListsTheFurtherAddressesOfAPortAndTakeOverAcceptsThem) {
+  run_shell(R"(
+    ip link set vnet0 address fe:00:00:00:00:01
+    bridge fdb add 00:00:5e:00:01:07 dev vnet0 master static)");
+  schema::InventorySpec spec;
+  import_host({.host_name = "local"}, netlink_.list_links(), read_networks(), spec);
+  EXPECT_EQ(spec.vms(0).vm().mac(), 0x020000000001);
+  EXPECT_THAT(spec.vms(0).vm().extra_macs(), ElementsAre(0x00005e000107));
+  EXPECT_THAT(
+      list_take_over_problems(
+          {netlink_, build_host_view(spec, "local"), netlink_.list_links(), 1600}, read_networks()),
+      IsEmpty());
+}
+
 TEST_F(StockHostTest, MetadataDeviceIsRefused) {
   run_shell("ip link add shared type vxlan external dstport 4789");
   EXPECT_THAT([&] { read_networks(); },

@@ -22,7 +22,7 @@ function(add_scenario_test name)
 endfunction()
 
 foreach(name demo faults upgrade adopt adopt-two-hosts control-faults restore-barriers tenants vlan-ecn
-    evacuate dead-paths)
+    evacuate dead-paths adopted-tenants)
   add_scenario_test(${name})
 endforeach()
 foreach(name host-faults downgrade underlay-faults mtu forgery random-faults size-faults move-faults

@@ -49,8 +49,9 @@ class GuestDevices:
         commands.append(f"link set {interface} mtu {PORT_MTU} txqueuelen 10000 up")
         if is_stock:
             vni = self._inventory.networks[vm.network].vni
+            # The address is the one that libvirt gives a port.
             commands += [*self._list_bridge_commands(vm.host, vni),
-                         f"link set {interface} master br{vni}"]
+                         f"link set {interface} address fe{vm.mac[2:]} master br{vni}"]
         elif vm.guest == "namespace":
             # The TAP device stays in the host's namespace, where a restarted overlayd looks for it.
             commands.append(f"link add link {interface} {guest_device} type macvlan mode private")
