@@ -32,6 +32,9 @@ void merge_peer_summary(schema::PeerReport& total, const schema::PeerReport& par
   total.set_address(part.address());
   total.set_active_formats(total.active_formats() | part.active_formats());
   total.set_is_fallback(total.is_fallback() || part.is_fallback());
+  total.set_is_unreachable(total.is_unreachable() || part.is_unreachable());
+  total.set_answering_formats(total.answering_formats() | part.answering_formats());
+  total.mutable_bad_paths()->MergeFrom(part.bad_paths());
   if (part.min_path_mtu() != 0 &&
       (total.min_path_mtu() == 0 || part.min_path_mtu() < total.min_path_mtu())) {
     total.set_min_path_mtu(part.min_path_mtu());

@@ -182,7 +182,6 @@ void HeaderLog::abandon_audit(HeaderRecordPool& pool, protocol::Time now,
   audit_->unknown_until = protocol::kNever;
   audit_->digest = audit_->measurement.digest;
   finish_audit(pool, now, on_loss);
-  is_aligned_ = empty();
 }
 
 void HeaderLog::finish_audit(HeaderRecordPool& pool, protocol::Time now,
@@ -202,7 +201,8 @@ void HeaderLog::finish_audit(HeaderRecordPool& pool, protocol::Time now,
     }
   }
   free_before(pool, end, audit->digest);
-  is_aligned_ = true;
+  // After a gap in the receipts, the audit may have passed those of the remaining frames.
+  is_aligned_ = empty() || audit->unknown_until != protocol::kNever;
   min_request_time_ = now;
 }
 

@@ -159,7 +159,10 @@ void Peer::send_request(const wire::ControlMessage& request) {
   if (message.type != MessageType::kMarker) {
     context_.budget.on_request_sent(context_.now);
   }
-  transmitter_.add_control_message(address_, message.lane, message.format, message);
+  // A fence for a whole format is the only request that cannot travel in the format that it names.
+  const wire::Format via =
+      message.type == MessageType::kFenceRequest ? session_.get_target() : message.format;
+  transmitter_.add_control_message(address_, message.lane, via, message);
 }
 
 void Peer::send_message(MessageType type, std::vector<uint8_t> payload, Time request_time,
@@ -200,6 +203,8 @@ void Peer::on_reply(const wire::ControlMessage& reply) {
     on_marker_reply(reply, status);
   } else if (reply.type == MessageType::kReceiptReply) {
     large_frames_.on_receipt_reply(reply);
+  } else if (reply.type == MessageType::kFenceReply) {
+    context_.counters[kFences] += session_.on_format_fence_reply(reply) ? 1 : 0;
   } else if (reply.type == protocol::kPathFenceReply) {
     on_path_fence_reply(reply, status);
   } else if (reply.type == protocol::kEpochFenceReply) {
@@ -219,6 +224,7 @@ void Peer::on_reply(const wire::ControlMessage& reply) {
 
 void Peer::on_marker_reply(const wire::ControlMessage& reply, const paths::Status& status) {
   session_.on_reply(reply, status.is_overloaded(), context_.now);
+  lanes_.collect_send_times();
   const PathId path = protocol::make_path_id(reply.format, reply.lane);
   const Path::RoundResult result =
       lanes_.get_path(path).on_marker_reply(reply, protocol::has_path(status.fenced_paths(), path),
@@ -234,7 +240,7 @@ void Peer::on_uplink_error(const UplinkError& error,
     if (large_frames_.on_too_big_hint(protocol::make_path_id(error.format, error.lane))) {
       schedule_now();
     }
-  } else if (request && request->type == MessageType::kLeaseRequest) {
+  } else if (request && (request->type == MessageType::kLeaseRequest || session_.is_stock())) {
     session_.on_port_unreachable(*request, context_.now);
     schedule_now();
   } else if (session_.request_heartbeat(error.format, context_.now)) {

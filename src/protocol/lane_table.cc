@@ -385,8 +385,14 @@ Time LaneTable::send_fence_request(const PathDemands& demands, const PathEnviron
 
 void LaneTable::apply_fenced_paths(PathSet paths, Time request_time, const PeerSession& session,
                                    Time now) {
-  visit_paths(paths,
-              [&](PathId path) { paths_[path].on_fence_reported(request_time, session, now); });
+  visit_paths(paths, [&](PathId path) {
+    if (!earlier_epoch_.is_recordable()) {
+      // This may be another fence than the known one, so a marker in flight may have preceded it.
+      paths_[path].on_fence_granted(request_time, now);
+    } else {
+      paths_[path].on_fence_reported(request_time, session, now);
+    }
+  });
 }
 
 void LaneTable::on_lease_reply(const wire::ControlMessage& reply, const paths::Status& status,
@@ -420,8 +426,8 @@ void LaneTable::on_path_fence_reply(const wire::ControlMessage& reply, const pat
     }
     Path& path = paths_[frame.path()];
     const Time drained_until = path.get_drained_until(session);
-    if (path.is_fence_requested() && request_time >= path.get_last_sent() &&
-        path.on_fence_granted(request_time, now)) {
+    if (path.is_fence_requested() && request_time >= path.get_last_sent()) {
+      path.on_fence_granted(request_time, now);
       on_fence(frame, drained_until);
     }
   }

@@ -70,6 +70,9 @@ class LaneTable {
   Fit check_size(size_t lane, size_t outer_size, Time enqueued_at, uint16_t link_mtu, Time now);
   void on_sent(size_t lane, Time now) { lanes_[lane].on_sent(now); }
 
+  /// Copies the lanes' send times to their paths. The fast path stamps only the lanes.
+  void collect_send_times();
+
   /// Moves each lane toward its best path. Call before frames are released.
   Changes select_paths(const PeerSession& session, const LaneDemand& demand, Time now);
   /// True if check_size() has found a reason to call select_paths() again.
@@ -100,8 +103,6 @@ class LaneTable {
 
   void load_record();
   void write_record();
-  /// Copies the lanes' send times to their paths. The fast path stamps only the lanes.
-  void collect_send_times();
   void inherit_paths(PathSet paths, Time time);
   bool is_drained(const Lane& lane, const PeerSession& session) const;
   PathId select_path(size_t lane, const PeerSession& session) const;

@@ -74,6 +74,7 @@ bool Path::update_health(const PeerSession& session, Time now) {
 
 Time Path::request_silence_proof(PeerSession& session, Time now) const {
   const Time silent_at = last_sent_ + kSilenceDuration;
+  session.request_format_fence(get_format(id_), now);
   if (now >= silent_at) {
     session.request_reply();
   }
@@ -131,7 +132,10 @@ Time Path::send_markers(const PathDemand& demand, const PathEnvironment& environ
       if (health_ < Health::kDead) {
         // The reply tells whether the peer is there, and whether frames still arrive.
         const wire::Format format = get_format(id_);
-        session.request_heartbeat(session.can_send(format, now) ? format : session.get_target(),
+        session.request_heartbeat(session.can_send(format, now) ||
+                                          (!session.can_fence() && !session.is_unreachable(format))
+                                      ? format
+                                      : session.get_target(),
                                   now);
       }
       send_round(demand, environment);
@@ -258,20 +262,21 @@ void Path::on_fence_refused(Time request_time, Time now) {
 }
 
 void Path::on_fence_reported(Time request_time, const PeerSession& session, Time now) {
-  if (fence_ == Fence::kNone || (fence_ == Fence::kRequested && is_drained(session))) {
-    on_fence_granted(request_time, now);
+  // An outdated report costs one marker. A marker that is newer than the request does not disprove
+  // it, because it may have passed before the fence was set.
+  if (is_drained(session) || (!has_own_frames_ && request_time >= last_sent_)) {
+    if (fence_ != Fence::kGranted) {
+      on_fence_granted(request_time, now);
+    }
+  } else if (fence_ != Fence::kRequested) {
+    on_fence_requested(now);
   }
 }
 
-bool Path::on_fence_granted(Time request_time, Time now) {
-  // A marker that passed an open path after the request may have lifted the fence.
-  if (fence_ == Fence::kGranted || request_time < marked_until_) {
-    return false;
-  }
+void Path::on_fence_granted(Time request_time, Time now) {
   fence_ = Fence::kGranted;
   fence_time_ = now;
   advance_time(fenced_until_, request_time);
-  return true;
 }
 
 bool Path::has_state() const {

@@ -101,10 +101,9 @@ class Path {
   void on_fence_requested(Time now);
   void on_fence_refused(Time request_time, Time now);
   /// A reply to a request sent at `request_time` lists the path as fenced. Only the reply to a
-  /// fence request tells which frames were lost, so a pending one is waited for.
+  /// fence request tells which frames were lost, so one is sent if there may be any.
   void on_fence_reported(Time request_time, const PeerSession& session, Time now);
-  /// Returns false if the reply is outdated.
-  bool on_fence_granted(Time request_time, Time now);
+  void on_fence_granted(Time request_time, Time now);
 
   /// False if restoring the path would change nothing.
   bool has_state() const;

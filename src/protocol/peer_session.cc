@@ -226,6 +226,46 @@ Time PeerSession::get_renewal_time(Format format) const {
   return std::min(expires_at, tested_at + kMaxHeartbeatInterval);
 }
 
+void PeerSession::request_format_fence(Format format, Time now) {
+  if (!format_fence_ && !is_stock_ && is_unreachable(format) && get_candidate() != format &&
+      sweep_cookie_.incarnation != 0) {
+    // The peer will discard frames in this format, so none may be sent without a new grant.
+    revoke_grants(format, now);
+    format_fence_ = {format, now, std::exchange(sweep_cookie_, {})};
+  }
+}
+
+Time PeerSession::send_format_fence_request(Time now, RequestSink& sink) {
+  if (format_fence_ && now - format_fence_->requested_at > kSilenceDuration) {
+    format_fence_.reset();
+  }
+  if (!format_fence_) {
+    return kNever;
+  }
+  FormatFence& fence = *format_fence_;
+  if (now >= fence.retry_at) {
+    wire::ControlMessage request = make_request(
+        wire::MessageType::kFenceRequest, fence.format,
+        (monitors_[target_].get_answered_port() + fence.attempt_count) % wire::kLaneCount,
+        fence.requested_at, fence.attempt_count);
+    request.cookie = fence.cookie;
+    sink.send_request(request);
+    fence.retry_at = now + round_trip_.get_timeout(fence.attempt_count++, now);
+  }
+  return fence.retry_at;
+}
+
+bool PeerSession::on_format_fence_reply(const wire::ControlMessage& reply) {
+  if (!format_fence_ || format_fence_->format != reply.format ||
+      get_request_time(reply) != format_fence_->requested_at) {
+    return false;
+  }
+  format_fence_.reset();
+  advance_time(leases_[reply.format].drained_until,
+               reply.is_granted ? get_request_time(reply) : kDistantPast);
+  return reply.is_granted;
+}
+
 void PeerSession::retain_leases(wire::FormatSet used_formats) {
   for (Format format : kFormats) {
     if (!wire::has_format(get_allowed_formats() | used_formats, format)) {
@@ -251,7 +291,7 @@ Time PeerSession::send_requests(Time now, bool is_active, bool has_held_frames, 
       }
     }
   }
-  Time deadline = kNever;
+  Time deadline = send_format_fence_request(now, sink);
   for (Format format : kFormats) {
     if (monitors_[format].is_request_due(now)) {
       send_lease_request(format, now, sink);
@@ -271,11 +311,13 @@ void PeerSession::send_lease_request(Format format, Time now, RequestSink& sink)
   Duration timeout = round_trip_.get_timeout(miss_count, now);
   if (!monitor.is_unreachable() && is_in_doubt(format) &&
       is_answered_elsewhere(format, now - kLeaseDuration)) {
+    sweep_cookie_ = monitor.get_swept_since() == kNever ? cookie_ : sweep_cookie_;
     monitor.start_sweep(now);
-    if (now - monitor.get_swept_since() < 4 * kMinSweepTimeout) {
-      timeout = round_trip_.get_timeout(0, now);
-    }
-    timeout = std::max(timeout, kMinSweepTimeout);
+    // The other format has just answered, which says more than the estimate from past delays.
+    const Duration sweep_timeout = std::max(kMinSweepTimeout, 2 * round_trip_.get_latest());
+    timeout = now - monitor.get_swept_since() < 4 * sweep_timeout
+                  ? sweep_timeout
+                  : std::max(timeout, sweep_timeout);
     for (uint8_t port_index = 0; port_index < wire::kLaneCount; ++port_index) {
       sink.send_request(make_request(kType, format, port_index, now, port_index % 4));
     }
@@ -423,6 +465,14 @@ void PeerSession::on_stock_evidence(Time request_time) {
 
 void PeerSession::on_port_unreachable(const wire::ControlMessage& request, Time now) {
   const Time request_time = get_request_time(request);
+  if (request.type != wire::MessageType::kLeaseRequest) {
+    // A stock host whose agent has gone has no process that could deliver the new format.
+    Lease& lease = leases_[request.format];
+    if (is_stock_ && request.format != kOldFormat && request_time > lease.last_sent) {
+      advance_time(lease.drained_until, request_time);
+    }
+    return;
+  }
   if (may_be_stock() && request.format == kNewFormat) {
     on_stock_evidence(request_time);
     return;

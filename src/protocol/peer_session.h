@@ -3,6 +3,7 @@
 #include <array>
 #include <optional>
 
+#include "protocol/format_fence.h"
 #include "protocol/format_monitor.h"
 #include "protocol/lease.h"
 #include "protocol/request_sink.h"
@@ -64,6 +65,10 @@ class PeerSession {
   void expire_request(Time now) { monitors_[target_].set_retry_time(now); }
   /// Voids the grants for the requests up to `time`. Returns true if that ended a lease.
   bool revoke_grants(wire::Format format, Time time);
+  /// Toward release 0.2.0: asks for a fence of `format` if that is unreachable and another is not.
+  void request_format_fence(wire::Format format, Time now);
+  /// Returns true if it was granted.
+  bool on_format_fence_reply(const wire::ControlMessage& reply);
   /// Gives up leases that the policy no longer allows and that no lane uses.
   void retain_leases(wire::FormatSet used_formats);
 
@@ -130,6 +135,7 @@ class PeerSession {
   Time get_cross_check_time(wire::Format format) const;
   void request_cross_check(wire::Format format, Time now);
   void send_lease_request(wire::Format format, Time now, RequestSink& sink);
+  Time send_format_fence_request(Time now, RequestSink& sink);
   void on_stock_evidence(Time request_time);
   void grant_stock_lease(Time granted_at, Time expires_at);
 
@@ -139,6 +145,9 @@ class PeerSession {
   SendPolicy policy_;
   RoundTripEstimator round_trip_;
   wire::Cookie cookie_;
+  /// The cookie from before the last sweep.
+  wire::Cookie sweep_cookie_;
+  std::optional<FormatFence> format_fence_;
   std::pair<wire::Cookie, Time> first_cookie_;
   Time newest_reply_ = kDistantPast;
   Time newest_lease_reply_ = kDistantPast;

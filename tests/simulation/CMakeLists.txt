@@ -21,6 +21,8 @@ endfunction()
 add_simulation_test(seeds --count 800)
 add_simulation_test(moves --count 600 --faults stage,move,stall,delay,mtu)
 add_simulation_test(filters --count 400 --faults stage,filter,busy-filter,delay,kill,pause,partition)
+add_simulation_test(paths --count 400
+  --faults stage,black-hole,slow-port,mtu,delay,worker-change,handover)
 add_simulation_test(determinism --count 40 --check-determinism)
 
 # Each test stops at the first seed that breaks the promise, and fails if none does.
@@ -38,6 +40,6 @@ add_safeguard_test(close-delay "P1 format mismatch")
 add_safeguard_test(rollback-barrier "P4 rollback barrier")
 add_safeguard_test(lease-from-request "P1 format mismatch" --faults stage,unread-grant)
 add_safeguard_test(cross-check "P1 late fallback" --faults stage,busy-filter,delay,pause)
-add_safeguard_test(epoch-fence "P3 reordered" --faults stage,power-loss,delay,restart-in-flight)
+add_safeguard_test(epoch-fence "P3 reordered" --faults stage,worker-change)
 add_safeguard_test(fence-record "P6 duplicated" --faults stage,forgotten-fence)
 add_safeguard_test(take-over-order "P3 reordered" --faults adopt-beside-pause)

@@ -332,6 +332,31 @@ void restart_in_other_stage(World& world) {
   });
 }
 
+/// A busy sender restarts with another worker count while its frames are in flight.
+void restart_with_other_workers(World& world) {
+  Random& random = world.scheduler.random;
+  const std::pair<int, int> pair = draw_pair(world);
+  // Only time can drain the paths to a stock host.
+  if (world.fleet.hosts[0].starts_unmanaged) {
+    return;
+  }
+  delay_routes(world, pair);
+  world.scheduler.run_after(random.draw_duration(100us, 20ms), [&world, index = pair.first] {
+    Host& host = *world.hosts[index];
+    if (!host.has_process()) {
+      return;
+    }
+    if (world.scheduler.random.draw_chance(0.3)) {
+      host.lose_power();
+      world.history.hosts[index].last_reboot_time = world.scheduler.now();
+    } else {
+      host.kill_process();
+    }
+    host.change_worker_count();
+    host.start_process(wire::kAllFormats);
+  });
+}
+
 void lose_all_control_packets(World& world) {
   change_temporarily(world, draw_fault_duration(world), [&world](int step) {
     world.scheduler.trace("control loss everywhere: {:+}", step);
@@ -508,6 +533,7 @@ constexpr Fault kFaults[] = {
     {"pause", pause_host},
     {"unread-grant", pause_before_grant},
     {"restart-in-flight", restart_in_other_stage},
+    {"worker-change", restart_with_other_workers},
     {"handover", hand_over_busy_host},
     {"partition", partition_pair},
     {"filter", filter_port},

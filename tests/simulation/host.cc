@@ -133,6 +133,16 @@ void Host::lose_power() {
   runtime_record_ = std::make_shared<protocol::RuntimeRecord>();
 }
 
+void Host::change_worker_count() {
+  if (sockets_.size() == 1) {
+    sockets_.push_back(std::make_unique<Sockets>(world_, index_, 1));
+  } else {
+    sockets_.pop_back();
+  }
+  world_.fleet.hosts[index_].worker_count = sockets_.size();
+  world_.scheduler.trace("h{} gets {} workers", index_, sockets_.size());
+}
+
 void Host::revert_disk() {
   if (!disk_history_.empty()) {
     disk_history_.resize(world_.scheduler.random.draw_integer(1, disk_history_.size()));

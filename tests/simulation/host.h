@@ -21,6 +21,8 @@ class Host {
   void kill_process();
   /// Also resets the clock and the runtime directory.
   void lose_power();
+  /// While no process runs: gives the next one the other worker count, and so other ports.
+  void change_worker_count();
   void erase_disk() { disk_history_.clear(); }
   /// Rolls the disk back to a random earlier save.
   void revert_disk();
