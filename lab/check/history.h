@@ -92,6 +92,10 @@ struct HostHistory {
   /// The targets of the operator's commands.
   std::vector<Period<Stage>> targets = {{{}, kLegacy}};
   Nanoseconds eviction_time = kNever;
+  /// From then on a stock host keeps VXLAN, and takes part in no barrier.
+  Nanoseconds exemption_time = kNever;
+
+  Nanoseconds get_rollout_exit_time() const { return std::min(eviction_time, exemption_time); }
 
   /// The last sample up to `time`, or one at `legacy`.
   StageSample get_sample(Nanoseconds time) const;

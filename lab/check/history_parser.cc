@@ -207,6 +207,8 @@ class HistoryBuilder {
       get_host().stack_packet_count += record.at("packet_count").get<uint64_t>();
     } else if (type == "host_evicted") {
       get_host().eviction_time = time;
+    } else if (type == "host_exempted") {
+      get_host().exemption_time = std::min(get_host().exemption_time, time);
     } else {
       return false;
     }

@@ -101,7 +101,7 @@ std::vector<std::string> find_void_reasons(const Run& run, const Accounting& acc
 Stage get_final_stage(const History& history) {
   Stage stage = kContracted;
   for (const HostHistory& host : history.hosts) {
-    if (host.eviction_time == kNever) {
+    if (host.get_rollout_exit_time() == kNever) {
       stage = std::min(stage, host.samples.empty() ? kLegacy : host.samples.back().confirmed);
     }
   }

@@ -70,7 +70,7 @@ class StageChecker {
   bool is_member(uint32_t host, const Interval& interval) const {
     const HostHistory& history = hosts_[host];
     const bool has_sample = !history.samples.empty() && history.samples[0].time <= interval.start;
-    return history.eviction_time > interval.end &&
+    return history.get_rollout_exit_time() > interval.end &&
            (has_sample || (run_.history.find_outage(host, interval) == nullptr &&
                            run_.history.may_run(host, interval, [](Build build) {
                              return build == Build::kStock;
@@ -175,8 +175,8 @@ class StageChecker {
     const auto after = std::ranges::partition_point(
         samples, [&](const DiskSample& sample) { return sample.interval.start < interval.end; });
     if (before == samples.begin() || after == samples.end() ||
-        hosts_[host].eviction_time <= interval.end || std::prev(before)->epoch != after->epoch ||
-        std::prev(before)->stage != after->stage) {
+        hosts_[host].get_rollout_exit_time() <= interval.end ||
+        std::prev(before)->epoch != after->epoch || std::prev(before)->stage != after->stage) {
       return std::nullopt;
     }
     return after->stage;
@@ -194,7 +194,7 @@ class StageChecker {
           sample.stage == kLegacy &&
           run_.history.may_run(host, {last_above_legacy, sample.interval.end},
                                [](Build build) { return !has_format(build, kGeneve); });
-      if (has_lost_geneve || hosts_[host].eviction_time <= sample.interval.end) {
+      if (has_lost_geneve || hosts_[host].get_rollout_exit_time() <= sample.interval.end) {
         continue;
       }
       for (uint32_t other = 0; other < hosts_.size() && reported_epoch != sample.epoch; ++other) {

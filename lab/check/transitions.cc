@@ -10,7 +10,7 @@ Json measure_confirmation(const Run& run, const StageCommand& command, Nanosecon
   Nanoseconds latest = command.time;
   for (uint32_t host = 0; host < command.hosts.size(); ++host) {
     const HostHistory& history = run.history.hosts[host];
-    if (!command.hosts[host] || history.eviction_time < end) {
+    if (!command.hosts[host] || history.get_rollout_exit_time() < end) {
       continue;
     }
     std::optional<Nanoseconds> time;

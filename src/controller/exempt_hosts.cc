@@ -3,15 +3,16 @@
 #include <fmt/format.h>
 
 #include "inventory/validation.h"
+#include "wire/capability.h"
 
 namespace overlay::controller {
 namespace {
 
 /// Empty if the build can exchange frames with `exempt_name` at every stage.
 std::string describe_conflict(const std::string& name, wire::FormatSet build_formats,
-                              bool supports_exempt_hosts, const std::string& exempt_name) {
+                              wire::CapabilitySet capabilities, const std::string& exempt_name) {
   const bool has_old_format = wire::has_format(build_formats, wire::kOldFormat);
-  if (has_old_format && supports_exempt_hosts) {
+  if (has_old_format && wire::has_capability(capabilities, wire::Capability::kExemptHosts)) {
     return {};
   }
   return fmt::format(
@@ -33,7 +34,7 @@ void check_members(const FleetState& state, const inventory::AddressSet& members
     if (const auto process = state.processes.find(name); process != state.processes.end()) {
       const std::string conflict =
           describe_conflict(name, state.rollout.hosts.at(name).build_formats,
-                            process->second.supports_exempt_hosts(), exempt_name);
+                            process->second.capabilities(), exempt_name);
       if (!conflict.empty()) {
         throw inventory::RequestError(inventory::RequestError::kRefused, conflict, "host " + name);
       }
@@ -91,9 +92,8 @@ grpc::Status check_exempt_peers(const FleetState& state, const schema::Hello& he
   const inventory::HostEntry& host = *state.inventory.find_host(hello.host_name());
   for (const uint32_t address : state.inventory.get_exempt_addresses()) {
     const inventory::HostEntry& exempt = *state.inventory.find_host(address);
-    const std::string conflict =
-        describe_conflict(hello.host_name(), hello.build_formats(), hello.supports_exempt_hosts(),
-                          exempt.host.name());
+    const std::string conflict = describe_conflict(hello.host_name(), hello.build_formats(),
+                                                   hello.capabilities(), exempt.host.name());
     if (!conflict.empty() && &exempt != &host &&
         std::ranges::any_of(host.vnis, [&](uint32_t vni) { return exempt.vnis.contains(vni); })) {
       // FAILED_PRECONDITION ends overlayd. An older build with the old format keeps forwarding,

@@ -100,7 +100,6 @@ grpc::Status decide_join(const schema::Hello& hello, Decision& decision) {
   process.set_software_version(hello.software_version());
   process.set_underlay_mtu(hello.underlay_mtu());
   process.set_capabilities(hello.capabilities());
-  process.set_supports_exempt_hosts(hello.supports_exempt_hosts());
   const auto current = state.processes.find(hello.host_name());
   if (current == state.processes.end() ||
       current->second.SerializeAsString() != process.SerializeAsString()) {

@@ -175,6 +175,10 @@ schema::HostStatus Daemon::get_host_status() const {
   if (status.error().empty()) {
     status.set_error(adopted_ports_.get_error());
   }
+  if (host_.data_plane) {
+    const std::vector<std::string>& names = host_.data_plane->get_ports().get_failed_vms();
+    status.mutable_failed_vms()->Assign(names.begin(), names.end());
+  }
   return status;
 }
 
@@ -194,7 +198,9 @@ bool Daemon::has_usable_state() const {
   return state.get_tables().is_loaded() && state.get_assignment() &&
          (state.has_rejoined() ||
           (!is_absent_from_inventory_ &&
-           !find_build_conflict(config_.uplink.formats, *state.get_assignment())));
+           !find_build_conflict(config_.uplink.formats, *state.get_assignment()) &&
+           (wire::has_format(config_.uplink.formats, wire::kOldFormat) ||
+            state.get_tables().find_exempt_peer() == nullptr)));
 }
 
 bool Daemon::may_trust_tables() const {

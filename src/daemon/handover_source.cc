@@ -70,6 +70,13 @@ std::optional<HandoverSource::Refusal> HandoverSource::find_refusal(
   if (auto conflict = find_build_conflict(request.build_formats(), assignment)) {
     return Refusal{*std::move(conflict)};
   }
+  if (const schema::Host* exempt = host_.state.get_tables().find_exempt_peer();
+      exempt != nullptr &&
+      !(wire::has_format(request.build_formats(), wire::kOldFormat) &&
+        wire::has_capability(request.capabilities(), wire::Capability::kExemptHosts))) {
+    return Refusal{fmt::format("the new build cannot keep {} toward exempt host '{}'",
+                               wire::kFormatInfo[wire::kOldFormat].title, exempt->name())};
+  }
   const auto is_moving = [](const auto& entry) {
     return entry.second.next_host_address() != 0 || entry.second.previous_host_address() != 0;
   };

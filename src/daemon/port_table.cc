@@ -75,6 +75,7 @@ void PortTable::remove_port(datapath::VmKey vm) {
 std::vector<datapath::VmKey> PortTable::create_missing_ports(const TableSet& tables) {
   std::vector<datapath::VmKey> created_ports;
   std::string error;
+  failed_vms_.clear();
   for (const auto& [identifier, vm] : tables.get_vms()) {
     const datapath::VmKey key = {vm.vni(), vm.mac()};
     if (!is_local(vm) || entries_.contains(key)) {
@@ -87,6 +88,7 @@ std::vector<datapath::VmKey> PortTable::create_missing_ports(const TableSet& tab
           record_.put_entry(make_port_worker_key(vm.name()), protocol::encode_number(worker_index));
       created_ports.push_back(key);
     } catch (const std::runtime_error& cause) {
+      failed_vms_.push_back(vm.name());
       error = fmt::format("cannot create the port of VM '{}': {}", vm.name(), cause.what());
     }
   }

@@ -26,6 +26,8 @@ class PortTable {
   const std::map<datapath::VmKey, Entry>& get_entries() const { return entries_; }
   /// Why the last create_missing_ports() could not create a port. Empty if it created all.
   const std::string& get_error() const { return error_; }
+  /// The names of the VMs whose ports it could not create.
+  const std::vector<std::string>& get_failed_vms() const { return failed_vms_; }
 
   /// False once create_missing_ports() has run without an error.
   bool may_lack_ports() const { return may_lack_ports_; }
@@ -54,6 +56,7 @@ class PortTable {
   protocol::RuntimeRecord& record_;
   std::map<datapath::VmKey, Entry> entries_;
   std::string error_;
+  std::vector<std::string> failed_vms_;
   bool may_lack_ports_ = true;
 };
 

@@ -1,5 +1,7 @@
 #include "daemon/table_set.h"
 
+#include <algorithm>
+
 namespace overlay::daemon {
 
 void TableSet::apply_update(const schema::TableUpdate& update) {
@@ -46,6 +48,17 @@ schema::TableUpdate TableSet::make_snapshot() const {
     *snapshot.add_vms() = vm;
   }
   return snapshot;
+}
+
+const schema::Host* TableSet::find_exempt_peer() const {
+  for (const auto& [address, host] : hosts_) {
+    if (host.exempt() && std::ranges::any_of(vms_, [&, address = address](const auto& entry) {
+          return entry.second.host_address() == address;
+        })) {
+      return &host;
+    }
+  }
+  return nullptr;
 }
 
 }  // namespace overlay::daemon

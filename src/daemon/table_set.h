@@ -26,6 +26,8 @@ class TableSet {
     const auto entry = hosts_.find(address);
     return entry != hosts_.end() && entry->second.unmanaged();
   }
+  /// An exempt host that has a VM in one of the networks, or null.
+  const schema::Host* find_exempt_peer() const;
   const schema::WitnessList& get_witness_list() const { return witness_list_; }
 
  private:

@@ -82,8 +82,10 @@ void Engine::Implementation::check_assignment() {
       pipeline.responder.get_open_formats() | pipeline.context.policy.sent_formats;
   is_in_effect = earliest <= now && close_time == kNever &&
                  std::ranges::none_of(pipeline.tables.get_peers(), [&](const auto& entry) {
-                   return entry.second->get_session().has_disallowed_lease(now) ||
-                          (entry.second->get_unconfirmed_formats() & ~usable_formats) != 0;
+                   Peer& peer = *entry.second;
+                   return !peer.get_inbound().is_exempt() &&
+                          (peer.get_session().has_disallowed_lease(now) ||
+                           (peer.get_unconfirmed_formats() & ~usable_formats) != 0);
                  });
   assignment_check_at = is_in_effect ? kNever : std::max(earliest, now + kAssignmentCheckInterval);
 }

@@ -42,6 +42,9 @@ class InboundPeer {
   /// The peer can send only the old format, and was granted it at the contracted stage.
   bool has_exception() const { return has_exception_; }
   void grant_exception() { has_exception_ = true; }
+  /// The tables say that the peer keeps the old format for good.
+  bool is_exempt() const { return is_exempt_; }
+  void set_exempt(bool is_exempt) { is_exempt_ = is_exempt; }
 
   /// The workers that sent a request within a lease duration, with their reply paths.
   std::vector<std::pair<uint8_t, PathId>> list_recent_workers(Time now) const;
@@ -58,6 +61,7 @@ class InboundPeer {
   std::vector<InboundWorker> workers_;
   bool may_have_fences_ = false;
   bool has_exception_ = false;
+  bool is_exempt_ = false;
   RuntimeRecord* record_;
   wire::Ipv4Address address_;
 };

@@ -22,7 +22,8 @@ class Responder {
 
   bool accepts(const InboundPeer& peer, wire::Format format) const {
     return wire::has_format(open_formats_, format) ||
-           (format == wire::kVxlan && is_exception_open_ && peer.has_exception());
+           (format == wire::kOldFormat &&
+            (peer.is_exempt() || (is_exception_open_ && peer.has_exception())));
   }
   /// Formats open to any peer, or that a VXLAN-only build could reopen.
   wire::FormatSet get_open_formats() const;

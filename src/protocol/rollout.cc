@@ -262,10 +262,6 @@ JoinResult Rollout::join(const std::string& name, wire::FormatSet build_formats,
     throw RolloutError("the rollout is not finalized and the build on host '" + name + "' lacks " +
                        get_title(wire::kOldFormat) + "; run overlayd until overlayctl finalize");
   }
-  if (is_finalized && host.is_exempt) {
-    throw RolloutError("the rollout is finalized and host '" + name +
-                       "' is exempt; remove the host and add it again");
-  }
 
   JoinResult result;
   if (saved_assignment &&

@@ -36,4 +36,12 @@ inline SendPolicy make_send_policy(wire::FormatSet build_formats,
           .allows_unleased = is_joined && stage.allows_unleased};
 }
 
+/// The policy toward an exempt host. Even a disk may be trusted that a host is exempt: no host at
+/// its address can close the old format before this one has rejoined.
+inline SendPolicy make_exempt_policy(SendPolicy policy) {
+  policy.sent_formats |= policy.build_formats & wire::to_set(wire::kOldFormat);
+  policy.allows_unleased = true;
+  return policy;
+}
+
 }  // namespace overlay::protocol

@@ -13,6 +13,8 @@ enum class Capability : uint8_t {
   kRoutes = 1,
   /// Reports its inbound paths in replies, and fences them one by one.
   kPathFences = 4,
+  /// Keeps the old format toward an exempt host at every stage.
+  kExemptHosts = 8,
 };
 
 using CapabilitySet = uint32_t;

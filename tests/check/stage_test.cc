@@ -56,6 +56,17 @@ TEST_F(StagePromise, CommittedNeedsEveryHostThatIsNotEvicted) {
   EXPECT_EQ(judge(), Counts());
 }
 
+TEST_F(StagePromise, CommittedNeedsAHostUntilItIsExempt) {
+  add_fleet_status(1, "expanded");
+  add_sample(2, "h0", "switched", "switched");
+  add_sample(2, "h1", "switched", "switched");
+  add_sample(3, "h0", "committed", "switched");
+  add_record("host_exempted", 3.5, {{"host", "h2"}});
+  EXPECT_EQ(judge(), one_violation_);
+  add_record("host_exempted", 2.5, {{"host", "h2"}});
+  EXPECT_EQ(judge(), Counts());
+}
+
 TEST_F(StagePromise, RollbackWaitsForContractedHosts) {
   add_fleet_status(1, "contracted");
   add_sample(2, "h0", "switched", "contracted");

@@ -14,6 +14,7 @@ from schema import host_api_pb2, tables_pb2
 STAGES = ["legacy", "expanded", "switched", "committed", "contracted"]
 VXLAN, GENEVE = 1, 2
 ROUTES_CAPABILITY = 2
+EXEMPT_HOSTS_CAPABILITY = 256
 LANE_COUNT = 16
 INCARNATIONS = itertools.count(1)
 
@@ -49,8 +50,7 @@ class MockHost:
         # Each flag, if false, withholds one kind of progress report.
         self.confirms = self.applies = self.saves = self.settles = True
         self.is_hung = False
-        self.supports_exempt_hosts = True
-        self.capabilities = ROUTES_CAPABILITY
+        self.capabilities = ROUTES_CAPABILITY | EXEMPT_HOSTS_CAPABILITY
         # The formats in which a probe toward each address goes unanswered.
         self.blocked_formats = {}
         self.answer_command = self.answer_probe
@@ -140,8 +140,7 @@ class MockHost:
             "api_version": 1, "host_name": self.name, "address": self.address,
             "incarnation": incarnation, "build_formats": self.formats, "software_version": "mock",
             "saved_assignment": self.assignment, "underlay_mtu": self.underlay_mtu,
-            "table_revision": self.revision, "capabilities": self.capabilities,
-            "supports_exempt_hosts": self.supports_exempt_hosts})
+            "table_revision": self.revision, "capabilities": self.capabilities})
 
     def _run(self, incarnation):
         for endpoint in itertools.cycle(self.endpoints):

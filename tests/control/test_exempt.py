@@ -62,7 +62,7 @@ def test_build_without_the_old_format_stays_out_of_the_exempt_networks(cluster):
 def test_previous_release_cannot_serve_an_exempt_host(cluster):
     add_gateway(cluster, "--unmanaged")
     host = cluster.hosts["h2"]
-    host.supports_exempt_hosts = False
+    host.capabilities = 0
     update_count = len(host.updates)
     restart_host(cluster, "h2", VXLAN | GENEVE)
     wait_until(lambda: len(host.updates) > update_count)

@@ -18,6 +18,7 @@ class Inventory:
         self.networks = {name: copy.copy(network) for name, network in fleet.networks.items()}
         self.vms = {name: copy.copy(vm) for name, vm in fleet.vms.items()}
         self.unmanaged_hosts = {name for name, host in self.hosts.items() if host.build == "stock"}
+        self.exempt_hosts: set[str] = set()
 
     def list_vms(self, host_names: Iterable[str]) -> list[Vm]:
         names = set(host_names)
@@ -33,7 +34,7 @@ class Inventory:
                 is_managed = host.name not in self.unmanaged_hosts
                 tables.append(format_table(
                     {"name": host.name, "address": host.address, "rack": host.rack,
-                     "managed": is_managed,
+                     "managed": is_managed, "exempt": host.name in self.exempt_hosts or None,
                      "underlay_mtu": None if is_managed else self._underlay_mtu}, "[[host]]"))
         tables += [self._format_network(item) for item in self.networks.values() if item.present]
         tables += [self._format_vm(vm) for vm in self.vms.values() if vm.present]

@@ -8,11 +8,18 @@ from ..hosts import HostNode
 from ..schema import Count, Seconds
 from ..toml_reader import InvalidValue
 from .host_faults import HostStep, open_upgrade_record
+from .rollout import OperatorStep
 from .step import Context, Validation, register_action
 
 RETRY_INTERVAL_S = 0.5
 # A failure, a refusal and a timeout. Invalid input and a crash are never retried.
 RETRIED_EXIT_CODES = (1, 3, 4)
+
+
+def require_stock_hosts(validation: Validation, selector: str) -> None:
+    for name in validation.check_selector(selector, "hosts"):
+        if validation.fleet.hosts[name].build != "stock":
+            raise InvalidValue(("hosts",), f"{name} does not start as a stock host")
 
 
 @register_action("adopt", "hand_back")
@@ -25,9 +32,7 @@ class Adoption(HostStep):
     retry_s: Seconds = 0.0
 
     def validate(self, validation: Validation) -> None:
-        for name in validation.check_selector(self.hosts, "hosts"):
-            if validation.fleet.hosts[name].build != "stock":
-                raise InvalidValue(("hosts",), f"{name} does not start as a stock host")
+        require_stock_hosts(validation, self.hosts)
 
     async def run(self, context: Context) -> None:
         names = context.resolve_names(self.hosts)
@@ -62,3 +67,21 @@ class Adoption(HostStep):
             context.print_progress(f"repeat {command} on {host.name} after exit status "
                                    f"{result.exit_code}: {cause}")
             await asyncio.sleep(RETRY_INTERVAL_S)
+
+
+@register_action("exempt")
+@dataclass(kw_only=True)
+class Exemption(OperatorStep):
+    """Leaves stock hosts on VXLAN for good, as a hardware gateway would be."""
+
+    hosts: str
+
+    def validate(self, validation: Validation) -> None:
+        require_stock_hosts(validation, self.hosts)
+
+    async def run(self, context: Context) -> None:
+        for name in context.resolve_names(self.hosts):
+            context.lab.inventory.exempt_hosts.add(name)
+            await context.open_record("host_exempted", host=name)
+            await self.run_overlayctl(context, f"exempt {name}", "host", "set", name, "--exempt",
+                                      "true", "--wait")
