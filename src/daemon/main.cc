@@ -158,6 +158,22 @@ int run_command_line(int argc, char** argv) {
   saved_state->add_flag("--json", is_json, "Print JSON");
   CLI::App* reload_keys =
       app.add_subcommand("reload-keys", "Make the running process read the control key file again");
+  CLI::App* capture =
+      app.add_subcommand("capture", "Write the frames of a VM's port to standard output, as pcap");
+  std::string vm_name;
+  uint32_t max_frame_count = 100'000;
+  double capture_seconds = 60;
+  uint32_t snapshot_length = 65535;
+  capture->add_option("vm", vm_name, "Name of the VM")->required();
+  capture->add_option("--count", max_frame_count, "Stop after this many frames")
+      ->check(CLI::Range(1U, UINT32_MAX))
+      ->capture_default_str();
+  capture->add_option("--seconds", capture_seconds, "Stop after this time")
+      ->check(CLI::Range(0.0, 86400.0))
+      ->capture_default_str();
+  capture->add_option("--snapshot-length", snapshot_length, "Bytes to keep of each frame")
+      ->check(CLI::Range(14, 65535))
+      ->capture_default_str();
   CLI::App* check = app.add_subcommand("check", "Validate the configuration and its key files");
   CLI::App* gate =
       app.add_subcommand("gate", "Wait until a stock kernel VXLAN host may carry traffic");
@@ -180,6 +196,13 @@ int run_command_line(int argc, char** argv) {
       print_report(format_saved_state_json(StateFile(config).load_state()), is_json);
     } else if (*reload_keys) {
       request_key_reload(config);
+    } else if (*capture) {
+      admin::CaptureRequest request;
+      request.set_vm_name(vm_name);
+      request.set_max_frame_count(max_frame_count);
+      request.set_snapshot_length(snapshot_length);
+      write_capture(config.runtime_directory, request,
+                    std::chrono::duration<double>(capture_seconds));
     } else if (*check) {
       check_credential_files(config);
       fmt::print("{} is valid\n", config_file);

@@ -1,14 +1,33 @@
 """A VM's limits, counters and packet capture."""
+import struct
+import subprocess
 import time
 import urllib.request
 
-from daemon_fleet import TIMEOUT, wait_until
+from daemon_fleet import BIN_DIRECTORY, TIMEOUT, wait_until
 
 BROADCAST = type("Group", (), {"mac": b"\xff" * 6})
 
 
 def get_port(host):
     return host.get_status()["ports"][0]
+
+
+def start_capture(host, *arguments):
+    """Returns once the file's header has been written, which is after the capture has begun."""
+    process = subprocess.Popen(
+        [BIN_DIRECTORY / "overlayd", "--config", host.config_path, "capture", *arguments],
+        stdout=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0)
+    assert struct.unpack("=I16xI", process.stdout.read(24)) == (0xA1B23C4D, 1)
+    return process
+
+
+def parse_records(data):
+    """Yields each frame's time in seconds, its size, and its captured bytes."""
+    while data:
+        seconds, _, captured_size, size = struct.unpack_from("=4I", data)
+        yield seconds, size, data[16:16 + captured_size]
+        data = data[16 + captured_size:]
 
 
 def test_limits_drop_the_excess_and_the_counters_survive_a_handover(fleet):
@@ -38,3 +57,25 @@ def test_limits_drop_the_excess_and_the_counters_survive_a_handover(fleet):
     with urllib.request.urlopen("http://127.0.0.1:7490/metrics", timeout=TIMEOUT) as response:
         assert (f'overlayd_vm_limit_drops_total{{vm="vm-1",vni="7"}} {port["limit_drops"]}\n'
                 in response.read().decode())
+
+
+def test_capture_has_both_directions_and_stops_at_its_count(fleet):
+    first, second = fleet.start_pair(settings="workers = 2")
+    source, destination = first.open_guest(), second.open_guest()
+    capture = start_capture(first, "vm-1", "--count=2", "--snapshot-length=100")
+    refused = first.run_command("capture", "vm-1")
+    assert refused.returncode != 0 and "another client captures vm 'vm-1'" in refused.stderr
+    source.send_number(destination, 1, 1000)
+    assert destination.receive_number(TIMEOUT) == 1
+    for number in (2, 3):
+        destination.send_number(source, number)
+    output, errors = capture.communicate(timeout=TIMEOUT)
+    assert (capture.returncode, errors[:17]) == (0, b"2 frames captured")
+    records = list(parse_records(output))
+    assert [(size, len(frame), frame[6:12], frame[17]) for _, size, frame in records] == [
+        (1000, 100, source.mac, 1), (64, 64, destination.mac, 2)]
+    assert abs(records[0][0] - time.time()) < 2 * TIMEOUT
+
+    capture = start_capture(first, "vm-1", "--seconds=0.1")
+    assert capture.communicate(timeout=TIMEOUT)[0] == b"" and capture.returncode == 0
+    assert "vm 'vm-2' has no port on this host" in first.run_command("capture", "vm-2").stderr
