@@ -46,6 +46,8 @@ struct Arguments {
   std::string ip;
   std::optional<uint32_t> rate_limit_mbit;
   std::optional<uint32_t> broadcast_limit_fps;
+  std::vector<std::string> extra_macs;
+  std::optional<bool> is_gateway;
   bool is_cold = false;
   bool forces_moves = false;
   bool is_daemon_stopped = false;
@@ -85,6 +87,16 @@ Value require_value(const std::optional<Value>& value, const std::string& text,
     throw InputError(fmt::format("'{}' is not {}", text, expected));
   }
   return *value;
+}
+
+schema::InventoryEdit::SetVmOptions::MacList parse_macs(const std::vector<std::string>& texts) {
+  schema::InventoryEdit::SetVmOptions::MacList list;
+  for (const std::string& text : texts) {
+    if (texts.size() > 1 || absl::AsciiStrToLower(text) != "none") {
+      list.add_macs(require_value(common::parse_mac(text), text, "a MAC address"));
+    }
+  }
+  return list;
 }
 
 /// The same keys as in the TOML form.
@@ -291,6 +303,8 @@ class InventoryCommands {
       vm.set_ip(arguments.ip);
       vm.set_rate_limit_mbit(arguments.rate_limit_mbit.value_or(0));
       vm.set_broadcast_limit_fps(arguments.broadcast_limit_fps.value_or(0));
+      *vm.mutable_extra_macs() = parse_macs(arguments.extra_macs).macs();
+      vm.set_is_gateway(arguments.is_gateway.value_or(false));
     });
     add.add_option("--network", arguments_->network, "Network name")->required();
     add.add_option("--host", arguments_->host, "Host name")->required();
@@ -338,6 +352,10 @@ class InventoryCommands {
                        "Most Mbit/s that the guest may send; 0 for no limit");
     command.add_option("--broadcast-limit-fps", arguments_->broadcast_limit_fps,
                        "Most broadcast and multicast frames a second; 0 for no limit");
+    add_list_option(command, "--extra-macs", arguments_->extra_macs,
+                    "Further MAC addresses of the guest, or 'none'");
+    command.add_option("--gateway", arguments_->is_gateway,
+                       "true: the VM stands for every address that no VM of its network has");
   }
 
   static void fill_vm_options(const Arguments& arguments, schema::InventoryEdit& edit) {
@@ -347,6 +365,12 @@ class InventoryCommands {
     }
     if (arguments.broadcast_limit_fps) {
       options.set_broadcast_limit_fps(*arguments.broadcast_limit_fps);
+    }
+    if (!arguments.extra_macs.empty()) {
+      *options.mutable_extra_macs() = parse_macs(arguments.extra_macs);
+    }
+    if (arguments.is_gateway) {
+      options.set_is_gateway(*arguments.is_gateway);
     }
     if (options.ByteSizeLong() == 0) {
       throw InputError("vm set needs an option that names the setting to change");

@@ -42,10 +42,10 @@ GuestInput::Batch GuestInput::read_batch(Port& device, std::span<wire::Bytes> bu
   if (max_size <= wire::kMaxFrameSize) [[likely]] {
     return {read_count, frames};
   }
-  split_oversize_frames(frames);
+  std::vector<TooBigSignal> signals = split_oversize_frames(frames);
   device.release();
   is_batch_in_device_ = false;
-  return {read_count, peek_unsent_frames(buffer)};
+  return {read_count, peek_unsent_frames(buffer), std::move(signals)};
 }
 
 void GuestInput::finish_batch(Port& device, const Batch& batch, size_t consumed_count) {
@@ -79,32 +79,31 @@ std::span<wire::Bytes> GuestInput::apply_limits(std::span<wire::Bytes> frames) {
     return (is_broadcast && !broadcast_limiter_.try_consume(1, context_.now)) ||
            !byte_limiter_.try_consume(static_cast<double>(frame.size()), context_.now);
   };
-  const size_t drop_count = std::ranges::remove_if(frames, exceeds_limit).size();
+  const size_t drop_count =
+      frames.end() - std::remove_if(frames.begin(), frames.end(), exceeds_limit);
   context_.counters[kDropLimit] += drop_count;
   counters_[kVmSentDrops] += drop_count;
   counters_[kVmLimitDrops] += drop_count;
   return frames.first(frames.size() - drop_count);
 }
 
-void GuestInput::split_oversize_frames(std::span<const wire::Bytes> frames) {
+std::vector<TooBigSignal> GuestInput::split_oversize_frames(std::span<const wire::Bytes> frames) {
+  std::vector<TooBigSignal> signals;
   for (const wire::Bytes frame : frames) {
-    // The pipeline counts a frame with a forged source, and nobody may get a signal for it.
-    if (frame.size() <= wire::kMaxFrameSize || wire::load_mac(&frame[6]) != vm_.mac) {
-      add_unsent_frame(frame.first(std::min(frame.size(), wire::kMaxFrameSize)));
+    if (frame.size() <= wire::kMaxFrameSize) {
+      add_unsent_frame(frame);
     } else if (wire::is_fragmentable(frame)) {
       ++context_.counters[kFragmented];
       wire::fragment_ipv4(frame, wire::kMaxFrameSize,
                           [&](wire::Bytes fragment) { add_unsent_frame(fragment); });
     } else {
-      ++context_.counters[kTooBig];
-      TooBigSignal signal = {.vni = vm_.vni,
-                             .headers = {frame.begin(), frame.begin() + wire::kMaxTooBigReplySize},
-                             .frame_size = static_cast<uint32_t>(frame.size()),
-                             .max_frame_size = wire::kMaxFrameSize};
-      wire::store_mac(&signal.headers[6], vm_.mac);  // The guest may have rewritten it since.
-      context_.too_big_signals.push_back(std::move(signal));
+      signals.push_back({.vni = vm_.vni,
+                         .headers = {frame.begin(), frame.begin() + wire::kMaxTooBigReplySize},
+                         .frame_size = static_cast<uint32_t>(frame.size()),
+                         .max_frame_size = wire::kMaxFrameSize});
     }
   }
+  return signals;
 }
 
 }  // namespace overlay::datapath

@@ -27,6 +27,8 @@ class GuestInput {
     /// 0 if the guest has sent nothing. It includes dropped frames, which `frames` does not.
     size_t read_count = 0;
     std::span<const wire::Bytes> frames;
+    /// For the frames that were too big. Their source addresses have not been checked.
+    std::vector<TooBigSignal> too_big_signals = {};
   };
   /// The frames are a prefix of `buffer`. `observer` may be null.
   Batch read_batch(Port& device, std::span<wire::Bytes> buffer, FrameObserver* observer);
@@ -42,8 +44,8 @@ class GuestInput {
  private:
   std::span<const wire::Bytes> peek_unsent_frames(std::span<wire::Bytes> buffer) const;
   std::span<wire::Bytes> apply_limits(std::span<wire::Bytes> frames);
-  /// Makes `frames` the unsent ones, without those that are too big.
-  void split_oversize_frames(std::span<const wire::Bytes> frames);
+  /// Makes `frames` the unsent ones, and returns signals for those that are too big instead.
+  std::vector<TooBigSignal> split_oversize_frames(std::span<const wire::Bytes> frames);
 
   Context& context_;
   VmKey vm_;

@@ -27,6 +27,7 @@ size_t get_memory_size(std::span<const wire::Bytes> frames) {
 
 void LocalPort::configure(const schema::Vm& entry) {
   load.has_costly_send = entry.port_type() != schema::PORT_TYPE_VHOST_USER;
+  is_adopted = entry.port_type() == schema::PORT_TYPE_ADOPTED;
   input.set_limits(uint64_t{entry.rate_limit_mbit()} * 1'000'000, entry.broadcast_limit_fps());
 }
 

@@ -25,6 +25,8 @@ struct LocalPort {
   bool is_polled = false;
   /// The guest runs on another host, which pulls the queue.
   bool is_departed = false;
+  /// The guest is on a Linux bridge, which it shares with its network's other adopted guests.
+  bool is_adopted = false;
   uint8_t staged_count = 0;
   /// A staged frame is one of several copies, so its network is charged for the send.
   bool has_staged_broadcast = false;

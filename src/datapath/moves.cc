@@ -38,7 +38,8 @@ void Moves::on_placement_changing(Vm& vm, const protocol::Placement& placement) 
     if (vm.peer != nullptr) {
       vm.peer->take_frames(
           [&](const HeldFrame& frame) {
-            return VmKey{frame.owner.vni, wire::get_addressed_vm(frame.get_bytes())} == vm.key;
+            return moves_.tables.has_address(
+                vm, {frame.owner.vni, wire::get_addressed_vm(frame.get_bytes())});
           },
           moves_.released);
     }

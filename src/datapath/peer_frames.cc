@@ -230,7 +230,7 @@ void Peer::direct_held_broadcasts(uint32_t vni, std::span<const wire::MacAddress
         continue;
       }
       for (wire::MacAddress vm : vms) {
-        if (vm != original.source) {
+        if (vm != frame->owner.mac) {
           HeldFrame* copy =
               pool.allocate_for(vm, original, frame->encapsulation, frame->enqueued_at);
           copy->broadcast_id = frame->broadcast_id;

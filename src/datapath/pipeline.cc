@@ -20,6 +20,21 @@ bool has_valid_size(wire::Bytes frame) {
   return frame.size() >= wire::kEthernetHeaderSize && frame.size() <= wire::kMaxFrameSize;
 }
 
+/// True if the Linux bridge has already given the frame to `destination`. The adoption's classifier
+/// discards a second copy by its source address, which it can do only for a primary one.
+bool is_bridged(const Vm& source, const Vm& destination, wire::MacAddress source_mac) {
+  return source_mac != source.key.mac && source.port->is_adopted && destination.port->is_adopted;
+}
+
+/// What a broadcast from `source` costs, in unicast frames. A copy for another host counts twice,
+/// because it cannot share a system call or a packet with the next one.
+size_t get_broadcast_cost(const Vm& source) {
+  const Network& network = *source.network;
+  return source.is_routed
+             ? 2 * network.routed_vms.size()
+             : 2 * (network.peers.size() + network.directed_vms.size()) + network.local_vms.size();
+}
+
 /// Starts loading what the uplink will copy, so that the transfer overlaps the work on the batch's
 /// headers. The port has prefetched the first three cache lines.
 [[gnu::always_inline]] inline void prefetch_body(wire::Bytes frame) {
@@ -64,6 +79,12 @@ size_t Pipeline::forward_port_batch(LocalPort& port, size_t max_copy_count) {
   size_t consumed_count = batch.frames.size();
   if (port.vm != nullptr) {
     consumed_count = forward_frames(*port.vm, batch.frames, max_copy_count);
+    for (const TooBigSignal& signal : batch.too_big_signals) {
+      if (check_source(*port.vm, wire::load_mac(&signal.headers[6]))) {
+        ++context.counters[kTooBig];
+        context.too_big_signals.push_back(signal);
+      }
+    }
   } else {
     context.counters[kDropUnknownSource] += consumed_count;
   }
@@ -79,30 +100,35 @@ void Pipeline::count_sent_drop(const Vm& source, Counter reason) {
   }
 }
 
+bool Pipeline::check_source(const Vm& source, wire::MacAddress mac) {
+  const bool is_valid = mac == source.key.mac || tables.claim_address(source, mac);
+  if (!is_valid) {
+    count_sent_drop(source, kDropSpoofedSource);
+  }
+  return is_valid;
+}
+
 size_t Pipeline::forward_frames(Vm& source, std::span<const wire::Bytes> frames,
                                 size_t max_copy_count) {
   const VmKey source_key = source.key;
   size_t valid_count = 0;
   size_t consumed_count = 0;
-  for (size_t broadcast_copy_count = 0;
-       consumed_count < frames.size() && valid_count + broadcast_copy_count < max_copy_count;) {
-    const wire::Bytes bytes = frames[consumed_count++];
+  for (size_t copy_count = 0; consumed_count < frames.size(); ++consumed_count) {
+    const wire::Bytes bytes = frames[consumed_count];
     if (!has_valid_size(bytes)) [[unlikely]] {
       count_sent_drop(source, kDropMalformed);
       continue;
     }
     const ValidatedFrame frame = ValidatedFrame::from_bytes(bytes);
-    if (frame.source != source_key.mac) [[unlikely]] {
-      count_sent_drop(source, kDropSpoofedSource);
-      continue;
-    }
     if (wire::is_multicast(frame.destination)) [[unlikely]] {
-      Network& network = *source.network;
-      tables.update_members(network);
-      broadcast_copy_count +=
-          source.is_routed
-              ? network.routed_vms.size() - 1
-              : network.peers.size() + network.directed_vms.size() + network.local_vms.size() - 1;
+      tables.update_members(*source.network);
+      copy_count += get_broadcast_cost(source) - 1;
+    }
+    if (++copy_count > max_copy_count && valid_count != 0) [[unlikely]] {
+      break;
+    }
+    if (frame.source != source_key.mac && !check_source(source, frame.source)) [[unlikely]] {
+      continue;
     }
     tables.prefetch_vm({source_key.vni, frame.destination});
     valid_frames_[valid_count++] = frame;
@@ -143,6 +169,10 @@ void Pipeline::forward_held_frame(HeldFrame& frame) {
     return;
   }
   Vm* destination = tables.find_vm({source->key.vni, wire::get_addressed_vm(frame.get_bytes())});
+  if (destination == nullptr && !wire::is_directed_copy(frame.get_bytes())) {
+    forward_to_extra_address(*source, ValidatedFrame::from_bytes(frame.get_bytes()));
+    return;
+  }
   if (destination == nullptr) {
     count_sent_drop(*source, kDropUnknownDestination);
     return;
@@ -161,7 +191,11 @@ void Pipeline::forward_held_frame(HeldFrame& frame) {
     broadcast(source, frame);
     return;
   }
-  if (destination == nullptr || destination == &source) [[unlikely]] {
+  if (destination == nullptr) [[unlikely]] {
+    forward_to_extra_address(source, frame);
+    return;
+  }
+  if (destination == &source) [[unlikely]] {
     count_sent_drop(source, kDropUnknownDestination);
     return;
   }
@@ -172,7 +206,7 @@ void Pipeline::forward_held_frame(HeldFrame& frame) {
   if (destination->peer != nullptr) {
     destination->peer->send(source.encapsulation, frame);
   } else if (destination->port != nullptr) {
-    deliver(source, {}, *destination, ports.copy_frame(frame));
+    deliver_locally(source, *destination, frame);
   } else {
     count_sent_drop(source, kDropUnknownDestination);
   }
@@ -188,9 +222,34 @@ void Pipeline::forward_to_vm(Vm& source, Vm& destination, const ValidatedFrame& 
   } else if (destination.peer != nullptr) {
     destination.peer->send_to(destination.key.mac, source.encapsulation, frame, broadcast_id);
   } else if (destination.port != nullptr) {
-    deliver(source, {}, destination, ports.copy_frame(frame));
+    deliver_locally(source, destination, frame);
   } else {
     count_sent_drop(source, kDropUnknownDestination);
+  }
+}
+
+void Pipeline::forward_to_extra_address(Vm& source, const ValidatedFrame& frame) {
+  const std::span<Vm* const> receivers =
+      source.network->extra_addresses.get_receivers(frame.destination);
+  bool is_forwarded = false;
+  for (auto receiver = receivers.begin(); receiver != receivers.end(); ++receiver) {
+    // Another host gives its one copy to all its receivers.
+    const Peer* peer = (*receiver)->peer;
+    if (*receiver != &source && (peer == nullptr || std::ranges::count(receivers.begin(), receiver,
+                                                                       peer, &Vm::peer) == 0)) {
+      forward(source, *receiver, frame);
+      is_forwarded = true;
+    }
+  }
+  if (!is_forwarded) {
+    count_sent_drop(source, kDropUnknownDestination);
+  }
+}
+
+void Pipeline::deliver_locally(const Vm& source, const Vm& destination,
+                               const ValidatedFrame& frame) {
+  if (!is_bridged(source, destination, frame.source)) {
+    deliver(source, {}, destination, ports.copy_frame(frame));
   }
 }
 
@@ -238,6 +297,8 @@ void Pipeline::deliver_broadcast(wire::Ipv4Address sender, const Vm& source, wir
   tables.update_members(*source.network);
   for (const Vm* destination : source.network->local_vms) {
     if (destination != &source &&
+        !(sender == context.config.address &&
+          is_bridged(source, *destination, wire::load_mac(&frame[6]))) &&
         (!(source.is_moving || destination->is_moving) ||
          moves.admits_frame(sender, source, *destination, /*is_shared=*/true))) {
       destination->port->has_staged_broadcast = true;
@@ -355,6 +416,38 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
   }
 }
 
+[[gnu::always_inline]] inline void Pipeline::accept_frame(const InboundPacket& packet,
+                                                          wire::Bytes tags, const Vm& source,
+                                                          const Vm* destination,
+                                                          ValidatedFrame frame) {
+  if (destination != nullptr && (source.is_moving || destination->is_moving) &&
+      !moves.admits_frame(packet.source, source, *destination, /*is_shared=*/false)) [[unlikely]] {
+    ++context.counters[kDropLateAfterMove];
+    return;
+  }
+  if (ports.get_scheduler().is_shedding() && shed_frame(source, destination)) [[unlikely]] {
+    return;
+  }
+  // Only these two outer values can change the inner packet.
+  if (packet.ecn == kEcnCongestionExperienced || packet.ecn == kEcnCapable1) [[unlikely]] {
+    const wire::MutableBytes copy = ports.copy_frame(frame);
+    if (!wire::apply_outer_ecn(packet.ecn, copy)) {
+      ++context.counters[kDropEcn];
+      return;
+    }
+    frame.bytes = copy;
+  }
+
+  if (destination == nullptr) [[unlikely]] {
+    deliver_broadcast(packet.source, source, tags, frame.bytes);
+    return;
+  }
+  if (context.clamps_mss && wire::find_tcp_syn(frame.bytes) != 0) [[unlikely]] {
+    frame.bytes = clamp_mss(*destination, frame);
+  }
+  deliver(source, tags, *destination, frame.bytes);
+}
+
 [[gnu::always_inline]] inline void Pipeline::receive_frame(const InboundPacket& packet,
                                                            const wire::TunnelHeader& header,
                                                            Vm* source, Vm* destination) {
@@ -366,6 +459,9 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
     source = tables.find_vm({header.vni, frame.source});
     destination = tables.find_vm({header.vni, copy.vm});
     is_broadcast = false;
+  }
+  if (source == nullptr) [[unlikely]] {
+    source = tables.find_sender({header.vni, frame.source}, packet.source);
   }
   Peer* peer = source != nullptr && source->host == packet.source ? source->peer : nullptr;
   if (peer == nullptr) [[unlikely]] {
@@ -389,39 +485,31 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
     return;
   }
   ++context.counters[get_format_counter(kReceivedVxlan, packet.format)];
+  if (frame.source != source->key.mac) [[unlikely]] {
+    tables.claim_address(*source, frame.source);
+  }
   if (!is_broadcast && (destination == nullptr || destination->port == nullptr)) [[unlikely]] {
+    if (destination == nullptr && accept_for_extra_address(packet, header.tags, *source, frame)) {
+      return;
+    }
     const bool is_late =
         destination != nullptr && destination->placement.has_left(context.config.address);
     ++context.counters[is_late ? kDropLateAfterMove : kDropUnknownDestination];
     return;
   }
-  if (!is_broadcast && (source->is_moving || destination->is_moving) &&
-      !moves.admits_frame(packet.source, *source, *destination, /*is_shared=*/false)) [[unlikely]] {
-    ++context.counters[kDropLateAfterMove];
-    return;
-  }
-  if (ports.get_scheduler().is_shedding() &&
-      shed_frame(*source, is_broadcast ? nullptr : destination)) [[unlikely]] {
-    return;
-  }
-  // Only these two outer values can change the inner packet.
-  if (packet.ecn == kEcnCongestionExperienced || packet.ecn == kEcnCapable1) [[unlikely]] {
-    const wire::MutableBytes copy = ports.copy_frame(frame);
-    if (!wire::apply_outer_ecn(packet.ecn, copy)) {
-      ++context.counters[kDropEcn];
-      return;
-    }
-    frame.bytes = copy;
-  }
+  accept_frame(packet, header.tags, *source, is_broadcast ? nullptr : destination, frame);
+}
 
-  if (is_broadcast) [[unlikely]] {
-    deliver_broadcast(packet.source, *source, header.tags, frame.bytes);
-    return;
+bool Pipeline::accept_for_extra_address(const InboundPacket& packet, wire::Bytes tags,
+                                        const Vm& source, const ValidatedFrame& frame) {
+  bool is_accepted = false;
+  for (const Vm* receiver : source.network->extra_addresses.get_receivers(frame.destination)) {
+    if (receiver->port != nullptr && receiver != &source) {
+      accept_frame(packet, tags, source, receiver, frame);
+      is_accepted = true;
+    }
   }
-  if (context.clamps_mss && wire::find_tcp_syn(frame.bytes) != 0) [[unlikely]] {
-    frame.bytes = clamp_mss(*destination, frame);
-  }
-  deliver(*source, header.tags, *destination, frame.bytes);
+  return is_accepted;
 }
 
 bool Pipeline::shed_frame(const Vm& source, const Vm* destination) {
@@ -456,7 +544,7 @@ void Pipeline::route_too_big_signal(TooBigSignal& signal) {
     wire::restore_directed_copy(signal.headers, /*is_complete=*/false);
   }
   const ValidatedFrame frame = ValidatedFrame::from_bytes(signal.headers);
-  Vm* source = tables.find_vm({signal.vni, frame.source});
+  Vm* source = tables.find_sender({signal.vni, frame.source}, context.config.address);
   if (source == nullptr) {
     return;
   }

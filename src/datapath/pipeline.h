@@ -48,12 +48,18 @@ class Pipeline final : private MoveForwarder {
   void read_port_empty(LocalPort& port) override;
 
   /// Forwards one batch from a port, and leaves peers that need service scheduled. The batch ends
-  /// with the frame that brings its copies to `max_copy_count`.
+  /// before the frame that would raise its cost above that of `max_copy_count` unicast frames.
   size_t forward_port_batch(LocalPort& port, size_t max_copy_count);
   /// `destination` is the VM with the frame's destination MAC, or null.
   void forward(Vm& source, Vm* destination, const ValidatedFrame& frame);
   /// Returns how many of `frames` it has forwarded or dropped.
   size_t forward_frames(Vm& source, std::span<const wire::Bytes> frames, size_t max_copy_count);
+  /// Returns false, after counting the drop, unless `source` may send from `mac`.
+  bool check_source(const Vm& source, wire::MacAddress mac);
+  /// For a unicast frame whose destination is no VM's primary address.
+  void forward_to_extra_address(Vm& source, const ValidatedFrame& frame);
+  /// From one local VM to another.
+  void deliver_locally(const Vm& source, const Vm& destination, const ValidatedFrame& frame);
   /// Counts a dropped frame of `source`, which need not be local.
   void count_sent_drop(const Vm& source, Counter reason);
   /// The slow path to one VM: the frame has waited for a move, or has a group address.
@@ -67,6 +73,12 @@ class Pipeline final : private MoveForwarder {
   /// `source` and `destination` are the VMs with the frame's MAC addresses, or null.
   void receive_frame(const InboundPacket& packet, const wire::TunnelHeader& header, Vm* source,
                      Vm* destination);
+  /// The rest of receive_frame(), for a valid frame. `destination` is null for a broadcast.
+  void accept_frame(const InboundPacket& packet, wire::Bytes tags, const Vm& source,
+                    const Vm* destination, ValidatedFrame frame);
+  /// Returns false if no local VM has the frame's destination as an extra address.
+  bool accept_for_extra_address(const InboundPacket& packet, wire::Bytes tags, const Vm& source,
+                                const ValidatedFrame& frame);
   /// Returns true, after counting the drop, if the frame is shed. `destination` is null for a
   /// broadcast.
   bool shed_frame(const Vm& source, const Vm* destination);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "datapath/address_owners.h"
 #include "datapath/receive_queue.h"
 #include "datapath/shared_move_state.h"
 
@@ -15,6 +16,7 @@ struct SharedState {
 
   ReceiveQueues receive_queues;
   SharedMoveState moves;
+  AddressOwners address_owners;
   /// By worker: it has read every packet that arrived before this time. It advances in take-overs.
   std::array<std::atomic<protocol::Time>, wire::kMaxWorkerCount> read_times;
 };

@@ -108,6 +108,20 @@ Peer& Tables::get_or_add_peer(wire::Ipv4Address address) {
   return peer;
 }
 
+Vm* Tables::find_sender(VmKey address, wire::Ipv4Address host) const {
+  if (Vm* vm = find_vm(address)) {
+    return vm;
+  }
+  const Network* network = find_network(address.vni);
+  return network != nullptr ? network->extra_addresses.find_sender(address.mac, host) : nullptr;
+}
+
+bool Tables::has_address(const Vm& vm, VmKey address) const {
+  return address == vm.key ||
+         (address.vni == vm.key.vni && find_vm(address) == nullptr &&
+          std::ranges::count(vm.network->extra_addresses.get_candidates(address.mac), &vm) != 0);
+}
+
 bool Tables::is_plausible(VmKey key, const protocol::Location& location) const {
   const Vm* vm = find_vm(key);
   return vm != nullptr ? vm->placement.is_plausible(location, revision_)
@@ -195,6 +209,7 @@ void Tables::set_vm(const schema::Vm& entry, VmListener& listener) {
     vm->encapsulation = nullptr;
   }
   set_placement(*vm, protocol::Placement(entry), listener);
+  network.extra_addresses.set_vm(*vm, entry, context_.config.shared_state->address_owners);
   if (vm->port != nullptr) {
     vm->port->configure(entry);
   }
@@ -227,6 +242,7 @@ void Tables::remove_vm(Vm& vm, VmListener& listener) {
   listener.on_vm_removed(vm);
   set_local(vm, false);
   vm_index_.erase(vm.key);
+  vm.network->extra_addresses.remove_vm(vm);
   vm.network->are_members_current = false;
   vm.network->vms.erase(wire::MacAddress(vm.key.mac));
 }

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "datapath/extra_addresses.h"
 #include "datapath/local_ports.h"
 #include "datapath/peer.h"
 #include "datapath/policy.h"
@@ -30,6 +31,7 @@ struct alignas(64) Vm {
   bool needs_grants = false;
   VmKey key;
   std::vector<uint32_t> tags;
+  std::vector<wire::MacAddress> extra_macs;
   protocol::Placement placement;
 };
 
@@ -38,6 +40,7 @@ struct Network {
   bool may_omit_tags = false;
   std::string name;
   absl::btree_map<wire::MacAddress, std::unique_ptr<Vm>> vms;
+  ExtraAddresses extra_addresses;
   /// Receivers of a broadcast, derived from `vms` by Tables::update_members().
   bool are_members_current = false;
   std::vector<Vm*> local_vms;
@@ -77,6 +80,17 @@ class Tables {
     const auto entry = vm_index_.find(key, KeyHash()(key));
     return entry == vm_index_.end() ? nullptr : entry->second;
   }
+
+  /// The VM that has sent a frame from `address` on `host`, or null. A primary address gives its
+  /// VM on any host.
+  Vm* find_sender(VmKey address, wire::Ipv4Address host) const;
+  /// True if `vm` may send from `mac`, which is not its primary address. It then owns `mac`.
+  bool claim_address(const Vm& vm, wire::MacAddress mac) const {
+    return find_vm({vm.key.vni, mac}) == nullptr &&
+           vm.network->extra_addresses.claim_address(vm, mac);
+  }
+  /// True if a frame for `address` may be meant for `vm`.
+  bool has_address(const Vm& vm, VmKey address) const;
 
   void prefetch_vm(VmKey key) const { vm_index_.prefetch(key); }
 

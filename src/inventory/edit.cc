@@ -239,6 +239,12 @@ class ChangePlanner {
     if (options.has_broadcast_limit_fps()) {
       vm.set_broadcast_limit_fps(options.broadcast_limit_fps());
     }
+    if (options.has_extra_macs()) {
+      *vm.mutable_extra_macs() = options.extra_macs().macs();
+    }
+    if (options.has_is_gateway()) {
+      vm.set_is_gateway(options.is_gateway());
+    }
     write_vm(std::move(vm));
   }
 

@@ -138,6 +138,9 @@ void Inventory::insert_vm(const schema::Vm& vm, DirtyKeys& dirty_keys) {
   const schema::Vm& stored = vms_[vm.name()] = vm;
   NetworkEntry& network = networks_.at(vm.vni());
   network.vms_by_mac[vm.mac()] = &stored;
+  if (vm.is_gateway() || !vm.extra_macs().empty()) {
+    network.vms_with_extra_addresses.insert(&stored);
+  }
   for (const uint32_t address : get_member_hosts(vm)) {
     ++network.port_counts[address];
     network.all_time_members.insert(address);
@@ -166,6 +169,7 @@ void Inventory::erase_vm(const std::string& name, DirtyKeys& dirty_keys) {
   const schema::Vm& vm = entry->second;
   NetworkEntry& network = networks_.at(vm.vni());
   network.vms_by_mac.erase(vm.mac());
+  network.vms_with_extra_addresses.erase(&vm);
   for (const uint32_t address : get_locations(vm)) {
     hosts_by_address_.at(address)->interfaces.erase(get_interface(vm, address));
   }

@@ -30,6 +30,8 @@ struct HostEntry {
 struct NetworkEntry {
   schema::Network network;
   std::map<uint64_t, const schema::Vm*> vms_by_mac;
+  /// The gateway, and the VMs with extra_macs.
+  std::set<const schema::Vm*> vms_with_extra_addresses;
   /// By host address. Only member hosts are listed.
   absl::flat_hash_map<uint32_t, uint32_t> port_counts;
   /// Current and former members. An absent host may still hold a network that it has left.

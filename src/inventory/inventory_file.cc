@@ -60,6 +60,15 @@ void read_vm(TomlReader& table, schema::VmSpec& spec) {
   vm.set_ip(table.get<std::string>("ip", ""));
   vm.set_rate_limit_mbit(table.get<uint32_t>("rate_limit_mbit", 0));
   vm.set_broadcast_limit_fps(table.get<uint32_t>("broadcast_limit_fps", 0));
+  for (const std::string& text : table.get_array<std::string>("extra_macs")) {
+    const std::optional<uint64_t> mac = common::parse_mac(text);
+    if (!mac) {
+      table.fail("extra_macs",
+                 fmt::format("'{}' is not a MAC address", absl::CEscape(text.substr(0, 80))));
+    }
+    vm.add_extra_macs(*mac);
+  }
+  vm.set_is_gateway(table.get<bool>("is_gateway", false));
 }
 
 /// Appends `key = "value"` unless the value is empty.
@@ -130,6 +139,10 @@ void append_vm(std::string& text, const schema::VmSpec& spec) {
   append_string(text, "ip", vm.ip());
   append_integer(text, "rate_limit_mbit", vm.rate_limit_mbit());
   append_integer(text, "broadcast_limit_fps", vm.broadcast_limit_fps());
+  std::vector<std::string> macs;
+  std::ranges::transform(vm.extra_macs(), std::back_inserter(macs), common::format_mac);
+  text += macs.empty() ? "" : fmt::format("extra_macs = [\"{}\"]\n", fmt::join(macs, "\", \""));
+  text += vm.is_gateway() ? "is_gateway = true\n" : "";
 }
 
 }  // namespace

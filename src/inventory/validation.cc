@@ -15,12 +15,15 @@ namespace overlay::inventory {
 namespace {
 
 constexpr size_t kMaxNameLength = 63;
+constexpr int kMaxExtraMacCount = 256;
 constexpr std::string_view kNameRule =
     "letters, digits, '-', '_' or '.', starting with a letter or a digit";
 
 std::string escape_text(const std::string& text) { return absl::CEscape(text.substr(0, 80)); }
 
 bool is_unicast_address(uint32_t address) { return address >> 24 != 0 && address >> 24 < 224; }
+
+bool is_unicast_mac(uint64_t mac) { return mac != 0 && mac >> 48 == 0 && (mac >> 40 & 1) == 0; }
 
 bool is_ip_address(const std::string& text) {
   in6_addr address = {};
@@ -31,8 +34,18 @@ bool is_ip_address(const std::string& text) {
 void validate_vm(const schema::Vm& vm) {
   validate_name("vm", vm.name());
   const auto reject = [&](std::string_view cause) { reject_entry("vm", vm.name(), cause); };
-  if (vm.mac() == 0 || vm.mac() >> 48 != 0 || (vm.mac() >> 40 & 1) != 0) {
+  if (!is_unicast_mac(vm.mac())) {
     reject(fmt::format("mac {} is not a unicast address", common::format_mac(vm.mac())));
+  }
+  if (vm.extra_macs_size() > kMaxExtraMacCount) {
+    reject(fmt::format("{} extra_macs exceed the limit of {}", vm.extra_macs_size(),
+                       kMaxExtraMacCount));
+  }
+  for (const uint64_t mac : vm.extra_macs()) {
+    if (!is_unicast_mac(mac) || std::ranges::count(vm.extra_macs(), mac) > 1) {
+      reject(fmt::format("{} in extra_macs is {}", common::format_mac(mac),
+                         is_unicast_mac(mac) ? "listed twice" : "not a unicast address"));
+    }
   }
   if (static_cast<size_t>(vm.tags_size()) > wire::kMaxTagCount) {
     reject(fmt::format("{} tags exceed the limit of {}", vm.tags_size(), wire::kMaxTagCount));
@@ -101,6 +114,55 @@ void validate_networks(const Inventory& inventory, const schema::InventoryChange
   }
 }
 
+/// `vms` has the VMs of one network that could conflict after a change.
+void validate_extra_addresses(const std::vector<const schema::Vm*>& vms) {
+  const schema::Vm* gateway = nullptr;
+  absl::flat_hash_map<uint64_t, const schema::Vm*> listers;
+  for (const schema::Vm* vm : vms) {
+    if (vm->is_gateway() && gateway != nullptr) {
+      reject_entry("vm", vm->name(),
+                   fmt::format("its network already has the gateway '{}'", gateway->name()));
+    }
+    gateway = vm->is_gateway() ? vm : gateway;
+    for (const uint64_t mac : vm->extra_macs()) {
+      listers[mac] = vm;
+    }
+  }
+  for (const schema::Vm* vm : vms) {
+    if (const auto lister = listers.find(vm->mac()); lister != listers.end()) {
+      reject_entry("vm", lister->second->name(),
+                   fmt::format("{} in extra_macs is the mac of vm '{}'",
+                               common::format_mac(vm->mac()), vm->name()));
+    }
+  }
+}
+
+void validate_extra_addresses(const Inventory& inventory, const schema::InventoryChange& change,
+                              const absl::flat_hash_set<std::string>& replaced_names) {
+  std::map<uint32_t, std::vector<const schema::Vm*>> vms_by_vni;
+  for (const schema::Vm& vm : change.vms()) {
+    const auto [entry, is_first] = vms_by_vni.try_emplace(vm.vni());
+    if (const NetworkEntry* network = inventory.find_network(vm.vni());
+        is_first && network != nullptr) {
+      for (const schema::Vm* member : network->vms_with_extra_addresses) {
+        if (!replaced_names.contains(member->name())) {
+          entry->second.push_back(member);
+        }
+      }
+    }
+    for (const uint64_t mac : vm.extra_macs()) {
+      const schema::Vm* owner = inventory.find_vm(vm.vni(), mac);
+      if (owner != nullptr && !owner->is_gateway() && !replaced_names.contains(owner->name())) {
+        entry->second.push_back(owner);
+      }
+    }
+    entry->second.push_back(&vm);
+  }
+  for (const auto& [vni, vms] : vms_by_vni) {
+    validate_extra_addresses(vms);
+  }
+}
+
 void validate_vms(const Inventory& inventory, const schema::InventoryChange& change) {
   absl::flat_hash_set<std::string> replaced_names(change.removed_vms().begin(),
                                                   change.removed_vms().end());
@@ -141,6 +203,7 @@ void validate_vms(const Inventory& inventory, const schema::InventoryChange& cha
       }
     }
   }
+  validate_extra_addresses(inventory, change, replaced_names);
 }
 
 template <typename Entries, typename IsPresent>

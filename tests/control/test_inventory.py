@@ -49,6 +49,30 @@ def test_limits_reach_the_host_and_survive_an_export(cluster, tmp_path):
     cluster.run_ctl("vm", "set", "new", "--rate-limit-mbit", -1, status=2)
 
 
+def test_extra_addresses_are_validated_and_survive_an_export(cluster, tmp_path):
+    def get_addresses():
+        vm = cluster.hosts["h3"].find_vm("new")
+        return list(vm.extra_macs), vm.is_gateway
+
+    def expect_error(text, *arguments):
+        assert text in cluster.run_ctl("vm", *arguments, status=2)
+
+    cluster.run_ctl("vm", "set", "p1", "--extra-macs", "00:00:5e:00:01:07")
+    cluster.run_ctl(*ADD_VM, "--extra-macs", "00:00:5E:00:01:07,02:00:00:00:00:bb",
+                    "--gateway", "true", "--wait")
+    assert get_addresses() == ([0x00005E000107, 0x0200000000BB], True)
+    expect_error("already has the gateway 'new'", "set", "p2", "--gateway", "true")
+    expect_error("is the mac of vm 'new'", "set", "p2", "--extra-macs", "02:00:00:00:00:aa")
+    expect_error("is the mac of vm 'other'", "add", "other", "--network", "pair", "--host", "h3",
+                 "--mac", "02:00:00:00:00:bb")
+    expect_error("not a unicast address", "set", "p2", "--extra-macs", "01:00:5e:00:00:12")
+    (tmp_path / "inventory.toml").write_text(cluster.run_ctl("export"))
+    cluster.run_ctl("vm", "set", "new", "--extra-macs", "none", "--gateway", "false", "--wait")
+    assert get_addresses() == ([], False)
+    cluster.run_ctl("apply", tmp_path / "inventory.toml", "--wait")
+    assert get_addresses() == ([0x00005E000107, 0x0200000000BB], True)
+
+
 def test_wait_names_the_host_that_has_not_applied_a_change(cluster):
     cluster.hosts["h2"].update(applies=False)
     output = cluster.run_ctl(*ADD_VM, "--wait", "--timeout", 3, status=4)

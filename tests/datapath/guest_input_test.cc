@@ -30,8 +30,8 @@ class GuestInput : public PairTest<STAGE_SWITCHED> {
 
 TEST_F(GuestInput, OnePollMakesAboutOneBatchOfCopiesAndTheRestFollowsInOrder) {
   queue_broadcasts();
-  // A broadcast has 10 local copies and 2 remote ones.
-  EXPECT_EQ(fleet.get_engine(0).poll_port(sender.port_id), 9);
+  // A broadcast costs 15, for 11 local VMs and 2 other hosts.
+  EXPECT_EQ(fleet.get_engine(0).poll_port(sender.port_id), 8);
   EXPECT_TRUE(fleet.get_engine(0).has_unsent_frames(sender.port_id));
   poll_until_empty();
   expect_all_delivered();

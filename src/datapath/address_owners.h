@@ -1,0 +1,35 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "datapath/vm_key.h"
+
+namespace overlay::datapath {
+
+/// For each further MAC address: the primary address of the VM that last sent from it, or 0. One
+/// worker sees that frame, and any of them may have a frame for the address.
+class AddressOwners {
+ public:
+  using Owner = std::shared_ptr<std::atomic<wire::MacAddress>>;
+
+  /// Returns the same object to every worker, for as long as one of them keeps it.
+  Owner get_or_create(VmKey address) {
+    const std::lock_guard lock(mutex_);
+    if (Owner owner = owners_[address].lock()) {
+      return owner;
+    }
+    std::erase_if(owners_, [](const auto& entry) { return entry.second.expired(); });
+    const Owner owner = std::make_shared<std::atomic<wire::MacAddress>>(0);
+    owners_[address] = owner;
+    return owner;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<VmKey, Owner::weak_type> owners_;
+};
+
+}  // namespace overlay::datapath

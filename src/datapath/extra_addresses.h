@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <span>
+#include <vector>
+
+#include "datapath/address_owners.h"
+#include "schema/tables.pb.h"
+
+namespace overlay::datapath {
+
+struct Vm;
+
+/// The MAC addresses of one network that are no VM's primary one: those that VMs list as further
+/// addresses, and all others, which belong to the gateway if there is one.
+///
+/// Several VMs may list one address, as in VRRP. Frames for it go to the one that last sent from
+/// it, or to all of them until one has. Nothing else is learned, so a guest can neither take an
+/// address that the inventory does not give it nor make this table grow.
+///
+/// No `mac` below may be a VM's primary address.
+class ExtraAddresses {
+ public:
+  void set_vm(Vm& vm, const schema::Vm& entry, AddressOwners& owners);
+  void remove_vm(Vm& vm);
+
+  /// The VMs that may send from `mac`, in the order of their primary addresses.
+  std::span<Vm* const> get_candidates(wire::MacAddress mac) const;
+  /// The VMs that get a frame for `mac`.
+  std::span<Vm* const> get_receivers(wire::MacAddress mac) const;
+  /// The VM that has sent a frame from `mac` on `host`, or null. Of several candidates on that host
+  /// it is the owner, or else the first.
+  Vm* find_sender(wire::MacAddress mac, wire::Ipv4Address host) const;
+  /// Returns false unless `vm` is a candidate for `mac`. Otherwise it becomes the owner.
+  bool claim_address(const Vm& vm, wire::MacAddress mac) const;
+
+ private:
+  struct Entry {
+    std::vector<Vm*> vms;
+    AddressOwners::Owner owner;
+  };
+
+  void remove_address(Vm& vm, wire::MacAddress mac);
+
+  absl::flat_hash_map<wire::MacAddress, Entry> entries_;
+  Vm* gateway_ = nullptr;
+};
+
+}  // namespace overlay::datapath
