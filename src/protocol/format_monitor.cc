@@ -72,6 +72,10 @@ void FormatMonitor::on_reply(Time request_time, uint8_t port_index) {
   answered_port_ = port_index;
   // A peer that refuses leases for a format still answers markers in it.
   if (request_time >= unanswered_since_ && refusal_count_ < kMaxRefusalCount) {
+    // The request in progress has the long timeout of a retest.
+    if (is_unreachable()) {
+      expedite_request();
+    }
     mark_reachable();
   }
 }

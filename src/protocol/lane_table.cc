@@ -431,8 +431,11 @@ void LaneTable::on_path_fence_reply(const wire::ControlMessage& reply, const pat
       on_fence(frame, drained_until);
     }
   }
-  visit_paths(fence_paths_ & ~status.fenced_paths(),
-              [&](PathId path) { paths_[path].on_fence_refused(request_time, now); });
+  if (request_time == fence_requested_at_) {
+    visit_paths(fence_paths_ & ~status.fenced_paths(),
+                [&](PathId path) { paths_[path].on_fence_refused(now); });
+    fence_paths_ &= status.fenced_paths();
+  }
 }
 
 void LaneTable::on_epoch_fence_reply(const wire::ControlMessage& reply, const paths::Status& status,

@@ -27,8 +27,9 @@ void Path::on_idle_report(Duration idle_time, Time request_time, const PeerSessi
     return;
   }
   // A frame in flight on a slower path than the request's costs a marker, and nothing more.
-  const Duration max_idle_time = now - std::min(last_sent_, request_time) + kIdleTimeMargin +
-                                 std::min(round_trip_, kPathTimeout / 2);
+  const Duration max_idle_time =
+      now - std::min(last_sent_, request_time) + kIdleTimeMargin +
+      (health_ == Health::kSlow ? round_trip_ : std::min(round_trip_, kPathTimeout / 2));
   const bool has_last_frame_arrived = idle_time <= request_time - last_sent_ + kIdleTimeMargin;
   is_suspect_ = idle_time > max_idle_time || (is_suspect_ && !has_last_frame_arrived);
 }
@@ -246,7 +247,9 @@ Time Path::get_fence_time(const PathDemand& demand, const PeerSession& session) 
     return kNever;
   }
   // What a fence discards has therefore taken kPathTimeout longer than the request.
-  return std::max(last_sent_ + kPathTimeout, fence_time_ + RoundTripEstimator::kMinTimeout);
+  // A lane uses a slow path only if it has no other, and then waits for its markers.
+  const Duration timeout = kPathTimeout + (health_ == Health::kSlow ? 2 * round_trip_ : Duration{});
+  return std::max(last_sent_ + timeout, fence_time_ + RoundTripEstimator::kMinTimeout);
 }
 
 void Path::on_fence_requested(Time now) {
@@ -254,8 +257,8 @@ void Path::on_fence_requested(Time now) {
   fence_time_ = now;
 }
 
-void Path::on_fence_refused(Time request_time, Time now) {
-  if (fence_ == Fence::kRequested && request_time >= fence_time_) {
+void Path::on_fence_refused(Time now) {
+  if (fence_ == Fence::kRequested) {
     fence_ = Fence::kNone;
     fence_time_ = now;
   }

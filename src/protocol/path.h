@@ -99,7 +99,7 @@ class Path {
   Time get_fence_time(const PathDemand& demand, const PeerSession& session) const;
   bool is_fence_requested() const { return fence_ == Fence::kRequested; }
   void on_fence_requested(Time now);
-  void on_fence_refused(Time request_time, Time now);
+  void on_fence_refused(Time now);
   /// A reply to a request sent at `request_time` lists the path as fenced. Only the reply to a
   /// fence request tells which frames were lost, so one is sent if there may be any.
   void on_fence_reported(Time request_time, const PeerSession& session, Time now);

@@ -314,7 +314,8 @@ void PeerSession::send_lease_request(Format format, Time now, RequestSink& sink)
     sweep_cookie_ = monitor.get_swept_since() == kNever ? cookie_ : sweep_cookie_;
     monitor.start_sweep(now);
     // The other format has just answered, which says more than the estimate from past delays.
-    const Duration sweep_timeout = std::max(kMinSweepTimeout, 2 * round_trip_.get_latest());
+    const Duration sweep_timeout = std::clamp<Duration>(
+        2 * round_trip_.get_latest(), kMinSweepTimeout, RoundTripEstimator::kMaxTimeout);
     timeout = now - monitor.get_swept_since() < 4 * sweep_timeout
                   ? sweep_timeout
                   : std::max(timeout, sweep_timeout);
@@ -398,6 +399,7 @@ void PeerSession::on_reply(const wire::ControlMessage& reply, bool is_peer_overl
     if (reply.cookie.incarnation != cookie_.incarnation) {
       first_cookie_ = {reply.cookie, now};
     }
+    round_trip_.lower_latest(now - request_time);
     newest_reply_ = request_time;
     cookie_ = reply.cookie;
     reply_format_ = reply.reply_format;

@@ -58,6 +58,8 @@ class RoundTripEstimator {
 
   Duration get_smoothed() const { return smoothed_; }
   Duration get_latest() const { return latest_; }
+  /// For a reply that is no sample, because an earlier one has answered the same request.
+  void lower_latest(Duration round_trip) { latest_ = std::min(latest_, round_trip); }
 
   Duration get_timeout(unsigned miss_count, Time now) const {
     // A peer that has just answered quickly is not behind whatever delays the others.
