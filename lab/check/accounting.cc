@@ -309,12 +309,27 @@ class MissingFrame {
     return hosts;
   }
 
-  /// A frame leaves before the later ones of its flow, and soon after those of its channel.
+  /// The flow's next frame, unless the channel has too many flows to search for it.
+  std::optional<uint32_t> find_next_frame_of_flow() const {
+    constexpr uint32_t kMaxFlowCount = 64;
+    const uint32_t flow = channel_.get_shape(sequence_).flow;
+    const uint32_t search_length =
+        channel_.flow_count <= kMaxFlowCount ? 4 * channel_.flow_count : 0;
+    for (uint32_t later = sequence_ + 1; later <= sequence_ + search_length; ++later) {
+      if (channel_.get_shape(later).flow == flow) {
+        return later;
+      }
+    }
+    return std::nullopt;
+  }
+
+  /// A frame leaves before the later ones of its flow. Other flows may have other lanes.
   Nanoseconds find_departure_time(uint32_t host) const {
     Nanoseconds time = kNever;
+    const std::optional<uint32_t> next = find_next_frame_of_flow();
     for (const Track& track : evidence_.tracks) {
-      const auto later = track.sequences.find_first(sequence_ + 1);
-      if (later && track.source_host == host &&
+      const auto later = next ? track.sequences.find_first(*next) : std::nullopt;
+      if (later && (later == next || channel_.flow_count == 1) && track.source_host == host &&
           std::ranges::find(destination_hosts_, track.destination_host) !=
               destination_hosts_.end()) {
         time = std::min(

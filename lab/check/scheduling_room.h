@@ -13,9 +13,13 @@ class SchedulingRoom {
   Nanoseconds get_room(const HostList& hosts, const Interval& interval) const;
 
  private:
-  /// By host, in groups whose delays add up: the kernel's, the fabrics' and the generators'.
-  using SeriesByHost = std::vector<std::vector<const DelaySeries*>>;
+  /// By host, in groups whose delays add up: the kernel's, the fabrics' and the generators'. Each
+  /// series has the length of its longest sample.
+  using SeriesByHost = std::vector<std::vector<std::pair<const DelaySeries*, Nanoseconds>>>;
   std::array<SeriesByHost, 3> groups_;
+  /// The frames of a burst ask the same.
+  mutable std::tuple<HostList, Nanoseconds, Nanoseconds> last_query_;
+  mutable Nanoseconds last_room_ = 0;
 };
 
 }  // namespace overlay::check

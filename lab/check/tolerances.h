@@ -35,8 +35,6 @@ inline constexpr Nanoseconds kMinSchedulingRoom =
     traffic::kMinRecordedDelay - rule::kMaxUncontainedDelay;
 inline constexpr int kSchedulingWaitCount = 6;
 inline constexpr int kFabricCrossingCount = 3;
-/// No measurement of those ends later than this after a frame that it delayed.
-inline constexpr Nanoseconds kMaxSampleLength = 2 * kSecond;
 /// The assumed limit on a packet's time in the underlay.
 inline constexpr Nanoseconds kMaxPacketLifetime = 2 * kSecond;
 /// No frame may be sent into a filtered port after its lease has run out.

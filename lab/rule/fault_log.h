@@ -20,6 +20,8 @@ enum class Effect : uint8_t {
   kInterruption,
   /// Leaves another path, which frames have kRecoveryTime to find: a filtered port, a dead path.
   kDeadPath,
+  /// Loses control packets, which costs a frame up to kRecoveryTime.
+  kLossyPath,
   /// The pair's round trip is up to Fault::round_trip. The configured delay is one of these.
   kLatency,
   /// A path of the pair has a small MTU, which takes more round trips to measure.

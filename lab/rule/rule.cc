@@ -204,9 +204,12 @@ Nanoseconds find_due_time(FaultList faults, const Copy& copy, Nanoseconds start,
     if (affected.end < start) {
       continue;
     }
-    if (is_blocking(fault) || fault.effect == Effect::kDeadPath) {
+    if (fault.effect <= Effect::kLossyPath) {
+      const Nanoseconds recovery_time = fault.effect == Effect::kDeadPath && copy.has_working_path
+                                            ? kReplyRetryTime
+                                            : kRecoveryTime;
       const Nanoseconds end =
-          is_blocking(fault) ? affected.end : std::max(affected.start, start) + kRecoveryTime;
+          is_blocking(fault) ? affected.end : std::max(affected.start, start) + recovery_time;
       blocked_time += std::max(end, blocked_until) - std::max(affected.start, blocked_until);
       blocked_until = std::max(end, blocked_until);
     }
@@ -275,7 +278,7 @@ std::optional<std::string_view> find_loss_cause_at(const FaultLog& log, const Co
   for (Fault& fault : waiting_faults) {
     // An outage that must not make a frame time out does not keep it in a host for long either.
     if (fault.effect == Effect::kOutage && !fault.can_time_out) {
-      fault.effect = Effect::kDeadPath;
+      fault.effect = Effect::kLossyPath;
     }
   }
   const Nanoseconds due_time =

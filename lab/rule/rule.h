@@ -23,6 +23,11 @@ inline constexpr int kMtuSearchRoundTripCount = 16;
 /// A pair resumes within this time after an outage, and leaves a dead path within it.
 inline constexpr Nanoseconds kRecoveryTime = kSecond;
 inline constexpr Nanoseconds kQueueRecoveryTime = 100 * kMillisecond;
+/// What a reply that a dead path lost may cost a frame whose own path works.
+inline constexpr Nanoseconds kReplyRetryTime = 250 * kMillisecond;
+inline constexpr Nanoseconds kPathActivityTime = 250 * kMillisecond;
+/// Every path carries an outer packet of this size.
+inline constexpr size_t kMinPathMtu = 1200;
 /// The least allowance of a too-big signal for a frame that a path dropped.
 inline constexpr Nanoseconds kMaxSignalDelay = 2 * kSecond;
 
@@ -44,6 +49,9 @@ struct Copy {
   Nanoseconds scheduling_delay = 0;
   /// The source VM awaits a too-big signal, because a path dropped the frame.
   bool is_signal = false;
+  /// It needs no probe, and crossed once, on a path that had delivered a frame promptly within
+  /// kPathActivityTime. A dead path of the pair can then have lost only a reply for it.
+  bool has_working_path = false;
 };
 
 /// Where a missing copy was last observed.

@@ -59,6 +59,19 @@ TEST_F(Containment, LaterFaultDoesNotExcuseAFrameThatWasAlreadyLate) {
   EXPECT_EQ(count_late_frames(2, 4), 98);
 }
 
+TEST_F(Containment, DeadPathCostsOtherFlowsAtMostALostReply) {
+  add_interval("black_hole", 2, 5);
+  EXPECT_EQ(count_late_frames(2, 2.27), 0);
+  EXPECT_EQ(count_late_frames(2, 2.5), 1);
+  const Counts counts = judge([](Frame& frame) {
+    if (frame.is_sent_between(2, 2.5)) {
+      frame.wire_delay = frame.latency = to_time(2.5) - frame.send_time;
+      frame.crossings = {WireOutcome::kDroppedByRule, WireOutcome::kDelivered};
+    }
+  });
+  EXPECT_EQ(counts, Counts());
+}
+
 TEST_F(Containment, SlowPathAllowsItsOwnRoundTrips) {
   add_record("path_delay", -1, {{"delay_ms", 10}});
   EXPECT_EQ(count_late_frames(2, 2.14), 0);

@@ -62,6 +62,7 @@ void DeliveryChecker::on_packet_sent(const Packet& packet, const wire::TunnelHea
       visit.has_left |= static_cast<int>(visit.location.host) == packet.source;
     }
   }
+  frame.paths.emplace_back(packet.source, packet.source_port, packet.format);
   frame.max_outer_size = std::max(frame.max_outer_size, packet.get_outer_size());
   if (header.vni != world_.fleet.get_vni(flow.source_vm)) {
     world_.scheduler.fail("P2 wrong network", "frame {} was sent with VNI {}", id, header.vni);

@@ -6,8 +6,6 @@
 namespace overlay::simulation {
 namespace {
 
-constexpr size_t kMinPathMtu = 1200;
-
 using Cause = std::optional<std::string_view>;
 
 class FateChecker {
@@ -54,10 +52,13 @@ class FateChecker {
     const FrameRecord& frame = frames_[id];
     for (const FrameRecord::Copy& copy : frame.copies) {
       if (copy.delivered_at) {
-        check_lateness("P7 uncontained delay", id, make_copy(frame, copy.vm), *copy.delivered_at);
+        rule::Copy delivered = make_copy(frame, copy.vm);
+        delivered.has_working_path = has_working_path(frame);
+        check_lateness("P7 uncontained delay", id, delivered, *copy.delivered_at);
       }
       check_dead_path(id, copy);
     }
+    previous_frames_[frame.flow] = &frame;
     // Any one receiver's way may have caused the signal.
     const auto is_on_time = [&](const FrameRecord::Copy& copy) {
       return rule::get_lateness(log_, make_signal(frame, copy.vm), frame.signalled_at->count()) <=
@@ -83,6 +84,14 @@ class FateChecker {
     signal.is_signal = true;
     signal.send_time.end = frame.size_loss ? frame.size_loss->time.count() : signal.send_time.end;
     return signal;
+  }
+
+  bool has_working_path(const FrameRecord& frame) {
+    const FrameRecord* previous = previous_frames_[frame.flow];
+    return previous != nullptr && frame.paths.size() == 1 && previous->paths == frame.paths &&
+           frame.max_outer_size <= rule::kMinPathMtu && previous->copies.size() == 1 &&
+           previous->copies[0].delivered_at.value_or(kEndOfTime) <= frame.sent_at &&
+           (frame.sent_at - previous->sent_at).count() <= rule::kPathActivityTime;
   }
 
   bool is_on_way(const rule::Copy& copy, uint32_t host, rule::Nanoseconds time) const {
@@ -115,7 +124,7 @@ class FateChecker {
     const Instant taken_at(frame.visits.front().location.arrival_time.start);
     return frame.packet_size + wire::kOuterHeaderSize + wire::kMaxTunnelHeaderSize +
                    wire::kEthernetHeaderSize >
-               kMinPathMtu &&
+               rule::kMinPathMtu &&
            frame.max_outer_size == 0 &&
            world_.history.is_guest_stalled[world_.fleet.flows[frame.flow].source_vm].has_value(
                taken_at, taken_at + Duration(rule::kMaxSignalDelay), true);
@@ -175,6 +184,8 @@ class FateChecker {
   World& world_;
   const std::vector<FrameRecord>& frames_;
   FaultLog log_;
+  /// By flow: the last frame whose delay was checked.
+  std::map<int, const FrameRecord*> previous_frames_;
   /// By flow and receiver: from the first to the last of its latest drops on a dead path.
   std::map<std::pair<int, int>, rule::Interval> dead_path_times_;
 };

@@ -62,7 +62,7 @@ Faults collect_link_faults(World& world, int source, int destination) {
   add_periods(faults, pair.is_cut, {kOutage, "excused: partition", {}, true});
   add_periods(faults, pair.control_loss_share, {kOutage, "excused: control loss", {}, true},
               [](double share) { return share > kDegradedLossShare; });
-  add_periods(faults, pair.control_loss_share, {kDeadPath, "excused: control loss"},
+  add_periods(faults, pair.control_loss_share, {kLossyPath, "excused: control loss"},
               [](double share) { return share > 0 && share <= kDegradedLossShare; });
   pair.extra_round_trip.visit_periods([&](Duration extra, Instant start, Instant end) {
     if (extra > Duration{}) {

@@ -44,6 +44,8 @@ struct FrameRecord {
   /// The first is on the host that took the frame from its guest.
   std::vector<Visit> visits = {};
   std::vector<Drop> drops = {};
+  /// The (source host, source port, format) of each packet that carried the frame.
+  std::vector<std::tuple<int, uint16_t, wire::Format>> paths = {};
   /// The largest outer packet that carried the frame.
   size_t max_outer_size = 0;
   std::optional<SizeLoss> size_loss = std::nullopt;
