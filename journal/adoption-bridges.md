@@ -62,6 +62,10 @@ unfinished checksums. A UDP socket reports neither.
 | Write the segment size into the VXLAN header and split in `overlayd` | Needs a guess for unfinished checksums, a UDP segmenter, and cannot know whether the IP IDs were fixed |
 | Send those packets through a veth pair without offloads (chosen) | Linux splits them as a NIC would. Costs two more passes through the backlog |
 
+On Linux 6.1 the first version ran TCP at 0.7 Mbit/s, with a wrong outer UDP checksum in 122 of 398
+packets; 6.12 and 7.3 did not show it. Only a run in a virtual machine with Debian's own kernel found
+that. The classifier now clears the outer checksum of a merged packet's segments.
+
 A marker must not overtake a merged packet, so the classifier counts the packets of managed peers in
 the pair, and diverts all of them while the count is not zero.
 

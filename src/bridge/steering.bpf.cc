@@ -42,9 +42,10 @@ constexpr int kDrop = TC_ACT_SHOT;
 
 /// skb->mark of a packet that comes back from the hold queue.
 constexpr uint32_t kReleasedMark = 0x4f564c5a;
-/// skb->mark on the way through the segmenter, with the uplink's slot and kCountedFlag.
+/// skb->mark on the way through the segmenter, with the uplink's slot and these two flags.
 constexpr uint32_t kSegmenterMark = 0x4f560000;
 constexpr uint32_t kCountedFlag = 0x1000;
+constexpr uint32_t kMergedFlag = 0x2000;
 constexpr uint32_t kSlotMask = 0xfff;
 /// skb->tc_index of a frame from overlayd, with its destination's slot. Unlike the mark, no
 /// netfilter rule reads or writes it.
@@ -121,7 +122,7 @@ int release_packet(__sk_buff* skb, State& state) {
 }
 
 bool has_segmenter_mark(const __sk_buff* skb) {
-  return (skb->mark & ~(kCountedFlag | kSlotMask)) == kSegmenterMark;
+  return (skb->mark & ~(kCountedFlag | kMergedFlag | kSlotMask)) == kSegmenterMark;
 }
 
 /// True if GRO or a sender behind a veth pair has made one inner packet of several. The datagrams
@@ -147,10 +148,11 @@ bool is_merged_inside_tunnel(const __sk_buff* skb, uint32_t frame_offset) {
 /// can be unfinished in any packet. A managed peer's packets follow a merged one to keep the order.
 uint32_t select_segmenter_mark(const __sk_buff* skb, State& state, uint16_t source_port,
                                uint32_t frame_offset, uint32_t packet_count) {
-  if (!is_lane_port(source_port)) {
-    return kSegmenterMark;
-  }
   const bool is_merged = is_merged_inside_tunnel(skb, frame_offset);
+  const uint32_t mark = kSegmenterMark | (is_merged ? kMergedFlag : 0);
+  if (!is_lane_port(source_port)) {
+    return mark;
+  }
   if (!is_merged && state.segmenter_packet_count <= 0) {
     return 0;
   }
@@ -163,7 +165,7 @@ uint32_t select_segmenter_mark(const __sk_buff* skb, State& state, uint16_t sour
     state.merged_packet_time_ns = now;
   }
   __sync_fetch_and_add(&state.segmenter_packet_count, packet_count);
-  return kSegmenterMark | kCountedFlag;
+  return mark | kCountedFlag;
 }
 
 int rewrite_port(__sk_buff* skb, State& state, uint32_t udp_offset) {
@@ -191,6 +193,11 @@ int receive_from_uplink(__sk_buff* skb, State& state, const SteeringDevice& devi
   if (has_segmenter_mark(skb)) {
     if ((skb->mark & kCountedFlag) != 0 && state.segmenter_packet_count > 0) {
       __sync_fetch_and_add(&state.segmenter_packet_count, -1);
+    }
+    // GRO has verified the outer checksums, and Linux 6.1 gives the segments wrong ones.
+    if ((skb->mark & kMergedFlag) != 0) {
+      const uint16_t no_checksum = 0;
+      store_bytes(skb, udp_offset + 6, &no_checksum, sizeof no_checksum, 0);
     }
     skb->mark = 0;
     return rewrite_port(skb, state, udp_offset);
