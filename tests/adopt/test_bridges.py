@@ -236,3 +236,30 @@ def test_merge_refuses_the_output_of_a_failed_import(lab):
     result = lab.run_command("h0", PROGRAM, "import", "--host", "h0", "--merge", "/dev/stdin",
                              input_text="", check=False)
     assert (result.returncode, result.stdout) == (2, "") and "no host" in result.stderr
+
+
+def test_virtual_address_fails_over_between_a_local_and_a_remote_guest(lab):
+    virtual_mac = "00:00:5e:00:01:07"
+
+    def start_serving(vm):
+        lab.run_shell(vm, f"""
+            sysctl -w net.ipv4.conf.all.arp_ignore=1
+            ip link add link eth0 name vrrp address {virtual_mac} up type macvlan mode private
+            ip address add 192.168.7.1/24 dev vrrp""")
+
+    def check_service():
+        lab.run_command("cache", "ping", "-c2", "-i0.1", "-w10", "192.168.7.1")
+
+    for vm in ("web", "remote"):
+        lab.run_overlayctl("vm", "set", vm, "--extra-macs", virtual_mac, "--wait")
+    lab.run_shell("cache", "ip address add 192.168.7.2/24 dev eth0")
+    start_serving("remote")
+    check_service()
+    lab.run_step(action="adopt", hosts="all")
+    check_service()
+    for old_master, new_master in (("remote", "web"), ("web", "remote")):
+        lab.run_shell(old_master, "ip link delete vrrp")
+        start_serving(new_master)
+        # This broadcast stands for the master's advertisement.
+        assert count_requests(lab, new_master, ["cache"], "192.168.7.255") == [1]
+        check_service()
