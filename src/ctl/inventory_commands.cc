@@ -99,6 +99,17 @@ schema::InventoryEdit::SetVmOptions::MacList parse_macs(const std::vector<std::s
   return list;
 }
 
+/// A failed export leaves an empty file.
+inventory::InventoryFile read_inventory(const Arguments& arguments) {
+  inventory::InventoryFile file = inventory::parse_inventory_file(arguments.file);
+  if (file.spec.hosts().empty() && !arguments.allows_empty) {
+    throw InputError(fmt::format(
+        "{} lists no host and would remove the whole fleet; pass apply --allow-empty to do so",
+        arguments.file));
+  }
+  return file;
+}
+
 /// The same keys as in the TOML form.
 Json convert_inventory(const std::string& text) {
   std::ostringstream json;
@@ -120,12 +131,7 @@ class InventoryCommands {
     CLI::App& apply = context_.add_change_command(
         app, "apply", "Make the inventory equal to a file, all or nothing",
         [&context = context_, arguments = arguments_](api::ChangeRequest& request) {
-          inventory::InventoryFile file = inventory::parse_inventory_file(arguments->file);
-          if (file.spec.hosts().empty() && !arguments->allows_empty) {
-            throw InputError(fmt::format(
-                "{} lists no host and would remove the whole fleet; pass --allow-empty to do so",
-                arguments->file));
-          }
+          inventory::InventoryFile file = read_inventory(*arguments);
           *request.mutable_edit()->mutable_replace() = std::move(file.spec);
           request.mutable_edit()->set_forces_moves(arguments->forces_moves);
           context.locate_entry =
@@ -138,7 +144,7 @@ class InventoryCommands {
     context_
         .add_command(app, "check", "Validate an inventory file",
                      [&context = context_, arguments = arguments_] {
-                       const auto spec = inventory::parse_inventory_file(arguments->file).spec;
+                       const auto spec = read_inventory(*arguments).spec;
                        print_output(
                            context,
                            {{"host_count", spec.hosts_size()},
