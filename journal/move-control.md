@@ -1,5 +1,7 @@
 # When a move may withdraw the old host
 
+This describes the design up to 3593251. [moves.md](moves.md) replaced it.
+
 ## Problem
 
 The old host relays frames until every sender has drained its lanes through it. Withdrawing it early

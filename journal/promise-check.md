@@ -73,7 +73,7 @@ F1 to F17 are from the check of 0.1.0.
 | F3 | Checker | Any fault of a move's old host excused 6 s of loss, which hid most of F1 | Fixed, ed6013a |
 | F4 | Checker | A port filter excused a whole lease | Fixed, ed6013a |
 | F5 | P3 | With several workers, a move reordered frames for a stalled guest | Fixed, 8113bcd |
-| F6 | P6, P5 | A partition between a move's two hosts lost 9,794 frames of third hosts | Fixed, 22c4784, and now also without controllers. F22 remains |
+| F6 | P6, P5 | A partition between a move's two hosts lost 9,794 frames of third hosts | Fixed, 22c4784, and now also without controllers |
 | F7 | P3 | A restarting receiver with several workers reordered frames on the UDP uplink | Fixed, 3a14e79 |
 | F8 | P6 | Frames held for a dead old host were dropped at its withdrawal | Fixed, 8113bcd |
 | F9 | P5 | A frame dropped for its size got no signal if its port was filtered before the measurement | Fixed, 3a706c4 |
@@ -89,7 +89,7 @@ F1 to F17 are from the check of 0.1.0.
 | F19 | P6 | An old host and a sender were cut off from the controllers, and a third host from the old one. The withdrawal lost 10,800 frames on a healthy path, as in 0.1.0 | Fixed, e43a93a |
 | F20 | P3, P6 | Simulated moves with lagging updates reordered in 2 of 8,000 seeds and lost a frame in one | Fixed, e43a93a. They and 8,000 more pass |
 | F21 | P6 | A host waits 2 s at its start after a fence. Its peer's backlog of 12,000 frames/s then overflows its AF_XDP ring | Narrowed, f4bea5c. **Open**, documented: the reproduction lost 4,187, 19,059 and at 1b7baa6 1,460 frames. Eight new seeds passed since |
-| F22 | P6, P5 | The controllers die before a moving guest arrives, and the old host is dead or cut off. Senders drop the frames that they hold | **Open**, documented: 4 of 6 runs at 36935c9, up to 897 frames |
+| F22 | P6, P5 | The controllers die before a moving guest arrives, and the old host is dead or cut off. Senders drop the frames that they hold | Fixed, cf1424e: senders waited for a step that only a controller could take, and now none is needed. Before: 4 of 6 runs, up to 897 frames |
 | F23 | P3 | An old host with two workers restarted 0.4 s into a move, and 264 frames were reordered | Fixed, 732c6d6 |
 | F24 | P6 | Restarts around a move's end lost frames in 9 of 8,000 simulation seeds | Two fixed, 0adec8d. Seven are **excused**: the host restarted on a disk from before the move's end. Documented |
 | F25 | Checker | In a swap, multicasts inside an old host paused for 4.5 s were not excused | Fixed, f30d424 |

@@ -186,9 +186,9 @@ bool Moves::admits_frame(wire::Ipv4Address sender, const Vm& source, const Vm& d
          (grant != &implied || !is_shared || is_current);
 }
 
-void Moves::on_misdirected_frame(wire::Ipv4Address sender, const Vm& vm) {
-  if (moves_.uses_routes(sender) && misdirection_timer_.poll(moves_.engine.now)) {
-    wire::MoveMessage request = make_move_message(vm, nullptr, misdirection_timer_.get_attempt());
+void Moves::on_misdirected_frame(wire::Ipv4Address sender, const Vm* vm) {
+  if (vm != nullptr && moves_.uses_routes(sender) && misdirection_timer_.poll(moves_.engine.now)) {
+    wire::MoveMessage request = make_move_message(*vm, nullptr, misdirection_timer_.get_attempt());
     request.mutable_location_request();
     moves_.send_message(sender, std::move(request));
     request_update();

@@ -32,7 +32,8 @@ class Moves final : public VmListener, public MessageHandler {
   bool admits_frame(wire::Ipv4Address sender, const Vm& source, const Vm& destination,
                     bool is_shared) const;
   /// `sender` takes `vm` to be elsewhere than this host does. Whichever knows less is told.
-  void on_misdirected_frame(wire::Ipv4Address sender, const Vm& vm);
+  /// `vm` may be null.
+  void on_misdirected_frame(wire::Ipv4Address sender, const Vm* vm);
   bool may_grant_lease(wire::Ipv4Address peer, uint64_t incarnation) {
     return notices_.may_grant_lease(peer, incarnation);
   }

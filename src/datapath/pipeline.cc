@@ -470,6 +470,7 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
       // The path did carry the frame, so it counts in the lane's digest.
       if (peer != nullptr) {
         peer->on_frame_received(packet, header.frame);
+        moves.on_misdirected_frame(packet.source, source);
       }
       const bool is_late = source != nullptr && source->placement.has_left(packet.source);
       ++context.counters[is_late ? kDropLateAfterMove : kDropUnknownSource];
@@ -492,6 +493,7 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
     if (destination == nullptr && accept_for_extra_address(packet, header.tags, *source, frame)) {
       return;
     }
+    moves.on_misdirected_frame(packet.source, destination);
     const bool is_late =
         destination != nullptr && destination->placement.has_left(context.config.address);
     ++context.counters[is_late ? kDropLateAfterMove : kDropUnknownDestination];
@@ -558,8 +560,11 @@ void Pipeline::route_too_big_signal(TooBigSignal& signal) {
     return;
   }
   const size_t reply_size = wire::build_too_big_reply(frame.bytes, ip_mtu, buffer);
-  if (reply_size == 0 || source->port == nullptr) {
+  const bool has_reply = reply_size != 0 && source->port != nullptr;
+  if (!has_reply || source->port->is_departed) {
     observer_.on_too_big(source->key, headers, signal.frame_size, ip_mtu);
+  }
+  if (!has_reply) {
     return;
   }
   // The reply is this host's, not the destination's, so no tag rule applies to it. If the guest has
