@@ -41,6 +41,10 @@ void Peer::configure(const schema::Host& host) {
   if (std::exchange(is_unmanaged_, host.unmanaged()) != host.unmanaged()) {
     kernel_frames_end_ = is_unmanaged_ ? kNever : context_.now + protocol::kSilenceDuration;
   }
+  if (inbound_.is_exempt() && !host.exempt()) {
+    context_.last_unleased = context_.last_sent[wire::kOldFormat] = context_.now;
+  }
+  inbound_.set_exempt(host.exempt());
   stock_mtu_ = host.underlay_mtu() == 0
                    ? context_.get_link_mtu()
                    : std::clamp<uint32_t>(host.underlay_mtu(), 576, context_.get_link_mtu());
@@ -48,7 +52,9 @@ void Peer::configure(const schema::Host& host) {
 }
 
 void Peer::apply_policy() {
-  session_.configure(context_.policy, is_unmanaged_, context_.now);
+  session_.configure(
+      inbound_.is_exempt() ? protocol::make_exempt_policy(context_.policy) : context_.policy,
+      is_unmanaged_, context_.now);
   may_be_stock_ = session_.may_be_stock();
   renewal_times_.fill(protocol::kDistantPast);
   if (has_recent_frames() || timer_deadline_ != kNever ||
@@ -81,10 +87,11 @@ void Peer::on_batch_sent() {
     const wire::Format format = protocol::get_format(admissions_[lane].path);
     lanes_.on_sent(lane, now);
     session_.on_sent(format, now);
-    context_.last_sent[format] = now;
+    // No stage waits for the frames to an exempt host.
+    context_.last_sent[format] = inbound_.is_exempt() ? context_.last_sent[format] : now;
   }
   if (session_.is_stock()) {
-    context_.last_unleased = now;
+    context_.last_unleased = inbound_.is_exempt() ? context_.last_unleased : now;
   } else if (path_check_at_ == kNever) {
     schedule_path_check();
   }
