@@ -144,7 +144,8 @@ class Way {
     }
   }
 
-  /// When the host leaves the way. A move cannot end while the remaining hosts are blocked.
+  /// When the host leaves the way. A move cannot end while the remaining hosts are blocked, or
+  /// while its old host is slow or briefly silent.
   Nanoseconds find_move_end(const Residence& residence) const {
     const Nanoseconds departure_time = residence.interval.end;
     if (departure_time + kMoveDuration >= interval_.end) {
@@ -155,6 +156,14 @@ class Way {
     std::ranges::copy(list_residence_hosts(log_, copy_.receiver_vm, later),
                       std::back_inserter(hosts));
     FaultList faults;
+    log_.list_host_faults(residence.host, later, faults);
+    for (const uint32_t host : hosts) {
+      log_.list_link_faults(residence.host, host, later, faults);
+    }
+    const auto has_timed_out = [](const Fault& fault) {
+      return is_blocking(fault) && fault.interval.end - fault.interval.start >= kHoldTimeout;
+    };
+    faults.erase(std::remove_if(faults.begin(), faults.end(), has_timed_out), faults.end());
     for (const uint32_t first : hosts) {
       log_.list_host_faults(first, later, faults);
       for (const uint32_t second : hosts) {

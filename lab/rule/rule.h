@@ -36,7 +36,7 @@ inline constexpr Nanoseconds kMaxSignalDelay = 2 * kSecond;
 inline constexpr Nanoseconds kHoldTimeout = 4900 * kMillisecond;
 inline constexpr Nanoseconds kMoveTimeout = 3400 * kMillisecond;
 inline constexpr Nanoseconds kPathTimeout = 100 * kMillisecond;
-/// An old host stays on the way for this long after the move, or after an outage that delayed it.
+/// An old host stays on the way for this long after the move, or after a fault that delayed it.
 inline constexpr Nanoseconds kMoveDuration = 6 * kSecond;
 
 /// A frame for one receiver, or the too-big signal for it.

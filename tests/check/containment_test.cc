@@ -92,6 +92,14 @@ TEST_F(Containment, OldHostIsOnTheWayOnlyWhileTheMoveCanLast) {
   EXPECT_EQ(count_late_frames(8, 9), 98);
 }
 
+TEST_F(Containment, OldHostThatStillAnswersProlongsTheMove) {
+  add_interval("vm_moved", 0.9, 1, {{"vm", "b"}, {"host", "h2"}});
+  add_pause("h1", 8, 9);
+  EXPECT_EQ(count_late_frames(8, 9), 98);
+  add_pause("h1", 1, 4);
+  EXPECT_EQ(count_late_frames(8, 9), 0);
+}
+
 TEST_F(Containment, RoomComesFromTheDelayMeasuredOnItsOwnMachinesMeanwhile) {
   add_scheduling_delay("h2", 2, 2.1, 50 * kMillisecond);
   add_scheduling_delay("h0", 5, 5.1, 50 * kMillisecond);
