@@ -47,3 +47,31 @@ Debian's protobuf is built without it, and `map_field.h` changes a class layout 
 `__SANITIZE_THREAD__`, so an instrumented build crashed in a map's destructor. Undefining the macro
 fixes that. `race:` suppressions for gRPC did nothing, because uninstrumented frames are missing from
 the stacks; `called_from_lib:` works.
+
+## Witnesses instead of the 500 ms
+
+With hung controllers, a crashed host waited out the whole 500 ms. The question behind that wait is
+whether the tables have changed since the crash, and the witnesses can answer it in one round trip. After
+a crash one confirmation is enough, because the tables are at worst as old as those of a host whose
+updates lag. After a reboot the controllers keep their 500 ms: the disk may be a backup of any age, and a
+witness may lag.
+
+What remains of a start is mostly not ours. On a loaded machine, `overlayd --version` took 25 ms of CPU,
+nearly all of it loading 78 shared libraries, and OpenSSL needs another 5 ms to check the TLS files.
+
+## A slow link to the controllers
+
+At a round trip of 2.6 s, the snapshot delayed a ping's answer past its 3 s timeout on every attempt.
+Raising the timeout would slow the detection of a hung replica for everyone, so it follows the duration
+of the handshake. The controller cannot do the same, because gRPC has one ping timeout for a server and
+also sets it as `TCP_USER_TIMEOUT`. It now has a long one, and notices absent hosts by their heartbeats.
+At 10 s a host rejoined in 86 s (one run), most of it spent doubling the timeout.
+
+## F27: a rebooted sender that had not sent 1,840 frames
+
+Three more runs of the seed on 0.2.0 passed, but each had frames delayed by 170 to 178 ms after a
+restart. A capture of 16 restarts shows why: the guests queue 8,000 to 24,000 frames during the outage,
+and the host then sends without a pause at about 130,000 frames/s, the limit of AF_XDP on the lab's TAP device,
+for 60 to 180 ms. The scenario cuts the power again after 400 ms. A machine half as fast at that moment
+explains F27: the frames were in a host that lost power. The first guess, a lost request and its
+backoff of 25 + 50 + 100 ms, fitted the numbers and was wrong.

@@ -101,3 +101,26 @@ port filtered, the fallback never finished: each new process restarted the heart
 sweep. The same run without the handovers passed, and without the preceding delay jump it still
 failed. With pending requests and fences in the state, the packets sent into the filter fell from
 3,300-6,200 to 1,500-2,600.
+
+## On a busy machine
+
+`thousand.toml` lost frames during handovers, four at once on 4-core machines. Its first steps, at 30 to 60
+hosts on two to four cores of a shared machine, reproduce that with 0.2.0. The frames are lost in the
+guests, whose rings go unread for over a second. But no logged pause exceeded 60 ms, even when frames were
+7 s late. The cause is the CPU that a handover needs outside its pause, about 120 ms, a third of it in the
+dynamic loader. Four at once, back to back, ask for all four cores, and forwarding, fabric and generators
+get only their fair share of them. A quarter of the attempts also timed out and repeated their preparation.
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| Real-time priority in the pause | 26 hosts on 4 cores, 52 handovers, one run each: median and longest pause, aborted attempts | 7.2 and 52 ms, 10 | 2.7 and 9.6 ms, 1 |
+| the same | 30 hosts on 2 saturated cores | 19 and 51 ms, 16 | 2.3 and 3.1 ms, 0 |
+| The TLS files are checked at nice 19, which holds the start back while the cores are busy | the same, p99 of the extra delay, two alternating runs | 1.0 and 2.7 s | 0.6 and 1.0 s |
+| The fabric at a higher priority, as a diagnosis | the same | 1.1 s | 1.3 s: it is not one starved thread |
+
+The runs on two cores were all overloaded and failed, so they show the direction only.
+The whole preparation could run at a low priority, but the workers would inherit it, and the old process
+gives it only 2 s.
+
+With real-time priority, the median microseconds of a pause at 35 ports were: stop 410, export 460,
+send 330, wake and parse 330, import 650, report ready 120, start 410.

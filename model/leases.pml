@@ -2,7 +2,8 @@
  * The lease for one format between a sender and a receiver, in discrete time. Any step may be delayed
  * without limit, which models a pause, but no packet stays in the underlay beyond PACKET_LIFETIME.
  * Packets are lost and duplicated. The receiver withdraws and offers the format again, crashes, and
- * restarts with or without the format in its build.
+ * restarts with or without the format in its build. It closes the format after a delay, or once the
+ * sender has released it.
  *
  * Checked: a live receiver never gets a frame in a format that it has closed or lacks (P1).
  */
@@ -24,6 +25,14 @@ byte request_timer, lease_timer;
 /* The receiver. */
 bool is_running = true, has_format = true, is_offered = true, is_open = true, is_live = true;
 byte close_timer;
+/* The runtime record names the sender as a holder, or is incomplete. */
+bool is_holder;
+
+/* The last step of a release that was completed. The receiver repeats lost messages. */
+mtype = { IDLE, ASKED, COOKIE_ISSUED, REVOKED, RELEASED };
+mtype release = IDLE;
+/* The sender's latest request, and the one behind its lease, preceded the cookie. */
+bool is_request_covered, is_lease_covered;
 
 #define DECREMENT(timer) timer = (timer > 0 -> timer - 1 : 0)
 
@@ -31,6 +40,17 @@ inline clear_packet(packet) {
   packet.lifetime = 0;
   packet.is_queued = false;
   packet.is_latest = false
+}
+
+/* The nonce voids the replies to earlier release requests. */
+inline restart_release() {
+#ifndef NO_RELEASE_NONCE
+  release = IDLE;
+  is_request_covered = false;
+  is_lease_covered = false
+#else
+  skip
+#endif
 }
 
 active proctype System() {
@@ -54,10 +74,12 @@ active proctype System() {
      }
   :: d_step { clear_packet(request) }
   :: d_step { clear_packet(grant) }
+  :: d_step { frame.lifetime = 0 }
 
   /* The sender. */
   :: d_step {
        request_timer = LEASE_DURATION;
+       is_request_covered = false;
        grant.is_latest = false;
        clear_packet(request);
        request.lifetime = PACKET_LIFETIME;
@@ -71,6 +93,7 @@ active proctype System() {
        :: !grant.is_latest
 #endif
        :: else ->
+          is_lease_covered = is_request_covered;
 #ifdef LEASE_FROM_GRANT
           lease_timer = LEASE_DURATION
 #else
@@ -80,9 +103,40 @@ active proctype System() {
      }
   :: d_step { lease_timer > 0 -> frame.lifetime = PACKET_LIFETIME }
 
+  /* The release. A marker behind the last frame proves that it has left the underlay. */
+  :: d_step { release == IDLE && is_running && !is_offered -> release = ASKED }
+  :: d_step {
+       release == ASKED ->
+       release = COOKIE_ISSUED;
+       is_request_covered = true;
+       is_lease_covered = true
+     }
+  :: d_step {
+       release == COOKIE_ISSUED ->
+       release = REVOKED;
+#ifndef NO_VOID_GRANT
+       request_timer = (is_request_covered -> 0 : request_timer);
+#endif
+       lease_timer = (is_lease_covered -> 0 : lease_timer)
+     }
+  :: d_step {
+#ifndef NO_RELEASE_DRAIN
+       frame.lifetime == 0 &&
+#endif
+       release == REVOKED -> release = RELEASED
+     }
+  :: d_step {
+       release == RELEASED && is_running && !is_offered ->
+       close_timer = 0;
+       is_holder = false
+     }
+
   /* The receiver. */
   :: d_step {
        request.is_queued && is_offered ->
+#ifndef NO_HOLDER_RECORD
+       is_holder = true;
+#endif
        request.is_queued = false;
        close_timer = CLOSE_DELAY;
 #ifdef NO_PACKET_LIFETIME
@@ -94,7 +148,12 @@ active proctype System() {
      }
   :: d_step { frame.is_queued -> frame.is_queued = false; assert(is_open) }
   :: d_step { is_offered -> is_offered = false }
-  :: d_step { is_running && has_format && !is_offered -> is_offered = true; is_open = true }
+  :: d_step {
+       is_running && has_format && !is_offered ->
+       is_offered = true;
+       is_open = true;
+       restart_release()
+     }
   :: d_step {
 #ifndef NO_CLOSE_DELAY
        close_timer == 0 &&
@@ -118,9 +177,12 @@ active proctype System() {
        frame.is_queued = false;
        close_timer = 0
      }
+  /* A reboot. */
+  :: d_step { !is_running -> is_holder = true }
   :: atomic {
        !is_running ->
        is_running = true;
+       restart_release();
        if
        :: has_format = true
        :: has_format = false
@@ -131,7 +193,7 @@ active proctype System() {
 #ifdef NO_RESTART_DELAY
        close_timer = (has_format -> 0 : CLOSE_DELAY)
 #else
-       close_timer = CLOSE_DELAY
+       close_timer = (is_holder -> CLOSE_DELAY : 0)
 #endif
      }
   od

@@ -76,6 +76,7 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
                             host_.state.get_tables().is_unmanaged(config.uplink.address)
                         ? TableSource::kThisBoot
                         : TableSource::kEarlierBoot),
+      fence_timer_(loop_, [this] { become_live_if_allowed(); }),
       gate_timer_(loop_, [this] { become_live_if_allowed(); }),
       rejoin_timer_(loop_, [this] { become_live_if_allowed(); }),
       report_timer_(loop_, [this] { refresh_engine_report(); }),
@@ -90,11 +91,14 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
     trim_timer_.start(kTrimDelay);
     return;
   }
-  if (const auto delay = gate_.compute_delay(config.uplink.formats); delay > 0s) {
+  if (const auto delay = gate_.compute_fence_delay(); delay > 0s) {
+    spdlog::info("waiting {} ms, until the previous process's fence has expired", delay / 1ms);
+    fence_timer_.start(delay);
+  }
+  if (const auto delay = gate_.compute_lease_delay(config.uplink.formats); delay > 0s) {
     spdlog::info(
-        "waiting {} ms, until no frame can arrive in a fenced format or in one that this build "
-        "lacks",
-        delay / 1ms);
+        "waiting up to {} ms, until no peer holds a lease for {}", delay / 1ms,
+        fmt::join(get_format_names(gate_.get_leaving_formats(config.uplink.formats)), ", "));
     gate_timer_.start(delay);
   }
   rejoin_timer_.start(kRejoinTimeout);
@@ -220,8 +224,13 @@ bool Daemon::may_trust_tables() const {
 
 void Daemon::begin_start_check() {
   const TableSet& tables = host_.state.get_tables();
-  if (start_check_ || may_trust_tables() ||
-      (table_source_ == TableSource::kThisBoot && tables.get_witness_list().witnesses_size() < 2)) {
+  const wire::FormatSet leaving_formats =
+      gate_timer_.is_pending() ? gate_.get_leaving_formats(config_.uplink.formats) : 0;
+  // The list includes this host.
+  const bool needs_witnesses =
+      !may_trust_tables() && (table_source_ == TableSource::kEarlierBoot ||
+                              tables.get_witness_list().witnesses_size() > 1);
+  if (start_check_ || (leaving_formats == 0 && !needs_witnesses)) {
     return;
   }
   if (table_source_ == TableSource::kEarlierBoot) {
@@ -232,7 +241,8 @@ void Daemon::begin_start_check() {
   }
   start_check_ = std::make_unique<StartCheckRunner>(
       config_.uplink, DataPlane::make_engine_config(get_dependencies(), host_.record),
-      tables.make_snapshot(), table_source_, loop_, [this] { on_start_check_polled(); });
+      tables.make_snapshot(), datapath::StartCheck::Options{table_source_, leaving_formats}, loop_,
+      [this] { on_start_check_polled(); });
 }
 
 void Daemon::on_start_check_polled() {
@@ -255,7 +265,9 @@ void Daemon::become_live_if_allowed() {
     return;
   }
   begin_start_check();
-  if (gate_timer_.is_pending() || !may_trust_tables()) {
+  const bool has_passed_gate =
+      !gate_timer_.is_pending() || (start_check_ && start_check_->get_check().has_left_formats());
+  if (!has_passed_gate || fence_timer_.is_pending() || !may_trust_tables()) {
     return;
   }
   const HostState& state = host_.state;
@@ -343,6 +355,10 @@ void Daemon::handle_controller_message(const schema::ControllerMessage& message)
   const HostState::Changes changes = host_.state.on_controller_message(message);
   if (changes.tables != nullptr) {
     table_source_ = TableSource::kController;
+    start_error_.clear();
+    if (start_check_) {
+      start_check_->apply_tables(host_.state.get_tables().make_snapshot());
+    }
   }
   if (changes.assignment != nullptr) {
     spdlog::info("assigned stage {} at epoch {}{}", get_stage_info(assignment).name,

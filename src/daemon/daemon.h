@@ -98,6 +98,8 @@ class Daemon {
   std::optional<size_t> sent_telemetry_hash_;
   protocol::Duration report_interval_{};
 
+  EventLoop::Timer fence_timer_;
+  /// Ends the wait for silent lease holders.
   EventLoop::Timer gate_timer_;
   EventLoop::Timer rejoin_timer_;
   EventLoop::Timer report_timer_;

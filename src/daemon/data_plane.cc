@@ -8,7 +8,6 @@
 
 #include "common/system_error.h"
 #include "daemon/event_loop.h"
-#include "daemon/start_gate.h"
 
 namespace overlay::daemon {
 namespace {
@@ -63,8 +62,6 @@ DataPlane::DataPlane(const Dependencies& dependencies,
   for (uint32_t index = 0; index < uplinks.size(); ++index) {
     engine_config.incarnation = generate_incarnation();
     engine_config.worker_index = index;
-    engine_config.record_fence =
-        std::bind_front(&StartGate::record_fence, std::ref(*record), index);
     workers_.push_back(std::make_unique<Worker>(config, engine_config, std::move(uplinks[index]),
                                                 dependencies.notifications, workers_));
   }

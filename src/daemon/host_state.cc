@@ -13,6 +13,14 @@ std::optional<std::string> find_build_conflict(wire::FormatSet build_formats,
   return std::nullopt;
 }
 
+std::optional<SavedState> select_newest_state(std::optional<SavedState> saved,
+                                              std::optional<SavedState> copy) {
+  const bool is_copy_newest = saved && copy &&
+                              copy->assignment.epoch() >= saved->assignment.epoch() &&
+                              copy->tables.revision() >= saved->tables.revision();
+  return is_copy_newest ? std::move(copy) : std::move(saved);
+}
+
 HostState::HostState(wire::Ipv4Address address, const std::optional<SavedState>& restored)
     : address_(address) {
   if (restored) {

@@ -28,6 +28,10 @@ struct SavedState {
   schema::TableUpdate tables;
 };
 
+/// `copy` is the one in the runtime directory. It counts only beside a state file that is no newer.
+std::optional<SavedState> select_newest_state(std::optional<SavedState> saved,
+                                              std::optional<SavedState> copy);
+
 /// Combined over all workers.
 struct EngineReport {
   bool is_assignment_in_effect = false;

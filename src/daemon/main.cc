@@ -11,6 +11,7 @@
 #include "daemon/daemon.h"
 #include "daemon/exit_status.h"
 #include "daemon/format_names.h"
+#include "daemon/stock_host_gate.h"
 #include "io/underlay_mtu.h"
 
 namespace overlay::daemon {
@@ -126,16 +127,22 @@ void request_key_reload(const Config& config) {
   call_running_daemon(config, request);
 }
 
-void pass_stock_host_gate(const std::filesystem::path& runtime_directory) {
-  constexpr wire::FormatSet kStockFormats = wire::to_set(wire::kVxlan);
-  const common::FileDescriptor lock = lock_runtime_directory(runtime_directory);
-  RecordFile record(runtime_directory);
-  record.take_ownership();
-  StartGate gate(record);
-  const protocol::Duration delay = gate.compute_delay(kStockFormats);
-  spdlog::info("waiting {} ms, until no peer can hold a Geneve lease for this host", delay / 1ms);
-  std::this_thread::sleep_for(delay);
-  gate.record_open_formats(kStockFormats);
+/// An empty `runtime_directory` stands for that of the configuration, which need not exist.
+void run_gate(const std::filesystem::path& config_file, std::filesystem::path runtime_directory) {
+  std::optional<Config> config;
+  try {
+    config = load_config(config_file, wire::get_formats(kBuildCodecs));
+  } catch (const common::InputError& error) {
+    spdlog::info("cannot ask the lease holders: {}", error.what());
+  }
+  if (runtime_directory.empty()) {
+    runtime_directory = config ? config->runtime_directory : kDefaultRuntimeDirectory;
+  }
+  if (config &&
+      weakly_canonical(config->runtime_directory) != weakly_canonical(runtime_directory)) {
+    config.reset();
+  }
+  pass_stock_host_gate(runtime_directory, config, kBuildCodecs);
 }
 
 int run_command_line(int argc, char** argv) {
@@ -177,16 +184,16 @@ int run_command_line(int argc, char** argv) {
   CLI::App* check = app.add_subcommand("check", "Validate the configuration and its key files");
   CLI::App* gate =
       app.add_subcommand("gate", "Wait until a stock kernel VXLAN host may carry traffic");
-  std::string runtime_directory = kDefaultRuntimeDirectory;
-  gate->add_option("--runtime-directory", runtime_directory, "The one that overlayd last used")
-      ->capture_default_str();
+  std::string runtime_directory;
+  gate->add_option("--runtime-directory", runtime_directory,
+                   "The one that overlayd last used (default: the configuration's)");
 
   return common::run_program(app, argc, argv, [&] {
     if (is_handover && !app.get_subcommands().empty()) {
       throw common::InputError("--handover cannot be combined with a subcommand");
     }
     if (*gate) {
-      pass_stock_host_gate(runtime_directory);
+      run_gate(config_file, runtime_directory);
       return 0;
     }
     const Config config = load_config(config_file, wire::get_formats(kBuildCodecs));

@@ -12,18 +12,22 @@ class StartCheckRunner final : private datapath::Clock {
   /// Opens the uplinks. `on_polled` follows every poll, and may destroy the runner only through a
   /// posted task.
   StartCheckRunner(const io::UplinkConfig& uplink_config, const datapath::EngineConfig& config,
-                   const schema::TableUpdate& snapshot, datapath::TableSource source,
-                   EventLoop& loop, Task on_polled);
+                   const schema::TableUpdate& snapshot,
+                   const datapath::StartCheck::Options& options, EventLoop& loop, Task on_polled);
   ~StartCheckRunner() override;
 
-  datapath::StartCheck& get_check() { return *check_; }
-  /// Returns the uplinks, stopped. Destroy the runner afterwards.
+  const datapath::StartCheck& get_check() const { return check_.value(); }
+  void apply_tables(const schema::TableUpdate& snapshot);
+  /// Returns the uplinks, stopped and with the build's formats. Destroy the runner afterwards.
   std::vector<std::unique_ptr<io::Uplink>> release_uplinks();
 
  private:
   protocol::Time now() override { return get_monotonic_time(); }
   void poll_uplinks();
+  void stop_uplinks();
 
+  const io::UplinkConfig& uplink_config_;
+  const wire::FormatSet leaving_formats_;
   const Task on_polled_;
   std::vector<std::unique_ptr<io::Uplink>> uplinks_;
   std::optional<datapath::StartCheck> check_;

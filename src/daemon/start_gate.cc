@@ -27,13 +27,16 @@ common::FileDescriptor lock_runtime_directory(const std::filesystem::path& runti
   return file;
 }
 
-protocol::Duration StartGate::compute_delay(wire::FormatSet build_formats) const {
-  protocol::Duration delay = compute_lease_delay(build_formats);
-  for (const auto& [key, value] : record_.list_entries(protocol::RecordKind::kFencedUntil)) {
-    const protocol::Time time(protocol::Duration(protocol::decode_number(value).value_or(0)));
-    delay = std::max(delay, time - get_monotonic_time());
-  }
-  return delay;
+protocol::Duration StartGate::compute_fence_delay() const {
+  const protocol::Time time =
+      protocol::decode_time(record_.find_entry({protocol::RecordKind::kFencedUntil}));
+  return std::max(time - get_monotonic_time(), protocol::Duration{});
+}
+
+wire::FormatSet StartGate::get_leaving_formats(wire::FormatSet build_formats) const {
+  return compute_lease_delay(build_formats) > protocol::Duration{}
+             ? wire::kAllFormats & ~build_formats
+             : 0;
 }
 
 protocol::Duration StartGate::compute_lease_delay(wire::FormatSet build_formats) const {
@@ -50,12 +53,6 @@ protocol::Duration StartGate::compute_lease_delay(wire::FormatSet build_formats)
 void StartGate::record_open_formats(wire::FormatSet formats) {
   // After a failed write, the next process ignores the entry.
   std::ignore = record_.put_entry(kOpenFormatsKey, protocol::encode_number(formats));
-}
-
-bool StartGate::record_fence(protocol::RuntimeRecord& record, uint32_t worker_index,
-                             protocol::Time time) {
-  return record.put_entry({protocol::RecordKind::kFencedUntil, worker_index},
-                          protocol::encode_number(time.time_since_epoch().count()));
 }
 
 }  // namespace overlay::daemon

@@ -20,15 +20,14 @@ class StartGate {
  public:
   explicit StartGate(RecordFile& record) : record_(record) {}
 
-  /// How long from now a build with `build_formats` must wait, for leases and for fences.
-  protocol::Duration compute_delay(wire::FormatSet build_formats) const;
-  /// The part of that delay that depends on the build.
+  /// The longest that a build with `build_formats` must wait, if no lease holder answers.
   protocol::Duration compute_lease_delay(wire::FormatSet build_formats) const;
+  /// The formats that it waits for.
+  wire::FormatSet get_leaving_formats(wire::FormatSet build_formats) const;
+  /// How long any build must wait for the fences of a process of release 0.2.0.
+  protocol::Duration compute_fence_delay() const;
   /// Call before opening a format, and after closing one.
   void record_open_formats(wire::FormatSet formats);
-  /// Any thread. Records that fenced frames can arrive until `time`, and returns false if it fails.
-  static bool record_fence(protocol::RuntimeRecord& record, uint32_t worker_index,
-                           protocol::Time time);
 
  private:
   RecordFile& record_;

@@ -70,12 +70,7 @@ std::optional<SavedState> StateFile::load_newest_state() const {
     spdlog::info("{} holds no state, so the host needs a controller", get_path().string());
     return std::nullopt;
   }
-  std::optional<SavedState> copy = load_file(get_copy_path());
-  if (copy && copy->assignment.epoch() >= saved->assignment.epoch() &&
-      copy->tables.revision() >= saved->tables.revision()) {
-    return copy;
-  }
-  return saved;
+  return select_newest_state(std::move(saved), load_file(get_copy_path()));
 }
 
 void StateFile::save_state(SavedState state) const {

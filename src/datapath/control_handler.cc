@@ -58,7 +58,8 @@ void ControlHandler::handle_packet(const InboundPacket& packet, wire::Bytes fram
   }
   protocol::translate_legacy_witness_reply(*message);
   const MessageRole role = get_role(message->type);
-  if (config.is_starting && role != MessageRole::kReply && !is_answered_while_starting(*message)) {
+  if (config.is_starting && role != MessageRole::kReply && !is_answered_while_starting(*message) &&
+      !lease_releases_.is_needed_for_leaving(*message)) {
     return;
   }
   if (role != MessageRole::kRequest && message->worker != config.worker_index) {
@@ -87,6 +88,9 @@ void ControlHandler::handle_packet(const InboundPacket& packet, wire::Bytes fram
   } else if (role == MessageRole::kNotice) {
     peer->on_reply(*message);
   } else if (wire::is_known_format(message->format)) {
+    if (message->type == MessageType::kLeaseReply && message->is_granted) {
+      lease_releases_.record_held_lease(packet.source, message->format);
+    }
     peer->on_agent_message(*message);
     peer->on_reply(*message);
   }
@@ -244,11 +248,15 @@ void ControlHandler::run_deferred() {
       protocol::InboundPeer& inbound = peer->get_inbound();
       if (context_.is_unmanaged) {
         responder_.on_implied_grant(wire::kVxlan, context_.now);
+        lease_releases_.on_implied_grant(wire::kOldFormat);
       }
       ControlMessage reply =
           request.type == MessageType::kLeaseRequest
               ? responder_.answer_lease(inbound, request, arrived_at, context_.now)
               : responder_.answer_format_fence(inbound, request, context_.now);
+      if (request.type == MessageType::kLeaseRequest) {
+        lease_releases_.complete_lease_reply(source, request, reply);
+      }
       transmitter_.add_reply(source, reply);
     }
   }
@@ -259,6 +267,7 @@ void ControlHandler::run_deferred() {
     responder_.close_formats(deferred_close_->time);
     deferred_close_.reset();
   }
+  lease_releases_.advance_closing();
 }
 
 void ControlHandler::publish_read_time(protocol::Time time) const {
@@ -272,7 +281,8 @@ protocol::Time ControlHandler::get_deadline() const {
       deferred_close_) {
     return context_.now;
   }
-  return std::min({responder_.get_close_time(), take_over_check_at_, witnesses_.get_deadline()});
+  return std::min({responder_.get_close_time(), take_over_check_at_, witnesses_.get_deadline(),
+                   lease_releases_.get_deadline()});
 }
 
 }  // namespace overlay::datapath

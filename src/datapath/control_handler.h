@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "datapath/fence_handler.h"
+#include "datapath/lease_releases.h"
 #include "datapath/message_handler.h"
 #include "datapath/moves.h"
 #include "datapath/witnesses.h"
@@ -20,6 +21,7 @@ class ControlHandler {
   void register_handler(wire::MessageType type, MessageRole role, MessageHandler& handler);
 
   Witnesses& get_witnesses() { return witnesses_; }
+  LeaseReleases& get_lease_releases() { return lease_releases_; }
 
   /// Call once every frame that arrived before `packet` has been delivered.
   void handle_packet(const InboundPacket& packet, wire::Bytes frame);
@@ -75,6 +77,7 @@ class ControlHandler {
   /// By message type.
   std::array<Registration, 256> registrations_;
   Witnesses witnesses_{context_, transmitter_, tables_, *this};
+  LeaseReleases lease_releases_{context_, tables_, responder_, *this};
   FenceHandler fences_{context_, transmitter_, uplink_, tables_, responder_, observer_};
   std::deque<DeferredRequest> deferred_requests_;
   std::deque<DeferredRequest> take_over_requests_;

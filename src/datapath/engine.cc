@@ -60,34 +60,41 @@ void Engine::Implementation::apply_assignment(const schema::Assignment& new_assi
   assignment_check_at = is_from_controller ? context.now : kNever;
 }
 
-Time Engine::Implementation::get_drain_time() const {
+bool Engine::Implementation::drain_forbidden_frames() {
   const Context& context = pipeline.context;
   const protocol::StageInfo& stage = protocol::kStageInfo[assignment.stage()];
-  Time last_sent = stage.allows_unleased ? protocol::kDistantPast : context.last_unleased;
+  const Time horizon = context.now - protocol::kSilenceDuration;
+  bool is_drained = stage.allows_unleased || context.last_unleased <= horizon;
   for (wire::Format format : wire::kFormats) {
-    if (!wire::has_format(stage.accepted_formats | context.policy.sent_formats |
-                              context.policy.last_resort_formats,
-                          format)) {
-      last_sent = std::max(last_sent, context.last_sent[format]);
+    if (context.last_sent[format] <= horizon ||
+        wire::has_format(stage.accepted_formats | context.policy.sent_formats |
+                             context.policy.last_resort_formats,
+                         format)) {
+      continue;
+    }
+    for (const auto& [address, peer] : pipeline.tables.get_peers()) {
+      is_drained &= peer->get_inbound().is_exempt() ||
+                    peer->get_session().get_last_sent(format) <= horizon ||
+                    peer->release_format(format, protocol::kDistantPast);
     }
   }
-  return last_sent + protocol::kSilenceDuration;
+  return is_drained;
 }
 
 void Engine::Implementation::check_assignment() {
   const Time now = pipeline.context.now;
-  const Time close_time = pipeline.responder.get_close_time();
-  const Time earliest = std::max(get_drain_time(), close_time == kNever ? now : close_time);
+  const bool is_drained = drain_forbidden_frames();
+  complete_operation();
   const wire::FormatSet usable_formats =
       pipeline.responder.get_open_formats() | pipeline.context.policy.sent_formats;
-  is_in_effect = earliest <= now && close_time == kNever &&
+  is_in_effect = is_drained && pipeline.responder.get_close_time() == kNever &&
                  std::ranges::none_of(pipeline.tables.get_peers(), [&](const auto& entry) {
                    Peer& peer = *entry.second;
                    return !peer.get_inbound().is_exempt() &&
                           (peer.get_session().has_disallowed_lease(now) ||
                            (peer.get_unconfirmed_formats() & ~usable_formats) != 0);
                  });
-  assignment_check_at = is_in_effect ? kNever : std::max(earliest, now + kAssignmentCheckInterval);
+  assignment_check_at = is_in_effect ? kNever : now + kAssignmentCheckInterval;
 }
 
 void Engine::Implementation::complete_operation() {

@@ -28,6 +28,7 @@
 
 namespace overlay::datapath {
 
+class LeaseReleases;
 class Witnesses;
 
 class Clock {
@@ -73,10 +74,7 @@ struct EngineConfig {
   /// All workers of a host, and of its next process, must get the same content.
   std::shared_ptr<protocol::RuntimeRecord> runtime_record =
       std::make_shared<protocol::RuntimeRecord>();
-  /// Called before a fence is granted. No later process may go live before the given time, except
-  /// by handover. Returns false if that cannot be ensured, and the fence is then refused.
-  std::function<bool(protocol::Time)> record_fence = [](protocol::Time) { return true; };
-  /// The engine belongs to a StartCheck, and grants no lease or fence.
+  /// The engine belongs to a StartCheck, and grants no lease.
   bool is_starting = false;
 };
 
@@ -154,6 +152,7 @@ class Engine {
   schema::TraceReport trace_frame(VmKey source, wire::Bytes frame) const;
 
   Witnesses& get_witnesses();
+  LeaseReleases& get_lease_releases();
 
  private:
   class Implementation;

@@ -18,8 +18,8 @@ class Engine::Implementation {
 
   void apply_assignment(const schema::Assignment& new_assignment, bool is_from_controller);
   void check_assignment();
-  /// When the frames that the assignment forbids will have left the underlay.
-  protocol::Time get_drain_time() const;
+  /// Returns true once the frames that the assignment forbids have left the underlay.
+  bool drain_forbidden_frames();
   /// Formats that are in flight, that have unconfirmed frames, or that a lease still permits.
   wire::FormatSet get_recent_formats() const;
 

@@ -1,6 +1,8 @@
 #include "datapath/start_check.h"
 
+#include "datapath/lease_releases.h"
 #include "datapath/witnesses.h"
+#include "wire/control_codec.h"
 
 namespace overlay::datapath {
 namespace {
@@ -8,41 +10,56 @@ namespace {
 /// How long the other witnesses may object to tables that could be a backup.
 constexpr protocol::Duration kConfirmationDelay = std::chrono::milliseconds(300);
 
-schema::TableUpdate select_witnesses(const schema::TableUpdate& snapshot) {
-  schema::TableUpdate tables;
-  *tables.mutable_witness_list() = snapshot.witness_list();
-  for (const schema::Host& host : snapshot.hosts()) {
-    if (protocol::find_required_revision(snapshot.witness_list(), host.address()) !=
-        protocol::kUnknownRevision) {
-      *tables.add_hosts() = host;
-    }
-  }
-  return tables;
-}
-
 }  // namespace
 
 StartCheck::StartCheck(const EngineConfig& config, Clock& clock, std::span<Uplink* const> uplinks,
-                       const schema::TableUpdate& snapshot, TableSource source)
+                       const schema::TableUpdate& snapshot, const Options& options)
     : clock_(clock),
-      witness_check_(
-          snapshot.witness_list(), config.address, snapshot.revision(),
-          source == TableSource::kEarlierBoot ? kConfirmationDelay : protocol::Duration{}) {
-  const schema::TableUpdate tables = select_witnesses(snapshot);
+      leaving_formats_(options.leaving_formats),
+      witness_check_(snapshot.witness_list(), config.address, snapshot.revision(),
+                     options.table_source == TableSource::kEarlierBoot ? kConfirmationDelay
+                                                                       : protocol::Duration{}) {
   for (Uplink* uplink : uplinks) {
     EngineConfig engine_config = config;
     engine_config.worker_index = engines_.size();
     engine_config.is_starting = true;
+    for (const wire::Format format : wire::kFormats) {
+      if (wire::has_format(leaving_formats_, format)) {
+        engine_config.codecs[format] = wire::kControlCodecs[format];
+      }
+    }
     EngineObserver& observer = *this;
     engines_.push_back(std::make_unique<Engine>(engine_config, clock, *uplink, observer));
-    engines_.back()->apply_tables(tables);
   }
-  if (source != TableSource::kController) {
+  apply_tables(snapshot);
+  if (options.table_source != TableSource::kController) {
     engines_.front()->get_witnesses().start_check(witness_check_);
   }
 }
 
 StartCheck::~StartCheck() = default;
+
+void StartCheck::apply_tables(const schema::TableUpdate& snapshot) {
+  // Not a snapshot, so that the engines keep the runtime record's entries about VMs.
+  schema::TableUpdate tables;
+  *tables.mutable_witness_list() = snapshot.witness_list();
+  for (const schema::Host& host : snapshot.hosts()) {
+    if (leaving_formats_ != 0 ||
+        protocol::find_required_revision(snapshot.witness_list(), host.address()) !=
+            protocol::kUnknownRevision) {
+      *tables.add_hosts() = host;
+    }
+  }
+  for (const auto& engine : engines_) {
+    engine->apply_tables(tables);
+    engine->get_lease_releases().start_leaving(leaving_formats_);
+  }
+}
+
+bool StartCheck::has_left_formats() const {
+  return std::ranges::all_of(
+      engines_, [](const auto& engine) { return engine->get_lease_releases().has_left_formats(); });
+}
 
 size_t StartCheck::poll_uplinks() {
   size_t packet_count = 0;

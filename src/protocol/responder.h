@@ -27,6 +27,10 @@ class Responder {
   }
   /// Formats open to any peer, or that a VXLAN-only build could reopen.
   wire::FormatSet get_open_formats() const;
+  /// Formats that are still open, but no longer offered.
+  wire::FormatSet get_closing_formats() const { return open_formats_ & ~offered_formats_; }
+  /// Every lease for the closing `format` has been released or has expired.
+  void on_format_released(wire::Format format) { last_granted_[format] = kDistantPast; }
   /// When the next format may close.
   Time get_close_time() const;
   /// Call once every packet that arrived before `time` has been processed.

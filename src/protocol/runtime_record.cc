@@ -12,6 +12,20 @@ std::optional<int64_t> decode_number(const std::optional<std::string>& value) {
   return is_valid ? std::optional(number) : std::nullopt;
 }
 
+Time decode_time(const std::optional<std::string>& value) {
+  const std::optional<int64_t> time_ns = decode_number(value);
+  return time_ns ? Time(Duration(*time_ns)) : kDistantPast;
+}
+
+bool extend_recorded_time(RuntimeRecord& record, const RecordKey& key, Time time,
+                          Time& recorded_time) {
+  if (time <= recorded_time) {
+    return true;
+  }
+  recorded_time = time + std::chrono::seconds(1);
+  return record.put_entry(key, encode_number(recorded_time.time_since_epoch().count()));
+}
+
 bool RuntimeRecord::put_entry(const RecordKey& key, std::string_view value) {
   const std::scoped_lock lock(mutex_);
   if (const auto entry = entries_.find(key); entry != entries_.end() && entry->second == value) {

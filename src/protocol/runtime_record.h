@@ -34,6 +34,7 @@ enum class RecordKind : uint8_t {
   kMove = 8,
   kMoveRoute = 9,
   kCompleteSince = 10,
+  kHeldLease = 11,
 };
 
 struct RecordKey {
@@ -84,5 +85,12 @@ class RuntimeRecord {
  private:
   std::vector<Entry> list_range(const RecordKey& first_key, const RecordKey& last_key) const;
 };
+
+/// For entries whose value is a time. Any other value is kDistantPast.
+Time decode_time(const std::optional<std::string>& value);
+/// Makes the entry at least `time`, with at most one write a second. `recorded_time` is the
+/// caller's copy of it. Returns false if a write fails.
+bool extend_recorded_time(RuntimeRecord& record, const RecordKey& key, Time time,
+                          Time& recorded_time);
 
 }  // namespace overlay::protocol

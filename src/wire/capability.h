@@ -11,6 +11,8 @@ enum class Capability : uint8_t {
   kPayloads = 0,
   /// Moves VMs route by route.
   kRoutes = 1,
+  /// Releases its leases on request.
+  kLeaseRelease = 2,
   /// Reports its inbound paths in replies, and fences them one by one.
   kPathFences = 4,
   /// Keeps the old format toward an exempt host at every stage.
@@ -28,6 +30,7 @@ constexpr bool has_capability(CapabilitySet capabilities, Capability capability)
 
 /// What this release announces.
 inline constexpr CapabilitySet kLocalCapabilities =
-    to_set(Capability::kPayloads) | to_set(Capability::kPathFences) | to_set(Capability::kRoutes);
+    to_set(Capability::kPayloads) | to_set(Capability::kLeaseRelease) |
+    to_set(Capability::kPathFences) | to_set(Capability::kRoutes);
 
 }  // namespace overlay::wire

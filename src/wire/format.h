@@ -31,10 +31,12 @@ struct FormatInfo {
   uint8_t fixed_header_size;
   /// The bytes before the tags. 0: the format carries no tags.
   uint8_t tag_option_header_size;
+  /// The tunnel header of a control message, for builds without the codec.
+  uint64_t control_header;
 };
 inline constexpr std::array<FormatInfo, kFormatCount> kFormatInfo = {{
-    {"vxlan", 4789, "VXLAN", 8, 0},
-    {"geneve", 6081, "Geneve", 8, 4},
+    {"vxlan", 4789, "VXLAN", 8, 0, 0x08000000'FFFFFF00},
+    {"geneve", 6081, "Geneve", 8, 4, 0x00006558'FFFFFF00},
 }};
 
 constexpr size_t get_tunnel_header_size(Format format, size_t tag_count) {

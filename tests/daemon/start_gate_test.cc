@@ -24,7 +24,7 @@ class StartGateTest : public ::testing::Test {
 
   Duration compute_next_delay(wire::FormatSet build_formats) const {
     RecordFile record(directory_.get_path());
-    return StartGate(record).compute_delay(build_formats);
+    return StartGate(record).compute_lease_delay(build_formats);
   }
 
   common::TemporaryDirectory directory_;
@@ -59,17 +59,16 @@ TEST_F(StartGateTest, UptimeCountsForRecordOfEarlierBoot) {
   EXPECT_EQ(compute_next_delay(kVxlanOnly), Duration{});
 }
 
-TEST_F(StartGateTest, RecentFenceDelaysEveryBuild) {
-  const protocol::Time fenced_until = get_monotonic_time() + protocol::kFenceDuration;
-  ASSERT_TRUE(StartGate::record_fence(record_, 0, fenced_until));
-  ASSERT_TRUE(StartGate::record_fence(record_, 1, get_monotonic_time()));
-  const Duration delay = compute_next_delay(wire::kAllFormats);
-  EXPECT_GE(get_monotonic_time() + delay, fenced_until);
-}
-
-TEST_F(StartGateTest, ExpiredFenceDoesNotDelay) {
-  ASSERT_TRUE(StartGate::record_fence(record_, 0, get_monotonic_time()));
-  EXPECT_EQ(compute_next_delay(wire::kAllFormats), Duration{});
+TEST_F(StartGateTest, FenceOfThePreviousReleaseDelaysUntilItExpires) {
+  write_file("open-formats", "");
+  for (const Duration remaining : {protocol::kFenceDuration, Duration{}}) {
+    const protocol::Time fenced_until = get_monotonic_time() + remaining;
+    write_file("fenced-until", "1 " + std::to_string(fenced_until.time_since_epoch().count()));
+    RecordFile record(directory_.get_path());
+    const Duration delay = StartGate(record).compute_fence_delay();
+    EXPECT_GE(get_monotonic_time() + delay, fenced_until);
+    EXPECT_LE(delay, remaining);
+  }
 }
 
 }  // namespace

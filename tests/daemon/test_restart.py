@@ -1,5 +1,6 @@
 """Starts after a crash: saved tables, bad disks and the start gate."""
 import shutil
+import signal
 import socket
 import time
 
@@ -85,34 +86,59 @@ def test_ports_keep_their_workers_across_a_crash(fleet):
     assert host.get_status()["ports"] == ports
 
 
-def test_vxlan_build_waits_at_gate_only_while_geneve_may_be_leased(fleet):
-    first, second = fleet.start_pair()
+def crash_lease_grantor(fleet):
+    """Returns two hosts. The first is dead, and the second holds its lease for Geneve."""
+    first, second = fleet.start_pair(settings="workers = 2")
+    with FrameStream(second.open_guest(), first.open_guest()):
+        pass
     first.process.kill()
+    return first, second
+
+
+def test_vxlan_build_waits_at_gate_only_while_a_holder_is_silent(fleet):
+    first, second = crash_lease_grantor(fleet)
+    second.process.pause()
     fleet.controller.assign_stage("legacy")
-    start_time = time.monotonic()
     process = first.launch_process(build="overlayd-vxlan")
-    wait_until(lambda: "assigned stage" in process.read_log())
-    is_exposed = is_port_bound(first.address, 4789) or fleet.controller.is_confirmed(first.name)
-    assert not is_exposed or time.monotonic() - start_time >= GATE_SECONDS
+    assert process.receive_notification(1.5) is None
+    assert not fleet.controller.is_confirmed(first.name)
+    second.process.handle.send_signal(signal.SIGCONT)
     process.wait_until_ready()
-    assert time.monotonic() - start_time >= GATE_SECONDS
+    assert "no peer holds a lease for geneve any more" in process.read_log()
+    assert is_port_bound(first.address, 4789) and not is_port_bound(first.address, 6081)
+    with FrameStream(second.open_guest(), first.open_guest()):
+        pass
 
     process.kill()
     first.start_daemon("overlayd-vxlan")
     assert "waiting" not in first.process.read_log()
-    with FrameStream(second.open_guest(), first.open_guest()):
-        pass
 
 
-def test_stock_host_gate_waits_once(fleet):
+def test_vxlan_build_waits_out_a_dead_holder(fleet):
+    start_time = time.monotonic()
+    first, second = crash_lease_grantor(fleet)
+    second.process.kill()
+    first.start_daemon("overlayd-vxlan")
+    assert time.monotonic() - start_time >= GATE_SECONDS
+
+
+def test_stock_host_gate_asks_the_holders(fleet):
+    first, _ = crash_lease_grantor(fleet)
+    assert "no peer holds a lease for geneve any more" in first.run_command("gate").stderr
+    assert "waiting up to 0 ms" in first.run_command("gate").stderr
+
+
+def test_stock_host_gate_without_configuration_waits_once(fleet):
     host = fleet.add_host()
+    fleet.controller.assign_stage("switched")
     host.start_daemon()
     host.process.kill()
+    host.config_path.unlink()
     arguments = ["gate", "--runtime-directory", host.runtime_directory]
     start_time = time.monotonic()
     assert host.run_command(*arguments).returncode == 0
     assert time.monotonic() - start_time >= GATE_SECONDS
-    assert "waiting 0 ms" in host.run_command(*arguments).stderr
+    assert "waiting up to 0 ms" in host.run_command(*arguments).stderr
 
 
 def test_saved_finalize_decides_which_build_runs_without_controller(fleet):

@@ -114,9 +114,10 @@ TEST_F(Lease, AnIdlePairSendsNothingAndSetsNoTimer) {
   EXPECT_EQ(fleet.get_engine(1).get_next_deadline(), protocol::kNever);
 }
 
-TEST_F(Lease, AFormatClosesOnlyAfterItsLastGrantAndThePacketLifetime) {
+TEST_F(Lease, ASilentHoldersFormatClosesOnlyAfterItsLastGrantAndThePacketLifetime) {
   const Buffer frame = send_frame();
   fleet.advance(1ms);
+  forward_link.blocked_formats = wire::kAllFormats;
   fleet.set_stage(1, STAGE_LEGACY);
   fleet.advance(protocol::kLeaseDuration + protocol::kMaxPacketLifetime);
   EXPECT_FALSE(fleet.get_engine(1).is_assignment_in_effect());

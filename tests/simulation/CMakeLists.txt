@@ -43,3 +43,6 @@ add_safeguard_test(cross-check "P1 late fallback" --faults stage,busy-filter,del
 add_safeguard_test(epoch-fence "P3 reordered" --faults stage,worker-change)
 add_safeguard_test(fence-record "P6 duplicated" --faults stage,forgotten-fence)
 add_safeguard_test(take-over-order "P3 reordered" --faults adopt-beside-pause)
+add_safeguard_test(holder-record "P1 format mismatch" --faults stage,toggle,other-build,delay)
+add_safeguard_test(release-drain "P1 format mismatch" --faults stage,toggle,other-build,delay)
+add_safeguard_test(witness-check "P6" --faults move,stale-disk)

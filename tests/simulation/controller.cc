@@ -35,7 +35,21 @@ Controller::Controller(World& world) : world_(world) {
     vm.set_host_address(get_host_address(spec.initial_host));
     set_tags(vm, spec);
   }
+  *snapshot.mutable_witness_list() = make_witness_list(1);
   tables_.apply_update(snapshot);
+}
+
+// Every host gets every change, and the fleet is small enough for all to be witnesses.
+schema::WitnessList Controller::make_witness_list(uint64_t revision) const {
+  schema::WitnessList list;
+  for (int host = 0; host < world_.fleet.get_host_count(); ++host) {
+    if (rollout_.hosts.at(get_host_name(host)).is_managed) {
+      schema::Witness& witness = *list.add_witnesses();
+      witness.set_address(get_host_address(host));
+      witness.set_required_revision(revision);
+    }
+  }
+  return list;
 }
 
 schema::Host Controller::describe_host(int host) const {
@@ -102,6 +116,7 @@ void Controller::publish_vm(const schema::Vm& vm) {
 
 void Controller::publish_update(schema::TableUpdate update) {
   update.set_revision(tables_.get_revision() + 1);
+  *update.mutable_witness_list() = make_witness_list(update.revision());
   tables_.apply_update(update);
   schema::ControllerMessage message;
   *message.mutable_tables() = std::move(update);

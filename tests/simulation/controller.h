@@ -70,6 +70,7 @@ class Controller {
   void transmit(int host, std::function<void()> action);
   void send_message(int host, schema::ControllerMessage message);
   void join_host(int host, const schema::Hello& hello);
+  schema::WitnessList make_witness_list(uint64_t revision) const;
   schema::Host describe_host(int host) const;
   schema::Vm get_vm(int vm) const;
   void publish_vm(const schema::Vm& vm);

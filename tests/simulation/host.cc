@@ -1,6 +1,7 @@
 #include "tests/simulation/host.h"
 
 #include "protocol/paths.pb.h"
+#include "protocol/safeguard.h"
 #include "protocol/stage.h"
 #include "tests/simulation/world.h"
 
@@ -38,7 +39,12 @@ void Host::start_process(wire::FormatSet build_formats) {
   world_.scheduler.trace("h{} starts build {}, disk: {}", index_, build_formats,
                          get_disk() ? get_disk()->assignment.ShortDebugString() : "empty");
   build_formats_ = build_formats;
-  state_.emplace(get_host_address(index_), get_disk() ? std::optional(*get_disk()) : std::nullopt);
+  state_.emplace(get_host_address(index_),
+                 daemon::select_newest_state(get_disk() ? std::optional(*get_disk()) : std::nullopt,
+                                             state_copy_));
+  table_source_ = state_copy_ || state_->get_tables().is_unmanaged(get_host_address(index_))
+                      ? datapath::TableSource::kThisBoot
+                      : datapath::TableSource::kEarlierBoot;
   runtime_record_->start_recording(clock_.now());
   has_passed_gate_ = has_rejoined_since_start_ = false;
   const Duration delay = protocol::get_start_delay(build_formats, recorded_open_formats_);
@@ -47,14 +53,54 @@ void Host::start_process(wire::FormatSet build_formats) {
     has_passed_gate_ = true;
     start_if_ready();
   });
+  run_in_process(std::max(booted_at_ - world_.scheduler.now(), Duration{}),
+                 [this] { start_if_ready(); });
+}
+
+bool Host::run_start_check() {
+  const wire::FormatSet leaving_formats =
+      !has_passed_gate_ && protocol::get_start_delay(build_formats_, recorded_open_formats_) > 0s
+          ? wire::kAllFormats & ~build_formats_
+          : 0;
+  const bool needs_witnesses = table_source_ == datapath::TableSource::kEarlierBoot &&
+                               is_enabled(protocol::Safeguard::kWitnessCheck);
+  if (leaving_formats == 0 && !needs_witnesses) {
+    return true;
+  }
+  if (!start_check_) {
+    start_check_ = std::make_shared<StartCheckDriver>(
+        world_, *this, datapath::StartCheck::Options{table_source_, leaving_formats}, sockets_,
+        state_->get_tables().make_snapshot());
+    start_check_->wake();
+  }
+  const datapath::StartCheck& check = start_check_->get_check();
+  const bool has_passed = (leaving_formats == 0 || check.has_left_formats()) &&
+                          (!needs_witnesses || check.are_tables_confirmed());
+  world_.scheduler.statistics["starts after a release"] += has_passed && leaving_formats != 0;
+  world_.scheduler.statistics["starts after a witness check"] += has_passed && needs_witnesses;
+  return has_passed;
+}
+
+bool Host::receive_starting_packet(Packet& packet) {
+  const bool is_bound =
+      start_check_ && wire::has_format(start_check_->get_formats(), packet.format);
+  if (is_bound) {
+    start_check_->receive_packet(std::move(packet));
+  }
+  return is_bound;
 }
 
 void Host::start_if_ready() {
   const std::optional<schema::Assignment>& assignment = state_->get_assignment();
-  if (!workers_.empty() || !has_passed_gate_ || !state_->get_tables().is_loaded() || !assignment ||
-      daemon::find_build_conflict(build_formats_, *assignment)) {
+  if (!workers_.empty() || world_.scheduler.now() < booted_at_ ||
+      !state_->get_tables().is_loaded() || !assignment ||
+      daemon::find_build_conflict(build_formats_, *assignment) || !run_start_check()) {
     return;
   }
+  if (std::exchange(start_check_, nullptr)) {
+    close_sockets(wire::kAllFormats & ~build_formats_, true);
+  }
+  table_source_ = datapath::TableSource::kThisBoot;
   world_.history.crash_times[index_].push_back(world_.scheduler.now());
   world_.scheduler.trace("h{} is live", index_);
   workers_ = create_workers(build_formats_);
@@ -91,6 +137,7 @@ void Host::kill_process() {
   world_.history.crash_times[index_].push_back(world_.scheduler.now());
   ++process_id_;
   stock_host_.reset();
+  start_check_.reset();
   workers_.clear();
   state_.reset();
   status_.Clear();
@@ -130,6 +177,7 @@ void Host::lose_power() {
   }
   clock_.reboot();
   recorded_open_formats_.reset();
+  state_copy_.reset();
   runtime_record_ = std::make_shared<protocol::RuntimeRecord>();
 }
 
@@ -293,6 +341,13 @@ void Host::on_controller_message(const schema::ControllerMessage& message) {
     }
     const daemon::HostState::Changes changes = state_->on_controller_message(message);
     has_rejoined_since_start_ = true;
+    if (changes.tables != nullptr) {
+      table_source_ = datapath::TableSource::kController;
+    }
+    if (changes.tables != nullptr && start_check_) {
+      start_check_->get_check().apply_tables(state_->get_tables().make_snapshot());
+      start_check_->wake();
+    }
     world_.scheduler.trace(
         "h{} applies revision {}, assignment {}", index_, state_->get_tables().get_revision(),
         changes.assignment ? changes.assignment->ShortDebugString() : "unchanged");
@@ -334,6 +389,7 @@ void Host::update_status() {
     state_->on_engine_report(report);
   }
   if (std::optional<daemon::SavedState> saved = state_->start_save()) {
+    state_copy_ = saved;
     const bool is_full = world_.scheduler.now() < disk_full_until_;
     run_in_process(is_full ? 500ms : world_.scheduler.random.draw_duration(100us, 100ms),
                    [this, is_full, saved = std::move(*saved)] {

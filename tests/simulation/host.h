@@ -1,10 +1,11 @@
 // A machine, its disk and the overlayd process on it. The decisions are the product's (Engine,
-// HostState, get_start_delay); this class only replaces the threads, files and streams around them.
+// HostState, StartCheck); this class only replaces the threads, files and streams around them.
 #pragma once
 
 #include <memory>
 
 #include "daemon/host_state.h"
+#include "tests/simulation/start_check_driver.h"
 #include "tests/simulation/stock_host.h"
 #include "tests/simulation/worker.h"
 
@@ -35,6 +36,8 @@ class Host {
   // The environment.
 
   void receive_packet(Packet packet);
+  /// Returns false unless a start check has the socket of `packet`, and takes the packet.
+  bool receive_starting_packet(Packet& packet);
   void receive_icmp_error(datapath::UplinkError::Kind kind, const Packet& packet);
   void on_guest_frame(int vm);
   void on_guest_state_changed(int vm);
@@ -44,6 +47,9 @@ class Host {
 
   // The workers.
 
+  /// Runs `action` in the current process: after any pause, and never if the process has ended.
+  void run_in_process(Duration delay, std::function<void()> action);
+  void start_if_ready();
   int get_index() const { return index_; }
   HostClock& get_clock() { return clock_; }
   const auto& get_shared_state() const { return shared_state_; }
@@ -78,10 +84,9 @@ class Host {
   }
 
  private:
-  /// Runs `action` in the current process: after any pause, and never if the process has ended.
-  void run_in_process(Duration delay, std::function<void()> action);
   void resume_process();
-  void start_if_ready();
+  /// Returns true once the host may be live.
+  bool run_start_check();
   std::vector<std::shared_ptr<Worker>> create_workers(wire::FormatSet build_formats);
   void finish_handover(wire::FormatSet build_formats, const std::vector<std::string>& states);
   void close_sockets(wire::FormatSet formats, bool is_planned);
@@ -96,6 +101,7 @@ class Host {
   Instant disk_full_until_ = kLongAgo;
   /// The record in the runtime directory.
   std::optional<wire::FormatSet> recorded_open_formats_;
+  std::optional<daemon::SavedState> state_copy_;
   std::shared_ptr<protocol::RuntimeRecord> runtime_record_ =
       std::make_shared<protocol::RuntimeRecord>();
   /// A real boot takes longer than the packets that a fence discards stay in the underlay.
@@ -110,6 +116,8 @@ class Host {
   std::shared_ptr<datapath::SharedState> shared_state_;
   /// Empty until the host is live.
   std::vector<std::shared_ptr<Worker>> workers_;
+  std::shared_ptr<StartCheckDriver> start_check_;
+  datapath::TableSource table_source_ = {};
   bool has_passed_gate_ = false;
   bool has_rejoined_since_start_ = false;
   bool is_suspended_ = false;

@@ -78,6 +78,10 @@ int run_program(int argument_count, char** argument_values) {
       {"cross-check", Safeguard::kCrossCheck},
       {"epoch-fence", Safeguard::kEpochFence},
       {"fence-record", Safeguard::kFenceRecord},
+      {"holder-record", Safeguard::kHolderRecord},
+      {"release-drain", Safeguard::kReleaseDrain},
+      {"gate-drain", Safeguard::kGateDrain},
+      {"witness-check", Safeguard::kWitnessCheck},
       {"take-over-order", Safeguard::kTakeOverOrder},
   };
   std::vector<std::string> fault_names;

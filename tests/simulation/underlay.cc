@@ -190,6 +190,9 @@ void Underlay::deliver_packet(Packet packet) {
     world_.delivery_checker.excuse_packet(packet, "excused: delay");
     return;
   }
+  if (host.receive_starting_packet(packet)) {
+    return;
+  }
   if (is_bound) {
     host.receive_packet(std::move(packet));
     return;

@@ -1,0 +1,41 @@
+# Releasing leases
+
+## Problem
+
+Closing a format took 5.1 s from the last grant even when every peer was answering, and a host that
+crashed and returned on a build without Geneve was dark for as long.
+
+## Whom to ask
+
+| Option | Outcome |
+|---|---|
+| Every peer | At 1,000 hosts one is always down, and would cost the full wait every time. Kept only for the 5.1 s after the record was lost, and only up to 64 peers: a fleet that starts as a whole would otherwise exchange a million requests |
+| The holders, from memory | Does not survive the crash, which is the case that matters |
+| The holders, from the runtime record | Chosen. An entry holds an expiry with a second of slack, so it is written once a second |
+
+The first guess was that the time after a lost record did not matter. But the lab, like an operator
+trying the product, changes stages two seconds after the first start.
+
+One race remains in that time. A peer that holds a lease from before the reboot, is absent from the
+tables when the format closes, and returns to them within 3 s without having dropped this host, is not asked.
+
+## The exchange
+
+One message would do, but a replay of it would void a later lease. The holder's cookie makes the
+revocation idempotent, and leaves the holder without state or timers. `model/leases.pml` fails without
+each of: the record, the nonce, voiding a grant in flight, and the drain.
+
+A holder counts a fenced path as drained. Its frames would then arrive in a closed format, so the
+receiver also waits until its own fence is older than the packet lifetime.
+
+## The start gate
+
+The frames in flight must land before the host is live, so the holders' markers must be answered in a
+format that the build lacks. The gate therefore runs ordinary engines with a codec that knows only the
+control header, and then passes its sockets on as a handover does. The witness check shares them, which
+removed a second control stack.
+
+The old wait had a second job that was easy to miss: it let the previous process's own Geneve frames
+leave the underlay before VXLAN frames followed. The gate now drains those too. Draining toward every
+peer that a lane was ever recorded for would again wait for hosts that are long dead, so the record also
+holds the leases that this host obtained.

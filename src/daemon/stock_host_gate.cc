@@ -1,0 +1,68 @@
+#include "daemon/stock_host_gate.h"
+
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "daemon/start_check_runner.h"
+#include "daemon/start_gate.h"
+#include "daemon/state_file.h"
+#include "protocol/path_mtu.h"
+
+namespace overlay::daemon {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr wire::FormatSet kStockFormats = wire::to_set(wire::kOldFormat);
+
+/// Returns once the formats are released, or at `deadline`.
+void ask_lease_holders(const Config& config, const wire::CodecTable& codecs,
+                       const std::shared_ptr<RecordFile>& record, protocol::Time deadline) {
+  const StateFile state_file(config);
+  const std::optional<SavedState> state = state_file.load_newest_state();
+  if (!state || !state_file.has_copy()) {
+    throw std::runtime_error("no process of this boot has saved tables");
+  }
+  const std::vector<wire::ControlKey> keys = load_control_keys(config.control_key_file);
+  WorkerNotifications notifications([] {});
+  datapath::EngineConfig engine_config =
+      DataPlane::make_engine_config({config, codecs, keys, notifications}, record);
+  engine_config.underlay_mtu = protocol::kBasePathMtu;
+  EventLoop loop;
+  EventLoop::Timer timer(loop, [] {});
+  timer.start(deadline - get_monotonic_time());
+  const StartCheckRunner runner(
+      config.uplink, engine_config, state->tables,
+      {datapath::TableSource::kThisBoot, wire::kAllFormats & ~kStockFormats}, loop, [] {});
+  while (timer.is_pending() && !runner.get_check().has_left_formats()) {
+    loop.run_once();
+  }
+}
+
+}  // namespace
+
+void pass_stock_host_gate(const std::filesystem::path& runtime_directory,
+                          const std::optional<Config>& config, const wire::CodecTable& codecs) {
+  const common::FileDescriptor lock = lock_runtime_directory(runtime_directory);
+  const auto record = std::make_shared<RecordFile>(runtime_directory);
+  record->take_ownership();
+  StartGate gate(*record);
+  const protocol::Duration delay = gate.compute_lease_delay(kStockFormats);
+  spdlog::info("waiting up to {} ms, until no peer holds a lease for {}", delay / 1ms,
+               wire::kFormatInfo[wire::kNewFormat].name);
+  protocol::Time deadline = get_monotonic_time() + delay;
+  try {
+    if (config && delay > 0s) {
+      ask_lease_holders(*config, codecs, record, deadline);
+      deadline = get_monotonic_time();
+    }
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("cannot ask the lease holders: {}", error.what());
+  }
+  std::this_thread::sleep_until(deadline);
+  std::this_thread::sleep_for(gate.compute_fence_delay());
+  gate.record_open_formats(kStockFormats);
+}
+
+}  // namespace overlay::daemon
