@@ -129,13 +129,15 @@ void Engine::import_state(const std::string& state) {
           fmt::format("{} is still open, and this build lacks it", wire::kFormatInfo[format].name));
     }
   }
-  check_state(saved.last_sent_size() == wire::kFormatCount, "format count");
+  if ((saved.open_formats() & ~uint32_t{wire::kAllFormats}) != 0) {
+    throw std::runtime_error("a format that this release does not know is still open");
+  }
 
   // Replies to the predecessor's requests stay valid.
   context.config.incarnation = saved.incarnation();
   context.now = std::max(context.now, read_time(saved.exported_at()));
   context.update_time();
-  std::ranges::transform(saved.last_sent(), context.last_sent.begin(), read_time);
+  protocol::read_format_times(saved.last_sent(), context.last_sent);
   context.last_unleased = read_time(saved.last_unleased());
   for (size_t counter = 0; counter < kCounterCount; ++counter) {
     const auto entry = saved.counters().find(std::string(kCounterInfo[counter].name));

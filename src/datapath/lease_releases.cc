@@ -118,8 +118,7 @@ void LeaseReleases::advance_closing() {
 }
 
 bool LeaseReleases::drain_all_peers(wire::Format format) {
-  if (context_.now >= started_at_ + protocol::kSilenceDuration ||
-      !is_enabled(Safeguard::kGateDrain)) {
+  if (context_.now >= started_at_ + protocol::kSilenceDuration) {
     return true;
   }
   bool is_drained = true;

@@ -62,12 +62,11 @@ void InboundPeer::restore(const state::Peer& saved, Time now) {
   has_exception_ = saved.has_exception();
   workers_.clear();
   for (const state::Inbound& inbound : saved.inbound()) {
-    check_state(inbound.last_heard_size() <= int{wire::kFormatCount}, "inbound record");
     InboundWorker& worker = get_worker(workers_.size(), now);
     worker.receipts.restore(inbound);
     worker.paths.restore(inbound);
     worker.reply_path = inbound.reply_path() % kPathCount;
-    std::ranges::transform(inbound.last_heard(), worker.last_heard.begin(), read_time);
+    read_format_times(inbound.last_heard(), worker.last_heard);
     for (wire::Format format : wire::kFormats) {
       if (wire::has_format(inbound.fenced_formats(), format)) {
         may_have_fences_ = true;

@@ -197,10 +197,9 @@ void Responder::save(state::Responder& saved) const {
 }
 
 void Responder::restore(const state::Responder& saved, uint64_t incarnation) {
-  check_state(saved.last_granted_size() == wire::kFormatCount, "grant count");
   incarnation_ = incarnation;
   open_formats_ = (saved.open_formats() & build_formats_) | offered_formats_;
-  std::ranges::transform(saved.last_granted(), last_granted_.begin(), read_time);
+  read_format_times(saved.last_granted(), last_granted_);
   last_exception_ = read_time(saved.last_exception());
   is_exception_open_ = saved.is_exception_open();
 }

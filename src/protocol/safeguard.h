@@ -22,7 +22,6 @@ enum class Safeguard : uint8_t {
   kTakeOverOrder,
   kHolderRecord,
   kReleaseDrain,
-  kGateDrain,
   kWitnessCheck,
   kRouteDrain,
   kSourceDrain,

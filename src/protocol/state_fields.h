@@ -24,6 +24,14 @@ inline Time read_time(int64_t value) {
   return Time(Duration(value));
 }
 
+/// Reads one time for each format. The other build may know more or fewer formats than this one.
+inline void read_format_times(const google::protobuf::RepeatedField<int64_t>& saved,
+                              std::array<Time, wire::kFormatCount>& times) {
+  for (int format = 0; format < std::ssize(times); ++format) {
+    times[format] = format < saved.size() ? read_time(saved[format]) : kDistantPast;
+  }
+}
+
 inline wire::Format read_format(uint32_t value) {
   check_state(value < wire::kFormatCount, "format");
   return static_cast<wire::Format>(value);

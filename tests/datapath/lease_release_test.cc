@@ -1,5 +1,6 @@
 #include "protocol/lease_release.h"
 
+#include "datapath/lease_releases.h"
 #include "tests/datapath/pair_test.h"
 #include "wire/control_codec.h"
 
@@ -107,6 +108,20 @@ TEST_F(LeaseRelease, ReplayedMessagesNeitherCloseTheFormatNorVoidALaterLease) {
   }
   fleet.advance(1s);
   EXPECT_FALSE(is_closed());
+}
+
+TEST_F(LeaseRelease, AStartingHostWaitsForItsOwnFramesButNotForAPeerThatItNeverUsed) {
+  fleet.get_link(0, 2).blocked_formats = wire::kAllFormats;
+  send_stream(10ms, 1ms);
+  forward_link.delays[kGeneve] = 20ms;
+  send_frame();
+  fleet.restart_host(0);
+  datapath::LeaseReleases& releases = fleet.get_engine(0).get_lease_releases();
+  releases.start_leaving(wire::to_set(kGeneve));
+  fleet.advance(19ms);
+  EXPECT_FALSE(releases.has_left_formats());
+  fleet.advance(30ms);
+  EXPECT_TRUE(releases.has_left_formats());
 }
 
 TEST(ControlCodec, WritesTheHeaderOfTheRealCodec) {

@@ -80,7 +80,6 @@ int run_program(int argument_count, char** argument_values) {
       {"fence-record", Safeguard::kFenceRecord},
       {"holder-record", Safeguard::kHolderRecord},
       {"release-drain", Safeguard::kReleaseDrain},
-      {"gate-drain", Safeguard::kGateDrain},
       {"witness-check", Safeguard::kWitnessCheck},
       {"take-over-order", Safeguard::kTakeOverOrder},
   };
