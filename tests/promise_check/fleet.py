@@ -1,0 +1,262 @@
+"""This machine's share of the fleet: the underlay, the hosts and the control plane."""
+
+import asyncio
+import itertools
+import json
+import os
+import signal
+import socket
+import subprocess
+from pathlib import Path
+
+from plan import FLOOD_SINK_COUNT, PATH_DELAYS_US, UNDERLAY_MTU, get_host_address
+
+WORK_DIRECTORY = Path("/run/promise-check")
+CREDENTIALS_DIRECTORY = WORK_DIRECTORY / "credentials"
+CONTROLLERS = {"controller0": "10.255.0.1", "controller1": "10.255.0.2"}
+CONTROLLER_ENDPOINTS = [f"{address}:7400" for address in CONTROLLERS.values()]
+ETCD_ADDRESS = "10.255.1.1"
+CONTROL_ADDRESSES = {**CONTROLLERS, "etcd": ETCD_ADDRESS, "operator": "10.255.2.1"}
+GATEWAY_MAC = "02:00:a9:fe:00:01"
+READY_TIMEOUT_S = 20
+
+
+class FleetError(Exception):
+    """An operation that the product's documents promise has failed."""
+
+
+def get_host_directory(host):
+    return WORK_DIRECTORY / f"h{host}"
+
+
+def get_runtime_directory(host):
+    return get_host_directory(host) / "run"
+
+
+def enter_namespace(name):
+    return ["nsenter", f"--net=/run/netns/{name}"]
+
+
+async def run_command(*arguments):
+    """Returns the exit status and the output."""
+    process = await asyncio.create_subprocess_exec(*arguments, stdout=subprocess.PIPE,
+                                                   stderr=subprocess.STDOUT)
+    output = (await process.communicate())[0]
+    return process.returncode, output.decode().strip()
+
+
+async def check_command(*arguments):
+    status, output = await run_command(*arguments)
+    if status != 0:
+        raise FleetError(f"`{' '.join(map(str, arguments))}` exited with {status}: {output}")
+    return output
+
+
+class Fleet:
+    def __init__(self, plan, machines, options):
+        self.plan = plan
+        self.machines = machines
+        self.hosts = [host for host in plan.hosts if plan.get_machine_index(host) == machines.index]
+        self.events = []
+        self.processes = {}
+        self.options = options
+        self._exit_watchers = {}
+        self._numbers = itertools.count()
+        self._fabric_lock = asyncio.Lock()
+
+    def add_event(self, event_type, start_ns=None, **keys):
+        """Logs an event that ends now."""
+        end_ns = self.machines.get_time_ns()
+        self.events.append({"type": event_type, "start_ns": start_ns or end_ns, "end_ns": end_ns,
+                            **keys})
+
+    def _get_program(self, name):
+        return self.options.bin_directory / name
+
+    async def start(self):
+        control_names = list(CONTROL_ADDRESSES) if self.machines.is_leader else []
+        for name in [f"h{host}" for host in self.hosts] + control_names:
+            await check_command("ip", "netns", "add", name)
+        files = await self.machines.share_result("credentials", 0, self._create_credentials)
+        for host in self.hosts:
+            self._write_host_files(host, files[host])
+        await self._start_fabric()
+        await self._create_flood_sinks()
+        await self.machines.share_result("control-plane", 0, self._start_control_plane)
+        await asyncio.gather(*(self.start_host(host, is_old_build=host % 2 == 1)
+                               for host in self.hosts))
+
+    async def _create_credentials(self):
+        await check_command(self._get_program("overlayctl"), "credentials", CREDENTIALS_DIRECTORY,
+                            "--host", ",".join(f"h{host}" for host in self.plan.hosts))
+        return [{path.name: path.read_text()
+                 for path in (CREDENTIALS_DIRECTORY / "hosts" / f"h{host}").iterdir()}
+                for host in self.plan.hosts]
+
+    def _write_host_files(self, host, credentials):
+        directory = get_host_directory(host)
+        get_runtime_directory(host).mkdir(parents=True)
+        (directory / "state").mkdir()
+        for name in ("ca.pem", "certificate.pem", "key.pem", "control.key"):
+            (directory / name).touch(0o600)
+            (directory / name).write_text(credentials[name])
+        uplink = {"udp": "", "af-xdp": f'interface = "eth0"\nnext_hop_mac = "{GATEWAY_MAC}"',
+                  "vhost-user": f'socket_paths = ["{directory}/uplink.sock"]\n'
+                                f'next_hop_mac = "{GATEWAY_MAC}"'}[self.options.uplink]
+        (directory / "overlayd.toml").write_text(f"""name = "h{host}"
+address = "{get_host_address(host)}"
+control_key_file = "control.key"
+underlay_mtu = {UNDERLAY_MTU}
+state_directory = "state"
+runtime_directory = "run"
+workers = {self.options.workers}
+[controller]
+endpoints = {json.dumps(CONTROLLER_ENDPOINTS[::1 if host % 2 else -1])}
+ca_file = "ca.pem"
+certificate_file = "certificate.pem"
+key_file = "key.pem"
+[uplink]
+type = "{self.options.uplink}"
+{uplink}
+""")
+
+    async def _create_flood_sinks(self):
+        if (host := self.plan.flooders[0].host) in self.hosts:
+            batch_path = WORK_DIRECTORY / "sinks.batch"
+            batch_path.write_text("".join(
+                f"tuntap add flood{index} mode tap\nlink set flood{index} addrgenmode none\n"
+                f"link set flood{index} up\n" for index in range(2, 2 + FLOOD_SINK_COUNT)))
+            await check_command("ip", "-netns", f"h{host}", "-batch", batch_path)
+
+    async def _start_fabric(self):
+        machines = self.machines
+        endpoints = [{"name": f"h{host}", "address": get_host_address(host),
+                      "machine_index": self.plan.get_machine_index(host)}
+                     for host in self.plan.hosts]
+        if self.options.uplink == "vhost-user":
+            for host in self.hosts:
+                endpoints[host]["vhost_user_socket"] = f"{get_host_directory(host)}/uplink.sock"
+        endpoints += [{"name": name, "address": address, "machine_index": 0}
+                      for name, address in CONTROL_ADDRESSES.items()]
+        for endpoint in endpoints:
+            if endpoint["machine_index"] == machines.index:
+                endpoint["namespace"] = f"/run/netns/{endpoint['name']}"
+        config = {"version": 1, "seed": self.plan.seed, "mtu": UNDERLAY_MTU, "endpoints": endpoints,
+                  "control_socket": f"{WORK_DIRECTORY}/fabric.sock",
+                  "output_directory": str(WORK_DIRECTORY),
+                  "paths": [{"delay_us": delay_us} for delay_us in PATH_DELAYS_US]}
+        if machines.count > 1:
+            config["machine_index"] = machines.index
+            config["machines"] = [{"address": address, "port": machines.port + 1}
+                                  for address in machines.addresses]
+        config_path = WORK_DIRECTORY / "fabric.json"
+        config_path.write_text(json.dumps(config))
+        process = await self._spawn("fabric", [self._get_program("overlay-fabric"), "--config",
+                                               config_path], stdout=subprocess.PIPE)
+        if await process.stdout.readline() != b"ready\n":
+            raise FleetError("overlay-fabric did not start; see fabric.log")
+        self._fabric_streams = await asyncio.open_unix_connection(config["control_socket"])
+
+    async def send_fabric_command(self, command, **keys):
+        reader, writer = self._fabric_streams
+        async with self._fabric_lock:
+            writer.write(json.dumps({"command": command, **keys}).encode() + b"\n")
+            reply = json.loads(await reader.readline())
+        if not reply["ok"]:
+            raise FleetError(f"overlay-fabric refused {command}: {reply['error']}")
+        return reply
+
+    async def _start_control_plane(self):
+        await self.start_control_node("etcd")
+        await asyncio.gather(*map(self.start_control_node, CONTROLLERS))
+        inventory_path = WORK_DIRECTORY / "inventory.toml"
+        inventory_path.write_text(self.plan.format_inventory())
+        await self.run_overlayctl("apply", inventory_path, "--accept-mtu-reduction")
+
+    async def start_control_node(self, name):
+        if name == "etcd":
+            url = f"http://{ETCD_ADDRESS}:2379"
+            arguments = ["etcd", "--data-dir", WORK_DIRECTORY / "etcd", "--logger", "zap",
+                         "--log-level", "warn", "--listen-client-urls", url,
+                         "--advertise-client-urls", url]
+        else:
+            arguments = [self._get_program("overlay-controller"), "--etcd", f"{ETCD_ADDRESS}:2379",
+                         "--etcd-plaintext", "--listen", f"{CONTROLLERS[name]}:7400",
+                         "--credentials", CREDENTIALS_DIRECTORY / "controller"]
+        await self._start_service(name, arguments)
+
+    async def run_overlayctl(self, *arguments):
+        """Repeats a command that found no controller, which may or may not have taken effect."""
+        for _ in range(5):
+            status, output = await run_command(
+                *enter_namespace("operator"), self._get_program("overlayctl"), *arguments,
+                "--controller", ",".join(CONTROLLER_ENDPOINTS), "--timeout", "30",
+                "--credentials", CREDENTIALS_DIRECTORY / "operator")
+            if status == 0:
+                return
+            if status != 1:
+                break
+            await asyncio.sleep(1)
+        raise FleetError(f"`overlayctl {' '.join(map(str, arguments))}` exited with {status}: "
+                         f"{output}")
+
+    async def start_host(self, host, *arguments, is_old_build=False):
+        program = self._get_program("overlayd-vxlan" if is_old_build else "overlayd")
+        if is_old_build and self.options.previous_release:
+            program = self.options.previous_release / "overlayd"
+        await self._start_service(f"h{host}", [
+            program, "--config", get_host_directory(host) / "overlayd.toml", *arguments])
+
+    async def hand_over(self, host):
+        old_process = self.processes[f"h{host}"]
+        self._exit_watchers.pop(f"h{host}").cancel()
+        await self.start_host(host, "--handover")
+        if (status := await old_process.wait()) != 0:
+            raise FleetError(f"after a handover the old process of h{host} exited with {status}")
+
+    async def read_saved_assignment(self, host):
+        output = await check_command(
+            self._get_program("overlayd"), "--config", get_host_directory(host) / "overlayd.toml",
+            "saved-state", "--json")
+        return json.loads(output)["assignment"] or {"stage": "legacy", "epoch": 0}
+
+    def count_socket_drops(self, host):
+        lines = Path(f"/proc/{self.processes[f'h{host}'].pid}/net/snmp").read_text().splitlines()
+        names, values = (line.split() for line in lines if line.startswith("Udp:"))
+        return int(values[names.index("RcvbufErrors")])
+
+    async def kill_process(self, name):
+        self._exit_watchers.pop(name).cancel()
+        self.processes[name].send_signal(signal.SIGKILL)
+        await self.processes[name].wait()
+
+    def expect_exits(self):
+        for watcher in self._exit_watchers.values():
+            watcher.cancel()
+
+    async def _start_service(self, name, arguments):
+        """Returns once the process has sent READY=1."""
+        socket_path = str(WORK_DIRECTORY / f"notify{next(self._numbers)}.sock")
+        with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK) as listener:
+            listener.bind(socket_path)
+            await self._spawn(name, [*enter_namespace(name), *arguments],
+                              env={**os.environ, "NOTIFY_SOCKET": socket_path})
+            try:
+                async with asyncio.timeout(READY_TIMEOUT_S):
+                    loop = asyncio.get_running_loop()
+                    while b"READY=1" not in await loop.sock_recv(listener, 4096):
+                        pass
+            except TimeoutError as error:
+                raise FleetError(f"{name} is not ready after {READY_TIMEOUT_S} s") from error
+
+    async def _spawn(self, name, arguments, **keywords):
+        with (self.options.output_directory / f"{name}.log").open("a") as log:
+            process = await asyncio.create_subprocess_exec(
+                *arguments, **{"stdout": log, "stderr": log, **keywords})
+
+        async def report_exit():
+            self.add_event("failure", message=f"{name} exited with {await process.wait()}")
+
+        self.processes[name] = process
+        self._exit_watchers[name] = asyncio.create_task(report_exit())
+        return process

@@ -1,0 +1,232 @@
+"""Checks a record against the promises. It uses the guests' rows and the fault log alone."""
+
+import collections
+import functools
+import itertools
+
+from plan import (BROADCAST, DENIED_DESTINATION_TAG, DENIED_SOURCE_TAG, KIND_FRAME, KIND_SUSPECTED,
+                  KIND_UNKNOWN, RECEIVED_ROW_LENGTH, SENT_ROW_LENGTH, STAGES, iterate_rows)
+from ways import SECOND_NS, Way, has_overlap, select_events
+
+# P7's 10 ms, the 28 round trips of a move beside a small MTU, and a polling recorder.
+DELAY_ALLOWANCE_NS = 150_000_000
+SIGNAL_ALLOWANCE_NS = 2 * SECOND_NS + DELAY_ALLOWANCE_NS
+# A busy machine stalls a frame's processes about as long as it stalls the recorder.
+STALL_FACTOR = 4
+# While a host's disk has the stage on the left, no other may have one from the right on.
+BARRIERS = {"legacy": "committed", "expanded": "committed", "switched": "contracted"}
+MAX_EXAMPLE_COUNT = 4
+
+
+class Verdict:
+    def __init__(self):
+        self.counts = collections.Counter()
+        self.excused_losses = collections.Counter()
+        self.undisturbed_delays_ns = []
+        # (violation, subject) -> [(time_ns, detail)]
+        self.violations = collections.defaultdict(list)
+
+    def add_violation(self, name, subject, time_ns, detail=""):
+        self.violations[name, subject].append((time_ns, detail))
+
+    def count_violations(self):
+        counts = collections.Counter()
+        for (name, _), cases in self.violations.items():
+            counts[name] += len(cases)
+        return counts
+
+
+class Judge:
+    def __init__(self, record):
+        self._record = record
+        self._vms = record.plan.vms + record.plan.flooders
+        self._events = record.events
+        self._stalls = [(event["start_ns"], event["end_ns"])
+                        for event in select_events(record.events, "stall")]
+        self._get_way = functools.cache(
+            lambda source, destination: Way(self._events, self._vms[source],
+                                            self._vms[destination]))
+        self._peers = [[peer.index for peer in record.plan.list_peers(vm)] for vm in self._vms]
+        self._sent = {row[1:3]: row for row in iterate_rows(record.sent, SENT_ROW_LENGTH)}
+        self._arrivals, self._signals, self._suspected = {}, {}, set()
+        self._verdict = Verdict()
+
+    def judge_record(self):
+        self._check_receptions()
+        for row in self._sent.values():
+            for destination in self._peers[row[1]] if row[3] == BROADCAST else [row[3]]:
+                if self._is_denied(row[1], destination):
+                    self._verdict.counts["denied"] += 1
+                else:
+                    self._check_copy(row, destination)
+        self._check_stages()
+        for event in select_events(self._events, "failure"):
+            self._verdict.add_violation("operation failed", event["message"], event["start_ns"])
+        if not self._arrivals:
+            self._verdict.add_violation("operation failed", "no frame was delivered", 0)
+        return self._verdict
+
+    def _is_denied(self, source, destination):
+        return (DENIED_SOURCE_TAG in self._vms[source].tags
+                and DENIED_DESTINATION_TAG in self._vms[destination].tags)
+
+    def _report(self, name, row, receiver, detail=""):
+        sent_ns, source, number, destination, flow, ip_size, _ = row
+        hosts = ["/".join(f"h{host}" for host in hosts)
+                 for hosts in self._get_way(source, receiver).list_hosts(sent_ns, sent_ns)]
+        flow_name = "broadcast" if destination == BROADCAST else f"flow {flow}"
+        self._verdict.add_violation(
+            name, f"{self._vms[source].name} on {hosts[0]} to {self._vms[receiver].name} on "
+            f"{hosts[1]}", sent_ns, f"frame {number}, {flow_name}, {ip_size} bytes{detail}")
+
+    def _check_receptions(self):
+        """No fault excuses any of these."""
+        highest_numbers = {}
+        for time_ns, receiver, kind, source, number, value in iterate_rows(self._record.received,
+                                                                           RECEIVED_ROW_LENGTH):
+            row = self._sent.get((source, number))
+            if kind == KIND_UNKNOWN or row is None:
+                self._verdict.add_violation("P2 foreign frame", self._vms[receiver].name, time_ns,
+                                            f"kind {kind}, value {value:#x}")
+            elif kind != KIND_FRAME:
+                if receiver != source:
+                    self._report("P2 misdelivered", row, receiver, ", its signal")
+                elif kind == KIND_SUSPECTED:
+                    self._suspected.add((source, number))
+                else:
+                    self._signals.setdefault((source, number), (time_ns, value))
+            elif receiver not in (self._peers[source] if row[3] == BROADCAST else [row[3]]):
+                self._report("P2 misdelivered", row, receiver)
+            elif self._is_denied(source, receiver):
+                self._report("P2 rule bypassed", row, receiver)
+            elif (source, number, receiver) in self._arrivals:
+                self._report("P6 duplicated", row, receiver)
+            else:
+                self._arrivals[source, number, receiver] = time_ns
+                if value != row[6]:
+                    self._report("P6 corrupted", row, receiver)
+                flow = (source, receiver, row[3], row[4])
+                if number < highest_numbers.get(flow, -1):
+                    self._report("P3 reordered", row, receiver,
+                                 f", after frame {highest_numbers[flow]}")
+                else:
+                    highest_numbers[flow] = number
+
+    def _get_due_time_ns(self, way, sent_ns, allowance_ns):
+        due_ns = way.get_due_time_ns(sent_ns, allowance_ns)
+        stall_ns = max((end_ns - start_ns for start_ns, end_ns in self._stalls
+                        if start_ns <= due_ns and sent_ns <= end_ns), default=0)
+        return way.get_due_time_ns(sent_ns, allowance_ns + STALL_FACTOR * stall_ns)
+
+    def _check_copy(self, row, destination):
+        sent_ns, source, number = row[:3]
+        way, verdict = self._get_way(source, destination), self._verdict
+        arrival_ns = self._arrivals.get((source, number, destination))
+        signal = self._signals.get((source, number))
+        verdict.counts["expected"] += 1
+        if signal:
+            self._check_signal(row, destination, way, *signal, arrival_ns is not None)
+        if arrival_ns is not None:
+            verdict.counts["delivered"] += 1
+            delay_ns = arrival_ns - sent_ns
+            if number % 8 == 0 and not has_overlap(way.blockages, sent_ns, arrival_ns):
+                verdict.undisturbed_delays_ns.append(delay_ns)
+            if (delay_ns > DELAY_ALLOWANCE_NS
+                    and arrival_ns > self._get_due_time_ns(way, sent_ns, DELAY_ALLOWANCE_NS)):
+                self._report("P7 delayed", row, destination, f", after {delay_ns / 1e6:.0f} ms")
+        elif not signal:
+            self._check_loss(row, destination, way)
+
+    def _check_loss(self, row, destination, way):
+        sent_ns, source, number, _, _, ip_size, _ = row
+        due_ns = self._get_due_time_ns(way, sent_ns, DELAY_ALLOWANCE_NS)
+        may_be_too_big = ip_size > way.get_lowest_mtu(sent_ns, due_ns)
+        if may_be_too_big:
+            due_ns = self._get_due_time_ns(way, sent_ns, SIGNAL_ALLOWANCE_NS)
+        if cause := way.find_loss_cause(sent_ns, due_ns):
+            self._verdict.excused_losses[cause] += 1
+        elif may_be_too_big and (source, number) in self._suspected:
+            self._verdict.counts["refused"] += 1
+        else:
+            self._report("P5 no signal" if may_be_too_big else "P1/P6 lost", row, destination)
+
+    def _check_signal(self, row, destination, way, signal_ns, mtu, is_delivered):
+        sent_ns, ip_size = row[0], row[5]
+        lowest_mtu = way.get_lowest_mtu(sent_ns, signal_ns)
+        detail = f", MTU {mtu} after {(signal_ns - sent_ns) / 1e6:.0f} ms"
+        if not lowest_mtu <= mtu < ip_size:
+            self._report("P5 false signal", row, destination, f"{detail}, {lowest_mtu} fits")
+        elif not is_delivered:
+            self._verdict.counts["refused"] += 1
+            if (signal_ns - sent_ns > SIGNAL_ALLOWANCE_NS
+                    and signal_ns > self._get_due_time_ns(way, sent_ns, SIGNAL_ALLOWANCE_NS)):
+                self._report("P5 late signal", row, destination, detail)
+        elif not has_overlap(way.crashes, sent_ns, signal_ns):
+            # After a crash of the receiver, the sender cannot know what was delivered.
+            self._report("P5 signal for a delivered frame", row, destination, detail)
+
+    def _check_stages(self):
+        samples = select_events(self._events, "disk")
+        commands = select_events(self._events, "stage")
+        for command, following in itertools.zip_longest(commands, commands[1:]):
+            for sample in samples:
+                if (command["end_ns"] < sample["start_ns"]
+                        and (not following or sample["end_ns"] < following["start_ns"])):
+                    self._verdict.counts["confirmed stages read from disk"] += 1
+                    if sample["stage"] != command["stage"]:
+                        self._verdict.add_violation(
+                            "P4 stage not saved", f"h{sample['host']}", sample["start_ns"],
+                            f"{sample['stage']} on disk, {command['stage']} confirmed")
+        for host in self._record.plan.hosts:
+            for first, second in itertools.pairwise(
+                    sample for sample in samples if sample["host"] == host):
+                if first["epoch"] == second["epoch"] and first["stage"] in BARRIERS:
+                    self._check_barrier(first, second, samples)
+
+    def _check_barrier(self, first, second, samples):
+        for other in samples:
+            if (first["end_ns"] < other["start_ns"] and other["end_ns"] < second["start_ns"]
+                    and STAGES.index(other["stage"]) >= STAGES.index(BARRIERS[first["stage"]])):
+                self._verdict.add_violation(
+                    "P4 barrier passed", f"h{other['host']}", other["start_ns"],
+                    f"{other['stage']} while h{first['host']} has {first['stage']}")
+
+
+def format_verdict(record, verdict):
+    """Times are seconds since traffic started."""
+    origin_ns = next((event["start_ns"] for event in select_events(record.events, "origin")), 0)
+
+    def format_counts(counts):
+        return ", ".join(f"{count:,} {name}" for name, count in sorted(counts.items())) or "none"
+
+    injected = collections.Counter(event["type"] for event in record.events
+                                   if event["type"] not in ("disk", "stall", "origin", "failure"))
+    lines = [f"injected: {format_counts(injected)}", f"copies: {format_counts(verdict.counts)}",
+             f"lost to a fault on their way: {format_counts(verdict.excused_losses)}"]
+    if delays := sorted(verdict.undisturbed_delays_ns):
+        stall_ns = max((event["end_ns"] - event["start_ns"]
+                        for event in select_events(record.events, "stall")), default=0)
+        lines.append("delay without a fault on the way: " + ", ".join(
+            f"{name} {delays[int(share * (len(delays) - 1))] / 1e6:.1f} ms"
+            for name, share in (("p50", 0.5), ("p99", 0.99), ("p99.9", 0.999), ("max", 1)))
+            + f"; longest recorder stall {stall_ns / 1e6:.0f} ms")
+    for name, count in sorted(verdict.count_violations().items()):
+        lines.append(f"VIOLATION {name}: {count:,}")
+        groups = sorted((min(cases), max(cases)[0], len(cases), subject)
+                        for (other, subject), cases in verdict.violations.items() if other == name)
+        lines += [f"  {(first_ns - origin_ns) / 1e9:.3f} to {(last_ns - origin_ns) / 1e9:.3f} s: "
+                  f"{case_count:,} x {subject}; first: {detail}"
+                  for (first_ns, detail), last_ns, case_count, subject
+                  in groups[:MAX_EXAMPLE_COUNT]]
+    lines.append(f"{'FAILED' if verdict.violations else 'PASSED'}: seed {record.plan.seed}")
+    return "\n".join(lines)
+
+
+def format_fault_log(record):
+    origin_ns = select_events(record.events, "origin")[0]["start_ns"]
+    return "".join(
+        " ".join(f"{key[:-3]}={(value - origin_ns) / 1e9:.3f}" if key.endswith("_ns")
+                 else f"{key}={record.plan.vms[value].name if key == 'vm' else value}"
+                 for key, value in event.items()) + "\n"
+        for event in sorted(record.events, key=lambda event: event["start_ns"])
+        if event["type"] not in ("disk", "stall"))

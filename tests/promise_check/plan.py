@@ -1,0 +1,120 @@
+"""The hosts and VMs of a run, and the format of its record."""
+
+import array
+import json
+import random
+from dataclasses import dataclass
+from pathlib import Path
+
+UNDERLAY_MTU = 1600
+PATH_DELAYS_US = (50, 300, 1000, 2000)
+STAGES = ("legacy", "expanded", "switched", "committed", "contracted")
+TENANT_VNIS = {"red": 100, "blue": 200}
+FLOOD_VNI = 300
+FLOOD_SINK_COUNT = 32
+# Both tenants deny frames from a VM with the first tag to a VM with the second.
+DENIED_SOURCE_TAG, DENIED_DESTINATION_TAG = 7001, 7002
+
+BROADCAST = -1
+# A row of `sent` is (time_ns, source, number, destination, flow, ip_size, checksum).
+SENT_ROW_LENGTH = 7
+# A row of `received` is (time_ns, receiver, kind, source, number, checksum or signalled MTU).
+RECEIVED_ROW_LENGTH = 6
+KIND_FRAME, KIND_TOO_BIG, KIND_SUSPECTED, KIND_UNKNOWN = range(4)
+
+
+@dataclass
+class Vm:
+    index: int
+    network: str
+    address_index: int
+    host: int
+    tags: list
+
+    @property
+    def name(self):
+        return f"{self.network}{self.address_index}"
+
+    @property
+    def mac(self):
+        return bytes([2, 0, 0, 0, 0, self.address_index + 1])
+
+    @property
+    def ip(self):
+        return bytes([10, 0, 0, self.address_index + 1])
+
+
+class Plan:
+    """Every machine derives the same plan from `seed` and `machine_count`."""
+
+    def __init__(self, seed, machine_count):
+        generator = random.Random(f"{seed}/plan")
+        self.seed = seed
+        self.machine_count = machine_count
+        self.hosts = range(max(8, 3 * machine_count))
+        self.vms = []
+        for network in TENANT_VNIS:
+            for address_index, host in enumerate(
+                    generator.sample(self.hosts, max(6, machine_count))):
+                tag_count = (15, 1, 0)[address_index] if address_index < 3 else generator.randint(
+                    0, 15)
+                tags = list(range(1, tag_count + 1))
+                if address_index < 2:
+                    tags[0] = (DENIED_DESTINATION_TAG, DENIED_SOURCE_TAG)[address_index]
+                self.vms.append(Vm(len(self.vms), network, address_index, host, tags))
+        # The first flooder shares its host with the TAP ports that receive both floods.
+        self.flooders = [Vm(len(self.vms) + index, "flood", index, vm.host, [])
+                         for index, vm in enumerate(self.vms[2:4])]
+
+    def get_machine_index(self, host):
+        return host % self.machine_count
+
+    def list_peers(self, vm):
+        return [peer for peer in self.vms if peer.network == vm.network and peer is not vm]
+
+    def format_inventory(self):
+        tables = [f'[[host]]\nname = "h{host}"\naddress = "{get_host_address(host)}"'
+                  for host in self.hosts]
+        tables += [f'[[network]]\nname = "{name}"\nvni = {vni}\nrules = [{{ action = "deny", '
+                   f"source_tag = {DENIED_SOURCE_TAG}, "
+                   f"destination_tag = {DENIED_DESTINATION_TAG} }}]"
+                   for name, vni in TENANT_VNIS.items()]
+        tables.append(f'[[network]]\nname = "flood"\nvni = {FLOOD_VNI}')
+        sinks = [Vm(0, "flood", 2 + index, self.flooders[0].host, [])
+                 for index in range(FLOOD_SINK_COUNT)]
+        for vm in self.vms + self.flooders + sinks:
+            port = f'\nport = "tap"\ninterface = "{vm.name}"' if vm in sinks else ""
+            tables.append(f'[[vm]]\nname = "{vm.name}"\nnetwork = "{vm.network}"\n'
+                          f'host = "h{vm.host}"\nmac = "{vm.mac.hex(":")}"\ntags = {vm.tags}{port}')
+        return "\n".join(tables) + "\n"
+
+
+def get_host_address(host):
+    return f"10.64.{host // 250}.{host % 250 + 1}"
+
+
+def iterate_rows(values, row_length):
+    return zip(*[iter(values)] * row_length)
+
+
+@dataclass
+class Record:
+    """What a run recorded. Times are nanoseconds of the first machine's monotonic clock."""
+
+    plan: Plan
+    events: list
+    sent: array.array
+    received: array.array
+
+    def save(self, directory: Path):
+        lines = [{"seed": self.plan.seed, "machine_count": self.plan.machine_count}, *self.events]
+        (directory / "events.jsonl").write_text("".join(json.dumps(line) + "\n" for line in lines))
+        (directory / "sent.bin").write_bytes(self.sent)
+        (directory / "received.bin").write_bytes(self.received)
+
+    @classmethod
+    def load(cls, directory: Path):
+        header, *events = map(json.loads, (directory / "events.jsonl").read_text().splitlines())
+        return cls(Plan(**header), events,
+                   *(array.array("q", (directory / name).read_bytes())
+                     for name in ("sent.bin", "received.bin")))

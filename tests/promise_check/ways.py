@@ -1,0 +1,163 @@
+"""What the fault log allows for the frames from one VM to another. It never looks at a frame."""
+
+import itertools
+import math
+
+from plan import STAGES, UNDERLAY_MTU
+
+SECOND_NS = 1_000_000_000
+RECOVERY_NS = SECOND_NS
+GUEST_RECOVERY_NS = SECOND_NS // 10
+# A sender must have left a dead path or a filtered port after this time.
+DETECTION_NS = 2 * SECOND_NS
+# The shortest documented timeout that discards frames is 4 s, for a move's old host.
+MIN_TIMEOUT_NS = int(3.4 * SECOND_NS)
+RETIREMENT_NS = SECOND_NS
+SLOW_RETIREMENT_NS = 6 * SECOND_NS
+MTU_RISE_NS = 3 * SECOND_NS
+VXLAN_OVERHEAD = 50
+MAX_LOCAL_IP_SIZE = 9202
+CRASH_TYPES = ("kill", "reboot")
+OUTAGE_TYPES = (*CRASH_TYPES, "pause", "partition")
+PATH_FAULT_TYPES = ("dead_path", "filter")
+
+
+def merge_intervals(intervals, max_gap_ns=0):
+    merged = []
+    for start_ns, end_ns in sorted(intervals):
+        if merged and start_ns <= merged[-1][1] + max_gap_ns:
+            merged[-1][1] = max(merged[-1][1], end_ns)
+        else:
+            merged.append([start_ns, end_ns])
+    return merged
+
+
+def has_overlap(intervals, start_ns, end_ns):
+    return any(first <= end_ns and start_ns <= last for first, last, *_ in intervals)
+
+
+def select_events(events, *types):
+    return sorted((event for event in events if event["type"] in types),
+                  key=lambda event: event["start_ns"])
+
+
+def list_stage_intervals(events, lowest_stage):
+    """Returns the times at which some host may be at `lowest_stage` or above."""
+    intervals, start_ns = [], None
+    for event in select_events(events, "stage"):
+        if STAGES.index(event["stage"]) >= STAGES.index(lowest_stage):
+            start_ns = start_ns or event["start_ns"]
+        elif start_ns:
+            intervals.append((start_ns, event["end_ns"]))
+            start_ns = None
+    return intervals + ([(start_ns, math.inf)] if start_ns else [])
+
+
+def list_residences(events, vm):
+    """Returns (start_ns, end_ns, host) for each stay of `vm`, with the moves at both its ends."""
+    disturbances = [(event["start_ns"], event["end_ns"] + RECOVERY_NS)
+                    for event in select_events(events, *OUTAGE_TYPES, *PATH_FAULT_TYPES)]
+    residences, start_ns, host = [], -math.inf, vm.host
+    for move in select_events(events, "move"):
+        if move["vm"] == vm.index:
+            # Any silent host may keep the old one from being retired.
+            is_slow = has_overlap(disturbances, move["stop_ns"], move["end_ns"] + RETIREMENT_NS)
+            residences.append(
+                (start_ns, move["end_ns"] + (SLOW_RETIREMENT_NS if is_slow else RETIREMENT_NS),
+                 host))
+            start_ns, host = move["start_ns"], move["new_host"]
+    return residences + [(start_ns, math.inf, host)]
+
+
+class Way:
+    """Handovers, stages, floods, the control plane and other hosts allow nothing."""
+
+    def __init__(self, events, source, destination):
+        self._source = source
+        self._sources = list_residences(events, source)
+        self._destinations = list_residences(events, destination)
+        self._geneve_intervals = list_stage_intervals(events, "switched")
+        self._small_mtus, self.crashes, self._losses = [], [], []
+        outages, delays, path_faults = [], [], []
+        for event in events:
+            for start_ns, is_forward in self._find_contacts(event):
+                interval = (start_ns, event["end_ns"])
+                if event["type"] in OUTAGE_TYPES:
+                    outages.append(interval)
+                if event["type"] in (*OUTAGE_TYPES, *PATH_FAULT_TYPES, "delay"):
+                    delays.append((start_ns, event["end_ns"] + RECOVERY_NS))
+                if event["type"] in CRASH_TYPES:
+                    self.crashes.append(interval)
+                if is_forward and event["type"] == "mtu":
+                    self._small_mtus.append((start_ns, event["end_ns"] + MTU_RISE_NS, event["mtu"]))
+                if event["type"] in PATH_FAULT_TYPES:
+                    path_faults.append((*interval, event["type"], is_forward))
+                if is_forward and (event["type"] in (*CRASH_TYPES, "partition")
+                                   or event.get("has_overflowed")):
+                    self._losses.append((*interval, event["type"]))
+        downtimes = [(move["stop_ns"], move["end_ns"]) for move in select_events(events, "move")
+                     if move["vm"] in (source.index, destination.index)]
+        self._add_path_losses(events, path_faults, outages + downtimes)
+        self._losses += [(start_ns, end_ns, "timeout")
+                         for start_ns, end_ns in merge_intervals(outages, GUEST_RECOVERY_NS)
+                         if end_ns - start_ns >= MIN_TIMEOUT_NS]
+        self.blockages = merge_intervals(
+            delays + [(start_ns, end_ns + GUEST_RECOVERY_NS) for start_ns, end_ns in downtimes])
+
+    def _find_contacts(self, event):
+        """Yields when `event` began to be on the way, and whether frames travel through it."""
+        residences = self._sources + self._destinations
+        if "pairs" in event:
+            contacts = [((first, second), first in self._sources and second in self._destinations)
+                        for first, second in itertools.permutations(residences, 2)
+                        if [first[2], second[2]] in event["pairs"]]
+        elif event["type"] in OUTAGE_TYPES:
+            contacts = [((residence,), True) for residence in residences
+                        if residence[2] == event["host"]]
+        else:
+            return
+        for stays, is_forward in contacts:
+            start_ns = max(event["start_ns"], *(stay[0] for stay in stays))
+            if start_ns <= min(event["end_ns"], *(stay[1] for stay in stays)):
+                yield start_ns, is_forward
+
+    def _add_path_losses(self, events, path_faults, interruptions):
+        """Detection starts again after an outage or a move. At `contracted` no format is left."""
+        contracted_intervals = list_stage_intervals(events, "contracted")
+        for start_ns, end_ns, fault_type, is_forward in path_faults:
+            if fault_type == "filter" and has_overlap(contracted_intervals, start_ns, end_ns):
+                self._losses.append((start_ns, end_ns, fault_type))
+            elif is_forward:
+                for first_ns, last_ns in [(start_ns, start_ns), *interruptions]:
+                    first_ns, last_ns = max(first_ns, start_ns), min(last_ns + DETECTION_NS, end_ns)
+                    if first_ns <= last_ns:
+                        self._losses.append((first_ns, last_ns, fault_type))
+
+    def get_due_time_ns(self, sent_ns, allowance_ns):
+        """The frame's clock stops while its way is blocked."""
+        time_ns = sent_ns
+        for start_ns, end_ns in self.blockages:
+            if end_ns > time_ns:
+                if start_ns > time_ns + allowance_ns:
+                    break
+                allowance_ns -= max(0, start_ns - time_ns)
+                time_ns = end_ns
+        return time_ns + allowance_ns
+
+    def find_loss_cause(self, sent_ns, due_ns):
+        return next((cause for start_ns, end_ns, cause in self._losses
+                     if start_ns <= due_ns and sent_ns <= end_ns), None)
+
+    def list_hosts(self, start_ns, end_ns):
+        """Returns the source's and the destination's hosts in that time."""
+        return [[host for first, last, host in residences if first <= end_ns and start_ns <= last]
+                for residences in (self._sources, self._destinations)]
+
+    def get_lowest_mtu(self, start_ns, end_ns):
+        """Returns the largest IP packet that fits whichever path and format may be in use."""
+        if len(set(itertools.chain(*self.list_hosts(start_ns, end_ns)))) == 1:
+            return MAX_LOCAL_IP_SIZE
+        underlay_mtu = min((mtu for first, last, mtu in self._small_mtus
+                            if first <= end_ns and start_ns <= last), default=UNDERLAY_MTU)
+        has_option = self._source.tags and has_overlap(self._geneve_intervals, start_ns, end_ns)
+        return underlay_mtu - VXLAN_OVERHEAD - (4 + 4 * len(self._source.tags) if has_option else 0)
