@@ -8,7 +8,7 @@ add_library(overlay_check STATIC
   fallback_deadlines.cc fault_log.cc findings.cc scheduling_room.cc
   format_checker.cc history.cc history_parser.cc isolation_checker.cc max_delay.cc metrics.cc
   mtu_model.cc order_checker.cc policy.cc report.cc size_checker.cc stage_checker.cc transitions.cc)
-target_link_libraries(overlay_check PUBLIC overlay_rule overlay_wire_recorder absl::btree absl::node_hash_map)
+target_link_libraries(overlay_check PUBLIC overlay_rule overlay_wire_recorder absl::btree absl::node_hash_map Threads::Threads)
 
 add_executable(overlay-check main.cc)
 target_link_libraries(overlay-check PRIVATE overlay_check)

@@ -1,5 +1,6 @@
 #include "lab/check/accounting.h"
 
+#include "lab/check/channel_threads.h"
 #include "lab/check/fallback_deadlines.h"
 #include "lab/check/policy.h"
 #include "lab/check/tolerances.h"
@@ -356,6 +357,50 @@ class MissingFrame {
   absl::InlinedVector<const Track*, 2> crossings_;
 };
 
+Accounting account_for_channel(const Run& run, const FaultLog& fault_log, const MtuModel& mtu_model,
+                               const FallbackDeadlines& fallback_deadlines,
+                               const Channel& channel) {
+  Accounting accounting;
+  const ChannelEvidence& evidence = run.evidence.channels[channel.index];
+  const uint64_t sent_count = evidence.sent.count();
+  accounting.sent_count += sent_count;
+  for (const Transmission& transmission : evidence.transmissions) {
+    transmission.skipped.visit_members([&](uint32_t sequence) {
+      const Interval time = run.evidence.get_send_time(channel, sequence);
+      ++(is_skip_excused(run, channel, transmission, time) ? accounting.excused_skip_count
+                                                           : accounting.shortfall_count);
+    });
+  }
+  for (const uint32_t receiver : list_receivers(run.plan, channel)) {
+    SequenceSet missing = evidence.sent;
+    missing.remove_all(evidence.get_reception(receiver).received);
+    accounting.expected_count += sent_count;
+    accounting.delivered_count += sent_count - missing.count();
+
+    absl::btree_map<Explanation, SequenceSet> groups;
+    for (const Signals& signals : evidence.signals) {
+      if (channel.destination_vm != kNoIndex && signals.vm == channel.source_vm &&
+          !signals.is_suspected) {
+        groups[{Fate::kRefused}].insert_all(missing.intersect(signals.signalled));
+        missing.remove_all(signals.signalled);
+      }
+    }
+    if (channel.exceeds_capacity) {
+      groups[{Fate::kExcused, "exceeds_capacity"}] = std::exchange(missing, {});
+    }
+    missing.visit_members([&](uint32_t sequence) {
+      groups[MissingFrame(run, fault_log, mtu_model, fallback_deadlines, channel, receiver,
+                          sequence)
+                 .explain()]
+          .insert(sequence);
+    });
+    for (auto& [explanation, sequences] : groups) {
+      accounting.missing.push_back({&channel, receiver, explanation, std::move(sequences)});
+    }
+  }
+  return accounting;
+}
+
 }  // namespace
 
 std::vector<uint32_t> list_receivers(const Plan& plan, const Channel& channel) {
@@ -382,47 +427,19 @@ bool is_skip_excused(const Run& run, const Channel& channel, const Transmission&
 Accounting account_for_frames(const Run& run, const FaultLog& fault_log,
                               const MtuModel& mtu_model) {
   const FallbackDeadlines fallback_deadlines(run);
-  Accounting accounting;
-  for (const Channel& channel : run.plan.channels) {
-    const ChannelEvidence& evidence = run.evidence.channels[channel.index];
-    const uint64_t sent_count = evidence.sent.count();
-    accounting.sent_count += sent_count;
-    for (const Transmission& transmission : evidence.transmissions) {
-      transmission.skipped.visit_members([&](uint32_t sequence) {
-        const Interval time = run.evidence.get_send_time(channel, sequence);
-        ++(is_skip_excused(run, channel, transmission, time) ? accounting.excused_skip_count
-                                                             : accounting.shortfall_count);
-      });
-    }
-    for (const uint32_t receiver : list_receivers(run.plan, channel)) {
-      SequenceSet missing = evidence.sent;
-      missing.remove_all(evidence.get_reception(receiver).received);
-      accounting.expected_count += sent_count;
-      accounting.delivered_count += sent_count - missing.count();
-
-      absl::btree_map<Explanation, SequenceSet> groups;
-      for (const Signals& signals : evidence.signals) {
-        if (channel.destination_vm != kNoIndex && signals.vm == channel.source_vm &&
-            !signals.is_suspected) {
-          groups[{Fate::kRefused}].insert_all(missing.intersect(signals.signalled));
-          missing.remove_all(signals.signalled);
-        }
-      }
-      if (channel.exceeds_capacity) {
-        groups[{Fate::kExcused, "exceeds_capacity"}] = std::exchange(missing, {});
-      }
-      missing.visit_members([&](uint32_t sequence) {
-        groups[MissingFrame(run, fault_log, mtu_model, fallback_deadlines, channel, receiver,
-                            sequence)
-                   .explain()]
-            .insert(sequence);
-      });
-      for (auto& [explanation, sequences] : groups) {
-        accounting.missing.push_back({&channel, receiver, explanation, std::move(sequences)});
-      }
-    }
+  Accounting total;
+  for (Accounting& part :
+       judge_channels(run, fault_log, [&](const FaultLog&log, const Channel&channel) {
+         return account_for_channel(run, log, mtu_model, fallback_deadlines, channel);
+       })) {
+    total.sent_count += part.sent_count;
+    total.shortfall_count += part.shortfall_count;
+    total.excused_skip_count += part.excused_skip_count;
+    total.expected_count += part.expected_count;
+    total.delivered_count += part.delivered_count;
+    std::ranges::move(part.missing, std::back_inserter(total.missing));
   }
-  return accounting;
+  return total;
 }
 
 }  // namespace overlay::check

@@ -1,3 +1,4 @@
+#include "lab/check/channel_threads.h"
 #include "lab/check/checkers.h"
 
 namespace overlay::check {
@@ -20,40 +21,65 @@ bool has_working_path(const Run& run, const Channel& channel, const SequenceSet&
              rule::kMinPathMtu;
 }
 
+struct LateFrames {
+  uint32_t receiver;
+  SequenceSet sequences = {};
+  Nanoseconds max_lateness = 0;
+  std::string description = {};
+  /// The most room for scheduling that any frame used.
+  Nanoseconds max_room = 0;
+};
+
+LateFrames find_late_frames(const Run& run, const FaultLog& fault_log, const Channel& channel,
+                            uint32_t receiver, const std::vector<Arrival>& arrivals) {
+  SequenceSet slow_frames;
+  for (const Arrival& arrival : arrivals) {
+    slow_frames.insert_range(arrival.sequence, arrival.sequence + arrival.count);
+  }
+  LateFrames late = {receiver};
+  for (const auto& [first, count, transit] : arrivals) {
+    rule::Copy copy =
+        fault_log.make_copy(channel, receiver, {transit.start, transit.start}, transit.end);
+    if (transit.end - transit.start <=
+        rule::kMaxUncontainedDelay + std::min(copy.scheduling_delay, late.max_room)) {
+      continue;
+    }
+    copy.has_working_path = has_working_path(run, channel, slow_frames, first);
+    const Nanoseconds lateness = rule::get_lateness(fault_log, copy, transit.end);
+    late.max_room =
+        std::max(late.max_room, copy.scheduling_delay + std::min<Nanoseconds>(lateness, 0));
+    if (lateness > 0) {
+      late.sequences.insert_range(first, first + count);
+    }
+    if (lateness > late.max_lateness) {
+      late.max_lateness = lateness;
+      late.description = fmt::format(
+          "the worst, sent at {}, took {} ms and was {} ms overdue with {} ms of room for "
+          "scheduling",
+          format_time(run, transit.start), (transit.end - transit.start) / kMillisecond,
+          lateness / kMillisecond, copy.scheduling_delay / kMillisecond);
+    }
+  }
+  return late;
+}
+
 }  // namespace
 
 Nanoseconds check_delay(const Run& run, const FaultLog& fault_log, Findings& findings) {
+  const auto results =
+      judge_channels(run, fault_log, [&](const FaultLog& log, const Channel& channel) {
+        std::vector<LateFrames> groups;
+        for (const auto& [vm, reception] : run.evidence.channels[channel.index].receptions) {
+          groups.push_back(find_late_frames(run, log, channel, vm, reception.slow_arrivals));
+        }
+        return groups;
+      });
   Nanoseconds max_room = 0;
   for (const Channel& channel : run.plan.channels) {
-    for (const auto& [vm, reception] : run.evidence.channels[channel.index].receptions) {
-      SequenceSet slow_frames;
-      for (const Arrival& arrival : reception.slow_arrivals) {
-        slow_frames.insert(arrival.sequence);
-      }
-      SequenceSet late;
-      Nanoseconds max_lateness = 0;
-      std::string description;
-      for (const auto& [sequence, transit] : reception.slow_arrivals) {
-        rule::Copy copy =
-            fault_log.make_copy(channel, vm, {transit.start, transit.start}, transit.end);
-        copy.has_working_path = has_working_path(run, channel, slow_frames, sequence);
-        const Nanoseconds lateness = rule::get_lateness(fault_log, copy, transit.end);
-        if (lateness > -copy.scheduling_delay) {
-          max_room = std::max(max_room, copy.scheduling_delay + std::min<Nanoseconds>(lateness, 0));
-        }
-        if (lateness > 0) {
-          late.insert(sequence);
-        }
-        if (lateness > max_lateness) {
-          max_lateness = lateness;
-          description = fmt::format(
-              "the worst, sent at {}, took {} ms and was {} ms overdue with {} ms of room for "
-              "scheduling",
-              format_time(run, transit.start), (transit.end - transit.start) / kMillisecond,
-              lateness / kMillisecond, copy.scheduling_delay / kMillisecond);
-        }
-      }
-      findings.add_frames(kUncontainedDelay, channel, vm, late, description);
+    for (const LateFrames& late : results[channel.index]) {
+      findings.add_frames(kUncontainedDelay, channel, late.receiver, late.sequences,
+                          late.description);
+      max_room = std::max(max_room, late.max_room);
     }
   }
   return max_room;

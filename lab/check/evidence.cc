@@ -11,6 +11,7 @@ std::vector<Arrival> decode_arrivals(const traffic::records::Arrivals& message) 
   for (int index = 0; index < message.sequences_size(); ++index) {
     const Nanoseconds send_time = message.send_times_ns().at(index);
     arrivals.push_back({message.sequences(index),
+                        message.counts().at(index),
                         {send_time, send_time + message.delays_us().at(index) * kMicrosecond}});
   }
   return arrivals;
@@ -19,7 +20,8 @@ std::vector<Arrival> decode_arrivals(const traffic::records::Arrivals& message) 
 }  // namespace
 
 const Reception& ChannelEvidence::get_reception(uint32_t vm) const {
-  static const Reception kNothing;
+  // A SequenceSet has a cache, even if it is empty.
+  static thread_local const Reception kNothing;
   const auto entry = receptions.find(vm);
   return entry == receptions.end() ? kNothing : entry->second;
 }

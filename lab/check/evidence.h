@@ -23,8 +23,10 @@ struct Transmission {
   const std::vector<uint32_t>* max_lag_us;
 };
 
+/// A run of frames with nearly the same times.
 struct Arrival {
   uint32_t sequence;
+  uint32_t count;
   /// From the guest's send until the frame or its signal arrived.
   Interval transit;
 };

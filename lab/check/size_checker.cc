@@ -39,7 +39,7 @@ class SignalChecker {
                                   arrival.transit.end) <= 0;
       };
       if (!channel_.exceeds_capacity && std::ranges::none_of(receivers_, is_on_time)) {
-        late.insert(arrival.sequence);
+        late.insert_range(arrival.sequence, arrival.sequence + arrival.count);
       }
     }
     findings.add_frames(kSilentTooBig, channel_, channel_.destination_vm, late,

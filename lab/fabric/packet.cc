@@ -15,12 +15,24 @@ namespace {
 
 constexpr size_t kUnknownIndex = kMessageNames.size() - 1;
 
-/// A batch of move messages counts as the request that began a move's drain in release 0.2.0.
-size_t get_message_index(size_t type) {
-  constexpr size_t kMoveBatchType = 32;
-  constexpr size_t kMoveFlushRequestIndex = 6;
-  return type == kMoveBatchType ? kMoveFlushRequestIndex : std::min(type, kUnknownIndex);
-}
+/// By the type on the wire. The fences of a format, a path and an epoch share their names.
+constexpr std::pair<size_t, std::string_view> kMessageTypes[] = {
+    {0, "lease_request"},      {1, "lease_reply"},      {2, "marker"},
+    {3, "marker_reply"},       {4, "fence_request"},    {5, "fence_reply"},
+    {6, "move_flush_request"}, {7, "move_flush_reply"}, {8, "stage_notice"},
+    {10, "receipt_request"},   {11, "receipt_reply"},   {16, "witness_request"},
+    {17, "witness_reply"},     {18, "release_request"}, {19, "release_reply"},
+    {32, "move_batch"},        {64, "fence_request"},   {65, "fence_reply"},
+    {66, "fence_request"},     {67, "fence_reply"}};
+
+constexpr std::array<uint8_t, 256> kMessageIndexes = [] {
+  std::array<uint8_t, 256> indexes = {};
+  indexes.fill(kUnknownIndex);
+  for (const auto& [type, name] : kMessageTypes) {
+    indexes[type] = std::ranges::find(kMessageNames, name) - kMessageNames.begin();
+  }
+  return indexes;
+}();
 
 using wire::kEthernetHeaderSize;
 using wire::kIcmpHeaderSize;
@@ -62,7 +74,7 @@ void parse_tunnel(wire::Bytes datagram, ParsedPacket& packet) {
   if (load_big_endian<uint32_t>(&payload[4]) >> 8 == wire::kManagementVni) {
     packet.packet_class = PacketClass::kControl;
     const auto type = wire::peek_message_type(packet.inner_frame);
-    packet.message_index = type ? get_message_index(static_cast<size_t>(*type)) : kUnknownIndex;
+    packet.message_index = type ? kMessageIndexes[static_cast<uint8_t>(*type)] : kUnknownIndex;
   }
 }
 

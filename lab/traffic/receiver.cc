@@ -70,6 +70,14 @@ bool has_later_frame_of_flow(const Channel& channel, const SequenceSet& received
 }
 
 void add_arrival(records::Arrivals& arrivals, const TestHeader& header, Nanoseconds now) {
+  if (const int last = arrivals.sequences_size() - 1;
+      last >= 0 && header.sequence == arrivals.sequences(last) + arrivals.counts(last) &&
+      header.send_time - arrivals.send_times_ns(last) < kMillisecond &&
+      now - arrivals.send_times_ns(last) - arrivals.delays_us(last) * kMicrosecond < kMillisecond) {
+    arrivals.set_counts(last, arrivals.counts(last) + 1);
+    return;
+  }
+  arrivals.add_counts(1);
   arrivals.add_sequences(header.sequence);
   arrivals.add_send_times_ns(header.send_time);
   arrivals.add_delays_us((now - header.send_time) / kMicrosecond);

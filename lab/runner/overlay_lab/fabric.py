@@ -70,6 +70,9 @@ class Fabric:
         """Leaves out the keys whose value is None."""
         match, effect = ({key: value for key, value in table.items() if value is not None}
                          for table in (match, effect))
+        if any(name.startswith("move_flush") for name in match.get("messages", [])):
+            # These names of release 0.2.0 stand for the messages of a move in any release.
+            match["messages"] = [*match["messages"], "move_batch"]
         await self._socket.send_command(
             "set_rule", rule={"id": rule_id, "match": match, "effect": effect})
 

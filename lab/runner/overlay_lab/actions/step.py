@@ -15,7 +15,7 @@ from ..errors import LabError
 from ..fleet import Fleet
 from ..json_socket import JsonObject
 from ..lab import Lab
-from ..schema import Count, Format, Seconds, Stream, UnderlayTable
+from ..schema import Count, Format, Message, Seconds, Stream, UnderlayTable
 from ..toml_reader import InvalidValue, Variants
 
 ACTIONS: dict[str, type] = {}
@@ -63,8 +63,7 @@ class Validation:
 
 @dataclass
 class Trigger:
-    event: Literal["frame", "format_switch", "lease_request", "lease_reply", "marker",
-                   "marker_reply", "fence_request", "move_flush_request"]
+    event: Literal["frame", "format_switch", Message]
     from_: str | None = None
     to: str | None = None
     format: Format | None = None

@@ -8,7 +8,7 @@ from ..environment import gather_all
 from ..errors import LabError
 from ..json_socket import JsonObject
 from ..processes import run_ip_commands
-from ..schema import Ecn, Format, Mtu, Share
+from ..schema import Ecn, Format, Message, Mtu, Share
 from ..toml_reader import InvalidValue, Range
 from .step import Context, Fault, Revert, Validation, describe_names, register_action
 
@@ -269,9 +269,7 @@ class MarkEcn(PathFault):
 @dataclass(kw_only=True)
 class PacketFault(PairFault):
     packets: Literal["control", "tenant", "all"] = "control"
-    messages: list[Literal["lease_request", "lease_reply", "marker", "marker_reply",
-                           "fence_request", "fence_reply", "move_flush_request",
-                           "move_flush_reply", "stage_notice"]] | None = None
+    messages: list[Message] | None = None
     probability: Share = 1.0
     replay_after_ms: Annotated[int, Range(1, 60_000)] = 500
 
