@@ -48,14 +48,21 @@ std::vector<Transition> find_transitions(const Run& run) {
     HostPair hosts;
     uint32_t first;
     uint32_t end;
-    const Track* track;
+    Format format;
   };
   std::vector<Transition> transitions;
   for (const Channel& channel : run.plan.channels) {
+    // The flows of a channel interleave on many lanes, so one track has very short runs.
+    const std::vector<Track>& tracks = run.evidence.channels[channel.index].tracks;
+    absl::btree_map<std::pair<HostPair, Format>, SequenceSet> frames;
+    for (const Track& track : tracks) {
+      frames[{{track.source_host, track.destination_host}, track.format}].insert_all(
+          track.sequences);
+    }
     std::vector<FormatRun> runs;
-    for (const Track& track : run.evidence.channels[channel.index].tracks) {
-      track.sequences.visit_runs([&](uint32_t first, uint32_t end) {
-        runs.push_back({{track.source_host, track.destination_host}, first, end, &track});
+    for (const auto& entry : frames) {
+      entry.second.visit_runs([&](uint32_t first, uint32_t end) {
+        runs.push_back({entry.first.first, first, end, entry.first.second});
       });
     }
     std::ranges::sort(runs, {},
@@ -63,10 +70,14 @@ std::vector<Transition> find_transitions(const Run& run) {
     for (size_t index = 1; index < runs.size(); ++index) {
       const FormatRun& previous = runs[index - 1];
       const FormatRun& next = runs[index];
-      if (previous.hosts == next.hosts && previous.track->format != next.track->format) {
+      if (previous.hosts == next.hosts && previous.format != next.format) {
+        const auto track = std::ranges::find_if(tracks, [&](const Track& other) {
+          return HostPair(other.source_host, other.destination_host) == next.hosts &&
+                 other.format == next.format && other.sequences.contains(next.first);
+        });
         transitions.push_back({next.hosts,
-                               next.track->source_port,
-                               next.track->format,
+                               track->source_port,
+                               next.format,
                                {run.evidence.get_due_time(channel, previous.end - 1),
                                 run.evidence.get_due_time(channel, next.first)}});
       }
