@@ -10,6 +10,7 @@ using protocol::Duration;
 constexpr Duration kMaxCharge = 1ms;
 constexpr Duration kMinFrameCost = 20ns;
 constexpr size_t kMinSendLimit = 8;
+constexpr int kBacklogBurstFactor = 3;
 /// A network is no longer shed once its queue is empty and it has lost nothing for this long.
 constexpr Duration kShedTimeout = 100ms;
 constexpr Duration kOfferHalfLife = 100ms;
@@ -36,18 +37,25 @@ void DeliveryScheduler::begin_uplink_batch(size_t packet_count) {
   if (!is_uplink_backlogged_) {
     direct_budget_ = kDirectBudget;
   }
-  may_defer_ = !has_scheduled_ports() || !is_reading_earlier_backlog();
+  may_defer_ = true;
+  if (has_scheduled_ports()) {
+    update_burst_factor();
+  }
 }
 
-// What piled up in the uplink while the worker did not run is no flood, however large its fan-out.
-// The part that does not fit half of the burst limits stays there until it can be delivered.
-bool DeliveryScheduler::is_reading_earlier_backlog() {
+// What piled up in the uplink while the worker did not run need not be a flood, so it gets larger
+// limits. It must not stay there until it can be delivered, because other tenants' frames are in
+// it.
+void DeliveryScheduler::update_burst_factor() {
   const Duration work = get_deferred_work();
   if (!backlog_token_ && work > kShedQueueWork) {
     backlog_token_ = uplink_.mark_backlog();
   }
-  return backlog_token_ && (work > kMaxBurstWork / 2 || deferred_bytes_ > kMaxBurstBytes / 2) &&
-         !uplink_.is_backlog_read(*backlog_token_);
+  if (work <= kMaxBurstWork / 2 && deferred_bytes_ <= kMaxBurstBytes / 2) {
+    burst_factor_ = 1;
+  } else if (backlog_token_ && !uplink_.is_backlog_read(*backlog_token_)) {
+    burst_factor_ = kBacklogBurstFactor;
+  }
 }
 
 Duration DeliveryScheduler::get_deferred_work() const {
@@ -89,8 +97,9 @@ void DeliveryScheduler::on_frames_deferred(LocalPort& owner, PortLoad& port, siz
   // The networks that have queued at least the mean are above their fair share.
   const auto network_count = static_cast<int64_t>(scheduled_networks_.size());
   const Duration work = get_deferred_work();
-  if ((work > kMaxBurstWork && network.get_deferred_work() * network_count >= work) ||
-      (deferred_bytes_ > kMaxBurstBytes &&
+  if ((work > burst_factor_ * kMaxBurstWork &&
+       network.get_deferred_work() * network_count >= work) ||
+      (deferred_bytes_ > burst_factor_ * kMaxBurstBytes &&
        network.deferred_bytes * network_count >= deferred_bytes_)) {
     set_shed(network, true);
   }
@@ -135,6 +144,7 @@ void DeliveryScheduler::unschedule_port(PortLoad& port) {
   }
   if (!has_scheduled_ports()) {
     backlog_token_.reset();
+    burst_factor_ = 1;
   }
 }
 
@@ -179,7 +189,8 @@ bool DeliveryScheduler::should_shed(NetworkLoad& network, wire::MacAddress sourc
       2 * offered_count * network.offered_counts.size() >= network.total_offered_count &&
       network.frame_cost * static_cast<int64_t>(offered_count) >= kMinHeavyWork;
   // Many light sources can overload the worker together.
-  const bool is_full = work > 2 * kMaxBurstWork || deferred_bytes_ > kMaxBurstBytes * 5 / 4;
+  const bool is_full = work > (burst_factor_ + 1) * kMaxBurstWork ||
+                       deferred_bytes_ > burst_factor_ * kMaxBurstBytes + kMaxBurstBytes / 4;
   if (work <= kShedQueueWork || (!is_heavy && !is_full)) {
     return false;
   }

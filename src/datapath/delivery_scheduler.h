@@ -105,7 +105,7 @@ class DeliveryScheduler {
 
  private:
   protocol::Duration get_deferred_work() const;
-  bool is_reading_earlier_backlog();
+  void update_burst_factor();
   void set_shed(NetworkLoad& network, bool is_shed);
 
   Context& context_;
@@ -116,6 +116,8 @@ class DeliveryScheduler {
   size_t deferred_bytes_ = 0;
   protocol::Duration virtual_time_{};
   protocol::Duration direct_budget_ = kDirectBudget;
+  /// Multiplies both burst limits.
+  int burst_factor_ = 1;
   bool may_defer_ = false;
   bool is_uplink_backlogged_ = false;
   /// Covers the packets that were in the uplink when the deferred work began to grow.

@@ -258,6 +258,21 @@ TEST_F(Overload, TheBacklogOfAPauseIsNotShedEvenWithAFanOut) {
   expect_complete(member, source, 5s);
 }
 
+TEST_F(Overload, AStormThatPiledUpInAPauseDoesNotProlongIt) {
+  CostlyPort& quiet_port = add_port(kQuietVni);
+  for (int index = 0; index < 30; ++index) {
+    add_port(kNoisyVni);
+  }
+  const auto quiet = start_flow(kQuietVni, quiet_port.mac, 1000);
+  start_flow(kNoisyVni, wire::kBroadcastMac, 30'000);
+  clock.time += 2s;
+  // Reading the backlog takes 49 ms, and delivering it would take 5.4 s.
+  run_for(100ms);
+  EXPECT_LT(quiet_port.results[quiet].last_delay, 1ms);
+  drain();
+  expect_complete(quiet_port, quiet, 2s + 1ms);
+}
+
 TEST_F(Overload, DeferredFramesAreNotEvictedForAStalledGuest) {
   CostlyPort& stalled_port = add_port(kQuietVni);
   stalled_port.is_stalled = true;

@@ -1,4 +1,5 @@
 include(lab_tests.cmake)
+add_lab_tests(interop test_extra_addresses.py)
 add_lab_tests(interop test_guest_sizes.py)
 add_lab_tests(interop test_linux_tcp.py)
 add_lab_tests(interop test_qemu.py)
