@@ -35,3 +35,10 @@ function(overlay_add_test name)
   add_test(NAME ${name} COMMAND ${name})
   set_tests_properties(${name} PROPERTIES LABELS unit TIMEOUT 600)
 endfunction()
+
+# The names in wire::kFormatHistory, and the two that this build speaks.
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS src/wire/format.h)
+file(STRINGS src/wire/format.h OVERLAY_FORMATS REGEX "^    {\"[a-z0-9]+\", [0-9]+,")
+list(TRANSFORM OVERLAY_FORMATS REPLACE "^    {\"([a-z0-9]+)\".*" "\\1")
+list(GET OVERLAY_FORMATS -2 OVERLAY_OLD_FORMAT)
+list(GET OVERLAY_FORMATS -1 OVERLAY_NEW_FORMAT)

@@ -22,6 +22,16 @@ replica that dies during a check costs a repeat, and a stored one would go stale
 The price is that an absent host now blocks `contracted` and `finalize` even if it has confirmed, and that
 both take time in proportion to the pairs.
 
+## The first version did not scale
+
+It reused preflight's probe, which measures the MTU, on one lane and 8,192 pairs at a time. Mock hosts
+answer that for free. With 1,000 real hosts on 78 machines and a network that spans them, `stage contracted`
+did not finish in 60 s: two pairs fell back under the load, and each failure started all 999,000 again.
+
+The gate needs to know only that the port is open. Each host now sends one marker to each peer, all hosts
+at once, and returns the silent addresses. A marker was chosen over a lease request because a grant is
+written to the runtime record at both ends. A repeat within a minute tests only what has not passed.
+
 ## Naming the cause
 
 The health gate listed the hosts that reported fallbacks, which are the healthy senders. Failing pairs are

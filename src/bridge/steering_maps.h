@@ -11,7 +11,7 @@ namespace overlay::bridge {
 /// The layout of these maps. They stay in the kernel while the programs are upgraded.
 inline constexpr uint32_t kSteeringVersion = 2;
 /// The UDP port of the kernel's VXLAN devices.
-inline constexpr uint16_t kVxlanUdpPort = wire::kFormatInfo[wire::kVxlan].udp_port;
+inline constexpr uint16_t kVxlanUdpPort = wire::kKernelFormatInfo.udp_port;
 
 /// Each uplink and guest port has a slot. A held packet carries its slot as a VLAN ID.
 inline constexpr uint32_t kSlotCount = 4095;

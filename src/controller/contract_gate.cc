@@ -3,14 +3,18 @@
 #include <spdlog/spdlog.h>
 
 #include "controller/path_evidence.h"
-#include "controller/path_prober.h"
 #include "controller/replica.h"
+#include "wire/capability.h"
 
 namespace overlay::controller {
 namespace {
 
 /// Between a failed check and the next, and the time for which a passed one is valid.
 constexpr auto kCheckInterval = std::chrono::seconds(1);
+/// For this long, a repeat tests only the pairs that have not passed.
+constexpr auto kMaxResultAge = std::chrono::seconds(60);
+/// A host with 10,000 silent peers takes this long.
+constexpr auto kReachabilityTimeout = std::chrono::seconds(25);
 /// Enough to tell a rack from a host, and few enough to repeat on all lanes in one batch.
 constexpr size_t kMaxSuspectCount = 256;
 constexpr size_t kMaxBlockerCount = 200;
@@ -51,6 +55,9 @@ ProbePlan plan_all_pairs(const FleetState& state, const std::set<std::string>& h
       blockers.push_back(
           make_blocker(name, "absent", "is not connected, so its paths cannot be checked"));
     }
+    // Each host starts elsewhere, so that no host is tested by all at once.
+    std::ranges::sort(addresses);
+    std::ranges::rotate(addresses, std::ranges::lower_bound(addresses, own_address));
     plan[name] = std::move(addresses);
   }
   return plan;
@@ -72,23 +79,84 @@ void add_fallbacks(const Replica& replica, PathEvidence evidence,
   add_blockers(evidence.locate_failures(Symptom::kFallback), "blocked_path", blockers);
 }
 
+/// Has all `hosts` send markers at once, and takes the pairs that answer out of `plan`.
+void remove_reachable_pairs(CommandBroker& broker, const std::vector<std::string>& hosts,
+                            ProbePlan& plan, PathEvidence& evidence) {
+  std::map<std::string, schema::Command> commands;
+  for (const std::string& name : hosts) {
+    const std::vector<uint32_t>& peers = plan.at(name);
+    commands[name].mutable_reachability()->mutable_peer_addresses()->Assign(peers.begin(),
+                                                                            peers.end());
+  }
+  const auto results = broker.run_commands(commands, kReachabilityTimeout);
+  const bool has_silence = std::ranges::any_of(
+      results, [](const auto& entry) { return !entry.second.silent_addresses().empty(); });
+  for (const auto& entry : results) {
+    const std::string& name = entry.first;
+    if (!entry.second.error().empty()) {
+      continue;
+    }
+    const auto& addresses = entry.second.silent_addresses();
+    const inventory::AddressSet silent_peers(addresses.begin(), addresses.end());
+    std::erase_if(plan.at(name), [&](uint32_t address) {
+      const bool has_answered = !silent_peers.contains(address);
+      if (has_answered && has_silence) {
+        evidence.add_success(name, address, wire::to_set(wire::kNewFormat));
+      }
+      return has_answered;
+    });
+  }
+}
+
+/// The pairs of `plan` that `limit` has too.
+ProbePlan intersect_plans(const ProbePlan& plan, const ProbePlan& limit) {
+  ProbePlan result;
+  for (const auto& [name, peers] : limit) {
+    if (const auto entry = plan.find(name); entry != plan.end()) {
+      const inventory::AddressSet addresses(peers.begin(), peers.end());
+      std::ranges::copy_if(entry->second, std::back_inserter(result[name]),
+                           [&](uint32_t address) { return addresses.contains(address); });
+    }
+  }
+  return result;
+}
+
 }  // namespace
 
 std::vector<api::Blocker> find_path_blockers(Replica& replica,
                                              const std::set<std::string>& host_names,
+                                             std::optional<ProbePlan>& doubtful_pairs,
                                              const std::function<bool()>& is_cancelled) {
   std::vector<api::Blocker> blockers;
   ProbePlan plan;
+  std::vector<std::string> capable_hosts;
   const PathEvidence no_evidence = replica.read_state([&](const FleetState& state) {
     plan = plan_all_pairs(state, host_names, *replica.get_directory().get_presence(), blockers);
+    if (doubtful_pairs) {
+      plan = intersect_plans(plan, *doubtful_pairs);
+    }
+    for (const auto& [name, process] : state.processes) {
+      if (plan.contains(name) &&
+          wire::has_capability(process.capabilities(), wire::Capability::kReachabilityCheck)) {
+        capable_hosts.push_back(name);
+      }
+    }
     return PathEvidence(state.inventory);
   });
+  if (!blockers.empty()) {
+    doubtful_pairs.reset();
+    return blockers;
+  }
   add_fallbacks(replica, no_evidence, blockers);
   if (!blockers.empty()) {
     return blockers;
   }
 
+  // Only what the markers leave in doubt, and the hosts of release 0.2.0, get a full probe.
   PathEvidence evidence = no_evidence;
+  remove_reachable_pairs(replica.get_broker(), capable_hosts, plan, evidence);
+  std::erase_if(plan, [](const auto& entry) { return entry.second.empty(); });
+  doubtful_pairs = plan;
   const auto is_blocked = [](const std::string&, const schema::ProbeSummary& result) {
     return wire::has_format(result.blocked_formats(), wire::kNewFormat);
   };
@@ -98,6 +166,7 @@ std::vector<api::Blocker> find_path_blockers(Replica& replica,
       evidence.add_failure(name, result.address(), select_symptom(formats));
     } else {
       evidence.add_success(name, result.address(), formats);
+      std::erase(doubtful_pairs->at(name), result.address());
     }
   };
   // One lane shows that the port is open. If it is silent it may only be on a dead path.
@@ -145,14 +214,19 @@ void ContractGate::advance_check(const FleetState& state, Clock::time_point now)
   }
   has_passed_ = false;
   next_check_time_ = now;
-  epochs_.clear();
+  std::map<std::string, uint64_t> epochs;
+  for (const std::string& name : names) {
+    epochs[name] = state.rollout.hosts.at(name).epoch;
+  }
+  if (std::exchange(epochs_, epochs) != epochs || is_cancelled_ ||
+      now - full_check_time_ > kMaxResultAge) {
+    doubtful_pairs_.reset();
+  }
   if (is_needed) {
-    for (const std::string& name : names) {
-      epochs_[name] = state.rollout.hosts.at(name).epoch;
-    }
+    full_check_time_ = doubtful_pairs_ ? full_check_time_ : now;
     is_cancelled_ = false;
     check_ = std::async(std::launch::async, [this, names] {
-      return find_path_blockers(replica_, {names.begin(), names.end()},
+      return find_path_blockers(replica_, {names.begin(), names.end()}, doubtful_pairs_,
                                 [this] { return is_cancelled_.load(); });
     });
   }

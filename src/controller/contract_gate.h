@@ -4,16 +4,19 @@
 
 #include <future>
 
-#include "controller/fleet_state.h"
+#include "controller/path_prober.h"
 
 namespace overlay::controller {
 
 class Replica;
 
-/// Probes the new format in both directions between each of `host_names` and every managed host in
+/// Tests the new format in both directions between each of `host_names` and every managed host in
 /// its tables. Blocks. The result is empty if every pair passed, and undefined if cancelled.
+/// `doubtful_pairs`, if set, limits the test to them, and is left with the pairs that have not
+/// passed.
 std::vector<api::Blocker> find_path_blockers(Replica& replica,
                                              const std::set<std::string>& host_names,
+                                             std::optional<ProbePlan>& doubtful_pairs,
                                              const std::function<bool()>& is_cancelled);
 
 /// Runs that check in the background for the hosts that wait for it, until it passes. The replica
@@ -35,6 +38,9 @@ class ContractGate {
   Replica& replica_;
   /// The hosts of the last check, with their epochs when it started.
   std::map<std::string, uint64_t> epochs_;
+  /// What remains of the last test of all pairs, and when that began. Owned by a running check.
+  std::optional<ProbePlan> doubtful_pairs_;
+  Clock::time_point full_check_time_;
   bool has_passed_ = false;
   Clock::time_point next_check_time_;
   std::atomic<bool> is_cancelled_ = false;

@@ -7,6 +7,7 @@
 #include "controller/host_directory.h"
 #include "controller/waves.h"
 #include "inventory/validation.h"
+#include "protocol/generation.h"
 #include "protocol/move_steps.h"
 
 namespace overlay::controller {
@@ -248,7 +249,9 @@ void HostSessions::decide_reports(Decision& decision) const {
       }
     }
     if (session.status.confirmed_assignment().epoch() == decision.rollout->hosts.at(name).epoch) {
-      decision.rollout.edit().confirm(name, session.status.confirmed_assignment());
+      decision.rollout.edit().confirm(
+          name, protocol::convert_assignment(session.status.confirmed_assignment())
+                    .value_or(schema::Assignment()));
     }
   }
 }
@@ -318,9 +321,12 @@ void HostSessions::send_update(const FleetState& state, const inventory::DirtyKe
   }
 
   schema::ControllerMessage message;
-  if (const schema::Assignment assignment = state.rollout.get_assignment(name);
-      assignment.epoch() != session.sent_assignment.epoch()) {
-    *message.mutable_assignment() = session.sent_assignment = assignment;
+  // A host of the previous generation lacks the new format, so it is never assigned more than
+  // legacy.
+  if (const auto assignment = protocol::convert_assignment(
+          state.rollout.get_assignment(name), session.stream->get_hello().generation());
+      assignment && assignment->epoch() != session.sent_assignment.epoch()) {
+    *message.mutable_assignment() = session.sent_assignment = *assignment;
   }
   if (tables) {
     // An unknown field is serialized verbatim, which avoids parsing the encoded tables.

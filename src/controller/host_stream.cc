@@ -4,6 +4,7 @@
 
 #include "controller/authentication.h"
 #include "controller/identity.h"
+#include "protocol/generation.h"
 #include "wire/format.h"
 
 namespace overlay::controller {
@@ -89,7 +90,12 @@ grpc::Status HostStream::check_message() const {
     return {grpc::UNIMPLEMENTED, fmt::format("api_version is {}; this controller supports {}",
                                              hello.api_version(), kApiVersion)};
   }
-  if ((hello.build_formats() & wire::kAllFormats) == 0 ||
+  if (hello.generation() > wire::kGeneration || hello.generation() + 1 < wire::kGeneration) {
+    return {grpc::UNIMPLEMENTED,
+            protocol::describe_generation_conflict(wire::kGeneration, hello.generation()) +
+                "; upgrade the controllers first"};
+  }
+  if (wire::convert_formats(hello.build_formats(), hello.generation()) == 0 ||
       !schema::Stage_IsValid(hello.saved_assignment().stage()) ||
       std::max(hello.saved_assignment().epoch(), hello.table_revision()) > kMaxReportedCounter ||
       hello.software_version().size() > kMaxVersionLength) {
@@ -110,7 +116,14 @@ void HostStream::OnReadDone(bool is_ok) {
     incoming_.Clear();
   } else if (incoming_.has_hello()) {
     hello_ = std::move(*incoming_.mutable_hello());
-    hello_.set_build_formats(hello_.build_formats() & wire::kAllFormats);
+    hello_.set_build_formats(wire::convert_formats(hello_.build_formats(), hello_.generation()));
+    // An assignment without an equivalent comes from a stale disk, and says nothing.
+    if (const auto saved = protocol::convert_assignment(hello_.saved_assignment());
+        saved && hello_.has_saved_assignment()) {
+      *hello_.mutable_saved_assignment() = *saved;
+    } else {
+      hello_.clear_saved_assignment();
+    }
     has_hello_ = true;
     listener_.on_hello(self_);
   } else if (incoming_.has_result()) {

@@ -65,8 +65,9 @@ void check_finalize(Replica& replica, const grpc::ServerContext& context,
       names.insert(name);
     }
   });
+  std::optional<ProbePlan> doubtful_pairs;
   const std::vector<api::Blocker> blockers =
-      find_path_blockers(replica, names, [&] { return context.IsCancelled(); });
+      find_path_blockers(replica, names, doubtful_pairs, [&] { return context.IsCancelled(); });
   if (context.IsCancelled()) {
     throw RequestError(RequestError::kRetryLater, "the request was cancelled");
   }

@@ -6,6 +6,7 @@
 #include "controller/memory_budget.h"
 #include "controller/operator_commands.h"
 #include "inventory/request_error.h"
+#include "protocol/generation.h"
 
 namespace overlay::controller {
 namespace {
@@ -33,6 +34,16 @@ constexpr size_t kCheckpointLogSize = size_t{8} << 20;
 constexpr size_t kMinEntrySize = 4096;
 /// A large inventory raises that, so that a change bears a fixed share of a checkpoint's cost.
 constexpr size_t kCheckpointLogSizePerVm = 256;
+
+/// A RolloutError ends the replica, which cannot serve the store's generation.
+void begin_next_cutover(Decision& decision) {
+  if (decision.rollout->generation != wire::kGeneration) {
+    decision.rollout.edit().begin_next_cutover();
+    stop_waves(decision, {});
+    decision.record_event("begin-cutover",
+                          fmt::format("from {} to {}", kOldFormatTitle, kNewFormatTitle));
+  }
+}
 
 }  // namespace
 
@@ -96,6 +107,9 @@ void Replica::process_inbox(Inbox& inbox) {
       !inbox.candidates.empty() || !is_store_available_ ||
       Clock::now() - read_time_ >= kPollInterval) {
     read_log();
+  }
+  if (state_.rollout.generation != wire::kGeneration) {
+    commit_decision(begin_next_cutover);
   }
   if (highest_revision_ > std::max(state_.inventory.get_revision(), state_.lost_revision)) {
     commit_decision([&](Decision& decision) {
@@ -239,6 +253,9 @@ void Replica::read_log() {
     if (update.is_reset) {
       dirty_keys_ = {};
     }
+  }
+  if (state_.rollout.generation > wire::kGeneration) {
+    throw store::IncompatibleStore("a newer controller has begun the next cutover");
   }
 }
 

@@ -2,6 +2,7 @@
 
 namespace overlay::daemon {
 
-const wire::CodecTable kBuildCodecs = {&wire::kVxlanCodec, &wire::kGeneveCodec};
+const wire::CodecTable kBuildCodecs = wire::make_codec_table(
+    &wire::get_codec<wire::kGeneration>(), &wire::get_codec<wire::kGeneration + 1>());
 
 }  // namespace overlay::daemon

@@ -1,6 +1,7 @@
 #include "daemon/command_runner.h"
 
 #include <algorithm>
+#include <set>
 
 namespace overlay::daemon {
 namespace {
@@ -22,19 +23,57 @@ schema::CommandResult make_result(const schema::Command& command, const std::str
 }  // namespace
 
 CommandRunner::CommandRunner(EventLoop& loop, const HostResources& host, ResultCallback on_result)
-    : host_(host), on_result_(std::move(on_result)), timer_(loop, [this] { finish_probes(); }) {}
+    : host_(host),
+      on_result_(std::move(on_result)),
+      timer_(loop, [this] { finish_probes(); }),
+      check_timer_(loop, [this] { advance_checks(); }) {}
 
 void CommandRunner::start_command(const schema::Command& command) {
   if (!host_.data_plane) {
     on_result_(make_result(command, "the host is not live yet"));
   } else if (command.has_trace()) {
     on_result_(trace_frame(command));
-  } else if (!command.has_probe()) {
+  } else if (!command.has_probe() && !command.has_reachability()) {
     on_result_(make_result(command, "overlayd " OVERLAY_VERSION " does not know this command"));
-  } else if (probes_.size() == kMaxProbeCount) {
+  } else if (probes_.size() + checks_.size() == kMaxProbeCount) {
     on_result_(make_result(command, fmt::format("{} probes are in progress", kMaxProbeCount)));
+  } else if (command.has_reachability()) {
+    start_check(command);
   } else {
     start_probe(command);
+  }
+}
+
+void CommandRunner::start_check(const schema::Command& command) {
+  const auto& peers = command.reachability().peer_addresses();
+  const ReachabilityCheck check(std::span(peers.data(), peers.size()), get_monotonic_time());
+  const size_t worker_count =
+      host_.data_plane->collect_from_workers([](Worker&) { return 0; }).size();
+  checks_.push_back({command.id(), std::vector(worker_count, check)});
+  check_timer_.start(ReachabilityCheck::kStepInterval);
+}
+
+void CommandRunner::advance_checks() {
+  std::erase_if(checks_, [this](Check& check) {
+    std::set<wire::Ipv4Address> silent_peers;
+    bool is_finished = true;
+    for (size_t index = 0; index < check.workers.size(); ++index) {
+      ReachabilityCheck& part = check.workers[index];
+      host_.data_plane->run_on_worker(
+          index, [&](Worker& worker) { part.run_step(worker.get_engine(), get_monotonic_time()); });
+      is_finished = is_finished && part.is_finished();
+      silent_peers.insert(part.get_silent_peers().begin(), part.get_silent_peers().end());
+    }
+    if (is_finished) {
+      schema::CommandResult result;
+      result.set_id(check.command_id);
+      result.mutable_silent_addresses()->Assign(silent_peers.begin(), silent_peers.end());
+      on_result_(std::move(result));
+    }
+    return is_finished;
+  });
+  if (!checks_.empty()) {
+    check_timer_.start(ReachabilityCheck::kStepInterval);
   }
 }
 

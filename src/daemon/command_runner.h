@@ -5,6 +5,7 @@
 
 #include "daemon/event_loop.h"
 #include "daemon/host_resources.h"
+#include "daemon/reachability_check.h"
 
 namespace overlay::daemon {
 
@@ -17,7 +18,10 @@ class CommandRunner {
   /// Every command gets one result.
   void start_command(const schema::Command& command);
   /// Forgets the commands of a stream that has ended, because the next one may reuse their IDs.
-  void cancel_commands() { probes_.clear(); }
+  void cancel_commands() {
+    probes_.clear();
+    checks_.clear();
+  }
 
  private:
   struct Probe {
@@ -25,6 +29,14 @@ class CommandRunner {
     protocol::Time deadline;
   };
 
+  struct Check {
+    uint64_t command_id;
+    /// By worker index.
+    std::vector<ReachabilityCheck> workers;
+  };
+
+  void start_check(const schema::Command& command);
+  void advance_checks();
   void start_probe(const schema::Command& command);
   void finish_probes();
   bool is_probing(const schema::ProbeCommand& probe) const;
@@ -34,7 +46,9 @@ class CommandRunner {
   const HostResources& host_;
   ResultCallback on_result_;
   std::list<Probe> probes_;
+  std::list<Check> checks_;
   EventLoop::Timer timer_;
+  EventLoop::Timer check_timer_;
 };
 
 }  // namespace overlay::daemon

@@ -159,6 +159,7 @@ schema::Hello Daemon::make_hello() const {
   hello.set_address(config_.uplink.address);
   hello.set_incarnation(incarnation_);
   hello.set_capabilities(wire::kLocalCapabilities);
+  hello.set_generation(wire::kGeneration);
   hello.set_build_formats(config_.uplink.formats);
   hello.set_software_version(OVERLAY_VERSION);
   hello.set_underlay_mtu(config_.underlay_mtu);

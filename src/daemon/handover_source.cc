@@ -11,6 +11,7 @@
 #include "daemon/exit_status.h"
 #include "daemon/format_names.h"
 #include "daemon/realtime_priority.h"
+#include "protocol/generation.h"
 
 namespace overlay::daemon {
 namespace {
@@ -67,12 +68,17 @@ std::optional<HandoverSource::Refusal> HandoverSource::find_refusal(
     return Refusal{"the running process is not live yet", true};
   }
   const schema::Assignment& assignment = host_.state.get_assignment().value();
-  if (auto conflict = find_build_conflict(request.build_formats(), assignment)) {
+  if (!protocol::convert_assignment(assignment, request.generation())) {
+    return Refusal{protocol::describe_generation_conflict(wire::kGeneration, request.generation())};
+  }
+  if (auto conflict = find_build_conflict(
+          wire::convert_formats(request.build_formats(), request.generation()), assignment)) {
     return Refusal{*std::move(conflict)};
   }
   if (const schema::Host* exempt = host_.state.get_tables().find_exempt_peer();
       exempt != nullptr &&
-      !(wire::has_format(request.build_formats(), wire::kOldFormat) &&
+      !(wire::has_format(wire::convert_formats(request.build_formats(), request.generation()),
+                         wire::kOldFormat) &&
         wire::has_capability(request.capabilities(), wire::Capability::kExemptHosts))) {
     return Refusal{fmt::format("the new build cannot keep {} toward exempt host '{}'",
                                wire::kFormatInfo[wire::kOldFormat].title, exempt->name())};
@@ -86,7 +92,8 @@ std::optional<HandoverSource::Refusal> HandoverSource::find_refusal(
                    true};
   }
   const wire::FormatSet missing_formats =
-      host_.data_plane->get_engine_report().open_formats & ~request.build_formats();
+      host_.data_plane->get_engine_report().open_formats &
+      ~wire::convert_formats(request.build_formats(), request.generation());
   if (missing_formats == 0) {
     return std::nullopt;
   }
@@ -109,7 +116,9 @@ void HandoverSource::handle_prepare(const admin::PrepareRequest& request,
     send_error(connection, refusal->reason, refusal->is_retryable);
     return;
   }
-  gate_.record_open_formats((config_.uplink.formats | request.build_formats()) & wire::kAllFormats);
+  gate_.record_open_formats((config_.uplink.formats |
+                             wire::convert_formats(request.build_formats(), request.generation())) &
+                            wire::kAllFormats);
 
   common::FileDescriptor memory_file = HandoverMemory::create_file();
   auto attempt = std::make_unique<Attempt>(memory_file.get());

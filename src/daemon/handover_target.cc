@@ -9,6 +9,7 @@
 #include "daemon/heap_reserve.h"
 #include "daemon/realtime_priority.h"
 #include "daemon/signals.h"
+#include "protocol/generation.h"
 
 namespace overlay::daemon {
 namespace {
@@ -74,7 +75,9 @@ HostResources import_preparation(const DataPlane::Dependencies& dependencies, Ev
       .admin_listener = descriptors.take(preparation.admin_listener_descriptor()),
       .events = std::make_unique<EventStream>(
           loop, descriptors.take(preparation.event_listener_descriptor())),
-      .state = {uplink_config.address, SavedState{preparation.assignment(), preparation.tables()}},
+      .state = {uplink_config.address,
+                SavedState{protocol::require_own_generation(preparation.assignment()),
+                           preparation.tables()}},
       .record = record,
       .data_plane = std::make_unique<DataPlane>(
           dependencies, record, import_uplinks(uplink_config, preparation, descriptors))};
@@ -120,6 +123,7 @@ HostResources attempt_handover(const DataPlane::Dependencies& dependencies, Even
   request.mutable_prepare()->set_address(config.uplink.address);
   request.mutable_prepare()->set_build_formats(config.uplink.formats);
   request.mutable_prepare()->set_worker_count(config.uplink.worker_count);
+  request.mutable_prepare()->set_generation(wire::kGeneration);
   request.mutable_prepare()->set_capabilities(wire::kLocalCapabilities);
   DescriptorList descriptors;
   const admin::Response prepared = call_old_process(channel, request, descriptors);

@@ -4,11 +4,11 @@ namespace overlay::daemon {
 
 std::optional<std::string> find_build_conflict(wire::FormatSet build_formats,
                                                const schema::Assignment& assignment) {
-  if (assignment.finalized() && !wire::has_format(build_formats, wire::kGeneve)) {
-    return "the rollout is finalized and this build lacks Geneve; run overlayd or overlayd-geneve";
-  }
-  if (!assignment.finalized() && !wire::has_format(build_formats, wire::kVxlan)) {
-    return "the rollout is not finalized and this build lacks VXLAN; run overlayd";
+  const wire::Format format = assignment.finalized() ? wire::kNewFormat : wire::kOldFormat;
+  if (!wire::has_format(build_formats, format)) {
+    return std::string("the rollout is ") + (assignment.finalized() ? "" : "not ") +
+           "finalized and this build lacks " + std::string(wire::kFormatInfo[format].title) +
+           "; run overlayd";
   }
   return std::nullopt;
 }

@@ -5,6 +5,7 @@
 
 #include "common/file.h"
 #include "daemon/state.pb.h"
+#include "protocol/generation.h"
 
 namespace overlay::daemon {
 namespace {
@@ -48,7 +49,8 @@ SavedState StateFile::decode_state(std::string_view content) const {
     throw std::runtime_error(fmt::format("it belongs to host '{}' at {}", record.host_name(),
                                          common::format_ipv4(record.address())));
   }
-  return {record.assignment(), std::move(*record.mutable_tables())};
+  return {protocol::require_own_generation(record.assignment()),
+          std::move(*record.mutable_tables())};
 }
 
 std::optional<SavedState> StateFile::load_file(const std::filesystem::path& path) const {

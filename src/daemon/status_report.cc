@@ -151,8 +151,8 @@ std::string format_status_json(const StatusSources& sources) {
       {"pid", ::getpid()},
       {"version", OVERLAY_VERSION},
       {"formats", get_format_names(config.uplink.formats)},
-      {"vxlan_receive_port", udp_config != nullptr ? udp_config->vxlan_receive_port
-                                                   : wire::kFormatInfo[wire::kVxlan].udp_port},
+      {"vxlan_receive_port",
+       udp_config != nullptr ? udp_config->vxlan_receive_port : wire::kKernelFormatInfo.udp_port},
       {"underlay_mtu", config.underlay_mtu},
       {"is_live", data_plane != nullptr},
       {"is_connected", !controller_endpoint.empty()},

@@ -247,7 +247,7 @@ void ControlHandler::run_deferred() {
     if (Peer* peer = tables_.find_peer(source)) {
       protocol::InboundPeer& inbound = peer->get_inbound();
       if (context_.is_unmanaged) {
-        responder_.on_implied_grant(wire::kVxlan, context_.now);
+        responder_.on_implied_grant(wire::kOldFormat, context_.now);
         lease_releases_.on_implied_grant(wire::kOldFormat);
       }
       ControlMessage reply =

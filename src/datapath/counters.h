@@ -4,14 +4,18 @@
 #include <cstdint>
 #include <string_view>
 
+#include "wire/format.h"
+
 namespace overlay::datapath {
 
 // X(enumerator, name, description). Every dropped frame has a counter whose name starts with drop_.
 #define OVERLAY_COUNTERS(X)                                                                       \
-  X(kSentVxlan, "sent_vxlan", "Tenant frames sent in VXLAN")                                      \
-  X(kSentGeneve, "sent_geneve", "Tenant frames sent in Geneve")                                   \
-  X(kReceivedVxlan, "received_vxlan", "Tenant frames received in VXLAN")                          \
-  X(kReceivedGeneve, "received_geneve", "Tenant frames received in Geneve")                       \
+  X(kSentVxlan, wire::kFormatInfo[0].sent_counter_name, "Tenant frames sent in the format")       \
+  X(kSentGeneve, wire::kFormatInfo[1].sent_counter_name, "Tenant frames sent in the format")      \
+  X(kReceivedVxlan, wire::kFormatInfo[0].received_counter_name,                                   \
+    "Tenant frames received in the format")                                                       \
+  X(kReceivedGeneve, wire::kFormatInfo[1].received_counter_name,                                  \
+    "Tenant frames received in the format")                                                       \
   X(kDelivered, "delivered", "Frames given to a guest")                                           \
   X(kRelayed, "relayed", "Frames passed to the new host of a moving VM")                          \
   X(kHeld, "held", "Frames that waited for a lease, a drain, a probe or a guest")                 \

@@ -3,6 +3,7 @@
 
 #include "datapath/engine_implementation.h"
 #include "datapath/held_frame_codec.h"
+#include "protocol/generation.h"
 
 namespace overlay::datapath {
 namespace {
@@ -143,7 +144,8 @@ void Engine::import_state(const std::string& state) {
     const auto entry = saved.counters().find(std::string(kCounterInfo[counter].name));
     context.counters[counter] = entry == saved.counters().end() ? 0 : entry->second;
   }
-  implementation_->apply_assignment(saved.assignment(), saved.is_joined());
+  implementation_->apply_assignment(protocol::require_own_generation(saved.assignment()),
+                                    saved.is_joined());
   pipeline.responder.restore(saved.responder(), saved.incarnation());
 
   const bool has_other_flow_hash = saved.version() == kOldestStateVersion;

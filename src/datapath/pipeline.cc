@@ -344,10 +344,10 @@ void Pipeline::read_uplink_backlog() {
   }
   const wire::DecodeResult result = codec->decode_header(packet.payload, header);
   if (result != wire::DecodeResult::kOk || !has_valid_size(header.frame)) [[unlikely]] {
-    // A VXLAN-only build sends its test for a stock host to the Geneve port.
-    const wire::Codec* vxlan = context.config.codecs[wire::kVxlan];
-    if (vxlan != nullptr &&
-        vxlan->decode_header(packet.payload, header) == wire::DecodeResult::kOk &&
+    // A build with only the old format sends its test for a stock host to the new one's port.
+    const wire::Codec* old_codec = context.config.codecs[wire::kOldFormat];
+    if (old_codec != nullptr &&
+        old_codec->decode_header(packet.payload, header) == wire::DecodeResult::kOk &&
         header.is_control) {
       return true;
     }

@@ -51,7 +51,7 @@ class Transmitter {
   /// sends it as VXLAN.
   const wire::Codec* get_control_codec(wire::Format format) const {
     const wire::CodecTable& codecs = context_.config.codecs;
-    return codecs[format] != nullptr ? codecs[format] : codecs[wire::kVxlan];
+    return codecs[format] != nullptr ? codecs[format] : codecs[wire::kOldFormat];
   }
 
   void flush();

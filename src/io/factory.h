@@ -30,7 +30,7 @@ struct UdpUplinkConfig {
   bool segmentation_offload = true;
   /// The local port of the VXLAN socket. It differs on a host whose kernel VXLAN device still owns
   /// the standard port. Packets are always sent to the standard port.
-  uint16_t vxlan_receive_port = wire::kFormatInfo[wire::kVxlan].udp_port;
+  uint16_t vxlan_receive_port = wire::kKernelFormatInfo.udp_port;
 };
 
 /// What an uplink needs in order to build Ethernet, IPv4 and UDP headers itself.

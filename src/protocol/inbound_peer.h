@@ -14,7 +14,7 @@ struct InboundWorker {
   /// When a request last arrived in each format.
   std::array<Time, wire::kFormatCount> last_heard = {};
   /// The path on which the last request asked for its reply.
-  PathId reply_path = 0;
+  PathId reply_path = make_path_id(wire::kOldFormat, 0);
 };
 
 /// The receiver's view of one peer.

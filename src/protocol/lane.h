@@ -68,7 +68,7 @@ class Lane {
 
   Time last_sent_ = kDistantPast;
   bool has_sent_ = false;
-  PathId path_ = 0;
+  PathId path_ = make_path_id(wire::kOldFormat, 0);
   Phase phase_ = Phase::kSettled;
   uint8_t marker_count_ = 0;
   uint8_t abandoned_hold_count_ = 0;

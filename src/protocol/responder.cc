@@ -33,12 +33,13 @@ bool Responder::set_assignment(const schema::Assignment& assignment) {
   offered_formats_ = accepted != 0 ? accepted : build_formats_;
   open_formats_ |= offered_formats_;
   allows_exception_ = assignment.stage() == schema::STAGE_CONTRACTED && !assignment.finalized() &&
-                      wire::has_format(build_formats_, wire::kVxlan);
+                      wire::has_format(build_formats_, wire::kOldFormat);
   return offered_formats_ != previous_formats;
 }
 
 wire::FormatSet Responder::get_open_formats() const {
-  return open_formats_ | (allows_exception_ || is_exception_open_ ? wire::to_set(wire::kVxlan) : 0);
+  return open_formats_ |
+         (allows_exception_ || is_exception_open_ ? wire::to_set(wire::kOldFormat) : 0);
 }
 
 Time Responder::get_close_time() const {
@@ -72,7 +73,7 @@ void Responder::on_request(InboundPeer& peer, const ControlMessage& request, For
 }
 
 bool Responder::is_exception_offered(const ControlMessage& request) const {
-  return allows_exception_ && request.offered_formats == wire::to_set(wire::kVxlan);
+  return allows_exception_ && request.offered_formats == wire::to_set(wire::kOldFormat);
 }
 
 Time Responder::get_issue_time(const wire::Cookie& cookie, Time now) const {
@@ -92,7 +93,7 @@ ControlMessage Responder::make_reply(InboundPeer& peer, const ControlMessage& re
   reply.is_granted = request.type == wire::MessageType::kMarker;
   reply.build_formats = build_formats_;
   reply.offered_formats =
-      offered_formats_ | (is_exception_offered(request) ? wire::to_set(wire::kVxlan) : 0);
+      offered_formats_ | (is_exception_offered(request) ? wire::to_set(wire::kOldFormat) : 0);
   reply.open_formats = 0;
   for (Format format : kFormats) {
     reply.open_formats |= accepts(peer, format) ? wire::to_set(format) : 0;
@@ -147,7 +148,7 @@ ControlMessage Responder::answer_lease(InboundPeer& peer, const ControlMessage& 
   } else if (wire::has_format(offered_formats_, format)) {
     is_granted = true;
     last_granted_[format] = now;
-  } else if (format == wire::kVxlan && is_exception_offered(request) &&
+  } else if (format == wire::kOldFormat && is_exception_offered(request) &&
              is_fresh(request.cookie, now)) {
     is_granted = is_exception_open_ = true;
     peer.grant_exception();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/generation.h"
+
 namespace overlay::protocol {
 namespace {
 
@@ -249,6 +251,27 @@ void Rollout::finalize() {
   mark_finalized(*this);
 }
 
+void Rollout::begin_next_cutover() {
+  if (!hosts.empty() && (!is_finalized || generation + 1 != wire::kGeneration)) {
+    throw RolloutError(describe_generation_conflict(generation, wire::kGeneration));
+  }
+  for (const auto& [name, host] : hosts) {
+    if (host.is_exempt) {
+      throw RolloutError("host '" + name + "' is exempt, and this build lacks its format");
+    }
+  }
+  ++epoch;
+  for (auto& [name, host] : hosts) {
+    host = {.build_formats = wire::convert_formats(host.build_formats, generation),
+            .epoch = epoch,
+            .confirmed_epoch = epoch - 1,
+            .needs_readback = host.needs_readback};
+  }
+  generation = wire::kGeneration;
+  fleet_target = STAGE_LEGACY;
+  is_finalized = false;
+}
+
 JoinResult Rollout::join(const std::string& name, wire::FormatSet build_formats,
                          const std::optional<schema::Assignment>& saved_assignment) {
   HostRollout& host = get_host(*this, name);
@@ -338,6 +361,7 @@ schema::Assignment Rollout::get_assignment(const std::string& name) const {
   assignment.set_epoch(host.epoch);
   assignment.set_stage(host.stage);
   assignment.set_finalized(is_finalized);
+  assignment.set_generation(generation);
   return assignment;
 }
 

@@ -84,6 +84,8 @@ struct Rollout {
   /// The target of hosts added later.
   schema::Stage fleet_target = schema::STAGE_LEGACY;
   bool is_finalized = false;
+  /// See wire::kGeneration. Only begin_next_cutover() may be called while it differs.
+  uint32_t generation = 0;
   std::map<std::string, HostRollout, std::less<>> hosts;
 
   // Operator commands. Each throws RolloutError if it is refused.
@@ -99,6 +101,8 @@ struct Rollout {
   /// Refused if the other hosts' targets cannot coexist with `target`.
   void set_target(std::span<const std::string> names, schema::Stage target);
   void finalize();
+  /// Takes a finalized or empty fleet of the previous generation to `legacy` of this build's.
+  void begin_next_cutover();
 
   // Host events.
 

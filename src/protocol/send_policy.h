@@ -23,10 +23,10 @@ inline SendPolicy make_send_policy(wire::FormatSet build_formats,
   if (!is_joined) {
     // The disk may be older or newer than the fleet. Falling back is harmless, but a newer format
     // is used only toward a peer that has left the older one.
-    sent_formats |= wire::to_set(wire::kVxlan);
+    sent_formats |= wire::to_set(wire::kOldFormat);
     last_resort_formats = wire::kAllFormats;
   } else if (assignment.stage() == schema::STAGE_CONTRACTED && !assignment.finalized()) {
-    last_resort_formats = wire::to_set(wire::kVxlan);
+    last_resort_formats = wire::to_set(wire::kOldFormat);
   }
   sent_formats &= build_formats;
   return {.build_formats = build_formats,

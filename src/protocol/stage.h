@@ -22,11 +22,11 @@ struct StageInfo {
 
 /// Indexed by schema::Stage.
 inline constexpr std::array<StageInfo, schema::Stage_ARRAYSIZE> kStageInfo = {{
-    {"legacy", wire::to_set(wire::kVxlan), wire::to_set(wire::kVxlan), true},
-    {"expanded", wire::kAllFormats, wire::to_set(wire::kVxlan), true},
+    {"legacy", wire::to_set(wire::kOldFormat), wire::to_set(wire::kOldFormat), true},
+    {"expanded", wire::kAllFormats, wire::to_set(wire::kOldFormat), true},
     {"switched", wire::kAllFormats, wire::kAllFormats, true},
     {"committed", wire::kAllFormats, wire::kAllFormats, false},
-    {"contracted", wire::to_set(wire::kGeneve), wire::to_set(wire::kGeneve), false},
+    {"contracted", wire::to_set(wire::kNewFormat), wire::to_set(wire::kNewFormat), false},
 }};
 
 /// How long a starting build must wait before it is live. `previous_open_formats` is what the last

@@ -17,6 +17,8 @@ enum class Capability : uint8_t {
   kPathFences = 4,
   /// Keeps the old format toward an exempt host at every stage.
   kExemptHosts = 8,
+  /// Runs a ReachabilityCommand.
+  kReachabilityCheck = 9,
 };
 
 using CapabilitySet = uint32_t;
@@ -31,6 +33,7 @@ constexpr bool has_capability(CapabilitySet capabilities, Capability capability)
 /// What this release announces.
 inline constexpr CapabilitySet kLocalCapabilities =
     to_set(Capability::kPayloads) | to_set(Capability::kLeaseRelease) |
-    to_set(Capability::kPathFences) | to_set(Capability::kRoutes);
+    to_set(Capability::kPathFences) | to_set(Capability::kRoutes) |
+    to_set(Capability::kExemptHosts) | to_set(Capability::kReachabilityCheck);
 
 }  // namespace overlay::wire

@@ -8,21 +8,6 @@
 
 namespace overlay::wire {
 
-/// Tunnel formats, oldest first.
-enum Format : uint8_t { kVxlan = 0, kGeneve = 1 };
-inline constexpr size_t kFormatCount = 2;
-inline constexpr std::array<Format, kFormatCount> kFormats = {kVxlan, kGeneve};
-
-/// The formats that the rollout goes from and to.
-inline constexpr Format kOldFormat = kFormats[kFormatCount - 2];
-inline constexpr Format kNewFormat = kFormats[kFormatCount - 1];
-
-/// A bit mask of formats.
-using FormatSet = uint8_t;
-constexpr FormatSet to_set(Format format) { return 1U << format; }
-constexpr bool has_format(FormatSet formats, Format format) { return (formats >> format) & 1U; }
-inline constexpr FormatSet kAllFormats = (1U << kFormatCount) - 1;
-
 struct FormatInfo {
   std::string_view name;
   uint16_t udp_port;
@@ -33,11 +18,60 @@ struct FormatInfo {
   uint8_t tag_option_header_size;
   /// The tunnel header of a control message, for builds without the codec.
   uint64_t control_header;
+  std::string_view sent_counter_name;
+  std::string_view received_counter_name;
 };
-inline constexpr std::array<FormatInfo, kFormatCount> kFormatInfo = {{
-    {"vxlan", 4789, "VXLAN", 8, 0, 0x08000000'FFFFFF00},
-    {"geneve", 6081, "Geneve", 8, 4, 0x00006558'FFFFFF00},
-}};
+
+/// Every tunnel format, oldest first. A build speaks the last two. Each has its codec in
+/// NAME.cc, and the build system reads the names from these rows.
+inline constexpr auto kFormatHistory = std::to_array<FormatInfo>({
+    {"vxlan", 4789, "VXLAN", 8, 0, 0x08000000'FFFFFF00, "sent_vxlan", "received_vxlan"},
+    {"geneve", 6081, "Geneve", 8, 4, 0x00006558'FFFFFF00, "sent_geneve", "received_geneve"},
+});
+/// The number of cutovers before this build's, which is its old format's index in kFormatHistory.
+inline constexpr uint32_t kGeneration = kFormatHistory.size() - 2;
+
+/// One of the two slots that the formats take in turn. A new format takes the slot of the one that
+/// was retired, so the format that two generations share has the same value in the messages, saved
+/// state and counters of both. The values therefore do not say which format is newer.
+enum Format : uint8_t { kVxlan = 0, kGeneve = 1 };
+inline constexpr size_t kFormatCount = 2;
+inline constexpr std::array<Format, kFormatCount> kFormats = {Format{0}, Format{1}};
+
+constexpr Format get_format_slot(uint32_t history_index) {
+  return kFormats[history_index % kFormatCount];
+}
+/// The formats that the rollout goes from and to.
+inline constexpr Format kOldFormat = get_format_slot(kGeneration);
+inline constexpr Format kNewFormat = get_format_slot(kGeneration + 1);
+
+/// A bit mask of formats.
+using FormatSet = uint8_t;
+constexpr FormatSet to_set(Format format) { return 1U << format; }
+constexpr bool has_format(FormatSet formats, Format format) { return (formats >> format) & 1U; }
+inline constexpr FormatSet kAllFormats = (1U << kFormatCount) - 1;
+
+/// The new format unless `formats` has only the old one.
+constexpr Format select_newest_format(FormatSet formats) {
+  return formats == to_set(kOldFormat) ? kOldFormat : kNewFormat;
+}
+
+/// Those of the `formats` of a build of `generation` that this build speaks.
+constexpr FormatSet convert_formats(uint32_t formats, uint32_t generation) {
+  if (generation == kGeneration) {
+    return formats & kAllFormats;
+  }
+  if (uint64_t{generation} + 1 == kGeneration) {
+    return formats & to_set(kOldFormat);
+  }
+  return generation == kGeneration + 1 ? formats & to_set(kNewFormat) : 0;
+}
+
+/// By Format.
+inline constexpr std::array<FormatInfo, kFormatCount> kFormatInfo = {
+    kFormatHistory[kGeneration + kOldFormat], kFormatHistory[kGeneration + kNewFormat]};
+/// What a Linux host speaks before its adoption.
+inline constexpr FormatInfo kKernelFormatInfo = kFormatHistory[0];
 
 constexpr size_t get_tunnel_header_size(Format format, size_t tag_count) {
   const FormatInfo& info = kFormatInfo[format];
@@ -88,11 +122,22 @@ struct Codec {
   DecodeResult (*decode_header)(Bytes udp_payload, TunnelHeader& header);
 };
 
+/// Defined by the codec of kFormatHistory[kHistoryIndex].
+template <uint32_t kHistoryIndex>
+const Codec& get_codec();
+
 extern const Codec kVxlanCodec;
 extern const Codec kGeneveCodec;
 
 /// The codecs of a build, by format. Null for a format that is not linked.
 using CodecTable = std::array<const Codec*, kFormatCount>;
+
+constexpr CodecTable make_codec_table(const Codec* old_codec, const Codec* new_codec) {
+  CodecTable codecs = {};
+  codecs[kOldFormat] = old_codec;
+  codecs[kNewFormat] = new_codec;
+  return codecs;
+}
 
 constexpr FormatSet get_formats(const CodecTable& codecs) {
   FormatSet formats = 0;

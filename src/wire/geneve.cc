@@ -87,4 +87,9 @@ DecodeResult decode_header(Bytes udp_payload, TunnelHeader& header) {
 
 const Codec kGeneveCodec = {encode_header, decode_header};
 
+template <>
+const Codec& get_codec<1>() {
+  return kGeneveCodec;
+}
+
 }  // namespace overlay::wire

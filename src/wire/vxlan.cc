@@ -33,4 +33,9 @@ DecodeResult decode_header(Bytes udp_payload, TunnelHeader& header) {
 
 const Codec kVxlanCodec = {encode_header, decode_header};
 
+template <>
+const Codec& get_codec<0>() {
+  return kVxlanCodec;
+}
+
 }  // namespace overlay::wire

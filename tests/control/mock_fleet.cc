@@ -15,6 +15,7 @@
 #include "controller/identity.h"
 #include "inventory/inventory_file.h"
 #include "schema/host_api.grpc.pb.h"
+#include "wire/capability.h"
 #include "wire/format.h"
 
 namespace overlay {
@@ -64,6 +65,7 @@ class MockHost : public grpc::ClientBidiReactor<schema::HostMessage, schema::Con
     hello.set_address(host_.address());
     hello.set_incarnation(1);
     hello.set_build_formats(wire::kAllFormats);
+    hello.set_capabilities(wire::kLocalCapabilities);
     hello.set_underlay_mtu(1600);
     hello.set_table_revision(status_.applied_revision());
     *hello.mutable_saved_assignment() = status_.confirmed_assignment();
@@ -135,6 +137,11 @@ class MockHost : public grpc::ClientBidiReactor<schema::HostMessage, schema::Con
   void answer_probe(const schema::Command& command) {
     schema::HostMessage message;
     message.mutable_result()->set_id(command.id());
+    for (const uint32_t address : command.reachability().peer_addresses()) {
+      if (peers_[address]) {
+        message.mutable_result()->add_silent_addresses(address);
+      }
+    }
     for (const uint32_t address : command.probe().peer_addresses()) {
       schema::PeerReport& peer = *message.mutable_result()->add_peers();
       peer.set_address(address);

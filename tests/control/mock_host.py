@@ -15,6 +15,7 @@ STAGES = ["legacy", "expanded", "switched", "committed", "contracted"]
 VXLAN, GENEVE = 1, 2
 ROUTES_CAPABILITY = 2
 EXEMPT_HOSTS_CAPABILITY = 256
+REACHABILITY_CAPABILITY = 512
 LANE_COUNT = 16
 INCARNATIONS = itertools.count(1)
 
@@ -50,7 +51,7 @@ class MockHost:
         # Each flag, if false, withholds one kind of progress report.
         self.confirms = self.applies = self.saves = self.settles = True
         self.is_hung = False
-        self.capabilities = ROUTES_CAPABILITY | EXEMPT_HOSTS_CAPABILITY
+        self.capabilities = ROUTES_CAPABILITY | EXEMPT_HOSTS_CAPABILITY | REACHABILITY_CAPABILITY
         # The formats in which a probe toward each address goes unanswered.
         self.blocked_formats = {}
         self.answer_command = self.answer_probe
@@ -127,6 +128,10 @@ class MockHost:
 
     def answer_probe(self, command):
         """Like overlayd, lists the lanes that it did not probe as silent."""
+        if command.HasField("reachability"):
+            return host_api_pb2.CommandResult(silent_addresses=[
+                address for address in command.reachability.peer_addresses
+                if self.blocked_formats.get(address, 0) & GENEVE])
         lane_count = command.probe.lane_count or LANE_COUNT
         return host_api_pb2.CommandResult(peers=[
             {"address": address,

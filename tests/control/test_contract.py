@@ -47,6 +47,12 @@ def test_one_dead_lane_does_not_hold_the_fleet(cluster):
             peer.paths[1].path_mtu = 0
         return result
 
+    # Release 0.2.0 runs only the full probe.
+    update_count = len(host.updates)
+    host.stop()
+    host.capabilities = 0
+    host.start()
+    wait_until(lambda: len(host.updates) > update_count)
     host.answer_command = answer_without_first_lane
     cluster.run_ctl("stage", "contracted", "--all", "--wait")
 
@@ -85,3 +91,19 @@ def test_finalize_and_its_dry_run_check_every_pair_again(cluster):
     cluster.hosts["h1"].send_telemetry()
     cluster.run_ctl("finalize", "--wait")
     assert cluster.get_status()["is_finalized"]
+
+
+def test_only_doubtful_pairs_are_probed_and_repeated(cluster):
+    def record_command(command, host):
+        addresses = [*command.reachability.peer_addresses, *command.probe.peer_addresses]
+        commands.append((host.name, command.WhichOneof("kind"), len(addresses)))
+        return host.answer_probe(command)
+
+    commands = []
+    for host in cluster.hosts.values():
+        host.answer_command = lambda command, host=host: record_command(command, host)
+    block_formats(cluster, ["h1"], ["h4"])
+    cluster.run_ctl("stage", "contracted", "--all")
+    wait_until(lambda: ("h1", "reachability", 1) in commands)
+    assert sorted(commands[:4]) == [(name, "reachability", 3) for name in cluster.hosts]
+    assert set(commands[4:]) == {("h1", "reachability", 1), ("h1", "probe", 1)}

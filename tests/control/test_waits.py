@@ -26,7 +26,7 @@ def test_repeated_edit_waits_for_the_absent_hosts_that_it_affects(cluster):
 
 @pytest.mark.parametrize("host", ["h1", "h3"])
 def test_repeated_move_waits_for_its_two_hosts_even_if_absent(cluster, host):
-    cluster.hosts[host].update(applies=False)
+    cluster.hosts[host].update(applies=False, saves=False)
     assert f"{host} (" in cluster.run_ctl("vm", "move", "p1", "h3", *WAIT, status=4)
     stop_host(cluster, host)
     output = cluster.run_ctl("vm", "move", "p1", "h3", *WAIT, "--skip-absent", status=4)

@@ -162,6 +162,32 @@ TEST_F(Lease, ARestartedHostSendsToAStockHostWhoseIdleAgentAnswersOnlyOnTheGenev
   }
 }
 
+TEST_F(Lease, AFinalizedHostKeepsTheOldFormatForAnExemptHostOnly) {
+  schema::TableUpdate update;
+  schema::Host& gateway = *update.add_hosts();
+  gateway.set_address(get_address(1));
+  gateway.set_unmanaged(true);
+  gateway.set_exempt(true);
+  fleet.apply_tables(update);
+  fleet.set_stage(1, STAGE_LEGACY);
+  TestVm& neighbor = fleet.add_vm(2);
+  schema::Assignment assignment;
+  assignment.set_stage(STAGE_CONTRACTED);
+  assignment.set_finalized(true);
+  fleet.get_engine(0).set_assignment(assignment);
+  send_stream(12s, 10ms, 1400);
+  EXPECT_TRUE(fleet.get_engine(0).is_assignment_in_effect());
+  expect_all_delivered();
+  EXPECT_THAT(find_tenant_frames(kGeneve), IsEmpty());
+
+  const Buffer reply = receiver.make_frame(sender.mac, 100, 0);
+  fleet.inject_datagram(encapsulate_frame(1, 0, kVxlan, kVni, reply));
+  fleet.inject_datagram(
+      encapsulate_frame(2, 0, kVxlan, kVni, neighbor.make_frame(sender.mac, 100, 0)));
+  EXPECT_EQ(sender.received_frames, std::vector<Buffer>{reply});
+  EXPECT_EQ(fleet.get_counter(0, Counter::kDropFormatMismatch), 1);
+}
+
 TEST_F(ContractedLease, ARestartedHostAcceptsBothFormatsWhateverItsDiskSays) {
   fleet.restart_host(1);
   fleet.get_engine(1).restore_assignment({});

@@ -7,6 +7,15 @@
 namespace overlay::io::ethernet {
 namespace {
 
+/// The formats whose header carries tags, which a checksum protects.
+wire::FormatSet get_tagged_formats() {
+  wire::FormatSet formats = 0;
+  for (const wire::Format format : wire::kFormats) {
+    formats |= wire::kFormatInfo[format].tag_option_header_size != 0 ? wire::to_set(format) : 0;
+  }
+  return formats;
+}
+
 using datapath::OutboundPacket;
 using protocol::Time;
 using namespace std::chrono_literals;
@@ -54,7 +63,7 @@ Transmitter::Transmitter(const EthernetConfig& config, HostIdentity host, uint32
     : config_(config),
       host_(host),
       first_port_(wire::kFirstLanePort + worker_index * wire::kLaneCount),
-      checksummed_formats_(config.geneve_checksum ? wire::to_set(wire::kGeneve) : 0),
+      checksummed_formats_(config.geneve_checksum ? get_tagged_formats() : 0),
       link_(&link) {
   if (config.prefix_length > 32) {
     throw std::runtime_error("the uplink's prefix length exceeds 32");

@@ -15,6 +15,13 @@
 namespace overlay::io::udp {
 namespace {
 
+uint16_t get_bound_port(int socket) {
+  sockaddr_in address = {};
+  socklen_t size = sizeof(address);
+  ::getsockname(socket, reinterpret_cast<sockaddr*>(&address), &size);
+  return ntohs(address.sin_port);
+}
+
 static_assert(wire::kFormatCount <= 2, "a backlog token has 32 bits for each format");
 
 class UdpUplink final : public Uplink {
@@ -76,14 +83,16 @@ UdpUplink::UdpUplink(const UplinkConfig& config, uint32_t worker_index, ExportRe
     if (!wire::has_format(config.formats, format)) {
       continue;
     }
+    const auto& device = std::get<UdpUplinkConfig>(config.device);
+    const uint16_t format_port = wire::kFormatInfo[format].udp_port;
+    const uint16_t port =
+        format_port == wire::kKernelFormatInfo.udp_port ? device.vxlan_receive_port : format_port;
     common::FileDescriptor socket;
     if (reader != nullptr && format < state.receive_sockets_size()) {
       socket = reader->take_optional_descriptor(state.receive_sockets(format));
     }
-    if (!socket) {
-      const auto& device = std::get<UdpUplinkConfig>(config.device);
-      const uint16_t port =
-          format == wire::kVxlan ? device.vxlan_receive_port : wire::kFormatInfo[format].udp_port;
+    // A process of another generation had another format in this slot.
+    if (!socket || get_bound_port(socket.get()) != port) {
       socket = open_receive_socket(config.address, port, worker_index, config.worker_count,
                                    device.segmentation_offload);
     }

@@ -1,0 +1,8 @@
+#include "daemon/build_codecs.h"
+
+namespace overlay::daemon {
+
+const wire::CodecTable kBuildCodecs =
+    wire::make_codec_table(&wire::get_codec<wire::kGeneration>(), nullptr);
+
+}  // namespace overlay::daemon

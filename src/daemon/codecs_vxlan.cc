@@ -1,7 +1,0 @@
-#include "daemon/build_codecs.h"
-
-namespace overlay::daemon {
-
-const wire::CodecTable kBuildCodecs = {&wire::kVxlanCodec, nullptr};
-
-}  // namespace overlay::daemon
