@@ -64,7 +64,19 @@ Before the code ran:
 - The new host's crash lost the chunks that it had acknowledged. The record now keeps its position.
 - A frame that waited out the 4 s timeout then had only 1 s of the 5 s hold left.
 
+## Wide networks
+
+On overloaded links, one move in a network of 1,000 hosts cost the new host's machine 139,000 messages:
+every route repeated its requests each 10 to 40 ms. The intervals now grow with the network. Two moves
+among 150 hosts, one at a round trip of 300 ms, fell from 120,911 to 27,199 messages on a loaded machine.
+
 ## Open
 
-The waits of a move add up. An old host that cannot drain for 4 s and then pauses stalls the VM's frames
-for up to 8 s, and each round trip to a slow old host counts several times.
+- The waits of a move add up. An old host that cannot drain for 4 s and then pauses stalls the VM's
+  frames for up to 8 s.
+- A host whose tables still list the old host as unmanaged sends it shared broadcasts, and repeats them
+  to the moved VM (1 of 12,000 seeds with adoptions and lagging tables).
+- The model reorders two frames after 1,012,059 walks of `--hosts 4 --vms 3 --senders 3 --moves 5
+  --frames 3 --faults 5 --seed 77`. A drain times out, the destination moves too, and its old host
+  reboots and forgets the fence. Both frames must stay in flight for the whole reboot.
+- The simulation does not notice when the old host grants leases to uninformed hosts. The model does.

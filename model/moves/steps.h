@@ -86,7 +86,7 @@ class Expansion {
 
   /// Returns a copy of `state` for the caller to change.
   State& add_step(StepKind kind, const Label& label) {
-    State& next = steps_.emplace_back(state, kind, label).state;
+    State& next = steps_.emplace_back(Step{state, kind, label}).state;
     next.fault_count += kind == StepKind::kFault ? 1 : 0;
     return next;
   }

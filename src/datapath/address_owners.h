@@ -22,7 +22,7 @@ class AddressOwners {
       return owner;
     }
     std::erase_if(owners_, [](const auto& entry) { return entry.second.expired(); });
-    const Owner owner = std::make_shared<std::atomic<wire::MacAddress>>(0);
+    Owner owner = std::make_shared<std::atomic<wire::MacAddress>>(0);
     owners_[address] = owner;
     return owner;
   }

@@ -106,7 +106,7 @@ void IncomingRoutes::update_routes() {
     });
     entry = entry->second.empty() ? pending_requests_.erase(entry) : std::next(entry);
   }
-  if (prompt_timer_.poll(moves_.engine.now)) {
+  if (prompt_timer_.poll(moves_.engine.now, destination_.network->vms.size())) {
     const std::vector<const Vm*> sources = list_ungranted_sources();
     has_ungranted_sources_ = !sources.empty();
     for (const Vm* source : sources) {

@@ -1,6 +1,5 @@
 #include "datapath/move_notices.h"
 
-#include "protocol/safeguard.h"
 #include "protocol/state_fields.h"
 
 namespace overlay::datapath {
@@ -54,7 +53,7 @@ bool MoveNotices::may_grant_lease(wire::Ipv4Address peer, uint64_t incarnation) 
                                !vm.placement.has_left(moves_.get_address()));
     }
   }
-  return may_grant || !is_enabled(protocol::Safeguard::kDepartureGate);
+  return may_grant;
 }
 
 void MoveNotices::on_reply(wire::Ipv4Address sender, const wire::MoveMessage& reply) {
@@ -71,7 +70,7 @@ void MoveNotices::on_reply(wire::Ipv4Address sender, const wire::MoveMessage& re
 void MoveNotices::send_notices() {
   for (auto& [key, moved] : moved_vms_) {
     const Vm& vm = *moved.vm;
-    if (moved.timer.poll(moves_.engine.now)) {
+    if (moved.timer.poll(moves_.engine.now, vm.network->vms.size())) {
       moved.has_pending_notices = false;
       for (const wire::Ipv4Address peer : moved.members) {
         // The new host's reply says when this one is retired.

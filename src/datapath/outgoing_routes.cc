@@ -119,7 +119,7 @@ wire::LaneSet OutgoingRoutes::advance_route(Entry& entry, const Vm& destination,
       .is_target_drained =
           (destination.placement.is_settled() && !source_.placement.get_current().is_return) ||
           moves_.advance_flush(destination.host, entry.target_flush) == kAllLanes};
-  if (auto request = route.poll_request(drains, moves_.engine.now)) {
+  if (auto request = route.poll_request(drains, moves_.engine.now, source_.network->vms.size())) {
     wire::MoveMessage message =
         make_move_message(destination, &source_, route.get_timer().get_attempt());
     *message.mutable_open_request() = std::move(*request);

@@ -18,8 +18,9 @@ class MoveTimer {
   /// `waited` is the silence that an earlier process has counted.
   explicit MoveTimer(Duration waited = {}) : waited_(waited) {}
 
-  /// Returns true, and schedules the next one, if a transmission is due.
-  bool poll(Time now) {
+  /// Returns true, and schedules the next one, if a transmission is due. A request that is repeated
+  /// for each of a network's `vm_count` VMs is slowed down, so that their total rate is bounded.
+  bool poll(Time now, size_t vm_count = 0) {
     if (now < deadline_) {
       return false;
     }
@@ -28,6 +29,7 @@ class MoveTimer {
     interval_ = attempt_ > kMaxBusyAttempt
                     ? kIdleInterval
                     : std::clamp<Duration>(attempt_ * kMinInterval / 4, kMinInterval, kMaxInterval);
+    interval_ = std::min<Duration>(interval_ * (1 + vm_count / kVmCountPerStep), kMoveTimeout / 4);
     deadline_ = now + interval_;
     return true;
   }
@@ -44,6 +46,7 @@ class MoveTimer {
   unsigned get_attempt() const { return attempt_; }
 
  private:
+  static constexpr size_t kVmCountPerStep = 32;
   static constexpr Duration kMaxInterval = std::chrono::milliseconds(40);
   static constexpr unsigned kMaxBusyAttempt = 2 * kMoveTimeout / kMaxInterval;
   static constexpr Duration kIdleInterval = std::chrono::milliseconds(200);

@@ -6,8 +6,9 @@ namespace overlay::protocol {
 
 using wire::kAllLanes;
 
-std::optional<wire::OpenRequest> Route::poll_request(const Drains& drains, Time now) {
-  const bool is_due = timer_.poll(now);
+std::optional<wire::OpenRequest> Route::poll_request(const Drains& drains, Time now,
+                                                     size_t vm_count) {
+  const bool is_due = timer_.poll(now, vm_count);
   drains_.source_lanes |= is_enabled(Safeguard::kSourceDrain) ? drains.source_lanes : kAllLanes;
   drains_.previous_lanes |= drains.previous_lanes;
   drains_.is_target_drained |= drains.is_target_drained;

@@ -27,8 +27,8 @@ class Route {
   Route(bool is_return, MoveTimer timer, Time now)
       : created_at_(now), timer_(timer), is_return_(is_return) {}
 
-  /// Returns the request that is due, if any. Call until is_granted().
-  std::optional<wire::OpenRequest> poll_request(const Drains& drains, Time now);
+  /// Returns the request that is due, if any. Call until is_granted(). `vm_count` is the network's.
+  std::optional<wire::OpenRequest> poll_request(const Drains& drains, Time now, size_t vm_count);
   void on_reply(const wire::OpenReply& reply);
   /// The receiver has lost its grant. The lanes stay open.
   void on_prompt();

@@ -26,7 +26,6 @@ enum class Safeguard : uint8_t {
   kRouteDrain,
   kSourceDrain,
   kPullBeforeGrant,
-  kDepartureGate,
 };
 
 #ifdef OVERLAY_SIMULATION

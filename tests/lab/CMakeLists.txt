@@ -22,13 +22,14 @@ function(add_scenario_test name)
 endfunction()
 
 foreach(name demo faults upgrade adopt adopt-two-hosts control-faults restore-barriers tenants vlan-ecn
-    evacuate dead-paths adopted-tenants lease-release)
+    evacuate move-paused-bystander dead-paths adopted-tenants lease-release)
   add_scenario_test(${name})
 endforeach()
 foreach(name host-faults downgrade underlay-faults mtu forgery random-faults size-faults move-faults
     move-outages upgrade-faults delay-jumps restart-races random-tenants random-builds
     random-adoption mixed-faults receiver-restarts crash-after-move stale-after-move
-    move-controller-outage move-paused-peer slow-controller-link endurance)
+    move-controller-outage move-paused-peer move-dead-bystander move-dead-old-host move-dead-path
+    slow-controller-link endurance)
   add_scenario_test(${name} EXTENDED)
 endforeach()
 
@@ -37,7 +38,7 @@ set(previous_release_directory ${PROJECT_BINARY_DIR}/previous-release)
 add_test(NAME build_previous_release CONFIGURATIONS Extended
   COMMAND ${PROJECT_SOURCE_DIR}/scripts/build-release 4fbdbdc ${previous_release_directory})
 set_tests_properties(build_previous_release PROPERTIES FIXTURES_SETUP previous_release TIMEOUT 3600)
-foreach(name adopt-previous-release mixed-releases mixed-witnesses)
+foreach(name adopt-previous-release mixed-releases mixed-witnesses move-previous-release)
   add_scenario_test(${name} EXTENDED OPTIONS --previous-release ${previous_release_directory}/bin)
   set_tests_properties(scenario_${name} PROPERTIES FIXTURES_REQUIRED previous_release)
 endforeach()

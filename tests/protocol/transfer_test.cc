@@ -115,5 +115,17 @@ TEST(MoveTimerTest, APauseOfThisHostIsNotAnothersSilence) {
   EXPECT_LT(now - resumed_at, kMoveTimeout + 50ms);
 }
 
+TEST(MoveTimerTest, RepeatsFewRequestsInALargeNetworkAndStillTimesOut) {
+  constexpr size_t kVmCount = 1000;
+  MoveTimer timer;
+  const Time start_time(1h);
+  Time now = start_time;
+  for (timer.poll(now, kVmCount); !timer.has_timed_out(); timer.poll(now, kVmCount)) {
+    now = timer.get_deadline();
+  }
+  EXPECT_LE(timer.get_attempt(), 10);
+  EXPECT_LE(now - start_time, kMoveTimeout + 1s);
+}
+
 }  // namespace
 }  // namespace overlay::protocol

@@ -82,6 +82,9 @@ int run_program(int argument_count, char** argument_values) {
       {"release-drain", Safeguard::kReleaseDrain},
       {"witness-check", Safeguard::kWitnessCheck},
       {"take-over-order", Safeguard::kTakeOverOrder},
+      {"route-drain", Safeguard::kRouteDrain},
+      {"source-drain", Safeguard::kSourceDrain},
+      {"pull-before-grant", Safeguard::kPullBeforeGrant},
   };
   std::vector<std::string> fault_names;
   for (const Fault& fault : get_faults()) {
