@@ -48,3 +48,20 @@ once per lane.
   reply and measures its budget from round trips that included a retransmission.
 - The receiver's design also let a lane switch while large frames on the old path were unconfirmed, and
   lost one frame in 900 simulation seeds. We did not trace that failure.
+
+## Again, with a runtime record
+
+The receiver's hold was rejected for its restart, so the same comparison was run with the armed holds kept across it, as the
+runtime record would. The held frames were dropped with the process.
+
+| Paths | Receiver p99.9 / max | Switches that reordered | Before |
+|---|---|---|---|
+| 50-500 µs | 50 / 420 µs | 0 of 300 | 131 |
+| 1-10 ms | 5.57 / 8.40 ms | 0 of 300 | 138 |
+
+So the record does remove that objection. The restart came 10 µs after the switch, when no frame was held yet, so the run does not
+show how many a later crash would lose. The sender still holds, for three other reasons:
+
+- A receiver cannot resume on the old path. When its memory fills it must drop, which is what the switch may never do.
+- Lanes now share paths, and a receiver cannot tell their frames apart, so one lane's hold would stop the others.
+- Dead paths, small paths and moves need the sender's hold anyway. The receiver's would be a second mechanism.

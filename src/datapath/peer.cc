@@ -121,8 +121,14 @@ void Peer::run_path_check() {
   }
 }
 
+void Peer::reset_heartbeat_countdown() {
+  frame_rate_.add_frames(
+      kHeartbeatFrameCount - std::exchange(heartbeat_countdown_, kHeartbeatFrameCount),
+      context_.now);
+}
+
 void Peer::on_heartbeat_due(wire::Format format) {
-  heartbeat_countdown_ = kHeartbeatFrameCount;
+  reset_heartbeat_countdown();
   if (session_.request_heartbeat(format, context_.now)) {
     schedule_now();
   }
@@ -158,7 +164,7 @@ void Peer::send_request(const wire::ControlMessage& request) {
     protocol::set_payload(message, lanes_.describe_epoch(context_.now));
     // A request in another format says nothing about the port that the frames take.
     if (session_.get_last_sent(message.format) == session_.get_last_sent()) {
-      heartbeat_countdown_ = kHeartbeatFrameCount;
+      reset_heartbeat_countdown();
     }
     has_new_demand_ &= message.format != session_.get_target();
     large_frames_.on_lease_request_sent();
@@ -243,6 +249,9 @@ void Peer::on_marker_reply(const wire::ControlMessage& reply, const paths::Statu
 
 void Peer::on_uplink_error(const UplinkError& error,
                            const std::optional<wire::ControlMessage>& request) {
+  if (error.kind == UplinkError::Kind::kPortUnreachable) {
+    session_.on_port_closed(error.format);
+  }
   if (error.kind == UplinkError::Kind::kTooBig) {
     if (large_frames_.on_too_big_hint(protocol::make_path_id(error.format, error.lane))) {
       schedule_now();
@@ -270,7 +279,7 @@ Time Peer::expedite_lease_request() {
   if (context_.now < retry_at) {
     return retry_at;
   }
-  if (context_.budget.try_early_retry(context_.now)) {
+  if (context_.budget.try_retry(context_.now)) {
     session_.expire_request(context_.now);
   }
   return kNever;
@@ -281,6 +290,7 @@ void Peer::select_paths() {
   if (unstamped_lanes_ != 0) {
     transmitter_.flush();
   }
+  lanes_.set_spread(frame_rate_.is_exceeded(context_.now));
   const protocol::LaneTable::Changes changes =
       lanes_.select_paths(session_, get_lane_demand(), context_.now);
   context_.counters[kLaneSwitches] += changes.format_change_count;

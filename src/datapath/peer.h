@@ -5,6 +5,7 @@
 #include "datapath/backlog.h"
 #include "datapath/large_frames.h"
 #include "datapath/transmitter.h"
+#include "protocol/rate_threshold.h"
 #include "protocol/responder.h"
 #include "wire/inner_frame.h"
 
@@ -92,7 +93,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
                const ValidatedFrame& frame, uint32_t broadcast_id = 0);
 
   /// Accounts for a tenant packet from the peer. Returns false if its path is fenced.
-  bool on_frame_received(const InboundPacket& packet, wire::Bytes frame) {
+  [[gnu::always_inline]] bool on_frame_received(const InboundPacket& packet, wire::Bytes frame) {
     if (!wire::is_lane_port(packet.source_port)) [[unlikely]] {
       // A frame from a lane's port comes from an agent, whatever a stale disk says.
       if (may_be_stock_ && packet.format == wire::kOldFormat) {
@@ -104,7 +105,9 @@ class alignas(64) Peer final : private protocol::RequestSink {
     const protocol::PathId path = protocol::make_path_id(packet.format, port_offset);
     protocol::InboundWorker& worker =
         inbound_.get_worker(port_offset / wire::kLaneCount, context_.now);
-    if (inbound_.may_have_fences() && protocol::has_path(worker.paths.get_fenced_paths(), path)) {
+    // An unmanaged host's peers use no lease, so they neither learn of fences nor lift them.
+    if (inbound_.may_have_fences() && !context_.is_unmanaged &&
+        protocol::has_path(worker.paths.get_fenced_paths(), path)) {
       return false;
     }
     worker.paths.on_frame(path,
@@ -223,6 +226,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
 
   void send_request(const wire::ControlMessage& request) override;
   void schedule_now();
+  void reset_heartbeat_countdown();
   void on_heartbeat_due(wire::Format format);
   /// A lease reply reports the paths, so one is requested soon after every frame, budget allowing.
   void schedule_path_check();
@@ -284,6 +288,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
   protocol::Time answer_requested_at_ = protocol::kDistantPast;
   protocol::Time probe_started_at_ = protocol::kDistantPast;
   protocol::PathSet probed_paths_ = 0;
+  protocol::RateThreshold frame_rate_;
   protocol::PeerSession session_;
   protocol::LaneTable lanes_;
   Backlog backlog_;

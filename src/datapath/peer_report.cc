@@ -22,17 +22,21 @@ void Peer::add_bad_paths(schema::PeerReport& report) const {
   // The paths of an unreachable format are reported as one, and a path is tested only while it is
   // the first choice of a lane with traffic.
   const wire::Format format = session_.get_target();
+  protocol::PathSet home_paths = 0;
   for (uint8_t lane = 0; lane < wire::kLaneCount && !session_.is_unreachable(format); ++lane) {
-    const PathId id = protocol::make_path_id(format, lane);
+    if (lanes_.get_lane(lane).is_active(context_.now)) {
+      home_paths |= protocol::to_path_set(lanes_.get_home_path(lane, session_));
+    }
+  }
+  protocol::visit_paths(home_paths, [&](PathId id) {
     const Path& path = lanes_.get_path(id);
-    const bool is_narrow = lanes_.is_narrow(id, context_.now);
-    if (!lanes_.get_lane(lane).is_active(context_.now) ||
-        (path.get_health() < Path::Health::kDead && !is_narrow)) {
-      continue;
+    if (path.get_health() < Path::Health::kDead && !lanes_.is_narrow(id, context_.now)) {
+      return;
     }
     schema::BadPath& bad_path = *report.add_bad_paths();
     bad_path.set_source_port(wire::kFirstLanePort +
-                             context_.config.worker_index * wire::kLaneCount + lane);
+                             context_.config.worker_index * wire::kLaneCount +
+                             protocol::get_port_index(id));
     bad_path.set_format(format);
     if (path.get_health() < Path::Health::kDead) {
       bad_path.set_cause(schema::BadPath::CAUSE_NARROW);
@@ -40,7 +44,7 @@ void Peer::add_bad_paths(schema::PeerReport& report) const {
     } else if (path.get_health() == Path::Health::kSlow) {
       bad_path.set_cause(schema::BadPath::CAUSE_SLOW);
     }
-  }
+  });
 }
 
 schema::PeerReport Peer::summarize() const {

@@ -13,6 +13,7 @@ bool Peer::has_state() const {
 void Peer::save(state::Peer& saved, HeldFrameCodec& codec) const {
   saved.set_address(address_);
   saved.set_heartbeat_countdown(heartbeat_countdown_);
+  saved.set_spread_until(protocol::write_time(frame_rate_.get_exceeded_until()));
   session_.save(*saved.mutable_session());
   inbound_.save(saved);
   lanes_.save(saved);
@@ -33,6 +34,7 @@ void Peer::restore(const state::Peer& saved, HeldFrameCodec& codec, bool has_oth
   if (has_other_flow_hash) {
     restore_with_other_flow_hash(saved, codec);
   } else {
+    frame_rate_.set_exceeded_until(protocol::read_time(saved.spread_until()));
     lanes_.restore(saved, context_.get_link_mtu(), context_.now);
   }
   for (const state::HeaderLog& saved_log : saved.header_logs()) {

@@ -6,8 +6,8 @@ namespace overlay::datapath {
 namespace {
 
 constexpr size_t kBlockSize = size_t{64} << 10;
-/// 8 MiB hold 200 ms at 330 Mbit/s.
-constexpr size_t kMaxBlockCount = 128;
+/// 4 MiB hold 200 ms at 160 Mbit/s.
+constexpr size_t kMaxBlockCount = 64;
 constexpr int kCopyIndexBits = 16;
 /// A sparse pair may notice a dead path only with its next lease.
 constexpr protocol::Duration kLifetime = protocol::kLeaseDuration;

@@ -36,10 +36,11 @@ class Pacer {
 class ControlBudget {
  public:
   explicit ControlBudget(uint32_t worker_count)
-      : checks_by_time_(kMinCheckCost * worker_count, kCheckBurstSize) {}
+      : checks_by_time_(kMinCheckCost * worker_count, kCheckBurstSize),
+        retries_(kRetryCost * worker_count, kRetryBurstSize / worker_count) {}
 
-  /// Path checks use what the other lease requests leave of the larger of two allowances: 60
-  /// exchanges a second for the host, and one for every 56 tenant frames, which is 3.6% of the
+  /// Path checks use what the other lease requests leave of the larger of two allowances: 50
+  /// exchanges a second for the host, and one for every 72 tenant frames, which is 2.8% of the
   /// packets.
   bool allows_check(uint64_t sent_frame_count, Time now) {
     frame_credit_ = std::min<int64_t>(frame_credit_ + (sent_frame_count - counted_frame_count_),
@@ -60,12 +61,14 @@ class ControlBudget {
     }
   }
 
-  /// Returns true if a lease request may be repeated without backing off.
-  bool try_early_retry(Time now) {
-    if (!early_retries_.is_available(now)) {
+  /// Returns true if a marker or fence request may be repeated, or a lease request without backing
+  /// off. A host gets 1,000 a second, so that retransmissions cannot feed the overload that causes
+  /// them.
+  bool try_retry(Time now) {
+    if (!retries_.is_available(now)) {
       return false;
     }
-    early_retries_.charge_unit(now);
+    retries_.charge_unit(now);
     return true;
   }
 
@@ -76,18 +79,19 @@ class ControlBudget {
   }
 
  private:
-  static constexpr Duration kMinCheckCost = Duration(std::chrono::seconds(1)) / 60;
+  static constexpr Duration kMinCheckCost = Duration(std::chrono::seconds(1)) / 50;
   static constexpr int64_t kCheckBurstSize = 64;
-  static constexpr int64_t kFramesPerRequest = 56;
+  static constexpr Duration kRetryCost = std::chrono::milliseconds(1);
+  static constexpr int64_t kRetryBurstSize = 512;
+  static constexpr int64_t kFramesPerRequest = 72;
 
   Pacer checks_by_time_;
+  Pacer retries_;
   int64_t frame_credit_ = 0;
   uint64_t counted_frame_count_ = 0;
   Time failed_at_ = kDistantPast;
-  /// 2,000 a second.
-  Pacer early_retries_{std::chrono::microseconds(500), 64};
-  /// 25 MB/s and 8 MB/s.
-  Pacer urgent_probes_{Duration(40), 256 << 10};
+  /// 62 MB/s and 8 MB/s.
+  Pacer urgent_probes_{Duration(16), 256 << 10};
   Pacer background_probes_{Duration(125), 32 << 10};
 };
 

@@ -47,8 +47,9 @@ void EarlierEpoch::on_fence_reply(const paths::Status& status) {
   }
 }
 
-Time EarlierEpoch::send_requests(PeerSession& session, LaneRecord& record, Time now,
-                                 RequestSink& sink) {
+Time EarlierEpoch::send_requests(LaneRecord& record, const PathEnvironment& environment) {
+  PeerSession& session = environment.session;
+  const Time now = environment.now;
   if (is_recordable()) {
     return kNever;
   }
@@ -66,8 +67,10 @@ Time EarlierEpoch::send_requests(PeerSession& session, LaneRecord& record, Time 
     wire::ControlMessage request =
         session.make_routed_request(kEpochFenceRequest, now, attempt_count_);
     set_payload(request, describe_epoch(record, now));
-    sink.send_request(request);
-    retry_at_ = now + session.get_round_trip().get_timeout(attempt_count_ / 4, now);
+    if (attempt_count_ == 0 || environment.budget.try_retry(now)) {
+      environment.sink.send_request(request);
+    }
+    retry_at_ = now + session.get_round_trip().get_timeout(attempt_count_ / 2, now);
     if (attempt_count_++ != 0) {
       // The cookie may be outdated, or the peer's release.
       session.request_heartbeat(session.get_target(), now);

@@ -1,8 +1,7 @@
 #pragma once
 
 #include "protocol/lane_record.h"
-#include "protocol/path_id.h"
-#include "protocol/peer_session.h"
+#include "protocol/path.h"
 
 namespace overlay::protocol {
 
@@ -35,7 +34,7 @@ class EarlierEpoch {
   void on_lease_reply(const paths::Status& status, const PeerSession& session, LaneRecord& record);
   void on_fence_reply(const paths::Status& status);
   /// Sends the requests that are due and returns the next deadline.
-  Time send_requests(PeerSession& session, LaneRecord& record, Time now, RequestSink& sink);
+  Time send_requests(LaneRecord& record, const PathEnvironment& environment);
 
  private:
   PathSet paths_ = 0;

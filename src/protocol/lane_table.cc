@@ -1,5 +1,7 @@
 #include "protocol/lane_table.h"
 
+#include "wire/flow_hash.h"
+
 namespace overlay::protocol {
 namespace {
 
@@ -116,6 +118,16 @@ bool LaneTable::search_wider_path(Lane& lane, uint16_t size, Time now) {
   return unknown_paths != 0;
 }
 
+PathId LaneTable::get_home_path(size_t lane, const PeerSession& session) const {
+  const wire::Format format = session.get_target();
+  // A peer that cannot fence has no other defence against a dead path than the hash.
+  if (is_spread_ || !session.can_fence() || session.may_be_stock()) {
+    return make_path_id(format, lane);
+  }
+  // The formats get different ports, because the receiver has one digest for each port.
+  return make_path_id(format, (wire::mix_bits(peer_) >> 32) + format);
+}
+
 PathId LaneTable::select_path(size_t index, const PeerSession& session) const {
   const Lane& lane = lanes_[index];
   const PathId current = lane.get_path();
@@ -131,14 +143,15 @@ PathId LaneTable::select_path(size_t index, const PeerSession& session) const {
             lane.get_awaited_size() == 0);
   };
   const auto is_wide = [&](PathId path) { return lane.is_wide_enough(paths_[path].get_mtu()); };
-  const PathId home = make_path_id(format, index);
+  const PathId home = get_home_path(index, session);
+  const size_t first_port = get_port_index(home);
   if (is_usable(home) && is_wide(home)) {
     return home;
   }
   // Each lane tries the ports in another order, so that lanes spread over those that work.
   std::array<PathId, 1 + kLaneCount> candidates = {get_format(current) == format ? current : home};
   for (size_t step = 0; step < kLaneCount; ++step) {
-    candidates[1 + step] = make_path_id(format, index + step * (2 * index + 1));
+    candidates[1 + step] = make_path_id(format, first_port + step * (2 * first_port + 1));
   }
   auto best = std::ranges::find_if(candidates,
                                    [&](PathId path) { return is_usable(path) && is_wide(path); });
@@ -150,6 +163,13 @@ PathId LaneTable::select_path(size_t index, const PeerSession& session) const {
         candidates, [&](PathId path) { return paths_[path].get_health() == Path::Health::kSlow; });
   }
   return best == candidates.end() ? candidates.front() : *best;
+}
+
+bool LaneTable::is_vetted(const Lane& lane, PathId next, const PeerSession& session) const {
+  // What stopped the lane's path may have stopped the next one too.
+  const Path& path = paths_[lane.get_path()];
+  return path.is_healthy() || session.is_stock() ||
+         paths_[next].get_marked_until() >= path.get_silent_since();
 }
 
 void LaneTable::advance_lane(size_t index, const PeerSession& session, const LaneDemand& demand,
@@ -173,16 +193,18 @@ void LaneTable::advance_lane(size_t index, const PeerSession& session, const Lan
       session.can_send(get_format(next), now) &&
       (session.is_stock() || lane.get_phase() == Lane::Phase::kHolding ||
        (next_mtu.is_measured() && now - next_mtu.get_measured_at() < kLeaseDuration &&
-        !paths_[next].is_blocked()));
+        paths_[next].is_healthy() && !paths_[next].is_blocked()));
   if (can_stay && !is_next_ready) {
     lane.cancel_switch();
-  } else if (is_drained(lane, session)) {
+  } else if (is_drained(lane, session) && is_vetted(lane, next, session)) {
     (get_format(next) != get_format(current) ? changes.format_change_count
                                              : changes.port_change_count) += lane.is_active(now);
     lane.join_path(next);
     is_recorded_ = false;
   } else if (!can_stay) {
     lane.start_leaving();
+  } else if (is_drained(lane, session)) {
+    lane.cancel_switch();
   } else if (lane.advance_switch(path, demand.may_hold, now)) {
     marking_lanes_ |= 1U << index;
   }
@@ -192,6 +214,7 @@ LaneTable::Changes LaneTable::select_paths(const PeerSession& session, const Lan
                                            Time now) {
   load_record();
   collect_send_times();
+  is_spread_ |= was_spread_ && now - record_.get_start_time() < kLeaseDuration;
   Changes changes;
   for (Path& path : paths_) {
     changes.has_path_failed |= path.update_health(session, now);
@@ -261,7 +284,8 @@ void LaneTable::add_lane_demands(size_t index, const LaneDemand& demand, const P
 
   const PathId next_id = next_paths_[index];
   Path& next = paths_[next_id];
-  demands[next_id].needs_answer |= next.is_fenced() || !next.is_healthy();
+  demands[next_id].needs_answer |=
+      next.is_fenced() || !next.is_healthy() || !is_vetted(lane, next_id, session);
   demands[next_id].is_urgent |= has_held_frames;
   if (next_id != lane.get_path() && (is_leaving || session.can_send(get_format(next_id), now))) {
     const PathMtu& mtu = next.get_mtu();
@@ -272,7 +296,7 @@ void LaneTable::add_lane_demands(size_t index, const LaneDemand& demand, const P
   }
 
   // The lane returns to its own port once that works again.
-  const PathId home_id = make_path_id(session.get_target(), index);
+  const PathId home_id = get_home_path(index, session);
   Path& home = paths_[home_id];
   if (home_id != next_id && !home.is_healthy()) {
     demands[home_id].needs_answer = true;
@@ -322,8 +346,7 @@ Time LaneTable::send_requests(const LaneDemand& demand, bool is_active,
     deadline = std::min(deadline, lanes_[index].get_deadline(now));
   }
   if (demand.holding_lanes != 0 || demand.flushed_formats != 0) {
-    deadline =
-        std::min(deadline, earlier_epoch_.send_requests(session, record_, now, environment.sink));
+    deadline = std::min(deadline, earlier_epoch_.send_requests(record_, environment));
     visit_paths(earlier_epoch_.get_paths(),
                 [&](PathId path) { demands[path].needs_drain = demands[path].is_urgent = true; });
   }
@@ -377,20 +400,23 @@ Time LaneTable::send_fence_request(const PathDemands& demands, const PathEnviron
     paths::FenceRequest payload;
     payload.set_paths(paths);
     set_payload(request, payload);
-    environment.sink.send_request(request);
-    fence_retry_at_ = now + session.get_round_trip().get_timeout(fence_attempt_count_++ / 4, now);
+    if (environment.budget.try_retry(now)) {
+      environment.sink.send_request(request);
+    }
+    fence_retry_at_ = now + session.get_round_trip().get_timeout(fence_attempt_count_ / 2, now);
+    fence_attempt_count_ = fence_attempt_count_ % 128 + 1;
   }
   return std::min(deadline, fence_retry_at_);
 }
 
-void LaneTable::apply_fenced_paths(PathSet paths, Time request_time, const PeerSession& session,
-                                   Time now) {
+void LaneTable::apply_fenced_paths(PathSet paths, const wire::ControlMessage& reply,
+                                   const PeerSession& session, Time now) {
   visit_paths(paths, [&](PathId path) {
     if (!earlier_epoch_.is_recordable()) {
       // This may be another fence than the known one, so a marker in flight may have preceded it.
-      paths_[path].on_fence_granted(request_time, now);
+      paths_[path].on_fence_granted(get_request_time(reply), now);
     } else {
-      paths_[path].on_fence_reported(request_time, session, now);
+      paths_[path].on_fence_reported(reply, session, now);
     }
   });
 }
@@ -400,7 +426,7 @@ void LaneTable::on_lease_reply(const wire::ControlMessage& reply, const paths::S
   load_record();
   collect_send_times();
   const Time request_time = get_request_time(reply);
-  apply_fenced_paths(status.fenced_paths(), request_time, session, now);
+  apply_fenced_paths(status.fenced_paths(), reply, session, now);
   if (request_time < session.get_newest_lease_reply()) {
     return;
   }
@@ -440,7 +466,7 @@ void LaneTable::on_path_fence_reply(const wire::ControlMessage& reply, const pat
 
 void LaneTable::on_epoch_fence_reply(const wire::ControlMessage& reply, const paths::Status& status,
                                      const PeerSession& session, Time now) {
-  apply_fenced_paths(status.fenced_paths(), get_request_time(reply), session, now);
+  apply_fenced_paths(status.fenced_paths(), reply, session, now);
   earlier_epoch_.on_fence_reply(status);
 }
 

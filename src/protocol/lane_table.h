@@ -32,8 +32,9 @@ struct LaneDemand {
 /// Maps one worker's lanes toward a peer to paths. Every change of path is the same three steps:
 /// hold the lane's frames, drain or fence its path, and switch.
 ///
-/// A lane prefers the session's format and the source port with its own index. It takes another
-/// port while that path is silent, or too small for its frames.
+/// A lane prefers the session's format. Every path in use costs probes and markers, so the lanes
+/// share one source port until the peer's traffic is worth spreading, and each then prefers its
+/// own. A lane takes another port while that path is silent, or too small for its frames.
 class LaneTable {
  public:
   enum class Fit : uint8_t { kFits, kTooBig, kUnknown };
@@ -54,6 +55,10 @@ class LaneTable {
   Path& get_path(PathId path) { return paths_[path]; }
   const Path& get_path(PathId path) const { return paths_[path]; }
   const Path& get_lane_path(size_t lane) const { return paths_[lanes_[lane].get_path()]; }
+
+  /// The path that the lane prefers.
+  PathId get_home_path(size_t lane, const PeerSession& session) const;
+  void set_spread(bool is_spread) { is_spread_ = is_spread; }
 
   bool can_send(size_t lane, const PeerSession& session, Time now) const;
   /// True if the lane's frames up to `time` are delivered or never will be.
@@ -106,6 +111,8 @@ class LaneTable {
   void inherit_paths(PathSet paths, Time time);
   bool is_drained(const Lane& lane, const PeerSession& session) const;
   PathId select_path(size_t lane, const PeerSession& session) const;
+  /// False while `next` has not answered since the lane's own path fell silent.
+  bool is_vetted(const Lane& lane, PathId next, const PeerSession& session) const;
   void advance_lane(size_t index, const PeerSession& session, const LaneDemand& demand, Time now,
                     Changes& changes);
   /// Looks for another path that carries `size`. Returns false once all are known not to.
@@ -114,7 +121,8 @@ class LaneTable {
                         Time now, PathDemands& demands);
   void add_search_hints(PathDemands& demands, Time now) const;
   Time send_fence_request(const PathDemands& demands, const PathEnvironment& environment);
-  void apply_fenced_paths(PathSet paths, Time request_time, const PeerSession& session, Time now);
+  void apply_fenced_paths(PathSet paths, const wire::ControlMessage& reply,
+                          const PeerSession& session, Time now);
 
   std::array<Lane, wire::kLaneCount> lanes_;
   std::array<Path, kPathCount> paths_;
@@ -132,6 +140,9 @@ class LaneTable {
   Time fence_retry_at_ = kDistantPast;
   wire::Cookie fence_cookie_;
   uint8_t fence_attempt_count_ = 0;
+  bool is_spread_ = false;
+  /// The previous process had spread the lanes, so they stay so until the rate is known.
+  bool was_spread_ = false;
   bool is_loaded_ = false;
   bool is_recorded_ = false;
   bool has_found_path_ = false;

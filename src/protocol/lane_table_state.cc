@@ -11,10 +11,13 @@ void LaneTable::load_record() {
   }
   const std::optional<paths::LanesEntry> entry = record_.find_lanes(peer_);
   if (entry && entry->lane_paths().size() == kLaneCount) {
+    PathSet used_paths = 0;
     for (size_t lane = 0; lane < kLaneCount; ++lane) {
       lanes_[lane].inherit_path(static_cast<uint8_t>(entry->lane_paths()[lane]) % kPathCount,
                                 record_.get_start_time());
+      used_paths |= to_path_set(lanes_[lane].get_path());
     }
+    was_spread_ = std::cmp_greater(std::popcount(used_paths), kLaneCount / 2);
     earlier_epoch_.set_paths(entry->inherited_paths(), entry->covers_all_workers());
     inherit_paths(entry->inherited_paths(), record_.get_start_time());
     is_recorded_ = true;

@@ -12,11 +12,14 @@ using namespace std::chrono_literals;
 /// A hold ends with the first reply, so copies that return on different paths shorten it. A search
 /// takes many rounds, and copies keep the loss of a marker from adding a timeout to each.
 constexpr int kMarkerCopyCount = 4;
+/// Further retransmissions each need a sign of life from the peer.
+constexpr int kMaxBlindMissCount = 2;
 /// Covers the rounding of a reported idle time.
 constexpr Duration kIdleTimeMargin = 2ms;
 /// A dead path is tested after this long, then at doubling intervals of up to 4 s.
 constexpr Duration kMinRetestInterval = 500ms;
 constexpr int kMaxRetestDoublingCount = 3;
+constexpr int kMaxRefusalDoublingCount = 5;
 constexpr Duration kVerdictLifetime = 5s;
 
 }  // namespace
@@ -34,12 +37,14 @@ void Path::on_idle_report(Duration idle_time, Time request_time, const PeerSessi
   is_suspect_ = idle_time > max_idle_time || (is_suspect_ && !has_last_frame_arrived);
 }
 
-Time Path::get_silence_time(const PeerSession& session) const {
+Time Path::get_silence_time(const PeerSession& session, Time now) const {
   if (!is_round_in_flight() || session.is_peer_overloaded() ||
       (!is_suspect_ && session.get_answered_until() < round_time_)) {
     return kNever;
   }
-  return round_time_ + RoundTripEstimator::kMinTimeout + 2 * session.get_round_trip().get_latest();
+  const RoundTripEstimator& round_trip = session.get_round_trip();
+  return round_time_ + RoundTripEstimator::kMinTimeout +
+         std::max(2 * round_trip.get_latest(), round_trip.get_overload_delay(now));
 }
 
 bool Path::update_health(const PeerSession& session, Time now) {
@@ -57,7 +62,7 @@ bool Path::update_health(const PeerSession& session, Time now) {
              session.is_in_doubt(get_format(id_)) && !session.is_peer_overloaded()) {
     is_suspect_ = true;
   }
-  if (health_ == Health::kAnswering && now >= get_silence_time(session)) {
+  if (health_ == Health::kAnswering && now >= get_silence_time(session, now)) {
     health_ = Health::kSilent;
     silent_since_ = now;
     round_sent_at_ = kDistantPast;
@@ -125,6 +130,13 @@ Time Path::send_markers(const PathDemand& demand, const PathEnvironment& environ
     return deadline;
   }
 
+  if (is_round_in_flight() && miss_count_ >= kMaxBlindMissCount && !session.is_stock() &&
+      session.get_answered_until() < round_sent_at_ &&
+      now >= get_retry_time(demand, session, now)) {
+    // The whole peer is silent or far behind. One lease request waits for it, for all its paths.
+    session.request_reply();
+    return std::min(deadline, get_health_check_time(session, now));
+  }
   if (is_round_in_flight() && now - round_time_ <= 2 * kSilenceDuration) {
     if (now >= get_retry_time(demand, session, now)) {
       miss_count_ = miss_count_ % 128 + 1;
@@ -139,7 +151,10 @@ Time Path::send_markers(const PathDemand& demand, const PathEnvironment& environ
                                       : session.get_target(),
                                   now);
       }
-      send_round(demand, environment);
+      if (environment.budget.try_retry(now)) {
+        send_round(demand, environment);
+      }
+      round_sent_at_ = now;
     }
   } else if (health_ >= Health::kDead && now < get_retry_time(demand, session, now) &&
              !demand.is_urgent) {
@@ -154,11 +169,15 @@ Time Path::send_markers(const PathDemand& demand, const PathEnvironment& environ
     start_round(now >= probes_due_at, demand, environment);
   }
 
-  const Time health_check_at = health_ == Health::kAnswering ? get_silence_time(session)
-                               : health_ == Health::kSilent  ? silent_since_ + kPathTimeout
-                                                             : kNever;
-  return std::min({deadline, get_retry_time(demand, session, now),
-                   health_check_at > now ? health_check_at : kNever});
+  return std::min(
+      {deadline, get_retry_time(demand, session, now), get_health_check_time(session, now)});
+}
+
+Time Path::get_health_check_time(const PeerSession& session, Time now) const {
+  const Time time = health_ == Health::kAnswering ? get_silence_time(session, now)
+                    : health_ == Health::kSilent  ? silent_since_ + kPathTimeout
+                                                  : kNever;
+  return time > now ? time : kNever;
 }
 
 void Path::start_round(bool has_probes, const PathDemand& demand,
@@ -204,8 +223,12 @@ Path::RoundResult Path::on_marker_reply(const wire::ControlMessage& reply, bool 
                                         PeerSession& session, uint16_t link_mtu, Time now) {
   const Time request_time = get_request_time(reply);
   if (is_fenced) {
-    on_fence_reported(request_time, session, now);
+    on_fence_reported(reply, session, now);
   } else {
+    if (reply.cookie.incarnation != open_at_.incarnation ||
+        reply.cookie.time_ns > open_at_.time_ns) {
+      open_at_ = reply.cookie;
+    }
     // A fence request that this marker has passed will be refused.
     if (fence_ != Fence::kNone && request_time > fence_time_) {
       fence_ = Fence::kNone;
@@ -223,8 +246,8 @@ Path::RoundResult Path::on_marker_reply(const wire::ControlMessage& reply, bool 
   }
   round_time_ = kNever;
   round_trip_ = now - request_time;
-  if (health_ >= Health::kDead &&
-      round_trip_ > 2 * session.get_round_trip().get_latest() + kPathTimeout / 2) {
+  refusal_count_ = 0;
+  if (!is_healthy() && round_trip_ > 2 * session.get_round_trip().get_latest() + kPathTimeout / 2) {
     health_ = Health::kSlow;
   } else {
     health_ = Health::kAnswering;
@@ -249,7 +272,8 @@ Time Path::get_fence_time(const PathDemand& demand, const PeerSession& session) 
   // What a fence discards has therefore taken kPathTimeout longer than the request.
   // A lane uses a slow path only if it has no other, and then waits for its markers.
   const Duration timeout = kPathTimeout + (health_ == Health::kSlow ? 2 * round_trip_ : Duration{});
-  return std::max(last_sent_ + timeout, fence_time_ + RoundTripEstimator::kMinTimeout);
+  return std::max(last_sent_ + timeout,
+                  fence_time_ + RoundTripEstimator::kMinTimeout * (1 << refusal_count_));
 }
 
 void Path::on_fence_requested(Time now) {
@@ -261,12 +285,17 @@ void Path::on_fence_refused(Time now) {
   if (fence_ == Fence::kRequested) {
     fence_ = Fence::kNone;
     fence_time_ = now;
+    refusal_count_ = std::min(refusal_count_ + 1, kMaxRefusalDoublingCount);
   }
 }
 
-void Path::on_fence_reported(Time request_time, const PeerSession& session, Time now) {
-  // An outdated report costs one marker. A marker that is newer than the request does not disprove
-  // it, because it may have passed before the fence was set.
+void Path::on_fence_reported(const wire::ControlMessage& reply, const PeerSession& session,
+                             Time now) {
+  // Requests take different paths, so only the receiver's clock tells which state is the later one.
+  if (reply.cookie.incarnation == open_at_.incarnation && reply.cookie.time_ns < open_at_.time_ns) {
+    return;
+  }
+  const Time request_time = get_request_time(reply);
   if (is_drained(session) || (!has_own_frames_ && request_time >= last_sent_)) {
     if (fence_ != Fence::kGranted) {
       on_fence_granted(request_time, now);

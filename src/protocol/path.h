@@ -60,6 +60,8 @@ class Path {
   /// No frame may be sent, because it would be lost or discarded.
   bool is_blocked() const { return fence_ != Fence::kNone || (is_suspect_ && !is_healthy()); }
   bool is_fenced() const { return fence_ == Fence::kGranted; }
+  /// When it last became silent.
+  Time get_silent_since() const { return silent_since_; }
   bool is_suspect() const { return is_suspect_; }
   bool is_round_in_flight() const { return round_time_ != kNever; }
   /// When the round in flight began.
@@ -100,9 +102,9 @@ class Path {
   bool is_fence_requested() const { return fence_ == Fence::kRequested; }
   void on_fence_requested(Time now);
   void on_fence_refused(Time now);
-  /// A reply to a request sent at `request_time` lists the path as fenced. Only the reply to a
+  /// `reply` lists the path as fenced. Only the reply to a
   /// fence request tells which frames were lost, so one is sent if there may be any.
-  void on_fence_reported(Time request_time, const PeerSession& session, Time now);
+  void on_fence_reported(const wire::ControlMessage& reply, const PeerSession& session, Time now);
   void on_fence_granted(Time request_time, Time now);
 
   /// False if restoring the path would change nothing.
@@ -113,7 +115,8 @@ class Path {
  private:
   enum class Fence : uint8_t { kNone, kRequested, kGranted };
 
-  Time get_silence_time(const PeerSession& session) const;
+  Time get_silence_time(const PeerSession& session, Time now) const;
+  Time get_health_check_time(const PeerSession& session, Time now) const;
   Time get_retry_time(const PathDemand& demand, const PeerSession& session, Time now) const;
   /// Toward a peer that cannot fence, silence stands in for a marker that gets no reply.
   Time request_silence_proof(PeerSession& session, Time now) const;
@@ -133,12 +136,15 @@ class Path {
   Time round_sent_at_ = kDistantPast;
   Time probes_due_at_ = kNever;
   Duration round_trip_{};
+  /// The receiver's clock when a marker last found the path open.
+  wire::Cookie open_at_;
   PathMtu mtu_;
   PathId id_ = 0;
   Health health_ = Health::kAnswering;
   Fence fence_ = Fence::kNone;
   uint8_t miss_count_ = 0;
   uint8_t retest_count_ = 0;
+  uint8_t refusal_count_ = 0;
   /// The receiver has reported that its latest frames are missing.
   bool is_suspect_ = false;
   bool has_own_frames_ = false;

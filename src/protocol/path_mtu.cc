@@ -119,6 +119,7 @@ void PathMtu::on_round_complete(uint16_t link_mtu, Time sent_at) {
     return;
   }
   passed_at_ = passed >= limit_ ? largest_sent_at_ : passed_at_;
+  round_count_ = std::min(round_count_ + 1, 2);
   empty_round_count_ = passed == 0 ? empty_round_count_ + 1 : 0;
   switch (phase_) {
     case Phase::kIdle:
@@ -180,10 +181,13 @@ void PathMtu::advance_search(uint16_t passed, uint16_t link_mtu, Time sent_at) {
 }
 
 void PathMtu::advance_confirmation(uint16_t passed, uint16_t link_mtu, Time sent_at) {
+  // Another path's MTU is a likely one, so a first round that lost nothing else suffices for it.
+  const bool is_confirmed = reference_count_ == kConfirmationReferenceCount ||
+                            (limit_ == hints_.sibling_mtu && round_count_ == 1 &&
+                             reference_count_ == kConfirmationPairCount);
   if (passed > limit_) {
     start_search(passed, link_mtu, link_mtu, sent_at);
-  } else if ((reference_count_ == kConfirmationReferenceCount &&
-              sent_at - passed_at_ <= kMaxConfirmationAge) ||
+  } else if ((is_confirmed && sent_at - passed_at_ <= kMaxConfirmationAge) ||
              empty_round_count_ >= kMaxEmptyBaseRoundCount) {
     is_estimate_ = false;
     finish_measurement(sent_at);
@@ -212,7 +216,7 @@ void PathMtu::set_limit(uint16_t limit, Time sent_at) {
 
 void PathMtu::set_phase(Phase phase) {
   phase_ = phase;
-  reference_count_ = empty_round_count_ = 0;
+  round_count_ = reference_count_ = empty_round_count_ = 0;
 }
 
 void PathMtu::finish_measurement(Time sent_at) {

@@ -100,7 +100,9 @@ class PathMtu {
   uint16_t rejected_size_ = 0;
   uint16_t largest_acknowledged_ = 0;
   Phase phase_ = Phase::kIdle;
-  /// In this phase: the smaller probes that arrived, and the consecutive rounds in which none did.
+  /// In this phase: the rounds up to 2, the smaller probes that arrived, and the consecutive rounds
+  /// in which none did.
+  uint8_t round_count_ = 0;
   uint8_t reference_count_ = 0;
   uint8_t empty_round_count_ = 0;
   bool is_measured_ = false;

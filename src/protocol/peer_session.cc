@@ -52,7 +52,8 @@ void PeerSession::grant_stock_lease(Time granted_at, Time expires_at) {
     monitors_[format].abandon_request();
     Lease& lease = leases_[format];
     lease.expires_at = format == kOldFormat ? expires_at : kDistantPast;
-    if (format != kOldFormat && lease.last_sent == kDistantPast) {
+    if (format != kOldFormat &&
+        (lease.last_sent == kDistantPast || wire::has_format(closed_formats_, format))) {
       advance_time(lease.drained_until, granted_at);
     }
   }
@@ -401,6 +402,7 @@ void PeerSession::on_reply(const wire::ControlMessage& reply, bool is_peer_overl
     }
     round_trip_.lower_latest(now - request_time);
     newest_reply_ = request_time;
+    closed_formats_ = 0;
     cookie_ = reply.cookie;
     reply_format_ = reply.reply_format;
     reply_port_ = reply.reply_lane;
@@ -426,6 +428,12 @@ void PeerSession::on_lease_reply(const wire::ControlMessage& reply, Time now) {
     // A paused peer answers all retransmissions at once, and only the first is a sample.
     if (monitors_[reply.format].needs_reply()) {
       round_trip_.add_sample(now - request_time, now);
+    }
+    for (Format format : kFormats) {
+      if (wire::has_format(reply.offered_formats & ~offered_formats_, format) &&
+          !monitors_[format].is_outstanding()) {
+        monitors_[format].expedite_request();
+      }
     }
     offered_formats_ = reply.offered_formats;
     max_tag_count_ = reply.max_tag_count;

@@ -40,6 +40,9 @@ class PeerSession {
   void on_lease_reply(const wire::ControlMessage& reply, Time now);
   /// Call for every authentic message.
   void on_agent_message();
+  /// A port-unreachable quoted any packet in `format`. Anyone can forge that, so it counts only if
+  /// the peer becomes a stock host without having replied since.
+  void on_port_closed(wire::Format format) { closed_formats_ |= wire::to_set(format); }
   /// `request` is ours, and an ICMP port-unreachable quoted it.
   void on_port_unreachable(const wire::ControlMessage& request, Time now);
   /// The old format arrived while may_be_stock(). Returns true if that renewed the lease.
@@ -151,6 +154,7 @@ class PeerSession {
   std::pair<wire::Cookie, Time> first_cookie_;
   Time newest_reply_ = kDistantPast;
   Time newest_lease_reply_ = kDistantPast;
+  wire::FormatSet closed_formats_ = 0;
   wire::Format target_ = wire::kOldFormat;
   /// The path on which the newest reply came.
   std::optional<wire::Format> reply_format_;

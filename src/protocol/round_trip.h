@@ -57,6 +57,10 @@ class RoundTripEstimator {
   }
 
   Duration get_smoothed() const { return smoothed_; }
+  /// How late a reply may be only because this host and its peers are short of CPU time.
+  Duration get_overload_delay(Time now) const {
+    return std::min(4 * host_.get_smoothed(now), smoothed_ + 4 * variation_);
+  }
   Duration get_latest() const { return latest_; }
   /// For a reply that is no sample, because an earlier one has answered the same request.
   void lower_latest(Duration round_trip) { latest_ = std::min(latest_, round_trip); }

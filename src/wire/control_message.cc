@@ -52,9 +52,9 @@ void visit_fields(Message& message, Visitor visit) {
       visit(digest);
     }
   } else if (message.type == MessageType::kMarker) {
-    visit(message.is_flush_marker);
+    visit(message.unused_marker_byte);
   } else if (message.type == MessageType::kMarkerReply) {
-    visit(message.is_flush_marker);
+    visit(message.unused_marker_byte);
     visit(message.lane_digests[message.lane % kLaneCount]);
   } else if (message.type == MessageType::kReceiptRequest) {
     visit(message.receipt_digest);

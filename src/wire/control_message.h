@@ -74,9 +74,9 @@ struct ControlMessage {
   uint64_t nonce = 0;
   /// A reply issues a cookie, and a request echoes one.
   Cookie cookie;
-  /// The marker serves a move, so the frames before it must also precede those on other workers.
-  bool is_flush_marker = false;
-  /// Only in lease and marker replies: a digest of the large frames received on each lane.
+  /// Release 0.2.0 sets it in the markers of its moves, and expects it back.
+  uint8_t unused_marker_byte = 0;
+  /// Only in lease and marker replies: a digest of the large frames received from each source port.
   std::array<uint64_t, kLaneCount> lane_digests = {};
   /// Only in receipt messages: the lane's digest before the first receipt.
   uint64_t receipt_digest = 0;

@@ -41,7 +41,7 @@ inline uint32_t hash_ip_flow(uint64_t addresses, uint8_t protocol, Bytes transpo
 /// `packet` has at least kIpv6HeaderSize bytes.
 FlowInfo classify_ipv6_flow(Bytes packet);
 
-inline FlowInfo classify_flow(Bytes frame) {
+[[gnu::always_inline]] inline FlowInfo classify_flow(Bytes frame) {
   const LinkHeader link = parse_link_header(frame);
   const Bytes packet = frame.subspan(link.size);
   if (link.ether_type == kEtherTypeIpv4 && packet.size() >= kIpv4HeaderSize) [[likely]] {

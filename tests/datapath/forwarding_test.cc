@@ -181,7 +181,9 @@ TEST_F(HoldFairness, AFloodTowardADeadPeerEvictsNoOtherVmsFrames) {
 TEST_F(HoldFairness, AStalledGuestDelaysNoOtherPortAndKeepsItsNewestFrames) {
   TestVm& stalled = fleet.add_vm(1);
   stalled.is_stalled = true;
-  send_stream(10ms, 1ms);
+  // The lanes spread over the source ports, which holds a frame for a round trip.
+  send_stream(200ms, 100us);
+  fleet.advance(1ms);
   Buffer last_frame;
   for (int index = 0; index < 3000; ++index) {
     last_frame = sender.make_frame(stalled.mac, 1000, index);

@@ -203,6 +203,11 @@ TEST_F(MoveTest, ADeadPathToTheOldHostDelaysNoOtherLane) {
                        peer.make_frame(old_port.mac, 100, flow, {.source = 0x0A000100U + flow}));
     }
   };
+  // A busy pair spreads its lanes over the source ports.
+  for (int round = 0; round < 32; ++round) {
+    send_flows();
+    fleet.advance(2ms);
+  }
   size_t dead_flow_count = 0;
   fleet.get_link(kPeerHost, kOldHost).filter = [&](Datagram& datagram) {
     const bool is_dead = datagram.source_port == wire::kFirstLanePort + 5;

@@ -17,6 +17,14 @@ class Paths : public PairTest<STAGE_SWITCHED> {
  protected:
   static constexpr int kFlowCount = 64;
 
+  /// Enough traffic for the lanes to spread over the source ports.
+  void spread_lanes() {
+    send_flows(200ms, 100us);
+    fleet.advance(2s);
+    sent_frames.clear();
+    receiver.received_frames.clear();
+  }
+
   Buffer make_flow_frame(uint16_t flow, size_t packet_size, const Ipv4Fields& fields = {}) {
     Buffer number(4);
     wire::store_big_endian<uint32_t>(number.data(), sent_frames.size());
@@ -82,13 +90,16 @@ class Paths : public PairTest<STAGE_SWITCHED> {
   }
 };
 
-TEST_F(Paths, TheFlowsOfOneAddressPairUseEverySourcePort) {
-  send_flows(100ms, 100us);
-  EXPECT_THAT(list_used_ports({}), SizeIs(kLaneCount));
+TEST_F(Paths, TheFlowsOfOneAddressPairShareAPortWhileSparseAndUseEveryPortWhenBusy) {
+  send_flows(3s, 2ms);
+  EXPECT_THAT(list_used_ports({}), SizeIs(1));
+  send_flows(1s, 500us);
+  EXPECT_THAT(list_used_ports(fleet.now() - 100ms), SizeIs(kLaneCount));
   expect_each_flow_delivered();
 }
 
 TEST_F(Paths, DeadPathsAreLeftWithin200MillisecondsAndLoseNoFrame) {
+  spread_lanes();
   for (int phase = 0; phase < 5; ++phase) {
     send_flows(6s + phase * 9ms, 2ms);
     ASSERT_THAT(list_used_ports(fleet.now() - 500ms), SizeIs(kLaneCount));
@@ -107,6 +118,7 @@ TEST_F(Paths, DeadPathsAreLeftWithin200MillisecondsAndLoseNoFrame) {
 }
 
 TEST_F(Paths, ALoneFrameOnADeadPathArrivesWithin250Milliseconds) {
+  spread_lanes();
   kill_bad_paths();
   for (uint16_t flow = 0; flow < kFlowCount; ++flow) {
     send_buffer(make_flow_frame(flow, 100));
@@ -117,6 +129,7 @@ TEST_F(Paths, ALoneFrameOnADeadPathArrivesWithin250Milliseconds) {
 }
 
 TEST_F(Paths, SlowPathsAreFencedAndTheirFramesArriveOnceAndInOrder) {
+  spread_lanes();
   for (Duration delay : {150ms, 400ms, 2600ms}) {
     send_flows(100ms, 200us, 1400);
     delay_bad_paths(delay);
@@ -130,7 +143,7 @@ TEST_F(Paths, SlowPathsAreFencedAndTheirFramesArriveOnceAndInOrder) {
 }
 
 TEST_F(Paths, AFenceOutlivesTheReceiverAndNeverExpires) {
-  send_flows(100ms, 200us);
+  spread_lanes();
   delay_bad_paths(20s);
   send_flows(500ms, 1ms);
   fleet.restart_host(1);
@@ -140,7 +153,8 @@ TEST_F(Paths, AFenceOutlivesTheReceiverAndNeverExpires) {
   expect_each_flow_delivered();
 }
 
-TEST_F(Paths, ARestartedSenderResumesEachLaneOnItsPathWithoutAMarker) {
+TEST_F(Paths, ARestartedSenderResumesEachLaneOnItsPathWithoutAFence) {
+  spread_lanes();
   kill_bad_paths();
   send_flows(1s, 1ms);
   for (size_t port = 1; port < kLaneCount; port += 2) {
@@ -151,11 +165,13 @@ TEST_F(Paths, ARestartedSenderResumesEachLaneOnItsPathWithoutAMarker) {
   fleet.set_stage(0, STAGE_SWITCHED);
   const Time restart_time = fleet.now();
   send_flows(60ms, 100us);
+  EXPECT_THAT(find_messages(protocol::kEpochFenceRequest), IsEmpty());
   EXPECT_THAT(list_used_ports(restart_time), SizeIs(12));
   expect_each_flow_delivered();
 }
 
 TEST_F(Paths, ASenderWithoutItsRecordFencesWhatItsPredecessorSent) {
+  spread_lanes();
   kill_bad_paths();
   send_flows(1s, 1ms);
   forward_link.filter = nullptr;
@@ -197,6 +213,7 @@ TEST_F(Paths, ALargeFrameTakesAFullSizePathWhereOneExists) {
 }
 
 TEST_F(Paths, LaterFragmentsFollowTheirFirstAlsoAfterAHandover) {
+  spread_lanes();
   for (size_t port = 0; port < kLaneCount; ++port) {
     forward_link.extra_lane_delays[kGeneve][port] = port * 100us;
   }
@@ -221,6 +238,17 @@ TEST_F(Paths, RandomLossIsTakenNeitherForAFilterNorForASmallMtu) {
   send_flows(5s, 500us, 1486);
   EXPECT_EQ(fleet.get_counter(0, Counter::kFallbacks), 0);
   EXPECT_THAT(sender.received_frames, IsEmpty());
+}
+
+TEST_F(Paths, ASilentPeerGetsLeaseRequestsAndNoMarkers) {
+  spread_lanes();
+  kill_bad_paths();
+  send_flows(80ms, 100us);
+  forward_link.blocked_formats = wire::kAllFormats;
+  send_flows(1s, 1ms);
+  fleet.sent_datagrams.clear();
+  send_flows(10s, 1ms);
+  EXPECT_LT(find_messages(MessageType::kMarker).size(), 20);
 }
 
 TEST_F(Paths, PreflightOfSmallPathsIsPacedAndSharesItsSearch) {

@@ -48,7 +48,9 @@ void mutate_message(FuzzedDataProvider& input, Datagram& datagram) {
     }
   };
   message->type = static_cast<wire::MessageType>(input.ConsumeIntegralInRange(0, 8));
-  message->format = input.PickValueInArray({wire::kVxlan, wire::kGeneve});
+  // The third value is a format of a later release.
+  message->format = static_cast<wire::Format>(input.ConsumeIntegralInRange(0, 2));
+  message->reply_format = static_cast<wire::Format>(input.ConsumeIntegralInRange(0, 2));
   message->is_granted = input.ConsumeBool();
   message->is_unmanaged = input.ConsumeBool();
   for (uint8_t* field :

@@ -22,11 +22,13 @@ void run_round(PathMtu& mtu, uint16_t path_mtu, uint16_t link_mtu, Time time = {
 /// Runs one measurement and returns its number of rounds. `is_lost` takes the round's index.
 int measure_path(PathMtu& mtu, uint16_t path_mtu, uint16_t link_mtu,
                  const std::function<bool(int)>& is_lost = nullptr) {
+  const bool was_measured = mtu.is_measured();
   int round_count = 0;
   for (mtu.start_check(); mtu.needs_round() && round_count < 100; ++round_count) {
     run_round(mtu, is_lost && is_lost(round_count) ? 0 : path_mtu, link_mtu);
     // One lost probe does not withdraw an earlier measurement.
-    EXPECT_TRUE(mtu.get_limit() <= path_mtu || (round_count == 0 && mtu.needs_round()));
+    EXPECT_TRUE(mtu.get_limit() <= path_mtu ||
+                (was_measured && round_count == 0 && mtu.needs_round()));
   }
   return round_count;
 }

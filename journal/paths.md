@@ -1,0 +1,77 @@
+# One primitive for every change of path
+
+It replaces the design of [lanes.md](lanes.md), whose last commit is 4fbdbdc. The first commit of this one is 8e5f9fb.
+
+## Problem
+
+A lane was a source port, and its only change of path was the format. Four things showed that this was too little.
+
+| Seen on 0.2.0 | Cause |
+|---|---|
+| With 1 of 8 paths dead, 5 of 32 address pairs failed for good | The hash left out the ports, and nothing watched a single path |
+| A 2.6 s delay on one port reordered frames: 167 of 500 seeds with `--faults stage,slow-port` | 2 s of silence counted as a proof |
+| A restart with other workers reordered frames | The restart drain covered formats, not source ports |
+| A filtered port needed sweeps, 14 witnesses, expiring fences and a start gate | A fence covered a whole format, so a wrong one was expensive |
+
+## Dead or slow
+
+The goal was to leave a dead path within 200 ms. `delay-jumps.toml` demands that 500 ms more on three of four paths loses
+nothing. For the first 500 ms the two faults look the same.
+
+| Option | Verdict |
+|---|---|
+| Wait for the slow marker | Misses the goal by the longest delay that one tolerates |
+| Fence after 110 ms and accept the loss | What the design allowed. It would lose frames that 0.2.0 delivered. Not built |
+| Hold at the receiver | It also waits, so it misses the goal |
+| **Fence, and send again what the fence discards** | Chosen. A dead path and a filtered port then lose nothing either |
+
+The sender must know exactly where the receiver's deliveries ended, because a duplicate is never excused. A count per path is wrong
+after any loss. So the receiver keeps a 32-bit fingerprint and the time of each path's last frame. The sender resends what follows the
+latest copy with that fingerprint, or else only what it sent after that time. Both err toward loss.
+
+Copies and fingerprints would cost the fast path a copy and a hash per frame. A worker above 250,000 frames/s therefore keeps none.
+Miravel's hosts average 7,500.
+
+Wrong guesses:
+
+- The time rule alone looked sufficient for a path that never delivered. Its margin for clock drift, 3% of 160 ms, lost the first 8
+  frames of a pair. The receiver now says "no frame yet", and the sender relates that to its first cookie.
+- A marker that is newer than a request seemed to outrank that request's fence report. It does not: fences wait for the backlog and
+  markers do not (1 seed in 2,500). A report is now always believed, and an outdated one costs a marker.
+- A lane left a dead path for any port that was not known to be bad. With sparse traffic it hopped over three dead ones in 1.2 s.
+  The next path must now have answered since the last one fell silent.
+
+## Finding a dead path within the budget
+
+A marker per path every 40 ms is 800 packets/s per pair. Instead each lease reply lists every path's idle time, and only a path
+whose last frame is missing gets a marker. One exchange every 40 ms with each of 37 peers would still be 25% of Miravel's rate, so
+checks use only what a budget leaves: 60 exchanges/s or 3.6% of the frames. A host with many sparse peers notices its first dead path
+within 500 ms, and then checks all its peers at once.
+
+## Restarts
+
+| Option | Cost |
+|---|---|
+| Drain all 32 paths of every worker at first contact | 64 packets per pair and worker, on paper 14% of a 60 s run at 1,000 hosts. Ports of a removed worker cannot be marked |
+| Always fence the predecessor | 110 ms after every crash |
+| **Record each lane's path, and fence only when the epoch changes** | A crash needs no proof at all. After a reboot or a change of workers, peers that had granted a lease cost 110 ms from the start and two round trips |
+
+The receiver remembers the epochs that it has fenced for, because each worker of the sender asks, and a second fence would hit the
+first worker's live paths.
+
+## The switch's memory
+
+42,000 frames/s of 1,400 bytes over a 190 ms delay need 11 to 22 MB for one hold, and the pool has 16 MiB. A holding lane now raises
+the pool to 16 times that, and resumes on its old path at half of it. The lane also no longer waits for its large frames to be
+settled: under 8% loss that never ended. Each path has its own header log for this, though the receiver still has one digest per port.
+The shared digest first caused 10,678 false loss reports in one run: an audit skipped receipts, and trusted its offset afterward.
+
+## MTU probes
+
+0.2.0 took a size for too big after 36 losses, which congestion can supply. Probes of the limit and of one byte more now alternate,
+and 20 of the smaller must arrive. One lost probe no longer withdraws a measurement, which is what made a 7 ms queue a 300 ms wait.
+The first budget, 25 MB/s, was too tight: with three small MTUs on four paths, `size-faults.toml` waited 454 ms.
+
+## The open findings of 0.2.0
+
+See [promise-check.md](promise-check.md).
