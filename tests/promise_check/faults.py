@@ -139,13 +139,13 @@ class Faults:
             await self._fleet.send_fabric_command(
                 "set_rule", rule={"id": rule_id, "match": match, "effect": effect})
             await asyncio.sleep(duration_s)
-            await self._fleet.send_fabric_command("remove_rule", id=rule_id)
+            reply = await self._fleet.send_fabric_command("remove_rule", id=rule_id)
             # A machine's fabric applies a rule to the packets that its own hosts send.
             pairs = list(itertools.product(sources, destinations))
             pairs += [pair[::-1] for pair in pairs if is_two_way]
             if pairs := [pair for pair in pairs if pair[0] in self._fleet.hosts]:
                 self._fleet.add_event(name, start_ns, pairs=pairs, paths=match.get("paths"),
-                                      **effect)
+                                      packet_count=reply["packet_count"], **effect)
 
         return self._tasks.create_task(inject_fault())
 

@@ -251,8 +251,9 @@ type = "{self.options.uplink}"
 
     async def _spawn(self, name, arguments, **keywords):
         with (self.options.output_directory / f"{name}.log").open("a") as log:
+            # Linux shares a CPU between sessions first, and real hosts do not share theirs.
             process = await asyncio.create_subprocess_exec(
-                *arguments, **{"stdout": log, "stderr": log, **keywords})
+                *arguments, start_new_session=True, **{"stdout": log, "stderr": log, **keywords})
 
         async def report_exit():
             self.add_event("failure", message=f"{name} exited with {await process.wait()}")

@@ -3,6 +3,7 @@
 import array
 import functools
 import json
+import os
 import random
 import socket
 import struct
@@ -156,6 +157,7 @@ class Recorder:
                                   event["ip_mtu"])
 
     def run(self):
+        os.setsid()
         for guest in [*self._guests.values(), *self._flooders.values()]:
             guest.device.has_connected.wait()
         self._reply("connected")
