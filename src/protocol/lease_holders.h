@@ -20,6 +20,7 @@ class LeaseHolders {
     wire::Ipv4Address address;
     uint8_t worker;
 
+    // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads a defaulted comparison.
     auto operator<=>(const Holder&) const = default;
   };
 

@@ -44,6 +44,7 @@ struct RecordKey {
   uint64_t second = 0;
   uint64_t third = 0;
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads a defaulted comparison.
   auto operator<=>(const RecordKey&) const = default;
 };
 

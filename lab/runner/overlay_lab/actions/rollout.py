@@ -1,6 +1,7 @@
 """The operator's commands to the controllers, and the backup of their store."""
 
 import asyncio
+import json
 import time
 import typing
 from dataclasses import dataclass
@@ -12,6 +13,8 @@ from ..toml_reader import InvalidValue, Range
 from .step import Context, Step, Validation, describe_names, register_action
 
 STAGES: tuple[str, ...] = typing.get_args(Stage)
+# A running host retries a controller at least every 2 s. Others may stay absent.
+REJOIN_TIMEOUT_S = 3
 
 
 @dataclass(kw_only=True)
@@ -154,9 +157,17 @@ class RestoreStore(Step):
         context.print_progress("restore etcd from the backup")
         context.lab.has_restored_store.set()
 
+        async def has_missing_host() -> bool:
+            status = json.loads(await control_plane.check_overlayctl("status", "--json"))
+            return any(blocker["reason"] in ("absent", "needs_readback")
+                       for blocker in status["blockers"])
+
         async def restore_store() -> None:
             await control_plane.restore_store()
             await control_plane.check_overlayctl("wait", "--connected")
+            deadline = time.monotonic() + REJOIN_TIMEOUT_S
+            while time.monotonic() < deadline and await has_missing_host():
+                await asyncio.sleep(0.05)
             await control_plane.apply_inventory("--wait", "--skip-absent")
 
         await context.run_on_leader(restore_store)
