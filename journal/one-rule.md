@@ -85,3 +85,38 @@ Lab, 0.2.0's programs, seed 1, on a loaded machine. Of 23 shipped scenarios 17 p
 
 `mixed-releases.toml` keeps broadcasts away from its TAP port, because that last defect is in every
 0.2.0 host.
+
+## Corrections
+
+An independent review ran 14 inputs through the old and the new checker. The first version of the rule
+was more lenient in seven ways. Each now has a test.
+
+| The rule let pass | Now |
+|---|---|
+| A missing signal while the receiving guest stalled | Only the sender's guest is on a signal's way |
+| A 3.9 s partition as a whole timeout, with its recovery added | The fault itself must last until the timeout |
+| Five 10 ms partitions of other hosts as a move's timeout | It needs one outage of the old host, its links or the host that has the frame |
+| Any stall during an upgrade command, and 1 s between different builds | 250 ms and 100 ms |
+| Every frame on a path that was 100 ms slow | Only beside a second fault, because a sender repeats fenced frames. With no such excuse for a fault just before the frame, 9 of 5,000 seeds fail, each within 3 s of a restart, a pause or a handover |
+| A full queue, because of another tenant or another host's ARP | The VM must have a fair share of the queue |
+| 2 s of room for scheduling | A run that needs over 1 s is void |
+
+Running it against the new lanes and moves showed errors in the other direction:
+
+- "A later frame of the channel has left, so this one has" stopped being true with the 5-tuple hash. It
+  reported false losses in 7 scenarios. Only the same flow counts now.
+- An old host that answered slowly left the way after 6 s, while its move went on.
+- The room for scheduling had six waits whatever the number of round trips. `demo.toml` failed once on a
+  machine whose threads waited 45 to 80% of the time, by 232 ms, during MTU searches at a fleet-wide
+  switch. The room is now tripled beside a small MTU, as the round trips are. That the searches caused
+  that delay is inferred, and was not traced.
+
+Tighter recovery times were tried on 2,000 seeds at 8e5f9fb, where 10 failed with 1 s:
+
+| Limit | Failing seeds | In the lab |
+|---|---|---|
+| 500 ms after an outage | 13 | |
+| 250 ms after an outage | 20 | |
+| 250 ms beside a dead path | 10 | 854 frames of `endurance.toml` are late, against 5 |
+
+So the product's recovery is measured at up to about 1 s, and the goals of 50 and 200 ms are not enforced.

@@ -287,7 +287,9 @@ class MissingFrame {
     for (const PairFault& fault : history_.pair_faults) {
       const Interval transit = {std::max(send_time_.start, arrival_time - fault.delay),
                                 arrival_time};
-      if (fault.type == PairFault::kDelay && fault.interval.overlaps(transit) &&
+      // A path stays FIFO, so it is slow until its last delayed packet has arrived.
+      if (fault.type == PairFault::kDelay &&
+          fault.interval.widen(0, fault.delay).overlaps(transit) &&
           fault.affects_pair(track.source_host, track.destination_host) &&
           (fault.is_partial || fault.interval.end < arrival_time) &&
           (!location.overtaking || transit.start < location.overtaking->interval.start)) {

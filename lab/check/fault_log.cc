@@ -61,7 +61,12 @@ void FaultLog::list_host_faults(uint32_t host, const Interval& interval,
         {outage.cause == "pause" ? kOutage : kCrash, outage.cause, outage.interval, true});
   }
   for (const Interval& upgrade : history.upgrades) {
-    filter.add_fault({kInterruption, "upgrade", upgrade});
+    // The record spans the whole command, of which frames wait for a small part.
+    filter.add_fault({.effect = kDisturbance,
+                      .cause = "upgrade",
+                      .interval = upgrade,
+                      .max_delay = run_.history.may_be_stock(host, upgrade) ? kMaxAdoptionDelay
+                                                                            : kMaxHandoverDelay});
   }
   filter.add_fault({kCrash, "eviction", {history.eviction_time, kNever}, true});
 }
@@ -101,8 +106,11 @@ void FaultLog::list_link_faults(uint32_t source, uint32_t destination, const Int
     const std::string_view cause = PairFault::kTypeNames[fault.type];
     switch (fault.type) {
       case PairFault::kPartition:
+        filter.add_fault({kOutage, cause, fault.interval, true});
+        break;
       case PairFault::kControlLoss:
-        filter.add_fault({kOutage, cause, fault.interval, fault.type == PairFault::kPartition});
+        filter.add_fault({fault.probability > kMaxLightLossShare ? kOutage : kDisturbance, cause,
+                          fault.interval});
         break;
       case PairFault::kPortFilter:
         list_filter_faults(fault, source, destination, faults);
@@ -121,7 +129,10 @@ void FaultLog::list_link_faults(uint32_t source, uint32_t destination, const Int
   for (const auto& [source_time, source_build] : history.hosts[source].builds) {
     for (const auto& [destination_time, destination_build] : history.hosts[destination].builds) {
       if (source_build != destination_build) {
-        filter.add_fault({kDeadPath, "unbound_port", intersect(source_time, destination_time)});
+        filter.add_fault({.effect = kDisturbance,
+                          .cause = "unbound_port",
+                          .interval = intersect(source_time, destination_time),
+                          .max_delay = rule::kUnboundPortDelay});
       }
     }
   }
@@ -178,17 +189,25 @@ std::optional<std::string_view> FaultLog::find_cut(uint32_t source, uint32_t des
   return cut == faults.end() ? std::nullopt : std::optional(cut->cause);
 }
 
-bool FaultLog::is_queue_full(uint32_t host, const Interval& interval) const {
-  const auto [entry, is_new] = full_queues_.try_emplace({host, interval.start, interval.end});
-  if (is_new) {
-    // The kernel keeps only a few packets for a neighbor that does not answer ARP.
-    const auto drops_arp = [&](const PairFault& fault) {
-      return fault.drops_arp && fault.interval.contains(interval);
-    };
-    entry->second = has_receive_overflow(host, interval) || can_fill_queue(host, interval) ||
-                    std::ranges::any_of(run_.history.pair_faults, drops_arp);
+bool FaultLog::is_queue_full(uint32_t host, uint32_t source_vm, uint32_t receiver_vm,
+                             const Interval& interval) const {
+  // The kernel keeps only a few packets for a neighbor that does not answer ARP.
+  const auto drops_arp = [&](const PairFault& fault) {
+    return fault.drops_arp && fault.interval.start == interval.start &&
+           fault.interval.end == interval.end;
+  };
+  if (has_receive_overflow(host, interval) ||
+      std::ranges::any_of(run_.history.pair_faults, drops_arp)) {
+    return true;
   }
-  return entry->second;
+  const auto [entry, is_new] = queue_shares_.try_emplace({host, interval.start, interval.end});
+  QueueShares& shares = entry->second;
+  if (is_new) {
+    shares = find_queue_shares(host, interval);
+  }
+  return std::ranges::any_of(std::array{source_vm, receiver_vm}, [&](uint32_t vm) {
+    return shares.contains(vm) && shares.at(vm) * static_cast<double>(shares.size()) >= 1;
+  });
 }
 
 bool FaultLog::has_receive_overflow(uint32_t host, const Interval& interval) const {
@@ -200,11 +219,11 @@ bool FaultLog::has_receive_overflow(uint32_t host, const Interval& interval) con
              [&](const ReceiveOverflow& overflow) { return overflow.interval.overlaps(interval); });
 }
 
-bool FaultLog::can_fill_queue(uint32_t host, const Interval& interval) const {
+FaultLog::QueueShares FaultLog::find_queue_shares(uint32_t host, const Interval& interval) const {
   const Evidence& evidence = run_.evidence;
   const Interval traffic_time = intersect(interval, {evidence.origin, evidence.stop_time});
-  double frame_count = 0;
-  double byte_count = 0;
+  QueueShares shares;
+  double total = 0;
   for (const Channel* channel : channels_[host]) {
     for (const uint32_t receiver : list_receivers(run_.plan, *channel)) {
       const rule::Copy copy = {channel->source_vm, receiver, traffic_time};
@@ -216,20 +235,31 @@ bool FaultLog::can_fill_queue(uint32_t host, const Interval& interval) const {
               : rule::get_blocked_time(*this, copy,
                                        {traffic_time.end - kMaxHoldTime, traffic_time.end});
       const double count = channel->get_fps() * static_cast<double>(blocked_time) / kSecond;
-      frame_count += count;
-      byte_count += count * std::reduce(channel->sizes->begin(), channel->sizes->end(), 0.0) /
-                    static_cast<double>(channel->sizes->size());
+      const double mean_size = std::reduce(channel->sizes->begin(), channel->sizes->end(), 0.0) /
+                               static_cast<double>(channel->sizes->size());
+      const double share = count * std::max(1 / kMinQueueFrameCount, mean_size / kMinQueueSize);
+      const HostList source_hosts = run_.history.find_hosts(channel->source_vm, traffic_time);
+      const bool is_sender = std::ranges::find(source_hosts, host) != source_hosts.end();
+      if (share > 0) {
+        shares[is_sender ? channel->source_vm : receiver] += share;
+        total += share;
+      }
     }
   }
-  return frame_count >= kMinQueueFrameCount || byte_count >= kMinQueueSize;
+  return total >= 1 ? shares : QueueShares();
 }
 
 rule::Copy FaultLog::make_copy(const Channel& channel, uint32_t receiver, const Interval& send_time,
                                Nanoseconds end) const {
   rule::Copy copy = {channel.source_vm, receiver, send_time};
   const Interval transit = {send_time.start, end};
-  copy.scheduling_delay =
-      scheduling_room_.get_room(rule::list_way_hosts(*this, copy, transit), transit);
+  const HostList hosts = rule::list_way_hosts(*this, copy, transit);
+  const bool has_small_mtu = std::ranges::any_of(hosts, [&](uint32_t source) {
+    return std::ranges::any_of(hosts, [&](uint32_t destination) {
+      return run_.evidence.path_spans.contains(std::pair(source, destination));
+    });
+  });
+  copy.scheduling_delay = scheduling_room_.get_room(hosts, transit, has_small_mtu);
   return copy;
 }
 

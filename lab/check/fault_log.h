@@ -23,7 +23,8 @@ class FaultLog final : public rule::FaultLog {
   std::span<const rule::Residence> get_residences(uint32_t vm) const override {
     return residences_[vm];
   }
-  bool is_queue_full(uint32_t host, const Interval& interval) const override;
+  bool is_queue_full(uint32_t host, uint32_t source_vm, uint32_t receiver_vm,
+                     const Interval& interval) const override;
 
   /// A copy of one of the channel's frames, with the room that the machines need until `end`.
   rule::Copy make_copy(const Channel& channel, uint32_t receiver, const Interval& send_time,
@@ -39,7 +40,9 @@ class FaultLog final : public rule::FaultLog {
   const std::vector<Interval>& get_times_without_fallback(const PairFault& filter,
                                                           uint32_t host) const;
   bool has_receive_overflow(uint32_t host, const Interval& interval) const;
-  bool can_fill_queue(uint32_t host, const Interval& interval) const;
+  /// By VM of the host: the share of a queue that its blocked frames fill. Empty if they all fit.
+  using QueueShares = absl::flat_hash_map<uint32_t, double>;
+  QueueShares find_queue_shares(uint32_t host, const Interval& interval) const;
 
   const Run& run_;
   SchedulingRoom scheduling_room_;
@@ -49,7 +52,8 @@ class FaultLog final : public rule::FaultLog {
   mutable absl::node_hash_map<std::pair<const PairFault*, uint32_t>, std::vector<Interval>>
       times_without_fallback_;
   /// By host and the two ends of a fault.
-  mutable absl::flat_hash_map<std::tuple<uint32_t, Nanoseconds, Nanoseconds>, bool> full_queues_;
+  mutable absl::flat_hash_map<std::tuple<uint32_t, Nanoseconds, Nanoseconds>, QueueShares>
+      queue_shares_;
 };
 
 }  // namespace overlay::check

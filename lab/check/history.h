@@ -144,6 +144,7 @@ struct PairFault {
   /// A delay that spares some of the pair's paths.
   bool is_partial = false;
   bool drops_arp = false;
+  double probability = 1;
 
   /// Leases and markers need both directions, so a fault in either one concerns the pair.
   bool affects_pair(uint32_t first, uint32_t second) const {

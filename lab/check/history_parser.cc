@@ -37,13 +37,13 @@ class HistoryBuilder {
 
   void add_record(const Json& record) {
     traffic::reject_unknown_keys(record, "a record",
-                                 {"type",      "time_ns",    "end_ns",          "note",
-                                  "host",      "hosts",      "sources",         "destinations",
-                                  "vm",        "build",      "cause",           "format",
-                                  "delay_ms",  "tags",       "stage",           "assigned",
-                                  "confirmed", "epoch",      "confirmed_epoch", "packet_count",
-                                  "ecn",       "is_partial", "drops_arp",       "samples",
-                                  "started_ns"});
+                                 {"type",       "time_ns",    "end_ns",          "note",
+                                  "host",       "hosts",      "sources",         "destinations",
+                                  "vm",         "build",      "cause",           "format",
+                                  "delay_ms",   "tags",       "stage",           "assigned",
+                                  "confirmed",  "epoch",      "confirmed_epoch", "packet_count",
+                                  "ecn",        "is_partial", "drops_arp",       "samples",
+                                  "started_ns", "probability"});
     const std::string type = record.at("type");
     const Interval interval = {record.at("time_ns"),
                                find_number<Nanoseconds>(record, "end_ns").value_or(kNever)};
@@ -129,6 +129,7 @@ class HistoryBuilder {
         static_cast<PairFault::Type>(find_choice(PairFault::kTypeNames, type, "type")), interval,
         read_hosts(record, "sources"), read_hosts(record, "destinations")};
     fault.is_partial = record.value("is_partial", false);
+    fault.probability = record.value("probability", 1.0);
     fault.drops_arp = record.value("drops_arp", false);
     if (fault.type == PairFault::kPortFilter) {
       fault.format = read_choice<Format>(record, "format", kFormatNames);

@@ -57,7 +57,8 @@ uint64_t count_overload_drops(const Run& run) {
   return count;
 }
 
-std::vector<std::string> find_void_reasons(const Run& run, const Accounting& accounting) {
+std::vector<std::string> find_void_reasons(const Run& run, const Accounting& accounting,
+                                           Nanoseconds scheduling_room) {
   const Evidence& evidence = run.evidence;
   std::vector<std::string> reasons;
   const auto add_if_any = [&](uint64_t count, std::string_view description) {
@@ -75,6 +76,10 @@ std::vector<std::string> find_void_reasons(const Run& run, const Accounting& acc
     reasons.push_back(fmt::format(
         "a link between machines queued a packet for {} ms, longer than a packet's lifetime",
         evidence.max_link_delay / kMillisecond));
+  }
+  if (scheduling_room > kMaxSchedulingRoom) {
+    reasons.push_back(
+        fmt::format("a frame needed {} ms of room for scheduling", scheduling_room / kMillisecond));
   }
   add_if_any(evidence.lost_event_count, "too-big events were not read in time");
   add_if_any(evidence.unconnected_vms.size(), "guests never connected to their hosts");
@@ -263,7 +268,7 @@ Json judge_run(const Plan& plan, History history, const Evidence& evidence) {
                  {"scheduling_room_ms", static_cast<double>(scheduling_room) / kMillisecond},
                  {"origin_ns", evidence.origin},
                  {"final_stage", kStageNames[get_final_stage(history)]},
-                 {"void_reasons", find_void_reasons(run, accounting)}});
+                 {"void_reasons", find_void_reasons(run, accounting, scheduling_room)}});
   add_frame_counts(run, accounting, report);
   add_violations(findings, report);
   report["verdict"] = has_proven_violation(run, findings) ? "failed"

@@ -27,6 +27,13 @@ inline constexpr Nanoseconds kMaxHoldTime = 5 * kSecond;
 /// A queue for frames that wait holds at least this many frames or this many bytes.
 inline constexpr double kMinQueueFrameCount = 8000;
 inline constexpr double kMinQueueSize = 8 << 20;
+/// What a frame may wait for a handover, and for an adoption or its reversal.
+inline constexpr Nanoseconds kMaxHandoverDelay = 250 * kMillisecond;
+inline constexpr Nanoseconds kMaxAdoptionDelay = 3 * kSecond;
+/// The loss of more control packets than this can block a pair for as long as it lasts.
+inline constexpr double kMaxLightLossShare = 0.1;
+/// A run in which a frame needs more room for scheduling says nothing about P7, and is void.
+inline constexpr Nanoseconds kMaxSchedulingRoom = kSecond;
 /// A one-way delay up to this must not make a frame time out.
 inline constexpr Nanoseconds kMaxToleratedDelay = 1500 * kMillisecond;
 /// A frame's room for scheduling is a constant, plus multiples of the longest wait for a CPU and of

@@ -11,6 +11,9 @@
 
 namespace overlay::rule {
 
+/// A pair resumes within this time after an outage, and leaves a dead path within it.
+inline constexpr Nanoseconds kRecoveryTime = kSecond;
+
 enum class Effect : uint8_t {
   /// Destroys the frames in a host or for a VM, and blocks as kOutage does.
   kCrash,
@@ -20,8 +23,9 @@ enum class Effect : uint8_t {
   kInterruption,
   /// Leaves another path, which frames have kRecoveryTime to find: a filtered port, a dead path.
   kDeadPath,
-  /// Loses control packets, which costs a frame up to kRecoveryTime.
-  kLossyPath,
+  /// Costs a frame up to Fault::max_delay, once: lost control packets, or a handover whose exact
+  /// time is unknown.
+  kDisturbance,
   /// The pair's round trip is up to Fault::round_trip. The configured delay is one of these.
   kLatency,
   /// A path of the pair has a small MTU, which takes more round trips to measure.
@@ -36,6 +40,7 @@ struct Fault {
   /// False for a fault that excuses delay, but must never make a frame time out.
   bool can_time_out = false;
   Nanoseconds round_trip = 0;
+  Nanoseconds max_delay = kRecoveryTime;
 };
 
 using FaultList = absl::InlinedVector<Fault, 8>;
@@ -61,8 +66,10 @@ class FaultLog {
                                 FaultList& faults) const = 0;
   /// In the order of their starts.
   virtual std::span<const Residence> get_residences(uint32_t vm) const = 0;
-  /// True if the frames that were blocked during `interval` can have filled the host's queue.
-  virtual bool is_queue_full(uint32_t host, const Interval& interval) const = 0;
+  /// True if the frames that were blocked during `interval` can have filled the host's queue, with
+  /// at least a fair share of them from `source_vm` or for `receiver_vm`.
+  virtual bool is_queue_full(uint32_t host, uint32_t source_vm, uint32_t receiver_vm,
+                             const Interval& interval) const = 0;
 };
 
 }  // namespace overlay::rule

@@ -8,6 +8,9 @@ namespace {
 /// No fault concerns a frame that is sent this long after its end.
 constexpr Nanoseconds kMaxFaultMemory = 15 * kSecond;
 
+/// How far back a sender must know what a path has carried, in order to repeat frames.
+constexpr Nanoseconds kRepeatHistory = 3 * kSecond;
+
 bool is_blocking(const Fault& fault) { return fault.effect <= Effect::kInterruption; }
 
 bool has_host(const HostList& hosts, uint32_t host) {
@@ -18,7 +21,7 @@ bool has_host(const HostList& hosts, uint32_t host) {
 Interval get_affected_time(const Fault& fault) {
   return fault.interval.widen(0, fault.effect == Effect::kInterruption
                                      ? kQueueRecoveryTime
-                                     : kRecoveryTime + kRoundTripCount * fault.round_trip);
+                                     : fault.max_delay + kRoundTripCount * fault.round_trip);
 }
 
 /// The hosts that have the VM at some time in `interval`, without those that it has left.
@@ -108,7 +111,7 @@ class Way {
       FaultList guest_faults;
       log_.list_guest_faults(vm, interval_.widen(kMaxFaultMemory, 0), guest_faults);
       // A guest that does not read still sends, so its stall blocks only its signals.
-      const bool is_reader = vm == copy_.receiver_vm || copy_.is_signal;
+      const bool is_reader = vm == (copy_.is_signal ? copy_.source_vm : copy_.receiver_vm);
       std::ranges::copy_if(guest_faults, std::back_inserter(faults), [&](const Fault& fault) {
         return fault.effect == Effect::kInterruption && (is_reader || !fault.can_time_out);
       });
@@ -213,10 +216,10 @@ Nanoseconds find_due_time(FaultList faults, const Copy& copy, Nanoseconds start,
     if (affected.end < start) {
       continue;
     }
-    if (fault.effect <= Effect::kLossyPath) {
+    if (fault.effect <= Effect::kDisturbance) {
       const Nanoseconds recovery_time = fault.effect == Effect::kDeadPath && copy.has_working_path
                                             ? kReplyRetryTime
-                                            : kRecoveryTime;
+                                            : fault.max_delay;
       const Nanoseconds end =
           is_blocking(fault) ? affected.end : std::max(affected.start, start) + recovery_time;
       blocked_time += std::max(end, blocked_until) - std::max(affected.start, blocked_until);
@@ -245,8 +248,22 @@ FaultList list_next_hop_faults(const FaultLog& log, const Copy& copy, uint32_t h
   return faults;
 }
 
-/// A fault of an outage that lasted kMoveTimeout and overlaps `interval`. Faults that leave no time
-/// to recover between them are one outage.
+/// The faults that can keep a move from hearing `old_host`, or the host that has its frame.
+FaultList list_old_host_faults(const FaultLog& log, const Way& way, uint32_t old_host,
+                               uint32_t host, const Interval& interval) {
+  FaultList faults;
+  log.list_host_faults(old_host, interval, faults);
+  if (host != old_host) {
+    log.list_host_faults(host, interval, faults);
+  }
+  for (const uint32_t other : way.list_hosts()) {
+    log.list_link_faults(old_host, other, interval, faults);
+  }
+  return faults;
+}
+
+/// A fault of an outage that lasted kMoveTimeout and overlaps `interval`. Faults with hardly a gap
+/// between them are one outage.
 const Fault* find_move_timeout(FaultList& faults, const Interval& interval) {
   sort_faults(faults);
   Interval outage = {-kNever, -kNever};
@@ -257,7 +274,7 @@ const Fault* find_move_timeout(FaultList& faults, const Interval& interval) {
       continue;
     }
     const Nanoseconds end = fault.interval.end + fault.round_trip;
-    outage = fault.interval.start > outage.end + kRecoveryTime
+    outage = fault.interval.start > outage.end + kQueueRecoveryTime
                  ? Interval{fault.interval.start, end}
                  : Interval{outage.start, std::max(outage.end, end)};
     if (outage.end - outage.start >= kMoveTimeout && outage.overlaps(interval)) {
@@ -267,11 +284,22 @@ const Fault* find_move_timeout(FaultList& faults, const Interval& interval) {
   return nullptr;
 }
 
+/// A path that was silent for its timeout may be fenced. The sender then repeats its frames, unless
+/// they were too slow for it to keep, or another fault has cost the pair its record of the path.
+bool was_fenced_for_good(const FaultLog& log, const Copy& copy, const Location& location) {
+  const Interval& transit = location.overtaking.value().interval;
+  const Interval repair = transit.widen(kRepeatHistory, kRecoveryTime);
+  const auto is_hindrance = [&](const Fault& fault) {
+    return fault.interval.overlaps(repair) &&
+           (fault.effect <= Effect::kDisturbance || fault.round_trip >= kRecoveryTime);
+  };
+  return transit.end - transit.start >= kPathTimeout &&
+         std::ranges::any_of(Way(log, copy, repair).list_network_faults(), is_hindrance);
+}
+
 std::optional<std::string_view> find_loss_cause_at(const FaultLog& log, const Copy& copy,
                                                    const Location& location) {
-  // A path that was silent for its timeout may have been fenced.
-  if (const auto& fault = location.overtaking;
-      fault && fault->interval.end - fault->interval.start >= kPathTimeout) {
+  if (const auto& fault = location.overtaking; fault && was_fenced_for_good(log, copy, location)) {
     return fault->cause;
   }
   const Interval& arrival = location.arrival_time;
@@ -282,16 +310,20 @@ std::optional<std::string_view> find_loss_cause_at(const FaultLog& log, const Co
   if (copy.is_signal) {
     next_hop_faults = way.list_faults();
   }
-  // In a move, a copy also waits for the hosts that are not its next hop.
-  FaultList waiting_faults = move_start <= holding.end ? way.list_faults() : next_hop_faults;
-  for (Fault& fault : waiting_faults) {
-    // An outage that must not make a frame time out does not keep it in a host for long either.
-    if (fault.effect == Effect::kOutage && !fault.can_time_out) {
-      fault.effect = Effect::kLossyPath;
+  const auto find_latest_departure = [&](FaultList faults) {
+    for (Fault& fault : faults) {
+      // An outage that must not make a frame time out does not keep it in a host for long either.
+      if (fault.effect == Effect::kOutage && !fault.can_time_out) {
+        fault.effect = Effect::kDisturbance;
+      }
     }
+    return find_due_time(std::move(faults), copy, arrival.end, move_start);
+  };
+  Nanoseconds due_time = find_latest_departure(next_hop_faults);
+  if (move_start <= due_time) {
+    // In a move, a copy also waits for the hosts that are not its next hop.
+    due_time = std::max(due_time, find_latest_departure(way.list_faults()));
   }
-  const Nanoseconds due_time =
-      find_due_time(std::move(waiting_faults), copy, arrival.end, move_start);
   const Interval stay = {arrival.start, std::min(due_time, location.departure_time)};
 
   FaultList local_faults;
@@ -306,26 +338,37 @@ std::optional<std::string_view> find_loss_cause_at(const FaultLog& log, const Co
     }
   }
 
+  // No recovery counts toward a timeout, only the round trips that the frame still needed.
+  Nanoseconds round_trip = 0;
+  for (const Fault& fault : next_hop_faults) {
+    round_trip = get_affected_time(fault).overlaps(holding) ? std::max(round_trip, fault.round_trip)
+                                                            : round_trip;
+  }
+  const Nanoseconds last_chance = holding.end - kQueueRecoveryTime - copy.scheduling_delay -
+                                  (kRoundTripCount + kMtuSearchRoundTripCount) * round_trip;
   for (const Fault& fault : next_hop_faults) {
     if (!fault.can_time_out) {
       continue;
     }
-    const bool has_timed_out =
-        stay.end >= holding.end && get_affected_time(fault).overlaps(holding);
+    const bool has_timed_out = stay.end >= holding.end &&
+                               get_affected_time(fault).overlaps(holding) &&
+                               fault.interval.end >= last_chance;
     if (has_timed_out ||
         (is_blocking(fault) && fault.interval.widen(0, kQueueRecoveryTime).overlaps(stay) &&
-         log.is_queue_full(location.host, fault.interval))) {
+         log.is_queue_full(location.host, copy.source_vm, copy.receiver_vm, fault.interval))) {
       return fault.cause;
     }
   }
 
   // Once a move has stopped waiting for an old host, what comes through it would be out of order.
-  FaultList network_faults = way.list_network_faults();
-  const Nanoseconds end = std::min(due_time, holding.end);
-  if (way.is_old_host(location.host, end) ||
-      (location.previous_host && way.is_old_host(*location.previous_host, end))) {
-    if (const Fault* fault = find_move_timeout(network_faults, {copy.send_time.start, end})) {
-      return fault->cause;
+  const Interval lifetime = {copy.send_time.start, std::min(due_time, holding.end)};
+  for (const uint32_t host : {location.host, location.previous_host.value_or(location.host)}) {
+    if (way.is_old_host(host, lifetime.end)) {
+      FaultList faults = list_old_host_faults(log, way, host, location.host,
+                                              lifetime.widen(kMaxFaultMemory, kMoveTimeout));
+      if (const Fault* fault = find_move_timeout(faults, lifetime)) {
+        return fault->cause;
+      }
     }
   }
   return std::nullopt;

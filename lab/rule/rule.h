@@ -20,8 +20,8 @@ inline constexpr int kRoundTripCount = 6;
 /// Added while one of its VMs moves, and beside a small MTU.
 inline constexpr int kMoveRoundTripCount = 6;
 inline constexpr int kMtuSearchRoundTripCount = 16;
-/// A pair resumes within this time after an outage, and leaves a dead path within it.
-inline constexpr Nanoseconds kRecoveryTime = kSecond;
+/// A request to a port that the peer's build does not bind is repeated in the other format.
+inline constexpr Nanoseconds kUnboundPortDelay = 100 * kMillisecond;
 inline constexpr Nanoseconds kQueueRecoveryTime = 100 * kMillisecond;
 /// What a reply that a dead path lost may cost a frame whose own path works.
 inline constexpr Nanoseconds kReplyRetryTime = 250 * kMillisecond;

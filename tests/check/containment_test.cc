@@ -72,6 +72,23 @@ TEST_F(Containment, DeadPathCostsOtherFlowsAtMostALostReply) {
   EXPECT_EQ(counts, Counts());
 }
 
+TEST_F(Containment, AnotherBuildAHandoverAndLightControlLossHaveBoundedCosts) {
+  add_outage("h1", -20, -19, "overlayd-vxlan");
+  EXPECT_EQ(count_late_frames(1, 1.25), 13);
+  add_interval("upgrade", 2, 4, {{"hosts", {"h0"}}});
+  EXPECT_EQ(count_late_frames(2.5, 3), 23);
+  add_interval("control_loss", 5, 9, {{"probability", 0.1}});
+  EXPECT_EQ(count_late_frames(6, 8), 98);
+}
+
+TEST_F(Containment, RunThatNeedsOverASecondOfRoomIsVoid) {
+  add_scheduling_delay("h0", 2, 3.02, kSecond);
+  EXPECT_EQ(count_late_frames(2.9, 3.1), 0);
+  EXPECT_EQ(report_["verdict"], "passed");
+  EXPECT_EQ(count_late_frames(2, 3.1), 0);
+  EXPECT_EQ(report_["verdict"], "void");
+}
+
 TEST_F(Containment, SlowPathAllowsItsOwnRoundTrips) {
   add_record("path_delay", -1, {{"delay_ms", 10}});
   EXPECT_EQ(count_late_frames(2, 2.14), 0);

@@ -398,6 +398,14 @@ TEST_F(SizePromise, RefusedFrameNeedsItsSignalWithinTwoSecondsLessItsFaults) {
   EXPECT_EQ(judge(signal_after(6 * kSecond)), (Counts{{"silent_too_big", 1}}));
 }
 
+TEST_F(SizePromise, ReceiversStallOrShortPauseExcusesNoMissingSignal) {
+  add_interval("mtu_change", 4.99, 5);
+  add_interval("guest_stall", 5, 10.5, {{"vm", "b"}});
+  add_record("host_down", 5.5, {{"host", "h1"}, {"cause", "pause"}});
+  add_record("host_live", 7.5, {{"host", "h1"}, {"build", "overlayd"}});
+  EXPECT_EQ(judge(fall_silently(std::nullopt)), (Counts{{"silent_too_big", 40}}));
+}
+
 TEST_F(SizePromise, SignalIsFalseTwoSecondsAfterTheMtuRose) {
   add_interval("mtu_change", 2.995, 2.996);
   const auto notice_rise_at = [](double time_s) {
@@ -676,8 +684,8 @@ TEST_F(DeliveryPromise, PartitionExcusesOnlyFramesThatItBlockedForAWholeTimeout)
   add_interval("partition", 1, 2, {{"sources", {"h1"}}, {"destinations", {"h0"}}});
   EXPECT_EQ(judge(drop_between(1, 2, {})), (Counts{{"unexplained_loss", 100}}));
   add_interval("partition", 4, 9, {{"sources", {"h1"}}, {"destinations", {"h0"}}});
-  EXPECT_EQ(judge(drop_between(4, 9, {})), (Counts{{"unexplained_loss", 454}}));
-  EXPECT_EQ(report_["excused_loss_by_fault"], (Json{{"partition", 46}}));
+  EXPECT_EQ(judge(drop_between(4, 9, {})), (Counts{{"unexplained_loss", 478}}));
+  EXPECT_EQ(report_["excused_loss_by_fault"], (Json{{"partition", 22}}));
 }
 
 TEST_F(DeliveryPromise, StallExcusesOnlyFramesThatTimedOutOrFoundTheQueueFull) {
@@ -714,6 +722,7 @@ TEST_F(DeliveryPromise, DelayExcusesOnlyFramesThatAnotherPathCouldOvertake) {
     };
   };
   const Counts all_lost = {{"unexplained_loss", 10}};
+  add_outage("h0", 0.1, 0.2);
   add_interval("delay", 1, 5, {{"delay_ms", 300}});
   EXPECT_EQ(judge(discard_after(300 * kMillisecond)), all_lost);
   add_interval("delay", 1, 5, {{"delay_ms", 90}, {"is_partial", true}});
@@ -721,6 +730,57 @@ TEST_F(DeliveryPromise, DelayExcusesOnlyFramesThatAnotherPathCouldOvertake) {
   add_interval("delay", 1, 5, {{"delay_ms", 300}, {"is_partial", true}});
   EXPECT_EQ(judge(discard_after(300 * kMillisecond)), Counts());
   EXPECT_EQ(judge(discard_after(kLatency)), all_lost);
+}
+
+TEST_F(DeliveryPromise, SlowPathAloneExcusesNoLoss) {
+  add_interval("delay", 1, 5, {{"delay_ms", 100}, {"is_partial", true}});
+  const Counts counts = judge([](Frame& frame) {
+    frame.wire_delay = frame.is_sent_between(1, 5) ? 101 * kMillisecond : frame.wire_delay;
+    drop_between(1, 5, {kDelivered})(frame);
+  });
+  EXPECT_EQ(counts, (Counts{{"unexplained_loss", 400}}));
+}
+
+TEST_F(DeliveryPromise, RecoveryDoesNotCountTowardATimeout) {
+  add_interval("partition", 2, 6.7);
+  EXPECT_EQ(judge(drop_between(2, 10, {})), (Counts{{"unexplained_loss", 800}}));
+}
+
+TEST_F(DeliveryPromise, UpgradeCommandDoesNotKeepFramesForALaterCrash) {
+  add_interval("upgrade", 2, 4, {{"hosts", {"h1"}}});
+  add_outage("h1", 4.05, 4.2);
+  EXPECT_EQ(judge(drop_between(2, 3.5, {kDelivered})), (Counts{{"unexplained_loss", 150}}));
+}
+
+TEST_F(DeliveryPromise, MoveTimesOutOnlyForItsOldHost) {
+  add_interval("vm_moved", 1, 2, {{"vm", "b"}, {"host", "h2"}});
+  add_interval("guest_stopped", 1.5, 2, {{"vm", "b"}});
+  const Counts all_lost = {{"unexplained_loss", 50}};
+  for (const double start_s : {2.05, 3.0, 3.9, 4.8, 5.7}) {
+    add_interval("partition", start_s, start_s + 0.01);
+  }
+  EXPECT_EQ(judge(drop_between(1.5, 2, {kDelivered})), all_lost);
+  add_outage("h0", 2.005, 6);
+  EXPECT_EQ(judge(drop_between(1.5, 2, {kDelivered})), all_lost);
+}
+
+TEST_F(DeliveryPromise, QueueIsNotFullForOtherHostsOrTenants) {
+  document_["vms"].push_back({{"name", "y"},
+                              {"network", "n1"},
+                              {"host", "h2"},
+                              {"mac", "02:00:00:00:00:09"},
+                              {"ip", "10.1.0.9"}});
+  document_["streams"].push_back(
+      {{"name", "other"}, {"source", "y"}, {"destination", "x"}, {"fps", 5000}});
+  add_interval("partition", 1, 3, {{"sources", {"h2"}}, {"drops_arp", true}});
+  add_interval("guest_stall", 0.5, 2.5, {{"vm", "x"}});
+  add_interval("guest_stall", 2, 2.5, {{"vm", "b"}});
+  const Counts counts = judge([](Frame& frame) {
+    if (frame.channel->index == 0) {
+      drop_between(2, 2.5, {kDelivered})(frame);
+    }
+  });
+  EXPECT_EQ(counts, (Counts{{"unexplained_loss", 50}}));
 }
 
 TEST_F(DeliveryPromise, RingThatStaysFullOnALiveHostIsLoss) {

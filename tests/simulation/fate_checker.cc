@@ -146,7 +146,10 @@ class FateChecker {
   /// A flow that loses frames to a dead path must leave it as soon as a waiting frame would.
   void check_dead_path(size_t id, const FrameRecord::Copy& copy) {
     const FrameRecord& frame = frames_[id];
-    const auto drop = std::ranges::find(frame.drops, kBlackHoleCause, &FrameRecord::Drop::cause);
+    const auto drop = std::ranges::find_if(frame.drops, [&](const FrameRecord::Drop& other) {
+      return other.cause == kBlackHoleCause &&
+             is_on_way(make_copy(frame, copy.vm), other.destination, other.time.count());
+    });
     if (drop == frame.drops.end() || copy.delivered_at) {
       return;
     }

@@ -62,7 +62,7 @@ Faults collect_link_faults(World& world, int source, int destination) {
   add_periods(faults, pair.is_cut, {kOutage, "excused: partition", {}, true});
   add_periods(faults, pair.control_loss_share, {kOutage, "excused: control loss", {}, true},
               [](double share) { return share > kDegradedLossShare; });
-  add_periods(faults, pair.control_loss_share, {kLossyPath, "excused: control loss"},
+  add_periods(faults, pair.control_loss_share, {kDisturbance, "excused: control loss"},
               [](double share) { return share > 0 && share <= kDegradedLossShare; });
   pair.extra_round_trip.visit_periods([&](Duration extra, Instant start, Instant end) {
     if (extra > Duration{}) {
@@ -71,7 +71,9 @@ Faults collect_link_faults(World& world, int source, int destination) {
     }
   });
   for (const PairHistory* direction : {&pair, &pairs[destination][source]}) {
-    add_periods(faults, direction->has_unbound_port, {kDeadPath, "unbound port"});
+    add_periods(
+        faults, direction->has_unbound_port,
+        {.effect = kDisturbance, .cause = "unbound port", .max_delay = rule::kUnboundPortDelay});
     add_periods(faults, direction->has_dead_route, {kDeadPath, "black hole"});
     for (const Timeline<bool>& is_blocked : direction->is_blocked) {
       add_periods(faults, is_blocked, {kDeadPath, "port filter"});

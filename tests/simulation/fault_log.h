@@ -23,7 +23,8 @@ class FaultLog final : public rule::FaultLog {
     return residences_[vm];
   }
   /// The simulation's traffic never fills a queue.
-  bool is_queue_full(uint32_t /*host*/, const rule::Interval& /*interval*/) const override {
+  bool is_queue_full(uint32_t /*host*/, uint32_t /*source_vm*/, uint32_t /*receiver_vm*/,
+                     const rule::Interval& /*interval*/) const override {
     return false;
   }
 

@@ -285,7 +285,7 @@ class PacketFault(PairFault):
         if self.packets != "control":
             records["packet_loss" if verb == "drop" else "duplication"] = {}
         if self.packets != "tenant" and verb == "drop":
-            records["control_loss"] = {}
+            records["control_loss"] = {"probability": self.probability}
         return self.build_pair_rule(
             context, f"{verb} {self.probability:.0%} of {self.packets} packets",
             {"classes": TUNNEL_CLASSES if self.packets == "all" else [self.packets],
