@@ -72,6 +72,9 @@ among 150 hosts, one at a round trip of 300 ms, fell from 120,911 to 27,199 mess
 
 ## Open
 
+- The simulation reboots a host in under a millisecond, and its guests survive. During an open move that
+  loses the runtime record: a member drops the moved VM's frames for one round trip, and the new host
+  loses what it was pulling or waits for a silent old host again.
 - The waits of a move add up. An old host that cannot drain for 4 s and then pauses stalls the VM's
   frames for up to 8 s.
 - A host whose tables still list the old host as unmanaged sends it shared broadcasts, and repeats them
@@ -79,4 +82,5 @@ among 150 hosts, one at a round trip of 300 ms, fell from 120,911 to 27,199 mess
 - The model reorders two frames after 1,012,059 walks of `--hosts 4 --vms 3 --senders 3 --moves 5
   --frames 3 --faults 5 --seed 77`. A drain times out, the destination moves too, and its old host
   reboots and forgets the fence. Both frames must stay in flight for the whole reboot.
-- The simulation does not notice when the old host grants leases to uninformed hosts. The model does.
+- The simulation does not notice when the old host grants leases to uninformed hosts. The model
+  and a unit test do.
