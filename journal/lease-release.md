@@ -9,12 +9,16 @@ crashed and returned on a build without Geneve was dark for as long.
 
 | Option | Outcome |
 |---|---|
-| Every peer | At 1,000 hosts one is always down, and would cost the full wait every time. Kept only for the 5.1 s after the record was lost, and only up to 64 peers: a fleet that starts as a whole would otherwise exchange a million requests |
+| Every peer | At 1,000 hosts one is always down, and would cost the full wait every time. Kept only for the 5.1 s after the record was lost, and only up to 16 pairs of a worker and a peer: a fleet that starts as a whole would otherwise exchange a million requests |
 | The holders, from memory | Does not survive the crash, which is the case that matters |
 | The holders, from the runtime record | Chosen. An entry holds an expiry with a second of slack, so it is written once a second |
 
 The first guess was that the time after a lost record did not matter. But the lab, like an operator
 trying the product, changes stages two seconds after the first start.
+
+The first limit was 64 peers, with requests repeated after 1 ms. At a cold start of 32 hosts with four
+workers, 556,000 requests in 3 s overflowed the lab's fabric and no lease was granted. The limit now counts
+workers, a worker has at most 32 requests outstanding, and a silent holder gets 20 ms, doubling.
 
 One race remains in that time. A peer that holds a lease from before the reboot, is absent from the
 tables when the format closes, and returns to them within 3 s without having dropped this host, is not asked.

@@ -10,9 +10,20 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// The interval doubles with each request.
-constexpr Duration kMinRetryInterval = 1ms;
-constexpr unsigned kMaxDoublingCount = 6;
+/// After a reply, the next request follows in this interval, and without one after the timeout.
+/// Both double.
+constexpr Duration kMinPollInterval = 1ms;
+constexpr Duration kMinTimeout = 20ms;
+constexpr Duration kMaxInterval = 160ms;
+/// Replies pace the requests, so that a slow underlay gets fewer of them.
+constexpr size_t kMaxOutstandingCount = 32;
+/// If the record is incomplete, any peer may be a holder. With more pairs of a worker and a peer
+/// than this they are waited out, because a fleet that starts as a whole would flood its underlay.
+constexpr size_t kMaxUnknownHolderCount = 16;
+
+Duration double_interval(Duration interval, unsigned count) {
+  return std::min(interval * (1 << std::min(count, 8U)), kMaxInterval);
+}
 
 RecordKey make_key(const LeaseHolders::Holder& holder) {
   return {RecordKind::kLeaseHolder, holder.format, holder.address, holder.worker};
@@ -73,7 +84,7 @@ void LeaseHolders::add_unknown_holders(wire::Format format,
   if (expires_at <= now) {
     return;
   }
-  const bool is_too_many = peers.size() > kMaxUnknownHolderCount;
+  const bool is_too_many = peers.size() * worker_count_ > kMaxUnknownHolderCount;
   for (const wire::Ipv4Address address : is_too_many ? std::span(&kAnonymous, 1) : peers) {
     Entry& entry = entries_[{format, address, 0}];
     entry.expires_at = std::max(entry.expires_at, expires_at);
@@ -96,6 +107,10 @@ std::vector<LeaseHolders::Request> LeaseHolders::advance_time(Time now) {
     return requests;
   }
   deadline_ = kNever;
+  size_t outstanding_count = std::ranges::count_if(entries_, [&](const auto& item) {
+    return is_closing(item.first.format) && item.second.miss_count > 0 &&
+           now < item.second.retry_at;
+  });
   for (auto position = entries_.begin(); position != entries_.end();) {
     auto& [holder, entry] = *position;
     if (now >= entry.expires_at) {
@@ -103,10 +118,9 @@ std::vector<LeaseHolders::Request> LeaseHolders::advance_time(Time now) {
       continue;
     }
     if (is_closing(holder.format) && holder.address != kAnonymous) {
-      if (now >= entry.retry_at) {
-        requests.push_back({holder, entry.cookie, entry.miss_count++});
-        entry.retry_at =
-            now + kMinRetryInterval * (1 << std::min(entry.request_count++, kMaxDoublingCount));
+      if (now >= entry.retry_at && outstanding_count++ < kMaxOutstandingCount) {
+        requests.push_back({holder, entry.cookie, entry.miss_count});
+        entry.retry_at = now + double_interval(kMinTimeout, entry.miss_count++);
       }
       deadline_ = std::min(deadline_, entry.retry_at);
     }
@@ -116,7 +130,7 @@ std::vector<LeaseHolders::Request> LeaseHolders::advance_time(Time now) {
     ++position;
   }
   // Each call visits every holder, so the replies of a millisecond share one.
-  deadline_ = std::max(deadline_, now + kMinRetryInterval);
+  deadline_ = std::max(deadline_, now + kMinPollInterval);
   return requests;
 }
 
@@ -139,8 +153,10 @@ void LeaseHolders::on_reply(wire::Ipv4Address address, const ReleaseMessage& rep
   } else if (reply.cookie.incarnation != entry.cookie.incarnation) {
     entry.cookie = reply.cookie;
     entry.retry_at = now;
+  } else {
+    entry.retry_at = now + double_interval(kMinPollInterval, entry.reply_count++);
   }
-  deadline_ = std::min(deadline_, now + kMinRetryInterval);
+  deadline_ = std::min(deadline_, now + kMinPollInterval);
 }
 
 bool LeaseHolders::is_released(wire::Format format) const {

@@ -32,9 +32,6 @@ class LeaseHolders {
   };
 
   static constexpr wire::Ipv4Address kAnonymous = 0;
-  /// If the record is incomplete, any peer may be a holder. More peers than this are not asked,
-  /// because a fleet that starts as a whole would then drain every path between its hosts.
-  static constexpr size_t kMaxUnknownHolderCount = 64;
 
   LeaseHolders(RuntimeRecord& record, uint32_t worker_index, uint32_t worker_count)
       : record_(record), worker_index_(worker_index), worker_count_(worker_count) {}
@@ -66,7 +63,7 @@ class LeaseHolders {
     bool stands_for_all_workers = false;
     wire::Cookie cookie;
     Time retry_at = kDistantPast;
-    unsigned request_count = 0;
+    unsigned reply_count = 0;
     unsigned miss_count = 0;
   };
 
