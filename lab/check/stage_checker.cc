@@ -40,7 +40,11 @@ class StageChecker {
   void check_wire() {
     for (const Channel& channel : run_.plan.channels) {
       for (const Track& track : run_.evidence.channels[channel.index].tracks) {
-        const Interval before = {-kNever, track.interval.start + kInFlightTime};
+        // A command through `overlay-lab ctl` has no record, and shows only in the next status.
+        const Nanoseconds time = track.interval.start + kInFlightTime;
+        const auto status = status_times_.lower_bound(time);
+        const bool has_status = status != status_times_.end() && *status <= time + kSettleTime;
+        const Interval before = {-kNever, has_status ? *status : time};
         if (track.format == kGeneve &&
             run_.history.get_stage_range(track.source_host, before).highest < kSwitched) {
           findings_.add_frames(kUnconfirmedStage, channel, channel.destination_vm, track.sequences,

@@ -144,6 +144,17 @@ TEST_F(StagePromise, DiskMustHoldTheConfirmedEpoch) {
   EXPECT_EQ(judge(), one_violation_);
 }
 
+TEST_F(StagePromise, UnrecordedCommandMustShowInTheNextStatus) {
+  const auto switch_at_five = [](Frame& frame) {
+    frame.format = frame.sequence == 500 ? kGeneve : kVxlan;
+  };
+  add_sample(1, "h0", "expanded", "expanded");
+  add_sample(6, "h0", "switched", "expanded");
+  EXPECT_EQ(judge(switch_at_five), Counts());
+  add_sample(5.5, "h0", "expanded", "expanded");
+  EXPECT_EQ(judge(switch_at_five), one_violation_);
+}
+
 TEST_F(StagePromise, GeneveFromAHostThatWasNeverSwitchedIsAViolation) {
   add_record("stage_command", 0.5, {{"stage", "switched"}, {"hosts", {"h1"}}});
   EXPECT_EQ(judge([](Frame& frame) { frame.format = frame.sequence == 500 ? kGeneve : kVxlan; }),
