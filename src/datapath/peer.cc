@@ -392,11 +392,9 @@ protocol::LaneSet Peer::get_flushed_lanes(Flush& flush) {
       continue;
     }
     // A stock host acknowledges nothing.
-    if (session_.is_stock()) {
-      flush.flushed_lanes |= 1U << lane;
-    } else if (!lanes_.is_lane_flushed(lane, session_, flush.sent_at)) {
+    if (!session_.is_stock() && !lanes_.is_lane_flushed(lane, session_, flush.sent_at)) {
       request_flush(wire::kAllFormats, flush.sent_at);
-    } else if (large_frames_.settle_frames(lane, flush.sent_at)) {
+    } else if (session_.is_stock() || large_frames_.settle_frames(lane, flush.sent_at)) {
       flush.flushed_lanes |= 1U << lane;
     } else {
       schedule_now();

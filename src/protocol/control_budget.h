@@ -90,9 +90,9 @@ class ControlBudget {
   int64_t frame_credit_ = 0;
   uint64_t counted_frame_count_ = 0;
   Time failed_at_ = kDistantPast;
-  /// 62 MB/s and 8 MB/s.
+  /// 62 MB/s and 2 MB/s.
   Pacer urgent_probes_{Duration(16), 256 << 10};
-  Pacer background_probes_{Duration(125), 32 << 10};
+  Pacer background_probes_{Duration(500), 16 << 10};
 };
 
 }  // namespace overlay::protocol

@@ -194,17 +194,16 @@ void LaneTable::advance_lane(size_t index, const PeerSession& session, const Lan
       (session.is_stock() || lane.get_phase() == Lane::Phase::kHolding ||
        (next_mtu.is_measured() && now - next_mtu.get_measured_at() < kLeaseDuration &&
         paths_[next].is_healthy() && !paths_[next].is_blocked()));
-  if (can_stay && !is_next_ready) {
+  const bool is_next_vetted = is_vetted(lane, next, session);
+  if (can_stay && !(is_next_ready && is_next_vetted)) {
     lane.cancel_switch();
-  } else if (is_drained(lane, session) && is_vetted(lane, next, session)) {
+  } else if (is_drained(lane, session) && is_next_vetted) {
     (get_format(next) != get_format(current) ? changes.format_change_count
                                              : changes.port_change_count) += lane.is_active(now);
     lane.join_path(next);
     is_recorded_ = false;
   } else if (!can_stay) {
     lane.start_leaving();
-  } else if (is_drained(lane, session)) {
-    lane.cancel_switch();
   } else if (lane.advance_switch(path, demand.may_hold, now)) {
     marking_lanes_ |= 1U << index;
   }

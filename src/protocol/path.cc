@@ -22,6 +22,11 @@ constexpr int kMaxRetestDoublingCount = 3;
 constexpr int kMaxRefusalDoublingCount = 5;
 constexpr Duration kVerdictLifetime = 5s;
 
+/// True if nothing waits for the path's round but a report.
+bool is_background(const PathDemand& demand) {
+  return !demand.is_urgent && !demand.needs_drain && !demand.is_switching && !demand.needs_answer;
+}
+
 }  // namespace
 
 void Path::on_idle_report(Duration idle_time, Time request_time, const PeerSession& session,
@@ -48,9 +53,11 @@ Time Path::get_silence_time(const PeerSession& session, Time now) const {
 }
 
 bool Path::update_health(const PeerSession& session, Time now) {
-  // A path that no lane prefers is not tested again, so its verdict expires.
+  // A path that no lane prefers is not tested further, so its verdict expires.
+  const Duration verdict_lifetime =
+      health_ == Health::kSilent ? kMinRetestInterval : kVerdictLifetime;
   if (session.is_stock() || (!is_healthy() && !is_round_in_flight() &&
-                             now - std::max(round_sent_at_, silent_since_) > kVerdictLifetime)) {
+                             now - std::max(round_sent_at_, silent_since_) > verdict_lifetime)) {
     health_ = Health::kAnswering;
   }
   if (!session.can_fence()) {
@@ -68,7 +75,7 @@ bool Path::update_health(const PeerSession& session, Time now) {
     round_sent_at_ = kDistantPast;
     return is_suspect_;
   }
-  if (health_ == Health::kSilent && now >= silent_since_ + kPathTimeout &&
+  if (health_ == Health::kSilent && is_round_in_flight() && now >= silent_since_ + kPathTimeout &&
       session.get_answered_until() >= silent_since_ + kPathTimeout / 2 &&
       !session.is_peer_overloaded()) {
     health_ = Health::kDead;
@@ -95,8 +102,13 @@ Time Path::get_retry_time(const PathDemand& demand, const PeerSession& session, 
     return round_sent_at_ +
            kMinRetestInterval * (1 << std::min<int>(retest_count_, kMaxRetestDoublingCount));
   }
+  if (is_healthy() && !is_suspect_ && is_background(demand)) {
+    return round_sent_at_ +
+           std::max(kPathTimeout, session.get_round_trip().get_timeout(miss_count_, now));
+  }
   // The timeout follows the newest samples, since the peer may have had none at the transmission.
-  const bool is_timing_out = health_ == Health::kSilent && now < silent_since_ + kPathTimeout;
+  const bool is_timing_out = health_ == Health::kSilent && now < silent_since_ + kPathTimeout &&
+                             (is_suspect_ || !is_background(demand));
   const Duration timeout =
       session.get_round_trip().get_timeout(is_timing_out ? 0 : miss_count_, now);
   return round_sent_at_ + (demand.is_moving ? std::min(timeout, kMaxFlushRetryInterval) : timeout);
@@ -211,8 +223,8 @@ void Path::send_round(const PathDemand& demand, const PathEnvironment& environme
     payload.set_lifts_fence(true);
     set_payload(marker, payload);
   }
-  const bool needs_copies =
-      demand.is_holding || (has_probes_ && (miss_count_ != 0 || mtu_.is_searching()));
+  const bool needs_copies = demand.is_holding || (has_probes_ && !is_background(demand) &&
+                                                  (miss_count_ != 0 || mtu_.is_searching()));
   for (int copy = 0; copy < (needs_copies ? kMarkerCopyCount : 1); ++copy) {
     environment.sink.send_request(marker);
     marker.reply_lane = (marker.reply_lane + (has_probes_ ? 0 : 1)) % wire::kLaneCount;
@@ -238,6 +250,9 @@ Path::RoundResult Path::on_marker_reply(const wire::ControlMessage& reply, bool 
     advance_time(marked_until_, request_time);
   }
   if (request_time < round_time_) {
+    if (health_ == Health::kSilent && !is_round_in_flight() && now - request_time < kPathTimeout) {
+      health_ = Health::kAnswering;
+    }
     return RoundResult::kNone;
   }
   if (reply.probe_size != 0) {

@@ -202,7 +202,7 @@ TEST_F(Paths, ALargeFrameTakesAFullSizePathWhereOneExists) {
     return datagram.source_port % kLaneCount == 5 || datagram.payload.size() <= 1400;
   };
   send_flows(100ms, 100us);
-  send_flows(200ms, 200us, 1486);
+  send_flows(400ms, 200us, 1486);
   EXPECT_THAT(list_used_ports(fleet.now() - 50ms), ElementsAre(wire::kFirstLanePort + 5));
   EXPECT_THAT(list_bad_ports(schema::BadPath::CAUSE_NARROW), SizeIs(kLaneCount - 1));
   forward_link.filter = nullptr;
