@@ -108,7 +108,7 @@ Running it against the new lanes and moves showed errors in the other direction:
 - An old host that answered slowly left the way after 6 s, while its move went on.
 - The room for scheduling had six waits whatever the number of round trips. `demo.toml` failed once on a
   machine whose threads waited 45 to 80% of the time, by 232 ms, during MTU searches at a fleet-wide
-  switch. The room is now tripled beside a small MTU, as the round trips are. That the searches caused
+  switch. The room is now tripled beside a small MTU, as the round trips are, for 3 s after a change. That the searches caused
   that delay is inferred, and was not traced.
 
 Tighter recovery times were tried on 2,000 seeds at 8e5f9fb, where 10 failed with 1 s:
@@ -120,3 +120,7 @@ Tighter recovery times were tried on 2,000 seeds at 8e5f9fb, where 10 failed wit
 | 250 ms beside a dead path | 10 | 854 frames of `endurance.toml` are late, against 5 |
 
 So the product's recovery is measured at up to about 1 s, and the goals of 50 and 200 ms are not enforced.
+
+Once recovery no longer counted toward a timeout, 8 of 10,000 seeds lost held frames after outages of only
+4.2 to 4.8 s: the 5 s hold ran out while the pair was still recovering. The product now holds frames for
+6 s, and none of 10,000 seeds loses one.

@@ -28,6 +28,17 @@ Interval intersect(const Interval& first, const Interval& second) {
   return {std::max(first.start, second.start), std::min(first.end, second.end)};
 }
 
+/// True just after the changes that make hosts measure their paths.
+bool may_search_mtu(const Run& run, const Interval& send_time) {
+  const Interval recent = send_time.widen(kMaxMtuSearchTime, 0);
+  return recent.start <= run.evidence.origin ||
+         std::ranges::any_of(run.history.mtu_changes,
+                             [&](const Interval& change) { return change.overlaps(recent); }) ||
+         std::ranges::any_of(run.history.stage_commands, [&](const StageCommand& command) {
+           return recent.overlaps({command.time, command.time});
+         });
+}
+
 }  // namespace
 
 FaultLog::FaultLog(const Run& run)
@@ -66,7 +77,8 @@ void FaultLog::list_host_faults(uint32_t host, const Interval& interval,
                       .cause = "upgrade",
                       .interval = upgrade,
                       .max_delay = run_.history.may_be_stock(host, upgrade) ? kMaxAdoptionDelay
-                                                                            : kMaxHandoverDelay});
+                                                                            : kMaxHandoverDelay,
+                      .recovery_time = kQueueRecoveryTime});
   }
   filter.add_fault({kCrash, "eviction", {history.eviction_time, kNever}, true});
 }
@@ -259,7 +271,8 @@ rule::Copy FaultLog::make_copy(const Channel& channel, uint32_t receiver, const 
       return run_.evidence.path_spans.contains(std::pair(source, destination));
     });
   });
-  copy.scheduling_delay = scheduling_room_.get_room(hosts, transit, has_small_mtu);
+  copy.scheduling_delay =
+      scheduling_room_.get_room(hosts, transit, has_small_mtu && may_search_mtu(run_, send_time));
   return copy;
 }
 

@@ -43,8 +43,11 @@ class StageChecker {
         // A command through `overlay-lab ctl` has no record, and shows only in the next status.
         const Nanoseconds time = track.interval.start + kInFlightTime;
         const auto status = status_times_.lower_bound(time);
-        const bool has_status = status != status_times_.end() && *status <= time + kSettleTime;
-        const Interval before = {-kNever, has_status ? *status : time};
+        const bool is_unrecorded =
+            status != status_times_.end() && *status <= time + kSettleTime &&
+            std::ranges::none_of(run_.history.stage_commands,
+                                 [&](const StageCommand& command) { return command.time > time; });
+        const Interval before = {-kNever, is_unrecorded ? *status : time};
         if (track.format == kGeneve &&
             run_.history.get_stage_range(track.source_host, before).highest < kSwitched) {
           findings_.add_frames(kUnconfirmedStage, channel, channel.destination_vm, track.sequences,

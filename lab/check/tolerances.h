@@ -23,7 +23,7 @@ inline constexpr Nanoseconds kSettleTime = 2 * kSecond;
 /// A host retries its controller connection within this time.
 inline constexpr Nanoseconds kRejoinTime = 5 * kSecond;
 /// The product holds a frame for a peer or a guest at most this long.
-inline constexpr Nanoseconds kMaxHoldTime = 5 * kSecond;
+inline constexpr Nanoseconds kMaxHoldTime = 6 * kSecond;
 /// A queue for frames that wait holds at least this many frames or this many bytes.
 inline constexpr double kMinQueueFrameCount = 8000;
 inline constexpr double kMinQueueSize = 8 << 20;
@@ -32,6 +32,8 @@ inline constexpr Nanoseconds kMaxHandoverDelay = 250 * kMillisecond;
 inline constexpr Nanoseconds kMaxAdoptionDelay = 3 * kSecond;
 /// The loss of more control packets than this can block a pair for as long as it lasts.
 inline constexpr double kMaxLightLossShare = 0.1;
+/// MTU searches follow the start of traffic, an MTU change or a stage command within this time.
+inline constexpr Nanoseconds kMaxMtuSearchTime = 3 * kSecond;
 /// A run in which a frame needs more room for scheduling says nothing about P7, and is void.
 inline constexpr Nanoseconds kMaxSchedulingRoom = kSecond;
 /// A one-way delay up to this must not make a frame time out.

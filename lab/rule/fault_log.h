@@ -41,6 +41,8 @@ struct Fault {
   bool can_time_out = false;
   Nanoseconds round_trip = 0;
   Nanoseconds max_delay = kRecoveryTime;
+  /// How long after its end the fault can still delay a frame.
+  Nanoseconds recovery_time = kRecoveryTime;
 };
 
 using FaultList = absl::InlinedVector<Fault, 8>;

@@ -21,7 +21,7 @@ bool has_host(const HostList& hosts, uint32_t host) {
 Interval get_affected_time(const Fault& fault) {
   return fault.interval.widen(0, fault.effect == Effect::kInterruption
                                      ? kQueueRecoveryTime
-                                     : fault.max_delay + kRoundTripCount * fault.round_trip);
+                                     : fault.recovery_time + kRoundTripCount * fault.round_trip);
 }
 
 /// The hosts that have the VM at some time in `interval`, without those that it has left.
@@ -217,11 +217,12 @@ Nanoseconds find_due_time(FaultList faults, const Copy& copy, Nanoseconds start,
       continue;
     }
     if (fault.effect <= Effect::kDisturbance) {
-      const Nanoseconds recovery_time = fault.effect == Effect::kDeadPath && copy.has_working_path
-                                            ? kReplyRetryTime
-                                            : fault.max_delay;
+      const Nanoseconds max_delay = fault.effect == Effect::kDeadPath && copy.has_working_path
+                                        ? kReplyRetryTime
+                                        : fault.max_delay;
       const Nanoseconds end =
-          is_blocking(fault) ? affected.end : std::max(affected.start, start) + recovery_time;
+          is_blocking(fault) ? affected.end
+                             : std::min(affected.end, std::max(affected.start, start) + max_delay);
       blocked_time += std::max(end, blocked_until) - std::max(affected.start, blocked_until);
       blocked_until = std::max(end, blocked_until);
     }
@@ -290,8 +291,13 @@ bool was_fenced_for_good(const FaultLog& log, const Copy& copy, const Location& 
   const Interval& transit = location.overtaking.value().interval;
   const Interval repair = transit.widen(kRepeatHistory, kRecoveryTime);
   const auto is_hindrance = [&](const Fault& fault) {
-    return fault.interval.overlaps(repair) &&
-           (fault.effect <= Effect::kDisturbance || fault.round_trip >= kRecoveryTime);
+    if (fault.effect == Effect::kLatency) {
+      // A sender leaves so slow a path once it has noticed it.
+      return fault.round_trip >= kRecoveryTime && fault.interval.overlaps(repair) &&
+             transit.start <= fault.interval.start + kRecoveryTime + fault.round_trip;
+    }
+    return fault.interval.overlaps(repair) && fault.effect <= Effect::kDisturbance &&
+           fault.max_delay > kUnboundPortDelay;
   };
   return transit.end - transit.start >= kPathTimeout &&
          std::ranges::any_of(Way(log, copy, repair).list_network_faults(), is_hindrance);

@@ -31,7 +31,7 @@ inline constexpr size_t kMinPathMtu = 1200;
 /// The least allowance of a too-big signal for a frame that a path dropped.
 inline constexpr Nanoseconds kMaxSignalDelay = 2 * kSecond;
 
-/// The shortest timeouts: of a held frame (5 s less clock drift), a silent host of a move, and a
+/// The shortest timeouts: of the outage of a held frame, a silent host of a move, and a
 /// silent path.
 inline constexpr Nanoseconds kHoldTimeout = 4900 * kMillisecond;
 inline constexpr Nanoseconds kMoveTimeout = 3400 * kMillisecond;

@@ -13,7 +13,8 @@
 namespace overlay::datapath {
 
 /// No frame waits longer than this. It covers a round trip at the maximum packet lifetime.
-inline constexpr protocol::Duration kMaxHoldTime = std::chrono::seconds(5);
+/// A frame survives an outage of 5 s, and the second in which its pair then recovers.
+inline constexpr protocol::Duration kMaxHoldTime = std::chrono::seconds(6);
 
 class HoldQueue;
 struct HoldShare;

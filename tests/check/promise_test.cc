@@ -741,6 +741,24 @@ TEST_F(DeliveryPromise, SlowPathAloneExcusesNoLoss) {
   EXPECT_EQ(counts, (Counts{{"unexplained_loss", 400}}));
 }
 
+TEST_F(DeliveryPromise, VerySlowPathExcusesLossOnlyUntilItMustBeLeft) {
+  add_outage("h1", -20, -19, "overlayd-vxlan");
+  add_interval("delay", 1, 9, {{"delay_ms", 500}, {"is_partial", true}});
+  const Counts counts = judge([](Frame& frame) {
+    frame.wire_delay = frame.is_sent_between(1, 9) ? 501 * kMillisecond : frame.wire_delay;
+    drop_between(1, 9, {kDelivered})(frame);
+  });
+  EXPECT_EQ(counts, (Counts{{"unexplained_loss", 600}}));
+}
+
+TEST_F(DeliveryPromise, ShortAdoptionDoesNotKeepFramesForALaterCrash) {
+  add_outage("h1", -20, -19, "stock");
+  add_interval("upgrade", 2, 2.1, {{"hosts", {"h1"}}});
+  add_record("host_live", 2.1, {{"host", "h1"}, {"build", "overlayd"}});
+  add_outage("h1", 5, 5.1);
+  EXPECT_EQ(judge(drop_between(2.1, 4.5, {kDelivered})), (Counts{{"unexplained_loss", 240}}));
+}
+
 TEST_F(DeliveryPromise, RecoveryDoesNotCountTowardATimeout) {
   add_interval("partition", 2, 6.7);
   EXPECT_EQ(judge(drop_between(2, 10, {})), (Counts{{"unexplained_loss", 800}}));

@@ -155,6 +155,14 @@ TEST_F(StagePromise, UnrecordedCommandMustShowInTheNextStatus) {
   EXPECT_EQ(judge(switch_at_five), one_violation_);
 }
 
+TEST_F(StagePromise, GeneveBeforeARecordedCommandIsAViolation) {
+  add_sample(1, "h0", "expanded", "expanded");
+  add_record("stage_command", 5.5, {{"stage", "switched"}});
+  add_sample(6, "h0", "switched", "expanded");
+  EXPECT_EQ(judge([](Frame& frame) { frame.format = frame.sequence == 500 ? kGeneve : kVxlan; }),
+            one_violation_);
+}
+
 TEST_F(StagePromise, GeneveFromAHostThatWasNeverSwitchedIsAViolation) {
   add_record("stage_command", 0.5, {{"stage", "switched"}, {"hosts", {"h1"}}});
   EXPECT_EQ(judge([](Frame& frame) { frame.format = frame.sequence == 500 ? kGeneve : kVxlan; }),

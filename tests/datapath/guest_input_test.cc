@@ -56,7 +56,7 @@ TEST_F(GuestInput, EachVmHasItsOwnFramesBytesAndDrops) {
   fleet.advance(10ms);
   receiver.is_stalled = true;
   send_frame(300);
-  fleet.advance(6s);
+  fleet.advance(7s);
   EXPECT_THAT(get_counters(sender), ElementsAre(4, 650 + 4 * 14, 1, 0, 0, 0, 0));
   EXPECT_THAT(get_counters(receiver), ElementsAre(0, 0, 0, 0, 2, 300 + 2 * 14, 1));
 }

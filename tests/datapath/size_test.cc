@@ -219,7 +219,7 @@ TEST_F(Size, SignalsComeWithinTwoSecondsWhileTwoInFiveControlMessagesAreLost) {
 TEST_F(Size, AReplyThatExpiresBeforeAStalledGuestBecomesAnEvent) {
   sender.is_stalled = true;
   send_frame(1500);
-  fleet.advance(4s);
+  fleet.advance(5s);
   EXPECT_THAT(fleet.get_host(0).too_big_events, IsEmpty());
   fleet.advance(2s);
   ASSERT_THAT(fleet.get_host(0).too_big_events, SizeIs(1));
