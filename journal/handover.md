@@ -124,3 +124,7 @@ gives it only 2 s.
 
 With real-time priority, the median microseconds of a pause at 35 ports were: stop 410, export 460,
 send 330, wake and parse 330, import 650, report ready 120, start 410.
+
+Below saturation the gain is only in the pause. `bench/lifecycle`, 12 hosts, four at once on 4 cores of a loaded
+machine, three alternating rounds: the longest pause fell from 10.1 to 2.5 ms, but a run's longest extra delay was
+20 to 27 ms with 0.2.0 and 27 to 35 ms afterwards. One at a time on all cores, it was 10 to 25 ms and 7 to 9 ms.

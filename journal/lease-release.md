@@ -43,3 +43,16 @@ The old wait had a second job that was easy to miss: it let the previous process
 leave the underlay before VXLAN frames followed. The gate now drains those too. Draining toward every
 peer that a lane was ever recorded for would again wait for hosts that are long dead, so the record also
 holds the leases that this host obtained.
+
+## Figures
+
+`bench/lifecycle --previous-release`, three alternating rounds, 12 hosts, on a machine at a load average of
+40 to 90, before the requests were paced. Medians in milliseconds; 1,000 hosts were not measured.
+
+| Event | 0.2.0 | With the release |
+|---|---|---|
+| Start of `overlayd-vxlan` after a crash | 5,136 | 64, of which the gate is about 11 |
+| Rollback to `legacy` | 5,509 | 330 |
+| `contracted`, commanded 3 s after the switch | 2,242 | 515 |
+| Restart | 69 | 56 |
+| Restart with hung controllers | 542 | 64 |
