@@ -23,3 +23,19 @@ An answer is proof and silence is not, so results now accumulate: a path passes 
 and its MTU is the best seen. Rounds repeat until one improves nothing. Overload shrinks with the set of
 suspects, while a real filter costs one repeat, as before. A fixed three rounds was the alternative: it
 is slower for a real filter and no safer under load.
+
+## Pacing within a host
+
+The lab's P7 check showed that a preflight delayed tenant frames by hundreds of milliseconds: each host
+started all 32 paths to all of its peers at once, and the late replies caused retransmissions. The
+table has the longest frame delay in `scenarios/preflight.toml` (8 hosts, seeds 1 to 3, alternating with
+the first row), and one run of 20 hosts with Geneve filtered toward 4. The machine's load average was 30 to 55.
+
+| Version | Longest delay | Preflight with the filter | Its longest delay |
+|---|---|---|---|
+| All peers at once | 94 to 400 ms, in 6 runs | 6.3 s | 895 ms |
+| The controller commands one peer at a time | 25 to 86 ms | 103 s | 102 ms |
+| The host starts one peer every 50 ms, and each host begins at another peer (chosen) | 7 to 15 ms | 7.4 s | 16 ms |
+
+With the controller's pacing every batch waits 2 s for its silent pair. The two parts of the last row
+were not measured separately.

@@ -34,17 +34,15 @@ struct Participants {
 using Probes = std::map<std::string, std::map<uint32_t, schema::ProbeSummary>>;
 
 /// Spreads the sample evenly over the peers, from an offset that depends on the host. So in a
-/// network that spans the fleet every host is probed about equally often.
+/// network that spans the fleet every host is probed about equally often, and by few at a time.
 std::vector<uint32_t> sample_peers(std::vector<uint32_t> peers, uint32_t own_address,
                                    size_t max_count) {
-  if (max_count == 0 || peers.size() <= max_count) {
-    return peers;
-  }
+  const size_t count = max_count == 0 ? peers.size() : std::min(max_count, peers.size());
   std::ranges::sort(peers);
   const size_t offset = std::ranges::lower_bound(peers, own_address) - peers.begin();
-  std::vector<uint32_t> sample(max_count);
-  for (size_t index = 0; index < max_count; ++index) {
-    sample[index] = peers[(offset + index * peers.size() / max_count) % peers.size()];
+  std::vector<uint32_t> sample(count);
+  for (size_t index = 0; index < count; ++index) {
+    sample[index] = peers[(offset + index * peers.size() / count) % peers.size()];
   }
   return sample;
 }

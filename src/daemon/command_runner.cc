@@ -78,22 +78,31 @@ void CommandRunner::advance_checks() {
 }
 
 void CommandRunner::start_probe(const schema::Command& command) {
-  const uint32_t requested_count = command.probe().lane_count();
-  const uint32_t lane_count = requested_count == 0
-                                  ? wire::kLaneCount
-                                  : std::min<uint32_t>(requested_count, wire::kLaneCount);
-  // One peer for each task, so that forwarding continues between them.
-  for (const wire::Ipv4Address peer : command.probe().peer_addresses()) {
-    host_.data_plane->run_on_workers(
-        [&](Worker& worker) { worker.get_engine().start_probe(peer, lane_count); });
-  }
-  probes_.push_back({command, get_monotonic_time() + kProbeTimeout});
+  start_next_peers(probes_.emplace_back(Probe{command, get_monotonic_time() + kProbeTimeout}));
   timer_.start(kProbeCheckInterval);
 }
 
+// Tenant frames wait behind probes, so each interval starts only as many lanes as one peer has.
+bool CommandRunner::start_next_peers(Probe& probe) {
+  const schema::ProbeCommand& command = probe.command.probe();
+  const uint32_t lane_count = command.lane_count() == 0
+                                  ? wire::kLaneCount
+                                  : std::min<uint32_t>(command.lane_count(), wire::kLaneCount);
+  const int first_index = probe.started_peer_count;
+  probe.started_peer_count = std::min(first_index + static_cast<int>(wire::kLaneCount / lane_count),
+                                      command.peer_addresses_size());
+  for (int index = first_index; index < probe.started_peer_count; ++index) {
+    host_.data_plane->run_on_workers([&](Worker& worker) {
+      worker.get_engine().start_probe(command.peer_addresses(index), lane_count);
+    });
+  }
+  return probe.started_peer_count > first_index;
+}
+
 void CommandRunner::finish_probes() {
-  std::erase_if(probes_, [this](const Probe& probe) {
-    if (get_monotonic_time() < probe.deadline && is_probing(probe.command.probe())) {
+  std::erase_if(probes_, [this](Probe& probe) {
+    if (get_monotonic_time() < probe.deadline &&
+        (start_next_peers(probe) || is_probing(probe.command.probe()))) {
       return false;
     }
     on_result_(describe_peers(probe.command));

@@ -27,6 +27,7 @@ class CommandRunner {
   struct Probe {
     schema::Command command;
     protocol::Time deadline;
+    int started_peer_count = 0;
   };
 
   struct Check {
@@ -38,6 +39,8 @@ class CommandRunner {
   void start_check(const schema::Command& command);
   void advance_checks();
   void start_probe(const schema::Command& command);
+  /// Returns false if every peer had already been started.
+  bool start_next_peers(Probe& probe);
   void finish_probes();
   bool is_probing(const schema::ProbeCommand& probe) const;
   schema::CommandResult describe_peers(const schema::Command& command) const;
