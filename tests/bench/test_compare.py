@@ -20,6 +20,8 @@ def run_compare(*arguments):
 @pytest.mark.parametrize("selection, case, peer", [
     (["--quick"], "vhost-64", "OVS-DPDK"),
     (["--case", "roofline-1400"], "roofline-1400", "copy limit"),
+    (["--case", "udp-1-peer"], "udp-1-peer", "kernel VXLAN"),
+    (["--case", "tcp-stream"], "tcp-stream", "kernel VXLAN"),
     (["--case", "adopted-64"], "adopted-64", "kernel VXLAN"),
     (["--case", "adopted-ping"], "adopted-ping", "kernel VXLAN"),
     (["--case", "vhost-tcp"], "vhost-tcp", "kernel VXLAN")])
