@@ -1,0 +1,68 @@
+# Independent review of the checkers and of changed tests
+
+The question was whether `lab/rule`, `lab/check` and the simulation's checkers are at least as strict as
+those of 0.2.0 (commit 4fbdbdc), and whether they follow the one rule. The reviewer wrote none of them.
+
+## Method
+
+Both versions were read side by side. Each suspicion became an input for `SimulatedRun` in `tests/check`:
+a fault log, and a stream of 100 frames/s with chosen losses or delays. The same source was compiled
+against 4fbdbdc and against e311fb1. The simulation shares the rule, so its own adapters were only read.
+
+## Findings at e311fb1
+
+The old checker failed these, and the new one excused them:
+
+| | Input | Excused | Cause |
+|---|---|---|---|
+| 1 | A path's MTU falls and no signal comes, while the *receiving* guest stalls for 3.5 s | 40 signals | The receiver counted as a reader of the signal |
+| 2 | The same with a 2 s pause of the receiving host | 40 signals | The allowance and the recovery time counted toward the 4.9 s timeout |
+| 3 | Frames vanish in a move's old host, beside five 10 ms partitions of two other hosts, 0.9 s apart | 50 frames | Gaps under 1 s counted as outage, and any fault of the way counted |
+| 4 | Frames cross, the sender crashes, and the receiver moves 3 s later | 2 frames | The same |
+| 5 | Frames vanish for 1.5 s of a 2 s handover command, and the host then crashes | 150 frames | The whole command stopped the clock |
+| 6 | Some paths are delayed by 100 ms, and every frame vanishes for 4 s | 400 frames | Nothing had to overtake them, and the path could stay in use |
+
+These passed although the rule does not excuse them. The old checker had no P7:
+
+| | Input | Cause |
+|---|---|---|
+| 7 | Every frame takes 1 s between hosts of different builds, with no fault | Such a pair had a dead path for the whole run |
+| 8 | 50 frames vanish in a guest's 0.5 s stall, while another host is isolated | Any fault that dropped ARP filled every host's queue |
+| 9 | The same, while another tenant's guest stalls under 5,000 frames/s | A host had one queue for all tenants |
+| 10 | Frames wait 9 s while any share of control packets is lost | The lab took every control loss for an outage |
+| 11 | Frames take 2 s after one thread of the machine waited 1 s | The room for scheduling had no limit |
+
+Order, duplication and misdelivery have no excuse left, where the old simulation had two for stale
+tables. No counter or move state of the product excuses a frame. The simulation still *fails* a seed on
+four drop counters.
+
+The room for scheduling cannot hide a long stall of a steady stream: in input 11, the 175 frames sent
+over 100 ms after the wait were late. It does hide a stall of up to six times the longest wait, and a
+wait that the product's own threads cause counts too. On a machine at load average 50 the room was up
+to 300 ms, so a pass there says little about P7's 10 ms. The simulation's verdict is exact.
+
+Wrong guesses: that a sender's crash during a move would excuse frames in the old host (they were
+already due), and that a slow adoption would turn a 10 ms partition into a timeout for more frames than
+before (23, against 27).
+
+## Changed tests
+
+No scenario of 0.2.0 was changed. `git diff 4fbdbdc -- tests` was read for every modified or deleted test,
+except the bodies of the replaced move tests.
+
+| Change | Judgment |
+|---|---|
+| The new GRO test of adoption dropped its check of zero reordered segments | Restored. veth queues a packet on the sending CPU, so the test's own links were not FIFO. With RPS to one CPU on them, 48 runs of two 20 MB transfers had none. Without RPS, 2 of 20 transfers had some. Between two stock hosts, 3 of 16 transfers had one segment out of order even with RPS, for no established cause |
+| `bench/compare`'s test no longer ran `udp-1-peer` and `tcp-stream` | Restored |
+| A flow of 50 frames/s may cost 1,002 control packets in 20 s, where the limit was 82 | Looser, and the price of leaving a dead path within 200 ms |
+| A path's measured MTU may survive one lost round | Looser, and intended |
+| The simulation's size checker accepts a refusal for any source port in use | Looser, because lanes change ports. A refusal beside a wider path now fails |
+| No safeguard test makes "P1 late resumption" fire | That check is no longer shown to be able to fail |
+| The lab's control loss excuses 3 more frames before a crash | Looser by the scheduling room |
+| The others | As strict, stricter, or they follow a deleted mechanism |
+
+## Found by following the README
+
+`rollout plan` delayed tenant frames by up to 590 ms on 8 hosts (0.2.0: 400 ms). The same run had 13 ms
+with `status` in its place, and 28 ms with `--lanes 1`, all on a loaded machine. No scenario had run a
+preflight under P7. [preflight.md](preflight.md#pacing-within-a-host) has the fix.
