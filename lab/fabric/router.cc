@@ -3,6 +3,8 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "wire/flow_hash.h"
+
 namespace overlay::fabric {
 namespace {
 
@@ -94,8 +96,9 @@ void Router::forward_packet(RoutedPacket& packet, int64_t now_ns) {
     packet.path_index = select_path(packet);
     path = config_.paths[packet.path_index];
   }
-  if (packet.packet_class == PacketClass::kTenant) {
-    const size_t lane = packet.source_port % pair.lanes[0].size();
+  if (packet.packet_class == PacketClass::kTenant &&
+      packet.inner_frame.size() >= wire::kEthernetHeaderSize) {
+    const size_t lane = wire::classify_flow(packet.inner_frame).hash % pair.lanes[0].size();
     for (const wire::Format format : wire::kFormats) {
       packet.is_format_switch |= format != packet.format && pair.lanes[format][lane];
       pair.lanes[format][lane] = format == packet.format;

@@ -34,7 +34,8 @@ class Router {
  private:
   /// One direction between two endpoints.
   struct Pair {
-    /// Source ports, modulo the set's size, whose last tenant packet had each format.
+    /// Flow hashes, modulo the set's size, whose last tenant packet had each format. A source port
+    /// does not identify a lane, which may change both at once.
     std::array<std::bitset<wire::kLaneCount * wire::kMaxWorkerCount>, wire::kFormatCount> lanes;
     /// The due time of the last packet in each queue: see get_queue_index(). No packet is due
     /// before its predecessor, which keeps a path FIFO when its delay falls.

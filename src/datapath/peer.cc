@@ -19,6 +19,7 @@ using wire::MessageType;
 constexpr uint16_t kHeartbeatFrameCount = 256;
 /// With two marker timeouts and protocol::kPathTimeout, a dead path is left within 200 ms.
 constexpr Duration kPathCheckInterval = 40ms;
+constexpr Duration kMaxPathCheckDelay = 6 * kPathCheckInterval;
 /// Preflight gives up a path whose round has been unanswered for this long.
 constexpr Duration kProbeTimeout = 2s;
 
@@ -113,7 +114,9 @@ void Peer::run_path_check() {
       context_.now - last_sent > protocol::kMaxPacketLifetime) {
     return;
   }
-  if (context_.budget.allows_check(context_.sum_format_counters(kSentVxlan), context_.now) &&
+  // No lease renewal follows the last frame of a burst, so its check cannot wait for the budget.
+  if ((context_.now - last_sent >= kMaxPathCheckDelay ||
+       context_.budget.allows_check(context_.sum_format_counters(kSentVxlan), context_.now)) &&
       session_.request_heartbeat(format, context_.now)) {
     schedule_now();
   } else {

@@ -105,9 +105,10 @@ class alignas(64) Peer final : private protocol::RequestSink {
     const protocol::PathId path = protocol::make_path_id(packet.format, port_offset);
     protocol::InboundWorker& worker =
         inbound_.get_worker(port_offset / wire::kLaneCount, context_.now);
-    // An unmanaged host's peers use no lease, so they neither learn of fences nor lift them.
-    if (inbound_.may_have_fences() && !context_.is_unmanaged &&
-        protocol::has_path(worker.paths.get_fenced_paths(), path)) {
+    // An unmanaged host's peers use no lease and never lift a fence, so there it expires.
+    if (inbound_.may_have_fences() && protocol::has_path(worker.paths.get_fenced_paths(), path) &&
+        (!context_.is_unmanaged ||
+         context_.now < worker.paths.get_fenced_at() + protocol::kFenceDuration)) {
       return false;
     }
     worker.paths.on_frame(path,

@@ -56,7 +56,8 @@ class RouterTest : public ::testing::Test, private RouterOutput {
 
   std::vector<Delivery> send_tenant(wire::Format format = wire::kVxlan, uint16_t lane = 0,
                                     size_t ip_size = 200, EndpointIndex source = kEndpointA) {
-    return send_udp(PacketBuilder(ip_size - kOuterSize).add_bytes({0, 0, 0, 0, 0, 0, 7, 0}),
+    return send_udp(PacketBuilder(ip_size - kOuterSize - 1)
+                        .add_bytes({0, 0, 0, 0, 0, 0, 7, 0, static_cast<uint8_t>(lane)}),
                     wire::kFirstLanePort + lane, wire::kFormatInfo[format].udp_port, source);
   }
 
