@@ -30,7 +30,9 @@ did not finish in 60 s: two pairs fell back under the load, and each failure sta
 
 The gate needs to know only that the port is open. Each host now sends one marker to each peer, all hosts
 at once, and returns the silent addresses. A marker was chosen over a lease request because a grant is
-written to the runtime record at both ends. A repeat within a minute tests only what has not passed.
+written to the runtime record at both ends. A repeat within a minute tests only what has not passed. In
+`thousand-local.toml`, with all 1,000 hosts on 32 cores, `legacy` to `contracted` took 9.7 s in one run. The
+check's own share was not timed.
 
 ## Naming the cause
 

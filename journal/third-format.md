@@ -16,12 +16,17 @@ control messages, path masks, the runtime record and the handover state.
 
 Only the third was built. What remains to translate is the stage: `finalized` in one generation and `legacy`
 in the next are the same state, so an assignment carries its generation and is converted where it is read.
-The retired slot means different things to the two generations, which is harmless because a format is used
-only under a lease that was requested through its own port.
+The retired slot means different things to the two generations, so control messages carry the generation
+too, and a receiver masks that slot.
 
 ## What the test found
 
 The first run stalled at `switched` with no frame lost and none in the new format. The UDP uplink had
 inherited the socket in slot 0, which was still bound to port 4789. It now checks the port.
+
+At first control messages had no generation, on the reasoning that a format is used only under a lease
+requested through its own port. That was safe, but a host asked its older peer in slot 0, took the silence for
+a filter, and the rollout paused on a false fallback. Forgetting the silence when the format was newly offered
+still failed one run in three.
 
 The test does not cover the AF_XDP and vhost-user uplinks, adopted ports or VM moves across generations.

@@ -57,7 +57,8 @@ ProbePlan plan_all_pairs(const FleetState& state, const std::set<std::string>& h
     }
     // Each host starts elsewhere, so that no host is tested by all at once.
     std::ranges::sort(addresses);
-    std::ranges::rotate(addresses, std::ranges::lower_bound(addresses, own_address));
+    std::rotate(addresses.begin(), std::ranges::lower_bound(addresses, own_address),
+                addresses.end());
     plan[name] = std::move(addresses);
   }
   return plan;

@@ -223,6 +223,9 @@ grpc::Status OperatorService::RunPreflight(grpc::ServerContext* context,
                                            api::PreflightReport* response) {
   return serve_call(*context, [&](const std::string&) {
     replica_.synchronize();
+    if (replica_.read_state([](const FleetState& state) { return state.rollout.is_finalized; })) {
+      throw RequestError(RequestError::kRefused, "the rollout is finalized");
+    }
     *response = run_preflight(replica_, *request, [&] { return context->IsCancelled(); });
   });
 }

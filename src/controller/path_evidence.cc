@@ -129,7 +129,8 @@ void PathEvidence::add_telemetry(const HostMessages<schema::HostPeers>& peers_by
 }
 
 bool PathEvidence::contains_pair(Scope scope, Pair pair) const {
-  return (scope.is_host ? pair[scope.end] : hosts_[pair[scope.end]].rack) == scope.index;
+  return scope.is_host ? pair[scope.end] == scope.index
+                       : hosts_[pair[scope.end]].rack == scope.index;
 }
 
 // The scope with the most failing pairs, among those in which most pairs fail.
@@ -146,14 +147,18 @@ std::optional<PathEvidence::Scope> PathEvidence::select_scope(
   for (const size_t end : {kDestination, kSource}) {
     std::vector<uint64_t> host_counts(hosts_.size());
     std::vector<uint64_t> rack_counts(racks_.size());
-    std::vector<uint64_t> failing_host_counts(racks_.size());
+    std::vector<absl::flat_hash_set<size_t>> failing_hosts(racks_.size());
     for (const Pair& pair : pairs) {
       const size_t rack = hosts_[pair[end]].rack;
-      ++rack_counts[rack];
-      failing_host_counts[rack] += host_counts[pair[end]]++ == 0 ? 1 : 0;
+      ++host_counts[pair[end]];
+      // As with a rack's successes, only the pairs that cross its boundary count.
+      if (rack != hosts_[pair[1 - end]].rack) {
+        ++rack_counts[rack];
+        failing_hosts[rack].insert(pair[end]);
+      }
     }
     for (size_t index = 0; index < racks_.size(); ++index) {
-      if (!racks_[index].name.empty() && failing_host_counts[index] > 1) {
+      if (!racks_[index].name.empty() && failing_hosts[index].size() > 1) {
         consider_scope({end, false, index}, rack_counts[index], racks_[index].success_counts);
       }
     }

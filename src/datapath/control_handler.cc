@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "protocol/legacy_witness.h"
+#include "wire/message_generation.h"
 
 namespace overlay::datapath {
 namespace {
@@ -56,6 +57,7 @@ void ControlHandler::handle_packet(const InboundPacket& packet, wire::Bytes fram
   if (peer == nullptr) {
     peer = &tables_.get_or_add_peer(packet.source);
   }
+  wire::convert_format_sets(*message);
   protocol::translate_legacy_witness_reply(*message);
   const MessageRole role = get_role(message->type);
   if (config.is_starting && role != MessageRole::kReply && !is_answered_while_starting(*message) &&

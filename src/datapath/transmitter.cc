@@ -1,6 +1,7 @@
 #include "datapath/transmitter.h"
 
 #include "datapath/peer.h"
+#include "wire/message_generation.h"
 
 namespace overlay::datapath {
 
@@ -18,7 +19,7 @@ void Transmitter::add_control_message(wire::Ipv4Address destination, uint8_t lan
   const EngineConfig& config = context_.config;
   message.build_formats = context_.policy.build_formats;
   message.is_unmanaged = context_.is_unmanaged;
-  message.capabilities = wire::kLocalCapabilities;
+  message.capabilities = wire::kLocalCapabilities | wire::kGenerationBits;
   const wire::MutableBytes buffer(&control_buffers_[batch_size_ * context_.get_link_mtu()],
                                   context_.get_link_mtu());
   OutboundPacket& packet = batch_[batch_size_++];

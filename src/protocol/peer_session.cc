@@ -24,10 +24,6 @@ constexpr Duration kMinSweepTimeout = 30ms;
 /// How often an unreachable format is tried while another one works.
 constexpr Duration kRetestInterval = 1s;
 
-Format get_newest(wire::FormatSet formats) {
-  return static_cast<Format>(std::bit_width(unsigned{formats}) - 1);
-}
-
 }  // namespace
 
 void PeerSession::configure(const SendPolicy& policy, bool is_unmanaged, Time now) {
@@ -82,7 +78,9 @@ wire::FormatSet PeerSession::get_usable_formats() const {
 Format PeerSession::get_candidate() const {
   const wire::FormatSet offered = get_allowed_formats() & offered_formats_;
   const wire::FormatSet viable = offered & get_reachable_formats();
-  return get_newest(viable != 0 ? viable : offered != 0 ? offered : policy_.sent_formats);
+  return wire::select_newest_format(viable != 0    ? viable
+                                    : offered != 0 ? offered
+                                                   : policy_.sent_formats);
 }
 
 bool PeerSession::run_timers(Time now) {
@@ -286,7 +284,7 @@ Time PeerSession::send_requests(Time now, bool is_active, bool has_held_frames, 
       request_lease(candidate);
     }
     for (Format format : kFormats) {
-      if (is_unreachable(format) && format > candidate &&
+      if (is_unreachable(format) && format == wire::kNewFormat && candidate != format &&
           wire::has_format(get_allowed_formats() & offered_formats_, format)) {
         request_lease(format);
       }
@@ -352,7 +350,7 @@ wire::ControlMessage PeerSession::make_request(wire::MessageType type, Format fo
       request_time - newest_reply_ < kLeaseDuration ? reply_format_.value_or(format) : format;
   auto reply_format = static_cast<Format>((first_reply_format + miss_count) % wire::kFormatCount);
   if (!wire::has_format(policy_.build_formats, reply_format)) {
-    reply_format = get_newest(policy_.build_formats);
+    reply_format = wire::select_newest_format(policy_.build_formats);
   }
   return {.type = type,
           .format = format,
@@ -370,7 +368,7 @@ wire::ControlMessage PeerSession::make_routed_request(wire::MessageType type, Ti
   auto format =
       static_cast<Format>((target_ + attempt + (has_other_answered ? 1 : 0)) % wire::kFormatCount);
   if (!wire::has_format(policy_.build_formats, format)) {
-    format = get_newest(policy_.build_formats);
+    format = wire::select_newest_format(policy_.build_formats);
   }
   // Request and reply change formats at different rates, so that every combination is tried.
   const unsigned step = attempt / wire::kFormatCount;
@@ -521,7 +519,7 @@ bool PeerSession::has_disallowed_lease(Time now) const {
 }
 
 bool PeerSession::is_fallback() const {
-  const Format preferred = get_newest(policy_.sent_formats);
+  const Format preferred = wire::select_newest_format(policy_.sent_formats);
   return target_ != preferred && is_unreachable(preferred) &&
          wire::has_format(offered_formats_, preferred);
 }

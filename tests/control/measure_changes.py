@@ -36,7 +36,7 @@ def measure_changes(cluster, host_count, rate):
             ("small networks, as fast as 128 clients can",
              [*small, "--hosts", host_count, "--rate", 1e6]),
         ]:
-            command = cluster.make_ctl_command(*options)
+            command = cluster.make_ctl_command(*options, "--duration", 5)
             command["args"][0] = BIN_DIRECTORY / "../tests/bin/change_load"
             print(f"{host_count} hosts, {label}: {subprocess.check_output(**command)}", end="",
                   flush=True)

@@ -91,6 +91,7 @@ def test_finalize_and_its_dry_run_check_every_pair_again(cluster):
     cluster.hosts["h1"].send_telemetry()
     cluster.run_ctl("finalize", "--wait")
     assert cluster.get_status()["is_finalized"]
+    assert "is finalized" in cluster.run_ctl("rollout", "plan", status=3)
 
 
 def test_only_doubtful_pairs_are_probed_and_repeated(cluster):

@@ -44,6 +44,18 @@ def test_failures_are_traced_to_their_common_end(make_cluster):
         wait_until(lambda: get_findings(cluster.get_status()) == expected)
 
 
+def test_filter_around_half_of_a_rack_names_only_those_hosts(make_cluster):
+    cluster = make_cluster().start_fleet(8)
+    for index, host in enumerate(cluster.inventory["hosts"]):
+        host["rack"] = f"r{index // 4}"
+    cluster.run_ctl("apply", cluster.write_inventory(cluster.inventory))
+    report_peers(cluster, lambda source, destination:
+                 FALLBACK if (source > 6) != (destination > 6) else HEALTHY)
+    wait_until(lambda: get_findings(cluster.get_status()) == [
+        ("fallback", scope, [name], 6) for scope in ["to_host", "from_host"]
+        for name in ["h7", "h8"]])
+
+
 def test_pause_names_the_filtered_rack_and_not_the_canary(make_cluster):
     cluster = make_cluster().start_fleet(6)
     cluster.run_ctl(*START)
