@@ -45,6 +45,23 @@ Wrong guesses: that a sender's crash during a move would excuse frames in the ol
 already due), and that a slow adoption would turn a 10 ms partition into a timeout for more frames than
 before (23, against 27).
 
+## After the fixes
+
+The inputs were run again at 923bf60 and at 631e020. The first fix excused 240 frames lost between a 100 ms
+adoption and a crash 3 s later, and left input 6 excused between different builds. The second closed
+both. At 631e020, inputs 1 to 9 fail as they should. Input 10 still passes above 10% loss, where the
+fault counts as an outage, and a frame that needs over 1 s of room makes the run void.
+
+These remain more lenient than 0.2.0's checker or than the rule:
+
+| | Limit |
+|---|---|
+| Frames on a path that later packets overtake may be lost | Beside a second fault, or in the first 2 s of a 500 ms delay: 200 of 800 frames in that input |
+| A new host's crash excuses frames last seen in the old host | From the guest's arrival, because the transfer is not observed |
+| The room for scheduling is tripled beside a small MTU | For 3 s after a change. It was raised after `demo.toml` failed on a loaded machine |
+| Geneve from a host that no recorded command switched | Until the next status, at most 2.25 s |
+| Recovery after a fault on the frame's own way, and another build on the peer | 1 s, and 100 ms. The rule has neither |
+
 ## Changed tests
 
 No scenario of 0.2.0 was changed. `git diff 4fbdbdc -- tests` was read for every modified or deleted test,
@@ -57,6 +74,8 @@ except the bodies of the replaced move tests.
 | A flow of 50 frames/s may cost 1,002 control packets in 20 s, where the limit was 82 | Looser, and the price of leaving a dead path within 200 ms |
 | A path's measured MTU may survive one lost round | Looser, and intended |
 | The simulation's size checker accepts a refusal for any source port in use | Looser, because lanes change ports. A refusal beside a wider path now fails |
+| The test of finding a full-size path sends for 400 ms instead of 200 | Looser, because background probes are slower |
+| Tests of dead paths first send enough for the lanes to spread | As strict for a busy pair. A sparse pair has one path |
 | No safeguard test makes "P1 late resumption" fire | That check is no longer shown to be able to fail |
 | The lab's control loss excuses 3 more frames before a crash | Looser by the scheduling room |
 | The others | As strict, stricter, or they follow a deleted mechanism |
