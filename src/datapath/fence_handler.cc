@@ -1,10 +1,23 @@
 #include "datapath/fence_handler.h"
 
+#include "wire/frame_digest.h"
+
 namespace overlay::datapath {
 namespace {
 
 /// Requests beyond this are ignored, and their senders repeat them.
 constexpr size_t kMaxRequestCount = 8192;
+
+/// The kernel of an unmanaged host delivers frames that overlayd never sees. The reply must not
+/// make their sender send them again.
+void hide_last_frames(wire::ControlMessage& reply) {
+  auto status = protocol::parse_payload<paths::Status>(reply);
+  for (paths::LastFrame& frame : *status.mutable_last_frames()) {
+    frame.set_idle_us(0);
+    frame.set_fingerprint(wire::kUnknownFingerprint);
+  }
+  protocol::set_payload(reply, status);
+}
 
 }  // namespace
 
@@ -63,8 +76,12 @@ void FenceHandler::answer_requests() {
     if (peer != nullptr && request.type == protocol::kEpochFenceRequest) {
       fence_earlier_epochs(*peer, request);
     } else if (peer != nullptr) {
-      transmitter_.add_reply(
-          source, responder_.answer_path_fence(peer->get_inbound(), request, context_.now));
+      wire::ControlMessage reply =
+          responder_.answer_path_fence(peer->get_inbound(), request, context_.now);
+      if (context_.is_unmanaged) {
+        hide_last_frames(reply);
+      }
+      transmitter_.add_reply(source, reply);
     }
   }
 }

@@ -1,5 +1,7 @@
 #include "protocol/inbound_peer.h"
 
+#include "wire/frame_digest.h"
+
 namespace overlay::protocol {
 
 void InboundPeer::add_workers(size_t count, Time now) {
@@ -20,6 +22,23 @@ bool InboundPeer::fence_earlier_epochs(uint8_t worker, const paths::SenderEpoch&
   return worker < workers_.size()
              ? edit_fences(worker, now).fence_earlier_epochs(epoch, now)
              : InboundPaths(*record_, address_, worker, now).fence_earlier_epochs(epoch, now);
+}
+
+void InboundPeer::reset_paths(uint8_t worker, Time now) {
+  const auto lift_fences = [](InboundPaths& paths) {
+    if (paths.get_fenced_paths() != 0) {
+      paths.lift_fences(kAllPaths);
+    }
+  };
+  if (worker >= workers_.size()) {
+    InboundPaths recorded(*record_, address_, worker, now);
+    lift_fences(recorded);
+    return;
+  }
+  InboundPaths& paths = workers_[worker].paths;
+  lift_fences(paths);
+  visit_paths(kAllPaths,
+              [&](PathId path) { paths.on_frame(path, wire::kUnknownFingerprint, now); });
 }
 
 std::vector<std::pair<uint8_t, PathId>> InboundPeer::list_recent_workers(Time now) const {

@@ -29,7 +29,7 @@ foreach(name host-faults downgrade underlay-faults mtu forgery random-faults siz
     move-outages upgrade-faults delay-jumps restart-races random-tenants random-builds
     random-adoption mixed-faults receiver-restarts crash-after-move stale-after-move
     move-controller-outage move-paused-peer move-dead-bystander move-dead-old-host move-dead-path
-    slow-controller-link endurance)
+    slow-controller-link hand-back-after-reboot endurance)
   add_scenario_test(${name} EXTENDED)
 endforeach()
 
@@ -42,6 +42,9 @@ foreach(name adopt-previous-release mixed-releases mixed-witnesses move-previous
   add_scenario_test(${name} EXTENDED OPTIONS --previous-release ${previous_release_directory}/bin)
   set_tests_properties(scenario_${name} PROPERTIES FIXTURES_REQUIRED previous_release)
 endforeach()
+
+add_scenario_test(broadcast-storm EXTENDED OPTIONS --generators 3)
+add_scenario_test(floods EXTENDED OPTIONS --generators 4 --fabric-threads 2 --workers 2)
 
 # These options reproduced a defect.
 add_scenario_test(filters-and-moves OPTIONS --seed 415 --uplink af-xdp)
