@@ -410,11 +410,14 @@ void Worker::flush_rings() {
       const int64_t wait_ns = now_ns_ - record.get_header().due_ns;
       const bool is_expired = wait_ns > config_.ring_wait_ns;
       if (!is_expired && !(port.driver->is_running() && port.driver->send(record.get_frame()))) {
+        // Backing off while the host reads would limit its link to one ring per retry.
+        const int64_t stall_ns = std::min(wait_ns, now_ns_ - port.last_progress_ns);
         backlog_deadline_ns_ =
             std::min(backlog_deadline_ns_,
-                     now_ns_ + std::clamp(wait_ns / 8, kMinBacklogRetryNs, kMaxBacklogRetryNs));
+                     now_ns_ + std::clamp(stall_ns / 8, kMinBacklogRetryNs, kMaxBacklogRetryNs));
         break;
       }
+      port.last_progress_ns = is_expired ? port.last_progress_ns : now_ns_;
       finish_record(record, !is_expired);
     }
     port.driver->flush();

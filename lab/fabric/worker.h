@@ -60,6 +60,8 @@ class Worker : private RouterOutput {
     /// Whether the port is in polled_ports_ and in sending_ports_.
     bool is_polled = false;
     bool is_sending = false;
+    /// When the ring last took a packet from the backlog.
+    int64_t last_progress_ns = 0;
   };
   enum class EventSource : uint8_t { kWakeup, kTap, kRing, kVhostUserSocket, kLink };
 
