@@ -110,10 +110,28 @@ std::optional<HandoverSource::Refusal> HandoverSource::find_refusal(
                  true};
 }
 
+bool HandoverSource::should_wait_for_burst() {
+  constexpr protocol::Duration kMaxBurstWait = std::chrono::seconds(4);
+  const std::vector<int> results = host_.data_plane->collect_from_workers(
+      [](Worker& worker) { return int{worker.get_engine().has_queued_burst()}; });
+  if (std::ranges::count(results, 1) == 0) {
+    return false;
+  }
+  const protocol::Time now = get_monotonic_time();
+  if (now - burst_wait_start_time_ > 2 * kMaxBurstWait) {
+    burst_wait_start_time_ = now;
+  }
+  return now - burst_wait_start_time_ < kMaxBurstWait;
+}
+
 void HandoverSource::handle_prepare(const admin::PrepareRequest& request,
                                     const AdminConnection& connection) {
   if (const auto refusal = find_refusal(request)) {
     send_error(connection, refusal->reason, refusal->is_retryable);
+    return;
+  }
+  if (should_wait_for_burst()) {
+    send_error(connection, "a burst of frames is waiting to be delivered", true);
     return;
   }
   gate_.record_open_formats((config_.uplink.formats |

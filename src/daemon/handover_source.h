@@ -59,6 +59,9 @@ class HandoverSource {
   };
 
   std::optional<Refusal> find_refusal(const admin::PrepareRequest& request) const;
+  /// True while a worker has a burst queued, which would prolong the pause for every tenant. That
+  /// ends once the burst is delivered or shed, and at the latest after kMaxBurstWait.
+  bool should_wait_for_burst();
   void export_devices(Attempt& attempt, admin::Preparation& preparation,
                       DescriptorList& descriptors) const;
   void freeze();
@@ -75,6 +78,7 @@ class HandoverSource {
   StartGate& gate_;
   Callbacks callbacks_;
   std::unique_ptr<Attempt> attempt_;
+  protocol::Time burst_wait_start_time_ = protocol::kDistantPast;
   /// Processes of aborted attempts. Until they close the connection, they hold this host's sockets.
   std::list<NewProcess> aborted_processes_;
   EventLoop::Timer prepare_timer_;

@@ -236,10 +236,10 @@ void Worker::run_iteration() {
 
 size_t Worker::poll_uplink() {
   const size_t packet_count = engine_.poll_uplink();
-  if (packet_count > 0) {
+  is_uplink_backlogged_ = packet_count >= datapath::kBatchSize || uplink_->has_backlog();
+  if (packet_count > 0 || is_uplink_backlogged_) {
     uplink_source_.last_input_time = round_time_;
   }
-  is_uplink_backlogged_ = packet_count >= datapath::kBatchSize;
   return packet_count;
 }
 
@@ -255,7 +255,7 @@ size_t Worker::read_uplink() {
   }
   // A short batch may have emptied only one format's socket.
   for (size_t short_count = is_uplink_backlogged_ ? 0 : 1;
-       packet_count != 0 && short_count < wire::kFormatCount &&
+       (packet_count != 0 || is_uplink_backlogged_) && short_count < wire::kFormatCount &&
        now() - round_time_ < kMaxReadDuration;
        short_count = is_uplink_backlogged_ ? 0 : short_count + 1) {
     packet_count += poll_uplink();
@@ -295,7 +295,8 @@ size_t Worker::poll_ports() {
 // Tasks run in dispatch_events() and may stop the worker, so that call comes last.
 void Worker::wait_for_input(size_t frame_count) {
   const bool is_coalescing = coalesce_interval_ > Duration{};
-  const bool is_busy = frame_count >= datapath::kBatchSize || is_engine_backlogged_ ||
+  const bool is_busy = frame_count >= datapath::kBatchSize || is_uplink_backlogged_ ||
+                       is_engine_backlogged_ ||
                        (port_scheduler_.is_contended() && !uplink_->is_congested());
   if (is_busy || (!is_coalescing && poll_budget_.allows_polling())) {
     if (round_time_ - last_dispatch_time_ >= kDispatchInterval) {

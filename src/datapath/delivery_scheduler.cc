@@ -33,7 +33,7 @@ void DeliveryScheduler::remove_port(uint32_t vni, PortLoad& port) {
 }
 
 void DeliveryScheduler::begin_uplink_batch(size_t packet_count) {
-  is_uplink_backlogged_ = packet_count == kBatchSize;
+  is_uplink_backlogged_ = packet_count == kBatchSize || uplink_.has_backlog();
   if (!is_uplink_backlogged_) {
     direct_budget_ = kDirectBudget;
   }

@@ -104,6 +104,8 @@ class Engine {
   bool is_settling() const;
   /// True while any frame waits for a lease, a drain, a probe or a guest.
   bool has_held_frames() const;
+  /// True while so many frames wait for the worker's time that export_state() would take long.
+  bool has_queued_burst() const;
   /// True once the managed peers have acknowledged the recent frames that were sent up to `time`.
   /// Call repeatedly, with a time at which no frame was held.
   bool advance_flush(protocol::Time time);

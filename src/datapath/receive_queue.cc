@@ -27,13 +27,17 @@ ReceiveQueue::Frame ReceiveQueue::pop_frame() {
 }
 
 size_t ReceiveQueue::send_frames(size_t max_count, const Sender& sender) {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard removal_lock(removal_mutex_);
+  std::unique_lock lock(mutex_);
   std::array<wire::Bytes, kBatchSize> batch;
   const size_t frame_count = std::min({max_count, batch.size(), frames_.size()});
   for (size_t index = 0; index < frame_count; ++index) {
     batch[index] = frames_[index].bytes;
   }
+  // A send can take 100 microseconds, in which other workers must be able to read on.
+  lock.unlock();
   const size_t sent_count = frame_count == 0 ? 0 : sender(std::span(batch).first(frame_count));
+  lock.lock();
   for (size_t index = 0; index < sent_count; ++index) {
     pop_frame();
   }
@@ -44,6 +48,7 @@ size_t ReceiveQueue::send_frames(size_t max_count, const Sender& sender) {
 }
 
 ReceiveQueue::Frames ReceiveQueue::take_frames(const std::function<bool(const Frame&)>& predicate) {
+  const std::lock_guard removal_lock(removal_mutex_);
   const std::lock_guard lock(mutex_);
   Frames taken;
   while (!frames_.empty() && predicate(frames_.front())) {
@@ -59,6 +64,7 @@ ReceiveQueue::Frames ReceiveQueue::copy_frames() const {
 }
 
 void ReceiveQueue::restore_frames(Frames frames) {
+  const std::lock_guard removal_lock(removal_mutex_);
   const std::lock_guard lock(mutex_);
   Frames merged;
   for (Frame& frame : frames) {

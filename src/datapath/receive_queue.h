@@ -58,6 +58,8 @@ class ReceiveQueue {
  private:
   Frame pop_frame();
 
+  /// Taken before `mutex_` by whatever removes or reorders frames, and held during a send.
+  std::mutex removal_mutex_;
   mutable std::mutex mutex_;
   Frames frames_;
   std::atomic<size_t> frame_count_ = 0;

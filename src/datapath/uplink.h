@@ -49,6 +49,9 @@ class Uplink {
   /// Fills `packets` and returns their count. Packets of one format keep their arrival order. They
   /// stay readable until release().
   virtual size_t receive(std::span<InboundPacket> packets) = 0;
+  /// True if packets are waiting although the last receive() did not fill its batch, as when it
+  /// passed some of them to other workers.
+  virtual bool has_backlog() const { return false; }
   /// Follows every receive() that returned a packet.
   virtual void release() = 0;
 

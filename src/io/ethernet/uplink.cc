@@ -60,6 +60,9 @@ class EthernetUplink final : public Uplink {
   bool is_congested() const override { return transmitter_.is_congested(); }
 
   size_t receive(std::span<InboundPacket> packets) override;
+  bool has_backlog() const override {
+    return !backlogged_links_.empty() || !taken_frames_.is_empty();
+  }
   void release() override;
   size_t send(std::span<const datapath::OutboundPacket> packets) override;
   std::span<const datapath::UplinkError> receive_errors() override { return errors_.take_errors(); }
@@ -100,6 +103,8 @@ class EthernetUplink final : public Uplink {
   /// Indexes `links_`. One past their end is the mailbox.
   size_t next_source_ = 0;
   Link* unreleased_link_ = nullptr;
+  /// The links whose last read returned a full batch.
+  std::vector<const Link*> backlogged_links_;
   /// By worker: frames that await a post to its mailbox.
   std::vector<FrameQueue> staged_frames_;
   FrameQueue taken_frames_;
@@ -270,6 +275,7 @@ size_t EthernetUplink::receive(std::span<InboundPacket> packets) {
 }
 
 size_t EthernetUplink::receive_from_link(Link& link, std::span<InboundPacket> packets) {
+  std::erase(backlogged_links_, &link);
   if (worker_count_ > 1 && std::ranges::any_of(shared_->mailboxes, &Mailbox::is_full)) {
     return 0;
   }
@@ -277,6 +283,9 @@ size_t EthernetUplink::receive_from_link(Link& link, std::span<InboundPacket> pa
   const size_t frame_count = link.receive(std::span(frames).first(packets.size()));
   if (frame_count == 0) {
     return 0;
+  }
+  if (frame_count == packets.size()) {
+    backlogged_links_.push_back(&link);
   }
   size_t count = 0;
   for (const wire::Bytes frame : std::span(frames).first(frame_count)) {
