@@ -22,7 +22,7 @@ function(add_scenario_test name)
 endfunction()
 
 foreach(name demo faults upgrade adopt adopt-two-hosts control-faults restore-barriers tenants vlan-ecn
-    evacuate move-paused-bystander dead-paths adopted-tenants lease-release)
+    evacuate move-paused-bystander dead-paths adopted-tenants lease-release preflight)
   add_scenario_test(${name})
 endforeach()
 foreach(name host-faults downgrade underlay-faults mtu forgery random-faults size-faults move-faults
