@@ -44,7 +44,8 @@ def test_tshark_dissects_tenant_and_control_packets_of_both_formats(tmp_path):
         f"0\t0x00\t0x6558\t0xff01\t0x01\t{data}"
         for data in (TAG_DATA, FULL_TAG_DATA)] * PING_COUNT
     assert dissect_capture(path, "vxlan.vni == 16777215", "frame.number")
-    assert dissect_capture(path, "geneve.flags.oam == 1", "frame.number")
+    assert dissect_capture(path, "geneve.vni == 16777215", "frame.number")
+    assert dissect_capture(path, "geneve.flags.oam == 1", "frame.number") == []
     # The background's random UDP ports would select unrelated dissectors for its payloads.
     assert dissect_capture(
         path, "(vxlan.vni in {7, 16777215} || geneve.vni in {7, 16777215}) && "
@@ -57,6 +58,10 @@ class OpenVswitch:
     def __init__(self, lab, directory):
         self._lab = lab
         directory.mkdir()
+        # The lab counts every IPv6 packet in a host's stack as a leak. The devices that these tests
+        # add to h1 and h2 would exchange neighbor discovery with each other and with the guests.
+        for target, devices in (("h1", "default"), ("h2", "default"), ("a", "all"), ("b", "all")):
+            lab.run_shell(target, f"echo 1 > /proc/sys/net/ipv6/conf/{devices}/disable_ipv6")
         self._exports = "export " + " ".join(
             f"OVS_{name}DIR={directory}" for name in ("RUN", "DB", "LOG", "SYSCONF"))
         self.run_shell("""
