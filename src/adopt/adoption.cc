@@ -8,6 +8,7 @@
 #include <sys/file.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 #include <thread>
 
 #include "adopt/daemon_client.h"
@@ -121,6 +122,7 @@ class Adoption {
     bridge::remove_adoption_record(options_.runtime_directory);
     if (steering_) {
       steering_->get_state().is_being_removed = true;
+      wait_for_port_update();
       restore_tunnel_mtus(netlink_, *steering_);
     }
     Steering::remove_classifier(netlink_);
@@ -165,6 +167,24 @@ class Adoption {
     std::vector<std::string> problems;
     wait_until([&] { return (problems = daemon.bind_ports()).empty() || options_.is_forced; },
                [&] { return fmt::format("the ports are ready: {}", fmt::join(problems, "; ")); });
+  }
+
+  /// An update that overlayd began before `is_being_removed` was set can still attach devices.
+  /// Updates and requests run on one thread, so any reply means that the update has ended.
+  void wait_for_port_update() const {
+    try {
+      if (is_daemon_running(options_.runtime_directory)) {
+        read_daemon_status(options_.runtime_directory);
+      }
+    } catch (const std::runtime_error& error) {
+      const std::string message = fmt::format(
+          "the kernel has the traffic, but overlayd may attach the classifier again: {}",
+          error.what());
+      if (!options_.is_forced) {
+        throw std::runtime_error(message + "; retry (--force proceeds)");
+      }
+      spdlog::warn("{}", message);
+    }
   }
 
   bool flush_old_owner(std::chrono::milliseconds timeout) const {

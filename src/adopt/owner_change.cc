@@ -20,6 +20,8 @@ using namespace std::chrono_literals;
 /// twice as long.
 constexpr std::chrono::milliseconds kFirstTimeout = 32ms;
 constexpr std::chrono::milliseconds kMaxTimeout = 512ms;
+/// For the flush before each attempt. It delays no frame, so it can wait for a lease to expire.
+constexpr std::chrono::milliseconds kOpenGateFlushTimeout = 5s;
 /// Lets a packet that passed the classifier just before the gate closed reach its queue.
 constexpr auto kClassifierExitDelay = 100us;
 
@@ -51,8 +53,8 @@ bool drain_old_paths(Gate& gate, EchoProber& prober, const OwnerChange& change,
 
 void run_steps(Gate& gate, Steering& steering, EchoProber& prober, const OwnerChange& change) {
   // A flush with the gate open finds a dead peer without delaying the frames of the others.
-  for (auto timeout = kFirstTimeout; timeout <= kMaxTimeout && change.flush_old_owner(kMaxTimeout);
-       timeout *= 2) {
+  for (auto timeout = kFirstTimeout;
+       timeout <= kMaxTimeout && change.flush_old_owner(kOpenGateFlushTimeout); timeout *= 2) {
     const bool is_drained = drain_old_paths(gate, prober, change, timeout);
     if (is_drained && change.is_new_owner_running()) {
       steering.set_owner(change.new_owner);
