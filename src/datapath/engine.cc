@@ -115,8 +115,12 @@ Engine::Engine(EngineConfig config, Clock& clock, Uplink& uplink, EngineObserver
 Engine::~Engine() = default;
 
 void Engine::read_backlog() {
-  if (!implementation_->pipeline.moves.empty()) {
-    implementation_->pipeline.read_uplink_backlog();
+  Pipeline& pipeline = implementation_->pipeline;
+  if (!pipeline.moves.empty()) {
+    // Every worker makes this call, so none of them has stopped.
+    for (const uint64_t token = pipeline.mark_uplink_backlog();
+         !pipeline.read_uplink_backlog(token);) {
+    }
     implementation_->schedule_expiry();
   }
 }

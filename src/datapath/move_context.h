@@ -15,7 +15,10 @@ class MoveForwarder {
   virtual void forward_held_frame(HeldFrame& frame) = 0;
   /// Forwards what the guest left in its port.
   virtual void read_port_empty(LocalPort& port) = 0;
-  virtual void read_uplink_backlog() = 0;
+  virtual uint64_t mark_uplink_backlog() = 0;
+  /// Handles the packets that `token` covers. Returns false if the rest is up to another worker,
+  /// which may have stopped for a handover.
+  virtual bool read_uplink_backlog(uint64_t token) = 0;
 };
 
 /// A message about `vm`, and about the route to it from `source` if that is not null.

@@ -12,6 +12,8 @@ using protocol::PortRole;
 
 /// Bounds the time that a move's events make a flooded worker spend on its uplink.
 constexpr protocol::Duration kMinBacklogReadInterval = std::chrono::milliseconds(100);
+/// While the other workers read their part of the backlog.
+constexpr protocol::Duration kBacklogPollInterval = std::chrono::microseconds(50);
 
 }  // namespace
 
@@ -264,12 +266,21 @@ void Moves::dispatch_message(wire::Ipv4Address sender, const wire::MoveMessage& 
 
 void Moves::update_moves() {
   Context& engine = moves_.engine;
-  const auto [events, sequence] = moves_.shared.take_events(engine.config.worker_index);
-  // After a pause, the events may give up frames that are still in this worker's sockets.
-  if (!events.empty() && engine.now - backlog_read_at_ > kMinBacklogReadInterval) {
-    backlog_read_at_ = engine.now;
-    moves_.forwarder.read_uplink_backlog();
+  if (!pending_events_) {
+    pending_events_ = moves_.shared.take_events(engine.config.worker_index);
+    // After a pause, the events may give up frames that are still in this worker's sockets.
+    if (!pending_events_->events.empty() &&
+        engine.now - backlog_read_at_ > kMinBacklogReadInterval) {
+      backlog_read_at_ = engine.now;
+      backlog_token_ = moves_.forwarder.mark_uplink_backlog();
+    }
   }
+  if (backlog_token_ && !moves_.forwarder.read_uplink_backlog(*backlog_token_)) {
+    moves_.deadline = engine.now + kBacklogPollInterval;
+    return;
+  }
+  backlog_token_.reset();
+  const auto [events, sequence] = *std::exchange(pending_events_, std::nullopt);
   apply_events(events);
   moves_.ports.flush();
   moves_.shared.on_events_applied(engine.config.worker_index, sequence, moves_.observer);
@@ -307,6 +318,9 @@ std::vector<schema::MoveReport> Moves::get_reports() const {
 
 void Moves::save(state::Engine& saved, HeldFrameCodec& codec) {
   // The next process starts from the record, which these events are already in.
+  if (pending_events_) {
+    apply_events(std::exchange(pending_events_, std::nullopt)->events);
+  }
   apply_events(moves_.shared.take_events(moves_.engine.config.worker_index).events);
   moves_.publish_event({});
   for (const auto& [key, port] : ports_) {

@@ -82,6 +82,9 @@ class Moves final : public VmListener, public MessageHandler {
   protocol::MoveTimer misdirection_timer_;
   bool has_snapshot_ = false;
   protocol::Time backlog_read_at_ = protocol::kDistantPast;
+  /// Taken from the shared state, and applied once the uplink's backlog has been read.
+  std::optional<SharedMoveState::EventBatch> pending_events_;
+  std::optional<uint64_t> backlog_token_;
 };
 
 }  // namespace overlay::datapath

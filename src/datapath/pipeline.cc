@@ -329,10 +329,10 @@ size_t Pipeline::poll_uplink() {
   return packet_count;
 }
 
-void Pipeline::read_uplink_backlog() {
-  for (const uint64_t token = uplink_.mark_backlog(); !uplink_.is_backlog_read(token);) {
-    poll_uplink();
+bool Pipeline::read_uplink_backlog(uint64_t token) {
+  while (!uplink_.is_backlog_read(token) && poll_uplink() != 0) {
   }
+  return uplink_.is_backlog_read(token);
 }
 
 [[gnu::always_inline]] inline bool Pipeline::decode_packet(const InboundPacket& packet,

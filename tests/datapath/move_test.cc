@@ -119,6 +119,20 @@ class MoveTest : public ::testing::Test {
   std::vector<Buffer> outbound_frames;
 };
 
+TEST_F(MoveTest, WorkerDoesNotBlockOnAnotherThatHasStopped) {
+  fleet.advance(200ms);
+  fleet.get_host(kOldHost).is_other_worker_stopped = true;
+  migrate_guest();
+  send_from_vm(new_port);
+  fleet.advance(500us);
+  EXPECT_NE(peer.received_frames.size(), outbound_frames.size());
+
+  fleet.get_host(kOldHost).is_other_worker_stopped = false;
+  exchange_frames(new_port, 50);
+  fleet.advance(100ms);
+  expect_all_delivered();
+}
+
 TEST_F(MoveTest, FramesOfTheDowntimeFollowTheGuestWithoutAController) {
   set_guest_running(old_port, false);
   for (int count = 0; count < 2000; ++count, fleet.advance(100us)) {

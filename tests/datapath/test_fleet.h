@@ -90,7 +90,9 @@ class TestFleet final : public datapath::Clock {
     size_t send(std::span<const datapath::OutboundPacket> packets) override;
     std::span<const datapath::UplinkError> receive_errors() override;
     uint64_t mark_backlog() override { return read_count + inbox.size(); }
-    bool is_backlog_read(uint64_t token) const override { return read_count >= token; }
+    bool is_backlog_read(uint64_t token) const override {
+      return read_count >= token && !is_other_worker_stopped;
+    }
     void on_too_big(datapath::VmKey vm, wire::Bytes headers, uint32_t frame_size,
                     uint32_t ip_mtu) override;
     void on_suspected_too_big(datapath::VmKey vm, wire::Bytes headers, uint32_t frame_size,
@@ -105,6 +107,8 @@ class TestFleet final : public datapath::Clock {
     std::deque<Datagram> inbox;
     std::vector<Datagram> taken_datagrams;
     uint64_t read_count = 0;
+    /// An Ethernet uplink's backlog is read only once every worker has read its part.
+    bool is_other_worker_stopped = false;
     std::vector<datapath::UplinkError> queued_errors;
     std::vector<datapath::UplinkError> taken_errors;
     std::vector<TooBigEvent> too_big_events;
