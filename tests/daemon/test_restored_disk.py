@@ -1,4 +1,5 @@
 """A whole fleet in which a host reboots while every controller is down."""
+import json
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
@@ -12,11 +13,20 @@ def count_replies(lab):
         return process.stdout.read().count("bytes from")
 
 
+def remove_owner_mark(lab):
+    """overlayd gives the server's TAP device to no other VM while it has this alternative name."""
+    interface = lab.info["vms"]["server"]["interface"]
+    (link,) = json.loads(lab.run_command("h1", "ip", "-json", "link", "show", interface).stdout)
+    (mark,) = link["altnames"]
+    lab.run_command("h1", "ip", "link", "property", "del", "dev", interface, "altname", mark)
+
+
 def reuse_vni_and_interface(lab):
     """The client keeps VNI 7 under another network, and the server's TAP device leaves it."""
     client, server = lab.info["vms"]["client"], lab.info["vms"]["server"]
+    lab.run_overlayctl("network", "remove", "tenant", "--with-vms", "--wait")
+    remove_owner_mark(lab)
     for command in [
-        "network remove tenant --with-vms",
         "network add second --vni 7",
         "network add third --vni 300",
         f"vm add a --network second --host h0 --mac {client['mac']} --port tap "
@@ -44,6 +54,8 @@ def test_only_a_current_disk_forwards_after_a_reboot(tmp_path, uplink):
         reuse_vni_and_interface(lab)
         assert count_replies(lab) == 0
         lab.run_step(action="kill", hosts="controllers", name="second")
+        # A real reboot removes the mark, so only the witnesses can stop the stale disk.
+        remove_owner_mark(lab)
         reboot = executor.submit(lab.run_step, action="power_loss", hosts="h1", disk="stale",
                                  duration_s=0.1)
         wait_until(lambda: reboot.done() or any("requires" in path.read_text() for path in
