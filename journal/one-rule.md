@@ -124,3 +124,17 @@ So the product's recovery is measured at up to about 1 s, and the goals of 50 an
 Once recovery no longer counted toward a timeout, 8 of 10,000 seeds lost held frames after outages of only
 4.2 to 4.8 s: the 5 s hold ran out while the pair was still recovering. The product now holds frames for
 6 s, and none of 10,000 seeds loses one.
+
+## State at 631e020
+
+Single runs on a loaded 32-vCPU machine.
+
+| Run | Result |
+|---|---|
+| `endurance.toml`, 20 hosts, seeds 2 and 3 | Passed. The slowest frames beside the dead path took 1.05 and 0.99 s, so there is no margin. Seeds 1 to 3 failed P7 with the first version of the new lanes |
+| `demo`, `evacuate`, `dead-paths`, `upgrade` and `faults` on two cores | Passed, using at most 38 ms of room |
+| The reproductions of F21, F22 and F28, seed 1, and of F27, seed 3092 | Passed |
+
+An earlier run of `endurance.toml` with 100 hosts and 400,000 frames/s on the same machine lost 3,094 frames
+in a 3 s stall of hosts that shared a fabric thread and a generator. Whether the lab or the product stalled
+was not established, and the run was not repeated.
