@@ -153,8 +153,18 @@ PathId LaneTable::select_path(size_t index, const PeerSession& session) const {
   for (size_t step = 0; step < kLaneCount; ++step) {
     candidates[1 + step] = make_path_id(format, first_port + step * (2 * first_port + 1));
   }
-  auto best = std::ranges::find_if(candidates,
-                                   [&](PathId path) { return is_usable(path) && is_wide(path); });
+  // Verdicts expire, so a lane could cycle through dead paths and never reach one that works.
+  const auto is_promising = [&](PathId path) {
+    const Time silent_since = paths_[path].get_silent_since();
+    return is_usable(path) &&
+           (paths_[current].is_healthy() || silent_since < paths_[current].get_silent_since() ||
+            paths_[path].get_marked_until() >= silent_since);
+  };
+  auto best = std::ranges::find_if(
+      candidates, [&](PathId path) { return is_promising(path) && is_wide(path); });
+  if (best == candidates.end()) {
+    best = std::ranges::find_if(candidates, is_promising);
+  }
   if (best == candidates.end()) {
     best = std::ranges::find_if(candidates, is_usable);
   }

@@ -250,8 +250,12 @@ Path::RoundResult Path::on_marker_reply(const wire::ControlMessage& reply, bool 
     advance_time(marked_until_, request_time);
   }
   if (request_time < round_time_) {
-    if (health_ == Health::kSilent && !is_round_in_flight() && now - request_time < kPathTimeout) {
-      health_ = Health::kAnswering;
+    if (!is_round_in_flight() && health_ <= Health::kSilent && reply.probe_size == 0) {
+      // The round was abandoned, but its reply still tells whether the path is slow.
+      round_trip_ = now - request_time;
+      if (health_ == Health::kSilent) {
+        health_ = round_trip_ < kPathTimeout ? Health::kAnswering : Health::kSlow;
+      }
     }
     return RoundResult::kNone;
   }
@@ -285,8 +289,12 @@ Time Path::get_fence_time(const PathDemand& demand, const PeerSession& session) 
     return kNever;
   }
   // What a fence discards has therefore taken kPathTimeout longer than the request.
-  // A lane uses a slow path only if it has no other, and then waits for its markers.
-  const Duration timeout = kPathTimeout + (health_ == Health::kSlow ? 2 * round_trip_ : Duration{});
+  // A path that was already slow when the lane sent on it is given the time to answer.
+  const bool was_slow = round_trip_ > kPathTimeout / 2 && round_trip_ < kLeaseDuration / 2 &&
+                        last_sent_ < marked_until_ + 3 * round_trip_;
+  const Duration timeout = kPathTimeout + (health_ == Health::kSlow ? 2 * round_trip_
+                                           : was_slow               ? round_trip_
+                                                                    : Duration{});
   return std::max(last_sent_ + timeout,
                   fence_time_ + RoundTripEstimator::kMinTimeout * (1 << refusal_count_));
 }
