@@ -45,8 +45,24 @@ Wrong guesses:
 
 A marker per path every 40 ms is 800 packets/s per pair. Instead each lease reply lists every path's idle time, and only a path
 whose last frame is missing gets a marker. One exchange every 40 ms with each of 37 peers would still be 25% of Miravel's rate, so
-checks use only what a budget leaves: 60 exchanges/s or 3.6% of the frames. A host with many sparse peers notices its first dead path
-within 500 ms, and then checks all its peers at once.
+checks use only what a budget leaves: 50 exchanges/s or 2.8% of the frames. A host with many sparse peers notices its first dead path
+within 500 ms, and then checks all its peers at once. The check behind a burst's last frame ignores the budget after 240 ms, because
+no renewal follows it: in `endurance.toml` six frames had waited 1.2 s.
+
+## Sixteen paths for every peer were too many
+
+With the 5-tuple hash, even a peer that got 200 frames/s used all 16 paths, and each needed its own MTU probes and markers. Control
+packets were 13.9% of the frames at 40 hosts and 20% at 1,000. The lanes of a peer now share one path until it gets 1,000 frames/s.
+At 40 hosts (`short.toml --scale 0.04`) that gave 6.3%, and memory fell from 14.4 to 9.6 MB. Of the 6.3%, about 2 points are lease
+releases, which a host sends only with at most 64 peers.
+
+A lane now changes its port together with its format, so the lab recognises a format switch by the inner flow.
+
+## Choosing the next path
+
+A verdict of silence expires after 500 ms, so that an unused path needs no retest. Two simulation seeds showed the price. In 188 a
+marker's late reply was ignored, and a lane hopped over three slow paths. In 9355 a lane cycled for 5 s over six dead paths that had
+the larger MTU. A late reply now marks its path as slow, and a lane prefers any path that has not failed since its own did.
 
 ## Restarts
 
@@ -70,8 +86,28 @@ The shared digest first caused 10,678 false loss reports in one run: an audit sk
 
 0.2.0 took a size for too big after 36 losses, which congestion can supply. Probes of the limit and of one byte more now alternate,
 and 20 of the smaller must arrive. One lost probe no longer withdraws a measurement, which is what made a 7 ms queue a 300 ms wait.
-The first budget, 25 MB/s, was too tight: with three small MTUs on four paths, `size-faults.toml` waited 454 ms.
+One budget of 25 MB/s was too tight: with three small MTUs on four paths, `size-faults.toml` waited 454 ms. Probes that a frame
+waits for now get 62 MB/s, and all others 2 MB/s.
 
 ## The open findings of 0.2.0
 
-See [promise-check.md](promise-check.md).
+The numbers are those of [promise-check.md](promise-check.md). F22 involves a move.
+
+| Finding | Cause | State |
+|---|---|---|
+| F21 | A start waited 2 s for a forgotten fence, while the peer's backlog overflowed the ring | The wait is gone. `fence-crashes.toml` on AF_XDP passed once |
+| F27 | See [daemon-start.md](daemon-start.md) | Its replay passed once |
+| F16, F26 | A receiver's restart loses its receipts, so every unconfirmed frame above the new MTU is signalled | Remains, as a documented limit. For F26 the cause is inferred |
+| F28 | An MTU search of 7 rounds at 1.2 s each outlasted the hold | It now takes 5 rounds. Not replayed |
+
+## Still open
+
+The simulation is not at zero. Without a move involved, about 1 seed in 1,000 fails:
+
+| Seeds | What happens |
+|---|---|
+| 1394, 1544, 2070, 2529, 7229 | A frame is delivered in order but 0.2 to 0.9 s overdue, under a black hole or filter combined with control loss or a partition. A pair without any answer tries one port every 200 ms |
+| 1651, 2366 | A frame is held 0.6 s and 1 ms too long. Not traced |
+| 441, with every fault but `move` | A delivered frame is reported as suspected lost. Not traced |
+
+The extra delay at a switch misses its goal of 0.5 ms at p99.9. The lead measured 3.2 ms, and 1.9 ms without a switch. It was not profiled.
