@@ -28,6 +28,7 @@ foreach(name contract-with-blocked-port exempt-gateway
 endforeach()
 foreach(name host-faults downgrade underlay-faults mtu forgery random-faults size-faults move-faults
     move-outages upgrade-faults delay-jumps restart-races random-tenants random-builds
+    switch-overflows-hold lossy-switch-overflows-hold
     random-adoption mixed-faults receiver-restarts crash-after-move stale-after-move
     move-controller-outage move-paused-peer move-dead-bystander move-dead-old-host move-dead-path
     slow-controller-link hand-back-after-reboot endurance)
