@@ -47,6 +47,11 @@ ordinary traffic arrive at once, and for a few hundred milliseconds look exactly
 - Ending every round after 100 µs cost 12% with 35 busy TAP ports (median 0.183 against 0.209 M frames/s
   per core, four alternating runs). Polling rose from 2.4% to 6.9% of the worker's samples. Rounds without a
   backlogged port now last up to 300 µs, which gave 4.6%.
+- With several workers, floods still reached the uplink's ring, for three reasons. A batch that an
+  Ethernet uplink splits among workers looked like an empty link. A worker could not append to a port's
+  queue while another wrote from it. And a worker's turn waited for that other worker, which took the
+  mutex again at once. The last was first blamed on a loaded machine and on wake-ups; `strace` showed
+  nothing but `futex`. A turn now skips a port that another worker is writing to.
 
 ## What it costs
 

@@ -79,6 +79,7 @@ class DeliveryScheduler {
   /// never deferred: their port is charged, and read no faster than they are delivered.
   void begin_uplink_batch(size_t packet_count);
   void end_uplink_batch() { may_defer_ = false; }
+  bool is_in_uplink_batch() const { return may_defer_; }
 
   /// False if the caller must deliver now as many frames as it has for `port`.
   bool should_defer(const PortLoad& port) const {

@@ -123,7 +123,7 @@ void LocalPorts::send_or_enqueue(LocalPort& port, std::span<const wire::Bytes> f
   if (port.load.is_scheduled && !port.queue->empty()) {
     defer_frames(port, frames);
     if (!scheduler_.should_defer(port.load)) {
-      send_backlog(port, frames.size());
+      send_backlog(port, frames.size(), /*may_wait=*/!scheduler_.is_in_uplink_batch());
     }
   } else if (is_metered && port.queue->empty() && scheduler_.should_defer(port.load)) {
     defer_frames(port, frames);
@@ -177,14 +177,20 @@ void LocalPorts::hold_frames(LocalPort& port, std::span<const wire::Bytes> frame
   evict_frames();
 }
 
-size_t LocalPorts::send_backlog(LocalPort& port, size_t max_count) {
+size_t LocalPorts::send_backlog(LocalPort& port, size_t max_count, bool may_wait) {
   ReceiveQueue& queue = *port.queue;
   size_t byte_count = 0;
-  const size_t sent_count = queue.send_frames(max_count, [&](std::span<const wire::Bytes> frames) {
+  const auto send_batch = [&](std::span<const wire::Bytes> frames) {
     const size_t accepted_count = send_metered_frames(port, frames);
     byte_count = get_memory_size(frames.first(accepted_count));
     return accepted_count;
-  });
+  };
+  const std::optional<size_t> result = queue.send_frames(max_count, send_batch, may_wait);
+  if (!result) {
+    // Another worker spends a turn on the network. Without a charge it would be selected forever.
+    scheduler_.on_frames_sent(port.load, 0, DeliveryScheduler::kTurnDuration);
+  }
+  const size_t sent_count = result.value_or(0);
   // Other workers may have sent frames that this one deferred.
   const auto get_excess = [](size_t own, size_t total) { return own - std::min(own, total); };
   scheduler_.on_frames_dequeued(

@@ -106,7 +106,8 @@ class LocalPorts {
   void hold_frames(LocalPort& port, std::span<const wire::Bytes> frames);
   /// Sends up to `max_count` frames and returns their count. Afterward the port is scheduled if it
   /// has further frames that its guest may accept.
-  size_t send_backlog(LocalPort& port, size_t max_count);
+  /// Only a local sender `may_wait` for another worker, which is its backpressure.
+  size_t send_backlog(LocalPort& port, size_t max_count, bool may_wait = false);
   void retry_backlogs();
   /// Until the stalled queues fit the hold capacity, drops the oldest frames of the largest one in
   /// the network that has the most.

@@ -26,8 +26,14 @@ ReceiveQueue::Frame ReceiveQueue::pop_frame() {
   return frame;
 }
 
-size_t ReceiveQueue::send_frames(size_t max_count, const Sender& sender) {
-  const std::lock_guard removal_lock(removal_mutex_);
+std::optional<size_t> ReceiveQueue::send_frames(size_t max_count, const Sender& sender,
+                                                bool may_wait) {
+  std::unique_lock removal_lock(removal_mutex_, std::defer_lock);
+  if (may_wait) {
+    removal_lock.lock();
+  } else if (!removal_lock.try_lock()) {
+    return std::nullopt;
+  }
   std::unique_lock lock(mutex_);
   std::array<wire::Bytes, kBatchSize> batch;
   const size_t frame_count = std::min({max_count, batch.size(), frames_.size()});

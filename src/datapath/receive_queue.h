@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "datapath/vm_key.h"
@@ -43,7 +44,8 @@ class ReceiveQueue {
   void append_frames(std::span<const wire::Bytes> frames, protocol::Time now,
                      const std::shared_ptr<const TooBigEvent>& too_big_event = nullptr);
   /// Offers up to `max_count` frames, at most kBatchSize, and returns how many were accepted.
-  size_t send_frames(size_t max_count, const Sender& sender);
+  /// Without `may_wait`, it offers none and returns nothing while another worker is sending.
+  std::optional<size_t> send_frames(size_t max_count, const Sender& sender, bool may_wait);
   /// Removes the oldest frames while `predicate` holds for them.
   Frames take_frames(const std::function<bool(const Frame&)>& predicate);
 
