@@ -1,8 +1,91 @@
 # The independent promise check
 
-Done by a model that wrote none of the product, the lab or its checkers.
+Each check was done by a model that wrote none of the product, the lab or its checkers.
 
-## Result at a7e1e8a
+## The check of 0.3.0
+
+**Result.** No run had a frame that was reordered, duplicated, corrupted or on another network, a false
+too-big signal, or a stage that was not saved. P7 failed on flooded hosts (F29 to F31). At 4e522d8 the
+four seeds that had failed pass.
+
+### Open
+
+| | State |
+|---|---|
+| F29, remainder | One 198 ms stall at c4b747f, not traced. The seed passed once at 4e522d8, with no fix aimed at it. `Pipeline::read_uplink_backlog` still polls no port while it runs |
+| F32 | The stage barriers are in `model/stages.pml` and in no page of the manual |
+| F16, F26 | A signal for a delivered frame around a crash. This judge allows it, so it cannot close them |
+| F21, F28 | Their reproductions [passed once](one-rule.md) on this release. F28's cause was never established |
+| F27 | [Probably](daemon-start.md) a backlog in a host that lost power again |
+
+### Promises
+
+| Source | Promise | Checked as |
+|---|---|---|
+| P1, P6 | Every frame between live, connected hosts arrives once and intact | Each copy's checksum and count. Handovers, stages, moves, floods, delay and the control plane excuse no loss. A format mismatch shows as a loss |
+| P2, `inventory.md` | A frame reaches only its network, and no VM that a tag rule denies | Two networks with equal addresses, and a flood on a third |
+| P3, `moves.md` | A flow stays in order, also across a move | Per flow and receiver, broadcasts too, over paths of 0.05 to 2 ms. Nothing excuses it |
+| P4 | A confirmed stage is saved, and no barrier is passed | Every host's state file about once a second, also while it is down |
+| P5 | An oversize frame gets a signal within 2 s, and one that fits gets none | IP sizes of 1,420 to 1,559 bytes with 0 to 15 tags. ICMP and the event streams |
+| P7, `fairness.md` | Only its own way delays a frame | **150 ms, not the promised 10 ms:** a Python recorder on shared cores cannot resolve less |
+| `protocol.md` | A dead path or filtered port is left, also at `contracted` | No loss after its first 2 s |
+| `overlayd.md`, `overlayctl.md` | Restarts, handovers, stage changes and moves complete, and no process exits | Timeouts of 20 s for a start and 30 s for a command |
+| Mixed releases | A handover from 0.2.0 loses nothing | `--previous-release`, one run |
+
+Not checked: a host's own stack, the tags' values, unsynced or restored disks, etcd restores, adoption,
+`finalize`, cancelled moves, IPv6, fragments, rate limits, and more than 8 hosts. On the two Ethernet-level
+uplinks every pause excuses loss, because their overflow is not visible from outside.
+
+### Method
+
+[tests/promise_check](../tests/promise_check) stays in the repository this time, and
+[the manual](../docs/testing.md#promise-check) has its rule. It starts the fleet itself, so that its fault
+log has exact times. Its guests have their own vhost-user front end, which migrates as QEMU does: TAP
+guests cannot move without loss. A run has about 870,000 copies, 30 moves and 50 other faults and commands.
+One move in three meets a fault of its old host, its new host, a third host or a path between them.
+The seed fixes the draws, but not the interleaving, so a failure need not repeat.
+
+### Runs
+
+| Commit | Machines | Runs | Outcome |
+|---|---|---|---|
+| 0.2.0 | Shared, loaded | Seed 2 | **Failed:** 471 copies lost, 18,800 late, some by over 4 s, 23 late signals. The same seed passed on fccdbc5 |
+| fccdbc5, e311fb1 | Shared, loaded | 8, with all processes in one session | 6 failed. One showed F29. The others' delays could not be told from the machine's |
+| e311fb1 | 8 cores for two runs | Seeds 1 to 24: 21.2 M copies, 736 moves, 257 crashes | 22 passed. Seeds 11 and 19 failed with F29 |
+| e311fb1 | Shared, loaded | 8, one with `--machines` over loopback | 5 passed. Seed 19: F30. Seed 31: F31. Seed 34 on 4 workers: delays of up to 525 ms at a load average near 100, and 5 late frames lost to a crash; not traced |
+| c4b747f | Shared, loaded | 11, on all uplinks and 1 to 4 workers | 8 passed. Seeds 19, 31 and 34 failed with F30, F31 and F29 |
+| 4e522d8 | Shared | Seeds 11, 19, 31 and 34; and 115, 238 and 437 for 12 s, which filter Geneve at or on the way to `contracted` | All passed. The longest sampled delay without a fault on the way was 95 ms |
+
+### Findings
+
+| | Promise | Finding | Reproduction | Fate |
+|---|---|---|---|---|
+| F29 | P7, P5, P6 | A flooded host that took part in a move served no other tenant until the flood ended: 3.5 and 5.3 s. In one run a crash then lost 1,216 copies that had waited | `--seed 11`, `--seed 19` | Narrowed, 0e05771 |
+| F30 | P7 | The handover of a flooded host paused forwarding for 118 to 133 ms instead of 1.3 ms, because it copied the queued flood | `--seed 19 --duration 12` | Fixed, e0023ef |
+| F31 | P7, P6 | With 4 workers on the vhost-user uplink, other tenants' frames to a flooded host fell 1.1 s behind. A crash then lost 1,091 | `--seed 31 --workers 4 --uplink vhost-user` | Fixed, e0023ef |
+| F32 | Manual | No page says which stages may coexist | | Open |
+
+### Changes to this check after it had failed
+
+No limit, seed or workload changed. The model that wrote the lab's checkers read the first two.
+
+| Change | Why |
+|---|---|
+| `legacy` may coexist with `switched` | The first barrier was a guess (F32). Leases make that pair safe, and the model allows it |
+| Each process has its own session | Linux divides a CPU between sessions first, so the flooded host starved the fabric. On the loaded machine the p99 delay of seeds 3 and 4 fell from 368 and 184 ms to 9 ms. `nice` had not helped |
+| A filter at `contracted` excuses only its first 2 s | Stricter: the product now falls back there. Only the last three runs were judged so |
+
+### Wrong guesses
+
+- Dead paths lost almost no frame, which looked like a rule that matched nothing. The rules dropped
+  hundreds of packets, and the senders sent them again. The fault log now has each rule's count.
+- F29 looked like a pause with a flood, and F31 like a flood alone. Neither failed without the other faults.
+
+## The checks of 0.1.0 and 0.2.0
+
+This is history. The list above says what is still open.
+
+### Result at a7e1e8a
 
 P1 to P4 held in all 243 runs (1.1 billion frames): no frame was dropped for its format, crossed
 networks, or was reordered, duplicated or corrupted. **P5 and P6 did not hold in every run:** one small
@@ -24,7 +107,7 @@ The simulation also passed 8,000 new seeds. The machines were VMs with 4 cores (
 varies, and most small runs shared one with a second run. A failed run was repeated only on a later
 commit or on 0.1.0, for comparison.
 
-## Promises checked
+### Promises checked
 
 | Source | Promise |
 |---|---|
@@ -40,7 +123,7 @@ commit or on 0.1.0, for comparison.
 
 Speed goals, QEMU guests, the package, clock steps and hostile guests were not part of this check.
 
-## Method
+### Method
 
 1. **New scenarios** for `overlay-lab`: about 45 combinations that no shipped scenario had. Ten that
    found something before 0.1.0 are in `scenarios/`. [reproductions/](reproductions) has four for open findings, and the
@@ -62,7 +145,7 @@ Speed goals, QEMU guests, the package, clock steps and hostile guests were not p
    failed with F18 and F25, or with defects that 0.1.0 has alone. One lost 4 signals and was not traced.
    The fix for F10 needs a 0.2.0 controller and a disk that 0.2.0 saved.
 
-## Findings
+### Findings
 
 F1 to F17 are from the check of 0.1.0.
 
@@ -84,24 +167,24 @@ F1 to F17 are from the check of 0.1.0.
 | F14a | P6 | A move back to the old host counted as a cancellation and withdrew the host where the guest ran | Fixed, 23bd0f4 |
 | F14b | P6 | With several workers, a moving guest's backlog was dropped instead of relayed | Fixed, 3cb100c |
 | F15 | P1 | Soon after other peers were slow, a busy pair sent into a filtered port for 1.4 s | Fixed, 5b8c0f2 |
-| F16 | P5 | Around a fall of the MTU, a delivered frame can also get a signal. Its MTU is true | Narrowed, 3a706c4. **Open** just after the receiver's restart, documented: 27 frames in 3 of 36 recorder runs |
+| F16 | P5 | Around a fall of the MTU, a delivered frame can also get a signal. Its MTU is true | Narrowed, 3a706c4. Then open just after the receiver's restart, documented: 27 frames in 3 of 36 recorder runs |
 | F18 | P6 | Two VMs that talk swapped hosts over a path delayed by 300 or 600 ms. The new host dropped up to 10,085 direct frames as late. 0.1.0 lost none | Fixed, e43a93a |
 | F19 | P6 | An old host and a sender were cut off from the controllers, and a third host from the old one. The withdrawal lost 10,800 frames on a healthy path, as in 0.1.0 | Fixed, e43a93a |
 | F20 | P3, P6 | Simulated moves with lagging updates reordered in 2 of 8,000 seeds and lost a frame in one | Fixed, e43a93a. They and 8,000 more pass |
-| F21 | P6 | A host waits 2 s at its start after a fence. Its peer's backlog of 12,000 frames/s then overflows its AF_XDP ring | Narrowed, f4bea5c. **Open**, documented: the reproduction lost 4,187, 19,059 and at 1b7baa6 1,460 frames. Eight new seeds passed since |
+| F21 | P6 | A host waits 2 s at its start after a fence. Its peer's backlog of 12,000 frames/s then overflows its AF_XDP ring | Narrowed, f4bea5c. Then open, documented: the reproduction lost 4,187, 19,059 and at 1b7baa6 1,460 frames. Eight new seeds passed since |
 | F22 | P6, P5 | The controllers die before a moving guest arrives, and the old host is dead or cut off. Senders drop the frames that they hold | Fixed, cf1424e: senders waited for a step that only a controller could take, and now none is needed. Before: 4 of 6 runs, up to 897 frames |
 | F23 | P3 | An old host with two workers restarted 0.4 s into a move, and 264 frames were reordered | Fixed, 732c6d6 |
 | F24 | P6 | Restarts around a move's end lost frames in 9 of 8,000 simulation seeds | Two fixed, 0adec8d. Seven are **excused**: the host restarted on a disk from before the move's end. Documented |
 | F25 | Checker | In a swap, multicasts inside an old host paused for 4.5 s were not excused | Fixed, f30d424 |
-| F26 | P5 | A delivered 1,400-byte frame got a signal with MTU 1,534. Its receiver was killed 0.26 s later, at 30% control loss | **Open**: one frame at 1b7baa6, not traced |
-| F27 | P6, P5 | `receiver-restarts.toml --seed 3092 --uplink af-xdp --workers 2`: a host that had just rebooted had not sent 1,840 frames after 0.25 to 0.4 s, when it lost power again | **Open**: 1 run. Whether the product or the machine stalled is not established |
-| F28 | P6, P5 | At a round trip of 1.2 s, two frames were lost inside their sender, probably behind an MTU search that outlasts the 5 s hold | **Open** at 9374dc5. The 5 s limit is documented |
+| F26 | P5 | A delivered 1,400-byte frame got a signal with MTU 1,534. Its receiver was killed 0.26 s later, at 30% control loss | Then open: one frame at 1b7baa6, not traced |
+| F27 | P6, P5 | `receiver-restarts.toml --seed 3092 --uplink af-xdp --workers 2`: a host that had just rebooted had not sent 1,840 frames after 0.25 to 0.4 s, when it lost power again | Then open: 1 run. Whether the product or the machine stalled is not established |
+| F28 | P6, P5 | At a round trip of 1.2 s, two frames were lost inside their sender, probably behind an MTU search that outlasts the 5 s hold | Then open at 9374dc5. The 5 s limit is documented |
 
 By my reading the checker still misjudges two cases, both seen at 1b7baa6. Three frames waited in a paused
 sender while their network was deleted. And 15 multicasts were relayed back to their sender's host, which
 was killed 0.1 s later.
 
-## Changes to tests and checkers
+### Changes to tests and checkers
 
 Every change of what `lab/check`, `tests/simulation` or an existing test accepts was read against the design.
 
@@ -127,7 +210,7 @@ barriers after a restore. These remain weaker than the design:
   that spread, as documented.
 - 08f82ba placed hosts round-robin after 12 M frames/s had lost frames, so that rate holds for this placement only.
 
-## Wrong guesses
+### Wrong guesses
 
 - F15 looked like a lease restored by a handover. A repeat showed the same loss before the handover.
 - Frames lost during a pause looked like a violation. In the first nine runs that happened only on the two

@@ -73,6 +73,8 @@ CASES = {
                                 [make_event("dead_path", 9, 13, pairs=FORWARD)]),
     "lost on an old dead path": (LOST, [send()], [],
                                  [make_event("dead_path", 7, 11, pairs=FORWARD)]),
+    "lost without a fallback": (LOST, [send()], [], [
+        make_event("stage", 1, 2, stage="contracted"), make_event("filter", 7, 11, pairs=FORWARD)]),
     "lost in a move": (LOST, [send()], [], [make_move(9.9, 10.1)]),
     "lost to the new host's crash": (None, [send()], [], [
         make_move(9.9, 10.1), make_event("kill", 9.9, 11, host=NEW_HOST)]),

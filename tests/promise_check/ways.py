@@ -90,14 +90,14 @@ class Way:
                     self.crashes.append(interval)
                 if is_forward and event["type"] == "mtu":
                     self._small_mtus.append((start_ns, event["end_ns"] + MTU_RISE_NS, event["mtu"]))
-                if event["type"] in PATH_FAULT_TYPES:
-                    path_faults.append((*interval, event["type"], is_forward))
+                if is_forward and event["type"] in PATH_FAULT_TYPES:
+                    path_faults.append((*interval, event["type"]))
                 if is_forward and (event["type"] in (*CRASH_TYPES, "partition")
                                    or event.get("has_overflowed")):
                     self._losses.append((*interval, event["type"]))
         downtimes = [(move["stop_ns"], move["end_ns"]) for move in select_events(events, "move")
                      if move["vm"] in (source.index, destination.index)]
-        self._add_path_losses(events, path_faults, outages + downtimes)
+        self._add_path_losses(path_faults, outages + downtimes)
         self._losses += [(start_ns, end_ns, "timeout")
                          for start_ns, end_ns in merge_intervals(outages, GUEST_RECOVERY_NS)
                          if end_ns - start_ns >= MIN_TIMEOUT_NS]
@@ -121,17 +121,13 @@ class Way:
             if start_ns <= min(event["end_ns"], *(stay[1] for stay in stays)):
                 yield start_ns, is_forward
 
-    def _add_path_losses(self, events, path_faults, interruptions):
-        """Detection starts again after an outage or a move. At `contracted` no format is left."""
-        contracted_intervals = list_stage_intervals(events, "contracted")
-        for start_ns, end_ns, fault_type, is_forward in path_faults:
-            if fault_type == "filter" and has_overlap(contracted_intervals, start_ns, end_ns):
-                self._losses.append((start_ns, end_ns, fault_type))
-            elif is_forward:
-                for first_ns, last_ns in [(start_ns, start_ns), *interruptions]:
-                    first_ns, last_ns = max(first_ns, start_ns), min(last_ns + DETECTION_NS, end_ns)
-                    if first_ns <= last_ns:
-                        self._losses.append((first_ns, last_ns, fault_type))
+    def _add_path_losses(self, path_faults, interruptions):
+        """Detection starts again after an outage or a move."""
+        for start_ns, end_ns, fault_type in path_faults:
+            for first_ns, last_ns in [(start_ns, start_ns), *interruptions]:
+                first_ns, last_ns = max(first_ns, start_ns), min(last_ns + DETECTION_NS, end_ns)
+                if first_ns <= last_ns:
+                    self._losses.append((first_ns, last_ns, fault_type))
 
     def get_due_time_ns(self, sent_ns, allowance_ns):
         """The frame's clock stops while its way is blocked."""
