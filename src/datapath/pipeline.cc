@@ -481,8 +481,7 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
     ++context.counters[kDropFormatMismatch];
     return;
   }
-  // A sender lifts no fence of an unmanaged host, which it takes for a stock one.
-  if (!peer->on_frame_received(packet, header.frame) && !context.is_unmanaged) [[unlikely]] {
+  if (!peer->on_frame_received(packet, header.frame)) [[unlikely]] {
     ++context.counters[kDropFenced];
     return;
   }
