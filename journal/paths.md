@@ -108,6 +108,9 @@ The simulation is not at zero. Without a move involved, about 1 seed in 1,000 fa
 |---|---|
 | 1394, 1544, 2070, 2529, 7229 | A frame is delivered in order but 0.2 to 0.9 s overdue, under a black hole or filter combined with control loss or a partition. A pair without any answer tries one port every 200 ms |
 | 1651, 2366 | A frame is held 0.6 s and 1 ms too long. Not traced |
+| 39695 | A frame is delivered twice. It was 2 s late, and its receiver was handed back meanwhile, which lifts all fences. The same can reorder |
+| 16208 | A receiver restarts without its record, and a second epoch fence discards a live lane's frames |
+| 26262 | A sender resumes 1.7 s after its peer's restart, and a held frame times out |
 | 441, with every fault but `move` | A delivered frame is reported as suspected lost. Not traced |
 
 The extra delay at a switch misses its goal of 0.5 ms at p99.9. The lead measured 3.2 ms, and 1.9 ms without a switch. It was not profiled.
