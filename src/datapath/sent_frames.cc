@@ -11,6 +11,8 @@ constexpr size_t kMaxBlockCount = 64;
 constexpr int kCopyIndexBits = 16;
 /// A sparse pair may notice a dead path only with its next lease.
 constexpr protocol::Duration kLifetime = protocol::kLeaseDuration;
+/// An older copy is not sent again, but it can be the last frame that a slow path has delivered.
+constexpr protocol::Duration kRetentionTime = 2 * kLifetime;
 
 }  // namespace
 
@@ -29,7 +31,7 @@ void SentFrames::finish_load_window(uint64_t frame_count, protocol::Time now) {
 void SentFrames::start_block(protocol::Time now) {
   Block block;
   for (; !blocks_.empty() && (blocks_.size() == kMaxBlockCount ||
-                              now - blocks_.front().copies.back().sent_at > kLifetime);
+                              now - blocks_.front().copies.back().sent_at > kRetentionTime);
        ++first_block_number_) {
     block = std::move(blocks_.front());
     blocks_.pop_front();
@@ -80,14 +82,14 @@ std::vector<const SentFrames::Copy*> SentFrames::list_lost_frames(CopyId newest,
   // The path is FIFO, so nothing behind its last delivered frame has arrived.
   std::vector<const Copy*> frames;
   size_t lost_count = 0;
-  for (const Copy* copy = find_copy(newest); copy != nullptr && now - copy->sent_at < kLifetime;
-       copy = find_copy(copy->previous)) {
+  for (const Copy* copy = find_copy(newest);
+       copy != nullptr && now - copy->sent_at < kRetentionTime; copy = find_copy(copy->previous)) {
     if (copy->sent_at <= last_delivery && wire::get_fingerprint(copy->bytes) == last_fingerprint) {
       // Of equal frames this is the latest, so that none is delivered twice.
       lost_count = frames.size();
       break;
     }
-    if (copy->sent_at > drained_until) {
+    if (copy->sent_at > drained_until && now - copy->sent_at < kLifetime) {
       frames.push_back(copy);
       lost_count = copy->sent_at > last_delivery ? frames.size() : lost_count;
     }
