@@ -88,11 +88,13 @@ void FenceHandler::answer_requests() {
 
 void FenceHandler::fence_earlier_epochs(Peer& peer, const wire::ControlMessage& request) {
   const auto epoch = protocol::parse_payload<paths::SenderEpoch>(request);
+  // The worker that issued the cookie has validated it, and all workers share one clock.
+  const protocol::Time issued_at{protocol::Duration(request.cookie.time_ns)};
   protocol::InboundPeer& inbound = peer.get_inbound();
   paths::Status status;
   for (uint8_t worker = 0; worker < wire::kMaxWorkerCount; ++worker) {
     if (is_receiver_of(peer.get_address(), worker) &&
-        inbound.fence_earlier_epochs(worker, epoch, context_.now)) {
+        inbound.fence_earlier_epochs(worker, epoch, issued_at, context_.now)) {
       status.set_settled_workers(status.settled_workers() | 1U << worker);
     }
   }

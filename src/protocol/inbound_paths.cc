@@ -114,11 +114,12 @@ void InboundPaths::fence_silent_paths(PathSet paths, Time issued_at, Time now,
   });
 }
 
-bool InboundPaths::fence_earlier_epochs(const paths::SenderEpoch& epoch, Time now) {
+bool InboundPaths::fence_earlier_epochs(const paths::SenderEpoch& epoch, Time issued_at, Time now) {
   if (has_epoch(epoch.epoch()) || (epochs_.empty() && !may_lack_grants(*record_, epoch, now))) {
     return true;
   }
-  return write_entry(kAllPaths, now, epoch.epoch());
+  // Epochs have no order, and a delayed request can name one that ended before the last fence.
+  return issued_at >= fenced_at_ && write_entry(kAllPaths, now, epoch.epoch());
 }
 
 bool InboundPaths::fence_paths(PathSet paths, Time now) {

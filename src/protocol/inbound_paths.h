@@ -38,8 +38,9 @@ class InboundPaths {
 
   /// Fences those of `paths` that have been silent since the cookie was issued.
   void fence_silent_paths(PathSet paths, Time issued_at, Time now, paths::Status& status);
-  /// Fences all paths, unless `epoch` has no predecessor. Returns false if that cannot be recorded.
-  bool fence_earlier_epochs(const paths::SenderEpoch& epoch, Time now);
+  /// Fences all paths, unless `epoch` has no predecessor. Returns false if that cannot be recorded,
+  /// or if the request's cookie was issued before the last fence.
+  bool fence_earlier_epochs(const paths::SenderEpoch& epoch, Time issued_at, Time now);
   /// These two return false if the change cannot be recorded. A fence is then not set.
   bool fence_paths(PathSet paths, Time now);
   bool lift_fences(PathSet paths);

@@ -17,11 +17,13 @@ InboundPaths& InboundPeer::edit_fences(uint8_t worker, Time now) {
   return get_worker(worker, now).paths;
 }
 
-bool InboundPeer::fence_earlier_epochs(uint8_t worker, const paths::SenderEpoch& epoch, Time now) {
+bool InboundPeer::fence_earlier_epochs(uint8_t worker, const paths::SenderEpoch& epoch,
+                                       Time issued_at, Time now) {
   // Most hosts have few workers, and the others need no memory.
   return worker < workers_.size()
-             ? edit_fences(worker, now).fence_earlier_epochs(epoch, now)
-             : InboundPaths(*record_, address_, worker, now).fence_earlier_epochs(epoch, now);
+             ? edit_fences(worker, now).fence_earlier_epochs(epoch, issued_at, now)
+             : InboundPaths(*record_, address_, worker, now)
+                   .fence_earlier_epochs(epoch, issued_at, now);
 }
 
 void InboundPeer::reset_paths(uint8_t worker, Time now) {

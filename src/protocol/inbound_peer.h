@@ -33,7 +33,8 @@ class InboundPeer {
   bool may_have_fences() const { return may_have_fences_; }
   /// Use this to set a fence.
   InboundPaths& edit_fences(uint8_t worker, Time now);
-  bool fence_earlier_epochs(uint8_t worker, const paths::SenderEpoch& epoch, Time now);
+  bool fence_earlier_epochs(uint8_t worker, const paths::SenderEpoch& epoch, Time issued_at,
+                            Time now);
   bool has_earlier_epoch(const paths::SenderEpoch& epoch, Time now) const {
     return InboundPaths::has_earlier_epoch(*record_, address_, epoch, now);
   }

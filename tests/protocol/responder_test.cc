@@ -60,6 +60,27 @@ TEST_F(ResponderTest, GrantsWhatTheStageAccepts) {
   }
 }
 
+TEST_F(ResponderTest, ADelayedRequestOfAnEndedEpochDoesNotFenceItsSuccessor) {
+  const auto fence_epoch = [&](uint64_t number, Time issued_at) {
+    paths::SenderEpoch epoch;
+    epoch.set_epoch(number);
+    return peer.fence_earlier_epochs(0, epoch, issued_at, now += 1ms);
+  };
+  InboundPaths& inbound = peer.get_worker(0, now).paths;
+  paths::SenderEpoch first_epoch;
+  first_epoch.set_epoch(1);
+  inbound.on_grant(first_epoch, now);
+  const Time early_issue_time = now;
+  ASSERT_TRUE(fence_epoch(3, now));
+  ASSERT_TRUE(inbound.lift_fences(kAllPaths));
+
+  EXPECT_FALSE(fence_epoch(2, early_issue_time));
+  EXPECT_EQ(inbound.get_fenced_paths(), 0);
+  EXPECT_TRUE(fence_epoch(3, early_issue_time));
+  EXPECT_TRUE(fence_epoch(4, now));
+  EXPECT_EQ(inbound.get_fenced_paths(), kAllPaths);
+}
+
 TEST_F(ResponderTest, AssumesThatItsPredecessorGrantedEveryFormat) {
   assign_stage(STAGE_LEGACY);
   responder.close_formats(now + kFormatCloseDelay - 1ns);
