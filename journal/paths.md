@@ -53,8 +53,8 @@ no renewal follows it: in `endurance.toml` six frames had waited 1.2 s.
 
 With the 5-tuple hash, even a peer that got 200 frames/s used all 16 paths, and each needed its own MTU probes and markers. Control
 packets were 13.9% of the frames at 40 hosts and 20% at 1,000. The lanes of a peer now share one path until it gets 1,000 frames/s.
-At 40 hosts (`short.toml --scale 0.04`) that gave 6.3%, and memory fell from 14.4 to 9.6 MB. Of the 6.3%, about 2 points are lease
-releases, which a host sends only with at most 64 peers.
+At 40 hosts (`short.toml --scale 0.04`) that gave 6.3%, and memory fell from 14.4 to 9.6 MB. One run at the end of the round, on a quieter
+machine, gave 4.0%.
 
 A lane now changes its port together with its format, so the lab recognises a format switch by the inner flow.
 
