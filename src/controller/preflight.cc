@@ -221,6 +221,13 @@ void check_networks(const FleetState& state, const Probes& probes, api::Prefligh
   report.set_narrow_path_count(narrow_paths.size());
 }
 
+bool is_every_target_at_least(const protocol::Rollout& rollout, schema::Stage stage) {
+  return rollout.fleet_target >= stage &&
+         std::ranges::all_of(rollout.hosts, [&](const auto& entry) {
+           return !entry.second.is_managed || entry.second.target >= stage;
+         });
+}
+
 }  // namespace
 
 api::PreflightReport run_preflight(Replica& replica, const api::PreflightRequest& request,
@@ -237,6 +244,9 @@ api::PreflightReport run_preflight(Replica& replica, const api::PreflightRequest
           wave.stage() > schema::STAGE_SWITCHED ? state.rollout.hosts.size() : remaining_count;
       planned.set_host_count(wave.hosts().empty() ? fleet_count : wave.hosts_size());
       remaining_count -= wave.hosts_size();
+    }
+    if (is_every_target_at_least(state.rollout, request.options().target())) {
+      report.clear_waves();
     }
     participants = select_participants(state, *replica.get_directory().get_presence(),
                                        request.options().target(), report);
@@ -262,7 +272,10 @@ api::PreflightReport run_preflight(Replica& replica, const api::PreflightRequest
   replica.read_state([&](const FleetState& state) {
     erase_removed_hosts(state.inventory, participants, probes);
     classify_pairs(state, participants, probes, report);
-    check_networks(state, probes, report);
+    // Without a wave no host changes its format, so no usable MTU falls.
+    if (!report.waves().empty()) {
+      check_networks(state, probes, report);
+    }
   });
   report.set_is_ready(report.unprobed_hosts().empty() && report.hosts_without_geneve().empty() &&
                       report.path_findings().empty());

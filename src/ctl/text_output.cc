@@ -222,7 +222,9 @@ std::string format_preflight(const api::PreflightReport& report) {
     waves.push_back({std::to_string(waves.size()), wave.name(), wave.stage(),
                      std::to_string(wave.host_count())});
   }
-  std::string text = format_table(waves);
+  std::string text = report.waves().empty()
+                         ? "No wave is needed: every target is at or above that stage.\n"
+                         : format_table(waves);
   text += fmt::format("\nProbed {} of the {} ordered host pairs that share a network.\n",
                       report.probed_pair_count(), report.pair_count());
   text += format_blockers("Hosts that did not probe", report.unprobed_hosts());

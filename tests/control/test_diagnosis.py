@@ -85,6 +85,22 @@ def test_narrow_path_stops_the_rollout_for_acceptance(cluster):
     cluster.run_ctl("rollout", "start", "--accept-mtu-reduction")
 
 
+def test_preflight_plans_no_wave_for_a_fleet_at_or_above_its_target(cluster):
+    cluster.run_ctl("vm", "set-tags", "p1", 1, 2)
+    path_mtus = {(1, 2): (1555, 1555)}
+    install_probe_answers(cluster, path_mtus)
+    cluster.run_ctl("stage", "switched", "--hosts", "h1,h2,h3", "--wait")
+    assert cluster.read_json("rollout", "plan", status=3)["waves"]
+    cluster.run_ctl("stage", "contracted", "--all", "--wait")
+    for stage in ["switched", "contracted"]:
+        report = cluster.read_json("rollout", "plan", "--to", stage)
+        assert (report["waves"], report["probed_pair_count"]) == ([], 12)
+    assert cluster.run_ctl("rollout", "plan").startswith("No wave is needed")
+    path_mtus[2, 3] = (0, 0)
+    report = cluster.read_json("rollout", "plan", status=3)
+    assert get_pairs(report, "unreachable_pairs") == [("h2", "h3")]
+
+
 def test_trace_reaches_a_host_on_another_replica(cluster):
     commands = []
 
