@@ -145,6 +145,8 @@ def test_move_follows_the_reports_of_its_new_host(cluster):
     assert {get_locations(cluster, name, "p1") for name in ["h1", "h2", "h3"]} == {(3, 0, 0)}
     cluster.hosts["h2"].update(saves=True)
     wait_until(lambda: cluster.hosts["h1"].find_vm("p1") is None)
+    # h3 can receive that revision after h1.
+    cluster.run_ctl("wait")
     assert not cluster.hosts["h3"].find_vm("p1").former_host_addresses
 
 
