@@ -85,3 +85,40 @@ except the bodies of the replaced move tests.
 `rollout plan` delayed tenant frames by up to 590 ms on 8 hosts (0.2.0: 400 ms). The same run had 13 ms
 with `status` in its place, and 28 ms with `--lanes 1`, all on a loaded machine. No scenario had run a
 preflight under P7. [preflight.md](preflight.md#pacing-within-a-host) has the fix.
+
+## Second review of changed tests, at 9f9aca5
+
+These changes came after the first review, or fell under its "The others". The reviewer wrote none of
+them. The diffs were read, and only the last row was checked by running it. The move tests' bodies, the
+simulation's start rules and the lanes' `path_mtu_test` and `drain_test` were not read again.
+
+| Change | Judgment |
+|---|---|
+| tshark selects control packets by VNI, and requires that no packet has the O bit | As strict. It follows the wire format |
+| The Open vSwitch tests turn IPv6 off in the guests and on their added devices | As strict as 0.2.0. In these two tests the host stack check can no longer see an IPv6 leak from a guest |
+| The restored disk test removes the TAP device's owner mark | As strict. No assertion changed, and without the second removal the mark could hide a failed witness check |
+| `MoveTest.WorkerDoesNotBlockOnAnotherThatHasStopped` | Only added. caa3db0 changes no test |
+| `endurance.toml`: 100,000 unicast and 100,000 broadcast frames/s with 12 more TAP ports, for 200,000 and 20,000 | Not equivalent, and changed after failing runs. The receiver has far more work, but the unicast rate is halved and the total falls by 9%. A pass says nothing about the earlier workload, which no test runs now |
+| `mixed-releases.toml` has no background broadcasts on the network with the TAP port | Looser than its first, failing version, because 0.2.0 does leak them. Other networks keep theirs. The scenario does not check that a TAP port is isolated from broadcasts after a handover from 0.2.0 |
+| `broadcast-storm.toml`, against its reproduction | Stricter for the quiet streams: a stage change, a handover and a 1 s delay limit. The storm's own frames are excused, and the run ends 1 s after the storm instead of 21 s |
+| The lab waits up to 3 s for the hosts to rejoin after restoring etcd | Looser in timing, as the runbook's step requires. No check changed |
+| Finalize is refused with an absent host. A witness without a list must not confirm | Stricter |
+| The start gate's test is split by the holder's state | As strict for a dead holder, except that its 5 s now include starting the hosts. The paused holder is observed for 1.5 s. That the port stays unbound during the wait is no longer asserted |
+| `start_gate_test`'s failed writes moved to `record_file_test` | As strict. Its fence cases now cover only the previous release's file, and the one for an earlier boot is gone from this file |
+| A format's 5.1 s close is tested with a silent holder. The hold timeout is 6 s | As strict. Both follow the product |
+| A tenant's tunnel packet must leave as many lease replies as requests, instead of one | Slightly looser: additional whole exchanges pass |
+| The oversize limits in `offload_test` and `vhost_fault_test` | They follow the product, which now signals such frames |
+| The safeguards `arrival-order` and `fence-record` expect other failures | Each still shows that its safeguard is needed, but no longer that it is needed for order |
+| The dashboard test | Stricter, except that the zoomed cell may be any of 10 × 10 hosts |
+| `large_fleet.py` caps VMs at 240,000 and the spanning network at 1,000 hosts | The same up to 1,000 hosts. A lighter workload above, so those figures are not comparable with earlier ones |
+| The repeated move's mock also withholds its saved revision | As strict |
+| The fabric's `format_switch` event follows the flow hash, and a full ring is retried sooner | No assertion changed |
+| An exempt host leaves the lab's barrier checks | Only for the new record. Other hosts are checked as before |
+| `kill_at = "prepared"` was suspected to hit a netlink request | As strict in `upgrade.toml`, its only user: strace showed the kill at the second message on the handover socket |
+
+`test_move_follows_the_reports_of_its_new_host` read the new host's table as soon as the old host's had
+changed, and failed 1 of 88 runs. It now waits until every host has that revision, with the same
+assertion, and passed 112 of 112.
+
+A rollback below `switched` still does not check that VXLAN passes. The contract gate's markers test only
+the new format, and a full probe waits up to 20 s for a hung host and repeats every silent pair.
