@@ -292,9 +292,11 @@ Time Path::get_fence_time(const PathDemand& demand, const PeerSession& session) 
   // A path that was already slow when the lane sent on it is given the time to answer.
   const bool was_slow = round_trip_ > kPathTimeout / 2 && round_trip_ < kLeaseDuration / 2 &&
                         last_sent_ < marked_until_ + 3 * round_trip_;
-  const Duration timeout = kPathTimeout + (health_ == Health::kSlow ? 2 * round_trip_
-                                           : was_slow               ? round_trip_
-                                                                    : Duration{});
+  // A round trip can include a pause of the peer, so the wait is capped below the copies' lifetime.
+  const Duration timeout =
+      kPathTimeout + (health_ == Health::kSlow ? std::min(2 * round_trip_, kSilenceDuration)
+                      : was_slow               ? round_trip_
+                                               : Duration{});
   return std::max(last_sent_ + timeout,
                   fence_time_ + RoundTripEstimator::kMinTimeout * (1 << refusal_count_));
 }
