@@ -5,7 +5,9 @@ JOBS ?= $(shell nproc)
 FUZZ_SECONDS ?= 10
 
 CONFIGURE = cmake -S . -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache $(CMAKE_OPTIONS)
-CTEST = ctest --output-on-failure --no-tests=error --parallel $(JOBS)
+# The system tests create and delete network devices, which the kernel serializes across namespaces.
+TEST_JOBS ?= $(shell echo $$(($(JOBS) < 12 ? $(JOBS) : 12)))
+CTEST = ctest --output-on-failure --no-tests=error --parallel $(TEST_JOBS)
 
 .PHONY: all build clean configure demo dependencies format fuzz lint test test-asan test-tsan
 
