@@ -1,6 +1,6 @@
 # Finding the limits at 400 and 1,000 hosts
 
-Final figures are in docs/scale.md. This is the search.
+Current figures are in docs/scale.md. This is the search.
 
 ## One machine first
 
@@ -64,3 +64,129 @@ changes took 0.31 to 1.55 s against 0.26 to 0.36 s on the first.
 - No profile was taken: no product process was near a whole core (a host used 6%).
 - 30 M frames/s on more machines. Nothing but the machines' CPU is known to prevent it.
 - `thousand-local.toml` on the UDP uplink after the back-off fix.
+
+## Release 0.3.0
+
+The new lanes and moves passed every small scenario before they first ran at 1,000 hosts, and then failed there. Each
+row is one run of `thousand.toml` on 78 machines. Rows with the same seed and a 0.2.0 row used the same machines.
+
+| Commit, seed | Control packets | Memory, MB | CPU | Outcome |
+|---|---|---|---|---|
+| fccdbc5, 11 | | | | `contracted` not reached in 60 s: the path check took load for two blocked pairs |
+| fccdbc5, 11, first half only | 20% | 28 | 8.2% | Void: links queued for 5 s, and 7.5 M frames were lost. 24 M markers and probes, and 508,000 messages for one move |
+| c4b747f, 11 | 6.6% | 21.3 | 8.0% | 508,687 frames lost, 26 signals late or missing. 198 of the 200 listed groups were on one slow machine, from the first handovers on |
+| c4b747f, 11, first half only | 4.1% | 21.2 | 7.8% | 1,224 frames lost: one host did not read a guest's ring for over 1 s during the handovers |
+| 0.2.0, 11 | 2.8% | 10.5 | 6.4% | P1 to P6 held |
+| 6c008dd, 12 | 6.4% | 21.3 | 7.8% | P1 to P6 held. P7: 217,591 late frames |
+| 0.2.0, 12 | 2.8% | 10.4 | 6.2% | P1 to P6 held. Its checker has no P7 |
+
+| Seed 12 | 0.2.0 | 6c008dd |
+|---|---|---|
+| Rollback to `legacy`; then `contracted`; `finalize` | 5.5; 5.9; 0.3 s | 1.3; 3.5; 2.1 s |
+| Extra delay at a switch, p99 | 23 ms | 173 ms |
+| Extra delay around a handover, p99 | 0.50 s | 0.64 s |
+| A moved VM reachable, slowest of 3 | 189 ms | 727 ms |
+
+What helped between the first and third rows was not measured separately: [a sparse peer's lanes share a path](paths.md),
+a move's retransmissions slow down with its network, and the [contract check](contract-check.md) sends one marker per pair.
+
+**Not established.** No change was aimed at the loss of c4b747f, and the passing run had other machines, so that loss is
+open. The logged handover pauses were 3 to 7 ms, so the pause is not its cause. On these machines the new release is
+worse than 0.2.0 in tail delay. The suspects are the markers and lease requests (5.7 M and 6.3 M against 1.2 M and 4.1 M at
+c4b747f) and the page faults of twice the memory. A profile of 30 hosts showed no hot function: the workers' time is in
+the kernel's wakeups. `endurance.toml` has not run at this size.
+
+On idle 8-core machines, `bench/compare --baseline` gave 1756906 a ratio to 0.2.0 of 1.11 (`vhost-64`), 1.04
+(`vhost-size-mix`) and 0.87 (`vhost-1400`), with three alternating runs whose ranges overlap. A loaded machine gave 0.5 to 0.9.
+
+### A deadlock that only several workers showed
+
+Three of about 50 scenarios with 4 workers on the vhost-user uplink stopped forwarding for good in a handover. The first guess was the new
+real-time priority of the pause, and the second a lost wakeup in `std::barrier`. All three had moves. A move's events made a
+worker loop until the uplink's backlog was read, which on an Ethernet uplink needs every worker, and the others were at the
+handover's barrier. The simulation's sockets are private to a worker, so it cannot show this. The worker now keeps the events
+and returns to its loop (1756906). The hang was never caught in a debugger; it has not recurred in 53 such runs.
+
+## Figures of releases 0.1.0 and 0.2.0
+
+### Cutover under load
+
+`miravel.toml`, the reference fleet, and `thousand.toml` upgrade every binary twice, pass all five stages and `finalize`,
+and roll back twice. On the way a rack of 20 hosts loses power, a fifth of the fleet is partitioned,
+a controller dies, and then all controllers restart at once.
+
+| Scenario and options | Uplink | Machines | Frames/s | Frames sent | Excused loss | Result |
+|---|---|---|---|---|---|---|
+| `miravel.toml`: 400 hosts | vhost-user | 32 | 3 M | 127 M | 573,000 | **no violation**, 2 of 2 runs |
+| `--uplink udp` | UDP | 78 | 3 M | 122 M | 533,000 | **no violation** |
+| `--uplink udp --fps 4500000` | UDP | 78 | 4.5 M | 186 M | 804,000 | no violation |
+| `--uplink udp --fps 6000000` | UDP | 78 | 6 M | | | failed: hosts on one machine lost their controller |
+| `thousand.toml`: 1,000 hosts | vhost-user | 78 | 7.5 M | 338 M | 698,000 | **no violation**, 3 of 3 runs |
+| `--fps 12000000` | vhost-user | 78 | 12 M | 543 M | 1,338,000 | no violation; two runs with a whole rack on two machines lost 303 and 775 frames |
+| `--fps 15000000` | vhost-user | 78 | 15 M | | | failed: 236,507 frames lost, late too-big signals |
+| `--fps 20000000 --set 'background.sizes=[{size=64}]'` | vhost-user | 78 | 20 M | 897 M | 2,300,000 | no violation |
+| the same with `--fps 30000000` | vhost-user | 78 | 30 M | 1,388 M | 3,542,000 | failed: 31,521 frames lost |
+
+The rows are from version 0.1.0. Version 0.2.0 passed one run each of `miravel.toml` and `thousand.toml`
+without options. Rows without a count of runs are single runs; the UDP rows add `--set underlay.link_batch_us=8000`.
+All excused loss is to or from the rack without power, or across the partition. The losses that the
+reports list at 15 M and 30 M are on two machines that had little idle CPU left, mostly while each
+replaced four binaries at once. The stretch goal of 30 M frames/s is not met on these machines.
+
+`thousand-local.toml` runs 1,000 hosts at 50,000 frames/s on one 32-core machine, with the vhost-user
+uplink. Two runs took 60 and 70 s from start to exit, without a violation, on a machine that other jobs kept at a
+load average of about 50.
+
+### Reaction times and costs at 1,000 hosts
+
+From one run of `costs.toml --seed 6` at 7.5 M frames/s on 78 machines, with version 0.2.0.
+
+| Measure | Goal | Measured |
+|---|---|---|
+| Stage change or rollback, from the command to the last frame in the old format | under 2 s | 0.38 to 0.77 s, median 0.48 s (6 changes); 1.4 s across the partition of `thousand.toml` |
+| All five stages | under 20 s | 6.1 s, of which 5.1 s is the wait before VXLAN closes |
+| Cold start until every host is ready | under 20 s | 1.9 s; 5.3 s for `overlayd-vxlan`, which waits at its start gate |
+| A new VM reachable, from the command | p99 under 200 ms | p99 177 ms, median 129 ms |
+| A moved VM reachable, from the guest's start | p99 under 200 ms | **missed**: p99 310 ms, median 33 ms |
+| Private memory of an `overlayd` | under 24 MB | mean 11.2 MB, max 14.3 MB |
+| Idle CPU of an `overlayd` | under 0.2% | mean 0.14%; **the busiest host** had 0.31% in the 5 s window |
+| Control packets | under 5% | 2.8% of tenant packets |
+| All hosts reconnect at once | no frame lost | none lost |
+
+Reachability has 128 samples: 8 changes, 8 of the VM's 1,000 peers, both directions. In earlier runs the
+network between the machines delayed single packets by up to 0.3 to 0.6 s, which may explain the slowest
+samples; three of those runs gave a moved VM's p99 as 180, 185 and 274 ms.
+
+Control packets follow active pairs, not frames. At the 50 frames/s for each host of
+`thousand-local.toml`, they were 57% of tenant packets with version 0.1.0.
+
+### Cost of a host as the fleet grows
+
+`costs.toml --seed 2` with `--scale` 0.05, 0.1, 0.4 and 1, on 5, 9, 32 and 78 machines, with version 0.1.0. Each host sends
+7,500 frames/s at every size.
+
+![Active peers, CPU, control packets and memory of one host at four fleet sizes](scale.svg)
+
+| Hosts | Active peers | CPU, % of a core | Control packets/s | Private memory, MB | One controller's CPU, % |
+|---|---|---|---|---|---|
+| 50 | 26 | 7.0 | 141 | 4.3 | 5 |
+| 100 | 32 | 6.7 | 152 | 4.7 | 7 |
+| 400 | 37 | 5.8 | 148 | 6.4 | 15 |
+| 1,000 | 37 | 5.8 | 148 | 9.8 | 29 |
+
+CPU and control packets grow no faster than active peers. Memory does: it grows by 5.7 kB for each
+host that shares a network with this one, active or not, and here one tenant spans the fleet.
+
+### What breaks first at 10,000 hosts
+
+These are linear extrapolations of the figures above, not measurements.
+
+| Order | Limit | Estimate |
+|---|---|---|
+| 1 | A tenant on every host: memory | 4 MB + 10,000 × 5.7 kB = 61 MB for each host. The 24 MB goal is passed at about 3,500 hosts |
+| 2 | A tenant on every host: snapshots | Each host's tables list every other host, so the total grows with the square. All hosts rejoin in 2 s at 1,000 hosts; if snapshots dominate that, it becomes 200 s with three controllers. Forwarding continues meanwhile, but the rollout waits |
+| 3 | Broadcast on that tenant | One frame becomes 10,000 copies at its sender, each under a lease. Two broadcasts a second cost that host 20,000 packets/s and up to as many lease renewals |
+| 4 | The inventory | 350,000 VMs exceed the [limit](../docs/inventory.md#limits) of 250,000 |
+| 5 | Controllers | Each replica reads every host's confirmations: about 2.6 cores, and a stage change of 2 to 3 s |
+
+Without a tenant that spans the fleet, the first three do not apply.
