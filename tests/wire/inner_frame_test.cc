@@ -74,6 +74,12 @@ TEST(ClassifyFlow, AFirstFragmentHasItsFlowsHashAndTheKeyOfTheLaterOnes) {
   }
 }
 
+TEST(ClassifyFlow, IgnoresTheEcnFieldIfTheHeaderSizeIsInvalid) {
+  PacketBuilder frame = PacketBuilder(9).add_udp().add_ipv4().add_ethernet().set_byte(14, 0x40);
+  const uint32_t hash = classify_flow(frame.set_byte(15, 1).build()).hash;
+  EXPECT_EQ(classify_flow(frame.set_byte(15, 3).build()).hash, hash);
+}
+
 TEST(ClassifyFlow, IgnoresTheLengthOfAnIeee8023Frame) {
   PacketBuilder frame = PacketBuilder(50).add_ethernet().set_byte(12, 0);
   const uint32_t hash = classify_flow(frame.set_byte(13, 46).build()).hash;
