@@ -13,7 +13,6 @@ four seeds that had failed pass.
 | | State |
 |---|---|
 | F29, remainder | One 198 ms stall at c4b747f, not traced. The seed passed once at 4e522d8, with no fix aimed at it. `Pipeline::read_uplink_backlog` still polls no port while it runs |
-| F32 | The stage barriers are in `model/stages.pml` and in no page of the manual |
 | F16, F26 | A signal for a delivered frame around a crash. This judge allows it, so it cannot close them |
 | F21, F28 | Their reproductions [passed once](one-rule.md) on this release. F28's cause was never established |
 | F27 | [Probably](daemon-start.md) a backlog in a host that lost power again |
@@ -63,7 +62,7 @@ The seed fixes the draws, but not the interleaving, so a failure need not repeat
 | F29 | P7, P5, P6 | A flooded host that took part in a move served no other tenant until the flood ended: 3.5 and 5.3 s. In one run a crash then lost 1,216 copies that had waited | `--seed 11`, `--seed 19` | Narrowed, 0e05771 |
 | F30 | P7 | The handover of a flooded host paused forwarding for 118 to 133 ms instead of 1.3 ms, because it copied the queued flood | `--seed 19 --duration 12` | Fixed, e0023ef |
 | F31 | P7, P6 | With 4 workers on the vhost-user uplink, other tenants' frames to a flooded host fell 1.1 s behind. A crash then lost 1,091 | `--seed 31 --workers 4 --uplink vhost-user` | Fixed, e0023ef |
-| F32 | Manual | No page says which stages may coexist | | Open |
+| F32 | Manual | No page says which stages may coexist | | Added to `protocol.md` |
 
 ### Changes to this check after it had failed
 
