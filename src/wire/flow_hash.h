@@ -2,6 +2,8 @@
 // rewrites it during a call affects only the result.
 #pragma once
 
+#include <algorithm>
+
 #include "wire/headers.h"
 
 namespace overlay::wire {

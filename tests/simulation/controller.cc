@@ -185,7 +185,7 @@ void Controller::transmit(int host, std::function<void()> action) {
                           });
 }
 
-void Controller::send_message(int host, schema::ControllerMessage message) {
+void Controller::send_message(int host, const schema::ControllerMessage& message) {
   transmit(host, [this, host, message] { world_.hosts[host]->on_controller_message(message); });
 }
 

@@ -68,7 +68,7 @@ class Controller {
 
   /// Runs `action` at the other end of the stream, unless the stream closes first.
   void transmit(int host, std::function<void()> action);
-  void send_message(int host, schema::ControllerMessage message);
+  void send_message(int host, const schema::ControllerMessage& message);
   void join_host(int host, const schema::Hello& hello);
   schema::WitnessList make_witness_list(uint64_t revision) const;
   schema::Host describe_host(int host) const;
