@@ -113,7 +113,7 @@ TEST(LoadTest, GuestThatRewritesItsDescriptorsYieldsOnlyValidFrames) {
       guest.publish_head(vhost::kTransmitQueue, head);
     }
     for (const Buffer& frame : receive_batch(*port)) {
-      ASSERT_LE(frame.size(), wire::kMaxFrameSize);
+      ASSERT_LE(frame.size(), datapath::kMaxGuestFrameSize);
       ASSERT_EQ(frame, Buffer(frame.size()));
       ++frame_count;
     }
