@@ -28,3 +28,32 @@ The cap did not change the failure rate: 13 of seeds 1 to 15,000 fail before and
 | 65710 | P7 in a move | Also failed as a loss in a move at 12b76d1. Not traced |
 | 2529 at 12b76d1 | P7, 0.17 s overdue | Beside a black hole, a path fence request takes seven attempts and 0.9 s. It passes at b12a63a |
 | 13514 at f13188f | P1 late fallback, by 1.5 ms | Not traced. The cap first changes the run 26 s earlier |
+
+## A million seeds at 36c0dad
+
+506 of seeds 1 to 1,000,020 fail. They were counted, not traced.
+
+| Kind | Seeds | Examples |
+|---|---|---|
+| P1 format mismatch | 5 | 181690, 247813, 260906, 344810, 896831. In four, a handover closed the socket that held a frame |
+| P1 late fallback or resumption at a filtered port | 74 | |
+| P3 reordered | 3 | 632873, 762691, 799085 |
+| P5 false signal or suspicion | 85 | |
+| P5 late or missing signal | 21 | 72242, 132802 |
+| P6 duplicated | 7 | 18854, 39695, 274033 |
+| P6 lost | 96, 22 of them in a move | 92710, 110919 |
+| P7 late | 215, 25 of them in a move | |
+
+The same rule failed 395 of 10,000 seeds on the code of 0.2.0, with an earlier list of faults.
+
+## Every small scenario at 36c0dad
+
+57 scenarios ran with `--seed 4` on three uplinks with 1 and 4 workers, two at a time on 8-core machines. 316 of 342 runs passed.
+
+| Runs | Outcome |
+|---|---|
+| `move-dead-path`, `random-builds`: 6 each | No violation, but this seed misses an expectation: the dead path carried nothing, and no VXLAN frame crossed |
+| `floods` on UDP and AF_XDP: 4; `endurance` on AF_XDP with 4 workers: 1 | Void |
+| `endurance`: 4; `evacuate` with 4 workers: 2 | P7: 1 to 462 late frames. `endurance` has had both of its floods at their higher rates since its last pass |
+| `random-adoption`, `size-faults`, on AF_XDP with 4 workers | 37 frames and 1 frame lost after they crossed the fabric |
+| `filters-and-moves` on UDP | One false too-big signal |

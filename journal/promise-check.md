@@ -5,13 +5,23 @@ Each check was done by a model that wrote none of the product, the lab or its ch
 ## The check of 0.3.0
 
 **Result.** No run had a frame that was reordered, duplicated, corrupted or on another network, a false
-too-big signal, or a stage that was not saved. P7 failed on flooded hosts (F29 to F31). At 4e522d8 the
-four seeds that had failed pass.
+too-big signal, or a stage that was not saved. P7 failed on flooded hosts (F29 to F31). After the last product change, at
+36c0dad, **52 of 58 runs passed**, with 51 M copies.
+
+| Runs at 36c0dad, on 4-core machines | Passed | Failed |
+|---|---|---|
+| Seeds 1 to 24, one worker | 24 | |
+| Seeds 101 to 123 (odd), 2 workers, all uplinks | 12 | |
+| Seeds 102 to 124 (even), 31 and 34, 4 workers, all uplinks | 9 | 5: F33, F34 |
+| Seeds 225 and 226, with hosts of 0.2.0 | 2 | |
+| Seeds 355, 358, 361, 455, 458 and 461, each on three machines | 5 | 1: F33 |
 
 ### Open
 
 | | State |
 |---|---|
+| F33 | Delays of 151 to 363 ms with no fault on the way: seeds 102, 104, 106, 112, 118 and 461. All but the last had 32 workers on 4 cores. Not traced |
+| F34 | Seeds 112 and 118 lost 117 and 186 copies, each within a quarter of a second. Not traced |
 | F29, remainder | One 198 ms stall at c4b747f, not traced. The seed passed once at 4e522d8, with no fix aimed at it. `Pipeline::read_uplink_backlog` still polls no port while it runs |
 | F16, F26 | A signal for a delivered frame around a crash. This judge allows it, so it cannot close them |
 | F21, F28 | Their reproductions [passed once](one-rule.md) on this release. F28's cause was never established |
