@@ -113,4 +113,4 @@ The simulation is not at zero. Without a move involved, about 1 seed in 1,000 fa
 | 26262 | A sender resumes 1.7 s after its peer's restart, and a held frame times out |
 | 441, with every fault but `move` | A delivered frame is reported as suspected lost. Not traced |
 
-The extra delay at a switch misses its goal of 0.5 ms at p99.9. The lead measured 3.2 ms, and 1.9 ms without a switch. It was not profiled.
+The extra delay at a switch misses its goal of 0.5 ms at p99.9. A run at 10318cc gave 3.2 ms, and 1.9 ms without a switch. It was not profiled.
