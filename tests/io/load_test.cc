@@ -113,7 +113,8 @@ TEST(LoadTest, GuestThatRewritesItsDescriptorsYieldsOnlyValidFrames) {
       guest.publish_head(vhost::kTransmitQueue, head);
     }
     for (const Buffer& frame : receive_batch(*port)) {
-      ASSERT_LE(frame.size(), datapath::kMaxGuestFrameSize);
+      // The longest valid chain has 128 descriptors of 112 bytes.
+      ASSERT_LE(frame.size(), 128 * 112);
       ASSERT_EQ(frame, Buffer(frame.size()));
       ++frame_count;
     }
