@@ -51,8 +51,11 @@ FlowInfo classify_ipv6_flow(Bytes packet);
     const auto fragment_field = load_big_endian<uint16_t>(&packet[6]);
     const size_t header_size = (load_big_endian_once<uint8_t>(packet.data()) & 0x0FU) * 4;
     const uint8_t ecn = packet[1] & kEcnMask;
-    // An invalid header size must not put the ECN field or the checksum in place of the ports.
-    const Bytes transport = packet.subspan(std::clamp(header_size, kIpv4HeaderSize, packet.size()));
+    // Invalid sizes must not put the ECN field or the frame's padding in place of the ports.
+    const size_t total_size =
+        std::clamp(size_t{load_big_endian<uint16_t>(&packet[2])}, kIpv4HeaderSize, packet.size());
+    const Bytes transport =
+        packet.first(total_size).subspan(std::clamp(header_size, kIpv4HeaderSize, total_size));
     if ((fragment_field & (kMoreFragments | kFragmentOffsetMask)) == 0) [[likely]] {
       return {hash_ip_flow(addresses, packet[9], transport), ecn};
     }

@@ -80,6 +80,12 @@ TEST(ClassifyFlow, IgnoresTheEcnFieldIfTheHeaderSizeIsInvalid) {
   EXPECT_EQ(classify_flow(frame.set_byte(15, 3).build()).hash, hash);
 }
 
+TEST(ClassifyFlow, IgnoresThePaddingAfterAnIpv4Packet) {
+  PacketBuilder frame = PacketBuilder(9).add_udp().add_ipv4().add_ethernet().set_byte(17, 20);
+  const uint32_t hash = classify_flow(frame.set_byte(35, 1).build()).hash;
+  EXPECT_EQ(classify_flow(frame.set_byte(35, 2).build()).hash, hash);
+}
+
 TEST(ClassifyFlow, IgnoresTheLengthOfAnIeee8023Frame) {
   PacketBuilder frame = PacketBuilder(50).add_ethernet().set_byte(12, 0);
   const uint32_t hash = classify_flow(frame.set_byte(13, 46).build()).hash;
