@@ -5,8 +5,9 @@ Each check was done by a model that wrote none of the product, the lab or its ch
 ## The check of 0.3.0
 
 **Result.** No run had a frame that was reordered, duplicated, corrupted or on another network, a false
-too-big signal, or a stage that was not saved. P7 failed on flooded hosts (F29 to F31). After the last product change, at
-36c0dad, **52 of 58 runs passed**, with 51 M copies.
+too-big signal, or a stage that was not saved. P7 failed on flooded hosts (F29 to F31). At 36c0dad,
+**52 of 58 runs passed**, with 51 M copies. After the last product change, 6bc5afd, seeds 501 to 512 passed with one worker,
+and seed 520 on three machines failed P7 with 5 late frames.
 
 | Runs at 36c0dad, on 4-core machines | Passed | Failed |
 |---|---|---|
