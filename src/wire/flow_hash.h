@@ -52,8 +52,8 @@ FlowInfo classify_ipv6_flow(Bytes packet);
     const size_t header_size = (load_big_endian_once<uint8_t>(packet.data()) & 0x0FU) * 4;
     const uint8_t ecn = packet[1] & kEcnMask;
     // Invalid sizes must not put the ECN field or the frame's padding in place of the ports.
-    const size_t total_size =
-        std::clamp(size_t{load_big_endian<uint16_t>(&packet[2])}, kIpv4HeaderSize, packet.size());
+    const size_t total_size = std::clamp(size_t{load_big_endian_once<uint16_t>(&packet[2])},
+                                         kIpv4HeaderSize, packet.size());
     const Bytes transport =
         packet.first(total_size).subspan(std::clamp(header_size, kIpv4HeaderSize, total_size));
     if ((fragment_field & (kMoreFragments | kFragmentOffsetMask)) == 0) [[likely]] {
