@@ -1,5 +1,6 @@
 #include "tests/simulation/underlay.h"
 
+#include "protocol/path_messages.h"
 #include "tests/simulation/world.h"
 
 namespace overlay::simulation {
@@ -21,6 +22,40 @@ bool decode_packet(const Packet& packet, wire::TunnelHeader& header) {
           header.is_control);
 }
 
+std::string get_type_name(wire::MessageType type) {
+  static const std::map<int, std::string> kNames = {
+      {0, "lease"},    {2, "marker"},   {4, "fence"}, {8, "notice"},      {10, "receipts"},
+      {16, "witness"}, {18, "release"}, {32, "move"}, {64, "path-fence"}, {66, "epoch-fence"}};
+  const auto entry = kNames.find(static_cast<int>(type) & ~1);
+  return entry == kNames.end() ? "other" : entry->second;
+}
+
+/// The fields of the payload that concern fences, as far as they are set.
+std::string describe_fences(const wire::ControlMessage& message) {
+  using protocol::parse_payload;
+  using enum wire::MessageType;
+  const wire::MessageType type = message.type;
+  std::string text;
+  if (type == kLeaseRequest || type == protocol::kEpochFenceRequest) {
+    const auto epoch = parse_payload<paths::SenderEpoch>(message);
+    text = epoch.is_unsettled() ? fmt::format(" unsettled {:x}", epoch.epoch()) : "";
+  } else if (type == kMarker) {
+    text = parse_payload<paths::Marker>(message).lifts_fence() ? " lifts" : "";
+  } else if (type == protocol::kPathFenceRequest) {
+    text = fmt::format(" paths {:x}", parse_payload<paths::FenceRequest>(message).paths());
+  } else if (type == kLeaseReply || type == kMarkerReply || type == protocol::kPathFenceReply ||
+             type == protocol::kEpochFenceReply) {
+    const auto status = parse_payload<paths::Status>(message);
+    text += status.fenced_paths() != 0 ? fmt::format(" fenced {:x}", status.fenced_paths()) : "";
+    text += status.has_earlier_epoch() ? " earlier-epoch" : "";
+    for (const paths::LastFrame& frame : status.last_frames()) {
+      text += fmt::format(" [{} idle {} us, fingerprint {:x}]", frame.path(), frame.idle_us(),
+                          frame.fingerprint());
+    }
+  }
+  return text;
+}
+
 std::string describe_packet(const Packet& packet, const wire::TunnelHeader& header) {
   const std::string path = fmt::format("h{}>h{} {}/{} size {}", packet.source, packet.destination,
                                        wire::kFormatInfo[packet.format].name,
@@ -34,18 +69,15 @@ std::string describe_packet(const Packet& packet, const wire::TunnelHeader& head
   if (!message) {
     return path + " invalid control message";
   }
-  constexpr std::string_view kTypeNames[] = {"lease", "marker", "fence", "flush", "notice"};
-  const auto type = static_cast<size_t>(message->type) / 2;
   std::string text =
-      fmt::format("{} {}{} about {}/{} nonce {}", path,
-                  type < std::size(kTypeNames) ? kTypeNames[type] : "other",
+      fmt::format("{} {}{} about {}/{} nonce {}", path, get_type_name(message->type),
                   wire::is_reply(message->type) ? "-reply" : "",
                   wire::kFormatInfo[message->format].name, message->lane, message->nonce);
   if (wire::is_reply(message->type)) {
     text += fmt::format(" granted {} offered {} open {} probe {}", message->is_granted,
                         message->offered_formats, message->open_formats, message->probe_size);
   }
-  return text;
+  return text + describe_fences(*message);
 }
 
 }  // namespace
