@@ -47,11 +47,12 @@ bool LargeFrames::add_frame(PathId path, uint8_t lane, const Encapsulation& enca
   const wire::Format format = get_format(path);
   const PrebuiltHeader& smallest =
       (encapsulation.may_omit_tags ? encapsulation.untagged : encapsulation.tagged)[format];
-  const bool needs_timer = logs_[path].empty() && next_service > context_.now + kConfirmationDelay;
+  const bool needs_timer =
+      get_log(path).empty() && next_service > context_.now + kConfirmationDelay;
   unconfirmed_paths_ |= protocol::to_path_set(path);
   logged_lanes_[path] |= 1U << lane;
-  if (!logs_[path].append(context_.header_records, frame, encapsulation.source.vni, outer_size,
-                          wire::kOuterHeaderSize + smallest.size, context_.now)) {
+  if (!get_log(path).append(context_.header_records, frame, encapsulation.source.vni, outer_size,
+                            wire::kOuterHeaderSize + smallest.size, context_.now)) {
     ++context_.counters[kHeaderLogOverflow];
   }
   if (++count_since_request_ < (context_.header_records.is_filling() ? kEarlyConfirmationFrameCount
@@ -64,13 +65,13 @@ bool LargeFrames::add_frame(PathId path, uint8_t lane, const Encapsulation& enca
 }
 
 void LargeFrames::remove_newest_frames(PathId path, size_t count) {
-  logs_[path].remove_newest(context_.header_records, count);
+  get_log(path).remove_newest(context_.header_records, count);
   update_unconfirmed_paths();
 }
 
 void LargeFrames::update_unconfirmed_paths() {
   visit_paths(unconfirmed_paths_, [&](PathId path) {
-    if (logs_[path].empty()) {
+    if (get_log(path).empty()) {
       unconfirmed_paths_ &= ~protocol::to_path_set(path);
       logged_lanes_[path] = 0;
     }
@@ -95,7 +96,7 @@ void LargeFrames::on_lease_reply(const wire::ControlMessage& reply) {
   // A frame this much older than the request is not merely on a slower path.
   const Time overdue_before = request_time - session_.get_round_trip().get_timeout(0, context_.now);
   for (size_t path = 0; path < protocol::kPathCount; ++path) {
-    HeaderLog& log = logs_[path];
+    HeaderLog& log = get_log(path);
     const uint64_t digest = reply.lane_digests[get_port_index(path)];
     log.align(digest, reply.cookie.incarnation, request_time);
     log.confirm(context_.header_records, digest, context_.now);
@@ -116,8 +117,8 @@ void LargeFrames::on_lease_reply(const wire::ControlMessage& reply) {
 }
 
 bool LargeFrames::on_too_big_hint(PathId path) {
-  protocol::PathMtu& mtu = lanes_.get_path(path).get_mtu();
-  if (logs_[path].empty() || context_.now - mtu.get_measured_at() < kMinMeasurementInterval) {
+  protocol::PathMtu& mtu = lanes_.edit_path(path).get_mtu();
+  if (get_log(path).empty() || context_.now - mtu.get_measured_at() < kMinMeasurementInterval) {
     return false;
   }
   mtu.start_check();
@@ -128,19 +129,20 @@ void LargeFrames::on_round_complete(const wire::ControlMessage& reply, bool is_m
   const PathId path = make_path_id(reply.format, reply.lane);
   const Time request_time = protocol::get_request_time(reply);
   const uint64_t digest = reply.lane_digests[reply.lane];
-  logs_[path].confirm(context_.header_records, digest, context_.now);
+  get_log(path).confirm(context_.header_records, digest, context_.now);
   if (is_measured) {
-    logs_[path].settle(context_.header_records,
-                       {.marker_time = request_time,
-                        .digest = digest,
-                        .receiver_incarnation = reply.cookie.incarnation,
-                        .mtu = lanes_.get_path(path).get_mtu().get_limit()},
-                       context_.now, get_loss_handler());
+    get_log(path).settle(context_.header_records,
+                         {.marker_time = request_time,
+                          .digest = digest,
+                          .receiver_incarnation = reply.cookie.incarnation,
+                          .mtu = lanes_.get_path(path).get_mtu().get_limit()},
+                         context_.now, get_loss_handler());
   }
   // A lane may be about to continue on this port in another format.
   for (wire::Format format : wire::kFormats) {
     if (format != reply.format) {
-      logs_[make_path_id(format, reply.lane)].align(digest, reply.cookie.incarnation, request_time);
+      get_log(make_path_id(format, reply.lane))
+          .align(digest, reply.cookie.incarnation, request_time);
     }
   }
   update_unconfirmed_paths();
@@ -148,7 +150,7 @@ void LargeFrames::on_round_complete(const wire::ControlMessage& reply, bool is_m
 
 HeaderLog* LargeFrames::find_auditing_log(uint8_t port_index) {
   for (wire::Format format : wire::kFormats) {
-    if (HeaderLog& log = logs_[make_path_id(format, port_index)]; log.get_audit() != nullptr) {
+    if (HeaderLog& log = get_log(make_path_id(format, port_index)); log.get_audit() != nullptr) {
       return &log;
     }
   }
@@ -184,7 +186,7 @@ wire::FormatSet LargeFrames::get_measurable_formats() const {
 }
 
 void LargeFrames::expire_frames(PathId path) {
-  HeaderLog& log = logs_[path];
+  HeaderLog& log = get_log(path);
   const Time expiry = context_.now - kMaxHoldTime;
   if (session_.is_stock() && get_format(path) != wire::kOldFormat &&
       !session_.can_mark(get_format(path))) {
@@ -202,9 +204,9 @@ Time LargeFrames::send_requests(protocol::RequestSink& sink) {
   Time deadline = kNever;
   visit_paths(unconfirmed_paths_, [&](PathId path) {
     expire_frames(path);
-    if (logs_[path].get_audit() != nullptr) {
+    if (get_log(path).get_audit() != nullptr) {
       deadline = std::min(deadline, request_receipts(path, sink));
-    } else if (!logs_[path].empty()) {
+    } else if (!get_log(path).empty()) {
       deadline = std::min(deadline, request_confirmation(path));
     }
   });
@@ -213,7 +215,7 @@ Time LargeFrames::send_requests(protocol::RequestSink& sink) {
 }
 
 Time LargeFrames::request_confirmation(PathId id) {
-  Path& path = lanes_.get_path(id);
+  Path& path = lanes_.edit_path(id);
   const Time now = context_.now;
   if (session_.is_stock()) {
     // The peer's agent is about to give its port to the kernel.
@@ -221,7 +223,7 @@ Time LargeFrames::request_confirmation(PathId id) {
   } else if (!is_measurable(id) && path.is_drained(session_)) {
     session_.request_reply();
   }
-  const Time oldest = logs_[id].get_oldest_time();
+  const Time oldest = get_log(id).get_oldest_time();
   const Time due_at = oldest + kConfirmationDelay;
   if (now < due_at) {
     return due_at;
@@ -239,8 +241,8 @@ Time LargeFrames::request_confirmation(PathId id) {
 Time LargeFrames::request_receipts(PathId path, protocol::RequestSink& sink) {
   const Time now = context_.now;
   const uint8_t port_index = get_port_index(path);
-  HeaderLog::Audit& audit = *logs_[path].get_audit();
-  if (find_auditing_log(port_index) != &logs_[path]) {
+  HeaderLog::Audit& audit = *get_log(path).get_audit();
+  if (find_auditing_log(port_index) != &get_log(path)) {
     // No reply to the other log's requests may count for this one.
     audit.advanced_at = now + Duration(1);
     return kNever;
@@ -267,10 +269,10 @@ Time LargeFrames::request_receipts(PathId path, protocol::RequestSink& sink) {
 bool LargeFrames::settle_frames(uint8_t lane, Time time) {
   bool is_settled = true;
   visit_paths(unconfirmed_paths_, [&](PathId path) {
-    if (protocol::has_lane(logged_lanes_[path], lane) && logs_[path].get_oldest_time() <= time) {
+    if (protocol::has_lane(logged_lanes_[path], lane) && get_log(path).get_oldest_time() <= time) {
       is_settled = false;
-      if (logs_[path].get_audit() == nullptr) {
-        lanes_.get_path(path).get_mtu().start_check();
+      if (get_log(path).get_audit() == nullptr) {
+        lanes_.edit_path(path).get_mtu().start_check();
       }
     }
   });
@@ -278,11 +280,11 @@ bool LargeFrames::settle_frames(uint8_t lane, Time time) {
 }
 
 void LargeFrames::forget_network(uint32_t vni) {
-  visit_paths(unconfirmed_paths_, [&](PathId path) { logs_[path].forget_network(vni); });
+  visit_paths(unconfirmed_paths_, [&](PathId path) { get_log(path).forget_network(vni); });
 }
 
 void LargeFrames::save(state::Peer& saved) const {
-  for (size_t path = 0; path < protocol::kPathCount; ++path) {
+  for (size_t path = 0; path < logs_.size(); ++path) {
     if (lanes_.get_path(path).has_state() || !logs_[path].empty()) {
       state::HeaderLog& saved_log = *saved.add_header_logs();
       saved_log.set_path(path);
@@ -292,7 +294,7 @@ void LargeFrames::save(state::Peer& saved) const {
 }
 
 void LargeFrames::restore_log(PathId path, const state::HeaderLog& saved) {
-  HeaderLog& log = logs_[path];
+  HeaderLog& log = get_log(path);
   log.restore(context_.header_records, saved);
   if (log.empty()) {
     return;
@@ -301,7 +303,7 @@ void LargeFrames::restore_log(PathId path, const state::HeaderLog& saved) {
   logged_lanes_[path] = UINT16_MAX;
   if (context_.now - log.get_oldest_time() > protocol::kSilenceDuration) {
     // The predecessor was measuring a slow path, and only that keeps the records.
-    lanes_.get_path(path).get_mtu().start_check();
+    lanes_.edit_path(path).get_mtu().start_check();
   }
 }
 

@@ -46,6 +46,12 @@ class LargeFrames {
   void restore_log(protocol::PathId path, const state::HeaderLog& saved);
 
  private:
+  HeaderLog& get_log(protocol::PathId path) {
+    if (logs_.empty()) [[unlikely]] {
+      logs_.resize(protocol::kPathCount);
+    }
+    return logs_[path];
+  }
   bool is_measurable(protocol::PathId path) const;
   /// True if `path` had delivered all that it ever will when `request_time` was sent.
   bool is_closed(protocol::PathId path, protocol::Time request_time) const;
@@ -64,7 +70,8 @@ class LargeFrames {
   uint32_t count_since_request_ = 0;
   /// By path: the lanes whose frames its log may have.
   std::array<protocol::LaneSet, protocol::kPathCount> logged_lanes_ = {};
-  std::array<HeaderLog, protocol::kPathCount> logs_;
+  /// By path. Empty until the peer is used.
+  std::vector<HeaderLog> logs_;
 };
 
 }  // namespace overlay::datapath

@@ -243,8 +243,8 @@ void Peer::on_marker_reply(const wire::ControlMessage& reply, const paths::Statu
   lanes_.collect_send_times();
   const PathId path = protocol::make_path_id(reply.format, reply.lane);
   const Path::RoundResult result =
-      lanes_.get_path(path).on_marker_reply(reply, protocol::has_path(status.fenced_paths(), path),
-                                            session_, context_.get_link_mtu(), context_.now);
+      lanes_.edit_path(path).on_marker_reply(reply, protocol::has_path(status.fenced_paths(), path),
+                                             session_, context_.get_link_mtu(), context_.now);
   if (result != Path::RoundResult::kNone) {
     large_frames_.on_round_complete(reply, result == Path::RoundResult::kMeasured);
   }
@@ -450,7 +450,7 @@ void Peer::start_probe(uint32_t lane_count) {
                           wire::has_format(context_.policy.build_formats, format);
          ++port) {
       const PathId path = protocol::make_path_id(format, port);
-      lanes_.get_path(path).get_mtu().start_check();
+      lanes_.edit_path(path).get_mtu().start_check();
       probed_paths_ |= protocol::to_path_set(path);
     }
   }

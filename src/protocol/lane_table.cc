@@ -18,9 +18,6 @@ constexpr Duration kNarrowPathAge = 4s;
 }  // namespace
 
 LaneTable::LaneTable(LaneRecord& record, wire::Ipv4Address peer) : record_(record), peer_(peer) {
-  for (size_t path = 0; path < kPathCount; ++path) {
-    paths_[path].set_id(path);
-  }
   for (size_t lane = 0; lane < kLaneCount; ++lane) {
     lanes_[lane].join_path(make_path_id(wire::kOldFormat, lane));
   }
@@ -56,7 +53,7 @@ bool LaneTable::is_flushed(wire::FormatSet formats, const PeerSession& session, 
   return is_flushed;
 }
 
-bool LaneTable::has_suspect_path() const { return std::ranges::any_of(paths_, &Path::is_suspect); }
+bool LaneTable::has_suspect_path() const { return paths_.select_paths(&Path::is_suspect) != 0; }
 
 bool LaneTable::is_narrow(PathId path, Time now) const {
   const PathMtu& mtu = paths_[path].get_mtu();
@@ -74,7 +71,7 @@ bool LaneTable::is_narrow(PathId path, Time now) const {
 LaneTable::Fit LaneTable::check_size(size_t index, size_t outer_size, Time enqueued_at,
                                      uint16_t link_mtu, Time now) {
   Lane& lane = lanes_[index];
-  PathMtu& mtu = paths_[lane.get_path()].get_mtu();
+  PathMtu& mtu = edit_path(lane.get_path()).get_mtu();
   lane.set_awaited_size(0);
   if (outer_size <= mtu.get_limit()) {
     return Fit::kFits;
@@ -114,7 +111,7 @@ bool LaneTable::search_wider_path(Lane& lane, uint16_t size, Time now) {
     has_found_path_ = true;
     return true;
   }
-  visit_paths(unknown_paths, [&](PathId path) { paths_[path].get_mtu().start_scan(size); });
+  visit_paths(unknown_paths, [&](PathId path) { edit_path(path).get_mtu().start_scan(size); });
   return unknown_paths != 0;
 }
 
@@ -225,9 +222,9 @@ LaneTable::Changes LaneTable::select_paths(const PeerSession& session, const Lan
   collect_send_times();
   is_spread_ |= was_spread_ && now - record_.get_start_time() < kLeaseDuration;
   Changes changes;
-  for (Path& path : paths_) {
-    changes.has_path_failed |= path.update_health(session, now);
-  }
+  visit_paths(paths_.get_used_paths(), [&](PathId path) {
+    changes.has_path_failed |= edit_path(path).update_health(session, now);
+  });
   if (session.is_stock() && !earlier_epoch_.is_settled()) {
     earlier_epoch_.set_paths(0, false);
   }
@@ -256,7 +253,7 @@ LaneTable::Changes LaneTable::select_paths(const PeerSession& session, const Lan
 void LaneTable::collect_send_times() {
   for (const Lane& lane : lanes_) {
     if (lane.has_used_path()) {
-      paths_[lane.get_path()].on_sent(lane.get_last_sent(), lane.has_sent());
+      edit_path(lane.get_path()).on_sent(lane.get_last_sent(), lane.has_sent());
     }
   }
 }
@@ -292,7 +289,7 @@ void LaneTable::add_lane_demands(size_t index, const LaneDemand& demand, const P
   }
 
   const PathId next_id = next_paths_[index];
-  Path& next = paths_[next_id];
+  Path& next = edit_path(next_id);
   demands[next_id].needs_answer |=
       next.is_fenced() || !next.is_healthy() || !is_vetted(lane, next_id, session);
   demands[next_id].is_urgent |= has_held_frames;
@@ -306,7 +303,7 @@ void LaneTable::add_lane_demands(size_t index, const LaneDemand& demand, const P
 
   // The lane returns to its own port once that works again.
   const PathId home_id = get_home_path(index, session);
-  Path& home = paths_[home_id];
+  Path& home = edit_path(home_id);
   if (home_id != next_id && !home.is_healthy()) {
     demands[home_id].needs_answer = true;
   } else if (home_id != next_id) {
@@ -321,20 +318,21 @@ void LaneTable::add_search_hints(PathDemands& demands, Time now) const {
   // Paths usually share a few MTUs. A search that nothing waits for therefore runs alone, and the
   // next one tries its result first.
   bool is_search_running = false;
-  for (size_t path = 0; path < kPathCount; ++path) {
-    is_search_running |= paths_[path].get_mtu().is_searching() &&
-                         paths_[path].is_round_in_flight() && paths_[path].is_healthy();
-  }
-  const auto get_narrow_time = [](const Path& path) {
-    return path.get_mtu().is_confirmed() && path.get_mtu().is_narrow()
-               ? path.get_mtu().get_measured_at()
-               : kDistantPast;
-  };
-  const Path& sibling = *std::ranges::max_element(paths_, {}, get_narrow_time);
-  const bool has_hint = now - get_narrow_time(sibling) < kNarrowPathAge;
+  Time sibling_measured_at = now - kNarrowPathAge;
+  uint16_t sibling_mtu = 0;
+  visit_paths(paths_.get_used_paths(), [&](PathId id) {
+    const Path& path = paths_[id];
+    const PathMtu& mtu = path.get_mtu();
+    is_search_running |= mtu.is_searching() && path.is_round_in_flight() && path.is_healthy();
+    if (mtu.is_confirmed() && mtu.is_narrow() && mtu.get_measured_at() > sibling_measured_at) {
+      sibling_measured_at = mtu.get_measured_at();
+      sibling_mtu = mtu.get_limit();
+    }
+  });
+  const bool has_hint = sibling_mtu != 0;
   for (size_t path = 0; path < kPathCount; ++path) {
     PathDemand& demand = demands[path];
-    demand.hints.sibling_mtu = has_hint ? sibling.get_mtu().get_limit() : 0;
+    demand.hints.sibling_mtu = sibling_mtu;
     demand.hints.allows_estimate = !demand.is_urgent;
     if (demand.needs_measurement && !demand.is_urgent && !has_hint &&
         paths_[path].get_mtu().is_searching() && !paths_[path].is_round_in_flight()) {
@@ -366,12 +364,14 @@ Time LaneTable::send_requests(const LaneDemand& demand, bool is_active,
     demands[path].needs_drain |= !paths_[path].is_healthy() && !paths_[path].is_drained(session);
   });
   visit_paths(demand.probed_paths, [&](PathId path) { demands[path].needs_measurement = true; });
-  if (std::ranges::any_of(paths_, [](const Path& path) { return path.get_mtu().needs_round(); })) {
+  if (paths_.select_paths([](const Path& path) { return path.get_mtu().needs_round(); }) != 0) {
     add_search_hints(demands, now);
   }
   for (size_t path = 0; path < kPathCount; ++path) {
-    demands[path].is_moving = demand.is_moving;
-    deadline = std::min(deadline, paths_[path].send_markers(demands[path], environment));
+    if (has_path(paths_.get_used_paths(), path) || demands[path].needs_drain) {
+      demands[path].is_moving = demand.is_moving;
+      deadline = std::min(deadline, edit_path(path).send_markers(demands[path], environment));
+    }
   }
   return is_active ? std::min(deadline, send_fence_request(demands, environment)) : deadline;
 }
@@ -382,7 +382,7 @@ Time LaneTable::send_fence_request(const PathDemands& demands, const PathEnviron
   Time deadline = kNever;
   PathSet paths = 0;
   bool has_new_path = false;
-  for (size_t path = 0; path < kPathCount; ++path) {
+  visit_paths(paths_.get_used_paths(), [&](PathId path) {
     const Time fence_time = paths_[path].get_fence_time(demands[path], session);
     if (now >= fence_time || paths_[path].is_fence_requested()) {
       paths |= to_path_set(path);
@@ -390,13 +390,13 @@ Time LaneTable::send_fence_request(const PathDemands& demands, const PathEnviron
     } else {
       deadline = std::min(deadline, fence_time);
     }
-  }
+  });
   fence_paths_ = paths;
   if (paths == 0) {
     return deadline;
   }
   if (has_new_path) {
-    visit_paths(paths, [&](PathId path) { paths_[path].on_fence_requested(now); });
+    visit_paths(paths, [&](PathId path) { edit_path(path).on_fence_requested(now); });
     fence_requested_at_ = fence_retry_at_ = now;
     fence_attempt_count_ = 0;
   }
@@ -423,9 +423,9 @@ void LaneTable::apply_fenced_paths(PathSet paths, const wire::ControlMessage& re
   visit_paths(paths, [&](PathId path) {
     if (!earlier_epoch_.is_recordable()) {
       // This may be another fence than the known one, so a marker in flight may have preceded it.
-      paths_[path].on_fence_granted(get_request_time(reply), now);
+      edit_path(path).on_fence_granted(get_request_time(reply), now);
     } else {
-      paths_[path].on_fence_reported(reply, session, now);
+      edit_path(path).on_fence_reported(reply, session, now);
     }
   });
 }
@@ -443,12 +443,12 @@ void LaneTable::on_lease_reply(const wire::ControlMessage& reply, const paths::S
     earlier_epoch_.on_lease_reply(status, session, record_);
     inherit_paths(earlier_epoch_.get_paths(), record_.get_start_time());
   }
-  for (int path = 0; path < std::min<int>(status.idle_ms_size(), kPathCount); ++path) {
-    if (!status.is_overloaded()) {
-      paths_[path].on_idle_report(std::chrono::milliseconds(status.idle_ms(path)), request_time,
-                                  session, now);
+  visit_paths(paths_.get_used_paths(), [&](PathId path) {
+    if (path < status.idle_ms_size() && !status.is_overloaded()) {
+      edit_path(path).on_idle_report(std::chrono::milliseconds(status.idle_ms(path)), request_time,
+                                     session, now);
     }
-  }
+  });
 }
 
 void LaneTable::on_path_fence_reply(const wire::ControlMessage& reply, const paths::Status& status,
@@ -459,7 +459,7 @@ void LaneTable::on_path_fence_reply(const wire::ControlMessage& reply, const pat
     if (frame.path() >= kPathCount) {
       continue;
     }
-    Path& path = paths_[frame.path()];
+    Path& path = edit_path(frame.path());
     const Time drained_until = path.get_drained_until(session);
     if (path.is_fence_requested() && request_time >= path.get_last_sent()) {
       path.on_fence_granted(request_time, now);
@@ -468,7 +468,7 @@ void LaneTable::on_path_fence_reply(const wire::ControlMessage& reply, const pat
   }
   if (request_time == fence_requested_at_) {
     visit_paths(fence_paths_ & ~status.fenced_paths(),
-                [&](PathId path) { paths_[path].on_fence_refused(now); });
+                [&](PathId path) { edit_path(path).on_fence_refused(now); });
     fence_paths_ &= status.fenced_paths();
   }
 }
@@ -480,7 +480,7 @@ void LaneTable::on_epoch_fence_reply(const wire::ControlMessage& reply, const pa
 }
 
 void LaneTable::inherit_paths(PathSet paths, Time time) {
-  visit_paths(paths, [&](PathId path) { paths_[path].on_sent(time, false); });
+  visit_paths(paths, [&](PathId path) { edit_path(path).on_sent(time, false); });
 }
 
 }  // namespace overlay::protocol

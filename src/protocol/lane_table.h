@@ -5,6 +5,7 @@
 
 #include "protocol/earlier_epoch.h"
 #include "protocol/lane.h"
+#include "protocol/path_table.h"
 
 namespace overlay::protocol {
 
@@ -52,7 +53,7 @@ class LaneTable {
   LaneTable(LaneRecord& record, wire::Ipv4Address peer);
 
   const Lane& get_lane(size_t lane) const { return lanes_[lane]; }
-  Path& get_path(PathId path) { return paths_[path]; }
+  Path& edit_path(PathId path) { return paths_.edit_path(path); }
   const Path& get_path(PathId path) const { return paths_[path]; }
   const Path& get_lane_path(size_t lane) const { return paths_[lanes_[lane].get_path()]; }
 
@@ -125,7 +126,7 @@ class LaneTable {
                           const PeerSession& session, Time now);
 
   std::array<Lane, wire::kLaneCount> lanes_;
-  std::array<Path, kPathCount> paths_;
+  PathTable paths_;
   /// By lane: where it is going, as of select_paths().
   std::array<PathId, wire::kLaneCount> next_paths_ = {};
   /// Lanes that need a marker to switch from a working path.

@@ -45,11 +45,8 @@ void LaneTable::save(state::Peer& saved) const {
   for (const Lane& lane : lanes_) {
     lane.save(*saved.add_lanes());
   }
-  for (const Path& path : paths_) {
-    if (path.has_state()) {
-      path.save(*saved.add_paths());
-    }
-  }
+  visit_paths(paths_.select_paths(&Path::has_state),
+              [&](PathId path) { paths_[path].save(*saved.add_paths()); });
   saved.set_inherited_paths(earlier_epoch_.get_paths());
   saved.set_covers_all_workers(earlier_epoch_.covers_all_workers());
 }
@@ -66,7 +63,7 @@ void LaneTable::restore(const state::Peer& saved, uint16_t link_mtu, Time now) {
   }
   for (const state::Path& saved_path : saved.paths()) {
     check_state(saved_path.id() < kPathCount, "path");
-    paths_[saved_path.id()].restore(saved_path, link_mtu, now);
+    edit_path(saved_path.id()).restore(saved_path, link_mtu, now);
   }
 }
 
@@ -78,7 +75,7 @@ void LaneTable::restore_earlier_epoch(const state::Peer& saved, const PeerSessio
          std::span(wire::kFormats)
              .first(std::min<size_t>(saved_lane.paths_size(), wire::kFormatCount))) {
       const PathId path = make_path_id(format, saved_lane.index());
-      paths_[path].restore(saved_lane.paths(format), link_mtu, now);
+      edit_path(path).restore(saved_lane.paths(format), link_mtu, now);
       used_paths |= paths_[path].is_drained(session) ? 0 : to_path_set(path);
     }
   }

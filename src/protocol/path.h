@@ -52,7 +52,8 @@ class Path {
     kSlow,
   };
 
-  void set_id(PathId id) { id_ = id; }
+  explicit Path(PathId id) : id_(id) {}
+
   PathMtu& get_mtu() { return mtu_; }
   const PathMtu& get_mtu() const { return mtu_; }
   Health get_health() const { return health_; }
@@ -139,7 +140,7 @@ class Path {
   /// The receiver's clock when a marker last found the path open.
   wire::Cookie open_at_;
   PathMtu mtu_;
-  PathId id_ = 0;
+  PathId id_;
   Health health_ = Health::kAnswering;
   Fence fence_ = Fence::kNone;
   uint8_t miss_count_ = 0;
