@@ -83,3 +83,19 @@ sent its frames, so the kernel's frames passed them in another worker of a resta
 now waits for markers. And a take-over checked once that `overlayd` was live, then gave the traffic to a
 successor that was still starting, which lost up to 2,500 frames. It now keeps its connection open and
 cancels if that has closed.
+
+## A peer that misses the hand-back
+
+`test_hand_back_fails_until_overlayd_can_flush` failed once: 0.4 s after an isolation of h2 ended, its frames
+for h0 stopped for 1.5 s. The first guesses were a backoff, a polluted round trip and ARP. All were wrong:
+frames had flowed again for those 0.4 s, and stopped when h0 was handed back. The command skips hosts that are not
+connected to a controller, and h2 had not reconnected yet. It took h0 for managed, got no reply from the port that
+now was the kernel's, and held its frames until its tables arrived. `hand-back-cut-peer.toml` reproduces that
+in every run: 4.5 s of delay, which a longer cut turns into loss.
+
+| Option | Verdict |
+|---|---|
+| The command waits for every host | At 1,000 hosts one is always down |
+| It waits for the hosts that hold a lease | An idle peer that sends later is still cut off |
+| Believe every reply that says "unmanaged" | After a take-over the host may learn last that it is managed, and its peers would skip drains for 3 s |
+| Believe it on the Geneve port while VXLAN is unanswered | Chosen. It is the evidence that a restarted host already accepts |

@@ -415,7 +415,7 @@ void PeerSession::on_reply(const wire::ControlMessage& reply, bool is_peer_overl
 
 void PeerSession::on_lease_reply(const wire::ControlMessage& reply, Time now) {
   const Time request_time = get_request_time(reply);
-  if (reply.is_unmanaged && may_be_stock() && wire::has_format(reply.offered_formats, kOldFormat)) {
+  if (is_stock_evidence(reply)) {
     on_stock_evidence(request_time);
   }
   if (is_stock_) {
@@ -463,6 +463,15 @@ void PeerSession::on_lease_reply(const wire::ControlMessage& reply, Time now) {
     const Time start = is_enabled(Safeguard::kLeaseFromRequest) ? request_time : now;
     advance_time(leases_[reply.format].expires_at, start + kLeaseDuration);
   }
+}
+
+bool PeerSession::is_stock_evidence(const wire::ControlMessage& reply) const {
+  // The tables can miss a hand-back for as long as this host reaches no controller. The peer's
+  // kernel then has the old format's port, and its agent answers only on the other one.
+  const bool is_handed_back = reply.format != kOldFormat && is_in_doubt(kOldFormat) &&
+                              (policy_.allows_unleased || !policy_.is_joined);
+  return reply.is_unmanaged && wire::has_format(reply.offered_formats, kOldFormat) &&
+         (may_be_stock() || is_handed_back);
 }
 
 void PeerSession::on_stock_evidence(Time request_time) {

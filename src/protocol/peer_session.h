@@ -139,6 +139,7 @@ class PeerSession {
   void request_cross_check(wire::Format format, Time now);
   void send_lease_request(wire::Format format, Time now, RequestSink& sink);
   Time send_format_fence_request(Time now, RequestSink& sink);
+  bool is_stock_evidence(const wire::ControlMessage& reply) const;
   void on_stock_evidence(Time request_time);
   void grant_stock_lease(Time granted_at, Time expires_at);
 

@@ -162,6 +162,28 @@ TEST_F(Lease, ARestartedHostSendsToAStockHostWhoseIdleAgentAnswersOnlyOnTheGenev
   }
 }
 
+TEST_F(Lease, AHostWhoseTablesMissedAHandBackKeepsSendingToThatPeer) {
+  fleet.set_stage(1, STAGE_LEGACY);
+  send_stream(1s, 10ms);
+  schema::TableUpdate update;
+  schema::Host& stock_host = *update.add_hosts();
+  stock_host.set_address(get_address(1));
+  stock_host.set_unmanaged(true);
+  fleet.get_engine(1).apply_tables(update);
+  forward_link.filter = [](Datagram& datagram) {
+    return datagram.format == kGeneve || datagram.is_tenant_frame();
+  };
+  for (int index = 0; index < 800; ++index) {
+    send_frame();
+    fleet.advance(10ms);
+    ASSERT_EQ(receiver.received_frames.size(), sent_frames.size());
+  }
+  fleet.advance(10s);
+  send_frame();
+  fleet.advance(50ms);
+  EXPECT_EQ(receiver.received_frames, sent_frames);
+}
+
 TEST_F(Lease, AFinalizedHostKeepsTheOldFormatForAnExemptHostOnly) {
   schema::TableUpdate update;
   schema::Host& gateway = *update.add_hosts();
