@@ -23,7 +23,8 @@ Responder::Responder(wire::FormatSet build_formats, uint64_t incarnation, Time n
       offered_formats_(build_formats),
       build_formats_(build_formats),
       incarnation_(incarnation),
-      started_at_(now) {
+      started_at_(now),
+      first_started_at_(now) {
   last_granted_.fill(now);
 }
 
@@ -106,7 +107,7 @@ ControlMessage Responder::make_reply(InboundPeer& peer, const ControlMessage& re
   if (request.type == wire::MessageType::kReceiptRequest) {
     reply.lane = request.payload.empty() ? request.lane : request.payload[0] % wire::kLaneCount;
     receipts.fill_reply(reply);
-    reply.uptime_ns = (now - started_at_).count();
+    reply.uptime_ns = (now - first_started_at_).count();
   } else if (wire::has_capability(request.capabilities, wire::Capability::kPathFences)) {
     status.set_fenced_paths(worker.paths.get_fenced_paths());
     status.set_is_overloaded(now - overloaded_at_ < kOverloadDuration);
@@ -195,6 +196,7 @@ void Responder::save(state::Responder& saved) const {
   }
   saved.set_last_exception(write_time(last_exception_));
   saved.set_is_exception_open(is_exception_open_);
+  saved.set_first_started_at(write_time(first_started_at_));
 }
 
 void Responder::restore(const state::Responder& saved, uint64_t incarnation) {
@@ -203,6 +205,9 @@ void Responder::restore(const state::Responder& saved, uint64_t incarnation) {
   read_format_times(saved.last_granted(), last_granted_);
   last_exception_ = read_time(saved.last_exception());
   is_exception_open_ = saved.is_exception_open();
+  if (saved.has_first_started_at()) {
+    first_started_at_ = read_time(saved.first_started_at());
+  }
 }
 
 }  // namespace overlay::protocol

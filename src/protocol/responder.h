@@ -80,6 +80,8 @@ class Responder {
   bool is_exception_open_ = false;
   uint64_t incarnation_;
   Time started_at_;
+  /// The receipts begin at this time, which a handover keeps.
+  Time first_started_at_;
   Time overloaded_at_ = kDistantPast;
   std::array<Time, wire::kFormatCount> last_granted_;
   Time last_exception_ = kDistantPast;
