@@ -59,6 +59,22 @@ The changed timing also exposed an unrelated fault. The controller let an operat
 host at any stage. If its `overlayd` was only paused, it delivered its Geneve backlog after the VXLAN
 frames that followed. That now needs `--force`, or `hand-back` finding no `overlayd` on the host.
 
+## A million seeds later
+
+107 seeds failed P5. A script that printed each failing frame's events and the faults around it gave four classes.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 16 silent, as 789840 | The frame was dropped just after the receiver's start. The sender placed that start as late as its clocks allowed, and so took the frame for one that the old process may have delivered | It takes the earliest possible start. A needless event is harmless. A handover also keeps the uptime now |
+| 26 false signals, as 797772 | A wider path had been slow. No lane preferred it, so nothing tested it again, and a handover renewed the verdict | A scan includes dead and slow paths, and no frame waits for those |
+| 59 false suspicions, as 841783 | Mostly real losses at a fence. The checker had no copies for a frame that the rules deny, and so never found one missing | The checker applies the loss rule to such a frame's receivers |
+| 5 late signals, as 423929 | The lane was blocked for a reason other than size | See [paths.md](paths.md) |
+
+Some late frames (656218) had waited for the scans themselves. Each scan asked for one frame's size, so a queue of falling sizes paid
+a round trip per frame, and a lane visited three MTUs in turn with a whole search on each. A scan now asks for one byte more than the
+lane's MTU, the paths that pass it are searched together, and the lane takes the widest. With `--faults mtu,mtu-dip,stage` that costs
+12% more control packets (3,000 seeds), where three routes have three different MTUs.
+
 ## What remains
 
 If a host of the pair crashes between a loss and its measurement, the headers or the receipts are gone.

@@ -92,27 +92,50 @@ LaneTable::Fit LaneTable::check_size(size_t index, size_t outer_size, Time enque
 }
 
 bool LaneTable::search_wider_path(Lane& lane, uint16_t size, Time now) {
+  const PathMtu& own_mtu = paths_[lane.get_path()].get_mtu();
   // What lowered this path's MTU may have lowered the others'.
-  const Time since =
-      std::max(paths_[lane.get_path()].get_mtu().get_lowered_at(), now - kMaxRefusalAge);
+  const Time since = std::max(own_mtu.get_lowered_at(), now - kMaxRefusalAge);
   PathSet unknown_paths = 0;
-  bool is_found = false;
-  visit_paths(get_format_paths(get_format(lane.get_path())), [&](PathId path) {
-    const PathMtu& mtu = paths_[path].get_mtu();
-    if (path != lane.get_path() && paths_[path].get_health() < Path::Health::kDead &&
-        !mtu.has_rejected(size, now - kNarrowPathAge)) {
-      unknown_paths |= to_path_set(path);
-      is_found |=
-          paths_[path].is_healthy() && mtu.get_limit() >= size && mtu.get_passed_at() >= since;
+  bool is_any_answering = false;
+  uint16_t widest_limit = 0;
+  visit_paths(get_format_paths(get_format(lane.get_path())), [&](PathId id) {
+    const Path& path = paths_[id];
+    if (id != lane.get_path() && !path.get_mtu().has_rejected(size, now - kNarrowPathAge)) {
+      unknown_paths |= to_path_set(id);
+      is_any_answering |= path.get_health() < Path::Health::kDead;
+      if (path.is_healthy() && path.get_mtu().get_passed_at() >= since) {
+        widest_limit = std::max(widest_limit, path.get_mtu().get_limit());
+      }
     }
   });
-  if (is_found) {
-    lane.require_size(size, since);
+  if (widest_limit >= size) {
+    lane.require_size(widest_limit, since);
     has_found_path_ = true;
     return true;
   }
-  visit_paths(unknown_paths, [&](PathId path) { edit_path(path).get_mtu().start_scan(size); });
-  return unknown_paths != 0;
+  // Asking for one byte more than this path's MTU settles the frames of all other sizes too.
+  const uint16_t scan_size = own_mtu.is_confirmed() ? own_mtu.get_limit() + 1 : size;
+  visit_paths(unknown_paths, [&](PathId id) { edit_path(id).get_mtu().start_scan(scan_size); });
+  return is_any_answering;
+}
+
+void LaneTable::add_scan_demands(const Lane& lane, Time now, PathDemands& demands) const {
+  const uint16_t size = lane.get_awaited_size();
+  visit_paths(get_format_paths(get_format(lane.get_path())) & paths_.get_used_paths(),
+              [&](PathId id) {
+                const PathMtu& mtu = paths_[id].get_mtu();
+                if (!mtu.needs_round()) {
+                  return;
+                }
+                PathDemand& demand = demands[id];
+                if (paths_[id].get_health() >= Path::Health::kDead) {
+                  // No frame waits for it, but it may work again and carry the next one.
+                  demand.needs_measurement = true;
+                } else if (size != 0 && !mtu.has_rejected(size, now - kNarrowPathAge)) {
+                  demand.needs_measurement = demand.is_urgent = true;
+                  demand.hints.frame_size = std::max(demand.hints.frame_size, size);
+                }
+              });
 }
 
 PathId LaneTable::get_home_path(size_t lane, const PeerSession& session) const {
@@ -279,13 +302,8 @@ void LaneTable::add_lane_demands(size_t index, const LaneDemand& demand, const P
   }
   current.needs_measurement |= !is_leaving;
   current.hints.frame_size = std::max(current.hints.frame_size, lane.get_awaited_size());
-  if (lane.get_awaited_size() != 0 && !is_leaving) {
-    visit_paths(get_format_paths(get_format(lane.get_path())), [&](PathId other) {
-      if (paths_[other].get_mtu().needs_round() &&
-          paths_[other].get_health() < Path::Health::kDead) {
-        demands[other].needs_measurement = demands[other].is_urgent = true;
-      }
-    });
+  if (!is_leaving) {
+    add_scan_demands(lane, now, demands);
   }
 
   const PathId next_id = next_paths_[index];

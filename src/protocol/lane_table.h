@@ -116,10 +116,11 @@ class LaneTable {
   bool is_vetted(const Lane& lane, PathId next, const PeerSession& session) const;
   void advance_lane(size_t index, const PeerSession& session, const LaneDemand& demand, Time now,
                     Changes& changes);
-  /// Looks for another path that carries `size`. Returns false once all are known not to.
+  /// Looks for another path that carries `size`. Returns false once none that answers may.
   bool search_wider_path(Lane& lane, uint16_t size, Time now);
   void add_lane_demands(size_t index, const LaneDemand& demand, const PeerSession& session,
                         Time now, PathDemands& demands);
+  void add_scan_demands(const Lane& lane, Time now, PathDemands& demands) const;
   void add_search_hints(PathDemands& demands, Time now) const;
   Time send_fence_request(const PathDemands& demands, const PathEnvironment& environment);
   void apply_fenced_paths(PathSet paths, const wire::ControlMessage& reply,

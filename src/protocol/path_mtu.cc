@@ -40,9 +40,8 @@ void PathMtu::start_check() {
 
 void PathMtu::start_scan(uint16_t size) {
   if (phase_ == Phase::kIdle) {
-    set_phase(Phase::kScanning);
-    rejected_size_ = size;
-    rejected_at_ = kDistantPast;
+    set_phase(size <= limit_ ? Phase::kChecking : Phase::kScanning);
+    upper_bound_ = size;
   }
 }
 
@@ -83,7 +82,7 @@ std::vector<uint16_t> PathMtu::get_probe_sizes(uint16_t link_mtu) const {
     case Phase::kIdle:
       break;
     case Phase::kScanning:
-      return {rejected_size_, link_mtu};
+      return {upper_bound_, link_mtu};
     case Phase::kChecking:
       if (is_measured_ && limit_ < link_mtu) {
         std::vector<uint16_t> sizes(1 + kCheckProbeCount, next_size);
@@ -119,13 +118,18 @@ void PathMtu::on_round_complete(uint16_t link_mtu, Time sent_at) {
     return;
   }
   passed_at_ = passed >= limit_ ? largest_sent_at_ : passed_at_;
+  record_rejection(passed, link_mtu, sent_at);
   round_count_ = std::min(round_count_ + 1, 2);
   empty_round_count_ = passed == 0 ? empty_round_count_ + 1 : 0;
   switch (phase_) {
     case Phase::kIdle:
       break;
     case Phase::kScanning:
-      finish_scan(passed, link_mtu, sent_at);
+      if (passed == 0) {
+        set_phase(Phase::kIdle);
+      } else {
+        start_search(passed, link_mtu, link_mtu, sent_at);
+      }
       break;
     case Phase::kChecking:
       if (!is_measured_ || passed > limit_) {
@@ -155,15 +159,14 @@ void PathMtu::on_round_complete(uint16_t link_mtu, Time sent_at) {
   }
 }
 
-void PathMtu::finish_scan(uint16_t passed, uint16_t link_mtu, Time sent_at) {
-  set_phase(Phase::kIdle);
-  if (passed == link_mtu) {
-    start_search(link_mtu, link_mtu, link_mtu, sent_at);
-  } else if (passed == 0) {
+void PathMtu::record_rejection(uint16_t passed, uint16_t link_mtu, Time sent_at) {
+  std::vector<uint16_t> lost_sizes = get_probe_sizes(link_mtu);
+  std::erase_if(lost_sizes, [&](uint16_t size) { return size <= passed; });
+  if (!lost_sizes.empty()) {
+    rejected_size_ = std::ranges::min(lost_sizes);
     rejected_at_ = sent_at;
-  } else {
-    set_limit(passed, sent_at);
-    passed_at_ = sent_at;
+  } else if (passed >= rejected_size_) {
+    rejected_at_ = kDistantPast;
   }
 }
 
@@ -211,7 +214,6 @@ void PathMtu::set_limit(uint16_t limit, Time sent_at) {
   lowered_at_ = limit < limit_ ? sent_at : lowered_at_;
   limit_ = limit;
   is_measured_ = is_estimate_ = false;
-  rejected_at_ = limit >= rejected_size_ ? kDistantPast : rejected_at_;
 }
 
 void PathMtu::set_phase(Phase phase) {

@@ -43,15 +43,14 @@ class PathMtu {
   Time get_lowered_at() const { return lowered_at_; }
   /// True if a probe of at most `size` was lost since `time`.
   bool has_rejected(uint16_t size, Time time) const {
-    return (is_measured_ && size > limit_ && measured_at_ >= time) ||
-           (size >= rejected_size_ && rejected_at_ >= time);
+    return size >= rejected_size_ && rejected_at_ >= time;
   }
   bool needs_round() const { return phase_ != Phase::kIdle; }
   bool is_searching() const { return phase_ >= Phase::kSearching; }
 
   /// Measures again, unless a measurement is running.
   void start_check();
-  /// Tests in one round whether `size` passes, unless a measurement is running.
+  /// The same, but it ends after one round if `size` does not pass.
   void start_scan(uint16_t size);
   /// Takes an earlier measurement, of unknown age.
   void restore(uint16_t mtu);
@@ -66,7 +65,7 @@ class PathMtu {
  private:
   enum class Phase : uint8_t {
     kIdle,
-    /// Tests rejected_size_.
+    /// Tests upper_bound_ and the link's MTU.
     kScanning,
     /// Tests the known MTU and one byte more.
     kChecking,
@@ -80,7 +79,7 @@ class PathMtu {
 
   std::vector<uint16_t> get_search_sizes() const;
   bool is_testing_sibling_mtu() const;
-  void finish_scan(uint16_t passed, uint16_t link_mtu, Time sent_at);
+  void record_rejection(uint16_t passed, uint16_t link_mtu, Time sent_at);
   void advance_search(uint16_t passed, uint16_t link_mtu, Time sent_at);
   void advance_confirmation(uint16_t passed, uint16_t link_mtu, Time sent_at);
   void start_search(uint16_t limit, uint16_t upper_bound, uint16_t link_mtu, Time sent_at);

@@ -158,6 +158,31 @@ TEST_F(Size, ABriefMtuDropJustAfterTheReceiverRestartedIsReported) {
             Buffer(frame.begin(), frame.begin() + 128));
 }
 
+TEST_F(Size, FramesOfManySizesWaitForOneScanOfTheOtherPaths) {
+  forward_link.mtu = 1300;
+  send_frame(1400);
+  fleet.advance(10ms);
+  for (size_t size = 1399; size > 1349; --size) {
+    send_frame(size);
+  }
+  fleet.advance(3 * (forward_link.delays[kGeneve] + return_link.delays[kGeneve]));
+  EXPECT_THAT(get_signals(), SizeIs(51));
+}
+
+TEST_F(Size, AWiderPathThatWasDeadIsUsedSoonAfterItsRecovery) {
+  constexpr uint16_t kWidePort = wire::kFirstLanePort + 5;
+  bool is_dead = true;
+  forward_link.filter = [&](const Datagram& datagram) {
+    return datagram.source_port == kWidePort ? !is_dead : datagram.payload.size() < 1400;
+  };
+  send_stream(500ms, 50ms, 1450);
+  ASSERT_THAT(receiver.received_frames, IsEmpty());
+  is_dead = false;
+  send_stream(2s, 50ms, 1450);
+  ASSERT_THAT(receiver.received_frames, ::testing::Not(IsEmpty()));
+  EXPECT_EQ(receiver.received_frames.back(), sent_frames.back());
+}
+
 TEST_F(Size, FramesLostBeforeThePeerBecomesUnmanagedGetTheirSignalsAtOnce) {
   fleet.set_stage(0, STAGE_LEGACY);
   send_frame(1500);
