@@ -26,10 +26,15 @@ FrameId DeliveryChecker::add_frame(int flow, size_t packet_size) {
   const FlowSpec& spec = fleet.flows[flow];
   FrameRecord& frame = frames_.emplace_back(
       FrameRecord{.flow = flow, .packet_size = packet_size, .sent_at = world_.scheduler.now()});
-  for (int vm = 0; vm < std::ssize(fleet.vms) && !fleet.is_denied(spec.source_vm); ++vm) {
+  for (int vm = 0; vm < std::ssize(fleet.vms); ++vm) {
     const bool is_addressed =
         spec.destination_vm == kBroadcast ? vm != spec.source_vm : vm == spec.destination_vm;
-    if (is_addressed && fleet.vms[vm].network == fleet.vms[spec.source_vm].network) {
+    if (!is_addressed || fleet.vms[vm].network != fleet.vms[spec.source_vm].network) {
+      continue;
+    }
+    if (fleet.is_denied(spec.source_vm)) {
+      frame.denied_vms.push_back(vm);
+    } else {
       frame.copies.push_back({vm});
     }
   }
@@ -63,6 +68,7 @@ void DeliveryChecker::on_packet_sent(const Packet& packet, const wire::TunnelHea
     }
   }
   frame.paths.emplace_back(packet.source, packet.source_port, packet.format);
+  frame.destinations.push_back(packet.destination);
   frame.max_outer_size = std::max(frame.max_outer_size, packet.get_outer_size());
   if (header.vni != world_.fleet.get_vni(flow.source_vm)) {
     world_.scheduler.fail("P2 wrong network", "frame {} was sent with VNI {}", id, header.vni);

@@ -39,11 +39,15 @@ class FateChecker {
       }
     }
     // Only a crash of the receiver can destroy the proof that a frame arrived.
-    const auto has_lost_proof = [&](const FrameRecord::Copy& copy) {
-      return find_signal_loss_cause(frame, copy.vm).has_value();
+    const auto has_lost_proof = [&](int vm) {
+      return find_signal_loss_cause(frame, vm).has_value();
+    };
+    const auto may_be_lost = [&](int vm) {
+      return find_loss_cause(frame, vm).has_value() || has_lost_proof(vm);
     };
     if (frame.is_suspected && !is_missing && !frame.size_loss && frame.drops.empty() &&
-        std::ranges::none_of(frame.copies, has_lost_proof)) {
+        std::ranges::none_of(frame.copies, has_lost_proof, &FrameRecord::Copy::vm) &&
+        std::ranges::none_of(frame.denied_vms, may_be_lost)) {
       world_.scheduler.fail("P5 false suspicion", "frame {} was not lost", id);
     }
   }
@@ -115,17 +119,22 @@ class FateChecker {
         }
       }
     }
-    return frame.size_loss || may_await_stalled_sender(frame) ? find_signal_loss_cause(frame, vm)
-                                                              : std::nullopt;
+    return frame.size_loss || may_await_stalled_sender(frame, vm)
+               ? find_signal_loss_cause(frame, vm)
+               : std::nullopt;
   }
 
-  /// True if the host may have refused the frame while its guest did not read the signal.
-  bool may_await_stalled_sender(const FrameRecord& frame) const {
+  /// True if the host may have refused the copy for `vm` while its guest did not read the signal.
+  bool may_await_stalled_sender(const FrameRecord& frame, int vm) const {
     const Instant taken_at(frame.visits.front().location.arrival_time.start);
+    const auto is_toward_vm = [&](int host) {
+      return world_.history.placements[vm][host].is_located.has_value(frame.sent_at, kEndOfTime,
+                                                                      true);
+    };
     return frame.packet_size + wire::kOuterHeaderSize + wire::kMaxTunnelHeaderSize +
                    wire::kEthernetHeaderSize >
                rule::kMinPathMtu &&
-           frame.max_outer_size == 0 &&
+           std::ranges::none_of(frame.destinations, is_toward_vm) &&
            world_.history.is_guest_stalled[world_.fleet.flows[frame.flow].source_vm].has_value(
                taken_at, taken_at + Duration(rule::kMaxSignalDelay), true);
   }

@@ -41,11 +41,15 @@ struct FrameRecord {
   size_t packet_size;
   Instant sent_at;
   std::vector<Copy> copies = {};
+  /// The addressed VMs, if the network's rules deny the frame. Its arrival cannot be observed.
+  std::vector<int> denied_vms = {};
   /// The first is on the host that took the frame from its guest.
   std::vector<Visit> visits = {};
   std::vector<Drop> drops = {};
   /// The (source host, source port, format) of each packet that carried the frame.
   std::vector<std::tuple<int, uint16_t, wire::Format>> paths = {};
+  /// The host to which each of those packets was sent.
+  std::vector<int> destinations = {};
   /// The largest outer packet that carried the frame.
   size_t max_outer_size = 0;
   std::optional<SizeLoss> size_loss = std::nullopt;
