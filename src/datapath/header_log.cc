@@ -15,6 +15,8 @@ using Records = std::vector<const HeaderRecord*>;
 
 /// Bounds the work of one search. Sizes are tried from the largest down.
 constexpr size_t kMaxThresholdCount = 64;
+/// Longer than the age of any record.
+constexpr std::chrono::hours kMaxUptime(1);
 
 Records select_larger(const Records& records, size_t size) {
   Records selected;
@@ -137,9 +139,12 @@ void HeaderLog::on_receipt_reply(HeaderRecordPool& pool, const wire::ControlMess
     audit_->unknown_until = protocol::kNever;
   }
   if (reply.receipt_digest == 0) {
-    // These are all receipts since the receiver's start. Its clock may be 2% faster than ours.
-    const protocol::Duration uptime(std::max<int64_t>(reply.uptime_ns, 0));
-    audit_->unknown_until = std::min(audit_->unknown_until, now - (uptime - uptime / 32));
+    // These are all receipts since the receiver's start. The earliest possible time of that start
+    // counts, because a needless event is harmless and a missing signal is not.
+    const protocol::Duration uptime(
+        std::clamp<int64_t>(reply.uptime_ns, 0, protocol::Duration(kMaxUptime).count()));
+    audit_->unknown_until = std::min(audit_->unknown_until, protocol::get_request_time(reply) -
+                                                                protocol::add_drift_margin(uptime));
   }
   if (mark_received(reply.receipts) || reply.receipts.size() < wire::kMaxReceiptCount) {
     finish_audit(pool, now, on_loss);

@@ -158,6 +158,26 @@ TEST_F(Size, ABriefMtuDropJustAfterTheReceiverRestartedIsReported) {
             Buffer(frame.begin(), frame.begin() + 128));
 }
 
+TEST_F(Size, AFrameLostInTheFirstMicrosecondsOfARestartedReceiverIsReported) {
+  for (const bool has_handover : {false, true}) {
+    send_frame(1450);
+    fleet.advance(1s);
+    fleet.get_host(0).too_big_events.clear();
+    fleet.restart_host(1);
+    forward_link.mtu = 1500;
+    send_frame(1450);
+    forward_link.mtu = 1600;
+    if (has_handover) {
+      fleet.advance(20ms);
+      const std::string state = fleet.get_engine(1).export_state();
+      fleet.restart_host(1);
+      fleet.get_engine(1).import_state(state);
+    }
+    fleet.advance(2s);
+    EXPECT_THAT(fleet.get_host(0).too_big_events, SizeIs(1)) << "handover: " << has_handover;
+  }
+}
+
 TEST_F(Size, FramesOfManySizesWaitForOneScanOfTheOtherPaths) {
   forward_link.mtu = 1300;
   send_frame(1400);
