@@ -53,6 +53,25 @@ ordinary traffic arrive at once, and for a few hundred milliseconds look exactly
   mutex again at once. The last was first blamed on a loaded machine and on wake-ups; `strace` showed
   nothing but `futex`. A turn now skips a port that another worker is writing to.
 
+## Workers that spin
+
+With 4 workers per host on shared cores, the promise check lost frames of quiet tenants (F34) and delayed
+others by up to 400 ms (F33), always 230 to 430 ms after a flood began and always at the flooded host.
+The failing seeds had run on Ethernet uplinks; the first attempts to repeat them used UDP and passed. A profile
+of that half second showed all four workers of the host busy, each with a quarter of its CPU share, and
+`clock_gettime` on top. The one that had to read the flood fell behind, and an AF_XDP ring holds 136 ms of it.
+
+| The other workers | Now |
+|---|---|
+| Took up every non-empty queue that their retry timer found, and so joined the flood's delivery | They leave a queue that another worker has scheduled |
+| Polled the lock of a queue that another worker was writing from | The turn ends, and the next waits 100 µs |
+| Polled for a backlog token that only another worker could advance, once per lease request | They sleep until their mailbox has it |
+| Were all woken twice for each token | Only those with links are, and only those that wait get the token |
+
+Seed 112 with floods only, AF_XDP, 3 cores of a loaded machine, one run each: the host's CPU in that half second went from four workers
+with 7% of the samples each to one with 24%, and the longest delay from 227 to 29 ms. The parts were not measured separately.
+Wrong guess: that quiet networks were shed, because the loss began just when the burst limit is reached.
+
 ## What it costs
 
 Against the commit before, in four alternating runs on an idle machine, medians in M frames/s per core:

@@ -279,8 +279,11 @@ void ControlHandler::publish_read_time(protocol::Time time) const {
 }
 
 protocol::Time ControlHandler::get_deadline() const {
-  if (!deferred_requests_.empty() || !requested_reads_.empty() || fences_.has_requests() ||
-      deferred_close_) {
+  const auto has_due_entry = [this](const auto& queue) {
+    return !queue.empty() && !uplink_.is_waiting_for_workers(queue.front().backlog_token);
+  };
+  if (has_due_entry(deferred_requests_) || has_due_entry(requested_reads_) ||
+      fences_.has_due_request() || deferred_close_) {
     return context_.now;
   }
   return std::min({responder_.get_close_time(), take_over_check_at_, witnesses_.get_deadline(),

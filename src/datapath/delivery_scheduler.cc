@@ -1,5 +1,7 @@
 #include "datapath/delivery_scheduler.h"
 
+#include "datapath/receive_queue.h"
+
 namespace overlay::datapath {
 namespace {
 
@@ -85,6 +87,7 @@ void DeliveryScheduler::on_frames_deferred(LocalPort& owner, PortLoad& port, siz
       scheduled_networks_.push_back(&network);
     }
     network.scheduled_ports.emplace_back(&owner, &port);
+    ++port.queue->scheduled_worker_count;
   }
   port.deferred_count += frame_count;
   port.deferred_bytes += byte_count;
@@ -136,6 +139,7 @@ void DeliveryScheduler::unschedule_port(PortLoad& port) {
   if (!std::exchange(port.is_scheduled, false)) {
     return;
   }
+  --port.queue->scheduled_worker_count;
   on_frames_dequeued(port, port.deferred_count, port.deferred_bytes);
   NetworkLoad& network = *port.network;
   std::erase_if(network.scheduled_ports, [&](const auto& entry) { return entry.second == &port; });

@@ -23,10 +23,12 @@ namespace overlay::datapath {
 
 struct LocalPort;
 struct NetworkLoad;
+class ReceiveQueue;
 
 /// The scheduler's state of one port.
 struct PortLoad {
   NetworkLoad* network = nullptr;
+  ReceiveQueue* queue = nullptr;
   /// A send costs a system call for each frame.
   bool has_costly_send = false;
   /// The port waits for a turn.

@@ -16,7 +16,9 @@ class FenceHandler final : public MessageHandler {
 
   void on_message(Peer& peer, const InboundPacket& packet,
                   const wire::ControlMessage& message) override;
-  bool has_requests() const { return !requests_.empty(); }
+  bool has_due_request() const {
+    return !requests_.empty() && !uplink_.is_waiting_for_workers(requests_.front().backlog_token);
+  }
   /// Call once every packet that the uplink has returned has been processed.
   void answer_requests();
 

@@ -50,6 +50,7 @@ LocalPort& LocalPorts::get_or_create(VmKey key) {
   if (!port) {
     port = std::make_unique<LocalPort>(context_, key);
     port->queue = context_.config.shared_state->receive_queues.get_or_create(key);
+    port->load.queue = port->queue.get();
     scheduler_.add_port(key.vni, port->load);
   }
   return *port;
@@ -177,7 +178,7 @@ void LocalPorts::hold_frames(LocalPort& port, std::span<const wire::Bytes> frame
   evict_frames();
 }
 
-size_t LocalPorts::send_backlog(LocalPort& port, size_t max_count, bool may_wait) {
+std::optional<size_t> LocalPorts::send_backlog(LocalPort& port, size_t max_count, bool may_wait) {
   ReceiveQueue& queue = *port.queue;
   size_t byte_count = 0;
   const auto send_batch = [&](std::span<const wire::Bytes> frames) {
@@ -206,7 +207,7 @@ size_t LocalPorts::send_backlog(LocalPort& port, size_t max_count, bool may_wait
     wake();
     evict_frames();
   }
-  return sent_count;
+  return result;
 }
 
 ReceiveQueue::Frames LocalPorts::take_frames(
@@ -284,7 +285,13 @@ void LocalPorts::send_waiting_frames() {
        remaining > protocol::Duration{} && scheduler_.has_scheduled_ports();
        remaining = end_time - context_.clock.now()) {
     LocalPort& port = scheduler_.select_port();
-    send_backlog(port, DeliveryScheduler::get_send_limit(port.load, remaining));
+    const std::optional<size_t> sent_count =
+        send_backlog(port, DeliveryScheduler::get_send_limit(port.load, remaining));
+    if (!sent_count) {
+      // Polling for the other worker's lock would take the CPU from it.
+      next_turn_at_ = context_.clock.now() + remaining;
+      return;
+    }
   }
 }
 
@@ -298,8 +305,13 @@ void LocalPorts::retry_backlogs() {
   bool has_backlog = false;
   for (const auto& [key, port] : ports_) {
     if (!port->queue->empty() && !port->load.is_scheduled) {
+      // A flood must occupy only the workers that receive it.
+      if (port->queue->scheduled_worker_count != 0) {
+        has_backlog = true;
+        continue;
+      }
       // One frame shows whether the guest accepts any. The rest then waits for a turn.
-      if (send_backlog(*port, 1) != 0) {
+      if (send_backlog(*port, 1).value_or(0) != 0) {
         has_progress = true;
       } else {
         const auto is_expired = [&](const ReceiveQueue::Frame& frame) {

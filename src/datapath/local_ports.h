@@ -89,7 +89,7 @@ class LocalPorts {
   void wake();
   /// When send_waiting_frames() has work.
   protocol::Time get_deadline() const {
-    return scheduler_.has_scheduled_ports() ? context_.now : retry_at_;
+    return scheduler_.has_scheduled_ports() ? std::max(context_.now, next_turn_at_) : retry_at_;
   }
   /// Gives the deferred frames one turn, and offers guests their queues again if that is due.
   void send_waiting_frames();
@@ -106,8 +106,9 @@ class LocalPorts {
   void hold_frames(LocalPort& port, std::span<const wire::Bytes> frames);
   /// Sends up to `max_count` frames and returns their count. Afterward the port is scheduled if it
   /// has further frames that its guest may accept.
-  /// Only a local sender `may_wait` for another worker, which is its backpressure.
-  size_t send_backlog(LocalPort& port, size_t max_count, bool may_wait = false);
+  /// Only a local sender `may_wait` for another worker, which is its backpressure. Otherwise the
+  /// result is empty while another worker sends.
+  std::optional<size_t> send_backlog(LocalPort& port, size_t max_count, bool may_wait = false);
   void retry_backlogs();
   /// Until the stalled queues fit the hold capacity, drops the oldest frames of the largest one in
   /// the network that has the most.
@@ -125,6 +126,7 @@ class LocalPorts {
   size_t copies_size_ = 0;
   protocol::Time retry_at_ = protocol::kNever;
   protocol::Duration retry_interval_{};
+  protocol::Time next_turn_at_ = protocol::kDistantPast;
 };
 
 }  // namespace overlay::datapath

@@ -56,6 +56,8 @@ class ReceiveQueue {
   /// The guest accepts no more. Otherwise the frames wait for a worker's time, and that worker's
   /// DeliveryScheduler bounds them.
   std::atomic<bool> is_stalled = false;
+  /// The workers whose DeliveryScheduler has the port. Each serves it until it is empty or stalled.
+  std::atomic<int> scheduled_worker_count = 0;
 
  private:
   Frame pop_frame();

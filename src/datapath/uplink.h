@@ -68,6 +68,9 @@ class Uplink {
   /// True once receive() has returned every packet that `token` covers. This takes a bounded number
   /// of receive() calls, even under overload.
   virtual bool is_backlog_read(uint64_t token) const = 0;
+  /// True if only other workers can advance `token`. The uplink becomes readable once they have, so
+  /// the caller need not poll, which would take the CPU from them.
+  virtual bool is_waiting_for_workers(uint64_t /*token*/) const { return false; }
 };
 
 }  // namespace overlay::datapath

@@ -183,10 +183,11 @@ class Overload : public ::testing::Test, datapath::Uplink, datapath::EngineObser
   std::deque<CostlyPort> ports_;
 
  protected:
-  datapath::Engine engine{{.address = get_address(0), .codecs = kAllCodecs, .control_keys = {kKey}},
-                          clock,
-                          *this,
-                          *this};
+  datapath::Engine make_engine() { return {config, clock, *this, *this}; }
+
+  const datapath::EngineConfig config = {
+      .address = get_address(0), .codecs = kAllCodecs, .control_keys = {kKey}};
+  datapath::Engine engine = make_engine();
 };
 
 TEST_F(Overload, ABroadcastStormCostsAnotherNetworkNoFrameAndUnderAMillisecond) {
@@ -283,6 +284,23 @@ TEST_F(Overload, DeferredFramesAreNotEvictedForAStalledGuest) {
   drain();
   EXPECT_GT(engine.get_counters()[datapath::kDropPortOverflow], 0);
   expect_complete(port, burst, 1s);
+}
+
+TEST_F(Overload, AFloodOccupiesOnlyTheWorkerThatReceivesIt) {
+  CostlyPort& port = add_port(kNoisyVni);
+  datapath::Engine other_worker = make_engine();
+  const auto port_id = other_worker.attach_port({kNoisyVni, port.mac}, port, /*is_polled=*/false);
+  const auto flood = start_flow(kNoisyVni, port.mac, 900'000);
+  run_for(10ms);
+  other_worker.update_guest_state(port_id);
+  for (int round = 0; round < 10; ++round) {
+    run_for(1ms);
+    other_worker.run_timers();
+    EXPECT_GT(other_worker.get_next_deadline(), clock.time);
+  }
+  EXPECT_EQ(other_worker.get_counters()[datapath::kDelivered], 0);
+  drain();
+  expect_complete(port, flood, 1s);
 }
 
 TEST_F(Overload, ANetworkMayBurstAgainAfterItsFlood) {

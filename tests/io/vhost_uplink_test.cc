@@ -254,6 +254,22 @@ TEST_F(VhostUplinkTest, BacklogTokenCoversPacketsOnAnotherWorkersLink) {
   EXPECT_THAT(received_[0], IsEmpty());
 }
 
+TEST_F(VhostUplinkTest, AWorkerSleepsWhileItsBacklogTokenNeedsAnotherWorker) {
+  config_.worker_count = 3;
+  start_host();
+  poll_workers();
+  ASSERT_TRUE(uplinks_[2]->enable_notifications());
+  const uint64_t token = uplinks_[1]->mark_backlog();
+  EXPECT_TRUE(uplinks_[1]->is_waiting_for_workers(token));
+  EXPECT_TRUE(uplinks_[1]->enable_notifications());
+
+  receive_batch(*uplinks_[0], received_[0]);
+  EXPECT_FALSE(uplinks_[1]->enable_notifications());
+  EXPECT_TRUE(uplinks_[2]->enable_notifications()) << "a worker without links has no part in it";
+  receive_batch(*uplinks_[1], received_[1]);
+  EXPECT_TRUE(uplinks_[1]->is_backlog_read(token));
+}
+
 TEST_F(VhostUplinkTest, BacklogTokenSurvivesAStopAndAControlMessage) {
   start_host();
   network_.transmit_frame(make_datagram(payload_));

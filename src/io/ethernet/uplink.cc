@@ -5,8 +5,8 @@
 // which keeps its order.
 //
 // A backlog token must cover all links and mailboxes. Tokens come from one shared counter. A worker
-// that sees a new token marks its own links, reads them up to those marks, and then posts the token
-// to every mailbox, behind the packets.
+// with links that sees a new token marks them, reads them up to those marks, and then posts the
+// token, behind the packets, to the mailbox of each worker that waits for one.
 #include "io/ethernet/uplink.h"
 
 #include <sys/timerfd.h>
@@ -29,6 +29,8 @@ struct SharedState {
   std::shared_ptr<Adapter> adapter;
   std::vector<Mailbox> mailboxes;
   std::atomic<uint64_t> latest_token = 0;
+  /// By worker: no less than the latest token that it has taken.
+  std::array<std::atomic<uint64_t>, wire::kMaxWorkerCount> awaited_tokens = {};
 };
 
 const EthernetConfig& get_ethernet_config(const UplinkConfig& config) {
@@ -68,6 +70,9 @@ class EthernetUplink final : public Uplink {
   std::span<const datapath::UplinkError> receive_errors() override { return errors_.take_errors(); }
   uint64_t mark_backlog() override;
   bool is_backlog_read(uint64_t token) const override;
+  bool is_waiting_for_workers(uint64_t token) const override {
+    return read_token_ >= token && taken_frames_.is_empty() && !is_backlog_read(token);
+  }
 
  private:
   enum class Origin : bool { kLink, kMailbox };
@@ -84,8 +89,15 @@ class EthernetUplink final : public Uplink {
   void handle_arp(wire::Bytes frame, Origin origin);
   void handle_icmp(wire::Bytes frame, wire::Bytes icmp);
   void advance_backlog_marks();
-  /// Without `is_forced`, skips workers for which no frame is staged.
-  void post_staged_frames(bool is_forced);
+  /// Posts the staged frames and `read_token_` to each other worker whose index `is_selected`.
+  void post_to_workers(auto is_selected) {
+    for (uint32_t index = 0; index < worker_count_; ++index) {
+      if (index != worker_index_ && is_selected(index)) {
+        shared_->mailboxes[index].post_frames(staged_frames_[index], worker_index_, read_token_);
+      }
+    }
+  }
+  bool has_links(uint32_t worker_index) const { return worker_index < adapter_->links.size(); }
   void schedule_timer();
   Mailbox& get_mailbox() const { return shared_->mailboxes[worker_index_]; }
 
@@ -208,7 +220,8 @@ bool EthernetUplink::enable_notifications() {
     return false;
   }
   return std::ranges::all_of(links_, &Link::enable_notifications) && taken_frames_.is_empty() &&
-         get_mailbox().enable_notifications() && read_token_ == shared_->latest_token;
+         get_mailbox().enable_notifications() &&
+         (links_.empty() || read_token_ == shared_->latest_token);
 }
 
 void EthernetUplink::disable_notifications() {
@@ -291,7 +304,7 @@ size_t EthernetUplink::receive_from_link(Link& link, std::span<InboundPacket> pa
   for (const wire::Bytes frame : std::span(frames).first(frame_count)) {
     count += parse_frame(frame, Origin::kLink, packets[count]) ? 1 : 0;
   }
-  post_staged_frames(false);
+  post_to_workers([this](uint32_t index) { return !staged_frames_[index].is_empty(); });
   unreleased_link_ = &link;
   if (count == 0) {
     release();
@@ -382,17 +395,12 @@ void EthernetUplink::handle_icmp(wire::Bytes frame, wire::Bytes icmp) {
   }
 }
 
-void EthernetUplink::post_staged_frames(bool is_forced) {
-  for (uint32_t index = 0; index < worker_count_; ++index) {
-    if (index != worker_index_ && (is_forced || !staged_frames_[index].is_empty())) {
-      shared_->mailboxes[index].post_frames(staged_frames_[index], worker_index_, read_token_);
-    }
-  }
-}
-
 uint64_t EthernetUplink::mark_backlog() {
-  const uint64_t token = ++shared_->latest_token;
-  post_staged_frames(true);  // Wakes the other workers.
+  // A worker that sees the new token must also see that this one waits for it.
+  std::atomic<uint64_t>& awaited_token = shared_->awaited_tokens[worker_index_];
+  awaited_token = UINT64_MAX;
+  const uint64_t token = awaited_token = ++shared_->latest_token;
+  post_to_workers([this](uint32_t index) { return has_links(index); });  // Wakes them.
   advance_backlog_marks();
   if (!is_backlog_read(token)) {
     callbacks_.on_readable();
@@ -411,14 +419,16 @@ void EthernetUplink::advance_backlog_marks() {
     if (!std::ranges::equal(links_, link_marks_, &Link::is_backlog_read)) {
       return;
     }
-    read_token_ = marked_token_;
-    post_staged_frames(true);
+    const uint64_t previous_token = std::exchange(read_token_, marked_token_);
+    post_to_workers([&](uint32_t index) {
+      return !links_.empty() && shared_->awaited_tokens[index] > previous_token;
+    });
   }
 }
 
 bool EthernetUplink::is_backlog_read(uint64_t token) const {
   for (uint32_t index = 0; index < worker_count_; ++index) {
-    if ((index == worker_index_ ? read_token_ : read_tokens_[index]) < token) {
+    if (has_links(index) && (index == worker_index_ ? read_token_ : read_tokens_[index]) < token) {
       return false;
     }
   }
