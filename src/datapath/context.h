@@ -29,6 +29,8 @@ struct TooBigSignal {
 
 /// What all parts of one engine share.
 struct Context {
+  static constexpr protocol::RecordKey kUnleasedSenderKey = {protocol::RecordKind::kUnleasedSender};
+
   Context(EngineConfig config, Clock& clock)
       : config(std::move(config)),
         clock(clock),
@@ -37,6 +39,15 @@ struct Context {
         lane_record(*this->config.runtime_record, this->config.worker_index,
                     this->config.worker_count, this->config.incarnation, clock.now()) {
     update_time();
+    // The previous process, or the previous boot, may have sent unleased frames until its end.
+    last_unleased =
+        this->config.runtime_record->find_entry(kUnleasedSenderKey) ? now : protocol::Time{};
+  }
+
+  /// Call before a frame is sent without a lease.
+  void record_unleased_sending() {
+    is_unleased_recorded =
+        is_unleased_recorded || config.runtime_record->put_entry(kUnleasedSenderKey, "");
   }
 
   /// Never yields the same time twice, so times also order events.
@@ -74,7 +85,8 @@ struct Context {
   /// When a tenant frame was last sent in each format, and without a lease.
   std::array<protocol::Time, wire::kFormatCount> last_sent = {protocol::kDistantPast,
                                                               protocol::kDistantPast};
-  protocol::Time last_unleased = protocol::kDistantPast;
+  protocol::Time last_unleased;
+  bool is_unleased_recorded = false;
 };
 
 }  // namespace overlay::datapath

@@ -78,7 +78,7 @@ void FenceHandler::answer_requests() {
     } else if (peer != nullptr) {
       wire::ControlMessage reply =
           responder_.answer_path_fence(peer->get_inbound(), request, context_.now);
-      if (context_.is_unmanaged) {
+      if (context_.now >= context_.kernel_may_receive_at) {
         hide_last_frames(reply);
       }
       transmitter_.add_reply(source, reply);

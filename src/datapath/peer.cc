@@ -33,6 +33,7 @@ Peer::Peer(Context& context, Transmitter& transmitter, PeerSchedule& schedule,
       heartbeat_countdown_(kHeartbeatFrameCount),
       inbound_(*context.config.runtime_record, address),
       schedule_(schedule),
+      unleased_gate_(*context.config.runtime_record, address, context.now),
       session_(context.round_trip),
       lanes_(context.lane_record, address),
       backlog_(context),
@@ -41,6 +42,11 @@ Peer::Peer(Context& context, Transmitter& transmitter, PeerSchedule& schedule,
 void Peer::configure(const schema::Host& host) {
   if (std::exchange(is_unmanaged_, host.unmanaged()) != host.unmanaged()) {
     kernel_frames_end_ = is_unmanaged_ ? kNever : context_.now + protocol::kSilenceDuration;
+  }
+  if (is_unmanaged_) {
+    update_unleased_gate();
+  } else {
+    unleased_gate_.close_gate();
   }
   if (inbound_.is_exempt() && !host.exempt()) {
     context_.last_unleased = context_.last_sent[wire::kOldFormat] = context_.now;
@@ -52,13 +58,29 @@ void Peer::configure(const schema::Host& host) {
   apply_policy();
 }
 
-void Peer::apply_policy() {
+void Peer::configure_session() {
   session_.configure(
       inbound_.is_exempt() ? protocol::make_exempt_policy(context_.policy) : context_.policy,
-      is_unmanaged_, context_.now);
+      is_unmanaged_ && unleased_gate_.is_open(), context_.now);
   may_be_stock_ = session_.may_be_stock();
   renewal_times_.fill(protocol::kDistantPast);
-  if (has_recent_frames() || timer_deadline_ != kNever ||
+}
+
+void Peer::update_unleased_gate() {
+  const bool was_open = unleased_gate_.is_open();
+  const bool needs_request = unleased_gate_.update_gate(context_.now);
+  if (was_open != unleased_gate_.is_open()) {
+    configure_session();
+  }
+  if (needs_request) {
+    answer_requested_at_ = context_.now;
+    session_.request_reply();
+  }
+}
+
+void Peer::apply_policy() {
+  configure_session();
+  if (has_recent_frames() || std::min(timer_deadline_, unleased_gate_.get_deadline()) != kNever ||
       (session_.has_any_lease(context_.now) && !session_.is_stock())) {
     schedule_now();
   }
@@ -144,6 +166,9 @@ void Peer::on_stock_traffic() {
 }
 
 void Peer::on_agent_message(const wire::ControlMessage& message) {
+  if (context_.is_unmanaged && message.type == MessageType::kLeaseRequest) {
+    inbound_.expire_fences(message.worker, context_.now);
+  }
   if (message.is_unmanaged) {
     return;
   }
@@ -171,6 +196,9 @@ void Peer::send_request(const wire::ControlMessage& request) {
     }
     has_new_demand_ &= message.format != session_.get_target();
     large_frames_.on_lease_request_sent();
+  }
+  if (message.type == protocol::kPathFenceRequest || message.type == protocol::kEpochFenceRequest) {
+    unleased_gate_.on_fence_request(context_.now);
   }
   if (message.type != MessageType::kMarker) {
     context_.budget.on_request_sent(context_.now);
@@ -211,10 +239,7 @@ void Peer::on_reply(const wire::ControlMessage& reply) {
   const Time now = context_.now;
   const auto status = protocol::parse_payload<paths::Status>(reply);
   if (reply.type == MessageType::kLeaseReply) {
-    session_.on_reply(reply, status.is_overloaded(), context_.now);
-    session_.on_lease_reply(reply, now);
-    lanes_.on_lease_reply(reply, status, session_, now);
-    large_frames_.on_lease_reply(reply);
+    on_lease_reply(reply, status);
   } else if (reply.type == MessageType::kMarkerReply) {
     on_marker_reply(reply, status);
   } else if (reply.type == MessageType::kReceiptReply) {
@@ -236,6 +261,17 @@ void Peer::on_reply(const wire::ControlMessage& reply) {
   if (reply.probe_size == 0) {
     schedule_now();
   }
+}
+
+void Peer::on_lease_reply(wire::ControlMessage reply, const paths::Status& status) {
+  const Time request_time = protocol::get_request_time(reply);
+  // The session takes this field as permission to send without a lease.
+  reply.is_unmanaged = reply.is_unmanaged && unleased_gate_.proves_no_fence(status, request_time);
+  unleased_gate_.on_lease_reply(status, request_time, context_.now);
+  session_.on_reply(reply, status.is_overloaded(), context_.now);
+  session_.on_lease_reply(reply, context_.now);
+  lanes_.on_lease_reply(reply, status, session_, context_.now);
+  large_frames_.on_lease_reply(reply);
 }
 
 void Peer::on_marker_reply(const wire::ControlMessage& reply, const paths::Status& status) {
@@ -314,6 +350,12 @@ void Peer::run_protocol() {
     flush_time_ = protocol::kDistantPast;
     flushed_formats_ = 0;
   }
+  if (is_unmanaged_) {
+    update_unleased_gate();
+  }
+  if (session_.is_stock() && !inbound_.is_exempt()) {
+    context_.record_unleased_sending();
+  }
   const Time early_retry_at = expedite_lease_request();
   context_.counters[kFallbacks] += session_.run_timers(context_.now) ? 1 : 0;
   select_paths();
@@ -330,7 +372,7 @@ void Peer::run_protocol() {
   context_.update_time();
   const Time now = context_.now;
   Time deadline =
-      std::min({early_retry_at, send_requests(),
+      std::min({early_retry_at, send_requests(), unleased_gate_.get_deadline(),
                 std::max(now, backlog_.get_release_time(session_.get_answered_until()))});
   if (has_held_frames()) {
     last_held_at_ = now;

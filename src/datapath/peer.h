@@ -7,6 +7,7 @@
 #include "datapath/transmitter.h"
 #include "protocol/rate_threshold.h"
 #include "protocol/responder.h"
+#include "protocol/unleased_gate.h"
 #include "wire/inner_frame.h"
 
 namespace overlay::datapath {
@@ -163,9 +164,10 @@ class alignas(64) Peer final : private protocol::RequestSink {
   bool has_held_frames() const { return backlog_.get_holding_lanes() != 0; }
   /// Formats whose paths must still be measured before their large frames are settled.
   wire::FormatSet get_unconfirmed_formats() const { return large_frames_.get_measurable_formats(); }
-  /// The peer has become unmanaged, and large frames from before are not settled.
+  /// The peer has become unmanaged, and its fences or the large frames from before are not settled.
   bool is_settling_hand_back() const {
-    return session_.is_stock() && large_frames_.get_unconfirmed_paths() != 0;
+    return (is_unmanaged_ && !unleased_gate_.is_open()) ||
+           (session_.is_stock() && large_frames_.get_unconfirmed_paths() != 0);
   }
   /// Keeps the frames of a deleted network from reaching a successor with its VNI.
   void forget_network(uint32_t vni);
@@ -233,6 +235,9 @@ class alignas(64) Peer final : private protocol::RequestSink {
   void schedule_path_check();
   void run_path_check();
   void on_stock_traffic();
+  void configure_session();
+  void update_unleased_gate();
+  void on_lease_reply(wire::ControlMessage reply, const paths::Status& status);
   void on_marker_reply(const wire::ControlMessage& reply, const paths::Status& status);
   /// Puts the frames that the fenced paths have lost back into their lanes.
   void on_path_fence_reply(const wire::ControlMessage& reply, const paths::Status& status);
@@ -290,6 +295,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
   protocol::Time probe_started_at_ = protocol::kDistantPast;
   protocol::PathSet probed_paths_ = 0;
   protocol::RateThreshold frame_rate_;
+  protocol::UnleasedGate unleased_gate_;
   protocol::PeerSession session_;
   protocol::LaneTable lanes_;
   Backlog backlog_;

@@ -181,7 +181,7 @@ void Peer::on_path_fence_reply(const wire::ControlMessage& reply, const paths::S
         for (const SentFrames::Copy* copy : context_.sent_frames.list_lost_frames(
                  newest_copies_[last_frame.path()], last_frame.fingerprint(),
                  get_last_delivery(reply, last_frame, session_, context_.now), drained_until,
-                 context_.now)) {
+                 context_.lane_record.get_start_time(), context_.now)) {
           large_count += copy->outer_size > protocol::kBasePathMtu ? 1 : 0;
           if (!context_.sent_frames.is_forgotten(*copy)) {
             ++context_.counters[kResent];

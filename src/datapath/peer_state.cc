@@ -29,6 +29,10 @@ void Peer::save(state::Peer& saved, HeldFrameCodec& codec) const {
 
 void Peer::restore(const state::Peer& saved, HeldFrameCodec& codec, bool has_other_flow_hash) {
   session_.restore(saved.session());
+  if (session_.is_stock()) {
+    unleased_gate_.forget_fences();
+    unleased_gate_.update_gate(context_.now);
+  }
   inbound_.restore(saved, context_.now);
   heartbeat_countdown_ = std::clamp<uint32_t>(saved.heartbeat_countdown(), 1, heartbeat_countdown_);
   if (has_other_flow_hash) {

@@ -74,19 +74,21 @@ const SentFrames::Copy* SentFrames::find_copy(CopyId id) const {
              : &blocks_[block_number - first_block_number_].copies[id % (1U << kCopyIndexBits)];
 }
 
-std::vector<const SentFrames::Copy*> SentFrames::list_lost_frames(CopyId newest,
-                                                                  uint32_t last_fingerprint,
-                                                                  protocol::Time last_delivery,
-                                                                  protocol::Time drained_until,
-                                                                  protocol::Time now) const {
+std::vector<const SentFrames::Copy*> SentFrames::list_lost_frames(
+    CopyId newest, uint32_t last_fingerprint, protocol::Time last_delivery,
+    protocol::Time drained_until, protocol::Time start_time, protocol::Time now) const {
   // The path is FIFO, so nothing behind its last delivered frame has arrived.
   std::vector<const Copy*> frames;
   size_t lost_count = 0;
+  // A frame without a copy precedes all copies. That is relied on only while the path can hold one,
+  // because a frame that the underlay has altered matches no copy either.
+  bool are_all_lost = last_fingerprint > wire::kNoFrameFingerprint && drained_until < start_time &&
+                      now - start_time < kRetentionTime;
   for (const Copy* copy = find_copy(newest);
        copy != nullptr && now - copy->sent_at < kRetentionTime; copy = find_copy(copy->previous)) {
     if (copy->sent_at <= last_delivery && wire::get_fingerprint(copy->bytes) == last_fingerprint) {
       // Of equal frames this is the latest, so that none is delivered twice.
-      lost_count = frames.size();
+      are_all_lost = true;
       break;
     }
     if (copy->sent_at > drained_until && now - copy->sent_at < kLifetime) {
@@ -94,7 +96,7 @@ std::vector<const SentFrames::Copy*> SentFrames::list_lost_frames(CopyId newest,
       lost_count = copy->sent_at > last_delivery ? frames.size() : lost_count;
     }
   }
-  frames.resize(lost_count);
+  frames.resize(are_all_lost ? frames.size() : lost_count);
   std::ranges::reverse(frames);
   return frames;
 }

@@ -46,10 +46,12 @@ class SentFrames {
 
   /// The frames of a fenced path that certainly were not delivered, oldest first. They are those
   /// after `drained_until` that follow the frame with `last_fingerprint` or were sent after
-  /// `last_delivery`. They stay valid until the next call.
+  /// `last_delivery`. The former can be a frame of the previous process, if that ran until
+  /// `start_time`. They stay valid until the next call.
   std::vector<const Copy*> list_lost_frames(CopyId newest, uint32_t last_fingerprint,
                                             protocol::Time last_delivery,
-                                            protocol::Time drained_until, protocol::Time now) const;
+                                            protocol::Time drained_until, protocol::Time start_time,
+                                            protocol::Time now) const;
   /// No frame of a deleted network may reach the next user of its VNI.
   void forget_network(uint32_t vni, protocol::Time now);
   bool is_forgotten(const Copy& copy) const;

@@ -279,14 +279,18 @@ void Tables::set_unmanaged(bool is_unmanaged) {
         context_.policy.is_joined ? context_.now + kHandBackDuration : context_.now;
     return;
   }
-  context_.kernel_may_receive_at = protocol::kNever;
+  const bool has_kernel_frames =
+      context_.now >= std::exchange(context_.kernel_may_receive_at, protocol::kNever);
   for (const auto& [address, peer] : peers_) {
     peer->get_inbound().invalidate_receipts(context_.now);
+    if (has_kernel_frames) {
+      peer->get_inbound().on_kernel_frames(context_.now);
+    }
     for (uint8_t worker = 0; worker < wire::kMaxWorkerCount; ++worker) {
       const uint16_t port = wire::kFirstLanePort + worker * wire::kLaneCount;
       if (wire::select_receive_worker(address, port, context_.config.worker_count) ==
           context_.config.worker_index) {
-        peer->get_inbound().reset_paths(worker, context_.now);
+        peer->get_inbound().expire_fences(worker, context_.now);
       }
     }
   }

@@ -11,8 +11,8 @@ void EarlierEpoch::set_paths(PathSet paths, bool covers_all_workers) {
 paths::SenderEpoch EarlierEpoch::describe_epoch(LaneRecord& record, Time now) const {
   paths::SenderEpoch epoch;
   epoch.set_epoch(record.get_layout().epoch());
-  epoch.set_is_unsettled(!is_settled());
-  epoch.set_is_recent(!is_settled() && now - record.get_start_time() < kSilenceDuration);
+  epoch.set_is_unsettled(!is_settled() && phase_ != Phase::kConfirming);
+  epoch.set_is_recent(epoch.is_unsettled() && now - record.get_start_time() < kSilenceDuration);
   return epoch;
 }
 
@@ -24,7 +24,11 @@ void EarlierEpoch::on_lease_reply(const paths::Status& status, const PeerSession
   const auto is_silent = [&](wire::Format format) {
     return session.get_drained_until(format) >= record.get_start_time();
   };
-  if (session.can_fence()) {
+  if (phase_ == Phase::kConfirming) {
+    if (session.get_newest_lease_reply() >= confirming_since_) {
+      set_paths(0, true);
+    }
+  } else if (session.can_fence()) {
     if (status.has_earlier_epoch() && is_enabled(Safeguard::kEpochFence)) {
       phase_ = Phase::kFencing;
     } else {
@@ -53,9 +57,14 @@ Time EarlierEpoch::send_requests(LaneRecord& record, const PathEnvironment& envi
   if (is_recordable()) {
     return kNever;
   }
-  const Time due_at = record.get_start_time() + (phase_ == Phase::kFencing   ? kPathTimeout
-                                                 : phase_ == Phase::kUnknown ? Duration{}
-                                                                             : kSilenceDuration);
+  if (phase_ == Phase::kFencing && record.is_settled(peer_)) {
+    phase_ = Phase::kConfirming;
+    confirming_since_ = now;
+  }
+  const Time due_at =
+      record.get_start_time() + (phase_ == Phase::kFencing           ? kPathTimeout
+                                 : phase_ == Phase::kAwaitingSilence ? kSilenceDuration
+                                                                     : Duration{});
   if (now < due_at) {
     return due_at;
   }

@@ -18,8 +18,13 @@ class EarlierEpoch {
     kDraining,
     /// They were sent by other workers to a peer that cannot fence.
     kAwaitingSilence,
+    /// Another worker has settled them, so a fence would hit live paths. The next lease reply lists
+    /// the fences that it has caused.
+    kConfirming,
     kSettled,
   };
+
+  explicit EarlierEpoch(wire::Ipv4Address peer) : peer_(peer) {}
 
   Phase get_phase() const { return phase_; }
   bool is_settled() const { return phase_ == Phase::kSettled; }
@@ -39,6 +44,8 @@ class EarlierEpoch {
  private:
   PathSet paths_ = 0;
   Time retry_at_ = kDistantPast;
+  Time confirming_since_ = kNever;
+  wire::Ipv4Address peer_;
   Phase phase_ = Phase::kUnknown;
   uint8_t attempt_count_ = 0;
   uint8_t settled_workers_ = 0;

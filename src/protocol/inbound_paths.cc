@@ -67,11 +67,15 @@ void InboundPaths::on_marker(const wire::ControlMessage& marker, Time issued_at,
   }
 }
 
-void InboundPaths::on_grant(const paths::SenderEpoch& epoch, Time now) {
+void InboundPaths::on_lease_request(const paths::SenderEpoch& epoch, Time now) {
   if (has_epoch(epoch.epoch()) || (epoch.is_unsettled() && !epochs_.empty())) {
     return;
   }
-  write_entry(fenced_paths_, fenced_at_, may_lack_grants(*record_, epoch, now) ? 0 : epoch.epoch());
+  // The reply may let the sender begin, so no request of its epoch may fence these paths later.
+  const bool is_known = !may_lack_grants(*record_, epoch, now);
+  if (write_entry(fenced_paths_, fenced_at_, is_known ? epoch.epoch() : 0) && is_known) {
+    epoch_added_at_ = now;
+  }
 }
 
 Duration InboundPaths::get_idle_time(PathId path, Time now) const {
@@ -89,10 +93,10 @@ void InboundPaths::add_idle_times(paths::Status& status, Time now) const {
   }
 }
 
-void InboundPaths::fence_silent_paths(PathSet paths, Time issued_at, Time now,
+void InboundPaths::fence_silent_paths(const paths::FenceRequest& request, Time issued_at, Time now,
                                       paths::Status& status) {
   PathSet silent_paths = 0;
-  visit_paths(paths & ~fenced_paths_, [&](PathId path) {
+  visit_paths(request.paths() & ~request.reported_paths() & ~fenced_paths_, [&](PathId path) {
     if (issued_at > heard_at_[path] && issued_at >= incarnation_changed_at_ &&
         get_idle_time(path, now) > kPathTimeout / 2) {
       silent_paths |= to_path_set(path);
@@ -101,7 +105,7 @@ void InboundPaths::fence_silent_paths(PathSet paths, Time issued_at, Time now,
   if (silent_paths != 0) {
     fence_paths(silent_paths, now);
   }
-  visit_paths(paths, [&](PathId path) {
+  visit_paths(request.paths(), [&](PathId path) {
     if (!has_path(fenced_paths_, path)) {
       // The sender may use the path again, so no copy of this request may be granted later.
       advance_time(heard_at_[path], issued_at);
@@ -118,8 +122,10 @@ bool InboundPaths::fence_earlier_epochs(const paths::SenderEpoch& epoch, Time is
   if (has_epoch(epoch.epoch()) || (epochs_.empty() && !may_lack_grants(*record_, epoch, now))) {
     return true;
   }
-  // Epochs have no order, and a delayed request can name one that ended before the last fence.
-  return issued_at >= fenced_at_ && write_entry(kAllPaths, now, epoch.epoch());
+  // Epochs have no order, and a delayed request can name one that has ended. Only an epoch that was
+  // running after the last one was accepted can have a later cookie.
+  return issued_at >= std::max(fenced_at_, epoch_added_at_) &&
+         write_entry(kAllPaths, now, epoch.epoch());
 }
 
 bool InboundPaths::fence_paths(PathSet paths, Time now) {
@@ -131,13 +137,20 @@ bool InboundPaths::lift_fences(PathSet paths) {
   return write_entry(fenced_paths_, fenced_at_, std::nullopt);
 }
 
+void InboundPaths::expire_fences(Time now) {
+  if (fenced_paths_ != 0 && now >= fenced_at_ + kFenceDuration) {
+    lift_fences(kAllPaths);
+  }
+}
+
 void InboundPaths::save(state::Inbound& saved) const {
   for (const LastFrame& frame : last_frames_) {
     saved.add_last_frames(uint64_t{frame.ticks} << 32 | frame.fingerprint);
   }
 }
 
-void InboundPaths::restore(const state::Inbound& saved) {
+void InboundPaths::restore(const state::Inbound& saved, Time now) {
+  epoch_added_at_ = now;
   for (LastFrame& frame : last_frames_) {
     frame.fingerprint = wire::kUnknownFingerprint;
   }

@@ -32,22 +32,25 @@ class InboundPaths {
   void on_request(const wire::ControlMessage& request, Time now);
   /// `issued_at` is the time of the marker's cookie, or kDistantPast if another process issued it.
   void on_marker(const wire::ControlMessage& marker, Time issued_at, Time now);
-  /// Call before a lease is granted.
-  void on_grant(const paths::SenderEpoch& epoch, Time now);
+  /// Call before a lease request is answered.
+  void on_lease_request(const paths::SenderEpoch& epoch, Time now);
   void add_idle_times(paths::Status& status, Time now) const;
 
-  /// Fences those of `paths` that have been silent since the cookie was issued.
-  void fence_silent_paths(PathSet paths, Time issued_at, Time now, paths::Status& status);
+  /// Fences those of the requested paths that have been silent since the cookie was issued.
+  void fence_silent_paths(const paths::FenceRequest& request, Time issued_at, Time now,
+                          paths::Status& status);
   /// Fences all paths, unless `epoch` has no predecessor. Returns false if that cannot be recorded,
-  /// or if the request's cookie was issued before the last fence.
+  /// or if the request's cookie was issued before the last fence or the last new epoch.
   bool fence_earlier_epochs(const paths::SenderEpoch& epoch, Time issued_at, Time now);
   /// These two return false if the change cannot be recorded. A fence is then not set.
   bool fence_paths(PathSet paths, Time now);
   bool lift_fences(PathSet paths);
+  /// For a host that is or was unmanaged, whose peers may send without a lease or a marker.
+  void expire_fences(Time now);
 
   /// The fences are in the runtime record.
   void save(state::Inbound& saved) const;
-  void restore(const state::Inbound& saved);
+  void restore(const state::Inbound& saved, Time now);
 
  private:
   struct LastFrame {
@@ -73,6 +76,7 @@ class InboundPaths {
   uint64_t incarnation_ = 0;
   Time incarnation_changed_at_ = kDistantPast;
   std::vector<uint64_t> epochs_;
+  Time epoch_added_at_ = kDistantPast;
   RuntimeRecord* record_;
   RecordKey key_;
 };

@@ -26,21 +26,19 @@ bool InboundPeer::fence_earlier_epochs(uint8_t worker, const paths::SenderEpoch&
                    .fence_earlier_epochs(epoch, issued_at, now);
 }
 
-void InboundPeer::reset_paths(uint8_t worker, Time now) {
-  const auto lift_fences = [](InboundPaths& paths) {
-    if (paths.get_fenced_paths() != 0) {
-      paths.lift_fences(kAllPaths);
-    }
-  };
-  if (worker >= workers_.size()) {
-    InboundPaths recorded(*record_, address_, worker, now);
-    lift_fences(recorded);
-    return;
+void InboundPeer::expire_fences(uint8_t worker, Time now) {
+  if (worker < workers_.size()) {
+    workers_[worker].paths.expire_fences(now);
+  } else {
+    InboundPaths(*record_, address_, worker, now).expire_fences(now);
   }
-  InboundPaths& paths = workers_[worker].paths;
-  lift_fences(paths);
-  visit_paths(kAllPaths,
-              [&](PathId path) { paths.on_frame(path, wire::kUnknownFingerprint, now); });
+}
+
+void InboundPeer::on_kernel_frames(Time now) {
+  for (InboundWorker& worker : workers_) {
+    visit_paths(kAllPaths,
+                [&](PathId path) { worker.paths.on_frame(path, wire::kUnknownFingerprint, now); });
+  }
 }
 
 std::vector<std::pair<uint8_t, PathId>> InboundPeer::list_recent_workers(Time now) const {
@@ -85,7 +83,7 @@ void InboundPeer::restore(const state::Peer& saved, Time now) {
   for (const state::Inbound& inbound : saved.inbound()) {
     InboundWorker& worker = get_worker(workers_.size(), now);
     worker.receipts.restore(inbound);
-    worker.paths.restore(inbound);
+    worker.paths.restore(inbound, now);
     worker.reply_path = inbound.reply_path() % kPathCount;
     read_format_times(inbound.last_heard(), worker.last_heard);
     for (wire::Format format : wire::kFormats) {

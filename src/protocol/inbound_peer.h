@@ -38,10 +38,9 @@ class InboundPeer {
   bool has_earlier_epoch(const paths::SenderEpoch& epoch, Time now) const {
     return InboundPaths::has_earlier_epoch(*record_, address_, epoch, now);
   }
-  /// For a take-over of this host, whose kernel has received the peer's frames without regard to
-  /// fences: lifts those of `worker`, and assumes that each of its paths has just delivered a
-  /// frame.
-  void reset_paths(uint8_t worker, Time now);
+  void expire_fences(uint8_t worker, Time now);
+  /// This host's kernel may have delivered a frame of any path until `now`.
+  void on_kernel_frames(Time now);
   wire::Ipv4Address get_address() const { return address_; }
 
   /// The peer can send only the old format, and was granted it at the contracted stage.

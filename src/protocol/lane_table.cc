@@ -17,7 +17,8 @@ constexpr Duration kNarrowPathAge = 4s;
 
 }  // namespace
 
-LaneTable::LaneTable(LaneRecord& record, wire::Ipv4Address peer) : record_(record), peer_(peer) {
+LaneTable::LaneTable(LaneRecord& record, wire::Ipv4Address peer)
+    : record_(record), peer_(peer), earlier_epoch_(peer) {
   for (size_t lane = 0; lane < kLaneCount; ++lane) {
     lanes_[lane].join_path(make_path_id(wire::kOldFormat, lane));
   }
@@ -249,7 +250,8 @@ LaneTable::Changes LaneTable::select_paths(const PeerSession& session, const Lan
     changes.has_path_failed |= edit_path(path).update_health(session, now);
   });
   if (session.is_stock() && !earlier_epoch_.is_settled()) {
-    earlier_epoch_.set_paths(0, false);
+    // This worker will not hear of a fence, so no other may request one for it.
+    earlier_epoch_.set_paths(0, true);
   }
   visit_paths(earlier_epoch_.get_paths(), [&](PathId path) {
     if (paths_[path].is_drained(session) || !is_enabled(Safeguard::kRestartDrain)) {
@@ -426,6 +428,7 @@ Time LaneTable::send_fence_request(const PathDemands& demands, const PathEnviron
     request.nonce = to_nonce(fence_requested_at_);
     paths::FenceRequest payload;
     payload.set_paths(paths);
+    payload.set_reported_paths(paths_.select_paths(&Path::is_fence_reported));
     set_payload(request, payload);
     if (environment.budget.try_retry(now)) {
       environment.sink.send_request(request);

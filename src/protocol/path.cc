@@ -302,12 +302,12 @@ Time Path::get_fence_time(const PathDemand& demand, const PeerSession& session) 
 }
 
 void Path::on_fence_requested(Time now) {
-  fence_ = Fence::kRequested;
+  fence_ = is_fence_reported() ? fence_ : Fence::kRequested;
   fence_time_ = now;
 }
 
 void Path::on_fence_refused(Time now) {
-  if (fence_ == Fence::kRequested) {
+  if (is_fence_requested()) {
     fence_ = Fence::kNone;
     fence_time_ = now;
     refusal_count_ = std::min(refusal_count_ + 1, kMaxRefusalDoublingCount);
@@ -325,8 +325,9 @@ void Path::on_fence_reported(const wire::ControlMessage& reply, const PeerSessio
     if (fence_ != Fence::kGranted) {
       on_fence_granted(request_time, now);
     }
-  } else if (fence_ != Fence::kRequested) {
-    on_fence_requested(now);
+  } else if (!is_fence_requested()) {
+    fence_ = Fence::kReported;
+    fence_time_ = now;
   }
 }
 

@@ -100,7 +100,9 @@ class Path {
 
   /// When a fence should be requested, or kNever.
   Time get_fence_time(const PathDemand& demand, const PeerSession& session) const;
-  bool is_fence_requested() const { return fence_ == Fence::kRequested; }
+  bool is_fence_requested() const { return fence_ == Fence::kRequested || is_fence_reported(); }
+  /// The request only asks what an existing fence has discarded.
+  bool is_fence_reported() const { return fence_ == Fence::kReported; }
   void on_fence_requested(Time now);
   void on_fence_refused(Time now);
   /// `reply` lists the path as fenced. Only the reply to a
@@ -114,7 +116,7 @@ class Path {
   void restore(const state::Path& saved, uint16_t link_mtu, Time now);
 
  private:
-  enum class Fence : uint8_t { kNone, kRequested, kGranted };
+  enum class Fence : uint8_t { kNone, kRequested, kReported, kGranted };
 
   Time get_silence_time(const PeerSession& session, Time now) const;
   Time get_health_check_time(const PeerSession& session, Time now) const;

@@ -156,9 +156,7 @@ ControlMessage Responder::answer_lease(InboundPeer& peer, const ControlMessage& 
     last_exception_ = now;
   }
   const auto epoch = parse_payload<paths::SenderEpoch>(request);
-  if (is_granted) {
-    inbound.on_grant(epoch, now);
-  }
+  inbound.on_lease_request(epoch, now);
   paths::Status status;
   inbound.add_idle_times(status, now);
   status.set_has_earlier_epoch(epoch.is_unsettled() && peer.has_earlier_epoch(epoch, now));
@@ -171,7 +169,7 @@ ControlMessage Responder::answer_path_fence(InboundPeer& peer, const ControlMess
                                             Time now) const {
   paths::Status status;
   peer.edit_fences(request.worker, now)
-      .fence_silent_paths(parse_payload<paths::FenceRequest>(request).paths(),
+      .fence_silent_paths(parse_payload<paths::FenceRequest>(request),
                           get_issue_time(request.cookie, now), now, status);
   return make_reply(peer, request, now, std::move(status));
 }

@@ -35,6 +35,8 @@ enum class RecordKind : uint8_t {
   kMoveRoute = 9,
   kCompleteSince = 10,
   kHeldLease = 11,
+  kFenceRequest = 20,
+  kUnleasedSender = 21,
 };
 
 struct RecordKey {

@@ -69,7 +69,7 @@ TEST_F(ResponderTest, ADelayedRequestOfAnEndedEpochDoesNotFenceItsSuccessor) {
   InboundPaths& inbound = peer.get_worker(0, now).paths;
   paths::SenderEpoch first_epoch;
   first_epoch.set_epoch(1);
-  inbound.on_grant(first_epoch, now);
+  inbound.on_lease_request(first_epoch, now);
   const Time early_issue_time = now;
   ASSERT_TRUE(fence_epoch(3, now));
   ASSERT_TRUE(inbound.lift_fences(kAllPaths));
@@ -79,6 +79,27 @@ TEST_F(ResponderTest, ADelayedRequestOfAnEndedEpochDoesNotFenceItsSuccessor) {
   EXPECT_TRUE(fence_epoch(3, early_issue_time));
   EXPECT_TRUE(fence_epoch(4, now));
   EXPECT_EQ(inbound.get_fenced_paths(), kAllPaths);
+}
+
+TEST_F(ResponderTest, AnEpochThatWasToldToBeginIsNotFenced) {
+  paths::SenderEpoch epoch;
+  epoch.set_epoch(2);
+  epoch.set_is_unsettled(true);
+  assign_stage(STAGE_LEGACY);
+  wire::ControlMessage request = {.format = kGeneve, .capabilities = wire::kLocalCapabilities};
+  set_payload(request, epoch);
+  const Time early_issue_time = now;
+  now += 1ms;
+  const wire::ControlMessage reply = responder.answer_lease(peer, request, now, now);
+  ASSERT_FALSE(reply.is_granted);
+  ASSERT_FALSE(parse_payload<paths::Status>(reply).has_earlier_epoch());
+
+  // Delayed requests of the same epoch, and of the one before it.
+  epoch.set_is_recent(true);
+  EXPECT_TRUE(peer.fence_earlier_epochs(0, epoch, now, now));
+  epoch.set_epoch(1);
+  EXPECT_FALSE(peer.fence_earlier_epochs(0, epoch, early_issue_time, now));
+  EXPECT_EQ(peer.get_worker(0, now).paths.get_fenced_paths(), 0);
 }
 
 TEST_F(ResponderTest, AssumesThatItsPredecessorGrantedEveryFormat) {

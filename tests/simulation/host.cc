@@ -156,6 +156,11 @@ void Host::close_sockets(wire::FormatSet formats, bool is_planned) {
         continue;
       }
       for (const Packet& packet : sockets->close_socket(format)) {
+        // A lease may assume the packet lifetime, as when the packet arrives after the closing.
+        if (is_planned && packet.has_expired) {
+          world_.delivery_checker.excuse_packet(packet, "excused: delay");
+          continue;
+        }
         if (is_planned && packet.frame_id) {
           world_.scheduler.fail("P1 format mismatch",
                                 "a handover on host {} closed the socket that held frame {}",

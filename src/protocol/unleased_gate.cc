@@ -1,0 +1,72 @@
+#include "protocol/unleased_gate.h"
+
+#include <utility>
+
+namespace overlay::protocol {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kRequestInterval = 50ms;
+/// How long a peer with no known fence has to answer.
+constexpr Duration kReplyTimeout = 200ms;
+/// The monotonic clock starts at the boot. What the previous boot requested is not recorded.
+constexpr Time kBootTime = {};
+
+}  // namespace
+
+UnleasedGate::UnleasedGate(RuntimeRecord& record, wire::Ipv4Address peer, Time now)
+    : record_(record),
+      key_{RecordKind::kFenceRequest, peer},
+      may_have_fences_(now < kBootTime + 2 * kFenceDuration) {}
+
+void UnleasedGate::close_gate() {
+  is_open_ = false;
+  may_have_fences_ |= !has_reply_;
+  asked_at_ = next_request_at_ = kNever;
+}
+
+void UnleasedGate::on_fence_request(Time now) {
+  may_have_fences_ = true;
+  objected_at_ = now;
+  // If the write fails, this worker still waits.
+  std::ignore = record_.put_entry(key_, encode_number(now.time_since_epoch().count()));
+}
+
+bool UnleasedGate::proves_no_fence(const paths::Status& status, Time request_time) const {
+  return status.fenced_paths() == 0 &&
+         request_time >= std::max(find_last_fence_request(), kBootTime) + kFenceDuration;
+}
+
+void UnleasedGate::on_lease_reply(const paths::Status& status, Time request_time, Time now) {
+  const bool is_first = !std::exchange(has_reply_, true);
+  if ((is_first || request_time >= asked_at_) && proves_no_fence(status, request_time)) {
+    may_have_fences_ = false;
+    record_.erase_entry(key_);
+  } else if (request_time >= asked_at_ || status.fenced_paths() != 0) {
+    may_have_fences_ = true;
+    objected_at_ = now;
+  }
+}
+
+bool UnleasedGate::update_gate(Time now) {
+  const Time requested_at = find_last_fence_request();
+  asked_at_ = std::min(asked_at_, now);
+  // A request travels for up to kFenceDuration, and an unmanaged host keeps a fence for as long.
+  const Time timeout_at = std::max(asked_at_ + kReplyTimeout,
+                                   std::max(requested_at, objected_at_) + 2 * kFenceDuration);
+  is_open_ = (!may_have_fences_ && requested_at == kDistantPast) || now >= timeout_at;
+  if (is_open_) {
+    may_have_fences_ = false;
+    asked_at_ = next_request_at_ = kNever;
+    record_.erase_entry(key_);
+    return false;
+  }
+  if (next_request_at_ != kNever && now < next_request_at_) {
+    return false;
+  }
+  next_request_at_ = now + kRequestInterval;
+  return true;
+}
+
+}  // namespace overlay::protocol

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "protocol/path_messages.h"
+#include "protocol/runtime_record.h"
+
+namespace overlay::protocol {
+
+/// Decides when frames may go without a lease to a peer that the tables call unmanaged.
+///
+/// Unleased frames ignore fences, and the peer's overlayd may still be forwarding. The peer is
+/// therefore treated as managed until it reports no fence, or stays silent. Fence requests are in
+/// the runtime record, so those of other workers and of earlier processes count too.
+class UnleasedGate {
+ public:
+  UnleasedGate(RuntimeRecord& record, wire::Ipv4Address peer, Time now);
+
+  bool is_open() const { return is_open_; }
+  /// The tables call the peer managed.
+  void close_gate();
+  /// The previous process has handed over a session that sends without a lease.
+  void forget_fences() { may_have_fences_ = false; }
+  /// Call before the request is sent.
+  void on_fence_request(Time now);
+  void on_lease_reply(const paths::Status& status, Time request_time, Time now);
+  /// True if, by the reply to a request sent at `request_time`, the peer has no fence and no fence
+  /// request can still reach it.
+  bool proves_no_fence(const paths::Status& status, Time request_time) const;
+
+  /// Call while the tables call the peer unmanaged. Returns true if a lease request is due.
+  bool update_gate(Time now);
+  /// When update_gate() has work.
+  Time get_deadline() const { return is_open_ ? kNever : next_request_at_; }
+
+ private:
+  Time find_last_fence_request() const { return decode_time(record_.find_entry(key_)); }
+
+  RuntimeRecord& record_;
+  RecordKey key_;
+  /// The first lease request since the gate closed, and the next one.
+  Time asked_at_ = kNever;
+  Time next_request_at_ = kNever;
+  /// The last reply that reported a fence, or that came too early to prove that there is none.
+  Time objected_at_ = kDistantPast;
+  bool may_have_fences_;
+  bool has_reply_ = false;
+  bool is_open_ = false;
+};
+
+}  // namespace overlay::protocol

@@ -1,0 +1,143 @@
+// A sender must never use a path that is fenced, and a fence must outlast its path's frames.
+#include "protocol/path_messages.h"
+#include "tests/datapath/pair_test.h"
+
+namespace overlay::testing {
+namespace {
+
+using ::testing::Not;
+
+class Fences : public PairTest<STAGE_LEGACY> {
+ protected:
+  void set_receiver_unmanaged(bool is_unmanaged) {
+    schema::TableUpdate update;
+    schema::Host& host = *update.add_hosts();
+    host.set_address(get_address(1));
+    host.set_unmanaged(is_unmanaged);
+    fleet.apply_tables(update);
+  }
+
+  /// The flow's path is fenced while it holds frames that take `delay`.
+  void fence_slow_path(Duration delay) {
+    send_stream(100ms, 1ms);
+    const size_t port = find_tenant_frames(kVxlan).back().source_port % wire::kLaneCount;
+    forward_link.extra_lane_delays[kVxlan][port] = delay;
+    send_stream(300ms, 1ms);
+    ASSERT_EQ(fleet.get_counter(0, Counter::kFences), 1);
+  }
+
+  void restart_sender(bool keeps_record) {
+    if (!keeps_record) {
+      fleet.get_host(0).runtime_record = std::make_shared<protocol::RuntimeRecord>();
+    }
+    fleet.restart_host(0);
+    fleet.set_stage(0, STAGE_LEGACY);
+  }
+
+  /// Fences every path. The first frame lifts only its own path's fence.
+  void fence_earlier_epoch() {
+    send_stream(10ms, 1ms);
+    fleet.advance(10ms);
+    restart_sender(/*keeps_record=*/false);
+    send_frame();
+    fleet.advance(200ms);
+    ASSERT_THAT(find_messages(protocol::kEpochFenceReply), Not(IsEmpty()));
+  }
+};
+
+TEST_F(Fences, AnUndoneHandBackDoesNotLiftARecentFence) {
+  fence_slow_path(1900ms);
+  set_receiver_unmanaged(true);
+  send_stream(10ms, 1ms);
+  set_receiver_unmanaged(false);
+  send_stream(2s, 10ms);
+  EXPECT_GT(fleet.get_counter(1, Counter::kDropFenced), 0);
+  expect_all_delivered();
+}
+
+TEST_F(Fences, AHandBackIsNotSettledWhileAFencedPathMayHoldFrames) {
+  fence_slow_path(1900ms);
+  set_receiver_unmanaged(true);
+  send_stream(1800ms, 10ms);
+  EXPECT_TRUE(fleet.get_engine(0).is_settling());
+  send_stream(400ms, 10ms);
+  EXPECT_FALSE(fleet.get_engine(0).is_settling());
+  expect_all_delivered();
+}
+
+TEST_F(Fences, ARestartedSenderUsesLeasesTowardAnUnmanagedHostThatItsPredecessorHadFenced) {
+  send_stream(10ms, 1ms);
+  fleet.advance(10ms);
+  restart_sender(/*keeps_record=*/false);
+  // The fence is set, but no marker lifts it.
+  forward_link.filter = [](Datagram& datagram) {
+    return !datagram.is_message(MessageType::kMarker);
+  };
+  fleet.send_frame(sender, sender.make_frame(receiver.mac));
+  fleet.advance(115ms);
+  ASSERT_THAT(find_messages(protocol::kEpochFenceReply), Not(IsEmpty()));
+  forward_link.filter = nullptr;
+  set_receiver_unmanaged(true);
+  restart_sender(/*keeps_record=*/true);
+  send_stream(3s, 10ms);
+  EXPECT_EQ(fleet.get_counter(1, Counter::kDropFenced), 0);
+  expect_all_delivered();
+}
+
+TEST_F(Fences, AnUnmanagedHostThatStaysSilentGetsUnleasedFrames) {
+  fence_earlier_epoch();
+  set_receiver_unmanaged(true);
+  forward_link.filter = &Datagram::is_tenant_frame;
+  send_stream(4200ms, 10ms);
+  EXPECT_FALSE(fleet.get_engine(0).is_settling());
+  expect_all_delivered();
+}
+
+TEST_F(Fences, AReplayedReportOfALiftedFenceSetsNoNewOne) {
+  fence_slow_path(400ms);
+  const Datagram report = find_messages(MessageType::kLeaseReply).back();
+  forward_link.extra_lane_delays = {};
+  send_stream(6s, 10ms);
+  // The successor does not know when it last saw the path open.
+  const std::string state = fleet.get_engine(0).export_state();
+  fleet.restart_host(0);
+  fleet.get_engine(0).import_state(state);
+  send_frame();
+  fleet.advance(200ms);
+  const uint64_t drop_count = fleet.get_counter(1, Counter::kDropFenced);
+  const size_t port = find_tenant_frames(kVxlan).back().source_port % wire::kLaneCount;
+  forward_link.extra_lane_delays[kVxlan][port] = 5ms;
+  send_frame();
+  fleet.inject_datagram(report);
+  expect_all_delivered();
+  EXPECT_EQ(fleet.get_counter(1, Counter::kDropFenced), drop_count);
+}
+
+TEST_F(Fences, FramesBehindThoseOfThePreviousProcessAreSentAgain) {
+  send_stream(100ms, 1ms);
+  // The last frame that the path delivers has no copy, and arrives after later ones were sent.
+  const size_t port = find_tenant_frames(kVxlan).back().source_port % wire::kLaneCount;
+  forward_link.extra_lane_delays[kVxlan][port] = 60ms;
+  send_frame();
+  fleet.advance(1ms);
+  restart_sender(/*keeps_record=*/true);
+  forward_link.extra_lane_delays[kVxlan][port] = 1s;
+  send_stream(500ms, 1ms);
+  EXPECT_EQ(fleet.get_counter(0, Counter::kFences), 1);
+  expect_all_delivered();
+}
+
+TEST_F(Fences, ARestartedHostDoesNotCommitWhileItsUnleasedFramesMayBeInFlight) {
+  set_receiver_unmanaged(true);
+  send_stream(10ms, 1ms);
+  set_receiver_unmanaged(false);
+  fleet.restart_host(0);
+  fleet.set_stage(0, STAGE_COMMITTED);
+  fleet.advance(1900ms);
+  EXPECT_FALSE(fleet.get_engine(0).is_assignment_in_effect());
+  fleet.advance(200ms);
+  EXPECT_TRUE(fleet.get_engine(0).is_assignment_in_effect());
+}
+
+}  // namespace
+}  // namespace overlay::testing
