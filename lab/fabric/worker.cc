@@ -16,7 +16,7 @@ namespace {
 using check::WireOutcome;
 
 constexpr size_t kMaxEventCount = 256;
-/// Frames read from one device before the others get their turn.
+/// Frames read from a TAP device before the others get their turn, and from a ring at once.
 constexpr size_t kReadBatchSize = 64;
 constexpr size_t kBatchCapacity = 16 << 10;
 constexpr int64_t kReconnectIntervalNs = 20 * kMillisecond;
@@ -260,17 +260,22 @@ void Worker::read_tap(EndpointIndex endpoint) {
 size_t Worker::read_ring(EndpointIndex endpoint) {
   virtio::NetDriver& driver = *ports_[endpoint]->driver;
   std::array<wire::Bytes, kReadBatchSize> frames;
-  const size_t count = driver.receive(frames);
-  has_unread_input_ |= count == frames.size();
-  if (count > 0) {
-    std::ranges::for_each(std::span(frames).first(count), prefetch_bytes);
-    now_ns_ = get_time_ns();
-    for (const wire::Bytes frame : std::span(frames).first(count)) {
-      receive_frame(endpoint, Attachment::kVhostUser, frame);
+  // A slow iteration must not limit a host's rate: no record shows how long its ring was queued.
+  size_t total_count = 0;
+  for (size_t count = frames.size(); count == frames.size() && total_count < config_.ring_size;
+       total_count += count) {
+    count = driver.receive(frames);
+    if (count > 0) {
+      std::ranges::for_each(std::span(frames).first(count), prefetch_bytes);
+      now_ns_ = get_time_ns();
+      for (const wire::Bytes frame : std::span(frames).first(count)) {
+        receive_frame(endpoint, Attachment::kVhostUser, frame);
+      }
+      driver.release();
     }
-    driver.release();
   }
-  return count;
+  has_unread_input_ |= total_count >= frames.size();
+  return total_count;
 }
 
 void Worker::poll_rings() {
