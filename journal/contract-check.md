@@ -1,4 +1,4 @@
-# Checking every pair before `contracted`
+# Checking every pair before a format is given up
 
 ## Problem
 
@@ -33,6 +33,29 @@ at once, and returns the silent addresses. A marker was chosen over a lease requ
 written to the runtime record at both ends. A repeat within a minute tests only what has not passed. In
 `thousand-local.toml`, with all 1,000 hosts on 32 cores, `legacy` to `contracted` took 9.7 s in one run. The
 check's own share was not timed.
+
+## Rollback is the same problem
+
+With UDP 4789 filtered, `rollback legacy --wait` exited 0 and cut the pair off. The gate now guards every
+step that leaves a host one format to send or accept, which the stage table gives without naming a stage.
+
+| Option | Why not |
+|---|---|
+| Let an `expanded` pair fall back to Geneve | `expanded` would no longer promise that nobody sends Geneve, and `legacy` still needs the gate |
+| Check beside the step, and undo it on failure | Saves the check's time, and stalls the pair for a second or two |
+| Skip pairs that were heard lately | At `switched` no pair uses VXLAN |
+| Reuse a recent check for `finalize` | The step cannot be undone |
+
+A rollback is an emergency measure, so it differs in three ways. Hosts pass one by one. A pair that is
+silent in both formats passes, because the step does it no harm. And `--force` exists.
+
+The first draft let absent hosts pass. After a restart of the controllers every host is absent for a moment,
+which would have released a rollback that was rightly blocked.
+
+The markers became echoes, a message type of their own. A marker's reply may take either format, so each
+pair needed two exchanges, and it created receiver state and prompted a stage notice. An echo returns in its
+own format, so one end of each pair asks. Commands no longer list addresses, which were 4 MB through etcd at
+1,000 hosts, and the gate no longer waits for the 100 ms tick at either end.
 
 ## Naming the cause
 

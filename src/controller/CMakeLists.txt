@@ -7,11 +7,12 @@ configure_file(dashboard/assets.h.in
   ${PROJECT_BINARY_DIR}/generated/controller/dashboard_assets.h @ONLY)
 
 add_executable(overlay-controller
-  command_broker.cc contract_gate.cc dashboard.cc edit_batch.cc exempt_hosts.cc fleet_state.cc
+  command_broker.cc dashboard.cc edit_batch.cc exempt_hosts.cc fleet_state.cc
   health_monitor.cc host_directory.cc host_sessions.cc host_stream.cc http_server.cc
   inventory_driver.cc main.cc memory_budget.cc metrics.cc move_admission.cc mtu_check.cc
-  operator_commands.cc operator_service.cc options.cc path_evidence.cc path_prober.cc preflight.cc
-  presence.cc replica.cc status.cc telemetry_summary.cc trace.cc update_sender.cc waves.cc)
+  operator_commands.cc operator_service.cc options.cc path_check.cc path_evidence.cc path_gate.cc
+  path_prober.cc preflight.cc presence.cc replica.cc status.cc telemetry_summary.cc trace.cc
+  update_sender.cc waves.cc)
 target_link_libraries(overlay-controller PRIVATE
   overlay_credentials overlay_inventory overlay_message_json overlay_protocol overlay_store
   absl::synchronization absl::time OpenSSL::Crypto PkgConfig::httplib PkgConfig::systemd prometheus-cpp::core)

@@ -157,7 +157,7 @@ void CommandBroker::on_command_result(const std::string& host_name, schema::Comm
   for (const schema::PeerReport& peer : result.peers()) {
     *remote.add_probes() = summarize_probe(peer, lane_count);
   }
-  remote.mutable_silent_addresses()->Swap(result.mutable_silent_addresses());
+  *remote.mutable_reachability() = std::move(*result.mutable_reachability());
   *remote.mutable_trace() = std::move(*result.mutable_trace());
   if (const size_t size = remote.ByteSizeLong(); size > store::kMaxValueSize / 2) {
     remote.Clear();

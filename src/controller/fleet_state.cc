@@ -47,6 +47,7 @@ schema::FleetRecord encode_fleet(const protocol::Rollout& rollout, uint64_t lost
   record.set_epoch(rollout.epoch);
   record.set_fleet_target(rollout.fleet_target);
   record.set_is_finalized(rollout.is_finalized);
+  record.set_is_rollback_forced(rollout.is_rollback_forced);
   record.set_generation(rollout.generation);
   record.set_lost_revision(lost_revision);
   return record;
@@ -74,6 +75,7 @@ void FleetState::apply_change(const schema::StateChange& change, inventory::Dirt
     rollout.epoch = change.fleet().epoch();
     rollout.fleet_target = change.fleet().fleet_target();
     rollout.is_finalized = change.fleet().is_finalized();
+    rollout.is_rollback_forced = change.fleet().is_rollback_forced();
     rollout.generation = change.fleet().generation();
     lost_revision = change.fleet().lost_revision();
   }

@@ -69,7 +69,7 @@ struct Decision {
   Draft<protocol::Rollout> rollout;
   Draft<schema::WavePlan> plan;
   uint64_t lost_revision;
-  /// The hosts whose paths have just passed the check that `contracted` needs.
+  /// The hosts whose paths have just passed the check that their next stage needs.
   std::set<std::string> checked_hosts;
   /// Callers write the inventory, the processes and the requests. finish() writes the rest.
   schema::StateChange change;

@@ -175,7 +175,7 @@ std::optional<std::string> HealthMonitor::find_failed_gate(const FleetState& sta
   const schema::PathCheck path_check = directory.get_path_check();
   for (const api::Blocker& blocker : path_check.blockers()) {
     if (blocker.reason() == "blocked_path") {
-      return "stage contracted needs every path: " + blocker.detail();
+      return "the next stage needs every path: " + blocker.detail();
     }
   }
   if (auto failure = check_gate(mismatch_counts_, gates.max_mismatches(), "format mismatches");

@@ -356,6 +356,7 @@ class CommandHandler {
                            ? validate_stage(command.stage())
                            : static_cast<schema::Stage>(std::max(highest_target - 1, 0));
     decision_.rollout.edit().fleet_target = std::min(decision_.rollout->fleet_target, stage);
+    decision_.rollout.edit().is_rollback_forced = command.is_forced();
     std::vector<std::string> names;
     for (auto& [name, host] : decision_.rollout.edit().hosts) {
       if (std::max(host.target, host.highest) > stage) {
@@ -364,8 +365,10 @@ class CommandHandler {
       }
     }
     set_affected_hosts(names);
-    decision_.record_event("rollback", fmt::format("back to {} for {}", get_stage_name(stage),
-                                                   inventory::describe_names("host", names)));
+    decision_.record_event(
+        "rollback", fmt::format("back to {} for {}{}", get_stage_name(stage),
+                                inventory::describe_names("host", names),
+                                command.is_forced() ? ", without a check of the paths" : ""));
     response_.set_target(get_stage_name(stage));
     if (is_active(state_.plan) || is_rollout_changed()) {
       stop_waves(decision_, "rolled back by " + decision_.actor);

@@ -19,6 +19,7 @@ using inventory::RequestError;
 
 constexpr auto kMaxWaitTime = 5000ms;
 constexpr auto kWaitPollInterval = 4ms;
+constexpr auto kTelemetryPollInterval = 200ms;
 constexpr auto kMaxChangeTime = 60s;
 constexpr uint32_t kMaxAuditCount = 100'000;
 constexpr size_t kMaxListedProblemCount = 10;
@@ -65,9 +66,9 @@ void check_finalize(Replica& replica, const grpc::ServerContext& context,
       names.insert(name);
     }
   });
-  std::optional<ProbePlan> doubtful_pairs;
-  const std::vector<api::Blocker> blockers =
-      find_path_blockers(replica, names, doubtful_pairs, [&] { return context.IsCancelled(); });
+  const std::vector<api::Blocker> blockers = PathCheck(replica, wire::kNewFormat, names)
+                                                 .run_round([&] { return context.IsCancelled(); })
+                                                 .blockers;
   if (context.IsCancelled()) {
     throw RequestError(RequestError::kRetryLater, "the request was cancelled");
   }
@@ -106,8 +107,18 @@ bool wait_for_tables(const Replica& replica, const api::WaitRequest& request,
   return true;
 }
 
+/// The gate tests a format before hosts depend on it, but its port can be closed afterwards.
+void require_open_formats(const Replica& replica, api::WaitResponse& response) {
+  const PathEvidence evidence = replica.read_path_telemetry();
+  std::vector<api::Blocker> blockers;
+  evidence.add_blockers(Symptom::kOldFormatBlocked, blockers);
+  evidence.add_blockers(Symptom::kNewFormatBlocked, blockers);
+  response.mutable_blockers()->Add(blockers.begin(), blockers.end());
+  response.set_is_done(blockers.empty());
+}
+
 void add_stage_warnings(const Replica& replica, api::ChangeResponse& response) {
-  const std::vector<api::PathFinding> findings = find_failing_paths(replica);
+  const std::vector<api::PathFinding> findings = replica.read_path_telemetry().locate_failures();
   for (size_t index = 0; index < std::min(findings.size(), kMaxListedProblemCount); ++index) {
     response.add_warnings(findings[index].summary());
   }
@@ -155,22 +166,28 @@ grpc::Status OperatorService::Wait(grpc::ServerContext* context, const api::Wait
           [](const FleetState& state) { return state.inventory.get_revision(); }));
     }
     std::shared_ptr<const Presence> presence;
-    std::optional<uint64_t> sequence;
+    uint64_t sequence = 0;
     while (true) {
       replica_.read_state([&](const FleetState& state) {
         auto current_presence = replica_.get_directory().get_presence();
-        if (current_presence != presence || state.position.sequence != sequence) {
+        if (current_presence != presence || state.position.sequence != sequence ||
+            Clock::now() >= deadline) {
           presence = std::move(current_presence);
           sequence = state.position.sequence;
           *response = check_wait_conditions(state, *presence,
                                             replica_.get_directory().get_path_check(), resolved);
         }
       });
+      const bool tests_formats = response->is_done() && request->needs_open_formats();
+      if (tests_formats) {
+        require_open_formats(replica_, *response);
+        presence.reset();
+      }
       if (response->is_done() || !response->failure().empty() || Clock::now() >= deadline ||
           context->IsCancelled()) {
         return;
       }
-      std::this_thread::sleep_for(kWaitPollInterval);
+      std::this_thread::sleep_for(tests_formats ? kTelemetryPollInterval : kWaitPollInterval);
     }
   });
 }

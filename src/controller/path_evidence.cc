@@ -242,6 +242,15 @@ std::vector<api::PathFinding> PathEvidence::locate_failures() const {
   return findings;
 }
 
+void PathEvidence::add_blockers(Symptom symptom, std::vector<api::Blocker>& blockers) const {
+  const std::string reason = symptom == Symptom::kUnreachable ? "unreachable" : "blocked_path";
+  for (const api::PathFinding& finding : locate_failures(symptom)) {
+    if (!finding.hosts().empty()) {
+      blockers.push_back(make_blocker(finding.hosts(0), reason, finding.summary()));
+    }
+  }
+}
+
 api::BadPathState describe_bad_path(const std::string& source, const std::string& destination,
                                     const schema::BadPath& path) {
   api::BadPathState state;

@@ -29,6 +29,8 @@ class PathEvidence {
   /// By severity, and then by the number of pairs. At most 100 for each symptom.
   std::vector<api::PathFinding> locate_failures() const;
   std::vector<api::PathFinding> locate_failures(Symptom symptom) const;
+  /// Appends those findings, each under the name of one of its hosts.
+  void add_blockers(Symptom symptom, std::vector<api::Blocker>& blockers) const;
   /// Null if there is no such host.
   const std::string* find_host_name(uint32_t address) const;
 

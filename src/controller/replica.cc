@@ -135,13 +135,15 @@ void Replica::process_inbox(Inbox& inbox) {
 
   const bool is_tick = run_periodic_work(Clock::now());
   const bool advances_rollout = is_tick && std::exchange(may_advance_rollout_, false);
-  if (is_tick || has_new_confirmation || !state_.inventory.get_moves().empty()) {
+  const bool has_rollout_event =
+      path_gate_.collect_round(Clock::now()) || is_tick || has_new_confirmation;
+  if (has_rollout_event || !state_.inventory.get_moves().empty()) {
     commit_decision([&](Decision& decision) {
       // These steps take time in proportion to the fleet.
-      if (is_tick || has_new_confirmation) {
+      if (has_rollout_event) {
         sessions_.decide_reports(decision);
         wave_driver_.decide(decision, health_, directory_, Clock::now());
-        decision.checked_hosts = contract_gate_.get_checked_hosts(state_);
+        decision.checked_hosts = path_gate_.get_passed_hosts(state_);
       }
       if (advances_rollout) {
         decision.rollout.edit();
@@ -149,6 +151,9 @@ void Replica::process_inbox(Inbox& inbox) {
       inventory_driver_.decide(decision, {sessions_, directory_, health_, Clock::now()});
     });
     sessions_.send_updates(state_, dirty_keys_);
+  }
+  if (std::exchange(is_path_gate_stale_, false) || is_tick) {
+    path_gate_.update_check(state_, Clock::now());
   }
   sessions_.publish_presence(ephemeral_store_);
 }
@@ -267,7 +272,7 @@ void Replica::apply_change(const schema::StateChange& change, store::LogPosition
   state_.apply_change(change, dirty_keys_);
   if (change.has_fleet() || !change.hosts().empty() || !change.removed_hosts().empty() ||
       !change.processes().empty()) {
-    may_advance_rollout_ = true;
+    may_advance_rollout_ = is_path_gate_stale_ = true;
     sessions_.on_hosts_changed();
   }
   state_.position = position;
@@ -333,7 +338,6 @@ bool Replica::run_periodic_work(Clock::time_point now) {
   }
   health_time_ = now;
   health_.update(state_, directory_, now);
-  contract_gate_.advance_check(state_, now);
   publish_heartbeat(now);
   sessions_.close_silent_streams(state_);
   sessions_.publish_telemetry(ephemeral_store_);
@@ -354,6 +358,13 @@ void Replica::publish_heartbeat(Clock::time_point now) {
   heartbeat.set_boot_id(read_boot_id());
   ephemeral_store_.set_values({{kHeartbeatKey, heartbeat.SerializeAsString()}},
                               store::EphemeralStore::kUrgent);
+}
+
+PathEvidence Replica::read_path_telemetry() const {
+  PathEvidence evidence =
+      read_state([](const FleetState& state) { return PathEvidence(state.inventory); });
+  evidence.add_telemetry(directory_.get_peers());
+  return evidence;
 }
 
 std::string Replica::get_store_error() const {

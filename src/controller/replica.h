@@ -8,9 +8,9 @@
 #include <shared_mutex>
 
 #include "controller/command_broker.h"
-#include "controller/contract_gate.h"
 #include "controller/edit_batch.h"
 #include "controller/inventory_driver.h"
+#include "controller/path_gate.h"
 #include "controller/waves.h"
 
 namespace overlay::controller {
@@ -39,6 +39,9 @@ class Replica : public HostStreamListener {
     const std::shared_lock lock(state_mutex_);
     return read(state_);
   }
+
+  /// What the hosts report about their paths now.
+  PathEvidence read_path_telemetry() const;
 
   const HostDirectory& get_directory() const { return directory_; }
   CommandBroker& get_broker() { return broker_; }
@@ -101,6 +104,8 @@ class Replica : public HostStreamListener {
   inventory::DirtyKeys dirty_keys_;
   /// The rollout has changed since a tick last found that it can take no further step.
   bool may_advance_rollout_ = true;
+  /// The rollout has changed since the path gate last saw it.
+  bool is_path_gate_stale_ = true;
   /// The highest inventory revision that this process has seen, in any history of the store.
   uint64_t highest_revision_ = 0;
   int64_t etcd_revision_ = 0;
@@ -122,7 +127,7 @@ class Replica : public HostStreamListener {
   // Last, because their threads use the other members.
   store::EphemeralStore ephemeral_store_;
   store::EtcdWatcher head_watcher_;
-  ContractGate contract_gate_{*this};
+  PathGate path_gate_{*this, [this] { update_inbox([](Inbox&) {}); }};
 };
 
 }  // namespace overlay::controller

@@ -56,15 +56,15 @@ std::vector<api::Blocker> find_rollout_blockers(const FleetState& state, const P
   for (const protocol::Blocker& blocker : state.rollout.find_blockers()) {
     blockers.push_back(explain_blocker(state, presence, blocker));
   }
-  const std::vector<std::string> contracting_hosts = state.rollout.find_contracting_hosts();
-  if (!contracting_hosts.empty() && !path_check.blockers().empty()) {
+  const protocol::GatedHosts gated = state.rollout.find_gated_hosts();
+  if (!gated.names.empty() && !path_check.blockers().empty()) {
     blockers.insert(blockers.end(), path_check.blockers().begin(), path_check.blockers().end());
     return blockers;
   }
-  for (const std::string& name : contracting_hosts) {
-    blockers.push_back(make_blocker(
-        name, "checking_paths",
-        fmt::format("contracts once its paths have answered a probe in {}", kNewFormatTitle)));
+  for (const std::string& name : gated.names) {
+    blockers.push_back(make_blocker(name, "checking_paths",
+                                    fmt::format("proceeds once its paths have answered in {}",
+                                                wire::kFormatInfo[gated.format].title)));
   }
   return blockers;
 }
@@ -392,13 +392,6 @@ api::FleetStatus make_status(const Replica& replica,
   }
   add_bad_paths(directory, peers_by_host, evidence, status);
   return status;
-}
-
-std::vector<api::PathFinding> find_failing_paths(const Replica& replica) {
-  PathEvidence evidence =
-      replica.read_state([](const FleetState& state) { return PathEvidence(state.inventory); });
-  evidence.add_telemetry(replica.get_directory().get_peers());
-  return evidence.locate_failures();
 }
 
 api::WaitResponse check_wait_conditions(const FleetState& state, const Presence& presence,

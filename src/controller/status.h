@@ -8,8 +8,6 @@ namespace overlay::controller {
 /// `on_state`, if given, is called with the state that the status describes.
 api::FleetStatus make_status(const Replica& replica,
                              const std::function<void(const FleetState&)>& on_state = {});
-/// What the hosts report about their paths now.
-std::vector<api::PathFinding> find_failing_paths(const Replica& replica);
 
 /// Evaluates the request's conditions once. A revision of 0 must have been resolved.
 api::WaitResponse check_wait_conditions(const FleetState& state, const Presence& presence,

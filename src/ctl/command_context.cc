@@ -24,6 +24,7 @@ std::optional<api::WaitRequest> make_wait_request(const api::ChangeRequest& requ
                                                   const api::ChangeResponse& response) {
   api::WaitRequest wait;
   *wait.mutable_hosts() = response.affected_hosts();
+  wait.set_needs_open_formats(!request.has_edit());
   switch (request.kind_case()) {
     case api::ChangeRequest::kEdit:
       if (response.affected_hosts().empty()) {
@@ -46,11 +47,11 @@ std::optional<api::WaitRequest> make_wait_request(const api::ChangeRequest& requ
       wait.set_needs_targets(true);
       return wait;
     case api::ChangeRequest::kRollBack:
-      wait.set_needs_targets(true);
       if (!response.target().empty()) {
         wait.set_max_target(find_stage(response.target()));
       }
-      return response.affected_hosts().empty() ? std::nullopt : std::optional(wait);
+      wait.set_needs_targets(!response.affected_hosts().empty());
+      return wait;
     case api::ChangeRequest::kStartRollout:
     case api::ChangeRequest::kResumeRollout:
       wait.set_needs_waves(true);

@@ -54,6 +54,7 @@ void wait_for_fleet(CommandContext& context, const Arguments& arguments) {
   api::WaitRequest request;
   request.set_revision(arguments.revision);
   request.set_needs_targets(!arguments.is_connected_only);
+  request.set_needs_open_formats(!arguments.is_connected_only);
   request.set_skips_absent_hosts(arguments.is_connected_only);
   request.set_needs_moves(arguments.needs_moves);
   context.get_client().wait_until(request);

@@ -25,6 +25,7 @@ struct Arguments {
   uint32_t max_peer_count = 16;
   uint32_t lane_count = 0;
   bool skips_preflight = false;
+  bool is_forced = false;
 };
 using SharedArguments = std::shared_ptr<Arguments>;
 
@@ -139,11 +140,14 @@ void add_stage_commands(CLI::App& app, CommandContext& context, const SharedArgu
       app, "rollback", "Lower every target above a stage",
       [arguments](api::ChangeRequest& request) {
         api::ChangeRequest::RollBack& command = *request.mutable_roll_back();
+        command.set_is_forced(arguments->is_forced);
         if (arguments->stage) {
           command.set_stage(*arguments->stage);
         }
       });
   add_stage_option(rollback, "stage", set_stage, "Default: one below the highest target");
+  rollback.add_flag("--force", arguments->is_forced,
+                    "Also cut off the pairs on which the old format is blocked");
 
   context.add_change_command(app, "finalize", "Give up the old format and rollback for good",
                              [](api::ChangeRequest& request) { request.mutable_finalize(); });

@@ -1,7 +1,6 @@
 #include "daemon/command_runner.h"
 
 #include <algorithm>
-#include <set>
 
 namespace overlay::daemon {
 namespace {
@@ -45,32 +44,33 @@ void CommandRunner::start_command(const schema::Command& command) {
 }
 
 void CommandRunner::start_check(const schema::Command& command) {
-  const auto& peers = command.reachability().peer_addresses();
-  const ReachabilityCheck check(std::span(peers.data(), peers.size()), get_monotonic_time());
-  const size_t worker_count =
-      host_.data_plane->collect_from_workers([](Worker&) { return 0; }).size();
-  checks_.push_back({command.id(), std::vector(worker_count, check)});
-  check_timer_.start(ReachabilityCheck::kStepInterval);
+  if (command.reachability().format() >= wire::kFormatCount) {
+    return on_result_(make_result(command, "the format is unknown"));
+  }
+  checks_.try_emplace(command.id(), command.reachability(), host_.state.get_tables(),
+                      host_.state.get_address(), get_monotonic_time());
+  advance_checks();
 }
 
+// A filter acts on the destination port, so the source ports of one worker are enough.
 void CommandRunner::advance_checks() {
-  std::erase_if(checks_, [this](Check& check) {
-    std::set<wire::Ipv4Address> silent_peers;
-    bool is_finished = true;
-    for (size_t index = 0; index < check.workers.size(); ++index) {
-      ReachabilityCheck& part = check.workers[index];
-      host_.data_plane->run_on_worker(
-          index, [&](Worker& worker) { part.run_step(worker.get_engine(), get_monotonic_time()); });
-      is_finished = is_finished && part.is_finished();
-      silent_peers.insert(part.get_silent_peers().begin(), part.get_silent_peers().end());
+  host_.data_plane->run_on_worker(0, [this](Worker& worker) {
+    datapath::Engine& engine = worker.get_engine();
+    const datapath::EchoHandler::Replies replies = engine.get_echo_handler().take_replies();
+    for (auto& [id, check] : checks_) {
+      check.run_step(replies, get_monotonic_time(),
+                     std::bind_front(&datapath::Engine::send_echo_request, &engine));
     }
-    if (is_finished) {
-      schema::CommandResult result;
-      result.set_id(check.command_id);
-      result.mutable_silent_addresses()->Assign(silent_peers.begin(), silent_peers.end());
-      on_result_(std::move(result));
+  });
+  std::erase_if(checks_, [this](const auto& entry) {
+    if (!entry.second.is_finished()) {
+      return false;
     }
-    return is_finished;
+    schema::CommandResult result;
+    result.set_id(entry.first);
+    *result.mutable_reachability() = entry.second.get_result();
+    on_result_(std::move(result));
+    return true;
   });
   if (!checks_.empty()) {
     check_timer_.start(ReachabilityCheck::kStepInterval);

@@ -30,12 +30,6 @@ class CommandRunner {
     int started_peer_count = 0;
   };
 
-  struct Check {
-    uint64_t command_id;
-    /// By worker index.
-    std::vector<ReachabilityCheck> workers;
-  };
-
   void start_check(const schema::Command& command);
   void advance_checks();
   void start_probe(const schema::Command& command);
@@ -49,7 +43,8 @@ class CommandRunner {
   const HostResources& host_;
   ResultCallback on_result_;
   std::list<Probe> probes_;
-  std::list<Check> checks_;
+  /// By command ID.
+  std::map<uint64_t, ReachabilityCheck> checks_;
   EventLoop::Timer timer_;
   EventLoop::Timer check_timer_;
 };

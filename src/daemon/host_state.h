@@ -55,6 +55,8 @@ class HostState {
   /// `restored` comes from the disk or from the previous process. It is never confirmed.
   HostState(wire::Ipv4Address address, const std::optional<SavedState>& restored);
 
+  wire::Ipv4Address get_address() const { return address_; }
+
   /// True if the message's assignment is older than one that this host has already seen, as from a
   /// lagging replica or a restored store.
   bool is_stale(const schema::ControllerMessage& message) const;

@@ -1,62 +1,39 @@
-// Finds the peers that do not answer in the new format, with one small packet for each that does.
+// Finds the peers with which a format does not pass, with one echo for each with which it does.
 #pragma once
 
-#include <span>
-#include <vector>
-
-#include "datapath/engine.h"
+#include "daemon/table_set.h"
+#include "datapath/echo_handler.h"
+#include "schema/host_api.pb.h"
 
 namespace overlay::daemon {
 
-/// Of one worker, and used on its thread.
 class ReachabilityCheck {
  public:
-  /// With kMaxMarkerCountPerStep, 2,000 markers a second.
+  /// With kMaxPeerCountPerStep, 5,000 peers a second.
   static constexpr protocol::Duration kStepInterval = std::chrono::milliseconds(10);
+  using SendRequest = std::function<void(wire::Ipv4Address, wire::Format, uint8_t port_index)>;
 
-  ReachabilityCheck(std::span<const wire::Ipv4Address> peers, protocol::Time start_time)
-      : start_time_(start_time) {
-    for (const wire::Ipv4Address address : peers) {
-      pending_peers_.push_back({address, start_time});
-    }
-  }
+  /// `command.format()` must be known.
+  ReachabilityCheck(const schema::ReachabilityCommand& command, const TableSet& tables,
+                    wire::Ipv4Address own_address, protocol::Time start_time);
 
-  void run_step(datapath::Engine& engine, protocol::Time now) {
-    size_t marker_count = 0;
-    std::erase_if(pending_peers_, [&](PendingPeer& peer) {
-      if (marker_count == kMaxMarkerCountPerStep || now < peer.due_time) {
-        return false;
-      }
-      if (engine.has_answered_since(peer.address, start_time_)) {
-        return true;
-      }
-      if (peer.attempt_count == kMaxAttemptCount) {
-        silent_peers_.push_back(peer.address);
-        return true;
-      }
-      engine.send_reachability_marker(peer.address, peer.attempt_count);
-      peer.due_time = now + kFirstTimeout * (1 << peer.attempt_count++);
-      ++marker_count;
-      return false;
-    });
-  }
+  void run_step(const datapath::EchoHandler::Replies& replies, protocol::Time now,
+                const SendRequest& send_request);
   bool is_finished() const { return pending_peers_.empty(); }
-  const std::vector<wire::Ipv4Address>& get_silent_peers() const { return silent_peers_; }
+  const schema::ReachabilityResult& get_result() const { return result_; }
 
  private:
-  static constexpr size_t kMaxMarkerCountPerStep = 20;
-  static constexpr unsigned kMaxAttemptCount = 4;
-  static constexpr protocol::Duration kFirstTimeout = std::chrono::milliseconds(80);
-
   struct PendingPeer {
     wire::Ipv4Address address;
     protocol::Time due_time;
     unsigned attempt_count = 0;
+    wire::FormatSet answering_formats = 0;
   };
 
+  wire::Format format_;
   protocol::Time start_time_;
   std::vector<PendingPeer> pending_peers_;
-  std::vector<wire::Ipv4Address> silent_peers_;
+  schema::ReachabilityResult result_;
 };
 
 }  // namespace overlay::daemon

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "datapath/echo_handler.h"
 #include "datapath/fence_handler.h"
 #include "datapath/lease_releases.h"
 #include "datapath/message_handler.h"
@@ -20,6 +21,7 @@ class ControlHandler {
   /// Passes the messages of the payload type `type` to `handler`, which must outlive this object.
   void register_handler(wire::MessageType type, MessageRole role, MessageHandler& handler);
 
+  EchoHandler& get_echo_handler() { return echo_handler_; }
   Witnesses& get_witnesses() { return witnesses_; }
   LeaseReleases& get_lease_releases() { return lease_releases_; }
 
@@ -76,6 +78,7 @@ class ControlHandler {
   EngineObserver& observer_;
   /// By message type.
   std::array<Registration, 256> registrations_;
+  EchoHandler echo_handler_{context_, transmitter_, *this};
   Witnesses witnesses_{context_, transmitter_, tables_, *this};
   LeaseReleases lease_releases_{context_, tables_, responder_, *this};
   FenceHandler fences_{context_, transmitter_, uplink_, tables_, responder_, observer_};

@@ -28,6 +28,7 @@
 
 namespace overlay::datapath {
 
+class EchoHandler;
 class LeaseReleases;
 class Witnesses;
 
@@ -149,14 +150,12 @@ class Engine {
   void start_probe(wire::Ipv4Address peer, uint32_t lane_count);
   /// False once every path of start_probe() has been measured or has timed out.
   bool is_probing(wire::Ipv4Address peer) const;
-  /// Sends one marker in the new format. Each attempt takes other paths, there and back.
-  void send_reachability_marker(wire::Ipv4Address peer, unsigned attempt);
-  /// Whether the peer has answered a request that was sent in the new format at `time` or later.
-  bool has_answered_since(wire::Ipv4Address peer, protocol::Time time) const;
+  void send_echo_request(wire::Ipv4Address peer, wire::Format format, uint8_t port_index);
   /// Empty if the peer is not in the tables.
   std::optional<schema::PeerReport> describe_peer(wire::Ipv4Address peer) const;
   schema::TraceReport trace_frame(VmKey source, wire::Bytes frame) const;
 
+  EchoHandler& get_echo_handler();
   Witnesses& get_witnesses();
   LeaseReleases& get_lease_releases();
 

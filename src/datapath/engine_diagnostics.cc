@@ -26,24 +26,14 @@ bool Engine::is_probing(wire::Ipv4Address peer) const {
   return entry != nullptr && entry->is_probing();
 }
 
-void Engine::send_reachability_marker(wire::Ipv4Address peer, unsigned attempt) {
-  Pipeline& pipeline = implementation_->begin_operation();
-  if (Peer* entry = pipeline.tables.find_peer(peer)) {
-    wire::ControlMessage marker = entry->get_session().make_request(
-        wire::MessageType::kMarker, wire::kNewFormat, attempt % wire::kLaneCount,
-        pipeline.context.now, attempt);
-    marker.incarnation = pipeline.context.config.incarnation;
-    marker.worker = pipeline.context.config.worker_index;
-    marker.offered_formats = entry->get_session().get_usable_formats();
-    pipeline.transmitter.add_control_message(peer, marker.lane, marker.format, marker);
-    implementation_->complete_operation();
-  }
+void Engine::send_echo_request(wire::Ipv4Address peer, wire::Format format, uint8_t port_index) {
+  implementation_->begin_operation();
+  get_echo_handler().send_request(peer, format, port_index);
+  implementation_->complete_operation();
 }
 
-bool Engine::has_answered_since(wire::Ipv4Address peer, protocol::Time time) const {
-  const Peer* entry = implementation_->pipeline.tables.find_peer(peer);
-  return entry != nullptr &&
-         entry->get_session().get_monitor(wire::kNewFormat).get_answered_until() >= time;
+EchoHandler& Engine::get_echo_handler() {
+  return implementation_->pipeline.control.get_echo_handler();
 }
 
 std::optional<schema::PeerReport> Engine::describe_peer(wire::Ipv4Address peer) const {

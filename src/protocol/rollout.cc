@@ -73,6 +73,18 @@ Stage select_next_stage(const HostRollout& host, const FleetBounds& bounds) {
   return next >= floor && next <= get_ceiling(bounds.lowest_confirmed) ? next : host.stage;
 }
 
+/// The format that remains if the step from `stage` to `next` gives one up.
+std::optional<wire::Format> find_gate_format(const Rollout& rollout, Stage stage, Stage next) {
+  const StageInfo& before = kStageInfo[stage];
+  const StageInfo& after = kStageInfo[next];
+  const bool gives_up_format = (before.sent_formats & ~after.sent_formats) != 0 ||
+                               (before.accepted_formats & ~after.accepted_formats) != 0;
+  if (!gives_up_format || (next < stage && rollout.is_rollback_forced)) {
+    return std::nullopt;
+  }
+  return wire::select_newest_format(after.sent_formats);
+}
+
 void assign_stage(HostRollout& host, Stage stage, uint64_t epoch) {
   host.stage = stage;
   host.epoch = epoch;
@@ -325,7 +337,7 @@ void Rollout::confirm(const std::string& name, const schema::Assignment& assignm
   }
 }
 
-bool Rollout::advance(const std::function<bool(const std::string&)>& may_contract) {
+bool Rollout::advance(const std::function<bool(const std::string&)>& has_passed_gate) {
   if (is_finalized || is_recovering()) {
     return false;
   }
@@ -333,26 +345,31 @@ bool Rollout::advance(const std::function<bool(const std::string&)>& may_contrac
   const uint64_t next_epoch = epoch + 1;
   for (auto& [name, host] : hosts) {
     const Stage next = select_next_stage(host, bounds);
-    if (next != host.stage && (next != STAGE_CONTRACTED || !may_contract || may_contract(name))) {
+    if (next != host.stage &&
+        (!has_passed_gate || !find_gate_format(*this, host.stage, next) || has_passed_gate(name))) {
       epoch = next_epoch;
       assign_stage(host, next, epoch);
     }
   }
+  is_rollback_forced = is_rollback_forced && std::ranges::any_of(hosts, [](const auto& entry) {
+                         return entry.second.stage > entry.second.target;
+                       });
   return epoch == next_epoch;
 }
 
-std::vector<std::string> Rollout::find_contracting_hosts() const {
-  std::vector<std::string> names;
+GatedHosts Rollout::find_gated_hosts() const {
+  GatedHosts gated;
   if (is_finalized || is_recovering()) {
-    return names;
+    return gated;
   }
   const FleetBounds bounds = compute_bounds(*this);
   for (const auto& [name, host] : hosts) {
-    if (host.stage != STAGE_CONTRACTED && select_next_stage(host, bounds) == STAGE_CONTRACTED) {
-      names.push_back(name);
+    if (const auto format = find_gate_format(*this, host.stage, select_next_stage(host, bounds))) {
+      gated.format = *format;
+      gated.names.insert(name);
     }
   }
-  return names;
+  return gated;
 }
 
 schema::Assignment Rollout::get_assignment(const std::string& name) const {

@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <stdexcept>
 #include <string>
@@ -78,12 +79,20 @@ struct JoinResult {
   bool detected_restore = false;
 };
 
+/// Hosts whose next step leaves them only `format` to send or to accept.
+struct GatedHosts {
+  wire::Format format = wire::kNewFormat;
+  std::set<std::string> names;
+};
+
 struct Rollout {
   /// The highest epoch issued to any host.
   uint64_t epoch = 0;
   /// The target of hosts added later.
   schema::Stage fleet_target = schema::STAGE_LEGACY;
   bool is_finalized = false;
+  /// No step down is gated. Ends once no host is above its target.
+  bool is_rollback_forced = false;
   /// See wire::kGeneration. Only begin_next_cutover() may be called while it differs.
   uint32_t generation = 0;
   std::map<std::string, HostRollout, std::less<>> hosts;
@@ -116,15 +125,15 @@ struct Rollout {
 
   /// Moves every host one step toward its target where the barriers permit. Call after any command
   /// or event. Returns whether an assignment changed.
-  /// `may_contract`, if given, is a further barrier into `contracted`.
-  bool advance(const std::function<bool(const std::string& name)>& may_contract = {});
-  /// The hosts that only `may_contract` keeps from `contracted`.
-  std::vector<std::string> find_contracting_hosts() const;
+  /// `has_passed_gate`, if given, is a further barrier for the hosts of find_gated_hosts().
+  bool advance(const std::function<bool(const std::string& name)>& has_passed_gate = {});
+  /// The barriers never let two hosts need different formats.
+  GatedHosts find_gated_hosts() const;
 
   schema::Assignment get_assignment(const std::string& name) const;
   bool is_recovering() const;
   /// The hosts that the rollout is waiting for. After advance(), empty means that every managed
-  /// host has confirmed its target or is listed by find_contracting_hosts().
+  /// host has confirmed its target or is listed by find_gated_hosts().
   std::vector<Blocker> find_blockers() const;
 
   bool operator==(const Rollout&) const = default;

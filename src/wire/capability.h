@@ -17,8 +17,8 @@ enum class Capability : uint8_t {
   kPathFences = 4,
   /// Keeps the old format toward an exempt host at every stage.
   kExemptHosts = 8,
-  /// Runs a ReachabilityCommand.
-  kReachabilityCheck = 9,
+  /// Answers echo requests, and runs a ReachabilityCommand.
+  kEcho = 9,
 };
 
 using CapabilitySet = uint32_t;
@@ -34,6 +34,6 @@ constexpr bool has_capability(CapabilitySet capabilities, Capability capability)
 inline constexpr CapabilitySet kLocalCapabilities =
     to_set(Capability::kPayloads) | to_set(Capability::kLeaseRelease) |
     to_set(Capability::kPathFences) | to_set(Capability::kRoutes) |
-    to_set(Capability::kExemptHosts) | to_set(Capability::kReachabilityCheck);
+    to_set(Capability::kExemptHosts) | to_set(Capability::kEcho);
 
 }  // namespace overlay::wire

@@ -137,9 +137,10 @@ class MockHost : public grpc::ClientBidiReactor<schema::HostMessage, schema::Con
   void answer_probe(const schema::Command& command) {
     schema::HostMessage message;
     message.mutable_result()->set_id(command.id());
-    for (const uint32_t address : command.reachability().peer_addresses()) {
-      if (peers_[address]) {
-        message.mutable_result()->add_silent_addresses(address);
+    for (const auto& [address, is_blocked] : peers_) {
+      if (is_blocked && command.reachability().format() == wire::kNewFormat) {
+        (*message.mutable_result()->mutable_reachability()->mutable_answering_formats())[address] =
+            wire::to_set(wire::kOldFormat);
       }
     }
     for (const uint32_t address : command.probe().peer_addresses()) {

@@ -15,7 +15,7 @@ STAGES = ["legacy", "expanded", "switched", "committed", "contracted"]
 VXLAN, GENEVE = 1, 2
 ROUTES_CAPABILITY = 2
 EXEMPT_HOSTS_CAPABILITY = 256
-REACHABILITY_CAPABILITY = 512
+ECHO_CAPABILITY = 512
 LANE_COUNT = 16
 INCARNATIONS = itertools.count(1)
 
@@ -51,7 +51,7 @@ class MockHost:
         # Each flag, if false, withholds one kind of progress report.
         self.confirms = self.applies = self.saves = self.settles = True
         self.is_hung = False
-        self.capabilities = ROUTES_CAPABILITY | EXEMPT_HOSTS_CAPABILITY | REACHABILITY_CAPABILITY
+        self.capabilities = ROUTES_CAPABILITY | EXEMPT_HOSTS_CAPABILITY | ECHO_CAPABILITY
         # The formats in which a probe toward each address goes unanswered.
         self.blocked_formats = {}
         self.answer_command = self.answer_probe
@@ -129,9 +129,7 @@ class MockHost:
     def answer_probe(self, command):
         """Like overlayd, lists the lanes that it did not probe as silent."""
         if command.HasField("reachability"):
-            return host_api_pb2.CommandResult(silent_addresses=[
-                address for address in command.reachability.peer_addresses
-                if self.blocked_formats.get(address, 0) & GENEVE])
+            return self._answer_echo(command.reachability)
         lane_count = command.probe.lane_count or LANE_COUNT
         return host_api_pb2.CommandResult(peers=[
             {"address": address,
@@ -139,6 +137,20 @@ class MockHost:
                         or self.blocked_formats.get(address, 0) & 1 << index else 1600}
                        for lane in range(LANE_COUNT) for index in range(2)]}
             for address in command.probe.peer_addresses])
+
+    def _answer_echo(self, command):
+        """Asks every host unless the command lists some. An echo needs both directions."""
+        silent_peers = {}
+        for peer in self.cluster.hosts.values():
+            blocked_formats = (self.blocked_formats.get(peer.address, 0)
+                               | peer.blocked_formats.get(self.address, 0))
+            is_asked = (peer.address in command.peer_addresses if command.peer_addresses
+                        else not command.is_shared or self.address < peer.address)
+            if not peer.capabilities & ECHO_CAPABILITY:
+                blocked_formats = VXLAN | GENEVE
+            if is_asked and peer is not self and blocked_formats & 1 << command.format:
+                silent_peers[peer.address] = (VXLAN | GENEVE) & ~blocked_formats
+        return host_api_pb2.CommandResult(reachability={"answering_formats": silent_peers})
 
     def make_hello(self, incarnation):
         return host_api_pb2.HostMessage(hello={

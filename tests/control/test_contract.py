@@ -1,4 +1,5 @@
-"""Neither `contracted` nor finalize is reached while a pair needs the old format, idle or not."""
+"""No host gives up a format while one of its pairs needs it, idle or not."""
+import pytest
 from control_cluster import wait_until
 from mock_host import GENEVE, VXLAN
 
@@ -7,6 +8,14 @@ def block_formats(cluster, sources, destinations, formats=GENEVE):
     for source in sources:
         cluster.hosts[source].blocked_formats = {
             cluster.hosts[name].address: formats for name in destinations}
+
+
+def restart_without_capabilities(host):
+    update_count = len(host.updates)
+    host.stop()
+    host.capabilities = 0
+    host.start()
+    wait_until(lambda: len(host.updates) > update_count)
 
 
 def get_stage_set(cluster):
@@ -48,11 +57,7 @@ def test_one_dead_lane_does_not_hold_the_fleet(cluster):
         return result
 
     # Release 0.2.0 runs only the full probe.
-    update_count = len(host.updates)
-    host.stop()
-    host.capabilities = 0
-    host.start()
-    wait_until(lambda: len(host.updates) > update_count)
+    restart_without_capabilities(host)
     host.answer_command = answer_without_first_lane
     cluster.run_ctl("stage", "contracted", "--all", "--wait")
 
@@ -105,6 +110,75 @@ def test_only_doubtful_pairs_are_probed_and_repeated(cluster):
         host.answer_command = lambda command, host=host: record_command(command, host)
     block_formats(cluster, ["h1"], ["h4"])
     cluster.run_ctl("stage", "contracted", "--all")
-    wait_until(lambda: ("h1", "reachability", 1) in commands)
-    assert sorted(commands[:4]) == [(name, "reachability", 3) for name in cluster.hosts]
-    assert set(commands[4:]) == {("h1", "reachability", 1), ("h1", "probe", 1)}
+    wait_until(lambda: commands.count(("h1", "reachability", 1)) > 1)
+    assert sorted(commands[:4]) == [(name, "reachability", 0) for name in cluster.hosts]
+    assert set(commands[4:]) == {(name, kind, 1) for name in ["h1", "h4"]
+                                 for kind in ["reachability", "probe"]}
+
+
+@pytest.mark.parametrize("command", [["rollback", "expanded"], ["rollback", "legacy"],
+                                     ["stage", "legacy", "--all"]])
+def test_rollback_leaves_a_pair_that_needs_the_new_format_at_switched(cluster, command):
+    cluster.run_ctl("stage", "contracted", "--all", "--wait")
+    block_formats(cluster, ["h4"], ["h1"], VXLAN)
+    cluster.run_ctl(*command)
+    expected = {"h1": "switched", "h2": command[1], "h3": command[1], "h4": "switched"}
+    wait_until(lambda: cluster.get_stages() == expected
+               and cluster.get_blockers() == {"h1": "blocked_path"})
+    output = cluster.run_ctl(*command, "--wait", "--timeout", 2, status=4)
+    assert "VXLAN (UDP port 4789) is blocked from h4 to h1" in output
+    assert cluster.get_stages() == expected
+    block_formats(cluster, ["h4"], [])
+    cluster.run_ctl("wait")
+    assert get_stage_set(cluster) == {command[1]}
+
+
+def test_rollback_of_one_host_checks_both_directions_with_release_0_2_0(cluster):
+    restart_without_capabilities(cluster.hosts["h2"])
+    cluster.run_ctl("stage", "switched", "--all", "--wait")
+    block_formats(cluster, ["h2"], ["h3"], VXLAN)
+    cluster.run_ctl("stage", "legacy", "--hosts", "h1", "--wait")
+    cluster.run_ctl("stage", "legacy", "--hosts", "h3")
+    wait_until(lambda: cluster.get_blockers() == {"h3": "blocked_path"})
+    assert cluster.hosts["h3"].stage == "switched"
+
+
+def test_rollback_passes_absent_hung_and_unreachable_hosts(cluster):
+    cluster.run_ctl("stage", "switched", "--all", "--wait")
+    cluster.hosts["h3"].stop()
+    wait_until(lambda: cluster.get_status()["absent_hosts"] == ["h3"])
+    cluster.hosts["h4"].is_hung = True
+    block_formats(cluster, ["h1"], ["h2", "h3"], VXLAN | GENEVE)
+    cluster.run_ctl("rollback", "legacy")
+    wait_until(lambda: cluster.hosts["h1"].stage == cluster.hosts["h2"].stage == "legacy")
+    wait_until(lambda: cluster.get_blockers().get("h3") == "absent")
+
+
+def test_rollback_stays_blocked_while_one_end_of_the_pair_is_absent(cluster):
+    cluster.run_ctl("stage", "switched", "--all", "--wait")
+    block_formats(cluster, ["h4"], ["h1"], VXLAN)
+    cluster.hosts["h4"].stop()
+    cluster.run_ctl("rollback", "legacy")
+    wait_until(lambda: cluster.hosts["h2"].stage == cluster.hosts["h3"].stage == "legacy")
+    cluster.hosts["h4"].start()
+    wait_until(lambda: cluster.get_blockers() == {"h1": "blocked_path"})
+    assert cluster.hosts["h1"].stage == cluster.hosts["h4"].stage == "switched"
+
+
+def test_forced_rollback_skips_the_check_once_and_waits_while_frames_are_lost(cluster):
+    cluster.run_ctl("stage", "contracted", "--all", "--wait")
+    block_formats(cluster, ["h4"], ["h1"], VXLAN)
+    cluster.run_ctl("rollback", "expanded", "--force", "--wait")
+    assert get_stage_set(cluster) == {"expanded"}
+
+    cluster.hosts["h4"].send_telemetry(peers=[{
+        "address": cluster.hosts["h1"].address, "is_unreachable": True,
+        "answering_formats": GENEVE}])
+    wait_until(lambda: cluster.get_status()["path_findings"])
+    for command in [["rollback", "expanded", "--wait"], ["stage", "expanded", "--all", "--wait"],
+                    ["wait"]]:
+        assert "h1 (blocked_path)" in cluster.run_ctl(*command, "--timeout", 1, status=4)
+    cluster.hosts["h4"].send_telemetry()
+    cluster.run_ctl("stage", "legacy", "--all")
+    wait_until(lambda: cluster.get_blockers() == {"h1": "blocked_path"})
+    assert cluster.hosts["h1"].stage == "expanded"

@@ -21,7 +21,7 @@ function(add_scenario_test name)
   set_tests_properties(scenario_${name} PROPERTIES LABELS "system;scenario" PROCESSORS 2 TIMEOUT 300)
 endfunction()
 
-foreach(name contract-with-blocked-port exempt-gateway
+foreach(name contract-with-blocked-port rollback-with-blocked-port exempt-gateway
     demo faults upgrade adopt adopt-two-hosts control-faults restore-barriers tenants vlan-ecn
     evacuate move-paused-bystander dead-paths adopted-tenants lease-release preflight)
   add_scenario_test(${name})

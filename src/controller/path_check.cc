@@ -1,0 +1,263 @@
+#include "controller/path_check.h"
+
+#include "controller/replica.h"
+#include "wire/capability.h"
+
+namespace overlay::controller {
+namespace {
+
+/// By format. A host with 10,000 silent peers takes 7 s, but a rollback cannot wait that long for
+/// a host that hangs.
+constexpr std::array kEchoTimeouts = {std::chrono::seconds(3), std::chrono::seconds(25)};
+/// Enough to tell a rack from a host, and few enough to repeat on all lanes in one batch.
+constexpr size_t kMaxSuspectCount = 256;
+
+}  // namespace
+
+PathCheck::Result PathCheck::run_round(const std::function<bool()>& is_cancelled) {
+  read_hosts();
+  std::vector<api::Blocker> blockers = find_absent_hosts();
+  blockers = blockers.empty() ? find_fallbacks() : blockers;
+  if (format_ == wire::kNewFormat && !blockers.empty()) {
+    return {blockers};
+  }
+  errors_.clear();
+  if (!has_tested_all_pairs_) {
+    echo_all_pairs();
+    has_tested_all_pairs_ = true;
+  }
+  echo_doubtful_pairs();
+  const std::vector<Failure> failures = probe_doubtful_pairs(is_cancelled);
+  for (const auto& [name, error] : errors_) {
+    blockers.push_back(make_blocker(name, "error", "did not probe its paths: " + error));
+  }
+  if (!failures.empty()) {
+    locate_failures(failures, blockers);
+  }
+  blockers = blockers.empty() ? find_fallbacks() : blockers;
+  if (format_ == wire::kNewFormat && !blockers.empty()) {
+    return {blockers};
+  }
+  return {blockers, find_passed_hosts()};
+}
+
+void PathCheck::read_hosts() {
+  hosts_.clear();
+  names_by_address_.clear();
+  const std::shared_ptr<const Presence> presence = replica_.get_directory().get_presence();
+  replica_.read_state([&](const FleetState& state) {
+    for (const auto& [name, entry] : state.inventory.get_hosts()) {
+      if (entry.host.unmanaged()) {
+        continue;
+      }
+      const auto process = state.processes.find(name);
+      hosts_[name] = {.address = entry.host.address(),
+                      .is_connected = presence->contains(name),
+                      .answers_echo = process == state.processes.end() ||
+                                      wire::has_capability(process->second.capabilities(),
+                                                           wire::Capability::kEcho)};
+      names_by_address_[entry.host.address()] = name;
+    }
+  });
+  std::erase_if(doubtful_pairs_, [&](const auto& pair) {
+    return !hosts_.contains(pair.first) || !hosts_.contains(pair.second);
+  });
+}
+
+// Only the peers with which `name` forms a pair that the check covers.
+std::vector<std::string> PathCheck::find_peers(const std::string& name) const {
+  inventory::AddressSet addresses;
+  replica_.read_state([&](const FleetState& state) {
+    if (const inventory::HostEntry* entry = state.inventory.find_host(name)) {
+      addresses = state.inventory.find_peers(*entry);
+      const schema::WitnessList list = state.inventory.make_witness_list(*entry);
+      for (const schema::Witness& witness : list.witnesses()) {
+        addresses.insert(witness.address());
+      }
+    }
+  });
+  const bool is_selected = host_names_.contains(name);
+  std::vector<std::string> names;
+  for (const uint32_t address : addresses) {
+    const auto peer = names_by_address_.find(address);
+    if (peer != names_by_address_.end() && peer->second != name &&
+        (is_selected || host_names_.contains(peer->second))) {
+      names.push_back(peer->second);
+    }
+  }
+  return names;
+}
+
+std::vector<api::Blocker> PathCheck::find_absent_hosts() const {
+  std::vector<api::Blocker> blockers;
+  for (const auto& [name, host] : hosts_) {
+    if (!host.is_connected && (format_ == wire::kNewFormat || host_names_.contains(name)) &&
+        !find_peers(name).empty()) {
+      blockers.push_back(
+          make_blocker(name, "absent", "is not connected, so its paths cannot be checked"));
+    }
+  }
+  return blockers;
+}
+
+// Busy pairs have found a filter before any probe can.
+std::vector<api::Blocker> PathCheck::find_fallbacks() const {
+  std::vector<api::Blocker> blockers;
+  if (format_ == wire::kNewFormat) {
+    replica_.read_path_telemetry().add_blockers(Symptom::kFallback, blockers);
+  }
+  return blockers;
+}
+
+bool PathCheck::is_failure(wire::FormatSet answering_formats) const {
+  return !wire::has_format(answering_formats, format_) &&
+         (format_ == wire::kNewFormat || answering_formats != 0);
+}
+
+bool PathCheck::can_probe(const std::string& name) const {
+  return hosts_.at(name).is_connected && !errors_.contains(name);
+}
+
+bool PathCheck::can_echo(const Pair& pair) const {
+  return hosts_.at(pair.first).answers_echo && hosts_.at(pair.second).answers_echo;
+}
+
+std::map<std::string, schema::RemoteResult> PathCheck::run_echo_commands(
+    const std::map<std::string, schema::Command>& commands) {
+  std::map<std::string, schema::RemoteResult> results;
+  for (auto& [name, result] :
+       replica_.get_broker().run_commands(commands, kEchoTimeouts[format_])) {
+    if (result.error().empty()) {
+      results[name] = std::move(result);
+    } else {
+      errors_[name] = result.error();
+    }
+  }
+  return results;
+}
+
+void PathCheck::echo_all_pairs() {
+  std::map<std::string, schema::Command> commands;
+  for (const auto& [name, host] : hosts_) {
+    if (host_names_.contains(name) && host.is_connected && host.answers_echo) {
+      commands[name].mutable_reachability()->set_format(format_);
+    }
+  }
+  for (auto& [name, command] : commands) {
+    command.mutable_reachability()->set_is_shared(commands.size() == hosts_.size());
+  }
+  // An echo does not tell which direction has failed.
+  for (const auto& [name, result] : run_echo_commands(commands)) {
+    for (const auto& [address, formats] : result.reachability().answering_formats()) {
+      if (const auto peer = names_by_address_.find(address);
+          peer != names_by_address_.end() && is_failure(formats)) {
+        doubtful_pairs_.insert({{name, peer->second}, {peer->second, name}});
+      }
+    }
+  }
+  for (const auto& [name, host] : hosts_) {
+    if (host.answers_echo && (can_probe(name) || !host_names_.contains(name))) {
+      continue;
+    }
+    for (const std::string& peer : find_peers(name)) {
+      doubtful_pairs_.emplace(name, peer);
+      // Otherwise the peer has asked already.
+      if (host.is_connected || !host.answers_echo) {
+        doubtful_pairs_.emplace(peer, name);
+      }
+    }
+  }
+}
+
+void PathCheck::echo_doubtful_pairs() {
+  std::map<std::string, schema::Command> commands;
+  for (const Pair& pair : doubtful_pairs_) {
+    if (can_probe(pair.first) && can_echo(pair)) {
+      schema::ReachabilityCommand& command = *commands[pair.first].mutable_reachability();
+      command.set_format(format_);
+      command.add_peer_addresses(hosts_.at(pair.second).address);
+    }
+  }
+  for (const auto& [name, result] : run_echo_commands(commands)) {
+    const auto& silent_peers = result.reachability().answering_formats();
+    for (const uint32_t address : commands.at(name).reachability().peer_addresses()) {
+      if (!silent_peers.contains(address) || !is_failure(silent_peers.at(address))) {
+        doubtful_pairs_.erase({name, names_by_address_.at(address)});
+      }
+    }
+  }
+}
+
+std::vector<PathCheck::Failure> PathCheck::probe_doubtful_pairs(
+    const std::function<bool()>& is_cancelled) {
+  std::vector<Failure> failures;
+  ProbePlan plan;
+  for (const Pair& pair : doubtful_pairs_) {
+    const uint32_t address = hosts_.at(pair.second).address;
+    if (can_probe(pair.first) && (hosts_.at(pair.second).is_connected || !can_echo(pair))) {
+      plan[pair.first].push_back(address);
+    } else if (can_probe(pair.first)) {
+      // A probe tests one direction, and an absent peer cannot test the other.
+      failures.push_back(
+          {pair.first, address, select_symptom(~wire::to_set(format_) & wire::kAllFormats)});
+    }
+  }
+  const auto get_formats = [](const schema::ProbeSummary& result) -> wire::FormatSet {
+    return wire::kAllFormats & ~result.blocked_formats();
+  };
+  const auto is_suspect = [&](const std::string&, const schema::ProbeSummary& result) {
+    return is_failure(get_formats(result));
+  };
+  const auto add_result = [&](const std::string& name, const schema::ProbeSummary& result) {
+    if (is_suspect(name, result)) {
+      failures.push_back({name, result.address(), select_symptom(get_formats(result))});
+    } else {
+      doubtful_pairs_.erase({name, names_by_address_.at(result.address())});
+    }
+  };
+  // One lane shows that the port is open. If it is silent it may only be on a dead path.
+  errors_.merge(probe_paths(replica_.get_broker(), std::move(plan),
+                            {.lane_count = 1,
+                             .max_suspect_count = kMaxSuspectCount,
+                             .is_suspect = is_suspect,
+                             .on_result = add_result,
+                             .is_cancelled = is_cancelled}));
+  return failures;
+}
+
+void PathCheck::locate_failures(const std::vector<Failure>& failures,
+                                std::vector<api::Blocker>& blockers) {
+  if (!successes_) {
+    successes_ =
+        replica_.read_state([](const FleetState& state) { return PathEvidence(state.inventory); });
+    for (const auto& [name, host] : hosts_) {
+      for (const std::string& peer : find_peers(name)) {
+        if (!doubtful_pairs_.contains({name, peer})) {
+          successes_->add_success(name, hosts_.at(peer).address, wire::to_set(format_));
+        }
+      }
+    }
+  }
+  PathEvidence evidence = *successes_;
+  for (const Failure& failure : failures) {
+    evidence.add_failure(failure.source, failure.destination, failure.symptom);
+  }
+  for (const Symptom symptom :
+       {Symptom::kOldFormatBlocked, Symptom::kNewFormatBlocked, Symptom::kUnreachable}) {
+    evidence.add_blockers(symptom, blockers);
+  }
+}
+
+// The peers of a host that cannot probe have tested those pairs from their side.
+std::set<std::string> PathCheck::find_passed_hosts() const {
+  std::set<std::string> names = host_names_;
+  for (const auto& [source, destination] : doubtful_pairs_) {
+    names.erase(source);
+    if (can_probe(source)) {
+      names.erase(destination);
+    }
+  }
+  return names;
+}
+
+}  // namespace overlay::controller

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "datapath/message_handler.h"
+#include "datapath/transmitter.h"
+
+namespace overlay::datapath {
+
+class ControlHandler;
+
+inline constexpr wire::MessageType kEchoRequest{20};
+inline constexpr wire::MessageType kEchoReply{21};
+
+/// An echo takes one format there and back, so its reply shows that the format's UDP port is open
+/// in both directions. It changes no lease, path or fence.
+class EchoHandler final : private MessageHandler {
+ public:
+  /// The time of the newest answered request, by peer and format.
+  using Replies = absl::flat_hash_map<std::pair<wire::Ipv4Address, wire::Format>, protocol::Time>;
+
+  EchoHandler(Context& context, Transmitter& transmitter, ControlHandler& control);
+
+  void send_request(wire::Ipv4Address peer, wire::Format format, uint8_t port_index);
+  Replies take_replies() { return std::exchange(replies_, {}); }
+
+ private:
+  void on_message(Peer& peer, const InboundPacket& packet,
+                  const wire::ControlMessage& message) override;
+
+  Context& context_;
+  Transmitter& transmitter_;
+  Replies replies_;
+};
+
+}  // namespace overlay::datapath
