@@ -1,8 +1,5 @@
 #include "datapath/arrival.h"
 
-#include "datapath/held_frame_codec.h"
-#include "wire/directed_copy.h"
-
 namespace overlay::datapath {
 namespace {
 
@@ -15,111 +12,69 @@ std::optional<ValidatedFrame> parse_frame(const std::string& bytes) {
 
 }  // namespace
 
-Arrival::Arrival(MoveContext& moves, Vm& vm, IncomingRoutes& incoming, OutgoingRoutes& outgoing)
-    : moves_(moves),
-      vm_(vm),
-      incoming_(incoming),
-      outgoing_(outgoing),
-      reader_(moves.engine.config.incarnation + protocol::write_time(moves.engine.now),
-              read_position(*moves.engine.config.runtime_record, vm.key,
-                            vm.placement.get_current().epoch),
-              moves.restore_timer(vm, MoveWait::kPull)) {}
-
-void Arrival::save_position() {
-  std::string position = reader_.get_position().SerializeAsString();
-  if (position != recorded_position_) {
-    recorded_position_ = std::move(position);
-    record_position(*moves_.engine.config.runtime_record, vm_.key,
-                    vm_.placement.get_current().epoch, reader_.get_position());
-  }
-}
-
 void Arrival::on_chunk(const wire::TransferChunk& chunk) {
-  const std::vector<wire::TransferRecord> records = reader_.on_chunk(chunk);
-  save_position();
-  for (const wire::TransferRecord& record : records) {
-    apply_record(record);
+  for (const wire::TransferBatch& batch : reader_.on_chunk(chunk)) {
+    apply_batch(batch);
   }
   moves_.ports.flush();
 }
 
-void Arrival::apply_record(const wire::TransferRecord& record) {
-  switch (record.kind_case()) {
-    case wire::TransferRecord::kLocations:
-      for (const wire::VmLocation& location : record.locations().locations()) {
-        moves_.publish_location(vm_.key.vni, location);
-      }
-      return;
-    case wire::TransferRecord::kReceivedFrame:
-      return receive_frame(record.received_frame(), /*is_signal=*/false);
-    case wire::TransferRecord::kSignal:
-      return receive_frame(record.signal(), /*is_signal=*/true);
-    case wire::TransferRecord::kUnsentFrame:
-      if (const std::optional<ValidatedFrame> frame = parse_frame(record.unsent_frame())) {
-        HoldPool& pool = moves_.engine.hold_pool;
-        pool.push(unsent_frames_,
-                  pool.allocate(*frame, vm_.encapsulation, vm_.key, moves_.engine.now));
-      }
-      return;
-    case wire::TransferRecord::kSynced:
-      return incoming_.on_synced(record.synced());
-    case wire::TransferRecord::kDrains:
-      return release_unsent_frames();
-    case wire::TransferRecord::kEnd:
-      return retire_old_host();
-    case wire::TransferRecord::KIND_NOT_SET:
-      return;
+void Arrival::apply_batch(const wire::TransferBatch& batch) {
+  // The batch may have a source's frames from its new host, so its old one must get no grant.
+  for (const wire::VmLocation& message : batch.status().locations()) {
+    const VmKey key = {vm_.key.vni, message.mac()};
+    if (const auto location = protocol::Location::from_message(message);
+        moves_.tables.is_new_location(key, location)) {
+      moves_.publish_location(key, location);
+      event_count_ = moves_.shared.get_published_count();
+    }
   }
-}
-
-void Arrival::receive_frame(const std::string& bytes, bool is_signal) {
-  const std::optional<ValidatedFrame> frame = parse_frame(bytes);
-  if (!frame) {
-    return;
+  for (const wire::TransferBatch::ReceivedFrame& received : batch.received_frames()) {
+    const std::optional<ValidatedFrame> frame = parse_frame(received.data());
+    if (frame && (received.is_signal() || (Peer::get_possible_lanes(frame->bytes) &
+                                           grants_.get_lanes(vm_, frame->source, 0)) != 0)) {
+      moves_.ports.deliver(*vm_.port, moves_.ports.copy_frame(*frame));
+    } else {
+      ++moves_.engine.counters[kDropLateAfterMove];
+    }
   }
-  const protocol::Grant* grant = moves_.find_grant(vm_, frame->source);
-  if (!is_signal && grant != nullptr && grant->is_cut) {
-    ++moves_.engine.counters[kDropLateAfterMove];
-    return;
+  HoldPool& pool = moves_.engine.hold_pool;
+  for (const std::string& bytes : batch.unsent_frames()) {
+    if (const std::optional<ValidatedFrame> frame = parse_frame(bytes)) {
+      pool.push(moves_.released,
+                pool.allocate(*frame, vm_.encapsulation, vm_.key, moves_.engine.now));
+    }
   }
-  moves_.ports.deliver(*vm_.port, moves_.ports.copy_frame(*frame));
-}
-
-void Arrival::release_unsent_frames() {
-  if (!unsent_frames_.empty()) {
-    moves_.engine.hold_pool.append_frames(moves_.released, unsent_frames_);
+  // The guest's newer frames follow those.
+  if (!batch.unsent_frames().empty()) {
     outgoing_.take_frames(moves_.released);
   }
 }
 
-void Arrival::retire_old_host() {
-  protocol::Location location = vm_.placement.get_current();
-  location.previous_host = 0;
-  moves_.publish_location(vm_.key.vni, location.to_message(vm_.key.mac));
+bool Arrival::is_complete() const {
+  const wire::TransferStatus* status = reader_.get_status();
+  const auto may_send = [&](wire::Ipv4Address host) {
+    return std::ranges::binary_search(status->sending_hosts(), host);
+  };
+  return status != nullptr && outgoing_.is_source_drained() &&
+         std::ranges::none_of(vm_.network->vms, [&](const auto& entry) {
+           return entry.second.get() != &vm_ && grants_.get_lanes(vm_, entry.first, 0) != 0 &&
+                  std::ranges::any_of(entry.second->placement.list_hosts(), may_send);
+         });
 }
 
 void Arrival::update_transfer() {
-  save_position();
-  moves_.record_timer(vm_, MoveWait::kPull, reader_.get_timer().get_waited());
+  protocol::Location location = vm_.placement.get_current();
   if (auto request = reader_.poll_request(moves_.engine.now)) {
     wire::MoveMessage message = make_move_message(vm_, nullptr, reader_.get_timer().get_attempt());
     *message.mutable_pull_request() = std::move(*request);
-    moves_.send_message(vm_.placement.get_current().previous_host, std::move(message));
-  }
-  if (reader_.get_timer().has_timed_out()) {
-    retire_old_host();
+    moves_.send_message(location.previous_host, std::move(message));
   }
   moves_.schedule_update(reader_.get_timer().get_deadline());
-}
-
-void Arrival::save(state::MovingPort& saved, HeldFrameCodec& codec) const {
-  *saved.mutable_reader() = reader_.get_state();
-  codec.save(unsent_frames_, *saved.mutable_unsent_frames());
-}
-
-void Arrival::restore(const state::MovingPort& saved, HeldFrameCodec& codec) {
-  reader_ = protocol::TransferReader(saved.reader(), moves_.restore_timer(vm_, MoveWait::kPull));
-  codec.restore(saved.unsent_frames(), unsent_frames_);
+  if (reader_.get_timer().get_waited() >= protocol::kMoveTimeout || is_complete()) {
+    location.previous_host = 0;
+    moves_.publish_location(vm_.key, location);
+  }
 }
 
 }  // namespace overlay::datapath

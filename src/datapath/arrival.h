@@ -1,38 +1,38 @@
 #pragma once
 
-#include "datapath/incoming_routes.h"
+#include "datapath/move_grants.h"
 #include "datapath/outgoing_routes.h"
+#include "protocol/transfer.h"
 
 namespace overlay::datapath {
 
 /// The new host's side of a move, from the guest's arrival until the old host is retired.
 class Arrival {
  public:
-  Arrival(MoveContext& moves, Vm& vm, IncomingRoutes& incoming, OutgoingRoutes& outgoing);
-  ~Arrival() { release_unsent_frames(); }
+  Arrival(MoveContext& moves, Vm& vm, MoveGrants& grants, OutgoingRoutes& outgoing)
+      : moves_(moves), vm_(vm), grants_(grants), outgoing_(outgoing), reader_(moves.make_id()) {}
 
+  /// True if the frames that the old host had at the reader's request_sync() are in the port's
+  /// queue.
+  bool is_synced(uint64_t token) {
+    return reader_.is_synced(token) && moves_.is_applied(event_count_);
+  }
   void on_chunk(const wire::TransferChunk& chunk);
   void update_transfer();
-  const protocol::TransferReader& get_reader() const { return reader_; }
-
-  void save(state::MovingPort& saved, HeldFrameCodec& codec) const;
-  void restore(const state::MovingPort& saved, HeldFrameCodec& codec);
+  protocol::TransferReader& get_reader() { return reader_; }
 
  private:
-  void save_position();
-  void apply_record(const wire::TransferRecord& record);
-  void receive_frame(const std::string& bytes, bool is_signal);
-  /// Puts the frames that the old host had not sent before those that wait here.
-  void release_unsent_frames();
-  void retire_old_host();
+  void apply_batch(const wire::TransferBatch& batch);
+  /// True if the old host has nothing left, and gets nothing more, that a route waits for.
+  bool is_complete() const;
 
   MoveContext& moves_;
   Vm& vm_;
-  IncomingRoutes& incoming_;
+  MoveGrants& grants_;
   OutgoingRoutes& outgoing_;
   protocol::TransferReader reader_;
-  std::string recorded_position_;
-  HoldQueue unsent_frames_;
+  /// Grants wait for the events with the locations that the old host has passed on.
+  uint64_t event_count_ = 0;
 };
 
 }  // namespace overlay::datapath

@@ -161,8 +161,7 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
   } else if (request.type == MessageType::kReceiptRequest) {
     transmitter_.add_reply(packet.source,
                            responder_.make_reply(peer.get_inbound(), request, context_.now));
-  } else if (deferred_requests_.size() + take_over_requests_.size() < kMaxDeferredRequestCount &&
-             moves_.may_grant_lease(packet.source, request.incarnation)) {
+  } else if (deferred_requests_.size() + take_over_requests_.size() < kMaxDeferredRequestCount) {
     DeferredRequest deferred = {.source = packet.source,
                                 .request = request,
                                 .arrived_at = context_.now,
@@ -246,7 +245,16 @@ void ControlHandler::run_deferred() {
     if (context_.sum_format_counters(kReceivedVxlan) - received_count > kOverloadFrameCount) {
       responder_.on_overload(context_.now);
     }
-    if (Peer* peer = tables_.find_peer(source)) {
+    if (!moves_.get_notices().is_informed(source, request.incarnation)) {
+      moves_.get_notices().inform_peer(
+          source, request.incarnation, [this, withheld = deferred_requests_.front()] {
+            if (context_.now - withheld.arrived_at < protocol::kMaxPacketLifetime) {
+              deferred_requests_.push_back(withheld);
+              deferred_requests_.back().received_count =
+                  context_.sum_format_counters(kReceivedVxlan);
+            }
+          });
+    } else if (Peer* peer = tables_.find_peer(source)) {
       protocol::InboundPeer& inbound = peer->get_inbound();
       if (context_.is_unmanaged) {
         responder_.on_implied_grant(wire::kOldFormat, context_.now);

@@ -1,57 +1,17 @@
 #include "datapath/departure.h"
 
-#include "protocol/state_fields.h"
+#include <set>
 
 namespace overlay::datapath {
-namespace {
 
-/// Further sync requests are ignored, and the new host repeats them.
-constexpr size_t kMaxPendingRecordCount = 16384;
-
-}  // namespace
-
-Departure::Departure(MoveContext& moves, Vm& vm, OutgoingRoutes& outgoing)
-    : moves_(moves),
-      vm_(vm),
-      outgoing_(outgoing),
-      log_((moves.engine.config.incarnation + protocol::write_time(moves.engine.now)) | 1) {}
-
-void Departure::on_message(const wire::MoveMessage& message) {
-  if (message.has_pull_request()) {
-    pull_attempt_ = message.attempt();
-    if (!has_started()) {
-      moves_.forwarder.read_port_empty(*vm_.port);
-    }
-    if (log_.on_pull(message.pull_request())) {
-      session_.reset();
-    }
-    return;
-  }
-  if (pending_records_.size() >= kMaxPendingRecordCount) {
-    return;
-  }
-  const Vm* source = moves_.tables.find_vm({vm_.key.vni, message.source().mac()});
-  if (message.sync_request().is_last() && source != nullptr &&
-      is_same_location(message.source(), *source)) {
-    switched_sources_.insert(source->key.mac);
-  }
-  PendingRecord& pending = pending_records_.emplace_back(PendingRecord{moves_.publish_event({})});
-  pending.record.mutable_synced()->set_source_mac(message.source().mac());
-  pending.record.mutable_synced()->set_id(message.sync_request().id());
+void Departure::on_pull(const wire::MoveMessage& message) {
+  event_count_ = event_count_.value_or(moves_.shared.get_published_count());
+  pull_attempt_ = message.attempt();
+  writer_.on_pull(message.pull_request());
 }
 
-// The log may hold a source's frames from its new host, so the new host must refuse its old one.
-void Departure::log_locations() {
-  wire::TransferRecord record;
-  for (const auto& [mac, vm] : vm_.network->vms) {
-    if (!vm->placement.is_settled()) {
-      *record.mutable_locations()->add_locations() = vm->placement.get_current().to_message(mac);
-    }
-  }
-  log_.prepend_record(std::move(record));
-}
-
-void Departure::log_unsent_frames() {
+void Departure::take_unsent_frames(wire::TransferBatch& batch) {
+  moves_.forwarder.read_port_empty(*vm_.port);
   HoldQueue frames;
   for (const auto& [address, peer] : moves_.tables.get_peers()) {
     if (!peer->is_unmanaged() && peer->has_held_frames()) {
@@ -62,114 +22,88 @@ void Departure::log_unsent_frames() {
   outgoing_.take_frames(frames);
   while (!frames.empty()) {
     HeldFrame* frame = moves_.engine.hold_pool.pop(frames);
-    wire::TransferRecord record;
-    record.set_unsent_frame(frame->data(), frame->size);
-    log_.append_record(std::move(record));
+    batch.add_unsent_frames(frame->data(), frame->size);
     moves_.engine.hold_pool.free(frame);
-    ++moves_.engine.counters[kRelayed];
   }
 }
 
-void Departure::log_received_frames() {
-  for (const ReceiveQueue::Frame& frame : moves_.ports.take_queued_frames(*vm_.port)) {
-    wire::TransferRecord record;
-    (frame.too_big_event ? record.mutable_signal() : record.mutable_received_frame())
-        ->assign(frame.bytes.begin(), frame.bytes.end());
-    log_.append_record(std::move(record));
-    ++moves_.engine.counters[kRelayed];
+void Departure::start_drains() {
+  moves_.engine.update_time();
+  started_at_ = moves_.engine.now;
+  const protocol::RuntimeRecord& record = *moves_.engine.config.runtime_record;
+  lease_end_times_[0] =
+      std::min(record.get_complete_since(), *started_at_) + protocol::kFormatCloseDelay;
+  for (const auto& [key, value] : record.list_entries(protocol::RecordKind::kLeaseHolder)) {
+    protocol::advance_time(
+        lease_end_times_.try_emplace(key.second, protocol::kDistantPast).first->second,
+        std::min(protocol::decode_time(value), *started_at_ + protocol::kFormatCloseDelay));
   }
 }
 
-void Departure::log_drains(Session& session) {
-  session.drain_timer.poll(moves_.engine.now);
-  std::map<wire::Ipv4Address, wire::LaneSet> lanes_by_host;
-  const auto get_lanes = [&](wire::Ipv4Address host) {
-    const auto [entry, is_new] = lanes_by_host.try_emplace(host, wire::kAllLanes);
-    if (is_new && !session.drain_timer.has_timed_out()) {
-      entry->second = moves_.advance_flush(
-          host, session.flushes.try_emplace(host, Flush{session.started_at}).first->second);
-    }
-    return entry->second;
+bool Departure::may_send(wire::Ipv4Address host) const {
+  const auto has_lease = [&](wire::Ipv4Address holder) {
+    const auto entry = lease_end_times_.find(holder);
+    return entry != lease_end_times_.end() && moves_.engine.now < entry->second;
   };
-  wire::TransferRecord record;
-  wire::TransferRecord::Drains& drains = *record.mutable_drains();
-  drains.set_reader_id(log_.get_reader_id());
-  session.is_drained = true;
-  // The VM itself is listed too, so that the first record is never empty.
-  for (const auto& [mac, destination] : vm_.network->vms) {
-    const protocol::Location& location = destination->placement.get_current();
-    const auto [entry, is_new] = session.reported_lanes.try_emplace(mac, 0);
-    const wire::LaneSet lanes =
-        entry->second == wire::kAllLanes || destination.get() == &vm_
-            ? wire::kAllLanes
-            : entry->second | (get_lanes(location.host) & get_lanes(location.previous_host));
-    if (std::exchange(entry->second, lanes) != lanes || is_new) {
-      wire::TransferRecord::Drains::Route& route = *drains.add_routes();
-      route.set_destination_mac(mac);
-      route.set_lanes(lanes);
-    }
-    session.is_drained &= lanes == wire::kAllLanes;
-  }
-  if (!drains.routes().empty()) {
-    log_.append_record(std::move(record));
-  }
-  moves_.record_timer(vm_, MoveWait::kDepartureDrain,
-                      session.is_drained && !session.drain_timer.has_timed_out()
-                          ? protocol::Duration{}
-                          : session.drain_timer.get_waited());
-  if (!session.is_drained) {
-    moves_.is_draining = true;
-    moves_.schedule_update(session.drain_timer.get_deadline());
-  }
+  // A host without routes follows the tables.
+  return uses_routes(moves_.tables.find_peer(host))
+             ? host != moves_.get_address() && (has_lease(host) || has_lease(0))
+             : vm_.placement.get_listed().host != vm_.host;
 }
 
-bool Departure::close_gate() {
-  std::vector<wire::Ipv4Address> peers;
-  for (const auto& [mac, source] : vm_.network->vms) {
-    if (!moves_.uses_routes(source->host)) {
-      // Such a host follows the tables.
-      if (vm_.placement.get_listed().host != vm_.host) {
-        return false;
-      }
-    } else if (source.get() != &vm_ && !switched_sources_.contains(mac)) {
-      std::ranges::copy(source->placement.list_hosts(), std::back_inserter(peers));
+void Departure::write_status(wire::TransferStatus& status) {
+  const auto get_lanes = [&](wire::Ipv4Address host) {
+    return moves_.advance_flush(host,
+                                flushes_.try_emplace(host, Flush{*started_at_}).first->second);
+  };
+  std::set<wire::Ipv4Address> sending_hosts;
+  for (const auto& [mac, member] : vm_.network->vms) {
+    if (member.get() == &vm_) {
+      continue;
     }
+    const protocol::Location& location = member->placement.get_current();
+    if (!member->placement.is_settled()) {
+      *status.add_locations() = location.to_message(mac);
+    }
+    if (const wire::LaneSet lanes = get_lanes(location.host) & get_lanes(location.previous_host);
+        lanes != wire::kAllLanes) {
+      wire::TransferStatus::UndrainedRoute& route = *status.add_undrained_routes();
+      route.set_destination_mac(mac);
+      route.set_drained_lanes(lanes);
+    }
+    std::ranges::copy_if(member->placement.list_hosts(),
+                         std::inserter(sending_hosts, sending_hosts.end()),
+                         [&](wire::Ipv4Address host) { return may_send(host); });
   }
-  // This host's own senders know of the move, but their frames may be staged on another worker.
-  std::erase(peers, moves_.get_address());
-  return moves_.shared.close_gate(vm_.key, peers, moves_.engine.now);
+  status.mutable_sending_hosts()->Add(sending_hosts.begin(), sending_hosts.end());
 }
 
 void Departure::update_transfer() {
   Context& engine = moves_.engine;
-  if (has_started() && !session_) {
-    session_ = Session{engine.now, moves_.restore_timer(vm_, MoveWait::kDepartureDrain)};
-    log_locations();
-    log_unsent_frames();
-  }
-  if (session_ && !session_->is_drained) {
-    log_drains(*session_);
-  }
-  if (session_ && session_->is_drained && !session_->has_ended && close_gate()) {
-    session_->has_ended = true;
-    pending_records_.emplace_back(PendingRecord{moves_.publish_event({})}).record.mutable_end();
-  }
-  // Frames that the log has no room for stay in the port's queue, which is bounded.
-  if (session_ && log_.get_unsent_size() < engine.config.hold_capacity_bytes) {
-    const auto first_waiting = std::ranges::find_if_not(
-        pending_records_,
-        [&](const PendingRecord& pending) { return moves_.is_applied(pending.sequence); });
-    log_received_frames();
-    for (auto pending = pending_records_.begin(); pending != first_waiting; ++pending) {
-      log_.append_record(std::move(pending->record));
+  if (event_count_ && !writer_.has_batch() && moves_.is_applied(*event_count_)) {
+    wire::TransferBatch batch;
+    if (!has_started()) {
+      take_unsent_frames(batch);
     }
-    pending_records_.erase(pending_records_.begin(), first_waiting);
+    if (!started_at_) {
+      start_drains();
+    }
+    // A drain can queue a too-big reply, which must be in the batch that reports the drain.
+    write_status(*batch.mutable_status());
+    for (const ReceiveQueue::Frame& frame : moves_.ports.take_queued_frames(*vm_.port)) {
+      wire::TransferBatch::ReceivedFrame& received = *batch.add_received_frames();
+      received.set_data(frame.bytes.data(), frame.bytes.size());
+      received.set_is_signal(frame.too_big_event != nullptr);
+    }
+    engine.counters[kRelayed] += batch.unsent_frames_size() + batch.received_frames_size();
+    writer_.write_batch(std::move(batch));
   }
   const protocol::Duration resend_interval =
       moves_.tables.get_or_add_peer(vm_.host).get_session().get_round_trip().get_timeout(
           0, engine.now);
-  for (wire::TransferChunk& chunk : log_.poll_chunks(resend_interval, engine.now)) {
-    wire::MoveMessage message = make_move_message(vm_, nullptr, pull_attempt_ / 2);
+  for (wire::TransferChunk& chunk : writer_.poll_chunks(resend_interval, engine.now)) {
+    wire::MoveMessage message =
+        make_move_message(vm_, nullptr, std::max(pull_attempt_, writer_.is_resending() ? 2U : 0));
     *message.mutable_chunk() = std::move(chunk);
     moves_.send_message(vm_.host, std::move(message));
   }

@@ -1,59 +1,42 @@
 #pragma once
 
-#include <set>
-
 #include "datapath/outgoing_routes.h"
+#include "protocol/transfer.h"
 
 namespace overlay::datapath {
 
-/// The old host's side of a move. It logs what the guest left and what still arrives for it, and
-/// ends the log once no route needs this host.
+/// The old host's side of a move. It passes on what the guest left and what still arrives for it,
+/// and reports what may yet follow.
 class Departure {
  public:
-  Departure(MoveContext& moves, Vm& vm, OutgoingRoutes& outgoing);
+  Departure(MoveContext& moves, Vm& vm, OutgoingRoutes& outgoing)
+      : moves_(moves), vm_(vm), outgoing_(outgoing), writer_(moves.make_id()) {}
 
-  void on_message(const wire::MoveMessage& message);
+  void on_pull(const wire::MoveMessage& message);
   void update_transfer();
-  /// The guest's unsent frames are in the log, so a later one would follow newer ones.
-  bool has_started() const { return log_.get_session().has_value(); }
-
-  void save(state::MovingPort& saved) const { *saved.mutable_log() = log_.get_state(); }
-  void restore(const state::MovingPort& saved) { log_ = protocol::TransferLog(saved.log()); }
+  /// The guest's unsent frames have been taken, so a later one would follow newer ones.
+  bool has_started() const { return writer_.get_state().has_written(); }
+  protocol::TransferWriter& get_writer() { return writer_; }
 
  private:
-  /// A record that follows the frames that any worker had read at `sequence`.
-  struct PendingRecord {
-    uint64_t sequence;
-    wire::TransferRecord record;
-  };
-
-  /// Progress that the new host must be told again after its restart.
-  struct Session {
-    protocol::Time started_at;
-    protocol::MoveTimer drain_timer;
-    /// By host.
-    std::map<wire::Ipv4Address, Flush> flushes = {};
-    /// By destination.
-    std::map<wire::MacAddress, wire::LaneSet> reported_lanes = {};
-    bool is_drained = false;
-    bool has_ended = false;
-  };
-
-  void log_locations();
-  void log_unsent_frames();
-  void log_received_frames();
-  void log_drains(Session& session);
-  /// Returns true, and closes the gate, once no frame for the VM can reach this host any more.
-  bool close_gate();
+  void take_unsent_frames(wire::TransferBatch& batch);
+  /// Marks the frames and leases that the status is about.
+  void start_drains();
+  void write_status(wire::TransferStatus& status);
+  /// True if `host` may have sent a frame for the VM that has yet to arrive.
+  bool may_send(wire::Ipv4Address host) const;
 
   MoveContext& moves_;
   Vm& vm_;
   OutgoingRoutes& outgoing_;
-  protocol::TransferLog log_;
-  std::optional<Session> session_;
-  std::deque<PendingRecord> pending_records_;
-  /// The sources that send nothing more to this host.
-  std::set<wire::MacAddress> switched_sources_;
+  protocol::TransferWriter writer_;
+  /// After these events, every worker knows of the departure.
+  std::optional<uint64_t> event_count_;
+  std::optional<protocol::Time> started_at_;
+  /// By host.
+  std::map<wire::Ipv4Address, Flush> flushes_;
+  /// When the frames under the leases from before the start are gone. Host 0 stands for all.
+  std::map<wire::Ipv4Address, protocol::Time> lease_end_times_;
   unsigned pull_attempt_ = 0;
 };
 

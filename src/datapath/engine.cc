@@ -118,8 +118,7 @@ void Engine::read_backlog() {
   Pipeline& pipeline = implementation_->pipeline;
   if (!pipeline.moves.empty()) {
     // Every worker makes this call, so none of them has stopped.
-    for (const uint64_t token = pipeline.mark_uplink_backlog();
-         !pipeline.read_uplink_backlog(token);) {
+    for (std::optional<uint64_t> token; !pipeline.read_uplink_backlog(token);) {
     }
     implementation_->schedule_expiry();
   }
@@ -238,7 +237,8 @@ void Engine::detach_port(PortId id) {
 
 void Engine::update_guest_state(PortId id) {
   Pipeline& pipeline = implementation_->begin_operation();
-  const LocalPort& port = *implementation_->attached_ports.at(id);
+  LocalPort& port = *implementation_->attached_ports.at(id);
+  port.has_had_guest |= port.device->get_guest_state() != GuestState::kDetached;
   if (!pipeline.moves.empty()) {
     pipeline.moves.request_update();
   }

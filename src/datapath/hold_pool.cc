@@ -186,7 +186,7 @@ void HoldPool::evict_frames() {
 void HoldPool::expire(protocol::Time now) {
   for (size_t index = queues_.size(); index-- > 0;) {
     HoldQueue& queue = *queues_[index];
-    while (!queue.empty() && now - queue.head_->enqueued_at > kMaxHoldTime) {
+    while (queue.can_expire && !queue.empty() && now - queue.head_->enqueued_at > kMaxHoldTime) {
       drop(pop(queue), kDropHoldTimeout);
     }
   }

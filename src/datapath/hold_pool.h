@@ -50,6 +50,9 @@ class HoldQueue {
   bool empty() const { return head_ == nullptr; }
   const HeldFrame* front() const { return head_; }
 
+  /// If false, the frames stay beyond kMaxHoldTime.
+  bool can_expire = true;
+
  private:
   friend class HoldPool;
   HeldFrame* head_ = nullptr;

@@ -65,7 +65,10 @@ void LocalPorts::release(LocalPort& port) {
   if (port.vm != nullptr) {
     return;
   }
-  clear_queue(port, kDropPortOverflow);
+  // The last worker does this, since each first takes back the frames of its own senders.
+  if (port.queue.use_count() == 1) {
+    clear_queue(port, kDropPortOverflow);
+  }
   if (port.device == nullptr) {
     scheduler_.remove_port(port.key.vni, port.load);
     ports_.erase(VmKey(port.key));

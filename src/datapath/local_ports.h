@@ -25,6 +25,8 @@ struct LocalPort {
   bool is_polled = false;
   /// The guest runs on another host, which pulls the queue.
   bool is_departed = false;
+  /// The guest has run here since this process started, or the device cannot tell.
+  bool has_had_guest = false;
   /// The guest is on a Linux bridge, which it shares with its network's other adopted guests.
   bool is_adopted = false;
   uint8_t staged_count = 0;

@@ -1,18 +1,18 @@
 #include "datapath/move_context.h"
 
+#include <ranges>
+
 namespace overlay::datapath {
-namespace {
 
-/// A peer that has left this many retransmissions unanswered is asked for its capabilities.
-constexpr unsigned kCapabilityCheckAttempt = 3;
-constexpr protocol::Duration kSilenceResolution = std::chrono::milliseconds(100);
-
-}  // namespace
+wire::MoveMessage make_location_message(VmKey vm, const protocol::Location& location) {
+  wire::MoveMessage message;
+  message.set_vni(vm.vni);
+  *message.mutable_vm() = location.to_message(vm.mac);
+  return message;
+}
 
 wire::MoveMessage make_move_message(const Vm& vm, const Vm* source, unsigned attempt) {
-  wire::MoveMessage message;
-  message.set_vni(vm.key.vni);
-  *message.mutable_vm() = vm.placement.get_current().to_message(vm.key.mac);
+  wire::MoveMessage message = make_location_message(vm.key, vm.placement.get_current());
   if (source != nullptr) {
     *message.mutable_source() = source->placement.get_current().to_message(source->key.mac);
   }
@@ -24,17 +24,7 @@ bool is_same_location(const wire::VmLocation& location, const Vm& vm) {
   return location.epoch() == vm.placement.get_current().epoch && location.host() == vm.host;
 }
 
-MoveContext::MoveContext(Context& engine, Tables& tables, LocalPorts& ports,
-                         EngineObserver& observer, MoveForwarder& forwarder)
-    : engine(engine),
-      tables(tables),
-      ports(ports),
-      observer(observer),
-      forwarder(forwarder),
-      shared(engine.config.shared_state->moves) {}
-
-bool MoveContext::uses_routes(wire::Ipv4Address host) const {
-  const Peer* peer = tables.find_peer(host);
+bool uses_routes(const Peer* peer) {
   return peer == nullptr ||
          (!peer->is_unmanaged() &&
           wire::has_capability(peer->get_capabilities().value_or(wire::kLocalCapabilities),
@@ -42,8 +32,10 @@ bool MoveContext::uses_routes(wire::Ipv4Address host) const {
 }
 
 wire::LaneSet MoveContext::advance_flush(wire::Ipv4Address host, Flush& flush) {
-  Peer* peer = tables.find_peer(host);
-  return peer == nullptr ? wire::kAllLanes : peer->get_flushed_lanes(flush);
+  Peer* peer = flush.flushed_lanes == wire::kAllLanes ? nullptr : tables.find_peer(host);
+  const wire::LaneSet lanes = peer == nullptr ? wire::kAllLanes : peer->get_flushed_lanes(flush);
+  is_draining |= lanes != wire::kAllLanes;
+  return lanes;
 }
 
 void MoveContext::direct_held_broadcasts(const Vm& member, wire::Ipv4Address host) {
@@ -53,80 +45,65 @@ void MoveContext::direct_held_broadcasts(const Vm& member, wire::Ipv4Address hos
   }
   std::vector<wire::MacAddress> macs;
   for (const auto& [mac, vm] : member.network->vms) {
-    if (vm->host == host) {
+    // No shared copy is made for the host of an unsettled VM, so this one predates the move.
+    const protocol::Placement& placement = vm->placement;
+    if (placement.is_settled()
+            ? vm->host == host
+            : placement.get_current().previous_host == host && placement.was_settled()) {
       macs.push_back(mac);
     }
   }
   peer->direct_held_broadcasts(member.key.vni, macs);
 }
 
-const protocol::Grant* MoveContext::find_grant(const Vm& destination,
-                                               wire::MacAddress source) const {
-  const auto entry = grants.find({destination.key, source});
-  return entry == grants.end() ? nullptr : &entry->second;
-}
-
-protocol::MoveTimer MoveContext::restore_timer(const Vm& vm, MoveWait wait) const {
-  // A host that has just started must first have had the time to get an answer.
-  return protocol::MoveTimer(std::min(
-      read_silence(*engine.config.runtime_record, vm.key, vm.placement.get_current().epoch, wait),
-      protocol::kMoveTimeout - kSilenceResolution));
-}
-
-void MoveContext::record_timer(const Vm& vm, MoveWait wait, protocol::Duration waited) {
-  protocol::RuntimeRecord& record = *engine.config.runtime_record;
-  const uint64_t epoch = vm.placement.get_current().epoch;
-  const protocol::Duration recorded = read_silence(record, vm.key, epoch, wait);
-  if (waited >= recorded + kSilenceResolution ||
-      (waited == protocol::Duration{} && recorded > waited)) {
-    record_silence(record, vm.key, epoch, wait, waited);
-  }
-}
-
-void MoveContext::publish_location(uint32_t vni, const wire::VmLocation& location) {
-  const LocationEvent event = {{vni, location.mac()}, protocol::Location::from_message(location)};
-  if (tables.is_plausible(event.vm, event.location)) {
-    shared.publish_location(event, *engine.config.runtime_record, observer);
-  }
+void MoveContext::publish_event(wire::Ipv4Address sender, wire::MoveMessage message) {
+  shared.publish_event({sender, std::make_shared<wire::MoveMessage>(std::move(message))}, observer);
 }
 
 void MoveContext::send_message(wire::Ipv4Address host, wire::MoveMessage message) {
   if (host == get_address()) {
-    publish_event(MessageEvent{host, std::make_shared<wire::MoveMessage>(std::move(message))});
+    publish_event(host, std::move(message));
     return;
   }
-  if (Peer& peer = tables.get_or_add_peer(host);
-      message.attempt() == kCapabilityCheckAttempt && !peer.get_capabilities()) {
-    peer.request_answer();
-  }
-  const BatchKey key = {host, message.attempt() % 2 != 0};
-  wire::MoveBatch& batch = batches_[key];
+  wire::MoveBatch& batch = batches[host];
   // A message's tag and length take at most three bytes.
   if (batch.ByteSizeLong() + message.ByteSizeLong() + 3 > wire::kMaxPayloadSize) {
-    send_batch(key, std::exchange(batch, {}));
+    send_batch(host, std::exchange(batch, {}));
   }
   *batch.add_messages() = std::move(message);
 }
 
 void MoveContext::send_reply(wire::Ipv4Address host, wire::MoveMessage reply) {
-  deferred_replies_.push_back({shared.get_sequence(), host, std::move(reply)});
+  deferred_replies.push_back({shared.get_published_count(), host, std::move(reply)});
 }
 
-void MoveContext::send_batch(BatchKey key, const wire::MoveBatch& batch) {
-  const std::string payload = batch.SerializeAsString();
-  // Each batch takes the next lane, so that a dead path loses no request twice in a row.
-  tables.get_or_add_peer(key.first).send_message(
-      wire::kMoveBatch, {payload.begin(), payload.end()}, engine.now,
-      ++batch_count_ * wire::kFormatCount + (key.second ? 1 : 0));
+void MoveContext::send_batch(wire::Ipv4Address host, const wire::MoveBatch& batch) {
+  Peer& peer = tables.get_or_add_peer(host);
+  const std::string encoding = batch.SerializeAsString();
+  const std::vector<uint8_t> payload(encoding.begin(), encoding.end());
+  // Index 0 is the path on which the peer last answered a lease request.
+  peer.send_message(wire::kMoveBatch, payload, engine.now, 0);
+  const unsigned attempt =
+      std::ranges::max(batch.messages() | std::views::transform(&wire::MoveMessage::attempt));
+  // A retransmission also takes a random path in each format. A sequence of paths could stay in
+  // step with the timers, and miss the only ones that work.
+  for (unsigned format = 0; attempt != 0 && format < wire::kFormatCount; ++format) {
+    peer.send_message(wire::kMoveBatch, payload, engine.now,
+                      path_generator() % wire::kLaneCount * wire::kFormatCount + format);
+  }
+  // The answer yields a path that works, and the peer's capabilities.
+  if (attempt > 1) {
+    peer.request_answer();
+  }
 }
 
 void MoveContext::flush_messages() {
-  for (; !deferred_replies_.empty() && is_applied(deferred_replies_.front().sequence);
-       deferred_replies_.pop_front()) {
-    send_message(deferred_replies_.front().host, std::move(deferred_replies_.front().message));
+  for (; !deferred_replies.empty() && is_applied(deferred_replies.front().event_count);
+       deferred_replies.pop_front()) {
+    send_message(deferred_replies.front().host, std::move(deferred_replies.front().message));
   }
-  for (const auto& [key, batch] : std::exchange(batches_, {})) {
-    send_batch(key, batch);
+  for (const auto& [host, batch] : std::exchange(batches, {})) {
+    send_batch(host, batch);
   }
 }
 

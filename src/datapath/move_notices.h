@@ -3,34 +3,46 @@
 #include <set>
 
 #include "datapath/move_context.h"
+#include "protocol/move_timer.h"
 
 namespace overlay::datapath {
 
-/// Tells the hosts of a network where the VMs are that have left or reached this host, and
-/// withholds leases from those that may not know. See protocol::MoveGate.
+/// Keeps a host that has missed a VM's move, or has forgotten it in a reboot, from sending by the
+/// old location. The old host would lose its frames, and the new one would repeat its broadcasts.
+///
+/// The new host tells every host of the network. A host sends only under a lease, so the old host
+/// need not wait for a silent one beyond that lease if it tells that host before it grants another.
 class MoveNotices {
  public:
   explicit MoveNotices(MoveContext& moves) : moves_(moves) {}
 
   void follow_tables(const std::set<VmKey>& moving_vms);
-  bool may_grant_lease(wire::Ipv4Address peer, uint64_t incarnation);
-  /// Worker 0 calls these two.
+  /// True if the worker `incarnation` of `peer` knows all that it must before it gets a lease.
+  bool is_informed(wire::Ipv4Address peer, uint64_t incarnation) const;
+  /// Tells `peer` what it lacks, and calls `retry` after its reply. Only the last `retry` is kept.
+  void inform_peer(wire::Ipv4Address peer, uint64_t incarnation, std::function<void()> retry);
+  void send_notice(const Vm& vm, wire::Ipv4Address peer, unsigned attempt);
   void on_reply(wire::Ipv4Address sender, const wire::MoveMessage& reply);
+  /// One worker calls this.
   void send_notices();
 
  private:
+  /// A VM that has left or reached this host.
   struct MovedVm {
     const Vm* vm = nullptr;
-    std::set<wire::Ipv4Address> members = {};
-    protocol::MoveTimer timer = protocol::MoveTimer();
-    bool has_pending_notices = false;
+    uint64_t epoch = 0;
+    /// The other hosts of its network, with the incarnations that have acknowledged its location.
+    std::map<wire::Ipv4Address, std::vector<uint64_t>> members;
+    protocol::MoveTimer timer;
+    bool has_pending_notices = true;
   };
 
-  void send_notice(const Vm& vm, wire::Ipv4Address peer, unsigned attempt);
+  bool needs_notice(const MovedVm& moved, wire::Ipv4Address peer, uint64_t incarnation) const;
 
   MoveContext& moves_;
   std::map<VmKey, MovedVm> moved_vms_;
-  unsigned lease_notice_count_ = 0;
+  /// By peer and incarnation.
+  std::map<wire::Ipv4Address, std::map<uint64_t, std::function<void()>>> retries_;
 };
 
 }  // namespace overlay::datapath

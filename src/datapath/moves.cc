@@ -1,29 +1,31 @@
 #include "datapath/moves.h"
 
-#include "datapath/held_frame_codec.h"
-#include "datapath/move_record.h"
-#include "protocol/state_fields.h"
 #include "wire/directed_copy.h"
 
 namespace overlay::datapath {
 namespace {
 
 using protocol::PortRole;
+using protocol::RecordKind;
 
 /// Bounds the time that a move's events make a flooded worker spend on its uplink.
 constexpr protocol::Duration kMinBacklogReadInterval = std::chrono::milliseconds(100);
 /// While the other workers read their part of the backlog.
 constexpr protocol::Duration kBacklogPollInterval = std::chrono::microseconds(50);
+/// While a stalled worker has this many events, messages are dropped. Their senders repeat them.
+constexpr uint64_t kMaxQueuedEventCount = 16384;
+
+wire::MoveMessage parse_entry(const std::string& value) {
+  wire::MoveMessage message;
+  return message.ParseFromString(value) ? message : wire::MoveMessage();
+}
 
 }  // namespace
 
 Moves::Moves(Context& context, Transmitter& transmitter, LocalPorts& ports, Tables& tables,
              EngineObserver& observer, MoveForwarder& forwarder)
-    : moves_(context, tables, ports, observer, forwarder),
-      transmitter_(transmitter),
-      notices_(moves_) {
-  moves_.shared.add_worker(context.config.worker_index, context.config.incarnation, context.now);
-  apply_events(read_move_entries(*context.config.runtime_record));
+    : moves_{context, tables, ports, observer, forwarder}, transmitter_(transmitter) {
+  load_record();
 }
 
 Moves::~Moves() {
@@ -46,13 +48,14 @@ void Moves::on_placement_changing(Vm& vm, const protocol::Placement& placement) 
           moves_.released);
     }
   }
-  if ((vm.host == moves_.get_address()) != (new_host == moves_.get_address()) &&
-      !placement.is_settled()) {
-    moves_.shared.use_gate(
-        vm.key, [&](protocol::MoveGate& gate) { gate.on_move(placement.get_current().epoch); });
-  }
   const PortRole old_role = vm.placement.get_role(moves_.get_address());
   const PortRole role = placement.get_role(moves_.get_address());
+  if (old_role == PortRole::kCurrent && role != old_role &&
+      vm.placement.get_unordered_host() == 0 &&
+      placement.get_current().previous_host != moves_.get_address()) {
+    // This host has missed the whole move, so nobody will pull the queue.
+    reclaim_frames(vm);
+  }
   if (role != old_role &&
       (old_role == PortRole::kDeparted || role == PortRole::kArmed || role == PortRole::kNone)) {
     // What the earlier port left must not be sent or delivered after a return.
@@ -61,7 +64,7 @@ void Moves::on_placement_changing(Vm& vm, const protocol::Placement& placement) 
     }
     moves_.engine.hold_pool.drop_if([&](const HeldFrame& frame) { return frame.owner == vm.key; },
                                     kDropLateAfterMove);
-    erase_grants([&](VmKey destination, wire::MacAddress) { return destination == vm.key; });
+    grants_.prune_grants(&vm);
   }
   if (placement.is_moving()) {
     moving_vms_.insert(vm.key);
@@ -72,6 +75,20 @@ void Moves::on_placement_changing(Vm& vm, const protocol::Placement& placement) 
   if (!placement.is_moving()) {
     moving_vms_.erase(vm.key);
   }
+}
+
+void Moves::reclaim_frames(const Vm& vm) {
+  HoldPool& pool = moves_.engine.hold_pool;
+  vm.port->queue->remove_frames([&](const ReceiveQueue::Frame& queued) {
+    const ValidatedFrame frame = ValidatedFrame::from_bytes(queued.bytes);
+    const Vm* source = moves_.tables.find_sender({vm.key.vni, frame.source}, moves_.get_address());
+    if (source == nullptr || !ports_.contains(source->key) || queued.too_big_event) {
+      return false;
+    }
+    pool.push(moves_.released,
+              pool.allocate_for(vm.key.mac, frame, source->encapsulation, moves_.engine.now));
+    return true;
+  });
 }
 
 void Moves::on_vm_removed(Vm& vm) {
@@ -86,34 +103,21 @@ void Moves::apply_tables(const schema::TableUpdate& update) {
   moves_.tables.apply(update, *this);
   has_snapshot_ |= update.is_snapshot();
   if (has_snapshot_) {
-    prune_record();
+    grants_.prune_grants(nullptr);
+    protocol::RuntimeRecord& record = *moves_.engine.config.runtime_record;
+    for (const auto& [key, value] : record.list_entries(RecordKind::kMove)) {
+      const wire::MoveMessage entry = parse_entry(value);
+      if (!moves_.tables.is_plausible({entry.vni(), entry.vm().mac()},
+                                      protocol::Location::from_message(entry.vm()))) {
+        record.erase_entry(key);
+      }
+    }
   }
   // A host that is no longer unmanaged must grant its routes.
   for (const VmKey key : update.hosts().empty() ? std::set<VmKey>() : moving_vms_) {
     changed_vnis_.insert(key.vni);
   }
   follow_tables();
-}
-
-void Moves::erase_grants(const std::function<bool(VmKey, wire::MacAddress)>& predicate) {
-  absl::erase_if(moves_.grants, [&](const auto& entry) {
-    const auto& [destination, source] = entry.first;
-    const bool is_erased = predicate(destination, source);
-    if (is_erased) {
-      erase_grant(*moves_.engine.config.runtime_record, destination, source);
-    }
-    return is_erased;
-  });
-}
-
-void Moves::prune_record() {
-  for (const auto& [vm, location] : moves_.tables.take_outdated_locations()) {
-    moves_.shared.forget_location({vm, location}, *moves_.engine.config.runtime_record);
-  }
-  erase_grants([&](VmKey destination, wire::MacAddress source) {
-    const Vm* vm = moves_.tables.find_vm(destination);
-    return vm == nullptr || vm->port == nullptr || !vm->network->vms.contains(source);
-  });
 }
 
 void Moves::follow_tables() {
@@ -124,7 +128,7 @@ void Moves::follow_tables() {
                 [&](const auto& entry) { return !is_polled(moves_.ports.find(entry.first)); });
   for (const auto& [key, port] : moves_.ports.get_all()) {
     if (is_polled(port.get())) {
-      const auto [entry, is_new] = ports_.try_emplace(key, moves_, *port->vm);
+      const auto [entry, is_new] = ports_.try_emplace(key, moves_, grants_, *port->vm);
       if ((is_new && !empty()) || changed_vnis_.contains(key.vni)) {
         entry->second.follow_tables();
         request_update();
@@ -165,35 +169,10 @@ bool Moves::hold_frame(const Vm& source, const Vm& destination, const ValidatedF
   return port->second.hold_frame(destination, frame);
 }
 
-bool Moves::admits_frame(wire::Ipv4Address sender, const Vm& source, const Vm& destination,
-                         bool is_shared) const {
-  const wire::Ipv4Address address = moves_.get_address();
-  const protocol::Placement& placement = destination.placement;
-  if (is_shared && placement.get_unordered_host() != 0 && destination.port->device != nullptr &&
-      destination.port->device->get_guest_state() == GuestState::kDetached) {
-    return false;
-  }
-  const bool is_current = placement.get_role(address) == PortRole::kCurrent;
-  if (sender == address) {
-    // Every other VM gets a copy of its own.
-    return is_current && !destination.needs_grants;
-  }
-  const protocol::Grant* grant = moves_.find_grant(destination, source.key.mac);
-  const protocol::Grant implied = {.source_host = sender, .is_cut = true, .is_drained = true};
-  if (!moves_.uses_routes(sender)) {
-    grant = &implied;
-  }
-  return protocol::admits_sender(source.placement, sender, grant) &&
-         protocol::admits_to_port(placement, address, is_shared, grant) &&
-         (grant != &implied || !is_shared || is_current);
-}
-
 void Moves::on_misdirected_frame(wire::Ipv4Address sender, const Vm* vm) {
-  if (vm != nullptr && moves_.uses_routes(sender) && misdirection_timer_.poll(moves_.engine.now)) {
-    wire::MoveMessage request = make_move_message(*vm, nullptr, misdirection_timer_.get_attempt());
-    request.mutable_location_request();
-    moves_.send_message(sender, std::move(request));
-    request_update();
+  if (vm != nullptr && uses_routes(moves_.tables.find_peer(sender)) &&
+      misdirection_timer_.poll(moves_.engine.now)) {
+    notices_.send_notice(*vm, sender, misdirection_timer_.get_attempt());
   }
 }
 
@@ -204,25 +183,57 @@ void Moves::on_message(Peer& peer, const InboundPacket& /*packet*/,
     ++moves_.engine.counters[kDropControlInvalid];
     return;
   }
+  if (!moves_.is_applied(std::max(moves_.shared.get_published_count(), kMaxQueuedEventCount) -
+                         kMaxQueuedEventCount)) {
+    return;
+  }
   for (wire::MoveMessage& item : *batch.mutable_messages()) {
-    moves_.publish_location(item.vni(), item.vm());
-    moves_.publish_location(item.vni(), item.source());
-    moves_.publish_event(
-        MessageEvent{peer.get_address(), std::make_shared<wire::MoveMessage>(std::move(item))});
+    moves_.publish_event(peer.get_address(), std::move(item));
   }
 }
 
-void Moves::apply_events(const std::vector<MoveEvent>& events) {
-  for (const MoveEvent& event : events) {
-    if (const auto* location = std::get_if<LocationEvent>(&event)) {
-      moves_.tables.learn_location(location->vm, location->location, *this);
-    } else if (const auto* grant = std::get_if<GrantEvent>(&event)) {
-      moves_.grants[{grant->destination, grant->source}] = grant->grant;
+void Moves::load_record() {
+  const EngineConfig& config = moves_.engine.config;
+  moves_.shared.add_worker(config.worker_index, config.incarnation);
+  for (const RecordKind kind : {RecordKind::kMove, RecordKind::kMoveRoute}) {
+    for (const auto& [key, value] : config.runtime_record->list_entries(kind)) {
+      apply_event({0, std::make_shared<wire::MoveMessage>(parse_entry(value))});
     }
+  }
+  follow_tables();
+}
+
+void Moves::apply_event(const MoveEvent& event) {
+  const wire::MoveMessage& message = *event.message;
+  if (event.sender == 0 && message.has_grant()) {
+    grants_.apply_grant(message);
+    return;
+  }
+  for (const wire::VmLocation* announced : {&message.vm(), &message.source()}) {
+    const VmKey key = {message.vni(), announced->mac()};
+    const auto location = protocol::Location::from_message(*announced);
+    if (moves_.tables.is_new_location(key, location)) {
+      // Each version has its own entry, so a slower worker cannot overwrite a newer one. Without
+      // the entry, a restarted host learns the location with its next lease.
+      std::ignore = moves_.engine.config.runtime_record->put_entry(
+          {RecordKind::kMove, key.vni, key.mac, location.get_version()},
+          make_location_message(key, location).SerializeAsString());
+      moves_.tables.learn_location(key, location, *this);
+    }
+  }
+}
+
+std::vector<MoveEvent> Moves::apply_events() {
+  for (const MoveEvent& event : events_) {
+    apply_event(event);
   }
   if (!changed_vnis_.empty()) {
     follow_tables();
   }
+  moves_.ports.flush();
+  moves_.shared.on_events_applied(moves_.engine.config.worker_index, events_.size(),
+                                  moves_.observer);
+  return std::exchange(events_, {});
 }
 
 void Moves::answer_location(wire::Ipv4Address sender, const wire::MoveMessage& message,
@@ -230,25 +241,23 @@ void Moves::answer_location(wire::Ipv4Address sender, const wire::MoveMessage& m
   const Vm* vm = moves_.tables.find_vm({message.vni(), location.mac()});
   const bool is_outdated = vm != nullptr && vm->placement.get_current().is_newer_than(
                                                 protocol::Location::from_message(location));
-  if (!is_outdated && !message.has_location_request()) {
+  if (!is_outdated && !message.has_location_nonce()) {
     return;
   }
   wire::MoveMessage reply;
   reply.set_vni(message.vni());
   *reply.mutable_vm() =
       is_outdated ? vm->placement.get_current().to_message(location.mac()) : location;
-  reply.set_attempt(message.attempt() / 2);
+  reply.set_attempt(message.attempt());
   const std::vector<uint64_t> incarnations = moves_.shared.get_incarnations();
   reply.mutable_location_reply()->mutable_incarnations()->Add(incarnations.begin(),
                                                               incarnations.end());
-  if (message.has_location_request()) {
-    reply.mutable_location_reply()->set_nonce(message.location_request().nonce());
-  }
+  reply.mutable_location_reply()->set_nonce(message.location_nonce());
   moves_.send_reply(sender, std::move(reply));
 }
 
 void Moves::dispatch_message(wire::Ipv4Address sender, const wire::MoveMessage& message) {
-  if (moves_.engine.config.worker_index == 0 && message.has_location_reply()) {
+  if (message.has_location_reply()) {
     notices_.on_reply(sender, message);
   } else if (moves_.engine.config.worker_index == 0) {
     answer_location(sender, message, message.vm());
@@ -256,40 +265,32 @@ void Moves::dispatch_message(wire::Ipv4Address sender, const wire::MoveMessage& 
       answer_location(sender, message, message.source());
     }
   }
-  const bool is_for_source = message.has_open_prompt() || message.has_open_reply();
-  const auto port =
-      ports_.find({message.vni(), is_for_source ? message.source().mac() : message.vm().mac()});
-  if (port != ports_.end()) {
+  for (auto port = ports_.lower_bound({message.vni(), 0});
+       port != ports_.end() && port->first.vni == message.vni(); ++port) {
     port->second.on_message(sender, message);
   }
 }
 
 void Moves::update_moves() {
   Context& engine = moves_.engine;
-  if (!pending_events_) {
-    pending_events_ = moves_.shared.take_events(engine.config.worker_index);
-    // After a pause, the events may give up frames that are still in this worker's sockets.
-    if (!pending_events_->events.empty() &&
-        engine.now - backlog_read_at_ > kMinBacklogReadInterval) {
-      backlog_read_at_ = engine.now;
-      backlog_token_ = moves_.forwarder.mark_uplink_backlog();
+  moves_.deadline = protocol::kNever;
+  if (!backlog_token_) {
+    moves_.shared.take_events(engine.config.worker_index, events_);
+  }
+  // After a pause, the events may give up frames that are still in this worker's sockets.
+  if (!events_.empty() && engine.now - backlog_read_at_ > kMinBacklogReadInterval) {
+    if (!moves_.forwarder.read_uplink_backlog(backlog_token_)) {
+      moves_.schedule_update(engine.now + kBacklogPollInterval);
+      return;
     }
+    backlog_read_at_ = engine.now;
   }
-  if (backlog_token_ && !moves_.forwarder.read_uplink_backlog(*backlog_token_)) {
-    moves_.deadline = engine.now + kBacklogPollInterval;
-    return;
-  }
-  backlog_token_.reset();
-  const auto [events, sequence] = *std::exchange(pending_events_, std::nullopt);
-  apply_events(events);
-  moves_.ports.flush();
-  moves_.shared.on_events_applied(engine.config.worker_index, sequence, moves_.observer);
-
+  const std::vector<MoveEvent> events = apply_events();
   moves_.deadline = protocol::kNever;
   moves_.is_draining = false;
-  for (const MoveEvent& event : events) {
-    if (const auto* message = std::get_if<MessageEvent>(&event)) {
-      dispatch_message(message->sender, *message->message);
+  for (const auto& [sender, message] : events) {
+    if (sender != 0) {
+      dispatch_message(sender, *message);
     }
   }
   forward_released_frames();
@@ -317,13 +318,12 @@ std::vector<schema::MoveReport> Moves::get_reports() const {
 }
 
 void Moves::save(state::Engine& saved, HeldFrameCodec& codec) {
-  // The next process starts from the record, which these events are already in.
-  if (pending_events_) {
-    apply_events(std::exchange(pending_events_, std::nullopt)->events);
-  }
-  apply_events(moves_.shared.take_events(moves_.engine.config.worker_index).events);
-  moves_.publish_event({});
-  for (const auto& [key, port] : ports_) {
+  // The next process starts from the record, which must be as new as the saved frames.
+  moves_.shared.take_events(moves_.engine.config.worker_index, events_);
+  apply_events();
+  backlog_token_.reset();
+  request_update();
+  for (auto& [key, port] : ports_) {
     if (!empty()) {
       state::MovingPort& saved_port = *saved.add_moving_ports();
       saved_port.mutable_key()->set_vni(key.vni);
@@ -339,9 +339,7 @@ void Moves::restore(const state::Engine& saved, HeldFrameCodec& codec) {
         "a VM move of release 0.2.0 is under way in one of this host's networks; hand over after "
         "'overlayctl wait --moves'");
   }
-  Context& engine = moves_.engine;
-  moves_.shared.add_worker(engine.config.worker_index, engine.config.incarnation, engine.now);
-  apply_events(read_move_entries(*engine.config.runtime_record));
+  load_record();
   for (const state::MovingPort& saved_port : saved.moving_ports()) {
     const auto port = ports_.find({saved_port.key().vni(), saved_port.key().mac()});
     if (port != ports_.end()) {

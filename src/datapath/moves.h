@@ -27,16 +27,11 @@ class Moves final : public VmListener, public MessageHandler {
   void on_guest_frames(const Vm& source);
   /// For a frame that needs_route(). Returns false if it may be sent.
   bool hold_frame(const Vm& source, const Vm& destination, const ValidatedFrame& frame);
-  /// For a frame from the host `sender` of which either VM is moving. `is_shared` is true for a
-  /// broadcast that is addressed to the whole host.
-  bool admits_frame(wire::Ipv4Address sender, const Vm& source, const Vm& destination,
-                    bool is_shared) const;
+  const MoveGrants& get_grants() const { return grants_; }
   /// `sender` takes `vm` to be elsewhere than this host does. Whichever knows less is told.
   /// `vm` may be null.
   void on_misdirected_frame(wire::Ipv4Address sender, const Vm* vm);
-  bool may_grant_lease(wire::Ipv4Address peer, uint64_t incarnation) {
-    return notices_.may_grant_lease(peer, incarnation);
-  }
+  MoveNotices& get_notices() { return notices_; }
 
   void on_message(Peer& peer, const InboundPacket& packet,
                   const wire::ControlMessage& message) override;
@@ -61,30 +56,33 @@ class Moves final : public VmListener, public MessageHandler {
   void restore(const state::Engine& saved, HeldFrameCodec& codec);
 
  private:
-  /// Applies the locations and grants among `events`.
-  void apply_events(const std::vector<MoveEvent>& events);
+  void load_record();
+  /// Applies the locations in `event`, and its grant if that is this host's.
+  void apply_event(const MoveEvent& event);
+  /// Applies and returns `events_`.
+  std::vector<MoveEvent> apply_events();
   void dispatch_message(wire::Ipv4Address sender, const wire::MoveMessage& message);
   /// Answers a location request, and corrects an outdated location in any other message.
   void answer_location(wire::Ipv4Address sender, const wire::MoveMessage& message,
                        const wire::VmLocation& location);
-  /// Forgets the locations and grants of VMs and ports that the tables no longer have.
-  void prune_record();
-  void erase_grants(const std::function<bool(VmKey, wire::MacAddress)>& predicate);
+  /// Forwards again what this worker's ports have put into the queue of `vm`.
+  void reclaim_frames(const Vm& vm);
   void forward_released_frames();
 
   MoveContext moves_;
   Transmitter& transmitter_;
-  MoveNotices notices_;
+  MoveGrants grants_{moves_};
+  MoveNotices notices_{moves_};
   std::set<VmKey> moving_vms_;
   std::map<VmKey, MovingPort> ports_;
   /// The networks of which a VM has changed since follow_tables().
   std::set<uint32_t> changed_vnis_;
   protocol::MoveTimer misdirection_timer_;
   bool has_snapshot_ = false;
-  protocol::Time backlog_read_at_ = protocol::kDistantPast;
   /// Taken from the shared state, and applied once the uplink's backlog has been read.
-  std::optional<SharedMoveState::EventBatch> pending_events_;
+  std::vector<MoveEvent> events_;
   std::optional<uint64_t> backlog_token_;
+  protocol::Time backlog_read_at_ = protocol::kDistantPast;
 };
 
 }  // namespace overlay::datapath

@@ -1,7 +1,6 @@
 #include "datapath/moving_port.h"
 
-#include "datapath/held_frame_codec.h"
-#include "protocol/state_fields.h"
+#include "protocol/safeguard.h"
 
 namespace overlay::datapath {
 
@@ -12,7 +11,7 @@ void MovingPort::follow_tables() {
   if (get_role() != PortRole::kCurrent || previous_host == 0) {
     arrival_.reset();
   } else if (!arrival_) {
-    arrival_.emplace(moves_, vm_, incoming_, outgoing_);
+    arrival_.emplace(moves_, vm_, grants_, outgoing_);
   }
   if (get_role() != PortRole::kDeparted || previous_host != moves_.get_address()) {
     departure_.reset();
@@ -20,13 +19,12 @@ void MovingPort::follow_tables() {
     departure_.emplace(moves_, vm_, outgoing_);
   }
   has_unordered_arrival_ &= vm_.placement.get_unordered_host() != 0;
-  incoming_.follow_tables();
   outgoing_.follow_tables();
 }
 
 void MovingPort::on_guest_seen() {
   if (get_role() == PortRole::kArmed) {
-    moves_.publish_location(vm_.key.vni, vm_.placement.get_next().to_message(vm_.key.mac));
+    moves_.publish_location(vm_.key, vm_.placement.get_next());
   } else if (vm_.placement.get_unordered_host() == moves_.get_address() &&
              !std::exchange(has_unordered_arrival_, true)) {
     moves_.schedule_update(moves_.engine.now);
@@ -42,67 +40,65 @@ bool MovingPort::hold_frame(const Vm& destination, const ValidatedFrame& frame) 
 }
 
 void MovingPort::on_message(wire::Ipv4Address sender, const wire::MoveMessage& message) {
-  const bool is_current = get_role() == PortRole::kCurrent;
-  if (message.has_open_prompt() || message.has_open_reply()) {
-    if (is_current) {
-      outgoing_.on_message(message);
-    }
-  } else if (!is_same_location(message.vm(), vm_)) {
-    // Worker 0 tells the sender if its location is outdated.
-  } else if (message.has_open_request() && is_current) {
-    if (sender != moves_.get_address() || is_guest_confirmed()) {
-      incoming_.on_request(message);
-    }
-  } else if (message.has_chunk() && arrival_) {
-    arrival_->on_chunk(message.chunk());
-  } else if ((message.has_pull_request() || message.has_sync_request()) && departure_) {
-    departure_->on_message(message);
-  } else if (message.location_reply().has_nonce() && sender == vm_.placement.get_next().host &&
-             message.location_reply().nonce() <= protocol::write_time(moves_.engine.now)) {
-    confirmed_at_ = std::max(confirmed_at_,
-                             protocol::Time(protocol::Duration(message.location_reply().nonce())));
-  }
-}
-
-bool MovingPort::is_guest_confirmed() const {
-  return vm_.placement.get_next().host == 0 || confirmed_at_ != protocol::kDistantPast ||
-         confirmation_timer_.has_timed_out();
-}
-
-void MovingPort::request_confirmation() {
-  const wire::Ipv4Address next_host = vm_.placement.get_next().host;
-  if (next_host == 0 ||
-      (confirmed_at_ != protocol::kDistantPast && outgoing_.are_all_confirmed())) {
-    confirmation_timer_ = protocol::MoveTimer();
+  outgoing_.on_message(sender, message);
+  // Worker 0 tells the sender if its location is outdated.
+  if (message.vm().mac() != vm_.key.mac || !is_same_location(message.vm(), vm_)) {
     return;
   }
-  if (confirmation_timer_.poll(moves_.engine.now)) {
-    wire::MoveMessage message = make_move_message(vm_, nullptr, confirmation_timer_.get_attempt());
-    message.mutable_location_request()->set_nonce(protocol::write_time(moves_.engine.now));
-    moves_.send_message(next_host, std::move(message));
+  if (message.has_requested_lanes() && get_role() == PortRole::kCurrent) {
+    on_request(message);
+  } else if (message.has_chunk() && arrival_) {
+    arrival_->on_chunk(message.chunk());
+  } else if (message.has_pull_request() && departure_) {
+    departure_->on_pull(message);
   }
-  moves_.schedule_update(confirmation_timer_.get_deadline());
+}
+
+void MovingPort::on_request(const wire::MoveMessage& request) {
+  const wire::MacAddress source = request.source().mac();
+  if (!arrival_ || (request.requested_lanes() & grants_.get_lanes(vm_, source, 0)) == 0 ||
+      !is_enabled(protocol::Safeguard::kPullBeforeGrant)) {
+    answer_request(request, request.requested_lanes());
+    return;
+  }
+  PendingRequest& pending = pending_requests_[source];
+  if (pending.message.source().epoch() != request.source().epoch() ||
+      (request.requested_lanes() & ~pending.message.requested_lanes()) != 0) {
+    pending = {request, arrival_->get_reader().request_sync()};
+  } else {
+    // A retransmission keeps its sync, and is shown that this host is not silent.
+    answer_request(request, 0);
+  }
+}
+
+void MovingPort::answer_request(const wire::MoveMessage& request, wire::LaneSet lanes) {
+  const Vm* source = moves_.tables.find_vm({vm_.key.vni, request.source().mac()});
+  if (source != nullptr && is_same_location(request.vm(), vm_) &&
+      is_same_location(request.source(), *source)) {
+    grants_.grant_lanes(vm_, *source, lanes, request.attempt());
+  }
 }
 
 void MovingPort::update_moves() {
   if (vm_.is_moving && vm_.port->device->get_guest_state() == GuestState::kAttached) {
     on_guest_seen();
   }
+  if (get_role() == PortRole::kCurrent) {
+    outgoing_.update_routes(arrival_ ? arrival_->get_reader().get_status() : nullptr);
+  }
+  std::erase_if(pending_requests_, [&](const auto& entry) {
+    const auto& [request, sync_token] = entry.second;
+    const bool is_synced = !arrival_ || arrival_->is_synced(sync_token);
+    if (is_synced) {
+      answer_request(request, request.requested_lanes());
+    }
+    return is_synced;
+  });
   if (arrival_) {
     arrival_->update_transfer();
   }
   if (departure_) {
     departure_->update_transfer();
-  }
-  if (get_role() == PortRole::kCurrent) {
-    const GuestState state = vm_.port->device->get_guest_state();
-    if (state == GuestState::kAttached ||
-        (state == GuestState::kUnknown && vm_.placement.get_next().host == 0)) {
-      confirmed_at_ = moves_.engine.now;
-    }
-    incoming_.update_routes();
-    outgoing_.update_routes(arrival_ ? &arrival_->get_reader() : nullptr, confirmed_at_);
-    request_confirmation();
   }
   if (const schema::MoveProgress progress = get_progress();
       std::exchange(notified_progress_, progress) != progress) {
@@ -118,34 +114,33 @@ schema::MoveProgress MovingPort::get_progress() const {
   if (get_role() != PortRole::kCurrent || placement.is_settled()) {
     return schema::MOVE_PROGRESS_NONE;
   }
-  return placement.get_listed() == placement.get_current() && outgoing_.are_all_granted() &&
-                 incoming_.are_all_granted()
+  const auto is_granted = [&](const auto& entry) { return grants_.is_granted(vm_, *entry.second); };
+  return placement.get_listed() == placement.get_current() && outgoing_.are_all_open() &&
+                 std::ranges::all_of(vm_.network->vms, is_granted)
              ? schema::MOVE_PROGRESS_GRANTED
              : schema::MOVE_PROGRESS_RETIRED;
 }
 
-void MovingPort::save(state::MovingPort& saved, HeldFrameCodec& codec) const {
+void MovingPort::save(state::MovingPort& saved, HeldFrameCodec& codec) {
   saved.set_has_unordered_arrival(has_unordered_arrival_);
   outgoing_.save(saved, codec);
   if (arrival_) {
-    arrival_->save(saved, codec);
+    *saved.mutable_reader() = arrival_->get_reader().get_state();
   }
   if (departure_) {
-    departure_->save(saved);
+    *saved.mutable_writer() = departure_->get_writer().get_state();
   }
 }
 
 void MovingPort::restore(const state::MovingPort& saved, HeldFrameCodec& codec) {
   has_unordered_arrival_ = saved.has_unordered_arrival();
+  outgoing_.restore(saved, codec);
   if (arrival_ && saved.has_reader()) {
-    arrival_->restore(saved, codec);
-  } else {
-    codec.restore(saved.unsent_frames(), moves_.released);
+    arrival_->get_reader().restore(saved.reader());
   }
-  if (departure_ && saved.has_log()) {
-    departure_->restore(saved);
+  if (departure_ && saved.has_writer()) {
+    departure_->get_writer().restore(saved.writer());
   }
-  codec.restore(saved.held_frames(), moves_.released);
 }
 
 }  // namespace overlay::datapath

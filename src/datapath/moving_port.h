@@ -8,8 +8,8 @@ namespace overlay::datapath {
 /// The parts of moves that concern one local port. The worker that polls the port runs them.
 class MovingPort {
  public:
-  MovingPort(MoveContext& moves, Vm& vm)
-      : moves_(moves), vm_(vm), incoming_(moves, vm), outgoing_(moves, vm) {}
+  MovingPort(MoveContext& moves, MoveGrants& grants, Vm& vm)
+      : moves_(moves), grants_(grants), vm_(vm), outgoing_(moves, vm) {}
 
   /// Call when a location or a VM of the network has changed.
   void follow_tables();
@@ -17,29 +17,33 @@ class MovingPort {
   void on_guest_seen();
   /// Returns false if the frame may be sent.
   bool hold_frame(const Vm& destination, const ValidatedFrame& frame);
+  /// `message` is about a VM of the port's network.
   void on_message(wire::Ipv4Address sender, const wire::MoveMessage& message);
   void update_moves();
   schema::MoveProgress get_progress() const;
 
-  void save(state::MovingPort& saved, HeldFrameCodec& codec) const;
+  void save(state::MovingPort& saved, HeldFrameCodec& codec);
   void restore(const state::MovingPort& saved, HeldFrameCodec& codec);
 
  private:
+  struct PendingRequest {
+    wire::MoveMessage message;
+    uint64_t sync_token;
+  };
+
   protocol::PortRole get_role() const { return vm_.placement.get_role(moves_.get_address()); }
-  /// A host that has missed the guest's arrival elsewhere must neither send its old frames on a new
-  /// route nor accept frames that nobody would pull.
-  void request_confirmation();
-  bool is_guest_confirmed() const;
+  void on_request(const wire::MoveMessage& request);
+  /// Grants `lanes`, unless the source has moved on since `request`.
+  void answer_request(const wire::MoveMessage& request, wire::LaneSet lanes);
 
   MoveContext& moves_;
+  MoveGrants& grants_;
   Vm& vm_;
-  IncomingRoutes incoming_;
   OutgoingRoutes outgoing_;
   std::optional<Arrival> arrival_;
   std::optional<Departure> departure_;
-  /// The last time at which the guest is known not to have arrived on another host.
-  protocol::Time confirmed_at_ = protocol::kDistantPast;
-  protocol::MoveTimer confirmation_timer_;
+  /// By source: the requests that wait for the old host's frames.
+  std::map<wire::MacAddress, PendingRequest> pending_requests_;
   bool has_unordered_arrival_ = false;
   schema::MoveProgress notified_progress_ = schema::MOVE_PROGRESS_NONE;
 };

@@ -1,36 +1,47 @@
 #include "datapath/outgoing_routes.h"
 
 #include "datapath/held_frame_codec.h"
+#include "protocol/state_fields.h"
 
 namespace overlay::datapath {
+namespace {
 
 using wire::kAllLanes;
 
-OutgoingRoutes::~OutgoingRoutes() { take_frames(moves_.released); }
-
-OutgoingRoutes::Entry::Identity OutgoingRoutes::get_identity(const Vm& destination) const {
-  return {source_.placement.get_current().epoch, destination.placement.get_current().epoch,
-          moves_.uses_routes(destination.host)};
+std::optional<wire::LaneSet> get_source_lanes(const wire::TransferStatus* status,
+                                              wire::MacAddress destination) {
+  if (status == nullptr) {
+    return std::nullopt;
+  }
+  const auto& routes = status->undrained_routes();
+  const auto route = std::partition_point(routes.begin(), routes.end(), [&](const auto& other) {
+    return other.destination_mac() < destination;
+  });
+  return route != routes.end() && route->destination_mac() == destination ? route->drained_lanes()
+                                                                          : kAllLanes;
 }
 
-OutgoingRoutes::Entry& OutgoingRoutes::get_entry(const Vm& destination) {
-  std::unique_ptr<Entry>& entry = entries_[destination.key.mac];
-  if (entry && entry->identity == get_identity(destination)) {
-    return *entry;
+}  // namespace
+
+void OutgoingRoutes::renew_entry(std::unique_ptr<Entry>& entry, const Vm& destination) {
+  const Entry::Identity identity = {source_.placement.get_current().epoch,
+                                    destination.placement.get_current().epoch,
+                                    uses_routes(destination.peer)};
+  if (entry && entry->identity == identity) {
+    return;
   }
   if (entry) {
     moves_.engine.hold_pool.append_frames(moves_.released, entry->queue);
   }
   const protocol::Time now = moves_.engine.now;
-  const bool is_return =
-      source_.placement.get_current().is_return || destination.placement.get_current().is_return;
-  entry.reset(new Entry{
-      get_identity(destination),
-      protocol::Route(is_return, moves_.restore_timer(destination, MoveWait::kRouteDrain), now),
-      {now},
-      {now}});
+  entry = std::unique_ptr<Entry>(new Entry{identity, {now}, {now}});
+  entry->queue.can_expire = false;
+  // Otherwise the receiver can tell this host's earlier frames from those under the new grant.
+  if (destination.placement.is_settled() && !source_.placement.has_left(moves_.get_address())) {
+    entry->target_flush.flushed_lanes = kAllLanes;
+  }
+  unconfirmed_since_ = now;
   moves_.schedule_update(now);
-  return *entry;
 }
 
 void OutgoingRoutes::follow_tables() {
@@ -44,7 +55,7 @@ void OutgoingRoutes::follow_tables() {
   });
   for (const auto& [mac, destination] : source_.network->vms) {
     if (destination.get() != &source_ && needs_route(source_, *destination)) {
-      get_entry(*destination);
+      renew_entry(entries_[mac], *destination);
     }
   }
 }
@@ -61,13 +72,15 @@ bool OutgoingRoutes::hold_frame(const Vm& destination, const ValidatedFrame& fra
   if ((lanes & (entry.held_lanes | ~entry.open_lanes)) == 0) {
     return false;
   }
-  entry.held_lanes |= lanes;
   Context& engine = moves_.engine;
+  entry.held_lanes |= lanes;
+  if (!wire::is_multicast(frame.destination) && !std::exchange(entry.is_urgent, true)) {
+    moves_.schedule_update(engine.now);
+  }
   ++engine.counters[kHeld];
-  // The frame's hold timeout starts once the move's own could have passed.
   engine.hold_pool.push(
-      entry.queue, engine.hold_pool.allocate_for(destination.key.mac, frame, source_.encapsulation,
-                                                 engine.now + protocol::kMoveTimeout));
+      entry.queue,
+      engine.hold_pool.allocate_for(destination.key.mac, frame, source_.encapsulation, engine.now));
   return true;
 }
 
@@ -77,92 +90,122 @@ void OutgoingRoutes::take_frames(HoldQueue& output) {
   }
 }
 
-void OutgoingRoutes::on_message(const wire::MoveMessage& message) {
-  const Vm* destination = moves_.tables.find_vm({source_.key.vni, message.vm().mac()});
-  if (destination == nullptr || !is_same_location(message.vm(), *destination) ||
-      !is_same_location(message.source(), source_)) {
+void OutgoingRoutes::on_message(wire::Ipv4Address sender, const wire::MoveMessage& message) {
+  const Vm* vm = moves_.tables.find_vm({source_.key.vni, message.vm().mac()});
+  if (vm == nullptr || !is_same_location(message.vm(), *vm)) {
     return;
   }
-  const auto entry = entries_.find(destination->key.mac);
-  if (entry != entries_.end() && message.has_open_reply()) {
-    entry->second->route.on_reply(message.open_reply());
-  } else if (entry != entries_.end()) {
-    entry->second->route.on_prompt();
-  } else if (message.has_open_prompt()) {
-    // The route has settled, and the receiver's tables lag.
-    wire::MoveMessage request = make_move_message(*destination, &source_, message.attempt() / 2);
-    request.mutable_open_request()->set_lanes(kAllLanes);
-    request.mutable_open_request()->set_is_source_drained(true);
-    request.mutable_open_request()->set_is_target_drained(true);
-    moves_.send_message(destination->host, std::move(request));
+  if (vm == &source_ && sender == source_.placement.get_next().host && unconfirmed_since_) {
+    const protocol::Time requested_at(protocol::Duration(message.location_reply().nonce()));
+    if (requested_at >= *unconfirmed_since_ && requested_at <= moves_.engine.now) {
+      unconfirmed_since_.reset();
+    }
+  } else if (const auto entry = entries_.find(vm->key.mac); entry == entries_.end()) {
+    return;
+  } else if (message.has_grant() && message.source().mac() == source_.key.mac &&
+             is_same_location(message.source(), source_)) {
+    entry->second->route.on_grant(protocol::get_owned_lanes(message.grant(), source_.host));
+  } else if (message.has_location_nonce() && sender == vm->host) {
+    // A new host repeats its notice after a reboot.
+    entry->second->route.forget_grant();
   }
 }
 
-bool OutgoingRoutes::are_all_confirmed() const {
-  return std::ranges::all_of(entries_,
-                             [](const auto& entry) { return entry.second->route.is_confirmed(); });
+bool OutgoingRoutes::confirm_guest() {
+  const GuestState state = source_.port->device->get_guest_state();
+  const wire::Ipv4Address next_host = source_.placement.get_next().host;
+  if (!unconfirmed_since_ || state == GuestState::kAttached ||
+      (state == GuestState::kUnknown && next_host == 0)) {
+    unconfirmed_since_.reset();
+    confirmation_timer_ = protocol::MoveTimer();
+    return true;
+  }
+  if (next_host != 0) {
+    if (confirmation_timer_.poll(moves_.engine.now)) {
+      wire::MoveMessage message =
+          make_move_message(source_, nullptr, confirmation_timer_.get_attempt());
+      message.set_location_nonce(protocol::write_time(moves_.engine.now));
+      moves_.send_message(next_host, std::move(message));
+    }
+    moves_.schedule_update(confirmation_timer_.get_deadline());
+  }
+  return false;
 }
 
-wire::LaneSet OutgoingRoutes::advance_route(Entry& entry, const Vm& destination,
-                                            wire::LaneSet source_lanes) {
+void OutgoingRoutes::advance_route(Entry& entry, const Vm& destination,
+                                   const wire::TransferStatus* status) {
   protocol::Route& route = entry.route;
-  if (!std::get<bool>(entry.identity)) {
-    return source_lanes;
+  protocol::Route::Drains drains = {kAllLanes, kAllLanes, kAllLanes};
+  if (source_.placement.get_current().previous_host != 0) {
+    drains.source_lanes = get_source_lanes(status, destination.key.mac);
   }
-  if (route.is_granted()) {
-    return route.get_open_lanes();
+  if (uses_routes(destination.peer)) {
+    drains.previous_lanes = moves_.advance_flush(destination.placement.get_current().previous_host,
+                                                 entry.previous_flush);
+    drains.target_lanes = moves_.advance_flush(destination.host, entry.target_flush);
+  } else {
+    route.on_grant(kAllLanes);
   }
-  const protocol::Route::Drains drains = {
-      .source_lanes = source_lanes,
-      .previous_lanes = moves_.advance_flush(destination.placement.get_current().previous_host,
-                                             entry.previous_flush),
-      .is_target_drained =
-          (destination.placement.is_settled() && !source_.placement.get_current().is_return) ||
-          moves_.advance_flush(destination.host, entry.target_flush) == kAllLanes};
-  if (auto request = route.poll_request(drains, moves_.engine.now, source_.network->vms.size())) {
+  const size_t vm_count = entry.is_urgent ? 0 : source_.network->vms.size();
+  const std::optional<wire::LaneSet> lanes =
+      route.poll_request(drains, moves_.engine.now, vm_count);
+  if (lanes && uses_routes(destination.peer)) {
     wire::MoveMessage message =
         make_move_message(destination, &source_, route.get_timer().get_attempt());
-    *message.mutable_open_request() = std::move(*request);
-    if (!route.get_timer().has_timed_out()) {
-      moves_.record_timer(
-          destination, MoveWait::kRouteDrain,
-          route.awaits_previous_host() ? route.get_timer().get_waited() : protocol::Duration{});
-    }
+    message.set_requested_lanes(*lanes);
     moves_.send_message(destination.host, std::move(message));
   }
-  moves_.is_draining |= !route.get_timer().has_timed_out();
-  moves_.schedule_update(route.get_timer().get_deadline());
-  return route.get_open_lanes();
+  // A move's own waits are bounded, so its frames time out only as those for a silent peer do.
+  entry.queue.can_expire = route.get_receiver_silence() > kMaxHoldTime;
+  moves_.schedule_update(route.get_timer().get_deadline(vm_count));
 }
 
-void OutgoingRoutes::update_routes(const protocol::TransferReader* reader,
-                                   protocol::Time confirmed_at) {
-  // A peer's capabilities can change a route's identity at any time.
-  for (const auto& [mac, entry] : entries_) {
-    get_entry(*source_.network->vms.at(mac));
+void OutgoingRoutes::update_routes(const wire::TransferStatus* status) {
+  for (auto& [mac, entry] : entries_) {
+    const Vm& destination = *moves_.tables.find_vm({source_.key.vni, mac});
+    // A peer's capabilities can change a route's identity at any time.
+    renew_entry(entry, destination);
+    if (entry->route.get_open_lanes() != kAllLanes) {
+      advance_route(*entry, destination, status);
+    }
+  }
+  if (!confirm_guest()) {
+    return;
   }
   for (const auto& [mac, entry] : entries_) {
-    entry->route.on_source_confirmed(confirmed_at);
-    const wire::LaneSet lanes =
-        advance_route(*entry, *source_.network->vms.at(mac),
-                      reader == nullptr ? kAllLanes : reader->get_drained_lanes(mac));
-    if ((lanes & ~entry->open_lanes) != 0) {
-      entry->open_lanes |= lanes;
+    if ((entry->route.get_open_lanes() & ~entry->open_lanes) != 0) {
+      entry->open_lanes |= entry->route.get_open_lanes();
       moves_.engine.hold_pool.append_frames(moves_.released, entry->queue);
     }
   }
 }
 
+bool OutgoingRoutes::are_all_open() const {
+  return std::ranges::all_of(entries_, [](const auto& entry) {
+    return entry.second->route.get_open_lanes() == kAllLanes;
+  });
+}
+
+bool OutgoingRoutes::is_source_drained() const {
+  return std::ranges::all_of(
+      entries_, [](const auto& entry) { return entry.second->route.is_source_drained(); });
+}
+
 void OutgoingRoutes::save(state::MovingPort& saved, HeldFrameCodec& codec) const {
   for (const auto& [mac, entry] : entries_) {
     codec.save(entry->queue, *saved.mutable_held_frames());
+    (*saved.mutable_route_waits_ns())[mac] = entry->route.get_timer().get_waited().count();
   }
 }
 
-bool OutgoingRoutes::are_all_granted() const {
-  return std::ranges::all_of(entries_, [](const auto& entry) {
-    return entry.second->route.is_granted() || !std::get<bool>(entry.second->identity);
-  });
+void OutgoingRoutes::restore(const state::MovingPort& saved, HeldFrameCodec& codec) {
+  for (const auto& [mac, waited_ns] : saved.route_waits_ns()) {
+    if (const auto entry = entries_.find(mac); entry != entries_.end()) {
+      entry->second->route =
+          protocol::Route(std::clamp(protocol::Duration(waited_ns), {}, kMaxHoldTime * 2));
+    }
+  }
+  codec.restore(saved.held_frames(), moves_.released);
 }
 
 }  // namespace overlay::datapath

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "datapath/move_context.h"
-#include "protocol/transfer.h"
+#include "protocol/route.h"
 
 namespace overlay::datapath {
 
@@ -14,7 +14,7 @@ inline bool needs_route(const Vm& source, const Vm& destination) {
 class OutgoingRoutes {
  public:
   OutgoingRoutes(MoveContext& moves, Vm& source) : moves_(moves), source_(source) {}
-  ~OutgoingRoutes();
+  ~OutgoingRoutes() { take_frames(moves_.released); }
 
   /// Closes the routes of which an end has moved, and releases the frames of those that end.
   void follow_tables();
@@ -23,16 +23,16 @@ class OutgoingRoutes {
   /// Appends all held frames to `output`.
   void take_frames(HoldQueue& output);
 
-  /// `message` is about a route from this port.
-  void on_message(const wire::MoveMessage& message);
-  /// `reader` is null unless the port still pulls from its previous host. At `confirmed_at`, the
-  /// guest had not arrived on another host.
-  void update_routes(const protocol::TransferReader* reader, protocol::Time confirmed_at);
-  bool are_all_confirmed() const;
-  bool are_all_granted() const;
+  void on_message(wire::Ipv4Address sender, const wire::MoveMessage& message);
+  /// `status` is the latest from the source's previous host, or null.
+  void update_routes(const wire::TransferStatus* status);
+  bool are_all_open() const;
+  /// True if no route waits for the source's previous host.
+  bool is_source_drained() const;
 
   /// The next process opens the routes again.
   void save(state::MovingPort& saved, HeldFrameCodec& codec) const;
+  void restore(const state::MovingPort& saved, HeldFrameCodec& codec);
 
  private:
   struct Entry {
@@ -40,24 +40,30 @@ class OutgoingRoutes {
     using Identity = std::tuple<uint64_t, uint64_t, bool>;
 
     Identity identity;
-    protocol::Route route;
     Flush previous_flush;
     Flush target_flush;
+    protocol::Route route = {};
     wire::LaneSet open_lanes = 0;
     wire::LaneSet held_lanes = 0;
+    /// A unicast frame has waited, so requests are repeated at the full rate.
+    bool is_urgent = false;
     HoldQueue queue = {};
   };
 
-  Entry::Identity get_identity(const Vm& destination) const;
-  /// Starts the route afresh unless it exists with the same identity.
-  Entry& get_entry(const Vm& destination);
-  /// Returns the lanes that are open afterward.
-  wire::LaneSet advance_route(Entry& entry, const Vm& destination, wire::LaneSet source_lanes);
+  /// Starts the route afresh unless `entry` has its present identity.
+  void renew_entry(std::unique_ptr<Entry>& entry, const Vm& destination);
+  void advance_route(Entry& entry, const Vm& destination, const wire::TransferStatus* status);
+  /// A host that has missed the guest's arrival elsewhere must not send its old frames on a new
+  /// route. Returns true if the guest had not arrived elsewhere when the newest route was created.
+  bool confirm_guest();
 
   MoveContext& moves_;
   Vm& source_;
   /// By destination.
   std::map<wire::MacAddress, std::unique_ptr<Entry>> entries_;
+  /// When the newest route was created, until the guest is confirmed.
+  std::optional<protocol::Time> unconfirmed_since_;
+  protocol::MoveTimer confirmation_timer_;
 };
 
 }  // namespace overlay::datapath

@@ -300,7 +300,8 @@ void Pipeline::deliver_broadcast(wire::Ipv4Address sender, const Vm& source, wir
         !(sender == context.config.address &&
           is_bridged(source, *destination, wire::load_mac(&frame[6]))) &&
         (!(source.is_moving || destination->is_moving) ||
-         moves.admits_frame(sender, source, *destination, /*is_shared=*/true))) {
+         moves.get_grants().admits_frame(sender, source, *destination, frame,
+                                         /*is_shared=*/true))) {
       destination->port->has_staged_broadcast = true;
       deliver(source, tags, *destination, frame);
     }
@@ -329,10 +330,12 @@ size_t Pipeline::poll_uplink() {
   return packet_count;
 }
 
-bool Pipeline::read_uplink_backlog(uint64_t token) {
-  while (!uplink_.is_backlog_read(token) && poll_uplink() != 0) {
+bool Pipeline::read_uplink_backlog(std::optional<uint64_t>& token) {
+  token = token ? *token : uplink_.mark_backlog();
+  while (!uplink_.is_backlog_read(*token) && poll_uplink() != 0) {
   }
-  return uplink_.is_backlog_read(token);
+  token = uplink_.is_backlog_read(*token) ? std::nullopt : token;
+  return !token;
 }
 
 [[gnu::always_inline]] inline bool Pipeline::decode_packet(const InboundPacket& packet,
@@ -421,7 +424,8 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
                                                           const Vm* destination,
                                                           ValidatedFrame frame) {
   if (destination != nullptr && (source.is_moving || destination->is_moving) &&
-      !moves.admits_frame(packet.source, source, *destination, /*is_shared=*/false)) [[unlikely]] {
+      !moves.get_grants().admits_frame(packet.source, source, *destination, frame.bytes,
+                                       /*is_shared=*/false)) [[unlikely]] {
     ++context.counters[kDropLateAfterMove];
     return;
   }

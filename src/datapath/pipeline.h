@@ -18,8 +18,7 @@ class Pipeline final : private MoveForwarder {
 
   size_t poll_port(LocalPort& port);
   size_t poll_uplink();
-  uint64_t mark_uplink_backlog() override { return uplink_.mark_backlog(); }
-  bool read_uplink_backlog(uint64_t token) override;
+  bool read_uplink_backlog(std::optional<uint64_t>& token) override;
   /// Takes at most kBatchSize packets.
   void handle_packets(std::span<const InboundPacket> packets);
 

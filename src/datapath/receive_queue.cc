@@ -64,6 +64,17 @@ ReceiveQueue::Frames ReceiveQueue::take_frames(const std::function<bool(const Fr
   return taken;
 }
 
+void ReceiveQueue::remove_frames(const std::function<bool(const Frame&)>& predicate) {
+  const std::lock_guard removal_lock(removal_mutex_);
+  const std::lock_guard lock(mutex_);
+  std::erase_if(frames_, [&](const Frame& frame) {
+    const bool is_removed = predicate(frame);
+    memory_size_ -= is_removed ? frame.get_memory_size() : 0;
+    return is_removed;
+  });
+  frame_count_ = frames_.size();
+}
+
 ReceiveQueue::Frames ReceiveQueue::copy_frames() const {
   const std::lock_guard lock(mutex_);
   return frames_;

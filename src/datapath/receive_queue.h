@@ -49,6 +49,8 @@ class ReceiveQueue {
   /// Removes the oldest frames while `predicate` holds for them.
   Frames take_frames(const std::function<bool(const Frame&)>& predicate);
 
+  /// Calls `predicate` once for each frame, in order.
+  void remove_frames(const std::function<bool(const Frame&)>& predicate);
   Frames copy_frames() const;
   /// `frames` are merged by time, because each worker of release 0.2.0 has its own.
   void restore_frames(Frames frames);

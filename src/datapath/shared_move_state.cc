@@ -1,21 +1,13 @@
 #include "datapath/shared_move_state.h"
 
 #include "datapath/engine.h"
-#include "datapath/move_record.h"
 
 namespace overlay::datapath {
-namespace {
 
-/// A stalled worker's further messages are dropped, and their senders repeat them.
-constexpr size_t kMaxQueuedMessageCount = 16384;
-
-}  // namespace
-
-void SharedMoveState::add_worker(uint32_t index, uint64_t incarnation, protocol::Time now) {
+void SharedMoveState::add_worker(uint32_t index, uint64_t incarnation) {
   const std::lock_guard lock(mutex_);
   workers_.at(index).incarnation = incarnation;
-  worker_count_ = std::max(worker_count_, index + 1);
-  started_at_ = std::max(started_at_, now);
+  worker_count_ = std::max(worker_count_.load(), index + 1);
 }
 
 std::vector<uint64_t> SharedMoveState::get_incarnations() const {
@@ -32,90 +24,44 @@ void SharedMoveState::wake_worker(uint32_t index, EngineObserver& observer) {
   }
 }
 
-uint64_t SharedMoveState::append_event(const MoveEvent& event, EngineObserver& observer) {
+void SharedMoveState::publish_event(MoveEvent event, EngineObserver& observer) {
+  const std::lock_guard lock(mutex_);
+  ++published_count_;
   for (uint32_t index = 0; index < worker_count_; ++index) {
-    std::vector<MoveEvent>& events = workers_[index].events;
-    if (events.size() < kMaxQueuedMessageCount || !std::holds_alternative<MessageEvent>(event)) {
-      events.push_back(event);
-    }
+    workers_[index].events.push_back(event);
     wake_worker(index, observer);
   }
-  return ++sequence_;
 }
 
-uint64_t SharedMoveState::publish_event(const MoveEvent& event, EngineObserver& observer) {
-  const std::lock_guard lock(mutex_);
-  return append_event(event, observer);
-}
-
-void SharedMoveState::publish_location(const LocationEvent& event, protocol::RuntimeRecord& record,
-                                       EngineObserver& observer) {
-  const std::lock_guard lock(mutex_);
-  if (record_location(record, event)) {
-    append_event(event, observer);
-  }
-}
-
-void SharedMoveState::forget_location(const LocationEvent& event, protocol::RuntimeRecord& record) {
-  const std::lock_guard lock(mutex_);
-  erase_location(record, event);
-}
-
-SharedMoveState::EventBatch SharedMoveState::take_events(uint32_t worker) {
+void SharedMoveState::take_events(uint32_t worker, std::vector<MoveEvent>& events) {
   const std::lock_guard lock(mutex_);
   workers_[worker].has_work = false;
-  return {std::exchange(workers_[worker].events, {}), sequence_};
+  std::ranges::move(std::exchange(workers_[worker].events, {}), std::back_inserter(events));
 }
 
-void SharedMoveState::on_events_applied(uint32_t worker, uint64_t sequence,
-                                        EngineObserver& observer) {
-  const std::lock_guard lock(mutex_);
-  if (std::exchange(workers_[worker].applied_sequence, sequence) == sequence) {
-    return;
-  }
-  for (uint32_t index = 0; index < worker_count_; ++index) {
-    if (std::exchange(workers_[index].is_waiting, false) && index != worker) {
+void SharedMoveState::on_events_applied(uint32_t worker, size_t count, EngineObserver& observer) {
+  workers_[worker].applied_count += count;
+  for (uint32_t index = 0; count != 0 && index < worker_count_; ++index) {
+    if (workers_[index].is_waiting.exchange(false) && index != worker) {
       wake_worker(index, observer);
     }
   }
 }
 
-uint64_t SharedMoveState::get_sequence() const {
-  const std::lock_guard lock(mutex_);
-  return sequence_;
-}
-
-bool SharedMoveState::is_applied(uint64_t sequence, uint32_t worker) {
-  const std::lock_guard lock(mutex_);
-  const bool is_applied =
-      std::ranges::all_of(std::span(workers_).first(worker_count_),
-                          [&](const Worker& other) { return other.applied_sequence >= sequence; });
-  workers_[worker].is_waiting |= !is_applied;
-  return is_applied;
-}
-
-void SharedMoveState::erase_gate(VmKey vm) {
-  const std::lock_guard lock(mutex_);
-  gates_.erase(vm);
-}
-
-void SharedMoveState::on_lease_requested(wire::Ipv4Address peer, protocol::Time now) {
-  const std::lock_guard lock(mutex_);
-  lease_times_[peer] = now;
-}
-
-bool SharedMoveState::close_gate(VmKey vm, const std::vector<wire::Ipv4Address>& peers,
-                                 protocol::Time now) {
-  const std::lock_guard lock(mutex_);
-  protocol::MoveGate& gate = gates_[vm];
-  const bool is_quiet = std::ranges::all_of(peers, [&](wire::Ipv4Address peer) {
-    return now >=
-           gate.get_quiet_time(peer, lease_times_.try_emplace(peer, started_at_).first->second);
-  });
-  if (is_quiet) {
-    gate.close();
+uint64_t SharedMoveState::get_applied_count() const {
+  uint64_t count = UINT64_MAX;
+  for (const Worker& worker : std::span(workers_).first(worker_count_)) {
+    count = std::min(count, worker.applied_count.load());
   }
-  return is_quiet;
+  return count;
+}
+
+bool SharedMoveState::is_applied(uint64_t count, uint32_t worker) {
+  // Set before the second check, so that no worker's progress goes unnoticed.
+  if (get_applied_count() < count) {
+    workers_[worker].is_waiting = true;
+  }
+  return get_applied_count() >= count;
 }
 
 }  // namespace overlay::datapath

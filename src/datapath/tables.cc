@@ -41,6 +41,8 @@ void Tables::apply(const schema::TableUpdate& update, VmListener& listener) {
   for (const schema::Vm& vm : update.vms()) {
     set_vm(vm, listener);
   }
+  absl::erase_if(learned_locations_,
+                 [&](const auto& entry) { return !is_plausible(entry.first, entry.second); });
 }
 
 schema::TableUpdate Tables::get_removals(const schema::TableUpdate& snapshot) const {
@@ -128,27 +130,17 @@ bool Tables::is_plausible(VmKey key, const protocol::Location& location) const {
                        : protocol::Placement().is_plausible(location, revision_);
 }
 
+bool Tables::is_new_location(VmKey key, const protocol::Location& location) const {
+  const auto learned = learned_locations_.find(key);
+  return (learned == learned_locations_.end() || location.is_newer_than(learned->second)) &&
+         is_plausible(key, location);
+}
+
 void Tables::learn_location(VmKey key, const protocol::Location& location, VmListener& listener) {
-  if (!location.is_newer_than(learned_locations_[key])) {
-    return;
-  }
   learned_locations_[key] = location;
   if (Vm* vm = find_vm(key)) {
     set_placement(*vm, vm->placement, listener);
   }
-}
-
-std::vector<std::pair<VmKey, protocol::Location>> Tables::take_outdated_locations() {
-  std::vector<std::pair<VmKey, protocol::Location>> outdated;
-  for (auto entry = learned_locations_.begin(); entry != learned_locations_.end();) {
-    if (is_plausible(entry->first, entry->second)) {
-      ++entry;
-    } else {
-      outdated.emplace_back(*entry);
-      entry = learned_locations_.erase(entry);
-    }
-  }
-  return outdated;
 }
 
 void Tables::set_network(const schema::Network& entry, VmListener& listener) {
@@ -218,9 +210,11 @@ void Tables::set_vm(const schema::Vm& entry, VmListener& listener) {
 void Tables::set_placement(Vm& vm, protocol::Placement placement, VmListener& listener) {
   const wire::Ipv4Address address = context_.config.address;
   if (const auto learned = learned_locations_.find(vm.key);
-      learned != learned_locations_.end() && placement.learn_location(learned->second, revision_) &&
-      learned->second.host != address) {
-    get_or_add_peer(learned->second.host);
+      learned != learned_locations_.end() && placement.is_plausible(learned->second, revision_)) {
+    placement.learn_location(learned->second);
+    if (learned->second.host != address) {
+      get_or_add_peer(learned->second.host);
+    }
   }
   listener.on_placement_changing(vm, placement);
   const protocol::PortRole role = placement.get_role(address);
@@ -228,8 +222,7 @@ void Tables::set_placement(Vm& vm, protocol::Placement placement, VmListener& li
   vm.peer = find_peer(vm.host);
   vm.is_moving = placement.is_moving();
   vm.is_routed = !placement.is_settled() || role == protocol::PortRole::kArmed;
-  vm.needs_grants =
-      !placement.is_settled() || (vm.host == address && placement.get_next().host != 0);
+  vm.needs_grants = !placement.is_settled();
   vm.placement = std::move(placement);
   vm.network->are_members_current = false;
   set_local(vm, role != protocol::PortRole::kNone);

@@ -27,7 +27,7 @@ struct alignas(64) Vm {
   bool is_moving = false;
   /// Every frame from the VM needs a route.
   bool is_routed = false;
-  /// So does every frame for it. After a reboot, a VM that is armed to leave this host may have.
+  /// So does every frame for it.
   bool needs_grants = false;
   VmKey key;
   std::vector<uint32_t> tags;
@@ -71,10 +71,10 @@ class Tables {
   void apply(const schema::TableUpdate& update, VmListener& listener);
   /// False for a location that the tables contradict.
   bool is_plausible(VmKey key, const protocol::Location& location) const;
-  /// Keeps `location`, which another host has announced, until the tables supersede it.
+  /// True if `location` is plausible, and newer than any that has been learned.
+  bool is_new_location(VmKey key, const protocol::Location& location) const;
+  /// Keeps a new location, which a host has announced, until the tables supersede it.
   void learn_location(VmKey key, const protocol::Location& location, VmListener& listener);
-  /// Forgets and returns the learned locations that the tables have superseded.
-  std::vector<std::pair<VmKey, protocol::Location>> take_outdated_locations();
 
   [[gnu::always_inline]] Vm* find_vm(VmKey key) const {
     const auto entry = vm_index_.find(key, KeyHash()(key));

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <algorithm>
-
 #include "protocol/time.h"
 
 namespace overlay::protocol {
@@ -13,48 +11,46 @@ inline constexpr Duration kMoveTimeout = std::chrono::seconds(4);
 /// a pause of this host is not taken for another's silence.
 class MoveTimer {
  public:
-  static constexpr Duration kMinInterval = std::chrono::milliseconds(10);
-
-  /// `waited` is the silence that an earlier process has counted.
+  /// `waited` is the time that the process before a handover has counted.
   explicit MoveTimer(Duration waited = {}) : waited_(waited) {}
 
-  /// Returns true, and schedules the next one, if a transmission is due. A request that is repeated
-  /// for each of a network's `vm_count` VMs is slowed down, so that their total rate is bounded.
+  /// Returns true if a transmission is due. A request that is repeated for each of a network's
+  /// `vm_count` VMs is slowed down, so that their total rate is bounded.
   bool poll(Time now, size_t vm_count = 0) {
-    if (now < deadline_) {
+    const Time deadline = get_deadline(vm_count);
+    if (now < deadline) {
       return false;
     }
-    attempt_ += interval_ != Duration{} ? 1 : 0;
-    waited_ += interval_;
-    interval_ = attempt_ > kMaxBusyAttempt
-                    ? kIdleInterval
-                    : std::clamp<Duration>(attempt_ * kMinInterval / 4, kMinInterval, kMaxInterval);
-    interval_ = std::min<Duration>(interval_ * (1 + vm_count / kVmCountPerStep), kMoveTimeout / 4);
-    deadline_ = now + interval_;
+    waited_ += poll_count_++ != 0 ? deadline - polled_at_ : Duration{};
+    polled_at_ = now;
     return true;
   }
 
   void on_answer() {
     waited_ = {};
-    attempt_ = 0;
+    poll_count_ = 0;
   }
 
-  bool has_timed_out() const { return waited_ >= kMoveTimeout; }
+  Time get_deadline(size_t vm_count = 0) const {
+    const Duration interval = waited_ > 2 * kMoveTimeout
+                                  ? kIdleInterval
+                                  : std::clamp(waited_ / 8, kMinInterval, kMaxInterval);
+    return polled_at_ +
+           std::min<Duration>(interval * (1 + vm_count / kVmCountPerStep), kMoveTimeout / 4);
+  }
   Duration get_waited() const { return waited_; }
-  Time get_deadline() const { return deadline_; }
   /// The number of retransmissions since the last answer.
-  unsigned get_attempt() const { return attempt_; }
+  unsigned get_attempt() const { return std::max(poll_count_, 1U) - 1; }
 
  private:
   static constexpr size_t kVmCountPerStep = 32;
+  static constexpr Duration kMinInterval = std::chrono::milliseconds(10);
   static constexpr Duration kMaxInterval = std::chrono::milliseconds(40);
-  static constexpr unsigned kMaxBusyAttempt = 2 * kMoveTimeout / kMaxInterval;
   static constexpr Duration kIdleInterval = std::chrono::milliseconds(200);
 
-  Time deadline_ = kDistantPast;
-  Duration interval_{};
+  Time polled_at_ = kDistantPast;
   Duration waited_;
-  unsigned attempt_ = 0;
+  unsigned poll_count_ = 0;
 };
 
 }  // namespace overlay::protocol

@@ -1,14 +1,13 @@
 #include "protocol/placement.h"
 
 #include <algorithm>
-#include <set>
 
 #include "protocol/move_steps.h"
 
 namespace overlay::protocol {
 
 Location Location::from_message(const wire::VmLocation& message) {
-  return {message.epoch(), message.host(), message.previous_host(), message.is_return()};
+  return {message.epoch(), message.host(), message.previous_host()};
 }
 
 wire::VmLocation Location::to_message(wire::MacAddress mac) const {
@@ -17,22 +16,17 @@ wire::VmLocation Location::to_message(wire::MacAddress mac) const {
   message.set_epoch(epoch);
   message.set_host(host);
   message.set_previous_host(previous_host);
-  message.set_is_return(is_return);
   return message;
 }
 
 Placement::Placement(const schema::Vm& entry)
     : former_hosts_(entry.former_host_addresses().begin(), entry.former_host_addresses().end()) {
-  std::multiset<wire::Ipv4Address> hosts(former_hosts_.begin(), former_hosts_.end());
-  hosts.insert(entry.host_address());
-  listed_ = {entry.epoch(), entry.host_address(), 0,
-             std::ranges::adjacent_find(hosts) != hosts.end()};
+  listed_ = {entry.epoch(), entry.host_address()};
   if (is_unordered_move(entry)) {
     unordered_host_ = entry.next_host_address() | entry.previous_host_address();
   } else {
     listed_.previous_host = entry.previous_host_address();
-    next_ = {entry.next_epoch(), entry.next_host_address(), entry.host_address(),
-             listed_.is_return || hosts.contains(entry.next_host_address())};
+    next_ = {entry.next_epoch(), entry.next_host_address(), entry.host_address()};
   }
   current_ = listed_;
 }
@@ -41,15 +35,8 @@ bool Placement::is_plausible(const Location& location, uint64_t revision) const 
   const auto matches = [&](const Location& known) {
     return location.epoch == known.epoch && location.host == known.host;
   };
-  return location.host != 0 && (location.epoch > revision || matches(listed_) || matches(next_));
-}
-
-bool Placement::learn_location(const Location& location, uint64_t revision) {
-  if (!is_plausible(location, revision) || !location.is_newer_than(current_)) {
-    return false;
-  }
-  current_ = location;
-  return true;
+  return location.host != 0 && (location.epoch > revision || matches(next_) ||
+                                (matches(listed_) && !former_hosts_.empty()));
 }
 
 bool Placement::has_port(wire::Ipv4Address host) const {
@@ -70,6 +57,11 @@ PortRole Placement::get_role(wire::Ipv4Address host) const {
 bool Placement::has_left(wire::Ipv4Address host) const {
   return (host == listed_.host && host != current_.host) || host == current_.previous_host ||
          std::ranges::count(former_hosts_, host) != 0;
+}
+
+bool Placement::has_returned(wire::Ipv4Address host) const {
+  return std::ranges::count(former_hosts_, host) >
+         (host == listed_.host || host == next_.host ? 0 : 1);
 }
 
 std::vector<wire::Ipv4Address> Placement::list_hosts() const {

@@ -13,10 +13,8 @@ struct Location {
   wire::VmLocation to_message(wire::MacAddress mac) const;
 
   /// Within an epoch, the only change is that the previous host is retired.
-  bool is_newer_than(const Location& other) const {
-    return epoch != other.epoch ? epoch > other.epoch
-                                : previous_host == 0 && other.previous_host != 0;
-  }
+  uint64_t get_version() const { return 2 * epoch + (previous_host == 0 ? 1 : 0); }
+  bool is_newer_than(const Location& other) const { return get_version() > other.get_version(); }
   bool operator==(const Location&) const = default;
 
   /// The table revision that gave the VM this host.
@@ -24,8 +22,6 @@ struct Location {
   wire::Ipv4Address host = 0;
   /// The host that may still have frames from or for the VM, or 0 once it is retired.
   wire::Ipv4Address previous_host = 0;
-  /// Since it last settled, the VM has returned to a host, whose earlier frames may be in flight.
-  bool is_return = false;
 };
 
 enum class PortRole : uint8_t {
@@ -41,10 +37,12 @@ class Placement {
   Placement() = default;
   explicit Placement(const schema::Vm& entry);
 
-  /// False for a location that tables of `revision` contradict.
+  /// False for a location that tables of `revision` contradict or have settled.
   bool is_plausible(const Location& location, uint64_t revision) const;
-  /// Returns true if `location` is plausible and newer than the current one, which it replaces.
-  bool learn_location(const Location& location, uint64_t revision);
+  /// Makes `location` the current one if it is newer.
+  void learn_location(const Location& location) {
+    current_ = location.is_newer_than(current_) ? location : current_;
+  }
 
   const Location& get_current() const { return current_; }
   /// What the tables alone say.
@@ -58,8 +56,7 @@ class Placement {
   /// Every host has saved the location, so routes need no grant.
   bool is_settled() const {
     // A cancellation changes only the epoch.
-    return former_hosts_.empty() && current_.host == listed_.host && current_.previous_host == 0 &&
-           !current_.is_return;
+    return former_hosts_.empty() && current_.host == listed_.host && current_.previous_host == 0;
   }
   /// The VM was settled on its previous host.
   bool was_settled() const {
@@ -71,6 +68,9 @@ class Placement {
   PortRole get_role(wire::Ipv4Address host) const;
   /// True if the VM has left `host` since it last settled, even if it has returned.
   bool has_left(wire::Ipv4Address host) const;
+  /// True if the VM's port on `host` is not its first since it last settled, so that frames of an
+  /// earlier stay may be in flight.
+  bool has_returned(wire::Ipv4Address host) const;
   /// True if frames of the VM may still, or already, come from `host`.
   bool may_send_from(wire::Ipv4Address host) const {
     return host != 0 && (host == current_.host || host == current_.previous_host ||

@@ -1,4 +1,5 @@
-// The two ends of a route: the frames from one VM's port to another's, while either is unsettled.
+// A route is the frames from one VM's port to another's, while either is unsettled. Each of its
+// lanes has one owner: the host from which the receiver takes frames on it.
 //
 // The ordering invariant: a lane carries a frame only under a grant, and the receiver grants a lane
 // only when the route's earlier frames on it are in the port's queue or will be discarded.
@@ -14,69 +15,44 @@ namespace overlay::protocol {
 /// The sender's end, for one pair of epochs.
 class Route {
  public:
-  /// What is proven so far. It may shrink between calls, and the route keeps the most.
+  /// The lanes on which no earlier frame is left.
   struct Drains {
-    /// Lanes on which the source's previous host has no frame left.
-    wire::LaneSet source_lanes = 0;
-    /// Lanes on which this host has none in flight to the destination's previous host.
+    /// In or from the source's previous host. Empty until that has passed on its unsent frames.
+    std::optional<wire::LaneSet> source_lanes;
+    /// From this host to the destination's previous host, and to its current one.
     wire::LaneSet previous_lanes = 0;
-    bool is_target_drained = false;
+    wire::LaneSet target_lanes = 0;
   };
 
-  /// `is_return` is true if that of either VM's location is.
-  Route(bool is_return, MoveTimer timer, Time now)
-      : created_at_(now), timer_(timer), is_return_(is_return) {}
+  Route() = default;
+  /// After a handover. `waited` is that of the earlier process's timer.
+  explicit Route(Duration waited)
+      : timer_(waited), answered_after_(waited), source_reported_after_(Duration{}) {}
 
-  /// Returns the request that is due, if any. Call until is_granted(). `vm_count` is the network's.
-  std::optional<wire::OpenRequest> poll_request(const Drains& drains, Time now, size_t vm_count);
-  void on_reply(const wire::OpenReply& reply);
-  /// The receiver has lost its grant. The lanes stay open.
-  void on_prompt();
-  /// At `time`, the source's guest had not arrived on another host.
-  void on_source_confirmed(Time time) { is_confirmed_ |= time >= created_at_; }
+  /// Returns the lanes to ask for, if a request is due. `vm_count` is that of MoveTimer::poll().
+  std::optional<wire::LaneSet> poll_request(const Drains& drains, Time now, size_t vm_count);
+  void on_grant(wire::LaneSet lanes);
+  /// The receiver may have lost its grant, so it is asked again.
+  void forget_grant() { granted_lanes_ = 0; }
 
-  wire::LaneSet get_open_lanes() const { return is_confirmed_ ? granted_lanes_ : 0; }
-  bool awaits_previous_host() const { return drains_.previous_lanes != wire::kAllLanes; }
-  bool is_granted() const { return is_granted_; }
-  bool is_confirmed() const { return is_confirmed_; }
+  wire::LaneSet get_open_lanes() const { return granted_lanes_ & source_lanes_; }
+  /// The source's previous host has nothing left that the route would wait for.
+  bool is_source_drained() const { return source_lanes_ == wire::kAllLanes; }
+  Duration get_receiver_silence() const { return timer_.get_waited() - answered_after_; }
   const MoveTimer& get_timer() const { return timer_; }
 
  private:
-  Time created_at_;
   MoveTimer timer_;
-  Drains drains_;
-  std::string last_request_;
+  /// These two are readings of `timer_`.
+  Duration answered_after_{};
+  std::optional<Duration> source_reported_after_;
+  wire::LaneSet source_lanes_ = 0;
+  wire::LaneSet requested_lanes_ = 0;
   wire::LaneSet granted_lanes_ = 0;
-  bool is_return_;
-  bool is_granted_ = false;
-  bool is_confirmed_ = false;
 };
 
-/// The receiver's end. It outlives a crash.
-struct Grant {
-  /// `source` has sent `request`, and its earlier frames on those lanes are in the port's queue.
-  void extend(const Location& source, const wire::OpenRequest& request);
-  bool is_complete(const Location& source) const {
-    return source_epoch == source.epoch && is_fenced && is_cut && is_drained;
-  }
-  bool operator==(const Grant&) const = default;
-
-  uint64_t source_epoch = 0;
-  wire::Ipv4Address source_host = 0;
-  /// Frames from the previous host of `source_epoch` are discarded.
-  bool is_fenced = false;
-  /// So are those that the port still pulls from its own previous host.
-  bool is_cut = false;
-  /// No broadcast that was also sent to the port's previous host is still in flight.
-  bool is_drained = false;
-};
-
-/// True if a frame of the VM `source` may come from the host `sender`. `grant` may be null.
-bool admits_sender(const Placement& source, wire::Ipv4Address sender, const Grant* grant);
-
-/// True if the port of `destination` on `host` takes a frame. `is_shared` is true for a broadcast
-/// that is addressed to the whole host.
-bool admits_to_port(const Placement& destination, wire::Ipv4Address host, bool is_shared,
-                    const Grant* grant);
+/// For `host` 0, the lanes that have no owner.
+wire::LaneSet get_owned_lanes(const wire::Grant& grant, wire::Ipv4Address host);
+void assign_lanes(wire::Grant& grant, wire::LaneSet lanes, wire::Ipv4Address host);
 
 }  // namespace overlay::protocol

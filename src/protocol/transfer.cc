@@ -1,133 +1,98 @@
 #include "protocol/transfer.h"
 
-#include <algorithm>
-
-#include "protocol/state_fields.h"
+#include <utility>
 
 namespace overlay::protocol {
 namespace {
 
-/// A fraction of any uplink's receive queue. A longer segment exceeds it.
-constexpr int kWindowChunkCount = 512;
-constexpr size_t kSegmentSize = 8 * wire::kMaxChunkSize;
+/// A fraction of any uplink's receive queue.
+constexpr uint32_t kWindowChunkCount = 512;
 
-/// Concatenated results are a segment too.
-std::string encode_segment(wire::TransferRecord record) {
-  wire::TransferSegment segment;
-  *segment.add_records() = std::move(record);
-  return segment.SerializeAsString();
+bool has_frames(const wire::TransferBatch& batch) {
+  return !batch.unsent_frames().empty() || !batch.received_frames().empty();
 }
 
 }  // namespace
 
-TransferLog::TransferLog(state::TransferLog state) : state_(std::move(state)) {
-  for (const std::string& segment : state_.segments()) {
-    unsent_size_ += segment.size();
+uint32_t TransferWriter::get_chunk_count() const {
+  return (state_.batch().size() + wire::kMaxChunkSize - 1) / wire::kMaxChunkSize;
+}
+
+void TransferWriter::on_pull(const wire::PullRequest& request) {
+  // Another reader's id is random, so a slightly lower one is that of a delayed request.
+  if (state_.request().reader_id() - request.reader_id() - 1 < UINT32_MAX && state_.has_request()) {
+    return;
   }
-  for (const state::TransferLog::SentChunk& sent : state_.window()) {
-    read_time(sent.sent_at());
-    check_state(sent.chunk().data().size() <= wire::kMaxChunkSize, "chunk");
+  *state_.mutable_request() = request;
+  owes_answer_ = true;
+  if (request.batch_id() == state_.batch_id() && request.next_index() == get_chunk_count()) {
+    state_.clear_batch();
   }
 }
 
-std::optional<uint64_t> TransferLog::get_session() const {
-  return state_.sessions().empty() ? std::nullopt : std::optional(*state_.sessions().rbegin());
+void TransferWriter::write_batch(wire::TransferBatch batch) {
+  batch.mutable_status()->set_sync_id(state_.request().sync_id());
+  const std::string status = batch.status().SerializeAsString();
+  if (std::exchange(last_status_, status) != status || has_frames(batch)) {
+    state_.set_batch_id(state_.batch_id() + 1);
+    state_.set_batch(batch.SerializeAsString());
+    state_.set_has_written(true);
+    send_times_.clear();
+  }
 }
 
-bool TransferLog::on_pull(const wire::PullRequest& request) {
-  const bool is_new = std::ranges::count(state_.sessions(), request.session()) == 0;
-  unanswered_session_ = request.session();
-  // The answer makes the reader begin another session.
-  if ((!is_new && request.session() != get_session()) ||
-      (request.log_id() != 0 && request.log_id() != state_.id())) {
-    return false;
-  }
-  if (is_new) {
-    state_.add_sessions(request.session());
-    state_.clear_window();
-    state_.set_next_index(0);
-  }
-  const bool is_new_reader = is_new || request.reader_id() != state_.reader_id();
-  state_.set_reader_id(request.reader_id());
-  int acknowledged_count = 0;
-  for (state::TransferLog::SentChunk& sent : *state_.mutable_window()) {
-    const uint64_t offset = sent.chunk().index() - request.next_index();
-    if (sent.chunk().index() < request.next_index()) {
-      ++acknowledged_count;
-    } else {
-      sent.set_has_arrived(offset < request.arrivals().size() && request.arrivals()[offset] != 0);
-    }
-  }
-  state_.mutable_window()->DeleteSubrange(0, acknowledged_count);
-  return is_new_reader;
-}
-
-void TransferLog::append_record(wire::TransferRecord record) {
-  auto& segments = *state_.mutable_segments();
-  if (segments.empty() || segments.rbegin()->size() >= kSegmentSize) {
-    segments.Add();
-  }
-  const std::string encoding = encode_segment(std::move(record));
-  unsent_size_ += encoding.size();
-  *segments.rbegin() += encoding;
-}
-
-void TransferLog::prepend_record(wire::TransferRecord record) {
-  auto& segments = *state_.mutable_segments();
-  segments.Add(encode_segment(std::move(record)));
-  unsent_size_ += segments.rbegin()->size();
-  std::rotate(segments.pointer_begin(), segments.pointer_end() - 1, segments.pointer_end());
-}
-
-void TransferLog::fill_window() {
-  int segment_count = 0;
-  for (; segment_count < state_.segments_size() && state_.window_size() < kWindowChunkCount;
-       ++segment_count) {
-    const std::string& segment = state_.segments(segment_count);
-    unsent_size_ -= segment.size();
-    for (size_t offset = 0; offset < segment.size(); offset += wire::kMaxChunkSize) {
-      wire::TransferChunk& chunk = *state_.add_window()->mutable_chunk();
-      chunk.set_session(*state_.sessions().rbegin());
-      chunk.set_log_id(state_.id());
-      chunk.set_index(state_.next_index());
-      chunk.set_data(segment.substr(offset, wire::kMaxChunkSize));
-      chunk.set_ends_segment(offset + wire::kMaxChunkSize >= segment.size());
-      state_.set_next_index(state_.next_index() + 1);
-    }
-  }
-  state_.mutable_segments()->DeleteSubrange(0, segment_count);
-}
-
-std::vector<wire::TransferChunk> TransferLog::poll_chunks(Duration resend_interval, Time now) {
-  const std::optional<uint64_t> pulled_session = std::exchange(unanswered_session_, std::nullopt);
-  if (get_session()) {
-    fill_window();
-  }
+std::vector<wire::TransferChunk> TransferWriter::poll_chunks(Duration resend_interval, Time now) {
+  const wire::PullRequest& request = state_.request();
+  const bool is_current = request.batch_id() == state_.batch_id();
+  const uint32_t first_index = is_current ? request.next_index() : 0;
+  const std::string_view arrivals = is_current ? request.arrivals() : std::string_view();
   std::vector<wire::TransferChunk> chunks;
-  for (state::TransferLog::SentChunk& sent : *state_.mutable_window()) {
-    if (!sent.has_sent_at() || (pulled_session == get_session() && !sent.has_arrived() &&
-                                now - read_time(sent.sent_at()) >= resend_interval)) {
-      sent.set_sent_at(write_time(now));
-      chunks.push_back(sent.chunk());
+  is_resending_ = false;
+  for (uint32_t index = first_index, offset = 0;
+       index < get_chunk_count() && offset < kWindowChunkCount; ++index, ++offset) {
+    const auto [sent, is_new] = send_times_.try_emplace(index, now);
+    const bool has_arrived = offset < arrivals.size() && arrivals[offset] != 0;
+    if (is_new || (owes_answer_ && !has_arrived && now - sent->second >= resend_interval)) {
+      sent->second = now;
+      is_resending_ |= !is_new;
+      wire::TransferChunk& chunk = chunks.emplace_back();
+      chunk.set_reader_id(request.reader_id());
+      chunk.set_batch_id(state_.batch_id());
+      chunk.set_index(index);
+      chunk.set_chunk_count(get_chunk_count());
+      chunk.set_data(state_.batch().substr(index * wire::kMaxChunkSize, wire::kMaxChunkSize));
     }
   }
-  if (pulled_session && (chunks.empty() || pulled_session != get_session())) {
-    wire::TransferChunk& answer = chunks.emplace_back();
-    answer.set_session(*pulled_session);
-    answer.set_log_id(pulled_session == get_session() ? state_.id() : 0);
+  if (std::exchange(owes_answer_, false) && chunks.empty()) {
+    chunks.emplace_back().set_reader_id(request.reader_id());
   }
   return chunks;
 }
 
-TransferReader::TransferReader(uint64_t id, const std::optional<state::TransferPosition>& position,
-                               MoveTimer timer)
-    : timer_(timer) {
-  state_.set_id(id);
-  if (position) {
-    *state_.mutable_position() = *position;
-  } else {
-    state_.mutable_position()->set_session(id);
-  }
+TransferReader::TransferReader(uint64_t id) {
+  state_.mutable_request()->set_reader_id(id);
+  state_.mutable_request()->set_sync_id(id);
+}
+
+void TransferReader::restore(const state::TransferReader& state) {
+  state_ = state;
+  timer_ = MoveTimer(std::clamp(Duration(state.waited_ns()), Duration{}, kMoveTimeout));
+}
+
+state::TransferReader TransferReader::get_state() const {
+  state::TransferReader state = state_;
+  state.set_waited_ns(timer_.get_waited().count());
+  return state;
+}
+
+uint64_t TransferReader::request_sync() {
+  owes_request_ = true;
+  state_.mutable_request()->set_sync_id(state_.request().sync_id() + 1);
+  return state_.request().sync_id();
+}
+
+bool TransferReader::is_synced(uint64_t token) const {
+  return state_.status().sync_id() - token <= state_.request().sync_id() - token;
 }
 
 std::optional<wire::PullRequest> TransferReader::poll_request(Time now) {
@@ -135,79 +100,60 @@ std::optional<wire::PullRequest> TransferReader::poll_request(Time now) {
   if (!std::exchange(owes_request_, false) && !is_due) {
     return std::nullopt;
   }
-  const state::TransferPosition& position = state_.position();
-  wire::PullRequest request;
-  request.set_reader_id(state_.id());
-  request.set_session(position.session());
-  request.set_log_id(position.log_id());
-  request.set_next_index(position.next_index());
-  std::string& arrivals = *request.mutable_arrivals();
-  for (const auto& [index, chunk] : state_.chunks()) {
-    if (const uint64_t offset = index - position.next_index(); offset < kWindowChunkCount) {
-      arrivals.resize(std::max<size_t>(arrivals.size(), offset + 1));
-      arrivals[offset] = 1;
+  wire::PullRequest request = state_.request();
+  for (const auto& [index, data] : chunks_) {
+    if (const uint32_t offset = index - request.next_index(); offset < kWindowChunkCount) {
+      request.mutable_arrivals()->resize(offset);
+      request.mutable_arrivals()->push_back(1);
     }
   }
   return request;
 }
 
-std::vector<wire::TransferRecord> TransferReader::on_chunk(const wire::TransferChunk& chunk) {
-  std::vector<wire::TransferRecord> records;
-  state::TransferPosition& position = *state_.mutable_position();
-  if (chunk.session() != position.session()) {
-    return records;
+void TransferReader::release_batch(std::vector<wire::TransferBatch>& batches) {
+  if (state_.has_unconfirmed_batch()) {
+    *state_.mutable_status() = state_.unconfirmed_batch().status();
+    batches.push_back(std::move(*state_.mutable_unconfirmed_batch()));
+    state_.clear_unconfirmed_batch();
+  }
+}
+
+std::vector<wire::TransferBatch> TransferReader::on_chunk(const wire::TransferChunk& chunk) {
+  std::vector<wire::TransferBatch> batches;
+  wire::PullRequest& request = *state_.mutable_request();
+  if (chunk.reader_id() != request.reader_id()) {
+    return batches;
   }
   timer_.on_answer();
-  if (chunk.log_id() == 0 || (position.log_id() != 0 && chunk.log_id() != position.log_id())) {
-    // The old host has restarted, or has seen a delayed pull. A new session excludes its old
-    // chunks.
-    *this = TransferReader(state_.id() + 1, std::nullopt, MoveTimer());
-    return records;
+  release_batch(batches);
+  if (chunk.data().empty()) {
+    return batches;
   }
-  position.set_log_id(chunk.log_id());
-  if (chunk.data().empty() || chunk.index() < position.next_index()) {
-    return records;
+  if (chunk.batch_id() != request.batch_id()) {
+    request.set_batch_id(chunk.batch_id());
+    request.set_next_index(0);
+    state_.clear_batch_prefix();
+    chunks_.clear();
+  }
+  if (chunk.index() < request.next_index() ||
+      !chunks_.emplace(chunk.index(), chunk.data()).second) {
+    return batches;
   }
   owes_request_ = true;
-  auto& chunks = *state_.mutable_chunks();
-  chunks[chunk.index()] = chunk;
-  for (uint64_t last = position.next_index(); chunks.contains(last); ++last) {
-    if (!chunks[last].ends_segment()) {
-      continue;
-    }
-    std::string encoding;
-    for (; position.next_index() <= last; position.set_next_index(position.next_index() + 1)) {
-      encoding += chunks[position.next_index()].data();
-      chunks.erase(position.next_index());
-    }
-    if (wire::TransferSegment segment; segment.ParseFromString(encoding)) {
-      std::ranges::move(*segment.mutable_records(), std::back_inserter(records));
+  while (const auto next = chunks_.extract(request.next_index())) {
+    *state_.mutable_batch_prefix() += next.mapped();
+    request.set_next_index(request.next_index() + 1);
+  }
+  if (request.next_index() == chunk.chunk_count() &&
+      state_.mutable_unconfirmed_batch()->ParseFromString(state_.batch_prefix())) {
+    request.set_reader_id(request.reader_id() + 1);
+    state_.clear_batch_prefix();
+    // A status alone does no harm if it is applied twice.
+    if (!has_frames(state_.unconfirmed_batch())) {
+      release_batch(batches);
     }
   }
-  for (const wire::TransferRecord& record : records) {
-    if (record.has_drains()) {
-      apply_drains(record.drains());
-    }
-  }
-  return records;
-}
-
-void TransferReader::apply_drains(const wire::TransferRecord::Drains& drains) {
-  if (drains.reader_id() != state_.id()) {
-    return;
-  }
-  state_.set_has_drains(true);
-  for (const wire::TransferRecord::Drains::Route& route : drains.routes()) {
-    (*state_.mutable_drained_lanes())[route.destination_mac()] |= route.lanes();
-  }
-}
-
-wire::LaneSet TransferReader::get_drained_lanes(wire::MacAddress destination) const {
-  const auto entry = state_.drained_lanes().find(destination);
-  if (entry != state_.drained_lanes().end()) {
-    return entry->second;
-  }
-  return state_.has_drains() ? wire::kAllLanes : 0;
+  return batches;
 }
 
 }  // namespace overlay::protocol

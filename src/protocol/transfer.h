@@ -1,7 +1,11 @@
-// The reliable, ordered stream of records from a moved VM's old host to its new one. The new host
-// pulls, so only it has a timer. A record arrives at most once, also if either host restarts.
+// The batches that a moved VM's new host pulls from its old one, one at a time and in order.
+//
+// The new host applies a batch's frames only after the old one has confirmed its acknowledgement.
+// So a frame arrives at most once, and neither host needs to record anything: a restart loses only
+// the frames that were in the restarted host.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -11,61 +15,63 @@
 
 namespace overlay::protocol {
 
-/// The old host's end.
-class TransferLog {
+/// The old host's end. It only answers, so it has no timer.
+class TransferWriter {
  public:
-  /// `id` is not 0, and differs for each log of a host.
-  explicit TransferLog(uint64_t id) { state_.set_id(id); }
-  explicit TransferLog(state::TransferLog state);
+  /// `id` is random.
+  explicit TransferWriter(uint64_t id) { state_.set_batch_id(id); }
+  void restore(const state::TransferWriter& state) { state_ = state; }
 
-  /// Returns true if `request` is a reader's first. If it also begins a session, the last one's
-  /// unacknowledged chunks are lost.
-  bool on_pull(const wire::PullRequest& request);
-  void append_record(wire::TransferRecord record);
-  /// Puts `record` before all that have not been sent.
-  void prepend_record(wire::TransferRecord record);
+  void on_pull(const wire::PullRequest& request);
+  bool has_batch() const { return !state_.batch().empty(); }
+  /// Call only without has_batch(). Does nothing if `batch` has no frames and the last status.
+  void write_batch(wire::TransferBatch batch);
   /// Returns the new chunks that the window permits. After a pull, it adds those that have been
   /// unacknowledged for `resend_interval`, and returns at least one.
   std::vector<wire::TransferChunk> poll_chunks(Duration resend_interval, Time now);
-
-  std::optional<uint64_t> get_session() const;
-  uint64_t get_reader_id() const { return state_.reader_id(); }
-  size_t get_unsent_size() const { return unsent_size_; }
-  const state::TransferLog& get_state() const { return state_; }
+  /// True if the last poll_chunks() repeated a chunk.
+  bool is_resending() const { return is_resending_; }
+  const state::TransferWriter& get_state() const { return state_; }
 
  private:
-  void fill_window();
+  uint32_t get_chunk_count() const;
 
-  state::TransferLog state_;
-  size_t unsent_size_ = 0;
-  std::optional<uint64_t> unanswered_session_;
+  state::TransferWriter state_;
+  std::string last_status_;
+  /// By index.
+  std::map<uint32_t, Time> send_times_;
+  bool owes_answer_ = false;
+  bool is_resending_ = false;
 };
 
 /// The new host's end.
 class TransferReader {
  public:
-  /// `id` is random. `position` is the last one that was recorded, if any.
-  TransferReader(uint64_t id, const std::optional<state::TransferPosition>& position,
-                 MoveTimer timer);
-  TransferReader(state::TransferReader state, MoveTimer timer)
-      : state_(std::move(state)), timer_(timer) {}
+  /// `id` is random.
+  explicit TransferReader(uint64_t id);
+  void restore(const state::TransferReader& state);
+  state::TransferReader get_state() const;
 
   std::optional<wire::PullRequest> poll_request(Time now);
-  /// Returns the records that `chunk` completes. Record the position before acting on them.
-  std::vector<wire::TransferRecord> on_chunk(const wire::TransferChunk& chunk);
+  /// Returns the batches to apply.
+  std::vector<wire::TransferBatch> on_chunk(const wire::TransferChunk& chunk);
 
-  /// True once the guest's unsent frames have all been returned.
-  bool has_drains() const { return state_.has_drains(); }
-  /// The lanes on which the old host has no frame for `destination` left.
-  wire::LaneSet get_drained_lanes(wire::MacAddress destination) const;
-  const state::TransferPosition& get_position() const { return state_.position(); }
+  /// Returns a token for the frames that the old host has now.
+  uint64_t request_sync();
+  /// True once on_chunk() has returned those frames.
+  bool is_synced(uint64_t token) const;
+  /// Null until the first batch, which has the guest's unsent frames.
+  const wire::TransferStatus* get_status() const {
+    return state_.has_status() ? &state_.status() : nullptr;
+  }
   const MoveTimer& get_timer() const { return timer_; }
-  const state::TransferReader& get_state() const { return state_; }
 
  private:
-  void apply_drains(const wire::TransferRecord::Drains& drains);
+  void release_batch(std::vector<wire::TransferBatch>& batches);
 
   state::TransferReader state_;
+  /// The chunks after the request's next_index.
+  std::map<uint32_t, std::string> chunks_;
   MoveTimer timer_;
   bool owes_request_ = false;
 };

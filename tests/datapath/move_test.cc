@@ -1,4 +1,5 @@
 #include "protocol/move_steps.h"
+#include "protocol/placement.h"
 #include "tests/datapath/pair_test.h"
 #include "wire/move_message.h"
 
@@ -352,6 +353,57 @@ TEST_F(MoveTest, ACancelledMoveLosesNothing) {
   fleet.apply_tables(make_update());
   set_guest_running(old_port, true);
   exchange_frames(old_port, 5);
+  expect_all_delivered();
+}
+
+TEST_F(MoveTest, AFilteredPortDelaysAMoveByAFewRetransmissions) {
+  for (const int host : {kPeerHost, kOldHost}) {
+    fleet.get_link(host, kNewHost).blocked_formats =
+        fleet.get_link(kNewHost, host).blocked_formats = wire::to_set(kGeneve);
+  }
+  set_guest_running(old_port, false);
+  send_to_vm();
+  fleet.advance(1ms);
+  set_guest_running(new_port, true);
+  fleet.advance(100ms);
+  expect_all_delivered();
+  EXPECT_EQ(get_progress(), schema::MOVE_PROGRESS_RETIRED);
+}
+
+TEST_F(MoveTest, AFrameOutlastsWaitsForThreeLinksInARow) {
+  isolate_host(kOldHost);
+  fleet.send_frame(old_port, old_port.make_frame(peer.mac));
+  migrate_guest();
+  send_from_vm(new_port);
+  fleet.advance(3500ms);
+  set_connected(kOldHost, kNewHost, true);
+  fleet.advance(3500ms);
+  set_connected(kPeerHost, kNewHost, false);
+  fleet.advance(4s);
+  set_connected(kPeerHost, kNewHost, true);
+  fleet.advance(1s);
+  expect_all_delivered();
+}
+
+TEST_F(MoveTest, FramesForASilentReceiverTimeOut) {
+  isolate_host(kPeerHost);
+  migrate_guest();
+  send_from_vm(new_port);
+  fleet.advance(7s);
+  EXPECT_EQ(fleet.get_counter(kNewHost, datapath::kDropHoldTimeout), 1);
+}
+
+TEST_F(MoveTest, AnOldHostThatMissedTheWholeMoveForwardsItsOwnSendersFrames) {
+  TestVm& neighbor = fleet.add_vm(kOldHost);
+  isolate_host(kOldHost);
+  migrate_guest();
+  fleet.advance(5s);
+  ASSERT_EQ(get_progress(), schema::MOVE_PROGRESS_RETIRED);
+  for (int count = 0; count < 2; ++count, fleet.advance(1s)) {
+    inbound_frames.push_back(neighbor.make_frame(old_port.mac, 100, count));
+    fleet.send_frame(neighbor, inbound_frames.back());
+    set_connected(kOldHost, kNewHost, true);
+  }
   expect_all_delivered();
 }
 

@@ -2,6 +2,7 @@
 
 #include "protocol/path_messages.h"
 #include "tests/simulation/world.h"
+#include "wire/move_message.h"
 
 namespace overlay::simulation {
 namespace {
@@ -56,6 +57,18 @@ std::string describe_fences(const wire::ControlMessage& message) {
   return text;
 }
 
+/// A chunk's data is replaced by its size.
+std::string describe_move_batch(const std::vector<uint8_t>& payload) {
+  wire::MoveBatch batch;
+  batch.ParseFromArray(payload.data(), static_cast<int>(payload.size()));
+  for (wire::MoveMessage& message : *batch.mutable_messages()) {
+    if (message.has_chunk()) {
+      message.mutable_chunk()->set_data(std::to_string(message.chunk().data().size()));
+    }
+  }
+  return batch.ShortDebugString();
+}
+
 std::string describe_packet(const Packet& packet, const wire::TunnelHeader& header) {
   const std::string path = fmt::format("h{}>h{} {}/{} size {}", packet.source, packet.destination,
                                        wire::kFormatInfo[packet.format].name,
@@ -68,6 +81,9 @@ std::string describe_packet(const Packet& packet, const wire::TunnelHeader& head
                                  get_host_address(packet.destination), {&kControlKey, 1});
   if (!message) {
     return path + " invalid control message";
+  }
+  if (message->type == wire::kMoveBatch) {
+    return fmt::format("{} move {}", path, describe_move_batch(message->payload));
   }
   std::string text =
       fmt::format("{} {}{} about {}/{} nonce {}", path, get_type_name(message->type),

@@ -1,0 +1,116 @@
+#include "datapath/move_grants.h"
+
+#include "protocol/route.h"
+
+namespace overlay::datapath {
+namespace {
+
+using protocol::get_owned_lanes;
+using protocol::PortRole;
+
+protocol::RecordKey make_record_key(VmKey destination, wire::MacAddress source) {
+  return {protocol::RecordKind::kMoveRoute, destination.vni, destination.mac, source};
+}
+
+}  // namespace
+
+const wire::Grant& MoveGrants::get_grant(const Vm& destination, wire::MacAddress source) const {
+  const auto entry = grants_.find({destination.key, source});
+  return entry == grants_.end() ? wire::Grant::default_instance() : entry->second;
+}
+
+wire::LaneSet MoveGrants::get_lanes(const Vm& destination, wire::MacAddress source,
+                                    wire::Ipv4Address host) const {
+  return get_owned_lanes(get_grant(destination, source), host);
+}
+
+bool MoveGrants::is_granted(const Vm& destination, const Vm& source) const {
+  return &source == &destination || !uses_routes(source.peer) ||
+         get_lanes(destination, source.key.mac, source.host) == wire::kAllLanes;
+}
+
+bool MoveGrants::admits_frame(wire::Ipv4Address sender, const Vm& source, const Vm& destination,
+                              wire::Bytes frame, bool is_shared) const {
+  const wire::Ipv4Address address = moves_.get_address();
+  const protocol::Placement& placement = destination.placement;
+  const PortRole role = placement.get_role(address);
+  const Port* device = destination.port->device;
+  const bool is_detached = device != nullptr && device->get_guest_state() == GuestState::kDetached;
+  if ((role == PortRole::kDeparted && placement.get_current().previous_host != address) ||
+      (is_shared && placement.get_unordered_host() != 0 && is_detached)) {
+    return false;
+  }
+  if (sender == address) {
+    // Every other VM gets a copy of its own.
+    return role == PortRole::kCurrent && placement.is_settled();
+  }
+  if (!uses_routes(moves_.tables.find_peer(sender))) {
+    return !is_shared || role == PortRole::kCurrent;
+  }
+  const wire::Grant& grant = get_grant(destination, source.key.mac);
+  const wire::LaneSet lanes = Peer::get_possible_lanes(frame);
+  if ((lanes & get_owned_lanes(grant, sender)) != 0) {
+    return true;
+  }
+  if ((lanes & get_owned_lanes(grant, 0)) == 0 && sender != source.placement.get_unordered_host()) {
+    return false;
+  }
+  // The lane has no owner: the sender has not heard of a move, or a reboot has lost its grant.
+  const bool has_rebooted = moves_.engine.now - protocol::kFormatCloseDelay <
+                            moves_.engine.config.runtime_record->get_complete_since();
+  if (has_rebooted && !destination.port->has_had_guest && role != PortRole::kArmed &&
+      (sender != source.host || source.placement.get_next().host != 0 ||
+       source.placement.has_returned(sender))) {
+    // The guest lives on elsewhere, and may have newer frames from the source's next host.
+    return false;
+  }
+  if (is_shared) {
+    return role == PortRole::kCurrent ? placement.is_settled()
+                                      : role == PortRole::kDeparted && placement.was_settled();
+  }
+  // A guest that was here has restarted with the host, so no order is left to keep.
+  return !placement.has_returned(address) ||
+         (has_rebooted && placement.get_listed().host == address);
+}
+
+void MoveGrants::grant_lanes(const Vm& destination, const Vm& source, wire::LaneSet lanes,
+                             unsigned attempt) {
+  wire::MoveMessage message = make_move_message(destination, &source, attempt);
+  *message.mutable_grant() = get_grant(destination, source.key.mac);
+  if ((lanes & ~get_owned_lanes(message.grant(), source.host)) != 0) {
+    protocol::assign_lanes(*message.mutable_grant(), lanes, source.host);
+    if (!moves_.engine.config.runtime_record->put_entry(
+            make_record_key(destination.key, source.key.mac), message.SerializeAsString())) {
+      return;
+    }
+    apply_grant(message);
+    moves_.publish_event(0, message);
+  }
+  moves_.send_reply(source.host, std::move(message));
+}
+
+void MoveGrants::apply_grant(const wire::MoveMessage& message) {
+  grants_[{{message.vni(), message.vm().mac()}, message.source().mac()}] = message.grant();
+}
+
+void MoveGrants::prune_grants(const Vm* cleared_port) {
+  absl::erase_if(grants_, [&](const auto& entry) {
+    const auto& [key, source_mac] = entry.first;
+    const Vm* destination = moves_.tables.find_vm(key);
+    const Vm* source = moves_.tables.find_vm({key.vni, source_mac});
+    // A stopped VM changes hosts without a grant.
+    const bool has_ended = cleared_port != nullptr
+                               ? destination == cleared_port
+                               : destination == nullptr || destination->port == nullptr ||
+                                     source == nullptr ||
+                                     (source->placement.is_settled() &&
+                                      (get_owned_lanes(entry.second, source->host) |
+                                       get_owned_lanes(entry.second, 0)) != wire::kAllLanes);
+    if (has_ended) {
+      moves_.engine.config.runtime_record->erase_entry(make_record_key(key, source_mac));
+    }
+    return has_ended;
+  });
+}
+
+}  // namespace overlay::datapath
