@@ -175,9 +175,7 @@ void Peer::on_agent_message(const wire::ControlMessage& message) {
   const bool was_stock = session_.is_stock();
   session_.on_agent_message();
   may_be_stock_ = false;
-  const bool has_returned =
-      !wire::is_reply(message.type) && session_.get_early_retry_time(context_.now) != kNever;
-  has_new_demand_ |= has_returned;
+  const bool has_returned = !wire::is_reply(message.type) && session_.on_peer_request();
   if (was_stock != session_.is_stock() || has_returned) {
     schedule_now();
   }
@@ -194,13 +192,13 @@ void Peer::send_request(const wire::ControlMessage& request) {
     if (session_.get_last_sent(message.format) == session_.get_last_sent()) {
       reset_heartbeat_countdown();
     }
-    has_new_demand_ &= message.format != session_.get_target();
     large_frames_.on_lease_request_sent();
   }
   if (message.type == protocol::kPathFenceRequest || message.type == protocol::kEpochFenceRequest) {
     unleased_gate_.on_fence_request(context_.now);
   }
-  if (message.type != MessageType::kMarker) {
+  // A silent peer must not use up the checks of the others.
+  if (message.type != MessageType::kMarker && !session_.is_retrying()) {
     context_.budget.on_request_sent(context_.now);
   }
   // A fence for a whole format is the only request that cannot travel in the format that it names.
@@ -313,17 +311,6 @@ protocol::LaneDemand Peer::get_lane_demand() const {
           .may_hold = !context_.hold_pool.is_nearly_full()};
 }
 
-Time Peer::expedite_lease_request() {
-  const Time retry_at = has_new_demand_ ? session_.get_early_retry_time(context_.now) : kNever;
-  if (context_.now < retry_at) {
-    return retry_at;
-  }
-  if (context_.budget.try_retry(context_.now)) {
-    session_.expire_request(context_.now);
-  }
-  return kNever;
-}
-
 void Peer::select_paths() {
   // Lane decisions need true send times.
   if (unstamped_lanes_ != 0) {
@@ -356,8 +343,8 @@ void Peer::run_protocol() {
   if (session_.is_stock() && !inbound_.is_exempt()) {
     context_.record_unleased_sending();
   }
-  const Time early_retry_at = expedite_lease_request();
-  context_.counters[kFallbacks] += session_.run_timers(context_.now) ? 1 : 0;
+  context_.counters[kFallbacks] +=
+      session_.run_timers(context_.now, has_held_frames(), context_.budget) ? 1 : 0;
   select_paths();
   release_frames();
   if (lanes_.has_found_path()) {
@@ -372,7 +359,7 @@ void Peer::run_protocol() {
   context_.update_time();
   const Time now = context_.now;
   Time deadline =
-      std::min({early_retry_at, send_requests(), unleased_gate_.get_deadline(),
+      std::min({send_requests(), unleased_gate_.get_deadline(),
                 std::max(now, backlog_.get_release_time(session_.get_answered_until()))});
   if (has_held_frames()) {
     last_held_at_ = now;

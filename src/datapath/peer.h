@@ -242,8 +242,6 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// Puts the frames that the fenced paths have lost back into their lanes.
   void on_path_fence_reply(const wire::ControlMessage& reply, const paths::Status& status);
   protocol::LaneDemand get_lane_demand() const;
-  /// Returns when a request that has backed off should be repeated for the sake of new frames.
-  protocol::Time expedite_lease_request();
   void select_paths();
   protocol::Time send_requests();
   void request_flush(wire::FormatSet formats, protocol::Time time);
@@ -279,8 +277,6 @@ class alignas(64) Peer final : private protocol::RequestSink {
 
   bool is_unmanaged_ = false;
   bool is_ready_ = false;
-  /// A frame was held, or the peer has spoken, since the last lease request.
-  bool has_new_demand_ = false;
   uint8_t first_released_lane_ = 0;
   uint16_t stock_mtu_ = 0;
   std::optional<wire::CapabilitySet> capabilities_;

@@ -68,7 +68,7 @@ void Peer::hold_frame(HeldFrame* frame, uint32_t flow_hash, uint32_t broadcast_i
   // Behind other held frames, this one changes little that run_protocol() acts on.
   const bool must_resume = lanes_.get_lane(lane).get_phase() == protocol::Lane::Phase::kHolding &&
                            context_.hold_pool.is_nearly_full();
-  if (!std::exchange(has_new_demand_, true) || backlog_.get_queue(lane).empty() || must_resume) {
+  if (backlog_.get_queue(lane).empty() || must_resume) {
     schedule_now();
   }
   admissions_[lane].max_outer_size = 0;

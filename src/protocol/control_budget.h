@@ -15,6 +15,7 @@ class Pacer {
       : unit_cost_(unit_cost), burst_duration_(unit_cost * burst_size) {}
 
   bool is_available(Time now) const { return full_at_ - now < burst_duration_; }
+  bool is_half_full(Time now) const { return full_at_ - now < burst_duration_ / 2; }
   /// Takes `count` units and returns when they may be used.
   Time reserve_units(int64_t count, Time now) {
     const Time available_at = std::max(now, full_at_ - burst_duration_);
@@ -37,7 +38,8 @@ class ControlBudget {
  public:
   explicit ControlBudget(uint32_t worker_count)
       : checks_by_time_(kMinCheckCost * worker_count, kCheckBurstSize),
-        retries_(kRetryCost * worker_count, kRetryBurstSize / worker_count) {}
+        retries_(kRetryCost * worker_count, kRetryBurstSize / worker_count),
+        polls_(kPollCost * worker_count, kPollBurstSize / worker_count) {}
 
   /// Path checks use what the other lease requests leave of the larger of two allowances: 50
   /// exchanges a second for the host, and one for every 72 tenant frames, which is 2.8% of the
@@ -61,9 +63,8 @@ class ControlBudget {
     }
   }
 
-  /// Returns true if a marker or fence request may be repeated, or a lease request without backing
-  /// off. A host gets 1,000 a second, so that retransmissions cannot feed the overload that causes
-  /// them.
+  /// Returns true if a marker or fence request may be repeated. A host gets 1,000 a second, so that
+  /// retransmissions cannot feed the overload that causes them.
   bool try_retry(Time now) {
     if (!retries_.is_available(now)) {
       return false;
@@ -71,6 +72,19 @@ class ControlBudget {
     retries_.charge_unit(now);
     return true;
   }
+
+  /// Returns true if a silent peer may be asked before its backoff ends. A host gets 250 such polls
+  /// a second. Those that are not urgent leave half of the burst, so that dead peers cannot delay
+  /// the recovery of others.
+  bool try_poll(bool is_urgent, Time now) {
+    if (!(is_urgent ? polls_.is_available(now) : polls_.is_half_full(now))) {
+      return false;
+    }
+    polls_.charge_unit(now);
+    return true;
+  }
+  /// What cut off one peer has usually cut off others too, and has ended for them as well.
+  void on_peer_returned() { polls_.refill(); }
 
   /// Returns when probes of `byte_count` bytes may be sent. Frames wait for the urgent ones.
   Time reserve_probes(size_t byte_count, bool is_urgent, Time now) {
@@ -83,10 +97,13 @@ class ControlBudget {
   static constexpr int64_t kCheckBurstSize = 64;
   static constexpr Duration kRetryCost = std::chrono::milliseconds(1);
   static constexpr int64_t kRetryBurstSize = 512;
+  static constexpr Duration kPollCost = std::chrono::milliseconds(4);
+  static constexpr int64_t kPollBurstSize = 256;
   static constexpr int64_t kFramesPerRequest = 72;
 
   Pacer checks_by_time_;
   Pacer retries_;
+  Pacer polls_;
   int64_t frame_credit_ = 0;
   uint64_t counted_frame_count_ = 0;
   Time failed_at_ = kDistantPast;

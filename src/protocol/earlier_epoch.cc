@@ -72,20 +72,15 @@ Time EarlierEpoch::send_requests(LaneRecord& record, const PathEnvironment& envi
     session.request_reply();
     return kNever;
   }
-  if (now >= retry_at_) {
-    wire::ControlMessage request =
-        session.make_routed_request(kEpochFenceRequest, now, attempt_count_);
+  if (now >= fence_timer_.get_due_time(session, now)) {
+    const bool is_first = !fence_timer_.has_sent();
+    wire::ControlMessage request = fence_timer_.make_request(kEpochFenceRequest, session, now);
     set_payload(request, describe_epoch(record, now));
-    if (attempt_count_ == 0 || environment.budget.try_retry(now)) {
+    if (is_first || environment.budget.try_retry(now)) {
       environment.sink.send_request(request);
     }
-    retry_at_ = now + session.get_round_trip().get_timeout(attempt_count_ / 2, now);
-    if (attempt_count_++ != 0) {
-      // The cookie may be outdated, or the peer's release.
-      session.request_heartbeat(session.get_target(), now);
-    }
   }
-  return retry_at_;
+  return fence_timer_.get_due_time(session, now);
 }
 
 }  // namespace overlay::protocol

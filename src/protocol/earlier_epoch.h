@@ -2,6 +2,7 @@
 
 #include "protocol/lane_record.h"
 #include "protocol/path.h"
+#include "protocol/request_timer.h"
 
 namespace overlay::protocol {
 
@@ -43,11 +44,10 @@ class EarlierEpoch {
 
  private:
   PathSet paths_ = 0;
-  Time retry_at_ = kDistantPast;
+  RequestTimer fence_timer_;
   Time confirming_since_ = kNever;
   wire::Ipv4Address peer_;
   Phase phase_ = Phase::kUnknown;
-  uint8_t attempt_count_ = 0;
   uint8_t settled_workers_ = 0;
   bool covers_all_workers_ = false;
 };

@@ -34,8 +34,9 @@ void FormatMonitor::expedite_request() {
 }
 
 void FormatMonitor::abandon_request() {
-  phase_ = Phase::kIdle;
   const bool was_unreachable = is_unreachable();
+  retry_at_ = was_unreachable ? retry_at_ : kDistantPast;
+  phase_ = Phase::kIdle;
   mark_reachable();
   if (was_unreachable) {
     mark_unreachable();
@@ -64,14 +65,15 @@ void FormatMonitor::mark_reachable() {
   unanswered_since_ = swept_since_ = kNever;
 }
 
-void FormatMonitor::on_reply(Time request_time, uint8_t port_index) {
+void FormatMonitor::on_reply(Time request_time, uint8_t port_index, bool is_prompt) {
   if (request_time <= answered_until_) {
     return;
   }
   answered_until_ = request_time;
-  answered_port_ = port_index;
+  answered_port_ = is_prompt ? port_index : answered_port_;
   // A peer that refuses leases for a format still answers markers in it.
   if (request_time >= unanswered_since_ && refusal_count_ < kMaxRefusalCount) {
+    recovered_at_ = miss_count_ != 0 || is_unreachable() ? request_time : recovered_at_;
     // The request in progress has the long timeout of a retest.
     if (is_unreachable()) {
       expedite_request();

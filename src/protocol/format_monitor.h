@@ -32,7 +32,9 @@ class FormatMonitor {
   Time get_unanswered_since() const { return unanswered_since_; }
   Time get_swept_since() const { return swept_since_; }
   uint32_t get_miss_count() const { return miss_count_; }
-  /// The source port of the newest request that was answered.
+  /// When the request was sent whose reply last ended a series of timeouts.
+  Time get_recovered_at() const { return recovered_at_; }
+  /// The source port of the newest request that was answered promptly.
   uint8_t get_answered_port() const { return answered_port_; }
   /// When the other formats should be asked whether the peer is there. That does not wait for the
   /// retransmission timeout, which reflects past delays. It happens once, unless `is_repeated`.
@@ -52,7 +54,7 @@ class FormatMonitor {
   void mark_reachable();
 
   /// Call for every reply about this format.
-  void on_reply(Time request_time, uint8_t port_index);
+  void on_reply(Time request_time, uint8_t port_index, bool is_prompt);
   /// Returns false if a newer lease request has been answered.
   bool on_lease_reply(Time request_time, bool is_offered, bool is_granted, Time now);
 
@@ -71,6 +73,7 @@ class FormatMonitor {
   /// The last cross-check for the unanswered requests, or the first of those requests.
   Time cross_checked_at_ = kDistantPast;
   Time swept_since_ = kNever;
+  Time recovered_at_ = kDistantPast;
   uint32_t miss_count_ = 0;
   Phase phase_ = Phase::kIdle;
   Reachability reachability_ = Reachability::kReachable;

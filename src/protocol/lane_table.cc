@@ -163,37 +163,32 @@ PathId LaneTable::select_path(size_t index, const PeerSession& session) const {
            (path == current && !paths_[path].is_blocked() && !is_drained(lane, session) &&
             lane.get_awaited_size() == 0);
   };
-  const auto is_wide = [&](PathId path) { return lane.is_wide_enough(paths_[path].get_mtu()); };
+  const auto has_answered = [&](PathId path) {
+    return path == current || is_vetted(lane, path, session);
+  };
+  const auto is_working = [&](PathId path) { return is_usable(path) && has_answered(path); };
+  const auto is_wide = [&](PathId path) {
+    return is_working(path) && lane.is_wide_enough(paths_[path].get_mtu());
+  };
+  const auto is_slow = [&](PathId path) {
+    return paths_[path].get_health() == Path::Health::kSlow && has_answered(path);
+  };
   const PathId home = get_home_path(index, session);
-  const size_t first_port = get_port_index(home);
-  if (is_usable(home) && is_wide(home)) {
+  if (is_wide(home)) {
     return home;
   }
   // Each lane tries the ports in another order, so that lanes spread over those that work.
+  const size_t first_port = get_port_index(home);
   std::array<PathId, 1 + kLaneCount> candidates = {get_format(current) == format ? current : home};
   for (size_t step = 0; step < kLaneCount; ++step) {
     candidates[1 + step] = make_path_id(format, first_port + step * (2 * first_port + 1));
   }
-  // Verdicts expire, so a lane could cycle through dead paths and never reach one that works.
-  const auto is_promising = [&](PathId path) {
-    const Time silent_since = paths_[path].get_silent_since();
-    return is_usable(path) &&
-           (paths_[current].is_healthy() || silent_since < paths_[current].get_silent_since() ||
-            paths_[path].get_marked_until() >= silent_since);
+  const auto find_path = [&](const auto&... predicates) {
+    auto best = candidates.end();
+    ((best = best == candidates.end() ? std::ranges::find_if(candidates, predicates) : best), ...);
+    return best == candidates.end() ? candidates.front() : *best;
   };
-  auto best = std::ranges::find_if(
-      candidates, [&](PathId path) { return is_promising(path) && is_wide(path); });
-  if (best == candidates.end()) {
-    best = std::ranges::find_if(candidates, is_promising);
-  }
-  if (best == candidates.end()) {
-    best = std::ranges::find_if(candidates, is_usable);
-  }
-  if (best == candidates.end()) {
-    best = std::ranges::find_if(
-        candidates, [&](PathId path) { return paths_[path].get_health() == Path::Health::kSlow; });
-  }
-  return best == candidates.end() ? candidates.front() : *best;
+  return find_path(is_wide, is_working, is_slow, is_usable);
 }
 
 bool LaneTable::is_vetted(const Lane& lane, PathId next, const PeerSession& session) const {
@@ -313,6 +308,12 @@ void LaneTable::add_lane_demands(size_t index, const LaneDemand& demand, const P
   demands[next_id].needs_answer |=
       next.is_fenced() || !next.is_healthy() || !is_vetted(lane, next_id, session);
   demands[next_id].is_urgent |= has_held_frames;
+  if (next_id != lane.get_path() && is_vetted(lane, next_id, session) &&
+      (next.is_healthy() || path.get_health() == Path::Health::kDead)) {
+    current.has_replacement = true;
+  } else if (!path.is_healthy()) {
+    add_survey_demands(lane, session, demands);
+  }
   if (next_id != lane.get_path() && (is_leaving || session.can_send(get_format(next_id), now))) {
     const PathMtu& mtu = next.get_mtu();
     if (!mtu.is_measured() || now - mtu.get_measured_at() >= kLeaseDuration) {
@@ -331,6 +332,17 @@ void LaneTable::add_lane_demands(size_t index, const LaneDemand& demand, const P
       home.get_mtu().start_check();
     }
     demands[home_id].needs_measurement = true;
+  }
+}
+
+void LaneTable::add_survey_demands(const Lane& lane, const PeerSession& session,
+                                   PathDemands& demands) {
+  const PathSet paths = get_format_paths(session.get_target()) & ~to_path_set(lane.get_path());
+  const bool has_own_path_answered = paths_[lane.get_path()].get_health() == Path::Health::kSlow;
+  if (has_own_path_answered || (paths & paths_.select_paths(std::not_fn(&Path::is_healthy))) != 0) {
+    visit_paths(paths, [&](PathId id) {
+      demands[id].needs_answer |= !edit_path(id).is_healthy() || !is_vetted(lane, id, session);
+    });
   }
 }
 
@@ -397,7 +409,7 @@ Time LaneTable::send_requests(const LaneDemand& demand, bool is_active,
 }
 
 Time LaneTable::send_fence_request(const PathDemands& demands, const PathEnvironment& environment) {
-  const PeerSession& session = environment.session;
+  PeerSession& session = environment.session;
   const Time now = environment.now;
   Time deadline = kNever;
   PathSet paths = 0;
@@ -417,12 +429,11 @@ Time LaneTable::send_fence_request(const PathDemands& demands, const PathEnviron
   }
   if (has_new_path) {
     visit_paths(paths, [&](PathId path) { edit_path(path).on_fence_requested(now); });
-    fence_requested_at_ = fence_retry_at_ = now;
-    fence_attempt_count_ = 0;
+    fence_requested_at_ = now;
+    fence_timer_ = {};
   }
-  if (now >= fence_retry_at_) {
-    wire::ControlMessage request =
-        session.make_routed_request(kPathFenceRequest, now, fence_attempt_count_);
+  if (now >= fence_timer_.get_due_time(session, now)) {
+    wire::ControlMessage request = fence_timer_.make_request(kPathFenceRequest, session, now);
     fence_cookie_ = has_new_path ? request.cookie : fence_cookie_;
     request.cookie = fence_cookie_;
     request.nonce = to_nonce(fence_requested_at_);
@@ -433,10 +444,8 @@ Time LaneTable::send_fence_request(const PathDemands& demands, const PathEnviron
     if (environment.budget.try_retry(now)) {
       environment.sink.send_request(request);
     }
-    fence_retry_at_ = now + session.get_round_trip().get_timeout(fence_attempt_count_ / 2, now);
-    fence_attempt_count_ = fence_attempt_count_ % 128 + 1;
   }
-  return std::min(deadline, fence_retry_at_);
+  return std::min(deadline, fence_timer_.get_due_time(session, now));
 }
 
 void LaneTable::apply_fenced_paths(PathSet paths, const wire::ControlMessage& reply,

@@ -121,6 +121,8 @@ class LaneTable {
   void add_lane_demands(size_t index, const LaneDemand& demand, const PeerSession& session,
                         Time now, PathDemands& demands);
   void add_scan_demands(const Lane& lane, Time now, PathDemands& demands) const;
+  /// Tests all ports at once, when the first choice to replace the lane's path has failed too.
+  void add_survey_demands(const Lane& lane, const PeerSession& session, PathDemands& demands);
   void add_search_hints(PathDemands& demands, Time now) const;
   Time send_fence_request(const PathDemands& demands, const PathEnvironment& environment);
   void apply_fenced_paths(PathSet paths, const wire::ControlMessage& reply,
@@ -139,9 +141,8 @@ class LaneTable {
   /// the receiver refuses them all once a later marker has arrived.
   PathSet fence_paths_ = 0;
   Time fence_requested_at_ = kDistantPast;
-  Time fence_retry_at_ = kDistantPast;
+  RequestTimer fence_timer_;
   wire::Cookie fence_cookie_;
-  uint8_t fence_attempt_count_ = 0;
   bool is_spread_ = false;
   /// The previous process had spread the lanes, so they stay so until the rate is known.
   bool was_spread_ = false;

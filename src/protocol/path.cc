@@ -52,6 +52,13 @@ Time Path::get_silence_time(const PeerSession& session, Time now) const {
          std::max(2 * round_trip.get_latest(), round_trip.get_overload_delay(now));
 }
 
+Time Path::get_dead_time() const {
+  if (!is_round_in_flight() || health_ == Health::kAnswering || health_ == Health::kDead) {
+    return kNever;
+  }
+  return kPathTimeout + (health_ == Health::kSlow ? round_time_ + 2 * round_trip_ : silent_since_);
+}
+
 bool Path::update_health(const PeerSession& session, Time now) {
   // A path that no lane prefers is not tested further, so its verdict expires.
   const Duration verdict_lifetime =
@@ -75,8 +82,8 @@ bool Path::update_health(const PeerSession& session, Time now) {
     round_sent_at_ = kDistantPast;
     return is_suspect_;
   }
-  if (health_ == Health::kSilent && is_round_in_flight() && now >= silent_since_ + kPathTimeout &&
-      session.get_answered_until() >= silent_since_ + kPathTimeout / 2 &&
+  if (now >= get_dead_time() &&
+      session.get_answered_until() >= get_dead_time() - kPathTimeout / 2 &&
       !session.is_peer_overloaded()) {
     health_ = Health::kDead;
     retest_count_ = 0;
@@ -96,6 +103,10 @@ Time Path::request_silence_proof(PeerSession& session, Time now) const {
 }
 
 Time Path::get_retry_time(const PathDemand& demand, const PeerSession& session, Time now) const {
+  if (round_sent_at_ < session.get_monitor(get_format(id_)).get_recovered_at()) {
+    // The markers so far were lost to a fault that has ended.
+    return now;
+  }
   const bool is_abandoned =
       health_ >= Health::kDead && !demand.is_urgent && !demand.needs_drain && !demand.is_switching;
   if (is_abandoned) {
@@ -108,7 +119,7 @@ Time Path::get_retry_time(const PathDemand& demand, const PeerSession& session, 
   }
   // The timeout follows the newest samples, since the peer may have had none at the transmission.
   const bool is_timing_out = health_ == Health::kSilent && now < silent_since_ + kPathTimeout &&
-                             (is_suspect_ || !is_background(demand));
+                             (is_suspect_ || demand.is_urgent || demand.needs_drain);
   const Duration timeout =
       session.get_round_trip().get_timeout(is_timing_out ? 0 : miss_count_, now);
   return round_sent_at_ + (demand.is_moving ? std::min(timeout, kMaxFlushRetryInterval) : timeout);
@@ -186,15 +197,14 @@ Time Path::send_markers(const PathDemand& demand, const PathEnvironment& environ
 }
 
 Time Path::get_health_check_time(const PeerSession& session, Time now) const {
-  const Time time = health_ == Health::kAnswering ? get_silence_time(session, now)
-                    : health_ == Health::kSilent  ? silent_since_ + kPathTimeout
-                                                  : kNever;
+  const Time time = is_healthy() ? get_silence_time(session, now) : get_dead_time();
   return time > now ? time : kNever;
 }
 
 void Path::start_round(bool has_probes, const PathDemand& demand,
                        const PathEnvironment& environment) {
   round_time_ = environment.now;
+  is_round_answered_ = false;
   miss_count_ = health_ >= Health::kDead ? miss_count_ % 128 + 1 : 0;
   has_probes_ = has_probes;
   if (has_probes) {
@@ -205,9 +215,10 @@ void Path::start_round(bool has_probes, const PathDemand& demand,
 }
 
 void Path::send_round(const PathDemand& demand, const PathEnvironment& environment) {
+  const PeerSession& session = environment.session;
   wire::ControlMessage marker =
-      environment.session.make_request(wire::MessageType::kMarker, get_format(id_),
-                                       get_port_index(id_), environment.now, miss_count_);
+      session.make_request(wire::MessageType::kMarker, get_format(id_), get_port_index(id_),
+                           environment.now, session.get_miss_count(round_sent_at_, miss_count_));
   round_sent_at_ = environment.now;
   has_probes_ &= health_ != Health::kDead;
   if (has_probes_) {
@@ -223,8 +234,9 @@ void Path::send_round(const PathDemand& demand, const PathEnvironment& environme
     payload.set_lifts_fence(true);
     set_payload(marker, payload);
   }
-  const bool needs_copies = demand.is_holding || (has_probes_ && !is_background(demand) &&
-                                                  (miss_count_ != 0 || mtu_.is_searching()));
+  const bool needs_copies =
+      demand.is_holding || (demand.is_urgent && demand.needs_answer && miss_count_ != 0) ||
+      (has_probes_ && !is_background(demand) && (miss_count_ != 0 || mtu_.is_searching()));
   for (int copy = 0; copy < (needs_copies ? kMarkerCopyCount : 1); ++copy) {
     environment.sink.send_request(marker);
     marker.reply_lane = (marker.reply_lane + (has_probes_ ? 0 : 1)) % wire::kLaneCount;
@@ -249,27 +261,26 @@ Path::RoundResult Path::on_marker_reply(const wire::ControlMessage& reply, bool 
     is_suspect_ &= request_time < std::min(round_time_, last_sent_);
     advance_time(marked_until_, request_time);
   }
-  if (request_time < round_time_) {
-    if (!is_round_in_flight() && health_ <= Health::kSilent && reply.probe_size == 0) {
-      // The round was abandoned, but its reply still tells whether the path is slow.
-      round_trip_ = now - request_time;
-      if (health_ == Health::kSilent) {
-        health_ = round_trip_ < kPathTimeout ? Health::kAnswering : Health::kSlow;
-      }
+  const bool is_current = request_time >= round_time_;
+  if (reply.probe_size != 0) {
+    if (is_current) {
+      mtu_.on_probe_acknowledged(reply.probe_size, request_time);
     }
     return RoundResult::kNone;
   }
-  if (reply.probe_size != 0) {
-    mtu_.on_probe_acknowledged(reply.probe_size, request_time);
+  // The reply to an abandoned round still tells whether the path is slow.
+  if (is_current || (!is_round_in_flight() && !is_round_answered_)) {
+    is_round_answered_ = true;
+    round_trip_ = now - request_time;
+    const bool is_prompt = session.get_round_trip().is_prompt(round_trip_);
+    health_ = is_prompt || is_healthy() ? Health::kAnswering : Health::kSlow;
+  }
+  if (!is_current) {
     return RoundResult::kNone;
   }
   round_time_ = kNever;
-  round_trip_ = now - request_time;
   refusal_count_ = 0;
-  if (!is_healthy() && round_trip_ > 2 * session.get_round_trip().get_latest() + kPathTimeout / 2) {
-    health_ = Health::kSlow;
-  } else {
-    health_ = Health::kAnswering;
+  if (is_healthy()) {
     session.get_round_trip().add_sample(round_trip_, now);
   }
   if (has_probes_) {
@@ -284,19 +295,17 @@ Path::RoundResult Path::on_marker_reply(const wire::ControlMessage& reply, bool 
 
 Time Path::get_fence_time(const PathDemand& demand, const PeerSession& session) const {
   const bool needs_proof = demand.needs_drain || is_suspect_;
-  const bool is_undrainable = health_ >= Health::kDead || !session.can_mark(get_format(id_));
+  const bool is_undrainable = health_ >= Health::kDead ||
+                              (health_ == Health::kSilent && !session.is_peer_overloaded()) ||
+                              !session.can_mark(get_format(id_));
   if (fence_ != Fence::kNone || !needs_proof || !is_undrainable || !session.can_fence()) {
     return kNever;
   }
   // What a fence discards has therefore taken kPathTimeout longer than the request.
-  // A path that was already slow when the lane sent on it is given the time to answer.
-  const bool was_slow = round_trip_ > kPathTimeout / 2 && round_trip_ < kLeaseDuration / 2 &&
-                        last_sent_ < marked_until_ + 3 * round_trip_;
-  // A round trip can include a pause of the peer, so the wait is capped below the copies' lifetime.
+  // Without a better path, a slow one is given the time to answer, but not the copies' lifetime.
   const Duration timeout =
-      kPathTimeout + (health_ == Health::kSlow ? std::min(2 * round_trip_, kSilenceDuration)
-                      : was_slow               ? round_trip_
-                                               : Duration{});
+      kPathTimeout +
+      (demand.has_replacement ? Duration{} : std::min(2 * round_trip_, kSilenceDuration));
   return std::max(last_sent_ + timeout,
                   fence_time_ + RoundTripEstimator::kMinTimeout * (1 << refusal_count_));
 }

@@ -21,6 +21,8 @@ struct PathDemand {
   bool is_urgent = false;
   /// A lane holds its frames until the next reply.
   bool is_holding = false;
+  /// Its lanes have found another path that answers.
+  bool has_replacement = false;
   /// A move waits for the peer.
   bool is_moving = false;
   PathMtu::Hints hints;
@@ -119,6 +121,8 @@ class Path {
   enum class Fence : uint8_t { kNone, kRequested, kReported, kGranted };
 
   Time get_silence_time(const PeerSession& session, Time now) const;
+  /// When a path that is silent or slow counts as dead.
+  Time get_dead_time() const;
   Time get_health_check_time(const PeerSession& session, Time now) const;
   Time get_retry_time(const PathDemand& demand, const PeerSession& session, Time now) const;
   /// Toward a peer that cannot fence, silence stands in for a marker that gets no reply.
@@ -152,6 +156,7 @@ class Path {
   bool is_suspect_ = false;
   bool has_own_frames_ = false;
   bool has_probes_ = false;
+  bool is_round_answered_ = true;
   bool are_probes_urgent_ = false;
 };
 

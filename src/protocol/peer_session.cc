@@ -21,6 +21,9 @@ constexpr Duration kMinHeartbeatInterval = 20ms;
 /// pair sends into a dead path when the control budget is spent.
 constexpr Duration kMaxHeartbeatInterval = 500ms;
 constexpr Duration kMinSweepTimeout = 30ms;
+constexpr Duration kMinPollInterval = 25ms;
+/// A silence that is younger than this is more likely a bad route than a dead peer.
+constexpr Duration kShortSilence = 250ms;
 /// How often an unreachable format is tried while another one works.
 constexpr Duration kRetestInterval = 1s;
 
@@ -83,7 +86,13 @@ Format PeerSession::get_candidate() const {
                                                    : policy_.sent_formats);
 }
 
-bool PeerSession::run_timers(Time now) {
+bool PeerSession::run_timers(Time now, bool has_held_frames, ControlBudget& budget) {
+  if (std::exchange(has_returned_, false)) {
+    budget.on_peer_returned();
+  }
+  if (now >= get_poll_time(has_held_frames, now)) {
+    poll_peer(budget, now);
+  }
   bool became_unreachable = false;
   for (Format format : kFormats) {
     if (monitors_[format].has_timed_out(now)) {
@@ -137,6 +146,49 @@ bool PeerSession::handle_timeout(Format format) {
   return has_failed;
 }
 
+Duration PeerSession::get_poll_interval(Time now) const {
+  return std::max(kMinPollInterval, round_trip_.get_timeout(0, now));
+}
+
+Time PeerSession::get_poll_time(bool has_held_frames, Time now) const {
+  const FormatMonitor& monitor = monitors_[target_];
+  // A sweep already tries every route, for as long as the peer answers in another format.
+  const bool is_sweeping = monitor.get_reachability() == Reachability::kSweeping &&
+                           is_answered_elsewhere(target_, now - kShortSilence);
+  const Time asked_at = std::min(monitor.get_unanswered_since(), monitor.get_requested_at());
+  // Sent frames count only briefly, because polls would fill the queue of a paused peer.
+  const bool has_sent_frames =
+      leases_[target_].last_sent > monitor.get_answered_until() && now - asked_at < kShortSilence;
+  if (!monitor.needs_reply() || is_sweeping || is_stock_ || !(has_held_frames || has_sent_frames)) {
+    return kNever;
+  }
+  const Time previous =
+      std::max(monitor.get_requested_at(), has_peer_asked_ ? kDistantPast : polled_at_);
+  return std::max(previous + get_poll_interval(now), asked_at + 2 * round_trip_.get_latest());
+}
+
+void PeerSession::poll_peer(ControlBudget& budget, Time now) {
+  FormatMonitor& target = monitors_[target_];
+  polled_at_ = now;
+  const bool is_urgent =
+      std::exchange(has_peer_asked_, false) || now - kShortSilence < target.get_unanswered_since();
+  if (target.is_request_due(now) || !budget.try_poll(is_urgent, now)) {
+    return;
+  }
+  is_polling_ = target.is_outstanding();
+  for (Format format : kFormats) {
+    if (format == target_ || is_polling_) {
+      request_lease(format);
+      monitors_[format].set_retry_time(now);
+    }
+  }
+}
+
+bool PeerSession::on_peer_request() {
+  return monitors_[target_].is_outstanding() && is_retrying() &&
+         !std::exchange(has_peer_asked_, true);
+}
+
 Time PeerSession::get_cross_check_time(Format format) const {
   // Under overload every request is late, so only a lease that may be losing frames gets more than
   // one cross-check.
@@ -173,16 +225,6 @@ bool PeerSession::request_heartbeat(Format format, Time now) {
   return monitor.needs_reply();
 }
 
-Time PeerSession::get_early_retry_time(Time now) const {
-  const FormatMonitor& monitor = monitors_[target_];
-  if (!monitor.is_outstanding() || monitor.get_miss_count() == 0 || can_send(target_, now) ||
-      is_in_doubt(target_)) {
-    return kNever;
-  }
-  return monitor.get_requested_at() +
-         std::max(kMinHeartbeatInterval, round_trip_.get_timeout(0, now));
-}
-
 bool PeerSession::revoke_grants(Format format, Time time) {
   Lease& lease = leases_[format];
   advance_time(lease.revoked_at, time);
@@ -190,6 +232,10 @@ bool PeerSession::revoke_grants(Format format, Time time) {
     return false;
   }
   lease.expires_at = kDistantPast;
+  // Frames may now wait for the request that a stage notice has deferred.
+  if (!monitors_[format].is_outstanding()) {
+    monitors_[format].expedite_request();
+  }
   return true;
 }
 
@@ -276,6 +322,7 @@ void PeerSession::retain_leases(wire::FormatSet used_formats) {
 Time PeerSession::send_requests(Time now, bool is_active, bool has_held_frames, RequestSink& sink) {
   if (!is_active) {
     std::ranges::for_each(monitors_, &FormatMonitor::abandon_request);
+    is_polling_ = false;
     return kNever;
   }
   if (has_held_frames || has_any_lease(now)) {
@@ -300,7 +347,8 @@ Time PeerSession::send_requests(Time now, bool is_active, bool has_held_frames, 
           std::min({deadline, monitors_[format].get_retry_time(), get_cross_check_time(format)});
     }
   }
-  return deadline;
+  is_polling_ = false;
+  return std::min(deadline, get_poll_time(has_held_frames, now));
 }
 
 void PeerSession::send_lease_request(Format format, Time now, RequestSink& sink) {
@@ -330,6 +378,15 @@ void PeerSession::send_lease_request(Format format, Time now, RequestSink& sink)
       request.reply_format = miss_count % 2 == 0 ? format : *reply_format_;
     }
     sink.send_request(request);
+    for (Format other : kFormats) {
+      if (is_polling_ && other != request.reply_format &&
+          wire::has_format(policy_.build_formats, other)) {
+        wire::ControlMessage copy = request;
+        copy.lane = (port_index + wire::kLaneCount / 2) % wire::kLaneCount;
+        copy.reply_format = other;
+        sink.send_request(copy);
+      }
+    }
     if (monitor.is_unreachable() && format != target_ && can_send(target_, now)) {
       timeout = kRetestInterval;
     }
@@ -363,10 +420,14 @@ wire::ControlMessage PeerSession::make_request(wire::MessageType type, Format fo
 
 wire::ControlMessage PeerSession::make_routed_request(wire::MessageType type, Time request_time,
                                                       unsigned attempt) const {
-  const bool has_other_answered = is_answered_elsewhere(target_, request_time - kLeaseDuration) &&
-                                  (is_in_doubt(target_) || is_unreachable(target_));
-  auto format =
-      static_cast<Format>((target_ + attempt + (has_other_answered ? 1 : 0)) % wire::kFormatCount);
+  const Format answered_format = std::ranges::max(
+      kFormats, {}, [&](Format format) { return monitors_[format].get_answered_until(); });
+  const Format first_format =
+      is_answered_elsewhere(
+          target_, std::max(monitors_[target_].get_answered_until(), request_time - kLeaseDuration))
+          ? answered_format
+          : target_;
+  auto format = static_cast<Format>((first_format + attempt) % wire::kFormatCount);
   if (!wire::has_format(policy_.build_formats, format)) {
     format = wire::select_newest_format(policy_.build_formats);
   }
@@ -375,6 +436,11 @@ wire::ControlMessage PeerSession::make_routed_request(wire::MessageType type, Ti
   return make_request(type, format,
                       (monitors_[format].get_answered_port() + step) % wire::kLaneCount,
                       request_time, step);
+}
+
+unsigned PeerSession::get_miss_count(Time sent_at, unsigned attempt) const {
+  // The heartbeat that accompanies a retransmission is left out if another one is this recent.
+  return newest_reply_ + kMinHeartbeatInterval >= sent_at ? 0 : attempt;
 }
 
 void PeerSession::on_agent_message() {
@@ -387,7 +453,10 @@ void PeerSession::on_agent_message() {
 
 void PeerSession::on_reply(const wire::ControlMessage& reply, bool is_peer_overloaded, Time now) {
   const Time request_time = get_request_time(reply);
+  const bool is_prompt = round_trip_.is_prompt(now - request_time);
   if (request_time > newest_reply_) {
+    has_returned_ |= is_prompt && !is_in_doubt(target_) &&
+                     now - kShortSilence > monitors_[target_].get_unanswered_since();
     if (reply.cookie.incarnation != cookie_.incarnation && cookie_.incarnation != 0) {
       // The peer restarted, which explains every timeout.
       for (FormatMonitor& monitor : monitors_) {
@@ -410,7 +479,7 @@ void PeerSession::on_reply(const wire::ControlMessage& reply, bool is_peer_overl
   } else if (reply.cookie.incarnation == cookie_.incarnation) {
     cookie_.time_ns = std::max(cookie_.time_ns, reply.cookie.time_ns);
   }
-  monitors_[reply.format].on_reply(request_time, reply.lane);
+  monitors_[reply.format].on_reply(request_time, reply.lane, is_prompt);
 }
 
 void PeerSession::on_lease_reply(const wire::ControlMessage& reply, Time now) {

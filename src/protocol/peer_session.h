@@ -3,6 +3,7 @@
 #include <array>
 #include <optional>
 
+#include "protocol/control_budget.h"
 #include "protocol/format_fence.h"
 #include "protocol/format_monitor.h"
 #include "protocol/lease.h"
@@ -23,6 +24,9 @@ inline constexpr Duration kSilenceDuration = add_drift_margin(kMaxPacketLifetime
 ///   1. A request times out or is 50 ms old, so another format is asked too (a cross-check).
 ///   2. That one answers, so the request is repeated from every source port (a sweep).
 ///   3. The sweeps time out while the other format still answers: the format is unreachable.
+///
+/// Retransmissions back off. While frames depend on the reply, the peer is also polled at a fixed
+/// interval, in every format and for a reply in every format, as far as the host's budget allows.
 class PeerSession {
  public:
   explicit PeerSession(HostRoundTrip& host_round_trip) : round_trip_(host_round_trip) {}
@@ -30,7 +34,7 @@ class PeerSession {
   void configure(const SendPolicy& policy, bool is_unmanaged, Time now);
 
   /// Handles timeouts and selects the target. Returns true if a format became unreachable.
-  bool run_timers(Time now);
+  bool run_timers(Time now, bool has_held_frames, ControlBudget& budget);
   /// Sends the requests that are due and returns the next deadline. `is_active` is false once
   /// nothing needs the peer, which abandons them.
   Time send_requests(Time now, bool is_active, bool has_held_frames, RequestSink& sink);
@@ -40,6 +44,8 @@ class PeerSession {
   void on_lease_reply(const wire::ControlMessage& reply, Time now);
   /// Call for every authentic message.
   void on_agent_message();
+  /// The peer has sent a request. Returns true if that makes a poll due.
+  bool on_peer_request();
   /// A port-unreachable quoted any packet in `format`. Anyone can forge that, so it counts only if
   /// the peer becomes a stock host without having replied since.
   void on_port_closed(wire::Format format) { closed_formats_ |= wire::to_set(format); }
@@ -62,10 +68,6 @@ class PeerSession {
   void request_reply() { request_lease(target_); }
   /// Asks unless a request is recent. For events that anyone can cause. Returns true if it did.
   bool request_heartbeat(wire::Format format, Time now);
-  /// When the target's request, which has backed off, would have timed out without that.
-  Time get_early_retry_time(Time now) const;
-  /// Makes that request time out.
-  void expire_request(Time now) { monitors_[target_].set_retry_time(now); }
   /// Voids the grants for the requests up to `time`. Returns true if that ended a lease.
   bool revoke_grants(wire::Format format, Time time);
   /// Toward release 0.2.0: asks for a fence of `format` if that is unreachable and another is not.
@@ -95,6 +97,8 @@ class PeerSession {
   bool is_unreachable(wire::Format format) const { return monitors_[format].is_unreachable(); }
   /// True if another format has answered since a request in `format` timed out.
   bool is_in_doubt(wire::Format format) const;
+  /// True if a request has timed out, and no later one in the target's format was answered.
+  bool is_retrying() const { return monitors_[target_].get_miss_count() != 0; }
   bool is_fallback() const;
   /// The formats that this worker can use, as its requests announce them.
   wire::FormatSet get_usable_formats() const;
@@ -124,6 +128,10 @@ class PeerSession {
   wire::ControlMessage make_routed_request(wire::MessageType type, Time request_time,
                                            unsigned attempt) const;
 
+  /// The `attempt` for those two that repeats a request sent at `sent_at`. It is 0 if the peer has
+  /// answered another one since, because that route works and there is no reason to back off.
+  unsigned get_miss_count(Time sent_at, unsigned attempt) const;
+
   void save(state::Session& saved) const;
   void restore(const state::Session& saved);
 
@@ -135,6 +143,9 @@ class PeerSession {
   /// True if a request in another format, sent after `time`, was answered.
   bool is_answered_elsewhere(wire::Format format, Time time) const;
   bool handle_timeout(wire::Format format);
+  Duration get_poll_interval(Time now) const;
+  Time get_poll_time(bool has_held_frames, Time now) const;
+  void poll_peer(ControlBudget& budget, Time now);
   Time get_cross_check_time(wire::Format format) const;
   void request_cross_check(wire::Format format, Time now);
   void send_lease_request(wire::Format format, Time now, RequestSink& sink);
@@ -155,6 +166,8 @@ class PeerSession {
   std::pair<wire::Cookie, Time> first_cookie_;
   Time newest_reply_ = kDistantPast;
   Time newest_lease_reply_ = kDistantPast;
+  /// When a poll was last due, whether or not the budget allowed it.
+  Time polled_at_ = kDistantPast;
   wire::FormatSet closed_formats_ = 0;
   wire::Format target_ = wire::kOldFormat;
   /// The path on which the newest reply came.
@@ -167,6 +180,12 @@ class PeerSession {
   bool is_peer_overloaded_ = false;
   bool is_unmanaged_ = false;
   bool has_agent_ = false;
+  /// The requests that are due are a poll.
+  bool is_polling_ = false;
+  /// The peer has sent a request since the last poll.
+  bool has_peer_asked_ = false;
+  /// A reply has ended a long silence since the last run_timers().
+  bool has_returned_ = false;
 };
 
 }  // namespace overlay::protocol

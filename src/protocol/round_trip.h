@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/time.h"
+#include "protocol/path_id.h"
 
 namespace overlay::protocol {
 
@@ -33,6 +33,9 @@ class HostRoundTrip {
 };
 
 /// One peer's smoothed round-trip time and the retransmission timeout from it, as in RFC 6298.
+///
+/// A pause of either host lengthens every exchange in flight, but no later one. A sample therefore
+/// counts as at most two timeouts, unless the previous round of exchanges was as slow.
 class RoundTripEstimator {
  public:
   /// Late replies still count, so the timeout need not exceed one slow peer's round-trip time. This
@@ -43,6 +46,13 @@ class RoundTripEstimator {
   explicit RoundTripEstimator(HostRoundTrip& host) : host_(host) {}
 
   void add_sample(Duration sample, Time now) {
+    if (now - sample >= round_started_at_) {
+      sample_limit_ = std::max(2 * get_timeout(0, now), round_minimum_);
+      round_started_at_ = now;
+      round_minimum_ = sample;
+    }
+    round_minimum_ = std::min(round_minimum_, sample);
+    sample = std::min(sample, sample_limit_);
     host_.add_sample(sample, now);
     latest_ = sample;
     sampled_at_ = now;
@@ -59,9 +69,11 @@ class RoundTripEstimator {
   Duration get_smoothed() const { return smoothed_; }
   /// How late a reply may be only because this host and its peers are short of CPU time.
   Duration get_overload_delay(Time now) const {
-    return std::min(4 * host_.get_smoothed(now), smoothed_ + 4 * variation_);
+    return std::min(4 * host_.get_smoothed(now), get_upper_estimate());
   }
   Duration get_latest() const { return latest_; }
+  /// False if an exchange that took `round_trip` was on a much slower path than the latest one.
+  bool is_prompt(Duration round_trip) const { return round_trip <= 2 * latest_ + kPathTimeout / 2; }
   /// For a reply that is no sample, because an earlier one has answered the same request.
   void lower_latest(Duration round_trip) { latest_ = std::min(latest_, round_trip); }
 
@@ -71,9 +83,8 @@ class RoundTripEstimator {
                                          ? std::min(host_.get_smoothed(now), latest_)
                                          : host_.get_smoothed(now);
     const Duration host_timeout = std::min(4 * host_round_trip, kMaxHostTimeout);
-    const Duration peer_timeout = smoothed_ == Duration{}
-                                      ? kInitialTimeout
-                                      : std::max(kMinTimeout, smoothed_ + 4 * variation_);
+    const Duration peer_timeout =
+        smoothed_ == Duration{} ? kInitialTimeout : std::max(kMinTimeout, get_upper_estimate());
     return std::min(std::max(peer_timeout, host_timeout) * (1 << std::min(miss_count, 8U)),
                     std::max(kMaxTimeout, host_timeout));
   }
@@ -82,11 +93,22 @@ class RoundTripEstimator {
   /// One slow peer can dominate the samples, and must not hide another's restart for longer.
   static constexpr Duration kMaxHostTimeout = std::chrono::seconds(1);
   static constexpr Duration kInitialTimeout = std::chrono::milliseconds(25);
+  /// The averages take dozens of samples to forget a delay that has ended, and a sparse pair has
+  /// none to spare. So they may add only this much to three of the latest round trips.
+  static constexpr Duration kMaxJitter = std::chrono::milliseconds(25);
+
+  Duration get_upper_estimate() const {
+    return std::min(smoothed_ + 4 * variation_, 3 * latest_ + kMaxJitter);
+  }
 
   HostRoundTrip& host_;
   Duration smoothed_{};
   Duration variation_{};
   Duration latest_{};
+  Duration sample_limit_{};
+  /// A round begins with the first sample whose request followed the previous round's first reply.
+  Duration round_minimum_{};
+  Time round_started_at_ = kDistantPast;
   Time sampled_at_ = kDistantPast;
 };
 

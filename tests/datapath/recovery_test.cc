@@ -1,0 +1,158 @@
+// How soon frames flow again after a fault, whatever its length and whatever preceded it.
+#include "tests/datapath/pair_test.h"
+
+namespace overlay::testing {
+namespace {
+
+class Recovery : public PairTest<STAGE_SWITCHED> {
+ protected:
+  void block_formats(wire::FormatSet formats) {
+    forward_link.blocked_formats = return_link.blocked_formats = formats;
+  }
+
+  /// Advances until every frame has arrived, and returns how long that took.
+  Duration wait_for_delivery() {
+    const Time start = fleet.now();
+    while (receiver.received_frames.size() < sent_frames.size() && fleet.now() - start < 3s) {
+      fleet.advance(1ms);
+    }
+    return fleet.now() - start;
+  }
+
+  /// The replies to a frame's requests all arrive after `duration`, as if the receiver had paused.
+  void delay_replies(Duration duration) {
+    std::vector<Datagram> replies;
+    return_link.filter = [&](const Datagram& datagram) {
+      replies.push_back(datagram);
+      return false;
+    };
+    send_frame();
+    fleet.advance(duration);
+    return_link.filter = nullptr;
+    for (const Datagram& reply : replies) {
+      fleet.inject_datagram(reply);
+    }
+    fleet.advance(1ms);
+  }
+};
+
+TEST_F(Recovery, AFreshFrameArrivesWithin30MillisecondsOfAHealAtAnyLengthAndPhase) {
+  TestVm& quiet_sender = fleet.add_vm(0);
+  TestVm& quiet_receiver = fleet.add_vm(1);
+  for (const Duration length : {20ms, 150ms, 900ms, 2900ms, 3100ms, 16000ms}) {
+    for (int phase = 0; phase < 10; ++phase) {
+      send_stream(100ms, 5ms);
+      block_formats(wire::kAllFormats);
+      send_stream(length + phase * 21ms, 7ms);
+      block_formats(0);
+      quiet_receiver.received_frames.clear();
+      fleet.send_frame(quiet_sender, quiet_sender.make_frame(quiet_receiver.mac));
+      fleet.advance(30ms);
+      ASSERT_THAT(quiet_receiver.received_frames, SizeIs(1)) << length.count() << " " << phase;
+    }
+  }
+}
+
+TEST_F(Recovery, ALoneHeldFrameArrivesWithin30MillisecondsOfAHeal) {
+  for (const wire::FormatSet remaining_formats : {0, 1, 2}) {
+    for (int phase = 0; phase < 10; ++phase) {
+      block_formats(wire::kAllFormats);
+      send_frame();
+      fleet.advance(1s + phase * 21ms);
+      block_formats(remaining_formats);
+      // A filtered preferred port takes two more sweeps.
+      EXPECT_LE(wait_for_delivery(), remaining_formats == wire::to_set(kGeneve) ? 100ms : 30ms);
+      fleet.advance(10s);
+    }
+  }
+}
+
+TEST_F(Recovery, AHeldFrameArrivesWithin30MillisecondsOfTheEndOfAFilterOnTheOnlyFormat) {
+  fleet.set_stage(0, STAGE_LEGACY);
+  for (int phase = 0; phase < 10; ++phase) {
+    block_formats(wire::to_set(kVxlan));
+    send_frame();
+    fleet.advance(1s + phase * 21ms);
+    block_formats(0);
+    EXPECT_LE(wait_for_delivery(), 30ms);
+    fleet.advance(10s);
+  }
+}
+
+TEST_F(Recovery, APauseOfThePeerDoesNotSlowTheNextFallback) {
+  for (const Duration pause : {70ms, 400ms, 2000ms}) {
+    send_stream(100ms, 5ms);
+    fleet.advance(10s);
+    delay_replies(pause);
+    block_formats(wire::to_set(kGeneve));
+    send_frame();
+    EXPECT_LE(wait_for_delivery(), 150ms) << pause.count();
+    block_formats(0);
+    send_stream(3s, 5ms);
+  }
+  expect_all_delivered();
+}
+
+TEST_F(Recovery, ADeadBystanderDoesNotSlowTheFallback) {
+  const TestVm& bystander = fleet.add_vm(2);
+  fleet.get_link(0, 2).blocked_formats = wire::kAllFormats;
+  fleet.send_frame(sender, sender.make_frame(bystander.mac));
+  send_stream(4s, 20ms);
+  block_formats(wire::to_set(kGeneve));
+  send_stream(200ms, 20ms);
+  EXPECT_EQ(receiver.received_frames, sent_frames);
+}
+
+TEST_F(Recovery, ALaneFindsTheOneWorkingPortOfALongPathAtOnce) {
+  forward_link.delays = return_link.delays = {10ms, 10ms};
+  for (size_t port = 0; port < wire::kLaneCount; ++port) {
+    send_stream(6s, 10ms);
+    forward_link.filter = [&](const Datagram& datagram) {
+      return datagram.format == kVxlan || datagram.source_port % wire::kLaneCount == port;
+    };
+    send_stream(100ms, 10ms);
+    EXPECT_LE(wait_for_delivery(), 350ms) << port;
+    forward_link.filter = nullptr;
+  }
+  expect_all_delivered();
+}
+
+TEST_F(Recovery, ALaneStaysOnItsSlowPathWhileNoOtherIsFaster) {
+  fleet.set_stage(0, STAGE_LEGACY);
+  send_stream(100ms, 10ms);
+  forward_link.delays[kVxlan] = 300ms;
+  send_stream(1500ms, 10ms);
+  send_frame(1400);
+  EXPECT_LE(wait_for_delivery(), 1s);
+  expect_all_delivered();
+}
+
+TEST(LargePartition, EveryPeerGetsItsFrameWithin60MillisecondsOfTheHeal) {
+  constexpr int kPeerCount = 100;
+  TestFleet fleet(1 + kPeerCount, STAGE_SWITCHED);
+  TestVm& sender = fleet.add_vm(0);
+  std::vector<const TestVm*> receivers;
+  for (int peer = 1; peer <= kPeerCount; ++peer) {
+    receivers.push_back(&fleet.add_vm(peer));
+  }
+  for (const TestVm* receiver : receivers) {
+    fleet.get_link(0, receiver->host).blocked_formats = wire::kAllFormats;
+    fleet.send_frame(sender, sender.make_frame(receiver->mac));
+    fleet.advance(2ms);
+  }
+  fleet.advance(2s);
+  fleet.sent_datagrams.clear();
+  fleet.advance(1s);
+  // The budget's 1,000 packets, and the backoff's ten for each peer.
+  EXPECT_LE(fleet.sent_datagrams.size(), 1000 + 10 * kPeerCount);
+  for (const TestVm* receiver : receivers) {
+    fleet.get_link(0, receiver->host).blocked_formats = 0;
+  }
+  fleet.advance(60ms);
+  for (const TestVm* receiver : receivers) {
+    EXPECT_THAT(receiver->received_frames, SizeIs(1)) << receiver->host;
+  }
+}
+
+}  // namespace
+}  // namespace overlay::testing
