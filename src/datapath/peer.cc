@@ -316,7 +316,8 @@ void Peer::select_paths() {
   if (unstamped_lanes_ != 0) {
     transmitter_.flush();
   }
-  lanes_.set_spread(frame_rate_.is_exceeded(context_.now));
+  // Nothing drains the paths to a stock host, so its lanes need the same ports in every epoch.
+  lanes_.set_spread(is_unmanaged_ || frame_rate_.is_exceeded(context_.now));
   const protocol::LaneTable::Changes changes =
       lanes_.select_paths(session_, get_lane_demand(), context_.now);
   context_.counters[kLaneSwitches] += changes.format_change_count;
