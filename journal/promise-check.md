@@ -43,8 +43,20 @@ and seed 520 on three machines failed P7 with 5 late frames.
 | Mixed releases | A handover from 0.2.0 loses nothing | `--previous-release`, one run |
 
 Not checked: a host's own stack, the tags' values, unsynced or restored disks, etcd restores, adoption,
-`finalize`, cancelled moves, IPv6, fragments, rate limits, and more than 8 hosts. On the two Ethernet-level
-uplinks every pause excuses loss, because their overflow is not visible from outside.
+`finalize`, cancelled moves, IPv6, fragments, rate limits, and more than 8 hosts.
+
+### Telling the product's delay from the environment's
+
+The record had only the recorder's own stalls, so F33 could not be assigned. Each machine now runs three
+probes: a real-time thread on each CPU, the lab's monitor of run-queue waits, and a datagram every 4 ms to
+every machine through the same fabric thread and link as the hosts' packets. A late frame is printed with
+the share of its transit that each cause covered, and still fails the run. The summary also counts the
+copies that took 34 ms more than the environment explains, which is nearer to P7 than the verdict's 150 ms.
+As a control the fabric was stopped for 250 ms: frames of 260 ms showed 257 ms of underlay, and failed.
+
+A reading against the design found two excuses that were too wide. Every pause excused loss on the two
+Ethernet-level uplinks; now the TAP device's or the fabric's drop counter must rise. A paused host's full
+queue also excused the frames that its own guests sent; now only those toward it, or of a moving VM.
 
 ### Method
 

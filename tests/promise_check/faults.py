@@ -92,11 +92,9 @@ class Faults:
             if name == "handover":
                 await fleet.hand_over(host)
             elif name == "pause":
-                drop_count = fleet.count_socket_drops(host)
+                drop_count = await fleet.count_receive_drops(host)
                 await self._pause_process(f"h{host}", duration_s)
-                # Only the UDP uplink shows whether its queue overflowed.
-                keys["has_overflowed"] = (fleet.options.uplink != "udp"
-                                          or fleet.count_socket_drops(host) > drop_count)
+                keys["has_overflowed"] = await fleet.count_receive_drops(host) > drop_count
             else:
                 await fleet.kill_process(f"h{host}")
                 if name == "reboot":

@@ -9,7 +9,8 @@ import socket
 import subprocess
 from pathlib import Path
 
-from plan import FLOOD_SINK_COUNT, PATH_DELAYS_US, UNDERLAY_MTU, get_host_address
+from plan import (ENVIRONMENT_CAUSES, FLOOD_SINK_COUNT, PATH_DELAYS_US, UNDERLAY_MTU,
+                  get_host_address)
 
 WORK_DIRECTORY = Path("/run/promise-check")
 CREDENTIALS_DIRECTORY = WORK_DIRECTORY / "credentials"
@@ -19,6 +20,7 @@ ETCD_ADDRESS = "10.255.1.1"
 CONTROL_ADDRESSES = {**CONTROLLERS, "etcd": ETCD_ADDRESS, "operator": "10.255.2.1"}
 GATEWAY_MAC = "02:00:a9:fe:00:01"
 READY_TIMEOUT_S = 20
+PROBE_PROGRAM = Path(__file__).resolve().with_name("environment_probes.py")
 
 
 class FleetError(Exception):
@@ -31,6 +33,11 @@ def get_host_directory(host):
 
 def get_runtime_directory(host):
     return get_host_directory(host) / "run"
+
+
+def get_probe_addresses(machine_index):
+    return {f"probe-{role}{machine_index}": f"10.254.{machine_index}.{number}"
+            for number, role in enumerate(["send", "receive"], 1)}
 
 
 def enter_namespace(name):
@@ -75,12 +82,14 @@ class Fleet:
 
     async def start(self):
         control_names = list(CONTROL_ADDRESSES) if self.machines.is_leader else []
-        for name in [f"h{host}" for host in self.hosts] + control_names:
+        for name in [*(f"h{host}" for host in self.hosts), *control_names,
+                     *get_probe_addresses(self.machines.index)]:
             await check_command("ip", "netns", "add", name)
         files = await self.machines.share_result("credentials", 0, self._create_credentials)
         for host in self.hosts:
             self._write_host_files(host, files[host])
         await self._start_fabric()
+        await self._start_probes()
         await self._create_flood_sinks()
         await self.machines.share_result("control-plane", 0, self._start_control_plane)
         await asyncio.gather(*(self.start_host(host, is_old_build=host % 2 == 1)
@@ -138,6 +147,9 @@ type = "{self.options.uplink}"
                 endpoints[host]["vhost_user_socket"] = f"{get_host_directory(host)}/uplink.sock"
         endpoints += [{"name": name, "address": address, "machine_index": 0}
                       for name, address in CONTROL_ADDRESSES.items()]
+        endpoints += [{"name": name, "address": address, "machine_index": index}
+                      for index in range(machines.count)
+                      for name, address in get_probe_addresses(index).items()]
         for endpoint in endpoints:
             if endpoint["machine_index"] == machines.index:
                 endpoint["namespace"] = f"/run/netns/{endpoint['name']}"
@@ -156,6 +168,33 @@ type = "{self.options.uplink}"
         if await process.stdout.readline() != b"ready\n":
             raise FleetError("overlay-fabric did not start; see fabric.log")
         self._fabric_streams = await asyncio.open_unix_connection(config["control_socket"])
+
+    async def _start_probes(self):
+        """The datagrams take the same fabric threads and machine links as the hosts' packets."""
+        index = self.machines.index
+        sender, receiver = get_probe_addresses(index)
+        addresses = [get_probe_addresses(other)[f"probe-receive{other}"]
+                     for other in range(self.machines.count)]
+        for name, arguments in {
+            "cpu-stop": [PROBE_PROGRAM, "cpus"],
+            "cpu-wait": [self._get_program("overlay-scheduling-monitor"), "--output",
+                         WORK_DIRECTORY / "cpu-wait.txt"],
+            "underlay": [*enter_namespace(receiver), PROBE_PROGRAM, "receive"],
+            "sender": [*enter_namespace(sender), PROBE_PROGRAM, "send", "--machine-index",
+                       str(index), "--addresses", *addresses],
+        }.items():
+            path = os.devnull if name == "cpu-wait" else WORK_DIRECTORY / f"{name}.txt"
+            with open(path, "w") as output:
+                await self._spawn(f"probe-{name}", [
+                    *arguments, f"--clock-offset-ns={self.machines.clock_offset_ns}"],
+                    stdout=output)
+
+    def list_environment_delays(self):
+        return [{"type": "environment", "cause": cause, "start_ns": int(start), "end_ns": int(end),
+                 "delay_ns": int(delay), "machines": [self.machines.index, *map(int, sender)]}
+                for cause in ENVIRONMENT_CAUSES
+                for start, end, delay, *sender in map(
+                    str.split, (WORK_DIRECTORY / f"{cause}.txt").read_text().splitlines())]
 
     async def send_fabric_command(self, command, **keys):
         reader, writer = self._fabric_streams
@@ -220,7 +259,15 @@ type = "{self.options.uplink}"
             "saved-state", "--json")
         return json.loads(output)["assignment"] or {"stage": "legacy", "epoch": 0}
 
-    def count_socket_drops(self, host):
+    async def count_receive_drops(self, host):
+        """The packets that found the host's uplink queue full. The fabric counts for all hosts."""
+        if self.options.uplink == "vhost-user":
+            counters = (await self.send_fabric_command("get_counters"))["counters"]
+            return counters["dropped"]["undeliverable"]
+        if self.options.uplink == "af-xdp":
+            output = await check_command("ip", "-netns", f"h{host}", "-json", "-stats", "link",
+                                         "show", "eth0")
+            return json.loads(output)[0]["stats64"]["rx"]["dropped"]
         lines = Path(f"/proc/{self.processes[f'h{host}'].pid}/net/snmp").read_text().splitlines()
         names, values = (line.split() for line in lines if line.startswith("Udp:"))
         return int(values[names.index("RcvbufErrors")])

@@ -4,6 +4,7 @@ import collections
 import functools
 import itertools
 
+from environment import Environment
 from plan import (BROADCAST, DENIED_DESTINATION_TAG, DENIED_SOURCE_TAG, KIND_FRAME, KIND_SUSPECTED,
                   KIND_UNKNOWN, RECEIVED_ROW_LENGTH, SENT_ROW_LENGTH, STAGES, iterate_rows)
 from ways import SECOND_NS, Way, has_overlap, select_events
@@ -16,6 +17,13 @@ STALL_FACTOR = 4
 # While a host's disk has the stage on the left, no other may have one from the right on.
 BARRIERS = {"legacy": "committed", "expanded": "committed", "switched": "contracted"}
 MAX_EXAMPLE_COUNT = 4
+# P7's 10 ms and the 6 round trips of a lease, a drain and a probe.
+MIN_ATTRIBUTED_DELAY_NS = 34_000_000
+MEASUREMENT_TYPES = ("disk", "stall", "environment")
+
+
+def format_delays(delays_ns):
+    return ", ".join(f"{cause} {delay_ns / 1e6:.0f} ms" for cause, delay_ns in delays_ns.items())
 
 
 class Verdict:
@@ -23,6 +31,8 @@ class Verdict:
         self.counts = collections.Counter()
         self.excused_losses = collections.Counter()
         self.undisturbed_delays_ns = []
+        # (delay_ns less the environment's, sent_ns, description), without a fault on the way.
+        self.unexplained_delays = []
         # (violation, subject) -> [(time_ns, detail)]
         self.violations = collections.defaultdict(list)
 
@@ -40,7 +50,8 @@ class Judge:
     def __init__(self, record):
         self._record = record
         self._vms = record.plan.vms + record.plan.flooders
-        self._events = record.events
+        self._events = [event for event in record.events if event["type"] != "environment"]
+        self._environment = Environment(record)
         self._stalls = [(event["start_ns"], event["end_ns"])
                         for event in select_events(record.events, "stall")]
         self._get_way = functools.cache(
@@ -70,14 +81,17 @@ class Judge:
         return (DENIED_SOURCE_TAG in self._vms[source].tags
                 and DENIED_DESTINATION_TAG in self._vms[destination].tags)
 
-    def _report(self, name, row, receiver, detail=""):
+    def _describe_copy(self, row, receiver):
         sent_ns, source, number, destination, flow, ip_size, _ = row
         hosts = ["/".join(f"h{host}" for host in hosts)
                  for hosts in self._get_way(source, receiver).list_hosts(sent_ns, sent_ns)]
         flow_name = "broadcast" if destination == BROADCAST else f"flow {flow}"
-        self._verdict.add_violation(
-            name, f"{self._vms[source].name} on {hosts[0]} to {self._vms[receiver].name} on "
-            f"{hosts[1]}", sent_ns, f"frame {number}, {flow_name}, {ip_size} bytes{detail}")
+        return (f"{self._vms[source].name} on {hosts[0]} to {self._vms[receiver].name} on "
+                f"{hosts[1]}", f"frame {number}, {flow_name}, {ip_size} bytes")
+
+    def _report(self, name, row, receiver, detail=""):
+        subject, frame = self._describe_copy(row, receiver)
+        self._verdict.add_violation(name, subject, row[0], frame + detail)
 
     def _check_receptions(self):
         """No fault excuses any of these."""
@@ -128,14 +142,31 @@ class Judge:
             self._check_signal(row, destination, way, *signal, arrival_ns is not None)
         if arrival_ns is not None:
             verdict.counts["delivered"] += 1
-            delay_ns = arrival_ns - sent_ns
             if number % 8 == 0 and not has_overlap(way.blockages, sent_ns, arrival_ns):
-                verdict.undisturbed_delays_ns.append(delay_ns)
-            if (delay_ns > DELAY_ALLOWANCE_NS
-                    and arrival_ns > self._get_due_time_ns(way, sent_ns, DELAY_ALLOWANCE_NS)):
-                self._report("P7 delayed", row, destination, f", after {delay_ns / 1e6:.0f} ms")
+                verdict.undisturbed_delays_ns.append(arrival_ns - sent_ns)
+            if arrival_ns - sent_ns > MIN_ATTRIBUTED_DELAY_NS:
+                self._check_delay(row, destination, way, arrival_ns)
         elif not signal:
             self._check_loss(row, destination, way)
+
+    def _check_delay(self, row, destination, way, arrival_ns):
+        """The environment's delays describe a late frame, and do not excuse it."""
+        sent_ns = row[0]
+        delay_ns = arrival_ns - sent_ns
+        is_late = (delay_ns > DELAY_ALLOWANCE_NS
+                   and arrival_ns > self._get_due_time_ns(way, sent_ns, DELAY_ALLOWANCE_NS))
+        is_undisturbed = not has_overlap(way.blockages, sent_ns, arrival_ns)
+        if not is_late and not is_undisturbed:
+            return
+        delays_ns = self._environment.measure_delays(
+            itertools.chain(*way.list_hosts(sent_ns, arrival_ns)), sent_ns, arrival_ns)
+        detail = f", after {delay_ns / 1e6:.0f} ms; meanwhile {format_delays(delays_ns)}"
+        if is_late:
+            self._report("P7 delayed", row, destination, detail)
+        if is_undisturbed and delay_ns - max(delays_ns.values()) > MIN_ATTRIBUTED_DELAY_NS:
+            self._verdict.unexplained_delays.append(
+                (delay_ns - max(delays_ns.values()), sent_ns,
+                 ", ".join(self._describe_copy(row, destination)) + detail))
 
     def _check_loss(self, row, destination, way):
         sent_ns, source, number, _, _, ip_size, _ = row
@@ -200,16 +231,21 @@ def format_verdict(record, verdict):
         return ", ".join(f"{count:,} {name}" for name, count in sorted(counts.items())) or "none"
 
     injected = collections.Counter(event["type"] for event in record.events
-                                   if event["type"] not in ("disk", "stall", "origin", "failure"))
+                                   if event["type"] not in MEASUREMENT_TYPES
+                                   and event["type"] not in ("origin", "failure"))
     lines = [f"injected: {format_counts(injected)}", f"copies: {format_counts(verdict.counts)}",
              f"lost to a fault on their way: {format_counts(verdict.excused_losses)}"]
     if delays := sorted(verdict.undisturbed_delays_ns):
-        stall_ns = max((event["end_ns"] - event["start_ns"]
-                        for event in select_events(record.events, "stall")), default=0)
         lines.append("delay without a fault on the way: " + ", ".join(
             f"{name} {delays[int(share * (len(delays) - 1))] / 1e6:.1f} ms"
-            for name, share in (("p50", 0.5), ("p99", 0.99), ("p99.9", 0.999), ("max", 1)))
-            + f"; longest recorder stall {stall_ns / 1e6:.0f} ms")
+            for name, share in (("p50", 0.5), ("p99", 0.99), ("p99.9", 0.999), ("max", 1))))
+    lines.append("longest delays of the environment: "
+                 + format_delays(Environment(record).find_longest_delays(origin_ns)))
+    if verdict.unexplained_delays:
+        _, sent_ns, description = max(verdict.unexplained_delays)
+        lines.append(f"over {MIN_ATTRIBUTED_DELAY_NS / 1e6:.0f} ms beyond the environment's delay: "
+                     f"{len(verdict.unexplained_delays):,} copies; the worst at "
+                     f"{(sent_ns - origin_ns) / 1e9:.3f} s: {description}")
     for name, count in sorted(verdict.count_violations().items()):
         lines.append(f"VIOLATION {name}: {count:,}")
         groups = sorted((min(cases), max(cases)[0], len(cases), subject)
@@ -229,4 +265,4 @@ def format_fault_log(record):
                  else f"{key}={record.plan.vms[value].name if key == 'vm' else value}"
                  for key, value in event.items()) + "\n"
         for event in sorted(record.events, key=lambda event: event["start_ns"])
-        if event["type"] not in ("disk", "stall"))
+        if event["type"] not in MEASUREMENT_TYPES)

@@ -15,6 +15,10 @@ FLOOD_SINK_COUNT = 32
 # Both tenants deny frames from a VM with the first tag to a VM with the second.
 DENIED_SOURCE_TAG, DENIED_DESTINATION_TAG = 7001, 7002
 
+# A CPU ran nothing of this machine's; a forwarding thread waited for a CPU; a datagram between two
+# namespaces without the product was late.
+ENVIRONMENT_CAUSES = ("cpu-stop", "cpu-wait", "underlay")
+
 BROADCAST = -1
 # A row of `sent` is (time_ns, source, number, destination, flow, ip_size, checksum).
 SENT_ROW_LENGTH = 7

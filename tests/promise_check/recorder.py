@@ -120,6 +120,7 @@ class Recorder:
     def __init__(self, plan, hosts, clock_offset_ns, connection):
         self._clock_offset_ns = clock_offset_ns
         self._connection = connection
+        self._machine_index = plan.get_machine_index(hosts[0])
         self._reply_lock = threading.Lock()
         self._guests = {vm.index: Guest(plan, vm) for vm in plan.vms if vm.host in hosts}
         self._flooders = {vm.index: Flooder(vm) for vm in plan.flooders if vm.host in hosts}
@@ -172,7 +173,8 @@ class Recorder:
                 self._handle_request(key, request, *arguments)
             time_ns = self._get_time_ns()
             if time_ns - previous_ns > MIN_STALL_NS:
-                self._stalls.append({"type": "stall", "start_ns": previous_ns, "end_ns": time_ns})
+                self._stalls.append({"type": "stall", "start_ns": previous_ns, "end_ns": time_ns,
+                                     "machines": [self._machine_index]})
             self._poll_guests(time_ns - previous_ns)
             previous_ns = time_ns
             time.sleep(POLL_INTERVAL_S)

@@ -48,6 +48,8 @@ def signal(mtu, time_s=10.001):
 
 
 SWITCHED = make_event("stage", 1, 2, stage="switched")
+UNDERLAY_DELAY = make_event("environment", 9.99, 10.19, cause="underlay", machines=[0, 0],
+                            delay_ns=convert_to_ns(0.2))
 BROADCAST_COPIES = [receive(receiver=peer) for peer in PLAN.list_peers(SOURCE)]
 LOST, DELAYED = "P1/P6 lost", "P7 delayed"
 # name: (expected violation, sent rows, received rows, events)
@@ -63,6 +65,10 @@ CASES = {
     "lost beside another host's crash": (LOST, [send()], [],
                                          [make_event("kill", 9, 11, host=BYSTANDER)]),
     "lost in a short pause": (LOST, [send()], [], [make_event("pause", 9, 11, host=SOURCE.host)]),
+    "lost to its receiver's full queue": (None, [send()], [], [
+        make_event("pause", 9, 11, host=DESTINATION.host, has_overflowed=True)]),
+    "lost beside its sender's full queue": (LOST, [send()], [], [
+        make_event("pause", 9, 11, host=SOURCE.host, has_overflowed=True)]),
     "lost in a handover": (LOST, [send()], [], [make_event("handover", 9, 11, host=SOURCE.host)]),
     "lost in a flood": (LOST, [send()], [], [make_event("flood", 9, 11, host=SOURCE.host)]),
     "lost without controllers": (LOST, [send()], [], [make_event("control", 9, 11)]),
@@ -108,6 +114,7 @@ CASES = {
         make_move(9.9, 10.1), make_event("pause", 9, 11, host=BYSTANDER)]),
     "delayed past the recovery": (DELAYED, [send()], [receive(time_s=12.2)],
                                   [make_event("pause", 9, 11, host=SOURCE.host)]),
+    "delayed by the underlay": (DELAYED, [send()], [receive(time_s=10.2)], [UNDERLAY_DELAY]),
     "process exit": ("operation failed", [], [], [make_event("failure", 1, 1, message="exit")]),
 }
 
@@ -121,6 +128,15 @@ def test_judge_finds_only_the_planted_violation(name, tmp_path):
     verdict = Judge(record).judge_record()
     assert verdict.count_violations() == ({expected_violation: 1} if expected_violation else {})
     assert ("PASSED" in format_verdict(record, verdict)) == (expected_violation is None)
+
+
+@pytest.mark.parametrize("machines, expected_ms", [([0, 0], 190), ([0, 1], 0)])
+def test_late_frame_names_only_the_environment_of_its_own_machines(machines, expected_ms):
+    record = Record(PLAN, [UNDERLAY_DELAY | {"machines": machines}], array.array("q", send()),
+                    array.array("q", receive(time_s=10.2)))
+    verdict = Judge(record).judge_record()
+    assert f"underlay {expected_ms} ms" in format_verdict(record, verdict).splitlines()[-2]
+    assert bool(verdict.unexplained_delays) == (expected_ms == 0)
 
 
 def test_record_without_a_delivery_fails():

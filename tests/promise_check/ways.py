@@ -93,7 +93,7 @@ class Way:
                 if is_forward and event["type"] in PATH_FAULT_TYPES:
                     path_faults.append((*interval, event["type"]))
                 if is_forward and (event["type"] in (*CRASH_TYPES, "partition")
-                                   or event.get("has_overflowed")):
+                                   or self._may_lose_to_overflow(event)):
                     self._losses.append((*interval, event["type"]))
         downtimes = [(move["stop_ns"], move["end_ns"]) for move in select_events(events, "move")
                      if move["vm"] in (source.index, destination.index)]
@@ -120,6 +120,11 @@ class Way:
             start_ns = max(event["start_ns"], *(stay[0] for stay in stays))
             if start_ns <= min(event["end_ns"], *(stay[1] for stay in stays)):
                 yield start_ns, is_forward
+
+    def _may_lose_to_overflow(self, event):
+        """A frame passes no uplink queue of its source's host, unless that VM moves."""
+        sources, destinations = self.list_hosts(event["start_ns"], event["end_ns"])
+        return event.get("has_overflowed") and (event["host"] in destinations or len(sources) > 1)
 
     def _add_path_losses(self, path_faults, interruptions):
         """Detection starts again after an outage or a move."""
