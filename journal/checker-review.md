@@ -122,3 +122,19 @@ assertion, and passed 112 of 112.
 
 A rollback below `switched` still does not check that VXLAN passes. The contract gate's markers test only
 the new format, and a full probe waits up to 20 s for a hung host and repeats every silent pair.
+
+## Third review, from fd047c4
+
+Each change was read before or soon after it was merged, by a reviewer who did not write it.
+
+| Change | Judgment |
+|---|---|
+| A suspicion of a frame that the rules deny is judged by the loss rule | Agreed. Such a frame has no copy, so every suspicion of it failed, also after a real loss |
+| A broadcast's signal may wait for a stalled sender if no packet went to that copy's host | Agreed. It was "to any host", and unicast is unchanged |
+| A packet older than `max_packet_lifetime` may be in a socket that a handover closes | Agreed. Leases may assume that lifetime, and the same packet was excused a millisecond later |
+| The fabric reads a host's whole ring in each iteration | Agreed. It removes a queue of the environment that no record showed |
+| The dashboard's unconfirmed host withholds its confirmation, and both ends of a doubtful pair are retested | As strict. They follow the check before a rollback |
+| `transfer_test` follows the new transfer | As strict. A rebooted reader now gets more |
+| `move-dead-path.toml` and `random-builds.toml` tested nothing with seed 4 | Each keeps its steps and gains one that every seed exercises. The first dead path may now match no packet |
+| `mixed-releases.toml` had lost its TAP broadcasts | Restored in both directions, from the handover of that host on. 0.2.0's leak cannot be fixed |
+| The stock host's TCP test had one segment out of order in 1 of 12 runs | Same assertion. Its guest's veth pair is now FIFO and its kernel keeps the source port. The cause is inferred: captures show no change of port by `overlayd`, and 1 M segments on another machine had none either way |

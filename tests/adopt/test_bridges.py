@@ -1,7 +1,6 @@
 """What an adopted host keeps doing, with Linux guests on its bridges."""
 
 import json
-import os
 import subprocess
 
 import pytest
@@ -80,15 +79,6 @@ def measure_tcp(lab, client, server, *options):
                              *options)
     process.communicate()
     return json.loads(result.stdout)["end"]
-
-
-def pin_receive_queues(lab, namespace, device):
-    """veth queues a packet on the sending CPU, so only RPS to one CPU makes it a FIFO link."""
-    cpu = min(os.sched_getaffinity(0))
-    mask = f"{1 << cpu % 32:x}" + ",00000000" * (cpu // 32)
-    # Unlike `overlay-lab exec`, `ip netns exec` mounts the sysfs of the namespace.
-    lab.run_command("h0", "ip", "netns", "exec", namespace, "sh", "-ec",
-                    f"echo {mask} | tee /sys/class/net/{device}/queues/rx-*/rps_cpus")
 
 
 def start_guest(lab, name, interface, has_port_address=True):
@@ -232,7 +222,7 @@ def test_tcp_is_intact_with_default_offloads_and_gro_below_a_bridge(lab, is_peer
         take_over(lab, host, "--uplink=external")
     for namespace, device in (("h1", get_port(lab, "remote")), ("h0", "wire"),
                               ("guest-web", "eth0")):
-        pin_receive_queues(lab, namespace, device)
+        lab.pin_receive_queues(namespace, device)
     for offloads in ("gro off", "gro on tso off tx-udp-segmentation off"):
         for host in addresses:
             lab.run_shell(host, f"ethtool -K wire {offloads}")

@@ -72,6 +72,14 @@ class RunningLab:
         output = self.run_command(target, "nstat", "--ignore", "--noupdate", "--zeros", name).stdout
         return int(output.split()[2])
 
+    def pin_receive_queues(self, namespace, device):
+        """veth queues a packet on the sending CPU, so only RPS to one CPU makes it a FIFO link."""
+        cpu = min(os.sched_getaffinity(0))
+        mask = f"{1 << cpu % 32:x}" + ",00000000" * (cpu // 32)
+        # Unlike `overlay-lab exec`, `ip netns exec` mounts the sysfs of the namespace.
+        self.run_command("h0", "ip", "netns", "exec", namespace, "sh", "-ec",
+                         f"echo {mask} | tee /sys/class/net/{device}/queues/rx-*/rps_cpus")
+
     def stop(self):
         """Requires that every promise held, and returns the report."""
         self._run_lab("down")

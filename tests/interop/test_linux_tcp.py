@@ -37,6 +37,12 @@ class IperfTransfer:
     def sum_counter(self, name):
         return sum(self._lab.read_kernel_counter(vm, name) for vm in self._vms)
 
+    def check_order(self):
+        for vm in self._vms:
+            assert self._lab.read_kernel_counter(vm, "TcpExtTCPOFOQueue") == 0, (
+                f"{vm} received segments out of order; "
+                f"{self.sum_counter('TcpRetransSegs')} were retransmitted")
+
     def count_resets(self):
         return self.sum_counter("TcpOutRsts") + self.sum_counter("TcpEstabResets")
 
@@ -60,7 +66,7 @@ def test_tcp_has_no_reset_and_no_out_of_order_segment_through_the_cutover(tmp_pa
                 transfer.wait_for_progress()
         for transfer in transfers:
             assert transfer.count_resets() == 0
-            assert transfer.sum_counter("TcpExtTCPOFOQueue") == 0
+            transfer.check_order()
             assert transfer.sum_counter("TcpInCsumErrors") == 0
         report = lab.stop()
     assert report["final_stage"] == "contracted"
@@ -89,6 +95,11 @@ def test_stock_host_exchanges_tcp_with_a_switched_host_and_blocks_committed(tmp_
                 + UNEQUAL_PATHS + format_vm("a", "h0", "192.168.7.1", tags=range(15))
                 + format_vm("b", "h1", "192.168.7.2") + format_vm("stock", "h2", "192.168.7.3"))
     with start_lab(tmp_path, scenario) as lab:
+        # The stock host must keep order itself: its guest's link is FIFO, and its kernel does not
+        # move a connection to another outer source port after a retransmission.
+        lab.pin_receive_queues("h2", lab.info["vms"]["stock"]["interface"])
+        lab.pin_receive_queues("guest-stock", "eth0")
+        lab.run_shell("stock", "sysctl -w net.core.txrehash=0")
         transfer = IperfTransfer(lab, "a", "stock")
         transfer.wait_for_progress()
         lab.run_step(action="stage", stage="switched", hosts="h0-h1")
@@ -97,7 +108,7 @@ def test_stock_host_exchanges_tcp_with_a_switched_host_and_blocks_committed(tmp_
                    "h0 sends Geneve to h1")
         assert send_ping(lab, "a", "stock", 1500).returncode == 0
         assert transfer.count_resets() == 0
-        assert transfer.sum_counter("TcpExtTCPOFOQueue") == 0
+        transfer.check_order()
         assert lab.read_kernel_counter("h2", "UdpInCsumErrors") == 0
 
         lab.run_step(action="stage", stage="committed", wait=False)
