@@ -16,4 +16,4 @@ add_library(overlay_bridge STATIC
   adoption_record.cc bpf_map.cc device_identity.cc netlink.cc port_binder.cc port_identity.cc steering.cc
   stock_host.cc tc_hook.cc)
 target_link_libraries(overlay_bridge PUBLIC
-  overlay_common overlay_schema absl::strings nlohmann_json::nlohmann_json PkgConfig::bpf PkgConfig::netlink)
+  overlay_io overlay_schema absl::strings nlohmann_json::nlohmann_json)

@@ -20,19 +20,13 @@
 #include <stdexcept>
 
 #include "common/address.h"
-#include "common/system_error.h"
 
 namespace overlay::bridge {
 namespace {
 
 using Cache = std::unique_ptr<nl_cache, decltype(&nl_cache_free)>;
-using LinkObject = std::unique_ptr<rtnl_link, decltype(&rtnl_link_put)>;
-
-void check_result(int result, std::string_view operation) {
-  if (result < 0) {
-    throw std::runtime_error(fmt::format("{}: {}", operation, nl_geterror(result)));
-  }
-}
+using io::check_netlink_result;
+using io::NetlinkLink;
 
 uint64_t load_big_endian(const void* data, size_t size) {
   uint64_t value = 0;
@@ -46,7 +40,7 @@ template <typename Object, typename Load>
 void visit_objects(Load load, std::string_view operation,
                    const std::function<void(Object*)>& visit) {
   nl_cache* cache = nullptr;
-  check_result(load(&cache), operation);
+  check_netlink_result(load(&cache), operation);
   const Cache owner(cache, nl_cache_free);
   for (nl_object* object = nl_cache_get_first(cache); object != nullptr;
        object = nl_cache_get_next(object)) {
@@ -67,11 +61,12 @@ std::vector<Entry> dump_entries(nl_sock* socket, int type, Request request,
                                 nl_recvmsg_msg_cb_t append_entry, std::string_view operation) {
   constexpr int kMaxAttemptCount = 20;
   for (int attempt = 1;; ++attempt) {
-    check_result(nl_send_simple(socket, type, NLM_F_DUMP, &request, sizeof request), operation);
+    check_netlink_result(nl_send_simple(socket, type, NLM_F_DUMP, &request, sizeof request),
+                         operation);
     std::vector<Entry> entries;
     const int result = receive_entries(socket, append_entry, &entries);
     if (result != -NLE_DUMP_INTR || attempt == kMaxAttemptCount) {
-      check_result(result, operation);
+      check_netlink_result(result, operation);
       return entries;
     }
   }
@@ -133,12 +128,12 @@ int append_link(nl_msg* message, void* links) {
 
 template <typename Modify>
 void change_link(nl_sock* socket, int ifindex, Modify modify) {
-  const LinkObject link(rtnl_link_alloc(), rtnl_link_put);
-  const LinkObject changes(rtnl_link_alloc(), rtnl_link_put);
+  const NetlinkLink link(rtnl_link_alloc(), rtnl_link_put);
+  const NetlinkLink changes(rtnl_link_alloc(), rtnl_link_put);
   rtnl_link_set_ifindex(link.get(), ifindex);
   modify(changes.get());
-  check_result(rtnl_link_change(socket, link.get(), changes.get(), 0),
-               fmt::format("change network device {}", ifindex));
+  check_netlink_result(rtnl_link_change(socket, link.get(), changes.get(), 0),
+                       fmt::format("change network device {}", ifindex));
 }
 
 // libnl's neighbor objects omit the destination of an AF_BRIDGE entry and merge the entries of one
@@ -212,26 +207,18 @@ uint64_t Attributes::get_integer(uint16_t type) const {
   }
 }
 
-LinkMonitor::LinkMonitor()
-    : socket_(common::check_descriptor(
-          socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE),
-          "open a netlink socket")) {
-  const sockaddr_nl address{.nl_family = AF_NETLINK, .nl_groups = RTMGRP_LINK};
-  common::check_system_call(
-      bind(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
-      "subscribe to changes of network devices");
+LinkMonitor::LinkMonitor() {
+  constexpr std::string_view kOperation = "subscribe to changes of network devices";
+  check_netlink_result(nl_socket_add_membership(socket_.get(), RTNLGRP_LINK), kOperation);
+  check_netlink_result(nl_socket_set_nonblocking(socket_.get()), kOperation);
 }
 
 bool LinkMonitor::consume_changes() {
   bool has_changed = false;
-  while (recv(socket_.get(), nullptr, 0, MSG_TRUNC) >= 0 || errno == ENOBUFS) {
+  while (recv(get_descriptor(), nullptr, 0, MSG_TRUNC) >= 0 || errno == ENOBUFS) {
     has_changed = true;
   }
   return has_changed;
-}
-
-Netlink::Netlink() : socket_(nl_socket_alloc(), nl_socket_free) {
-  check_result(nl_connect(socket_.get(), NETLINK_ROUTE), "open a netlink socket");
 }
 
 std::vector<Link> Netlink::list_links() {
@@ -258,13 +245,13 @@ std::vector<Link> Netlink::list_links() {
 Link Netlink::get_link(const std::string& name) {
   const std::string operation = "query network device " + name;
   nl_msg* request = nullptr;
-  check_result(rtnl_link_build_get_request(0, name.c_str(), &request), operation);
+  check_netlink_result(rtnl_link_build_get_request(0, name.c_str(), &request), operation);
   const int result = nl_send_auto(socket_.get(), request);
   nlmsg_free(request);
-  check_result(result, operation);
+  check_netlink_result(result, operation);
   std::vector<Link> links;
-  check_result(receive_entries(socket_.get(), append_link, &links), operation);
-  check_result(nl_wait_for_ack(socket_.get()), operation);
+  check_netlink_result(receive_entries(socket_.get(), append_link, &links), operation);
+  check_netlink_result(nl_wait_for_ack(socket_.get()), operation);
   return links.at(0);
 }
 
@@ -298,23 +285,23 @@ void Netlink::add_alternative_name(int ifindex, const std::string& name) {
   nlattr* properties = nla_nest_start(message, IFLA_PROP_LIST | NLA_F_NESTED);
   nla_put_string(message, IFLA_ALT_IFNAME, name.c_str());
   nla_nest_end(message, properties);
-  check_result(nl_send_sync(socket_.get(), message), "add the alternative name " + name);
+  check_netlink_result(nl_send_sync(socket_.get(), message), "add the alternative name " + name);
 }
 
 void Netlink::add_veth_pair(const std::string& name, const std::string& peer_name) {
-  const LinkObject link(rtnl_link_veth_alloc(), rtnl_link_put);
-  const LinkObject peer(rtnl_link_veth_get_peer(link.get()), rtnl_link_put);
+  const NetlinkLink link(rtnl_link_veth_alloc(), rtnl_link_put);
+  const NetlinkLink peer(rtnl_link_veth_get_peer(link.get()), rtnl_link_put);
   rtnl_link_set_name(link.get(), name.c_str());
   rtnl_link_set_name(peer.get(), peer_name.c_str());
-  check_result(rtnl_link_add(socket_.get(), link.get(), NLM_F_CREATE | NLM_F_EXCL),
-               "create the veth pair " + name);
+  check_netlink_result(rtnl_link_add(socket_.get(), link.get(), NLM_F_CREATE | NLM_F_EXCL),
+                       "create the veth pair " + name);
 }
 
 void Netlink::delete_link(int ifindex) {
-  const LinkObject link(rtnl_link_alloc(), rtnl_link_put);
+  const NetlinkLink link(rtnl_link_alloc(), rtnl_link_put);
   rtnl_link_set_ifindex(link.get(), ifindex);
-  check_result(rtnl_link_delete(socket_.get(), link.get()),
-               fmt::format("delete network device {}", ifindex));
+  check_netlink_result(rtnl_link_delete(socket_.get(), link.get()),
+                       fmt::format("delete network device {}", ifindex));
 }
 
 std::vector<std::string> Netlink::list_qdiscs(int ifindex) {
@@ -355,14 +342,15 @@ std::vector<FdbEntry> Netlink::list_fdb_entries() {
 
 void Netlink::add_fdb_entry(const FdbEntry& entry) {
   const int flags = NLM_F_CREATE | (entry.mac == 0 ? NLM_F_APPEND : NLM_F_REPLACE);
-  check_result(send_fdb_request(socket_.get(), RTM_NEWNEIGH, flags, entry),
-               "add the forwarding entry for " + common::format_mac(entry.mac));
+  check_netlink_result(send_fdb_request(socket_.get(), RTM_NEWNEIGH, flags, entry),
+                       "add the forwarding entry for " + common::format_mac(entry.mac));
 }
 
 void Netlink::remove_fdb_entry(const FdbEntry& entry) {
   if (const int result = send_fdb_request(socket_.get(), RTM_DELNEIGH, 0, entry);
       result != -NLE_OBJ_NOTFOUND) {
-    check_result(result, "remove the forwarding entry for " + common::format_mac(entry.mac));
+    check_netlink_result(result,
+                         "remove the forwarding entry for " + common::format_mac(entry.mac));
   }
 }
 

@@ -9,9 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "common/file_descriptor.h"
-
-struct nl_sock;
+#include "io/netlink.h"
 
 namespace overlay::bridge {
 
@@ -76,18 +74,16 @@ class LinkMonitor {
  public:
   LinkMonitor();
   /// Readable after a change.
-  int get_descriptor() const { return socket_.get(); }
+  int get_descriptor() const { return nl_socket_get_fd(socket_.get()); }
   /// True if there was a change since the last call.
   bool consume_changes();
 
  private:
-  common::FileDescriptor socket_;
+  io::NetlinkSocket socket_ = io::open_netlink_socket(NETLINK_ROUTE);
 };
 
 class Netlink {
  public:
-  Netlink();
-
   std::vector<Link> list_links();
   /// Leaves the addresses empty.
   Link get_link(const std::string& name);
@@ -109,7 +105,7 @@ class Netlink {
   void remove_fdb_entry(const FdbEntry& entry);
 
  private:
-  std::unique_ptr<nl_sock, void (*)(nl_sock*)> socket_;
+  io::NetlinkSocket socket_ = io::open_netlink_socket(NETLINK_ROUTE);
 };
 
 }  // namespace overlay::bridge
