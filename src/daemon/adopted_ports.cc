@@ -34,6 +34,7 @@ std::vector<uint64_t> list_macs(const TableSet& tables, uint32_t vni) {
 
 AdoptedPorts::Classifier::Classifier(bridge::Steering steering, AdoptedPorts& owner)
     : steering(std::move(steering)),
+      leaving_guests(owner.loop_, owner.host_, netlink),
       watch(owner.loop_.watch_descriptor(monitor.get_descriptor(), [this, &owner] {
         owner.needs_links_ |= monitor.consume_changes();
         owner.needs_update_ = true;
@@ -126,6 +127,9 @@ void AdoptedPorts::bind_ports(Classifier& classifier,
   if (host_.data_plane) {
     std::ranges::move(
         classifier.binder.bind_ports(classifier.links, collect_networks(), fdb_entries),
+        std::back_inserter(problems));
+    std::ranges::move(
+        classifier.leaving_guests.follow_tables(classifier.steering, classifier.links),
         std::back_inserter(problems));
   }
   set_problems(std::move(problems));

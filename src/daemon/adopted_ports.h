@@ -9,6 +9,7 @@
 #include "daemon/config.h"
 #include "daemon/event_loop.h"
 #include "daemon/host_resources.h"
+#include "daemon/leaving_guests.h"
 
 namespace overlay::daemon {
 
@@ -36,6 +37,7 @@ class AdoptedPorts {
     bridge::Steering steering;
     bridge::Netlink netlink;
     bridge::PortBinder binder{netlink, steering};
+    LeavingGuests leaving_guests;
     bridge::LinkMonitor monitor;
     io::Poller::Watch watch;
     std::vector<bridge::Link> links;

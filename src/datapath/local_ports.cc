@@ -225,7 +225,20 @@ ReceiveQueue::Frames LocalPorts::take_frames(
 }
 
 ReceiveQueue::Frames LocalPorts::take_queued_frames(LocalPort& port) {
-  return take_frames(port, [](const ReceiveQueue::Frame&) { return true; });
+  ReceiveQueue::Frames frames;
+  if (port.is_departed && port.device != nullptr) {
+    for (OwnedFrame& frame : port.device->take_unread_frames()) {
+      // A local VM's broadcast comes through the bridge, and the engine has made its own copy.
+      const ValidatedFrame addresses = ValidatedFrame::from_bytes(frame);
+      if (!wire::is_multicast(addresses.destination) ||
+          find({port.key.vni, addresses.source}) == nullptr) {
+        frames.push_back({context_.now, std::move(frame)});
+      }
+    }
+  }
+  std::ranges::move(take_frames(port, [](const ReceiveQueue::Frame&) { return true; }),
+                    std::back_inserter(frames));
+  return frames;
 }
 
 void LocalPorts::clear_queue(LocalPort& port, Counter reason) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
 #include "wire/bytes.h"
 
@@ -10,6 +11,8 @@ inline constexpr size_t kBatchSize = 64;
 /// The largest IPv6 packet, with its link header. A port passes on frames that no path carries, so
 /// that they get their too-big signal.
 inline constexpr size_t kMaxGuestFrameSize = (size_t{64} << 10) + 64;
+
+using OwnedFrame = std::vector<uint8_t>;
 
 enum class GuestState : uint8_t { kUnknown, kAttached, kDetached };
 
@@ -32,6 +35,9 @@ class Port {
 
   /// Tells a VM move whether the guest runs here. kUnknown if the port type cannot tell.
   virtual GuestState get_guest_state() const = 0;
+  /// For a guest that has moved to another host: the frames that it has left unread on this one,
+  /// oldest first, unless they have moved with its memory.
+  virtual std::vector<OwnedFrame> take_unread_frames() { return {}; }
 };
 
 }  // namespace overlay::datapath

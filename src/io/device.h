@@ -28,6 +28,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -38,6 +39,10 @@
 #include "io/poller.h"
 
 namespace overlay::io {
+
+namespace tap {
+class GuestQueues;
+}
 
 /// Called on the owning worker. They may run within any call on the device except send(), and may
 /// call only disable_notifications() on it, so they should just record the event.
@@ -103,6 +108,8 @@ class Port : public Device, public datapath::Port {
   /// Removes what outlives the process, such as the socket file. Call on a stopped port whose VM
   /// has left this host, and not at exit or after a handover.
   virtual void remove_endpoint() {}
+  /// For a relay: where take_unread_frames() reads. Any thread may call it.
+  virtual void set_guest_queues(const std::weak_ptr<const tap::GuestQueues>& /*queues*/) {}
 };
 
 class Uplink : public Device, public datapath::Uplink {

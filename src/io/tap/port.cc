@@ -4,6 +4,7 @@
 #include <sys/uio.h>
 
 #include <atomic>
+#include <mutex>
 
 #include "common/system_error.h"
 #include "io/export.h"
@@ -11,6 +12,7 @@
 #include "io/interface_request.h"
 #include "io/mapping.h"
 #include "io/tap/coalescer.h"
+#include "io/tap/guest_queues.h"
 #include "io/tap/interface.h"
 #include "io/tap/segmenter.h"
 #include "io/tap/stack_isolation.h"
@@ -68,6 +70,15 @@ class TapPort final : public Port {
   void release() override {}
   size_t send(std::span<const wire::Bytes> frames) override;
   datapath::GuestState get_guest_state() const override { return datapath::GuestState::kUnknown; }
+  void set_guest_queues(const std::weak_ptr<const tap::GuestQueues>& queues) override {
+    const std::scoped_lock lock(guest_queues_mutex_);
+    guest_queues_ = queues;
+  }
+  std::vector<datapath::OwnedFrame> take_unread_frames() override {
+    const std::scoped_lock lock(guest_queues_mutex_);
+    const auto queues = guest_queues_.lock();
+    return queues ? queues->read_frames() : std::vector<datapath::OwnedFrame>();
+  }
 
  private:
   bool is_deleted() const {
@@ -89,6 +100,9 @@ class TapPort final : public Port {
   std::optional<tap::Segmenter> segmenter_;
   wire::Bytes segmented_packet_;
   size_t segment_index_ = 0;
+
+  std::mutex guest_queues_mutex_;
+  std::weak_ptr<const tap::GuestQueues> guest_queues_;
 
   uint64_t invalid_count_ = 0;
   std::atomic<uint64_t> write_failure_count_ = 0;

@@ -1,0 +1,144 @@
+#include "io/tap/guest_queues.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+#include <linux/if_tun.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <cstring>
+#include <filesystem>
+#include <fstream>
+
+#include "io/interface_request.h"
+#include "io/tap/segmenter.h"
+#include "wire/headers.h"
+
+namespace overlay::io::tap {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Ends a read that a local sender keeps up with.
+constexpr size_t kMaxPacketCount = 32768;
+
+/// Processes come and go, so an unreadable directory is empty.
+std::vector<int> list_numbered_entries(const fs::path& directory) {
+  std::vector<int> numbers;
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error); entry != fs::directory_iterator();
+       entry.increment(error)) {
+    if (int number = 0; absl::SimpleAtoi(entry->path().filename().string(), &number)) {
+      numbers.push_back(number);
+    }
+  }
+  return numbers;
+}
+
+bool is_own_namespace(const fs::path& path) {
+  struct stat other = {};
+  struct stat own = {};
+  return ::stat(path.c_str(), &other) == 0 && ::stat("/proc/thread-self/ns/net", &own) == 0 &&
+         other.st_dev == own.st_dev && other.st_ino == own.st_ino;
+}
+
+/// Only the fdinfo of a TAP queue has this line.
+bool names_interface(const fs::path& fdinfo_path, const std::string& interface) {
+  std::ifstream file(fdinfo_path);
+  for (std::string line; std::getline(file, line);) {
+    if (line == "iff:\t" + interface) {
+      return true;
+    }
+  }
+  return false;
+}
+
+/// The descriptor's number may have been reused, and another namespace may have the same name.
+bool is_queue_of(const common::FileDescriptor& queue, const std::string& interface) {
+  ifreq request = {};
+  if (::ioctl(queue.get(), TUNGETIFF, &request) < 0 || request.ifr_name != interface) {
+    return false;
+  }
+  const common::FileDescriptor space(::ioctl(queue.get(), TUNGETDEVNETNS));
+  return is_own_namespace(fmt::format("/proc/self/fd/{}", space.get()));
+}
+
+int get_header_size(const common::FileDescriptor& queue) {
+  ifreq request = {};
+  int size = 0;
+  if (::ioctl(queue.get(), TUNGETIFF, &request) == 0 && (request.ifr_flags & IFF_VNET_HDR) != 0) {
+    ::ioctl(queue.get(), TUNGETVNETHDRSZ, &size);
+  }
+  return size;
+}
+
+void append_frames(const OffloadHeader& header, wire::MutableBytes packet,
+                   std::vector<datapath::OwnedFrame>& frames) {
+  if (header.segmentation_type == kSegmentationNone) {
+    if (complete_checksum(header, packet)) {
+      frames.emplace_back(packet.begin(), packet.end());
+    }
+  } else if (const std::optional<Segmenter> segmenter = Segmenter::parse_packet(header, packet)) {
+    datapath::OwnedFrame segment(packet.size());
+    for (size_t index = 0; index < segmenter->get_segment_count(); ++index) {
+      const wire::Bytes frame(segment.data(), segmenter->write_segment(index, segment.data()));
+      frames.emplace_back(frame.begin(), frame.end());
+    }
+  }
+}
+
+}  // namespace
+
+GuestQueues::GuestQueues(const std::string& interface) {
+  for (const int pid : list_numbered_entries("/proc")) {
+    const fs::path directory = fmt::format("/proc/{}", pid);
+    if (pid == ::getpid() || !is_own_namespace(directory / "ns/net")) {
+      continue;
+    }
+    process_ = common::FileDescriptor(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)));
+    for (const int number : list_numbered_entries(directory / "fdinfo")) {
+      if (names_interface(directory / "fdinfo" / std::to_string(number), interface)) {
+        common::FileDescriptor queue(
+            static_cast<int>(::syscall(SYS_pidfd_getfd, process_.get(), number, 0)));
+        if (is_queue_of(queue, interface)) {
+          queues_.push_back(std::move(queue));
+        }
+      }
+    }
+    if (!queues_.empty()) {
+      return;
+    }
+  }
+  throw std::runtime_error(fmt::format(
+      "found no process with TAP device {} open; overlayd needs CAP_SYS_PTRACE", interface));
+}
+
+bool GuestQueues::has_process_exited() const {
+  pollfd entry = {.fd = process_.get(), .events = POLLIN};
+  return ::poll(&entry, 1, 0) > 0;
+}
+
+std::vector<datapath::OwnedFrame> GuestQueues::read_frames() const {
+  std::vector<datapath::OwnedFrame> frames;
+  for (const common::FileDescriptor& queue : queues_) {
+    const size_t header_size = get_header_size(queue);
+    std::vector<uint8_t> buffer(header_size + datapath::kMaxGuestFrameSize);
+    const iovec vector = {buffer.data(), buffer.size()};
+    for (size_t count = 0; count < kMaxPacketCount; ++count) {
+      const ssize_t size = ::preadv2(queue.get(), &vector, 1, -1, RWF_NOWAIT);
+      if (size < static_cast<ssize_t>(header_size + wire::kEthernetHeaderSize)) {
+        break;
+      }
+      OffloadHeader header;
+      std::memcpy(&header, buffer.data(), std::min(header_size, sizeof header));
+      append_frames(header, std::span(buffer).subspan(header_size, size - header_size), frames);
+    }
+  }
+  return frames;
+}
+
+}  // namespace overlay::io::tap

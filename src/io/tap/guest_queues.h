@@ -1,0 +1,29 @@
+// A guest that stops for a live migration leaves its last frames in the queues of its TAP device.
+// Nothing announces that stop, so they are read back through the hypervisor's own descriptors.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/file_descriptor.h"
+#include "datapath/port.h"
+
+namespace overlay::io::tap {
+
+/// The device exists for as long as this object does. The const methods are thread-safe.
+class GuestQueues {
+ public:
+  /// Duplicates the descriptors that a process of this network namespace has for `interface`.
+  /// Throws std::runtime_error if there is none, as without CAP_SYS_PTRACE.
+  explicit GuestQueues(const std::string& interface);
+
+  bool has_process_exited() const;
+  /// Call only once the guest has stopped for good.
+  std::vector<datapath::OwnedFrame> read_frames() const;
+
+ private:
+  common::FileDescriptor process_;
+  std::vector<common::FileDescriptor> queues_;
+};
+
+}  // namespace overlay::io::tap
