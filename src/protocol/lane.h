@@ -52,6 +52,8 @@ class Lane {
 
   /// The lane stays on paths that have carried `size` since `time`.
   void require_size(uint16_t size, Time time);
+  /// What lowered the MTU of the lane's path at `time` may have lowered the others' too.
+  void on_mtu_lowered(Time time) { advance_time(required_since_, time); }
   bool is_wide_enough(const PathMtu& mtu) const {
     return required_size_ == 0 ||
            (mtu.get_limit() >= required_size_ && mtu.get_passed_at() >= required_since_);

@@ -205,6 +205,7 @@ void LaneTable::advance_lane(size_t index, const PeerSession& session, const Lan
     lane.set_awaited_size(0);
   }
   const PathId current = lane.get_path();
+  lane.on_mtu_lowered(paths_[current].get_mtu().get_lowered_at());
   const PathId next = next_paths_[index] = select_path(index, session);
   if (next == current) {
     lane.cancel_switch();

@@ -189,6 +189,28 @@ TEST_F(Size, FramesOfManySizesWaitForOneScanOfTheOtherPaths) {
   EXPECT_THAT(get_signals(), SizeIs(51));
 }
 
+TEST_F(Size, ALaneDoesNotTryOutdatedMeasurementsOneByOne) {
+  send_frame();
+  fleet.advance(10ms);
+  const uint16_t first_port = find_tenant_frames(kGeneve).at(0).source_port;
+  forward_link.filter = [&](const Datagram& datagram) {
+    return datagram.source_port != first_port || datagram.payload.size() < 1300;
+  };
+  send_frame(1450);
+  fleet.advance(100ms);
+  ASSERT_THAT(receiver.received_frames, SizeIs(2));
+  // The other 15 ports were measured at the full MTU.
+  forward_link.mtu = 1400;
+  send_frame(1450);
+  fleet.advance(2s);
+  ASSERT_THAT(get_signals(), SizeIs(1));
+  send_frame(1450);
+  fleet.advance(12 * (forward_link.delays[kGeneve] + return_link.delays[kGeneve]));
+  EXPECT_THAT(get_signals(), SizeIs(2));
+  EXPECT_THAT(find_tenant_frames(kGeneve), SizeIs(3));
+  EXPECT_EQ(fleet.get_counter(0, datapath::kLaneReroutes), 1);
+}
+
 TEST_F(Size, AWiderPathThatWasDeadIsUsedSoonAfterItsRecovery) {
   constexpr uint16_t kWidePort = wire::kFirstLanePort + 5;
   bool is_dead = true;
