@@ -172,7 +172,8 @@ class StageSampler:
     async def sample_status(self, timeout_s: float) -> JsonObject:
         status = self.status = await self._control_plane.get_status(timeout_s)
         time_ns = self._environment.get_time_ns()
-        managed_hosts = [host for host in status["hosts"] if host["is_managed"]]
+        managed_hosts = [host for host in status["hosts"]
+                         if host["is_managed"] and host["name"] in self._environment.fleet.hosts]
         for index, host in enumerate(managed_hosts):
             sample = {"host": host["name"], "assigned": host["assigned_stage"],
                       "epoch": host["epoch"], **self._get_confirmation(host)}

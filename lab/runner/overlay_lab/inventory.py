@@ -38,7 +38,17 @@ class Inventory:
                      "underlay_mtu": None if is_managed else self._underlay_mtu}, "[[host]]"))
         tables += [self._format_network(item) for item in self.networks.values() if item.present]
         tables += [self._format_vm(vm) for vm in self.vms.values() if vm.present]
+        tables += map(self._format_offline_host, range(self._fleet.table.offline_hosts))
         return "".join(tables)
+
+    def _format_offline_host(self, index: int) -> str:
+        """The host never runs, and only makes the others' tables as large as in a larger fleet."""
+        name, suffix = f"offline{index}", index.to_bytes(2, "big").hex(":")
+        address = f"10.200.{index // 250}.{index % 250 + 1}"
+        return format_table({"name": name, "address": address}, "[[host]]") + "".join(
+            format_table({"name": f"{name}-n{network}", "network": f"n{network}", "host": name,
+                          "mac": f"52:55:00:00:{suffix}"}, "[[vm]]")
+            for network in range(self._fleet.table.spanning_networks))
 
     @staticmethod
     def _format_network(network: Network) -> str:

@@ -51,6 +51,7 @@ def check_tags(tags: list[int]) -> None:
 @dataclass
 class FleetTable:
     hosts: Annotated[int, Range(1, 4000)]
+    offline_hosts: Annotated[int, Range(0, 4000)] = 0
     vms: Annotated[int, Range(0, 200_000)] = 0
     networks: Annotated[int, Range(0, 200_000)] = 0
     spanning_networks: Annotated[int, Range(0, 100)] = 1
