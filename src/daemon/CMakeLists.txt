@@ -22,9 +22,18 @@ target_link_libraries(overlay_daemon PUBLIC
 add_library(overlay_daemon_main OBJECT main.cc)
 target_link_libraries(overlay_daemon_main PUBLIC overlay_daemon absl::synchronization)
 
+# The dynamic loader needs as long for these 50 libraries as the rest of a start takes. The archives
+# precede the shared libraries, which --as-needed then drops. See journal/daemon-start.md.
+if(NOT OVERLAY_SANITIZE)
+  set(names ${grpc_LIBRARIES} protobuf)
+  list(FILTER names INCLUDE REGEX "^(grpc|gpr|address_sorting|re2|upb|protobuf|absl_)")
+  list(REMOVE_DUPLICATES names)
+  list(TRANSFORM names REPLACE "(.+)" "-l:lib\\1.a" OUTPUT_VARIABLE static_libraries)
+endif()
+
 function(overlay_add_daemon name codecs_file)
   add_executable(${name} ${codecs_file})
-  target_link_libraries(${name} PRIVATE overlay_daemon_main ${ARGN})
+  target_link_libraries(${name} PRIVATE ${static_libraries} overlay_daemon_main ${ARGN})
 endfunction()
 
 overlay_add_daemon(overlayd codecs_both.cc overlay_${OVERLAY_OLD_FORMAT} overlay_${OVERLAY_NEW_FORMAT})

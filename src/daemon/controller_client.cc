@@ -1,15 +1,8 @@
 #include "daemon/controller_client.h"
 
-#include <grpc/support/cpu.h>
 #include <grpcpp/create_channel.h>
 
 #include <random>
-
-// gRPC 1.51 sizes its thread pool and its per-CPU tables by this function, and has no setting for
-// them. On 32 cores that is 32 idle threads in a process with one stream, so the executable
-// interposes the symbol. See journal/daemon-footprint.md.
-extern "C" unsigned gpr_cpu_num_cores() { return 1; }
-extern "C" unsigned gpr_cpu_current_cpu() { return 0; }
 
 namespace overlay::daemon {
 namespace {

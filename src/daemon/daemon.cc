@@ -493,6 +493,8 @@ void Daemon::handle_admin_request(const admin::Request& request,
   switch (request.kind_case()) {
     case admin::Request::kPrepare:
       return handover_.handle_prepare(request.prepare(), connection);
+    case admin::Request::kCopyQueues:
+      return handover_.handle_copy_queues(connection);
     case admin::Request::kFreeze:
       return handover_.handle_freeze(request.freeze(), connection);
     case admin::Request::kFlush:

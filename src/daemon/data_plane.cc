@@ -59,6 +59,7 @@ DataPlane::DataPlane(const Dependencies& dependencies,
     : ports_(dependencies.config, *record) {
   const Config& config = dependencies.config;
   datapath::EngineConfig engine_config = make_engine_config(dependencies, record);
+  shared_state_ = engine_config.shared_state;
   for (uint32_t index = 0; index < uplinks.size(); ++index) {
     engine_config.incarnation = generate_incarnation();
     engine_config.worker_index = index;
@@ -166,15 +167,16 @@ void DataPlane::start_forwarding(const WorkerFunction& on_started) {
   });
 }
 
-void DataPlane::stop_forwarding(const WorkerFunction& on_stopped) {
+void DataPlane::stop_forwarding() { pause_forwarding(&Worker::stop_forwarding); }
+
+void DataPlane::pause_forwarding(const WorkerFunction& on_paused) {
   std::barrier barrier(static_cast<ptrdiff_t>(workers_.size()));
   run_on_workers([&](Worker& worker) {
     barrier.arrive_and_wait();
     worker.handle_redirected_packets();
+    worker.pause_forwarding();
     barrier.arrive_and_wait();
-    worker.stop_forwarding();
-    barrier.arrive_and_wait();
-    on_stopped(worker);
+    on_paused(worker);
   });
 }
 

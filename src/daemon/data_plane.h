@@ -49,6 +49,7 @@ class DataPlane {
   /// For use while the workers are stopped.
   const Worker::Group& get_workers() const { return workers_; }
   const PortTable& get_ports() const { return ports_; }
+  datapath::ReceiveQueues& get_receive_queues() const { return shared_state_->receive_queues; }
 
   /// Gives the engines `changes`, and makes the ports match `tables`, which includes the changes.
   /// Without changes, it retries ports that could not be created.
@@ -65,8 +66,10 @@ class DataPlane {
 
   /// `on_started` runs on each worker before its first poll.
   void start_forwarding(const WorkerFunction& on_started = [](Worker&) {});
-  /// `on_stopped` runs on each worker once all have stopped, with no packet between two of them.
-  void stop_forwarding(const WorkerFunction& on_stopped = [](Worker&) {});
+  void stop_forwarding();
+  /// `on_paused` runs on each worker once all have paused, with no packet between two of them.
+  void pause_forwarding(const WorkerFunction& on_paused);
+  void resume_forwarding() { run_on_workers(&Worker::resume_forwarding); }
 
   /// True if no worker has handled a packet or a timer for `duration`. It wakes none of them.
   bool is_idle_for(protocol::Duration duration) const;
@@ -79,6 +82,7 @@ class DataPlane {
   void attach_port(Worker& worker, datapath::VmKey vm) const;
 
   PortTable ports_;
+  std::shared_ptr<datapath::SharedState> shared_state_;
   Worker::Group workers_;
   std::string device_error_;
 };

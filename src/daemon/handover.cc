@@ -13,12 +13,13 @@ common::FileDescriptor HandoverMemory::create_file() {
   return memory;
 }
 
-HandoverMemory::HandoverMemory(int file)
-    : layout_(static_cast<Layout*>(::mmap(nullptr, sizeof(Layout), PROT_READ | PROT_WRITE,
-                                          MAP_SHARED | MAP_POPULATE, file, 0))) {
+HandoverMemory::HandoverMemory(int file, size_t state_size)
+    : layout_(static_cast<Layout*>(
+          ::mmap(nullptr, sizeof(Layout), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0))) {
   if (layout_ == MAP_FAILED) {
     common::throw_system_error("map handover memory");
   }
+  ::madvise(layout_, std::min(2 * state_size, sizeof(Layout)), MADV_POPULATE_WRITE);
 }
 
 HandoverMemory::~HandoverMemory() { ::munmap(layout_, sizeof(Layout)); }

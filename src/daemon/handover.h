@@ -2,6 +2,7 @@
 //
 //   new: prepare      old: checks the build; sends tables and descriptors; keeps forwarding
 //   new: loads them
+//   new: copy_queues  old: sends the frames that wait for guests, until few are left
 //   new: freeze       old: stops forwarding; sends engine state, ring positions and event queues
 //   new: loads them, claims the decision, reports ready, commits, starts forwarding
 //   new: complete     old: exits
@@ -28,7 +29,8 @@ class HandoverMemory {
  public:
   static common::FileDescriptor create_file();
 
-  explicit HandoverMemory(int file);
+  /// Prefaults the buffer for a state of `state_size` bytes.
+  explicit HandoverMemory(int file, size_t state_size = 0);
   HandoverMemory(const HandoverMemory&) = delete;
   HandoverMemory& operator=(const HandoverMemory&) = delete;
   ~HandoverMemory();

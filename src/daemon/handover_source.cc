@@ -6,6 +6,7 @@
 #include <systemd/sd-daemon.h>
 
 #include <csignal>
+#include <numeric>
 
 #include "common/program.h"
 #include "daemon/exit_status.h"
@@ -25,6 +26,9 @@ constexpr std::chrono::milliseconds kMaxFreezeTimeout = 1s;
 constexpr std::chrono::milliseconds kCommitTimeout = 500ms;
 /// A hung process would keep the lock and the tunnel ports from a restart after a crash.
 constexpr std::chrono::milliseconds kKillDelay = 5s;
+/// Queue memory that may be left for the pause, which it prolongs by up to 0.3 ms.
+constexpr size_t kMaxFrozenQueueSize = size_t{64} << 10;
+constexpr size_t kMaxQueueRoundSize = size_t{4} << 20;
 
 void kill_process(const common::FileDescriptor& pidfd) {
   ::syscall(SYS_pidfd_send_signal, pidfd.get(), SIGKILL, nullptr, 0);
@@ -110,18 +114,12 @@ std::optional<HandoverSource::Refusal> HandoverSource::find_refusal(
                  true};
 }
 
-bool HandoverSource::should_wait_for_burst() {
-  constexpr protocol::Duration kMaxBurstWait = std::chrono::seconds(4);
-  const std::vector<int> results = host_.data_plane->collect_from_workers(
-      [](Worker& worker) { return int{worker.get_engine().has_queued_burst()}; });
-  if (std::ranges::count(results, 1) == 0) {
-    return false;
+bool HandoverSource::has_long_queues() const {
+  size_t byte_count = 0;
+  for (const auto& [vm, queue] : host_.data_plane->get_receive_queues().list_queues()) {
+    byte_count += queue->get_memory_size();
   }
-  const protocol::Time now = get_monotonic_time();
-  if (now - burst_wait_start_time_ > 2 * kMaxBurstWait) {
-    burst_wait_start_time_ = now;
-  }
-  return now - burst_wait_start_time_ < kMaxBurstWait;
+  return byte_count > kMaxFrozenQueueSize;
 }
 
 void HandoverSource::handle_prepare(const admin::PrepareRequest& request,
@@ -130,16 +128,16 @@ void HandoverSource::handle_prepare(const admin::PrepareRequest& request,
     send_error(connection, refusal->reason, refusal->is_retryable);
     return;
   }
-  if (should_wait_for_burst()) {
-    send_error(connection, "a burst of frames is waiting to be delivered", true);
-    return;
-  }
   gate_.record_open_formats((config_.uplink.formats |
                              wire::convert_formats(request.build_formats(), request.generation())) &
                             wire::kAllFormats);
 
   common::FileDescriptor memory_file = HandoverMemory::create_file();
-  auto attempt = std::make_unique<Attempt>(memory_file.get());
+  const std::vector<size_t> state_sizes = host_.data_plane->collect_from_workers(
+      [](Worker& worker) { return worker.get_engine().estimate_state_size(); });
+  const size_t state_size = std::reduce(state_sizes.begin(), state_sizes.end());
+  auto attempt = std::make_unique<Attempt>(memory_file.get(), state_size,
+                                           host_.data_plane->get_receive_queues());
   const pid_t pid = get_peer_credentials(connection.lock()->get_descriptor()).pid;
   attempt->process = {connection, pid, common::FileDescriptor(::syscall(SYS_pidfd_open, pid, 0))};
 
@@ -155,14 +153,16 @@ void HandoverSource::handle_prepare(const admin::PrepareRequest& request,
   preparation.set_event_listener_descriptor(
       descriptors.add_duplicate(host_.events->get_listener()));
   preparation.set_memory_descriptor(descriptors.add(std::move(memory_file)));
+  preparation.set_state_size(state_size);
+  preparation.set_has_long_queues(has_long_queues());
   export_devices(*attempt, preparation, descriptors);
   if (send_response(connection, response, descriptors)) {
     spdlog::info("preparing a handover to process {}", pid);
     attempt_ = std::move(attempt);
     prepare_timer_.start(kPrepareTimeout);
-    attempt_->heap.prefault_memory();
+    attempt_->heap.prefault_memory(state_size);
     for (uint32_t index = 0; index < config_.uplink.worker_count; ++index) {
-      attempt_->heap.prefault_memory([&](const Task& task) {
+      attempt_->heap.prefault_memory(state_sizes[index], [&](const Task& task) {
         host_.data_plane->run_on_worker(index, [&](Worker&) { task(); });
       });
     }
@@ -191,10 +191,31 @@ void HandoverSource::export_devices(Attempt& attempt, admin::Preparation& prepar
   }
 }
 
+bool HandoverSource::check_connection(const AdminConnection& connection) const {
+  const bool is_current = is_active() && attempt_->process.connection.lock() == connection.lock();
+  if (!is_current) {
+    send_error(connection, "the running process has aborted the handover", true);
+  }
+  return is_current;
+}
+
+void HandoverSource::handle_copy_queues(const AdminConnection& connection) {
+  if (!check_connection(connection)) {
+    return;
+  }
+  admin::Response response;
+  admin::QueueChanges& changes = *response.mutable_queue_changes();
+  datapath::QueueCopier::Round round = attempt_->queue_copier.copy_changes(kMaxQueueRoundSize);
+  changes.set_changes(std::move(round.changes));
+  // After a short round, the queues have had little time to grow.
+  changes.set_has_long_queues(round.byte_count > kMaxFrozenQueueSize);
+  prepare_timer_.start(kPrepareTimeout);
+  send_response(connection, response);
+}
+
 void HandoverSource::handle_freeze(const admin::FreezeRequest& request,
                                    const AdminConnection& connection) {
-  if (!is_active() || attempt_->process.connection.lock() != connection.lock()) {
-    send_error(connection, "the running process has aborted the handover", true);
+  if (!check_connection(connection)) {
     return;
   }
   attempt_->freeze_timeout =
@@ -221,12 +242,12 @@ void HandoverSource::freeze() {
   for (uint32_t index = 0; index < config_.uplink.worker_count; ++index) {
     state.add_engine_states();
   }
-  const RealtimePriority priority(attempt_->worker_threads);
+  std::optional<RealtimePriority> priority(attempt_->worker_threads);
   const protocol::Time freeze_time = get_monotonic_time();
   state.set_freeze_time_ns(freeze_time.time_since_epoch().count());
   std::string failure;
   try {
-    host_.data_plane->stop_forwarding([&](Worker& worker) {
+    host_.data_plane->pause_forwarding([&](Worker& worker) {
       state.set_engine_states(worker.get_index(), worker.get_engine().export_state());
     });
     send_frozen_state(response);
@@ -242,20 +263,17 @@ void HandoverSource::freeze() {
     failure = error.what();
   }
   if (!attempt_->memory.try_abort()) {
-    wait_for_commit();
+    attempt_->process.connection.lock()->wait_until_readable(kCommitTimeout);
+    if (!attempt_->memory.try_revoke_claim()) {
+      priority.reset();
+      finish_committed_attempt();
+    }
+    kill_process(attempt_->process.pidfd);
     failure = "it died or hung before its commit";
   }
-  host_.data_plane->start_forwarding();
+  host_.data_plane->resume_forwarding();
   host_.events->write_queues();
   abort_attempt(failure);
-}
-
-void HandoverSource::wait_for_commit() const {
-  attempt_->process.connection.lock()->wait_until_readable(kCommitTimeout);
-  if (!attempt_->memory.try_revoke_claim()) {
-    finish_committed_attempt();
-  }
-  kill_process(attempt_->process.pidfd);
 }
 
 void HandoverSource::finish_committed_attempt() const {
@@ -272,7 +290,9 @@ void HandoverSource::finish_committed_attempt() const {
     restart_after_failed_commit();
   }
   ::sd_notifyf(0, "MAINPID=%d", process.pid);
-  throw ExitError(0, fmt::format("handed over to process {}", process.pid));
+  spdlog::info("handed over to process {}", process.pid);
+  // The destructors would only take CPU time from the new process.
+  std::_Exit(0);
 }
 
 void HandoverSource::restart_after_failed_commit() const {

@@ -8,6 +8,7 @@
 #include "daemon/heap_reserve.h"
 #include "daemon/host_resources.h"
 #include "daemon/start_gate.h"
+#include "datapath/queue_copier.h"
 
 namespace overlay::daemon {
 
@@ -27,8 +28,10 @@ class HandoverSource {
   /// not change, apart from a save that is already in progress.
   bool is_active() const { return attempt_ != nullptr; }
 
-  /// Once the new process has committed, these throw ExitError with status 0, or RestartRequest.
   void handle_prepare(const admin::PrepareRequest& request, const AdminConnection& connection);
+  void handle_copy_queues(const AdminConnection& connection);
+  /// Once the new process has committed, these two end this process, or throw RestartRequest or
+  /// ExitError.
   void handle_freeze(const admin::FreezeRequest& request, const AdminConnection& connection);
   void on_save_finished();
   void on_connection_closed();
@@ -41,9 +44,11 @@ class HandoverSource {
   };
 
   struct Attempt {
-    explicit Attempt(int memory_file) : memory(memory_file) {}
+    Attempt(int memory_file, size_t state_size, datapath::ReceiveQueues& queues)
+        : memory(memory_file, state_size), queue_copier(queues) {}
 
     HandoverMemory memory;
+    datapath::QueueCopier queue_copier;
     HeapReserve heap;
     NewProcess process;
     std::vector<pthread_t> worker_threads;
@@ -59,14 +64,12 @@ class HandoverSource {
   };
 
   std::optional<Refusal> find_refusal(const admin::PrepareRequest& request) const;
-  /// True while a worker has a burst queued, which would prolong the pause for every tenant. That
-  /// ends once the burst is delivered or shed, and at the latest after kMaxBurstWait.
-  bool should_wait_for_burst();
+  /// Answers with an error unless `connection` is that of the attempt.
+  bool check_connection(const AdminConnection& connection) const;
+  bool has_long_queues() const;
   void export_devices(Attempt& attempt, admin::Preparation& preparation,
                       DescriptorList& descriptors) const;
   void freeze();
-  /// Returns only if the new process has not committed and never will.
-  void wait_for_commit() const;
   [[noreturn]] void finish_committed_attempt() const;
   [[noreturn]] void restart_after_failed_commit() const;
   void send_frozen_state(admin::Response& response) const;
@@ -78,7 +81,6 @@ class HandoverSource {
   StartGate& gate_;
   Callbacks callbacks_;
   std::unique_ptr<Attempt> attempt_;
-  protocol::Time burst_wait_start_time_ = protocol::kDistantPast;
   /// Processes of aborted attempts. Until they close the connection, they hold this host's sockets.
   std::list<NewProcess> aborted_processes_;
   EventLoop::Timer prepare_timer_;

@@ -9,6 +9,7 @@
 #include "daemon/heap_reserve.h"
 #include "daemon/realtime_priority.h"
 #include "daemon/signals.h"
+#include "datapath/queue_copier.h"
 #include "protocol/generation.h"
 
 namespace overlay::daemon {
@@ -23,6 +24,9 @@ constexpr std::chrono::milliseconds kResponseTimeout = 10s;
 /// A new process that hangs in the freeze stops traffic for this long. It grows by half after
 /// each attempt that ran out of it, so that a handover also completes on an overloaded machine.
 constexpr std::chrono::milliseconds kFirstFreezeTimeout = 5ms;
+/// Queues can grow as fast as they are copied, until their flood is shed.
+constexpr std::chrono::milliseconds kQueueCopyTimeout = 1500ms;
+constexpr size_t kDefaultStateSize = size_t{128} << 10;
 
 class RetryableError : public std::runtime_error {
  public:
@@ -91,6 +95,20 @@ HostResources import_preparation(const DataPlane::Dependencies& dependencies, Ev
   return host;
 }
 
+void copy_queues(AdminChannel& channel, HostResources& host) {
+  admin::Request request;
+  request.mutable_copy_queues();
+  DescriptorList descriptors;
+  const protocol::Time deadline = get_monotonic_time() + kQueueCopyTimeout;
+  for (bool has_long_queues = true; has_long_queues && get_monotonic_time() < deadline;) {
+    const admin::Response response = call_old_process(channel, request, descriptors);
+    datapath::apply_queue_changes(response.queue_changes().changes(),
+                                  host.data_plane->get_receive_queues());
+    has_long_queues = response.queue_changes().has_long_queues();
+  }
+  spdlog::info("handover: copied the ports' queues");
+}
+
 void import_frozen_state(HostResources& host, const admin::FrozenState& state,
                          DescriptorList& descriptors) {
   host.record->catch_up();
@@ -128,11 +146,17 @@ HostResources attempt_handover(const DataPlane::Dependencies& dependencies, Even
   DescriptorList descriptors;
   const admin::Response prepared = call_old_process(channel, request, descriptors);
   spdlog::info("handover: loading the tables and devices of the running process");
-  HandoverMemory memory(descriptors.take(prepared.preparation().memory_descriptor()).get());
-  HostResources host = import_preparation(dependencies, loop, prepared.preparation(), descriptors);
+  const admin::Preparation& preparation = prepared.preparation();
+  const size_t state_size =
+      preparation.has_state_size() ? preparation.state_size() : kDefaultStateSize;
+  HandoverMemory memory(descriptors.take(preparation.memory_descriptor()).get(), state_size);
+  HostResources host = import_preparation(dependencies, loop, preparation, descriptors);
 
   const HeapReserve heap;
-  heap.prefault_memory();
+  heap.prefault_memory(state_size);
+  if (preparation.has_long_queues()) {
+    copy_queues(channel, host);
+  }
   spdlog::info("handover: requesting the freeze");
   const RealtimePriority priority(get_worker_threads(*host.data_plane));
   request.mutable_freeze()->set_timeout_ms(freeze_timeout.count());

@@ -20,9 +20,10 @@ class HeapReserve {
   HeapReserve& operator=(const HeapReserve&) = delete;
   ~HeapReserve();
 
-  /// Touches and frees memory in the arena of the executor's thread, in steps that are short enough
-  /// for a worker.
-  void prefault_memory(const Executor& execute = [](const Task& task) { task(); }) const;
+  /// Touches and frees the memory that a state of `state_size` bytes needs, in the arena of the
+  /// executor's thread, in steps that are short enough for a worker.
+  void prefault_memory(
+      size_t state_size, const Executor& execute = [](const Task& task) { task(); }) const;
 };
 
 }  // namespace overlay::daemon

@@ -1,7 +1,7 @@
 #include <absl/synchronization/mutex.h>
 #include <fcntl.h>
+#include <grpc/support/cpu.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 #include <sys/wait.h>
 #include <systemd/sd-daemon.h>
 
@@ -14,13 +14,18 @@
 #include "daemon/stock_host_gate.h"
 #include "io/underlay_mtu.h"
 
+// gRPC 1.51 sizes its thread pool and its per-CPU tables by this function, and has no setting for
+// them. On 32 cores that is 32 idle threads in a process with one stream, so the executable
+// interposes the symbol. See journal/daemon-footprint.md.
+extern "C" unsigned gpr_cpu_num_cores() { return 1; }
+extern "C" unsigned gpr_cpu_current_cpu() { return 0; }
+
 namespace overlay::daemon {
 namespace {
 
 using namespace std::chrono_literals;
 
 constexpr std::chrono::milliseconds kAdminTimeout = 5s;
-constexpr int kLowestPriority = 19;
 
 std::string get_program_name() {
   const wire::FormatSet formats = wire::get_formats(kBuildCodecs);
@@ -56,28 +61,11 @@ common::FileDescriptor detach_process() {
   std::_Exit(WIFEXITED(status) ? WEXITSTATUS(status) : common::kExitFailure);
 }
 
-Config complete_config(Config config) {
+int run_daemon(Config config, Daemon::StartMode mode, bool should_detach) {
   check_credential_files(config);
   if (config.underlay_mtu == 0) {
     config.underlay_mtu = io::find_underlay_mtu(config.uplink);
   }
-  return config;
-}
-
-/// While the old process serves, nothing is urgent. On a saturated machine this step waits for
-/// forwarding, which spreads out the rest of the start too.
-Config complete_config_at_lowest_priority(const Config& config) {
-  const auto run_step = [&config] {
-    ::setpriority(PRIO_PROCESS, ::gettid(), kLowestPriority);
-    return complete_config(config);
-  };
-  return std::async(std::launch::async, run_step).get();
-}
-
-int run_daemon(const Config& file_config, Daemon::StartMode mode, bool should_detach) {
-  const Config config = mode == Daemon::StartMode::kHandover
-                            ? complete_config_at_lowest_priority(file_config)
-                            : complete_config(file_config);
   // Debian's Abseil otherwise takes one global lock for every lock in gRPC.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   common::FileDescriptor parent = should_detach ? detach_process() : common::FileDescriptor();

@@ -17,19 +17,21 @@ void TaskQueue::post_task(Task task) {
   tasks_.push_back(std::move(task));
   if (tasks_.size() == 1) {
     lock.unlock();
+    task_posted_.notify_one();
     ::eventfd_write(event_.get(), 1);
   }
 }
 
 void TaskQueue::run_tasks() {
-  std::vector<Task> tasks;
-  {
-    const std::lock_guard lock(mutex_);
-    tasks.swap(tasks_);
-  }
-  for (const Task& task : tasks) {
-    task();
-  }
+  do {
+    std::unique_lock lock(mutex_);
+    task_posted_.wait(lock, [this] { return !is_exclusive_ || !tasks_.empty(); });
+    const std::vector<Task> tasks = std::exchange(tasks_, {});
+    lock.unlock();
+    for (const Task& task : tasks) {
+      task();
+    }
+  } while (is_exclusive_);
 }
 
 }  // namespace overlay::daemon

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <condition_variable>
 #include <functional>
 #include <mutex>
 #include <vector>
@@ -16,12 +17,17 @@ class TaskQueue {
  public:
   explicit TaskQueue(io::Poller& poller);
   void post_task(Task task);
+  /// For tasks only. While it is set, the poller's dispatch_events() runs nothing but tasks, and
+  /// does not return.
+  void set_exclusive(bool is_exclusive) { is_exclusive_ = is_exclusive; }
 
  private:
   void run_tasks();
 
   std::mutex mutex_;
+  std::condition_variable task_posted_;
   std::vector<Task> tasks_;
+  bool is_exclusive_ = false;
   common::FileDescriptor event_;
   io::Poller::Watch watch_;
 };

@@ -153,8 +153,7 @@ void Worker::start_port(PortSlot& slot) {
 }
 
 void Worker::start_forwarding() {
-  is_forwarding_ = true;
-  last_activity_time_ = round_time_ = now();
+  are_devices_started_ = true;
   // The first poll should not wait for a hundred epoll_ctl() calls.
   poller_.defer_changes([this] {
     uplink_->start(poller_, {.on_readable = [this] { start_polling(uplink_source_); }});
@@ -165,6 +164,18 @@ void Worker::start_forwarding() {
       }
     }
   });
+  resume_forwarding();
+}
+
+void Worker::pause_forwarding() {
+  is_forwarding_ = false;
+  tasks_.set_exclusive(true);
+}
+
+void Worker::resume_forwarding() {
+  is_forwarding_ = true;
+  tasks_.set_exclusive(false);
+  last_activity_time_ = round_time_ = now();
   // Workers that started earlier may have announced these while this one ignored them.
   handle_redirected_packets();
   for (const auto& [vm, slot] : ports_) {
@@ -175,7 +186,9 @@ void Worker::start_forwarding() {
 }
 
 void Worker::stop_forwarding() {
-  if (!std::exchange(is_forwarding_, false)) {
+  is_forwarding_ = false;
+  tasks_.set_exclusive(false);
+  if (!std::exchange(are_devices_started_, false)) {
     return;
   }
   poller_.defer_changes([this] {

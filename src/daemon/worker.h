@@ -56,6 +56,10 @@ class Worker final : private datapath::Clock, private datapath::EngineObserver {
   /// Call once no worker polls any more, and before any of them stops.
   void handle_redirected_packets();
   void stop_forwarding();
+  /// Like stop_forwarding(), but faster, because the devices stay started. The worker runs only
+  /// tasks until resume_forwarding() or stop_forwarding().
+  void pause_forwarding();
+  void resume_forwarding();
   /// See Engine::read_backlog().
   void read_backlog();
 
@@ -144,6 +148,7 @@ class Worker final : private datapath::Clock, private datapath::EngineObserver {
   protocol::Time round_time_;
   protocol::Time last_dispatch_time_;
   std::atomic<protocol::Time> last_activity_time_;
+  bool are_devices_started_ = false;
   bool is_forwarding_ = false;
   bool should_exit_ = false;
   std::thread thread_;

@@ -102,8 +102,6 @@ class DeliveryScheduler {
   /// The port to send to next. There must be a scheduled one.
   LocalPort& select_port();
 
-  /// True while more is deferred than a flood keeps queued once it is shed.
-  bool has_queued_burst() const { return get_deferred_work() > 2 * kShedQueueWork; }
   bool is_shedding() const { return shed_network_count_ != 0; }
   /// True if a frame from `source` that needs `copy_count` deliveries must be dropped.
   bool should_shed(NetworkLoad& network, wire::MacAddress source, size_t copy_count);

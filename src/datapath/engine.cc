@@ -174,10 +174,6 @@ bool Engine::is_settling() const {
   });
 }
 
-bool Engine::has_queued_burst() const {
-  return implementation_->pipeline.ports.get_scheduler().has_queued_burst();
-}
-
 bool Engine::has_held_frames() const {
   const Pipeline& pipeline = implementation_->pipeline;
   return !pipeline.context.hold_pool.empty() || pipeline.ports.has_queued_frames();

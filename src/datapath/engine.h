@@ -105,8 +105,6 @@ class Engine {
   bool is_settling() const;
   /// True while any frame waits for a lease, a drain, a probe or a guest.
   bool has_held_frames() const;
-  /// True while so many frames wait for the worker's time that export_state() would take long.
-  bool has_queued_burst() const;
   /// True once the managed peers have acknowledged the recent frames that were sent up to `time`.
   /// Call repeatedly, with a time at which no frame was held.
   bool advance_flush(protocol::Time time);
@@ -132,6 +130,8 @@ class Engine {
   protocol::Time get_next_deadline() const;
   void run_timers();
 
+  /// The approximate size of export_state(), without the ports' queues.
+  size_t estimate_state_size() const;
   /// Serializes leases, lanes and held frames for a handover. All workers must have stopped. The
   /// old process can carry on if the handover fails.
   std::string export_state() const;

@@ -3,6 +3,7 @@
 
 #include "datapath/engine_implementation.h"
 #include "datapath/held_frame_codec.h"
+#include "datapath/queue_copier.h"
 #include "protocol/generation.h"
 
 namespace overlay::datapath {
@@ -22,52 +23,16 @@ google::protobuf::ArenaOptions get_arena_options() {
   return options;
 }
 
-void save_event(const TooBigEvent& event, state::TooBigEvent& saved) {
-  saved.set_headers(event.headers.data(), event.headers.size());
-  saved.set_frame_size(event.frame_size);
-  saved.set_ip_mtu(event.ip_mtu);
-}
-
-std::shared_ptr<const TooBigEvent> restore_event(const state::TooBigEvent& saved) {
-  return std::make_shared<TooBigEvent>(TooBigEvent{
-      {saved.headers().begin(), saved.headers().end()}, saved.frame_size(), saved.ip_mtu()});
-}
-
-void save_queue(const ReceiveQueue& queue, protocol::Time now, state::LocalVm& saved) {
-  for (const ReceiveQueue::Frame& frame : queue.copy_frames()) {
-    state::HeldFrame& saved_frame = *saved.add_backlog();
-    saved_frame.set_enqueued_at(write_time(frame.enqueued_at));
-    saved_frame.set_data(frame.bytes.data(), frame.bytes.size());
-    if (frame.too_big_event) {
-      save_event(*frame.too_big_event, *saved_frame.mutable_too_big_event());
-    }
-  }
-  if (!saved.backlog().empty()) {
-    saved.add_barriers(write_time(now));
-  }
-}
-
-void restore_queue(const state::LocalVm& saved, ReceiveQueue& queue) {
-  ReceiveQueue::Frames frames;
-  auto unattached_event = saved.waiting_too_big_events().rbegin();
-  for (int index = saved.backlog_size() - 1; index >= 0; --index) {
-    const state::HeldFrame& saved_frame = saved.backlog(index);
-    const std::string& data = saved_frame.data();
-    check_state(data.size() >= wire::kEthernetHeaderSize && data.size() <= wire::kMaxFrameSize,
-                "queued frame");
-    ReceiveQueue::Frame& frame = frames.emplace_front(
-        ReceiveQueue::Frame{read_time(saved_frame.enqueued_at()), {data.begin(), data.end()}});
-    if (saved_frame.has_too_big_event()) {
-      frame.too_big_event = restore_event(saved_frame.too_big_event());
-    } else if (unattached_event != saved.waiting_too_big_events().rend() &&
-               wire::is_too_big_reply(frame.bytes)) {
-      frame.too_big_event = restore_event(*unattached_event++);
-    }
-  }
-  queue.restore_frames(std::move(frames));
-}
-
 }  // namespace
+
+size_t Engine::estimate_state_size() const {
+  constexpr size_t kEntrySize = 256;
+  const Pipeline& pipeline = implementation_->pipeline;
+  const size_t peer_count = std::ranges::count_if(
+      pipeline.tables.get_peers(), [](const auto& entry) { return entry.second->has_state(); });
+  return pipeline.context.hold_pool.get_used_bytes() +
+         kEntrySize * (peer_count + pipeline.ports.get_all().size());
+}
 
 std::string Engine::export_state() const {
   Pipeline& pipeline = implementation_->begin_operation();
@@ -103,7 +68,7 @@ std::string Engine::export_state() const {
     saved_vm.mutable_key()->set_vni(key.vni);
     saved_vm.mutable_key()->set_mac(key.mac);
     if (context.config.worker_index == 0) {
-      save_queue(*port->queue, context.now, saved_vm);
+      save_queue(*port->queue, saved_vm);
     }
     for (const std::vector<uint8_t>& frame : port->input.get_unsent_frames()) {
       saved_vm.add_unsent_frames(frame.data(), frame.size());

@@ -79,6 +79,7 @@ class HoldPool {
   ~HoldPool();
 
   bool empty() const { return queues_.empty(); }
+  size_t get_used_bytes() const { return used_bytes_; }
   size_t get_capacity(protocol::Time now) const;
   /// Multiplies the capacity by 16 until `end_time`, as in the first seconds after a start.
   void extend_capacity(protocol::Time end_time) {

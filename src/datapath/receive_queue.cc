@@ -22,6 +22,7 @@ void ReceiveQueue::append_frames(std::span<const wire::Bytes> frames, protocol::
 ReceiveQueue::Frame ReceiveQueue::pop_frame() {
   Frame frame = std::move(frames_.front());
   frames_.pop_front();
+  copied_count_ -= copied_count_ != 0 ? 1 : 0;
   memory_size_.fetch_sub(frame.get_memory_size(), std::memory_order_relaxed);
   return frame;
 }
@@ -70,17 +71,47 @@ void ReceiveQueue::remove_frames(const std::function<bool(const Frame&)>& predic
   std::erase_if(frames_, [&](const Frame& frame) {
     const bool is_removed = predicate(frame);
     memory_size_ -= is_removed ? frame.get_memory_size() : 0;
+    copied_count_ = is_removed ? 0 : copied_count_;
     return is_removed;
   });
   frame_count_ = frames_.size();
 }
 
-ReceiveQueue::Frames ReceiveQueue::copy_frames() const {
+size_t ReceiveQueue::extend_copy(size_t max_count, const Visitor& visit) {
   const std::lock_guard lock(mutex_);
-  return frames_;
+  const size_t first_index = copied_count_;
+  for (; copied_count_ < std::min(first_index + max_count, frames_.size()); ++copied_count_) {
+    visit(frames_[copied_count_]);
+  }
+  return first_index;
 }
 
-void ReceiveQueue::restore_frames(Frames frames) {
+size_t ReceiveQueue::visit_uncopied_frames(const Visitor& visit) const {
+  const std::lock_guard lock(mutex_);
+  for (size_t index = copied_count_; index < frames_.size(); ++index) {
+    visit(frames_[index]);
+  }
+  return copied_count_;
+}
+
+void ReceiveQueue::forget_copy() {
+  const std::lock_guard lock(mutex_);
+  copied_count_ = 0;
+}
+
+void ReceiveQueue::update_copy(size_t kept_count, Frames frames) {
+  const std::scoped_lock lock(removal_mutex_, mutex_);
+  while (frames_.size() > kept_count) {
+    pop_frame();
+  }
+  for (Frame& frame : frames) {
+    memory_size_ += frame.get_memory_size();
+    frames_.push_back(std::move(frame));
+  }
+  frame_count_ = frames_.size();
+}
+
+void ReceiveQueue::merge_frames(Frames frames) {
   const std::lock_guard removal_lock(removal_mutex_);
   const std::lock_guard lock(mutex_);
   Frames merged;
@@ -105,6 +136,17 @@ std::shared_ptr<ReceiveQueue> ReceiveQueues::get_or_create(VmKey vm) {
     queues_[vm] = queue = std::make_shared<ReceiveQueue>();
   }
   return queue;
+}
+
+std::map<VmKey, std::shared_ptr<ReceiveQueue>> ReceiveQueues::list_queues() {
+  const std::lock_guard lock(mutex_);
+  std::map<VmKey, std::shared_ptr<ReceiveQueue>> queues;
+  for (const auto& [vm, entry] : queues_) {
+    if (std::shared_ptr<ReceiveQueue> queue = entry.lock()) {
+      queues.emplace(vm, std::move(queue));
+    }
+  }
+  return queues;
 }
 
 }  // namespace overlay::datapath

@@ -51,9 +51,16 @@ class ReceiveQueue {
 
   /// Calls `predicate` once for each frame, in order.
   void remove_frames(const std::function<bool(const Frame&)>& predicate);
-  Frames copy_frames() const;
-  /// `frames` are merged by time, because each worker of release 0.2.0 has its own.
-  void restore_frames(Frames frames);
+  using Visitor = std::function<void(const Frame&)>;
+  /// For the old process of a handover. These two visit frames that the new process does not have,
+  /// and return the count of those before them. Only the first marks them as copied.
+  size_t extend_copy(size_t max_count, const Visitor& visit);
+  size_t visit_uncopied_frames(const Visitor& visit) const;
+  void forget_copy();
+  /// For the new process: keeps the newest `kept_count` frames, and appends `frames`.
+  void update_copy(size_t kept_count, Frames frames);
+  /// Merges by time, because each worker of release 0.2.0 has its own queue.
+  void merge_frames(Frames frames);
 
   /// The guest accepts no more. Otherwise the frames wait for a worker's time, and that worker's
   /// DeliveryScheduler bounds them.
@@ -68,6 +75,8 @@ class ReceiveQueue {
   std::mutex removal_mutex_;
   mutable std::mutex mutex_;
   Frames frames_;
+  /// The oldest frames, which the new process of a handover has.
+  size_t copied_count_ = 0;
   std::atomic<size_t> frame_count_ = 0;
   std::atomic<size_t> memory_size_ = 0;
 };
@@ -77,6 +86,7 @@ class ReceiveQueues {
  public:
   /// Returns the same object to every worker, for as long as one of them keeps it.
   std::shared_ptr<ReceiveQueue> get_or_create(VmKey vm);
+  std::map<VmKey, std::shared_ptr<ReceiveQueue>> list_queues();
 
  private:
   std::mutex mutex_;

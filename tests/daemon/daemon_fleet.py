@@ -145,6 +145,7 @@ class Fleet:
     """Each host has one VM on one shared network."""
 
     def __init__(self, directory):
+        self.default_underlay_mtu = None
         self.directory = directory
         self.hosts = []
         self.processes = []
@@ -159,6 +160,8 @@ class Fleet:
         self.controller.start_replica(ENDPOINTS[0])
 
     def add_host(self, settings=""):
+        if self.default_underlay_mtu and "underlay_mtu" not in settings:
+            settings += f"\nunderlay_mtu = {self.default_underlay_mtu}"
         host = Host(self, len(self.hosts) + 1, settings)
         self.hosts.append(host)
         self.controller.tables.hosts.add(name=host.name, address=host.address)

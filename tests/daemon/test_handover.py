@@ -21,6 +21,12 @@ STEPS = {
 }
 
 
+@pytest.fixture(autouse=True)
+def configure_underlay_mtu(fleet):
+    """Finding the MTU takes netlink calls, which would shift STEPS."""
+    fleet.default_underlay_mtu = 9216
+
+
 def inject_fault(step, fault):
     name, occurrence = STEPS[step]
     return ["env", "ASAN_OPTIONS=detect_leaks=0", "strace", "-D", "-o", "/dev/null", "-e",
@@ -222,6 +228,29 @@ def test_guest_and_tables_that_change_during_the_preparation_carry_over(fleet):
         assert host.process.wait_for_exit() == 0
         assert request_vhost_features(guest)
     wait_until((host.runtime_directory / "ports" / "late.sock").is_socket)
+
+
+@pytest.mark.parametrize("worker_count", [1, 3])
+def test_long_queue_of_a_stalled_guest_carries_over_in_order(fleet, worker_count):
+    first, second = fleet.start_pair(settings=f"workers = {worker_count}")
+    source, destination = first.open_guest(), second.open_guest()
+    subprocess.run(["ip", "link", "set", second.interface, "down"], check=True)
+    frame_count = 6000
+    for number in range(frame_count):
+        source.send_number(destination, number, frame_size=1000)
+        if number % 500 == 499:
+            wait_until(lambda: second.get_status()["counters"]["held"] > number)
+    process = second.launch_process("--handover", wrapper=inject_fault("commit", "signal=KILL"))
+    assert process.wait_for_exit() == -signal.SIGKILL
+    second.hand_over()
+    assert "copied the ports' queues" in second.process.read_log()
+    second.process.pause()
+    subprocess.run(["ip", "link", "set", second.interface, "up"], check=True)
+    destination = second.open_guest()
+    second.process.handle.send_signal(signal.SIGCONT)
+    assert [destination.receive_number(TIMEOUT) for _ in range(frame_count)] == list(
+        range(frame_count))
+    assert destination.receive_number(0.05) is None
 
 
 def test_events_and_subscriber_carry_over(fleet):
