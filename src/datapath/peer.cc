@@ -225,12 +225,37 @@ void Peer::send_reply(const wire::ControlMessage& request, std::vector<uint8_t> 
 
 void Peer::send_stage_notices() {
   for (const auto& [worker, reply_path] : inbound_.list_recent_workers(context_.now)) {
-    const wire::Format format = protocol::get_format(reply_path);
-    const bool is_linked = wire::has_format(context_.policy.build_formats, format);
-    transmitter_.add_control_message(address_, protocol::get_port_index(reply_path),
-                                     is_linked ? format : session_.get_target(),
-                                     {.type = MessageType::kStageNotice, .worker = worker});
+    send_stage_notice(worker, reply_path);
   }
+}
+
+void Peer::send_stage_notice(uint8_t worker_index, PathId path) {
+  const wire::Format format = protocol::get_format(path);
+  const bool is_linked = wire::has_format(context_.policy.build_formats, format);
+  transmitter_.add_control_message(address_, protocol::get_port_index(path),
+                                   is_linked ? format : session_.get_target(),
+                                   {.type = MessageType::kStageNotice, .worker = worker_index});
+}
+
+bool Peer::discard_fenced_frame(uint8_t worker_index, PathId path) {
+  const Time now = context_.now;
+  protocol::InboundWorker& worker = inbound_.get_worker(worker_index, now);
+  if (!context_.is_unmanaged) {
+    worker.paths.on_frame_discarded(now);
+  } else if (now >= worker.paths.get_expiry()) {
+    // Its peers may use no lease, and then lift no fence.
+    return false;
+  }
+  // A sender without a lease asks for no report, and so does not know of the fence.
+  if (now - std::max(std::ranges::max(worker.last_heard), worker.notified_at) >=
+      kPathCheckInterval) {
+    worker.notified_at = now;
+    for (const wire::Format format : wire::kFormats) {
+      send_stage_notice(worker_index,
+                        protocol::make_path_id(format, protocol::get_port_index(path)));
+    }
+  }
+  return true;
 }
 
 void Peer::on_reply(const wire::ControlMessage& reply) {
@@ -254,6 +279,10 @@ void Peer::on_reply(const wire::ControlMessage& reply) {
     lanes_.on_epoch_fence_reply(reply, status, session_, now);
   } else if (reply.type == MessageType::kStageNotice) {
     session_.on_stage_notice(now);
+    if (session_.is_stock()) {
+      // The session asks a stock host nothing. A reply that lists a fence closes `unleased_gate_`.
+      send_request(session_.make_routed_request(MessageType::kLeaseRequest, now, 0));
+    }
   }
   // A probe's reply only adds to its round.
   if (reply.probe_size == 0) {

@@ -106,10 +106,8 @@ class alignas(64) Peer final : private protocol::RequestSink {
     const protocol::PathId path = protocol::make_path_id(packet.format, port_offset);
     protocol::InboundWorker& worker =
         inbound_.get_worker(port_offset / wire::kLaneCount, context_.now);
-    // An unmanaged host's peers use no lease and never lift a fence, so there it expires.
     if (inbound_.may_have_fences() && protocol::has_path(worker.paths.get_fenced_paths(), path) &&
-        (!context_.is_unmanaged ||
-         context_.now < worker.paths.get_fenced_at() + protocol::kFenceDuration)) {
+        discard_fenced_frame(port_offset / wire::kLaneCount, path)) {
       return false;
     }
     worker.paths.on_frame(path,
@@ -235,6 +233,9 @@ class alignas(64) Peer final : private protocol::RequestSink {
   void schedule_path_check();
   void run_path_check();
   void on_stock_traffic();
+  /// Returns false if the fence has expired.
+  bool discard_fenced_frame(uint8_t worker_index, protocol::PathId path);
+  void send_stage_notice(uint8_t worker_index, protocol::PathId path);
   void configure_session();
   void update_unleased_gate();
   void on_lease_reply(wire::ControlMessage reply, const paths::Status& status);

@@ -38,6 +38,8 @@ InboundPaths::InboundPaths(RuntimeRecord& record, wire::Ipv4Address peer, uint8_
   if (entry.fenced_paths() != 0 && is_enabled(Safeguard::kFenceRecord)) {
     fenced_paths_ = entry.fenced_paths() & kAllPaths;
     fenced_at_ = Time(Duration(entry.fenced_at()));
+    visit_paths(fenced_paths_,
+                [&](PathId path) { last_frames_[path].ticks = to_ticks(fenced_at_); });
   }
 }
 
@@ -138,7 +140,7 @@ bool InboundPaths::lift_fences(PathSet paths) {
 }
 
 void InboundPaths::expire_fences(Time now) {
-  if (fenced_paths_ != 0 && now >= fenced_at_ + kFenceDuration) {
+  if (fenced_paths_ != 0 && now >= get_expiry()) {
     lift_fences(kAllPaths);
   }
 }

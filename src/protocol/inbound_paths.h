@@ -24,6 +24,10 @@ class InboundPaths {
 
   PathSet get_fenced_paths() const { return fenced_paths_; }
   Time get_fenced_at() const { return fenced_at_; }
+  /// When the fences end if this host is unmanaged.
+  Time get_expiry() const { return std::max(fenced_at_, discarded_at_) + kFenceDuration; }
+  /// A managed host has discarded a frame, whose sender may need the fence in order to repeat it.
+  void on_frame_discarded(Time now) { discarded_at_ = now; }
 
   void on_frame(PathId path, uint32_t fingerprint, Time now) {
     last_frames_[path] = {to_ticks(now), fingerprint};
@@ -72,6 +76,7 @@ class InboundPaths {
   /// A fence request needs a later cookie: when a marker last arrived, or a fence was refused.
   std::array<Time, kPathCount> heard_at_;
   Time fenced_at_ = kDistantPast;
+  Time discarded_at_ = kDistantPast;
   /// The process of the last request, and when it took the place of another.
   uint64_t incarnation_ = 0;
   Time incarnation_changed_at_ = kDistantPast;

@@ -13,6 +13,8 @@ struct InboundWorker {
   ReceiptLog receipts = {};
   /// When a request last arrived in each format.
   std::array<Time, wire::kFormatCount> last_heard = {};
+  /// When the worker was last told that a fence discards its frames.
+  Time notified_at = kDistantPast;
   /// The path on which the last request asked for its reply.
   PathId reply_path = make_path_id(wire::kOldFormat, 0);
 };

@@ -39,6 +39,9 @@ bool UnleasedGate::proves_no_fence(const paths::Status& status, Time request_tim
 }
 
 void UnleasedGate::on_lease_reply(const paths::Status& status, Time request_time, Time now) {
+  if (request_time < opened_at_) {
+    return;
+  }
   const bool is_first = !std::exchange(has_reply_, true);
   if ((is_first || request_time >= asked_at_) && proves_no_fence(status, request_time)) {
     may_have_fences_ = false;
@@ -55,8 +58,10 @@ bool UnleasedGate::update_gate(Time now) {
   // A request travels for up to kFenceDuration, and an unmanaged host keeps a fence for as long.
   const Time timeout_at = std::max(asked_at_ + kReplyTimeout,
                                    std::max(requested_at, objected_at_) + 2 * kFenceDuration);
+  const bool was_open = is_open_;
   is_open_ = (!may_have_fences_ && requested_at == kDistantPast) || now >= timeout_at;
   if (is_open_) {
+    opened_at_ = was_open ? opened_at_ : now;
     may_have_fences_ = false;
     asked_at_ = next_request_at_ = kNever;
     record_.erase_entry(key_);

@@ -41,6 +41,8 @@ class UnleasedGate {
   Time next_request_at_ = kNever;
   /// The last reply that reported a fence, or that came too early to prove that there is none.
   Time objected_at_ = kDistantPast;
+  /// Replies to earlier requests may be replayed, and must not close the gate again.
+  Time opened_at_ = kDistantPast;
   bool may_have_fences_;
   bool has_reply_ = false;
   bool is_open_ = false;

@@ -93,6 +93,28 @@ TEST_F(Fences, AnUnmanagedHostThatStaysSilentGetsUnleasedFrames) {
   expect_all_delivered();
 }
 
+TEST_F(Fences, UnleasedFramesThatAFenceDiscardsAreSentAgain) {
+  fence_earlier_epoch();
+  fleet.advance(4s);
+  // The receiver is cut off while it is handed back, and returns with its old tables.
+  forward_link.blocked_formats = return_link.blocked_formats = wire::kAllFormats;
+  schema::TableUpdate update;
+  schema::Host& host = *update.add_hosts();
+  host.set_address(get_address(1));
+  host.set_unmanaged(true);
+  fleet.get_engine(0).apply_tables(update);
+  fleet.advance(5s);
+  ASSERT_FALSE(fleet.get_engine(0).is_settling());
+  forward_link.blocked_formats = return_link.blocked_formats = 0;
+  fleet.restart_host(1);
+  // This flow's lane has not lifted its path's fence.
+  for (int index = 0; index < 100; ++index, fleet.advance(1ms)) {
+    send_frame(100, {.source = 0x0A000063});
+  }
+  EXPECT_GT(fleet.get_counter(1, Counter::kDropFenced), 0);
+  expect_all_delivered();
+}
+
 TEST_F(Fences, AReplayedReportOfALiftedFenceSetsNoNewOne) {
   fence_slow_path(400ms);
   const Datagram report = find_messages(MessageType::kLeaseReply).back();
