@@ -46,7 +46,7 @@ void Host::start_process(wire::FormatSet build_formats) {
                       ? datapath::TableSource::kThisBoot
                       : datapath::TableSource::kEarlierBoot;
   runtime_record_->start_recording(clock_.now());
-  has_passed_gate_ = has_rejoined_since_start_ = false;
+  has_passed_gate_ = has_rejoined_since_start_ = has_outdated_witness_ = false;
   const Duration delay = protocol::get_start_delay(build_formats, recorded_open_formats_);
   const Instant start_time = std::max(clock_.to_instant(clock_.now() + delay), booted_at_);
   run_in_process(start_time - world_.scheduler.now(), [this] {
@@ -73,9 +73,17 @@ bool Host::run_start_check() {
         state_->get_tables().make_snapshot());
     start_check_->wake();
   }
+  // The protocol assumes that a host on a restored disk reaches a controller or a witness with
+  // current tables. An outdated witness would confirm the disk, so here the controller is first.
+  has_outdated_witness_ |= get_table_revision() < reverted_revision_ &&
+                           std::ranges::any_of(world_.hosts, [&](const auto& other) {
+                             return other.get() != this && other->has_process() &&
+                                    other->get_table_revision() <= get_table_revision();
+                           });
   const datapath::StartCheck& check = start_check_->get_check();
-  const bool has_passed = (leaving_formats == 0 || check.has_left_formats()) &&
-                          (!needs_witnesses || check.are_tables_confirmed());
+  const bool has_passed =
+      (leaving_formats == 0 || check.has_left_formats()) &&
+      (!needs_witnesses || (check.are_tables_confirmed() && !has_outdated_witness_));
   world_.scheduler.statistics["starts after a release"] += has_passed && leaving_formats != 0;
   world_.scheduler.statistics["starts after a witness check"] += has_passed && needs_witnesses;
   return has_passed;
@@ -198,6 +206,7 @@ void Host::change_worker_count() {
 
 void Host::revert_disk() {
   if (!disk_history_.empty()) {
+    reverted_revision_ = std::max(reverted_revision_, get_disk()->tables.revision());
     disk_history_.resize(world_.scheduler.random.draw_integer(1, disk_history_.size()));
   }
 }

@@ -98,6 +98,8 @@ class Host {
   int index_;
   HostClock clock_;
   std::vector<daemon::SavedState> disk_history_;
+  /// The highest table revision that the disk had before it was rolled back.
+  uint64_t reverted_revision_ = 0;
   Instant disk_full_until_ = kLongAgo;
   /// The record in the runtime directory.
   std::optional<wire::FormatSet> recorded_open_formats_;
@@ -118,6 +120,7 @@ class Host {
   std::vector<std::shared_ptr<Worker>> workers_;
   std::shared_ptr<StartCheckDriver> start_check_;
   datapath::TableSource table_source_ = {};
+  bool has_outdated_witness_ = false;
   bool has_passed_gate_ = false;
   bool has_rejoined_since_start_ = false;
   bool is_suspended_ = false;
