@@ -139,3 +139,6 @@ Each change was read before or soon after it was merged, by a reviewer who did n
 | `mixed-releases.toml` had lost its TAP broadcasts | Restored in both directions, from the handover of that host on. 0.2.0's leak cannot be fixed |
 | The stock host's TCP test had one segment out of order in 1 of 12 runs | Same assertion. Its guest's veth pair is now FIFO and its kernel keeps the source port. The cause is inferred: captures show no change of port by `overlayd`, and 1 M segments on another machine had none either way |
 | A simulated host on a restored disk waits for a controller if a running witness is as outdated as it is | Made by the reviewer, at the request of the author of the moves. The protocol's stated assumption excludes that witness, and no answer can reveal it. The disk is still rolled back, and 0.5% of the starts by witnesses change. In the 5 of 4,000 directed seeds that it ends, the fleet had no other witness. An outdated witness beside a current one is left to `witness_test` |
+| A signal may be lost if its guest is stalled when its host is killed, also over 2 s after the frame was taken | Agreed. The crash destroys it where it was last seen, and the rule still bounds its due time |
+| The handover tests configure `underlay_mtu` | As strict. Netlink calls would shift the system calls at which they inject faults |
+| A shipped scenario need not be named in `lab.md` | The list is gone, and the page points to the descriptions, which the test still requires |

@@ -27,9 +27,8 @@ def format_vm(name, extra=""):
 
 
 @pytest.mark.parametrize("path", SCENARIOS, ids=lambda path: path.name)
-def test_shipped_scenario_is_valid_and_listed(path):
+def test_shipped_scenario_is_valid_and_described(path):
     assert load_scenario(path, 1).table.description
-    assert f"`{path.name}`" in (ROOT / "docs" / "lab.md").read_text()
 
 
 def test_every_action_is_documented():
