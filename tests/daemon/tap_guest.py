@@ -34,8 +34,9 @@ class FrameStream:
     # A TAP device queues 1,000 frames, so the sender waits when this many are undelivered.
     WINDOW = 200
 
-    def __init__(self, source, destination):
+    def __init__(self, source, destination, frame_sizes=(64,)):
         self.source = source
+        self.frame_sizes = frame_sizes
         self.destination = destination
         self.sent_count = 0
         self.received = []
@@ -46,7 +47,8 @@ class FrameStream:
         deadline = time.monotonic() + 120
         while self.is_sending and time.monotonic() < deadline:
             if self.sent_count - len(self.received) < self.WINDOW:
-                self.source.send_number(self.destination, self.sent_count)
+                frame_size = self.frame_sizes[self.sent_count % len(self.frame_sizes)]
+                self.source.send_number(self.destination, self.sent_count, frame_size)
                 self.sent_count += 1
             self.receive_frames(0.0005)
 

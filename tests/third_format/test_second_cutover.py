@@ -90,8 +90,9 @@ def fleet(tmp_path_factory):
 
 
 def open_stream(index):
+    # Large frames need each new path measured, and their receipts across the generations.
     return FrameStream(*[Guest(f"v{index}-{number}", 0x020000000000 + number)
-                         for number in PAIRS[index]])
+                         for number in PAIRS[index]], frame_sizes=(64, 1514, 576, 1300))
 
 
 def upgrade_controllers(cluster):
@@ -151,7 +152,8 @@ def test_finalized_fleet_runs_a_second_cutover_without_losing_a_frame(fleet):
             daemon.hand_over(NEXT_BIN_DIRECTORY / "overlayd-third")
         expect_only_format("third")
     print("frames:", sum(stream.sent_count for stream in streams))
-    assert not any(daemon.get_counters()["drop_format_mismatch"] for daemon in daemons)
+    for name in ["drop_format_mismatch", "too_big", "too_big_late", "too_big_suspected"]:
+        assert not any(daemon.get_counters()[name] for daemon in daemons), name
 
 
 def test_next_generation_starts_from_a_finalized_disk_without_a_controller(fleet):
