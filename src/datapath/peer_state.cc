@@ -5,7 +5,10 @@
 namespace overlay::datapath {
 
 bool Peer::has_state() const {
-  return has_held_frames() ||
+  // Frames under a lease of the previous process arrive without a request, and have receipts too.
+  const bool may_have_earlier_lease =
+      context_.now - context_.lane_record.get_start_time() < protocol::kFormatCloseDelay;
+  return has_held_frames() || (may_have_earlier_lease && inbound_.has_received()) ||
          context_.now - session_.get_last_sent() < protocol::kFormatCloseDelay ||
          inbound_.has_recent_request(context_.now);
 }

@@ -55,6 +55,7 @@ class InboundPeer {
   /// The workers that sent a request within a lease duration, with their reply paths.
   std::vector<std::pair<uint8_t, PathId>> list_recent_workers(Time now) const;
   bool has_recent_request(Time now) const;
+  bool has_received() const { return !workers_.empty(); }
   void invalidate_receipts(Time now);
 
   void save(state::Peer& saved) const;
