@@ -71,6 +71,7 @@ class Adoption {
                                               .view = view_,
                                               .links = links_,
                                               .underlay_mtu = daemon.underlay_mtu,
+                                              .has_dscp_classes = daemon.has_dscp_classes,
                                               .ignored_macs = options_.ignored_macs},
                                              networks_));
     }

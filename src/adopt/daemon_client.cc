@@ -54,7 +54,8 @@ LiveDaemon connect_to_live_daemon(const std::filesystem::path& runtime_directory
   if (!status.at("is_live") || !status.at("is_connected")) {
     throw RefusalError("overlayd is not live or not connected to a controller");
   }
-  return {std::move(*channel), status.at("vxlan_receive_port"), status.at("underlay_mtu")};
+  return {std::move(*channel), status.at("vxlan_receive_port"), status.at("underlay_mtu"),
+          !status.at("dscp_classes").empty()};
 }
 
 std::vector<std::string> LiveDaemon::bind_ports() {

@@ -20,6 +20,7 @@ struct LiveDaemon {
   /// The UDP port on which it receives VXLAN.
   uint16_t receive_port;
   uint32_t underlay_mtu;
+  bool has_dscp_classes;
 };
 
 /// Throws RefusalError unless overlayd is live, has `host_address` and has its tables from a

@@ -47,6 +47,12 @@ class NetworkCheck {
   void check_tunnel() {
     const Link& tunnel = network_.vxlan_device;
     std::vector<std::string> settings = list_unsupported_settings(tunnel.settings);
+    if (std::erase(settings, "tos inherit") != 0 && !context_.has_dscp_classes) {
+      add_problem(
+          "VXLAN device {} has tos inherit; list the underlay's DSCP values in overlayd's "
+          "dscp_classes",
+          tunnel.name);
+    }
     if (network_.local_address != 0 && network_.local_address != context_.view.address) {
       settings.push_back("local " + common::format_ipv4(network_.local_address));
     }

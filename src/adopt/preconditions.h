@@ -20,8 +20,9 @@ struct TakeOverContext {
   Netlink& netlink;
   const HostView& view;
   std::span<const Link> links;
-  /// That of overlayd.
+  /// These two are of overlayd.
   uint32_t underlay_mtu;
+  bool has_dscp_classes = false;
   std::set<uint64_t> ignored_macs;
 };
 

@@ -138,6 +138,12 @@ Config load_config(const std::filesystem::path& path, wire::FormatSet build_form
   config.state_directory = root.get_path("state_directory", "/var/lib/overlayd");
   config.runtime_directory = root.get_path("runtime_directory", kDefaultRuntimeDirectory);
   read_worker_settings(root, config);
+  const std::vector<uint32_t> dscp_values = root.get_array<uint32_t>("dscp_classes");
+  try {
+    config.dscp_classes = wire::DscpClasses(dscp_values);
+  } catch (const std::invalid_argument& error) {
+    root.fail("dscp_classes", fmt::format("'dscp_classes': {}", error.what()));
+  }
   if (const auto text = root.find<std::string>("metrics_address")) {
     config.metrics_address = parse_endpoint_key(root, "metrics_address", *text);
   }

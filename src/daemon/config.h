@@ -10,6 +10,7 @@
 #include "common/credentials.h"
 #include "io/factory.h"
 #include "wire/control_message.h"
+#include "wire/dscp_classes.h"
 
 namespace overlay::daemon {
 
@@ -34,6 +35,7 @@ struct Config {
   std::chrono::microseconds busy_poll_duration{};
   std::chrono::microseconds coalesce_interval{};
   size_t hold_capacity_bytes = 0;
+  wire::DscpClasses dscp_classes;
   std::optional<common::Endpoint> metrics_address;
   ControllerConfig controller;
   /// Also holds the host's address, the worker count and the build's formats.

@@ -49,6 +49,7 @@ datapath::EngineConfig DataPlane::make_engine_config(
           .control_keys = dependencies.control_keys,
           .incarnation = generate_incarnation(),
           .worker_count = config.uplink.worker_count,
+          .dscp_classes = config.dscp_classes,
           .hold_capacity_bytes = config.hold_capacity_bytes,
           .runtime_record = record};
 }

@@ -148,6 +148,8 @@ void HandoverSource::handle_prepare(const admin::PrepareRequest& request,
   DescriptorList descriptors;
   *preparation.mutable_assignment() = host_.state.get_assignment().value();
   *preparation.mutable_tables() = host_.state.get_tables().make_snapshot();
+  const std::vector<uint32_t>& dscp_values = config_.dscp_classes.get_values();
+  preparation.mutable_dscp_classes()->Assign(dscp_values.begin(), dscp_values.end());
   preparation.set_lock_descriptor(descriptors.add_duplicate(host_.lock.get()));
   preparation.set_admin_listener_descriptor(descriptors.add_duplicate(host_.admin_listener.get()));
   preparation.set_event_listener_descriptor(

@@ -72,6 +72,12 @@ std::vector<std::unique_ptr<io::Uplink>> import_uplinks(const io::UplinkConfig& 
 HostResources import_preparation(const DataPlane::Dependencies& dependencies, EventLoop& loop,
                                  const admin::Preparation& preparation,
                                  DescriptorList& descriptors) {
+  if (!std::ranges::equal(preparation.dscp_classes(),
+                          dependencies.config.dscp_classes.get_values())) {
+    throw std::runtime_error(
+        fmt::format("a handover cannot change dscp_classes = [{}]; restart instead",
+                    fmt::join(preparation.dscp_classes(), ", ")));
+  }
   const io::UplinkConfig& uplink_config = dependencies.config.uplink;
   const auto record = std::make_shared<RecordFile>(dependencies.config.runtime_directory);
   HostResources host = {

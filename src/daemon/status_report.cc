@@ -154,6 +154,7 @@ std::string format_status_json(const StatusSources& sources) {
       {"vxlan_receive_port",
        udp_config != nullptr ? udp_config->vxlan_receive_port : wire::kKernelFormatInfo.udp_port},
       {"underlay_mtu", config.underlay_mtu},
+      {"dscp_classes", config.dscp_classes.get_values()},
       {"is_live", data_plane != nullptr},
       {"is_connected", !controller_endpoint.empty()},
       {"controller", controller_endpoint},

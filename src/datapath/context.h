@@ -37,7 +37,8 @@ struct Context {
         hold_pool(this->config.hold_capacity_bytes, counters, clock.now()),
         budget(this->config.worker_count),
         lane_record(*this->config.runtime_record, this->config.worker_index,
-                    this->config.worker_count, this->config.incarnation, clock.now()) {
+                    this->config.worker_count, this->config.dscp_classes, this->config.incarnation,
+                    clock.now()) {
     update_time();
     // The previous process, or the previous boot, may have sent unleased frames until its end.
     last_unleased =

@@ -24,6 +24,7 @@
 #include "schema/diagnostics.pb.h"
 #include "schema/tables.pb.h"
 #include "wire/control_message.h"
+#include "wire/dscp_classes.h"
 #include "wire/inner_frame.h"
 
 namespace overlay::datapath {
@@ -68,6 +69,7 @@ struct EngineConfig {
   uint64_t incarnation = 0;
   uint32_t worker_index = 0;
   uint32_t worker_count = 1;
+  wire::DscpClasses dscp_classes = {};
   /// Limit on the memory for frames that wait.
   size_t hold_capacity_bytes = size_t{16} << 20;
   /// All workers of a host must get the same object.

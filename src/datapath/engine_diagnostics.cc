@@ -66,7 +66,9 @@ schema::TraceReport Engine::trace_frame(VmKey source, wire::Bytes frame) const {
   }
   report.set_is_local(destination->peer == nullptr);
   if (destination->peer != nullptr) {
-    report.set_lane(Peer::select_lane(wire::classify_flow(frame).hash));
+    const wire::FlowInfo flow = wire::classify_flow(frame);
+    report.set_lane(Peer::select_lane(
+        pipeline.context.config.dscp_classes.apply_to_hash(flow.hash, flow.dscp)));
     report.set_outer_source_port(wire::kFirstLanePort +
                                  pipeline.context.config.worker_index * wire::kLaneCount +
                                  destination->peer->get_port_index(report.lane()));

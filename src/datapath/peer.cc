@@ -393,6 +393,12 @@ void Peer::run_protocol() {
                 std::max(now, backlog_.get_release_time(session_.get_answered_until()))});
   if (has_held_frames()) {
     last_held_at_ = now;
+    for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
+      if (lanes_.get_lane(lane).get_awaited_size() != 0 && !backlog_.get_queue(lane).empty()) {
+        const Time due_at = backlog_.get_queue(lane).front()->enqueued_at + kMaxSizeWait;
+        deadline = due_at > now ? std::min(deadline, due_at) : deadline;
+      }
+    }
     // A lane that waits for a switch stops using the old path when its lease ends.
     for (wire::Format format : wire::kFormats) {
       deadline = session_.get_expiry(format) > now ? std::min(deadline, session_.get_expiry(format))
@@ -462,7 +468,7 @@ protocol::LaneSet Peer::get_flushed_lanes(Flush& flush) {
       schedule_now();
     }
   }
-  return flush.flushed_lanes;
+  return context_.config.dscp_classes.get_covered_buckets(flush.flushed_lanes);
 }
 
 void Peer::request_flush(wire::FormatSet formats, Time time) {

@@ -61,7 +61,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
   void prefetch_for_receive() const { __builtin_prefetch(&may_be_stock_); }
 
   static uint8_t select_lane(uint32_t flow_hash) { return flow_hash % wire::kLaneCount; }
-  /// The lanes that `frame` may take, on this host or any other.
+  /// The lanes that `frame` may take on a host without DSCP classes. Moves name lanes in that way.
   static protocol::LaneSet get_possible_lanes(wire::Bytes frame) {
     const wire::FlowInfo flow = wire::classify_flow(frame);
     return flow.part == wire::FlowInfo::Part::kLaterFragment ? UINT16_MAX
@@ -184,6 +184,8 @@ class alignas(64) Peer final : private protocol::RequestSink {
   void restore(const state::Peer& saved, HeldFrameCodec& codec, bool has_other_flow_hash);
 
  private:
+  static constexpr protocol::Duration kMaxSizeWait = kMaxHoldTime - std::chrono::milliseconds(50);
+
   /// What send() may do on a lane without run_protocol().
   struct Admission {
     /// 0 while the lane is blocked or has held frames.
@@ -192,10 +194,12 @@ class alignas(64) Peer final : private protocol::RequestSink {
   };
 
   uint32_t get_flow_hash(VmKey source, const wire::FlowInfo& flow) {
-    if (flow.part == wire::FlowInfo::Part::kWhole) [[likely]] {
-      return flow.hash;
+    uint32_t hash = flow.hash;
+    if (flow.part != wire::FlowInfo::Part::kWhole) [[unlikely]] {
+      hash = context_.fragments.get_flow_hash(source, flow, context_.now);
     }
-    return context_.fragments.get_flow_hash(source, flow, context_.now);
+    const wire::DscpClasses& classes = context_.config.dscp_classes;
+    return classes.empty() ? hash : classes.apply_to_hash(hash, flow.dscp);
   }
 
   [[gnu::always_inline]] void transmit_frame(

@@ -83,7 +83,13 @@ Fit Peer::check_size(uint8_t lane, size_t outer_size, Time enqueued_at) {
   if (session_.is_stock()) {
     return outer_size <= stock_mtu_ ? Fit::kFits : Fit::kTooBig;
   }
-  return lanes_.check_size(lane, outer_size, enqueued_at, context_.get_link_mtu(), context_.now);
+  const Fit fit =
+      lanes_.check_size(lane, outer_size, enqueued_at, context_.get_link_mtu(), context_.now);
+  // A frame that would time out during a slow search gets the largest size that has passed.
+  const bool is_last_chance =
+      context_.now - enqueued_at >= kMaxSizeWait &&
+      lanes_.get_lane_path(lane).get_mtu().has_rejected(outer_size, enqueued_at);
+  return fit == Fit::kUnknown && is_last_chance ? Fit::kTooBig : fit;
 }
 
 void Peer::release_frames() {

@@ -26,7 +26,7 @@ void Transmitter::add_control_message(wire::Ipv4Address destination, uint8_t lan
   packet.destination = destination;
   packet.lane = lane;
   packet.format = format;
-  packet.ecn = 0;
+  packet.traffic_class = config.dscp_classes.get_port_dscp(lane) << 2;
   packet.header_size =
       get_control_codec(format)->encode_header(wire::kManagementVni, {}, packet.header.data());
 

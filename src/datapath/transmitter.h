@@ -22,7 +22,7 @@ class Transmitter {
     packet.destination = destination;
     packet.lane = lane;
     packet.format = format;
-    packet.ecn = ecn;
+    packet.traffic_class = context_.config.dscp_classes.get_port_dscp(lane) << 2 | ecn;
     packet.header_size = header.size + ValidatedFrame::kAddressesSize;
     std::memcpy(packet.header.data(), header.bytes.data(), header.bytes.size());
     frame.copy_addresses(&packet.header[header.size]);

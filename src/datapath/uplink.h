@@ -15,7 +15,8 @@ struct OutboundPacket {
   uint8_t lane;
   /// Selects the destination port.
   wire::Format format;
-  uint8_t ecn;
+  /// DSCP and ECN.
+  uint8_t traffic_class;
   uint8_t header_size;
   /// The tunnel header and the validated inner MAC addresses.
   std::array<uint8_t, 104> header;

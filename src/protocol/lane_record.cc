@@ -18,10 +18,11 @@ std::optional<Entry> parse_entry(const std::optional<std::string>& value) {
 }  // namespace
 
 LaneRecord::LaneRecord(RuntimeRecord& record, uint32_t worker_index, uint32_t worker_count,
-                       uint64_t random_value, Time now)
+                       wire::DscpClasses dscp_classes, uint64_t random_value, Time now)
     : record_(record),
       worker_index_(worker_index),
       worker_count_(worker_count),
+      dscp_classes_(std::move(dscp_classes)),
       random_value_(random_value),
       started_at_(now) {}
 
@@ -32,6 +33,12 @@ const paths::LayoutEntry& LaneRecord::get_layout() {
   return layout_.value();
 }
 
+Time LaneRecord::get_dscp_change_end() {
+  const paths::LayoutEntry& layout = get_layout();
+  return layout.has_dscp_changed_at() ? Time(Duration(layout.dscp_changed_at())) + kFenceDuration
+                                      : kDistantPast;
+}
+
 void LaneRecord::start_after_handover() { load_layout(paths::LayoutEntry::ORIGIN_HANDOVER); }
 
 void LaneRecord::load_layout(paths::LayoutEntry::Origin origin) {
@@ -39,7 +46,10 @@ void LaneRecord::load_layout(paths::LayoutEntry::Origin origin) {
   static std::mutex mutex;
   const std::lock_guard lock(mutex);
   const auto recorded = parse_entry<paths::LayoutEntry>(record_.find_entry(kLayoutKey));
-  if (recorded && recorded->worker_count() == worker_count_ &&
+  const std::vector<uint32_t>& dscp_values = dscp_classes_.get_values();
+  const bool has_other_dscp =
+      recorded && !std::ranges::equal(recorded->dscp_classes(), dscp_values);
+  if (recorded && !has_other_dscp && recorded->worker_count() == worker_count_ &&
       recorded->flow_hash_version() == wire::kFlowHashVersion) {
     layout_ = recorded;
     return;
@@ -48,7 +58,12 @@ void LaneRecord::load_layout(paths::LayoutEntry::Origin origin) {
   layout.set_epoch(random_value_ | uint64_t{1} << 63);
   layout.set_worker_count(worker_count_);
   layout.set_flow_hash_version(wire::kFlowHashVersion);
-  layout.set_origin(recorded && recorded->worker_count() != worker_count_
+  layout.mutable_dscp_classes()->Assign(dscp_values.begin(), dscp_values.end());
+  if (has_other_dscp || (recorded && recorded->has_dscp_changed_at())) {
+    layout.set_dscp_changed_at(has_other_dscp ? started_at_.time_since_epoch().count()
+                                              : recorded->dscp_changed_at());
+  }
+  layout.set_origin(has_other_dscp || (recorded && recorded->worker_count() != worker_count_)
                         ? paths::LayoutEntry::ORIGIN_OTHER_WORKERS
                         : origin);
   if (!record_.put_entry(kLayoutKey, layout.SerializeAsString())) {

@@ -5,23 +5,27 @@
 #include "protocol/path_messages.h"
 #include "protocol/runtime_record.h"
 #include "protocol/time.h"
+#include "wire/dscp_classes.h"
 
 namespace overlay::protocol {
 
 /// One worker's entries about its lanes in the runtime record. With them, the next process resumes
 /// each lane on its path, which needs no proof.
 ///
-/// That holds within an epoch. A new one begins when the record is lost, or when the flow hash or
-/// the worker count changes, because a flow may then take any lane of any worker.
+/// That holds within an epoch. A new one begins when the record is lost, or when the flow hash, the
+/// DSCP classes or the worker count change, because a flow may then take any lane of any worker.
 class LaneRecord {
  public:
   /// `random_value` becomes the epoch if a new one begins.
   LaneRecord(RuntimeRecord& record, uint32_t worker_index, uint32_t worker_count,
-             uint64_t random_value, Time now);
+             wire::DscpClasses dscp_classes, uint64_t random_value, Time now);
 
   /// When this process started.
   Time get_start_time() const { return started_at_; }
   const paths::LayoutEntry& get_layout();
+  const wire::DscpClasses& get_dscp_classes() const { return dscp_classes_; }
+  /// Until this time, a marker may overtake earlier frames of its path, which had another DSCP.
+  Time get_dscp_change_end();
   /// Begins the epoch that follows a handover from a release with another flow hash.
   void start_after_handover();
 
@@ -38,6 +42,7 @@ class LaneRecord {
   RuntimeRecord& record_;
   uint32_t worker_index_;
   uint32_t worker_count_;
+  wire::DscpClasses dscp_classes_;
   uint64_t random_value_;
   Time started_at_;
   std::optional<paths::LayoutEntry> layout_;

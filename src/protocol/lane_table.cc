@@ -1,5 +1,7 @@
 #include "protocol/lane_table.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "wire/flow_hash.h"
 
 namespace overlay::protocol {
@@ -84,7 +86,7 @@ LaneTable::Fit LaneTable::check_size(size_t index, size_t outer_size, Time enque
   const bool is_too_big =
       mtu.is_confirmed() && (age <= kMaxRefusalAge || mtu.get_measured_at() >= enqueued_at);
   const bool has_alternative = (is_too_big || mtu.is_searching()) && outer_size <= link_mtu &&
-                               search_wider_path(lane, outer_size, now);
+                               search_wider_path(index, outer_size, now);
   if (is_too_big && !has_alternative) {
     return Fit::kTooBig;
   }
@@ -92,14 +94,21 @@ LaneTable::Fit LaneTable::check_size(size_t index, size_t outer_size, Time enque
   return Fit::kUnknown;
 }
 
-bool LaneTable::search_wider_path(Lane& lane, uint16_t size, Time now) {
+PathSet LaneTable::get_allowed_paths(size_t lane, wire::Format format) const {
+  const wire::DscpClasses& classes = record_.get_dscp_classes();
+  return PathSet{classes.get_range(lane).get_mask() | classes.get_range(0).get_mask()}
+         << make_path_id(format, 0);
+}
+
+bool LaneTable::search_wider_path(size_t index, uint16_t size, Time now) {
+  Lane& lane = lanes_[index];
   const PathMtu& own_mtu = paths_[lane.get_path()].get_mtu();
   // What lowered this path's MTU may have lowered the others'.
   const Time since = std::max(own_mtu.get_lowered_at(), now - kMaxRefusalAge);
   PathSet unknown_paths = 0;
   bool is_any_answering = false;
   uint16_t widest_limit = 0;
-  visit_paths(get_format_paths(get_format(lane.get_path())), [&](PathId id) {
+  visit_paths(get_allowed_paths(index, get_format(lane.get_path())), [&](PathId id) {
     const Path& path = paths_[id];
     if (id != lane.get_path() && !path.get_mtu().has_rejected(size, now - kNarrowPathAge)) {
       unknown_paths |= to_path_set(id);
@@ -146,7 +155,8 @@ PathId LaneTable::get_home_path(size_t lane, const PeerSession& session) const {
     return make_path_id(format, lane);
   }
   // The formats get different ports, because the receiver has one digest for each port.
-  return make_path_id(format, (wire::mix_bits(peer_) >> 32) + format);
+  return make_path_id(format, record_.get_dscp_classes().get_range(lane).select_index(
+                                  (wire::mix_bits(peer_) >> 32) + format));
 }
 
 PathId LaneTable::select_path(size_t index, const PeerSession& session) const {
@@ -179,9 +189,19 @@ PathId LaneTable::select_path(size_t index, const PeerSession& session) const {
   }
   // Each lane tries the ports in another order, so that lanes spread over those that work.
   const size_t first_port = get_port_index(home);
-  std::array<PathId, 1 + kLaneCount> candidates = {get_format(current) == format ? current : home};
-  for (size_t step = 0; step < kLaneCount; ++step) {
-    candidates[1 + step] = make_path_id(format, first_port + step * (2 * first_port + 1));
+  absl::InlinedVector<PathId, 1 + kLaneCount> candidates = {get_format(current) == format ? current
+                                                                                          : home};
+  const wire::DscpClasses& classes = record_.get_dscp_classes();
+  // The ports of the lane's DSCP class come first, and those of the default class after them.
+  for (const PathSet ports :
+       {PathSet{classes.get_range(index).get_mask()},
+        PathSet{classes.get_range(0).get_mask() & ~classes.get_range(index).get_mask()}}) {
+    for (size_t step = 0; step < kLaneCount; ++step) {
+      const size_t port = (first_port + step * (2 * first_port + 1)) % kLaneCount;
+      if (has_path(ports, port)) {
+        candidates.push_back(make_path_id(format, port));
+      }
+    }
   }
   const auto find_path = [&](const auto&... predicates) {
     auto best = candidates.end();
@@ -313,7 +333,7 @@ void LaneTable::add_lane_demands(size_t index, const LaneDemand& demand, const P
       (next.is_healthy() || path.get_health() == Path::Health::kDead)) {
     current.has_replacement = true;
   } else if (!path.is_healthy()) {
-    add_survey_demands(lane, session, demands);
+    add_survey_demands(index, session, demands);
   }
   if (next_id != lane.get_path() && (is_leaving || session.can_send(get_format(next_id), now))) {
     const PathMtu& mtu = next.get_mtu();
@@ -336,9 +356,10 @@ void LaneTable::add_lane_demands(size_t index, const LaneDemand& demand, const P
   }
 }
 
-void LaneTable::add_survey_demands(const Lane& lane, const PeerSession& session,
-                                   PathDemands& demands) {
-  const PathSet paths = get_format_paths(session.get_target()) & ~to_path_set(lane.get_path());
+void LaneTable::add_survey_demands(size_t index, const PeerSession& session, PathDemands& demands) {
+  const Lane& lane = lanes_[index];
+  const PathSet paths =
+      get_allowed_paths(index, session.get_target()) & ~to_path_set(lane.get_path());
   const bool has_own_path_answered = paths_[lane.get_path()].get_health() == Path::Health::kSlow;
   if (has_own_path_answered || (paths & paths_.select_paths(std::not_fn(&Path::is_healthy))) != 0) {
     visit_paths(paths, [&](PathId id) {

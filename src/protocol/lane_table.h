@@ -111,18 +111,20 @@ class LaneTable {
   void write_record();
   void inherit_paths(PathSet paths, Time time);
   bool is_drained(const Lane& lane, const PeerSession& session) const;
+  /// The paths of the lane's DSCP class and of the default class.
+  PathSet get_allowed_paths(size_t lane, wire::Format format) const;
   PathId select_path(size_t lane, const PeerSession& session) const;
   /// False while `next` has not answered since the lane's own path fell silent.
   bool is_vetted(const Lane& lane, PathId next, const PeerSession& session) const;
   void advance_lane(size_t index, const PeerSession& session, const LaneDemand& demand, Time now,
                     Changes& changes);
   /// Looks for another path that carries `size`. Returns false once none that answers may.
-  bool search_wider_path(Lane& lane, uint16_t size, Time now);
+  bool search_wider_path(size_t index, uint16_t size, Time now);
   void add_lane_demands(size_t index, const LaneDemand& demand, const PeerSession& session,
                         Time now, PathDemands& demands);
   void add_scan_demands(const Lane& lane, Time now, PathDemands& demands) const;
   /// Tests all ports at once, when the first choice to replace the lane's path has failed too.
-  void add_survey_demands(const Lane& lane, const PeerSession& session, PathDemands& demands);
+  void add_survey_demands(size_t index, const PeerSession& session, PathDemands& demands);
   void add_search_hints(PathDemands& demands, Time now) const;
   Time send_fence_request(const PathDemands& demands, const PathEnvironment& environment);
   void apply_fenced_paths(PathSet paths, const wire::ControlMessage& reply,

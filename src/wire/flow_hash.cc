@@ -23,7 +23,9 @@ FlowInfo classify_ipv6_flow(Bytes packet) {
   for (size_t offset = 8; offset < kIpv6HeaderSize; offset += 8) {
     addresses = mix_bits(addresses) ^ load_big_endian<uint64_t>(&packet[offset]);
   }
-  FlowInfo flow = {.ecn = static_cast<uint8_t>(packet[1] >> 4 & kEcnMask)};
+  const uint8_t traffic_class = load_big_endian<uint16_t>(packet.data()) >> 4;
+  FlowInfo flow = {.ecn = static_cast<uint8_t>(traffic_class & kEcnMask),
+                   .dscp = static_cast<uint8_t>(traffic_class >> 2)};
   uint8_t protocol = packet[6];
   Bytes rest = packet.subspan(kIpv6HeaderSize);
   for (int count = 0;

@@ -15,8 +15,9 @@ struct FlowInfo {
   /// Covers the IP addresses, the protocol and any TCP, UDP or SCTP ports. For other frames it
   /// covers the MAC addresses and the EtherType.
   uint32_t hash;
-  /// The inner ECN field, 0 for frames that are not IP.
+  /// The inner ECN and DSCP fields, 0 for frames that are not IP.
   uint8_t ecn;
+  uint8_t dscp = 0;
   /// A later fragment has no ports, so its `hash` is not its flow's.
   enum class Part : uint8_t { kWhole, kFirstFragment, kLaterFragment } part = Part::kWhole;
   /// Equal for the fragments of one datagram.
@@ -51,16 +52,17 @@ FlowInfo classify_ipv6_flow(Bytes packet);
     const auto fragment_field = load_big_endian<uint16_t>(&packet[6]);
     const size_t header_size = (load_big_endian_once<uint8_t>(packet.data()) & 0x0FU) * 4;
     const uint8_t ecn = packet[1] & kEcnMask;
+    const uint8_t dscp = packet[1] >> 2;
     // Invalid sizes must not put the ECN field or the frame's padding in place of the ports.
     const size_t total_size = std::clamp(size_t{load_big_endian_once<uint16_t>(&packet[2])},
                                          kIpv4HeaderSize, packet.size());
     const Bytes transport =
         packet.first(total_size).subspan(std::clamp(header_size, kIpv4HeaderSize, total_size));
     if ((fragment_field & (kMoreFragments | kFragmentOffsetMask)) == 0) [[likely]] {
-      return {hash_ip_flow(addresses, packet[9], transport), ecn};
+      return {hash_ip_flow(addresses, packet[9], transport), ecn, dscp};
     }
     const bool is_first = (fragment_field & kFragmentOffsetMask) == 0;
-    return {hash_ip_flow(addresses, packet[9], is_first ? transport : Bytes()), ecn,
+    return {hash_ip_flow(addresses, packet[9], is_first ? transport : Bytes()), ecn, dscp,
             is_first ? FlowInfo::Part::kFirstFragment : FlowInfo::Part::kLaterFragment,
             mix_bits(addresses) ^ load_big_endian<uint16_t>(&packet[4]) << 8 ^ packet[9]};
   }

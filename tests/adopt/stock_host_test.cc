@@ -70,10 +70,11 @@ class StockHostTest : public PrivateNetworkTest {
     return lines;
   }
 
-  std::vector<std::string> list_problems(std::set<uint64_t> ignored_macs = {}) {
-    return list_take_over_problems(
-        {netlink_, build_view(""), netlink_.list_links(), 1600, std::move(ignored_macs)},
-        read_networks());
+  std::vector<std::string> list_problems(std::set<uint64_t> ignored_macs = {},
+                                         bool has_dscp_classes = false) {
+    return list_take_over_problems({netlink_, build_view(""), netlink_.list_links(), 1600,
+                                    has_dscp_classes, std::move(ignored_macs)},
+                                   read_networks());
   }
 
   const std::string local_vm_ =
@@ -187,6 +188,12 @@ TEST_F(StockHostTest, TakeOverNamesEachVxlanSettingThatItWouldNotPreserve) {
     const std::string name = setting.starts_with("srcport") ? "srcport" : setting;
     EXPECT_THAT(list_problems(), ElementsAre(HasSubstr("vx7 has " + name)));
   }
+}
+
+TEST_F(StockHostTest, TakeOverAcceptsTosInheritIfTheDaemonHasDscpClasses) {
+  run_shell("ip link set vx7 type vxlan tos inherit");
+  EXPECT_THAT(list_problems(), ElementsAre(HasSubstr("dscp_classes")));
+  EXPECT_THAT(list_problems({}, /*has_dscp_classes=*/true), IsEmpty());
 }
 
 TEST(VxlanSettingsTest, UnknownAttributeIsAcceptedOnlyWithValueZero) {

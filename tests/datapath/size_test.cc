@@ -178,6 +178,30 @@ TEST_F(Size, AFrameLostInTheFirstMicrosecondsOfARestartedReceiverIsReported) {
   }
 }
 
+TEST_F(Size, AFrameDeliveredBetweenTheReceiversRestartAndItsHandoverIsNotReported) {
+  send_frame(1450);
+  fleet.advance(100ms);
+  fleet.restart_host(1);
+  send_frame(1450);
+  fleet.advance(1ms);
+  const std::string state = fleet.get_engine(1).export_state();
+  fleet.restart_host(1);
+  fleet.get_engine(1).import_state(state);
+  fleet.advance(2s);
+  expect_all_delivered();
+  EXPECT_THAT(fleet.get_host(0).too_big_events, IsEmpty());
+}
+
+TEST_F(Size, AFrameWhoseSearchOutlastsTheHoldTimeGetsASizeThatPasses) {
+  forward_link.delays = return_link.delays = {600ms, 600ms};
+  forward_link.mtu = 1555;
+  send_frame(1450);
+  fleet.advance(7s);
+  ASSERT_THAT(get_signals(), SizeIs(1));
+  EXPECT_THAT(get_signals()[0].first, ::testing::AllOf(::testing::Ge(1400), ::testing::Le(1441)));
+  EXPECT_EQ(fleet.get_counter(0, datapath::kDropHoldTimeout), 0);
+}
+
 TEST_F(Size, FramesOfManySizesWaitForOneScanOfTheOtherPaths) {
   forward_link.mtu = 1300;
   send_frame(1400);

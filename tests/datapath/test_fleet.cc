@@ -72,7 +72,8 @@ size_t TestFleet::Host::send(std::span<const datapath::OutboundPacket> packets) 
         .format = packet.format,
         .payload = Buffer(packet.header.begin(), packet.header.begin() + packet.header_size),
         .source_port = static_cast<uint16_t>(wire::kFirstLanePort + packet.lane),
-        .ecn = packet.ecn,
+        .ecn = static_cast<uint8_t>(packet.traffic_class & wire::kEcnMask),
+        .dscp = static_cast<uint8_t>(packet.traffic_class >> 2),
         .sent_at = fleet.now_};
     datagram.payload.insert(datagram.payload.end(), packet.body.begin(), packet.body.end());
     fleet.sent_datagrams.push_back(datagram);
@@ -163,6 +164,7 @@ void TestFleet::restart_host(int host, wire::CodecTable codecs) {
                              .codecs = codecs,
                              .control_keys = {kKey},
                              .incarnation = ++start_count_,
+                             .dscp_classes = state.dscp_classes,
                              .hold_capacity_bytes = hold_capacity_bytes_,
                              .runtime_record = state.runtime_record},
       *this, state, state);

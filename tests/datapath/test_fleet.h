@@ -35,6 +35,7 @@ struct Datagram {
   Buffer payload;
   uint16_t source_port = wire::kFirstLanePort;
   uint8_t ecn = 0;
+  uint8_t dscp = 0;
   Time sent_at = {};
 };
 
@@ -114,6 +115,8 @@ class TestFleet final : public datapath::Clock {
     std::vector<TooBigEvent> too_big_events;
     std::shared_ptr<protocol::RuntimeRecord> runtime_record =
         std::make_shared<protocol::RuntimeRecord>();
+    /// For the next restart_host().
+    wire::DscpClasses dscp_classes;
     std::unique_ptr<datapath::Engine> engine;
   };
 

@@ -114,7 +114,7 @@ inline datapath::OutboundPacket make_outbound(const Buffer& payload, wire::Ipv4A
                                      .destination = destination,
                                      .lane = lane,
                                      .format = format,
-                                     .ecn = ecn,
+                                     .traffic_class = ecn,
                                      .header_size = kHeaderSize};
   std::copy_n(payload.begin(), kHeaderSize, packet.header.begin());
   return packet;

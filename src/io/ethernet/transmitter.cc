@@ -81,7 +81,7 @@ inline void Transmitter::write_frame(const OutboundPacket& packet, wire::MacAddr
       output, {.source = host_.address,
                .destination = packet.destination,
                .total_size = static_cast<uint16_t>(wire::kOuterHeaderSize + payload_size),
-               .traffic_class = packet.ecn});
+               .traffic_class = packet.traffic_class});
   uint8_t* payload = wire::write_udp_header(output, source_port, destination_port, payload_size);
   // Header sizes alternate unpredictably in a mixed fleet. The body overwrites the excess.
   constexpr size_t kHeaderCopySize = 48;

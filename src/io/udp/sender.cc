@@ -103,7 +103,7 @@ size_t Sender::count_segments(Packets packets) const {
   while (count < limit && get_payload_size(*packets[count - 1]) == segment_size) {
     const OutboundPacket& next = *packets[count];
     if (next.destination != first.destination || next.format != first.format ||
-        next.ecn != first.ecn || get_payload_size(next) > segment_size) {
+        next.traffic_class != first.traffic_class || get_payload_size(next) > segment_size) {
       break;
     }
     ++count;
@@ -125,8 +125,8 @@ mmsghdr Sender::build_message(Packets packets, Slot& slot, iovec* vectors) {
     *vectors++ = {const_cast<uint8_t*>(packet->header.data()), packet->header_size};
     *vectors++ = {const_cast<uint8_t*>(packet->body.data()), packet->body.size()};
   }
-  if (first.ecn != 0) {
-    append_control<int>(message, IPPROTO_IP, IP_TOS, first.ecn);
+  if (first.traffic_class != 0) {
+    append_control<int>(message, IPPROTO_IP, IP_TOS, first.traffic_class);
   }
   if (packets.size() > 1) {
     append_control<uint16_t>(message, IPPROTO_UDP, UDP_SEGMENT, get_payload_size(first));
@@ -150,7 +150,7 @@ bool Sender::send_raw(const LaneSocket& lane, const OutboundPacket& packet) cons
   wire::write_ipv4_header(bytes.data(), {.source = address_,
                                          .destination = packet.destination,
                                          .total_size = static_cast<uint16_t>(bytes.size()),
-                                         .traffic_class = packet.ecn});
+                                         .traffic_class = packet.traffic_class});
   const wire::MutableBytes datagram = std::span(bytes).subspan(wire::kIpv4HeaderSize);
   uint8_t* payload =
       wire::write_udp_header(datagram.data(), lane.port, wire::kFormatInfo[packet.format].udp_port,
