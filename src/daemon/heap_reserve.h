@@ -9,7 +9,8 @@ namespace overlay::daemon {
 
 /// While it exists, the allocator keeps freed memory instead of returning it to the kernel. With
 /// prefault_memory(), that moves page faults out of a handover's pause, where they cost as much as
-/// the serialization itself. See journal/handover.md.
+/// the serialization itself. Its construction also maps the program's code. See
+/// journal/handover.md.
 class HeapReserve {
  public:
   /// Runs a task on some thread, and waits for it.

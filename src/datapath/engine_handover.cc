@@ -26,12 +26,13 @@ google::protobuf::ArenaOptions get_arena_options() {
 }  // namespace
 
 size_t Engine::estimate_state_size() const {
-  constexpr size_t kEntrySize = 256;
+  constexpr size_t kPeerSize = 2048;
+  constexpr size_t kPortSize = 256;
   const Pipeline& pipeline = implementation_->pipeline;
   const size_t peer_count = std::ranges::count_if(
       pipeline.tables.get_peers(), [](const auto& entry) { return entry.second->has_state(); });
-  return pipeline.context.hold_pool.get_used_bytes() +
-         kEntrySize * (peer_count + pipeline.ports.get_all().size());
+  return pipeline.context.hold_pool.get_used_bytes() + kPeerSize * peer_count +
+         kPortSize * pipeline.ports.get_all().size();
 }
 
 std::string Engine::export_state() const {
