@@ -354,7 +354,7 @@ void Daemon::handle_controller_message(const schema::ControllerMessage& message)
     return;
   }
   const HostState::Changes changes = host_.state.on_controller_message(message);
-  if (changes.tables != nullptr) {
+  if (message.has_tables()) {
     table_source_ = TableSource::kController;
     start_error_.clear();
     if (start_check_) {

@@ -37,8 +37,11 @@ bool HostState::is_stale(const schema::ControllerMessage& message) const {
 HostState::Changes HostState::on_controller_message(const schema::ControllerMessage& message) {
   Changes changes;
   if (message.has_tables()) {
-    changes.tables = &message.tables();
-    tables_.apply_update(message.tables());
+    // Every stream starts with a snapshot, which for 1,000 peers stops a worker for 2 ms.
+    if (!tables_.is_repeated_by(message.tables())) {
+      changes.tables = &message.tables();
+      tables_.apply_update(message.tables());
+    }
     ++version_;
     if (message.tables().is_snapshot()) {
       forget_revisions();

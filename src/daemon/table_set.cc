@@ -1,6 +1,7 @@
 #include "daemon/table_set.h"
 
 #include <algorithm>
+#include <functional>
 
 namespace overlay::daemon {
 
@@ -48,6 +49,25 @@ schema::TableUpdate TableSet::make_snapshot() const {
     *snapshot.add_vms() = vm;
   }
   return snapshot;
+}
+
+bool TableSet::is_repeated_by(const schema::TableUpdate& update) const {
+  const auto is_equal = [](const auto& left, const auto& right) {
+    return left.SerializeAsString() == right.SerializeAsString();
+  };
+  const auto has_entries = [&](const auto& table, const auto& entries, auto get_key) {
+    return std::cmp_equal(table.size(), entries.size()) &&
+           std::ranges::all_of(entries, [&](const auto& entry) {
+             const auto known = table.find(std::invoke(get_key, entry));
+             return known != table.end() && is_equal(known->second, entry);
+           });
+  };
+  return is_loaded_ && update.is_snapshot() && update.revision() == revision_ &&
+         is_equal(update.witness_list(), witness_list_) &&
+         has_entries(hosts_, update.hosts(), &schema::Host::address) &&
+         has_entries(networks_, update.networks(), &schema::Network::vni) &&
+         has_entries(vms_, update.vms(),
+                     [](const schema::Vm& vm) { return VmIdentifier(vm.vni(), vm.mac()); });
 }
 
 const schema::Host* TableSet::find_exempt_peer() const {

@@ -15,6 +15,8 @@ class TableSet {
 
   void apply_update(const schema::TableUpdate& update);
   schema::TableUpdate make_snapshot() const;
+  /// True if `update` is a snapshot that would change nothing.
+  bool is_repeated_by(const schema::TableUpdate& update) const;
 
   /// False until the first snapshot.
   bool is_loaded() const { return is_loaded_; }

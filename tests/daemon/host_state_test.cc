@@ -51,6 +51,33 @@ TEST(HostStateTest, ConfirmsOnlyAfterSaveAndEffect) {
   EXPECT_EQ(get_confirmed_epoch(state), 2U);
 }
 
+TEST(HostStateTest, PassesOnASnapshotOnlyIfItDiffers) {
+  HostState state(kAddress, std::nullopt);
+  schema::ControllerMessage message = make_answer(1, 10);
+  schema::TableUpdate& tables = *message.mutable_tables();
+  const auto expect_one_change = [&] {
+    EXPECT_NE(state.on_controller_message(message).tables, nullptr);
+    EXPECT_EQ(state.on_controller_message(message).tables, nullptr);
+  };
+  tables.add_hosts()->set_address(2);
+  tables.add_networks()->set_vni(3);
+  tables.add_vms()->set_mac(4);
+  expect_one_change();
+  // A restored store can give one revision other content.
+  tables.mutable_hosts(0)->set_unmanaged(true);
+  expect_one_change();
+  tables.mutable_networks(0)->set_name("other");
+  expect_one_change();
+  tables.mutable_vms(0)->add_tags(5);
+  expect_one_change();
+  tables.clear_vms();
+  expect_one_change();
+  tables.mutable_witness_list()->add_witnesses();
+  expect_one_change();
+  tables.set_revision(11);
+  expect_one_change();
+}
+
 TEST(HostStateTest, EarlierSaveDoesNotConfirmLaterAssignment) {
   HostState state(kAddress, std::nullopt);
   state.on_controller_message(make_answer(1, 10));

@@ -355,10 +355,10 @@ void Host::on_controller_message(const schema::ControllerMessage& message) {
     }
     const daemon::HostState::Changes changes = state_->on_controller_message(message);
     has_rejoined_since_start_ = true;
-    if (changes.tables != nullptr) {
+    if (message.has_tables()) {
       table_source_ = datapath::TableSource::kController;
     }
-    if (changes.tables != nullptr && start_check_) {
+    if (message.has_tables() && start_check_) {
       start_check_->get_check().apply_tables(state_->get_tables().make_snapshot());
       start_check_->wake();
     }
