@@ -15,7 +15,10 @@ class Pacer {
       : unit_cost_(unit_cost), burst_duration_(unit_cost * burst_size) {}
 
   bool is_available(Time now) const { return full_at_ - now < burst_duration_; }
-  bool is_half_full(Time now) const { return full_at_ - now < burst_duration_ / 2; }
+  /// True if less than 1/`divisor` of the burst is used.
+  bool is_nearly_full(int divisor, Time now) const {
+    return full_at_ - now < burst_duration_ / divisor;
+  }
   /// Takes `count` units and returns when they may be used.
   Time reserve_units(int64_t count, Time now) {
     const Time available_at = std::max(now, full_at_ - burst_duration_);
@@ -73,15 +76,19 @@ class ControlBudget {
     return true;
   }
 
-  /// Returns true if a silent peer may be asked before its backoff ends. A host gets 250 such polls
-  /// a second. Those that are not urgent leave half of the burst, so that dead peers cannot delay
-  /// the recovery of others.
-  bool try_poll(bool is_urgent, Time now) {
-    if (!(is_urgent ? polls_.is_available(now) : polls_.is_half_full(now))) {
-      return false;
+  /// How a silent peer may be asked before its backoff ends.
+  enum class Poll : uint8_t { kNone, kOneRoute, kAllFormats };
+  /// A host gets 250 urgent polls a second, or as many packets of others. Those leave half of the
+  /// burst, so that dead peers cannot delay the recovery of one that has just fallen silent.
+  Poll take_poll(bool is_urgent, Poll largest, Time now) {
+    if (!polls_.is_nearly_full(is_urgent ? 1 : 2, now)) {
+      return Poll::kNone;
     }
-    polls_.charge_unit(now);
-    return true;
+    const Poll poll = is_urgent                       ? Poll::kAllFormats
+                      : polls_.is_nearly_full(4, now) ? largest
+                                                      : Poll::kOneRoute;
+    polls_.reserve_units(poll == Poll::kAllFormats && !is_urgent ? kPollPacketCount : 1, now);
+    return poll;
   }
   /// What cut off one peer has usually cut off others too, and has ended for them as well.
   void on_peer_returned() { polls_.refill(); }
@@ -99,6 +106,7 @@ class ControlBudget {
   static constexpr int64_t kRetryBurstSize = 512;
   static constexpr Duration kPollCost = std::chrono::milliseconds(4);
   static constexpr int64_t kPollBurstSize = 256;
+  static constexpr int64_t kPollPacketCount = 4;
   static constexpr int64_t kFramesPerRequest = 72;
 
   Pacer checks_by_time_;

@@ -65,6 +65,12 @@ void FormatMonitor::mark_reachable() {
   unanswered_since_ = swept_since_ = kNever;
 }
 
+void FormatMonitor::on_peer_restart(Time request_time) {
+  expedite_request();
+  mark_reachable();
+  recovered_at_ = request_time;
+}
+
 void FormatMonitor::on_reply(Time request_time, uint8_t port_index, bool is_prompt) {
   if (request_time <= answered_until_) {
     return;

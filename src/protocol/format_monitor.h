@@ -52,6 +52,8 @@ class FormatMonitor {
   void start_sweep(Time now);
   void mark_unreachable() { reachability_ = Reachability::kUnreachable; }
   void mark_reachable();
+  /// The reply to the request of `request_time` came from a new process.
+  void on_peer_restart(Time request_time);
 
   /// Call for every reply about this format.
   void on_reply(Time request_time, uint8_t port_index, bool is_prompt);

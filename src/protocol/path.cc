@@ -52,6 +52,12 @@ Time Path::get_silence_time(const PeerSession& session, Time now) const {
          std::max(2 * round_trip.get_latest(), round_trip.get_overload_delay(now));
 }
 
+bool Path::has_sent_at_resumption(const PeerSession& session) const {
+  const Time resumed_at = session.get_resumed_at();
+  return has_own_frames_ && get_drained_until(session) < resumed_at && resumed_at <= last_sent_ &&
+         last_sent_ < resumed_at + kPathTimeout / 2;
+}
+
 Time Path::get_dead_time() const {
   if (!is_round_in_flight() || health_ == Health::kAnswering || health_ == Health::kDead) {
     return kNever;
@@ -73,7 +79,8 @@ bool Path::update_health(const PeerSession& session, Time now) {
   if (is_drained(session) || session.is_stock() || now - last_sent_ > 2 * kLeaseDuration) {
     is_suspect_ = false;
   } else if (has_own_frames_ && now - last_sent_ < kLeaseDuration &&
-             session.is_in_doubt(get_format(id_)) && !session.is_peer_overloaded()) {
+             ((has_sent_at_resumption(session) && !is_healthy()) ||
+              (session.is_in_doubt(get_format(id_)) && !session.is_peer_overloaded()))) {
     is_suspect_ = true;
   }
   if (health_ == Health::kAnswering && now >= get_silence_time(session, now)) {
@@ -143,7 +150,8 @@ Time Path::send_markers(const PathDemand& demand, const PathEnvironment& environ
   const Time now = environment.now;
   const bool needs_proof = demand.needs_drain || is_suspect_;
   const bool needs_probes = demand.needs_measurement && mtu_.needs_round();
-  const bool needs_marker = needs_proof || demand.needs_answer || demand.is_switching;
+  const bool needs_marker = needs_proof || demand.needs_answer || demand.is_switching ||
+                            (has_sent_at_resumption(session) && now - last_sent_ < kLeaseDuration);
   Time deadline =
       needs_proof && !session.can_fence() ? request_silence_proof(session, now) : kNever;
   // A host that was managed a moment ago still has its agent, which can settle earlier frames.
@@ -271,7 +279,10 @@ Path::RoundResult Path::on_marker_reply(const wire::ControlMessage& reply, bool 
   // The reply to an abandoned round still tells whether the path is slow.
   if (is_current || (!is_round_in_flight() && !is_round_answered_)) {
     is_round_answered_ = true;
-    round_trip_ = now - request_time;
+    // The time in which the peer answered nothing says nothing about this path.
+    round_trip_ =
+        std::clamp(session.get_round_trip().get_latest(),
+                   now - std::max(request_time, session.get_resumed_at()), now - request_time);
     const bool is_prompt = session.get_round_trip().is_prompt(round_trip_);
     health_ = is_prompt || is_healthy() ? Health::kAnswering : Health::kSlow;
   }
@@ -281,7 +292,7 @@ Path::RoundResult Path::on_marker_reply(const wire::ControlMessage& reply, bool 
   round_time_ = kNever;
   refusal_count_ = 0;
   if (is_healthy()) {
-    session.get_round_trip().add_sample(round_trip_, now);
+    session.get_round_trip().add_sample(now - request_time, now);
   }
   if (has_probes_) {
     mtu_.on_round_complete(link_mtu, request_time);

@@ -121,6 +121,8 @@ class Path {
   enum class Fence : uint8_t { kNone, kRequested, kReported, kGranted };
 
   Time get_silence_time(const PeerSession& session, Time now) const;
+  /// A paused peer reads its queue when it resumes, so its idle times hide a loss just after that.
+  bool has_sent_at_resumption(const PeerSession& session) const;
   /// When a path that is silent or slow counts as dead.
   Time get_dead_time() const;
   Time get_health_check_time(const PeerSession& session, Time now) const;

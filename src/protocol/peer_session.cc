@@ -21,7 +21,9 @@ constexpr Duration kMinHeartbeatInterval = 20ms;
 /// pair sends into a dead path when the control budget is spent.
 constexpr Duration kMaxHeartbeatInterval = 500ms;
 constexpr Duration kMinSweepTimeout = 30ms;
-constexpr Duration kMinPollInterval = 25ms;
+constexpr Duration kPollInterval = 25ms;
+/// While the frames are sent and not held. More polls would fill the queue of a paused peer.
+constexpr Duration kSlowPollInterval = 100ms;
 /// A silence that is younger than this is more likely a bad route than a dead peer.
 constexpr Duration kShortSilence = 250ms;
 /// How often an unreachable format is tried while another one works.
@@ -89,6 +91,9 @@ Format PeerSession::get_candidate() const {
 bool PeerSession::run_timers(Time now, bool has_held_frames, ControlBudget& budget) {
   if (std::exchange(has_returned_, false)) {
     budget.on_peer_returned();
+    if (monitors_[target_].is_outstanding()) {
+      monitors_[target_].set_retry_time(now);
+    }
   }
   if (now >= get_poll_time(has_held_frames, now)) {
     poll_peer(budget, now);
@@ -146,25 +151,22 @@ bool PeerSession::handle_timeout(Format format) {
   return has_failed;
 }
 
-Duration PeerSession::get_poll_interval(Time now) const {
-  return std::max(kMinPollInterval, round_trip_.get_timeout(0, now));
-}
-
 Time PeerSession::get_poll_time(bool has_held_frames, Time now) const {
   const FormatMonitor& monitor = monitors_[target_];
   // A sweep already tries every route, for as long as the peer answers in another format.
   const bool is_sweeping = monitor.get_reachability() == Reachability::kSweeping &&
                            is_answered_elsewhere(target_, now - kShortSilence);
-  const Time asked_at = std::min(monitor.get_unanswered_since(), monitor.get_requested_at());
-  // Sent frames count only briefly, because polls would fill the queue of a paused peer.
-  const bool has_sent_frames =
-      leases_[target_].last_sent > monitor.get_answered_until() && now - asked_at < kShortSilence;
-  if (!monitor.needs_reply() || is_sweeping || is_stock_ || !(has_held_frames || has_sent_frames)) {
+  const bool has_sent_frames = leases_[target_].last_sent > monitor.get_answered_until();
+  if (!monitor.needs_reply() || is_sweeping || is_stock_ || !(has_held_frames || has_sent_frames) ||
+      !is_enabled(Safeguard::kCrossCheck)) {
     return kNever;
   }
+  const Time asked_at = std::min(monitor.get_unanswered_since(), monitor.get_requested_at());
   const Time previous =
       std::max(monitor.get_requested_at(), has_peer_asked_ ? kDistantPast : polled_at_);
-  return std::max(previous + get_poll_interval(now), asked_at + 2 * round_trip_.get_latest());
+  const bool is_fast = has_held_frames || has_peer_asked_ || previous - asked_at < kShortSilence;
+  return std::max(previous + (is_fast ? kPollInterval : kSlowPollInterval),
+                  asked_at + round_trip_.get_overdue_time(now));
 }
 
 void PeerSession::poll_peer(ControlBudget& budget, Time now) {
@@ -172,16 +174,27 @@ void PeerSession::poll_peer(ControlBudget& budget, Time now) {
   polled_at_ = now;
   const bool is_urgent =
       std::exchange(has_peer_asked_, false) || now - kShortSilence < target.get_unanswered_since();
-  if (target.is_request_due(now) || !budget.try_poll(is_urgent, now)) {
+  using Poll = ControlBudget::Poll;
+  const bool may_be_dead = now - kLeaseDuration > target.get_unanswered_since();
+  const Poll largest = may_be_dead ? Poll::kOneRoute : Poll::kAllFormats;
+  const Poll poll =
+      target.is_request_due(now) ? Poll::kNone : budget.take_poll(is_urgent, largest, now);
+  if (poll == Poll::kNone) {
     return;
   }
-  is_polling_ = target.is_outstanding();
+  is_polling_ = poll == Poll::kAllFormats && target.is_outstanding();
+  Format oldest = target_;
   for (Format format : kFormats) {
-    if (format == target_ || is_polling_) {
+    FormatMonitor& monitor = monitors_[format];
+    if (is_polling_) {
       request_lease(format);
-      monitors_[format].set_retry_time(now);
+      monitor.set_retry_time(now);
+    } else if (monitor.is_outstanding() &&
+               monitor.get_requested_at() < monitors_[oldest].get_requested_at()) {
+      oldest = format;
     }
   }
+  monitors_[oldest].set_retry_time(now);
 }
 
 bool PeerSession::on_peer_request() {
@@ -454,14 +467,18 @@ void PeerSession::on_agent_message() {
 void PeerSession::on_reply(const wire::ControlMessage& reply, bool is_peer_overloaded, Time now) {
   const Time request_time = get_request_time(reply);
   const bool is_prompt = round_trip_.is_prompt(now - request_time);
+  if (now - std::max(kPathTimeout, round_trip_.get_overdue_time(now)) >
+      std::max(monitors_[target_].get_unanswered_since(), replied_at_)) {
+    resumed_at_ = now;
+  }
+  replied_at_ = now;
   if (request_time > newest_reply_) {
     has_returned_ |= is_prompt && !is_in_doubt(target_) &&
                      now - kShortSilence > monitors_[target_].get_unanswered_since();
     if (reply.cookie.incarnation != cookie_.incarnation && cookie_.incarnation != 0) {
       // The peer restarted, which explains every timeout.
       for (FormatMonitor& monitor : monitors_) {
-        monitor.expedite_request();
-        monitor.mark_reachable();
+        monitor.on_peer_restart(request_time);
       }
     }
     if (reply.cookie.incarnation != cookie_.incarnation) {

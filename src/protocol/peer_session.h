@@ -26,7 +26,8 @@ inline constexpr Duration kSilenceDuration = add_drift_margin(kMaxPacketLifetime
 ///   3. The sweeps time out while the other format still answers: the format is unreachable.
 ///
 /// Retransmissions back off. While frames depend on the reply, the peer is also polled at a fixed
-/// interval, in every format and for a reply in every format, as far as the host's budget allows.
+/// interval, as far as the host's budget allows. The polls cover every pair of request and reply
+/// formats: at once while the silence is short, and then in turn.
 class PeerSession {
  public:
   explicit PeerSession(HostRoundTrip& host_round_trip) : round_trip_(host_round_trip) {}
@@ -91,6 +92,8 @@ class PeerSession {
   std::pair<wire::Cookie, Time> get_first_cookie() const { return first_cookie_; }
   /// When the newest request that was answered was sent.
   Time get_answered_until() const { return newest_reply_; }
+  /// When a reply last ended a silence of the whole peer, which may have been a pause.
+  Time get_resumed_at() const { return resumed_at_; }
   const FormatMonitor& get_monitor(wire::Format format) const { return monitors_[format]; }
   bool has_any_lease(Time now) const;
   bool has_disallowed_lease(Time now) const;
@@ -143,7 +146,6 @@ class PeerSession {
   /// True if a request in another format, sent after `time`, was answered.
   bool is_answered_elsewhere(wire::Format format, Time time) const;
   bool handle_timeout(wire::Format format);
-  Duration get_poll_interval(Time now) const;
   Time get_poll_time(bool has_held_frames, Time now) const;
   void poll_peer(ControlBudget& budget, Time now);
   Time get_cross_check_time(wire::Format format) const;
@@ -166,6 +168,9 @@ class PeerSession {
   std::pair<wire::Cookie, Time> first_cookie_;
   Time newest_reply_ = kDistantPast;
   Time newest_lease_reply_ = kDistantPast;
+  /// When the last reply arrived.
+  Time replied_at_ = kDistantPast;
+  Time resumed_at_ = kDistantPast;
   /// When a poll was last due, whether or not the budget allowed it.
   Time polled_at_ = kDistantPast;
   wire::FormatSet closed_formats_ = 0;
@@ -180,7 +185,7 @@ class PeerSession {
   bool is_peer_overloaded_ = false;
   bool is_unmanaged_ = false;
   bool has_agent_ = false;
-  /// The requests that are due are a poll.
+  /// The requests that are due ask for a reply in every format.
   bool is_polling_ = false;
   /// The peer has sent a request since the last poll.
   bool has_peer_asked_ = false;

@@ -77,12 +77,13 @@ class RoundTripEstimator {
   /// For a reply that is no sample, because an earlier one has answered the same request.
   void lower_latest(Duration round_trip) { latest_ = std::min(latest_, round_trip); }
 
+  /// When a reply is overdue, even on an overloaded host.
+  Duration get_overdue_time(Time now) const {
+    return 2 * std::max(latest_, get_host_round_trip(now));
+  }
+
   Duration get_timeout(unsigned miss_count, Time now) const {
-    // A peer that has just answered quickly is not behind whatever delays the others.
-    const Duration host_round_trip = now - sampled_at_ < kLeaseDuration
-                                         ? std::min(host_.get_smoothed(now), latest_)
-                                         : host_.get_smoothed(now);
-    const Duration host_timeout = std::min(4 * host_round_trip, kMaxHostTimeout);
+    const Duration host_timeout = std::min(4 * get_host_round_trip(now), kMaxHostTimeout);
     const Duration peer_timeout =
         smoothed_ == Duration{} ? kInitialTimeout : std::max(kMinTimeout, get_upper_estimate());
     return std::min(std::max(peer_timeout, host_timeout) * (1 << std::min(miss_count, 8U)),
@@ -97,6 +98,11 @@ class RoundTripEstimator {
   /// none to spare. So they may add only this much to three of the latest round trips.
   static constexpr Duration kMaxJitter = std::chrono::milliseconds(25);
 
+  /// A peer that has just answered quickly is not behind whatever delays the others.
+  Duration get_host_round_trip(Time now) const {
+    return now - sampled_at_ < kLeaseDuration ? std::min(host_.get_smoothed(now), latest_)
+                                              : host_.get_smoothed(now);
+  }
   Duration get_upper_estimate() const {
     return std::min(smoothed_ + 4 * variation_, 3 * latest_ + kMaxJitter);
   }

@@ -93,6 +93,21 @@ TEST_F(Recovery, APauseOfThePeerDoesNotSlowTheNextFallback) {
   expect_all_delivered();
 }
 
+TEST_F(Recovery, APathThatDiesDuringAPauseOfThePeerIsLeftSoonAfterIt) {
+  send_stream(100ms, 5ms);
+  const uint16_t port = find_tenant_frames(kGeneve).back().source_port;
+  std::vector<Datagram> unread_datagrams;
+  forward_link.filter = [&](const Datagram& datagram) {
+    unread_datagrams.push_back(datagram);
+    return false;
+  };
+  send_stream(4s, 10ms);
+  forward_link.filter = [&](const Datagram& datagram) { return datagram.source_port != port; };
+  std::ranges::move(unread_datagrams, std::back_inserter(fleet.get_host(1).inbox));
+  EXPECT_LE(wait_for_delivery(), 250ms);
+  expect_all_delivered();
+}
+
 TEST_F(Recovery, ADeadBystanderDoesNotSlowTheFallback) {
   const TestVm& bystander = fleet.add_vm(2);
   fleet.get_link(0, 2).blocked_formats = wire::kAllFormats;
@@ -101,6 +116,24 @@ TEST_F(Recovery, ADeadBystanderDoesNotSlowTheFallback) {
   block_formats(wire::to_set(kGeneve));
   send_stream(200ms, 20ms);
   EXPECT_EQ(receiver.received_frames, sent_frames);
+}
+
+TEST_F(Recovery, ASlowBystanderDoesNotSlowTheRecoveryFromAnOutage) {
+  const TestVm& bystander = fleet.add_vm(2);
+  fleet.get_link(0, 2).delays = {400ms, 400ms};
+  const auto send_to_bystander = [&](Duration duration) {
+    for (const Time end = fleet.now() + duration; fleet.now() < end; fleet.advance(10ms)) {
+      fleet.send_frame(sender, sender.make_frame(bystander.mac));
+    }
+  };
+  for (int phase = 0; phase < 5; ++phase) {
+    send_to_bystander(30s);
+    forward_link.blocked_formats = wire::kAllFormats;
+    send_frame();
+    send_to_bystander(1s + phase * 170ms);
+    forward_link.blocked_formats = 0;
+    EXPECT_LE(wait_for_delivery(), 30ms);
+  }
 }
 
 TEST_F(Recovery, ALaneFindsTheOneWorkingPortOfALongPathAtOnce) {
@@ -143,8 +176,8 @@ TEST(LargePartition, EveryPeerGetsItsFrameWithin60MillisecondsOfTheHeal) {
   fleet.advance(2s);
   fleet.sent_datagrams.clear();
   fleet.advance(1s);
-  // The budget's 1,000 packets, and the backoff's ten for each peer.
-  EXPECT_LE(fleet.sent_datagrams.size(), 1000 + 10 * kPeerCount);
+  // The budget's 250 polls, and the backoff's ten requests for each peer.
+  EXPECT_LE(fleet.sent_datagrams.size(), 250 + 10 * kPeerCount);
   for (const TestVm* receiver : receivers) {
     fleet.get_link(0, receiver->host).blocked_formats = 0;
   }

@@ -1,0 +1,48 @@
+# Recovering from a fault
+
+## Problem
+
+At 36c0dad, 264 of a million seeds had a late frame or a late fallback outside a move, although the rule granted 1 s
+after every fault. About 35 more lost frames to the hold timeout in the same way. A script listed, for each seed, the faults of
+the pair and the requests that the sender made while the frame waited. Nearly all had one of these causes.
+
+| Cause | Example | Change |
+|---|---|---|
+| One exchange across a pause became the round trip, and with it the timeouts, the check interval and the wait for a fence | 17469, 113913 | A sample counts as at most two timeouts until an exchange that began after it is as slow |
+| The averages remembered a delay that had ended for dozens of samples | 474720 | They may exceed three of the latest round trips by 25 ms at most |
+| Requests backed off to 200 ms and tried one route each. A filter and a black hole leave as few as 1 route in 16 | 10246, 339245 | Polls: every 25 ms, in each format, for a reply in each format |
+| Markers and fence requests kept their backoff after the peer had answered again, and changed a reply route that worked | 604448, 2529 | A reply ends the backoff, and the route changes only while the peer is silent |
+| A lane tried the 16 ports one after another, and left a slow path for others that were as slow. It measured no MTU meanwhile | 344315, 293506 | After the first choice has failed, all ports are tested at once. A lane leaves only for a path that has answered |
+| A fence waited two round trips of a path that had once been slow, beside one that worked | 430800 | It waits only while there is no replacement |
+| A timer outlived its request: an unreachable format's retest, a refusal, a stage notice's rate limit | 1651, 627259, 109795 | Abandoning a request or revoking a lease clears it, and polls override it |
+
+A fence also no longer waits for 110 ms of silence if the path's last frame is already that old.
+
+## Finding the rest
+
+At 3 failures in 10,000 seeds, a sweep on one machine shows nothing. So the rule was tightened for the search, to 200 ms after an
+outage and 350 ms beside a dead path, and the sweep drew from ten faults only. That found three more causes within 3,000 seeds.
+
+- Polls for a dead host were charged to the budget for path checks, so that a healthy pair noticed a filter after 500 ms instead
+  of 40 ms. Retransmissions are no longer charged.
+- The poll interval followed the host-wide round trip, which one slow bystander raised to 1 s.
+- A peer's restart reset the miss count before the reply could end the backoff.
+
+11 of the next 400,000 seeds were late. Four had a path that died during a pause of the peer. The pause became that path's own round
+trip, and so its tolerance for missing frames. And the peer read its queue when it resumed, so that the path seemed to have delivered
+the backlog that followed. A path's round trip now leaves out a silence of the whole peer, and a burst that ends just after one gets a marker.
+
+## Polls and overload
+
+At 1,000 hosts, retransmissions capped at 200 ms once kept a full queue full ([scale.md](scale.md)). Three things keep polls from
+doing that. They begin only after twice the host-wide round trip. A host has 250 a second, and each is one packet after 3 s, or after 250 ms if several peers are silent. (Four packets throughout raised the control share of `endurance.toml` from 8.3% to 17.6%.) And a pair that
+still sends under its lease polls only every 100 ms after the first 250 ms, because its peer may be paused, with a queue that also holds frames.
+
+A budget couples peers. So a peer that has been silent for long may use only the upper half of the burst, and the first one
+that answers refills it: after a large partition, all are then asked at once.
+
+| Option | Why not |
+|---|---|
+| The minimum of two samples as the round trip | With a fast and a slow path, the slow one would time out for ever |
+| A host-wide round trip that needs two slow peers | It cannot protect the first contact of an overloaded host |
+| Holding frames once the peer is silent | A partition of the replies alone would stop a flow that works |
