@@ -142,3 +142,5 @@ Each change was read before or soon after it was merged, by a reviewer who did n
 | A signal may be lost if its guest is stalled when its host is killed, also over 2 s after the frame was taken | Agreed. The crash destroys it where it was last seen, and the rule still bounds its due time |
 | The handover tests configure `underlay_mtu` | As strict. Netlink calls would shift the system calls at which they inject faults |
 | A shipped scenario need not be named in `lab.md` | The list is gone, and the page points to the descriptions, which the test still requires |
+| A fault that starts over 4.9 s after a moving VM's frame reached its host may excuse its loss, if the frame was not yet due | Made by the reviewer, for two seeds of the moves' author. The rule looked only that far ahead, although the same frame would not have been late |
+| A refusal may have either format's limit between two changes of a pair's port filters | Agreed. The neighboring frames do not prove the format then. One change stays strict |

@@ -380,6 +380,26 @@ std::optional<std::string_view> find_loss_cause_at(const FaultLog& log, const Co
   return std::nullopt;
 }
 
+/// A copy that waits for a move is held for its next hop only afterwards. So a fault counts from
+/// its own start, if the copy was not due by then.
+std::optional<std::string_view> find_loss_cause_after_wait(const FaultLog& log, const Copy& copy,
+                                                           Location location) {
+  const Nanoseconds arrival_time = location.arrival_time.end;
+  for (const Fault& fault : list_next_hop_faults(log, copy, location.host,
+                                                 {arrival_time, arrival_time + kMaxFaultMemory})) {
+    const Nanoseconds start = fault.interval.start;
+    if (is_blocking(fault) && arrival_time < start && start <= location.departure_time &&
+        is_moving(log, copy, {copy.send_time.start, start}) &&
+        get_lateness(log, copy, start) <= 0) {
+      location.arrival_time = {start, start};
+      if (const auto cause = find_loss_cause_at(log, copy, location)) {
+        return cause;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Nanoseconds get_lateness(const FaultLog& log, const Copy& copy, Nanoseconds arrival_time) {
@@ -411,7 +431,7 @@ std::optional<std::string_view> find_loss_cause(const FaultLog& log, const Copy&
       }
     }
   }
-  return std::nullopt;
+  return find_loss_cause_after_wait(log, copy, location);
 }
 
 Nanoseconds get_blocked_time(const FaultLog& log, const Copy& copy, const Interval& interval) {

@@ -117,6 +117,23 @@ TEST_F(Containment, OldHostThatStillAnswersProlongsTheMove) {
   EXPECT_EQ(count_late_frames(8, 9), 0);
 }
 
+TEST_F(Containment, CrashExcusesAFrameThatStillWaitedForAMove) {
+  const auto count_lost_frames = [&] {
+    return judge([](Frame& frame) {
+      if (frame.is_sent_between(1, 8)) {
+        frame.drop({});
+      }
+    })["unexplained_loss"];
+  };
+  add_interval("vm_moved", 0.9, 1, {{"vm", "b"}, {"host", "h2"}});
+  add_pause("h1", 1, 3.5);
+  add_pause("h1", 4, 5.5);
+  add_outage("h0", 7.5, 8);
+  EXPECT_EQ(count_lost_frames(), 648);
+  add_pause("h1", 6.2, 7);
+  EXPECT_EQ(count_lost_frames(), 0);
+}
+
 TEST_F(Containment, RoomComesFromTheDelayMeasuredOnItsOwnMachinesMeanwhile) {
   add_scheduling_delay("h2", 2, 2.1, 50 * kMillisecond);
   add_scheduling_delay("h0", 5, 5.1, 50 * kMillisecond);
