@@ -53,13 +53,9 @@ void Arrival::apply_batch(const wire::TransferBatch& batch) {
 
 bool Arrival::is_complete() const {
   const wire::TransferStatus* status = reader_.get_status();
-  const auto may_send = [&](wire::Ipv4Address host) {
-    return std::ranges::binary_search(status->sending_hosts(), host);
-  };
   return status != nullptr && outgoing_.is_source_drained() &&
-         std::ranges::none_of(vm_.network->vms, [&](const auto& entry) {
-           return entry.second.get() != &vm_ && grants_.get_lanes(vm_, entry.first, 0) != 0 &&
-                  std::ranges::any_of(entry.second->placement.list_hosts(), may_send);
+         std::ranges::none_of(status->sending_macs(), [&](wire::MacAddress source) {
+           return grants_.get_lanes(vm_, source, 0) != 0;
          });
 }
 

@@ -15,7 +15,7 @@ class Arrival {
   /// True if the frames that the old host had at the reader's request_sync() are in the port's
   /// queue.
   bool is_synced(uint64_t token) {
-    return reader_.is_synced(token) && moves_.is_applied(event_count_);
+    return reader_.is_synced(token) && moves_.shared.is_applied(event_count_);
   }
   void on_chunk(const wire::TransferChunk& chunk);
   void update_transfer();

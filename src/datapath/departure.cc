@@ -1,7 +1,5 @@
 #include "datapath/departure.h"
 
-#include <set>
-
 namespace overlay::datapath {
 
 void Departure::on_pull(const wire::MoveMessage& message) {
@@ -27,16 +25,14 @@ void Departure::take_unsent_frames(wire::TransferBatch& batch) {
   }
 }
 
-void Departure::start_drains() {
-  moves_.engine.update_time();
-  started_at_ = moves_.engine.now;
+void Departure::read_lease_holders() {
   const protocol::RuntimeRecord& record = *moves_.engine.config.runtime_record;
-  lease_end_times_[0] =
-      std::min(record.get_complete_since(), *started_at_) + protocol::kFormatCloseDelay;
+  const protocol::Time now = moves_.engine.now;
+  lease_end_times_[0] = std::min(record.get_complete_since(), now) + protocol::kFormatCloseDelay;
   for (const auto& [key, value] : record.list_entries(protocol::RecordKind::kLeaseHolder)) {
     protocol::advance_time(
-        lease_end_times_.try_emplace(key.second, protocol::kDistantPast).first->second,
-        std::min(protocol::decode_time(value), *started_at_ + protocol::kFormatCloseDelay));
+        lease_end_times_.try_emplace(key.second, now).first->second,
+        std::min(protocol::decode_time(value), now + protocol::kFormatCloseDelay));
   }
 }
 
@@ -52,41 +48,27 @@ bool Departure::may_send(wire::Ipv4Address host) const {
 }
 
 void Departure::write_status(wire::TransferStatus& status) {
-  const auto get_lanes = [&](wire::Ipv4Address host) {
-    return moves_.advance_flush(host,
-                                flushes_.try_emplace(host, Flush{*started_at_}).first->second);
-  };
-  std::set<wire::Ipv4Address> sending_hosts;
+  outgoing_.report_drains(status);
   for (const auto& [mac, member] : vm_.network->vms) {
-    if (member.get() == &vm_) {
-      continue;
-    }
-    const protocol::Location& location = member->placement.get_current();
     if (!member->placement.is_settled()) {
-      *status.add_locations() = location.to_message(mac);
+      *status.add_locations() = member->placement.get_current().to_message(mac);
     }
-    if (const wire::LaneSet lanes = get_lanes(location.host) & get_lanes(location.previous_host);
-        lanes != wire::kAllLanes) {
-      wire::TransferStatus::UndrainedRoute& route = *status.add_undrained_routes();
-      route.set_destination_mac(mac);
-      route.set_drained_lanes(lanes);
+    if (member.get() != &vm_ && std::ranges::any_of(member->placement.list_hosts(),
+                                                    [&](auto host) { return may_send(host); })) {
+      status.add_sending_macs(mac);
     }
-    std::ranges::copy_if(member->placement.list_hosts(),
-                         std::inserter(sending_hosts, sending_hosts.end()),
-                         [&](wire::Ipv4Address host) { return may_send(host); });
   }
-  status.mutable_sending_hosts()->Add(sending_hosts.begin(), sending_hosts.end());
 }
 
 void Departure::update_transfer() {
   Context& engine = moves_.engine;
-  if (event_count_ && !writer_.has_batch() && moves_.is_applied(*event_count_)) {
+  if (event_count_ && !writer_.has_batch() && moves_.shared.is_applied(*event_count_)) {
     wire::TransferBatch batch;
     if (!has_started()) {
       take_unsent_frames(batch);
     }
-    if (!started_at_) {
-      start_drains();
+    if (lease_end_times_.empty()) {
+      read_lease_holders();
     }
     // A drain can queue a too-big reply, which must be in the batch that reports the drain.
     write_status(*batch.mutable_status());

@@ -20,8 +20,7 @@ class Departure {
 
  private:
   void take_unsent_frames(wire::TransferBatch& batch);
-  /// Marks the frames and leases that the status is about.
-  void start_drains();
+  void read_lease_holders();
   void write_status(wire::TransferStatus& status);
   /// True if `host` may have sent a frame for the VM that has yet to arrive.
   bool may_send(wire::Ipv4Address host) const;
@@ -32,10 +31,7 @@ class Departure {
   protocol::TransferWriter writer_;
   /// After these events, every worker knows of the departure.
   std::optional<uint64_t> event_count_;
-  std::optional<protocol::Time> started_at_;
-  /// By host.
-  std::map<wire::Ipv4Address, Flush> flushes_;
-  /// When the frames under the leases from before the start are gone. Host 0 stands for all.
+  /// When the frames under the leases from before the departure are gone. Host 0 stands for all.
   std::map<wire::Ipv4Address, protocol::Time> lease_end_times_;
   unsigned pull_attempt_ = 0;
 };

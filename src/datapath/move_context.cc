@@ -33,7 +33,14 @@ bool uses_routes(const Peer* peer) {
 
 wire::LaneSet MoveContext::advance_flush(wire::Ipv4Address host, Flush& flush) {
   Peer* peer = flush.flushed_lanes == wire::kAllLanes ? nullptr : tables.find_peer(host);
-  const wire::LaneSet lanes = peer == nullptr ? wire::kAllLanes : peer->get_flushed_lanes(flush);
+  // A proof from a peer that this boot has never sent to would cost a lease for nothing.
+  const protocol::RuntimeRecord& record = *engine.config.runtime_record;
+  if (peer == nullptr || (flush.sent_at == protocol::kNever && !peer->has_state() &&
+                          engine.now - protocol::kFormatCloseDelay > record.get_complete_since() &&
+                          record.list_entries(protocol::RecordKind::kHeldLease, host).empty())) {
+    return flush.flushed_lanes = wire::kAllLanes;
+  }
+  const wire::LaneSet lanes = peer->get_flushed_lanes(flush);
   is_draining |= lanes != wire::kAllLanes;
   return lanes;
 }
@@ -73,6 +80,12 @@ void MoveContext::send_message(wire::Ipv4Address host, wire::MoveMessage message
   *batch.add_messages() = std::move(message);
 }
 
+void MoveContext::send_notice(const Vm& vm, wire::Ipv4Address host, unsigned attempt) {
+  wire::MoveMessage notice = make_move_message(vm, nullptr, attempt);
+  notice.set_location_nonce(engine.now.time_since_epoch().count());
+  send_message(host, std::move(notice));
+}
+
 void MoveContext::send_reply(wire::Ipv4Address host, wire::MoveMessage reply) {
   deferred_replies.push_back({shared.get_published_count(), host, std::move(reply)});
 }
@@ -98,7 +111,7 @@ void MoveContext::send_batch(wire::Ipv4Address host, const wire::MoveBatch& batc
 }
 
 void MoveContext::flush_messages() {
-  for (; !deferred_replies.empty() && is_applied(deferred_replies.front().event_count);
+  for (; !deferred_replies.empty() && shared.is_applied(deferred_replies.front().event_count);
        deferred_replies.pop_front()) {
     send_message(deferred_replies.front().host, std::move(deferred_replies.front().message));
   }

@@ -52,10 +52,11 @@ struct MoveContext {
   void publish_location(VmKey vm, const protocol::Location& location) {
     publish_event(0, make_location_message(vm, location));
   }
-  bool is_applied(uint64_t count) { return shared.is_applied(count, engine.config.worker_index); }
 
   /// `host` may be this one.
   void send_message(wire::Ipv4Address host, wire::MoveMessage message);
+  /// Tells `host` the location of `vm`, and asks for the one that it knows.
+  void send_notice(const Vm& vm, wire::Ipv4Address host, unsigned attempt);
   /// Sends `reply` once every worker has applied what has been published so far.
   void send_reply(wire::Ipv4Address host, wire::MoveMessage reply);
   /// Sends what is batched, and the replies that need not wait any more.

@@ -48,6 +48,12 @@ bool MoveGrants::admits_frame(wire::Ipv4Address sender, const Vm& source, const 
     return !is_shared || role == PortRole::kCurrent;
   }
   const wire::Grant& grant = get_grant(destination, source.key.mac);
+  if (is_shared &&
+      !(role == PortRole::kCurrent ? placement.is_settled()
+                                   : role == PortRole::kDeparted && placement.was_settled())) {
+    // Until the sender has drained, the VM may also have got the broadcast on its previous host.
+    return get_owned_lanes(grant, sender) == wire::kAllLanes;
+  }
   const wire::LaneSet lanes = Peer::get_possible_lanes(frame);
   if ((lanes & get_owned_lanes(grant, sender)) != 0) {
     return true;
@@ -63,10 +69,6 @@ bool MoveGrants::admits_frame(wire::Ipv4Address sender, const Vm& source, const 
        source.placement.has_returned(sender))) {
     // The guest lives on elsewhere, and may have newer frames from the source's next host.
     return false;
-  }
-  if (is_shared) {
-    return role == PortRole::kCurrent ? placement.is_settled()
-                                      : role == PortRole::kDeparted && placement.was_settled();
   }
   // A guest that was here has restarted with the host, so no order is left to keep.
   return !placement.has_returned(address) ||

@@ -1,7 +1,5 @@
 #include "datapath/move_notices.h"
 
-#include "protocol/state_fields.h"
-
 namespace overlay::datapath {
 
 void MoveNotices::follow_tables(const std::set<VmKey>& moving_vms) {
@@ -45,16 +43,9 @@ void MoveNotices::inform_peer(wire::Ipv4Address peer, uint64_t incarnation,
   const bool is_first = retries_[peer].insert_or_assign(incarnation, std::move(retry)).second;
   for (const auto& [key, moved] : moved_vms_) {
     if (needs_notice(moved, peer, incarnation)) {
-      send_notice(*moved.vm, peer, is_first ? 0 : 1);
+      moves_.send_notice(*moved.vm, peer, is_first ? 0 : 1);
     }
   }
-}
-
-void MoveNotices::send_notice(const Vm& vm, wire::Ipv4Address peer, unsigned attempt) {
-  wire::MoveMessage notice = make_move_message(vm, nullptr, attempt);
-  notice.set_location_nonce(protocol::write_time(moves_.engine.now));
-  moves_.send_message(peer, std::move(notice));
-  moves_.schedule_update(moves_.engine.now);
 }
 
 void MoveNotices::on_reply(wire::Ipv4Address sender, const wire::MoveMessage& reply) {
@@ -80,7 +71,7 @@ void MoveNotices::send_notices() {
       moved.has_pending_notices = false;
       for (const auto& [peer, incarnations] : moved.members) {
         if (incarnations.empty() && uses_routes(moves_.tables.find_peer(peer))) {
-          send_notice(*moved.vm, peer, moved.timer.get_attempt());
+          moves_.send_notice(*moved.vm, peer, moved.timer.get_attempt());
           moved.has_pending_notices = true;
         }
       }

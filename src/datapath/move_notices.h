@@ -21,7 +21,6 @@ class MoveNotices {
   bool is_informed(wire::Ipv4Address peer, uint64_t incarnation) const;
   /// Tells `peer` what it lacks, and calls `retry` after its reply. Only the last `retry` is kept.
   void inform_peer(wire::Ipv4Address peer, uint64_t incarnation, std::function<void()> retry);
-  void send_notice(const Vm& vm, wire::Ipv4Address peer, unsigned attempt);
   void on_reply(wire::Ipv4Address sender, const wire::MoveMessage& reply);
   /// One worker calls this.
   void send_notices();

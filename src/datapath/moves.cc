@@ -35,7 +35,10 @@ Moves::~Moves() {
 
 void Moves::on_placement_changing(Vm& vm, const protocol::Placement& placement) {
   const wire::Ipv4Address new_host = placement.get_current().host;
-  if (vm.host != 0 && vm.host != new_host) {
+  // The VM may also have returned to its host, which then needs a grant as well.
+  const bool has_new_route =
+      placement.get_current().epoch != vm.placement.get_current().epoch && !placement.is_settled();
+  if (vm.host != 0 && (vm.host != new_host || has_new_route)) {
     // A shared broadcast could otherwise reach the VM on both hosts or on neither.
     moves_.direct_held_broadcasts(vm, vm.host);
     moves_.direct_held_broadcasts(vm, new_host);
@@ -50,16 +53,15 @@ void Moves::on_placement_changing(Vm& vm, const protocol::Placement& placement) 
   }
   const PortRole old_role = vm.placement.get_role(moves_.get_address());
   const PortRole role = placement.get_role(moves_.get_address());
+  // If this host has missed the whole move, nobody will pull the queue.
   if (old_role == PortRole::kCurrent && role != old_role &&
-      vm.placement.get_unordered_host() == 0 &&
-      placement.get_current().previous_host != moves_.get_address()) {
-    // This host has missed the whole move, so nobody will pull the queue.
+      vm.placement.get_unordered_host() == 0) {
     reclaim_frames(vm);
   }
   if (role != old_role &&
       (old_role == PortRole::kDeparted || role == PortRole::kArmed || role == PortRole::kNone)) {
     // What the earlier port left must not be sent or delivered after a return.
-    if (ports_.erase(vm.key) != 0) {
+    if (ports_.erase(vm.key) != 0 && role != PortRole::kNone) {
       moves_.ports.clear_queue(*vm.port, kDropLateAfterMove);
     }
     moves_.engine.hold_pool.drop_if([&](const HeldFrame& frame) { return frame.owner == vm.key; },
@@ -82,7 +84,10 @@ void Moves::reclaim_frames(const Vm& vm) {
   vm.port->queue->remove_frames([&](const ReceiveQueue::Frame& queued) {
     const ValidatedFrame frame = ValidatedFrame::from_bytes(queued.bytes);
     const Vm* source = moves_.tables.find_sender({vm.key.vni, frame.source}, moves_.get_address());
-    if (source == nullptr || !ports_.contains(source->key) || queued.too_big_event) {
+    // Unless the source runs here with a grant, more of its frames may follow from another host.
+    if (source == nullptr || !ports_.contains(source->key) || queued.too_big_event ||
+        source->host != moves_.get_address() ||
+        (source->is_routed && !grants_.is_granted(vm, *source))) {
       return false;
     }
     pool.push(moves_.released,
@@ -172,7 +177,7 @@ bool Moves::hold_frame(const Vm& source, const Vm& destination, const ValidatedF
 void Moves::on_misdirected_frame(wire::Ipv4Address sender, const Vm* vm) {
   if (vm != nullptr && uses_routes(moves_.tables.find_peer(sender)) &&
       misdirection_timer_.poll(moves_.engine.now)) {
-    notices_.send_notice(*vm, sender, misdirection_timer_.get_attempt());
+    moves_.send_notice(*vm, sender, misdirection_timer_.get_attempt());
   }
 }
 
@@ -183,8 +188,9 @@ void Moves::on_message(Peer& peer, const InboundPacket& /*packet*/,
     ++moves_.engine.counters[kDropControlInvalid];
     return;
   }
-  if (!moves_.is_applied(std::max(moves_.shared.get_published_count(), kMaxQueuedEventCount) -
-                         kMaxQueuedEventCount)) {
+  if (!moves_.shared.is_applied(
+          std::max(moves_.shared.get_published_count(), kMaxQueuedEventCount) -
+          kMaxQueuedEventCount)) {
     return;
   }
   for (wire::MoveMessage& item : *batch.mutable_messages()) {
@@ -239,15 +245,15 @@ std::vector<MoveEvent> Moves::apply_events() {
 void Moves::answer_location(wire::Ipv4Address sender, const wire::MoveMessage& message,
                             const wire::VmLocation& location) {
   const Vm* vm = moves_.tables.find_vm({message.vni(), location.mac()});
-  const bool is_outdated = vm != nullptr && vm->placement.get_current().is_newer_than(
-                                                protocol::Location::from_message(location));
+  const bool is_outdated = vm != nullptr && vm->placement.get_current().epoch > location.epoch();
   if (!is_outdated && !message.has_location_nonce()) {
     return;
   }
   wire::MoveMessage reply;
   reply.set_vni(message.vni());
-  *reply.mutable_vm() =
-      is_outdated ? vm->placement.get_current().to_message(location.mac()) : location;
+  *reply.mutable_vm() = vm != nullptr && vm->placement.get_current().epoch >= location.epoch()
+                            ? vm->placement.get_current().to_message(location.mac())
+                            : location;
   reply.set_attempt(message.attempt());
   const std::vector<uint64_t> incarnations = moves_.shared.get_incarnations();
   reply.mutable_location_reply()->mutable_incarnations()->Add(incarnations.begin(),
@@ -259,6 +265,12 @@ void Moves::answer_location(wire::Ipv4Address sender, const wire::MoveMessage& m
 void Moves::dispatch_message(wire::Ipv4Address sender, const wire::MoveMessage& message) {
   if (message.has_location_reply()) {
     notices_.on_reply(sender, message);
+    // The guest has not arrived on its next host, so it has not run elsewhere since it ran here.
+    const Vm* vm = moves_.tables.find_vm({message.vni(), message.vm().mac()});
+    if (vm != nullptr && vm->host == moves_.get_address() &&
+        vm->placement.get_next().host == sender) {
+      vm->port->has_had_guest = true;
+    }
   } else if (moves_.engine.config.worker_index == 0) {
     answer_location(sender, message, message.vm());
     if (message.has_source()) {

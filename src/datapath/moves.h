@@ -42,8 +42,9 @@ class Moves final : public VmListener, public MessageHandler {
     }
   }
   protocol::Time get_deadline() const {
-    return moves_.shared.has_work(moves_.engine.config.worker_index) ? protocol::kDistantPast
-                                                                     : moves_.deadline;
+    const bool is_due =
+        moves_.shared.has_work(moves_.engine.config.worker_index) || !moves_.batches.empty();
+    return is_due && !backlog_token_ ? protocol::kDistantPast : moves_.deadline;
   }
   void update_moves();
 

@@ -1,7 +1,6 @@
 #include "datapath/outgoing_routes.h"
 
 #include "datapath/held_frame_codec.h"
-#include "protocol/state_fields.h"
 
 namespace overlay::datapath {
 namespace {
@@ -24,17 +23,24 @@ std::optional<wire::LaneSet> get_source_lanes(const wire::TransferStatus* status
 }  // namespace
 
 void OutgoingRoutes::renew_entry(std::unique_ptr<Entry>& entry, const Vm& destination) {
-  const Entry::Identity identity = {source_.placement.get_current().epoch,
-                                    destination.placement.get_current().epoch,
-                                    uses_routes(destination.peer)};
-  if (entry && entry->identity == identity) {
+  const uint64_t source_epoch = source_.placement.get_current().epoch;
+  const uint64_t epoch = destination.placement.get_current().epoch;
+  const bool needs_grant = uses_routes(destination.peer);
+  if (entry && entry->source_epoch == source_epoch && entry->destination_epoch == epoch &&
+      entry->needs_grant == needs_grant) {
     return;
   }
-  if (entry) {
-    moves_.engine.hold_pool.append_frames(moves_.released, entry->queue);
-  }
   const protocol::Time now = moves_.engine.now;
-  entry = std::unique_ptr<Entry>(new Entry{identity, {now}, {now}});
+  const auto earlier = std::exchange(
+      entry, std::unique_ptr<Entry>(new Entry{source_epoch, epoch, needs_grant, {now}, {now}}));
+  if (earlier) {
+    moves_.engine.hold_pool.append_frames(moves_.released, earlier->queue);
+  }
+  // When the source leaves, the wait for the destination's previous host does not begin again.
+  if (earlier && earlier->destination_epoch == epoch && source_.host != moves_.get_address()) {
+    entry->previous_flush.flushed_lanes = earlier->open_lanes;
+    entry->route = protocol::Route(earlier->route.get_timer().get_waited());
+  }
   entry->queue.can_expire = false;
   // Otherwise the receiver can tell this host's earlier frames from those under the new grant.
   if (destination.placement.is_settled() && !source_.placement.has_left(moves_.get_address())) {
@@ -114,60 +120,67 @@ void OutgoingRoutes::on_message(wire::Ipv4Address sender, const wire::MoveMessag
 bool OutgoingRoutes::confirm_guest() {
   const GuestState state = source_.port->device->get_guest_state();
   const wire::Ipv4Address next_host = source_.placement.get_next().host;
-  if (!unconfirmed_since_ || state == GuestState::kAttached ||
-      (state == GuestState::kUnknown && next_host == 0)) {
+  if (state == GuestState::kAttached || (state == GuestState::kUnknown && next_host == 0)) {
     unconfirmed_since_.reset();
     confirmation_timer_ = protocol::MoveTimer();
-    return true;
-  }
-  if (next_host != 0) {
+  } else if (next_host != 0) {
+    // The reply also tells a rebooted host of an arrival that it has forgotten.
     if (confirmation_timer_.poll(moves_.engine.now)) {
-      wire::MoveMessage message =
-          make_move_message(source_, nullptr, confirmation_timer_.get_attempt());
-      message.set_location_nonce(protocol::write_time(moves_.engine.now));
-      moves_.send_message(next_host, std::move(message));
+      moves_.send_notice(source_, next_host, confirmation_timer_.get_attempt());
     }
     moves_.schedule_update(confirmation_timer_.get_deadline());
   }
-  return false;
+  return !unconfirmed_since_;
 }
 
-void OutgoingRoutes::advance_route(Entry& entry, const Vm& destination,
-                                   const wire::TransferStatus* status) {
-  protocol::Route& route = entry.route;
-  protocol::Route::Drains drains = {kAllLanes, kAllLanes, kAllLanes};
-  if (source_.placement.get_current().previous_host != 0) {
-    drains.source_lanes = get_source_lanes(status, destination.key.mac);
-  }
-  if (uses_routes(destination.peer)) {
-    drains.previous_lanes = moves_.advance_flush(destination.placement.get_current().previous_host,
-                                                 entry.previous_flush);
-    drains.target_lanes = moves_.advance_flush(destination.host, entry.target_flush);
-  } else {
-    route.on_grant(kAllLanes);
-  }
+std::optional<wire::LaneSet> OutgoingRoutes::drain_route(
+    Entry& entry, const Vm& destination, std::optional<wire::LaneSet> source_lanes) {
   const size_t vm_count = entry.is_urgent ? 0 : source_.network->vms.size();
-  const std::optional<wire::LaneSet> lanes =
-      route.poll_request(drains, moves_.engine.now, vm_count);
-  if (lanes && uses_routes(destination.peer)) {
-    wire::MoveMessage message =
-        make_move_message(destination, &source_, route.get_timer().get_attempt());
-    message.set_requested_lanes(*lanes);
-    moves_.send_message(destination.host, std::move(message));
+  const std::optional<wire::LaneSet> lanes = entry.route.poll_request(
+      {source_lanes,
+       moves_.advance_flush(destination.placement.get_current().previous_host,
+                            entry.previous_flush),
+       moves_.advance_flush(destination.host, entry.target_flush)},
+      moves_.engine.now, vm_count);
+  moves_.schedule_update(entry.route.get_timer().get_deadline(vm_count));
+  return lanes;
+}
+
+void OutgoingRoutes::report_drains(wire::TransferStatus& status) {
+  for (const auto& [mac, entry] : entries_) {
+    if (entry->route.get_drained_lanes() != kAllLanes) {
+      drain_route(*entry, *source_.network->vms.at(mac), kAllLanes);
+    }
+    if (entry->route.get_drained_lanes() != kAllLanes) {
+      wire::TransferStatus::UndrainedRoute& route = *status.add_undrained_routes();
+      route.set_destination_mac(mac);
+      route.set_drained_lanes(entry->route.get_drained_lanes());
+    }
   }
-  // A move's own waits are bounded, so its frames time out only as those for a silent peer do.
-  entry.queue.can_expire = route.get_receiver_silence() > kMaxHoldTime;
-  moves_.schedule_update(route.get_timer().get_deadline(vm_count));
 }
 
 void OutgoingRoutes::update_routes(const wire::TransferStatus* status) {
+  const bool is_retired = source_.placement.get_current().previous_host == 0;
   for (auto& [mac, entry] : entries_) {
     const Vm& destination = *moves_.tables.find_vm({source_.key.vni, mac});
-    // A peer's capabilities can change a route's identity at any time.
+    // A peer's capabilities can change at any time.
     renew_entry(entry, destination);
-    if (entry->route.get_open_lanes() != kAllLanes) {
-      advance_route(*entry, destination, status);
+    protocol::Route& route = entry->route;
+    if (route.get_open_lanes() == kAllLanes) {
+      continue;
     }
+    const auto lanes =
+        drain_route(*entry, destination, is_retired ? kAllLanes : get_source_lanes(status, mac));
+    if (!entry->needs_grant) {
+      route.on_grant(kAllLanes);
+    } else if (lanes) {
+      wire::MoveMessage request =
+          make_move_message(destination, &source_, route.get_timer().get_attempt());
+      request.set_requested_lanes(*lanes);
+      moves_.send_message(destination.host, std::move(request));
+    }
+    // A move's own waits are bounded, so its frames time out only as those for a silent peer do.
+    entry->queue.can_expire = route.get_receiver_silence() > kMaxHoldTime;
   }
   if (!confirm_guest()) {
     return;

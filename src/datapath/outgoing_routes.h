@@ -26,6 +26,8 @@ class OutgoingRoutes {
   void on_message(wire::Ipv4Address sender, const wire::MoveMessage& message);
   /// `status` is the latest from the source's previous host, or null.
   void update_routes(const wire::TransferStatus* status);
+  /// For a port whose guest has left: lists the routes whose frames may still be in flight.
+  void report_drains(wire::TransferStatus& status);
   bool are_all_open() const;
   /// True if no route waits for the source's previous host.
   bool is_source_drained() const;
@@ -36,10 +38,10 @@ class OutgoingRoutes {
 
  private:
   struct Entry {
-    /// The two epochs, and whether the destination's host uses routes.
-    using Identity = std::tuple<uint64_t, uint64_t, bool>;
-
-    Identity identity;
+    uint64_t source_epoch;
+    uint64_t destination_epoch;
+    /// False if the destination's host uses no routes.
+    bool needs_grant;
     Flush previous_flush;
     Flush target_flush;
     protocol::Route route = {};
@@ -50,9 +52,11 @@ class OutgoingRoutes {
     HoldQueue queue = {};
   };
 
-  /// Starts the route afresh unless `entry` has its present identity.
+  /// Starts the route afresh unless `entry` has its present epochs and `needs_grant`.
   void renew_entry(std::unique_ptr<Entry>& entry, const Vm& destination);
-  void advance_route(Entry& entry, const Vm& destination, const wire::TransferStatus* status);
+  /// Returns the lanes to ask for, if a request is due.
+  std::optional<wire::LaneSet> drain_route(Entry& entry, const Vm& destination,
+                                           std::optional<wire::LaneSet> source_lanes);
   /// A host that has missed the guest's arrival elsewhere must not send its old frames on a new
   /// route. Returns true if the guest had not arrived elsewhere when the newest route was created.
   bool confirm_guest();

@@ -42,26 +42,15 @@ void SharedMoveState::take_events(uint32_t worker, std::vector<MoveEvent>& event
 void SharedMoveState::on_events_applied(uint32_t worker, size_t count, EngineObserver& observer) {
   workers_[worker].applied_count += count;
   for (uint32_t index = 0; count != 0 && index < worker_count_; ++index) {
-    if (workers_[index].is_waiting.exchange(false) && index != worker) {
+    if (index != worker) {
       wake_worker(index, observer);
     }
   }
 }
 
-uint64_t SharedMoveState::get_applied_count() const {
-  uint64_t count = UINT64_MAX;
-  for (const Worker& worker : std::span(workers_).first(worker_count_)) {
-    count = std::min(count, worker.applied_count.load());
-  }
-  return count;
-}
-
-bool SharedMoveState::is_applied(uint64_t count, uint32_t worker) {
-  // Set before the second check, so that no worker's progress goes unnoticed.
-  if (get_applied_count() < count) {
-    workers_[worker].is_waiting = true;
-  }
-  return get_applied_count() >= count;
+bool SharedMoveState::is_applied(uint64_t count) const {
+  return std::ranges::all_of(std::span(workers_).first(worker_count_),
+                             [&](const Worker& worker) { return worker.applied_count >= count; });
 }
 
 }  // namespace overlay::datapath

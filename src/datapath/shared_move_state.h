@@ -34,17 +34,13 @@ class SharedMoveState {
   /// Appends the worker's new events to `events`.
   void take_events(uint32_t worker, std::vector<MoveEvent>& events);
   void on_events_applied(uint32_t worker, size_t count, EngineObserver& observer);
-  /// The number of events that have been published, and that every worker has applied.
   uint64_t get_published_count() const { return published_count_; }
-  uint64_t get_applied_count() const;
-  /// True if get_applied_count() has reached `count`. Otherwise `worker` gets work when that may
-  /// have changed.
-  bool is_applied(uint64_t count, uint32_t worker);
+  /// True if every worker has applied `count` events. Each gets work when that may have changed.
+  bool is_applied(uint64_t count) const;
 
  private:
   struct Worker {
     std::atomic<bool> has_work = false;
-    std::atomic<bool> is_waiting = false;
     std::atomic<uint64_t> applied_count = 0;
     uint64_t incarnation = 0;
     std::vector<MoveEvent> events;

@@ -35,15 +35,14 @@ class MoveTimer {
     const Duration interval = waited_ > 2 * kMoveTimeout
                                   ? kIdleInterval
                                   : std::clamp(waited_ / 8, kMinInterval, kMaxInterval);
-    return polled_at_ +
-           std::min<Duration>(interval * (1 + vm_count / kVmCountPerStep), kMoveTimeout / 4);
+    return polled_at_ + std::clamp<Duration>(vm_count * kIntervalPerVm, interval, kMoveTimeout / 8);
   }
   Duration get_waited() const { return waited_; }
   /// The number of retransmissions since the last answer.
   unsigned get_attempt() const { return std::max(poll_count_, 1U) - 1; }
 
  private:
-  static constexpr size_t kVmCountPerStep = 32;
+  static constexpr Duration kIntervalPerVm = std::chrono::microseconds(400);
   static constexpr Duration kMinInterval = std::chrono::milliseconds(10);
   static constexpr Duration kMaxInterval = std::chrono::milliseconds(40);
   static constexpr Duration kIdleInterval = std::chrono::milliseconds(200);

@@ -7,7 +7,7 @@
 namespace overlay::protocol {
 
 Location Location::from_message(const wire::VmLocation& message) {
-  return {message.epoch(), message.host(), message.previous_host()};
+  return {message.epoch(), message.host(), message.previous_host(), message.is_return()};
 }
 
 wire::VmLocation Location::to_message(wire::MacAddress mac) const {
@@ -16,6 +16,7 @@ wire::VmLocation Location::to_message(wire::MacAddress mac) const {
   message.set_epoch(epoch);
   message.set_host(host);
   message.set_previous_host(previous_host);
+  message.set_is_return(is_return);
   return message;
 }
 
@@ -28,6 +29,8 @@ Placement::Placement(const schema::Vm& entry)
     listed_.previous_host = entry.previous_host_address();
     next_ = {entry.next_epoch(), entry.next_host_address(), entry.host_address()};
   }
+  listed_.is_return = has_returned(listed_.host);
+  next_.is_return = has_returned(next_.host);
   current_ = listed_;
 }
 

@@ -22,6 +22,8 @@ struct Location {
   wire::Ipv4Address host = 0;
   /// The host that may still have frames from or for the VM, or 0 once it is retired.
   wire::Ipv4Address previous_host = 0;
+  /// The VM has been on `host` before. A host that missed both moves could not tell that otherwise.
+  bool is_return = false;
 };
 
 enum class PortRole : uint8_t {
@@ -56,7 +58,8 @@ class Placement {
   /// Every host has saved the location, so routes need no grant.
   bool is_settled() const {
     // A cancellation changes only the epoch.
-    return former_hosts_.empty() && current_.host == listed_.host && current_.previous_host == 0;
+    return former_hosts_.empty() && current_.host == listed_.host && current_.previous_host == 0 &&
+           !current_.is_return;
   }
   /// The VM was settled on its previous host.
   bool was_settled() const {

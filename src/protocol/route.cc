@@ -11,8 +11,10 @@ std::optional<wire::LaneSet> Route::poll_request(const Drains& drains, Time now,
   const Duration waited = timer_.get_waited();
   if (drains.source_lanes || !is_enabled(Safeguard::kSourceDrain)) {
     source_reported_after_ = source_reported_after_.value_or(waited);
+    // A previous host that was silent for most of the timeout still gets the time for one drain.
     const bool is_given_up =
-        waited - *source_reported_after_ >= kMoveTimeout || !is_enabled(Safeguard::kSourceDrain);
+        waited >= std::max(kMoveTimeout, *source_reported_after_ + kMoveTimeout / 4) ||
+        !is_enabled(Safeguard::kSourceDrain);
     source_lanes_ |= is_given_up ? kAllLanes : drains.source_lanes.value_or(0);
   }
   wire::LaneSet lanes = source_lanes_ & drains.target_lanes;
@@ -22,9 +24,9 @@ std::optional<wire::LaneSet> Route::poll_request(const Drains& drains, Time now,
     // The receiver cannot tell the lane of a late IP fragment, so all lanes give up together.
     lanes = 0;
   }
-  lanes |= requested_lanes_;
-  return std::exchange(requested_lanes_, lanes) != lanes || is_due ? std::optional(lanes)
-                                                                   : std::nullopt;
+  lanes |= drained_lanes_;
+  return std::exchange(drained_lanes_, lanes) != lanes || is_due ? std::optional(lanes)
+                                                                 : std::nullopt;
 }
 
 void Route::on_grant(wire::LaneSet lanes) {

@@ -25,7 +25,7 @@ class Route {
   };
 
   Route() = default;
-  /// After a handover. `waited` is that of the earlier process's timer.
+  /// Continues a route of an earlier process or epoch, whose timer had counted `waited`.
   explicit Route(Duration waited)
       : timer_(waited), answered_after_(waited), source_reported_after_(Duration{}) {}
 
@@ -35,6 +35,7 @@ class Route {
   /// The receiver may have lost its grant, so it is asked again.
   void forget_grant() { granted_lanes_ = 0; }
 
+  wire::LaneSet get_drained_lanes() const { return drained_lanes_; }
   wire::LaneSet get_open_lanes() const { return granted_lanes_ & source_lanes_; }
   /// The source's previous host has nothing left that the route would wait for.
   bool is_source_drained() const { return source_lanes_ == wire::kAllLanes; }
@@ -47,7 +48,7 @@ class Route {
   Duration answered_after_{};
   std::optional<Duration> source_reported_after_;
   wire::LaneSet source_lanes_ = 0;
-  wire::LaneSet requested_lanes_ = 0;
+  wire::LaneSet drained_lanes_ = 0;
   wire::LaneSet granted_lanes_ = 0;
 };
 

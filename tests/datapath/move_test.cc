@@ -407,6 +407,79 @@ TEST_F(MoveTest, AnOldHostThatMissedTheWholeMoveForwardsItsOwnSendersFrames) {
   expect_all_delivered();
 }
 
+TEST_F(MoveTest, TheOldHostIsNotRetiredWithAFrameOfASourceThatHasMovedSince) {
+  TestVm& new_peer = fleet.add_vm(kOtherHost, {}, kVni, peer.mac);
+  set_guest_running(new_peer, false);
+  schema::TableUpdate update = make_update();
+  schema::Vm& peer_entry = *update.add_vms();
+  peer_entry.set_vni(kVni);
+  peer_entry.set_mac(peer.mac);
+  peer_entry.set_host_address(get_address(kPeerHost));
+  protocol::arm_move(peer_entry, get_address(kOtherHost), /*is_ordered=*/true, revision);
+  fleet.apply_tables(update);
+  fleet.advance(6s);
+  send_to_vm();
+  fleet.advance(10ms);
+  fleet.get_link(kPeerHost, kOldHost).delays = {20ms, 20ms};
+  send_to_vm();
+  migrate_guest();
+  fleet.advance(5ms);
+  // The source's move ends before the frame has been pulled.
+  fleet.get_link(kOldHost, kNewHost).delays = {50ms, 50ms};
+  set_guest_running(peer, false);
+  set_guest_running(new_peer, true);
+  fleet.advance(1s);
+  expect_all_delivered();
+}
+
+TEST_F(MoveTest, AFragmentOfASharedBroadcastOnASlowLaneIsNotDeliveredTwice) {
+  fleet.add_vm(kNewHost);
+  const Buffer frame = peer.make_frame(kBroadcast, 2000, 0, {.fragment_field = 0});
+  fleet.send_frame(peer, frame);
+  fleet.advance(100ms);
+  old_port.received_frames.clear();
+  std::vector<Datagram> delayed;
+  fleet.get_link(kPeerHost, kNewHost).filter = [&](Datagram& datagram) {
+    if (!datagram.is_message(wire::kMoveBatch)) {
+      delayed.push_back(datagram);
+    }
+    return datagram.is_message(wire::kMoveBatch);
+  };
+  fleet.send_frame(peer, frame);
+  fleet.advance(1ms);
+  migrate_guest();
+  fleet.advance(5ms);
+  for (const Datagram& datagram : delayed) {
+    fleet.inject_datagram(datagram);
+  }
+  EXPECT_THAT(get_vm_frames(), SizeIs(2));
+}
+
+TEST_F(MoveTest, ASenderThatMissedAMoveAndAReturnLosesNoFrame) {
+  isolate_host(kPeerHost);
+  migrate_guest();
+  fleet.advance(6s);
+  // The peer's host gets none of these tables.
+  const auto apply_entry = [&] {
+    const schema::TableUpdate update = make_update();
+    fleet.get_engine(kOldHost).apply_tables(update);
+    fleet.get_engine(kNewHost).apply_tables(update);
+  };
+  for (int step = 0; step < 2; ++step) {
+    ASSERT_TRUE(protocol::advance_move(entry, {get_progress()}));
+    apply_entry();
+  }
+  protocol::arm_move(entry, get_address(kOldHost), /*is_ordered=*/true, revision + 1);
+  apply_entry();
+  set_guest_running(new_port, false);
+  set_guest_running(old_port, true);
+  fleet.advance(6s);
+  send_to_vm();
+  set_connected(kPeerHost, kOldHost, true);
+  fleet.advance(1s);
+  expect_all_delivered();
+}
+
 TEST_F(MoveTest, ALocationThatTheTablesContradictIsIgnored) {
   wire::MoveBatch batch;
   wire::MoveMessage& message = *batch.add_messages();
@@ -425,6 +498,35 @@ TEST_F(MoveTest, ALocationThatTheTablesContradictIsIgnored) {
   ASSERT_EQ(fleet.get_counter(kPeerHost, datapath::kControlReceived), received_count + 1);
   exchange_frames(old_port, 5);
   expect_all_delivered();
+}
+
+TEST(WideMoveTest, AMoveCostsAFewPacketsForEachHostOfTheNetwork) {
+  constexpr int kWideHostCount = 100;
+  TestFleet fleet(kWideHostCount, STAGE_SWITCHED);
+  TestVm& peer = fleet.add_vm(kPeerHost);
+  for (int host = kOtherHost; host < kWideHostCount; ++host) {
+    fleet.add_vm(host);
+  }
+  TestVm& new_port = fleet.add_vm(kNewHost);
+  TestVm& old_port = fleet.add_vm(kOldHost, {}, kVni, new_port.mac);
+  schema::TableUpdate update;
+  update.set_revision(2);
+  schema::Vm& entry = *update.add_vms();
+  entry.set_vni(kVni);
+  entry.set_mac(old_port.mac);
+  entry.set_host_address(get_address(kOldHost));
+  protocol::arm_move(entry, get_address(kNewHost), /*is_ordered=*/true, update.revision());
+  new_port.guest_state = GuestState::kDetached;
+  fleet.apply_tables(update);
+  fleet.advance(6s);
+
+  fleet.sent_datagrams.clear();
+  old_port.guest_state = GuestState::kDetached;
+  new_port.guest_state = GuestState::kAttached;
+  fleet.send_frame(new_port, new_port.make_frame(peer.mac));
+  fleet.advance(1s);
+  EXPECT_THAT(peer.received_frames, SizeIs(1));
+  EXPECT_LE(fleet.sent_datagrams.size(), 5 * kWideHostCount);
 }
 
 }  // namespace
