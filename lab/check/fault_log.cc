@@ -28,17 +28,6 @@ Interval intersect(const Interval& first, const Interval& second) {
   return {std::max(first.start, second.start), std::min(first.end, second.end)};
 }
 
-/// True just after the changes that make hosts measure their paths.
-bool may_search_mtu(const Run& run, const Interval& send_time) {
-  const Interval recent = send_time.widen(kMaxMtuSearchTime, 0);
-  return recent.start <= run.evidence.origin ||
-         std::ranges::any_of(run.history.mtu_changes,
-                             [&](const Interval& change) { return change.overlaps(recent); }) ||
-         std::ranges::any_of(run.history.stage_commands, [&](const StageCommand& command) {
-           return recent.overlaps({command.time, command.time});
-         });
-}
-
 }  // namespace
 
 FaultLog::FaultLog(const Run& run)
@@ -266,13 +255,7 @@ rule::Copy FaultLog::make_copy(const Channel& channel, uint32_t receiver, const 
   rule::Copy copy = {channel.source_vm, receiver, send_time};
   const Interval transit = {send_time.start, end};
   const HostList hosts = rule::list_way_hosts(*this, copy, transit);
-  const bool has_small_mtu = std::ranges::any_of(hosts, [&](uint32_t source) {
-    return std::ranges::any_of(hosts, [&](uint32_t destination) {
-      return run_.evidence.path_spans.contains(std::pair(source, destination));
-    });
-  });
-  copy.scheduling_delay =
-      scheduling_room_.get_room(hosts, transit, has_small_mtu && may_search_mtu(run_, send_time));
+  copy.scheduling_delay = scheduling_room_.get_room(hosts, transit);
   return copy;
 }
 

@@ -47,29 +47,26 @@ SchedulingRoom::SchedulingRoom(const Run& run) {
   }
 }
 
-Nanoseconds SchedulingRoom::get_room(const HostList& hosts, const Interval& interval,
-                                     bool has_small_mtu) const {
+Nanoseconds SchedulingRoom::get_room(const HostList& hosts, const Interval& interval) const {
   // The backlog of an earlier delay may still be ahead of the frame.
   const auto round_down = [](Nanoseconds time) { return time - time % kMillisecond; };
   const Interval recent = {round_down(interval.start) - kQueueRecoveryTime,
                            round_down(interval.end) + kMillisecond};
-  if (std::tie(hosts, recent.start, recent.end, has_small_mtu) == last_query_) {
+  if (std::tie(hosts, recent.start, recent.end) == last_query_) {
     return last_room_;
   }
-  const int round_trip_factor =
-      has_small_mtu ? 1 + rule::kMtuSearchRoundTripCount / rule::kRoundTripCount : 1;
   Nanoseconds room = kMinSchedulingRoom;
   for (size_t group = 0; group < groups_.size(); ++group) {
     Nanoseconds group_room = 0;
     for (const uint32_t host : hosts) {
       for (const auto& [series, max_sample_length] : groups_[group][host]) {
-        group_room = std::max(group_room, find_room(*series, max_sample_length, recent,
-                                                    kGroupFactors[group] * round_trip_factor));
+        group_room = std::max(group_room,
+                              find_room(*series, max_sample_length, recent, kGroupFactors[group]));
       }
     }
     room += group_room;
   }
-  last_query_ = {hosts, recent.start, recent.end, has_small_mtu};
+  last_query_ = {hosts, recent.start, recent.end};
   return last_room_ = room;
 }
 

@@ -9,9 +9,8 @@ class SchedulingRoom {
  public:
   explicit SchedulingRoom(const Run& run);
 
-  /// For a frame that was on `hosts` during `interval`. An MTU search meets each delay in more
-  /// round trips.
-  Nanoseconds get_room(const HostList& hosts, const Interval& interval, bool has_small_mtu) const;
+  /// For a frame that was on `hosts` during `interval`.
+  Nanoseconds get_room(const HostList& hosts, const Interval& interval) const;
 
  private:
   /// By host, in groups whose delays add up: the kernel's, the fabrics' and the generators'. Each
@@ -19,7 +18,7 @@ class SchedulingRoom {
   using SeriesByHost = std::vector<std::vector<std::pair<const DelaySeries*, Nanoseconds>>>;
   std::array<SeriesByHost, 3> groups_;
   /// The frames of a burst ask the same.
-  mutable std::tuple<HostList, Nanoseconds, Nanoseconds, bool> last_query_;
+  mutable std::tuple<HostList, Nanoseconds, Nanoseconds> last_query_;
   mutable Nanoseconds last_room_ = 0;
 };
 

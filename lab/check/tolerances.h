@@ -32,8 +32,6 @@ inline constexpr Nanoseconds kMaxHandoverDelay = 250 * kMillisecond;
 inline constexpr Nanoseconds kMaxAdoptionDelay = 3 * kSecond;
 /// The loss of more control packets than this can block a pair for as long as it lasts.
 inline constexpr double kMaxLightLossShare = 0.1;
-/// MTU searches follow the start of traffic, an MTU change or a stage command within this time.
-inline constexpr Nanoseconds kMaxMtuSearchTime = 3 * kSecond;
 /// A run in which a frame needs more room for scheduling says nothing about P7, and is void.
 inline constexpr Nanoseconds kMaxSchedulingRoom = kSecond;
 /// A one-way delay up to this must not make a frame time out.
