@@ -175,6 +175,7 @@ void DataPlane::pause_forwarding(const WorkerFunction& on_paused) {
   run_on_workers([&](Worker& worker) {
     barrier.arrive_and_wait();
     worker.handle_redirected_packets();
+    worker.get_engine().finish_broadcasts();
     worker.pause_forwarding();
     barrier.arrive_and_wait();
     on_paused(worker);

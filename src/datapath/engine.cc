@@ -126,6 +126,7 @@ void Engine::read_backlog() {
 
 void Engine::apply_tables(const schema::TableUpdate& update) {
   Pipeline& pipeline = implementation_->begin_operation();
+  pipeline.finish_broadcasts();
   pipeline.moves.apply_tables(update);
   implementation_->complete_operation();
 }
@@ -206,6 +207,7 @@ void Engine::set_control_keys(std::vector<ControlKey> keys) {
 
 Engine::PortId Engine::attach_port(VmKey vm, Port& port, bool is_polled) {
   Pipeline& pipeline = implementation_->begin_operation();
+  pipeline.finish_broadcasts();
   std::vector<LocalPort*>& attached = implementation_->attached_ports;
   LocalPort& local_port = pipeline.ports.get_or_create(vm);
   if (local_port.device != nullptr) {
@@ -222,6 +224,7 @@ Engine::PortId Engine::attach_port(VmKey vm, Port& port, bool is_polled) {
 }
 
 void Engine::detach_port(PortId id) {
+  finish_broadcasts();
   LocalPort& port = *std::exchange(implementation_->attached_ports.at(id), nullptr);
   port.input.drop_unsent_frames();
   port.device = nullptr;
@@ -252,7 +255,13 @@ size_t Engine::poll_port(PortId id) {
 }
 
 bool Engine::has_unsent_frames(PortId id) const {
-  return !implementation_->attached_ports[id]->input.get_unsent_frames().empty();
+  const LocalPort& port = *implementation_->attached_ports[id];
+  return !port.input.get_unsent_frames().empty() || !port.broadcast.peers.empty();
+}
+
+void Engine::finish_broadcasts() {
+  implementation_->pipeline.finish_broadcasts();
+  implementation_->schedule_expiry();
 }
 
 const VmCounters& Engine::get_vm_counters(PortId id) const {
@@ -301,6 +310,7 @@ void Engine::run_timers() {
   }
   pipeline.ports.send_waiting_frames();
   if (now >= pipeline.moves.get_deadline()) {
+    pipeline.finish_broadcasts();
     pipeline.moves.update_moves();
   }
   implementation_->complete_operation();

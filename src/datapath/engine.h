@@ -125,6 +125,9 @@ class Engine {
   size_t poll_port(PortId id);
   /// True if poll_port() has frames to forward even if the device has none.
   bool has_unsent_frames(PortId id) const;
+  /// A broadcast to many hosts takes several polls. Call this on every worker before export_state()
+  /// on any.
+  void finish_broadcasts();
   size_t poll_uplink();
   void handle_redirected_packet(const InboundPacket& packet);
 

@@ -7,7 +7,16 @@
 
 namespace overlay::datapath {
 
+class Peer;
 struct Vm;
+
+/// A broadcast whose copies for other hosts leave over several polls of its port.
+struct PartialBroadcast {
+  std::vector<uint8_t> frame;
+  uint32_t broadcast_id = 0;
+  /// Those that have no copy yet. Empty if there is no such broadcast.
+  std::vector<Peer*> peers;
+};
 
 /// A local VM's side of the pipeline. It exists while the VM is in the tables or has a device.
 struct LocalPort {
@@ -42,6 +51,8 @@ struct LocalPort {
   protocol::Time overflow_end_time = protocol::kDistantPast;
   std::array<wire::Bytes, kBatchSize> staged;
   GuestInput input;
+  /// It precedes the frames of `input`.
+  PartialBroadcast broadcast;
 };
 
 /// Delivers frames to guests in batches. A frame that a guest cannot take yet, or that the

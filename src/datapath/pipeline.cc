@@ -13,6 +13,8 @@ namespace {
 constexpr int kMaxDepartedBatchCount = 64;
 /// Held frames that leave between two polls: about a millisecond's work on a kernel uplink.
 constexpr uint32_t kReleaseQuota = 256;
+/// The hosts that a broadcast reaches in one poll: about 100 microseconds on a kernel uplink.
+constexpr size_t kBroadcastStepSize = 8;
 constexpr uint8_t kEcnCongestionExperienced = 3;
 constexpr uint8_t kEcnCapable1 = 1;
 
@@ -27,9 +29,13 @@ bool is_bridged(const Vm& source, const Vm& destination, wire::MacAddress source
 }
 
 /// What a broadcast from `source` costs, in unicast frames. A copy for another host counts twice,
-/// because it cannot share a system call or a packet with the next one.
+/// because it cannot share a system call or a packet with the next one. A broadcast that takes
+/// several polls is alone in its batch.
 size_t get_broadcast_cost(const Vm& source) {
   const Network& network = *source.network;
+  if (network.peers.size() > kBroadcastStepSize) {
+    return kBatchSize;
+  }
   return source.is_routed
              ? 2 * network.routed_vms.size()
              : 2 * (network.peers.size() + network.directed_vms.size()) + network.local_vms.size();
@@ -63,11 +69,35 @@ Pipeline::Pipeline(EngineConfig config, Clock& clock, Uplink& uplink, EngineObse
 }
 
 size_t Pipeline::poll_port(LocalPort& port) {
-  const size_t frame_count = forward_port_batch(port, kBatchSize);
+  const size_t frame_count =
+      port.broadcast.peers.empty() ? forward_port_batch(port, kBatchSize) : 1;
+  if (!port.broadcast.peers.empty()) [[unlikely]] {
+    continue_broadcast(port, kBroadcastStepSize);
+  }
   if (frame_count != 0) {
     complete_batch();
   }
-  return frame_count;
+  // After a full batch, the worker polls again without a pause.
+  return port.broadcast.peers.empty() ? frame_count : kBatchSize;
+}
+
+void Pipeline::continue_broadcast(LocalPort& port, size_t max_peer_count) {
+  context.update_time();
+  auto& [frame, broadcast_id, peers] = port.broadcast;
+  for (; max_peer_count != 0 && !peers.empty(); --max_peer_count, peers.pop_back()) {
+    peers.back()->send(port.vm->encapsulation, ValidatedFrame::from_bytes(frame), broadcast_id);
+  }
+  transmitter.flush();
+  if (peers.empty()) {
+    std::erase(broadcasting_ports_, &port);
+  }
+}
+
+void Pipeline::finish_broadcasts() {
+  while (!broadcasting_ports_.empty()) {
+    continue_broadcast(*broadcasting_ports_.back(), SIZE_MAX);
+    complete_batch();
+  }
 }
 
 size_t Pipeline::forward_port_batch(LocalPort& port, size_t max_copy_count) {
@@ -133,6 +163,7 @@ size_t Pipeline::forward_frames(Vm& source, std::span<const wire::Bytes> frames,
     tables.prefetch_vm({source_key.vni, frame.destination});
     valid_frames_[valid_count++] = frame;
   }
+  may_split_broadcast_ = valid_count == 1 && max_copy_count <= kBatchSize;
   std::array<Vm*, kBatchSize> destinations;
   for (size_t index = 0; index < valid_count; ++index) {
     destinations[index] = tables.find_vm({source_key.vni, valid_frames_[index].destination});
@@ -261,8 +292,17 @@ void Pipeline::broadcast(Vm& source, const ValidatedFrame& frame) {
     if (network.local_vms.size() > 1) {
       deliver_broadcast(context.config.address, source, {}, ports.copy_frame(frame));
     }
-    for (Peer* peer : network.peers) {
-      peer->send(source.encapsulation, frame, broadcast_count_);
+    if (may_split_broadcast_ && network.peers.size() > kBroadcastStepSize) {
+      PartialBroadcast& partial = source.port->broadcast;
+      partial.frame.resize(frame.bytes.size());
+      frame.copy_to(partial.frame.data(), partial.frame.size());
+      partial.broadcast_id = broadcast_count_;
+      partial.peers = network.peers;
+      broadcasting_ports_.push_back(source.port);
+    } else {
+      for (Peer* peer : network.peers) {
+        peer->send(source.encapsulation, frame, broadcast_count_);
+      }
     }
   }
   for (Vm* destination : source.is_routed ? network.routed_vms : network.directed_vms) {

@@ -17,6 +17,8 @@ class Pipeline final : private MoveForwarder {
   Pipeline(EngineConfig config, Clock& clock, Uplink& uplink, EngineObserver& observer);
 
   size_t poll_port(LocalPort& port);
+  /// Sends the rest of every PartialBroadcast. Call it before tables, ports or moves change.
+  void finish_broadcasts();
   size_t poll_uplink();
   bool read_uplink_backlog(std::optional<uint64_t>& token) override;
   /// Takes at most kBatchSize packets.
@@ -66,6 +68,7 @@ class Pipeline final : private MoveForwarder {
   void forward_to_vm(Vm& source, Vm& destination, const ValidatedFrame& frame,
                      uint32_t broadcast_id = 0);
   void broadcast(Vm& source, const ValidatedFrame& frame);
+  void continue_broadcast(LocalPort& port, size_t max_peer_count);
   /// Returns false, after counting the drop, if the packet has no valid tunnel header.
   bool decode_packet(const InboundPacket& packet, wire::TunnelHeader& header);
   /// Returns the valid packets, in order.
@@ -96,6 +99,10 @@ class Pipeline final : private MoveForwarder {
   Uplink& uplink_;
   EngineObserver& observer_;
   uint32_t broadcast_count_ = 0;
+  /// The current batch has one frame, and its port will be polled again.
+  bool may_split_broadcast_ = false;
+  /// Those with a PartialBroadcast.
+  std::vector<LocalPort*> broadcasting_ports_;
   // Batches live here because constructing them would cost every empty poll.
   std::array<wire::Bytes, kBatchSize> port_frames_;
   std::array<ValidatedFrame, kBatchSize> valid_frames_;

@@ -143,6 +143,47 @@ TEST_F(Broadcast, EachHostGetsOneCopyInItsOwnFormat) {
   EXPECT_THAT(find_tenant_frames(kVxlan), ElementsAre(::testing::Field(&Datagram::destination, 2)));
 }
 
+class WideBroadcast : public ::testing::Test {
+ protected:
+  WideBroadcast() {
+    for (int host = 1; host < 21; ++host) {
+      members.push_back(&fleet.add_vm(host));
+    }
+  }
+
+  size_t count_receivers() {
+    fleet.advance(100ms);
+    return std::ranges::count_if(members, [](auto* vm) { return !vm->received_frames.empty(); });
+  }
+
+  TestFleet fleet{21, STAGE_SWITCHED};
+  TestVm& sender = fleet.add_vm(0);
+  std::vector<TestVm*> members;
+  datapath::Engine& engine = fleet.get_engine(0);
+};
+
+TEST_F(WideBroadcast, TakesSeveralPollsAndPrecedesItsPortsLaterFrames) {
+  const Buffer first = sender.make_frame(wire::kBroadcastMac, 100, 1);
+  const Buffer second = sender.make_frame(wire::kBroadcastMac, 100, 2);
+  sender.queued_frames.push_back(first);
+  fleet.send_frame(sender, second);
+  EXPECT_EQ(count_receivers(), 8);
+  while (engine.has_unsent_frames(sender.port_id)) {
+    EXPECT_NE(engine.poll_port(sender.port_id), 0);
+  }
+  fleet.advance(100ms);
+  for (const TestVm* member : members) {
+    EXPECT_THAT(member->received_frames, ElementsAre(first, second));
+  }
+}
+
+TEST_F(WideBroadcast, IsFinishedBeforeTheTablesChange) {
+  fleet.send_frame(sender, sender.make_frame(wire::kBroadcastMac));
+  fleet.add_vm(1);
+  EXPECT_FALSE(engine.has_unsent_frames(sender.port_id));
+  EXPECT_EQ(count_receivers(), members.size());
+}
+
 using Ecn = PairTest<STAGE_SWITCHED>;
 
 TEST_F(Ecn, TheInnerFieldIsCopiedOutAndACongestionMarkIsCopiedIn) {

@@ -248,6 +248,7 @@ bool Host::hand_over(wire::FormatSet build_formats, bool fails) {
   std::vector<std::string> states;
   for (const auto& worker : workers_) {
     worker->drain_redirected_packets();
+    worker->get_engine().finish_broadcasts();
   }
   for (const auto& worker : workers_) {
     states.push_back(worker->export_state());
