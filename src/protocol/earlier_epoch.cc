@@ -12,7 +12,10 @@ paths::SenderEpoch EarlierEpoch::describe_epoch(LaneRecord& record, Time now) co
   paths::SenderEpoch epoch;
   epoch.set_epoch(record.get_layout().epoch());
   epoch.set_is_unsettled(!is_settled() && phase_ != Phase::kConfirming);
-  epoch.set_is_recent(epoch.is_unsettled() && now - record.get_start_time() < kSilenceDuration);
+  // Only a reboot bounds the lifetime of the earlier frames.
+  epoch.set_is_recent(epoch.is_unsettled() &&
+                      (now - record.get_start_time() < kSilenceDuration ||
+                       record.get_layout().origin() == paths::LayoutEntry::ORIGIN_OTHER_WORKERS));
   return epoch;
 }
 

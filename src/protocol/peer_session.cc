@@ -557,7 +557,7 @@ bool PeerSession::is_stock_evidence(const wire::ControlMessage& reply) const {
   const bool is_handed_back = reply.format != kOldFormat && is_in_doubt(kOldFormat) &&
                               (policy_.allows_unleased || !policy_.is_joined);
   return reply.is_unmanaged && wire::has_format(reply.offered_formats, kOldFormat) &&
-         (may_be_stock() || is_handed_back);
+         (is_stock_ || may_be_stock() || is_handed_back);
 }
 
 void PeerSession::on_stock_evidence(Time request_time) {

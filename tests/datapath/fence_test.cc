@@ -115,6 +115,32 @@ TEST_F(Fences, UnleasedFramesThatAFenceDiscardsAreSentAgain) {
   expect_all_delivered();
 }
 
+TEST_F(Fences, ASlowPathIsNotFencedWhileTheKernelMayHaveDeliveredItsFrames) {
+  set_receiver_unmanaged(true);
+  send_stream(1s, 10ms);
+  const size_t port = find_tenant_frames(kVxlan).back().source_port % wire::kLaneCount;
+  forward_link.extra_lane_delays[kVxlan][port] = 400ms;
+  send_stream(50ms, 10ms);
+  set_receiver_unmanaged(false);
+  send_stream(1s, 10ms);
+  expect_all_delivered();
+}
+
+TEST_F(Fences, AHostThatMissedAHandBackKeepsSendingOnceTheAgentAnswersInTheOldFormatAgain) {
+  schema::TableUpdate update;
+  schema::Host& host = *update.add_hosts();
+  host.set_address(get_address(1));
+  host.set_unmanaged(true);
+  fleet.get_engine(1).apply_tables(update);
+  forward_link.filter = [](Datagram& datagram) {
+    return datagram.format == kGeneve || datagram.is_tenant_frame();
+  };
+  send_stream(1s, 10ms);
+  forward_link.filter = nullptr;
+  send_stream(8s, 10ms);
+  expect_all_delivered();
+}
+
 TEST_F(Fences, AReplayedReportOfALiftedFenceSetsNoNewOne) {
   fence_slow_path(400ms);
   const Datagram report = find_messages(MessageType::kLeaseReply).back();

@@ -1,0 +1,63 @@
+# Fences that the sender does not know
+
+## Problem
+
+A million seeds at 36c0dad had 89 that lost, duplicated or reordered a frame outside a move. A script
+printed, for each, the frame's last location, the drop counter that followed and the faults around it.
+
+| Class | Seeds | Examples |
+|---|---|---|
+| A held frame timed out, or its host crashed after it was overdue. These are slow recoveries | about 35 | 694079, 212879, 419429 |
+| A frame without a lease met a fence | about 24 | 13307, 35719, 44556 |
+| A too-big signal for a stalled guest died with its host, which the checker did not see | about 9 | 77619, 447433 |
+| A take-over lifted a fence while its path held frames | 6 | 39695, 274033, 632873 |
+| A handover closed a socket that held a packet over 3 s old, against the assumptions | 4 | 181690, 247813 |
+| An epoch fence hit paths of the running epoch | 4 | 16208, 325055, 812953, 888728 |
+| A resent or held broadcast met a move | 3 | 18854, 691434, 799085 |
+| One each | 4 | 971317, 188902, 260906, 762691 |
+
+Most have one cause. A fence is state at the receiver, a frame says nothing about it, and only the
+worker that had asked for a fence respected it, and only while it used leases.
+
+## Unmanaged peers
+
+A host that the tables call unmanaged can still be forwarded by `overlayd`: between the mark and the
+kernel's turn, and between a take-over and the mark's removal.
+
+| Option | Verdict |
+|---|---|
+| An unmanaged host ignores fences, as its kernel would | Duplicates what was already sent again. Not built |
+| A generation in each frame | VXLAN has no field, and Linux drops packets with reserved bits |
+| A marker ahead of the first unleased frame lifts the fence | It needs no round trip, but a filter drops the marker and later passes the frames. Without a cookie it also cannot be ordered against a fence. Not built |
+| Fences expire with their lease | Order between running hosts would rest on a timeout. Not built |
+| **Keep using leases until the peer reports no fence** | Chosen: `UnleasedGate`. It costs nothing if the last reply listed none, and `hand-back` now waits for it |
+
+The gate gives up on a silent peer. If that returns with its fences and its old tables, it notifies the
+sender of the first discarded frame, and the sender resumes its leases and repeats the frames.
+
+A fence cannot say what the kernel has delivered, so such frames cannot be repeated. A path that may
+hold them gets 2 s to answer before it is fenced, unless its whole port is filtered (260398 and 292593
+at 9005020).
+
+My first gate reordered 6 of 10,000 seeds with restart faults. While it was closed, lanes moved to the
+shared port and stayed there, and the next boot used other ports. Lanes toward an unmanaged host now
+always prefer their own.
+
+## Epochs
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 16208, 888728 | One worker had settled the epoch. The receiver then lost its record, and another worker's fence hit the first one's paths | A worker reads the record again before each request |
+| 35719, 44556 | The same, with the first worker sending without a lease | That worker settles the epoch for all |
+| 325055 | A refused lease said "no earlier epoch" without recording it, and a delayed request then fenced | Every answer is recorded |
+| 812953 | A request of an ended epoch arrived 2.4 s late | Its cookie must be later than the last epoch's acceptance |
+| 315719 at 9005020 | The worker count changed, the receiver rebooted, and after 2 s the sender no longer asked for a fence | Only the sender's own reboot limits that |
+
+## The rest
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 971317 | A replayed reply listed a lifted fence, and the sender's request for its last frame set a new one | That request only queries |
+| 188902 | The path's last frame came from the previous process, so no copy matched it | For 6 s after a start, a fingerprint without a copy precedes all copies. Always assuming so would duplicate frames after one that the underlay altered |
+| 260906 | A host crashed after unleased frames, and its successor confirmed `committed` at once | Unleased sending is in the runtime record |
+| 762691 | A rebooted sender used another port toward an unmanaged host's `overlayd` | The gate is closed for the first seconds of a boot, so the epoch is fenced |
