@@ -7,6 +7,8 @@ namespace {
 
 /// Frames that are further apart say nothing about the format between them.
 constexpr Nanoseconds kMaxNeighborDistance = kSecond;
+/// A lane notices the end of a filter after at most this long.
+constexpr Nanoseconds kFormatRetestInterval = kSecond;
 
 bool is_same_path(const PathSpan& first, const PathSpan& second) {
   return first.source_port == second.source_port && first.format == second.format;
@@ -160,8 +162,20 @@ std::array<bool, 2> MtuModel::find_formats(const Channel& channel, uint32_t sequ
   const StageRange receiver_stages = history.get_stage_range(destination_host, interval);
   const bool may_offer_change =
       receiver_stages.lowest == kLegacy && receiver_stages.highest > kLegacy;
+  // With two changes of the filters, the lane can leave its format and return between neighbors.
+  const Interval recent =
+      run_.evidence.get_send_time(channel, sequence)
+          .widen(kMaxNeighborDistance + kFormatRetestInterval, kMaxNeighborDistance);
+  int filter_change_count = 0;
+  for (const PairFault& fault : history.pair_faults) {
+    if (fault.type == PairFault::kPortFilter && fault.affects_pair(source_host, destination_host)) {
+      for (const Nanoseconds time : {fault.interval.start, fault.interval.end}) {
+        filter_change_count += recent.overlaps({time, time}) ? 1 : 0;
+      }
+    }
+  }
   if (has_earlier_neighbor && has_later_neighbor && stages.lowest == stages.highest &&
-      !may_offer_change) {
+      !may_offer_change && filter_change_count < 2) {
     return formats;
   }
   for (const Format format : {kVxlan, kGeneve}) {

@@ -356,6 +356,18 @@ TEST_F(SizePromise, GeneveLimitIsTrueOnlyIfTheReceiverLeftLegacyMeanwhile) {
   EXPECT_EQ(judge(refuse_eight_frames), Counts());
 }
 
+TEST_F(SizePromise, GeneveLimitIsTrueOnlyBetweenTwoFiltersOfThatPort) {
+  add_record("stage_command", -20, {{"stage", "switched"}});
+  const auto refuse_eight_frames = [](Frame& frame) {
+    const uint32_t limit = frame.is_sent_between(5.415, 5.6) ? 1542 : 1550;
+    refuse_above(limit, limit)(frame);
+  };
+  add_interval("port_filter", -10, 5.4, {{"format", "geneve"}});
+  EXPECT_EQ(judge(refuse_eight_frames), (Counts{{"false_too_big", 8}}));
+  add_interval("port_filter", 5.55, 20, {{"format", "geneve"}});
+  EXPECT_EQ(judge(refuse_eight_frames), Counts());
+}
+
 TEST_F(SizePromise, SignalForADeliveredFrameIsFalse) {
   const Counts counts = judge([](Frame& frame) {
     refuse_above(1550, 1550)(frame);
