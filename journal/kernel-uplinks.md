@@ -85,3 +85,23 @@ Million frames per second per core at commit 13f6e6e: the median and range of fi
 Most of the rise over the earlier ratios (1.2, 1.1, 0.9, 1.5 and 0.65) is not due to these changes. Kernel
 VXLAN ran slower than before, the TCP stream had no change that gained, and the unchanged release gave 1.57
 in one run of `udp-1-peer`. Only `af-xdp-400-peers` meets its goal, by less than its spread.
+
+## AF_XDP on a bond
+
+An AF_XDP socket receives only from its own device, so each member has its own program and sockets.
+
+| Sending | Verdict |
+|---|---|
+| Through the bond, with a packet or AF_XDP socket | The kernel would handle failover, but by its source it picks the member's queue by CPU, so a moved worker overtakes itself. Not built |
+| **On a member's AF_XDP socket** | Chosen. The periodic device check follows the bond's state, so a failover takes up to 1 s |
+
+A backup member keeps its program, because attaching one resets the link on many NICs. Its set of redirected ports is empty
+instead, so the kernel discards what a switch floods to it.
+
+The tests run on Debian's kernel in QEMU, over veth members. They found two faults:
+
+- Linux 6.1 publishes the transmit ring's consumer index late. The send loop took that for a busy device and stopped, and only
+  the link's owner would have tried again. It now also counts completions, and the sender retries.
+- A failover cleared the neighbor cache, and 526 of 700 packets overflowed the queue for ARP.
+
+802.3ad, and a handover on a bond, passed on Linux 6.12 in the same way. CI has 6.1, which cannot hand AF_XDP over.

@@ -30,3 +30,6 @@ a filter, and the rollout paused on a false fallback. Forgetting the silence whe
 still failed one run in three.
 
 The test does not cover the AF_XDP and vhost-user uplinks, adopted ports or VM moves across generations.
+
+Its streams had only 64-byte frames at first, so no path was measured across generations. The second build takes about 930 CPU
+seconds without optimization. A precompiled header of the libraries gained nothing measurable on a loaded machine.

@@ -40,6 +40,8 @@ class Link {
   virtual void commit_frames() = 0;
   /// Call when the link is full. Returns false if the caller should try again instead of waiting.
   virtual bool request_space_notification() = 0;
+  /// Any worker. Returns false while committed frames leave only with a further call.
+  virtual bool retry_transmission() { return true; }
 
   /// Copies a prefix of `frames` to the link, and returns its length.
   size_t send_frames(std::span<const wire::Bytes> frames);

@@ -13,6 +13,20 @@ overlay_add_test(io_testpmd_test SOURCES testpmd_test.cc LIBRARIES io_test_suppo
 set_tests_properties(io_kernel_test io_load_test io_testpmd_test
   PROPERTIES LABELS system PROCESSORS 2)
 
+# These run on Debian's kernel in QEMU, because this machine's may lack the bonding and VLAN drivers.
+function(add_bond_test name filter)
+  add_test(NAME io_${name}_test COMMAND ${PROJECT_SOURCE_DIR}/tests/interop/guest/run-program
+    ${PROJECT_BINARY_DIR}/guest ${ARGN} $<TARGET_FILE:io_kernel_test> --gtest_filter=${filter})
+  set_tests_properties(io_${name}_test PROPERTIES LABELS system TIMEOUT 300)
+endfunction()
+
+add_bond_test(backup_bond "*BondCarries*/Udp:*BondCarries*/Xdp:*DropsOnly*/Xdp"
+  "OVERLAY_TEST_BOND=mode active-backup miimon 50")
+add_bond_test(hashing_bond "*BondCarries*/Xdp:*PortUnreachable*/Xdp"
+  "OVERLAY_TEST_BOND=mode balance-xor xmit_hash_policy layer3+4 miimon 50")
+add_bond_test(vlan_on_bond "*BondCarries*/Udp:*PortUnreachable*/Udp:*HandoverLoses*/Udp"
+  "OVERLAY_TEST_BOND=mode balance-xor xmit_hash_policy layer3+4 miimon 50" OVERLAY_TEST_VLAN=7)
+
 # FuzzedDataProvider.h comes with clang.
 if(CMAKE_CXX_COMPILER_ID STREQUAL "Clang")
   include(${PROJECT_SOURCE_DIR}/tests/fuzz/fuzzer.cmake)

@@ -20,6 +20,29 @@ constexpr wire::Ipv4Address kPeer = 0x0A000001;
 enum class UplinkType : uint8_t { kUdp, kUdpWithoutOffload, kXdp };
 constexpr std::array kTypeNames = {"Udp", "UdpWithoutOffload", "Xdp"};
 
+/// The devices of one host, from the veth pairs up to the one named "wire".
+struct Stack {
+  std::vector<std::string> veth_names;
+  std::string script;
+};
+
+/// OVERLAY_TEST_BOND has the options of a bond, and OVERLAY_TEST_VLAN the ID of a VLAN above it.
+Stack get_stack() {
+  const char* bond_options = std::getenv("OVERLAY_TEST_BOND");
+  const char* vlan_id = std::getenv("OVERLAY_TEST_VLAN");
+  if (bond_options == nullptr) {
+    return {{"wire"}, ""};
+  }
+  std::string script = fmt::format(
+      "ip link add {0} mtu 1600 type bond {1}; ip link set first master {0}; "
+      "ip link set second master {0}; ip link set {0} up\n",
+      vlan_id == nullptr ? "wire" : "bond", bond_options);
+  if (vlan_id != nullptr) {
+    script += fmt::format("ip link add wire link bond type vlan id {}", vlan_id);
+  }
+  return {{"first", "second"}, script};
+}
+
 class KernelUplinkTest : public ::testing::TestWithParam<UplinkType> {
  protected:
   KernelUplinkTest() {
@@ -34,27 +57,57 @@ class KernelUplinkTest : public ::testing::TestWithParam<UplinkType> {
   }
 
   void create_wire() {
-    const auto configure_interface = [](const char* address) {
-      return fmt::format("ip link set lo up; ip address add {}/16 dev wire; ip link set wire up\n",
-                         address);
+    const Stack stack = get_stack();
+    for (const std::string& name : stack.veth_names) {
+      peer_namespace_.run_shell(fmt::format(
+          "ip link add {0} mtu 1600 numtxqueues 2 numrxqueues 2 type veth peer name {0} mtu 1600 "
+          "numtxqueues 2 numrxqueues 2 netns {1}",
+          name, host_namespace_.get_path()));
+    }
+    const auto configure_interface = [&](const char* address) {
+      return fmt::format(
+          "{}\nip link set lo up; ip address add {}/16 dev wire; ip link set wire up\n",
+          stack.script, address);
     };
-    peer_namespace_.run_shell(fmt::format(
-        "ip link add wire mtu 1600 numtxqueues 2 numrxqueues 2 type veth peer name wire mtu 1600 "
-        "numtxqueues 2 numrxqueues 2 netns {}\n{}",
-        host_namespace_.get_path(), configure_interface("10.0.0.1")));
+    peer_namespace_.run_shell(configure_interface("10.0.0.1"));
     host_namespace_.run_shell(configure_interface("10.0.0.2"));
     if (GetParam() == UplinkType::kXdp) {
       // With checksum offload, veth would hand XDP packets whose checksum is unfinished.
-      peer_namespace_.run_shell("ethtool -K wire tx off >/dev/null");
+      for (const std::string& name : stack.veth_names) {
+        peer_namespace_.run_shell(fmt::format("ethtool -K {} tx off >/dev/null", name));
+      }
     }
   }
 
   void start_hosts() {
+    if (get_stack().veth_names.size() > 1) {
+      wait_for_bonds(2);
+    }
     peer_namespace_.enter();
     peer_ = start_uplinks(io::create_uplinks(peer_config_), poller_);
     host_namespace_.enter();
     host_ = start_uplinks(io::create_uplinks(config_), poller_);
     exchange_first_packets();
+  }
+
+  void reopen_if_needed() {
+    if (host_[0]->check_health().needs_reopen) {
+      std::ranges::for_each(host_, &io::Uplink::stop);
+      std::ranges::for_each(host_, &io::Uplink::reopen_device);
+      host_ = start_uplinks(std::move(host_), poller_);
+    }
+  }
+
+  /// Returns once both bonds have `count` members whose link is up and whose LACP is done.
+  void wait_for_bonds(int count) {
+    const std::string command = fmt::format(
+        "[ $(ip -d link | awk '/mii_status UP/ && (!/port_state/ || /state 63 .*state 63 /)' | "
+        "wc -l) = {} ]",
+        count);
+    for (const NetworkNamespace* network : {&peer_namespace_, &host_namespace_}) {
+      network->enter();
+      ASSERT_TRUE(wait_until(poller_, [&] { return std::system(command.c_str()) == 0; }));
+    }
   }
 
   void exchange_first_packets() {
@@ -235,17 +288,33 @@ TEST_P(KernelUplinkTest, DeletedInterfaceIsReportedAndWorksAgainOnceRecreated) {
 
   create_wire();
   host_namespace_.enter();
-  if (host_[0]->check_health().needs_reopen) {
-    std::ranges::for_each(host_, &io::Uplink::stop);
-    std::ranges::for_each(host_, &io::Uplink::reopen_device);
-    host_ = start_uplinks(std::move(host_), poller_);
-  }
+  reopen_if_needed();
   EXPECT_EQ(host_[0]->check_health().error, "");
   if (GetParam() != UplinkType::kXdp) {
     EXPECT_EQ(common::read_file("/proc/sys/net/ipv4/neigh/wire/retrans_time_ms"), "300\n");
   }
   exchange_first_packets();
   expect_delivery(peer_, host_, kPeer, kHost);
+}
+
+TEST_P(KernelUplinkTest, BondCarriesEachPathOnceAfterTheLossOfEitherMember) {
+  const Stack stack = get_stack();
+  if (stack.veth_names.size() == 1) {
+    GTEST_SKIP() << "OVERLAY_TEST_BOND is not set";
+  }
+  config_.worker_count = 2;
+  start_hosts();
+  for (const std::string& name : stack.veth_names) {
+    peer_namespace_.run_shell(fmt::format("ip link set {} down", name));
+    wait_for_bonds(1);
+    reopen_if_needed();
+    EXPECT_EQ(host_[0]->check_health().error, "");
+    expect_delivery(host_, peer_, kHost, kPeer);
+    expect_delivery(peer_, host_, kPeer, kHost);
+    peer_namespace_.run_shell(fmt::format("ip link set {} up", name));
+    wait_for_bonds(2);
+    reopen_if_needed();
+  }
 }
 
 TEST(XdpUplinkTest, RefusesStackedInterfacesAndTheirMembersByName) {

@@ -18,12 +18,14 @@ class Adapter {
   virtual void activate() {}
   /// Any thread. `needs_reopen` means that a new adapter can be made now.
   virtual DeviceHealth check_health() const { return {}; }
+  /// Returns true if `mac` or `transmit_links` changed. Each uplink must then be reopened.
+  virtual bool update_transmit_links() { return false; }
 
   wire::MacAddress mac = 0;
   /// Worker `i % worker_count` owns link `i`.
   std::vector<std::unique_ptr<Link>> links;
-  /// Worker `w` sends on link `w % transmit_link_count`. Further links only receive.
-  size_t transmit_link_count = 0;
+  /// Indexes of `links`, which the workers take in turn. Other links only receive.
+  std::vector<size_t> transmit_links;
 };
 
 /// Each opens new links if `reader` is null.

@@ -34,11 +34,12 @@ class Transmitter {
   void send_port_unreachable(wire::MacAddress source_mac, wire::Ipv4Address source,
                              wire::Bytes packet);
   void learn_neighbor(const ArpPacket& packet);
-  /// Continues on another interface. Its ARP requests tell the neighbors of the new address.
+  /// Continues on another interface. ARP requests tell the neighbors if `mac` is new.
   void replace_link(Link& link, wire::MacAddress mac) {
     link_ = &link;
-    host_.mac = mac;
-    neighbors_.clear();
+    if (std::exchange(host_.mac, mac) != mac) {
+      neighbors_.clear();
+    }
   }
 
   /// Sends frames that wait for the link.

@@ -77,9 +77,10 @@ class EthernetUplink final : public Uplink {
  private:
   enum class Origin : bool { kLink, kMailbox };
 
-  Link& get_transmit_link() const {
-    return *adapter_->links[worker_index_ % adapter_->transmit_link_count];
+  size_t select_transmit_link() const {
+    return adapter_->transmit_links[worker_index_ % adapter_->transmit_links.size()];
   }
+  Link& get_transmit_link() const { return *adapter_->links[transmit_link_index_]; }
   void select_own_links();
   size_t receive_from_link(Link& link, std::span<InboundPacket> packets);
   size_t receive_from_mailbox(std::span<InboundPacket> packets);
@@ -105,6 +106,7 @@ class EthernetUplink final : public Uplink {
   std::shared_ptr<Adapter> adapter_;
   uint32_t worker_index_;
   uint32_t worker_count_;
+  size_t transmit_link_index_;
   wire::FormatSet formats_;
   HostIdentity host_;
   std::vector<Link*> links_;
@@ -141,6 +143,7 @@ EthernetUplink::EthernetUplink(std::shared_ptr<SharedState> shared, uint32_t wor
       adapter_(shared_->adapter),
       worker_index_(worker_index),
       worker_count_(shared_->config.worker_count),
+      transmit_link_index_(select_transmit_link()),
       formats_(shared_->config.formats),
       host_{shared_->adapter->mac, shared_->config.address},
       transmitter_(get_ethernet_config(shared_->config), host_, worker_index, get_transmit_link()),
@@ -159,6 +162,9 @@ void EthernetUplink::select_own_links() {
 }
 
 DeviceHealth EthernetUplink::check_health() {
+  if (shared_->adapter->update_transmit_links()) {
+    return {"the bond's active members changed", true};
+  }
   DeviceHealth health = shared_->adapter->check_health();
   if (health.needs_reopen) {
     try {
@@ -174,6 +180,7 @@ void EthernetUplink::reopen_device() {
   adapter_ = shared_->adapter;
   host_.mac = adapter_->mac;
   select_own_links();
+  transmit_link_index_ = select_transmit_link();
   transmitter_.replace_link(get_transmit_link(), host_.mac);
   marked_token_ = read_token_;  // The marks were positions in the previous links.
 }
@@ -214,7 +221,10 @@ void EthernetUplink::schedule_timer() {
 
 bool EthernetUplink::enable_notifications() {
   // Only the owner of a link hears that it has space again.
-  const bool owns_transmit_link = worker_index_ < adapter_->transmit_link_count;
+  const bool owns_transmit_link = transmit_link_index_ % worker_count_ == worker_index_;
+  if (!get_transmit_link().retry_transmission()) {
+    return false;
+  }
   if (is_congested() &&
       (!owns_transmit_link || !get_transmit_link().request_space_notification())) {
     return false;

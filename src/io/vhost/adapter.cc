@@ -27,7 +27,9 @@ std::unique_ptr<Adapter> make_vhost_user_adapter(const UplinkConfig& config, Exp
   }
   auto adapter = std::make_unique<VhostUserAdapter>();
   adapter->mac = device.mac.value_or(wire::MacAddress{0x0200} << 32 | config.address);
-  adapter->transmit_link_count = socket_count;
+  for (size_t index = 0; index < socket_count; ++index) {
+    adapter->transmit_links.push_back(index);
+  }
   if (reader == nullptr) {
     for (const auto& path : device.socket_paths) {
       adapter->links.push_back(std::make_unique<vhost::Backend>(path, kMaxLinkFrameSize));

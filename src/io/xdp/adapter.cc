@@ -6,6 +6,7 @@
 
 #include "io/interface_request.h"
 #include "io/netlink.h"
+#include "io/xdp/bond.h"
 #include "io/xdp/control_socket.h"
 #include "io/xdp/program.h"
 #include "io/xdp/socket.h"
@@ -14,7 +15,7 @@
 namespace overlay::io::ethernet {
 namespace {
 
-/// Each queue takes two descriptors in an export.
+/// Of all members together. Each queue takes two descriptors in an export.
 constexpr uint32_t kMaxQueueCount = 32;
 
 uint32_t count_queues(ifreq request) {
@@ -27,24 +28,24 @@ uint32_t count_queues(ifreq request) {
       throw;
     }
   }
-  const uint32_t count = std::max(channels.combined_count + channels.rx_count, 1U);
-  if (count > kMaxQueueCount) {
-    throw std::runtime_error(
-        fmt::format("interface {} has {} receive queues, and the limit is {}: see ethtool -L",
-                    request.ifr_name, count, kMaxQueueCount));
-  }
-  return count;
+  return std::max(channels.combined_count + channels.rx_count, 1U);
+}
+
+std::string get_link_type(const std::string& interface) {
+  const NetlinkLink link = query_link(interface);
+  const char* type = ::rtnl_link_get_type(link.get());
+  return type == nullptr ? "" : type;
 }
 
 /// An AF_XDP socket takes only packets from its own device's queues, and only such a queue keeps
-/// the order of what it sends. A bond, VLAN, bridge or macvlan device has another device's packets.
-void refuse_stacked_interface(const std::string& interface) {
-  const NetlinkLink link = query_link(interface);
-  const char* type = ::rtnl_link_get_type(link.get());
+/// the order of what it sends. A VLAN, bridge or macvlan device has another device's packets.
+void refuse_stacked_interface(const std::string& interface, bool is_bond_member) {
+  const std::string type = get_link_type(interface);
+  const int master_index = ::rtnl_link_get_master(query_link(interface).get());
   std::string cause;
-  if (type != nullptr && std::string_view(type) != "veth" && std::string_view(type) != "tun") {
+  if (!type.empty() && type != "veth" && type != "tun" && (type != "bond" || is_bond_member)) {
     cause = fmt::format("is a {} device", type);
-  } else if (const int master_index = ::rtnl_link_get_master(link.get()); master_index != 0) {
+  } else if (master_index != 0 && !is_bond_member) {
     std::array<char, IF_NAMESIZE> master_name = {};
     ::if_indextoname(master_index, master_name.data());
     cause = fmt::format("is a member of {}", master_name.data());
@@ -56,26 +57,37 @@ void refuse_stacked_interface(const std::string& interface) {
                   interface, cause));
 }
 
-/// The links are one AF_XDP socket per queue, and then the control socket.
+wire::MacAddress read_interface_mac(const std::string& interface) {
+  const ifreq request = run_interface_request(SIOCGIFHWADDR, make_interface_request(interface));
+  return wire::load_mac(reinterpret_cast<const uint8_t*>(request.ifr_hwaddr.sa_data));
+}
+
+/// The links are one AF_XDP socket per queue of each device, and then the control socket. The
+/// devices are the members of a bond, or else the interface alone.
 class XdpAdapter final : public Adapter {
  public:
   XdpAdapter(const UplinkConfig& config, ExportReader* reader)
       : interface_(std::get<XdpUplinkConfig>(config.device).interface), formats_(config.formats) {
-    const ifreq request = run_interface_request(SIOCGIFHWADDR, make_interface_request(interface_));
-    mac = wire::load_mac(reinterpret_cast<const uint8_t*>(request.ifr_hwaddr.sa_data));
+    mac = read_interface_mac(interface_);
     if (reader == nullptr) {
-      open_links(request, config.address);
+      open_links(config.address);
     } else {
       import_links(reader->get_state().ethernet_uplink().xdp_interface(), *reader);
     }
-    transmit_link_count = links.size() - 1;
+    select_transmit_links();
+    update_transmit_links();
   }
 
-  void activate() override { xdp::set_redirected_formats(port_map_.get(), formats_); }
+  void activate() override {
+    // A switch may flood to a backup member, and the kernel discards those copies.
+    for (const Device& device : devices_) {
+      xdp::set_redirected_formats(device.port_map.get(), device.is_active ? formats_ : 0);
+    }
+  }
 
   DeviceHealth check_health() const override {
     if (get_control_socket().is_bound()) {
-      return {};
+      return {bond_error_};
     }
     DeviceHealth health = {fmt::format("uplink interface {} was deleted", interface_)};
     try {
@@ -87,66 +99,158 @@ class XdpAdapter final : public Adapter {
     return health;
   }
 
+  bool update_transmit_links() override {
+    if (!is_bond()) {
+      return false;
+    }
+    std::vector<xdp::BondMember> members;
+    bool has_changed = false;
+    try {
+      members = xdp::list_bond_members(interface_);
+      const wire::MacAddress bond_mac = read_interface_mac(interface_);
+      has_changed = std::exchange(mac, bond_mac) != bond_mac;
+    } catch (const std::runtime_error& error) {
+      bond_error_ = error.what();
+      return false;
+    }
+    std::erase_if(members, [](const xdp::BondMember& member) { return !member.is_active; });
+    bond_error_ = members.empty() ? fmt::format("bond {} has no active member", interface_) : "";
+    for (Device& device : devices_) {
+      const bool is_active = std::erase_if(members, [&](const xdp::BondMember& member) {
+                               return member.name == device.name;
+                             }) != 0;
+      has_changed |= std::exchange(device.is_active, is_active) != is_active;
+    }
+    if (!members.empty()) {
+      bond_error_ = fmt::format("{} joined bond {} after the start; restart overlayd",
+                                members.front().name, interface_);
+    }
+    select_transmit_links();
+    return has_changed;
+  }
+
   void export_state(state::EthernetUplink& state, ExportWriter& writer) const override {
     state::XdpInterface& interface = *state.mutable_xdp_interface();
     interface.set_name(interface_);
-    interface.set_port_map(writer.add_descriptor(port_map_));
-    interface.set_socket_map(writer.add_descriptor(socket_map_));
-    interface.set_link(writer.add_descriptor(attachment_));
-    for (const auto& link : std::span(links).first(transmit_link_count)) {
-      static_cast<const xdp::Socket&>(*link).export_state(*interface.add_sockets(), writer);
+    for (const Device& device : devices_) {
+      state::XdpInterface& saved = is_bond() ? *interface.add_members() : interface;
+      saved.set_name(device.name);
+      saved.set_port_map(writer.add_descriptor(device.port_map));
+      saved.set_socket_map(writer.add_descriptor(device.socket_map));
+      saved.set_link(writer.add_descriptor(device.attachment));
+      for (const auto& link : std::span(links).subspan(device.first_link, device.queue_count)) {
+        static_cast<const xdp::Socket&>(*link).export_state(*saved.add_sockets(), writer);
+      }
     }
     interface.set_control_socket(writer.add_descriptor(get_control_socket().get_socket()));
   }
 
  private:
+  struct Device {
+    std::string name;
+    size_t first_link;
+    size_t queue_count;
+    common::FileDescriptor socket_map;
+    common::FileDescriptor port_map;
+    common::FileDescriptor attachment = {};
+    bool is_active = true;
+  };
+
+  bool is_bond() const { return devices_.front().name != interface_; }
+
   const xdp::ControlSocket& get_control_socket() const {
     return static_cast<const xdp::ControlSocket&>(*links.back());
   }
 
-  void open_links(const ifreq& request, wire::Ipv4Address address) {
-    refuse_stacked_interface(interface_);
+  /// Consecutive workers get different members.
+  void select_transmit_links() {
+    transmit_links.clear();
+    for (size_t queue_index = 0; queue_index < kMaxQueueCount; ++queue_index) {
+      for (const Device& device : devices_) {
+        if (device.is_active && queue_index < device.queue_count) {
+          transmit_links.push_back(device.first_link + queue_index);
+        }
+      }
+    }
+    if (transmit_links.empty()) {
+      transmit_links.push_back(0);
+    }
+  }
+
+  void open_links(wire::Ipv4Address address) {
+    refuse_stacked_interface(interface_, false);
+    if (get_link_type(interface_) != "bond") {
+      open_device(interface_, address, formats_);
+    } else {
+      for (const xdp::BondMember& member : xdp::list_bond_members(interface_)) {
+        refuse_stacked_interface(member.name, true);
+        open_device(member.name, address, member.is_active ? formats_ : 0);
+      }
+    }
+    if (devices_.empty()) {
+      throw std::runtime_error(fmt::format("bond {} has no member", interface_));
+    }
+    links.push_back(std::make_unique<xdp::ControlSocket>(xdp::ControlSocket::open_socket(
+        run_interface_request(SIOCGIFINDEX, make_interface_request(interface_)).ifr_ifindex)));
+  }
+
+  void open_device(const std::string& name, wire::Ipv4Address address, wire::FormatSet formats) {
+    const ifreq request = make_interface_request(name);
     constexpr int kMaxMtu = xdp::Socket::kMaxFrameSize - wire::kEthernetHeaderSize;
     if (const int mtu = run_interface_request(SIOCGIFMTU, request).ifr_mtu; mtu > kMaxMtu) {
-      throw std::runtime_error(fmt::format("interface {} has MTU {}, and the AF_XDP limit is {}",
-                                           interface_, mtu, kMaxMtu));
+      throw std::runtime_error(
+          fmt::format("interface {} has MTU {}, and the AF_XDP limit is {}", name, mtu, kMaxMtu));
     }
     const uint32_t interface_index = run_interface_request(SIOCGIFINDEX, request).ifr_ifindex;
     const uint32_t queue_count = count_queues(request);
-    socket_map_ = xdp::create_socket_map(queue_count);
-    port_map_ = xdp::create_port_map();
+    if (links.size() + queue_count > kMaxQueueCount) {
+      throw std::runtime_error(
+          fmt::format("interface {} has {} receive queues, and the limit is {}: see ethtool -L",
+                      interface_, links.size() + queue_count, kMaxQueueCount));
+    }
+    Device device = {name, links.size(), queue_count, xdp::create_socket_map(queue_count),
+                     xdp::create_port_map()};
     for (uint32_t queue_index = 0; queue_index < queue_count; ++queue_index) {
       auto socket = xdp::Socket::open_socket(interface_index, queue_index);
-      xdp::insert_socket(socket_map_.get(), queue_index, socket->get_descriptor());
+      xdp::insert_socket(device.socket_map.get(), queue_index, socket->get_descriptor());
       links.push_back(std::move(socket));
     }
-    links.push_back(
-        std::make_unique<xdp::ControlSocket>(xdp::ControlSocket::open_socket(interface_index)));
-    xdp::set_redirected_formats(port_map_.get(), formats_);
-    attachment_ = xdp::attach_program(interface_index, address, socket_map_.get(), port_map_.get());
+    xdp::set_redirected_formats(device.port_map.get(), formats);
+    device.attachment = xdp::attach_program(interface_index, address, device.socket_map.get(),
+                                            device.port_map.get());
+    devices_.push_back(std::move(device));
   }
 
   void import_links(const state::XdpInterface& state, ExportReader& reader) {
-    if (state.name() != interface_ || state.sockets().empty()) {
+    if (state.name() != interface_ || (state.sockets().empty() && state.members().empty())) {
       throw std::runtime_error(fmt::format(
           "a handover cannot change the uplink's AF_XDP interface from \"{}\" to \"{}\"",
           state.name(), interface_));
     }
-    socket_map_ = reader.take_descriptor(state.socket_map());
-    port_map_ = reader.take_descriptor(state.port_map());
-    attachment_ = reader.take_descriptor(state.link());
-    for (const state::XdpSocket& socket : state.sockets()) {
-      links.push_back(xdp::Socket::import_socket(socket, reader));
+    if (state.members().empty()) {
+      import_device(state, reader);
+    }
+    for (const state::XdpInterface& member : state.members()) {
+      import_device(member, reader);
     }
     links.push_back(
         std::make_unique<xdp::ControlSocket>(reader.take_descriptor(state.control_socket())));
   }
 
+  void import_device(const state::XdpInterface& state, ExportReader& reader) {
+    devices_.push_back({state.name(), links.size(), static_cast<size_t>(state.sockets_size()),
+                        reader.take_descriptor(state.socket_map()),
+                        reader.take_descriptor(state.port_map()),
+                        reader.take_descriptor(state.link())});
+    for (const state::XdpSocket& socket : state.sockets()) {
+      links.push_back(xdp::Socket::import_socket(socket, reader));
+    }
+  }
+
   std::string interface_;
   wire::FormatSet formats_;
-  common::FileDescriptor socket_map_;
-  common::FileDescriptor port_map_;
-  common::FileDescriptor attachment_;
+  std::vector<Device> devices_;
+  std::string bond_error_;
 };
 
 }  // namespace

@@ -102,10 +102,7 @@ void Socket::stop() {
 }
 
 size_t Socket::receive(std::span<wire::Bytes> frames) {
-  if (is_transmit_pending_) [[unlikely]] {
-    const std::lock_guard lock(mutex_);
-    run_transmission();
-  }
+  retry_transmission();
   const uint32_t first_index = receive_ring_.load_consumer();
   unreleased_count_ = std::min<size_t>(frames.size(), receive_ring_.load_producer() - first_index);
   for (uint32_t offset = 0; offset < unreleased_count_; ++offset) {
@@ -166,13 +163,25 @@ void Socket::commit_frames() {
   run_transmission();
 }
 
+bool Socket::retry_transmission() {
+  if (is_transmit_pending_) [[unlikely]] {
+    const std::lock_guard lock(mutex_);
+    run_transmission();
+  }
+  return !is_transmit_pending_;
+}
+
 void Socket::run_transmission() {
   // In copy mode one call sends a limited number of frames, and ends at a frame that is dropped.
   bool is_pending = false;
   while (!transmit_ring_.is_empty() && transmit_ring_.needs_wakeup()) {
-    const uint32_t consumer = transmit_ring_.load_consumer();
+    // Linux 6.1 publishes its position only once it has consumed all that it has seen.
+    const auto get_progress = [&] {
+      return std::pair(transmit_ring_.load_consumer(), completion_ring_.load_producer());
+    };
+    const auto progress = get_progress();
     const int error_number = ::send(socket_.get(), nullptr, 0, MSG_DONTWAIT) < 0 ? errno : 0;
-    if (transmit_ring_.load_consumer() == consumer) {
+    if (get_progress() == progress) {
       is_pending = error_number == EAGAIN || error_number == EBUSY || error_number == ENOBUFS;
       break;
     }

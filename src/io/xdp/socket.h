@@ -43,6 +43,7 @@ class Socket final : public Link {
   size_t reserve_frames(std::span<const uint32_t> frame_sizes, uint8_t** buffers) override;
   void commit_frames() override;
   bool request_space_notification() override { return false; }
+  bool retry_transmission() override;
 
  private:
   static constexpr uint32_t kReceiveCount = 4096;
