@@ -5,6 +5,7 @@ the kernel then kills its processes and releases its mounts, loop devices and ne
 """
 
 import contextlib
+import itertools
 import os
 import resource
 import select
@@ -21,6 +22,9 @@ PRIVATE_MOUNT = Path("/run")
 WORK_DIRECTORY = PRIVATE_MOUNT / "lab"
 NAMESPACE_DIRECTORY = PRIVATE_MOUNT / "netns"
 THREAD_NAMESPACE = "/proc/thread-self/ns/net"
+# A new namespace inherits these from the machine, and the kernel's default for each is 0.
+INHERITED_IPV4_SETTINGS = ("arp_announce", "arp_filter", "arp_ignore", "forwarding", "proxy_arp",
+                           "rp_filter")
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 
 
@@ -87,6 +91,8 @@ def create_namespace(name: str) -> None:
     with _restore_namespace():
         linux.unshare(linux.CLONE_NEWNET)
         linux.mount(THREAD_NAMESPACE, path, flags=linux.MS_BIND)
+        for scope, setting in itertools.product(("all", "default"), INHERITED_IPV4_SETTINGS):
+            Path("/proc/sys/net/ipv4/conf", scope, setting).write_text("0")
 
 
 @contextlib.contextmanager
