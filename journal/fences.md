@@ -61,3 +61,6 @@ always prefer their own.
 | 188902 | The path's last frame came from the previous process, so no copy matched it | For 6 s after a start, a fingerprint without a copy precedes all copies. Always assuming so would duplicate frames after one that the underlay altered |
 | 260906 | A host crashed after unleased frames, and its successor confirmed `committed` at once | Unleased sending is in the runtime record |
 | 762691 | A rebooted sender used another port toward an unmanaged host's `overlayd` | The gate is closed for the first seconds of a boot, so the epoch is fenced |
+| 578551, 732889 at 60ed3ed | A format closed while a removed worker's fenced frames were in flight. Only the releasing worker's fences were waited for | The record is read for all workers of the peer |
+| 739550 at 60ed3ed | A rebooted sender left a port without a drain, just after its stock peer was adopted | Lanes toward a stock host count as used until the start |
+| 862019 at 60ed3ed | A handover kept a lease that was older than another worker's epoch fence | Lanes that begin anew get a new lease |

@@ -129,13 +129,6 @@ bool LeaseReleases::drain_all_peers(wire::Format format) {
   return is_drained;
 }
 
-bool LeaseReleases::has_recent_fence(Peer& peer, uint8_t holder_worker, wire::Format format) const {
-  const protocol::InboundPaths& paths =
-      peer.get_inbound().get_worker(holder_worker, context_.now).paths;
-  return (paths.get_fenced_paths() & protocol::get_format_paths(format)) != 0 &&
-         context_.now < paths.get_fenced_at() + protocol::kFenceDuration;
-}
-
 Time LeaseReleases::get_deadline() const {
   return closing_formats_ != get_closing_formats()
              ? context_.now
@@ -151,7 +144,9 @@ void LeaseReleases::on_message(Peer& peer, const InboundPacket& /*packet*/,
     answer_request(peer, message, *release);
   } else if (wire::is_known_format(release->format)) {
     update_closing_formats();
-    release->is_released &= !has_recent_fence(peer, release->holder_worker, release->format);
+    // The holder has given up the frames behind a fence, but they still arrive in the format.
+    release->is_released &= !protocol::InboundPaths::has_recent_fence(
+        *context_.config.runtime_record, peer.get_address(), release->format, context_.now);
     holders_.on_reply(peer.get_address(), *release, protocol::get_request_time(message),
                       context_.now);
   }

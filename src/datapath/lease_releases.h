@@ -42,9 +42,6 @@ class LeaseReleases final : private MessageHandler {
   wire::FormatSet get_closing_formats() const;
   void update_closing_formats();
   bool drain_all_peers(wire::Format format);
-  /// True while frames that this worker discards, and that `holder_worker` therefore counts as
-  /// drained, may be in the underlay.
-  bool has_recent_fence(Peer& peer, uint8_t holder_worker, wire::Format format) const;
 
   Context& context_;
   Tables& tables_;

@@ -43,6 +43,12 @@ void Peer::restore(const state::Peer& saved, HeldFrameCodec& codec, bool has_oth
   } else {
     frame_rate_.set_exceeded_until(protocol::read_time(saved.spread_until()));
     lanes_.restore(saved, context_.get_link_mtu(), context_.now);
+    if (saved.lanes().empty()) {
+      // The lanes begin anew, and only a new lease's reply tells them which paths are fenced.
+      for (const wire::Format format : wire::kFormats) {
+        session_.revoke_grants(format, context_.now);
+      }
+    }
   }
   for (const state::HeaderLog& saved_log : saved.header_logs()) {
     protocol::check_state(saved_log.path() < protocol::kPathCount, "path");

@@ -52,6 +52,16 @@ bool InboundPaths::has_earlier_epoch(const RuntimeRecord& record, wire::Ipv4Addr
          });
 }
 
+bool InboundPaths::has_recent_fence(const RuntimeRecord& record, wire::Ipv4Address peer,
+                                    wire::Format format, Time now) {
+  return std::ranges::any_of(record.list_entries(RecordKind::kFence, peer),
+                             [&](const RuntimeRecord::Entry& item) {
+                               const paths::InboundEntry entry = parse_entry(item.second);
+                               return (entry.fenced_paths() & get_format_paths(format)) != 0 &&
+                                      now < Time(Duration(entry.fenced_at())) + kFenceDuration;
+                             });
+}
+
 void InboundPaths::on_request(const wire::ControlMessage& request, Time now) {
   // A process knows nothing of the fence requests that its predecessor has in flight.
   if (std::exchange(incarnation_, request.incarnation) != request.incarnation) {

@@ -22,6 +22,10 @@ class InboundPaths {
   static bool has_earlier_epoch(const RuntimeRecord& record, wire::Ipv4Address peer,
                                 const paths::SenderEpoch& epoch, Time now);
 
+  /// True if a fenced path in `format` from any worker of `peer` may still hold frames.
+  static bool has_recent_fence(const RuntimeRecord& record, wire::Ipv4Address peer,
+                               wire::Format format, Time now);
+
   PathSet get_fenced_paths() const { return fenced_paths_; }
   Time get_fenced_at() const { return fenced_at_; }
   /// When the fences end if this host is unmanaged.
