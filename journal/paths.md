@@ -93,24 +93,14 @@ waits for now get 62 MB/s, and all others 2 MB/s.
 
 The numbers are those of [promise-check.md](promise-check.md). F22 involves a move.
 
-| Finding | Cause | State |
+| Finding | Re-creation | Cause and state |
 |---|---|---|
-| F21 | A start waited 2 s for a forgotten fence, while the peer's backlog overflowed the ring | The wait is gone. `fence-crashes.toml` on AF_XDP passed once |
-| F27 | See [daemon-start.md](daemon-start.md) | Its replay passed once |
-| F16, F26 | A receiver's restart loses its receipts, so every unconfirmed frame above the new MTU is signalled | Remains, as a documented limit. For F26 the cause is inferred |
-| F28 | An MTU search of 7 rounds at 1.2 s each outlasted the hold | It now takes 5 rounds. Not replayed |
+| F16 | At 1b7baa6 and today: deliver a large frame, restart its receiver before the next lease reply, and lower the MTU. The frame gets a signal | The receipts die with the receiver, so the sender cannot tell a delivered frame from a dropped one. P5 forbids silence, so it signals, with the true MTU. This is by design, and in the manual |
+| F21 | Not seen again on 0.2.0 in two runs of `fence-crashes.toml` on AF_XDP, with outages of 10 ms and 2 s. Both pass today | Known from its first runs ([lanes.md](lanes.md#releasing-a-backlog)): a start waited 2 s for a forgotten fence, and the peer's backlog then overflowed the ring. Fences are now restored, so the wait is gone. A receiver that gets no CPU can still overflow: 0.2.0 on two loaded cores lost 188 frames so, in a void run |
+| F26 | None. 18,000 seeds at 1b7baa6 with crashes and control loss, and without the checker's excuse, reported no delivered frame that fits | **Not established.** It was put down to F16's cause, which cannot be: 1,400 bytes fit an MTU of 1,534, so it was an event marked as suspected. The run's records are gone |
+| F27 | Not seen in four more runs of its seed on 0.2.0, one of them on two loaded cores. It passes today | **Inferred, not shown** ([daemon-start.md](daemon-start.md)): the host was still sending its guests' backlog when it lost power again |
+| F28 | At 1b7baa6, one frame of 1,530 bytes on a path with a small MTU. At a round trip of 0.6 s it gets its signal after 4.8 s, and from 0.8 s it ends as `drop_hold_timeout`. A full MTU needs 2.5 round trips and loses nothing | A lease and seven rounds of the MTU search outlasted the 5 s hold. The search now has five rounds, and the hold lasts 6 s |
 
-## Still open
-
-The simulation is not at zero. Without a move involved, about 1 seed in 1,000 fails:
-
-| Seeds | What happens |
-|---|---|
-| 1394, 1544, 2070, 2529, 7229 | A frame is delivered in order but 0.2 to 0.9 s overdue, under a black hole or filter combined with control loss or a partition. A pair without any answer tries one port every 200 ms |
-| 1651, 2366 | A frame is held 0.6 s and 1 ms too long. Not traced |
-| 39695 | A frame is delivered twice. It was 2 s late, and its receiver was handed back meanwhile, which lifts all fences. The same can reorder |
-| 16208 | A receiver restarts without its record, and a second epoch fence discards a live lane's frames |
-| 26262 | A sender resumes 1.7 s after its peer's restart, and a held frame times out |
-| 441, with every fault but `move` | A delivered frame is reported as suspected lost. Not traced |
+The seeds that lost, duplicated or reordered frames are in [fences.md](fences.md).
 
 The extra delay at a switch misses its goal of 0.5 ms at p99.9. A run at 10318cc gave 3.2 ms, and 1.9 ms without a switch. It was not profiled.
