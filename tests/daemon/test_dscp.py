@@ -62,11 +62,11 @@ class MarkedFlows:
 
 @pytest.fixture
 def slow_scavenger_queue():
-    """The loopback device sends 500 scavenger frames a second, and all others at once."""
+    """The loopback device sends 500 scavenger packets of VXLAN a second, and all others at once."""
     for command in ["qdisc add dev lo root handle 1: htb",
                     "class add dev lo parent 1: classid 1:1 htb rate 4mbit burst 2k",
                     "filter add dev lo parent 1: protocol ip u32 "
-                    f"match ip dsfield {SCAVENGER << 2} 0xfc flowid 1:1"]:
+                    f"match ip dsfield {SCAVENGER << 2} 0xfc match ip dport 4789 0xffff flowid 1:1"]:
         subprocess.run(["tc", *command.split()], check=True)
     yield
     subprocess.run("tc qdisc delete dev lo root".split(), check=True)
@@ -105,9 +105,11 @@ def test_frames_in_a_slow_queue_keep_their_order_across_format_switches(fleet,
 
 
 def test_other_classes_need_a_restart_which_keeps_the_order(fleet, slow_scavenger_queue):
-    first, second = fleet.start_pair("switched", SETTINGS)
+    first, second = fleet.start_pair("legacy", SETTINGS)
     flows = MarkedFlows(first, second)
-    first.config_path.write_text(first.config_path.read_text().replace(SETTINGS, ""))
+    # The new class gets the scavenger's source ports, and the scavenger the default class.
+    first.config_path.write_text(
+        first.config_path.read_text().replace(SETTINGS, f"dscp_classes = [{UNLISTED}]"))
     result = first.run_command("--handover")
     assert (result.returncode, "cannot change dscp_classes" in result.stderr) == (4, True)
 
