@@ -75,6 +75,14 @@ a round trip per frame, and a lane visited three MTUs in turn with a whole searc
 lane's MTU, the paths that pass it are searched together, and the lane takes the widest. With `--faults mtu,mtu-dip,stage` that costs
 12% more control packets (3,000 seeds), where three routes have three different MTUs.
 
+Two later findings:
+
+- Keeping the uptime across a handover gave 11 false suspicions in 400,000 seeds (29264). A restarted receiver had left a peer that
+  had sent frames but no request out of its handover state, and with it the receipts.
+- At a round trip of 1 s, a search outlasts the 6 s hold, and the frame vanished. Refusing it with the largest size that had passed
+  gave 28 false signals in the next sweep (404060): after a long outage under loss, a search is often unfinished and too low at that
+  moment. Such a frame now gets a suspected event and no ICMP.
+
 ## What remains
 
 If a host of the pair crashes between a loss and its measurement, the headers or the receipts are gone.

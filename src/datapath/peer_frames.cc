@@ -85,7 +85,7 @@ Fit Peer::check_size(uint8_t lane, size_t outer_size, Time enqueued_at) {
   }
   const Fit fit =
       lanes_.check_size(lane, outer_size, enqueued_at, context_.get_link_mtu(), context_.now);
-  // A frame that would time out during a slow search gets the largest size that has passed.
+  // A frame that would time out during a slow search is fragmented, or reported as suspected.
   const bool is_last_chance =
       context_.now - enqueued_at >= kMaxSizeWait &&
       lanes_.get_lane_path(lane).get_mtu().has_rejected(outer_size, enqueued_at);
@@ -167,12 +167,17 @@ void Peer::handle_oversize_frame(uint8_t lane, const HeldFrame& frame,
                                                frame.broadcast_id) == frame.broadcast_id) {
     return;
   }
-  ++context_.counters[kTooBig];
+  // The result of an unfinished search may be too low, and the guest would keep it for minutes.
+  const bool is_suspected = !session_.is_stock() &&
+                            context_.now - frame.enqueued_at >= kMaxSizeWait &&
+                            lanes_.get_lane_path(lane).get_mtu().needs_round();
+  ++context_.counters[is_suspected ? kTooBigSuspected : kTooBig];
   const wire::Bytes quoted = bytes.first(std::min(bytes.size(), kMaxQuoteSize));
   context_.too_big_signals.push_back({.vni = frame.encapsulation->source.vni,
                                       .headers = {quoted.begin(), quoted.end()},
                                       .frame_size = frame.size,
-                                      .max_frame_size = max_frame_size});
+                                      .max_frame_size = max_frame_size,
+                                      .is_suspected = is_suspected});
 }
 
 void Peer::on_path_fence_reply(const wire::ControlMessage& reply, const paths::Status& status) {

@@ -192,14 +192,18 @@ TEST_F(Size, AFrameDeliveredBetweenTheReceiversRestartAndItsHandoverIsNotReporte
   EXPECT_THAT(fleet.get_host(0).too_big_events, IsEmpty());
 }
 
-TEST_F(Size, AFrameWhoseSearchOutlastsTheHoldTimeGetsASizeThatPasses) {
+TEST_F(Size, AFrameWhoseSearchOutlastsTheHoldTimeGetsASuspectedEvent) {
   forward_link.delays = return_link.delays = {600ms, 600ms};
   forward_link.mtu = 1555;
   send_frame(1450);
   fleet.advance(7s);
-  ASSERT_THAT(get_signals(), SizeIs(1));
-  EXPECT_THAT(get_signals()[0].first, ::testing::AllOf(::testing::Ge(1400), ::testing::Le(1441)));
-  EXPECT_EQ(fleet.get_counter(0, datapath::kDropHoldTimeout), 0);
+  ASSERT_THAT(fleet.get_host(0).too_big_events, SizeIs(1));
+  EXPECT_TRUE(fleet.get_host(0).too_big_events[0].is_suspected);
+  EXPECT_THAT(get_signals(), IsEmpty());
+  // The search continues with the next frame.
+  send_frame(1450);
+  fleet.advance(5s);
+  EXPECT_THAT(get_signals(), ElementsAre(std::pair(1441, 1)));
 }
 
 TEST_F(Size, FramesOfManySizesWaitForOneScanOfTheOtherPaths) {
