@@ -69,6 +69,26 @@ that. The classifier now clears the outer checksum of a merged packet's segments
 A marker must not overtake a merged packet, so the classifier counts the packets of managed peers in
 the pair, and diverts all of them while the count is not zero.
 
+## The frames of a migration's downtime
+
+A stopped guest leaves its frames in the TAP device's queue, which dies with QEMU. libvirt has no hook
+before the stop. With 200 echoes a second, one run of the libvirt test lost 9 of 892.
+
+| Option | Why not |
+|---|---|
+| Hold the frames from when the move is armed | The copy of the memory takes minutes |
+| Keep copies, and replay those beyond the device's count of packets read | The count cannot be aligned exactly with the copies while traffic flows, and filters, drops and several queues shift it. A wrong guess repeats frames |
+| Write one batch at a time, and wait until it is read | Needs the same count, and slows the guest for the whole migration |
+| Read the queue back through QEMU's own descriptor (chosen) | Needs `CAP_SYS_PTRACE` for `pidfd_getfd`. Exact, and free until the guest has arrived elsewhere |
+
+The descriptors are taken when the move is armed, because QEMU can exit before the new host pulls. They keep
+the device alive, so they are closed a second or two after that exit.
+
+Two losses remain. Without vhost-net, QEMU reads one frame after the stop and discards it. And frames between
+local guests stay in the bridge: the old host's reach the dead device until its tables change, and the new
+host drops those that its own guests' newer frames have overtaken. Sending them through `overlayd` during a
+move would need forwarding entries that cannot be relearned, also for further addresses, and a drain at the end.
+
 ## C++ for BPF
 
 clang 14 compiles the program with `wire/headers.h` and the host's libstdc++ headers. libbpf takes a

@@ -1,5 +1,6 @@
 """Debian's libvirtd and QEMU guests on adopted hosts. No step runs overlay-adopt by hand."""
 
+import re
 import subprocess
 import uuid
 from pathlib import Path
@@ -67,6 +68,25 @@ def check_filters(lab, neighbor):
     assert not can_reach_guest(lab, neighbor)
 
 
+class EchoStream:
+    """ICMP echoes from the client to the guest, 200 a second."""
+
+    def __init__(self, lab, path):
+        self._path = path
+        with path.open("w") as output:
+            lab.start_command("client", "ping", "-n", "-i0.005", "-w600", GUEST_IP, stdout=output)
+
+    def read_replies(self):
+        """Waits for further replies, and returns all as (sequence number, round trip in ms)."""
+        def parse_replies():
+            return [(int(number), float(time_ms)) for number, time_ms in
+                    re.findall(r"icmp_seq=(\d+) ttl=\d+ time=([\d.]+) ms", self._path.read_text())]
+
+        goal = len(parse_replies()) + 100
+        wait_until(lambda: len(parse_replies()) > goal, "the guest answers 100 more echoes")
+        return parse_replies()
+
+
 def test_domain_is_created_restarted_and_migrated_with_its_filters(tmp_path):
     subprocess.run(["flock", BIN_DIRECTORY, SOURCE_DIRECTORY / "guest" / "build-image",
                     IMAGE_DIRECTORY], check=True)
@@ -98,8 +118,15 @@ def test_domain_is_created_restarted_and_migrated_with_its_filters(tmp_path):
         refusal = run_virsh(lab, "h1", *migration, check=False)
         assert refusal.returncode != 0 and "overlayctl vm move" in refusal.stderr
         lab.run_overlayctl("vm", "move", "guest", "h2", "--wait")
+        stream = EchoStream(lab, tmp_path / "ping.log")
+        stream.read_replies()
         run_virsh(lab, "h1", *migration)
         lab.run_overlayctl("wait", "--moves")
+        numbers, round_trips_ms = zip(*stream.read_replies())
+        print(f"{len(numbers)} of {numbers[-1]} echoes, within {max(round_trips_ms)} ms")
+        assert list(numbers) == sorted(set(numbers))
+        # Without vhost-net, QEMU takes one frame from the device after it has stopped the guest.
+        assert numbers[-1] - len(numbers) <= 1
         transfer.wait_for_progress()
         check_filters(lab, "second")
         assert can_reach_guest(lab, "first")
