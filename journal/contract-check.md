@@ -57,6 +57,10 @@ pair needed two exchanges, and it created receiver state and prompted a stage no
 own format, so one end of each pair asks. Commands no longer list addresses, which were 4 MB through etcd at
 1,000 hosts, and the gate no longer waits for the 100 ms tick at either end.
 
+The first echoes tried three source ports. With one of four underlay paths dead, some pairs then went to the
+full probe, and a rollback of `endurance.toml` took 13.4 s. The repeats now cover all 16 ports, and hosts
+without a doubtful pair go first. A dead peer costs its neighbors 0.42 s.
+
 ## Naming the cause
 
 The health gate listed the hosts that reported fallbacks, which are the healthy senders. Failing pairs are

@@ -6,8 +6,8 @@
 namespace overlay::controller {
 namespace {
 
-/// By format. A host with 10,000 silent peers takes 7 s, but a rollback cannot wait that long for
-/// a host that hangs.
+/// By format. A host asks 450 silent peers a second. A rollback does not wait long for a host that
+/// hangs, and tests its pairs again in the next round.
 constexpr std::array kEchoTimeouts = {std::chrono::seconds(3), std::chrono::seconds(25)};
 /// Enough to tell a rack from a host, and few enough to repeat on all lanes in one batch.
 constexpr size_t kMaxSuspectCount = 256;
@@ -25,6 +25,11 @@ PathCheck::Result PathCheck::run_round(const std::function<bool()>& is_cancelled
   if (!has_tested_all_pairs_) {
     echo_all_pairs();
     has_tested_all_pairs_ = true;
+    // These hosts need not wait for the doubts about others.
+    if (std::set<std::string> names = find_passed_hosts();
+        format_ == wire::kOldFormat && !names.empty()) {
+      return {blockers, std::move(names)};
+    }
   }
   echo_doubtful_pairs();
   const std::vector<Failure> failures = probe_doubtful_pairs(is_cancelled);
@@ -70,9 +75,8 @@ std::vector<std::string> PathCheck::find_peers(const std::string& name) const {
   replica_.read_state([&](const FleetState& state) {
     if (const inventory::HostEntry* entry = state.inventory.find_host(name)) {
       addresses = state.inventory.find_peers(*entry);
-      const schema::WitnessList list = state.inventory.make_witness_list(*entry);
-      for (const schema::Witness& witness : list.witnesses()) {
-        addresses.insert(witness.address());
+      for (const inventory::HostEntry* witness : state.inventory.find_witnesses(*entry)) {
+        addresses.insert(witness->host.address());
       }
     }
   });

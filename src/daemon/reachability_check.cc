@@ -6,9 +6,12 @@
 namespace overlay::daemon {
 namespace {
 
-constexpr size_t kMaxPeerCountPerStep = 50;
-constexpr unsigned kMaxAttemptCount = 3;
-constexpr protocol::Duration kFirstTimeout = std::chrono::milliseconds(100);
+constexpr size_t kMaxRequestCountPerStep = 100;
+constexpr protocol::Duration kFirstTimeout = std::chrono::milliseconds(60);
+/// Attempt n takes the source ports from index n to n + 1 of these, so that no dead path decides.
+constexpr std::array<uint8_t, 4> kPortBounds = {0, 1, 6, wire::kLaneCount};
+/// Of each repeat, in the other format.
+constexpr uint8_t kOtherPortCount = 3;
 
 /// True for exactly one order of two addresses, and for about half of a host's peers.
 bool is_asking_end(wire::Ipv4Address address, wire::Ipv4Address peer) {
@@ -51,7 +54,7 @@ ReachabilityCheck::ReachabilityCheck(const schema::ReachabilityCommand& command,
 
 void ReachabilityCheck::run_step(const datapath::EchoHandler::Replies& replies, protocol::Time now,
                                  const SendRequest& send_request) {
-  size_t asked_count = 0;
+  size_t request_count = 0;
   std::erase_if(pending_peers_, [&](PendingPeer& peer) {
     for (const wire::Format format : wire::kFormats) {
       const auto reply = replies.find({peer.address, format});
@@ -62,21 +65,24 @@ void ReachabilityCheck::run_step(const datapath::EchoHandler::Replies& replies, 
     if (wire::has_format(peer.answering_formats, format_)) {
       return true;
     }
-    if (asked_count == kMaxPeerCountPerStep || now < peer.due_time) {
+    if (request_count >= kMaxRequestCountPerStep || now < peer.due_time) {
       return false;
     }
-    if (peer.attempt_count == kMaxAttemptCount) {
+    if (peer.attempt_count + 1 == kPortBounds.size()) {
       (*result_.mutable_answering_formats())[peer.address] = peer.answering_formats;
       return true;
     }
-    // An answer in another format tells a filtered port from a peer that is down.
-    for (const wire::Format format : wire::kFormats) {
-      if (format == format_ || peer.attempt_count > 0) {
-        send_request(peer.address, format, peer.attempt_count);
+    const uint8_t first_index = kPortBounds[peer.attempt_count];
+    for (uint8_t index = first_index; index < kPortBounds[peer.attempt_count + 1]; ++index) {
+      // An answer in the other format tells a filtered port from a peer that is down.
+      for (const wire::Format format : wire::kFormats) {
+        if (format == format_ || (index > 0 && index < first_index + kOtherPortCount)) {
+          send_request(peer.address, format, index);
+          ++request_count;
+        }
       }
     }
     peer.due_time = now + kFirstTimeout * (1 << peer.attempt_count++);
-    ++asked_count;
     return false;
   });
 }

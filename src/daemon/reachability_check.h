@@ -9,7 +9,7 @@ namespace overlay::daemon {
 
 class ReachabilityCheck {
  public:
-  /// With kMaxPeerCountPerStep, 5,000 peers a second.
+  /// With kMaxRequestCountPerStep, 10,000 requests a second.
   static constexpr protocol::Duration kStepInterval = std::chrono::milliseconds(10);
   using SendRequest = std::function<void(wire::Ipv4Address, wire::Format, uint8_t port_index)>;
 
