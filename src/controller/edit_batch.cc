@@ -44,9 +44,8 @@ const std::string* find_edited_vm(const api::ChangeRequest& request) {
   return adds_one_vm ? &added.vms(0).vm().name() : nullptr;
 }
 
-api::ChangeResponse decide_pending_change(const PendingChange& change,
-                                          const HostDirectory& directory,
-                                          const HealthMonitor& health, Decision& decision) {
+ChangeResult decide_pending_change(const PendingChange& change, const HostDirectory& directory,
+                                   const HealthMonitor& health, Decision& decision) {
   if (Clock::now() > change.deadline) {
     throw inventory::RequestError(inventory::RequestError::kRetryLater,
                                   "the request expired before it could commit");

@@ -14,19 +14,18 @@ struct PendingChange {
   const api::ChangeRequest* request;
   std::string actor;
   Clock::time_point deadline;
-  std::promise<api::ChangeResponse> result;
+  std::promise<ChangeResult> result;
 };
 
 /// The VM that `request` adds, removes or retags. Null if it does anything else.
 const std::string* find_edited_vm(const api::ChangeRequest& request);
 
 /// decide_request(), for a request that has not expired.
-api::ChangeResponse decide_pending_change(const PendingChange& change,
-                                          const HostDirectory& directory,
-                                          const HealthMonitor& health, Decision& decision);
+ChangeResult decide_pending_change(const PendingChange& change, const HostDirectory& directory,
+                                   const HealthMonitor& health, Decision& decision);
 
 /// The response to a request, or its refusal.
-using Outcome = std::variant<api::ChangeResponse, std::exception_ptr>;
+using Outcome = std::variant<ChangeResult, std::exception_ptr>;
 
 /// Drafts the first of `changes`, and as many of the following ones as are independent of each
 /// other. All of them must edit a VM. Returns an outcome for each that it took.

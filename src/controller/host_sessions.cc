@@ -26,6 +26,10 @@ constexpr size_t kMaxErrorLength = 300;
 /// changes.
 constexpr auto kUpdatePausePerHost = std::chrono::microseconds(100);
 constexpr Clock::duration kMaxUpdatePause = std::chrono::milliseconds(35);
+/// The same for the updates that only tell a witness of another host's revision. There can be four
+/// times as many, and no change waits for them.
+constexpr auto kWitnessPausePerHost = std::chrono::microseconds(500);
+constexpr Clock::duration kMaxWitnessPause = std::chrono::milliseconds(500);
 constexpr int kMaxFailedVmCount = 64;
 constexpr size_t kMaxUrgentTelemetryKeyCount = 16;
 
@@ -116,16 +120,17 @@ bool is_current_process(const FleetState& state, const schema::Hello& hello) {
          state.rollout.hosts.at(hello.host_name()).build_formats == hello.build_formats();
 }
 
-std::set<std::string> add_witnesses(const inventory::Inventory& inventory,
-                                    const std::set<std::string>& host_names) {
-  std::set<std::string> names = host_names;
-  for (const std::string& name : host_names) {
-    const schema::WitnessList list = inventory.make_witness_list(*inventory.find_host(name));
-    for (const schema::Witness& witness : list.witnesses()) {
-      names.insert(inventory.find_host(witness.address())->host.name());
+inventory::AddressSet find_witnesses(const inventory::Inventory& inventory,
+                                     const inventory::AddressSet& addresses) {
+  inventory::AddressSet witnesses;
+  for (const uint32_t address : addresses) {
+    if (const inventory::HostEntry* host = inventory.find_host(address)) {
+      for (const inventory::HostEntry* witness : inventory.find_witnesses(*host)) {
+        witnesses.insert(witness->host.address());
+      }
     }
   }
-  return names;
+  return witnesses;
 }
 
 }  // namespace
@@ -274,36 +279,53 @@ schema::MoveProgress HostSessions::get_move_progress(const std::string& host_nam
 
 void HostSessions::send_updates(const FleetState& state, inventory::DirtyKeys& dirty_keys) {
   const bool can_send_tables = state.lost_revision == 0;
-  if (!needs_full_update_ && (!can_send_tables || dirty_keys.is_empty())) {
+  const Clock::time_point now = Clock::now();
+  const bool are_witnesses_due = has_stale_witnesses() && now >= next_witness_time_;
+  if (!needs_full_update_ && (!can_send_tables || (dirty_keys.is_empty() && !are_witnesses_due))) {
     published_revision_ = can_send_tables ? state.inventory.get_revision() : published_revision_;
     return;
   }
-  if (!needs_full_update_ && (sender_.is_busy() || Clock::now() < next_update_time_)) {
+  if (!needs_full_update_ && (sender_.is_busy() || now < next_update_time_)) {
     return;
   }
   if (!encoder_ || encoder_revision_ != state.inventory.get_revision()) {
     encoder_.emplace(state.inventory);
     encoder_revision_ = state.inventory.get_revision();
   }
-  // Each affected host has four witnesses, so looking them up pays only for a small change.
-  if (std::exchange(needs_full_update_, false) || !dirty_keys.hosts.empty() ||
-      dirty_keys.affected_hosts.size() * 4 > state.inventory.get_hosts().size()) {
+  if (std::exchange(needs_full_update_, false) || !dirty_keys.hosts.empty()) {
     for (auto& [name, session] : sessions_) {
       send_update(state, dirty_keys, name, session);
     }
   } else {
-    for (const std::string& name : add_witnesses(state.inventory, dirty_keys.affected_hosts)) {
-      if (const auto entry = sessions_.find(name); entry != sessions_.end()) {
-        send_update(state, dirty_keys, name, entry->second);
-      }
-    }
+    update_hosts(state, dirty_keys, dirty_keys.affected_hosts);
+    unwitnessed_hosts_.insert(dirty_keys.affected_hosts.begin(), dirty_keys.affected_hosts.end());
   }
-  next_update_time_ =
-      Clock::now() +
-      std::min<Clock::duration>(sender_.flush_messages() * kUpdatePausePerHost, kMaxUpdatePause);
-  if (can_send_tables) {
-    dirty_keys = {};
-    published_revision_ = state.inventory.get_revision();
+  next_update_time_ = now + std::min<Clock::duration>(
+                                sender_.flush_messages() * kUpdatePausePerHost, kMaxUpdatePause);
+  if (!can_send_tables) {
+    return;
+  }
+  if (now >= next_witness_time_) {
+    inventory::AddressSet witnesses =
+        find_witnesses(state.inventory, std::exchange(unwitnessed_hosts_, {}));
+    absl::erase_if(witnesses,
+                   [&](uint32_t address) { return dirty_keys.affected_hosts.contains(address); });
+    update_hosts(state, {}, witnesses);
+    next_witness_time_ =
+        now + std::min<Clock::duration>(sender_.flush_messages() * kWitnessPausePerHost,
+                                        kMaxWitnessPause);
+  }
+  dirty_keys = {};
+  published_revision_ = state.inventory.get_revision();
+}
+
+void HostSessions::update_hosts(const FleetState& state, const inventory::DirtyKeys& dirty_keys,
+                                const inventory::AddressSet& addresses) {
+  for (const uint32_t address : addresses) {
+    const std::string& name = state.inventory.find_host(address)->host.name();
+    if (const auto entry = sessions_.find(name); entry != sessions_.end()) {
+      send_update(state, dirty_keys, name, entry->second);
+    }
   }
 }
 
@@ -334,7 +356,7 @@ void HostSessions::send_update(const FleetState& state, const inventory::DirtyKe
         schema::ControllerMessage::kTablesFieldNumber) = *std::move(tables);
     // Nothing waits for an update that only tells a witness of another host's revision.
     if (session.sent_revision == 0 || !dirty_keys.hosts.empty() ||
-        dirty_keys.affected_hosts.contains(name)) {
+        dirty_keys.affected_hosts.contains(host.host.address())) {
       session.sent_revision = state.inventory.get_revision();
       update_lag(session);
     }

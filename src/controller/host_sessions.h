@@ -36,6 +36,8 @@ class HostSessions {
   /// Brings every host up to `state`, which must be committed. Clears `dirty_keys` once sent,
   /// which takes further calls while the last update is still being sent.
   void send_updates(const FleetState& state, inventory::DirtyKeys& dirty_keys);
+  /// True while send_updates() has further work even without dirty keys.
+  bool has_stale_witnesses() const { return !unwitnessed_hosts_.empty(); }
   /// Call after send_updates().
   void publish_presence(store::EphemeralStore& ephemeral_store);
   void publish_telemetry(store::EphemeralStore& ephemeral_store);
@@ -66,6 +68,8 @@ class HostSessions {
 
   bool collect_report(const FleetState& state, Sessions::iterator entry);
   void erase_session(Sessions::iterator entry);
+  void update_hosts(const FleetState& state, const inventory::DirtyKeys& dirty_keys,
+                    const inventory::AddressSet& addresses);
   void send_update(const FleetState& state, const inventory::DirtyKeys& dirty_keys,
                    const std::string& name, Session& session);
   void update_lag(const Session& session);
@@ -82,6 +86,9 @@ class HostSessions {
   uint64_t published_revision_ = 0;
   UpdateSender sender_;
   Clock::time_point next_update_time_;
+  /// The hosts whose witnesses may lack their latest revision.
+  inventory::AddressSet unwitnessed_hosts_;
+  Clock::time_point next_witness_time_;
   /// Kept for one revision, so that hosts that join one after another share its cache.
   std::optional<inventory::TableEncoder> encoder_;
   uint64_t encoder_revision_ = 0;

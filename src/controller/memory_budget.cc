@@ -93,7 +93,7 @@ std::map<std::string, uint64_t> count_table_entries(const inventory::Inventory& 
   const auto add_entries = [&](uint32_t address, uint64_t count) {
     if (const inventory::HostEntry* host = inventory.find_host(address)) {
       if (const auto progress = presence.find(host->host.name()); progress != presence.end()) {
-        counts[progress->second.replica_id] += count;
+        counts[std::string(progress->second.replica_id)] += count;
       }
     }
   };

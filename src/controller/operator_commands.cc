@@ -15,7 +15,7 @@ namespace {
 
 using inventory::RequestError;
 
-constexpr int kMaxRecordedHostCount = 32;
+constexpr size_t kMaxRecordedHostCount = 32;
 
 schema::Stage validate_stage(schema::Stage stage) {
   if (!schema::Stage_IsValid(stage)) {
@@ -49,7 +49,7 @@ std::vector<std::string> select_hosts(const inventory::Inventory& inventory,
 }
 
 /// The hosts whose tables hold the entries of an edit that changes nothing.
-std::set<std::string> find_edited_hosts(const inventory::Inventory& inventory,
+inventory::AddressSet find_edited_hosts(const inventory::Inventory& inventory,
                                         const schema::InventoryEdit& edit) {
   schema::InventoryChange rewrite;
   if (edit.has_set_tags() || edit.has_move_vm()) {
@@ -64,7 +64,7 @@ std::set<std::string> find_edited_hosts(const inventory::Inventory& inventory,
     *rewrite.add_hosts() = inventory::get_host(inventory, flag.name()).host;
   } else {
     for (const auto& [name, entry] : inventory.get_hosts()) {
-      rewrite.add_hosts()->set_name(name);
+      *rewrite.add_hosts() = entry.host;
     }
   }
   return inventory.find_affected_hosts(rewrite);
@@ -81,7 +81,7 @@ class CommandHandler {
         decision_(decision),
         state_(decision.state) {}
 
-  api::ChangeResponse run(const HealthMonitor& health) && {
+  ChangeResult run(const HealthMonitor& health) && {
     response_.set_revision(state_.inventory.get_revision());
     response_.set_is_dry_run(request_.is_dry_run());
     dispatch(health);
@@ -99,7 +99,7 @@ class CommandHandler {
       decision_.record_event("accept-mtu-reduction",
                              "in " + inventory::describe_names("network", names));
     }
-    return std::move(response_);
+    return {std::move(response_), std::move(unlisted_hosts_)};
   }
 
  private:
@@ -257,7 +257,7 @@ class CommandHandler {
                            inventory::describe_change(state_.inventory, change));
     if (change.revision() == 0) {
       // The edit may repeat one that is not yet in effect.
-      set_affected_hosts(find_edited_hosts(state_.inventory, edit));
+      set_affected_addresses(find_edited_hosts(state_.inventory, edit), change);
       return set_required_hosts(edit, change);
     }
     check_change_memory(state_, change, directory_);
@@ -278,7 +278,7 @@ class CommandHandler {
         response_.add_affected_hosts(name);
       }
     } else {
-      set_affected_hosts(state_.inventory.find_affected_hosts(change));
+      set_affected_addresses(state_.inventory.find_affected_hosts(change), change);
       set_required_hosts(edit, change);
     }
     response_.set_revision(change.revision());
@@ -323,6 +323,24 @@ class CommandHandler {
 
   void set_affected_hosts(const auto& names) {
     response_.mutable_affected_hosts()->Assign(names.begin(), names.end());
+    unlisted_hosts_.clear();
+  }
+
+  void set_affected_addresses(inventory::AddressSet addresses,
+                              const schema::InventoryChange& change) {
+    if (addresses.size() > kMaxRecordedHostCount && change.hosts().empty()) {
+      unlisted_hosts_ = std::move(addresses);
+      return;
+    }
+    std::set<std::string> names;
+    for (const schema::Host& host : change.hosts()) {
+      names.insert(host.name());
+      addresses.erase(host.address());
+    }
+    for (const uint32_t address : addresses) {
+      names.insert(state_.inventory.find_host(address)->host.name());
+    }
+    set_affected_hosts(names);
   }
 
   void set_stage(const api::ChangeRequest::SetStage& command) {
@@ -382,28 +400,28 @@ class CommandHandler {
   Decision& decision_;
   const FleetState& state_;
   api::ChangeResponse response_;
+  inventory::AddressSet unlisted_hosts_;
 };
 
 }  // namespace
 
-api::ChangeResponse decide_request(const api::ChangeRequest& request,
-                                   const HostDirectory& directory, const HealthMonitor& health,
-                                   Decision& decision) {
+ChangeResult decide_request(const api::ChangeRequest& request, const HostDirectory& directory,
+                            const HealthMonitor& health, Decision& decision) {
+  ChangeResult result;
   if (const schema::RequestRecord* record =
           decision.state.requests.find_record(request.request_id())) {
-    api::ChangeResponse response = record->response();
+    result.response = record->response();
     if (record->omits_affected_hosts()) {
       for (const auto& [name, entry] : decision.state.inventory.get_hosts()) {
-        response.add_affected_hosts(name);
+        result.unlisted_hosts.insert(entry.host.address());
       }
     }
-    return response;
+    return result;
   }
   Decision scratch(decision.state);
   scratch.actor = decision.actor;
-  api::ChangeResponse response;
   try {
-    response =
+    result =
         CommandHandler(request, directory, request.is_dry_run() ? scratch : decision).run(health);
   } catch (const protocol::RolloutError& error) {
     throw RequestError(RequestError::kRefused, error.what());
@@ -412,18 +430,15 @@ api::ChangeResponse decide_request(const api::ChangeRequest& request,
     // Recorded even if nothing changed: a delayed copy could otherwise undo a later command.
     schema::RequestRecord& record = *decision.change.add_requests();
     record.set_request_id(request.request_id());
-    google::protobuf::RepeatedPtrField<std::string> omitted_hosts;
-    if (request.has_edit() && response.affected_hosts_size() > kMaxRecordedHostCount) {
+    api::ChangeResponse& response = *record.mutable_response() = result.response;
+    response.clear_mtu_reductions();
+    if (request.has_edit() &&
+        result.unlisted_hosts.size() + response.affected_hosts_size() > kMaxRecordedHostCount) {
       record.set_omits_affected_hosts(true);
-      omitted_hosts.Swap(response.mutable_affected_hosts());
+      response.clear_affected_hosts();
     }
-    *record.mutable_response() = response;
-    if (record.omits_affected_hosts()) {
-      omitted_hosts.Swap(response.mutable_affected_hosts());
-    }
-    record.mutable_response()->clear_mtu_reductions();
   }
-  return response;
+  return result;
 }
 
 }  // namespace overlay::controller

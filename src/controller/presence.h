@@ -15,7 +15,8 @@ namespace overlay::controller {
 /// A host receives only the changes that affect it. Its revisions here are raised to the replica's
 /// latest one if it has everything that the replica sent it, so they compare with any revision.
 struct HostProgress {
-  std::string replica_id;
+  /// Valid while the Presence is.
+  std::string_view replica_id;
   int64_t join_order = 0;
   uint64_t applied_revision = 0;
   uint64_t saved_revision = 0;

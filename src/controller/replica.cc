@@ -35,6 +35,8 @@ constexpr size_t kMinEntrySize = 4096;
 /// A large inventory raises that, so that a change bears a fixed share of a checkpoint's cost.
 constexpr size_t kCheckpointLogSizePerVm = 256;
 
+bool edits_vm(const PendingChange& change) { return find_edited_vm(*change.request) != nullptr; }
+
 /// A RolloutError ends the replica, which cannot serve the store's generation.
 void begin_next_cutover(Decision& decision) {
   if (decision.rollout->generation != wire::kGeneration) {
@@ -62,8 +64,11 @@ Replica::Replica(store::EtcdClient& client, const ReplicaOptions& options)
                            update_inbox([](Inbox&) {});
                          }
                        }),
-      head_watcher_(client, log_.get_head_key(), [this](const auto&, bool) {
-        update_inbox([](Inbox& inbox) { inbox.is_head_changed = true; });
+      head_watcher_(client, log_.get_head_key(), [this](const auto& events, bool is_snapshot) {
+        const bool has_value = !is_snapshot && !events.empty();
+        update_inbox([&](Inbox& inbox) {
+          inbox.head_value = has_value ? events.rbegin()->kv().value() : "";
+        });
       }) {}
 
 void Replica::run(const std::stop_token& stop_token, const std::function<void()>& on_ready) {
@@ -72,7 +77,8 @@ void Replica::run(const std::stop_token& stop_token, const std::function<void()>
   std::exception_ptr fatal_error;
   while (!stop_token.stop_requested() && !fatal_error) {
     std::unique_lock lock(inbox_mutex_);
-    const bool has_unsent_updates = !dirty_keys_.is_empty() && state_.lost_revision == 0;
+    const bool has_unsent_updates =
+        (!dirty_keys_.is_empty() || sessions_.has_stale_witnesses()) && state_.lost_revision == 0;
     is_inbox_signalled_.wait_for(lock, stop_token, has_unsent_updates ? 0ms : kTickInterval,
                                  [&] { return inbox_.is_signalled; });
     inbox = std::exchange(inbox_, {});
@@ -103,9 +109,13 @@ void Replica::run(const std::stop_token& stop_token, const std::function<void()>
 }
 
 void Replica::process_inbox(Inbox& inbox) {
-  if (inbox.is_head_changed || !inbox.reads.empty() || !inbox.changes.empty() ||
+  // A batch of VM edits that commits has proven the state current, which saves it the read.
+  const bool reads_log =
+      (inbox.head_value && !store::ChangeLog::is_head_known(*inbox.head_value, state_.position)) ||
+      !inbox.reads.empty() || !std::ranges::all_of(inbox.changes, edits_vm) ||
       !inbox.candidates.empty() || !is_store_available_ ||
-      Clock::now() - read_time_ >= kPollInterval) {
+      Clock::now() - read_time_ >= kPollInterval;
+  if (reads_log) {
     read_log();
   }
   if (state_.rollout.generation != wire::kGeneration) {
@@ -130,7 +140,12 @@ void Replica::process_inbox(Inbox& inbox) {
   for (std::promise<void>& read : std::exchange(inbox.reads, {})) {
     read.set_value();
   }
-  commit_changes(inbox.changes);
+  if (!inbox.changes.empty()) {
+    // Earlier changes need not wait for this commit.
+    sessions_.send_updates(state_, dirty_keys_);
+    sessions_.publish_presence(ephemeral_store_);
+    commit_changes(inbox.changes, reads_log);
+  }
   sessions_.send_updates(state_, dirty_keys_);
 
   const bool is_tick = run_periodic_work(Clock::now());
@@ -158,14 +173,12 @@ void Replica::process_inbox(Inbox& inbox) {
   sessions_.publish_presence(ephemeral_store_);
 }
 
-void Replica::commit_changes(std::vector<PendingChange>& changes) {
-  const auto edits_vm = [](const PendingChange& change) {
-    return find_edited_vm(*change.request) != nullptr;
-  };
+void Replica::commit_changes(std::vector<PendingChange>& changes, bool is_state_current) {
   std::stable_partition(changes.begin(), changes.end(), edits_vm);
   while (!changes.empty()) {
     const std::span vm_edits(changes.begin(), std::ranges::partition_point(changes, edits_vm));
     std::vector<Outcome> outcomes;
+    const uint64_t commit_count = commit_count_;
     try {
       commit_decision([&](Decision& decision) {
         if (vm_edits.empty()) {
@@ -177,8 +190,12 @@ void Replica::commit_changes(std::vector<PendingChange>& changes) {
     } catch (const inventory::RequestError&) {
       outcomes = {std::current_exception()};
     }
+    if (!std::exchange(is_state_current, true) && commit_count_ == commit_count) {
+      read_log();
+      continue;
+    }
     for (size_t index = 0; index < outcomes.size(); ++index) {
-      if (auto* response = std::get_if<api::ChangeResponse>(&outcomes[index])) {
+      if (auto* response = std::get_if<ChangeResult>(&outcomes[index])) {
         changes[index].result.set_value(std::move(*response));
       } else {
         changes[index].result.set_exception(std::get<std::exception_ptr>(outcomes[index]));
@@ -244,7 +261,7 @@ void Replica::read_log() {
     spdlog::info("the store is available at sequence {}", update.position.sequence);
   }
   if (update.is_reset || !update.changes.empty()) {
-    const std::scoped_lock lock(state_mutex_);
+    const absl::WriterMutexLock lock(&state_mutex_);
     if (update.is_reset) {
       sessions_.close_all({grpc::UNAVAILABLE, "the controller reloaded the store"});
       state_ = FleetState();
@@ -302,7 +319,7 @@ void Replica::commit_decision(const std::function<void(Decision&)>& decide) {
         spdlog::info("{} by {}: {}", event.action(), event.actor(), event.detail());
       }
       ++commit_count_;
-      const std::scoped_lock lock(state_mutex_);
+      const absl::WriterMutexLock lock(&state_mutex_);
       return apply_change(decision.change, *position);
     }
     ++conflict_count_;
@@ -410,12 +427,26 @@ void Replica::update_inbox(const std::function<void(Inbox&)>& update) {
 
 api::ChangeResponse Replica::make_change(const api::ChangeRequest& request,
                                          const std::string& actor, Clock::time_point deadline) {
-  std::future<api::ChangeResponse> result;
+  std::future<ChangeResult> future;
   update_inbox([&](Inbox& inbox) {
     inbox.changes.push_back({&request, actor, deadline});
-    result = inbox.changes.back().result.get_future();
+    future = inbox.changes.back().result.get_future();
   });
-  return result.get();
+  ChangeResult result = future.get();
+  if (!result.unlisted_hosts.empty()) {
+    std::vector<std::string> names;
+    names.reserve(result.unlisted_hosts.size());
+    read_state([&](const FleetState& state) {
+      for (const uint32_t address : result.unlisted_hosts) {
+        if (const inventory::HostEntry* entry = state.inventory.find_host(address)) {
+          names.push_back(entry->host.name());
+        }
+      }
+    });
+    std::ranges::sort(names);
+    result.response.mutable_affected_hosts()->Assign(names.begin(), names.end());
+  }
+  return std::move(result.response);
 }
 
 void Replica::synchronize() {

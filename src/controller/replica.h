@@ -3,9 +3,10 @@
 // a thousand confirmations take a few transactions.
 #pragma once
 
+#include <absl/synchronization/mutex.h>
+
 #include <atomic>
 #include <future>
-#include <shared_mutex>
 
 #include "controller/command_broker.h"
 #include "controller/edit_batch.h"
@@ -36,7 +37,7 @@ class Replica : public HostStreamListener {
   void synchronize();
   /// Calls `read` with the current state, which is locked against changes meanwhile.
   auto read_state(const auto& read) const {
-    const std::shared_lock lock(state_mutex_);
+    const absl::ReaderMutexLock lock(&state_mutex_);
     return read(state_);
   }
 
@@ -63,14 +64,16 @@ class Replica : public HostStreamListener {
     std::vector<PendingChange> changes;
     std::vector<std::string> reporting_hosts;
     HostSessions::Streams candidates;
-    bool is_head_changed = false;
+    /// Set if the head may have changed. Empty if its value is unknown.
+    std::optional<std::string> head_value;
     bool is_signalled = false;
   };
 
   void update_inbox(const std::function<void(Inbox&)>& update);
   void process_inbox(Inbox& inbox);
-  /// Completes and removes each of `changes`, unless the store fails.
-  void commit_changes(std::vector<PendingChange>& changes);
+  /// Completes and removes each of `changes`, unless the store fails. Without `is_state_current`
+  /// they must all edit a VM.
+  void commit_changes(std::vector<PendingChange>& changes, bool is_state_current);
   void fail_inbox(Inbox& inbox, const std::string& cause);
   void on_store_failure(const std::string& cause);
   void read_log();
@@ -93,8 +96,9 @@ class Replica : public HostStreamListener {
   Inbox inbox_;
   bool is_stopped_ = false;
 
-  /// The decision thread is the only writer, and reads without the lock.
-  mutable std::shared_mutex state_mutex_;
+  /// The decision thread is the only writer, and reads without the lock. Unlike std::shared_mutex,
+  /// this one does not let a stream of readers keep it waiting.
+  mutable absl::Mutex state_mutex_;
   FleetState state_;
   std::atomic<bool> is_store_available_ = false;
   std::atomic<uint64_t> commit_count_ = 0;

@@ -61,8 +61,7 @@ uint32_t get_final_location(const schema::Vm& vm) {
 void Inventory::apply_change(const schema::InventoryChange& change, DirtyKeys& dirty_keys) {
   revision_ = std::max(revision_, change.revision());
   // A snapshot is applied to an empty inventory, and brings its own required revisions.
-  const std::set<std::string> affected_hosts =
-      hosts_.empty() ? std::set<std::string>() : find_affected_hosts(change);
+  const AddressSet affected_hosts = hosts_.empty() ? AddressSet() : find_affected_hosts(change);
   for (const std::string& name : change.removed_vms()) {
     erase_vm(name, dirty_keys);
     moves_.erase(name);
@@ -101,9 +100,9 @@ void Inventory::apply_change(const schema::InventoryChange& change, DirtyKeys& d
       witness_ring_[get_ring_position(host.address())] = &entry;
     }
   }
-  for (const std::string& name : affected_hosts) {
-    hosts_.at(name).required_revision = revision_;
-    dirty_keys.affected_hosts.insert(dirty_keys.affected_hosts.end(), name);
+  for (const uint32_t address : affected_hosts) {
+    hosts_by_address_.at(address)->required_revision = revision_;
+    dirty_keys.affected_hosts.insert(address);
   }
   for (const schema::Witness& witness : change.required_revisions()) {
     hosts_by_address_.at(witness.address())->required_revision = witness.required_revision();
@@ -242,8 +241,7 @@ schema::InventorySpec Inventory::make_spec() const {
   return spec;
 }
 
-std::set<std::string> Inventory::find_affected_hosts(const schema::InventoryChange& change) const {
-  std::set<std::string> names;
+AddressSet Inventory::find_affected_hosts(const schema::InventoryChange& change) const {
   AddressSet addresses;
   absl::flat_hash_set<uint32_t> vnis(change.removed_networks().begin(),
                                      change.removed_networks().end());
@@ -260,7 +258,6 @@ std::set<std::string> Inventory::find_affected_hosts(const schema::InventoryChan
   std::ranges::for_each(change.removed_hosts(), add_networks_of_host);
   std::ranges::for_each(change.removed_vms(), add_network_of_vm);
   for (const schema::Host& host : change.hosts()) {
-    names.insert(host.name());
     add_networks_of_host(host.name());
   }
   for (const schema::Network& network : change.networks()) {
@@ -274,29 +271,19 @@ std::set<std::string> Inventory::find_affected_hosts(const schema::InventoryChan
   }
   for (const uint32_t vni : vnis) {
     if (const NetworkEntry* network = find_network(vni)) {
+      addresses.reserve(addresses.size() + network->port_counts.size());
       for (const auto& [address, port_count] : network->port_counts) {
         addresses.insert(address);
       }
     }
   }
-  // The names of most hosts are cheaper to filter than to sort.
-  if (addresses.size() * 4 > hosts_.size()) {
-    for (const auto& [name, entry] : hosts_) {
-      if (addresses.contains(entry.host.address())) {
-        names.insert(names.end(), name);
-      }
-    }
-  } else {
-    for (const uint32_t address : addresses) {
-      if (const HostEntry* host = find_host(address)) {
-        names.insert(host->host.name());
-      }
-    }
-  }
   for (const std::string& name : change.removed_hosts()) {
-    names.erase(name);
+    addresses.erase(hosts_.at(name).host.address());
   }
-  return names;
+  for (const schema::Host& host : change.hosts()) {
+    addresses.insert(host.address());
+  }
+  return addresses;
 }
 
 AddressSet Inventory::find_peers(const HostEntry& host) const {
@@ -310,9 +297,9 @@ AddressSet Inventory::find_peers(const HostEntry& host) const {
   return peers;
 }
 
-schema::WitnessList Inventory::make_witness_list(const HostEntry& host) const {
+Witnesses Inventory::find_witnesses(const HostEntry& host) const {
   constexpr size_t kNeighborCountPerSide = 2;
-  schema::WitnessList list;
+  Witnesses list;
   auto entry = witness_ring_.find(get_ring_position(host.host.address()));
   if (entry == witness_ring_.end()) {
     return list;
@@ -322,8 +309,16 @@ schema::WitnessList Inventory::make_witness_list(const HostEntry& host) const {
   }
   const size_t count = std::min(2 * kNeighborCountPerSide + 1, witness_ring_.size());
   for (size_t index = 0; index < count; ++index) {
-    set_witness(*list.add_witnesses(), *entry->second);
+    list.push_back(entry->second);
     entry = std::next(entry) == witness_ring_.end() ? witness_ring_.begin() : std::next(entry);
+  }
+  return list;
+}
+
+schema::WitnessList Inventory::make_witness_list(const HostEntry& host) const {
+  schema::WitnessList list;
+  for (const HostEntry* witness : find_witnesses(host)) {
+    set_witness(*list.add_witnesses(), *witness);
   }
   return list;
 }

@@ -27,6 +27,8 @@ struct HostEntry {
   uint64_t required_revision = 1;
 };
 
+using Witnesses = absl::InlinedVector<const HostEntry*, 5>;
+
 struct NetworkEntry {
   schema::Network network;
   std::map<uint64_t, const schema::Vm*> vms_by_mac;
@@ -46,8 +48,8 @@ struct DirtyKeys {
   };
   absl::flat_hash_map<uint32_t, Network> networks;
   AddressSet hosts;
-  /// The names of the hosts whose tables changed. Incomplete if `hosts` has any.
-  std::set<std::string> affected_hosts;
+  /// The hosts whose tables changed. Incomplete if `hosts` has any.
+  AddressSet affected_hosts;
 
   bool is_empty() const { return networks.empty() && hosts.empty(); }
 };
@@ -74,11 +76,12 @@ class Inventory {
   schema::InventoryChange make_snapshot() const;
   /// Sorted by name. A moving VM is listed on its new host.
   schema::InventorySpec make_spec() const;
-  /// The names of the hosts whose tables `change` alters, sorted.
-  std::set<std::string> find_affected_hosts(const schema::InventoryChange& change) const;
+  /// The hosts whose tables `change` alters.
+  AddressSet find_affected_hosts(const schema::InventoryChange& change) const;
   /// The other hosts that share a network with `host`.
   AddressSet find_peers(const HostEntry& host) const;
   /// `host` and up to four other managed hosts, each of which has `host` in its own list.
+  Witnesses find_witnesses(const HostEntry& host) const;
   schema::WitnessList make_witness_list(const HostEntry& host) const;
 
   uint64_t get_revision() const { return revision_; }

@@ -10,21 +10,21 @@ void add_removed_vm(schema::TableUpdate& update, uint32_t vni, uint64_t mac) {
 }
 
 /// The dirty networks that the host has or had, found from the smaller side.
-std::set<uint32_t> find_dirty_vnis(const HostEntry& host, const DirtyKeys& dirty_keys,
-                                   const SentKeys& sent_keys) {
-  std::set<uint32_t> vnis;
+absl::InlinedVector<uint32_t, 8> find_dirty_vnis(const HostEntry& host, const DirtyKeys& dirty_keys,
+                                                 const SentKeys& sent_keys) {
+  absl::InlinedVector<uint32_t, 8> vnis;
   if (dirty_keys.networks.size() * 4 < host.vnis.size()) {
     for (const auto& [vni, dirty] : dirty_keys.networks) {
       if (host.vnis.contains(vni) || sent_keys.vnis.contains(vni)) {
-        vnis.insert(vni);
+        vnis.push_back(vni);
       }
     }
     return vnis;
   }
-  for (const std::set<uint32_t>* own_vnis : {&host.vnis, &sent_keys.vnis}) {
-    std::ranges::copy_if(*own_vnis, std::inserter(vnis, vnis.end()),
-                         [&](uint32_t vni) { return dirty_keys.networks.contains(vni); });
-  }
+  std::ranges::set_union(host.vnis, sent_keys.vnis, std::back_inserter(vnis));
+  const auto clean_vnis = std::ranges::remove_if(
+      vnis, [&](uint32_t vni) { return !dirty_keys.networks.contains(vni); });
+  vnis.erase(clean_vnis.begin(), clean_vnis.end());
   return vnis;
 }
 

@@ -38,6 +38,11 @@ schema::LogEntry parse_entry(const etcd::KeyValue& key_value) {
 
 }  // namespace
 
+bool ChangeLog::is_head_known(const std::string& head_value, LogPosition position) {
+  return head_value == format_position(position) ||
+         (!head_value.empty() && head_value < format_position({.sequence = position.sequence}));
+}
+
 std::string ChangeLog::get_log_key(uint64_t sequence) const {
   return fmt::format("{}log/{:016x}", prefix_, sequence);
 }

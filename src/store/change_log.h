@@ -54,6 +54,8 @@ class ChangeLog {
   /// The events of the latest `limit` audited transactions, oldest first.
   schema::v1::AuditLog read_audit_log(uint32_t limit);
 
+  /// True if `head_value` is that of `position` or of an entry with a lower sequence number.
+  static bool is_head_known(const std::string& head_value, LogPosition position);
   std::string get_head_key() const { return prefix_ + "head"; }
 
  private:

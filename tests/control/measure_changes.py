@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Measures VM changes with mock hosts, three controllers and three etcd members.
 
-Run as root: tests/control/measure_changes.py [HOST_COUNT [RATE]]
+Run as root: tests/control/measure_changes.py [HOST_COUNT [RATE [DURATION_S]]]
 """
 import contextlib
 import subprocess
@@ -15,7 +15,7 @@ from control_environment import BIN_DIRECTORY, prepare_environment
 FLEET_PROCESS_COUNT = 8
 
 
-def measure_changes(cluster, host_count, rate):
+def measure_changes(cluster, host_count=1000, rate=500, duration_s=5):
     from large_fleet import MockFleet, make_large_inventory
 
     inventory = make_large_inventory(host_count)
@@ -36,7 +36,7 @@ def measure_changes(cluster, host_count, rate):
             ("small networks, as fast as 128 clients can",
              [*small, "--hosts", host_count, "--rate", 1e6]),
         ]:
-            command = cluster.make_ctl_command(*options, "--duration", 5)
+            command = cluster.make_ctl_command(*options, "--duration", duration_s)
             command["args"][0] = BIN_DIRECTORY / "../tests/bin/change_load"
             print(f"{host_count} hosts, {label}: {subprocess.check_output(**command)}", end="",
                   flush=True)
@@ -48,8 +48,7 @@ def main():
         cluster = Cluster(Path(directory))
         try:
             measure_changes(cluster.start(member_count=3, controller_count=3),
-                            int(sys.argv[1]) if len(sys.argv) > 1 else 1000,
-                            int(sys.argv[2]) if len(sys.argv) > 2 else 500)
+                            *map(int, sys.argv[1:]))
         finally:
             cluster.stop()
 
