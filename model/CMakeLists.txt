@@ -45,7 +45,7 @@ endforeach()
 foreach(rule sync-before-grant refuse-old-epoch)
   add_move_rule_test(${rule} "(loss|reordering)" ${walks})
 endforeach()
-foreach(rule confirm-source drain-before-return fence-source cut-pulled-frames grant-after-return
+foreach(rule confirm-source drain-target one-owner cut-pulled-frames grant-after-return
     unsent-first discard-retired-log reset-port)
   add_move_rule_test(${rule} reordering ${walks} --hosts 2 --faults 2)
 endforeach()

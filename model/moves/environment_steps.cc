@@ -1,5 +1,6 @@
 // What guests, the operator, the controller and faults do.
 #include <span>
+#include <utility>
 
 #include "model/moves/steps.h"
 
@@ -48,7 +49,6 @@ void add_arming_step(Expansion& expansion, int vm, Byte new_host) {
   State& next = expansion.add_step(StepKind::kEnvironment, {"arm (vm, host)", {vm, new_host, 0}});
   Port& port = next.hosts[new_host].ports[vm];
   const bool is_return =
-      state.vms[vm].locations[epoch].is_return != 0 ||
       std::ranges::any_of(std::span(state.vms[vm].locations).first(epoch),
                           [&](const Location& location) { return location.host == new_host; });
   ++next.move_count;
@@ -138,18 +138,23 @@ void mark_own_flows(const Expansion& expansion, int host, std::array<Byte, kMaxV
   }
 }
 
-/// Both ends of the VM's transfer start a new session, and the syncs are asked for again.
-void restart_transfer(State& state, int vm) {
+/// The old host reports its state again, and the syncs are asked for again. Only its own restart
+/// loses the frames that it still has.
+void restart_transfer(State& state, int vm, int restarted_host) {
   const int epoch = state.vms[vm].guest_epoch;
-  if (const int old_host = state.vms[vm].locations[epoch].previous_host; old_host != kNoHost) {
+  if (const int old_host = state.vms[vm].locations[epoch].previous_host;
+      old_host != kNoHost && old_host != restarted_host) {
     Port& port = state.hosts[old_host].ports[vm];
-    port.log = {};
-    port.logged_locations = {};
+    for (const Record& record : std::exchange(port.log, {})) {
+      if (record.kind == Record::kReceived || record.kind == Record::kUnsent) {
+        port.log.push_back(record);
+      }
+    }
     port.has_session = port.has_ended = port.drained_destinations = 0;
   }
   for (auto& by_source : state.requests) {
     for (auto& by_source_epoch : by_source[vm]) {
-      if (Request::Phase& phase = by_source_epoch[epoch].phase;
+      if (Request& phase = by_source_epoch[epoch];
           phase > Request::kSent && phase < Request::kGranted) {
         phase = Request::kSent;
       }
@@ -167,13 +172,17 @@ State& add_crash_step(Expansion& expansion, int host, std::string_view name) {
   }
   for (int vm = 0; vm < expansion.bounds.vm_count; ++vm) {
     Port& port = next.hosts[host].ports[vm];
-    port = {.exists = port.exists, .grants = port.grants, .is_gate_closed = port.is_gate_closed};
+    port = {.exists = port.exists,
+            .grants = port.grants,
+            .has_rebooted_with_guest = port.has_rebooted_with_guest,
+            .has_rebooted_without_guest = port.has_rebooted_without_guest,
+            .is_gate_closed = port.is_gate_closed};
     if (!expansion.bounds.has_rule(Rule::kRecordGrants)) {
       port.grants = {};
     }
     const Location& location = next.vms[vm].locations[next.vms[vm].guest_epoch];
     if (location.host == host || location.previous_host == host) {
-      restart_transfer(next, vm);
+      restart_transfer(next, vm, host);
     }
   }
   return next;
@@ -183,7 +192,14 @@ State& add_crash_step(Expansion& expansion, int host, std::string_view name) {
 void add_reboot_step(Expansion& expansion, int host) {
   State& next = add_crash_step(expansion, host, "REBOOT (host)");
   for (int vm = 0; vm < expansion.bounds.vm_count; ++vm) {
-    next.hosts[host].ports[vm].grants = {};
+    Port& port = next.hosts[host].ports[vm];
+    port.grants = {};
+    const Vm& entry = next.vms[vm];
+    const bool is_armed =
+        entry.is_armed != 0 && entry.locations[entry.guest_epoch + 1].host == host;
+    port.has_rebooted_with_guest = next.get_guest_host(vm) == host ? 1 : 0;
+    port.has_rebooted_without_guest =
+        port.exists != 0 && next.get_guest_host(vm) != host && !is_armed ? 1 : 0;
     next.hosts[host].versions[vm] = next.vms[vm].listed_version;
     if (next.get_guest_host(vm) != host) {
       continue;

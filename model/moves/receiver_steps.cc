@@ -3,29 +3,26 @@
 namespace overlay::model {
 namespace {
 
-bool admits_sender(const Expansion& expansion, const Packet& packet, int source,
-                   const Grant& grant) {
-  const State& state = expansion.state;
+/// True if `packet.to` knows that the source is, was or may soon be on the packet's sender.
+bool is_known_sender(const State& state, const Packet& packet, int source) {
   const Vm& vm = state.vms[source];
   const int epoch = get_epoch(state.get_version(packet.to, source));
-  const auto may_skip_grant = [&](const Location& location) {
-    return location.is_return == 0 || !expansion.bounds.has_rule(Rule::kGrantAfterReturn);
-  };
-  const bool is_granted = grant.exists != 0 && vm.locations[grant.source_epoch].host == packet.from;
-  if (packet.from == vm.locations[epoch].host) {
-    return is_granted || may_skip_grant(vm.locations[epoch]);
-  }
-  if (packet.from == state.get_previous_host(packet.to, source)) {
-    const bool is_fenced = grant.exists != 0 && grant.source_epoch == epoch;
-    return (is_granted || may_skip_grant(vm.locations[epoch])) &&
-           (!is_fenced || !expansion.bounds.has_rule(Rule::kFenceSource));
-  }
-  return epoch < vm.guest_epoch + vm.is_armed && packet.from == vm.locations[epoch + 1].host &&
-         may_skip_grant(vm.locations[epoch + 1]);
+  return packet.from == vm.locations[epoch].host ||
+         packet.from == state.get_previous_host(packet.to, source) ||
+         (epoch < vm.guest_epoch + vm.is_armed && packet.from == vm.locations[epoch + 1].host);
 }
 
-bool admits_to_port(const Expansion& expansion, const Packet& packet, int vm, const Grant& grant) {
+/// True if the source cannot have sent a newer frame from another host than the packet's sender.
+bool is_newest_sender(const State& state, const Packet& packet, int source) {
+  const Vm& vm = state.vms[source];
+  const int epoch = get_epoch(state.get_version(packet.to, source));
+  return epoch == vm.guest_epoch + vm.is_armed && packet.from == vm.locations[epoch].host &&
+         vm.locations[epoch].is_return == 0;
+}
+
+bool admits_packet(const Expansion& expansion, const Packet& packet, int source, int vm) {
   const State& state = expansion.state;
+  const Bounds& bounds = expansion.bounds;
   const Vm& entry = state.vms[vm];
   // The epoch in which the port is, was or will be current.
   int epoch = get_epoch(state.get_version(packet.to, vm));
@@ -34,48 +31,55 @@ bool admits_to_port(const Expansion& expansion, const Packet& packet, int vm, co
   } else if (!state.is_current(packet.to, vm)) {
     ++epoch;
   }
-  if (epoch > entry.guest_epoch + entry.is_armed || entry.locations[epoch].host != packet.to) {
+  if (epoch > entry.guest_epoch + entry.is_armed || entry.locations[epoch].host != packet.to ||
+      !is_known_sender(state, packet, source)) {
     return false;
   }
-  const Location& location = entry.locations[epoch];
-  if (packet.copy.destination == kBroadcast &&
-      expansion.bounds.has_rule(Rule::kRefuseSharedCopies)) {
-    return location.is_unsettled == 0 || grant.is_drained != 0;
+  const Port& port = state.hosts[packet.to].ports[vm];
+  if (port.grants[source].exists != 0) {
+    return port.grants[source].owner == packet.from || !bounds.has_rule(Rule::kOneOwner);
   }
-  return grant.exists != 0 || location.is_return == 0 ||
-         !expansion.bounds.has_rule(Rule::kGrantAfterReturn);
+  const Location& location = entry.locations[epoch];
+  if (packet.copy.destination == kBroadcast && location.is_unsettled != 0 &&
+      bounds.has_rule(Rule::kRefuseSharedCopies)) {
+    return false;
+  }
+  if (port.has_rebooted_without_guest != 0 && !is_newest_sender(state, packet, source) &&
+      bounds.has_rule(Rule::kGuardAfterReboot)) {
+    return false;
+  }
+  return location.is_return == 0 || port.has_rebooted_with_guest != 0 ||
+         !bounds.has_rule(Rule::kGrantAfterReturn);
 }
 
 void add_request_steps(Expansion& expansion, int host, int destination, int source,
                        int source_epoch) {
   const State& state = expansion.state;
   const int epoch = get_epoch(state.get_version(host, destination));
-  const Request& request = state.requests[source][destination][source_epoch][epoch];
+  const Request request = state.requests[source][destination][source_epoch][epoch];
   const Grant& grant = state.hosts[host].ports[destination].grants[source];
   const int known_epoch = get_epoch(state.get_version(host, source));
-  if (request.phase == Request::kUnsent ||
+  if (request == Request::kUnsent ||
       (source_epoch < known_epoch && expansion.bounds.has_rule(Rule::kRefuseOldEpoch))) {
     return;
   }
-  const auto add_step = [&](std::string_view name, Request::Phase phase) -> State& {
+  const auto add_step = [&](std::string_view name, Request phase) -> State& {
     State& next = expansion.add_step(StepKind::kProtocol, {name, {host, source, destination}});
-    next.requests[source][destination][source_epoch][epoch].phase = phase;
+    next.requests[source][destination][source_epoch][epoch] = phase;
     learn_version(next, host, source, 2 * source_epoch);
     return next;
   };
   const bool needs_sync = state.get_previous_host(host, destination) != kNoHost &&
                           grant.exists == 0 && expansion.bounds.has_rule(Rule::kSyncBeforeGrant);
-  if (needs_sync && request.phase < Request::kSynced) {
-    if (request.phase == Request::kSent) {
+  if (needs_sync && request < Request::kSynced) {
+    if (request == Request::kSent) {
       add_step("sync (host, source, destination)", Request::kSyncing);
     }
-  } else if (request.phase != Request::kGranted || grant.exists == 0 ||
-             grant.is_drained < request.is_target_drained) {
+  } else if (request != Request::kGranted || grant.exists == 0) {
     add_step("grant (host, source, destination)", Request::kGranted)
         .hosts[host]
         .ports[destination]
-        .grants[source] = {1, static_cast<Byte>(source_epoch),
-                           std::max(grant.is_drained, request.is_target_drained)};
+        .grants[source] = {1, state.vms[source].locations[source_epoch].host};
   }
 }
 
@@ -107,8 +111,7 @@ void add_packet_steps(Expansion& expansion) {
       Port& port = next.hosts[packet.to].ports[vm];
       if (port.exists != 0 && vm != source &&
           (packet.copy.destination == vm || packet.copy.destination == kBroadcast) &&
-          admits_sender(expansion, packet, source, port.grants[source]) &&
-          admits_to_port(expansion, packet, vm, port.grants[source])) {
+          admits_packet(expansion, packet, source, vm)) {
         port.received.push_back(packet.copy.frame);
       }
     }

@@ -11,7 +11,7 @@ void add_route_steps(Expansion& expansion, int host, int source, int destination
   const Route& route = state.hosts[host].ports[source].routes[destination];
   const int source_epoch = get_epoch(state.get_version(host, source));
   const int target_epoch = get_epoch(state.get_version(host, destination));
-  const Request& request = state.requests[source][destination][source_epoch][target_epoch];
+  const Request request = state.requests[source][destination][source_epoch][target_epoch];
   const auto add_step = [&](std::string_view name) -> State& {
     return expansion.add_step(StepKind::kProtocol, {name, {host, source, destination}});
   };
@@ -29,8 +29,10 @@ void add_route_steps(Expansion& expansion, int host, int source, int destination
   }
   const int previous_host = state.get_previous_host(host, destination);
   const Location& target = state.get_location(host, destination);
-  const bool is_cut = state.hosts[target.host].ports[destination].grants[source].exists != 0;
-  if (route.is_previous_drained == 0 && !is_cut && bounds.has_rule(Rule::kDrainPreviousHost) &&
+  // Any reply shows the sender a lane that it owns already.
+  const Grant& grant = state.hosts[target.host].ports[destination].grants[source];
+  const bool is_owner = grant.exists != 0 && grant.owner == host;
+  if (route.is_previous_drained == 0 && !is_owner && bounds.has_rule(Rule::kDrainPreviousHost) &&
       !is_drained(state, host, previous_host, source, destination)) {
     if (State* next = expansion.add_timeout(
             state.is_silent(previous_host),
@@ -40,17 +42,15 @@ void add_route_steps(Expansion& expansion, int host, int source, int destination
     }
     return;
   }
-  const bool is_target_drained = is_drained(state, host, target.host, source, destination);
-  const bool is_return = (state.get_location(host, source).is_return | target.is_return) != 0;
-  const bool has_news =
-      request.phase == Request::kUnsent || (is_target_drained && request.is_target_drained == 0);
-  if (has_news && (is_target_drained || !is_return || !bounds.has_rule(Rule::kDrainBeforeReturn))) {
+  const bool needs_drain = (target.is_unsettled | state.get_location(host, source).is_return) != 0;
+  if (request == Request::kUnsent &&
+      (!needs_drain || is_owner || is_drained(state, host, target.host, source, destination) ||
+       !bounds.has_rule(Rule::kDrainTarget))) {
     State& next = add_step("request (host, source, destination)");
-    Request& sent = next.requests[source][destination][source_epoch][target_epoch];
-    sent = {std::max(sent.phase, Request::kSent), is_target_drained};
+    next.requests[source][destination][source_epoch][target_epoch] = Request::kSent;
     get_route(next).is_previous_drained = 1;
   }
-  if (request.phase == Request::kGranted && route.is_granted == 0) {
+  if (request == Request::kGranted && route.is_granted == 0) {
     Route& next = get_route(add_step("open (host, source, destination)"));
     next.is_granted = next.is_previous_drained = 1;
   }

@@ -57,7 +57,7 @@ inline bool is_retired(Version version) { return version % 2 != 0; }
 struct Location {
   Byte host;
   Byte previous_host;
-  /// The VM has returned to a host in this epoch or an earlier one.
+  /// The VM has been on this host before it last left it.
   Byte is_return;
   /// The VM has moved in this epoch or an earlier one.
   Byte is_unsettled;
@@ -83,18 +83,15 @@ struct Route {
   Byte is_granted;
 };
 
+/// The lanes of a route are independent, so the model has one.
 struct Grant {
   Byte exists;
-  Byte source_epoch;
-  Byte is_drained;
+  Byte owner;
 };
 
-/// An open request. It is never consumed, which stands for its retransmissions and replays.
-struct Request {
-  enum Phase : Byte { kUnsent, kSent, kSyncing, kLogged, kSynced, kGranted };
-  Phase phase;
-  Byte is_target_drained;
-};
+/// The phase of a request for a grant. It is never consumed, which stands for its retransmissions
+/// and replays.
+enum class Request : Byte { kUnsent, kSent, kSyncing, kLogged, kSynced, kGranted };
 
 struct Record {
   enum Kind : Byte { kReceived, kUnsent, kSynced, kDrained, kEnd };
@@ -111,6 +108,9 @@ struct Port {
   Queue<Copy, kMaxCopyCount> unsent;
   std::array<Route, kMaxVmCount> routes;
   std::array<Grant, kMaxVmCount> grants;
+  /// The host has rebooted, with the guest or after the guest had left.
+  Byte has_rebooted_with_guest;
+  Byte has_rebooted_without_guest;
 
   // On the old host.
   Byte has_session;

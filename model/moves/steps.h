@@ -13,14 +13,15 @@ namespace overlay::model {
   X(kDrainPreviousHost, "drain-previous-host")   \
   X(kAwaitSource, "await-source")                \
   X(kConfirmSource, "confirm-source")            \
-  X(kDrainBeforeReturn, "drain-before-return")   \
+  X(kDrainTarget, "drain-target")                \
   X(kDirectedCopies, "directed-copies")          \
   X(kSyncBeforeGrant, "sync-before-grant")       \
   X(kRefuseOldEpoch, "refuse-old-epoch")         \
-  X(kFenceSource, "fence-source")                \
+  X(kOneOwner, "one-owner")                      \
   X(kCutPulledFrames, "cut-pulled-frames")       \
   X(kRefuseSharedCopies, "refuse-shared-copies") \
   X(kGrantAfterReturn, "grant-after-return")     \
+  X(kGuardAfterReboot, "guard-after-reboot")     \
   X(kLogLocations, "log-locations")              \
   X(kUnsentFirst, "unsent-first")                \
   X(kDiscardRetiredLog, "discard-retired-log")   \

@@ -37,12 +37,12 @@ void add_drain_steps(Expansion& expansion, int host, int vm, int destination) {
 void add_sync_steps(Expansion& expansion, int host, int vm, int source) {
   const int epoch = get_epoch(expansion.state.get_version(host, vm));
   for (Byte source_epoch = 0; source_epoch < kMaxEpochCount; ++source_epoch) {
-    if (expansion.state.requests[source][vm][source_epoch][epoch].phase != Request::kSyncing) {
+    if (expansion.state.requests[source][vm][source_epoch][epoch] != Request::kSyncing) {
       continue;
     }
     State& next = expansion.add_step(StepKind::kProtocol,
                                      {"log sync (host, vm, source)", {host, vm, source}});
-    next.requests[source][vm][source_epoch][epoch].phase = Request::kLogged;
+    next.requests[source][vm][source_epoch][epoch] = Request::kLogged;
     learn_version(next, host, source, 2 * source_epoch);
     Port& port = next.hosts[host].ports[vm];
     if (get_epoch(next.get_version(host, source)) == source_epoch) {
@@ -98,8 +98,8 @@ void apply_record(const Bounds& bounds, State& state, int host, int vm, const Re
       break;
     case Record::kSynced:
       if (Request& request = state.requests[record.first][vm][record.second][epoch];
-          request.phase == Request::kLogged) {
-        request.phase = Request::kSynced;
+          request == Request::kLogged) {
+        request = Request::kSynced;
       }
       break;
     case Record::kDrained:

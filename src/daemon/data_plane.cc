@@ -99,8 +99,12 @@ void DataPlane::attach_port(Worker& worker, datapath::VmKey vm) const {
 }
 
 void DataPlane::apply_changes(HostState::Changes changes, const TableSet& tables) {
-  if (changes.tables != nullptr) {
-    run_on_workers([](Worker& worker) { worker.read_backlog(); });
+  // Between two rounds the workers forward, and pass on the packets that belong to others.
+  for (std::vector<char> is_read(workers_.size(), changes.tables == nullptr);
+       std::ranges::count(is_read, false) != 0;) {
+    run_on_workers([&](Worker& worker) {
+      is_read[worker.get_index()] = is_read[worker.get_index()] || worker.read_backlog();
+    });
   }
   // A new port may reuse the socket path or the interface of an obsolete one.
   if (const auto obsolete_ports = ports_.find_obsolete_ports(tables); !obsolete_ports.empty()) {

@@ -204,11 +204,7 @@ void Worker::stop_forwarding() {
   polled_ports_.clear();
 }
 
-void Worker::read_backlog() {
-  if (is_forwarding_) {
-    engine_.read_backlog();
-  }
-}
+bool Worker::read_backlog() { return !is_forwarding_ || engine_.read_backlog(); }
 
 void Worker::run_loop() {
   while (!should_exit_) {

@@ -61,7 +61,7 @@ class Worker final : private datapath::Clock, private datapath::EngineObserver {
   void pause_forwarding();
   void resume_forwarding();
   /// See Engine::read_backlog().
-  void read_backlog();
+  bool read_backlog();
 
   /// Calls `on_flushed` once the input that is pending now has been forwarded and the managed
   /// peers have acknowledged it, unless that takes until `deadline`.

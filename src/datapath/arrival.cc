@@ -13,7 +13,7 @@ std::optional<ValidatedFrame> parse_frame(const std::string& bytes) {
 }  // namespace
 
 void Arrival::on_chunk(const wire::TransferChunk& chunk) {
-  for (const wire::TransferBatch& batch : reader_.on_chunk(chunk)) {
+  for (const wire::TransferBatch& batch : reader_.on_chunk(chunk, moves_.engine.now)) {
     apply_batch(batch);
   }
   moves_.ports.flush();

@@ -1,5 +1,7 @@
 #include "datapath/departure.h"
 
+#include "wire/directed_copy.h"
+
 namespace overlay::datapath {
 
 void Departure::on_pull(const wire::MoveMessage& message) {
@@ -14,7 +16,13 @@ void Departure::take_unsent_frames(wire::TransferBatch& batch) {
   for (const auto& [address, peer] : moves_.tables.get_peers()) {
     if (!peer->is_unmanaged() && peer->has_held_frames()) {
       moves_.direct_held_broadcasts(vm_, address);
-      peer->take_frames([&](const HeldFrame& frame) { return frame.owner == vm_.key; }, frames);
+      // A frame for a VM's previous host stays, since its route may have given it up already.
+      const auto is_unsent = [&, host = address](const HeldFrame& frame) {
+        const Vm* destination =
+            moves_.tables.find_vm({vm_.key.vni, wire::get_addressed_vm(frame.get_bytes())});
+        return frame.owner == vm_.key && (destination == nullptr || destination->host == host);
+      };
+      peer->take_frames(is_unsent, frames);
     }
   }
   outgoing_.take_frames(frames);

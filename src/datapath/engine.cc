@@ -114,14 +114,12 @@ Engine::Engine(EngineConfig config, Clock& clock, Uplink& uplink, EngineObserver
 
 Engine::~Engine() = default;
 
-void Engine::read_backlog() {
+bool Engine::read_backlog() {
   Pipeline& pipeline = implementation_->pipeline;
-  if (!pipeline.moves.empty()) {
-    // Every worker makes this call, so none of them has stopped.
-    for (std::optional<uint64_t> token; !pipeline.read_uplink_backlog(token);) {
-    }
-    implementation_->schedule_expiry();
-  }
+  std::optional<uint64_t>& token = implementation_->backlog_token;
+  const bool is_read = (pipeline.moves.empty() && !token) || pipeline.read_uplink_backlog(token);
+  implementation_->schedule_expiry();
+  return is_read;
 }
 
 void Engine::apply_tables(const schema::TableUpdate& update) {

@@ -90,8 +90,9 @@ class Engine {
   ~Engine();
 
   /// During a move, handles the packets that have arrived so far. Call it on every forwarding
-  /// worker before apply_tables() on any, because the update may retire their sender.
-  void read_backlog();
+  /// worker before apply_tables() on any, because the update may retire their sender. Returns
+  /// false if some packets are still with another worker: call it again after that one has run.
+  bool read_backlog();
   void apply_tables(const schema::TableUpdate& update);
   /// Uses the assignment read from disk. It only chooses which format to ask for first: until
   /// set_assignment(), the host accepts every format in its build and sends only under leases.

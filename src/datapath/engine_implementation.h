@@ -28,6 +28,8 @@ class Engine::Implementation {
   bool is_in_effect = false;
   protocol::Time assignment_check_at = protocol::kNever;
   protocol::Time expiry_at = protocol::kNever;
+  /// Of a read_backlog() that has not finished.
+  std::optional<uint64_t> backlog_token;
   /// By PortId. Null where an identifier is free.
   std::vector<LocalPort*> attached_ports;
 };

@@ -269,7 +269,9 @@ Time LargeFrames::request_receipts(PathId path, protocol::RequestSink& sink) {
 bool LargeFrames::settle_frames(uint8_t lane, Time time) {
   bool is_settled = true;
   visit_paths(unconfirmed_paths_, [&](PathId path) {
-    if (protocol::has_lane(logged_lanes_[path], lane) && get_log(path).get_oldest_time() <= time) {
+    // A dead path cannot be measured.
+    if (protocol::has_lane(logged_lanes_[path], lane) && get_log(path).get_oldest_time() <= time &&
+        lanes_.get_path(path).get_health() != protocol::Path::Health::kDead) {
       is_settled = false;
       if (get_log(path).get_audit() == nullptr) {
         lanes_.edit_path(path).get_mtu().start_check();

@@ -51,6 +51,29 @@ void MovingPort::on_message(wire::Ipv4Address sender, const wire::MoveMessage& m
     arrival_->on_chunk(message.chunk());
   } else if (message.has_pull_request() && departure_) {
     departure_->on_pull(message);
+    location_timer_.restart(moves_.engine.now);
+  } else if (message.has_location_reply() &&
+             sender == (departure_ ? vm_.host : vm_.placement.get_next().host)) {
+    location_timer_.restart(moves_.engine.now);
+    const protocol::Time requested_at(protocol::Duration(message.location_reply().nonce()));
+    protocol::advance_time(confirmed_at_,
+                           requested_at <= moves_.engine.now ? requested_at : confirmed_at_);
+  }
+}
+
+void MovingPort::locate_guest() {
+  const GuestState state = vm_.port->device->get_guest_state();
+  const wire::Ipv4Address host = departure_ ? vm_.host : vm_.placement.get_next().host;
+  if (state == GuestState::kAttached || (state == GuestState::kUnknown && host == 0)) {
+    confirmed_at_ = moves_.engine.now;
+  }
+  if (state == GuestState::kAttached && !departure_) {
+    on_guest_seen();
+  } else if (host != 0 && host != moves_.get_address()) {
+    if (location_timer_.poll(moves_.engine.now)) {
+      moves_.send_notice(vm_, host, location_timer_.get_attempt());
+    }
+    moves_.schedule_update(location_timer_.get_deadline());
   }
 }
 
@@ -80,11 +103,10 @@ void MovingPort::answer_request(const wire::MoveMessage& request, wire::LaneSet 
 }
 
 void MovingPort::update_moves() {
-  if (vm_.is_moving && vm_.port->device->get_guest_state() == GuestState::kAttached) {
-    on_guest_seen();
-  }
+  locate_guest();
   if (get_role() == PortRole::kCurrent) {
-    outgoing_.update_routes(arrival_ ? arrival_->get_reader().get_status() : nullptr);
+    outgoing_.update_routes(arrival_ ? arrival_->get_reader().get_status() : nullptr,
+                            confirmed_at_);
   }
   std::erase_if(pending_requests_, [&](const auto& entry) {
     const auto& [request, sync_token] = entry.second;

@@ -32,6 +32,9 @@ class MovingPort {
   };
 
   protocol::PortRole get_role() const { return vm_.placement.get_role(moves_.get_address()); }
+  /// A port without its guest asks the VM's other host, which knows of its arrival and of this
+  /// host's retirement.
+  void locate_guest();
   void on_request(const wire::MoveMessage& request);
   /// Grants `lanes`, unless the source has moved on since `request`.
   void answer_request(const wire::MoveMessage& request, wire::LaneSet lanes);
@@ -44,6 +47,9 @@ class MovingPort {
   std::optional<Departure> departure_;
   /// By source: the requests that wait for the old host's frames.
   std::map<wire::MacAddress, PendingRequest> pending_requests_;
+  /// The last time at which the guest is known not to have arrived on another host.
+  protocol::Time confirmed_at_ = protocol::kDistantPast;
+  protocol::MoveTimer location_timer_;
   bool has_unordered_arrival_ = false;
   schema::MoveProgress notified_progress_ = schema::MOVE_PROGRESS_NONE;
 };

@@ -46,7 +46,7 @@ void OutgoingRoutes::renew_entry(std::unique_ptr<Entry>& entry, const Vm& destin
   if (destination.placement.is_settled() && !source_.placement.has_left(moves_.get_address())) {
     entry->target_flush.flushed_lanes = kAllLanes;
   }
-  unconfirmed_since_ = now;
+  renewed_at_ = now;
   moves_.schedule_update(now);
 }
 
@@ -98,39 +98,17 @@ void OutgoingRoutes::take_frames(HoldQueue& output) {
 
 void OutgoingRoutes::on_message(wire::Ipv4Address sender, const wire::MoveMessage& message) {
   const Vm* vm = moves_.tables.find_vm({source_.key.vni, message.vm().mac()});
-  if (vm == nullptr || !is_same_location(message.vm(), *vm)) {
+  const auto entry = entries_.find(message.vm().mac());
+  if (entry == entries_.end() || !is_same_location(message.vm(), *vm)) {
     return;
   }
-  if (vm == &source_ && sender == source_.placement.get_next().host && unconfirmed_since_) {
-    const protocol::Time requested_at(protocol::Duration(message.location_reply().nonce()));
-    if (requested_at >= *unconfirmed_since_ && requested_at <= moves_.engine.now) {
-      unconfirmed_since_.reset();
-    }
-  } else if (const auto entry = entries_.find(vm->key.mac); entry == entries_.end()) {
-    return;
-  } else if (message.has_grant() && message.source().mac() == source_.key.mac &&
-             is_same_location(message.source(), source_)) {
+  if (message.has_grant() && message.source().mac() == source_.key.mac &&
+      is_same_location(message.source(), source_)) {
     entry->second->route.on_grant(protocol::get_owned_lanes(message.grant(), source_.host));
   } else if (message.has_location_nonce() && sender == vm->host) {
     // A new host repeats its notice after a reboot.
     entry->second->route.forget_grant();
   }
-}
-
-bool OutgoingRoutes::confirm_guest() {
-  const GuestState state = source_.port->device->get_guest_state();
-  const wire::Ipv4Address next_host = source_.placement.get_next().host;
-  if (state == GuestState::kAttached || (state == GuestState::kUnknown && next_host == 0)) {
-    unconfirmed_since_.reset();
-    confirmation_timer_ = protocol::MoveTimer();
-  } else if (next_host != 0) {
-    // The reply also tells a rebooted host of an arrival that it has forgotten.
-    if (confirmation_timer_.poll(moves_.engine.now)) {
-      moves_.send_notice(source_, next_host, confirmation_timer_.get_attempt());
-    }
-    moves_.schedule_update(confirmation_timer_.get_deadline());
-  }
-  return !unconfirmed_since_;
 }
 
 std::optional<wire::LaneSet> OutgoingRoutes::drain_route(
@@ -159,7 +137,8 @@ void OutgoingRoutes::report_drains(wire::TransferStatus& status) {
   }
 }
 
-void OutgoingRoutes::update_routes(const wire::TransferStatus* status) {
+void OutgoingRoutes::update_routes(const wire::TransferStatus* status,
+                                   protocol::Time confirmed_at) {
   const bool is_retired = source_.placement.get_current().previous_host == 0;
   for (auto& [mac, entry] : entries_) {
     const Vm& destination = *moves_.tables.find_vm({source_.key.vni, mac});
@@ -182,7 +161,8 @@ void OutgoingRoutes::update_routes(const wire::TransferStatus* status) {
     // A move's own waits are bounded, so its frames time out only as those for a silent peer do.
     entry->queue.can_expire = route.get_receiver_silence() > kMaxHoldTime;
   }
-  if (!confirm_guest()) {
+  // A host that has missed the guest's arrival elsewhere must not send old frames on a new route.
+  if (confirmed_at < renewed_at_) {
     return;
   }
   for (const auto& [mac, entry] : entries_) {

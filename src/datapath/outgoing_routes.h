@@ -24,8 +24,9 @@ class OutgoingRoutes {
   void take_frames(HoldQueue& output);
 
   void on_message(wire::Ipv4Address sender, const wire::MoveMessage& message);
-  /// `status` is the latest from the source's previous host, or null.
-  void update_routes(const wire::TransferStatus* status);
+  /// `status` is the latest from the source's previous host, or null. At `confirmed_at`, the
+  /// guest had not arrived on another host.
+  void update_routes(const wire::TransferStatus* status, protocol::Time confirmed_at);
   /// For a port whose guest has left: lists the routes whose frames may still be in flight.
   void report_drains(wire::TransferStatus& status);
   bool are_all_open() const;
@@ -57,17 +58,13 @@ class OutgoingRoutes {
   /// Returns the lanes to ask for, if a request is due.
   std::optional<wire::LaneSet> drain_route(Entry& entry, const Vm& destination,
                                            std::optional<wire::LaneSet> source_lanes);
-  /// A host that has missed the guest's arrival elsewhere must not send its old frames on a new
-  /// route. Returns true if the guest had not arrived elsewhere when the newest route was created.
-  bool confirm_guest();
 
   MoveContext& moves_;
   Vm& source_;
   /// By destination.
   std::map<wire::MacAddress, std::unique_ptr<Entry>> entries_;
-  /// When the newest route was created, until the guest is confirmed.
-  std::optional<protocol::Time> unconfirmed_since_;
-  protocol::MoveTimer confirmation_timer_;
+  /// When the newest route was created.
+  protocol::Time renewed_at_ = protocol::kDistantPast;
 };
 
 }  // namespace overlay::datapath

@@ -26,7 +26,9 @@ class MoveTimer {
     return true;
   }
 
-  void on_answer() {
+  /// An answer has come, so the next transmission is a first one, due after an interval.
+  void restart(Time now) {
+    polled_at_ = now;
     waited_ = {};
     poll_count_ = 0;
   }

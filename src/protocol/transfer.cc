@@ -118,13 +118,14 @@ void TransferReader::release_batch(std::vector<wire::TransferBatch>& batches) {
   }
 }
 
-std::vector<wire::TransferBatch> TransferReader::on_chunk(const wire::TransferChunk& chunk) {
+std::vector<wire::TransferBatch> TransferReader::on_chunk(const wire::TransferChunk& chunk,
+                                                          Time now) {
   std::vector<wire::TransferBatch> batches;
   wire::PullRequest& request = *state_.mutable_request();
   if (chunk.reader_id() != request.reader_id()) {
     return batches;
   }
-  timer_.on_answer();
+  timer_.restart(now);
   release_batch(batches);
   if (chunk.data().empty()) {
     return batches;

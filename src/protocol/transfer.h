@@ -54,7 +54,7 @@ class TransferReader {
 
   std::optional<wire::PullRequest> poll_request(Time now);
   /// Returns the batches to apply.
-  std::vector<wire::TransferBatch> on_chunk(const wire::TransferChunk& chunk);
+  std::vector<wire::TransferBatch> on_chunk(const wire::TransferChunk& chunk, Time now);
 
   /// Returns a token for the frames that the old host has now.
   uint64_t request_sync();

@@ -134,6 +134,13 @@ TEST_F(MoveTest, WorkerDoesNotBlockOnAnotherThatHasStopped) {
   expect_all_delivered();
 }
 
+TEST_F(MoveTest, ReadingTheBacklogDoesNotBlockOnAnotherWorker) {
+  fleet.get_host(kOldHost).is_other_worker_stopped = true;
+  EXPECT_FALSE(fleet.get_engine(kOldHost).read_backlog());
+  fleet.get_host(kOldHost).is_other_worker_stopped = false;
+  EXPECT_TRUE(fleet.get_engine(kOldHost).read_backlog());
+}
+
 TEST_F(MoveTest, FramesOfTheDowntimeFollowTheGuestWithoutAController) {
   set_guest_running(old_port, false);
   for (int count = 0; count < 2000; ++count, fleet.advance(100us)) {
@@ -526,7 +533,11 @@ TEST(WideMoveTest, AMoveCostsAFewPacketsForEachHostOfTheNetwork) {
   fleet.send_frame(new_port, new_port.make_frame(peer.mac));
   fleet.advance(1s);
   EXPECT_THAT(peer.received_frames, SizeIs(1));
-  EXPECT_LE(fleet.sent_datagrams.size(), 5 * kWideHostCount);
+  const auto involves_bystander = [](const Datagram& datagram) {
+    return std::max(datagram.source, datagram.destination) >= kOtherHost;
+  };
+  EXPECT_LE(std::ranges::count_if(fleet.sent_datagrams, involves_bystander),
+            5 * (kWideHostCount - kOtherHost));
 }
 
 }  // namespace

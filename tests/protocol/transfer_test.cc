@@ -29,7 +29,7 @@ class TransferTest : public ::testing::Test {
 
   void deliver_chunks(const std::vector<wire::TransferChunk>& chunks) {
     for (const wire::TransferChunk& chunk : chunks) {
-      for (const wire::TransferBatch& batch : reader_.on_chunk(chunk)) {
+      for (const wire::TransferBatch& batch : reader_.on_chunk(chunk, now_)) {
         for (const wire::TransferBatch::ReceivedFrame& frame : batch.received_frames()) {
           frames_.push_back(frame.data());
         }
