@@ -126,7 +126,12 @@ class FateChecker {
 
   /// True if the host may have refused the copy for `vm` while its guest did not read the signal.
   bool may_await_stalled_sender(const FrameRecord& frame, int vm) const {
-    const Instant taken_at(frame.visits.front().location.arrival_time.start);
+    const rule::Location& location = frame.visits.front().location;
+    const Instant taken_at(location.arrival_time.start);
+    // An outage can delay the refusal, and the signal then dies with the host.
+    const Instant killed_at(location.departure_time);
+    const Timeline<bool>& is_stalled =
+        world_.history.is_guest_stalled[world_.fleet.flows[frame.flow].source_vm];
     const auto is_toward_vm = [&](int host) {
       return world_.history.placements[vm][host].is_located.has_value(frame.sent_at, kEndOfTime,
                                                                       true);
@@ -135,8 +140,9 @@ class FateChecker {
                    wire::kEthernetHeaderSize >
                rule::kMinPathMtu &&
            std::ranges::none_of(frame.destinations, is_toward_vm) &&
-           world_.history.is_guest_stalled[world_.fleet.flows[frame.flow].source_vm].has_value(
-               taken_at, taken_at + Duration(rule::kMaxSignalDelay), true);
+           (is_stalled.has_value(taken_at, taken_at + Duration(rule::kMaxSignalDelay), true) ||
+            (location.departure_time != rule::kNever &&
+             is_stalled.has_value(killed_at, killed_at, true)));
   }
 
   /// The sender has the frame's headers, the receiver has its receipts, and the signal follows a
