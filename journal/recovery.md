@@ -32,6 +32,10 @@ outage and 350 ms beside a dead path, and the sweep drew from ten faults only. T
 trip, and so its tolerance for missing frames. And the peer read its queue when it resumed, so that the path seemed to have delivered
 the backlog that followed. A path's round trip now leaves out a silence of the whole peer, and a burst that ends just after one gets a marker.
 
+Of 468,000 more, 20 were late. The check behind a burst's last frame counted as done once a request had followed it, although a late reply to an
+earlier request ended the retransmissions. It now ends only with a reply that covers the frame. And a lane held its frames for a switch on
+a path that was already judged dead, because only a missing frame led to a fence.
+
 ## Polls and overload
 
 At 1,000 hosts, retransmissions capped at 200 ms once kept a full queue full ([scale.md](scale.md)). Three things keep polls from

@@ -122,9 +122,11 @@ void Peer::on_batch_sent() {
 
 void Peer::schedule_path_check() {
   // A check that has to wait is tried again at doubling intervals.
+  const Duration idle_time = context_.now - session_.get_last_sent();
+  const Duration interval =
+      std::max({kPathCheckInterval, 2 * session_.get_round_trip().get_latest(), idle_time});
   path_check_at_ =
-      context_.now + std::max({kPathCheckInterval, 2 * session_.get_round_trip().get_latest(),
-                               context_.now - session_.get_last_sent()});
+      context_.now + std::min(interval, kMaxPathCheckDelay - idle_time % kMaxPathCheckDelay);
   schedule_.timers.emplace(path_check_at_, address_);
 }
 
@@ -132,8 +134,9 @@ void Peer::run_path_check() {
   path_check_at_ = kNever;
   const wire::Format format = session_.get_target();
   const Time last_sent = session_.get_last_sent();
-  if (last_sent < session_.get_monitor(format).get_requested_at() || !session_.can_fence() ||
-      context_.now - last_sent > protocol::kMaxPacketLifetime) {
+  const protocol::FormatMonitor& monitor = session_.get_monitor(format);
+  if (last_sent < (monitor.is_outstanding() ? monitor.get_requested_at() : checked_until_) ||
+      !session_.can_fence() || context_.now - last_sent > protocol::kLeaseDuration) {
     return;
   }
   // No lease renewal follows the last frame of a burst, so its check cannot wait for the budget.
@@ -304,6 +307,12 @@ void Peer::on_lease_reply(wire::ControlMessage reply, const paths::Status& statu
   session_.on_lease_reply(reply, context_.now);
   lanes_.on_lease_reply(reply, status, session_, context_.now);
   large_frames_.on_lease_reply(reply);
+  // A reply also ends the retransmissions that were to check later frames.
+  protocol::advance_time(checked_until_,
+                         status.is_overloaded() ? protocol::kDistantPast : request_time);
+  if (path_check_at_ == kNever && checked_until_ < session_.get_last_sent()) {
+    schedule_path_check();
+  }
 }
 
 void Peer::on_marker_reply(const wire::ControlMessage& reply, const paths::Status& status) {

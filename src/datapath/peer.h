@@ -276,6 +276,8 @@ class alignas(64) Peer final : private protocol::RequestSink {
   std::array<protocol::Time, wire::kFormatCount> renewal_times_ = {};
   protocol::Time path_check_at_ = protocol::kNever;
   protocol::Time timer_deadline_ = protocol::kNever;
+  /// A lease reply has reported on the frames sent up to this time.
+  protocol::Time checked_until_ = protocol::kDistantPast;
   alignas(64) std::array<Admission, wire::kLaneCount> admissions_;
   bool may_be_stock_ = false;
   protocol::InboundPeer inbound_;

@@ -48,8 +48,11 @@ Time Path::get_silence_time(const PeerSession& session, Time now) const {
     return kNever;
   }
   const RoundTripEstimator& round_trip = session.get_round_trip();
-  return round_time_ + RoundTripEstimator::kMinTimeout +
-         std::max(2 * round_trip.get_latest(), round_trip.get_overload_delay(now));
+  // A lease request in the format may have waited through part of an overload's delay already.
+  const Time asked_at =
+      std::min(round_time_, session.get_monitor(get_format(id_)).get_unanswered_since());
+  return RoundTripEstimator::kMinTimeout + std::max(round_time_ + 2 * round_trip.get_latest(),
+                                                    asked_at + round_trip.get_overload_delay(now));
 }
 
 bool Path::has_sent_at_resumption(const PeerSession& session) const {
@@ -76,10 +79,13 @@ bool Path::update_health(const PeerSession& session, Time now) {
   if (!session.can_fence()) {
     fence_ = Fence::kNone;
   }
+  // An idle time cannot show the loss of a frame that closely followed a delivered one.
+  const bool is_unconfirmed = (health_ == Health::kDead && now - last_sent_ >= kPathTimeout) ||
+                              (!is_healthy() && has_sent_at_resumption(session));
   if (is_drained(session) || session.is_stock() || now - last_sent_ > 2 * kLeaseDuration) {
     is_suspect_ = false;
   } else if (has_own_frames_ && now - last_sent_ < kLeaseDuration &&
-             ((has_sent_at_resumption(session) && !is_healthy()) ||
+             (is_unconfirmed ||
               (session.is_in_doubt(get_format(id_)) && !session.is_peer_overloaded()))) {
     is_suspect_ = true;
   }

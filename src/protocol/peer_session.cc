@@ -369,8 +369,9 @@ void PeerSession::send_lease_request(Format format, Time now, RequestSink& sink)
   FormatMonitor& monitor = monitors_[format];
   const uint32_t miss_count = monitor.get_miss_count();
   Duration timeout = round_trip_.get_timeout(miss_count, now);
-  if (!monitor.is_unreachable() && is_in_doubt(format) &&
-      is_answered_elsewhere(format, now - kLeaseDuration)) {
+  const bool may_sweep = monitor.get_reachability() == Reachability::kSweeping ||
+                         (!monitor.is_unreachable() && !is_peer_overloaded_);
+  if (may_sweep && is_in_doubt(format) && is_answered_elsewhere(format, now - kLeaseDuration)) {
     sweep_cookie_ = monitor.get_swept_since() == kNever ? cookie_ : sweep_cookie_;
     monitor.start_sweep(now);
     // The other format has just answered, which says more than the estimate from past delays.
@@ -468,7 +469,7 @@ void PeerSession::on_reply(const wire::ControlMessage& reply, bool is_peer_overl
   const Time request_time = get_request_time(reply);
   const bool is_prompt = round_trip_.is_prompt(now - request_time);
   if (now - std::max(kPathTimeout, round_trip_.get_overdue_time(now)) >
-      std::max(monitors_[target_].get_unanswered_since(), replied_at_)) {
+      std::max(std::min(monitors_[target_].get_unanswered_since(), request_time), replied_at_)) {
     resumed_at_ = now;
   }
   replied_at_ = now;

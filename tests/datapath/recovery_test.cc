@@ -108,6 +108,28 @@ TEST_F(Recovery, APathThatDiesDuringAPauseOfThePeerIsLeftSoonAfterIt) {
   expect_all_delivered();
 }
 
+TEST_F(Recovery, ALateReplyDoesNotEndTheCheckOfALaterFrame) {
+  send_stream(100ms, 5ms);
+  std::vector<Datagram> unread_datagrams;
+  forward_link.filter = [&](const Datagram& datagram) {
+    unread_datagrams.push_back(datagram);
+    return false;
+  };
+  send_stream(100ms, 5ms);
+  forward_link.filter = [](const Datagram&) { return false; };
+  fleet.advance(200ms);
+  send_frame();
+  fleet.advance(1s);
+  forward_link.filter = [](const Datagram& datagram) { return datagram.format == kVxlan; };
+  for (const Datagram& datagram : unread_datagrams) {
+    if (!datagram.is_tenant_frame()) {
+      fleet.inject_datagram(datagram);
+    }
+  }
+  fleet.advance(450ms);
+  EXPECT_EQ(receiver.received_frames.back(), sent_frames.back());
+}
+
 TEST_F(Recovery, ADeadBystanderDoesNotSlowTheFallback) {
   const TestVm& bystander = fleet.add_vm(2);
   fleet.get_link(0, 2).blocked_formats = wire::kAllFormats;
