@@ -419,7 +419,7 @@ Time LaneTable::send_requests(const LaneDemand& demand, bool is_active,
   }
   visit_paths(demand.unconfirmed_paths, [&](PathId path) {
     demands[path].needs_measurement = true;
-    demands[path].is_urgent |= paths_[path].get_health() < Path::Health::kDead;
+    demands[path].is_urgent |= paths_[path].get_health() != Path::Health::kDead;
     // Until a dead path is proven empty, a frame without a receipt may still be delivered.
     demands[path].needs_drain |= !paths_[path].is_healthy() && !paths_[path].is_drained(session);
   });

@@ -206,6 +206,20 @@ TEST_F(Size, AFrameWhoseSearchOutlastsTheHoldTimeGetsASuspectedEvent) {
   EXPECT_THAT(get_signals(), ElementsAre(std::pair(1441, 1)));
 }
 
+TEST_F(Size, AFrameLostOnASlowPathGetsItsSignalWithinTwoSeconds) {
+  send_frame(1450);
+  fleet.advance(100ms);
+  const uint16_t port = find_tenant_frames(kGeneve).at(0).source_port;
+  forward_link.filter = [&](const Datagram& datagram) {
+    return datagram.source_port != port || datagram.payload.size() < 1309;
+  };
+  send_frame(1450);
+  send_frame();
+  forward_link.extra_lane_delays[kGeneve][port - wire::kFirstLanePort] = 90ms;
+  fleet.advance(2s);
+  EXPECT_THAT(get_signals(), SizeIs(1));
+}
+
 TEST_F(Size, FramesOfManySizesWaitForOneScanOfTheOtherPaths) {
   forward_link.mtu = 1300;
   send_frame(1400);
