@@ -329,7 +329,8 @@ void Worker::wait_for_input(size_t frame_count) {
     timeout = std::min(timeout, kFlushCheckInterval);
   }
   if (has_polled_device) {
-    std::this_thread::sleep_for(std::min(timeout, coalesce_interval_));
+    // Timers share the wakeups of the frames, and can be as late as those.
+    std::this_thread::sleep_for(timeout > Duration{} ? coalesce_interval_ : timeout);
     timeout = {};
   }
   poller_.dispatch_events(timeout);
