@@ -207,6 +207,7 @@ void Worker::stop_forwarding() {
 bool Worker::read_backlog() { return !is_forwarding_ || engine_.read_backlog(); }
 
 void Worker::run_loop() {
+  engine_.prefault_memory();
   while (!should_exit_) {
     if (is_forwarding_) {
       run_iteration();

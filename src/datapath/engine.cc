@@ -114,6 +114,11 @@ Engine::Engine(EngineConfig config, Clock& clock, Uplink& uplink, EngineObserver
 
 Engine::~Engine() = default;
 
+void Engine::prefault_memory() {
+  Context& context = implementation_->pipeline.context;
+  context.sent_frames.prefault_memory(context.config.worker_count);
+}
+
 bool Engine::read_backlog() {
   Pipeline& pipeline = implementation_->pipeline;
   std::optional<uint64_t>& token = implementation_->backlog_token;

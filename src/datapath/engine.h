@@ -89,6 +89,9 @@ class Engine {
   Engine(EngineConfig config, Clock& clock, Uplink& uplink, EngineObserver& observer);
   ~Engine();
 
+  /// Takes the page faults that the first frames would otherwise wait for.
+  void prefault_memory();
+
   /// During a move, handles the packets that have arrived so far. Call it on every forwarding
   /// worker before apply_tables() on any, because the update may retire their sender. Returns
   /// false if some packets are still with another worker: call it again after that one has run.

@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kBlockSize = size_t{64} << 10;
 /// 4 MiB hold 200 ms at 160 Mbit/s.
 constexpr size_t kMaxBlockCount = 64;
+/// A block of frames of 400 bytes has 144.
+constexpr size_t kTypicalCopyCount = 192;
 constexpr int kCopyIndexBits = 16;
 /// A sparse pair may notice a dead path only with its next lease.
 constexpr protocol::Duration kLifetime = protocol::kLeaseDuration;
@@ -23,25 +25,40 @@ void SentFrames::finish_load_window(uint64_t frame_count, protocol::Time now) {
   load_window_end_ = now + kLoadWindow;
   if (!is_enabled_) {
     // A path's copies must have no gap, or its last delivered frame could be in it.
-    first_block_number_ += blocks_.size();
-    blocks_.clear();
+    while (!blocks_.empty()) {
+      recycle_oldest_block();
+    }
   }
 }
 
-void SentFrames::start_block(protocol::Time now) {
-  Block block;
-  for (; !blocks_.empty() && (blocks_.size() == kMaxBlockCount ||
-                              now - blocks_.front().copies.back().sent_at > kRetentionTime);
-       ++first_block_number_) {
-    block = std::move(blocks_.front());
-    blocks_.pop_front();
+void SentFrames::prefault_memory(uint32_t worker_count) {
+  free_blocks_.resize(kMaxBlockCount / worker_count);
+  for (Block& block : free_blocks_) {
+    block.bytes = std::make_unique<uint8_t[]>(kBlockSize);
+    block.copies.resize(kTypicalCopyCount);
+    block.copies.clear();
   }
-  if (!block.bytes) {
-    block.bytes = std::make_unique_for_overwrite<uint8_t[]>(kBlockSize);
-  }
+}
+
+void SentFrames::recycle_oldest_block() {
+  Block& block = free_blocks_.emplace_back(std::move(blocks_.front()));
+  blocks_.pop_front();
+  ++first_block_number_;
   block.copies.clear();
   block.used_size = 0;
-  blocks_.push_back(std::move(block));
+}
+
+void SentFrames::start_block(protocol::Time now) {
+  while (!blocks_.empty() && (blocks_.size() == kMaxBlockCount ||
+                              now - blocks_.front().copies.back().sent_at > kRetentionTime)) {
+    recycle_oldest_block();
+  }
+  if (free_blocks_.empty()) {
+    blocks_.emplace_back().bytes = std::make_unique_for_overwrite<uint8_t[]>(kBlockSize);
+  } else {
+    blocks_.push_back(std::move(free_blocks_.back()));
+    free_blocks_.pop_back();
+  }
 }
 
 void SentFrames::add_frame(CopyId& newest,

@@ -31,6 +31,10 @@ class SentFrames {
     uint8_t lane;
   };
 
+  /// Touches this worker's part of the memory for one worker's copies. The first second of traffic
+  /// would otherwise take a thousand page faults, and they can be slow in a virtual machine.
+  void prefault_memory(uint32_t worker_count);
+
   bool is_enabled() const { return is_enabled_; }
   /// `frame_count` is the total of the frames that the worker has sent and received.
   void update_load(uint64_t frame_count, protocol::Time now) {
@@ -68,6 +72,7 @@ class SentFrames {
 
   void finish_load_window(uint64_t frame_count, protocol::Time now);
   void start_block(protocol::Time now);
+  void recycle_oldest_block();
   /// Null if the copy has been overwritten.
   const Copy* find_copy(CopyId id) const;
 
@@ -75,6 +80,7 @@ class SentFrames {
   protocol::Time load_window_end_ = protocol::kDistantPast;
   uint64_t window_frame_count_ = 0;
   std::deque<Block> blocks_;
+  std::vector<Block> free_blocks_;
   uint64_t first_block_number_ = 1;
   /// By VNI: when the network was deleted.
   absl::flat_hash_map<uint32_t, protocol::Time> deletion_times_;
