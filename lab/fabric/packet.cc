@@ -22,8 +22,9 @@ constexpr std::pair<size_t, std::string_view> kMessageTypes[] = {
     {6, "move_flush_request"}, {7, "move_flush_reply"}, {8, "stage_notice"},
     {10, "receipt_request"},   {11, "receipt_reply"},   {16, "witness_request"},
     {17, "witness_reply"},     {18, "release_request"}, {19, "release_reply"},
-    {32, "move_batch"},        {64, "fence_request"},   {65, "fence_reply"},
-    {66, "fence_request"},     {67, "fence_reply"}};
+    {20, "echo_request"},      {21, "echo_reply"},      {32, "move_batch"},
+    {64, "fence_request"},     {65, "fence_reply"},     {66, "fence_request"},
+    {67, "fence_reply"}};
 
 constexpr std::array<uint8_t, 256> kMessageIndexes = [] {
   std::array<uint8_t, 256> indexes = {};

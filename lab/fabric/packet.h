@@ -19,13 +19,11 @@ inline constexpr std::array<std::string_view, 5> kPacketClassNames = {"tenant", 
                                                                       "other", "arp"};
 
 /// The last name stands for every other control packet.
-inline constexpr std::array<std::string_view, 17> kMessageNames = {
-    "lease_request",      "lease_reply",      "marker",
-    "marker_reply",       "fence_request",    "fence_reply",
-    "move_flush_request", "move_flush_reply", "stage_notice",
-    "receipt_request",    "receipt_reply",    "witness_request",
-    "witness_reply",      "release_request",  "release_reply",
-    "move_batch",         "unknown"};
+inline constexpr std::array<std::string_view, 19> kMessageNames = {
+    "lease_request", "lease_reply",        "marker",           "marker_reply",    "fence_request",
+    "fence_reply",   "move_flush_request", "move_flush_reply", "stage_notice",    "receipt_request",
+    "receipt_reply", "witness_request",    "witness_reply",    "release_request", "release_reply",
+    "echo_request",  "echo_reply",         "move_batch",       "unknown"};
 
 struct ParsedPacket {
   /// The Ethernet frame without its padding.

@@ -16,7 +16,8 @@ Format = Literal["vxlan", "geneve"]
 Message = Literal["lease_request", "lease_reply", "marker", "marker_reply", "fence_request",
                   "fence_reply", "stage_notice", "receipt_request", "receipt_reply",
                   "witness_request", "witness_reply", "release_request", "release_reply",
-                  "move_batch", "move_flush_request", "move_flush_reply"]
+                  "echo_request", "echo_reply", "move_batch", "move_flush_request",
+                  "move_flush_reply"]
 Ecn = Literal["not_ect", "ect0", "ect1", "ce"]
 FrameKind = Literal["ipv4", "ipv4_no_df", "ipv6", "non_ip", "broadcast", "multicast", "fragments",
                     "tunnel", "spoofed"]
