@@ -90,7 +90,8 @@ void LeaseReleases::advance_closing() {
     return;
   }
   update_closing_formats();
-  for (const auto& [holder, cookie, miss_count] : holders_.advance_time(context_.now)) {
+  for (const auto& [holder, cookie, miss_count] :
+       holders_.advance_time(context_.round_trip.get_smoothed(context_.now), context_.now)) {
     if (Peer* peer = tables_.find_peer(holder.address)) {
       const ReleaseMessage request = {
           .format = holder.format,

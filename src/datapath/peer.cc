@@ -190,7 +190,7 @@ void Peer::send_request(const wire::ControlMessage& request) {
   message.worker = context_.config.worker_index;
   message.offered_formats = session_.get_usable_formats();
   if (message.type == MessageType::kLeaseRequest) {
-    protocol::set_payload(message, lanes_.describe_epoch(context_.now));
+    protocol::set_payload(message, lanes_.on_lease_request_sent(context_.now));
     // A request in another format says nothing about the port that the frames take.
     if (session_.get_last_sent(message.format) == session_.get_last_sent()) {
       reset_heartbeat_countdown();

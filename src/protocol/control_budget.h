@@ -45,7 +45,7 @@ class ControlBudget {
         polls_(kPollCost * worker_count, kPollBurstSize / worker_count) {}
 
   /// Path checks use what the other lease requests leave of the larger of two allowances: 50
-  /// exchanges a second for the host, and one for every 72 tenant frames, which is 2.8% of the
+  /// exchanges a second for the host, and one for every 100 tenant frames, which is 2% of the
   /// packets.
   bool allows_check(uint64_t sent_frame_count, Time now) {
     frame_credit_ = std::min<int64_t>(frame_credit_ + (sent_frame_count - counted_frame_count_),
@@ -107,7 +107,7 @@ class ControlBudget {
   static constexpr Duration kPollCost = std::chrono::milliseconds(4);
   static constexpr int64_t kPollBurstSize = 256;
   static constexpr int64_t kPollPacketCount = 4;
-  static constexpr int64_t kFramesPerRequest = 72;
+  static constexpr int64_t kFramesPerRequest = 100;
 
   Pacer checks_by_time_;
   Pacer retries_;

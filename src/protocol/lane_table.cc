@@ -218,6 +218,12 @@ bool LaneTable::is_vetted(const Lane& lane, PathId next, const PeerSession& sess
          paths_[next].get_marked_until() >= path.get_silent_since();
 }
 
+bool LaneTable::needs_probe(const Lane& lane, PathId next, Time now) const {
+  const PathMtu& mtu = paths_[next].get_mtu();
+  return mtu.get_limit() < paths_[lane.get_path()].get_mtu().get_limit() &&
+         (!mtu.is_measured() || now - mtu.get_measured_at() >= kLeaseDuration);
+}
+
 void LaneTable::advance_lane(size_t index, const PeerSession& session, const LaneDemand& demand,
                              Time now, Changes& changes) {
   Lane& lane = lanes_[index];
@@ -235,11 +241,10 @@ void LaneTable::advance_lane(size_t index, const PeerSession& session, const Lan
   const bool can_stay = lane.is_active(now) && session.can_send(get_format(current), now) &&
                         !path.is_blocked() && lane.get_awaited_size() == 0;
   // A lane that can stay does so until it will not have to wait on the next path.
-  const PathMtu& next_mtu = paths_[next].get_mtu();
   const bool is_next_ready =
       session.can_send(get_format(next), now) &&
       (session.is_stock() || lane.get_phase() == Lane::Phase::kHolding ||
-       (next_mtu.is_measured() && now - next_mtu.get_measured_at() < kLeaseDuration &&
+       (now - paths_[next].get_marked_until() < kLeaseDuration && !needs_probe(lane, next, now) &&
         paths_[next].is_healthy() && !paths_[next].is_blocked()));
   const bool is_next_vetted = is_vetted(lane, next, session);
   if (can_stay && !(is_next_ready && is_next_vetted)) {
@@ -342,9 +347,10 @@ void LaneTable::add_lane_demands(size_t index, const LaneDemand& demand, const P
     add_survey_demands(index, session, demands);
   }
   if (next_id != lane.get_path() && (is_leaving || session.can_send(get_format(next_id), now))) {
-    const PathMtu& mtu = next.get_mtu();
-    if (!mtu.is_measured() || now - mtu.get_measured_at() >= kLeaseDuration) {
+    if (needs_probe(lane, next_id, now)) {
       next.get_mtu().start_check();
+    } else if (!is_leaving) {
+      demands[next_id].needs_answer |= now - next.get_marked_until() >= kLeaseDuration;
     }
     demands[next_id].needs_measurement = true;
   }
@@ -495,6 +501,12 @@ void LaneTable::apply_fenced_paths(PathSet paths, const wire::ControlMessage& re
       edit_path(path).on_fence_reported(reply, session, now);
     }
   });
+}
+
+paths::SenderEpoch LaneTable::on_lease_request_sent(Time now) {
+  visit_paths(paths_.get_used_paths(),
+              [&](PathId path) { edit_path(path).on_lease_request_sent(); });
+  return earlier_epoch_.describe_epoch(record_, now);
 }
 
 void LaneTable::on_lease_reply(const wire::ControlMessage& reply, const paths::Status& status,

@@ -88,9 +88,8 @@ class LaneTable {
   /// Sends the markers, probes and fence requests that are due and returns the next deadline.
   Time send_requests(const LaneDemand& demand, bool is_active, const PathEnvironment& environment);
 
-  paths::SenderEpoch describe_epoch(Time now) {
-    return earlier_epoch_.describe_epoch(record_, now);
-  }
+  /// Returns the request's payload.
+  paths::SenderEpoch on_lease_request_sent(Time now);
   void on_lease_reply(const wire::ControlMessage& reply, const paths::Status& status,
                       const PeerSession& session, Time now);
   /// Takes a path's last delivered frame, and the time up to which it was drained before its fence.
@@ -118,6 +117,8 @@ class LaneTable {
   PathId select_path(size_t lane, const PeerSession& session) const;
   /// False while `next` has not answered since the lane's own path fell silent.
   bool is_vetted(const Lane& lane, PathId next, const PeerSession& session) const;
+  /// True if the lane's frames may be larger than `next` is known to carry.
+  bool needs_probe(const Lane& lane, PathId next, Time now) const;
   void advance_lane(size_t index, const PeerSession& session, const LaneDemand& demand, Time now,
                     Changes& changes);
   /// Looks for another path that carries `size`. Returns false once none that answers may.

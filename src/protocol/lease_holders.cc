@@ -11,7 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 
 /// After a reply, the next request follows in this interval, and without one after the timeout.
-/// Both double.
+/// Both grow by two round trips, which a drain needs, and double.
 constexpr Duration kMinPollInterval = 1ms;
 constexpr Duration kMinTimeout = 20ms;
 constexpr Duration kMaxInterval = 160ms;
@@ -101,7 +101,7 @@ LeaseHolders::EntryMap::iterator LeaseHolders::remove_holder(EntryMap::iterator 
   return entries_.erase(entry);
 }
 
-std::vector<LeaseHolders::Request> LeaseHolders::advance_time(Time now) {
+std::vector<LeaseHolders::Request> LeaseHolders::advance_time(Duration round_trip, Time now) {
   std::vector<Request> requests;
   if (now < deadline_) {
     return requests;
@@ -120,7 +120,7 @@ std::vector<LeaseHolders::Request> LeaseHolders::advance_time(Time now) {
     if (is_closing(holder.format) && holder.address != kAnonymous) {
       if (now >= entry.retry_at && outstanding_count++ < kMaxOutstandingCount) {
         requests.push_back({holder, entry.cookie, entry.miss_count});
-        entry.retry_at = now + double_interval(kMinTimeout, entry.miss_count++);
+        entry.retry_at = now + double_interval(kMinTimeout + 2 * round_trip, entry.miss_count++);
       }
       deadline_ = std::min(deadline_, entry.retry_at);
     }
@@ -154,7 +154,8 @@ void LeaseHolders::on_reply(wire::Ipv4Address address, const ReleaseMessage& rep
     entry.cookie = reply.cookie;
     entry.retry_at = now;
   } else {
-    entry.retry_at = now + double_interval(kMinPollInterval, entry.reply_count++);
+    entry.retry_at =
+        now + double_interval(kMinPollInterval + 2 * (now - request_time), entry.reply_count++);
   }
   deadline_ = std::min(deadline_, now + kMinPollInterval);
 }

@@ -47,7 +47,8 @@ class LeaseHolders {
   void stop_closing(wire::Format format) { closing_since_[format] = kNever; }
 
   /// Forgets the holders whose leases have expired, and returns the requests that are due.
-  std::vector<Request> advance_time(Time now);
+  /// `round_trip` is the usual round-trip time to the peers.
+  std::vector<Request> advance_time(Duration round_trip, Time now);
   void on_reply(wire::Ipv4Address address, const ReleaseMessage& reply, Time request_time,
                 Time now);
   Time get_deadline() const { return deadline_; }

@@ -35,11 +35,14 @@ void Path::on_idle_report(Duration idle_time, Time request_time, const PeerSessi
     return;
   }
   // A frame in flight on a slower path than the request's costs a marker, and nothing more.
+  const Time reported_until = std::min(last_sent_before_request_, request_time);
   const Duration max_idle_time =
-      now - std::min(last_sent_, request_time) + kIdleTimeMargin +
+      now - reported_until + kIdleTimeMargin +
       (health_ == Health::kSlow ? round_trip_ : std::min(round_trip_, kPathTimeout / 2));
   const bool has_last_frame_arrived = idle_time <= request_time - last_sent_ + kIdleTimeMargin;
-  is_suspect_ = idle_time > max_idle_time || (is_suspect_ && !has_last_frame_arrived);
+  is_suspect_ = (idle_time > max_idle_time && reported_until > get_drained_until(session) &&
+                 now - reported_until <= kLeaseDuration) ||
+                (is_suspect_ && !has_last_frame_arrived);
 }
 
 Time Path::get_silence_time(const PeerSession& session, Time now) const {
@@ -383,7 +386,7 @@ void Path::restore(const state::Path& saved, uint16_t link_mtu, Time now) {
   check_state(saved.health() <= static_cast<uint32_t>(Health::kSlow) &&
                   saved.fence() <= static_cast<uint32_t>(Fence::kGranted),
               "path");
-  last_sent_ = read_time(saved.last_sent());
+  last_sent_ = last_sent_before_request_ = read_time(saved.last_sent());
   marked_until_ = read_time(saved.drained_until());
   health_ = static_cast<Health>(saved.health());
   fence_ = static_cast<Fence>(saved.fence());

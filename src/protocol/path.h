@@ -88,6 +88,8 @@ class Path {
     advance_time(last_sent_, time);
     has_own_frames_ |= is_own;
   }
+  /// The request's reply reports on the frames so far, and on no later one.
+  void on_lease_request_sent() { last_sent_before_request_ = last_sent_; }
   /// A lease reply says that no frame had arrived for `idle_time` when its request did.
   void on_idle_report(Duration idle_time, Time request_time, const PeerSession& session, Time now);
   /// Returns true if the path has just become silent with frames missing.
@@ -135,6 +137,7 @@ class Path {
   void send_round(const PathDemand& demand, const PathEnvironment& environment);
 
   Time last_sent_ = kDistantPast;
+  Time last_sent_before_request_ = kDistantPast;
   Time marked_until_ = kDistantPast;
   Time fenced_until_ = kDistantPast;
   /// When `fence_` last changed.
