@@ -57,9 +57,17 @@ pair needed two exchanges, and it created receiver state and prompted a stage no
 own format, so one end of each pair asks. Commands no longer list addresses, which were 4 MB through etcd at
 1,000 hosts, and the gate no longer waits for the 100 ms tick at either end.
 
-The first echoes tried three source ports. With one of four underlay paths dead, some pairs then went to the
-full probe, and a rollback of `endurance.toml` took 13.4 s. The repeats now cover all 16 ports, and hosts
-without a doubtful pair go first. A dead peer costs its neighbors 0.42 s.
+The first version tested every pair before a rollback, on three source ports, and waited for all results.
+With one of four underlay paths dead, some pairs went to the full probe: a rollback of `endurance.toml` took
+13.4 s at 20 hosts, and over 60 s at 1,000. In `thousand.toml` it took 3.2 s, and the fixed rate and timeout
+made the slowest machine send 163,000 echoes where others sent 52,000, which delayed its tenants' frames. Now:
+
+- A host asks its active peers and about 32 others, which finds any filter at a host or a rack. In a network
+  of 64 hosts or more, a filter on one idle pair can be missed until that pair has traffic.
+- Replies clock the requests, and the timeout follows the slowest reply.
+- A peer that is silent in both formats is given up after two timeouts. One that answers only in Geneve is
+  asked on all 16 ports.
+- After 400 ms the hosts that have passed proceed without the others.
 
 ## Naming the cause
 

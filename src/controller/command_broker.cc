@@ -82,7 +82,8 @@ std::map<std::string, schema::RemoteResult> CommandBroker::run_commands(
   }
 
   schema::RemoteResult timeout_result;
-  timeout_result.set_error(fmt::format("no answer within {} s", timeout / std::chrono::seconds(1)));
+  timeout_result.set_error(
+      fmt::format("no answer within {} s", std::chrono::duration<double>(timeout).count()));
   std::map<std::string, schema::RemoteResult> results;
   for (const auto& [id, host_name] : hosts_by_id) {
     results[host_name] = std::move(awaited_results_.extract(id).mapped()).value_or(timeout_result);

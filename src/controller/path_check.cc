@@ -6,9 +6,10 @@
 namespace overlay::controller {
 namespace {
 
-/// By format. A host asks 450 silent peers a second. A rollback does not wait long for a host that
-/// hangs, and tests its pairs again in the next round.
-constexpr std::array kEchoTimeouts = {std::chrono::seconds(3), std::chrono::seconds(25)};
+/// A rollback waits no longer for any host's answer before the others proceed.
+constexpr auto kUrgentEchoTimeout = std::chrono::milliseconds(400);
+/// By format. A host gives up 400 silent peers a second.
+constexpr std::array kEchoTimeouts = {std::chrono::seconds(5), std::chrono::seconds(25)};
 /// Enough to tell a rack from a host, and few enough to repeat on all lanes in one batch.
 constexpr size_t kMaxSuspectCount = 256;
 
@@ -22,15 +23,19 @@ PathCheck::Result PathCheck::run_round(const std::function<bool()>& is_cancelled
     return {blockers};
   }
   errors_.clear();
-  if (!has_tested_all_pairs_) {
-    echo_all_pairs();
-    has_tested_all_pairs_ = true;
-    // These hosts need not wait for the doubts about others.
-    if (std::set<std::string> names = find_passed_hosts();
-        format_ == wire::kOldFormat && !names.empty()) {
-      return {blockers, std::move(names)};
+  if (!untested_hosts_) {
+    untested_hosts_ = host_names_;
+    add_pairs_without_echo();
+    if (format_ == wire::kOldFormat) {
+      echo_untested_hosts(kUrgentEchoTimeout);
+      // These hosts need not wait for the doubts about others.
+      if (std::set<std::string> names = find_passed_hosts(); !names.empty()) {
+        return {blockers, std::move(names)};
+      }
+      errors_.clear();
     }
   }
+  echo_untested_hosts(kEchoTimeouts[format_]);
   echo_doubtful_pairs();
   const std::vector<Failure> failures = probe_doubtful_pairs(is_cancelled);
   for (const auto& [name, error] : errors_) {
@@ -127,10 +132,9 @@ bool PathCheck::can_echo(const Pair& pair) const {
 }
 
 std::map<std::string, schema::RemoteResult> PathCheck::run_echo_commands(
-    const std::map<std::string, schema::Command>& commands) {
+    const std::map<std::string, schema::Command>& commands, Clock::duration timeout) {
   std::map<std::string, schema::RemoteResult> results;
-  for (auto& [name, result] :
-       replica_.get_broker().run_commands(commands, kEchoTimeouts[format_])) {
+  for (auto& [name, result] : replica_.get_broker().run_commands(commands, timeout)) {
     if (result.error().empty()) {
       results[name] = std::move(result);
     } else {
@@ -140,34 +144,40 @@ std::map<std::string, schema::RemoteResult> PathCheck::run_echo_commands(
   return results;
 }
 
-void PathCheck::echo_all_pairs() {
-  std::map<std::string, schema::Command> commands;
+void PathCheck::add_pairs_without_echo() {
   for (const auto& [name, host] : hosts_) {
-    if (host_names_.contains(name) && host.is_connected && host.answers_echo) {
+    if (!host.answers_echo) {
+      untested_hosts_.value().erase(name);
+      for (const std::string& peer : find_peers(name)) {
+        doubtful_pairs_.insert({{name, peer}, {peer, name}});
+      }
+    }
+  }
+}
+
+void PathCheck::echo_untested_hosts(Clock::duration timeout) {
+  std::set<std::string>& names = untested_hosts_.value();
+  std::erase_if(names, [&](const std::string& name) {
+    return !hosts_.contains(name) || (!hosts_.at(name).is_connected && find_peers(name).empty());
+  });
+  std::map<std::string, schema::Command> commands;
+  for (const std::string& name : names) {
+    if (hosts_.at(name).is_connected) {
       commands[name].mutable_reachability()->set_format(format_);
     }
   }
   for (auto& [name, command] : commands) {
-    command.mutable_reachability()->set_is_shared(commands.size() == hosts_.size());
+    command.mutable_reachability()->set_is_urgent(format_ == wire::kOldFormat);
+    command.mutable_reachability()->set_is_shared(format_ == wire::kNewFormat &&
+                                                  commands.size() == hosts_.size());
   }
   // An echo does not tell which direction has failed.
-  for (const auto& [name, result] : run_echo_commands(commands)) {
+  for (const auto& [name, result] : run_echo_commands(commands, timeout)) {
+    names.erase(name);
     for (const auto& [address, formats] : result.reachability().answering_formats()) {
       if (const auto peer = names_by_address_.find(address);
           peer != names_by_address_.end() && is_failure(formats)) {
         doubtful_pairs_.insert({{name, peer->second}, {peer->second, name}});
-      }
-    }
-  }
-  for (const auto& [name, host] : hosts_) {
-    if (host.answers_echo && (can_probe(name) || !host_names_.contains(name))) {
-      continue;
-    }
-    for (const std::string& peer : find_peers(name)) {
-      doubtful_pairs_.emplace(name, peer);
-      // Otherwise the peer has asked already.
-      if (host.is_connected || !host.answers_echo) {
-        doubtful_pairs_.emplace(peer, name);
       }
     }
   }
@@ -182,7 +192,7 @@ void PathCheck::echo_doubtful_pairs() {
       command.add_peer_addresses(hosts_.at(pair.second).address);
     }
   }
-  for (const auto& [name, result] : run_echo_commands(commands)) {
+  for (const auto& [name, result] : run_echo_commands(commands, kEchoTimeouts[format_])) {
     const auto& silent_peers = result.reachability().answering_formats();
     for (const uint32_t address : commands.at(name).reachability().peer_addresses()) {
       if (!silent_peers.contains(address) || !is_failure(silent_peers.at(address))) {
@@ -254,7 +264,9 @@ void PathCheck::locate_failures(const std::vector<Failure>& failures,
 
 // The peers of a host that cannot probe have tested those pairs from their side.
 std::set<std::string> PathCheck::find_passed_hosts() const {
-  std::set<std::string> names = host_names_;
+  std::set<std::string> names;
+  std::ranges::set_difference(host_names_, untested_hosts_.value(),
+                              std::inserter(names, names.end()));
   for (const auto& [source, destination] : doubtful_pairs_) {
     names.erase(source);
     if (can_probe(source)) {

@@ -14,7 +14,8 @@ class Replica;
 ///
 /// The new format must pass on every pair. The old format is needed for a rollback, which must work
 /// during a failure, so there a pair fails only if the rollback is what would cut it off: it
-/// answers in the new format and not in the old one.
+/// answers in the new format and not in the old one. A host with many idle peers then asks a
+/// sample of them, and no host waits for a slow one.
 class PathCheck {
  public:
   struct Result {
@@ -54,8 +55,9 @@ class PathCheck {
   bool can_probe(const std::string& name) const;
   bool can_echo(const Pair& pair) const;
   std::map<std::string, schema::RemoteResult> run_echo_commands(
-      const std::map<std::string, schema::Command>& commands);
-  void echo_all_pairs();
+      const std::map<std::string, schema::Command>& commands, Clock::duration timeout);
+  void add_pairs_without_echo();
+  void echo_untested_hosts(Clock::duration timeout);
   void echo_doubtful_pairs();
   std::vector<Failure> probe_doubtful_pairs(const std::function<bool()>& is_cancelled);
   void locate_failures(const std::vector<Failure>& failures, std::vector<api::Blocker>& blockers);
@@ -64,7 +66,8 @@ class PathCheck {
   Replica& replica_;
   const wire::Format format_;
   const std::set<std::string> host_names_;
-  bool has_tested_all_pairs_ = false;
+  /// The hosts that have yet to ask their peers. Empty before the first round.
+  std::optional<std::set<std::string>> untested_hosts_;
   std::set<Pair> doubtful_pairs_;
   /// The pairs that had passed at the first failure. A large fleet has a million.
   std::optional<PathEvidence> successes_;

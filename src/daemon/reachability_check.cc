@@ -1,30 +1,28 @@
 #include "daemon/reachability_check.h"
 
 #include <bit>
-#include <set>
 
 namespace overlay::daemon {
 namespace {
 
-constexpr size_t kMaxRequestCountPerStep = 100;
-constexpr protocol::Duration kFirstTimeout = std::chrono::milliseconds(60);
+/// Replies clock the requests, so that an overloaded host or underlay gets fewer.
+constexpr size_t kMaxAwaitedPeerCount = 48;
+constexpr protocol::Duration kMinTimeout = std::chrono::milliseconds(60);
+constexpr protocol::Duration kMaxTimeout = std::chrono::milliseconds(500);
 /// Attempt n takes the source ports from index n to n + 1 of these, so that no dead path decides.
-constexpr std::array<uint8_t, 4> kPortBounds = {0, 1, 6, wire::kLaneCount};
-/// Of each repeat, in the other format.
-constexpr uint8_t kOtherPortCount = 3;
+constexpr std::array<uint8_t, 4> kPortBounds = {0, 1, 4, wire::kLaneCount};
+/// It uses both formats, which tells a filtered port from a peer that is down.
+constexpr unsigned kCrossCheckAttempt = 1;
+/// Enough to find a filter at any host or rack.
+constexpr size_t kSampleSize = 32;
 
 /// True for exactly one order of two addresses, and for about half of a host's peers.
 bool is_asking_end(wire::Ipv4Address address, wire::Ipv4Address peer) {
   return (address < peer) == (std::popcount(address ^ peer) % 2 == 0);
 }
 
-std::set<wire::Ipv4Address> select_peers(const schema::ReachabilityCommand& command,
-                                         const TableSet& tables, wire::Ipv4Address own_address) {
-  std::set<wire::Ipv4Address> peers(command.peer_addresses().begin(),
-                                    command.peer_addresses().end());
-  if (!peers.empty()) {
-    return peers;
-  }
+std::set<wire::Ipv4Address> find_peers(const TableSet& tables, wire::Ipv4Address own_address) {
+  std::set<wire::Ipv4Address> peers;
   for (const auto& [identifier, vm] : tables.get_vms()) {
     peers.insert({vm.host_address(), vm.next_host_address(), vm.previous_host_address()});
   }
@@ -32,59 +30,90 @@ std::set<wire::Ipv4Address> select_peers(const schema::ReachabilityCommand& comm
     peers.insert(witness.address());
   }
   std::erase_if(peers, [&](wire::Ipv4Address peer) {
-    return peer == 0 || peer == own_address || tables.is_unmanaged(peer) ||
-           (command.is_shared() && !is_asking_end(own_address, peer));
+    return peer == 0 || peer == own_address || tables.is_unmanaged(peer);
   });
   return peers;
 }
 
 }  // namespace
 
-ReachabilityCheck::ReachabilityCheck(const schema::ReachabilityCommand& command,
-                                     const TableSet& tables, wire::Ipv4Address own_address,
-                                     protocol::Time start_time)
-    : format_(static_cast<wire::Format>(command.format())), start_time_(start_time) {
-  for (const wire::Ipv4Address address : select_peers(command, tables, own_address)) {
-    pending_peers_.push_back({address, start_time});
+std::vector<wire::Ipv4Address> select_echo_peers(const schema::ReachabilityCommand& command,
+                                                 const TableSet& tables,
+                                                 wire::Ipv4Address own_address,
+                                                 const std::set<wire::Ipv4Address>& active_peers) {
+  if (!command.peer_addresses().empty()) {
+    return {command.peer_addresses().begin(), command.peer_addresses().end()};
   }
-  // Each host starts elsewhere, so that no host is asked by all at once.
-  std::ranges::rotate(pending_peers_, std::ranges::lower_bound(pending_peers_, own_address, {},
-                                                               &PendingPeer::address));
+  const std::set<wire::Ipv4Address> all_peers = find_peers(tables, own_address);
+  // Each host starts elsewhere, so that no host is asked by all at once, and every host by some.
+  std::vector<wire::Ipv4Address> peers(all_peers.upper_bound(own_address), all_peers.end());
+  peers.insert(peers.end(), all_peers.begin(), all_peers.upper_bound(own_address));
+  const size_t stride = std::max<size_t>(peers.size() / kSampleSize, 1);
+  size_t index = 0;
+  std::erase_if(peers, [&](wire::Ipv4Address peer) {
+    if (command.is_urgent()) {
+      return index++ % stride != 0 && !active_peers.contains(peer);
+    }
+    return command.is_shared() && !is_asking_end(own_address, peer);
+  });
+  return peers;
+}
+
+ReachabilityCheck::ReachabilityCheck(const schema::ReachabilityCommand& command,
+                                     std::span<const wire::Ipv4Address> peers,
+                                     protocol::Time start_time)
+    : format_(static_cast<wire::Format>(command.format())),
+      is_urgent_(command.is_urgent()),
+      start_time_(start_time),
+      timeout_(kMinTimeout) {
+  for (const wire::Ipv4Address address : peers) {
+    pending_peers_.push_back({address});
+  }
 }
 
 void ReachabilityCheck::run_step(const datapath::EchoHandler::Replies& replies, protocol::Time now,
                                  const SendRequest& send_request) {
-  size_t request_count = 0;
   std::erase_if(pending_peers_, [&](PendingPeer& peer) {
     for (const wire::Format format : wire::kFormats) {
       const auto reply = replies.find({peer.address, format});
       if (reply != replies.end() && reply->second >= start_time_) {
         peer.answering_formats |= wire::to_set(format);
+        timeout_ = std::clamp(3 * (now - reply->second), timeout_, kMaxTimeout);
       }
     }
-    if (wire::has_format(peer.answering_formats, format_)) {
-      return true;
-    }
-    if (request_count >= kMaxRequestCountPerStep || now < peer.due_time) {
+    return wire::has_format(peer.answering_formats, format_);
+  });
+  const auto is_awaited = [&](const PendingPeer& peer) { return now < peer.asked_at + timeout_; };
+  size_t awaited_count = std::ranges::count_if(pending_peers_, is_awaited);
+  std::erase_if(pending_peers_, [&](PendingPeer& peer) {
+    if (is_awaited(peer)) {
       return false;
     }
-    if (peer.attempt_count + 1 == kPortBounds.size()) {
+    if (peer.attempt_count + 1 == kPortBounds.size() ||
+        (is_urgent_ && peer.attempt_count > kCrossCheckAttempt && peer.answering_formats == 0)) {
       (*result_.mutable_answering_formats())[peer.address] = peer.answering_formats;
       return true;
     }
-    const uint8_t first_index = kPortBounds[peer.attempt_count];
-    for (uint8_t index = first_index; index < kPortBounds[peer.attempt_count + 1]; ++index) {
-      // An answer in the other format tells a filtered port from a peer that is down.
-      for (const wire::Format format : wire::kFormats) {
-        if (format == format_ || (index > 0 && index < first_index + kOtherPortCount)) {
-          send_request(peer.address, format, index);
-          ++request_count;
-        }
-      }
+    if (awaited_count < kMaxAwaitedPeerCount) {
+      ++awaited_count;
+      send_attempt(peer, send_request);
+      peer.asked_at = now;
+      ++peer.attempt_count;
     }
-    peer.due_time = now + kFirstTimeout * (1 << peer.attempt_count++);
     return false;
   });
+}
+
+void ReachabilityCheck::send_attempt(const PendingPeer& peer,
+                                     const SendRequest& send_request) const {
+  for (uint8_t index = kPortBounds[peer.attempt_count]; index < kPortBounds[peer.attempt_count + 1];
+       ++index) {
+    for (const wire::Format format : wire::kFormats) {
+      if (format == format_ || peer.attempt_count == kCrossCheckAttempt) {
+        send_request(peer.address, format, index);
+      }
+    }
+  }
 }
 
 }  // namespace overlay::daemon

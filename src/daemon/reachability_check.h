@@ -1,21 +1,27 @@
 // Finds the peers with which a format does not pass, with one echo for each with which it does.
 #pragma once
 
+#include <set>
+
 #include "daemon/table_set.h"
 #include "datapath/echo_handler.h"
 #include "schema/host_api.pb.h"
 
 namespace overlay::daemon {
 
+std::vector<wire::Ipv4Address> select_echo_peers(const schema::ReachabilityCommand& command,
+                                                 const TableSet& tables,
+                                                 wire::Ipv4Address own_address,
+                                                 const std::set<wire::Ipv4Address>& active_peers);
+
 class ReachabilityCheck {
  public:
-  /// With kMaxRequestCountPerStep, 10,000 requests a second.
   static constexpr protocol::Duration kStepInterval = std::chrono::milliseconds(10);
   using SendRequest = std::function<void(wire::Ipv4Address, wire::Format, uint8_t port_index)>;
 
   /// `command.format()` must be known.
-  ReachabilityCheck(const schema::ReachabilityCommand& command, const TableSet& tables,
-                    wire::Ipv4Address own_address, protocol::Time start_time);
+  ReachabilityCheck(const schema::ReachabilityCommand& command,
+                    std::span<const wire::Ipv4Address> peers, protocol::Time start_time);
 
   void run_step(const datapath::EchoHandler::Replies& replies, protocol::Time now,
                 const SendRequest& send_request);
@@ -25,13 +31,18 @@ class ReachabilityCheck {
  private:
   struct PendingPeer {
     wire::Ipv4Address address;
-    protocol::Time due_time;
+    protocol::Time asked_at = protocol::kDistantPast;
     unsigned attempt_count = 0;
     wire::FormatSet answering_formats = 0;
   };
 
+  void send_attempt(const PendingPeer& peer, const SendRequest& send_request) const;
+
   wire::Format format_;
+  bool is_urgent_;
   protocol::Time start_time_;
+  /// Three times the slowest reply so far.
+  protocol::Duration timeout_;
   std::vector<PendingPeer> pending_peers_;
   schema::ReachabilityResult result_;
 };

@@ -152,6 +152,7 @@ def test_rollback_passes_absent_hung_and_unreachable_hosts(cluster):
     cluster.run_ctl("rollback", "legacy")
     wait_until(lambda: cluster.hosts["h1"].stage == cluster.hosts["h2"].stage == "legacy")
     wait_until(lambda: cluster.get_blockers().get("h3") == "absent")
+    assert cluster.hosts["h4"].stage == "switched"
 
 
 def test_rollback_stays_blocked_while_one_end_of_the_pair_is_absent(cluster):

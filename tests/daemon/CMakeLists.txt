@@ -1,5 +1,6 @@
 overlay_add_test(daemon_test
   SOURCES admin_channel_test.cc event_stream_test.cc host_state_test.cc poll_budget_test.cc port_scheduler_test.cc
+    reachability_check_test.cc
     record_file_test.cc start_gate_test.cc state_file_test.cc
   LIBRARIES overlay_daemon)
 

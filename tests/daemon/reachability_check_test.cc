@@ -1,0 +1,109 @@
+#include "daemon/reachability_check.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+namespace overlay::daemon {
+namespace {
+
+using namespace std::chrono_literals;
+using wire::Ipv4Address;
+
+constexpr Ipv4Address kHostCount = 1000;
+
+TableSet make_spanning_tables() {
+  schema::TableUpdate update;
+  update.set_is_snapshot(true);
+  for (Ipv4Address address = 1; address <= kHostCount; ++address) {
+    schema::Vm& vm = *update.add_vms();
+    vm.set_mac(address);
+    vm.set_host_address(address);
+  }
+  TableSet tables;
+  tables.apply_update(update);
+  return tables;
+}
+
+struct Outcome {
+  schema::ReachabilityResult result;
+  size_t request_count = 0;
+  protocol::Duration duration;
+};
+
+/// Checks the old format toward `peer_count` peers, which reply after `round_trip`.
+Outcome run_urgent_check(Ipv4Address peer_count, protocol::Duration round_trip,
+                         const std::function<bool(wire::Format, uint8_t port_index)>& is_open) {
+  schema::ReachabilityCommand command;
+  command.set_format(wire::kOldFormat);
+  command.set_is_urgent(true);
+  std::vector<Ipv4Address> peers(peer_count);
+  std::iota(peers.begin(), peers.end(), 1);
+  const protocol::Time start_time(1h);
+  ReachabilityCheck check(command, peers, start_time);
+  std::multimap<protocol::Time, std::pair<Ipv4Address, wire::Format>> requests;
+  Outcome outcome;
+  protocol::Time now = start_time;
+  for (; !check.is_finished(); now += ReachabilityCheck::kStepInterval) {
+    datapath::EchoHandler::Replies replies;
+    while (!requests.empty() && requests.begin()->first + round_trip <= now) {
+      replies[requests.begin()->second] = requests.begin()->first;
+      requests.erase(requests.begin());
+    }
+    check.run_step(replies, now, [&](Ipv4Address peer, wire::Format format, uint8_t port_index) {
+      ++outcome.request_count;
+      if (is_open(format, port_index)) {
+        requests.insert({now, {peer, format}});
+      }
+    });
+  }
+  return {check.get_result(), outcome.request_count, now - start_time};
+}
+
+TEST(ReachabilityCheck, OneEndOfEachPairAsksInASharedCheck) {
+  const TableSet tables = make_spanning_tables();
+  schema::ReachabilityCommand command;
+  command.set_is_shared(true);
+  std::set<std::pair<Ipv4Address, Ipv4Address>> pairs;
+  for (Ipv4Address address = 1; address <= 100; ++address) {
+    for (const Ipv4Address peer : select_echo_peers(command, tables, address, {})) {
+      EXPECT_TRUE(peer > 100 || pairs.insert(std::minmax(address, peer)).second);
+    }
+  }
+  EXPECT_EQ(pairs.size(), 100 * 99 / 2);
+}
+
+TEST(ReachabilityCheck, ARollbackAsksTheActivePeersAndASample) {
+  schema::ReachabilityCommand command;
+  command.set_is_urgent(true);
+  const std::vector<Ipv4Address> peers =
+      select_echo_peers(command, make_spanning_tables(), 5, {7, 8, 9});
+  EXPECT_THAT(peers, ::testing::IsSupersetOf({7, 8, 9}));
+  EXPECT_EQ(peers.size(), 36);
+}
+
+TEST(ReachabilityCheck, OneOpenSourcePortIsEnough) {
+  const Outcome outcome = run_urgent_check(1, 1ms, [](wire::Format format, uint8_t port_index) {
+    return format == wire::kNewFormat || port_index == wire::kLaneCount - 1;
+  });
+  EXPECT_TRUE(outcome.result.answering_formats().empty());
+}
+
+TEST(ReachabilityCheck, AFilteredPeerIsToldFromADeadOne) {
+  const Outcome filtered = run_urgent_check(
+      1, 1ms, [](wire::Format format, uint8_t) { return format == wire::kNewFormat; });
+  EXPECT_EQ(filtered.result.answering_formats().at(1), wire::to_set(wire::kNewFormat));
+  const Outcome dead = run_urgent_check(1, 1ms, [](wire::Format, uint8_t) { return false; });
+  EXPECT_EQ(dead.result.answering_formats().at(1), 0);
+  EXPECT_LT(dead.duration, 150ms);
+}
+
+TEST(ReachabilityCheck, SlowRepliesCauseFewRepeats) {
+  const Outcome outcome = run_urgent_check(1000, 100ms, [](wire::Format, uint8_t) { return true; });
+  EXPECT_TRUE(outcome.result.answering_formats().empty());
+  EXPECT_LT(outcome.request_count, 1400);
+}
+
+}  // namespace
+}  // namespace overlay::daemon
