@@ -145,3 +145,4 @@ Each change was read before or soon after it was merged, by a reviewer who did n
 | A fault that starts over 4.9 s after a moving VM's frame reached its host may excuse its loss, if the frame was not yet due | Made by the reviewer, for two seeds of the moves' author. The rule looked only that far ahead, although the same frame would not have been late |
 | A refusal may have either format's limit between two changes of a pair's port filters | Agreed. The neighboring frames do not prove the format then. One change stays strict |
 | The room for scheduling is no longer tripled beside a small MTU | Restored. 11 runs of `demo.toml`, 6 of them on two cores, and 5 of `size-faults.toml` were judged both ways at load average 40. All passed without it, and used at most 36 ms |
+| The same for a disk restored to a time when the host was unmanaged | Made by the reviewer. Such tables name no witness, so the assumption leaves only a controller |

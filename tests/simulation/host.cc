@@ -42,11 +42,14 @@ void Host::start_process(wire::FormatSet build_formats) {
   state_.emplace(get_host_address(index_),
                  daemon::select_newest_state(get_disk() ? std::optional(*get_disk()) : std::nullopt,
                                              state_copy_));
-  table_source_ = state_copy_ || state_->get_tables().is_unmanaged(get_host_address(index_))
+  const bool was_unmanaged = state_->get_tables().is_unmanaged(get_host_address(index_));
+  // The tables of an unmanaged host name no witness, so only a controller can outdate them.
+  lacks_current_witness_ = was_unmanaged && get_table_revision() < reverted_revision_;
+  table_source_ = state_copy_ || (was_unmanaged && !lacks_current_witness_)
                       ? datapath::TableSource::kThisBoot
                       : datapath::TableSource::kEarlierBoot;
   runtime_record_->start_recording(clock_.now());
-  has_passed_gate_ = has_rejoined_since_start_ = has_outdated_witness_ = false;
+  has_passed_gate_ = has_rejoined_since_start_ = false;
   const Duration delay = protocol::get_start_delay(build_formats, recorded_open_formats_);
   const Instant start_time = std::max(clock_.to_instant(clock_.now() + delay), booted_at_);
   run_in_process(start_time - world_.scheduler.now(), [this] {
@@ -75,15 +78,15 @@ bool Host::run_start_check() {
   }
   // The protocol assumes that a host on a restored disk reaches a controller or a witness with
   // current tables. An outdated witness would confirm the disk, so here the controller is first.
-  has_outdated_witness_ |= get_table_revision() < reverted_revision_ &&
-                           std::ranges::any_of(world_.hosts, [&](const auto& other) {
-                             return other.get() != this && other->has_process() &&
-                                    other->get_table_revision() <= get_table_revision();
-                           });
+  lacks_current_witness_ |= get_table_revision() < reverted_revision_ &&
+                            std::ranges::any_of(world_.hosts, [&](const auto& other) {
+                              return other.get() != this && other->has_process() &&
+                                     other->get_table_revision() <= get_table_revision();
+                            });
   const datapath::StartCheck& check = start_check_->get_check();
   const bool has_passed =
       (leaving_formats == 0 || check.has_left_formats()) &&
-      (!needs_witnesses || (check.are_tables_confirmed() && !has_outdated_witness_));
+      (!needs_witnesses || (check.are_tables_confirmed() && !lacks_current_witness_));
   world_.scheduler.statistics["starts after a release"] += has_passed && leaving_formats != 0;
   world_.scheduler.statistics["starts after a witness check"] += has_passed && needs_witnesses;
   return has_passed;

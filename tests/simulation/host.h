@@ -120,7 +120,7 @@ class Host {
   std::vector<std::shared_ptr<Worker>> workers_;
   std::shared_ptr<StartCheckDriver> start_check_;
   datapath::TableSource table_source_ = {};
-  bool has_outdated_witness_ = false;
+  bool lacks_current_witness_ = false;
   bool has_passed_gate_ = false;
   bool has_rejoined_since_start_ = false;
   bool is_suspended_ = false;
