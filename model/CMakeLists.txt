@@ -30,6 +30,7 @@ endfunction()
 add_move_model_test(one_move --faults 1)
 add_move_model_test(silence --walks 3000 --hosts 4 --vms 3 --senders 3 --moves 4 --frames 4 --silence)
 add_move_model_test(faults --walks 20000 --senders 2 --moves 4 --frames 3 --faults 5)
+add_move_model_test(reboots --walks 30000 --moves 2 --faults 3 --only-reboots)
 
 # The search must find VIOLATION once RULE is removed.
 function(add_move_rule_test rule violation)
@@ -54,3 +55,4 @@ foreach(rule directed-copies refuse-shared-copies)
 endforeach()
 add_move_rule_test(log-locations loss ${walks} --hosts 4 --distinct-hosts)
 add_move_rule_test(record-grants reordering --hosts 2 --faults 2)
+add_move_rule_test(guard-after-reboot reordering ${walks} --faults 3 --only-reboots)

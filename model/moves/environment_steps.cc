@@ -249,8 +249,10 @@ void add_environment_steps(Expansion& expansion) {
       mark_own_flows(expansion, host, next.may_stall);
     }
     if (expansion.may_fault()) {
-      add_crash_step(expansion, host, "CRASH (host)");
       add_reboot_step(expansion, host);
+    }
+    if (expansion.may_fault() && !expansion.bounds.has_only_reboots) {
+      add_crash_step(expansion, host, "CRASH (host)");
       for (int vm = 0; vm < expansion.bounds.vm_count; ++vm) {
         add_overflow_steps(expansion, host, vm);
       }

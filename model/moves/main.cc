@@ -26,6 +26,7 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(0, 100));
   app.add_flag("--silence", bounds.allows_silence, "One host may become silent for ever");
   app.add_flag("--distinct-hosts", bounds.has_distinct_hosts, "No two ports share a host");
+  app.add_flag("--only-reboots", bounds.has_only_reboots, "No crashes or overflows");
   app.add_option("--walks", walk_count, "Random walks; 0 visits every state");
   app.add_option("--seed", seed);
   app.add_option("--without", bounds.removed_rule, "Removes a rule")

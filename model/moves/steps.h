@@ -51,6 +51,8 @@ struct Bounds {
   bool allows_silence = false;
   /// No two ports share a host. Some violations need that, and are rare among the other states.
   bool has_distinct_hosts = false;
+  /// No crashes or overflows, which would use up `fault_count` in most walks.
+  bool has_only_reboots = false;
   Rule removed_rule = Rule::kNone;
 
   bool has_rule(Rule rule) const { return rule != removed_rule; }
