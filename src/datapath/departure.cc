@@ -49,10 +49,12 @@ bool Departure::may_send(wire::Ipv4Address host) const {
     const auto entry = lease_end_times_.find(holder);
     return entry != lease_end_times_.end() && moves_.engine.now < entry->second;
   };
+  if (host == 0 || host == moves_.get_address()) {
+    return false;
+  }
   // A host without routes follows the tables.
-  return uses_routes(moves_.tables.find_peer(host))
-             ? host != moves_.get_address() && (has_lease(host) || has_lease(0))
-             : vm_.placement.get_listed().host != vm_.host;
+  return uses_routes(moves_.tables.find_peer(host)) ? has_lease(host) || has_lease(0)
+                                                    : vm_.placement.get_listed().host != vm_.host;
 }
 
 void Departure::write_status(wire::TransferStatus& status) {

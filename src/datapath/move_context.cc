@@ -3,6 +3,13 @@
 #include <ranges>
 
 namespace overlay::datapath {
+namespace {
+
+/// About what a request and its reply cost a worker.
+constexpr protocol::Duration kPacingInterval = std::chrono::microseconds(30);
+constexpr protocol::Duration kPacingBurst = 32 * kPacingInterval;
+
+}  // namespace
 
 wire::MoveMessage make_location_message(VmKey vm, const protocol::Location& location) {
   wire::MoveMessage message;
@@ -65,6 +72,16 @@ void MoveContext::direct_held_broadcasts(const Vm& member, wire::Ipv4Address hos
 
 void MoveContext::publish_event(wire::Ipv4Address sender, wire::MoveMessage message) {
   shared.publish_event({sender, std::make_shared<wire::MoveMessage>(std::move(message))}, observer);
+}
+
+bool MoveContext::may_send_paced_request() {
+  const bool may_send = paced_until < engine.now + kPacingBurst;
+  schedule_update(may_send ? protocol::kNever : paced_until);
+  return may_send;
+}
+
+void MoveContext::on_paced_request() {
+  paced_until = std::max(paced_until, engine.now) + kPacingInterval;
 }
 
 void MoveContext::send_message(wire::Ipv4Address host, wire::MoveMessage message) {

@@ -53,6 +53,11 @@ struct MoveContext {
     publish_event(0, make_location_message(vm, location));
   }
 
+  /// Requests for which no unicast frame waits are paced, so that in a large network they and their
+  /// replies do not queue in front of the others. Returns false, and schedules an update, if the
+  /// next one must wait. Call on_paced_request() after sending it.
+  bool may_send_paced_request();
+  void on_paced_request();
   /// `host` may be this one.
   void send_message(wire::Ipv4Address host, wire::MoveMessage message);
   /// Tells `host` the location of `vm`, and asks for the one that it knows.
@@ -76,6 +81,7 @@ struct MoveContext {
   bool is_draining = false;
   std::map<wire::Ipv4Address, wire::MoveBatch> batches = {};
   std::deque<DeferredReply> deferred_replies = {};
+  protocol::Time paced_until = protocol::kDistantPast;
   std::minstd_rand path_generator{engine.config.incarnation};
 };
 

@@ -10,16 +10,14 @@ void MoveNotices::follow_tables(const std::set<VmKey>& moving_vms) {
     if (!(vm.host == address && !vm.placement.is_settled()) && !vm.placement.has_left(address)) {
       continue;
     }
-    MovedVm& moved = moved_vms_[key];
-    moved.vm = &vm;
-    moved.epoch = vm.placement.get_current().epoch;
+    MovedVm& moved = moved_vms_[key] = {&vm, vm.placement.get_current().epoch};
     MovedVm earlier = earlier_vms[key].epoch == moved.epoch ? std::move(earlier_vms[key]) : moved;
-    moved.timer = earlier.timer;
     for (const auto& [mac, member] : vm.network->vms) {
       for (const wire::Ipv4Address host : member->placement.list_hosts()) {
         moved.members[host] = earlier.members[host];
       }
     }
+    moved.members.erase(0);
     moved.members.erase(address);
   }
 }
@@ -28,8 +26,10 @@ bool MoveNotices::needs_notice(const MovedVm& moved, wire::Ipv4Address peer,
                                uint64_t incarnation) const {
   // On the new host, a peer that has never acknowledged has no grant, and can do no harm.
   const auto member = moved.members.find(peer);
-  return member != moved.members.end() && std::ranges::count(member->second, incarnation) == 0 &&
-         (!member->second.empty() || moved.vm->placement.has_left(moves_.get_address())) &&
+  return member != moved.members.end() &&
+         std::ranges::count(member->second.incarnations, incarnation) == 0 &&
+         (!member->second.incarnations.empty() ||
+          moved.vm->placement.has_left(moves_.get_address())) &&
          uses_routes(moves_.tables.find_peer(peer));
 }
 
@@ -52,7 +52,7 @@ void MoveNotices::on_reply(wire::Ipv4Address sender, const wire::MoveMessage& re
   const auto entry = moved_vms_.find({reply.vni(), reply.vm().mac()});
   if (entry != moved_vms_.end() && is_same_location(reply.vm(), *entry->second.vm)) {
     const auto& incarnations = reply.location_reply().incarnations();
-    entry->second.members[sender].assign(incarnations.begin(), incarnations.end());
+    entry->second.members[sender].incarnations.assign(incarnations.begin(), incarnations.end());
   }
   if (const auto retries = retries_.extract(sender)) {
     for (const auto& [incarnation, retry] : retries.mapped()) {
@@ -63,20 +63,20 @@ void MoveNotices::on_reply(wire::Ipv4Address sender, const wire::MoveMessage& re
 
 void MoveNotices::send_notices() {
   for (auto& [key, moved] : moved_vms_) {
-    const size_t vm_count = moved.vm->network->vms.size();
-    if (moved.vm->host != moves_.get_address() || !moved.has_pending_notices) {
+    if (moved.vm->host != moves_.get_address()) {
       continue;
     }
-    if (moved.timer.poll(moves_.engine.now, vm_count)) {
-      moved.has_pending_notices = false;
-      for (const auto& [peer, incarnations] : moved.members) {
-        if (incarnations.empty() && uses_routes(moves_.tables.find_peer(peer))) {
-          moves_.send_notice(*moved.vm, peer, moved.timer.get_attempt());
-          moved.has_pending_notices = true;
+    const size_t vm_count = moved.vm->network->vms.size();
+    for (auto& [peer, member] : moved.members) {
+      if (member.incarnations.empty() && moves_.may_send_paced_request() &&
+          uses_routes(moves_.tables.find_peer(peer))) {
+        if (member.timer.poll(moves_.engine.now, vm_count)) {
+          moves_.send_notice(*moved.vm, peer, member.timer.get_attempt());
+          moves_.on_paced_request();
         }
+        moves_.schedule_update(member.timer.get_deadline(vm_count));
       }
     }
-    moves_.schedule_update(moved.timer.get_deadline(vm_count));
   }
 }
 

@@ -26,14 +26,18 @@ class MoveNotices {
   void send_notices();
 
  private:
+  struct Member {
+    /// Those that have acknowledged the location.
+    std::vector<uint64_t> incarnations;
+    protocol::MoveTimer timer;
+  };
+
   /// A VM that has left or reached this host.
   struct MovedVm {
     const Vm* vm = nullptr;
     uint64_t epoch = 0;
-    /// The other hosts of its network, with the incarnations that have acknowledged its location.
-    std::map<wire::Ipv4Address, std::vector<uint64_t>> members;
-    protocol::MoveTimer timer;
-    bool has_pending_notices = true;
+    /// The other hosts of its network.
+    std::map<wire::Ipv4Address, Member> members = {};
   };
 
   bool needs_notice(const MovedVm& moved, wire::Ipv4Address peer, uint64_t incarnation) const;

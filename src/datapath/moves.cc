@@ -306,11 +306,11 @@ void Moves::update_moves() {
     }
   }
   forward_released_frames();
-  for (auto& [key, port] : ports_) {
-    port.update_moves();
-  }
   if (engine.config.worker_index == 0) {
     notices_.send_notices();
+  }
+  for (auto& [key, port] : ports_) {
+    port.update_moves();
   }
   forward_released_frames();
   moves_.flush_messages();

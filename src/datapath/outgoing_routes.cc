@@ -141,13 +141,14 @@ void OutgoingRoutes::update_routes(const wire::TransferStatus* status,
                                    protocol::Time confirmed_at) {
   const bool is_retired = source_.placement.get_current().previous_host == 0;
   for (auto& [mac, entry] : entries_) {
-    const Vm& destination = *moves_.tables.find_vm({source_.key.vni, mac});
-    // A peer's capabilities can change at any time.
-    renew_entry(entry, destination);
-    protocol::Route& route = entry->route;
-    if (route.get_open_lanes() == kAllLanes) {
+    if (entry->route.get_open_lanes() == kAllLanes ||
+        (!entry->is_urgent && !moves_.may_send_paced_request())) {
       continue;
     }
+    const Vm& destination = *moves_.tables.find_vm({source_.key.vni, mac});
+    // The peer may turn out to use no routes.
+    renew_entry(entry, destination);
+    protocol::Route& route = entry->route;
     const auto lanes =
         drain_route(*entry, destination, is_retired ? kAllLanes : get_source_lanes(status, mac));
     if (!entry->needs_grant) {
@@ -157,6 +158,7 @@ void OutgoingRoutes::update_routes(const wire::TransferStatus* status,
           make_move_message(destination, &source_, route.get_timer().get_attempt());
       request.set_requested_lanes(*lanes);
       moves_.send_message(destination.host, std::move(request));
+      moves_.on_paced_request();
     }
     // A move's own waits are bounded, so its frames time out only as those for a silent peer do.
     entry->queue.can_expire = route.get_receiver_silence() > kMaxHoldTime;

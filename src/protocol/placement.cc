@@ -67,10 +67,4 @@ bool Placement::has_returned(wire::Ipv4Address host) const {
          (host == listed_.host || host == next_.host ? 0 : 1);
 }
 
-std::vector<wire::Ipv4Address> Placement::list_hosts() const {
-  std::vector<wire::Ipv4Address> hosts = {current_.host, current_.previous_host, get_next().host};
-  std::erase(hosts, 0);
-  return hosts;
-}
-
 }  // namespace overlay::protocol

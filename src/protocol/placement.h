@@ -1,6 +1,7 @@
 // Where a VM is, from the tables and from what other hosts have said since.
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "schema/tables.pb.h"
@@ -79,8 +80,10 @@ class Placement {
     return host != 0 && (host == current_.host || host == current_.previous_host ||
                          host == get_next().host || host == unordered_host_);
   }
-  /// The current, previous and next host, as far as they exist.
-  std::vector<wire::Ipv4Address> list_hosts() const;
+  /// The current, previous and next host, or 0 for those that do not exist.
+  std::array<wire::Ipv4Address, 3> list_hosts() const {
+    return {current_.host, current_.previous_host, get_next().host};
+  }
 
  private:
   Location current_;

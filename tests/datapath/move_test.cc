@@ -531,8 +531,11 @@ TEST(WideMoveTest, AMoveCostsAFewPacketsForEachHostOfTheNetwork) {
   old_port.guest_state = GuestState::kDetached;
   new_port.guest_state = GuestState::kAttached;
   fleet.send_frame(new_port, new_port.make_frame(peer.mac));
-  fleet.advance(1s);
+  fleet.advance(1ms);
   EXPECT_THAT(peer.received_frames, SizeIs(1));
+  // The frame has not waited behind the exchanges with every other host.
+  EXPECT_LT(fleet.sent_datagrams.size(), 3 * kWideHostCount);
+  fleet.advance(1s);
   const auto involves_bystander = [](const Datagram& datagram) {
     return std::max(datagram.source, datagram.destination) >= kOtherHost;
   };
