@@ -75,13 +75,17 @@ a round trip per frame, and a lane visited three MTUs in turn with a whole searc
 lane's MTU, the paths that pass it are searched together, and the lane takes the widest. With `--faults mtu,mtu-dip,stage` that costs
 12% more control packets (3,000 seeds), where three routes have three different MTUs.
 
-Two later findings:
+Later findings:
 
 - Keeping the uptime across a handover gave 11 false suspicions in 400,000 seeds (29264). A restarted receiver had left a peer that
   had sent frames but no request out of its handover state, and with it the receipts.
 - At a round trip of 1 s, a search outlasts the 6 s hold, and the frame vanished. Refusing it with the largest size that had passed
   gave 28 false signals in the next sweep (404060): after a long outage under loss, a search is often unfinished and too low at that
   moment. Such a frame now gets a suspected event and no ICMP.
+- A slow path's rounds were spaced like retests, 500 ms apart, although signals waited for them (203257).
+- A measurement can be suspended for seconds between two rounds. The round that repeated a lost limit then ended it without testing
+  for a rise, which gave a false signal. And a frame waited 25 ms for 15 searches with outdated bounds (596145). Each round now
+  tests what it is about to assert, and the waiting frame's size.
 
 ## What remains
 

@@ -17,6 +17,11 @@ constexpr Duration kMaxRefusalAge = 1s;
 /// for its size is measured again.
 constexpr Duration kNarrowPathAge = 4s;
 
+/// Asking other paths for one byte more than the lane's MTU settles the frames of all sizes.
+uint16_t get_scan_size(const PathMtu& lane_mtu, uint16_t frame_size) {
+  return lane_mtu.is_confirmed() ? lane_mtu.get_limit() + 1 : frame_size;
+}
+
 }  // namespace
 
 LaneTable::LaneTable(LaneRecord& record, wire::Ipv4Address peer)
@@ -123,14 +128,14 @@ bool LaneTable::search_wider_path(size_t index, uint16_t size, Time now) {
     has_found_path_ = true;
     return true;
   }
-  // Asking for one byte more than this path's MTU settles the frames of all other sizes too.
-  const uint16_t scan_size = own_mtu.is_confirmed() ? own_mtu.get_limit() + 1 : size;
+  const uint16_t scan_size = get_scan_size(own_mtu, size);
   visit_paths(unknown_paths, [&](PathId id) { edit_path(id).get_mtu().start_scan(scan_size); });
   return is_any_answering;
 }
 
 void LaneTable::add_scan_demands(const Lane& lane, Time now, PathDemands& demands) const {
   const uint16_t size = lane.get_awaited_size();
+  const uint16_t scan_size = get_scan_size(paths_[lane.get_path()].get_mtu(), size);
   visit_paths(get_format_paths(get_format(lane.get_path())) & paths_.get_used_paths(),
               [&](PathId id) {
                 const PathMtu& mtu = paths_[id].get_mtu();
@@ -143,7 +148,8 @@ void LaneTable::add_scan_demands(const Lane& lane, Time now, PathDemands& demand
                   demand.needs_measurement = true;
                 } else if (size != 0 && !mtu.has_rejected(size, now - kNarrowPathAge)) {
                   demand.needs_measurement = demand.is_urgent = true;
-                  demand.hints.frame_size = std::max(demand.hints.frame_size, size);
+                  demand.hints.frame_size =
+                      std::max(demand.hints.frame_size, size > mtu.get_limit() ? size : scan_size);
                 }
               });
 }

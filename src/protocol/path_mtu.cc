@@ -77,6 +77,15 @@ std::vector<uint16_t> PathMtu::get_search_sizes() const {
 }
 
 std::vector<uint16_t> PathMtu::get_probe_sizes(uint16_t link_mtu) const {
+  std::vector<uint16_t> sizes = get_phase_sizes(link_mtu);
+  // If limit_ is outdated, the frame need not wait for the search that corrects it.
+  if (phase_ > Phase::kScanning && hints_.frame_size != 0 && hints_.frame_size < limit_) {
+    sizes.insert(sizes.begin(), hints_.frame_size);
+  }
+  return sizes;
+}
+
+std::vector<uint16_t> PathMtu::get_phase_sizes(uint16_t link_mtu) const {
   const auto next_size = static_cast<uint16_t>(limit_ + 1);
   switch (phase_) {
     case Phase::kIdle:
@@ -90,8 +99,12 @@ std::vector<uint16_t> PathMtu::get_probe_sizes(uint16_t link_mtu) const {
         return sizes;
       }
       return {link_mtu};
-    case Phase::kVerifying:
-      return make_pairs(limit_, kBasePathMtu, kVerificationPairCount);
+    case Phase::kVerifying: {
+      // This round can end the measurement long after the check, so it tests for a rise too.
+      std::vector<uint16_t> sizes = make_pairs(limit_, kBasePathMtu, kVerificationPairCount);
+      sizes.insert(sizes.begin(), limit_ < link_mtu ? kCheckProbeCount : 0, next_size);
+      return sizes;
+    }
     case Phase::kSearching:
       return get_search_sizes();
     case Phase::kConfirming:
@@ -120,7 +133,8 @@ void PathMtu::on_round_complete(uint16_t link_mtu, Time sent_at) {
   passed_at_ = passed >= limit_ ? largest_sent_at_ : passed_at_;
   record_rejection(passed, link_mtu, sent_at);
   round_count_ = std::min(round_count_ + 1, 2);
-  empty_round_count_ = passed == 0 ? empty_round_count_ + 1 : 0;
+  const bool is_empty = phase_ == Phase::kConfirming ? passed < limit_ : passed == 0;
+  empty_round_count_ = is_empty ? empty_round_count_ + 1 : 0;
   switch (phase_) {
     case Phase::kIdle:
       break;
@@ -143,7 +157,9 @@ void PathMtu::on_round_complete(uint16_t link_mtu, Time sent_at) {
       }
       break;
     case Phase::kVerifying:
-      if (passed == limit_) {
+      if (passed > limit_) {
+        start_search(passed, link_mtu, link_mtu, sent_at);
+      } else if (passed == limit_) {
         finish_measurement(sent_at);
       } else if (reference_count_ >= kVerificationPairCount ||
                  empty_round_count_ >= kMaxEmptyBaseRoundCount) {

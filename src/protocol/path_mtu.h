@@ -77,6 +77,7 @@ class PathMtu {
     kConfirming,
   };
 
+  std::vector<uint16_t> get_phase_sizes(uint16_t link_mtu) const;
   std::vector<uint16_t> get_search_sizes() const;
   bool is_testing_sibling_mtu() const;
   void record_rejection(uint16_t passed, uint16_t link_mtu, Time sent_at);

@@ -8,8 +8,9 @@
 namespace overlay::protocol {
 namespace {
 
-void run_round(PathMtu& mtu, uint16_t path_mtu, uint16_t link_mtu, Time time = {}) {
-  mtu.on_round_start({});
+void run_round(PathMtu& mtu, uint16_t path_mtu, uint16_t link_mtu, Time time = {},
+               const PathMtu::Hints& hints = {}) {
+  mtu.on_round_start(hints);
   for (uint16_t size : mtu.get_probe_sizes(link_mtu)) {
     EXPECT_LE(size, link_mtu);
     if (size <= path_mtu) {
@@ -95,6 +96,33 @@ TEST(PathMtu, AFallDuringTheSearchIsFound) {
     }
     EXPECT_EQ(mtu.get_limit(), 1480) << fall_round;
   }
+}
+
+TEST(PathMtu, ASuspendedSearchRejectsAFrameBelowItsOutdatedBoundInOneRound) {
+  PathMtu mtu;
+  mtu.start_check();
+  run_round(mtu, 1500, 1600);
+  run_round(mtu, 1500, 1600);
+  ASSERT_EQ(mtu.get_limit(), 1500);
+  run_round(mtu, 1300, 1600, Time(), {.frame_size = 1400});
+  EXPECT_TRUE(mtu.has_rejected(1400, Time()));
+}
+
+TEST(PathMtu, AFallIsFoundAlthoughTheWaitingFramePasses) {
+  PathMtu mtu;
+  mtu.start_check();
+  for (int round = 0; mtu.needs_round(); ++round) {
+    ASSERT_LT(round, 20);
+    run_round(mtu, round < 3 ? 1500 : 1450, 1600, Time(), {.frame_size = 1400});
+  }
+  EXPECT_EQ(mtu.get_limit(), 1450);
+}
+
+TEST(PathMtu, ARiseAfterALostCheckIsFound) {
+  PathMtu mtu;
+  measure_path(mtu, 1300, 1600);
+  measure_path(mtu, 1600, 1600, [](int round) { return round == 0; });
+  EXPECT_EQ(mtu.get_limit(), 1600);
 }
 
 TEST(PathMtu, LosingAllProbesOfAnyTwoRoundsDoesNotLowerTheResult) {
