@@ -9,7 +9,7 @@ the controller. Each stall that the promise check found had been answered with a
 ## Decision
 
 Each route switches by itself, and the new host pulls the old port's queue. [moves.md](../docs/moves.md)
-has the rules.
+has the rules of the [second design](#second-design-lane-owners-and-batches); the sections before it describe the first.
 
 | Choice | Alternative | Why |
 |---|---|---|
@@ -70,17 +70,81 @@ On overloaded links, one move in a network of 1,000 hosts cost the new host's ma
 every route repeated its requests each 10 to 40 ms. The intervals now grow with the network. Two moves
 among 150 hosts, one at a round trip of 300 ms, fell from 120,911 to 27,199 messages on a loaded machine.
 
+## Second design: lane owners and batches
+
+The design above (last commit fd047c4) failed 47 of 1,000,020 simulation seeds in a move. Their traces, with the
+move messages decoded, fell into few classes:
+
+| Class | Examples at fd047c4 | Cause | Now |
+|---|---|---|---|
+| Seconds of delay beside a filtered port | 994529, 790646, 941369 | A message's format followed from attempt counters, halved for each reply. An answer reset the counter, so chunks took the filtered port every time | A retransmission takes the last working path, and a random one in each format |
+| Lost while waiting for a route | 92710, 469156, 301330 | The frames expired after 10 s, but the waits for different hosts and the host's own pauses add up | They expire only when the receiver has been silent for 6 s |
+| Lost in a reboot of N | 821044, 135347 | The new session dropped the chunks that were in flight | Frames are applied after O has confirmed the acknowledgement |
+| Lost in the port of an O that missed the move | 110919, 308115, 499927 | A local sender needs no lease, so nothing told it | Each worker takes its senders' frames back when the port departs |
+| Reordered | 799085 | After a handover, O passed on unsent frames a second time | Once |
+| Outdated tables confirmed by an outdated witness | 406520, 620651 | Excluded by the assumptions | The simulation no longer does it |
+
+The examples were traced. The other seeds were assigned by their fault timelines only, and the schedules have shifted since.
+
+| Before | After | Deleted with it |
+|---|---|---|
+| A grant with an epoch and three flags | An owner for each lane | `is_target_drained`, the sender's special case for returns |
+| A log with sessions, and a recorded position | One batch at a time, with a status | Sessions, the position, the end and sync records, `SyncRequest` |
+| A prompt from receiver to sender | N's notice | `OpenPrompt` and its timer |
+| A gate that O opens and closes, under a lock | O always withholds, and reads the holders from the record | `MoveGate`, O's notices to every host |
+| Three recorded silences | A handover passes the timers, and a crash restarts them | `move_record` |
+| Four event types, and two encodings for the record | A `MoveMessage` is the event and the entry | |
+| O's own drains | Those of its routes | One timer |
+
+The confirmation costs one round trip for each batch with frames. The alternative, a recorded position, does not survive a reboot.
+
+| | 0.2.0 | First design | Second |
+|---|---|---|---|
+| Lines in the files that only serve moves | 1,833 | 3,264 | 2,702 (protocol 743, wire 119, datapath 1,840) |
+| Timer constants | 18 | 6 | 9, of which 1 gives up frames |
+
+**The goal of fewer lines than 0.2.0 is still missed.** The estimate for this design was 1,930. What 0.2.0 did not have and
+cannot go: the reliable transfer (300 lines), the lease gate (130), and agreement among workers without a controller's steps (200).
+
+### Mistakes in the second design
+
+| Found by | Mistake |
+|---|---|
+| Simulation | N judged from its own view of a source's hosts whether O could still get frames. O must name the sources, because only its view matches its batch |
+| Simulation | A later IP fragment may be on any lane, so a shared broadcast passed on one granted lane. It now needs all |
+| A unit test | The return flag looked redundant. A host that misses both moves takes the return for a cancellation without it |
+| Simulation | Frames were taken back for a source that only had a port on O, which reordered them |
+| Simulation | O no longer learned of its retirement, and served a rebooted N a second time |
+| Simulation | The guard after a reboot also refused frames while the guest had not yet arrived. A reply from the next host now lifts it |
+
+### The model's reordering across a reboot
+
+A drain is given up, the destination moves too, and its old host reboots and takes the late frame. That host now refuses
+a moving source on a lane without an owner, unless the frame is from the source's newest host. Without the rule,
+`--moves 2 --faults 3 --only-reboots` reorders after 35,375 walks, and with it 3,000,000 pass. The product applies the rule for
+5.1 s after the boot, which is when N stops waiting for such a host; the model has no clock and applies it for ever.
+
+Saving grants to disk was rejected: a move would wait for a disk, and a full one would stall it.
+
+### The cost for each host
+
+Measured with 1,000 engines in one process on a loaded machine, one VM on each, so without system calls.
+
+| Step | Packets for each idle host | N's CPU before the VM's first frame is out |
+|---|---|---|
+| Second design, as first written | 13 | Not measured |
+| No drain to a peer that this boot has never sent to, which needed a lease | 6 | |
+| No correction of a location that only lacks the retirement | 5 | 32 ms |
+| Requests without a waiting unicast frame are paced | 5 | 4 ms |
+
+The first design also repeated every request only after 320 ms at that size, so two lost packets explain most of the 727 ms
+that `thousand.toml` measured. That is inferred, not traced. A route with a waiting unicast frame now repeats after 10 ms.
+
 ## Open
 
-- The simulation reboots a host in under a millisecond, and its guests survive. During an open move that
-  loses the runtime record: a member drops the moved VM's frames for one round trip, and the new host
-  loses what it was pulling or waits for a silent old host again.
-- The waits of a move add up. An old host that cannot drain for 4 s and then pauses stalls the VM's
-  frames for up to 8 s.
+- If O and a sender both reboot after a move has finished, the controller has not recorded the arrival, and N is down, the
+  sender's frames collect on O and are lost when N returns (seed 49965 at 9005020). Saving learned locations to disk would end that.
 - A host whose tables still list the old host as unmanaged sends it shared broadcasts, and repeats them
-  to the moved VM (1 of 12,000 seeds with adoptions and lagging tables).
-- The model reorders two frames after 1,012,059 walks of `--hosts 4 --vms 3 --senders 3 --moves 5
-  --frames 3 --faults 5 --seed 77`. A drain times out, the destination moves too, and its old host
-  reboots and forgets the fence. Both frames must stay in flight for the whole reboot.
+  to the moved VM (1 of 12,000 seeds with adoptions and lagging tables, in the first design).
 - The simulation does not notice when the old host grants leases to uninformed hosts. The model
   and a unit test do.

@@ -1,7 +1,5 @@
 #include "datapath/move_context.h"
 
-#include <ranges>
-
 namespace overlay::datapath {
 namespace {
 
@@ -114,7 +112,7 @@ void MoveContext::send_batch(wire::Ipv4Address host, const wire::MoveBatch& batc
   // Index 0 is the path on which the peer last answered a lease request.
   peer.send_message(wire::kMoveBatch, payload, engine.now, 0);
   const unsigned attempt =
-      std::ranges::max(batch.messages() | std::views::transform(&wire::MoveMessage::attempt));
+      std::ranges::max_element(batch.messages(), {}, &wire::MoveMessage::attempt)->attempt();
   // A retransmission also takes a random path in each format. A sequence of paths could stay in
   // step with the timers, and miss the only ones that work.
   for (unsigned format = 0; attempt != 0 && format < wire::kFormatCount; ++format) {

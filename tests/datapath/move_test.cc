@@ -539,8 +539,9 @@ TEST(WideMoveTest, AMoveCostsAFewPacketsForEachHostOfTheNetwork) {
   const auto involves_bystander = [](const Datagram& datagram) {
     return std::max(datagram.source, datagram.destination) >= kOtherHost;
   };
-  EXPECT_LE(std::ranges::count_if(fleet.sent_datagrams, involves_bystander),
-            5 * (kWideHostCount - kOtherHost));
+  const ptrdiff_t bystander_count = std::ranges::count_if(fleet.sent_datagrams, involves_bystander);
+  EXPECT_LE(bystander_count, 5 * (kWideHostCount - kOtherHost));
+  EXPECT_LE(std::ssize(fleet.sent_datagrams) - bystander_count, 50);
 }
 
 }  // namespace
