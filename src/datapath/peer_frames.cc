@@ -113,12 +113,21 @@ void Peer::release_frames() {
 }
 
 bool Peer::release_first_frame(uint8_t lane) {
-  if (backlog_.get_queue(lane).empty() || !lanes_.can_send(lane, session_, context_.now)) {
+  if (backlog_.get_queue(lane).empty()) {
     return false;
   }
   const wire::Format format = protocol::get_format(admissions_[lane].path);
   const HeldFrame& head = *backlog_.get_queue(lane).front();
   const Encapsulation& encapsulation = *head.encapsulation;
+  if (!lanes_.can_send(lane, session_, context_.now)) {
+    // A first measurement shares its round trip with the first lease request.
+    if (session_.get_answered_until() == protocol::kDistantPast && !session_.may_be_stock() &&
+        wire::kOuterHeaderSize + encapsulation.tagged[format].size + head.size >
+            get_size_limit(lane)) {
+      lanes_.edit_path(admissions_[lane].path).get_mtu().start_check();
+    }
+    return false;
+  }
   const auto check_header = [&](const PrebuiltHeader& header) {
     return check_size(lane, wire::kOuterHeaderSize + header.size + head.size, head.enqueued_at);
   };

@@ -220,6 +220,13 @@ TEST_F(Size, AFrameLostOnASlowPathGetsItsSignalWithinTwoSeconds) {
   EXPECT_THAT(get_signals(), SizeIs(1));
 }
 
+TEST_F(Size, AFirstLargeFrameWaitsOnlyOneRoundTrip) {
+  forward_link.delays = return_link.delays = {2ms, 2ms};
+  send_frame(1450);
+  fleet.advance(7ms);
+  EXPECT_THAT(receiver.received_frames, SizeIs(1));
+}
+
 TEST_F(Size, FramesOfManySizesWaitForOneScanOfTheOtherPaths) {
   forward_link.mtu = 1300;
   send_frame(1400);
