@@ -5,7 +5,7 @@ import subprocess
 import uuid
 from pathlib import Path
 
-from qemu_guest import IMAGE_DIRECTORY, MEMORY_KIB, SOURCE_DIRECTORY, EchoTransfer
+from qemu_guest import IMAGE_DIRECTORY, SOURCE_DIRECTORY, EchoTransfer
 from running_lab import BIN_DIRECTORY, format_fleet, format_vm, start_lab, wait_until
 
 # The VMs "first" and "second" make the lab create the bridges.
@@ -23,13 +23,14 @@ FILTER = f"""
 </filter>"""
 DOMAIN = f"""
 <domain type='qemu'>
-  <name>guest</name><uuid>{uuid.uuid4()}</uuid><memory unit='KiB'>{MEMORY_KIB}</memory>
+  <name>guest</name><uuid>{uuid.uuid4()}</uuid><memory unit='MiB'>193</memory>
   <os>
     <type arch='x86_64' machine='pc'>hvm</type>
     <kernel>{IMAGE_DIRECTORY}/vmlinuz</kernel><initrd>{IMAGE_DIRECTORY}/initramfs.cpio</initrd>
     <cmdline>console=ttyS0 quiet no_timer_check guest_address={GUEST_IP}/24</cmdline>
   </os>
   <devices>
+    <emulator>{Path(__file__).parent}/run-qemu</emulator>
     <interface type='bridge'>
       <mac address='{GUEST_MAC}'/><source bridge='br7'/>
       <model type='virtio'/><driver name='qemu'/><rom enabled='no'/>
