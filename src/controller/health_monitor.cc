@@ -83,8 +83,8 @@ std::string locate_pairs(const FleetState& state, const HostDirectory& directory
 
 }  // namespace
 
-void HealthMonitor::update(const FleetState& state, const HostDirectory& directory,
-                           Clock::time_point now) {
+void HealthMonitor::update_health(const FleetState& state, const HostDirectory& directory,
+                                  Clock::time_point now) {
   const Clock::duration elapsed = std::min(now - std::exchange(update_time_, now), kMaxUpdateGap);
   const std::shared_ptr<const Presence> presence = directory.get_presence();
   std::map<std::string, Clock::duration> absences;

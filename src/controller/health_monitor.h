@@ -9,7 +9,8 @@ namespace overlay::controller {
 class HealthMonitor {
  public:
   /// Call several times a second while the store is available.
-  void update(const FleetState& state, const HostDirectory& directory, Clock::time_point now);
+  void update_health(const FleetState& state, const HostDirectory& directory,
+                     Clock::time_point now);
   /// Call when the store is unavailable: hosts are then absent through no fault of their own.
   void reset_absences() { absences_.clear(); }
 

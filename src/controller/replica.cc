@@ -354,7 +354,7 @@ bool Replica::run_periodic_work(Clock::time_point now) {
     return false;
   }
   health_time_ = now;
-  health_.update(state_, directory_, now);
+  health_.update_health(state_, directory_, now);
   publish_heartbeat(now);
   sessions_.close_silent_streams(state_);
   sessions_.publish_telemetry(ephemeral_store_);

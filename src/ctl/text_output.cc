@@ -249,7 +249,7 @@ std::string format_preflight(const api::PreflightReport& report) {
     text += fmt::format("An underlay MTU of {} avoids every reduction.\n",
                         report.required_underlay_mtu());
   } else if (report.is_ready()) {
-    text += "No problem found.\n";
+    text += "No problem found on the probed paths.\n";
   }
   return text;
 }

@@ -196,11 +196,11 @@ EngineReport DataPlane::get_engine_report() {
   EngineReport total = {.is_assignment_in_effect = true};
   for (const EngineReport& report : collect_from_workers([](Worker& worker) {
          const datapath::Engine& engine = worker.get_engine();
-         return EngineReport{engine.is_assignment_in_effect(), engine.is_settling(),
+         return EngineReport{engine.is_assignment_in_effect(), engine.is_hand_back_pending(),
                              engine.get_open_formats(), engine.get_move_reports()};
        })) {
     total.is_assignment_in_effect &= report.is_assignment_in_effect;
-    total.is_settling |= report.is_settling;
+    total.is_hand_back_pending |= report.is_hand_back_pending;
     total.open_formats |= report.open_formats;
     total.moves.insert(total.moves.end(), report.moves.begin(), report.moves.end());
   }

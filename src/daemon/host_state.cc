@@ -68,7 +68,7 @@ void HostState::forget_revisions() {
 void HostState::on_engine_report(const EngineReport& report) {
   report_ = report;
   applied_revision_ = tables_.get_revision();
-  if (!report.is_settling) {
+  if (!report.is_hand_back_pending) {
     settled_revision_ = applied_revision_;
   }
 }
@@ -95,7 +95,7 @@ void HostState::on_save_finished(const std::string& error) {
 }
 
 bool HostState::is_waiting_for_engine() const {
-  return report_.is_settling || (has_rejoined() && !report_.is_assignment_in_effect);
+  return report_.is_hand_back_pending || (has_rejoined() && !report_.is_assignment_in_effect);
 }
 
 schema::HostStatus HostState::get_status() const {

@@ -35,7 +35,7 @@ std::optional<SavedState> select_newest_state(std::optional<SavedState> saved,
 /// Combined over all workers.
 struct EngineReport {
   bool is_assignment_in_effect = false;
-  bool is_settling = false;
+  bool is_hand_back_pending = false;
   wire::FormatSet open_formats = 0;
   std::vector<schema::MoveReport> moves = {};
 };

@@ -172,9 +172,9 @@ wire::FormatSet Engine::Implementation::get_recent_formats() const {
   return formats;
 }
 
-bool Engine::is_settling() const {
+bool Engine::is_hand_back_pending() const {
   return std::ranges::any_of(implementation_->pipeline.tables.get_peers(), [](const auto& entry) {
-    return entry.second->is_settling_hand_back();
+    return entry.second->is_hand_back_pending();
   });
 }
 
@@ -245,7 +245,7 @@ void Engine::update_guest_state(PortId id) {
     pipeline.moves.request_update();
   }
   if (!port.queue->empty()) {
-    pipeline.ports.wake();
+    pipeline.ports.schedule_retry();
   }
   implementation_->complete_operation();
 }

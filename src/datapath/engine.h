@@ -108,7 +108,7 @@ class Engine {
   /// needs a build that has all of them. Opening a format happens only within set_assignment().
   wire::FormatSet get_open_formats() const;
   /// True while large frames toward a newly unmanaged host are checked.
-  bool is_settling() const;
+  bool is_hand_back_pending() const;
   /// True while any frame waits for a lease, a drain, a probe or a guest.
   bool has_held_frames() const;
   /// True once the managed peers have acknowledged the recent frames that were sent up to `time`.

@@ -1,5 +1,6 @@
 // Engine's answers to telemetry, preflight and trace requests.
 #include "datapath/engine_implementation.h"
+#include "datapath/peer_report.h"
 
 namespace overlay::datapath {
 
@@ -8,7 +9,7 @@ std::vector<schema::PeerReport> Engine::summarize_peers() const {
   std::vector<schema::PeerReport> reports;
   for (const auto& [address, peer] : pipeline.tables.get_peers()) {
     if (peer->has_recent_frames()) {
-      reports.push_back(peer->summarize());
+      reports.push_back(make_peer_summary(*peer, pipeline.context));
     }
   }
   return reports;
@@ -37,8 +38,10 @@ EchoHandler& Engine::get_echo_handler() {
 }
 
 std::optional<schema::PeerReport> Engine::describe_peer(wire::Ipv4Address peer) const {
-  const Peer* entry = implementation_->begin_operation().tables.find_peer(peer);
-  return entry == nullptr ? std::nullopt : std::optional(entry->describe());
+  const Pipeline& pipeline = implementation_->begin_operation();
+  const Peer* entry = pipeline.tables.find_peer(peer);
+  return entry == nullptr ? std::nullopt
+                          : std::optional(make_peer_report(*entry, pipeline.context));
 }
 
 schema::TraceReport Engine::trace_frame(VmKey source, wire::Bytes frame) const {
@@ -72,7 +75,7 @@ schema::TraceReport Engine::trace_frame(VmKey source, wire::Bytes frame) const {
     report.set_outer_source_port(wire::kFirstLanePort +
                                  pipeline.context.config.worker_index * wire::kLaneCount +
                                  destination->peer->get_port_index(report.lane()));
-    *report.mutable_peer() = destination->peer->describe();
+    *report.mutable_peer() = make_peer_report(*destination->peer, pipeline.context);
   }
   report.set_is_allowed_by_policy(
       destination->network->policy.allows(source_vm->tags, destination->tags));

@@ -139,7 +139,7 @@ void Engine::import_state(const std::string& state) {
   }
   pipeline.moves.restore(saved, codec);
   // Nothing is sent here, because the predecessor carries on if the handover fails.
-  pipeline.ports.wake();
+  pipeline.ports.schedule_retry();
 }
 
 }  // namespace overlay::datapath

@@ -92,7 +92,7 @@ void LocalPorts::deliver_too_big_reply(LocalPort& port, const ValidatedFrame& re
   if (!port.queue->empty() || send_frames(port, frames) == 0) {
     port.queue->append_frames(frames, context_.now,
                               std::make_shared<TooBigEvent>(std::move(event)));
-    wake();
+    schedule_retry();
     evict_frames();
   }
 }
@@ -172,7 +172,7 @@ void LocalPorts::hold_frames(LocalPort& port, std::span<const wire::Bytes> frame
     return;
   }
   if (port.queue->empty() || retry_at_ == protocol::kNever) {
-    wake();
+    schedule_retry();
   }
   scheduler_.unschedule_port(port.load);
   port.queue->append_frames(frames, context_.now);
@@ -207,7 +207,7 @@ std::optional<size_t> LocalPorts::send_backlog(LocalPort& port, size_t max_count
     scheduler_.on_frames_deferred(port, port.load, 0, 0);
   } else if (port.load.is_scheduled) {
     scheduler_.unschedule_port(port.load);
-    wake();
+    schedule_retry();
     evict_frames();
   }
   return result;
@@ -311,7 +311,7 @@ void LocalPorts::send_waiting_frames() {
   }
 }
 
-void LocalPorts::wake() {
+void LocalPorts::schedule_retry() {
   retry_interval_ = kMinRetryInterval;
   retry_at_ = std::min(retry_at_, context_.now + retry_interval_);
 }

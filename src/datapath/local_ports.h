@@ -99,7 +99,7 @@ class LocalPorts {
   bool has_queued_frames() const;
 
   /// Offers the queues again at once.
-  void wake();
+  void schedule_retry();
   /// When send_waiting_frames() has work.
   protocol::Time get_deadline() const {
     return scheduler_.has_scheduled_ports() ? std::max(context_.now, next_turn_at_) : retry_at_;

@@ -52,6 +52,15 @@ class alignas(64) Peer final : private protocol::RequestSink {
   void set_capabilities(wire::CapabilitySet capabilities) { capabilities_ = capabilities; }
   protocol::InboundPeer& get_inbound() { return inbound_; }
   const protocol::PeerSession& get_session() const { return session_; }
+  const protocol::LaneTable& get_lanes() const { return lanes_; }
+  /// The MTU of the lane's current path, or a lower bound.
+  uint16_t get_size_limit(uint8_t lane) const;
+  protocol::Time get_last_held_at() const { return last_held_at_; }
+  /// True if a frame for the peer was sent or held within a lease duration.
+  bool has_recent_frames() const {
+    return context_.now - std::max(session_.get_last_sent(), last_held_at_) <
+           protocol::kLeaseDuration;
+  }
 
   /// Start loading what send() and on_frame_received() read.
   void prefetch_for_send() const {
@@ -163,7 +172,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// Formats whose paths must still be measured before their large frames are settled.
   wire::FormatSet get_unconfirmed_formats() const { return large_frames_.get_measurable_formats(); }
   /// The peer has become unmanaged, and its fences or the large frames from before are not settled.
-  bool is_settling_hand_back() const {
+  bool is_hand_back_pending() const {
     return (is_unmanaged_ && !unleased_gate_.is_open()) ||
            (session_.is_stock() && large_frames_.get_unconfirmed_paths() != 0);
   }
@@ -172,10 +181,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
 
   void start_probe(uint32_t lane_count);
   bool is_probing() const { return probed_paths_ != 0; }
-  /// True if a frame for the peer was sent or held within a lease duration.
-  bool has_recent_frames() const;
-  schema::PeerReport summarize() const;
-  schema::PeerReport describe() const;
+  protocol::Time get_probe_started_at() const { return probe_started_at_; }
 
   /// False if the peer is as a restart would leave it.
   bool has_state() const;
@@ -256,15 +262,12 @@ class alignas(64) Peer final : private protocol::RequestSink {
   void send_slowly(const std::shared_ptr<const Encapsulation>& encapsulation,
                    const ValidatedFrame& frame, uint32_t flow_hash, uint32_t broadcast_id);
   void hold_frame(HeldFrame* frame, uint32_t flow_hash, uint32_t broadcast_id);
-  /// The MTU of the lane's current path, or a lower bound.
-  uint16_t get_size_limit(uint8_t lane) const;
   protocol::LaneTable::Fit check_size(uint8_t lane, size_t outer_size, protocol::Time enqueued_at);
   void release_frames();
   /// Sends, fragments or refuses the lane's first frame. Returns false if it has to wait.
   bool release_first_frame(uint8_t lane);
   void handle_oversize_frame(uint8_t lane, const HeldFrame& frame, const PrebuiltHeader& header);
   void restore_with_other_flow_hash(const state::Peer& saved, HeldFrameCodec& codec);
-  void add_bad_paths(schema::PeerReport& report) const;
 
   // Read for every frame.
   Context& context_;

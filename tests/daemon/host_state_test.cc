@@ -155,7 +155,7 @@ TEST(HostStateTest, SettlingHoldsSettledRevisionAndAnArrivalIsReported) {
   schema::Vm& vm = *delta.mutable_tables()->add_vms();
   vm.set_next_host_address(kAddress);
   state.on_controller_message(delta);
-  state.on_engine_report({.is_settling = true, .moves = {schema::MoveReport()}});
+  state.on_engine_report({.is_hand_back_pending = true, .moves = {schema::MoveReport()}});
   EXPECT_EQ(state.get_status().applied_revision(), 11U);
   EXPECT_EQ(state.get_status().settled_revision(), 10U);
   EXPECT_EQ(state.get_status().arrived_vms_size(), 1);

@@ -59,9 +59,9 @@ TEST_F(Fences, AHandBackIsNotSettledWhileAFencedPathMayHoldFrames) {
   fence_slow_path(1900ms);
   set_receiver_unmanaged(true);
   send_stream(1800ms, 10ms);
-  EXPECT_TRUE(fleet.get_engine(0).is_settling());
+  EXPECT_TRUE(fleet.get_engine(0).is_hand_back_pending());
   send_stream(400ms, 10ms);
-  EXPECT_FALSE(fleet.get_engine(0).is_settling());
+  EXPECT_FALSE(fleet.get_engine(0).is_hand_back_pending());
   expect_all_delivered();
 }
 
@@ -89,7 +89,7 @@ TEST_F(Fences, AnUnmanagedHostThatStaysSilentGetsUnleasedFrames) {
   set_receiver_unmanaged(true);
   forward_link.filter = &Datagram::is_tenant_frame;
   send_stream(4200ms, 10ms);
-  EXPECT_FALSE(fleet.get_engine(0).is_settling());
+  EXPECT_FALSE(fleet.get_engine(0).is_hand_back_pending());
   expect_all_delivered();
 }
 
@@ -104,7 +104,7 @@ TEST_F(Fences, UnleasedFramesThatAFenceDiscardsAreSentAgain) {
   host.set_unmanaged(true);
   fleet.get_engine(0).apply_tables(update);
   fleet.advance(5s);
-  ASSERT_FALSE(fleet.get_engine(0).is_settling());
+  ASSERT_FALSE(fleet.get_engine(0).is_hand_back_pending());
   forward_link.blocked_formats = return_link.blocked_formats = 0;
   fleet.restart_host(1);
   // This flow's lane has not lifted its path's fence.

@@ -400,7 +400,7 @@ void Host::update_status() {
                                    .open_formats = get_open_formats()};
     for (const auto& worker : workers_) {
       report.is_assignment_in_effect &= worker->get_engine().is_assignment_in_effect();
-      report.is_settling |= worker->get_engine().is_settling();
+      report.is_hand_back_pending |= worker->get_engine().is_hand_back_pending();
       std::ranges::move(worker->get_engine().get_move_reports(), std::back_inserter(report.moves));
     }
     recorded_open_formats_ = report.open_formats;

@@ -1,0 +1,12 @@
+// What telemetry, preflight and trace say about a peer.
+#pragma once
+
+#include "datapath/peer.h"
+
+namespace overlay::datapath {
+
+schema::PeerReport make_peer_summary(const Peer& peer, const Context& context);
+/// The summary, with the leases and every path.
+schema::PeerReport make_peer_report(const Peer& peer, const Context& context);
+
+}  // namespace overlay::datapath
