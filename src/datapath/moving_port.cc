@@ -121,6 +121,10 @@ void MovingPort::update_moves() {
   }
   if (departure_) {
     departure_->update_transfer();
+  } else if (get_role() == PortRole::kDeparted &&
+             moves_.shared.is_applied(moves_.shared.get_published_count())) {
+    // Nobody will pull the queue, and this raises the events of its too-big replies.
+    moves_.ports.clear_queue(*vm_.port, kDropLateAfterMove);
   }
   if (const schema::MoveProgress progress = get_progress();
       std::exchange(notified_progress_, progress) != progress) {

@@ -24,7 +24,7 @@ void SharedMoveState::wake_worker(uint32_t index, EngineObserver& observer) {
   }
 }
 
-void SharedMoveState::publish_event(MoveEvent event, EngineObserver& observer) {
+void SharedMoveState::publish_event(const MoveEvent& event, EngineObserver& observer) {
   const std::lock_guard lock(mutex_);
   ++published_count_;
   for (uint32_t index = 0; index < worker_count_; ++index) {

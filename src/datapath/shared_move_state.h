@@ -29,7 +29,7 @@ class SharedMoveState {
   std::vector<uint64_t> get_incarnations() const;
 
   /// `observer` wakes the workers.
-  void publish_event(MoveEvent event, EngineObserver& observer);
+  void publish_event(const MoveEvent& event, EngineObserver& observer);
   bool has_work(uint32_t worker) const { return workers_[worker].has_work.load(); }
   /// Appends the worker's new events to `events`.
   void take_events(uint32_t worker, std::vector<MoveEvent>& events);

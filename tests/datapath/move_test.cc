@@ -341,6 +341,19 @@ TEST_F(MoveTest, ATooBigReplyFollowsTheGuest) {
   EXPECT_TRUE(wire::is_too_big_reply(new_port.received_frames[0]));
 }
 
+TEST_F(MoveTest, ATooBigReplyThatNobodyWillPullBecomesAnEventAtOnce) {
+  fleet.get_link(kOldHost, kPeerHost).mtu = 1400;
+  set_connected(kOldHost, kNewHost, false);
+  set_connected(kPeerHost, kNewHost, false);
+  migrate_guest();
+  fleet.advance(4100ms);
+  fleet.send_frame(old_port, old_port.make_frame(peer.mac, 1500));
+  fleet.advance(100ms);
+  set_connected(kOldHost, kNewHost, true);
+  fleet.advance(100ms);
+  EXPECT_THAT(fleet.get_host(kOldHost).too_big_events, SizeIs(1));
+}
+
 TEST_F(MoveTest, APortThatCannotSeeItsGuestArrivesWithItsFirstFrame) {
   old_port.guest_state = new_port.guest_state = GuestState::kUnknown;
   new_port.is_stalled = false;

@@ -143,6 +143,21 @@ void DeliveryChecker::on_counter_raised(int host, datapath::Counter counter, uin
   }
 }
 
+bool DeliveryChecker::is_older_than_guest(FrameId id, int vm) const {
+  const FrameRecord& frame = frames_[id];
+  const int host = world_.guests[vm]->get_host();
+  const Instant reboot_time = world_.history.hosts[host].last_reboot_time;
+  const auto has_followed_reboot = [&](const FrameRecord& other) {
+    const auto copy = std::ranges::find(other.copies, vm, &FrameRecord::Copy::vm);
+    return other.flow == frame.flow && copy != other.copies.end() && copy->received_size != 0 &&
+           copy->delivered_at.value_or(kEndOfTime) >= reboot_time;
+  };
+  return world_.scheduler.now() - frame.sent_at > protocol::kMaxPacketLifetime &&
+         world_.history.guest_host[vm].has_value(reboot_time, reboot_time, host) &&
+         std::none_of(frames_.begin() + static_cast<ptrdiff_t>(id) + 1, frames_.end(),
+                      has_followed_reboot);
+}
+
 void DeliveryChecker::on_guest_received(int vm, wire::Bytes bytes) {
   Scheduler& scheduler = world_.scheduler;
   if (const std::optional<TooBigSignal> signal = parse_too_big_signal(bytes)) {
@@ -166,11 +181,11 @@ void DeliveryChecker::on_guest_received(int vm, wire::Bytes bytes) {
   }
   const std::pair position(id, part->offset);
   const auto [last, is_first] = last_received_.try_emplace({frame.flow, vm}, position);
-  if (!is_first && position <= last->second) {
+  if (!is_first && position <= last->second && !is_older_than_guest(id, vm)) {
     scheduler.fail("P3 reordered", "frame {} of flow {} reached vm{} after frame {}", id,
                    frame.flow, vm, last->second.first);
   }
-  last->second = position;
+  last->second = std::max(last->second, position);
   copy->received_size += part->size;
   if (part->is_last && copy->received_size == part->offset + part->size) {
     copy->delivered_at = scheduler.now();

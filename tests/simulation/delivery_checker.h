@@ -37,6 +37,9 @@ class DeliveryChecker {
   const std::vector<FrameRecord>& get_frames() const { return frames_; }
 
  private:
+  /// True if the frame has outlived kMaxPacketLifetime, and `vm` got every newer one of its flow
+  /// before its host lost power. A real guest would not have survived that.
+  bool is_older_than_guest(FrameId id, int vm) const;
   FrameRecord& get_frame(FrameId id);
 
   World& world_;
