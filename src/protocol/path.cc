@@ -314,7 +314,8 @@ Path::RoundResult Path::on_marker_reply(const wire::ControlMessage& reply, bool 
 }
 
 Time Path::get_fence_time(const PathDemand& demand, const PeerSession& session) const {
-  const bool needs_proof = demand.needs_drain || is_suspect_;
+  // A fence on a path without frames of this epoch would discard those of an earlier one too soon.
+  const bool needs_proof = (demand.needs_drain || is_suspect_) && !is_drained(session);
   const bool is_undrainable = health_ >= Health::kDead ||
                               (health_ == Health::kSilent && !session.is_peer_overloaded()) ||
                               !session.can_mark(get_format(id_));
