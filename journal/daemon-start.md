@@ -75,3 +75,16 @@ and the host then sends without a pause at about 130,000 frames/s, the limit of 
 for 60 to 180 ms. The scenario cuts the power again after 400 ms. A machine half as fast at that moment
 explains F27: the frames were in a host that lost power. The first guess, a lost request and its
 backoff of 25 + 50 + 100 ms, fitted the numbers and was wrong.
+
+## Static libraries
+
+With gRPC, Protocol Buffers and Abseil [linked statically](handover.md#less-work-and-forwarding-first), against fd047c4, three
+runs of four restarts side by side on an idle machine, in milliseconds:
+
+| Start until ready | Before | After |
+|---|---|---|
+| With controllers | 48 (32-53) | 35 (33-41) |
+| With hung controllers | 50 (30-55) | 40 (20-42) |
+
+With hung controllers a witness must answer, and the lab's fabric connects to a vhost-user uplink only every 20 ms. Without
+PIE the loader would save another 3 ms, which is not worth losing address randomization.

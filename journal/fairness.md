@@ -72,6 +72,20 @@ Seed 112 with floods only, AF_XDP, 3 cores of a loaded machine, one run each: th
 with 7% of the samples each to one with 24%, and the longest delay from 227 to 29 ms. The parts were not measured separately.
 Wrong guess: that quiet networks were shed, because the loss began just when the burst limit is reached.
 
+## A broadcast in steps
+
+A broadcast to 31 hosts was one batch of about 0.5 ms, and a round trip met two of them. Its copies now leave eight at a time. The
+port keeps the frame and the list of hosts, and whatever changes tables or moves first sends the rest, so the result equals that of
+one batch. Holding the copies in the peers' queues was rejected, because their time would not be charged to the port.
+In three alternating runs against fd047c4, the quiet tenant's p99 went from 1.81, 1.65 and 1.61 ms to 0.61, 0.58 and 0.77 ms, at 0.4 to 0.5 ms
+without a flood, and the flood's rate from 0.9-1.0 to 0.8-1.0 Mbit/s. The simulation's fleets are too small for it. With a step of one host,
+3,000 seeds lost and reordered nothing, but 106 failed on lateness, which the extra polls probably explain.
+
+## Floods on the lab's kernel uplinks
+
+`floods.toml` is void on the UDP and AF_XDP uplinks. One worker writes the storm's copies to its TAP device faster than the
+fabric reads them, with four fabric threads too, so the device's queue drops every tenant's packets. `bench/fairness` covers the UDP uplink over veth.
+
 ## What it costs
 
 Against the commit before, in four alternating runs on an idle machine, medians in M frames/s per core:

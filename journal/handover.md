@@ -128,3 +128,67 @@ send 330, wake and parse 330, import 650, report ready 120, start 410.
 Below saturation the gain is only in the pause. `bench/lifecycle`, 12 hosts, four at once on 4 cores of a loaded
 machine, three alternating rounds: the longest pause fell from 10.1 to 2.5 ms, but a run's longest extra delay was
 20 to 27 ms with 0.2.0 and 27 to 35 ms afterwards. One at a time on all cores, it was 10 to 25 ms and 7 to 9 ms.
+
+## Less work, and forwarding first
+
+At 1,000 hosts the extra delay around a handover had a p99 of 0.64 s, with pauses of 3 to 7 ms. `fleet.offline_hosts`
+gives 13 hosts the same tables. Those then needed about 135 ms of CPU for a handover, 70 of them in the kernel: page
+faults, the loader's mappings and their teardown.
+
+| Change | What it removes |
+|---|---|
+| Link gRPC, Protocol Buffers, Abseil and RE2 statically | 47 of 78 libraries. `overlayd --version`: 24 to 14 ms. The price is a rebuild after their security updates |
+| Prefault by the size of the state | Up to 12 of 16 MiB of fresh pages |
+| Exit without destructors after the commit | Freeing 1,000 peers, and one nftables transaction per TAP port |
+| Keep a repeated snapshot from the workers | A stop of 1 to 2 ms, estimated from a profile, at each rejoin |
+
+The first three and smaller idle peers brought that to 75 ms; they were not measured separately. On 78 machines the p99
+fell to 0.35 s (one run, beside 0.09 s without a handover). That run's losses began before the first handover, on the
+three machines whose fabric was over 1 s behind too.
+
+Less work only shortens the time for which the cores are saturated, because the lab starts the next handover at once. What
+delays frames meanwhile is that Linux shares a CPU between sessions or cgroups first. A new process's worker then divides
+its session's share with the threads that join a controller and save the state. The longest extra delay in milliseconds, 13 hosts
+with 1,000 peers, four handovers at once, on an otherwise idle machine that ran all variants side by side:
+
+| Variant | 2 cores, 97,500 frames/s: median of 6 (range) | 4 cores, 300,000 frames/s: 3 runs |
+|---|---|---|
+| fd047c4 | 214 (102-662) | 104, 335, 127 |
+| The changes above | 153 (134-197) | 114, 106, 54 |
+| And the TLS check at nice 19, as before | 166 (105-304) | 62, 58, 39 |
+| **And workers at nice -10** | 54 (35-129) | 112, 53, 88 |
+| And the other threads at nice 10 | 70 (39-122) | 46, 94, 32 |
+| And the session at nice 19 until the freeze | 94 (62-166) | 35, 71, 36 |
+| Both of the last two, at nice 10 | 36 (29-142) | 71, 60, 58 |
+
+Lowering the other threads needs a privilege too, since workers are created later and inherit the value. A session's weight
+has no effect under systemd. Scheduler slices of 100 µs for the workers made it worse: p99 124 to 611 ms against 49 to 94 ms,
+three runs each on a loaded machine. The suspected priority inversion of the TLS check was not found.
+
+### The pause
+
+Timestamps showed 160 page faults in a pause, in code that ran for the first time and in the imported peers' paths. Mapping the
+program and 1 MiB of heap beforehand took the median from 2.3 to 1.8 ms on a loaded machine. The old workers also no
+longer stop their devices; they only stop polling. On an idle machine the pause went from 1.03, 1.39 and 1.00 ms to 0.78, 1.02 and 0.77 ms.
+The rest is spread out: four wakeups, export, import, `READY=1` and the first poll each take 0.1 to 0.4 ms.
+
+A run's longest extra delay stayed at 6 to 10 ms (8 to 12 before), with 12 hosts on 8 cores. The same machine delays a frame by 5 to 7 ms without any
+event, so the goal of 2 ms for the gap is shown only for the pause.
+
+### Long queues
+
+A flood can queue 500,000 frames, which took 118 ms to pass in the pause. The first answer was to refuse the handover for up to
+4 s while a burst was queued, which did nothing for a stalled guest's queue.
+
+| Option | Verdict |
+|---|---|
+| Queues in shared memory | Ties two releases to one layout. Not built |
+| Pass the queues after the commit | A move's pull and an eviction would have to wait for them. Not built |
+| Copy in rounds before the freeze, as a live migration does | Chosen. A queue is FIFO, so a round is the new frames and one count |
+
+Frames that wait for a peer are still copied in the pause.
+
+### Not fixed
+
+Under 32 parallel tests, one new process needed over 7 s for its TAP ports and was killed, without loss. Each import takes the
+kernel's rtnl lock several times, and that lock is also held while namespaces are destroyed. It was not reproduced.

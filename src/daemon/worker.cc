@@ -1,6 +1,7 @@
 #include "daemon/worker.h"
 
 #include <pthread.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -13,6 +14,9 @@ namespace {
 using namespace std::chrono_literals;
 using protocol::Duration;
 
+/// Linux divides a process's share of a busy machine among its threads. Joining a controller and
+/// saving the state would otherwise take most of it from forwarding. See journal/handover.md.
+constexpr int kNiceIncrement = -10;
 /// While busy: how often to look for events, which bounds the delay of a port that was idle.
 constexpr Duration kDispatchInterval = 40us;
 /// While busy: a device without input for this long goes back to notifications.
@@ -207,6 +211,8 @@ void Worker::stop_forwarding() {
 bool Worker::read_backlog() { return !is_forwarding_ || engine_.read_backlog(); }
 
 void Worker::run_loop() {
+  // It affects only this thread, and fails without CAP_SYS_NICE or RLIMIT_NICE.
+  std::ignore = ::nice(kNiceIncrement);
   engine_.prefault_memory();
   while (!should_exit_) {
     if (is_forwarding_) {

@@ -1,9 +1,11 @@
 """Configuration, status, metrics, key rotation and the executables themselves."""
+import contextlib
 import os
 import signal
 import socket
 import subprocess
 import urllib.request
+from pathlib import Path
 
 import pytest
 from daemon import admin_pb2
@@ -69,6 +71,18 @@ def test_second_process_is_refused_and_first_keeps_its_sockets(fleet):
         result = host.run_command(*arguments)
         assert result.returncode == 1 and "another overlayd holds" in result.stderr
     assert host.get_status()["pid"] == host.process.handle.pid
+
+
+def test_only_the_workers_run_at_a_higher_priority(fleet):
+    host = fleet.add_host("workers = 2")
+    host.start_daemon()
+    host.hand_over()
+    own_nice = os.getpriority(os.PRIO_PROCESS, 0)
+    for thread in Path(f"/proc/{host.process.handle.pid}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            is_worker = (thread / "comm").read_text().startswith("worker-")
+            assert os.getpriority(os.PRIO_PROCESS, int(thread.name)) == (
+                max(own_nice - 10, -20) if is_worker else own_nice)
 
 
 def test_status_and_metrics_show_forwarded_frames(fleet):
