@@ -50,3 +50,21 @@ that answers refills it: after a large partition, all are then asked at once.
 | The minimum of two samples as the round trip | With a fast and a slow path, the slow one would time out for ever |
 | A host-wide round trip that needs two slow peers | It cannot protect the first contact of an overloaded host |
 | Holding frames once the peer is silent | A partition of the replies alone would stop a flow that works |
+
+## The rule's allowance
+
+The design counts delay in full, less the time that a fault lasted. The rule added 1 s after every fault.
+
+| Allowance | Was | Is | What needs it |
+|---|---|---|---|
+| After an outage | 1 s | 400 ms | A poll takes 25 ms. A restarted sender waits 110 ms for its epoch fence, or 200 ms toward a stock host. A resumed peer reports overload for 200 ms, and no path is given up meanwhile |
+| Beside a dead path, a filter or control loss | 1 s | 750 ms | A pair whose host has spent its check budget asks every 500 ms, and a fence takes 110 ms more |
+| The same for a frame whose own path works | 250 ms | 150 ms | Lost replies |
+
+At 250, 400 and 100 ms, 0 of 8,000 seeds were late, and 3 of 8,000 with 14 of the faults. At 200, 400 and 100 ms, 19 of 20
+scenarios passed. The values leave room for rarer seeds and for a spent budget, which four hosts seldom reach.
+
+The one scenario was `underlay-faults.toml`, where frames flowed 200 to 370 ms after an isolation. The guess was the poll budget. A capture
+showed the polls leaving in one burst behind an ARP request: `isolate` flushes the neighbor entries, and the kernel then asks every 300 ms.
+A real outage keeps them for 60 s ([daemon-arp-queue.md](daemon-arp-queue.md)). A shorter interval would multiply the broadcasts
+for every dead host on the segment, so it stays, and the rule adds it to that fault.

@@ -224,7 +224,7 @@ class MissingFrame {
 
   /// A host must stop using a dead path as soon as a frame that waits for another would be due.
   Explanation explain_dead_path_drop(const Track& track) const {
-    const Nanoseconds window_start = send_time_.start - 2 * rule::kRecoveryTime;
+    const Nanoseconds window_start = send_time_.start - 2 * rule::kMaxDropGap;
     const uint32_t first =
         track.sequences.find_first(channel_.find_sequence_at(window_start - run_.evidence.origin))
             .value_or(sequence_);

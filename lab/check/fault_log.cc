@@ -107,7 +107,12 @@ void FaultLog::list_link_faults(uint32_t source, uint32_t destination, const Int
     const std::string_view cause = PairFault::kTypeNames[fault.type];
     switch (fault.type) {
       case PairFault::kPartition:
-        filter.add_fault({kOutage, cause, fault.interval, true});
+        filter.add_fault(
+            {.effect = kOutage,
+             .cause = cause,
+             .interval = fault.interval,
+             .can_time_out = true,
+             .recovery_time = rule::kRecoveryTime + (fault.drops_arp ? kArpInterval : 0)});
         break;
       case PairFault::kControlLoss:
         filter.add_fault({fault.probability > kMaxLightLossShare ? kOutage : kDisturbance, cause,

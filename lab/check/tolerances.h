@@ -30,6 +30,8 @@ inline constexpr double kMinQueueSize = 8 << 20;
 /// What a frame may wait for a handover, and for an adoption or its reversal.
 inline constexpr Nanoseconds kMaxHandoverDelay = 250 * kMillisecond;
 inline constexpr Nanoseconds kMaxAdoptionDelay = 3 * kSecond;
+/// Between two ARP requests for a neighbor that is not resolved, with the kernel's timer slack.
+inline constexpr Nanoseconds kArpInterval = 340 * kMillisecond;
 /// The loss of more control packets than this can block a pair for as long as it lasts.
 inline constexpr double kMaxLightLossShare = 0.1;
 /// A run in which a frame needs more room for scheduling says nothing about P7, and is void.

@@ -11,8 +11,10 @@
 
 namespace overlay::rule {
 
-/// A pair resumes within this time after an outage, and leaves a dead path within it.
-inline constexpr Nanoseconds kRecoveryTime = kSecond;
+/// A pair resumes within this time after an outage. A rebooted sender needs the longest.
+inline constexpr Nanoseconds kRecoveryTime = 400 * kMillisecond;
+/// It finds a path that works within this time. A sparse pair may need 500 ms to notice a dead one.
+inline constexpr Nanoseconds kDetourTime = 750 * kMillisecond;
 
 enum class Effect : uint8_t {
   /// Destroys the frames in a host or for a VM, and blocks as kOutage does.
@@ -21,7 +23,7 @@ enum class Effect : uint8_t {
   kOutage,
   /// Blocks frames, which then have kQueueRecoveryTime: a handover, a stalled or stopped guest.
   kInterruption,
-  /// Leaves another path, which frames have kRecoveryTime to find: a filtered port, a dead path.
+  /// Leaves another path, which frames have kDetourTime to find: a filtered port, a dead path.
   kDeadPath,
   /// Costs a frame up to Fault::max_delay, once: lost control packets, or a handover whose exact
   /// time is unknown.
@@ -40,7 +42,7 @@ struct Fault {
   /// False for a fault that excuses delay, but must never make a frame time out.
   bool can_time_out = false;
   Nanoseconds round_trip = 0;
-  Nanoseconds max_delay = kRecoveryTime;
+  Nanoseconds max_delay = kDetourTime;
   /// How long after its end the fault can still delay a frame.
   Nanoseconds recovery_time = kRecoveryTime;
 };

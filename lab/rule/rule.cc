@@ -10,6 +10,8 @@ constexpr Nanoseconds kMaxFaultMemory = 15 * kSecond;
 
 /// How far back a sender must know what a path has carried, in order to repeat frames.
 constexpr Nanoseconds kRepeatHistory = 3 * kSecond;
+/// A path with this round trip can outlast the copies, and a repair takes up to this long.
+constexpr Nanoseconds kRepairTime = kSecond;
 
 bool is_blocking(const Fault& fault) { return fault.effect <= Effect::kInterruption; }
 
@@ -190,10 +192,27 @@ class Way {
   absl::InlinedVector<Member, 4> members_;
 };
 
+/// A dead path or lost control packets can be noticed only once an outage has ended.
+void extend_recovery_times(FaultList& faults) {
+  for (const Fault& other : faults) {
+    if (other.effect != Effect::kDeadPath && other.effect != Effect::kDisturbance) {
+      continue;
+    }
+    for (Fault& fault : faults) {
+      if (fault.effect <= Effect::kOutage &&
+          other.interval.overlaps(
+              {fault.interval.end, fault.interval.widen(0, kRecoveryTime).end})) {
+        fault.recovery_time = std::max(fault.recovery_time, std::min(other.max_delay, kDetourTime));
+      }
+    }
+  }
+}
+
 /// When a copy whose clock starts at `start` is due.
 Nanoseconds find_due_time(FaultList faults, const Copy& copy, Nanoseconds start,
                           Nanoseconds move_start) {
   sort_faults(faults);
+  extend_recovery_times(faults);
   Nanoseconds blocked_time = 0;
   Nanoseconds blocked_until = start;
   Nanoseconds round_trip = 0;
@@ -289,12 +308,12 @@ const Fault* find_move_timeout(FaultList& faults, const Interval& interval) {
 /// they were too slow for it to keep, or another fault has cost the pair its record of the path.
 bool was_fenced_for_good(const FaultLog& log, const Copy& copy, const Location& location) {
   const Interval& transit = location.overtaking.value().interval;
-  const Interval repair = transit.widen(kRepeatHistory, kRecoveryTime);
+  const Interval repair = transit.widen(kRepeatHistory, kRepairTime);
   const auto is_hindrance = [&](const Fault& fault) {
     if (fault.effect == Effect::kLatency) {
       // A sender leaves so slow a path once it has noticed it.
-      return fault.round_trip >= kRecoveryTime && fault.interval.overlaps(repair) &&
-             transit.start <= fault.interval.start + kRecoveryTime + fault.round_trip;
+      return fault.round_trip >= kRepairTime && fault.interval.overlaps(repair) &&
+             transit.start <= fault.interval.start + kRepairTime + fault.round_trip;
     }
     return fault.interval.overlaps(repair) && fault.effect <= Effect::kDisturbance &&
            fault.max_delay > kUnboundPortDelay;

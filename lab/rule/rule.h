@@ -24,8 +24,10 @@ inline constexpr int kMtuSearchRoundTripCount = 16;
 inline constexpr Nanoseconds kUnboundPortDelay = 100 * kMillisecond;
 inline constexpr Nanoseconds kQueueRecoveryTime = 100 * kMillisecond;
 /// What a reply that a dead path lost may cost a frame whose own path works.
-inline constexpr Nanoseconds kReplyRetryTime = 250 * kMillisecond;
+inline constexpr Nanoseconds kReplyRetryTime = 150 * kMillisecond;
 inline constexpr Nanoseconds kPathActivityTime = 250 * kMillisecond;
+/// The drops of one flow on a dead path belong together if they are this close.
+inline constexpr Nanoseconds kMaxDropGap = kSecond;
 /// Every path carries an outer packet of this size.
 inline constexpr size_t kMinPathMtu = 1200;
 /// The least allowance of a too-big signal for a frame that a path dropped.

@@ -50,7 +50,8 @@ TEST_F(Containment, BystandersAndTheControlPlaneCountInFull) {
 
 TEST_F(Containment, OwnFaultCountsLessItsTimeAndItsRecovery) {
   add_pause("h1", 2, 3);
-  EXPECT_EQ(count_late_frames(2, 4.02), 0);
+  EXPECT_EQ(count_late_frames(2, 3.42), 0);
+  EXPECT_EQ(count_late_frames(2, 3.5), 148);
   EXPECT_EQ(count_late_frames(2, 4.5), 248);
 }
 
@@ -59,10 +60,23 @@ TEST_F(Containment, LaterFaultDoesNotExcuseAFrameThatWasAlreadyLate) {
   EXPECT_EQ(count_late_frames(2, 4), 98);
 }
 
+TEST_F(Containment, OutageThatEndsBesideADeadPathHasTheTimeToLeaveIt) {
+  add_pause("h1", 2, 3);
+  add_interval("black_hole", 1, 3.1);
+  EXPECT_EQ(count_late_frames(2, 3.77), 0);
+  EXPECT_GT(count_late_frames(2, 3.8), 100);
+}
+
+TEST_F(Containment, OutageThatCostsTheArpEntriesHasAnArpIntervalMore) {
+  add_interval("partition", 2, 3, {{"drops_arp", true}});
+  EXPECT_EQ(count_late_frames(2, 3.76), 0);
+  EXPECT_EQ(count_late_frames(2, 3.8), 178);
+}
+
 TEST_F(Containment, DeadPathCostsOtherFlowsAtMostALostReply) {
   add_interval("black_hole", 2, 5);
-  EXPECT_EQ(count_late_frames(2, 2.27), 0);
-  EXPECT_EQ(count_late_frames(2, 2.5), 1);
+  EXPECT_EQ(count_late_frames(2, 2.17), 0);
+  EXPECT_EQ(count_late_frames(2, 2.2), 1);
   const Counts counts = judge([](Frame& frame) {
     if (frame.is_sent_between(2, 2.5)) {
       frame.wire_delay = frame.latency = to_time(2.5) - frame.send_time;
@@ -78,7 +92,7 @@ TEST_F(Containment, AnotherBuildAHandoverAndLightControlLossHaveBoundedCosts) {
   add_interval("upgrade", 2, 4, {{"hosts", {"h0"}}});
   EXPECT_EQ(count_late_frames(2.5, 3), 23);
   add_interval("control_loss", 5, 9, {{"probability", 0.1}});
-  EXPECT_EQ(count_late_frames(6, 8), 98);
+  EXPECT_EQ(count_late_frames(6, 8), 123);
 }
 
 TEST_F(Containment, RunThatNeedsOverASecondOfRoomIsVoid) {
@@ -127,10 +141,10 @@ TEST_F(Containment, CrashExcusesAFrameThatStillWaitedForAMove) {
   };
   add_interval("vm_moved", 0.9, 1, {{"vm", "b"}, {"host", "h2"}});
   add_pause("h1", 1, 3.5);
-  add_pause("h1", 4, 5.5);
+  add_pause("h1", 3.8, 5.5);
   add_outage("h0", 7.5, 8);
   EXPECT_EQ(count_lost_frames(), 648);
-  add_pause("h1", 6.2, 7);
+  add_pause("h1", 5.8, 7.2);
   EXPECT_EQ(count_lost_frames(), 0);
 }
 

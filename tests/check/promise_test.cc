@@ -406,8 +406,8 @@ TEST_F(SizePromise, RefusedFrameNeedsItsSignalWithinTwoSecondsLessItsFaults) {
   EXPECT_EQ(judge(signal_after(2 * kSecond)), Counts());
   EXPECT_EQ(judge(signal_after(4 * kSecond)), (Counts{{"silent_too_big", 1}}));
   add_interval("partition", 0.5, 2);
-  EXPECT_EQ(judge(signal_after(4 * kSecond)), Counts());
-  EXPECT_EQ(judge(signal_after(6 * kSecond)), (Counts{{"silent_too_big", 1}}));
+  EXPECT_EQ(judge(signal_after(3700 * kMillisecond)), Counts());
+  EXPECT_EQ(judge(signal_after(4 * kSecond)), (Counts{{"silent_too_big", 1}}));
 }
 
 TEST_F(SizePromise, ReceiversStallOrShortPauseExcusesNoMissingSignal) {
@@ -500,14 +500,14 @@ TEST_F(DeliveryPromise, SenderCrashDoesNotExcuseFramesThatCrossed) {
   EXPECT_EQ(judge(drop_between(2.9, 3, {kDelivered})), (Counts{{"unexplained_loss", 10}}));
 }
 
-TEST_F(DeliveryPromise, CrashExcusesFramesHeldSinceAHealForOneSecond) {
+TEST_F(DeliveryPromise, CrashExcusesFramesHeldSinceAHealOnlyForTheRecoveryTime) {
   add_interval("partition", 1, 1.995);
-  add_outage("h0", 2.905, 3.005);
-  EXPECT_EQ(judge(drop_between(1, 3, {})), Counts());
-  EXPECT_EQ(judge(drop_between(1, 2.2, {})), (Counts{{"unexplained_loss", 120}}));
+  add_outage("h0", 2.305, 2.405);
+  EXPECT_EQ(judge(drop_between(1, 2.4, {})), Counts());
+  EXPECT_EQ(judge(drop_between(1, 1.7, {})), (Counts{{"unexplained_loss", 70}}));
   add_interval("partition", 5, 5.995);
-  add_outage("h0", 7.205, 7.305);
-  EXPECT_EQ(judge(drop_between(5, 7.3, {})), (Counts{{"unexplained_loss", 218}}));
+  add_outage("h0", 6.605, 6.705);
+  EXPECT_EQ(judge(drop_between(5, 6.7, {})), (Counts{{"unexplained_loss", 158}}));
 }
 
 TEST_F(FormatPromise, FiltersDoNotExtendARestartedSendersRecovery) {
@@ -517,7 +517,7 @@ TEST_F(FormatPromise, FiltersDoNotExtendARestartedSendersRecovery) {
   EXPECT_EQ(judge(drop_between(1, 2.3, {})), (Counts{{"unexplained_loss", 80}}));
   add_interval("port_filter", 1, 4, {{"format", "geneve"}});
   add_interval("port_filter", 0, 0.5, {{"format", "vxlan"}});
-  EXPECT_EQ(judge(drop_between(1, 3.5, {})), (Counts{{"unexplained_loss", 88}}));
+  EXPECT_EQ(judge(drop_between(1, 3.5, {})), (Counts{{"unexplained_loss", 113}}));
 }
 
 TEST_F(DeliveryPromise, ControlLossExcusesOnlyFramesStillHeldAtACrash) {
@@ -526,7 +526,7 @@ TEST_F(DeliveryPromise, ControlLossExcusesOnlyFramesStillHeldAtACrash) {
   add_outage("h0", 2.905, 3.005);
   EXPECT_EQ(judge(drop_between(2.5, 3, {})), Counts());
   EXPECT_EQ(judge(drop_between(2.4, 2.5, {})), (Counts{{"unexplained_loss", 10}}));
-  EXPECT_EQ(judge(drop_between(1.5, 3, {})), (Counts{{"unexplained_loss", 38}}));
+  EXPECT_EQ(judge(drop_between(1.5, 3, {})), (Counts{{"unexplained_loss", 63}}));
 }
 
 TEST_F(DeliveryPromise, OldHostOfAMoveExcusesOnlyFramesThatWentThere) {
@@ -685,11 +685,11 @@ TEST_F(DeliveryPromise, VmRemovalExplainsOnlyFramesThatAFaultHeldUntilThen) {
   const Counts all_lost = {{"unexplained_loss", 10}};
   EXPECT_EQ(judge(hold_until(3.5)), all_lost);
   add_record("host_down", 2, {{"host", "h0"}, {"cause", "pause"}});
-  add_record("host_live", 2.5, {{"host", "h0"}, {"build", "overlayd"}});
-  EXPECT_EQ(judge(hold_until(2.7)), all_lost);
+  add_record("host_live", 2.7, {{"host", "h0"}, {"build", "overlayd"}});
+  EXPECT_EQ(judge(hold_until(2.72)), all_lost);
   EXPECT_EQ(judge(hold_until(2.99)), Counts());
-  EXPECT_EQ(judge(hold_until(3.45)), Counts());
-  EXPECT_EQ(judge(hold_until(3.55)), all_lost);
+  EXPECT_EQ(judge(hold_until(3.05)), Counts());
+  EXPECT_EQ(judge(hold_until(3.15)), all_lost);
 }
 
 TEST_F(DeliveryPromise, PartitionExcusesOnlyFramesThatItBlockedForAWholeTimeout) {
@@ -721,8 +721,8 @@ TEST_F(DeliveryPromise, PauseExcusesFramesInTheSocketOnlyIfItOverflowed) {
 
 TEST_F(DeliveryPromise, BlackHoleExcusesDropsOnlyUntilThePathMustBeLeft) {
   add_interval("black_hole", 2, 8);
-  EXPECT_EQ(judge(drop_between(2, 3, {kDroppedByRule})), Counts());
-  EXPECT_EQ(judge(drop_between(2, 4, {kDroppedByRule})), (Counts{{"unexplained_loss", 87}}));
+  EXPECT_EQ(judge(drop_between(2, 2.75, {kDroppedByRule})), Counts());
+  EXPECT_EQ(judge(drop_between(2, 4, {kDroppedByRule})), (Counts{{"unexplained_loss", 112}}));
   EXPECT_EQ(judge(drop_between(2, 3, {})), (Counts{{"unexplained_loss", 100}}));
 }
 

@@ -169,8 +169,7 @@ class FateChecker {
       return;
     }
     rule::Interval& drop_times = dead_path_times_[{frame.flow, copy.vm}];
-    if (drop_times.end == rule::kNever ||
-        drop->time.count() > drop_times.end + rule::kRecoveryTime) {
+    if (drop_times.end == rule::kNever || drop->time.count() > drop_times.end + rule::kMaxDropGap) {
       drop_times.start = drop->time.count();
     }
     drop_times.end = drop->time.count();
