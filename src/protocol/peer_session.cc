@@ -129,12 +129,16 @@ bool PeerSession::is_in_doubt(Format format) const {
   return is_answered_elsewhere(format, monitors_[format].get_unanswered_since());
 }
 
+bool PeerSession::has_sweep_failed(Format format) const {
+  const FormatMonitor& monitor = monitors_[format];
+  return monitor.get_reachability() == Reachability::kSweeping && !is_peer_overloaded_ &&
+         is_answered_elsewhere(format, monitor.get_swept_since() + kMinSweepTimeout / 2);
+}
+
 bool PeerSession::handle_timeout(Format format) {
   FormatMonitor& monitor = monitors_[format];
   monitor.expedite_request();
-  const bool has_failed =
-      monitor.get_reachability() == Reachability::kSweeping && !is_peer_overloaded_ &&
-      is_answered_elsewhere(format, monitor.get_swept_since() + kMinSweepTimeout / 2);
+  const bool has_failed = has_sweep_failed(format);
   if (has_failed) {
     monitor.mark_unreachable();
   }
@@ -154,8 +158,8 @@ bool PeerSession::handle_timeout(Format format) {
 Time PeerSession::get_poll_time(bool has_held_frames, Time now) const {
   const FormatMonitor& monitor = monitors_[target_];
   // A sweep already tries every route, for as long as the peer answers in another format.
-  const bool is_sweeping = monitor.get_reachability() == Reachability::kSweeping &&
-                           is_answered_elsewhere(target_, now - kShortSilence);
+  const bool is_sweeping =
+      monitor.get_reachability() == Reachability::kSweeping && now - replied_at_ < kShortSilence;
   const bool has_sent_frames = leases_[target_].last_sent > monitor.get_answered_until();
   if (!monitor.needs_reply() || is_sweeping || is_stock_ || !(has_held_frames || has_sent_frames) ||
       !is_enabled(Safeguard::kCrossCheck)) {
@@ -369,8 +373,9 @@ void PeerSession::send_lease_request(Format format, Time now, RequestSink& sink)
   FormatMonitor& monitor = monitors_[format];
   const uint32_t miss_count = monitor.get_miss_count();
   Duration timeout = round_trip_.get_timeout(miss_count, now);
-  const bool may_sweep = monitor.get_reachability() == Reachability::kSweeping ||
-                         (!monitor.is_unreachable() && !is_peer_overloaded_);
+  const bool may_sweep = monitor.get_reachability() == Reachability::kSweeping
+                             ? !is_polling_
+                             : !monitor.is_unreachable() && !is_peer_overloaded_;
   if (may_sweep && is_in_doubt(format) && is_answered_elsewhere(format, now - kLeaseDuration)) {
     sweep_cookie_ = monitor.get_swept_since() == kNever ? cookie_ : sweep_cookie_;
     monitor.start_sweep(now);
@@ -541,6 +546,9 @@ void PeerSession::on_lease_reply(const wire::ControlMessage& reply, Time now) {
       // By then `format` has had over twice as long as this reply needed.
       monitor.set_retry_time(std::min(
           monitor.get_retry_time(), now + (now - request_time) + RoundTripEstimator::kMinTimeout));
+    } else if (has_sweep_failed(format) && now - request_time > kMinSweepTimeout) {
+      // On a slow pair the sweep has backed off by the time that the evidence arrives.
+      monitor.set_retry_time(std::min(monitor.get_retry_time(), now + kMinSweepTimeout));
     }
   }
   const bool is_offered = wire::has_format(reply.offered_formats, reply.format);

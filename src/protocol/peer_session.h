@@ -145,6 +145,7 @@ class PeerSession {
   wire::Format get_candidate() const;
   /// True if a request in another format, sent after `time`, was answered.
   bool is_answered_elsewhere(wire::Format format, Time time) const;
+  bool has_sweep_failed(wire::Format format) const;
   bool handle_timeout(wire::Format format);
   Time get_poll_time(bool has_held_frames, Time now) const;
   void poll_peer(ControlBudget& budget, Time now);

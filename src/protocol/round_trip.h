@@ -34,8 +34,8 @@ class HostRoundTrip {
 
 /// One peer's smoothed round-trip time and the retransmission timeout from it, as in RFC 6298.
 ///
-/// A pause of either host lengthens every exchange in flight, but no later one. A sample therefore
-/// counts as at most two timeouts, unless the previous round of exchanges was as slow.
+/// A pause of either host lengthens the exchanges in flight, which then all end at once. A sample
+/// therefore counts as at most two timeouts, unless the previous round of replies was as slow.
 class RoundTripEstimator {
  public:
   /// Late replies still count, so the timeout need not exceed one slow peer's round-trip time. This
@@ -46,7 +46,7 @@ class RoundTripEstimator {
   explicit RoundTripEstimator(HostRoundTrip& host) : host_(host) {}
 
   void add_sample(Duration sample, Time now) {
-    if (now - sample >= round_started_at_) {
+    if (now - std::min(sample, kMaxRoundDuration) >= round_started_at_) {
       sample_limit_ = std::max(2 * get_timeout(0, now), round_minimum_);
       round_started_at_ = now;
       round_minimum_ = sample;
@@ -75,7 +75,10 @@ class RoundTripEstimator {
   /// False if an exchange that took `round_trip` was on a much slower path than the latest one.
   bool is_prompt(Duration round_trip) const { return round_trip <= 2 * latest_ + kPathTimeout / 2; }
   /// For a reply that is no sample, because an earlier one has answered the same request.
-  void lower_latest(Duration round_trip) { latest_ = std::min(latest_, round_trip); }
+  void lower_latest(Duration round_trip) {
+    latest_ = std::min(latest_, round_trip);
+    round_minimum_ = std::min(round_minimum_, round_trip);
+  }
 
   /// When a reply is overdue, even on an overloaded host.
   Duration get_overdue_time(Time now) const {
@@ -94,6 +97,8 @@ class RoundTripEstimator {
   /// One slow peer can dominate the samples, and must not hide another's restart for longer.
   static constexpr Duration kMaxHostTimeout = std::chrono::seconds(1);
   static constexpr Duration kInitialTimeout = std::chrono::milliseconds(25);
+  /// Longer than the replies that a pause has delayed take to arrive.
+  static constexpr Duration kMaxRoundDuration = std::chrono::milliseconds(50);
   /// The averages take dozens of samples to forget a delay that has ended, and a sparse pair has
   /// none to spare. So they may add only this much to three of the latest round trips.
   static constexpr Duration kMaxJitter = std::chrono::milliseconds(25);
@@ -112,7 +117,7 @@ class RoundTripEstimator {
   Duration variation_{};
   Duration latest_{};
   Duration sample_limit_{};
-  /// A round begins with the first sample whose request followed the previous round's first reply.
+  /// A round ends after one round trip or kMaxRoundDuration.
   Duration round_minimum_{};
   Time round_started_at_ = kDistantPast;
   Time sampled_at_ = kDistantPast;

@@ -182,6 +182,14 @@ TEST_F(Recovery, ALaneStaysOnItsSlowPathWhileNoOtherIsFaster) {
   expect_all_delivered();
 }
 
+TEST_F(Recovery, PollsOfASlowPeerAreNoSweeps) {
+  forward_link.delays = {700ms, 700ms};
+  block_formats(wire::to_set(kGeneve));
+  send_frame();
+  EXPECT_LT(wait_for_delivery(), 3s);
+  EXPECT_LT(find_messages(MessageType::kLeaseRequest).size(), 400);
+}
+
 TEST(LargePartition, EveryPeerGetsItsFrameWithin60MillisecondsOfTheHeal) {
   constexpr int kPeerCount = 100;
   TestFleet fleet(1 + kPeerCount, STAGE_SWITCHED);
