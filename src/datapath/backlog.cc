@@ -51,7 +51,10 @@ void Backlog::add_frame(size_t index, HeldFrame* frame, uint32_t flow_hash) {
   LaneQueue& lane = lanes_[index];
   if (lane.queue.empty()) {
     lane.flows = lane.sources = 0;
+    large_frame_lanes_ &= ~(1U << index);
   }
+  large_frame_lanes_ |=
+      wire::kOuterHeaderSize + frame->size > protocol::kBasePathMtu ? 1U << index : 0;
   lane.flows |= get_flow_bit(frame->owner, flow_hash);
   lane.sources |= get_flow_bit(frame->owner, 0);
   ++added_count_;

@@ -21,6 +21,8 @@ class Backlog {
   /// A frame that is added through this may belong to any flow.
   HoldQueue& edit_queue(size_t lane);
   protocol::LaneSet get_holding_lanes() const;
+  /// Lanes whose queue has had a frame that not every path carries.
+  protocol::LaneSet get_large_frame_lanes() const { return large_frame_lanes_; }
   /// False if no frame of the flow waits, so that its next one may pass the lane's queue.
   bool may_hold_flow(size_t lane, VmKey source, uint32_t flow_hash) const;
 
@@ -62,6 +64,7 @@ class Backlog {
   uint32_t added_count_ = 0;
   uint32_t window_budget_ = 0;
   uint32_t step_budget_ = 0;
+  protocol::LaneSet large_frame_lanes_ = 0;
   /// Lanes whose queue began with a hold for a switch.
   protocol::LaneSet switch_lanes_ = 0;
   /// The last step ended because of its budget.

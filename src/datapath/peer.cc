@@ -346,6 +346,7 @@ void Peer::on_uplink_error(const UplinkError& error,
 
 protocol::LaneDemand Peer::get_lane_demand() const {
   return {.holding_lanes = backlog_.get_holding_lanes(),
+          .large_frame_lanes = backlog_.get_large_frame_lanes(),
           .unconfirmed_paths = large_frames_.get_unconfirmed_paths(),
           .probed_paths = probed_paths_,
           .flush_time = flush_time_,

@@ -346,6 +346,11 @@ void LaneTable::add_lane_demands(size_t index, const LaneDemand& demand, const P
   demands[next_id].needs_answer |=
       next.is_fenced() || !next.is_healthy() || !is_vetted(lane, next_id, session);
   demands[next_id].is_urgent |= has_held_frames;
+  if (has_held_frames && has_lane(demand.large_frame_lanes, index) &&
+      demands[next_id].needs_answer && !next.get_mtu().is_measured()) {
+    // The probes go with the marker, which saves the frame a round trip.
+    next.get_mtu().start_check();
+  }
   if (next_id != lane.get_path() && is_vetted(lane, next_id, session) &&
       (next.is_healthy() || path.get_health() == Path::Health::kDead)) {
     current.has_replacement = true;

@@ -17,6 +17,8 @@ constexpr bool has_lane(LaneSet lanes, size_t lane) { return (lanes >> lane & 1U
 /// What the frames toward a peer need from its lanes.
 struct LaneDemand {
   LaneSet holding_lanes = 0;
+  /// Holding lanes that will need the MTU of their path.
+  LaneSet large_frame_lanes = 0;
   /// Paths with large frames whose arrival is not confirmed.
   PathSet unconfirmed_paths = 0;
   /// Paths that preflight is measuring.
