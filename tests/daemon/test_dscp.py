@@ -65,8 +65,8 @@ def slow_scavenger_queue():
     """The loopback device sends 500 scavenger packets of VXLAN a second, and all others at once."""
     for command in ["qdisc add dev lo root handle 1: htb",
                     "class add dev lo parent 1: classid 1:1 htb rate 4mbit burst 2k",
-                    "filter add dev lo parent 1: protocol ip u32 "
-                    f"match ip dsfield {SCAVENGER << 2} 0xfc match ip dport 4789 0xffff flowid 1:1"]:
+                    "filter add dev lo parent 1: protocol ip u32 match ip dport 4789 0xffff "
+                    f"match ip dsfield {SCAVENGER << 2} 0xfc flowid 1:1"]:
         subprocess.run(["tc", *command.split()], check=True)
     yield
     subprocess.run("tc qdisc delete dev lo root".split(), check=True)
