@@ -86,6 +86,9 @@ Later findings:
 - A measurement can be suspended for seconds between two rounds. The round that repeated a lost limit then ended it without testing
   for a rise, which gave a false signal. And a frame waited 25 ms for 15 searches with outdated bounds (596145). Each round now
   tests what it is about to assert, and the waiting frame's size.
+- A pair's first large frame waited for the lease and then for the probe, which was 2 s at the start of 1,000 overloaded hosts. Both
+  now leave together. That first lost frames in 28 of 3,000 seeds with `worker-change`: the unanswered probe made its path silent, and
+  the path was fenced before the earlier epoch's frames were due. A drained path is no longer fenced.
 
 ## What remains
 
