@@ -13,6 +13,7 @@ constexpr uint32_t kWindowFrameCount = 1024;
 constexpr uint32_t kMinStepFrameCount = 4;
 /// Keeps a backlog shrinking on a slow or lossy path.
 constexpr Duration kMaxPause = 50ms;
+constexpr Duration kCongestionCheckInterval = 1ms;
 /// A switch's backlog is younger, and a pause would add a round trip to its delay.
 constexpr Duration kMinPausedAge = 10ms;
 
@@ -85,7 +86,9 @@ Time Backlog::get_release_time(Time answered_until) const {
   if (!is_releasing_) {
     return protocol::kNever;
   }
-  return answered_until >= paused_at_ ? protocol::kDistantPast : paused_at_ + kMaxPause;
+  return std::max(answered_until >= paused_at_ ? protocol::kDistantPast : paused_at_ + kMaxPause,
+                  context_.release_debt != 0 ? context_.now + kCongestionCheckInterval
+                                             : protocol::kDistantPast);
 }
 
 bool Backlog::start_release(Time answered_until) {

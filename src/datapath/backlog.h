@@ -11,7 +11,7 @@ namespace overlay::datapath {
 ///
 /// A backlog leaves in windows, each with the frames held since the last one, and waits for a reply
 /// between them. Sent at once, it would overflow a slower peer. A window leaves in small steps,
-/// between which the worker serves its ports and its other peers.
+/// between which the worker serves its ports and its other peers, also on a congested uplink.
 class Backlog {
  public:
   explicit Backlog(Context& context) : context_(context) {}

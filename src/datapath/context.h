@@ -80,6 +80,9 @@ struct Context {
   protocol::LaneRecord lane_record;
   /// How many more held frames all peers may release before the worker polls again.
   uint32_t release_quota = 0;
+  /// Released frames have congested the uplink. Backlogs wait until the ports have forwarded this
+  /// many frames, or have left space.
+  size_t release_debt = 0;
   /// Signals are raised deep inside a peer and routed once the pipeline is between batches.
   std::vector<TooBigSignal> too_big_signals;
   uint32_t last_signalled_broadcast_id = 0;

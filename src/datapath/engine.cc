@@ -302,6 +302,7 @@ void Engine::run_timers() {
     implementation_->expiry_at = kNever;
     pipeline.context.hold_pool.expire(now);
   }
+  pipeline.resume_release();
   if (now >= pipeline.control.get_deadline()) {
     pipeline.poll_uplink();
   }

@@ -13,6 +13,8 @@ namespace {
 constexpr int kMaxDepartedBatchCount = 64;
 /// Held frames that leave between two polls: about a millisecond's work on a kernel uplink.
 constexpr uint32_t kReleaseQuota = 256;
+/// On a congested uplink, the ports may forward this many frames for each held one that leaves.
+constexpr size_t kPortWeight = 4;
 /// The hosts that a broadcast reaches in one poll: about 100 microseconds on a kernel uplink.
 constexpr size_t kBroadcastStepSize = 8;
 constexpr uint8_t kEcnCongestionExperienced = 3;
@@ -68,6 +70,12 @@ Pipeline::Pipeline(EngineConfig config, Clock& clock, Uplink& uplink, EngineObse
   control.register_handler(wire::kMoveBatch, MessageRole::kRequest, moves);
 }
 
+void Pipeline::resume_release() {
+  if (context.release_debt != 0 && !uplink_.is_congested()) [[unlikely]] {
+    context.release_debt = 0;
+  }
+}
+
 size_t Pipeline::poll_port(LocalPort& port) {
   const size_t frame_count =
       port.broadcast.peers.empty() ? forward_port_batch(port, kBatchSize) : 1;
@@ -75,6 +83,7 @@ size_t Pipeline::poll_port(LocalPort& port) {
     continue_broadcast(port, kBroadcastStepSize);
   }
   if (frame_count != 0) {
+    context.release_debt -= std::min(context.release_debt, frame_count);
     complete_batch();
   }
   // After a full batch, the worker polls again without a pause.
@@ -633,6 +642,10 @@ void Pipeline::complete_batch() {
     }
   }
   transmitter.flush();
+  if (context.release_quota != kReleaseQuota && context.release_debt == 0 &&
+      uplink_.is_congested()) {
+    context.release_debt = kPortWeight * (kReleaseQuota - context.release_quota);
+  }
   ports.reset_copies();
 }
 

@@ -27,6 +27,8 @@ class Pipeline final : private MoveForwarder {
   /// Routes signals, services peers and sends what is batched. It ends every public operation, so
   /// that nothing is batched between them.
   void complete_batch();
+  /// Call once the ports have had their turn. Backlogs continue if the uplink has space.
+  void resume_release();
 
   // In order of construction.
   Context context;

@@ -61,6 +61,11 @@ class Uplink {
   /// another.
   virtual size_t send(std::span<const OutboundPacket> packets) = 0;
 
+  /// True while send() is queueing packets because the link is full. To apply backpressure to the
+  /// guests, do not poll ports meanwhile. Keep treating the uplink as usual: receive() transmits
+  /// the queue, and on_readable announces free space.
+  virtual bool is_congested() const { return false; }
+
   /// Returns pending ICMP errors, readable until the next call. Cheap when there are none.
   virtual std::span<const UplinkError> receive_errors() = 0;
 

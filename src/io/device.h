@@ -114,10 +114,6 @@ class Port : public Device, public datapath::Port {
 
 class Uplink : public Device, public datapath::Uplink {
  public:
-  /// True while send() is queueing packets because the link is full. To apply backpressure to the
-  /// guests, do not poll ports meanwhile. Keep treating the uplink as usual: receive() transmits
-  /// the queue, and on_readable announces free space.
-  virtual bool is_congested() const { return false; }
   /// See DeviceHealth::needs_reopen.
   virtual void reopen_device() {}
 };

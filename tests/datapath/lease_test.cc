@@ -19,6 +19,17 @@ TEST_F(Lease, ALongBacklogIsReleasedInAcknowledgedWindows) {
   }
 }
 
+TEST_F(Lease, ABacklogWaitsWhileItCongestsTheUplink) {
+  forward_link.blocked_formats = wire::kAllFormats;
+  send_stream(300ms, 100us);
+  forward_link.blocked_formats = 0;
+  fleet.get_host(0).congestion_threshold = fleet.sent_datagrams.size();
+  fleet.advance(200ms);
+  EXPECT_THAT(receiver.received_frames, SizeIs(256));
+  fleet.get_host(0).congestion_threshold = SIZE_MAX;
+  expect_all_delivered();
+}
+
 TEST_F(Lease, FirstFrameWaitsOneRoundTripForAGrant) {
   send_frame();
   fleet.advance(190us);

@@ -90,6 +90,9 @@ class TestFleet final : public datapath::Clock {
     void release() override { taken_datagrams.clear(); }
     size_t send(std::span<const datapath::OutboundPacket> packets) override;
     std::span<const datapath::UplinkError> receive_errors() override;
+    bool is_congested() const override {
+      return fleet.sent_datagrams.size() > congestion_threshold;
+    }
     uint64_t mark_backlog() override { return read_count + inbox.size(); }
     bool is_backlog_read(uint64_t token) const override {
       return read_count >= token && !is_other_worker_stopped;
@@ -108,6 +111,8 @@ class TestFleet final : public datapath::Clock {
     std::deque<Datagram> inbox;
     std::vector<Datagram> taken_datagrams;
     uint64_t read_count = 0;
+    /// The uplink is congested while the fleet has sent more datagrams than this.
+    size_t congestion_threshold = SIZE_MAX;
     /// An Ethernet uplink's backlog is read only once every worker has read its part.
     bool is_other_worker_stopped = false;
     std::vector<datapath::UplinkError> queued_errors;
