@@ -192,3 +192,14 @@ Frames that wait for a peer are still copied in the pause.
 
 Under 32 parallel tests, one new process needed over 7 s for its TAP ports and was killed, without loss. Each import takes the
 kernel's rtnl lock several times, and that lock is also held while namespaces are destroyed. It was not reproduced.
+
+### The losses at 1,000 hosts
+
+A second run on 78 machines lost 150,712 frames between 1.9 and 8.7 s, around the first handovers, and had profiles. Its 2,000 pauses had a
+median of 3.3 ms and a maximum of 20. On the two losing machines that were examined, the workers used no more CPU than before, although they were seconds
+behind, and part of the machine was idle. The fabric's iterations there took up to 160 to 225 ms, with stolen time and page faults for its own backlog.
+It moves one ring of 512 entries per host and iteration, which then limits a host to a few thousand packets a second. A congested uplink makes the worker
+stop reading its guests, which the checker reports as the host's fault.
+
+Delaying each iteration of the fabric by 120 ms for 5 s reproduces that on one machine, with 13 hosts and no handover: unread rings and delays
+of 4.7 s. With `underlay.ring_size = 4096` no frame was lost, and the longest delay was 0.58 s (one run each).
