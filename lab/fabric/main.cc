@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <malloc.h>
 #include <sys/signalfd.h>
 
 #include <csignal>
@@ -31,9 +32,23 @@ common::FileDescriptor capture_stop_signals() {
   return common::check_descriptor(signalfd(-1, &signals, SFD_CLOEXEC), "signalfd");
 }
 
+/// On a busy virtual machine a page fault can take 30 us. A queue that grows into new memory then
+/// slows the fabric, which makes the queue grow further.
+void reserve_heap() {
+  constexpr int kReserveSize = 256 << 20;
+  constexpr int kBlockSize = 16 << 20;
+  ::mallopt(M_ARENA_MAX, 1);
+  ::mallopt(M_MMAP_THRESHOLD, 2 * kBlockSize);
+  ::mallopt(M_TRIM_THRESHOLD, 2 * kReserveSize);
+  const std::vector blocks(kReserveSize / kBlockSize, std::vector<char>(kBlockSize, 1));
+}
+
 int run_fabric(const std::filesystem::path& config_path) {
   common::raise_descriptor_limit();
   Config config = load_config(config_path);
+  if (config.machines.size() > 1) {
+    reserve_heap();
+  }
   const common::FileDescriptor signals = capture_stop_signals();
   ControlServer server(config.control_socket);
   Fabric fabric(std::move(config),

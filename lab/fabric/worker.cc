@@ -147,6 +147,8 @@ void Worker::create_driver(EndpointIndex endpoint) {
       .receive_queue_size = config_.ring_size,
       .transmit_queue_size = config_.ring_size,
       .max_frame_size = static_cast<uint32_t>(config_.mtu + wire::kEthernetHeaderSize),
+      .prefaults_receive_buffers = config_.machines.size() > 1,
+      .prefaults_transmit_buffers = config_.machines.size() > 1,
       .epoll_descriptor = epoll_.get(),
       .receive_token = make_token(EventSource::kRing, endpoint),
       .socket_token = make_token(EventSource::kVhostUserSocket, endpoint)});

@@ -22,8 +22,11 @@ constexpr Nanoseconds kPollLingerTime = 100 * kMillisecond;
 constexpr size_t kPrefetchGroupSize = 64;
 constexpr size_t kMaxBatchesPerPoll = 8;
 
-/// Faster guests would touch all their receive buffers in the first seconds of the run.
+/// Faster guests would touch all their receive buffers in the first seconds of the run, and their
+/// transmit buffers in the first stall. Those page faults would prolong the stall.
 constexpr double kPrefaultFps = 30;
+/// Limits a guest's prefaulted transmit buffers to 16,384.
+constexpr double kMaxPrefaultFps = 10'000;
 
 struct QueueSizing {
   /// The queue holds the guest's traffic for this long.
@@ -31,7 +34,7 @@ struct QueueSizing {
   uint32_t minimum;
   uint32_t maximum;
 };
-/// Transmit buffers cost memory only when they are used. Receive buffers are all used in turn.
+/// Transmit buffers are used as a stack. Receive buffers are all used in turn.
 constexpr QueueSizing kTransmitSizing = {1.0, 256, 32768};
 constexpr QueueSizing kReceiveSizing = {0.05, 64, 4096};
 
@@ -263,7 +266,9 @@ std::unique_ptr<GuestPort> GuestSet::open_port(uint32_t vm, const Json& port,
       .max_frame_size = std::max(plan_.max_frame_size, kMinBufferSize),
       .use_hugepages = use_hugepages_,
       // Prefaulting would lengthen the downtime of a move.
-      .is_prefaulted = receive.fps >= kPrefaultFps && !port.contains("state"),
+      .prefaults_receive_buffers = receive.fps >= kPrefaultFps && !port.contains("state"),
+      .prefaults_transmit_buffers = transmit.fps >= kPrefaultFps &&
+                                    transmit.fps <= kMaxPrefaultFps && !port.contains("state"),
       .epoll_descriptor = epoll_descriptor_,
       .receive_token = receive_token,
       .socket_token = make_token(EventSource::kGuestSocket, vm),

@@ -78,8 +78,13 @@ NetDriver::NetDriver(const NetDriverConfig& config)
   memory_ = {static_cast<uint8_t*>(mapping), memory_size};
   receive_buffers_ = memory_.data() + buffer_offset;
   transmit_buffers_ = get_receive_buffer(receive_size);
-  if (config.is_prefaulted) {
+  const size_t transmit_page_offset = (transmit_buffers_ - memory_.data()) / kPageSize * kPageSize;
+  if (config.prefaults_receive_buffers) {
     ::madvise(memory_.data(), transmit_buffers_ - memory_.data(), MADV_POPULATE_WRITE);
+  }
+  if (config.prefaults_transmit_buffers) {
+    ::madvise(&memory_[transmit_page_offset], memory_size - transmit_page_offset,
+              MADV_POPULATE_WRITE);
   }
   receive_queue_ = Virtqueue(memory_.data(), receive_size, config.snapshot.receive_position);
   transmit_queue_ =

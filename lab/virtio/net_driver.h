@@ -34,8 +34,9 @@ struct NetDriverConfig {
   /// The largest frame in either direction.
   uint32_t max_frame_size = 1664;
   bool use_hugepages = false;
-  /// Allocates the receive buffers now instead of at their first use.
-  bool is_prefaulted = false;
+  /// Allocate these buffers now instead of at their first use.
+  bool prefaults_receive_buffers = false;
+  bool prefaults_transmit_buffers = false;
   /// If set, the driver registers its descriptors there, edge-triggered, with these tokens as
   /// epoll_data.u64. The caller never reads them.
   int epoll_descriptor = -1;
