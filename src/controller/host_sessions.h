@@ -85,7 +85,6 @@ class HostSessions {
   bool needs_full_update_ = true;
   uint64_t published_revision_ = 0;
   UpdateSender sender_;
-  Clock::time_point next_update_time_;
   /// The hosts whose witnesses may lack their latest revision.
   inventory::AddressSet unwitnessed_hosts_;
   Clock::time_point next_witness_time_;

@@ -1,6 +1,13 @@
 #include "controller/update_sender.h"
 
 namespace overlay::controller {
+namespace {
+
+/// Of each of the four workers: 10,000 messages a second in all.
+constexpr size_t kBurstSize = 4;
+constexpr auto kBurstInterval = std::chrono::microseconds(1600);
+
+}  // namespace
 
 UpdateSender::UpdateSender() {
   for (Worker& worker : workers_) {
@@ -36,8 +43,10 @@ void UpdateSender::send_until_stopped(Worker& worker, const std::stop_token& sto
   while (worker.has_flushed.wait(lock, stop_token, [&] { return !worker.flushed.empty(); })) {
     Messages messages = std::exchange(worker.flushed, {});
     lock.unlock();
-    for (auto& [stream, message] : messages) {
-      stream->send(std::move(message));
+    const auto start_time = std::chrono::steady_clock::now();
+    for (size_t index = 0; index < messages.size(); ++index) {
+      std::this_thread::sleep_until(start_time + index / kBurstSize * kBurstInterval);
+      messages[index].first->send(std::move(messages[index].second));
     }
     unsent_count_ -= messages.size();
     messages.clear();

@@ -1,5 +1,7 @@
 // Writes messages to hosts on a few threads. gRPC encrypts and sends in the caller's thread, which
-// for an update to every host would stop the decisions for tens of milliseconds.
+// for an update to every host would stop the decisions for tens of milliseconds. The messages are
+// paced, because gRPC polls all connections in one queue: after a burst, every answer of etcd and
+// every operator's call would wait behind the hosts' replies.
 #pragma once
 
 #include <array>
