@@ -334,7 +334,7 @@ void HostSessions::send_update(const FleetState& state, const inventory::DirtyKe
   std::optional<std::string> tables;
   if (state.lost_revision == 0 && session.sent_revision == 0) {
     tables = encoder_.value().encode_snapshot(host, session.sent_keys);
-  } else if (state.lost_revision == 0 && !dirty_keys.is_empty()) {
+  } else if (state.lost_revision == 0) {
     tables = encoder_.value().encode_delta(host, dirty_keys, session.sent_keys);
   }
 
