@@ -90,14 +90,69 @@ row is one run of `thousand.toml` on 78 machines. Rows with the same seed and a 
 What helped between the first and third rows was not measured separately: [a sparse peer's lanes share a path](paths.md),
 a move's retransmissions slow down with its network, and the [contract check](contract-check.md) sends one marker per pair.
 
-**Not established.** No change was aimed at the loss of c4b747f, and the passing run had other machines, so that loss is
-open. The logged handover pauses were 3 to 7 ms, so the pause is not its cause. On these machines the new release is
-worse than 0.2.0 in tail delay. The suspects are the markers and lease requests (5.7 M and 6.3 M against 1.2 M and 4.1 M at
-c4b747f) and the page faults of twice the memory. A profile of 30 hosts showed no hot function: the workers' time is in
-the kernel's wakeups. `endurance.toml` has not run at this size.
+At that point the suspects were the markers and lease requests (5.7 M and 6.3 M against 1.2 M and 4.1 M at c4b747f) and the page faults of
+twice the memory. A profile of 30 hosts showed no hot function. The sections below have what was found.
 
 On idle 8-core machines, `bench/compare --baseline` gave 1756906 a ratio to 0.2.0 of 1.11 (`vhost-64`), 1.04
 (`vhost-size-mix`) and 0.87 (`vhost-1400`), with three alternating runs whose ranges overlap. A loaded machine gave 0.5 to 0.9.
+
+### Control packets
+
+A proxy on one machine reproduces the counts per host: `thousand.toml --scale 0.05 --set fleet.rack_size=1`, with 10 to 12 ms on
+every path for the links' batching. A temporary log line named the cause of each request and marker. The counts are per host and run.
+
+| Cause | Before | After | Change |
+|---|---|---|---|
+| A path was suspected for frames sent after the lease request | 413 markers | 46 | A reply is compared only with the frames before its request |
+| Every switch probed the next path again | 416 | 160 | A marker suffices unless the lane's own path is known to carry more |
+| Release requests timed out after 20 ms, at a round trip of 22 | 264 exchanges | 124 | The timeout includes two round trips |
+| Optional path checks filled a budget of 2.8% | 4,342 exchanges | 3,187 | The budget is 2%. A host with 37 sparse peers now makes almost only the mandatory checks |
+| All control packets | 4.63% | 3.39% | |
+
+The probes also explain the rollback's 1.1 s: the broadcaster had 999 paths to probe at 2 MB/s. The test of all pairs added 4 M markers
+and, because markers counted as recent requests, 1 M stage notices; see [contract-check.md](contract-check.md).
+
+The four copies of a hold's marker (400 per host) stay. They return on different paths and shorten the hold.
+
+### Memory and CPU
+
+| Change | Effect |
+|---|---|
+| Paths and header logs are allocated on first use | An idle peer takes 3.1 KB instead of about 10. At 1,000 hosts the mean fell from 21.3 to 13.6 MB |
+| A timer no longer ends a coalescing sleep | 1,652 wakeups a second instead of 1,799; 0.2.0 has 1,677 |
+| Prefetching the next bytes of the frame copies | No gain; dropped |
+| Freeing a copy once a lease reply covers it | Not built. Sparse pairs ask every 500 ms, so it would save about 2 of 5 MB, and each reply would need fingerprints |
+
+The copies for sending again take 5 MB, which is more than the remaining difference to 0.2.0. Thirty hosts of each release, running side
+by side on a loaded machine, used 5.7% and 6.4% of a core each. The kernel's part is equal. The rest is spread over cold code: the copies, the
+port scheduler, and the protobuf and runtime record of each lease exchange.
+
+### The late and lost frames
+
+Three guesses were wrong: the markers, the handover's pause (20 ms at most in 1,900 handovers), and a port that stays in debt after a
+preemption. The reports listed only hosts of the few slowest machines, which share 4 cores with the fabric, the generator and the link.
+
+| Evidence | Cause | Change |
+|---|---|---|
+| Frames were late only at their source, by far more than the fabric's lateness | The fabric read 64 packets of a host per iteration, which is under 7,500 frames/s once an iteration takes 8.5 ms | It reads the whole ring. With 20 ms added to each iteration, 13 hosts had 228,412 late frames of up to 1.9 s before, and none after |
+| Stalls in the first 2 s and after handovers | A worker took 1,000 page faults while its copies grew | The daemon touches that memory before it forwards |
+| A profile of every machine: on the failing ones, the fabric and the generator spent up to 1.2 cores in page faults of about 30 us | A stall fills transmit rings and queues, whose new pages prolong it | The lab prefaults them |
+| 85% of the listed groups began during the checks of all pairs | Late echoes were repeated 8 and then 13 times | [Replies clock them](contract-check.md) |
+
+### The heal of a long partition
+
+`endurance.toml` cuts off a third of the fleet, so 44% of the traffic is held for 6 s. The rule gives what was held for 4.9 s one second after
+the heal, which takes 3.2 times the base rate. The machines' links carry about twice the base rate of 7.5 M frames/s. They queued for 3 s, and the run was
+void. On one machine, 50 hosts at the same rate per host failed with one fabric thread and passed with four.
+
+That overload showed a fault of the product. Ports are not polled while the uplink is congested, and backlogs refilled it at once. With each
+uplink limited to 14,000 frames/s, frames between hosts on the same side of the partition waited as follows.
+
+| Release of the backlog | Longest wait |
+|---|---|
+| Regardless of congestion | 621 ms |
+| One step after each batch of a port | 568 ms, because a batch is much smaller than a step |
+| **The ports forward four frames for each released one, or leave space** | 220 ms; the median of the late ones, 59 ms, is the uplink's own queue |
 
 ### A deadlock that only several workers showed
 
