@@ -288,10 +288,10 @@ Path::RoundResult Path::on_marker_reply(const wire::ControlMessage& reply, bool 
   // The reply to an abandoned round still tells whether the path is slow.
   if (is_current || (!is_round_in_flight() && !is_round_answered_)) {
     is_round_answered_ = true;
-    // The time in which the peer answered nothing says nothing about this path.
-    round_trip_ =
-        std::clamp(session.get_round_trip().get_latest(),
-                   now - std::max(request_time, session.get_resumed_at()), now - request_time);
+    // The time in which the peer answered nothing is no reason to take this path for slow.
+    const Time resumed_at = health_ == Health::kSlow ? kDistantPast : session.get_resumed_at();
+    round_trip_ = std::clamp(session.get_round_trip().get_latest(),
+                             now - std::max(request_time, resumed_at), now - request_time);
     const bool is_prompt = session.get_round_trip().is_prompt(round_trip_);
     health_ = is_prompt || is_healthy() ? Health::kAnswering : Health::kSlow;
   }

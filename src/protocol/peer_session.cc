@@ -473,8 +473,11 @@ void PeerSession::on_agent_message() {
 void PeerSession::on_reply(const wire::ControlMessage& reply, bool is_peer_overloaded, Time now) {
   const Time request_time = get_request_time(reply);
   const bool is_prompt = round_trip_.is_prompt(now - request_time);
+  // A reply that a later one has overtaken was delayed by its path, and not by a pause.
+  const Time silent_since = std::min(monitors_[target_].get_unanswered_since(),
+                                     request_time > newest_reply_ ? request_time : kNever);
   if (now - std::max(kPathTimeout, round_trip_.get_overdue_time(now)) >
-      std::max(std::min(monitors_[target_].get_unanswered_since(), request_time), replied_at_)) {
+      std::max(silent_since, replied_at_)) {
     resumed_at_ = now;
   }
   replied_at_ = now;

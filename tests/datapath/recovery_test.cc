@@ -190,6 +190,22 @@ TEST_F(Recovery, PollsOfASlowPeerAreNoSweeps) {
   EXPECT_LT(find_messages(MessageType::kLeaseRequest).size(), 400);
 }
 
+TEST_F(Recovery, APathThatIsKnownToBeSlowIsNotFencedWhileNoOtherIsFaster) {
+  fleet.set_stage(0, STAGE_LEGACY);
+  fleet.set_stage(1, STAGE_LEGACY);
+  send_stream(100ms, 10ms);
+  forward_link.delays[kVxlan] = 450ms;
+  send_stream(3s, 10ms, 1400);
+  const uint64_t fence_count = fleet.get_counter(0, Counter::kFences);
+  for (int burst = 0; burst < 10; ++burst) {
+    send_stream(200ms, 10ms, 1400);
+    fleet.advance(burst * 130ms);
+  }
+  EXPECT_EQ(fleet.get_counter(0, Counter::kFences), fence_count);
+  fleet.advance(1s);
+  expect_all_delivered();
+}
+
 TEST(LargePartition, EveryPeerGetsItsFrameWithin60MillisecondsOfTheHeal) {
   constexpr int kPeerCount = 100;
   TestFleet fleet(1 + kPeerCount, STAGE_SWITCHED);
