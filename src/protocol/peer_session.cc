@@ -24,6 +24,8 @@ constexpr Duration kMinSweepTimeout = 30ms;
 constexpr Duration kPollInterval = 25ms;
 /// While the frames are sent and not held. More polls would fill the queue of a paused peer.
 constexpr Duration kSlowPollInterval = 100ms;
+/// A reply on busy hosts often takes several mean round trips, but seldom this long.
+constexpr Duration kMaxSchedulingDelay = 150ms;
 /// A silence that is younger than this is more likely a bad route than a dead peer.
 constexpr Duration kShortSilence = 250ms;
 /// How often an unreachable format is tried while another one works.
@@ -169,8 +171,11 @@ Time PeerSession::get_poll_time(bool has_held_frames, Time now) const {
   const Time previous =
       std::max(monitor.get_requested_at(), has_peer_asked_ ? kDistantPast : polled_at_);
   const bool is_fast = has_held_frames || has_peer_asked_ || previous - asked_at < kShortSilence;
+  const Duration first_delay =
+      has_held_frames ? std::min(8 * round_trip_.get_host_smoothed(now), kMaxSchedulingDelay)
+                      : kMaxSchedulingDelay;
   return std::max(previous + (is_fast ? kPollInterval : kSlowPollInterval),
-                  asked_at + round_trip_.get_overdue_time(now));
+                  asked_at + std::max(first_delay, round_trip_.get_overdue_time(now)));
 }
 
 void PeerSession::poll_peer(ControlBudget& budget, Time now) {

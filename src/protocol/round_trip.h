@@ -67,6 +67,7 @@ class RoundTripEstimator {
   }
 
   Duration get_smoothed() const { return smoothed_; }
+  Duration get_host_smoothed(Time now) const { return host_.get_smoothed(now); }
   /// How late a reply may be only because this host and its peers are short of CPU time.
   Duration get_overload_delay(Time now) const {
     return std::min(4 * host_.get_smoothed(now), get_upper_estimate());

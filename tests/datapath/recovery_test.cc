@@ -206,6 +206,14 @@ TEST_F(Recovery, APathThatIsKnownToBeSlowIsNotFencedWhileNoOtherIsFaster) {
   expect_all_delivered();
 }
 
+TEST_F(Recovery, AReplyThatIsDelayedByAHundredMillisecondsCausesNoPoll) {
+  send_stream(1s, 50ms);
+  fleet.sent_datagrams.clear();
+  delay_replies(140ms);
+  // The check, and its retransmissions in both formats after 10, 30 and 70 ms.
+  EXPECT_LE(find_messages(MessageType::kLeaseRequest).size(), 8);
+}
+
 TEST(LargePartition, EveryPeerGetsItsFrameWithin60MillisecondsOfTheHeal) {
   constexpr int kPeerCount = 100;
   TestFleet fleet(1 + kPeerCount, STAGE_SWITCHED);
