@@ -108,8 +108,8 @@ PathSet LaneTable::get_allowed_paths(size_t lane, wire::Format format) const {
 bool LaneTable::search_wider_path(size_t index, uint16_t size, Time now) {
   Lane& lane = lanes_[index];
   const PathMtu& own_mtu = paths_[lane.get_path()].get_mtu();
-  // What lowered this path's MTU may have lowered the others'.
-  const Time since = std::max(own_mtu.get_lowered_at(), now - kMaxRefusalAge);
+  // What lowered this path's MTU, or stopped any path, may have done the same to the others.
+  const Time since = std::max({own_mtu.get_lowered_at(), failed_at_, now - kMaxRefusalAge});
   PathSet unknown_paths = 0;
   bool is_any_answering = false;
   uint16_t widest_limit = 0;
@@ -237,7 +237,7 @@ void LaneTable::advance_lane(size_t index, const PeerSession& session, const Lan
     lane.set_awaited_size(0);
   }
   const PathId current = lane.get_path();
-  lane.on_mtu_lowered(paths_[current].get_mtu().get_lowered_at());
+  lane.on_mtu_lowered(std::max(paths_[current].get_mtu().get_lowered_at(), failed_at_));
   const PathId next = next_paths_[index] = select_path(index, session);
   if (next == current) {
     lane.cancel_switch();
@@ -276,6 +276,7 @@ LaneTable::Changes LaneTable::select_paths(const PeerSession& session, const Lan
   visit_paths(paths_.get_used_paths(), [&](PathId path) {
     changes.has_path_failed |= edit_path(path).update_health(session, now);
   });
+  failed_at_ = changes.has_path_failed ? now : failed_at_;
   if (session.is_stock() && !earlier_epoch_.is_settled()) {
     // This worker will not hear of a fence, so no other may request one for it.
     earlier_epoch_.set_paths(0, true);
@@ -352,7 +353,8 @@ void LaneTable::add_lane_demands(size_t index, const LaneDemand& demand, const P
     next.get_mtu().start_check();
   }
   if (next_id != lane.get_path() && is_vetted(lane, next_id, session) &&
-      (next.is_healthy() || path.get_health() == Path::Health::kDead)) {
+      ((next.is_healthy() && session.get_round_trip().is_prompt(next.get_round_trip())) ||
+       path.get_health() == Path::Health::kDead)) {
     current.has_replacement = true;
   } else if (!path.is_healthy()) {
     add_survey_demands(index, session, demands);

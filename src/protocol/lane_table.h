@@ -142,6 +142,8 @@ class LaneTable {
   std::array<PathId, wire::kLaneCount> next_paths_ = {};
   /// Lanes that need a marker to switch from a working path.
   LaneSet marking_lanes_ = 0;
+  /// When a path last fell silent with frames missing.
+  Time failed_at_ = kDistantPast;
   LaneRecord& record_;
   wire::Ipv4Address peer_;
   EarlierEpoch earlier_epoch_;
