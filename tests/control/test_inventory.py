@@ -18,12 +18,18 @@ def get_locations(cluster, host_name, vm_name):
 
 
 def test_host_gets_only_its_networks_as_a_snapshot_and_then_deltas(cluster):
+    def wait_for_witness():
+        """No change waits for h4, and it gets one update for changes that are close together."""
+        wait_until(lambda: cluster.hosts["h4"].revision == cluster.hosts["h1"].revision)
+
     assert cluster.hosts["h3"].get_vm_names() == ["v1", "v2", "v3", "v4"]
     response = cluster.read_json(*ADD_VM, "--wait")
     assert response["affected_hosts"] == ["h1", "h2", "h3"]
     assert [vm.name for vm in cluster.hosts["h1"].updates[-1].vms] == ["new"]
     assert cluster.hosts["h3"].get_vm_names() == ["new", "p1", "p2", "v1", "v2", "v3", "v4"]
+    wait_for_witness()
     cluster.run_ctl("vm", "remove", "new", "--wait")
+    wait_for_witness()
     assert cluster.hosts["h3"].get_vm_names() == ["v1", "v2", "v3", "v4"]
     assert [update.is_snapshot for update in cluster.hosts["h3"].updates] == [True, False, False]
     # As a witness of the other hosts, h4 learns only the revisions that they need.
