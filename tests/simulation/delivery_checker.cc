@@ -181,7 +181,8 @@ void DeliveryChecker::on_guest_received(int vm, wire::Bytes bytes) {
   }
   const std::pair position(id, part->offset);
   const auto [last, is_first] = last_received_.try_emplace({frame.flow, vm}, position);
-  if (!is_first && position <= last->second && !is_older_than_guest(id, vm)) {
+  if (!is_first && position <= last->second &&
+      (id == last->second.first || !is_older_than_guest(id, vm))) {
     scheduler.fail("P3 reordered", "frame {} of flow {} reached vm{} after frame {}", id,
                    frame.flow, vm, last->second.first);
   }
