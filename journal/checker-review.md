@@ -146,3 +146,13 @@ Each change was read before or soon after it was merged, by a reviewer who did n
 | A refusal may have either format's limit between two changes of a pair's port filters | Agreed. The neighboring frames do not prove the format then. One change stays strict |
 | The room for scheduling is no longer tripled beside a small MTU | Restored. 11 runs of `demo.toml`, 6 of them on two cores, and 5 of `size-faults.toml` were judged both ways at load average 40. All passed without it, and used at most 36 ms |
 | The same for a disk restored to a time when the host was unmanaged | Made by the reviewer. Such tables name no witness, so the assumption leaves only a controller |
+| A frame over 2 s old may follow newer ones that all arrived before its guest's host lost power | Agreed, and the only exception to order: a real guest would have died. Two parts of one frame get no exception |
+| A frame that a path dropped for its size, and that is then delivered, has a signal's allowance | Agreed. Its signal would have been on time |
+| A receiver's stall delays a signal if the frame waited for that guest and then followed its move | Agreed. No signal was due while the guest was local |
+| The sender's crash excuses a fenced frame that was not yet due | Agreed. The sender had the only copy |
+| Recovery times of 400, 750 and 150 ms, for 1,000, 1,000 and 250 | Stricter. The checker's tests moved with them |
+| A frame that would time out in an MTU search gets a suspected event, not ICMP | As strict. It follows the product, whose lower bound could refuse a frame that fits |
+| The wide move test counted only the bystanders' packets | Looser, and merged without a review. The bound for the move's own hosts is back |
+| Rings of 4,096 entries and prefaulted queues in the largest scenarios | Agreed. They are the lab's capacity. Workload, limits and checkers are unchanged |
+| The libvirt test's guest has 8 KiB more memory | As strict. It avoids a bug of QEMU 7.2 |
+| The inventory test waits for its witness | Same assertions. The failure that prompted it was a real bug, which the wait still shows |
