@@ -114,8 +114,16 @@ class Way {
       log_.list_guest_faults(vm, interval_.widen(kMaxFaultMemory, 0), guest_faults);
       // A guest that does not read still sends, so its stall blocks only its signals.
       const bool is_reader = vm == (copy_.is_signal ? copy_.source_vm : copy_.receiver_vm);
+      // A frame that waited for its receiver can turn out too big only as it follows a move.
+      const auto precedes_move = [&](const Fault& fault) {
+        return vm == copy_.receiver_vm && std::ranges::any_of(members_, [&](const Member& member) {
+                 return member.vm == vm && member.period.start > copy_.send_time.end &&
+                        fault.interval.start <= member.period.start;
+               });
+      };
       std::ranges::copy_if(guest_faults, std::back_inserter(faults), [&](const Fault& fault) {
-        return fault.effect == Effect::kInterruption && (is_reader || !fault.can_time_out);
+        return fault.effect == Effect::kInterruption &&
+               (is_reader || !fault.can_time_out || precedes_move(fault));
       });
     }
     return faults;
