@@ -36,11 +36,17 @@ Of 468,000 more, 20 were late. The check behind a burst's last frame counted as 
 earlier request ended the retransmissions. It now ends only with a reply that covers the frame. And a lane held its frames for a switch on
 a path that was already judged dead, because only a missing frame led to a fence.
 
+Of the next 567,000, 14 were late, 4 of them because of the change before: a slow path's late reply looked like the end of a pause, so the path
+counted as fast and its frames were fenced and resent on it up to five times.
+
 ## Polls and overload
 
 At 1,000 hosts, retransmissions capped at 200 ms once kept a full queue full ([scale.md](scale.md)). Three things keep polls from
 doing that. They begin only after twice the host-wide round trip. A host has 250 a second, and each is one packet after 3 s, or after 250 ms if several peers are silent. (Four packets throughout raised the control share of `endurance.toml` from 8.3% to 17.6%.) And a pair that
 still sends under its lease polls only every 100 ms after the first 250 ms, because its peer may be paused, with a queue that also holds frames.
+
+Twice the round trip was too soon at 1,000 hosts, where the median was 22 ms and one reply in ten took over 45 ms: answered lease requests
+rose from 4,100 to 6,500 per host. The first poll now also waits for eight mean round trips, up to 150 ms, and always 150 ms while frames still leave.
 
 A budget couples peers. So a peer that has been silent for long may use only the upper half of the burst, and the first one
 that answers refills it: after a large partition, all are then asked at once.
@@ -68,3 +74,12 @@ The one scenario was `underlay-faults.toml`, where frames flowed 200 to 370 ms a
 showed the polls leaving in one burst behind an ARP request: `isolate` flushes the neighbor entries, and the kernel then asks every 300 ms.
 A real outage keeps them for 60 s ([daemon-arp-queue.md](daemon-arp-queue.md)). A shorter interval would multiply the broadcasts
 for every dead host on the segment, so it stays, and the rule adds it to that fault.
+
+## Still open
+
+| Case | Seeds | Why it stays |
+|---|---|---|
+| A burst's last frame dies on a path within about a round trip and 2 ms of a delivered one. The idle time cannot show that. The next frame reveals it, and both are resent, the first up to 3 s late | 551060 at 60ed3ed | It needs the last fingerprint of each active path in every lease reply |
+| A sender whose tables take the peer for unmanaged sends into a VXLAN filter, and resends once it learns better | 851570 at 60ed3ed | A stock host answers nothing, so the filter cannot be seen |
+| A restart, a detour and an MTU search in a row, on a round trip of hundreds of milliseconds | 195228 at d6e981e | Each takes its own round trips, and the rule grants six for all |
+| A host whose check budget is spent resends after 560 ms, and the filter checker allows 500 | 118051 at d6e981e | The budget keeps control packets under 5% |

@@ -55,7 +55,7 @@ class FateChecker {
   void check_delay(size_t id) {
     const FrameRecord& frame = frames_[id];
     for (const FrameRecord::Copy& copy : frame.copies) {
-      if (copy.delivered_at) {
+      if (copy.delivered_at && !is_delivered_instead_of_signal(frame, copy)) {
         rule::Copy delivered = make_copy(frame, copy.vm);
         delivered.has_working_path = has_working_path(frame);
         check_lateness("P7 uncontained delay", id, delivered, *copy.delivered_at);
@@ -88,6 +88,15 @@ class FateChecker {
     signal.is_signal = true;
     signal.send_time.end = frame.size_loss ? frame.size_loss->time.count() : signal.send_time.end;
     return signal;
+  }
+
+  /// A fence can send a frame again that a path dropped for its size, before its signal is due.
+  bool is_delivered_instead_of_signal(const FrameRecord& frame,
+                                      const FrameRecord::Copy& copy) const {
+    const rule::Copy signal = make_signal(frame, copy.vm);
+    return frame.size_loss &&
+           is_on_way(signal, frame.size_loss->destination, frame.size_loss->time.count()) &&
+           rule::get_lateness(log_, signal, copy.delivered_at.value().count()) <= 0;
   }
 
   bool has_working_path(const FrameRecord& frame) {
