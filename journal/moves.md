@@ -77,7 +77,7 @@ move messages decoded, fell into few classes:
 
 | Class | Examples at fd047c4 | Cause | Now |
 |---|---|---|---|
-| Seconds of delay beside a filtered port | 994529, 790646, 941369 | A message's format followed from attempt counters, halved for each reply. An answer reset the counter, so chunks took the filtered port every time | A retransmission takes the last working path, and a random one in each format |
+| Seconds of delay beside a filtered port | 994529, 790646, 941369 | A message's format followed from attempt counters, halved for each reply. An answer reset the counter, so chunks took the filtered port every time | A message takes the last working path, and from its third retransmission also a random one |
 | Lost while waiting for a route | 92710, 469156, 301330 | The frames expired after 10 s, but the waits for different hosts and the host's own pauses add up | They expire only when the receiver has been silent for 6 s |
 | Lost in a reboot of N | 821044, 135347 | The new session dropped the chunks that were in flight | Frames are applied after O has confirmed the acknowledgement |
 | Lost in the port of an O that missed the move | 110919, 308115, 499927 | A local sender needs no lease, so nothing told it | Each worker takes its senders' frames back when the port departs |
@@ -115,6 +115,7 @@ cannot go: the reliable transfer (300 lines), the lease gate (130), and agreemen
 | A unit test | The return flag looked redundant. A host that misses both moves takes the return for a cancellation without it |
 | Simulation | Frames were taken back for a source that only had a port on O, which reordered them |
 | Simulation | O no longer learned of its retirement, and served a rebooted N a second time |
+| `evacuate.toml`, 4 workers | Every retransmission and its reply took three paths, each 10 ms. Once the fabric's round trip passed that, 95% of the move messages were retransmissions, and 1,444 and 3,117 frames were late in two of three runs on an idle machine. With a backoff and no early copies, a run's control packets fell from 44,000 to about 19,000 |
 | Simulation | The guard after a reboot also refused frames while the guest had not yet arrived. A reply from the next host now lifts it |
 
 ### The model's reordering across a reboot
@@ -145,6 +146,6 @@ that `thousand.toml` measured. That is inferred, not traced. A route with a wait
 - If O and a sender both reboot after a move has finished, the controller has not recorded the arrival, and N is down, the
   sender's frames collect on O and are lost when N returns (seed 49965 at 9005020). Saving learned locations to disk would end that.
 - A host whose tables still list the old host as unmanaged sends it shared broadcasts, and repeats them
-  to the moved VM (1 of 12,000 seeds with adoptions and lagging tables, in the first design).
+  to the moved VM (1 of 12,000 seeds with adoptions and lagging tables, in the first design; not looked for since).
 - The simulation does not notice when the old host grants leases to uninformed hosts. The model
   and a unit test do.

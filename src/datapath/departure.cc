@@ -94,8 +94,8 @@ void Departure::update_transfer() {
       moves_.tables.get_or_add_peer(vm_.host).get_session().get_round_trip().get_timeout(
           0, engine.now);
   for (wire::TransferChunk& chunk : writer_.poll_chunks(resend_interval, engine.now)) {
-    wire::MoveMessage message =
-        make_move_message(vm_, nullptr, std::max(pull_attempt_, writer_.is_resending() ? 2U : 0));
+    wire::MoveMessage message = make_move_message(
+        vm_, nullptr, std::max(pull_attempt_, writer_.is_resending() ? kRandomPathAttempt : 0));
     *message.mutable_chunk() = std::move(chunk);
     moves_.send_message(vm_.host, std::move(message));
   }

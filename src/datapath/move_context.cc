@@ -109,15 +109,18 @@ void MoveContext::send_batch(wire::Ipv4Address host, const wire::MoveBatch& batc
   Peer& peer = tables.get_or_add_peer(host);
   const std::string encoding = batch.SerializeAsString();
   const std::vector<uint8_t> payload(encoding.begin(), encoding.end());
-  // Index 0 is the path on which the peer last answered a lease request.
-  peer.send_message(wire::kMoveBatch, payload, engine.now, 0);
-  const unsigned attempt =
-      std::ranges::max_element(batch.messages(), {}, &wire::MoveMessage::attempt)->attempt();
-  // A retransmission also takes a random path in each format. A sequence of paths could stay in
-  // step with the timers, and miss the only ones that work.
-  for (unsigned format = 0; attempt != 0 && format < wire::kFormatCount; ++format) {
-    peer.send_message(wire::kMoveBatch, payload, engine.now,
-                      path_generator() % wire::kLaneCount * wire::kFormatCount + format);
+  const auto send_copy = [&](unsigned path) {
+    peer.send_message(wire::kMoveBatch, payload, engine.now, path);
+  };
+  const auto [lowest, highest] =
+      std::ranges::minmax_element(batch.messages(), {}, &wire::MoveMessage::attempt);
+  const unsigned attempt = highest->attempt();
+  // Path 0 is the one on which the peer last answered a lease request, and path 1 its other format.
+  // The first retransmissions may be due to congestion, so they add no copy.
+  send_copy(lowest->attempt() == 1 && attempt == 1 ? 1 : 0);
+  // A sequence of paths could stay in step with the timers, and miss the only ones that work.
+  if (attempt >= kRandomPathAttempt) {
+    send_copy(path_generator() % (wire::kLaneCount * wire::kFormatCount));
   }
   // The answer yields a path that works, and the peer's capabilities.
   if (attempt > 1) {

@@ -20,6 +20,9 @@ class MoveForwarder {
   virtual bool read_uplink_backlog(std::optional<uint64_t>& token) = 0;
 };
 
+/// From this attempt on, a message also takes a random path.
+inline constexpr unsigned kRandomPathAttempt = 3;
+
 /// A message about `vm`, and about the route to it from `source` if that is not null.
 wire::MoveMessage make_move_message(const Vm& vm, const Vm* source, unsigned attempt);
 wire::MoveMessage make_location_message(VmKey vm, const protocol::Location& location);

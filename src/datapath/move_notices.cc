@@ -43,7 +43,7 @@ void MoveNotices::inform_peer(wire::Ipv4Address peer, uint64_t incarnation,
   const bool is_first = retries_[peer].insert_or_assign(incarnation, std::move(retry)).second;
   for (const auto& [key, moved] : moved_vms_) {
     if (needs_notice(moved, peer, incarnation)) {
-      moves_.send_notice(*moved.vm, peer, is_first ? 0 : 1);
+      moves_.send_notice(*moved.vm, peer, is_first ? 0 : kRandomPathAttempt);
     }
   }
 }

@@ -26,6 +26,13 @@ class MoveTimer {
     return true;
   }
 
+  /// A new request was sent at `now`. Its retransmissions back off afresh, and the wait continues.
+  void reset_backoff(Time now) {
+    waited_ += std::min(now, get_deadline()) - polled_at_;
+    polled_at_ = now;
+    poll_count_ = 1;
+  }
+
   /// An answer has come, so the next transmission is a first one, due after an interval.
   void restart(Time now) {
     polled_at_ = now;
@@ -34,9 +41,10 @@ class MoveTimer {
   }
 
   Time get_deadline(size_t vm_count = 0) const {
-    const Duration interval = waited_ > 2 * kMoveTimeout
-                                  ? kIdleInterval
-                                  : std::clamp(waited_ / 8, kMinInterval, kMaxInterval);
+    const Duration interval =
+        waited_ > 2 * kMoveTimeout
+            ? kIdleInterval
+            : kMinInterval * (1 << std::min(get_attempt(), kMaxDoublingCount));
     return polled_at_ + std::clamp<Duration>(vm_count * kIntervalPerVm, interval, kMoveTimeout / 8);
   }
   Duration get_waited() const { return waited_; }
@@ -46,7 +54,7 @@ class MoveTimer {
  private:
   static constexpr Duration kIntervalPerVm = std::chrono::microseconds(400);
   static constexpr Duration kMinInterval = std::chrono::milliseconds(10);
-  static constexpr Duration kMaxInterval = std::chrono::milliseconds(40);
+  static constexpr unsigned kMaxDoublingCount = 2;
   static constexpr Duration kIdleInterval = std::chrono::milliseconds(200);
 
   Time polled_at_ = kDistantPast;

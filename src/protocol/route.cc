@@ -7,7 +7,7 @@ namespace overlay::protocol {
 using wire::kAllLanes;
 
 std::optional<wire::LaneSet> Route::poll_request(const Drains& drains, Time now, size_t vm_count) {
-  const bool is_due = timer_.poll(now, vm_count) && timer_.get_attempt() != 0;
+  const bool is_due = timer_.poll(now, vm_count);
   const Duration waited = timer_.get_waited();
   if (drains.source_lanes || !is_enabled(Safeguard::kSourceDrain)) {
     source_reported_after_ = source_reported_after_.value_or(waited);
@@ -25,8 +25,13 @@ std::optional<wire::LaneSet> Route::poll_request(const Drains& drains, Time now,
     lanes = 0;
   }
   lanes |= drained_lanes_;
-  return std::exchange(drained_lanes_, lanes) != lanes || is_due ? std::optional(lanes)
-                                                                 : std::nullopt;
+  if (std::exchange(drained_lanes_, lanes) != lanes) {
+    timer_.reset_backoff(now);
+    return lanes;
+  }
+  // A request without lanes only shows whether the receiver is silent, or has granted them before.
+  return is_due && timer_.get_attempt() > (lanes == 0 ? 1 : 0) ? std::optional(lanes)
+                                                               : std::nullopt;
 }
 
 void Route::on_grant(wire::LaneSet lanes) {
