@@ -211,9 +211,13 @@ void Tables::set_placement(Vm& vm, protocol::Placement placement, VmListener& li
   const wire::Ipv4Address address = context_.config.address;
   if (const auto learned = learned_locations_.find(vm.key);
       learned != learned_locations_.end() && placement.is_plausible(learned->second, revision_)) {
+    const bool is_ahead = learned->second.epoch > placement.get_current().epoch;
     placement.learn_location(learned->second);
-    if (learned->second.host != address) {
-      get_or_add_peer(learned->second.host);
+    // Only a managed host takes a VM, so tables that miss the move may also miss its adoption.
+    if (learned->second.host != address && get_or_add_peer(learned->second.host).is_unmanaged() &&
+        is_ahead) {
+      find_peer(learned->second.host)->configure({});
+      link_peers();
     }
   }
   listener.on_placement_changing(vm, placement);
