@@ -64,3 +64,5 @@ always prefer their own.
 | 578551, 732889 at 60ed3ed | A format closed while a removed worker's fenced frames were in flight. Only the releasing worker's fences were waited for | The record is read for all workers of the peer |
 | 739550 at 60ed3ed | A rebooted sender left a port without a drain, just after its stock peer was adopted | Lanes toward a stock host count as used until the start |
 | 862019 at 60ed3ed | A handover kept a lease that was older than another worker's epoch fence | Lanes that begin anew get a new lease |
+| 404430 at d6e981e | A paused sender had missed an adoption, and learned by message that a VM had moved to that host. It sent that VM's copies of broadcasts as plain ones, so the host's other VMs got them twice | A move's new host counts as managed. Directing only those copies ended the duplicates, but lost later ones |
+| 180530 at d6e981e | A fenced frame waited in its sender for an equally slow path, and the sender crashed before it was due | The rule now sees that crash. Not fencing in favor of an equally slow path gave 7% more fences and a late frame in 2,500 seeds, and was dropped |

@@ -326,8 +326,18 @@ bool was_fenced_for_good(const FaultLog& log, const Copy& copy, const Location& 
     return fault.interval.overlaps(repair) && fault.effect <= Effect::kDisturbance &&
            fault.max_delay > kUnboundPortDelay;
   };
+  // The sender has the frame again, and may keep it until it is due.
+  FaultList sender_faults;
+  if (location.previous_host) {
+    log.list_host_faults(*location.previous_host, transit.widen(0, kHoldTimeout), sender_faults);
+  }
+  const auto is_early_crash = [&](const Fault& fault) {
+    return fault.effect == Effect::kCrash && fault.interval.start >= transit.start &&
+           get_lateness(log, copy, fault.interval.start - 1) <= 0;
+  };
   return transit.end - transit.start >= kPathTimeout &&
-         std::ranges::any_of(Way(log, copy, repair).list_network_faults(), is_hindrance);
+         (std::ranges::any_of(Way(log, copy, repair).list_network_faults(), is_hindrance) ||
+          std::ranges::any_of(sender_faults, is_early_crash));
 }
 
 std::optional<std::string_view> find_loss_cause_at(const FaultLog& log, const Copy& copy,

@@ -744,6 +744,18 @@ TEST_F(DeliveryPromise, DelayExcusesOnlyFramesThatAnotherPathCouldOvertake) {
   EXPECT_EQ(judge(discard_after(kLatency)), all_lost);
 }
 
+TEST_F(DeliveryPromise, ACrashOfTheSenderExcusesAFencedFrameOnlyUntilItIsDue) {
+  add_interval("delay", 1, 9, {{"delay_ms", 200}, {"is_partial", true}});
+  const auto discard_frames = [](Frame& frame) {
+    frame.wire_delay = frame.is_sent_between(2, 2.1) ? 200 * kMillisecond : frame.wire_delay;
+    drop_between(2, 2.1, {kDelivered})(frame);
+  };
+  add_outage("h0", 6, 6.1);
+  EXPECT_EQ(judge(discard_frames), (Counts{{"unexplained_loss", 10}}));
+  add_outage("h0", 3.6, 3.7);
+  EXPECT_EQ(judge(discard_frames), Counts());
+}
+
 TEST_F(DeliveryPromise, SlowPathAloneExcusesNoLoss) {
   add_interval("delay", 1, 5, {{"delay_ms", 100}, {"is_partial", true}});
   const Counts counts = judge([](Frame& frame) {
