@@ -145,7 +145,5 @@ that `thousand.toml` measured. That is inferred, not traced. A route with a wait
 
 - If O and a sender both reboot after a move has finished, the controller has not recorded the arrival, and N is down, the
   sender's frames collect on O and are lost when N returns (seed 49965 at 9005020). Saving learned locations to disk would end that.
-- A host whose tables still list the old host as unmanaged sends it shared broadcasts, and repeats them
-  to the moved VM (1 of 12,000 seeds with adoptions and lagging tables, in the first design; not looked for since).
 - The simulation does not notice when the old host grants leases to uninformed hosts. The model
   and a unit test do.

@@ -53,9 +53,10 @@ void Moves::on_placement_changing(Vm& vm, const protocol::Placement& placement) 
   }
   const PortRole old_role = vm.placement.get_role(moves_.get_address());
   const PortRole role = placement.get_role(moves_.get_address());
-  // If this host has missed the whole move, nobody will pull the queue.
+  // If this host has missed the move, or may have while it was down, nobody will pull the queue.
   if (old_role == PortRole::kCurrent && role != old_role &&
-      vm.placement.get_unordered_host() == 0) {
+      vm.placement.get_unordered_host() == 0 &&
+      (placement.get_current().previous_host != moves_.get_address() || !vm.port->has_had_guest)) {
     reclaim_frames(vm);
   }
   if (role != old_role &&
@@ -352,6 +353,10 @@ void Moves::restore(const state::Engine& saved, HeldFrameCodec& codec) {
         "'overlayctl wait --moves'");
   }
   load_record();
+  // A guest that has just stopped did run under the previous process.
+  for (const auto& [key, port] : moves_.ports.get_all()) {
+    port->has_had_guest = true;
+  }
   for (const state::MovingPort& saved_port : saved.moving_ports()) {
     const auto port = ports_.find({saved_port.key().vni(), saved_port.key().mac()});
     if (port != ports_.end()) {

@@ -213,11 +213,15 @@ void Tables::set_placement(Vm& vm, protocol::Placement placement, VmListener& li
       learned != learned_locations_.end() && placement.is_plausible(learned->second, revision_)) {
     const bool is_ahead = learned->second.epoch > placement.get_current().epoch;
     placement.learn_location(learned->second);
-    // Only a managed host takes a VM, so tables that miss the move may also miss its adoption.
-    if (learned->second.host != address && get_or_add_peer(learned->second.host).is_unmanaged() &&
-        is_ahead) {
-      find_peer(learned->second.host)->configure({});
-      link_peers();
+    if (learned->second.host != address) {
+      get_or_add_peer(learned->second.host);
+    }
+    // Both hosts of such a move are managed, so tables that miss it may also miss an adoption.
+    for (const wire::Ipv4Address host : {learned->second.host, learned->second.previous_host}) {
+      if (Peer* peer = find_peer(host); is_ahead && peer != nullptr && peer->is_unmanaged()) {
+        peer->configure({});
+        link_peers();
+      }
     }
   }
   listener.on_placement_changing(vm, placement);

@@ -354,6 +354,25 @@ TEST_F(MoveTest, ATooBigReplyThatNobodyWillPullBecomesAnEventAtOnce) {
   EXPECT_THAT(fleet.get_host(kOldHost).too_big_events, SizeIs(1));
 }
 
+TEST_F(MoveTest, ASenderThatMissedTheOldHostsAdoptionRepeatsNoBroadcast) {
+  TestVm& neighbor = fleet.add_vm(kOldHost);
+  schema::TableUpdate outdated;
+  outdated.set_revision(revision - 1);
+  schema::Host& host = *outdated.add_hosts();
+  host.set_address(get_address(kOldHost));
+  host.set_unmanaged(true);
+  fleet.get_engine(kPeerHost).apply_tables(outdated);
+  // The pull is slow, so the old host is not retired before the broadcast reaches it.
+  fleet.get_link(kNewHost, kOldHost).delays = {20ms, 20ms};
+  migrate_guest();
+  fleet.advance(1ms);
+  const Buffer frame = peer.make_frame(kBroadcast);
+  fleet.send_frame(peer, frame);
+  fleet.advance(1s);
+  EXPECT_THAT(neighbor.received_frames, ElementsAre(frame));
+  EXPECT_THAT(new_port.received_frames, ElementsAre(frame));
+}
+
 TEST_F(MoveTest, APortThatCannotSeeItsGuestArrivesWithItsFirstFrame) {
   old_port.guest_state = new_port.guest_state = GuestState::kUnknown;
   new_port.is_stalled = false;
