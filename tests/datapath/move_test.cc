@@ -373,6 +373,26 @@ TEST_F(MoveTest, ASenderThatMissedTheOldHostsAdoptionRepeatsNoBroadcast) {
   EXPECT_THAT(new_port.received_frames, ElementsAre(frame));
 }
 
+TEST_F(MoveTest, ASenderThatMissedTheNewHostsAdoptionRepeatsNoBroadcastToIt) {
+  TestVm& new_neighbor = fleet.add_vm(kNewHost);
+  schema::TableUpdate outdated;
+  outdated.set_revision(revision - 1);
+  schema::Host& host = *outdated.add_hosts();
+  host.set_address(get_address(kNewHost));
+  host.set_unmanaged(true);
+  fleet.get_engine(kPeerHost).apply_tables(outdated);
+  fleet.advance(4s);
+  set_connected(kPeerHost, kOldHost, false);
+  const Buffer frame = peer.make_frame(kBroadcast);
+  fleet.send_frame(peer, frame);
+  migrate_guest();
+  fleet.advance(100ms);
+  set_connected(kPeerHost, kOldHost, true);
+  fleet.advance(3s);
+  EXPECT_THAT(new_neighbor.received_frames, ElementsAre(frame));
+  EXPECT_THAT(new_port.received_frames, ElementsAre(frame));
+}
+
 TEST_F(MoveTest, APortThatCannotSeeItsGuestArrivesWithItsFirstFrame) {
   old_port.guest_state = new_port.guest_state = GuestState::kUnknown;
   new_port.is_stalled = false;
