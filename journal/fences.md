@@ -66,3 +66,9 @@ always prefer their own.
 | 862019 at 60ed3ed | A handover kept a lease that was older than another worker's epoch fence | Lanes that begin anew get a new lease |
 | 404430 at d6e981e | A paused sender had missed an adoption, and learned by message that a VM had moved to that host. It sent that VM's copies of broadcasts as plain ones, so the host's other VMs got them twice | A move's new host counts as managed. Directing only those copies ended the duplicates, but lost later ones |
 | 180530 at d6e981e | A fenced frame waited in its sender for an equally slow path, and the sender crashed before it was due | The rule now sees that crash. Not fencing in favor of an equally slow path gave 7% more fences and a late frame in 2,500 seeds, and was dropped |
+
+## Still open
+
+At 50ebeae, 3 of 606,000 seeds lose, duplicate or reorder a frame, each beside a move: 230278, 468714 and
+581060. In the last, a sender was paused while its stock peer was adopted and a VM moved away from it.
+It then sent without a lease, so nothing held its frames until it knew of the move.
