@@ -156,3 +156,4 @@ Each change was read before or soon after it was merged, by a reviewer who did n
 | Rings of 4,096 entries and prefaulted queues in the largest scenarios | Agreed. They are the lab's capacity. Workload, limits and checkers are unchanged |
 | The libvirt test's guest has 8 KiB more memory | As strict. It avoids a bug of QEMU 7.2 |
 | The inventory test waits for its witness | Same assertions. The failure that prompted it was a real bug, which the wait still shows |
+| The drops of two separate black holes are two series | Agreed. Each has its own time to be noticed, and one continuous black hole stays one series |

@@ -167,6 +167,12 @@ class FateChecker {
     return std::nullopt;
   }
 
+  bool has_black_hole_lasted(const FrameRecord::Drop& drop, Instant start) const {
+    return std::ranges::any_of(world_.history.pairs, [&](const auto& pairs) {
+      return !pairs[drop.destination].has_dead_route.has_value(start, drop.time, false);
+    });
+  }
+
   /// A flow that loses frames to a dead path must leave it as soon as a waiting frame would.
   void check_dead_path(size_t id, const FrameRecord::Copy& copy) {
     const FrameRecord& frame = frames_[id];
@@ -178,7 +184,8 @@ class FateChecker {
       return;
     }
     rule::Interval& drop_times = dead_path_times_[{frame.flow, copy.vm}];
-    if (drop_times.end == rule::kNever || drop->time.count() > drop_times.end + rule::kMaxDropGap) {
+    if (drop_times.end == rule::kNever || drop->time.count() > drop_times.end + rule::kMaxDropGap ||
+        !has_black_hole_lasted(*drop, Instant(drop_times.end))) {
       drop_times.start = drop->time.count();
     }
     drop_times.end = drop->time.count();
