@@ -32,8 +32,36 @@ pair of runs the VM waited for its host's CPUs for about 300 s.
 
 An earlier run of the same controller code at 10,000 hosts, with enough CPU, did 199 with a p99 of 59 ms.
 
+## The spanning network
+
+Its p99 was about 300 ms, and at 10,000 hosts it did 55 to 98 changes a second.
+
+| Change | Why |
+|---|---|
+| The caller's thread lists the affected hosts | Freeing 1,000 names that the decision thread had allocated was 7% of all samples |
+| A batch of VM edits commits without reading the log first, and a replica ignores its own head | The comparison proves the state current. It halves the round trips of a pass |
+| Updates that only inform a witness wait up to 500 ms under load | At 10,000 hosts there are four for each affected host. A controller that dies in that time leaves those witnesses behind until they join another |
+| Updates leave at 10,000 a second, in place of a burst and a pause | See below |
+
+| Case, on an otherwise idle VM | Before, at c6013e6 | After, at 34712ee |
+|---|---|---|
+| 1,000 hosts, small networks, p99 in ms | 41, 43, 50 | 35, 38, 41 |
+| 1,000 hosts, spanning, p99 in ms | 258, 277, 287 | 226, 278, 306 |
+| The same through all three controllers | 446, 467, 491 | 253, 339, 371 |
+| 1,000 hosts, closed loop, changes/s | 1,483, 1,646, 1,647 | 2,146, 2,217, 2,232 |
+| 10,000 hosts, 220 offered for 15 s, changes/s (one run) | | 220 small, 197 spanning |
+
+The two columns come from different VMs, and the changes were not measured one by one. The first version sent
+the witnesses nothing, and did 218 changes a second in the last row's spanning network; two tests caught that.
+
 ## Missed
 
-The spanning network's p99 is about 300 ms, not 200. A run that varied the pause was starved of CPU and says
-nothing. With 10,000 hosts the spanning network also updates up to 4,000 witnesses for each change; delaying
-those would help, but widens the time in which a restored disk goes unnoticed.
+The spanning network's p99 has not moved. The guess that the decision thread was the limit was wrong: the latency
+is the same at 150 and at 500 changes a second. Timers showed a transaction with etcd taking 14 ms, not 3, while
+hosts' replies arrived. gRPC 1.51's `epoll1` engine has one queue for all connections and passes it to another
+thread for each event, and a change crosses it about six times.
+
+Pacing avoids the queue only while the machine handles 10,000 events a second. On the development machine, under
+other load, the best runs had a p99 of 133 and 147 ms with pacing and 400 ms without, and the worst ran over 2 s either way.
+5,000 and 6,700 a second gave 270 and 217 ms at best. `GRPC_POLL_STRATEGY=poll` kept etcd at 4 to 8 ms, but its best p99 was
+258 ms. Not tried: clocking the updates by the hosts' replies, and more than three replicas.

@@ -24,6 +24,9 @@ and its MTU is the best seen. Rounds repeat until one improves nothing. Overload
 suspects, while a real filter costs one repeat, as before. A fixed three rounds was the alternative: it
 is slower for a real filter and no safer under load.
 
+With real daemons, 20 hosts and their traffic shared four cores with 12 busy loops. None of 12 preflights of 320
+pairs, half at `legacy` and half at `switched`, reported a block, silence or an MTU below 1,600. Each took 1.4 to 5.2 s.
+
 ## Pacing within a host
 
 The lab's P7 check showed that a preflight delayed tenant frames by hundreds of milliseconds: each host

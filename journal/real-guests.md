@@ -14,6 +14,9 @@ The kernel package is unpacked, not installed, to leave the machine's boot loade
   guess behind that size: QEMU's word-aligned path for the dirty bitmap does not reset the emulator's
   TLB. The guess was not checked in QEMU's source.
 
+libvirt rounds the size up to 1 MiB, so its test had the same fault: 2 of about 35 migrations ended in a silent
+guest or a broken stream. With a wrapper that restores the 8 KiB, 0 of 35 did.
+
 One run on a shared machine: the migrations took 1,076 and 838 ms, QEMU reported stops of 10 and
 137 ms, and the client had retransmitted 3 segments by the end.
 

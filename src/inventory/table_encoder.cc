@@ -22,9 +22,8 @@ absl::InlinedVector<uint32_t, 8> find_dirty_vnis(const HostEntry& host, const Di
     return vnis;
   }
   std::ranges::set_union(host.vnis, sent_keys.vnis, std::back_inserter(vnis));
-  const auto clean_vnis = std::ranges::remove_if(
-      vnis, [&](uint32_t vni) { return !dirty_keys.networks.contains(vni); });
-  vnis.erase(clean_vnis.begin(), clean_vnis.end());
+  const auto is_clean = [&](uint32_t vni) { return !dirty_keys.networks.contains(vni); };
+  vnis.erase(std::remove_if(vnis.begin(), vnis.end(), is_clean), vnis.end());
   return vnis;
 }
 
