@@ -77,9 +77,14 @@ for every dead host on the segment, so it stays, and the rule adds it to that fa
 
 ## Still open
 
+Under the tighter rule, 24 of 606,000 seeds at 50ebeae have a late frame outside a move, and none a late fallback. The causes below
+are read from the traces.
+
 | Case | Seeds | Why it stays |
 |---|---|---|
-| A burst's last frame dies on a path within about a round trip and 2 ms of a delivered one. The idle time cannot show that. The next frame reveals it, and both are resent, the first up to 3 s late | 551060 at 60ed3ed | It needs the last fingerprint of each active path in every lease reply |
+| VXLAN is filtered toward a host that was adopted within 2 s. Its kernel may have delivered frames, so the fence waits up to 2 s | 242522, 363740 and 10 more at 50ebeae | An earlier fence would either duplicate frames or lose them |
+| The first poll waits up to 1 s, by the host-wide round trip of a slow bystander | 264719, 498584 at 50ebeae | That wait is what protects an overloaded fleet |
+| A burst's last frame dies on a path within about a round trip and 2 ms of a delivered one. The idle time cannot show that. The next frame reveals it, and both are resent, the first up to 3 s late | 394433, 494248 at 50ebeae | It needs the last fingerprint of each active path in every lease reply |
 | A sender whose tables take the peer for unmanaged sends into a VXLAN filter, and resends once it learns better | 851570 at 60ed3ed | A stock host answers nothing, so the filter cannot be seen |
 | A restart, a detour and an MTU search in a row, on a round trip of hundreds of milliseconds | 195228 at d6e981e | Each takes its own round trips, and the rule grants six for all |
 | A host whose check budget is spent resends after 560 ms, and the filter checker allows 500 | 118051 at d6e981e | The budget keeps control packets under 5% |
