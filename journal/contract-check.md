@@ -69,6 +69,10 @@ made the slowest machine send 163,000 echoes where others sent 52,000, which del
   asked on all 16 ports.
 - After 400 ms the hosts that have passed proceed without the others.
 
+In one run at 1,000 hosts the two rollbacks then took 1.8 and 1.9 s, `legacy` to `contracted` 5.0 s and `finalize` 1.8 s,
+all over the goal of 1 s. Beside the flood of `endurance.toml` a rollback took 17 s, with few hosts passing in each round.
+The 400 ms now double for the hosts that remain. That change has not been measured at this size.
+
 ## Naming the cause
 
 The health gate listed the hosts that reported fallbacks, which are the healthy senders. Failing pairs are

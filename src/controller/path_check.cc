@@ -6,8 +6,6 @@
 namespace overlay::controller {
 namespace {
 
-/// A rollback waits no longer for any host's answer before the others proceed.
-constexpr auto kUrgentEchoTimeout = std::chrono::milliseconds(400);
 /// By format. A host gives up 400 silent peers a second.
 constexpr std::array kEchoTimeouts = {std::chrono::seconds(5), std::chrono::seconds(25)};
 /// Enough to tell a rack from a host, and few enough to repeat on all lanes in one batch.
@@ -27,7 +25,7 @@ PathCheck::Result PathCheck::run_round(const std::function<bool()>& is_cancelled
     untested_hosts_ = host_names_;
     add_pairs_without_echo();
     if (format_ == wire::kOldFormat) {
-      echo_untested_hosts(kUrgentEchoTimeout);
+      echo_untested_hosts(first_timeout_);
       // These hosts need not wait for the doubts about others.
       if (std::set<std::string> names = find_passed_hosts(); !names.empty()) {
         return {blockers, std::move(names)};

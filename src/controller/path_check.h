@@ -25,8 +25,13 @@ class PathCheck {
     std::set<std::string> passed_hosts;
   };
 
-  PathCheck(Replica& replica, wire::Format format, std::set<std::string> host_names)
-      : replica_(replica), format_(format), host_names_(std::move(host_names)) {}
+  /// For the old format, the hosts that have passed after `first_timeout` end the first round.
+  PathCheck(Replica& replica, wire::Format format, std::set<std::string> host_names,
+            Clock::duration first_timeout = {})
+      : replica_(replica),
+        format_(format),
+        host_names_(std::move(host_names)),
+        first_timeout_(first_timeout) {}
 
   /// Tests the pairs that have not passed in an earlier round. Blocks. The result is undefined if
   /// the round was cancelled.
@@ -66,6 +71,7 @@ class PathCheck {
   Replica& replica_;
   const wire::Format format_;
   const std::set<std::string> host_names_;
+  const Clock::duration first_timeout_;
   /// The hosts that have yet to ask their peers. Empty before the first round.
   std::optional<std::set<std::string>> untested_hosts_;
   std::set<Pair> doubtful_pairs_;

@@ -12,6 +12,10 @@ namespace {
 constexpr auto kRoundInterval = std::chrono::seconds(1);
 /// For this long, a round tests only the pairs that have not passed.
 constexpr auto kMaxCheckAge = std::chrono::seconds(60);
+/// How long a rollback waits for slow hosts before the others proceed. It doubles for those that
+/// remain, which would otherwise be asked again and again.
+constexpr Clock::duration kMinFirstTimeout = std::chrono::milliseconds(400);
+constexpr Clock::duration kMaxFirstTimeout = std::chrono::milliseconds(3200);
 constexpr size_t kMaxBlockerCount = 200;
 
 }  // namespace
@@ -29,6 +33,7 @@ void PathGate::update_check(const FleetState& state, Clock::time_point now) {
     is_cancelled_ = is_cancelled_ || epochs.empty();
     return;
   }
+  const bool is_remainder = std::ranges::includes(epochs_, epochs);
   const bool has_same_hosts = std::exchange(epochs_, epochs) == epochs && !is_cancelled_;
   if (has_same_hosts && now < next_round_time_) {
     return;
@@ -39,7 +44,9 @@ void PathGate::update_check(const FleetState& state, Clock::time_point now) {
     return check_.reset();
   }
   if (!has_same_hosts || has_expired) {
-    check_.emplace(replica_, gated.format, gated.names);
+    first_timeout_ =
+        is_remainder ? std::min(2 * first_timeout_, kMaxFirstTimeout) : kMinFirstTimeout;
+    check_.emplace(replica_, gated.format, gated.names, first_timeout_);
     check_start_time_ = now;
   }
   is_cancelled_ = false;

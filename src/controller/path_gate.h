@@ -34,6 +34,7 @@ class PathGate {
   /// Owned by a running round.
   std::optional<PathCheck> check_;
   Clock::time_point check_start_time_;
+  Clock::duration first_timeout_ = {};
   Clock::time_point next_round_time_;
   std::set<std::string> passed_hosts_;
   std::atomic<bool> is_cancelled_ = false;
