@@ -139,6 +139,17 @@ preemption. The reports listed only hosts of the few slowest machines, which sha
 | A profile of every machine: on the failing ones, the fabric and the generator spent up to 1.2 cores in page faults of about 30 us | A stall fills transmit rings and queues, whose new pages prolong it | The lab prefaults them |
 | 85% of the listed groups began during the checks of all pairs | Late echoes were repeated 8 and then 13 times | [Replies clock them](contract-check.md) |
 
+| `thousand.toml`: commit, seed, machines | Control packets | Memory, MB | CPU | Lost | Late | Switch p99, ms |
+|---|---|---|---|---|---|---|
+| 60ed3ed, 21, 78: sparse paths, whole rings | 6.7% | 13.6 | 7.7% | 18,287 | 121,889 | 214 |
+| d6e981e, 22, 78: fewer markers, prefaulted copies; with the profiler | 5.9% | 13.3 | 7.3% | 150,712 | 106,800 | 100 |
+| 50ebeae, 23, 101: prefaulted lab, rings of 4,096, fewer polls | 4.5% | 14.6 | 7.5% | 0 | 0 | 25 |
+
+The second run had 6,500 answered lease requests per host instead of 3,500, because a reply that was twice as late as the last one started
+polls. The third changed the lab, the product and the number of machines at once, so it does not show which of them was needed.
+
+In the second run the rollback's check passed 999 hosts in 0.43 s and the broadcaster, with its 999 active peers, in 1.4 s.
+
 ### The heal of a long partition
 
 `endurance.toml` cuts off a third of the fleet, so 44% of the traffic is held for 6 s. The rule gives what was held for 4.9 s one second after
