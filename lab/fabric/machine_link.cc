@@ -20,6 +20,7 @@ using common::FileDescriptor;
 
 /// A batch of this size fills one packet of a link with a 60,000-byte MTU.
 constexpr size_t kFullBatchSize = 57'000;
+constexpr int kReceiveBufferSize = 4 << 20;
 constexpr int64_t kSendRetryNs = 200 * kMicrosecond;
 constexpr int kConnectTimeoutSeconds = 120;
 
@@ -44,6 +45,10 @@ FileDescriptor create_socket() {
       common::check_descriptor(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket");
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  // Autotuning leaves a quiet link a buffer for only two packets of 60,000 bytes.
+  // Without CAP_NET_ADMIN this fails, and the default remains.
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_RCVBUFFORCE, &kReceiveBufferSize,
+               sizeof(kReceiveBufferSize));
   set_option(socket, SOL_SOCKET, SO_RCVTIMEO, timeval{.tv_sec = kConnectTimeoutSeconds});
   return socket;
 }
