@@ -100,7 +100,7 @@ The confirmation costs one round trip for each batch with frames. The alternativ
 
 | | 0.2.0 | First design | Second |
 |---|---|---|---|
-| Lines in the files that only serve moves | 1,833 | 3,264 | 2,702 (protocol 743, wire 119, datapath 1,840) |
+| Lines in the files that only serve moves | 1,833 | 3,264 | 2,734 (protocol 756, wire 119, datapath 1,859) |
 | Timer constants | 18 | 6 | 9, of which 1 gives up frames |
 
 **The goal of fewer lines than 0.2.0 is still missed.** The estimate for this design was 1,930. What 0.2.0 did not have and
@@ -116,6 +116,7 @@ cannot go: the reliable transfer (300 lines), the lease gate (130), and agreemen
 | Simulation | Frames were taken back for a source that only had a port on O, which reordered them |
 | Simulation | O no longer learned of its retirement, and served a rebooted N a second time |
 | `evacuate.toml`, 4 workers | Every retransmission and its reply took three paths, each 10 ms. Once the fabric's round trip passed that, 95% of the move messages were retransmissions, and 1,444 and 3,117 frames were late in two of three runs on an idle machine. With a backoff and no early copies, a run's control packets fell from 44,000 to about 19,000 |
+| Simulation | Only a return made N refuse frames without a grant. A frame that was given up can outlast the settling, after which the next move back is no return |
 | Simulation | The guard after a reboot also refused frames while the guest had not yet arrived. A reply from the next host now lifts it |
 
 ### The model's reordering across a reboot
@@ -141,8 +142,24 @@ Measured with 1,000 engines in one process on a loaded machine, one VM on each, 
 The first design also repeated every request only after 320 ms at that size, so two lost packets explain most of the 727 ms
 that `thousand.toml` measured. That is inferred, not traced. A route with a waiting unicast frame now repeats after 10 ms.
 
+### Figures of the second design
+
+Three alternating runs of fd047c4 and 5575530 on an idle 32-core machine. Times are `moved_vm_reachable_ms`.
+
+| Scenario | First design | Second |
+|---|---|---|
+| `reproductions/move-latency.toml` | p50 4.3 to 5.0 ms, p99 7.7 to 8.3 ms | p50 5.5 to 5.9 ms, p99 9.4 to 11.1 ms |
+| `evacuate.toml --seed 4 --workers 4`, p50 on UDP | 15 to 22 ms | 14 to 59 ms |
+| The same on AF_XDP | 23 to 46 ms | 13 to 25 ms |
+| The same on vhost-user | 32 to 34 ms | 9 to 10 ms |
+
+All runs passed. A plain move is about 1 ms slower, probably for the confirmation.
+
 ## Open
 
+- A sender that was paused through both a host's adoption and a move off it sends without a lease, and its first frames
+  are lost (seed 581060 at 50ebeae).
+- Five of 606,000 seeds at 50ebeae have a late frame in a move: 116592, 293799, 415160, 427866 and 463982. They are not traced.
 - If O and a sender both reboot after a move has finished, the controller has not recorded the arrival, and N is down, the
   sender's frames collect on O and are lost when N returns (seed 49965 at 9005020). Saving learned locations to disk would end that.
 - The simulation does not notice when the old host grants leases to uninformed hosts. The model

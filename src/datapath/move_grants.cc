@@ -48,9 +48,11 @@ bool MoveGrants::admits_frame(wire::Ipv4Address sender, const Vm& source, const 
     return !is_shared || role == PortRole::kCurrent;
   }
   const wire::Grant& grant = get_grant(destination, source.key.mac);
-  if (is_shared &&
-      !(role == PortRole::kCurrent ? placement.is_settled()
-                                   : role == PortRole::kDeparted && placement.was_settled())) {
+  // The VM was on this port when it last settled.
+  const bool is_settled_port = role == PortRole::kCurrent
+                                   ? placement.is_settled()
+                                   : role == PortRole::kDeparted && placement.was_settled();
+  if (is_shared && !is_settled_port) {
     // Until the sender has drained, the VM may also have got the broadcast on its previous host.
     return get_owned_lanes(grant, sender) == wire::kAllLanes;
   }
@@ -70,9 +72,10 @@ bool MoveGrants::admits_frame(wire::Ipv4Address sender, const Vm& source, const 
     // The guest lives on elsewhere, and may have newer frames from the source's next host.
     return false;
   }
-  // A guest that was here has restarted with the host, so no order is left to keep.
-  return !placement.has_returned(address) ||
-         (has_rebooted && placement.get_listed().host == address);
+  // On a newer port the frame may be one that was given up in an earlier stay. But a guest that was
+  // here in a reboot has restarted, so no order is left to keep.
+  return is_settled_port || (has_rebooted && (!placement.has_returned(address) ||
+                                              placement.get_listed().host == address));
 }
 
 void MoveGrants::grant_lanes(const Vm& destination, const Vm& source, wire::LaneSet lanes,

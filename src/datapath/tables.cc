@@ -310,7 +310,10 @@ void Tables::update_members(Network& network) const {
   for (const auto& [mac, vm] : network.vms) {
     addresses.insert({vm->host, vm->placement.get_unordered_host()});
     if (!vm->placement.is_settled()) {
-      directed_addresses.insert({vm->host, vm->placement.get_current().previous_host});
+      // A retired host may not know it yet, and would keep a shared copy for the VM.
+      const protocol::Location& listed = vm->placement.get_listed();
+      directed_addresses.insert(
+          {vm->host, vm->placement.get_current().previous_host, listed.host, listed.previous_host});
     }
   }
   std::erase_if(directed_addresses, is_unmanaged);

@@ -393,6 +393,15 @@ TEST_F(MoveTest, ASenderThatMissedTheNewHostsAdoptionRepeatsNoBroadcastToIt) {
   EXPECT_THAT(new_port.received_frames, ElementsAre(frame));
 }
 
+TEST_F(MoveTest, TheNewHostRefusesAFrameOfAnEarlierStay) {
+  fleet.advance(6s);
+  const Buffer late_frame = peer.make_frame(old_port.mac, 100, 200);
+  fleet.inject_datagram(encapsulate_frame(kPeerHost, kNewHost, kGeneve, kVni, late_frame));
+  migrate_guest();
+  fleet.advance(10ms);
+  expect_all_delivered();
+}
+
 TEST_F(MoveTest, APortThatCannotSeeItsGuestArrivesWithItsFirstFrame) {
   old_port.guest_state = new_port.guest_state = GuestState::kUnknown;
   new_port.is_stalled = false;
