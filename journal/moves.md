@@ -117,6 +117,7 @@ cannot go: the reliable transfer (300 lines), the lease gate (130), and agreemen
 | Simulation | O no longer learned of its retirement, and served a rebooted N a second time |
 | `evacuate.toml`, 4 workers | Every retransmission and its reply took three paths, each 10 ms. Once the fabric's round trip passed that, 95% of the move messages were retransmissions, and 1,444 and 3,117 frames were late in two of three runs on an idle machine. With a backoff and no early copies, a run's control packets fell from 44,000 to about 19,000 |
 | Simulation | Only a return made N refuse frames without a grant. A frame that was given up can outlast the settling, after which the next move back is no return |
+| Simulation | A chunk was repeated only after the round trip, which an earlier fault had inflated to 0.4 s. And the wait for a source's old host began again when the destination moved |
 | Simulation | The guard after a reboot also refused frames while the guest had not yet arrived. A reply from the next host now lifts it |
 
 ### The model's reordering across a reboot
@@ -159,7 +160,8 @@ All runs passed. A plain move is about 1 ms slower, probably for the confirmatio
 
 - A sender that was paused through both a host's adoption and a move off it sends without a lease, and its first frames
   are lost (seed 581060 at 50ebeae).
-- Five of 606,000 seeds at 50ebeae have a late frame in a move: 116592, 293799, 415160, 427866 and 463982. They are not traced.
+- A chunk counts as an answer, also one that is replayed or that O sends by itself. Beside a silent O it restarts N's timeout,
+  and frames wait up to 1.4 s longer than the rule allows (seeds 463982 and 415160 at 50ebeae, inferred from their traces).
 - If O and a sender both reboot after a move has finished, the controller has not recorded the arrival, and N is down, the
   sender's frames collect on O and are lost when N returns (seed 49965 at 9005020). Saving learned locations to disk would end that.
 - The simulation does not notice when the old host grants leases to uninformed hosts. The model

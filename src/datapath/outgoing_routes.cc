@@ -40,6 +40,9 @@ void OutgoingRoutes::renew_entry(std::unique_ptr<Entry>& entry, const Vm& destin
   if (earlier && earlier->destination_epoch == epoch && source_.host != moves_.get_address()) {
     entry->previous_flush.flushed_lanes = earlier->open_lanes;
     entry->route = protocol::Route(earlier->route.get_timer().get_waited());
+  } else if (earlier && earlier->source_epoch == source_epoch &&
+             !earlier->route.is_source_drained()) {
+    entry->route.continue_source_wait(earlier->route);
   }
   entry->queue.can_expire = false;
   // Otherwise the receiver can tell this host's earlier frames from those under the new grant.

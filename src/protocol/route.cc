@@ -6,14 +6,20 @@ namespace overlay::protocol {
 
 using wire::kAllLanes;
 
+void Route::continue_source_wait(const Route& earlier) {
+  earlier_source_wait_ = earlier.earlier_source_wait_ + earlier.timer_.get_waited();
+  source_reported_after_ = earlier.source_reported_after_;
+}
+
 std::optional<wire::LaneSet> Route::poll_request(const Drains& drains, Time now, size_t vm_count) {
   const bool is_due = timer_.poll(now, vm_count);
   const Duration waited = timer_.get_waited();
   if (drains.source_lanes || !is_enabled(Safeguard::kSourceDrain)) {
-    source_reported_after_ = source_reported_after_.value_or(waited);
+    const Duration source_wait = earlier_source_wait_ + waited;
+    source_reported_after_ = source_reported_after_.value_or(source_wait);
     // A previous host that was silent for most of the timeout still gets the time for one drain.
     const bool is_given_up =
-        waited >= std::max(kMoveTimeout, *source_reported_after_ + kMoveTimeout / 4) ||
+        source_wait >= std::max(kMoveTimeout, *source_reported_after_ + kMoveTimeout / 4) ||
         !is_enabled(Safeguard::kSourceDrain);
     source_lanes_ |= is_given_up ? kAllLanes : drains.source_lanes.value_or(0);
   }

@@ -29,6 +29,9 @@ class Route {
   explicit Route(Duration waited)
       : timer_(waited), answered_after_(waited), source_reported_after_(Duration{}) {}
 
+  /// The destination has moved since `earlier`, whose wait for the source's previous host goes on.
+  void continue_source_wait(const Route& earlier);
+
   /// Returns the lanes to ask for, if a request is due. `vm_count` is that of MoveTimer::poll().
   std::optional<wire::LaneSet> poll_request(const Drains& drains, Time now, size_t vm_count);
   void on_grant(wire::LaneSet lanes);
@@ -44,8 +47,10 @@ class Route {
 
  private:
   MoveTimer timer_;
-  /// These two are readings of `timer_`.
+  /// A reading of `timer_`.
   Duration answered_after_{};
+  /// What earlier routes have waited for the source's previous host. The next member includes it.
+  Duration earlier_source_wait_{};
   std::optional<Duration> source_reported_after_;
   wire::LaneSet source_lanes_ = 0;
   wire::LaneSet drained_lanes_ = 0;

@@ -46,6 +46,9 @@ std::vector<wire::TransferChunk> TransferWriter::poll_chunks(Duration resend_int
   const bool is_current = request.batch_id() == state_.batch_id();
   const uint32_t first_index = is_current ? request.next_index() : 0;
   const std::string_view arrivals = is_current ? request.arrivals() : std::string_view();
+  // The round trip may be one that a past fault has inflated, and a small batch is cheap to repeat.
+  resend_interval =
+      std::min<Duration>(resend_interval, std::chrono::milliseconds(40 + get_chunk_count()));
   std::vector<wire::TransferChunk> chunks;
   is_resending_ = false;
   for (uint32_t index = first_index, offset = 0;
