@@ -100,7 +100,7 @@ The confirmation costs one round trip for each batch with frames. The alternativ
 
 | | 0.2.0 | First design | Second |
 |---|---|---|---|
-| Lines in the files that only serve moves | 1,833 | 3,264 | 2,734 (protocol 756, wire 119, datapath 1,859) |
+| Lines in the files that only serve moves | 1,833 | 3,264 | 2,756 (protocol 770, wire 119, datapath 1,867) |
 | Timer constants | 18 | 6 | 9, of which 1 gives up frames |
 
 **The goal of fewer lines than 0.2.0 is still missed.** The estimate for this design was 1,930. What 0.2.0 did not have and

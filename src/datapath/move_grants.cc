@@ -72,10 +72,16 @@ bool MoveGrants::admits_frame(wire::Ipv4Address sender, const Vm& source, const 
     // The guest lives on elsewhere, and may have newer frames from the source's next host.
     return false;
   }
+  if (is_settled_port) {
+    return true;
+  }
   // On a newer port the frame may be one that was given up in an earlier stay. But a guest that was
-  // here in a reboot has restarted, so no order is left to keep.
-  return is_settled_port || (has_rebooted && (!placement.has_returned(address) ||
-                                              placement.get_listed().host == address));
+  // here in a reboot has restarted, and a sender that was cut off has yet to ask for its grant
+  // again.
+  const bool is_listed = placement.get_listed().host == address;
+  return placement.has_returned(address)
+             ? has_rebooted && is_listed
+             : has_rebooted || (is_listed && placement.get_current().previous_host == 0);
 }
 
 void MoveGrants::grant_lanes(const Vm& destination, const Vm& source, wire::LaneSet lanes,
