@@ -39,6 +39,15 @@ a path that was already judged dead, because only a missing frame led to a fence
 Of the next 567,000, 14 were late, 4 of them because of the change before: a slow path's late reply looked like the end of a pause, so the path
 counted as fast and its frames were fenced and resent on it up to five times.
 
+Five of the 606,000 seeds at 50ebeae had two more causes.
+
+- An idle time hides the loss of a burst's last frame if that closely followed a delivery (394433, 494248), or if a paused peer read
+  its queue afterwards (515549). A lease reply now also has the last fingerprint of each path that delivered in the last 3 s, which
+  takes 9 bytes a path and no packet. Another fingerprint than that of the sender's newest copy makes the path suspect. This may make
+  `has_sent_at_resumption` unnecessary, but 15,000 seeds cannot show that.
+- Polls looked only for frames in the target format. A lane that had not switched yet sent in the other one, so its pair tried one
+  route every 200 ms (94717, 223765).
+
 ## Polls and overload
 
 At 1,000 hosts, retransmissions capped at 200 ms once kept a full queue full ([scale.md](scale.md)). Three things keep polls from
@@ -84,7 +93,8 @@ are read from the traces.
 |---|---|---|
 | VXLAN is filtered toward a host that was adopted within 2 s. Its kernel may have delivered frames, so the fence waits up to 2 s | 242522, 363740 and 10 more at 50ebeae | An earlier fence would either duplicate frames or lose them |
 | The first poll waits up to 1 s, by the host-wide round trip of a slow bystander | 264719, 498584 at 50ebeae | That wait is what protects an overloaded fleet |
-| A burst's last frame dies on a path within about a round trip and 2 ms of a delivered one. The idle time cannot show that. The next frame reveals it, and both are resent, the first up to 3 s late | 394433, 494248 at 50ebeae | It needs the last fingerprint of each active path in every lease reply |
 | A sender whose tables take the peer for unmanaged sends into a VXLAN filter, and resends once it learns better | 851570 at 60ed3ed | A stock host answers nothing, so the filter cannot be seen |
 | A restart, a detour and an MTU search in a row, on a round trip of hundreds of milliseconds | 195228 at d6e981e | Each takes its own round trips, and the rule grants six for all |
 | A host whose check budget is spent resends after 560 ms, and the filter checker allows 500 | 118051 at d6e981e | The budget keeps control packets under 5% |
+| A peer resumes after 10 s and answers 3,000 queued requests at once. A worker that reads 64 packets every 2 ms delays a third host's frame by 38 ms | 579338 at 50ebeae | The responder would have to skip requests that a later one supersedes |
+| Frames that a move holds cause no polls, so the lease that they need next tries one route every 200 ms | 7041, with the fingerprints in lease replies | Polls for every outstanding request are not measured at 1,000 hosts |

@@ -306,6 +306,13 @@ void Peer::on_lease_reply(wire::ControlMessage reply, const paths::Status& statu
   session_.on_reply(reply, status.is_overloaded(), context_.now);
   session_.on_lease_reply(reply, context_.now);
   lanes_.on_lease_reply(reply, status, session_, context_.now);
+  for (const paths::LastFrame& frame : status.last_frames()) {
+    if (frame.path() < protocol::kPathCount && !status.is_overloaded() &&
+        context_.sent_frames.has_other_fingerprint(newest_copies_[frame.path()],
+                                                   frame.fingerprint())) {
+      lanes_.edit_path(frame.path()).on_last_frame_mismatch(request_time, session_, context_.now);
+    }
+  }
   large_frames_.on_lease_reply(reply);
   // A reply also ends the retransmissions that were to check later frames.
   protocol::advance_time(checked_until_,

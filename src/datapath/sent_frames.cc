@@ -91,6 +91,11 @@ const SentFrames::Copy* SentFrames::find_copy(CopyId id) const {
              : &blocks_[block_number - first_block_number_].copies[id % (1U << kCopyIndexBits)];
 }
 
+bool SentFrames::has_other_fingerprint(CopyId id, uint32_t fingerprint) const {
+  const Copy* copy = find_copy(id);
+  return copy != nullptr && wire::get_fingerprint(copy->bytes) != fingerprint;
+}
+
 std::vector<const SentFrames::Copy*> SentFrames::list_lost_frames(
     CopyId newest, uint32_t last_fingerprint, protocol::Time last_delivery,
     protocol::Time drained_until, protocol::Time start_time, protocol::Time now) const {

@@ -48,6 +48,8 @@ class SentFrames {
   void add_frame(CopyId& newest, const std::shared_ptr<const Encapsulation>& encapsulation,
                  const ValidatedFrame& frame, uint8_t lane, size_t outer_size, protocol::Time now);
 
+  /// True if the copy `id` still exists and has another fingerprint.
+  bool has_other_fingerprint(CopyId id, uint32_t fingerprint) const;
   /// The frames of a fenced path that certainly were not delivered, oldest first. They are those
   /// after `drained_until` that follow the frame with `last_fingerprint` or were sent after
   /// `last_delivery`. The former can be a frame of the previous process, if that ran until

@@ -95,13 +95,18 @@ Duration InboundPaths::get_idle_time(PathId path, Time now) const {
   return Duration(int64_t{std::max(tick_count, 1U) - 1} << kTickShift);
 }
 
-void InboundPaths::add_idle_times(paths::Status& status, Time now) const {
+void InboundPaths::add_last_deliveries(paths::Status& status, Time now) const {
   status.mutable_idle_ms()->Reserve(kPathCount);
   for (size_t path = 0; path < kPathCount; ++path) {
     const auto idle_time = duration_cast<std::chrono::milliseconds>(get_idle_time(path, now));
     const bool is_unused = last_frames_[path].fingerprint == wire::kNoFrameFingerprint;
     status.add_idle_ms(
         (is_unused ? kMaxReportedIdleTime : std::min(idle_time, kMaxReportedIdleTime)).count());
+    if (last_frames_[path].fingerprint > wire::kNoFrameFingerprint && idle_time < kLeaseDuration) {
+      paths::LastFrame& frame = *status.add_last_frames();
+      frame.set_path(path);
+      frame.set_fingerprint(last_frames_[path].fingerprint);
+    }
   }
 }
 

@@ -42,7 +42,7 @@ class InboundPaths {
   void on_marker(const wire::ControlMessage& marker, Time issued_at, Time now);
   /// Call before a lease request is answered.
   void on_lease_request(const paths::SenderEpoch& epoch, Time now);
-  void add_idle_times(paths::Status& status, Time now) const;
+  void add_last_deliveries(paths::Status& status, Time now) const;
 
   /// Fences those of the requested paths that have been silent since the cookie was issued.
   void fence_silent_paths(const paths::FenceRequest& request, Time issued_at, Time now,

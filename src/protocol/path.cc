@@ -45,6 +45,11 @@ void Path::on_idle_report(Duration idle_time, Time request_time, const PeerSessi
                 (is_suspect_ && !has_last_frame_arrived);
 }
 
+void Path::on_last_frame_mismatch(Time request_time, const PeerSession& session, Time now) {
+  is_suspect_ |= has_own_frames_ && last_sent_ < request_time && !is_drained(session) &&
+                 now - last_sent_ <= kLeaseDuration;
+}
+
 Time Path::get_silence_time(const PeerSession& session, Time now) const {
   if (!is_round_in_flight() || session.is_peer_overloaded() ||
       (!is_suspect_ && session.get_answered_until() < round_time_)) {

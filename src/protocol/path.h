@@ -92,6 +92,9 @@ class Path {
   void on_lease_request_sent() { last_sent_before_request_ = last_sent_; }
   /// A lease reply says that no frame had arrived for `idle_time` when its request did.
   void on_idle_report(Duration idle_time, Time request_time, const PeerSession& session, Time now);
+  /// The same reply names another frame than the last one sent. That shows a loss which the idle
+  /// time hides, because it closely followed a delivery.
+  void on_last_frame_mismatch(Time request_time, const PeerSession& session, Time now);
   /// Returns true if the path has just become silent with frames missing.
   bool update_health(const PeerSession& session, Time now);
   /// Sends the markers and probes that are due and returns the next deadline.

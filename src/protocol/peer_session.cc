@@ -162,7 +162,8 @@ Time PeerSession::get_poll_time(bool has_held_frames, Time now) const {
   // A sweep already tries every route, for as long as the peer answers in another format.
   const bool is_sweeping =
       monitor.get_reachability() == Reachability::kSweeping && now - replied_at_ < kShortSilence;
-  const bool has_sent_frames = leases_[target_].last_sent > monitor.get_answered_until();
+  // A lane keeps its format until it can switch, so the frames need not be in the target's.
+  const bool has_sent_frames = get_last_sent() > monitor.get_answered_until();
   if (!monitor.needs_reply() || is_sweeping || is_stock_ || !(has_held_frames || has_sent_frames) ||
       !is_enabled(Safeguard::kCrossCheck)) {
     return kNever;

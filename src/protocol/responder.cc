@@ -158,7 +158,7 @@ ControlMessage Responder::answer_lease(InboundPeer& peer, const ControlMessage& 
   const auto epoch = parse_payload<paths::SenderEpoch>(request);
   inbound.on_lease_request(epoch, now);
   paths::Status status;
-  inbound.add_idle_times(status, now);
+  inbound.add_last_deliveries(status, now);
   status.set_has_earlier_epoch(epoch.is_unsettled() && peer.has_earlier_epoch(epoch, now));
   ControlMessage reply = make_reply(peer, request, now, std::move(status));
   reply.is_granted = is_granted;

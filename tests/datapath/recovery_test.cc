@@ -130,6 +130,37 @@ TEST_F(Recovery, ALateReplyDoesNotEndTheCheckOfALaterFrame) {
   EXPECT_EQ(receiver.received_frames.back(), sent_frames.back());
 }
 
+TEST_F(Recovery, ALostFrameThatCloselyFollowsADeliveredOneIsSentAgain) {
+  send_stream(100ms, 5ms);
+  const uint16_t port = find_tenant_frames(kGeneve).back().source_port;
+  fleet.advance(500ms);
+  send_frame();
+  fleet.advance(200us);
+  forward_link.filter = [&](const Datagram& datagram) { return datagram.source_port != port; };
+  send_frame();
+  EXPECT_LE(wait_for_delivery(), 250ms);
+  expect_all_delivered();
+}
+
+TEST_F(Recovery, ALaneThatHasNotSwitchedYetPollsForAWorkingPort) {
+  for (size_t port = 0; port < wire::kLaneCount; ++port) {
+    fleet.set_stage(0, STAGE_EXPANDED);
+    send_stream(6s, 10ms);
+    forward_link.filter = [](const Datagram& datagram) {
+      return !datagram.is_message(MessageType::kMarker);
+    };
+    fleet.set_stage(0, STAGE_SWITCHED);
+    send_stream(20ms, 10ms);
+    forward_link.filter = [&](const Datagram& datagram) {
+      return datagram.format == kGeneve && datagram.source_port % wire::kLaneCount == port;
+    };
+    send_stream(100ms, 10ms);
+    EXPECT_LE(wait_for_delivery(), 1200ms) << port;
+    forward_link.filter = nullptr;
+  }
+  expect_all_delivered();
+}
+
 TEST_F(Recovery, ADeadBystanderDoesNotSlowTheFallback) {
   const TestVm& bystander = fleet.add_vm(2);
   fleet.get_link(0, 2).blocked_formats = wire::kAllFormats;
