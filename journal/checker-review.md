@@ -157,3 +157,4 @@ Each change was read before or soon after it was merged, by a reviewer who did n
 | The libvirt test's guest has 8 KiB more memory | As strict. It avoids a bug of QEMU 7.2 |
 | The inventory test waits for its witness | Same assertions. The failure that prompted it was a real bug, which the wait still shows |
 | The drops of two separate black holes are two series | Agreed. Each has its own time to be noticed, and one continuous black hole stays one series |
+| An unobserved frame follows a move to the host on which its guest ran next, and can follow two moves | Made by the reviewer. The rule took the target of a cancelled move, and followed only one of the two VMs. A crash there must still precede the due time |

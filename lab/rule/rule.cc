@@ -1,6 +1,7 @@
 #include "lab/rule/rule.h"
 
 #include <algorithm>
+#include <vector>
 
 namespace overlay::rule {
 namespace {
@@ -417,6 +418,33 @@ std::optional<std::string_view> find_loss_cause_at(const FaultLog& log, const Co
   return std::nullopt;
 }
 
+/// Where a move can have taken a copy from `location` before it was due. A new host fetches the old
+/// one's frames in control messages, in which no frame is observed.
+std::vector<Location> list_fetch_locations(const FaultLog& log, const Copy& copy,
+                                           const Location& location) {
+  std::vector<Location> locations;
+  for (const uint32_t vm : {copy.source_vm, copy.receiver_vm}) {
+    const std::span<const Residence> residences = log.get_residences(vm);
+    for (size_t index = 0; index + 1 < residences.size(); ++index) {
+      const Nanoseconds departure_time = residences[index].interval.end;
+      const Nanoseconds start = std::max(location.arrival_time.start, departure_time);
+      const Nanoseconds end = std::max(location.arrival_time.end, start);
+      if (residences[index].host != location.host ||
+          location.arrival_time.start > departure_time + kMoveDuration ||
+          start > location.departure_time || get_lateness(log, copy, start) > 0) {
+        continue;
+      }
+      // The moves before the last one that began while the guest ran here were cancelled.
+      size_t next = index + 1;
+      while (next + 1 < residences.size() && residences[next + 1].interval.start < departure_time) {
+        ++next;
+      }
+      locations.push_back({residences[next].host, {start, end}, location.host});
+    }
+  }
+  return locations;
+}
+
 /// A copy that waits for a move is held for its next hop only afterwards. So a fault counts from
 /// its own start, if the copy was not due by then.
 std::optional<std::string_view> find_loss_cause_after_wait(const FaultLog& log, const Copy& copy,
@@ -450,20 +478,13 @@ std::optional<std::string_view> find_loss_cause(const FaultLog& log, const Copy&
   if (const auto cause = find_loss_cause_at(log, copy, location)) {
     return cause;
   }
-  // A new host fetches the old one's frames in control messages, in which no frame is observed.
-  for (const uint32_t vm : {copy.source_vm, copy.receiver_vm}) {
-    const std::span<const Residence> residences = log.get_residences(vm);
-    for (size_t index = 0; index + 1 < residences.size(); ++index) {
-      const Nanoseconds start =
-          std::max(location.arrival_time.start, residences[index].interval.end);
-      const Nanoseconds end = std::max(location.arrival_time.end, start);
-      if (residences[index].host != location.host ||
-          location.arrival_time.start > residences[index].interval.end + kMoveDuration ||
-          start > location.departure_time || get_lateness(log, copy, start) > 0) {
-        continue;
-      }
-      if (const auto cause = find_loss_cause_at(
-              log, copy, {residences[index + 1].host, {start, end}, location.host})) {
+  // It can follow its source, and then its receiver.
+  for (const Location& second : list_fetch_locations(log, copy, location)) {
+    if (const auto cause = find_loss_cause_at(log, copy, second)) {
+      return cause;
+    }
+    for (const Location& third : list_fetch_locations(log, copy, second)) {
+      if (const auto cause = find_loss_cause_at(log, copy, third)) {
         return cause;
       }
     }
