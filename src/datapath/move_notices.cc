@@ -66,7 +66,8 @@ void MoveNotices::send_notices() {
     if (moved.vm->host != moves_.get_address()) {
       continue;
     }
-    const size_t vm_count = moved.vm->network->vms.size();
+    const size_t vm_count = std::ranges::count_if(
+        moved.members, [](const auto& entry) { return entry.second.incarnations.empty(); });
     for (auto& [peer, member] : moved.members) {
       if (member.incarnations.empty() && moves_.may_send_paced_request() &&
           uses_routes(moves_.tables.find_peer(peer))) {

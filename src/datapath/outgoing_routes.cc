@@ -114,9 +114,10 @@ void OutgoingRoutes::on_message(wire::Ipv4Address sender, const wire::MoveMessag
   }
 }
 
-std::optional<wire::LaneSet> OutgoingRoutes::drain_route(
-    Entry& entry, const Vm& destination, std::optional<wire::LaneSet> source_lanes) {
-  const size_t vm_count = entry.is_urgent ? 0 : source_.network->vms.size();
+std::optional<wire::LaneSet> OutgoingRoutes::drain_route(Entry& entry, const Vm& destination,
+                                                         std::optional<wire::LaneSet> source_lanes,
+                                                         size_t closed_count) {
+  const size_t vm_count = entry.is_urgent ? 0 : closed_count;
   const std::optional<wire::LaneSet> lanes = entry.route.poll_request(
       {source_lanes,
        moves_.advance_flush(destination.placement.get_current().previous_host,
@@ -130,7 +131,7 @@ std::optional<wire::LaneSet> OutgoingRoutes::drain_route(
 void OutgoingRoutes::report_drains(wire::TransferStatus& status) {
   for (const auto& [mac, entry] : entries_) {
     if (entry->route.get_drained_lanes() != kAllLanes) {
-      drain_route(*entry, *source_.network->vms.at(mac), kAllLanes);
+      drain_route(*entry, *source_.network->vms.at(mac), kAllLanes, entries_.size());
     }
     if (entry->route.get_drained_lanes() != kAllLanes) {
       wire::TransferStatus::UndrainedRoute& route = *status.add_undrained_routes();
@@ -143,6 +144,9 @@ void OutgoingRoutes::report_drains(wire::TransferStatus& status) {
 void OutgoingRoutes::update_routes(const wire::TransferStatus* status,
                                    protocol::Time confirmed_at) {
   const bool is_retired = source_.placement.get_current().previous_host == 0;
+  const size_t closed_count = std::ranges::count_if(entries_, [](const auto& entry) {
+    return entry.second->route.get_open_lanes() != kAllLanes;
+  });
   for (auto& [mac, entry] : entries_) {
     if (entry->route.get_open_lanes() == kAllLanes ||
         (!entry->is_urgent && !moves_.may_send_paced_request())) {
@@ -152,8 +156,8 @@ void OutgoingRoutes::update_routes(const wire::TransferStatus* status,
     // The peer may turn out to use no routes.
     renew_entry(entry, destination);
     protocol::Route& route = entry->route;
-    const auto lanes =
-        drain_route(*entry, destination, is_retired ? kAllLanes : get_source_lanes(status, mac));
+    const auto lanes = drain_route(
+        *entry, destination, is_retired ? kAllLanes : get_source_lanes(status, mac), closed_count);
     if (!entry->needs_grant) {
       route.on_grant(kAllLanes);
     } else if (lanes) {

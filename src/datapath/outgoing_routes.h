@@ -57,7 +57,8 @@ class OutgoingRoutes {
   void renew_entry(std::unique_ptr<Entry>& entry, const Vm& destination);
   /// Returns the lanes to ask for, if a request is due.
   std::optional<wire::LaneSet> drain_route(Entry& entry, const Vm& destination,
-                                           std::optional<wire::LaneSet> source_lanes);
+                                           std::optional<wire::LaneSet> source_lanes,
+                                           size_t closed_count);
 
   MoveContext& moves_;
   Vm& source_;

@@ -14,7 +14,7 @@ class MoveTimer {
   /// `waited` is the time that the process before a handover has counted.
   explicit MoveTimer(Duration waited = {}) : waited_(waited) {}
 
-  /// Returns true if a transmission is due. A request that is repeated for each of a network's
+  /// Returns true if a transmission is due. A request that is pending for each of
   /// `vm_count` VMs is slowed down, so that their total rate is bounded.
   bool poll(Time now, size_t vm_count = 0) {
     const Time deadline = get_deadline(vm_count);

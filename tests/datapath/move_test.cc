@@ -203,6 +203,20 @@ TEST_F(MoveTest, ASilentBystanderDelaysNoOtherRoute) {
   expect_all_delivered();
 }
 
+TEST_F(MoveTest, TheAnsweredRoutesOfALargeNetworkDoNotSlowTheOthersRetransmissions) {
+  for (int index = 0; index < 1000; ++index) {
+    fleet.add_vm(kOtherHost);
+  }
+  set_connected(kNewHost, kPeerHost, false);
+  migrate_guest();
+  fleet.send_frame(new_port, new_port.make_frame(kBroadcast));
+  fleet.advance(100ms);
+  ASSERT_THAT(peer.received_frames, SizeIs(outbound_frames.size()));
+  set_connected(kNewHost, kPeerHost, true);
+  fleet.advance(150ms);
+  EXPECT_THAT(peer.received_frames, SizeIs(outbound_frames.size() + 1));
+}
+
 TEST_F(MoveTest, ASenderThatMissedTheWholeMoveLosesNoFrame) {
   isolate_host(kPeerHost);
   migrate_guest();
