@@ -29,8 +29,9 @@ size_t Engine::estimate_state_size() const {
   constexpr size_t kPeerSize = 2048;
   constexpr size_t kPortSize = 256;
   const Pipeline& pipeline = implementation_->pipeline;
-  const size_t peer_count = std::ranges::count_if(
-      pipeline.tables.get_peers(), [](const auto& entry) { return entry.second->has_state(); });
+  const size_t peer_count =
+      std::ranges::count_if(pipeline.tables.get_peers(),
+                            [](const auto& entry) { return entry.second->needs_handover(); });
   return pipeline.context.hold_pool.get_used_bytes() + kPeerSize * peer_count +
          kPortSize * pipeline.ports.get_all().size();
 }
@@ -60,7 +61,7 @@ std::string Engine::export_state() const {
   HeldFrameCodec codec(saved);
   pipeline.moves.save(saved, codec);
   for (const auto& [address, peer] : pipeline.tables.get_peers()) {
-    if (peer->has_state()) {
+    if (peer->needs_handover()) {
       peer->save(*saved.add_peers(), codec);
     }
   }

@@ -185,6 +185,8 @@ class alignas(64) Peer final : private protocol::RequestSink {
 
   /// False if the peer is as a restart would leave it.
   bool has_state() const;
+  /// Also true for an idle peer whose unleased gate the next process would have to open again.
+  bool needs_handover() const;
   void save(state::Peer& saved, HeldFrameCodec& codec) const;
   /// `has_other_flow_hash` is true for the state of release 0.2.0.
   void restore(const state::Peer& saved, HeldFrameCodec& codec, bool has_other_flow_hash);

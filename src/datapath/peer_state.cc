@@ -13,6 +13,11 @@ bool Peer::has_state() const {
          inbound_.has_recent_request(context_.now);
 }
 
+bool Peer::needs_handover() const {
+  return has_state() ||
+         (unleased_gate_.is_open() && protocol::UnleasedGate::is_boot_recent(context_.now));
+}
+
 void Peer::save(state::Peer& saved, HeldFrameCodec& codec) const {
   saved.set_address(address_);
   saved.set_heartbeat_countdown(heartbeat_countdown_);

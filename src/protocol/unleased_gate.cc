@@ -18,7 +18,9 @@ constexpr Time kBootTime = {};
 UnleasedGate::UnleasedGate(RuntimeRecord& record, wire::Ipv4Address peer, Time now)
     : record_(record),
       key_{RecordKind::kFenceRequest, peer},
-      may_have_fences_(now < kBootTime + 2 * kFenceDuration) {}
+      may_have_fences_(is_boot_recent(now)) {}
+
+bool UnleasedGate::is_boot_recent(Time now) { return now < kBootTime + 2 * kFenceDuration; }
 
 void UnleasedGate::close_gate() {
   is_open_ = false;

@@ -14,6 +14,9 @@ class UnleasedGate {
  public:
   UnleasedGate(RuntimeRecord& record, wire::Ipv4Address peer, Time now);
 
+  /// True while a fence that the previous boot requested may exist, so that a new gate has to ask.
+  static bool is_boot_recent(Time now);
+
   bool is_open() const { return is_open_; }
   /// The tables call the peer managed.
   void close_gate();

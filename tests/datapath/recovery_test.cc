@@ -245,6 +245,28 @@ TEST_F(Recovery, AReplyThatIsDelayedByAHundredMillisecondsCausesNoPoll) {
   EXPECT_LE(find_messages(MessageType::kLeaseRequest).size(), 8);
 }
 
+TEST(RecentBoot, AHandoverDoesNotRepeatTheWaitForASilentStockHost) {
+  // The monotonic clock is at 0 once the fleet is idle.
+  TestFleet fleet(2, STAGE_LEGACY, 1 << 20, Time(-10s));
+  TestVm& sender = fleet.add_vm(0);
+  const TestVm& receiver = fleet.add_vm(1);
+  fleet.get_link(0, 1).filter = &Datagram::is_tenant_frame;
+  schema::TableUpdate update;
+  schema::Host& host = *update.add_hosts();
+  host.set_address(get_address(1));
+  host.set_unmanaged(true);
+  fleet.apply_tables(update);
+  fleet.advance(300ms);
+
+  const std::string state = fleet.get_engine(0).export_state();
+  fleet.restart_host(0);
+  fleet.get_engine(0).import_state(state);
+  fleet.sent_datagrams.clear();
+  fleet.send_frame(sender, sender.make_frame(receiver.mac));
+  fleet.advance(1ms);
+  EXPECT_EQ(std::ranges::count_if(fleet.sent_datagrams, &Datagram::is_tenant_frame), 1);
+}
+
 TEST(LargePartition, EveryPeerGetsItsFrameWithin60MillisecondsOfTheHeal) {
   constexpr int kPeerCount = 100;
   TestFleet fleet(1 + kPeerCount, STAGE_SWITCHED);

@@ -105,8 +105,9 @@ void TestFleet::Host::on_suspected_too_big(datapath::VmKey /*vm*/, wire::Bytes h
   too_big_events.push_back({to_buffer(headers), ip_mtu, true});
 }
 
-TestFleet::TestFleet(int host_count, schema::Stage stage, size_t hold_capacity_bytes)
-    : hold_capacity_bytes_(hold_capacity_bytes) {
+TestFleet::TestFleet(int host_count, schema::Stage stage, size_t hold_capacity_bytes,
+                     Time start_time)
+    : now_(start_time), hold_capacity_bytes_(hold_capacity_bytes) {
   schema::TableUpdate update;
   for (int host = 0; host < host_count; ++host) {
     hosts_.push_back(std::make_unique<Host>(*this, host));

@@ -126,7 +126,8 @@ class TestFleet final : public datapath::Clock {
   };
 
   /// The hosts share the network kVni and have been in `stage` for long enough to be idle.
-  TestFleet(int host_count, schema::Stage stage, size_t hold_capacity_bytes = 1 << 20);
+  TestFleet(int host_count, schema::Stage stage, size_t hold_capacity_bytes = 1 << 20,
+            Time start_time = Time(1h));
 
   Time now() override { return now_; }
   Host& get_host(int host) { return *hosts_.at(host); }
@@ -159,7 +160,7 @@ class TestFleet final : public datapath::Clock {
  private:
   void run_engines();
 
-  Time now_ = Time(1h);
+  Time now_;
   size_t hold_capacity_bytes_;
   uint64_t start_count_ = 0;
   std::vector<schema::TableUpdate> table_updates_;
