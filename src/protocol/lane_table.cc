@@ -470,6 +470,11 @@ Time LaneTable::send_fence_request(const PathDemands& demands, Time kernel_until
         get_format(path) == wire::kOldFormat && last_sent < kernel_until &&
         !session.is_unreachable(wire::kOldFormat)) {
       // A fence cannot tell which frames the kernel has delivered, so none could be sent again.
+      // Markers cannot tell a slow path from a filtered port. A lease request can, and no lane may
+      // be left that would send one in this format.
+      if (fence_time != kNever) {
+        session.request_heartbeat(wire::kOldFormat, now);
+      }
       advance_time(fence_time, last_sent + kSilenceDuration);
     }
     if (now >= fence_time || paths_[path].is_fence_requested()) {

@@ -126,6 +126,21 @@ TEST_F(Fences, ASlowPathIsNotFencedWhileTheKernelMayHaveDeliveredItsFrames) {
   expect_all_delivered();
 }
 
+TEST_F(Fences, AFilteredOldFormatIsFencedPromptlyAfterAnAdoption) {
+  set_receiver_unmanaged(true);
+  send_stream(1s, 10ms);
+  fleet.advance(10ms);
+  forward_link.blocked_formats = wire::to_set(kVxlan);
+  // No lane needs a lease in the old format after the adoption.
+  set_receiver_unmanaged(false);
+  fleet.set_stage(1, STAGE_COMMITTED);
+  fleet.set_stage(0, STAGE_COMMITTED);
+  send_frame();
+  fleet.advance(200ms);
+  EXPECT_EQ(receiver.received_frames.size(), sent_frames.size());
+  expect_all_delivered();
+}
+
 TEST_F(Fences, AHostThatMissedAHandBackKeepsSendingOnceTheAgentAnswersInTheOldFormatAgain) {
   schema::TableUpdate update;
   schema::Host& host = *update.add_hosts();
