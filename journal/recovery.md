@@ -63,8 +63,21 @@ that answers refills it: after a large partition, all are then asked at once.
 | Option | Why not |
 |---|---|
 | The minimum of two samples as the round trip | With a fast and a slow path, the slow one would time out for ever |
-| A host-wide round trip that needs two slow peers | It cannot protect the first contact of an overloaded host |
 | Holding frames once the peer is silent | A partition of the replies alone would stop a flow that works |
+
+## Two waits that looked necessary
+
+**A filter at an adoption** (242522, 363740 and 10 more at 50ebeae). A path that may hold frames for the peer's kernel gets 2 s before its
+fence, unless its whole port is filtered. The guess was that the wait itself had to go. But only lease requests show a filtered port, and
+a sender that went from unleased VXLAN straight to Geneve sent none in VXLAN. A fence that waits for this reason now requests one, and all 12 seeds pass.
+
+One dead source port still costs the 2 s. And a port whose 16 paths are all slow looks filtered, so frames from before the adoption that
+are still on them are discarded and not repeated. That already held for a sender that asked for a VXLAN lease. The simulation does not slow a whole port in a run with a stock host.
+
+**One slow bystander** (264719, 498584) raised the host-wide round trip to 460 ms, and the first poll of a peer without a sample of its own waited twice that.
+Toward such a peer it now counts as at most 50 ms, unless two peers were slower within 2 s. This was first rejected because an overloaded host with exactly
+one active peer then polls its second one (106 packets in 790 ms, for 2). A host with no active peer does that too, within the same budget. Two slow bystanders still look like overload.
+Polling when a restarted peer's first request arrives would not do: only one worker receives it.
 
 ## The rule's allowance
 
@@ -91,8 +104,6 @@ are read from the traces.
 
 | Case | Seeds | Why it stays |
 |---|---|---|
-| VXLAN is filtered toward a host that was adopted within 2 s. Its kernel may have delivered frames, so the fence waits up to 2 s | 242522, 363740 and 10 more at 50ebeae | An earlier fence would either duplicate frames or lose them |
-| The first poll waits up to 1 s, by the host-wide round trip of a slow bystander | 264719, 498584 at 50ebeae | That wait is what protects an overloaded fleet |
 | A sender whose tables take the peer for unmanaged sends into a VXLAN filter, and resends once it learns better | 851570 at 60ed3ed | A stock host answers nothing, so the filter cannot be seen |
 | A restart, a detour and an MTU search in a row, on a round trip of hundreds of milliseconds | 195228 at d6e981e | Each takes its own round trips, and the rule grants six for all |
 | A host whose check budget is spent resends after 560 ms, and the filter checker allows 500 | 118051 at d6e981e | The budget keeps control packets under 5% |

@@ -14,7 +14,12 @@ inline constexpr Duration kMaxFlushRetryInterval = std::chrono::milliseconds(50)
 /// overloaded every reply is late, and each peer must back off before it has a sample of its own.
 class HostRoundTrip {
  public:
-  void add_sample(Duration sample, Time now) {
+  /// `peer_slow_at` is stored per peer: the time of its last sample over kMaxUnconfirmed.
+  void add_sample(Duration sample, Time& peer_slow_at, Time now) {
+    if (sample > kMaxUnconfirmed) {
+      other_peer_slow_at_ = peer_slow_at != slow_at_ ? slow_at_ : other_peer_slow_at_;
+      peer_slow_at = slow_at_ = now;
+    }
     smoothed_ = get_smoothed(now);
     smoothed_ += (std::min(sample, kMaxSample) - smoothed_) / 16;
     sampled_at_ = now;
@@ -23,13 +28,25 @@ class HostRoundTrip {
   Duration get_smoothed(Time now) const {
     return now - sampled_at_ < kMaxPacketLifetime ? smoothed_ : Duration{};
   }
+  /// The same, but at most kMaxUnconfirmed unless two peers have recently been slower. A single
+  /// slow peer can dominate the samples, and is no evidence of overload.
+  Duration get_confirmed(Time now) const {
+    return now - other_peer_slow_at_ < kMaxPacketLifetime
+               ? get_smoothed(now)
+               : std::min(get_smoothed(now), kMaxUnconfirmed);
+  }
 
  private:
   /// Limits the weight of one paused peer.
   static constexpr Duration kMaxSample = std::chrono::milliseconds(500);
+  /// Four times this is RoundTripEstimator::kMaxTimeout.
+  static constexpr Duration kMaxUnconfirmed = std::chrono::milliseconds(50);
 
   Duration smoothed_{};
   Time sampled_at_ = kDistantPast;
+  /// The last sample over kMaxUnconfirmed, and the last one from another peer than that one's.
+  Time slow_at_ = kDistantPast;
+  Time other_peer_slow_at_ = kDistantPast;
 };
 
 /// One peer's smoothed round-trip time and the retransmission timeout from it, as in RFC 6298.
@@ -53,7 +70,7 @@ class RoundTripEstimator {
     }
     round_minimum_ = std::min(round_minimum_, sample);
     sample = std::min(sample, sample_limit_);
-    host_.add_sample(sample, now);
+    host_.add_sample(sample, slow_at_, now);
     latest_ = sample;
     sampled_at_ = now;
     sample = std::min(sample, kMaxTimeout);
@@ -107,7 +124,7 @@ class RoundTripEstimator {
   /// A peer that has just answered quickly is not behind whatever delays the others.
   Duration get_host_round_trip(Time now) const {
     return now - sampled_at_ < kLeaseDuration ? std::min(host_.get_smoothed(now), latest_)
-                                              : host_.get_smoothed(now);
+                                              : host_.get_confirmed(now);
   }
   Duration get_upper_estimate() const {
     return std::min(smoothed_ + 4 * variation_, 3 * latest_ + kMaxJitter);
@@ -121,6 +138,7 @@ class RoundTripEstimator {
   /// A round ends after one round trip or kMaxRoundDuration.
   Duration round_minimum_{};
   Time round_started_at_ = kDistantPast;
+  Time slow_at_ = kDistantPast;
   Time sampled_at_ = kDistantPast;
 };
 

@@ -92,18 +92,39 @@ TEST_F(Lease, ControlPacketsAreUnderTwoPercentOfABusyFlow) {
   expect_all_delivered();
 }
 
-TEST_F(Lease, AnOverloadedHostAsksANewPeerOnceInEachFormat) {
+TEST(HostBackoff, AnOverloadedHostAsksANewPeerOnceInEachFormat) {
+  TestFleet fleet(4, STAGE_SWITCHED);
+  TestVm& sender = fleet.add_vm(0, std::vector<uint32_t>(15, 7));
+  const TestVm& receiver = fleet.add_vm(1);
+  const std::array other_macs = {fleet.add_vm(2).mac, fleet.add_vm(3).mac};
+  for (int host = 1; host < 4; ++host) {
+    fleet.get_link(0, host).delays = {800ms, 800ms};
+  }
+  for (int index = 0; index < 200; ++index) {
+    fleet.send_frame(sender, sender.make_frame(other_macs[index % 2]));
+    fleet.advance(100ms);
+  }
+  const Buffer frame = sender.make_frame(receiver.mac);
+  fleet.send_frame(sender, frame);
+  fleet.advance(790ms);
+  EXPECT_EQ(std::ranges::count(fleet.sent_datagrams, 1, &Datagram::destination), 2);
+  fleet.advance(1s);
+  EXPECT_THAT(receiver.received_frames, ElementsAre(frame));
+}
+
+TEST_F(Lease, OneSlowPeerDoesNotDelayTheRecoveryOfAnother) {
   const TestVm& other_receiver = fleet.add_vm(2);
-  fleet.get_link(0, 2).delays = forward_link.delays = {800ms, 800ms};
+  fleet.get_link(0, 2).delays = {800ms, 800ms};
   for (int index = 0; index < 200; ++index) {
     fleet.send_frame(sender, sender.make_frame(other_receiver.mac));
     fleet.advance(100ms);
   }
+  forward_link.blocked_formats = wire::kAllFormats;
   send_frame();
-  fleet.advance(790ms);
-  EXPECT_THAT(find_datagrams([](const Datagram& datagram) { return datagram.destination == 1; }),
-              SizeIs(2));
-  expect_all_delivered();
+  fleet.advance(200ms);
+  forward_link.blocked_formats = 0;
+  fleet.advance(50ms);
+  EXPECT_THAT(receiver.received_frames, SizeIs(1));
 }
 
 TEST_F(Lease, ASlowPairSendsAtMostSevenRequestsARoundTrip) {
