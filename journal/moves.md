@@ -100,7 +100,7 @@ The confirmation costs one round trip for each batch with frames. The alternativ
 
 | | 0.2.0 | First design | Second |
 |---|---|---|---|
-| Lines in the files that only serve moves | 1,833 | 3,264 | 2,756 (protocol 770, wire 119, datapath 1,867) |
+| Lines in the files that only serve moves | 1,833 | 3,264 | 2,765 (protocol 775, wire 123, datapath 1,867) |
 | Timer constants | 18 | 6 | 9, of which 1 gives up frames |
 
 **The goal of fewer lines than 0.2.0 is still missed.** The estimate for this design was 1,930. What 0.2.0 did not have and
@@ -118,6 +118,7 @@ cannot go: the reliable transfer (300 lines), the lease gate (130), and agreemen
 | `evacuate.toml`, 4 workers | Every retransmission and its reply took three paths, each 10 ms. Once the fabric's round trip passed that, 95% of the move messages were retransmissions, and 1,444 and 3,117 frames were late in two of three runs on an idle machine. With a backoff and no early copies, a run's control packets fell from 44,000 to about 19,000 |
 | Simulation | Only a return made N refuse frames without a grant. A frame that was given up can outlast the settling, after which the next move back is no return |
 | Simulation | A chunk was repeated only after the round trip, which an earlier fault had inflated to 0.4 s. And the wait for a source's old host began again when the destination moved |
+| Simulation | Any chunk ended O's silence, also a replayed one. It now counts from the pull that it answers |
 | Simulation | The guard after a reboot also refused frames while the guest had not yet arrived. A reply from the next host now lifts it |
 
 ### The model's reordering across a reboot
@@ -160,8 +161,6 @@ All runs passed. A plain move is about 1 ms slower, probably for the confirmatio
 
 - A sender that was paused through both a host's adoption and a move off it sends without a lease, and its first frames
   are lost (seed 581060 at 50ebeae).
-- A chunk counts as an answer, also one that is replayed or that O sends by itself. Beside a silent O it restarts N's timeout,
-  and frames wait up to 1.4 s longer than the rule allows (seeds 463982 and 415160 at 50ebeae, inferred from their traces).
 - If O and a sender both reboot after a move has finished, the controller has not recorded the arrival, and N is down, the
   sender's frames collect on O and are lost when N returns (seed 49965 at 9005020). Saving learned locations to disk would end that.
 - The simulation does not notice when the old host grants leases to uninformed hosts. The model

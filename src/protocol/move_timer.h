@@ -33,10 +33,11 @@ class MoveTimer {
     poll_count_ = 1;
   }
 
-  /// An answer has come, so the next transmission is a first one, due after an interval.
-  void restart(Time now) {
+  /// An answer has come, so the next transmission is a first one, due after an interval. A
+  /// replayed answer proves nothing about the time since its request, which is `age` old.
+  void restart(Time now, Duration age = {}) {
     polled_at_ = now;
-    waited_ = {};
+    waited_ = std::clamp(age, Duration{}, waited_);
     poll_count_ = 0;
   }
 

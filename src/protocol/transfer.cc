@@ -59,7 +59,6 @@ std::vector<wire::TransferChunk> TransferWriter::poll_chunks(Duration resend_int
       sent->second = now;
       is_resending_ |= !is_new;
       wire::TransferChunk& chunk = chunks.emplace_back();
-      chunk.set_reader_id(request.reader_id());
       chunk.set_batch_id(state_.batch_id());
       chunk.set_index(index);
       chunk.set_chunk_count(get_chunk_count());
@@ -67,7 +66,11 @@ std::vector<wire::TransferChunk> TransferWriter::poll_chunks(Duration resend_int
     }
   }
   if (std::exchange(owes_answer_, false) && chunks.empty()) {
-    chunks.emplace_back().set_reader_id(request.reader_id());
+    chunks.emplace_back();
+  }
+  for (wire::TransferChunk& chunk : chunks) {
+    chunk.set_reader_id(request.reader_id());
+    chunk.set_nonce(request.nonce());
   }
   return chunks;
 }
@@ -104,6 +107,7 @@ std::optional<wire::PullRequest> TransferReader::poll_request(Time now) {
     return std::nullopt;
   }
   wire::PullRequest request = state_.request();
+  request.set_nonce(now.time_since_epoch().count());
   for (const auto& [index, data] : chunks_) {
     if (const uint32_t offset = index - request.next_index(); offset < kWindowChunkCount) {
       request.mutable_arrivals()->resize(offset);
@@ -128,7 +132,7 @@ std::vector<wire::TransferBatch> TransferReader::on_chunk(const wire::TransferCh
   if (chunk.reader_id() != request.reader_id()) {
     return batches;
   }
-  timer_.restart(now);
+  timer_.restart(now, now - std::clamp(Time(Duration(chunk.nonce())), kDistantPast, now));
   release_batch(batches);
   if (chunk.data().empty()) {
     return batches;

@@ -115,6 +115,19 @@ TEST_F(TransferTest, ADelayedPullOfAnEarlierReaderDoesNotEndTheTransfer) {
   EXPECT_THAT(frames_, ElementsAre("frame"));
 }
 
+TEST_F(TransferTest, AReplayedChunkDoesNotEndASilence) {
+  run_rounds(1);
+  const std::vector<wire::TransferChunk> chunks = pull_chunks();
+  for (const Time end_time = now_ + 3s; now_ < end_time;
+       now_ = reader_.get_timer().get_deadline()) {
+    reader_.poll_request(now_);
+  }
+  deliver_chunks(chunks);
+  EXPECT_GT(reader_.get_timer().get_waited(), 2900ms);
+  run_rounds(1);
+  EXPECT_EQ(reader_.get_timer().get_waited(), 0ms);
+}
+
 TEST_F(TransferTest, ASyncCoversTheFramesThatFollowABatchInFlight) {
   queued_frames_ = {"first"};
   const std::vector<wire::TransferChunk> chunks = pull_chunks();
