@@ -81,6 +81,9 @@ In three alternating runs against fd047c4, the quiet tenant's p99 went from 1.81
 without a flood, and the flood's rate from 0.9-1.0 to 0.8-1.0 Mbit/s. The simulation's fleets are too small for it. With a step of one host,
 3,000 seeds lost and reordered nothing, but 106 failed on lateness, which the extra polls probably explain.
 
+At 95f3db5, one UDP sender raised the p99 to 2.6, 1.0 and 4.7 ms, against a median of 1.3 ms and a worst run of 2.8 ms at fccdbc5. The two were not
+run alternately, so it is open whether that is a regression. The workers' higher priority is the first suspect.
+
 ## Floods on the lab's kernel uplinks
 
 `floods.toml` is void on the UDP and AF_XDP uplinks. One worker writes the storm's copies to its TAP device faster than the
