@@ -48,6 +48,13 @@ Five of the 606,000 seeds at 50ebeae had two more causes.
 - Polls looked only for frames in the target format. A lane that had not switched yet sent in the other one, so its pair tried one
   route every 200 ms (94717, 223765).
 
+In 139061 a host rebooted, waited 200 ms for a stock peer to report a fence, and handed over. The idle peer was not in the handover
+state, so the next process waited again. Such a peer is now handed over for as long as a new process would have to ask.
+
+In 7041 a move's pull requests took a filtered route for 0.9 s. Only a lease reply changes that route, and frames that a move holds caused
+no polls. They now do, once the peer has sent a request, so a dead host costs no more than before. With 1 route in 32, a pull of 2,000 frames
+takes 230 ms instead of 960 ms. Polling for every outstanding request would be simpler, but a stage check at 1,000 hosts has many of those.
+
 ## Polls and overload
 
 At 1,000 hosts, retransmissions capped at 200 ms once kept a full queue full ([scale.md](scale.md)). Three things keep polls from
@@ -108,4 +115,4 @@ are read from the traces.
 | A restart, a detour and an MTU search in a row, on a round trip of hundreds of milliseconds | 195228 at d6e981e | Each takes its own round trips, and the rule grants six for all |
 | A host whose check budget is spent resends after 560 ms, and the filter checker allows 500 | 118051 at d6e981e | The budget keeps control packets under 5% |
 | A peer resumes after 10 s and answers 3,000 queued requests at once. A worker that reads 64 packets every 2 ms delays a third host's frame by 38 ms | 579338 at 50ebeae | The responder would have to skip requests that a later one supersedes |
-| Frames that a move holds cause no polls, so the lease that they need next tries one route every 200 ms | 7041, with the fingerprints in lease replies | Polls for every outstanding request are not measured at 1,000 hosts |
+| A broadcast's copy waits 0.7 s for a route's grant, or a local frame 0.9 s after a reboot. Each time an unfinished move's old host is cut off | 515569, 99827 at 50ebeae | The cause in the move protocol is not established |

@@ -397,8 +397,9 @@ void Peer::run_protocol() {
   if (session_.is_stock() && !inbound_.is_exempt()) {
     context_.record_unleased_sending();
   }
+  const bool is_waiting = has_held_frames() || needs_route_search();
   context_.counters[kFallbacks] +=
-      session_.run_timers(context_.now, has_held_frames(), context_.budget) ? 1 : 0;
+      session_.run_timers(context_.now, is_waiting, context_.budget) ? 1 : 0;
   select_paths();
   release_frames();
   if (lanes_.has_found_path()) {
@@ -452,7 +453,8 @@ Time Peer::send_requests() {
                                                      {session_, context_.budget, *this,
                                                       context_.get_link_mtu(), now}));
   return std::min(deadline,
-                  session_.send_requests(now, is_active, demand.holding_lanes != 0, *this));
+                  session_.send_requests(now, is_active,
+                                         demand.holding_lanes != 0 || needs_route_search(), *this));
 }
 
 void Peer::update_admissions() {
@@ -518,6 +520,11 @@ bool Peer::release_format(wire::Format format, Time time) {
     request_flush(wire::to_set(format), last_sent);
   }
   return is_drained;
+}
+
+bool Peer::needs_route_search() const {
+  return session_.has_peer_asked() &&
+         context_.now - answer_requested_at_ < protocol::RoundTripEstimator::kMaxTimeout;
 }
 
 void Peer::request_answer() {

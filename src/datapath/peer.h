@@ -250,6 +250,9 @@ class alignas(64) Peer final : private protocol::RequestSink {
   void send_stage_notice(uint8_t worker_index, protocol::PathId path);
   void configure_session();
   void update_unleased_gate();
+  /// True if a move or the unleased gate waits for a reply, and the peer has shown that it is
+  /// alive. It is then polled as for held frames.
+  bool needs_route_search() const;
   void on_lease_reply(wire::ControlMessage reply, const paths::Status& status);
   void on_marker_reply(const wire::ControlMessage& reply, const paths::Status& status);
   /// Puts the frames that the fenced paths have lost back into their lanes.

@@ -47,6 +47,7 @@ class PeerSession {
   void on_agent_message();
   /// The peer has sent a request. Returns true if that makes a poll due.
   bool on_peer_request();
+  bool has_peer_asked() const { return has_peer_asked_; }
   /// A port-unreachable quoted any packet in `format`. Anyone can forge that, so it counts only if
   /// the peer becomes a stock host without having replied since.
   void on_port_closed(wire::Format format) { closed_formats_ |= wire::to_set(format); }

@@ -452,6 +452,27 @@ TEST_F(MoveTest, AFilteredPortDelaysAMoveByAFewRetransmissions) {
   EXPECT_EQ(get_progress(), schema::MOVE_PROGRESS_RETIRED);
 }
 
+TEST_F(MoveTest, TheNewHostPollsForTheOneWorkingRouteToAnOldHostThatIsAlive) {
+  TestVm& old_neighbor = fleet.add_vm(kOldHost);
+  const TestVm& new_neighbor = fleet.add_vm(kNewHost);
+  fleet.get_link(kNewHost, kOldHost).filter = [](const Datagram& datagram) {
+    return datagram.format == kVxlan && datagram.source_port % wire::kLaneCount == 7;
+  };
+  set_guest_running(old_port, false);
+  for (int index = 0; index < 2000; ++index) {
+    send_to_vm();
+  }
+  fleet.advance(10ms);
+  set_guest_running(new_port, true);
+  fleet.send_frame(old_neighbor, old_neighbor.make_frame(new_neighbor.mac));
+  const Time start = fleet.now();
+  while (get_vm_frames().size() < inbound_frames.size() && fleet.now() - start < 3s) {
+    fleet.advance(10ms);
+  }
+  EXPECT_LE(fleet.now() - start, 400ms);
+  expect_all_delivered();
+}
+
 TEST_F(MoveTest, AFrameOutlastsWaitsForThreeLinksInARow) {
   isolate_host(kOldHost);
   fleet.send_frame(old_port, old_port.make_frame(peer.mac));
