@@ -115,4 +115,5 @@ are read from the traces.
 | A restart, a detour and an MTU search in a row, on a round trip of hundreds of milliseconds | 195228 at d6e981e | Each takes its own round trips, and the rule grants six for all |
 | A host whose check budget is spent resends after 560 ms, and the filter checker allows 500 | 118051 at d6e981e | The budget keeps control packets under 5% |
 | A peer resumes after 10 s and answers 3,000 queued requests at once. A worker that reads 64 packets every 2 ms delays a third host's frame by 38 ms | 579338 at 50ebeae | The responder would have to skip requests that a later one supersedes |
-| A broadcast's copy waits 0.7 s for a route's grant, or a local frame 0.9 s after a reboot. Each time an unfinished move's old host is cut off | 515569, 99827 at 50ebeae | The cause in the move protocol is not established |
+| A broadcast's copy waits 0.7 s for a route's grant, while the old host of an unfinished move is cut off | 515569 at 50ebeae | The cause is not established. The seed passes at e7cdbcd, perhaps only because its schedule has shifted |
+| A move's new host reboots before the move has finished, and pulls again from an old host that is cut off. A local frame waits 0.9 s, until the partition ends | 99827 at e7cdbcd | P7 lets a frame wait for its VM's other host, so the checker may be wrong here. That is not reviewed |
