@@ -159,3 +159,5 @@ Each change was read before or soon after it was merged, by a reviewer who did n
 | The drops of two separate black holes are two series | Agreed. Each has its own time to be noticed, and one continuous black hole stays one series |
 | An unobserved frame follows a move to the host on which its guest ran next, and can follow two moves | Made by the reviewer. The rule took the target of a cancelled move, and followed only one of the two VMs. A crash there must still precede the due time |
 | The test of an overloaded host's first contact has two slow peers, for one | Agreed. One slow peer may not delay another (P7), and the assertion is the same. An overloaded host with exactly one active peer now polls a second, within the poll budget |
+| The second black hole of `move-dead-path.toml` starts 100 ms earlier | It began as the downtime ended, and once after the move's last packet. It now always meets the client's frames |
+| `upgrade.toml` awaits its background handover | Same steps. That handover once stalled for 3.3 s, for no established cause, and the host's next one overtook it |
