@@ -161,3 +161,4 @@ Each change was read before or soon after it was merged, by a reviewer who did n
 | The test of an overloaded host's first contact has two slow peers, for one | Agreed. One slow peer may not delay another (P7), and the assertion is the same. An overloaded host with exactly one active peer now polls a second, within the poll budget |
 | The second black hole of `move-dead-path.toml` starts 100 ms earlier | It began as the downtime ended, and once after the move's last packet. It now always meets the client's frames |
 | `upgrade.toml` awaits its background handover | Same steps. That handover once stalled for 3.3 s, for no established cause, and the host's next one overtook it |
+| The TCP tests run one iperf3 for each direction | As strict. `--bidir` swapped its two connections, as the full queues at both ends of one of them show. Rates and assertions are unchanged |
