@@ -165,6 +165,18 @@ uplink limited to 14,000 frames/s, frames between hosts on the same side of the 
 | One step after each batch of a port | 568 ms, because a batch is much smaller than a step |
 | **The ports forward four frames for each released one, or leave space** | 220 ms; the median of the late ones, 59 ms, is the uplink's own queue |
 
+### Endurance at 1,000 hosts
+
+At 2.5 M frames/s on 101 machines (50ebeae, seed 23), the run was void and showed two things.
+
+| Seen | Cause | Change |
+|---|---|---|
+| Six links between machines delayed packets by 2 to 26 s after the heal, and all listed losses were on them | Not confirmed. The links use BBR and 60,000-byte packets, and had the default receive buffer of 128 KB | A fixed buffer of 4 MiB |
+| 303 copies of two broadcasts took about 1 to 1.9 s beside a dead path, after their sender's move and after its handover | A route with only broadcasts repeated its request after 0.4 ms for each VM of the network, and 44% of the exchanges were lost. For the handover this is inferred: a dead host keeps the move unfinished | The interval follows the number of requests that are still pending |
+
+The first guess for the second was the budget of 1,000 repeated markers a second. In a unit test with 1,000 engines and a quarter of the
+paths dead, a first broadcast reached every host within 600 ms, and a budget with 16 times the burst changed nothing.
+
 ### A deadlock that only several workers showed
 
 Three of about 50 scenarios with 4 workers on the vhost-user uplink stopped forwarding for good in a handover. The first guess was the new
