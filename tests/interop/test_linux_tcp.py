@@ -17,15 +17,24 @@ class IperfTransfer:
     def __init__(self, lab, client, server, segment_size=1460):
         self._lab = lab
         self._vms = (client, server)
-        lab.start_command(server, "iperf3", "--server", stdout=subprocess.DEVNULL)
-        wait_until(lambda: "5201" in lab.run_shell(server, "ss -Hltn"), "iperf3 listens")
-        self._client = lab.start_command(
-            client, "iperf3", "--client", lab.info["vms"][server]["ip"], "--bidir", "--time=0",
-            "--no-delay", "--window=128K", "--bitrate=20M", "--pacing-timer=200",
-            f"--length={segment_size}", f"--set-mss={segment_size}", stdout=subprocess.DEVNULL)
+        # --bidir pairs its two connections by the order of their handshakes, which take different
+        # paths. If that order differs at the two ends, both send on one connection and none reads.
+        self._clients = [self._start_direction(5201, segment_size),
+                         self._start_direction(5202, segment_size, "--reverse")]
+
+    def _start_direction(self, port, segment_size, *options):
+        client, server = self._vms
+        self._lab.start_command(server, "iperf3", "--server", f"--port={port}",
+                                stdout=subprocess.DEVNULL)
+        wait_until(lambda: str(port) in self._lab.run_shell(server, "ss -Hltn"), "iperf3 listens")
+        return self._lab.start_command(
+            client, "iperf3", "--client", self._lab.info["vms"][server]["ip"], f"--port={port}",
+            "--time=0", "--no-delay", "--window=128K", "--bitrate=20M", "--pacing-timer=200",
+            f"--length={segment_size}", f"--set-mss={segment_size}", *options,
+            stdout=subprocess.DEVNULL)
 
     def _read_received_bytes(self, vm):
-        assert self._client.poll() is None, "iperf3 has exited"
+        assert all(client.poll() is None for client in self._clients), "iperf3 has exited"
         sockets = self._lab.run_shell(vm, "ss -Htni")
         return max(map(int, re.findall(r"bytes_received:(\d+)", sockets)), default=0)
 
