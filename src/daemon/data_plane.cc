@@ -43,6 +43,7 @@ void merge_peer_summary(schema::PeerReport& total, const schema::PeerReport& par
 datapath::EngineConfig DataPlane::make_engine_config(
     const Dependencies& dependencies, const std::shared_ptr<protocol::RuntimeRecord>& record) {
   const Config& config = dependencies.config;
+  const auto* udp_config = std::get_if<io::UdpUplinkConfig>(&config.uplink.device);
   return {.address = config.uplink.address,
           .underlay_mtu = config.underlay_mtu,
           .codecs = dependencies.codecs,
@@ -51,7 +52,9 @@ datapath::EngineConfig DataPlane::make_engine_config(
           .worker_count = config.uplink.worker_count,
           .dscp_classes = config.dscp_classes,
           .hold_capacity_bytes = config.hold_capacity_bytes,
-          .runtime_record = record};
+          .runtime_record = record,
+          .shares_kernel_port = udp_config != nullptr &&
+                                udp_config->vxlan_receive_port != wire::kKernelFormatInfo.udp_port};
 }
 
 DataPlane::DataPlane(const Dependencies& dependencies,

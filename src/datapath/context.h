@@ -70,6 +70,8 @@ struct Context {
   bool is_unmanaged = false;
   /// From this time the kernel may receive this host's VXLAN, which leaves no receipts.
   protocol::Time kernel_may_receive_at = protocol::kNever;
+  /// When that last ended, if EngineConfig::shares_kernel_port.
+  protocol::Time kernel_received_until = protocol::kDistantPast;
   protocol::HostRoundTrip round_trip;
   Counters counters = {};
   HoldPool hold_pool;

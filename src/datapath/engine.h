@@ -79,6 +79,8 @@ struct EngineConfig {
       std::make_shared<protocol::RuntimeRecord>();
   /// The engine belongs to a StartCheck, and grants no lease.
   bool is_starting = false;
+  /// A kernel VXLAN device can receive this host's old-format packets while the engine runs.
+  bool shares_kernel_port = true;
 };
 
 class Engine {

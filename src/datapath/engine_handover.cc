@@ -52,6 +52,7 @@ std::string Engine::export_state() const {
     saved.add_last_sent(write_time(time));
   }
   saved.set_last_unleased(write_time(context.last_unleased));
+  saved.set_kernel_received_until(write_time(context.kernel_received_until));
   for (size_t counter = 0; counter < kCounterCount; ++counter) {
     (*saved.mutable_counters())[std::string(kCounterInfo[counter].name)] =
         context.counters[counter];
@@ -107,6 +108,9 @@ void Engine::import_state(const std::string& state) {
   context.update_time();
   protocol::read_format_times(saved.last_sent(), context.last_sent);
   context.last_unleased = read_time(saved.last_unleased());
+  if (saved.has_kernel_received_until()) {
+    protocol::advance_time(context.kernel_received_until, read_time(saved.kernel_received_until()));
+  }
   for (size_t counter = 0; counter < kCounterCount; ++counter) {
     const auto entry = saved.counters().find(std::string(kCounterInfo[counter].name));
     context.counters[counter] = entry == saved.counters().end() ? 0 : entry->second;

@@ -13,8 +13,10 @@ constexpr size_t kMaxRequestCount = 8192;
 void hide_last_frames(wire::ControlMessage& reply) {
   auto status = protocol::parse_payload<paths::Status>(reply);
   for (paths::LastFrame& frame : *status.mutable_last_frames()) {
-    frame.set_idle_us(0);
-    frame.set_fingerprint(wire::kUnknownFingerprint);
+    if (protocol::get_format(frame.path()) == wire::kOldFormat) {
+      frame.set_idle_us(0);
+      frame.set_fingerprint(wire::kUnknownFingerprint);
+    }
   }
   protocol::set_payload(reply, status);
 }
@@ -76,14 +78,33 @@ void FenceHandler::answer_requests() {
     if (peer != nullptr && request.type == protocol::kEpochFenceRequest) {
       fence_earlier_epochs(*peer, request);
     } else if (peer != nullptr) {
-      wire::ControlMessage reply =
-          responder_.answer_path_fence(peer->get_inbound(), request, context_.now);
-      if (context_.now >= context_.kernel_may_receive_at) {
-        hide_last_frames(reply);
-      }
-      transmitter_.add_reply(source, reply);
+      fence_paths(*peer, request);
     }
   }
+}
+
+void FenceHandler::fence_paths(Peer& peer, wire::ControlMessage request) {
+  const protocol::Time now = context_.now;
+  const bool may_kernel_receive =
+      context_.config.shares_kernel_port && now >= context_.kernel_may_receive_at;
+  if (may_kernel_receive || now < context_.kernel_received_until + protocol::kFenceDuration) {
+    // If the kernel may have delivered a path's last frame, the sender cannot tell which frames to
+    // repeat. The fence is refused until it can no longer discard any of those.
+    protocol::PathSet kernel_paths = protocol::get_format_paths(wire::kOldFormat);
+    if (!may_kernel_receive) {
+      kernel_paths &=
+          ~peer.get_inbound().get_worker(request.worker, now).paths.get_fingerprinted_paths();
+    }
+    auto payload = protocol::parse_payload<paths::FenceRequest>(request);
+    payload.set_reported_paths(payload.reported_paths() |
+                               (kernel_paths & ~payload.expired_paths()));
+    protocol::set_payload(request, payload);
+  }
+  wire::ControlMessage reply = responder_.answer_path_fence(peer.get_inbound(), request, now);
+  if (may_kernel_receive) {
+    hide_last_frames(reply);
+  }
+  transmitter_.add_reply(peer.get_address(), reply);
 }
 
 void FenceHandler::fence_earlier_epochs(Peer& peer, const wire::ControlMessage& request) {

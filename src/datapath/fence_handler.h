@@ -31,6 +31,7 @@ class FenceHandler final : public MessageHandler {
 
   /// True if this worker receives the packets of `worker` on the host `source`.
   bool is_receiver_of(wire::Ipv4Address source, uint32_t worker) const;
+  void fence_paths(Peer& peer, wire::ControlMessage request);
   void fence_earlier_epochs(Peer& peer, const wire::ControlMessage& request);
 
   Context& context_;

@@ -295,8 +295,6 @@ void Peer::on_reply(const wire::ControlMessage& reply) {
 
 void Peer::on_lease_reply(wire::ControlMessage reply, const paths::Status& status) {
   const Time request_time = protocol::get_request_time(reply);
-  protocol::advance_time(unmanaged_reply_at_,
-                         reply.is_unmanaged ? request_time : protocol::kDistantPast);
   // The session takes this field as permission to send without a lease.
   reply.is_unmanaged = reply.is_unmanaged && unleased_gate_.proves_no_fence(status, request_time);
   if (!reply.is_unmanaged) {
@@ -358,8 +356,6 @@ protocol::LaneDemand Peer::get_lane_demand() const {
           .probed_paths = probed_paths_,
           .flush_time = flush_time_,
           .flushed_formats = flushed_formats_,
-          .kernel_until =
-              std::max(kernel_frames_end_, unmanaged_reply_at_ + protocol::kSilenceDuration),
           .is_moving = context_.now - flush_polled_at_ < protocol::kMaxFlushRetryInterval,
           .may_hold = !context_.hold_pool.is_nearly_full()};
 }

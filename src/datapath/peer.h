@@ -297,7 +297,6 @@ class alignas(64) Peer final : private protocol::RequestSink {
   std::optional<wire::CapabilitySet> capabilities_;
   PeerSchedule& schedule_;
   protocol::Time kernel_frames_end_ = protocol::kDistantPast;
-  protocol::Time unmanaged_reply_at_ = protocol::kDistantPast;
   protocol::Time last_held_at_ = protocol::kDistantPast;
   /// Frames sent up to this time must be proven delivered, in `flushed_formats_`.
   protocol::Time flush_time_ = protocol::kDistantPast;

@@ -281,7 +281,11 @@ void Tables::set_unmanaged(bool is_unmanaged) {
     return;
   }
   const bool has_kernel_frames =
-      context_.now >= std::exchange(context_.kernel_may_receive_at, protocol::kNever);
+      context_.now >= std::exchange(context_.kernel_may_receive_at, protocol::kNever) &&
+      context_.config.shares_kernel_port;
+  if (has_kernel_frames) {
+    context_.kernel_received_until = context_.now;
+  }
   for (const auto& [address, peer] : peers_) {
     peer->get_inbound().invalidate_receipts(context_.now);
     if (has_kernel_frames) {

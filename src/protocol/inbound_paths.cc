@@ -62,6 +62,14 @@ bool InboundPaths::has_recent_fence(const RuntimeRecord& record, wire::Ipv4Addre
                              });
 }
 
+PathSet InboundPaths::get_fingerprinted_paths() const {
+  PathSet paths = 0;
+  visit_paths(kAllPaths, [&](PathId path) {
+    paths |= last_frames_[path].fingerprint > wire::kNoFrameFingerprint ? to_path_set(path) : 0;
+  });
+  return paths;
+}
+
 void InboundPaths::on_request(const wire::ControlMessage& request, Time now) {
   // A process knows nothing of the fence requests that its predecessor has in flight.
   if (std::exchange(incarnation_, request.incarnation) != request.incarnation) {

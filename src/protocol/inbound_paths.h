@@ -36,6 +36,8 @@ class InboundPaths {
   void on_frame(PathId path, uint32_t fingerprint, Time now) {
     last_frames_[path] = {to_ticks(now), fingerprint};
   }
+  /// The paths whose last delivered frame has a known fingerprint.
+  PathSet get_fingerprinted_paths() const;
   /// Call as each request arrives.
   void on_request(const wire::ControlMessage& request, Time now);
   /// `issued_at` is the time of the marker's cookie, or kDistantPast if another process issued it.

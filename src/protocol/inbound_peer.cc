@@ -36,7 +36,7 @@ void InboundPeer::expire_fences(uint8_t worker, Time now) {
 
 void InboundPeer::on_kernel_frames(Time now) {
   for (InboundWorker& worker : workers_) {
-    visit_paths(kAllPaths,
+    visit_paths(get_format_paths(wire::kOldFormat),
                 [&](PathId path) { worker.paths.on_frame(path, wire::kUnknownFingerprint, now); });
   }
 }

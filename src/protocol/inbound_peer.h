@@ -41,7 +41,7 @@ class InboundPeer {
     return InboundPaths::has_earlier_epoch(*record_, address_, epoch, now);
   }
   void expire_fences(uint8_t worker, Time now);
-  /// This host's kernel may have delivered a frame of any path until `now`.
+  /// This host's kernel may have delivered a frame of any old-format path until `now`.
   void on_kernel_frames(Time now);
   wire::Ipv4Address get_address() const { return address_; }
 

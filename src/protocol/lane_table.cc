@@ -452,31 +452,17 @@ Time LaneTable::send_requests(const LaneDemand& demand, bool is_active,
       deadline = std::min(deadline, edit_path(path).send_markers(demands[path], environment));
     }
   }
-  return is_active
-             ? std::min(deadline, send_fence_request(demands, demand.kernel_until, environment))
-             : deadline;
+  return is_active ? std::min(deadline, send_fence_request(demands, environment)) : deadline;
 }
 
-Time LaneTable::send_fence_request(const PathDemands& demands, Time kernel_until,
-                                   const PathEnvironment& environment) {
+Time LaneTable::send_fence_request(const PathDemands& demands, const PathEnvironment& environment) {
   PeerSession& session = environment.session;
   const Time now = environment.now;
   Time deadline = kNever;
   PathSet paths = 0;
   bool has_new_path = false;
   visit_paths(paths_.get_used_paths(), [&](PathId path) {
-    Time fence_time = paths_[path].get_fence_time(demands[path], session);
-    if (const Time last_sent = paths_[path].get_last_sent();
-        get_format(path) == wire::kOldFormat && last_sent < kernel_until &&
-        !session.is_unreachable(wire::kOldFormat)) {
-      // A fence cannot tell which frames the kernel has delivered, so none could be sent again.
-      // Markers cannot tell a slow path from a filtered port. A lease request can, and no lane may
-      // be left that would send one in this format.
-      if (fence_time != kNever) {
-        session.request_heartbeat(wire::kOldFormat, now);
-      }
-      advance_time(fence_time, last_sent + kSilenceDuration);
-    }
+    const Time fence_time = paths_[path].get_fence_time(demands[path], session);
     if (now >= fence_time || paths_[path].is_fence_requested()) {
       paths |= to_path_set(path);
       has_new_path |= now >= fence_time || !has_path(fence_paths_, path);
@@ -501,6 +487,9 @@ Time LaneTable::send_fence_request(const PathDemands& demands, Time kernel_until
     paths::FenceRequest payload;
     payload.set_paths(paths);
     payload.set_reported_paths(paths_.select_paths(&Path::is_fence_reported));
+    payload.set_expired_paths(paths & paths_.select_paths([&](const Path& path) {
+      return path.get_last_sent() + kSilenceDuration <= fence_requested_at_;
+    }));
     set_payload(request, payload);
     if (environment.budget.try_retry(now)) {
       environment.sink.send_request(request);

@@ -26,8 +26,6 @@ struct LaneDemand {
   /// Frames sent up to this time in these formats must be proven delivered.
   Time flush_time = kDistantPast;
   wire::FormatSet flushed_formats = 0;
-  /// The peer's kernel may deliver the old format's frames that are sent before this time.
-  Time kernel_until = kDistantPast;
   /// A move waits for this peer.
   bool is_moving = false;
   /// There is memory for a lane to hold its frames for a switch that it could do without.
@@ -131,8 +129,7 @@ class LaneTable {
   /// Tests all ports at once, when the first choice to replace the lane's path has failed too.
   void add_survey_demands(size_t index, const PeerSession& session, PathDemands& demands);
   void add_search_hints(PathDemands& demands, Time now) const;
-  Time send_fence_request(const PathDemands& demands, Time kernel_until,
-                          const PathEnvironment& environment);
+  Time send_fence_request(const PathDemands& demands, const PathEnvironment& environment);
   void apply_fenced_paths(PathSet paths, const wire::ControlMessage& reply,
                           const PeerSession& session, Time now);
 

@@ -126,7 +126,57 @@ TEST_F(Fences, ASlowPathIsNotFencedWhileTheKernelMayHaveDeliveredItsFrames) {
   expect_all_delivered();
 }
 
-TEST_F(Fences, AFilteredOldFormatIsFencedPromptlyAfterAnAdoption) {
+TEST_F(Fences, NoFrameIsLostIfEveryOldFormatPathIsSlowAtAnAdoption) {
+  set_receiver_unmanaged(true);
+  send_stream(1s, 10ms);
+  forward_link.delays[kVxlan] = 1900ms;
+  send_stream(50ms, 10ms);
+  set_receiver_unmanaged(false);
+  fleet.set_stage(1, STAGE_SWITCHED);
+  fleet.set_stage(0, STAGE_SWITCHED);
+  send_stream(3s, 10ms);
+  expect_all_delivered();
+}
+
+TEST_F(Fences, AHandoverAfterAnAdoptionLosesNoFrameOfASlowPath) {
+  set_receiver_unmanaged(true);
+  send_stream(1s, 10ms);
+  const size_t port = find_tenant_frames(kVxlan).back().source_port % wire::kLaneCount;
+  forward_link.extra_lane_delays[kVxlan][port] = 900ms;
+  send_stream(50ms, 10ms);
+  set_receiver_unmanaged(false);
+  for (const int host : {0, 1}) {
+    const std::string state = fleet.get_engine(host).export_state();
+    fleet.restart_host(host);
+    fleet.get_engine(host).import_state(state);
+  }
+  send_stream(2s, 10ms);
+  expect_all_delivered();
+}
+
+TEST_F(Fences, AFilterAtAnAdoptionDelaysLaterFramesForOnePacketLifetime) {
+  set_receiver_unmanaged(true);
+  send_stream(1s, 10ms);
+  forward_link.blocked_formats = wire::to_set(kVxlan);
+  set_receiver_unmanaged(false);
+  fleet.set_stage(1, STAGE_COMMITTED);
+  fleet.set_stage(0, STAGE_COMMITTED);
+  send_stream(2400ms, 10ms);
+  EXPECT_TRUE(receiver.received_frames == sent_frames);
+}
+
+TEST_F(Fences, APathThatHasDeliveredSinceTheAdoptionIsFencedPromptly) {
+  set_receiver_unmanaged(true);
+  send_stream(1s, 10ms);
+  set_receiver_unmanaged(false);
+  fence_slow_path(1900ms);
+  EXPECT_TRUE(receiver.received_frames == sent_frames);
+}
+
+TEST_F(Fences, AFilteredOldFormatIsFencedPromptlyIfTheKernelNeverHadThePort) {
+  fleet.get_host(1).shares_kernel_port = false;
+  fleet.restart_host(1);
+  fleet.set_stage(1, STAGE_LEGACY);
   set_receiver_unmanaged(true);
   send_stream(1s, 10ms);
   fleet.advance(10ms);

@@ -167,7 +167,8 @@ void TestFleet::restart_host(int host, wire::CodecTable codecs) {
                              .incarnation = ++start_count_,
                              .dscp_classes = state.dscp_classes,
                              .hold_capacity_bytes = hold_capacity_bytes_,
-                             .runtime_record = state.runtime_record},
+                             .runtime_record = state.runtime_record,
+                             .shares_kernel_port = state.shares_kernel_port},
       *this, state, state);
   // As in a snapshot, each VM appears only with its last entry.
   std::set<datapath::VmKey> listed_vms;

@@ -122,6 +122,7 @@ class TestFleet final : public datapath::Clock {
         std::make_shared<protocol::RuntimeRecord>();
     /// For the next restart_host().
     wire::DscpClasses dscp_classes;
+    bool shares_kernel_port = true;
     std::unique_ptr<datapath::Engine> engine;
   };
 
