@@ -9,7 +9,7 @@ CONFIGURE = cmake -S . -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache $(CMAKE_OPT
 TEST_JOBS ?= $(shell echo $$(($(JOBS) < 12 ? $(JOBS) : 12)))
 CTEST = ctest --output-on-failure --no-tests=error --parallel $(TEST_JOBS)
 
-.PHONY: all build clean configure demo dependencies format fuzz lint test test-asan test-tsan
+.PHONY: all build clean configure demo dependencies format fuzz lint test test-asan test-third-format test-tsan
 
 all: build
 
@@ -31,6 +31,11 @@ demo: configure
 test: build
 	scripts/install-dependencies lab test
 	$(CTEST) --test-dir $(BUILD_DIRECTORY)
+
+# A second cutover, to a test codec. It builds the programs once more.
+test-third-format: build
+	scripts/install-dependencies lab test
+	$(CTEST) --test-dir $(BUILD_DIRECTORY) --build-config Extended --tests-regex second_cutover
 
 # The unit tests under sanitizers, each in a build directory of its own.
 test-asan: SANITIZERS = address,undefined
