@@ -45,6 +45,11 @@ FileDescriptor create_socket() {
       common::check_descriptor(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket");
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  // BBR paces a link at the rate that it has measured, and a backlog follows a long quiet period.
+  // Reno does not pace, and every Linux kernel permits it.
+  set_option(socket, IPPROTO_TCP, TCP_CONGESTION, "reno");
+  // A link has too few packets in flight for a fast retransmit, so its timeout must not back off.
+  set_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
   // Autotuning leaves a quiet link a buffer for only two packets of 60,000 bytes.
   // Without CAP_NET_ADMIN this fails, and the default remains.
   ::setsockopt(socket.get(), SOL_SOCKET, SO_RCVBUFFORCE, &kReceiveBufferSize,
