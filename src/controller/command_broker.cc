@@ -1,6 +1,7 @@
 #include "controller/command_broker.h"
 
 #include <absl/random/random.h>
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 namespace overlay::controller {
@@ -8,6 +9,9 @@ namespace {
 
 const std::string kCommandKeyPrefix = "command/";
 const std::string kResultKeyPrefix = "result/";
+const std::string kEmptyResultsKeyPrefix = "empty-results/";
+/// Bounds the size of a value.
+constexpr int kMaxFurtherHostCount = 1023;
 
 constexpr auto kPresencePollInterval = std::chrono::milliseconds(100);
 
@@ -51,21 +55,33 @@ bool has_same_connection(const Presence& before, const Presence& now, const std:
 std::map<std::string, schema::RemoteResult> CommandBroker::run_commands(
     const std::map<std::string, schema::Command>& commands_by_host, Clock::duration timeout) {
   absl::BitGen generator;
-  std::map<std::string, std::string> hosts_by_id;
-  store::EphemeralStore::Values values;
+  std::map<uint64_t, std::string> hosts_by_id;
+  std::deque<schema::RemoteCommand> remote_commands;
+  absl::flat_hash_map<std::string, schema::RemoteCommand*> remote_commands_by_content;
+  for (const auto& [host_name, command] : commands_by_host) {
+    schema::RemoteCommand*& remote = remote_commands_by_content[command.SerializeAsString()];
+    // A replica of release 0.2.0 forwards the other kinds, and only to the first host.
+    if (remote != nullptr && command.has_reachability() &&
+        remote->further_host_names_size() < kMaxFurtherHostCount) {
+      remote->add_further_host_names(host_name);
+    } else {
+      remote = &remote_commands.emplace_back();
+      remote->set_host_name(host_name);
+      (*remote->mutable_command() = command).set_id(absl::Uniform<uint64_t>(generator) / 2);
+    }
+    hosts_by_id[remote->command().id() + remote->further_host_names_size()] = host_name;
+  }
+  Values values;
+  for (const schema::RemoteCommand& remote : remote_commands) {
+    values[kCommandKeyPrefix + std::to_string(remote.command().id())] = remote.SerializeAsString();
+  }
   const Clock::time_point deadline = Clock::now() + timeout;
   const std::shared_ptr<const Presence> first_presence = directory_.get_presence();
   std::unique_lock lock(mutex_);
-  for (const auto& [host_name, command] : commands_by_host) {
-    schema::RemoteCommand remote;
-    remote.set_host_name(host_name);
-    (*remote.mutable_command() = command).set_id(absl::Uniform<uint64_t>(generator));
-    const std::string id = std::to_string(remote.command().id());
-    values[kCommandKeyPrefix + id] = remote.SerializeAsString();
-    hosts_by_id[id] = host_name;
+  for (const auto& [id, host_name] : hosts_by_id) {
     awaited_results_[id];
   }
-  set_values_(std::exchange(values, {}));
+  set_values_(values);
   const auto is_finished = [&] {
     return is_cancelled_ || std::ranges::all_of(hosts_by_id, [&](const auto& entry) {
              return awaited_results_[entry.first].has_value();
@@ -87,7 +103,9 @@ std::map<std::string, schema::RemoteResult> CommandBroker::run_commands(
   std::map<std::string, schema::RemoteResult> results;
   for (const auto& [id, host_name] : hosts_by_id) {
     results[host_name] = std::move(awaited_results_.extract(id).mapped()).value_or(timeout_result);
-    values[kCommandKeyPrefix + id] = std::nullopt;
+  }
+  for (auto& [key, value] : values) {
+    value.reset();
   }
   set_values_(values);
   if (is_cancelled_) {
@@ -105,53 +123,94 @@ void CommandBroker::cancel_commands() {
 void CommandBroker::apply_updates(const std::vector<store::EphemeralStore::Update>& updates,
                                   bool is_snapshot) {
   const std::scoped_lock lock(mutex_);
-  std::set<std::string> withdrawn_ids;
+  std::set<uint64_t> withdrawn_ids;
   if (is_snapshot) {
-    for (const auto& [id, command] : forwarded_commands_) {
+    for (const auto& [id, results] : empty_results_) {
       withdrawn_ids.insert(id);
     }
   }
   for (const store::EphemeralStore::Update& update : updates) {
-    const std::string id = update.key.substr(update.key.find('/') + 1);
+    uint64_t id = 0;
+    if (!absl::SimpleAtoi(update.key.substr(update.key.find('/') + 1), &id)) {
+      continue;
+    }
     if (update.key.starts_with(kCommandKeyPrefix) && update.value) {
       withdrawn_ids.erase(id);
-      forward_command(id, *update.value);
+      forward_command(*update.value);
     } else if (update.key.starts_with(kCommandKeyPrefix)) {
       withdrawn_ids.insert(id);
-    } else if (update.key.starts_with(kResultKeyPrefix) && update.value &&
-               awaited_results_.contains(id)) {
-      awaited_results_[id].emplace().ParseFromString(*update.value);
-      has_result_.notify_all();
+    } else if (update.key.starts_with(kResultKeyPrefix) && update.value) {
+      set_result(id, *update.value);
+    } else if (schema::EmptyResults results; update.key.starts_with(kEmptyResultsKeyPrefix) &&
+                                             update.value &&
+                                             results.ParseFromString(*update.value)) {
+      for (const uint32_t offset : results.id_offsets()) {
+        set_result(id + offset, {});
+      }
     }
   }
-  for (const std::string& id : withdrawn_ids) {
-    if (forwarded_commands_.erase(id) != 0) {
-      set_values_({{kResultKeyPrefix + id, std::nullopt}});
+  for (const uint64_t id : withdrawn_ids) {
+    withdraw_command(id);
+  }
+}
+
+void CommandBroker::set_result(uint64_t id, const std::string& value) {
+  if (const auto entry = awaited_results_.find(id); entry != awaited_results_.end()) {
+    entry->second.emplace().ParseFromString(value);
+    has_result_.notify_all();
+  }
+}
+
+void CommandBroker::forward_command(const std::string& value) {
+  schema::RemoteCommand remote;
+  if (!remote.ParseFromString(value)) {
+    return;
+  }
+  const uint64_t first_id = remote.command().id();
+  const uint32_t lane_count = remote.command().probe().lane_count();
+  for (int offset = 0; offset <= remote.further_host_names_size(); ++offset) {
+    const ForwardedCommand command = {
+        offset == 0 ? remote.host_name() : remote.further_host_names(offset - 1),
+        lane_count != 0 ? lane_count : uint32_t{wire::kLaneCount}, first_id};
+    const auto stream = find_stream_(command.host_name);
+    if (stream != nullptr && forwarded_commands_.emplace(first_id + offset, command).second) {
+      empty_results_.try_emplace(first_id);
+      schema::ControllerMessage message;
+      (*message.mutable_command() = remote.command()).set_id(first_id + offset);
+      stream->send(std::move(message));
     }
   }
 }
 
-void CommandBroker::forward_command(const std::string& id, const std::string& value) {
-  schema::RemoteCommand remote;
-  const auto stream = remote.ParseFromString(value) ? find_stream_(remote.host_name()) : nullptr;
-  const uint32_t lane_count = remote.command().probe().lane_count();
-  const ForwardedCommand command = {remote.host_name(),
-                                    lane_count != 0 ? lane_count : uint32_t{wire::kLaneCount}};
-  if (stream != nullptr && forwarded_commands_.emplace(id, command).second) {
-    schema::ControllerMessage message;
-    *message.mutable_command() = remote.command();
-    stream->send(std::move(message));
+void CommandBroker::withdraw_command(uint64_t first_id) {
+  if (empty_results_.erase(first_id) == 0) {
+    return;
   }
+  Values values = {{kEmptyResultsKeyPrefix + std::to_string(first_id), std::nullopt}};
+  for (auto entry = forwarded_commands_.lower_bound(first_id);
+       entry != forwarded_commands_.end() && entry->second.first_id == first_id;
+       entry = forwarded_commands_.erase(entry)) {
+    values[kResultKeyPrefix + std::to_string(entry->first)] = std::nullopt;
+  }
+  set_values_(values);
 }
 
 void CommandBroker::on_command_result(const std::string& host_name, schema::CommandResult result) {
-  const std::string id = std::to_string(result.id());
+  const uint64_t id = result.id();
   std::unique_lock lock(mutex_);
   const auto command = forwarded_commands_.find(id);
   if (command == forwarded_commands_.end() || command->second.host_name != host_name) {
     return;
   }
   const uint32_t lane_count = command->second.probed_lane_count;
+  const uint64_t first_id = command->second.first_id;
+  if (id != first_id && result.error().empty() && result.reachability().ByteSizeLong() == 0) {
+    schema::EmptyResults& results = empty_results_[first_id];
+    results.add_id_offsets(id - first_id);
+    forwarded_commands_.erase(command);
+    return set_values_(
+        {{kEmptyResultsKeyPrefix + std::to_string(first_id), results.SerializeAsString()}});
+  }
   lock.unlock();
   schema::RemoteResult remote;
   remote.set_error(result.error());
@@ -166,7 +225,7 @@ void CommandBroker::on_command_result(const std::string& host_name, schema::Comm
   }
   lock.lock();
   if (forwarded_commands_.contains(id)) {
-    set_values_({{kResultKeyPrefix + id, remote.SerializeAsString()}});
+    set_values_({{kResultKeyPrefix + std::to_string(id), remote.SerializeAsString()}});
   }
 }
 

@@ -1,6 +1,7 @@
 // Runs probe and trace commands on hosts, whichever replica they are connected to. The requester
 // publishes a command key, the host's replica answers with a result key, and each withdraws its key
-// once it is no longer needed.
+// once it is no longer needed. etcd's cost is per key, so hosts with the same command share its
+// key, and a replica reports their empty results in one.
 #pragma once
 
 #include <condition_variable>
@@ -37,9 +38,14 @@ class CommandBroker {
   struct ForwardedCommand {
     std::string host_name;
     uint32_t probed_lane_count;
+    /// The ID in the command's key.
+    uint64_t first_id;
   };
+  using Values = store::EphemeralStore::Values;
 
-  void forward_command(const std::string& id, const std::string& value);
+  void forward_command(const std::string& value);
+  void withdraw_command(uint64_t first_id);
+  void set_result(uint64_t id, const std::string& value);
 
   const HostDirectory& directory_;
   const FindStream find_stream_;
@@ -47,10 +53,12 @@ class CommandBroker {
   std::mutex mutex_;
   std::condition_variable has_result_;
   bool is_cancelled_ = false;
-  /// By command ID, in decimal.
-  std::map<std::string, std::optional<schema::RemoteResult>> awaited_results_;
+  /// By command ID.
+  absl::flat_hash_map<uint64_t, std::optional<schema::RemoteResult>> awaited_results_;
   /// The commands that this replica has sent to a host and that are still published, by ID.
-  std::map<std::string, ForwardedCommand> forwarded_commands_;
+  std::map<uint64_t, ForwardedCommand> forwarded_commands_;
+  /// An entry for each `first_id` of those.
+  std::map<uint64_t, schema::EmptyResults> empty_results_;
 };
 
 }  // namespace overlay::controller
