@@ -6,7 +6,8 @@ namespace overlay::daemon {
 namespace {
 
 /// Replies clock the requests, so that an overloaded host or underlay gets fewer.
-constexpr size_t kMaxAwaitedPeerCount = 48;
+constexpr size_t kMinWindowSize = 48;
+constexpr size_t kMaxWindowSize = 192;
 constexpr protocol::Duration kMinTimeout = std::chrono::milliseconds(60);
 constexpr protocol::Duration kMaxTimeout = std::chrono::milliseconds(500);
 /// Attempt n takes the source ports from index n to n + 1 of these, so that no dead path decides.
@@ -65,7 +66,8 @@ ReachabilityCheck::ReachabilityCheck(const schema::ReachabilityCommand& command,
     : format_(static_cast<wire::Format>(command.format())),
       is_urgent_(command.is_urgent()),
       start_time_(start_time),
-      timeout_(kMinTimeout) {
+      timeout_(kMinTimeout),
+      window_size_(kMinWindowSize) {
   for (const wire::Ipv4Address address : peers) {
     pending_peers_.push_back({address});
   }
@@ -79,6 +81,9 @@ void ReachabilityCheck::run_step(const datapath::EchoHandler::Replies& replies, 
       if (reply != replies.end() && reply->second >= start_time_) {
         peer.answering_formats |= wire::to_set(format);
         timeout_ = std::clamp(3 * (now - reply->second), timeout_, kMaxTimeout);
+        window_size_ =
+            std::clamp(now - reply->second < kMinTimeout ? window_size_ + 1 : window_size_ - 1,
+                       kMinWindowSize, kMaxWindowSize);
       }
     }
     return wire::has_format(peer.answering_formats, format_);
@@ -94,7 +99,7 @@ void ReachabilityCheck::run_step(const datapath::EchoHandler::Replies& replies, 
       (*result_.mutable_answering_formats())[peer.address] = peer.answering_formats;
       return true;
     }
-    if (awaited_count < kMaxAwaitedPeerCount) {
+    if (awaited_count < window_size_) {
       ++awaited_count;
       send_attempt(peer, send_request);
       peer.asked_at = now;

@@ -43,6 +43,8 @@ class ReachabilityCheck {
   protocol::Time start_time_;
   /// Three times the slowest reply so far.
   protocol::Duration timeout_;
+  /// How many peers may be awaited. A prompt reply raises it, and a late one lowers it.
+  size_t window_size_;
   std::vector<PendingPeer> pending_peers_;
   schema::ReachabilityResult result_;
 };

@@ -99,6 +99,14 @@ TEST(ReachabilityCheck, AFilteredPeerIsToldFromADeadOne) {
   EXPECT_LT(dead.duration, 150ms);
 }
 
+TEST(ReachabilityCheck, PromptRepliesOpenTheWindowAndLateOnesDoNot) {
+  const auto is_open = [](wire::Format, uint8_t) { return true; };
+  const Outcome prompt = run_urgent_check(1000, 22ms, is_open);
+  EXPECT_EQ(prompt.request_count, 1000);
+  EXPECT_LT(prompt.duration, 250ms);
+  EXPECT_GT(run_urgent_check(1000, 100ms, is_open).duration, 1500ms);
+}
+
 TEST(ReachabilityCheck, SlowRepliesCauseFewRepeats) {
   const Outcome outcome = run_urgent_check(1000, 100ms, [](wire::Format, uint8_t) { return true; });
   EXPECT_TRUE(outcome.result.answering_formats().empty());
