@@ -263,12 +263,15 @@ bool PeerSession::revoke_grants(Format format, Time time) {
 }
 
 void PeerSession::on_stage_notice(Time now) {
-  FormatMonitor& monitor = monitors_[target_];
-  if (!monitor.needs_reply()) {
-    request_lease(target_);
-    monitor.set_retry_time(
-        std::max(monitor.get_retry_time(),
-                 std::min(now, monitor.get_requested_at()) + kMinHeartbeatInterval));
+  // Any reply has the new offer, so the request takes a format that answers.
+  for (Format format : kFormats) {
+    FormatMonitor& monitor = monitors_[format];
+    if (!monitor.is_outstanding() && (format == target_ || is_in_doubt(target_))) {
+      const Time due_at = std::min(now, monitor.get_requested_at()) + kMinHeartbeatInterval;
+      monitor.set_retry_time(
+          std::min(due_at, monitor.needs_reply() ? monitor.get_retry_time() : kNever));
+      request_lease(format);
+    }
   }
 }
 
@@ -541,10 +544,13 @@ void PeerSession::on_lease_reply(const wire::ControlMessage& reply, Time now) {
   const bool has_fences = wire::has_capability(reply.capabilities, wire::Capability::kPathFences);
   for (Format format : kFormats) {
     FormatMonitor& monitor = monitors_[format];
-    if (!wire::has_format(has_fences ? reply.build_formats : reply.open_formats, format)) {
-      advance_time(leases_[format].drained_until, request_time);
-    } else if (!has_fences) {
-      advance_time(leases_[format].drained_until, request_time - kSilenceDuration);
+    if (!has_fences) {
+      const bool is_open = wire::has_format(reply.open_formats, format);
+      advance_time(leases_[format].drained_until,
+                   request_time - (is_open ? kSilenceDuration : Duration{}));
+    } else if (!wire::has_format(reply.build_formats, format)) {
+      // The peer's next build may have the format, so frames under a recent lease need a fence.
+      advance_time(leases_[format].drained_until, request_time - kFormatCloseDelay);
     }
     if (!wire::has_format(reply.build_formats, format) &&
         monitor.get_requested_at() <= request_time) {

@@ -240,6 +240,39 @@ TEST_F(Fences, FramesBehindThoseOfThePreviousProcessAreSentAgain) {
   expect_all_delivered();
 }
 
+TEST_F(Fences, AFrameThatOutlastsABuildWithoutItsFormatIsNotReordered) {
+  fleet.set_stage(1, STAGE_SWITCHED);
+  fleet.set_stage(0, STAGE_SWITCHED);
+  send_stream(100ms, 1ms);
+  fleet.restart_host(1, {&wire::kVxlanCodec, nullptr});
+  fleet.set_stage(1, STAGE_LEGACY);
+  forward_link.delays[kGeneve] = 1900ms;
+  send_stream(1s, 10ms);
+  ASSERT_EQ(receiver.received_frames.back(), sent_frames.back());
+  const size_t received_count = receiver.received_frames.size();
+  const std::string state = fleet.get_engine(1).export_state();
+  fleet.restart_host(1);
+  fleet.get_engine(1).import_state(state);
+  fleet.set_stage(1, STAGE_EXPANDED);
+  fleet.advance(2s);
+  EXPECT_EQ(receiver.received_frames.size(), received_count);
+}
+
+TEST_F(Fences, AStageNoticeOpensTheNewFormatWhileTheOldOneIsFiltered) {
+  fleet.set_stage(0, STAGE_SWITCHED);
+  forward_link.blocked_formats = return_link.blocked_formats = wire::to_set(kVxlan);
+  for (int phase = 0; phase < 4; ++phase) {
+    send_frame();
+    fleet.advance(4s + phase * 50ms);
+    ASSERT_THAT(receiver.received_frames, SizeIs(phase));
+    fleet.set_stage(1, STAGE_EXPANDED);
+    fleet.advance(25ms);
+    ASSERT_THAT(receiver.received_frames, SizeIs(phase + 1));
+    fleet.set_stage(1, STAGE_LEGACY);
+    fleet.advance(6s);
+  }
+}
+
 TEST_F(Fences, ARestartedHostDoesNotCommitWhileItsUnleasedFramesMayBeInFlight) {
   set_receiver_unmanaged(true);
   send_stream(10ms, 1ms);
