@@ -82,8 +82,11 @@ void add_report(const schema::TraceReport& report, size_t tag_count, api::TraceR
     *response.add_bad_paths() =
         describe_bad_path(response.source_host(), response.destination_host(), path);
   }
+  // PathReport::lane is the index of a source port. A re-steered lane uses another lane's.
+  const uint32_t port_index =
+      (report.outer_source_port() - wire::kFirstLanePort) % wire::kLaneCount;
   for (const schema::PathReport& path : report.peer().paths()) {
-    if (path.lane() == report.lane() && path.is_current() && path.format() < wire::kFormatCount) {
+    if (path.lane() == port_index && path.is_current() && path.format() < wire::kFormatCount) {
       const uint32_t overhead =
           inventory::get_overhead(static_cast<wire::Format>(path.format()), tag_count);
       response.set_format(get_format_name(path.format()));

@@ -125,6 +125,15 @@ def test_trace_reaches_a_host_on_another_replica(cluster):
     assert "'v9': not in the inventory" in cluster.run_ctl("trace", "v2", "v9", status=2)
 
 
+def test_trace_describes_the_path_to_which_a_lane_was_steered(cluster):
+    cluster.hosts["h2"].answer_command = lambda command: host_api_pb2.CommandResult(trace={
+        "lane": 3, "outer_source_port": 61440 + 16 + 5, "is_allowed_by_policy": True,
+        "peer": {"paths": [{"lane": 3, "format": 0, "path_mtu": 1400, "is_current": True},
+                           {"lane": 5, "format": 1, "path_mtu": 1600, "is_current": True}]}})
+    trace = cluster.read_json("trace", "v2", "v3")
+    assert (trace["lane"], trace["format"], trace["path_mtu"]) == (3, "geneve", 1600)
+
+
 def test_audit_log_names_the_operator_and_each_decision(cluster):
     cluster.run_ctl("credentials", cluster.credentials, "--operator", "night-shift")
     cluster.run_ctl("stage", "expanded", "--hosts", "h1", "--wait", "--credentials",
