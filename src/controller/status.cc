@@ -330,11 +330,15 @@ api::FleetStatus describe_state(const FleetState& state, const Presence& presenc
 
   std::optional<schema::Stage> lowest;
   std::optional<schema::Stage> lowest_managed;
+  std::optional<schema::Stage> lowest_target;
+  std::optional<schema::Stage> highest_target;
   schema::Stage highest = schema::STAGE_LEGACY;
   for (const auto& [name, host] : state.rollout.hosts) {
     if (host.is_exempt) {
       continue;
     }
+    lowest_target = std::min(lowest_target.value_or(host.target), host.target);
+    highest_target = std::max(highest_target.value_or(host.target), host.target);
     highest = std::max(highest, host.highest);
     lowest = std::min(lowest.value_or(host.lowest), host.lowest);
     if (host.is_managed) {
@@ -343,6 +347,8 @@ api::FleetStatus describe_state(const FleetState& state, const Presence& presenc
   }
   status.set_stage(get_stage_name(lowest.value_or(schema::STAGE_LEGACY)));
   status.set_highest_stage(get_stage_name(highest));
+  status.set_lowest_target(get_stage_name(lowest_target.value_or(state.rollout.fleet_target)));
+  status.set_highest_target(get_stage_name(highest_target.value_or(state.rollout.fleet_target)));
   if (const int next = lowest_managed.value_or(schema::STAGE_LEGACY) + 1;
       schema::Stage_IsValid(next)) {
     add_next_stage_blockers(state, presence, static_cast<schema::Stage>(next), status);

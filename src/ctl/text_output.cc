@@ -175,7 +175,8 @@ std::string format_status(const api::FleetStatus& status, bool lists_hosts) {
   std::vector<Row> rows = {
       {"Fleet", fmt::format("stage {}, target {}{}",
                             format_stage_range(status.stage(), status.highest_stage()),
-                            status.target(), status.is_finalized() ? ", finalized" : "")},
+                            format_stage_range(status.lowest_target(), status.highest_target()),
+                            status.is_finalized() ? ", finalized" : "")},
       {"Hosts", fmt::format("{} of {} connected, {} unmanaged{}", status.connected_host_count(),
                             status.host_count(), unmanaged_count,
                             exempt_count > 0 ? fmt::format(" ({} exempt)", exempt_count) : "")},

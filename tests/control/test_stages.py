@@ -25,6 +25,7 @@ def test_hosts_and_racks_move_alone_within_the_first_three_stages(cluster):
     cluster.run_ctl("stage", "switched", "--rack", "r2", "--wait")
     cluster.run_ctl("stage", "expanded", "--hosts", "h1", "--wait")
     assert list(cluster.get_stages().values()) == ["expanded", "legacy", "switched", "switched"]
+    assert "stage legacy..switched, target legacy..switched" in cluster.run_ctl("status")
     assert "cannot coexist" in cluster.run_ctl("stage", "committed", "--hosts", "h3", status=3)
     assert "no host is in rack 'r9'" in cluster.run_ctl("stage", "legacy", "--rack", "r9", status=2)
     assert "'h9': not in the" in cluster.run_ctl("stage", "legacy", "--hosts", "h9", status=2)

@@ -88,7 +88,8 @@ function drawWarnings(warnings) {
 
 function drawSummary(status) {
   getElement('summary').textContent = [
-    `stage ${formatRange(status.stage, status.highest_stage)}, target ${status.target}` +
+    `stage ${formatRange(status.stage, status.highest_stage)}, ` +
+        `target ${formatRange(status.lowest_target, status.highest_target)}` +
         (status.is_finalized ? ', finalized' : ''),
     `${formatCount(status.connected_host_count)} of ${formatCount(status.host_count)} hosts connected`,
     `${formatCount(status.network_count)} networks`,
