@@ -25,6 +25,8 @@ add_simulation_test(paths --count 400
   --faults stage,black-hole,slow-port,mtu,delay,worker-change,handover)
 # A peer's pause marks a path as slow, and that path is then filtered.
 add_simulation_test(slow_path_fence --seed 95591)
+add_simulation_test(adopted_hosts --count 300 --share-kernel-port
+  --faults stage,adopt,unmanage,filter,busy-filter,delay)
 add_simulation_test(epochs --count 300 --faults worker-change,mtu)
 add_simulation_test(determinism --count 40 --check-determinism)
 

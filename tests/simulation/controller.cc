@@ -93,6 +93,7 @@ void Controller::set_managed(int host, bool is_managed) {
       })) {
     return;
   }
+  world_.history.hosts[host].is_handed_back.set_value(world_.scheduler.now(), !is_managed);
   schema::TableUpdate update;
   *update.add_hosts() = describe_host(host);
   publish_update(update);

@@ -50,6 +50,24 @@ Duration get_one_way_time(World& world, int source, int destination) {
              : poll_time + world.underlay.get_link(source, destination).get_max_base_delay();
 }
 
+/// A filtered VXLAN path is not fenced while the receiver's kernel may have delivered its frames.
+void add_adoption_faults(Faults& faults, const PairHistory& pair, const HostHistory& receiver) {
+  // A packet lifetime and the retry of a refused fence. The lab allows an adoption 3 s.
+  constexpr Duration kMaxFenceDelay = 2500ms;
+  pair.is_blocked[wire::kVxlan].visit_periods([&](bool is_blocked, Instant start, Instant end) {
+    receiver.is_handed_back.visit_periods([&](bool is_handed_back, Instant from, Instant until) {
+      from = std::max(from, start);
+      until = std::min(until, end - kMaxFenceDelay) + kMaxFenceDelay;
+      if (is_blocked && is_handed_back && from <= until) {
+        faults.push_back({.effect = kDisturbance,
+                          .cause = "port filter at an adoption",
+                          .interval = to_interval(from, std::min(end, until + kMaxFenceDelay)),
+                          .max_delay = kMaxFenceDelay.count()});
+      }
+    });
+  });
+}
+
 Faults collect_link_faults(World& world, int source, int destination) {
   const Duration round_trip =
       get_one_way_time(world, source, destination) + get_one_way_time(world, destination, source);
@@ -78,6 +96,9 @@ Faults collect_link_faults(World& world, int source, int destination) {
     for (const Timeline<bool>& is_blocked : direction->is_blocked) {
       add_periods(faults, is_blocked, {kDeadPath, "port filter"});
     }
+  }
+  if (world.shares_kernel_port) {
+    add_adoption_faults(faults, pair, world.history.hosts[destination]);
   }
   for (const Route& route : world.underlay.get_link(source, destination).routes) {
     add_periods(faults, route.mtu, {kSmallMtu, "small MTU"},

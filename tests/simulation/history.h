@@ -66,6 +66,8 @@ struct HostHistory {
   /// No process is live.
   Timeline<bool> is_down;
   Timeline<bool> is_paused;
+  /// The controller has marked it unmanaged again.
+  Timeline<bool> is_handed_back;
   std::vector<Instant> handover_times;
   Instant last_reboot_time = kLongAgo;
 };

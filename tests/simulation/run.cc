@@ -132,6 +132,7 @@ void stop_traffic(World& world) {
 RunResult run_seed(uint64_t seed, const RunOptions& options) {
   protocol::disabled_safeguard = options.disabled_safeguard;
   World world(seed, options.is_tracing);
+  world.shares_kernel_port = options.shares_kernel_port;
   RunResult result = {};
   std::vector<Fault> faults = select_faults(world.scheduler.random, options.fault_names);
   for (const Fault& fault : faults) {

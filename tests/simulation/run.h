@@ -14,6 +14,8 @@ struct RunOptions {
   /// The faults to draw from. Empty: all.
   std::vector<std::string> fault_names;
   bool is_tracing = false;
+  /// Each engine assumes that a kernel receives its VXLAN while its host is unmanaged.
+  bool shares_kernel_port = false;
 };
 
 struct RunResult {

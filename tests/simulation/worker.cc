@@ -16,7 +16,8 @@ datapath::EngineConfig make_engine_config(World& world, int host, uint32_t worke
                                    .worker_index = worker,
                                    .worker_count = world.fleet.hosts[host].worker_count,
                                    .shared_state = world.hosts[host]->get_shared_state(),
-                                   .runtime_record = world.hosts[host]->get_runtime_record()};
+                                   .runtime_record = world.hosts[host]->get_runtime_record(),
+                                   .shares_kernel_port = world.shares_kernel_port};
   for (wire::Format format : wire::kFormats) {
     config.codecs[format] = wire::has_format(build_formats, format) ? kAllCodecs[format] : nullptr;
   }

@@ -30,6 +30,8 @@ struct World {
   std::vector<std::unique_ptr<Guest>> guests;
   std::vector<std::unique_ptr<Host>> hosts;
   bool has_traffic = true;
+  /// See RunOptions.
+  bool shares_kernel_port = false;
   /// When the last faults started a long, busy flow.
   std::deque<Instant> busy_flow_times;
 };
