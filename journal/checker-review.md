@@ -162,3 +162,14 @@ Each change was read before or soon after it was merged, by a reviewer who did n
 | The second black hole of `move-dead-path.toml` starts 100 ms earlier | It began as the downtime ended, and once after the move's last packet. It now always meets the client's frames |
 | `upgrade.toml` awaits its background handover | Same steps. That handover once stalled for 3.3 s, for no established cause, and the host's next one overtook it |
 | The TCP tests run one iperf3 for each direction | As strict. `--bidir` swapped its two connections, as the full queues at both ends of one of them show. Rates and assertions are unchanged |
+
+## Fourth review, from c102918
+
+| Change | Judgment |
+|---|---|
+| The links between machines get a fixed receive buffer, Reno and linear timeouts (4ec95ba, 0f6bc21) | As strict. A link's delay is measured by the receiving fabric, so time in that buffer still voids a run |
+| The simulated host no longer shares its port with a kernel, after 8 of 15,000 directed seeds were up to 1.6 s late | Refused in that form: every adopted host runs the deferred fence, and those waits are real. Agreed if a second variant keeps running it, with order and loss strict |
+| A black hole continues a series of drops only on the dropped packet's own pair | Agreed. Another sender's black hole had joined two separate ones of 3 ms |
+| The test of fenced unleased frames loses the sender's first lease request | Agreed. Otherwise no frame meets the fence. The assertions are the same |
+| A hand-back is pending for a fence's lease, not for 2 s | Stricter. The earlier test asserted the time at which frames could be duplicated |
+| The package test runs AF_XDP on a bond, and expects the refusal for a VLAN | Stricter. Made by the reviewer and read by a second model. It had failed since bonds were supported |
