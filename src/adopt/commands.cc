@@ -117,6 +117,10 @@ void set_host_managed(const Arguments& arguments, bool is_managed) {
   // Peers need this overlayd to learn which of their large frames it has received.
   wait.set_needs_settled_revision(!is_managed);
   wait.add_confirming_hosts(arguments.host_name);
+  if (is_managed) {
+    // An overlayd that restarts on tables which call it unmanaged keeps no receipts for its peers.
+    wait.add_required_hosts(arguments.host_name);
+  }
   client.wait_until(wait);
 }
 

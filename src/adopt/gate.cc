@@ -25,6 +25,7 @@ constexpr auto kDeadlineMargin = 1s;
 constexpr auto kEnqueueTimeout = 200ms;
 /// Bounds the release when packets arrive faster than they are released.
 constexpr auto kReleaseTimeout = 10s;
+constexpr auto kBacklogTimeout = 512ms;
 constexpr size_t kMaxPacketSize = 1 << 17;
 constexpr size_t kVirtioHeaderSize = 10;
 
@@ -32,8 +33,8 @@ uint64_t get_time_ns() { return std::chrono::nanoseconds(Clock::now().time_since
 
 }  // namespace
 
-Gate::Gate(Netlink& netlink, Steering& steering, std::chrono::nanoseconds path_delay_spread)
-    : path_delay_spread_(path_delay_spread),
+Gate::Gate(Netlink& netlink, Steering& steering, BacklogWaiter backlog_waiter)
+    : backlog_waiter_(std::move(backlog_waiter)),
       state_(steering.get_state()),
       hold_queue_(common::check_descriptor(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC),
                                            "open /dev/net/tun")) {
@@ -72,18 +73,23 @@ std::chrono::nanoseconds Gate::get_hold_duration() const {
 
 void Gate::wait_at_source_port_change(wire::Bytes frame) {
   const auto datagram = wire::parse_ipv4_udp(frame.subspan(wire::parse_link_header(frame).size));
-  if (!datagram || datagram->ip.destination != state_.host_address) {
+  const uint16_t tag = wire::load_big_endian<uint16_t>(&frame[wire::kEthernetHeaderSize]);
+  if (!datagram || datagram->ip.destination != state_.host_address ||
+      tag >= bridge::kFirstGuestSlot || state_.owner == bridge::kOwnerKernel) {
     return;
   }
-  const uint16_t tag = wire::load_big_endian<uint16_t>(&frame[wire::kEthernetHeaderSize]);
   const bool has_lane_port = wire::is_lane_port(datagram->source_port);
-  Source& source =
-      sources_.try_emplace({tag, datagram->ip.source}, Source{has_lane_port}).first->second;
-  if (source.has_lane_port != has_lane_port && tag < bridge::kFirstGuestSlot) {
-    extend_deadline(path_delay_spread_);
-    std::this_thread::sleep_until(source.released_at + path_delay_spread_);
+  if (const auto source = unread_sources_.find(datagram->ip.source);
+      source != unread_sources_.end() && source->second != has_lane_port) {
+    wait_for_released_packets();
   }
-  source = {has_lane_port, Clock::now()};
+  unread_sources_[datagram->ip.source] = has_lane_port;
+}
+
+void Gate::wait_for_released_packets() {
+  extend_deadline(kBacklogTimeout);
+  backlog_waiter_(kBacklogTimeout);
+  unread_sources_.clear();
 }
 
 bool Gate::release_packet(wire::MutableBytes buffer) {
@@ -107,7 +113,8 @@ bool Gate::release_packet(wire::MutableBytes buffer) {
 void Gate::release_packets() {
   std::vector<uint8_t> buffer(kMaxPacketSize);
   std::atomic_ref gate(state_.gate);
-  std::optional<Clock::time_point> enqueue_deadline;
+  auto enqueue_deadline = Clock::time_point::max();
+  bool has_waited = false;
   for (const auto release_deadline = Clock::now() + kReleaseTimeout;;) {
     extend_deadline({});
     auto gate_value = gate.load();
@@ -122,15 +129,21 @@ void Gate::release_packets() {
     if (!is_closed) {
       return;
     }
+    // A peer's next packet may pass the open gate from another source port. This waits only once,
+    // because packets keep arriving meanwhile.
+    if (!unread_sources_.empty() && !std::exchange(has_waited, true)) {
+      wait_for_released_packets();
+      continue;
+    }
     state_.open_time_ns = get_time_ns();
     const uint64_t held_count = gate_value / bridge::kGateIncrement;
     if (state_.released_count >= held_count) {
-      enqueue_deadline.reset();
+      enqueue_deadline = Clock::time_point::max();
       gate.compare_exchange_strong(gate_value, 0);
-    } else if (!enqueue_deadline) {
+    } else if (enqueue_deadline == Clock::time_point::max()) {
       // The classifier counts a packet before it enqueues it.
       enqueue_deadline = Clock::now() + kEnqueueTimeout;
-    } else if (Clock::now() > *enqueue_deadline) {
+    } else if (Clock::now() > enqueue_deadline) {
       spdlog::warn("{} held packets were dropped", held_count - state_.released_count);
       state_.released_count = held_count;
     } else {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <map>
 
 #include "adopt/bridge_types.h"
@@ -15,8 +16,12 @@ class Gate {
   /// The longest transmit queue that Linux accepts.
   static constexpr uint32_t kCapacityPackets = 32767;
 
+  /// Returns once overlayd has read every packet that has reached it, or after `timeout`.
+  using BacklogWaiter = std::function<void(std::chrono::milliseconds timeout)>;
+
   /// Creates the hold queue: a TAP device that exists until this object and its forked copies end.
-  Gate(Netlink& netlink, Steering& steering, std::chrono::nanoseconds path_delay_spread = {});
+  Gate(
+      Netlink& netlink, Steering& steering, BacklogWaiter backlog_waiter = [](auto) {});
 
   void close_gate();
   /// Keeps the gate closed for `duration` and a margin. Without this it opens by itself, so the
@@ -29,19 +34,16 @@ class Gate {
   uint64_t get_released_count() const { return state_.released_count; }
 
  private:
-  struct Source {
-    bool has_lane_port;
-    std::chrono::steady_clock::time_point released_at;
-  };
-
   bool release_packet(wire::MutableBytes buffer);
-  /// A peer that changes its owner leaves a gap between its old and its new source ports, which can
-  /// lead to different workers. The hold has closed that gap, and this restores it.
+  /// A peer that changes its owner changes its source ports, which can lead to different workers.
+  /// Its read barrier has not covered the packets that were held here.
   void wait_at_source_port_change(wire::Bytes frame);
+  void wait_for_released_packets();
 
-  std::chrono::nanoseconds path_delay_spread_;
-  /// By VLAN tag and outer source address.
-  std::map<std::pair<uint16_t, uint32_t>, Source> sources_;
+  BacklogWaiter backlog_waiter_;
+  /// The peers whose released packets overlayd may not have read, and whether those came from a
+  /// lane's port.
+  std::map<uint32_t, bool> unread_sources_;
   bridge::SteeringState& state_;
   common::FileDescriptor hold_queue_;
 };

@@ -34,6 +34,7 @@ bool drain_old_paths(Gate& gate, EchoProber& prober, const OwnerChange& change,
         "{} of {} peers answer no ICMP echo; only --path-delay-spread-us orders frames to them",
         change.peers.size() - responsive_peers.size(), change.peers.size());
   }
+  const std::set<uint32_t> daemon_peers = change.run_read_barrier(change.peers, kMaxTimeout);
   spdlog::debug("closing the gate");
   gate.close_gate();
   std::this_thread::sleep_for(kClassifierExitDelay);
@@ -48,7 +49,8 @@ bool drain_old_paths(Gate& gate, EchoProber& prober, const OwnerChange& change,
   }
   spdlog::debug("the peers have answered");
   std::this_thread::sleep_for(change.path_delay_spread);
-  return true;
+  gate.extend_deadline(timeout);
+  return change.run_read_barrier(daemon_peers, timeout) == daemon_peers || timeout == kMaxTimeout;
 }
 
 void run_steps(Gate& gate, Steering& steering, EchoProber& prober, const OwnerChange& change) {
@@ -81,7 +83,7 @@ void isolate_process() {
 }  // namespace
 
 OwnerChangeResult change_owner(Netlink& netlink, Steering& steering, const OwnerChange& change) {
-  Gate gate(netlink, steering, change.path_delay_spread);
+  Gate gate(netlink, steering, change.wait_for_backlogs);
   EchoProber prober(change.host_address);
   const pid_t child = common::check_system_call(fork(), "fork");
   if (child == 0) {

@@ -185,6 +185,22 @@ TEST_P(OwnerChangeTest, TakeOverSplitsEachDirectionAtOnePacket) {
   expect_split(sent, guest_, socket_);
 }
 
+TEST_P(OwnerChangeTest, GateStaysClosedUntilTheDaemonHasReadTheReleasedPackets) {
+  std::vector<Sequences> backlogs;
+  Gate gate(netlink_, steering_, [&](auto) {
+    EXPECT_NE(steering_.get_state().gate & kGateClosed, 0);
+    backlogs.push_back(read_sequences(socket_));
+  });
+  gate.close_gate();
+  gate.extend_deadline(60s);
+  write_frame(uplink_, make_vxlan_packet(0));
+  write_frame(uplink_, make_vxlan_packet(1));
+  steering_.set_owner(kOwnerDaemon);
+  gate.release_packets();
+  EXPECT_EQ(backlogs, (std::vector<Sequences>{{0, 1}}));
+  EXPECT_EQ(steering_.get_state().gate & kGateClosed, 0);
+}
+
 TEST_P(OwnerChangeTest, FramesThatLeaveAShaperDuringTheHoldAreHeld) {
   run_shell(R"(
     ip link add shaper up type ifb

@@ -31,7 +31,7 @@ foreach(name host-faults downgrade underlay-faults mtu forgery random-faults siz
     switch-overflows-hold lossy-switch-overflows-hold
     random-adoption mixed-faults receiver-restarts crash-after-move stale-after-move
     move-controller-outage move-paused-peer move-dead-bystander move-dead-old-host move-dead-path
-    slow-controller-link hand-back-after-reboot hand-back-cut-peer endurance)
+    slow-controller-link hand-back-after-reboot hand-back-cut-peer adopt-paused-receiver endurance)
   add_scenario_test(${name} EXTENDED)
 endforeach()
 
