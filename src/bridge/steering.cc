@@ -84,7 +84,9 @@ Steering Steering::install_classifier(Netlink& netlink, const Settings& settings
   }
   netlink.add_veth_pair(kSegmenterInputName, kSegmenterOutputName);
   disable_offloads(kSegmenterInputName);
-  for (const char* name : {kSegmenterInputName, kSegmenterOutputName}) {
+  // The output is first. A device that comes up without a carrier drops what it is given until the
+  // kernel's link watch has run, which can take a second.
+  for (const char* name : {kSegmenterOutputName, kSegmenterInputName}) {
     netlink.set_mtu(get_ifindex(name), kSegmenterMtu);
     netlink.set_link_up(get_ifindex(name), true);
   }
