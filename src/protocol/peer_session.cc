@@ -548,9 +548,10 @@ void PeerSession::on_lease_reply(const wire::ControlMessage& reply, Time now) {
       const bool is_open = wire::has_format(reply.open_formats, format);
       advance_time(leases_[format].drained_until,
                    request_time - (is_open ? kSilenceDuration : Duration{}));
-    } else if (!wire::has_format(reply.build_formats, format)) {
+    } else if (!wire::has_format(reply.build_formats, format) &&
+               leases_[format].last_sent < request_time - kFormatCloseDelay) {
       // The peer's next build may have the format, so frames under a recent lease need a fence.
-      advance_time(leases_[format].drained_until, request_time - kFormatCloseDelay);
+      advance_time(leases_[format].drained_until, request_time);
     }
     if (!wire::has_format(reply.build_formats, format) &&
         monitor.get_requested_at() <= request_time) {
