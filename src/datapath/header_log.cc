@@ -257,7 +257,9 @@ void HeaderLog::forget_network(uint32_t vni) {
 void HeaderLog::save(state::HeaderLog& saved) const {
   saved.set_sent_digest(sent_digest_);
   saved.set_digest_offset(digest_offset_);
-  saved.set_receiver_incarnation(receiver_incarnation_);
+  // The next process repeats an audit, and must not take the digests for comparable.
+  const bool may_lack_receipts = audit_ && audit_->unknown_until != protocol::kDistantPast;
+  saved.set_receiver_incarnation(may_lack_receipts ? 0 : receiver_incarnation_);
   for (const HeaderRecord* record = head_; record != nullptr; record = record->next) {
     state::HeaderRecord& saved_record = *saved.add_records();
     saved_record.set_vni(record->vni);

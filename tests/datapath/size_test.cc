@@ -192,6 +192,28 @@ TEST_F(Size, AFrameDeliveredBetweenTheReceiversRestartAndItsHandoverIsNotReporte
   EXPECT_THAT(fleet.get_host(0).too_big_events, IsEmpty());
 }
 
+TEST_F(Size, AHandoverDuringAnAuditReportsNoFrameThatACrashedReceiverHadDelivered) {
+  send_frame(1400);
+  fleet.advance(10ms);
+  ASSERT_THAT(receiver.received_frames, SizeIs(1));
+  // No reply confirms the frame before the crash.
+  return_link.blocked_formats = wire::kAllFormats;
+  fleet.advance(250ms);
+  return_link.blocked_formats = 0;
+  fleet.restart_host(1);
+  forward_link.filter = [](Datagram& datagram) {
+    return !datagram.is_message(MessageType::kReceiptRequest);
+  };
+  fleet.advance(200ms);
+  ASSERT_FALSE(find_messages(MessageType::kReceiptRequest).empty());
+  const std::string state = fleet.get_engine(0).export_state();
+  fleet.restart_host(0);
+  fleet.get_engine(0).import_state(state);
+  forward_link.filter = nullptr;
+  fleet.advance(3s);
+  EXPECT_THAT(fleet.get_host(0).too_big_events, IsEmpty());
+}
+
 TEST_F(Size, AFrameWhoseSearchOutlastsTheHoldTimeGetsASuspectedEvent) {
   forward_link.delays = return_link.delays = {600ms, 600ms};
   forward_link.mtu = 1555;
