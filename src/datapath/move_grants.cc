@@ -49,9 +49,9 @@ bool MoveGrants::admits_frame(wire::Ipv4Address sender, const Vm& source, const 
   }
   const wire::Grant& grant = get_grant(destination, source.key.mac);
   // The VM was on this port when it last settled.
-  const bool is_settled_port = role == PortRole::kCurrent
+  const bool is_settled_port = role == PortRole::kCurrent && !placement.get_current().is_in_doubt()
                                    ? placement.is_settled()
-                                   : role == PortRole::kDeparted && placement.was_settled();
+                                   : role != PortRole::kArmed && placement.was_settled();
   if (is_shared && !is_settled_port) {
     // Until the sender has drained, the VM may also have got the broadcast on its previous host.
     return get_owned_lanes(grant, sender) == wire::kAllLanes;
@@ -64,24 +64,23 @@ bool MoveGrants::admits_frame(wire::Ipv4Address sender, const Vm& source, const 
     return false;
   }
   // The lane has no owner: the sender has not heard of a move, or a reboot has lost its grant.
-  const bool has_rebooted = moves_.engine.now - protocol::kFormatCloseDelay <
-                            moves_.engine.config.runtime_record->get_complete_since();
-  if (has_rebooted && !destination.port->has_had_guest && role != PortRole::kArmed &&
-      (sender != source.host || source.placement.get_next().host != 0 ||
-       source.placement.has_returned(sender))) {
-    // The guest lives on elsewhere, and may have newer frames from the source's next host.
-    return false;
-  }
   if (is_settled_port) {
     return true;
   }
   // On a newer port the frame may be one that was given up in an earlier stay. But a guest that was
   // here in a reboot has restarted, and a sender that was cut off has yet to ask for its grant
   // again.
+  const bool has_rebooted = moves_.engine.now - protocol::kFormatCloseDelay <
+                            moves_.engine.config.runtime_record->get_complete_since();
   const bool is_listed = placement.get_listed().host == address;
+  const bool may_lack_grant =
+      has_rebooted ||
+      moves_.tables.predates_boot(is_listed                  ? placement.get_listed()
+                                  : role == PortRole::kArmed ? placement.get_next()
+                                                             : placement.get_current());
   return placement.has_returned(address)
-             ? has_rebooted && is_listed
-             : has_rebooted || (is_listed && placement.get_current().previous_host == 0);
+             ? may_lack_grant && is_listed
+             : may_lack_grant || (is_listed && placement.get_current().previous_host == 0);
 }
 
 void MoveGrants::grant_lanes(const Vm& destination, const Vm& source, wire::LaneSet lanes,

@@ -28,7 +28,7 @@ bool MoveNotices::needs_notice(const MovedVm& moved, wire::Ipv4Address peer,
   const auto member = moved.members.find(peer);
   return member != moved.members.end() &&
          std::ranges::count(member->second.incarnations, incarnation) == 0 &&
-         (!member->second.incarnations.empty() ||
+         (!member->second.incarnations.empty() || moved.vm->placement.get_current().is_in_doubt() ||
           moved.vm->placement.has_left(moves_.get_address())) &&
          uses_routes(moves_.tables.find_peer(peer));
 }

@@ -6,6 +6,15 @@ namespace overlay::datapath {
 
 using protocol::PortRole;
 
+namespace {
+
+/// False while a reboot has left it unknown whether the guest has arrived on its next host.
+bool may_have_guest(const Vm& vm) {
+  return vm.port->has_had_guest || !vm.placement.get_current().is_in_doubt();
+}
+
+}  // namespace
+
 void MovingPort::follow_tables() {
   const wire::Ipv4Address previous_host = vm_.placement.get_current().previous_host;
   if (get_role() != PortRole::kCurrent || previous_host == 0) {
@@ -45,7 +54,7 @@ void MovingPort::on_message(wire::Ipv4Address sender, const wire::MoveMessage& m
   if (message.vm().mac() != vm_.key.mac || !is_same_location(message.vm(), vm_)) {
     return;
   }
-  if (message.has_requested_lanes() && get_role() == PortRole::kCurrent) {
+  if (message.has_requested_lanes() && get_role() == PortRole::kCurrent && may_have_guest(vm_)) {
     on_request(message);
   } else if (message.has_chunk() && arrival_) {
     arrival_->on_chunk(message.chunk());
@@ -104,7 +113,7 @@ void MovingPort::answer_request(const wire::MoveMessage& request, wire::LaneSet 
 
 void MovingPort::update_moves() {
   locate_guest();
-  if (get_role() == PortRole::kCurrent) {
+  if (get_role() == PortRole::kCurrent && may_have_guest(vm_)) {
     outgoing_.update_routes(arrival_ ? arrival_->get_reader().get_status() : nullptr,
                             confirmed_at_);
   }

@@ -343,6 +343,7 @@ void Peer::on_uplink_error(const UplinkError& error,
     }
   } else if (request && (request->type == MessageType::kLeaseRequest || session_.is_stock())) {
     session_.on_port_unreachable(*request, context_.now);
+    unleased_gate_.on_probe_answer(protocol::get_request_time(*request));
     schedule_now();
   } else if (session_.request_heartbeat(error.format, context_.now)) {
     schedule_now();
@@ -392,6 +393,12 @@ void Peer::run_protocol() {
   }
   if (session_.is_stock() && !inbound_.is_exempt()) {
     context_.record_unleased_sending();
+  }
+  if (unleased_gate_.poll_probe(session_.is_stock() && has_held_frames(), context_.now)) {
+    // Only the new format's port makes a stock host answer.
+    for (const wire::Format format : wire::kFormats) {
+      send_request(session_.make_request(MessageType::kLeaseRequest, format, 0, context_.now, 0));
+    }
   }
   const bool is_waiting = has_held_frames() || needs_route_search();
   context_.counters[kFallbacks] +=
@@ -456,6 +463,12 @@ Time Peer::send_requests() {
 void Peer::update_admissions() {
   for (wire::Format format : wire::kFormats) {
     renewal_times_[format] = session_.get_renewal_time(format);
+  }
+  if (session_.is_stock()) {
+    Time& renewal_time = renewal_times_[wire::kOldFormat];
+    renewal_time = unleased_gate_.is_awaiting_probe(context_.now)
+                       ? protocol::kDistantPast
+                       : std::min(renewal_time, unleased_gate_.get_probe_time());
   }
   const bool accepts_all_tags = session_.get_max_tag_count() >= wire::kMaxTagCount;
   for (uint8_t lane = 0; lane < kLaneCount; ++lane) {

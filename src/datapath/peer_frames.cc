@@ -93,7 +93,8 @@ Fit Peer::check_size(uint8_t lane, size_t outer_size, Time enqueued_at) {
 }
 
 void Peer::release_frames() {
-  if (!backlog_.start_release(session_.get_answered_until())) {
+  if ((session_.is_stock() && unleased_gate_.is_awaiting_probe(context_.now)) ||
+      !backlog_.start_release(session_.get_answered_until())) {
     return;
   }
   for (protocol::LaneSet lanes = backlog_.get_holding_lanes();

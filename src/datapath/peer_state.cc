@@ -22,6 +22,7 @@ void Peer::save(state::Peer& saved, HeldFrameCodec& codec) const {
   saved.set_address(address_);
   saved.set_heartbeat_countdown(heartbeat_countdown_);
   saved.set_spread_until(protocol::write_time(frame_rate_.get_exceeded_until()));
+  saved.set_probe_answered_at(protocol::write_time(unleased_gate_.get_answered_at()));
   session_.save(*saved.mutable_session());
   inbound_.save(saved);
   lanes_.save(saved);
@@ -39,6 +40,7 @@ void Peer::restore(const state::Peer& saved, HeldFrameCodec& codec, bool has_oth
   session_.restore(saved.session());
   if (session_.is_stock()) {
     unleased_gate_.forget_fences();
+    unleased_gate_.on_probe_answer(protocol::read_time(saved.probe_answered_at()));
     unleased_gate_.update_gate(context_.now);
   }
   inbound_.restore(saved, context_.now);

@@ -10,6 +10,7 @@ Tables::Tables(Context& context, Transmitter& transmitter, PeerSchedule& schedul
 
 void Tables::apply(const schema::TableUpdate& update, VmListener& listener) {
   revision_ = update.revision();
+  update_boot_revision();
   const schema::TableUpdate snapshot_removals =
       update.is_snapshot() ? get_removals(update) : schema::TableUpdate();
   const schema::TableUpdate& removals = update.is_snapshot() ? snapshot_removals : update;
@@ -43,6 +44,18 @@ void Tables::apply(const schema::TableUpdate& update, VmListener& listener) {
   }
   absl::erase_if(learned_locations_,
                  [&](const auto& entry) { return !is_plausible(entry.first, entry.second); });
+}
+
+void Tables::update_boot_revision() {
+  constexpr protocol::RecordKey kKey = {protocol::RecordKind::kBootRevision};
+  protocol::RuntimeRecord& record = *context_.config.runtime_record;
+  const std::optional<uint64_t> recorded = protocol::decode_number(record.find_entry(kKey));
+  boot_revision_ = std::min(recorded.value_or(revision_), revision_);
+  if (recorded != boot_revision_ && !context_.config.is_starting) {
+    // Without the entry, the next process takes its own start for the boot.
+    std::ignore =
+        record.put_entry(kKey, protocol::encode_number(static_cast<int64_t>(boot_revision_)));
+  }
 }
 
 schema::TableUpdate Tables::get_removals(const schema::TableUpdate& snapshot) const {
@@ -209,6 +222,9 @@ void Tables::set_vm(const schema::Vm& entry, VmListener& listener) {
 
 void Tables::set_placement(Vm& vm, protocol::Placement placement, VmListener& listener) {
   const wire::Ipv4Address address = context_.config.address;
+  if (placement.get_listed().host == address && predates_boot(placement.get_next())) {
+    placement.learn_location(placement.get_in_doubt());
+  }
   if (const auto learned = learned_locations_.find(vm.key);
       learned != learned_locations_.end() && placement.is_plausible(learned->second, revision_)) {
     const bool is_ahead = learned->second.epoch > placement.get_current().epoch;

@@ -73,6 +73,10 @@ class Tables {
   bool is_plausible(VmKey key, const protocol::Location& location) const;
   /// True if `location` is plausible, and newer than any that has been learned.
   bool is_new_location(VmKey key, const protocol::Location& location) const;
+  /// True if an earlier boot of this host may have known `location`.
+  bool predates_boot(const protocol::Location& location) const {
+    return location.host != 0 && location.epoch <= protocol::to_epoch(boot_revision_);
+  }
   /// Keeps a new location, which a host has announced, until the tables supersede it.
   void learn_location(VmKey key, const protocol::Location& location, VmListener& listener);
 
@@ -122,6 +126,7 @@ class Tables {
     }
   };
 
+  void update_boot_revision();
   /// Lists what a snapshot removes.
   schema::TableUpdate get_removals(const schema::TableUpdate& snapshot) const;
   void remove_entries(const schema::TableUpdate& update, VmListener& listener);
@@ -143,6 +148,8 @@ class Tables {
   absl::flat_hash_map<VmKey, Vm*, KeyHash> vm_index_;
   schema::WitnessList witness_list_;
   uint64_t revision_ = 0;
+  /// The lowest revision with which this host has forwarded since its boot.
+  uint64_t boot_revision_ = 0;
   absl::btree_map<VmKey, protocol::Location> learned_locations_;
 };
 

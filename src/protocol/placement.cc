@@ -22,12 +22,12 @@ wire::VmLocation Location::to_message(wire::MacAddress mac) const {
 
 Placement::Placement(const schema::Vm& entry)
     : former_hosts_(entry.former_host_addresses().begin(), entry.former_host_addresses().end()) {
-  listed_ = {entry.epoch(), entry.host_address()};
+  listed_ = {to_epoch(entry.epoch()), entry.host_address()};
   if (is_unordered_move(entry)) {
     unordered_host_ = entry.next_host_address() | entry.previous_host_address();
   } else {
     listed_.previous_host = entry.previous_host_address();
-    next_ = {entry.next_epoch(), entry.next_host_address(), entry.host_address()};
+    next_ = {to_epoch(entry.next_epoch()), entry.next_host_address(), entry.host_address()};
   }
   listed_.is_return = has_returned(listed_.host);
   next_.is_return = has_returned(next_.host);
@@ -38,8 +38,9 @@ bool Placement::is_plausible(const Location& location, uint64_t revision) const 
   const auto matches = [&](const Location& known) {
     return location.epoch == known.epoch && location.host == known.host;
   };
-  return location.host != 0 && (location.epoch > revision || matches(next_) ||
-                                (matches(listed_) && !former_hosts_.empty()));
+  return location.host != 0 &&
+         (location.epoch > to_epoch(revision) || matches(next_) || matches(get_in_doubt()) ||
+          (matches(listed_) && !former_hosts_.empty()));
 }
 
 bool Placement::has_port(wire::Ipv4Address host) const {

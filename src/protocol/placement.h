@@ -9,6 +9,9 @@
 
 namespace overlay::protocol {
 
+/// The epoch of a location that the tables of `revision` introduce.
+constexpr uint64_t to_epoch(uint64_t revision) { return 2 * revision; }
+
 struct Location {
   static Location from_message(const wire::VmLocation& message);
   wire::VmLocation to_message(wire::MacAddress mac) const;
@@ -16,9 +19,11 @@ struct Location {
   /// Within an epoch, the only change is that the previous host is retired.
   uint64_t get_version() const { return 2 * epoch + (previous_host == 0 ? 1 : 0); }
   bool is_newer_than(const Location& other) const { return get_version() > other.get_version(); }
+  /// `host` has rebooted during the VM's next move, and so cannot know whether that has happened.
+  /// The epoch is the one just before that move's.
+  bool is_in_doubt() const { return epoch % 2 != 0; }
   bool operator==(const Location&) const = default;
 
-  /// The table revision that gave the VM this host.
   uint64_t epoch = 0;
   wire::Ipv4Address host = 0;
   /// The host that may still have frames from or for the VM, or 0 once it is retired.
@@ -52,6 +57,8 @@ class Placement {
   const Location& get_listed() const { return listed_; }
   /// The location for which the VM is armed. Its host is 0 if there is none.
   Location get_next() const { return next_.epoch > current_.epoch ? next_ : Location(); }
+  /// What the old host of an armed VM announces after a reboot.
+  Location get_in_doubt() const { return {next_.epoch - 1, listed_.host, 0, listed_.is_return}; }
   /// The other host of a move from an unmanaged host or of release 0.2.0, or 0. Such a move follows
   /// the tables alone, and keeps no order.
   wire::Ipv4Address get_unordered_host() const { return unordered_host_; }
@@ -60,7 +67,7 @@ class Placement {
   bool is_settled() const {
     // A cancellation changes only the epoch.
     return former_hosts_.empty() && current_.host == listed_.host && current_.previous_host == 0 &&
-           !current_.is_return;
+           !current_.is_return && !current_.is_in_doubt();
   }
   /// The VM was settled on its previous host.
   bool was_settled() const {

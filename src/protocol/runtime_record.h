@@ -35,6 +35,7 @@ enum class RecordKind : uint8_t {
   kMoveRoute = 9,
   kCompleteSince = 10,
   kHeldLease = 11,
+  kBootRevision = 12,
   kFenceRequest = 20,
   kUnleasedSender = 21,
 };

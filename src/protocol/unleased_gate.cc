@@ -10,6 +10,10 @@ using namespace std::chrono_literals;
 constexpr Duration kRequestInterval = 50ms;
 /// How long a peer with no known fence has to answer.
 constexpr Duration kReplyTimeout = 200ms;
+/// Below the rate at which Linux sends ICMP errors to one address.
+constexpr Duration kProbeInterval = 2s;
+/// A stock host behind a firewall answers no probe, and P7 allows a frame 10 ms.
+constexpr Duration kProbeTimeout = 5ms;
 /// The monotonic clock starts at the boot. What the previous boot requested is not recorded.
 constexpr Time kBootTime = {};
 
@@ -41,6 +45,7 @@ bool UnleasedGate::proves_no_fence(const paths::Status& status, Time request_tim
 }
 
 void UnleasedGate::on_lease_reply(const paths::Status& status, Time request_time, Time now) {
+  on_probe_answer(request_time);
   if (request_time < opened_at_) {
     return;
   }
@@ -54,6 +59,27 @@ void UnleasedGate::on_lease_reply(const paths::Status& status, Time request_time
   }
 }
 
+Time UnleasedGate::get_probe_time() const {
+  return is_open_ ? std::max(probed_at_, answered_at_) + kProbeInterval : kNever;
+}
+
+bool UnleasedGate::poll_probe(bool has_held_frames, Time now) {
+  if (now >= probe_timeout_at_) {
+    on_probe_answer(probed_at_);
+  }
+  if (!has_held_frames || now < get_probe_time()) {
+    return false;
+  }
+  probed_at_ = now;
+  probe_timeout_at_ = now + kProbeTimeout;
+  return true;
+}
+
+void UnleasedGate::on_probe_answer(Time request_time) {
+  advance_time(answered_at_, request_time);
+  probe_timeout_at_ = answered_at_ >= probed_at_ ? kNever : probe_timeout_at_;
+}
+
 bool UnleasedGate::update_gate(Time now) {
   const Time requested_at = find_last_fence_request();
   asked_at_ = std::min(asked_at_, now);
@@ -64,6 +90,8 @@ bool UnleasedGate::update_gate(Time now) {
   is_open_ = (!may_have_fences_ && requested_at == kDistantPast) || now >= timeout_at;
   if (is_open_) {
     opened_at_ = was_open ? opened_at_ : now;
+    on_probe_answer(next_request_at_ == kNever ? kDistantPast
+                                               : next_request_at_ - kRequestInterval);
     may_have_fences_ = false;
     asked_at_ = next_request_at_ = kNever;
     record_.erase_entry(key_);

@@ -10,6 +10,10 @@ namespace overlay::protocol {
 /// Unleased frames ignore fences, and the peer's overlayd may still be forwarding. The peer is
 /// therefore treated as managed until it reports no fence, or stays silent. Fence requests are in
 /// the runtime record, so those of other workers and of earlier processes count too.
+///
+/// The tables may also have missed the peer's adoption, and then a move of one of its VMs. So an
+/// open gate still asks for leases. It only takes an ICMP error or a short silence as an answer
+/// too.
 class UnleasedGate {
  public:
   UnleasedGate(RuntimeRecord& record, wire::Ipv4Address peer, Time now);
@@ -32,7 +36,18 @@ class UnleasedGate {
   /// Call while the tables call the peer unmanaged. Returns true if a lease request is due.
   bool update_gate(Time now);
   /// When update_gate() has work.
-  Time get_deadline() const { return is_open_ ? kNever : next_request_at_; }
+  Time get_deadline() const { return is_open_ ? probe_timeout_at_ : next_request_at_; }
+
+  /// From this time on, a frame must prompt poll_probe().
+  Time get_probe_time() const;
+  /// Call while the gate is open. Returns true if a lease request is due.
+  bool poll_probe(bool has_held_frames, Time now);
+  void on_probe_answer(Time request_time);
+  Time get_answered_at() const { return answered_at_; }
+  /// True if frames must wait for the answer to a probe.
+  bool is_awaiting_probe(Time now) const {
+    return is_open_ && now >= answered_at_ + kLeaseDuration;
+  }
 
  private:
   Time find_last_fence_request() const { return decode_time(record_.find_entry(key_)); }
@@ -46,6 +61,10 @@ class UnleasedGate {
   Time objected_at_ = kDistantPast;
   /// Replies to earlier requests may be replayed, and must not close the gate again.
   Time opened_at_ = kDistantPast;
+  /// When the last probe was sent, and the last request that was answered or timed out.
+  Time probed_at_ = kDistantPast;
+  Time answered_at_ = kDistantPast;
+  Time probe_timeout_at_ = kNever;
   bool may_have_fences_;
   bool has_reply_ = false;
   bool is_open_ = false;

@@ -107,9 +107,11 @@ TEST_F(Fences, UnleasedFramesThatAFenceDiscardsAreSentAgain) {
   ASSERT_FALSE(fleet.get_engine(0).is_hand_back_pending());
   forward_link.blocked_formats = return_link.blocked_formats = 0;
   fleet.restart_host(1);
-  // This flow's lane has not lifted its path's fence.
+  // This flow's lane has not lifted its path's fence, and the probe that would report it is lost.
+  forward_link.filter = &Datagram::is_tenant_frame;
   for (int index = 0; index < 100; ++index, fleet.advance(1ms)) {
     send_frame(100, {.source = 0x0A000063});
+    forward_link.filter = nullptr;
   }
   EXPECT_GT(fleet.get_counter(1, Counter::kDropFenced), 0);
   expect_all_delivered();

@@ -98,6 +98,21 @@ class MoveTest : public ::testing::Test {
     fleet.get_engine(host).import_state(state);
   }
 
+  void reboot_host(int host) {
+    fleet.get_host(host).runtime_record = std::make_shared<protocol::RuntimeRecord>();
+    fleet.restart_host(host);
+  }
+
+  /// Gives kPeerHost tables from before the adoption of `host`.
+  void set_unmanaged_for_peer(int host) {
+    schema::TableUpdate outdated;
+    outdated.set_revision(revision - 1);
+    schema::Host& host_entry = *outdated.add_hosts();
+    host_entry.set_address(get_address(host));
+    host_entry.set_unmanaged(true);
+    fleet.get_engine(kPeerHost).apply_tables(outdated);
+  }
+
   schema::MoveProgress get_progress() {
     const std::vector<schema::MoveReport> reports = fleet.get_engine(kNewHost).get_move_reports();
     return reports.empty() ? schema::MOVE_PROGRESS_NONE : reports.front().progress();
@@ -370,12 +385,7 @@ TEST_F(MoveTest, ATooBigReplyThatNobodyWillPullBecomesAnEventAtOnce) {
 
 TEST_F(MoveTest, ASenderThatMissedTheOldHostsAdoptionRepeatsNoBroadcast) {
   TestVm& neighbor = fleet.add_vm(kOldHost);
-  schema::TableUpdate outdated;
-  outdated.set_revision(revision - 1);
-  schema::Host& host = *outdated.add_hosts();
-  host.set_address(get_address(kOldHost));
-  host.set_unmanaged(true);
-  fleet.get_engine(kPeerHost).apply_tables(outdated);
+  set_unmanaged_for_peer(kOldHost);
   // The pull is slow, so the old host is not retired before the broadcast reaches it.
   fleet.get_link(kNewHost, kOldHost).delays = {20ms, 20ms};
   migrate_guest();
@@ -389,12 +399,7 @@ TEST_F(MoveTest, ASenderThatMissedTheOldHostsAdoptionRepeatsNoBroadcast) {
 
 TEST_F(MoveTest, ASenderThatMissedTheNewHostsAdoptionRepeatsNoBroadcastToIt) {
   TestVm& new_neighbor = fleet.add_vm(kNewHost);
-  schema::TableUpdate outdated;
-  outdated.set_revision(revision - 1);
-  schema::Host& host = *outdated.add_hosts();
-  host.set_address(get_address(kNewHost));
-  host.set_unmanaged(true);
-  fleet.get_engine(kPeerHost).apply_tables(outdated);
+  set_unmanaged_for_peer(kNewHost);
   fleet.advance(4s);
   set_connected(kPeerHost, kOldHost, false);
   const Buffer frame = peer.make_frame(kBroadcast);
@@ -405,6 +410,89 @@ TEST_F(MoveTest, ASenderThatMissedTheNewHostsAdoptionRepeatsNoBroadcastToIt) {
   fleet.advance(3s);
   EXPECT_THAT(new_neighbor.received_frames, ElementsAre(frame));
   EXPECT_THAT(new_port.received_frames, ElementsAre(frame));
+}
+
+TEST_F(MoveTest, ASenderThatMissedTheOldHostsAdoptionAndTheWholeMoveLosesNoFrame) {
+  set_unmanaged_for_peer(kOldHost);
+  fleet.advance(10s);
+  isolate_host(kPeerHost);
+  migrate_guest();
+  fleet.advance(6s);
+  ASSERT_EQ(get_progress(), schema::MOVE_PROGRESS_RETIRED);
+  set_connected(kPeerHost, kOldHost, true);
+  send_to_vm();
+  fleet.advance(100ms);
+  set_connected(kPeerHost, kNewHost, true);
+  fleet.advance(1s);
+  expect_all_delivered();
+}
+
+TEST_F(MoveTest, TheOldHostWaitsForABusySenderThatMissedItsAdoption) {
+  set_unmanaged_for_peer(kOldHost);
+  exchange_frames(old_port, 100, 100ms);
+  fleet.get_link(kNewHost, kPeerHost).delays = {20ms, 20ms};
+  migrate_guest();
+  exchange_frames(new_port, 50);
+  fleet.advance(1s);
+  expect_all_delivered();
+}
+
+TEST_F(MoveTest, ASenderAndAnOldHostThatForgotTheMoveLoseNoFrameWhileTheNewHostIsSilent) {
+  TestVm& neighbor = fleet.add_vm(kOldHost);
+  migrate_guest();
+  exchange_frames(new_port, 5);
+  fleet.advance(6s);
+  ASSERT_EQ(get_progress(), schema::MOVE_PROGRESS_RETIRED);
+  isolate_host(kNewHost);
+  reboot_host(kOldHost);
+  reboot_host(kPeerHost);
+  send_to_vm();
+  inbound_frames.push_back(peer.make_frame(kBroadcast));
+  fleet.send_frame(peer, inbound_frames.back());
+  fleet.advance(1s);
+  EXPECT_THAT(neighbor.received_frames, ElementsAre(inbound_frames.back()));
+  set_connected(kNewHost, kOldHost, true);
+  set_connected(kNewHost, kPeerHost, true);
+  fleet.advance(1s);
+  expect_all_delivered();
+}
+
+TEST_F(MoveTest, ARebootedOldHostThatHasTheGuestDoesNotWaitForTheNewHost) {
+  isolate_host(kNewHost);
+  reboot_host(kOldHost);
+  set_guest_running(old_port, true);
+  exchange_frames(old_port, 10, 100ms);
+  expect_all_delivered();
+
+  set_connected(kNewHost, kOldHost, true);
+  set_connected(kNewHost, kPeerHost, true);
+  migrate_guest();
+  exchange_frames(new_port, 10, 100ms);
+  expect_all_delivered();
+}
+
+TEST_F(MoveTest, ARebootedHostKeepsTheFramesOfAnArmedSourceUntilItsGuestAttaches) {
+  set_guest_running(peer, false);
+  reboot_host(kPeerHost);
+  send_from_vm(old_port);
+  fleet.advance(10ms);
+  set_guest_running(peer, true);
+  fleet.advance(10ms);
+  expect_all_delivered();
+}
+
+TEST_F(MoveTest, ANewHostHonorsTheGrantsOfItsEarlierBootWithoutATimeout) {
+  migrate_guest();
+  exchange_frames(new_port, 5);
+  // The sender does not hear of the reboot, and so does not ask for its grant again.
+  fleet.get_link(kNewHost, kPeerHost).filter = [](const Datagram& datagram) {
+    return !datagram.is_message(wire::kMoveBatch);
+  };
+  reboot_host(kNewHost);
+  fleet.advance(10s);
+  send_to_vm();
+  fleet.advance(1s);
+  expect_all_delivered();
 }
 
 TEST_F(MoveTest, TheNewHostRefusesAFrameOfAnEarlierStay) {
@@ -588,8 +676,8 @@ TEST_F(MoveTest, ALocationThatTheTablesContradictIsIgnored) {
   wire::MoveMessage& message = *batch.add_messages();
   message.set_vni(kVni);
   *message.mutable_vm() =
-      protocol::Location{.epoch = revision, .host = get_address(kOtherHost)}.to_message(
-          old_port.mac);
+      protocol::Location{.epoch = protocol::to_epoch(revision), .host = get_address(kOtherHost)}
+          .to_message(old_port.mac);
   const std::string payload = batch.SerializeAsString();
   Buffer frame(wire::kMaxControlFrameSize);
   frame.resize(wire::encode_control_frame(

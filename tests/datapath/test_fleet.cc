@@ -180,9 +180,11 @@ void TestFleet::restart_host(int host, wire::CodecTable codecs) {
     auto& vms = *updates[index].mutable_vms();
     vms.erase(std::remove_if(vms.begin(), vms.end(), is_replaced), vms.end());
   }
+  schema::TableUpdate tables;
   for (const schema::TableUpdate& update : updates) {
-    state.engine->apply_tables(update);
+    tables.MergeFrom(update);
   }
+  state.engine->apply_tables(tables);
   for (TestVm& vm : vms_) {
     if (vm.host == host) {
       vm.port_id = state.engine->attach_port({vm.vni, vm.mac}, vm);
