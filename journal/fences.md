@@ -43,6 +43,26 @@ My first gate reordered 6 of 10,000 seeds with restart faults. While it was clos
 shared port and stayed there, and the next boot used other ports. Lanes toward an unmanaged host now
 always prefer their own.
 
+## When a hand-back ends a fence
+
+An unmanaged host ended its fences after 2 s, although the promises cover a frame until its lease ends, up to
+3 s. With a fenced path of 2.8 s, 43 of 710 frames arrived twice after a hand-back. So did 43 of 720 between two
+managed hosts, after a hand-back that was undone within 10 ms (`tests/datapath/hand_back_test.cc`).
+
+| Option | Verdict |
+|---|---|
+| Only a marker ends a fence | One dead path would block the hand-back for ever, and the kernel cannot honor a fence. Not built |
+| Restore the fences at the next take-over | A path that has recovered carries unleased frames by then, which would be lost without any fault. Not built |
+| **Wait out the lease, as for a format that closes** | Chosen. A hand-back just after a fence takes up to 1 s longer |
+
+My first version counted the lease from the fence. A request that was 1.9 s late then set a fence that outlasted its
+sender's wait for a silent peer, and unleased frames were lost. The lease now counts from the request's cookie.
+
+Still open: seed 2481414 at e8e2b7d. A host was marked unmanaged while it was down, and returned with its old tables and
+an epoch fence. That discarded an unleased frame, whose sender crashed 17 ms later, before it had repeated the frame.
+
+A frame that outlives its lease and a hand-back can still be repeated. Between hosts that stay managed, no fence expires.
+
 ## Epochs
 
 | Seeds | Cause | Fix |

@@ -38,6 +38,7 @@ InboundPaths::InboundPaths(RuntimeRecord& record, wire::Ipv4Address peer, uint8_
   if (entry.fenced_paths() != 0 && is_enabled(Safeguard::kFenceRecord)) {
     fenced_paths_ = entry.fenced_paths() & kAllPaths;
     fenced_at_ = Time(Duration(entry.fenced_at()));
+    last_granted_at_ = read_time(entry.last_granted_at());
     visit_paths(fenced_paths_,
                 [&](PathId path) { last_frames_[path].ticks = to_ticks(fenced_at_); });
   }
@@ -128,6 +129,7 @@ void InboundPaths::fence_silent_paths(const paths::FenceRequest& request, Time i
     }
   });
   if (silent_paths != 0) {
+    advance_time(last_granted_at_, issued_at);
     fence_paths(silent_paths, now);
   }
   visit_paths(request.paths(), [&](PathId path) {
@@ -149,8 +151,11 @@ bool InboundPaths::fence_earlier_epochs(const paths::SenderEpoch& epoch, Time is
   }
   // Epochs have no order, and a delayed request can name one that has ended. Only an epoch that was
   // running after the last one was accepted can have a later cookie.
-  return issued_at >= std::max(fenced_at_, epoch_added_at_) &&
-         write_entry(kAllPaths, now, epoch.epoch());
+  if (issued_at < std::max(fenced_at_, epoch_added_at_)) {
+    return false;
+  }
+  advance_time(last_granted_at_, issued_at);
+  return write_entry(kAllPaths, now, epoch.epoch());
 }
 
 bool InboundPaths::fence_paths(PathSet paths, Time now) {
@@ -201,6 +206,7 @@ bool InboundPaths::write_entry(PathSet fenced_paths, Time fenced_at,
   paths::InboundEntry entry;
   entry.set_fenced_paths(fenced_paths);
   entry.set_fenced_at(write_time(fenced_at));
+  entry.set_last_granted_at(write_time(last_granted_at_));
   entry.mutable_epochs()->Assign(epochs.begin(), epochs.end());
   if (!record_->put_entry(key_, entry.SerializeAsString())) {
     return false;

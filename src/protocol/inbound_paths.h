@@ -28,8 +28,12 @@ class InboundPaths {
 
   PathSet get_fenced_paths() const { return fenced_paths_; }
   Time get_fenced_at() const { return fenced_at_; }
-  /// When the fences end if this host is unmanaged.
-  Time get_expiry() const { return std::max(fenced_at_, discarded_at_) + kFenceDuration; }
+  /// When the fences end if this host is unmanaged. As for a format that closes, their frames have
+  /// then outlived both their lease and kMaxPacketLifetime.
+  Time get_expiry() const {
+    return std::max(last_granted_at_ + add_drift_margin(kLeaseDuration),
+                    std::max(fenced_at_, discarded_at_) + kFenceDuration);
+  }
   /// A managed host has discarded a frame, whose sender may need the fence in order to repeat it.
   void on_frame_discarded(Time now) { discarded_at_ = now; }
 
@@ -82,6 +86,8 @@ class InboundPaths {
   /// A fence request needs a later cookie: when a marker last arrived, or a fence was refused.
   std::array<Time, kPathCount> heard_at_;
   Time fenced_at_ = kDistantPast;
+  /// The latest cookie of a fence request. The fenced frames' leases were granted no later.
+  Time last_granted_at_ = kDistantPast;
   Time discarded_at_ = kDistantPast;
   /// The process of the last request, and when it took the place of another.
   uint64_t incarnation_ = 0;

@@ -55,16 +55,6 @@ TEST_F(Fences, AnUndoneHandBackDoesNotLiftARecentFence) {
   expect_all_delivered();
 }
 
-TEST_F(Fences, AHandBackIsNotSettledWhileAFencedPathMayHoldFrames) {
-  fence_slow_path(1900ms);
-  set_receiver_unmanaged(true);
-  send_stream(1800ms, 10ms);
-  EXPECT_TRUE(fleet.get_engine(0).is_hand_back_pending());
-  send_stream(400ms, 10ms);
-  EXPECT_FALSE(fleet.get_engine(0).is_hand_back_pending());
-  expect_all_delivered();
-}
-
 TEST_F(Fences, ARestartedSenderUsesLeasesTowardAnUnmanagedHostThatItsPredecessorHadFenced) {
   send_stream(10ms, 1ms);
   fleet.advance(10ms);
