@@ -83,7 +83,7 @@ void UnleasedGate::on_probe_answer(Time request_time) {
 bool UnleasedGate::update_gate(Time now) {
   const Time requested_at = find_last_fence_request();
   asked_at_ = std::min(asked_at_, now);
-  // A request travels for up to kFenceDuration, and an unmanaged host keeps a fence for as long.
+  // A request travels for up to kFenceDuration. This outlasts InboundPaths::get_expiry().
   const Time timeout_at = std::max(asked_at_ + kReplyTimeout,
                                    std::max(requested_at, objected_at_) + 2 * kFenceDuration);
   const bool was_open = is_open_;
