@@ -15,6 +15,9 @@ using wire::MessageType;
 constexpr size_t kMaxDeferredRequestCount = 8192;
 /// A worker that is this many frames behind its uplink may be losing packets there.
 constexpr uint64_t kOverloadFrameCount = 512;
+/// Of the retransmissions that wait together, those this close to the newest are answered, because
+/// each names another reply path. A burst of replies to all would delay the requester's frames.
+constexpr protocol::Duration kMaxAnsweredRequestLag = std::chrono::milliseconds(400);
 constexpr protocol::Duration kTakeOverCheckInterval = std::chrono::microseconds(200);
 
 bool is_answered_while_starting(const ControlMessage& request) {
@@ -172,9 +175,27 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
         is_enabled(protocol::Safeguard::kTakeOverOrder)) {
       handle_request_after_take_over(packet, std::move(deferred));
     } else {
-      deferred_requests_.push_back(std::move(deferred));
+      defer_request(std::move(deferred));
     }
   }
+}
+
+void ControlHandler::defer_request(DeferredRequest deferred) {
+  if (deferred_requests_.empty()) {
+    newest_request_times_.clear();
+  } else {
+    const protocol::Time request_time = protocol::get_request_time(deferred.request);
+    const auto entry = newest_request_times_.try_emplace(deferred.get_key(), request_time).first;
+    protocol::advance_time(entry->second, request_time);
+  }
+  deferred_requests_.push_back(std::move(deferred));
+}
+
+bool ControlHandler::is_superseded(const DeferredRequest& deferred) const {
+  const auto newest = newest_request_times_.find(deferred.get_key());
+  return newest != newest_request_times_.end() &&
+         protocol::get_request_time(deferred.request) <
+             std::max(newest->second, protocol::kDistantPast) - kMaxAnsweredRequestLag;
 }
 
 void ControlHandler::handle_request_after_take_over(const InboundPacket& packet,
@@ -244,6 +265,9 @@ void ControlHandler::run_deferred() {
     const auto& [source, request, arrived_at, token, received_count] = deferred_requests_.front();
     if (context_.sum_format_counters(kReceivedVxlan) - received_count > kOverloadFrameCount) {
       responder_.on_overload(context_.now);
+    }
+    if (is_superseded(deferred_requests_.front())) {
+      continue;
     }
     if (!moves_.get_notices().is_informed(source, request.incarnation)) {
       moves_.get_notices().inform_peer(

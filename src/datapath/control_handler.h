@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 
 #include "datapath/echo_handler.h"
@@ -36,6 +38,10 @@ class ControlHandler {
   protocol::Time get_deadline() const;
 
  private:
+  /// The fields that a request shares with its retransmissions.
+  using RequestKey =
+      std::tuple<wire::Ipv4Address, uint64_t, wire::MessageType, wire::Format, wire::Format>;
+
   struct DeferredRequest {
     wire::Ipv4Address source;
     wire::ControlMessage request;
@@ -43,6 +49,10 @@ class ControlHandler {
     uint64_t backlog_token;
     /// The tenant frames that the worker had received by then.
     uint64_t received_count;
+
+    RequestKey get_key() const {
+      return {source, request.incarnation, request.type, request.format, request.reply_format};
+    }
   };
 
   struct Registration {
@@ -59,6 +69,9 @@ class ControlHandler {
   /// True if `reply` answers a request of this process, or of one that handed over to it.
   bool is_own_reply(const wire::ControlMessage& reply) const;
   void handle_request(Peer& peer, const InboundPacket& packet, const wire::ControlMessage& request);
+  void defer_request(DeferredRequest deferred);
+  /// True if a much later retransmission waits too, as after a pause of this process.
+  bool is_superseded(const DeferredRequest& deferred) const;
   /// The kernel's frames of a host that was just adopted may wait in any worker, so its lease
   /// requests wait until all workers have read their backlogs.
   void handle_request_after_take_over(const InboundPacket& packet, DeferredRequest request);
@@ -83,6 +96,8 @@ class ControlHandler {
   LeaseReleases lease_releases_{context_, tables_, responder_, *this};
   FenceHandler fences_{context_, transmitter_, uplink_, tables_, responder_, observer_};
   std::deque<DeferredRequest> deferred_requests_;
+  /// The newest request time of each key that has joined a non-empty `deferred_requests_`.
+  absl::flat_hash_map<RequestKey, protocol::Time> newest_request_times_;
   std::deque<DeferredRequest> take_over_requests_;
   /// Backlogs that another worker waits for.
   std::deque<BacklogMark> requested_reads_;
