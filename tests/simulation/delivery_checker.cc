@@ -114,7 +114,8 @@ void DeliveryChecker::on_packet_read(const Packet& packet) {
 
 void DeliveryChecker::excuse_packet(const Packet& packet, const char* cause) {
   if (const std::optional<FrameId> id = find_frame_id(packet)) {
-    get_frame(*id).drops.push_back({world_.scheduler.now(), packet.destination, cause});
+    get_frame(*id).drops.push_back(
+        {world_.scheduler.now(), packet.source, packet.destination, cause});
   }
 }
 

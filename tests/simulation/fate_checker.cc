@@ -168,9 +168,8 @@ class FateChecker {
   }
 
   bool has_black_hole_lasted(const FrameRecord::Drop& drop, Instant start) const {
-    return std::ranges::any_of(world_.history.pairs, [&](const auto& pairs) {
-      return !pairs[drop.destination].has_dead_route.has_value(start, drop.time, false);
-    });
+    const PairHistory& pair = world_.history.pairs[drop.source][drop.destination];
+    return !pair.has_dead_route.has_value(start, drop.time, false);
   }
 
   /// A flow that loses frames to a dead path must leave it as soon as a waiting frame would.

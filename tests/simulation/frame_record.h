@@ -26,6 +26,7 @@ struct FrameRecord {
   /// A fault destroyed a packet that carried the frame, or its too-big signal.
   struct Drop {
     Instant time;
+    int source;
     int destination;
     /// A string literal.
     std::string_view cause;
