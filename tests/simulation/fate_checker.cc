@@ -138,7 +138,11 @@ class FateChecker {
     const rule::Location& location = frame.visits.front().location;
     const Instant taken_at(location.arrival_time.start);
     // An outage can delay the refusal, and the signal then dies with the host.
-    const Instant killed_at(location.departure_time);
+    Instant last_run_at(location.departure_time);
+    world_.history.hosts[location.host].is_paused.visit_periods(
+        [&](bool is_paused, Instant start, Instant end) {
+          last_run_at = is_paused && end.count() == location.departure_time ? start : last_run_at;
+        });
     const Timeline<bool>& is_stalled =
         world_.history.is_guest_stalled[world_.fleet.flows[frame.flow].source_vm];
     const auto is_toward_vm = [&](int host) {
@@ -151,7 +155,7 @@ class FateChecker {
            std::ranges::none_of(frame.destinations, is_toward_vm) &&
            (is_stalled.has_value(taken_at, taken_at + Duration(rule::kMaxSignalDelay), true) ||
             (location.departure_time != rule::kNever &&
-             is_stalled.has_value(killed_at, killed_at, true)));
+             is_stalled.has_value(last_run_at, last_run_at, true)));
   }
 
   /// The sender has the frame's headers, the receiver has its receipts, and the signal follows a
