@@ -171,7 +171,7 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
                                 .backlog_token = uplink_.mark_backlog(),
                                 .received_count = context_.sum_format_counters(kReceivedVxlan)};
     if (request.type == MessageType::kLeaseRequest && config.worker_count > 1 &&
-        !have_all_workers_read(peer.get_kernel_frames_end()) &&
+        !have_all_workers_read(get_unrecorded_frames_end(peer, request)) &&
         is_enabled(protocol::Safeguard::kTakeOverOrder)) {
       handle_request_after_take_over(packet, std::move(deferred));
     } else {
@@ -196,6 +196,17 @@ bool ControlHandler::is_superseded(const DeferredRequest& deferred) const {
   return newest != newest_request_times_.end() &&
          protocol::get_request_time(deferred.request) <
              std::max(newest->second, protocol::kDistantPast) - kMaxAnsweredRequestLag;
+}
+
+protocol::Time ControlHandler::get_unrecorded_frames_end(const Peer& peer,
+                                                         const ControlMessage& request) const {
+  protocol::Time end = peer.get_kernel_frames_end();
+  if (protocol::parse_payload<paths::SenderEpoch>(request).is_unsettled()) {
+    const protocol::Time complete_since = context_.config.runtime_record->get_complete_since();
+    protocol::advance_time(end,
+                           std::min(complete_since, context_.now) + protocol::kFormatCloseDelay);
+  }
+  return end;
 }
 
 void ControlHandler::handle_request_after_take_over(const InboundPacket& packet,

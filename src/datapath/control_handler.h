@@ -72,8 +72,11 @@ class ControlHandler {
   void defer_request(DeferredRequest deferred);
   /// True if a much later retransmission waits too, as after a pause of this process.
   bool is_superseded(const DeferredRequest& deferred) const;
-  /// The kernel's frames of a host that was just adopted may wait in any worker, so its lease
-  /// requests wait until all workers have read their backlogs.
+  /// Until this time, any worker may have received frames that precede `request` and have no
+  /// recorded lease: from the peer's kernel, or from its earlier epoch across this host's reboot.
+  protocol::Time get_unrecorded_frames_end(const Peer& peer,
+                                           const wire::ControlMessage& request) const;
+  /// Holds a lease request until all workers have read their backlogs.
   void handle_request_after_take_over(const InboundPacket& packet, DeferredRequest request);
   /// Defers the requests whose wait for the other workers has ended.
   void release_take_over_requests();
