@@ -73,6 +73,13 @@ In one run at 1,000 hosts the two rollbacks then took 1.8 and 1.9 s, `legacy` to
 all over the goal of 1 s. Beside the flood of `endurance.toml` a rollback took 17 s, with few hosts passing in each round.
 The 400 ms now double for the hosts that remain. That change has not been measured at this size.
 
+Two more costs were removed. Neither has been timed alone at this size.
+
+| Cost | Change |
+|---|---|
+| A command and a result for each host, written and deleted, were 4,000 etcd operations in transactions of 128 | Hosts with the same command share a key, and each replica reports the empty results in one |
+| A window of 48 peers took 21 round trips for 1,000 | A reply within 60 ms raises it by one, up to 192, and a later one lowers it. In virtual time, 1,000 peers at 22 ms take under 250 ms |
+
 ## Naming the cause
 
 The health gate listed the hosts that reported fallbacks, which are the healthy senders. Failing pairs are

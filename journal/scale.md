@@ -177,6 +177,33 @@ At 2.5 M frames/s on 101 machines (50ebeae, seed 23), the run was void and showe
 The first guess for the second was the budget of 1,000 repeated markers a second. In a unit test with 1,000 engines and a quarter of the
 paths dead, a first broadcast reached every host within 600 ms, and a budget with 16 times the burst changed nothing.
 
+### Endurance at 400 hosts
+
+The links' stall did not reproduce on one machine. With 60 connections, 60,000-byte packets, a 1 Gbit/s token bucket and a burst, BBR's
+longest delay was 1.4 s and Reno's 1.3 s, with either receive buffer. The links now use Reno and linear timeouts all the same.
+
+One run of 384b66a on 68 machines (`--scale 20 --fps 3000000 --seed 41`) had no link delay over 757 ms. It does not show which change
+was needed. P1 to P6 held over 249 M frames, but the run failed.
+
+| Seen | Cause |
+|---|---|
+| Two frames to the flooded host took 318 ms as the path died, and were 2 ms overdue | Not established. At 20 hosts on UDP uplinks, 28 frames from the flooding host were up to 50 ms overdue at the heal, also unexplained |
+| A frame needed 1,004 ms of room, which alone makes a run void | The ten slowest frames all touch one machine, whose fabric was 257 ms late. No other was over 66 ms |
+| A rollback took 2.6 s | Probably the first row below |
+
+A temporary test ran 36 engines at a 22 ms round trip with a quarter of the paths dead, for 160 seeds (24 for the first row's "before").
+The three changes were measured together.
+
+| Cause | Change | Slowest before | After |
+|---|---|---|---|
+| A lane whose own path works tried the next format's ports one at a time. A verdict expires after 500 ms, so six dead ports in a row made it cycle until its lease ended | It tests all ports once its preferred one has failed | A rollback in effect after 2,920 ms | 400 ms |
+| With a spent budget, only a frame renewed the lease, so a burst that ended just before that was checked after 740 ms | The path check is due at the renewal time | A frame took 840 ms | 700 ms |
+| A sweep asked for replies on only four routes | Half take the route that has just worked, and the rest eight others | 650 ms after a heal | 700 ms: no gain shown |
+
+`thousand-local.toml --seed 5` failed once on a machine with other load and a profiler, where a frame needed 3 s of room. The broadcaster
+lost 3,765 copies that its engine counted as sent. The inferred cause is its uplink's queue timeout, behind fabric iterations of 768 ms.
+That counter could not be read, because a handover followed.
+
 ### A deadlock that only several workers showed
 
 Three of about 50 scenarios with 4 workers on the vhost-user uplink stopped forwarding for good in a handover. The first guess was the new

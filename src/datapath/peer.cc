@@ -127,6 +127,10 @@ void Peer::schedule_path_check() {
       std::max({kPathCheckInterval, 2 * session_.get_round_trip().get_latest(), idle_time});
   path_check_at_ =
       context_.now + std::min(interval, kMaxPathCheckDelay - idle_time % kMaxPathCheckDelay);
+  if (const Time renewal_time = session_.get_renewal_time(session_.get_target());
+      renewal_time > context_.now) {
+    path_check_at_ = std::min(path_check_at_, renewal_time);
+  }
   schedule_.timers.emplace(path_check_at_, address_);
 }
 
@@ -140,7 +144,8 @@ void Peer::run_path_check() {
     return;
   }
   // No lease renewal follows the last frame of a burst, so its check cannot wait for the budget.
-  if ((context_.now - last_sent >= kMaxPathCheckDelay ||
+  if ((context_.now >=
+           std::min(last_sent + kMaxPathCheckDelay, session_.get_renewal_time(format)) ||
        context_.budget.allows_check(context_.sum_format_counters(kSentVxlan), context_.now)) &&
       session_.request_heartbeat(format, context_.now)) {
     schedule_now();
