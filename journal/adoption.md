@@ -99,3 +99,18 @@ in every run: 4.5 s of delay, which a longer cut turns into loss.
 | It waits for the hosts that hold a lease | An idle peer that sends later is still cut off |
 | Believe every reply that says "unmanaged" | After a take-over the host may learn last that it is managed, and its peers would skip drains for 3 s |
 | Believe it on the Geneve port while VXLAN is unanswered | Chosen. It is the evidence that a restarted host already accepts |
+
+## Owner changes on a saturated machine
+
+`random-adoption.toml --seed 4 --uplink af-xdp --workers 4`, 12 at a time at a load average near 100, failed 9 of 48 runs.
+The first guesses, the AF_XDP mailboxes and the start check, were wrong: every failure was at an adopted host, which has a UDP uplink.
+
+| Runs | Violation | Cause | Change |
+|---|---|---|---|
+| 5 | 5 to 181 frames from stock peers lost | The segmenter's input came up before its peer, and so dropped packets until the kernel's link watch ran. A fresh veth pair lost its first packet in 13 of 20 trials in that order, and in 0 of 20 in the other | The output comes up first |
+| 4, one of them also above | 1 to 22 frames reordered | The receiver's `overlayd` had the traffic but was unmanaged, and read the sender's old and new source ports on different workers. Inferred from the timelines | A read barrier after the spread. The gate waits for its `overlayd`'s backlogs instead of sleeping |
+| 1 | 402 signals missing | `take-over` succeeded although the host had crashed before saving that it is managed | It waits for that save |
+
+At 384b66a, with less other load, 2 of 48 runs failed. None lost a frame or a signal. They reordered 653 frames and 1 frame between
+the two hosts that change owners, and that is open. The barrier skips a peer that is silent for 512 ms, needs the sender's
+`overlayd`, and does not cover frames that the receiver's gate holds.

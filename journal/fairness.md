@@ -82,12 +82,25 @@ without a flood, and the flood's rate from 0.9-1.0 to 0.8-1.0 Mbit/s. The simula
 3,000 seeds lost and reordered nothing, but 106 failed on lateness, which the extra polls probably explain.
 
 At 95f3db5, one UDP sender raised the p99 to 2.6, 1.0 and 4.7 ms, against a median of 1.3 ms and a worst run of 2.8 ms at fccdbc5. The two were not
-run alternately, so it is open whether that is a regression. The workers' higher priority is the first suspect.
+run alternately, so it is open whether that is a regression.
+
+## The tail beside one UDP flood
+
+The workers' priority was the first suspect. At load average 21, the p99 was 0.9 and 2.2 ms with it, and 1.6 and 0.8 ms without, beside
+1.4 to 2.3 ms without a flood, which resolves nothing. The sequence numbers of the slow pings and a profile showed two causes.
+
+- In four of five runs the slowest ping, 18 to 30 ms, came 2 s after the last save, when the control thread calls `malloc_trim()`. That locks
+  the worker's arena, which had just held 128 MiB of deferred frames. A heap above 48 MiB is now trimmed only while the workers are
+  idle. The price is that a host which is never idle can keep a flood's memory.
+- While the queue first grows, page faults and `mprotect()` take half of the receiving worker's time. That is not fixed. Large
+  blocks for the queue's frames would remove the system calls.
 
 ## Floods on the lab's kernel uplinks
 
 `floods.toml` is void on the UDP and AF_XDP uplinks. One worker writes the storm's copies to its TAP device faster than the
 fabric reads them, with four fabric threads too, so the device's queue drops every tenant's packets. `bench/fairness` covers the UDP uplink over veth.
+Reading a ring's worth from each TAP device per iteration, with 32 fabric threads, was tried once per uplink on a loaded machine and dropped.
+On UDP the overflow became 1.8 s of lateness in the fabric, and on AF_XDP 573,000 packets still overflowed.
 
 ## What it costs
 

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "common/unix_socket.h"
 #include "daemon/exit_status.h"
@@ -32,6 +33,16 @@ constexpr protocol::Duration kMaxReportInterval = 100ms;
 /// Freed memory is returned once no save has followed for this long.
 constexpr protocol::Duration kTrimDelay = 2s;
 constexpr protocol::Duration kFlushTimeout = 6s;
+/// Only queued frames make the heap larger than this.
+constexpr size_t kMaxBusyTrimBytes = size_t{48} << 20;
+
+size_t read_anonymous_memory_size() {
+  size_t total_page_count = 0;
+  size_t resident_page_count = 0;
+  size_t shared_page_count = 0;
+  std::ifstream("/proc/self/statm") >> total_page_count >> resident_page_count >> shared_page_count;
+  return (resident_page_count - shared_page_count) * ::getpagesize();
+}
 
 }  // namespace
 
@@ -82,7 +93,7 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
       rejoin_timer_(loop_, [this] { become_live_if_allowed(); }),
       report_timer_(loop_, [this] { refresh_engine_report(); }),
       periodic_timer_(loop_, [this] { run_periodic_work(); }),
-      trim_timer_(loop_, [] { ::malloc_trim(0); }),
+      trim_timer_(loop_, [this] { trim_heap(); }),
       controller_(config.controller, make_hello(), make_controller_callbacks()) {
   periodic_timer_.start(kPeriodicInterval);
   if (host_.data_plane) {
@@ -401,6 +412,17 @@ void Daemon::on_save_finished(const std::string& error) {
   }
   // Snapshots are much larger than anything else that the process allocates.
   trim_timer_.start(kTrimDelay);
+}
+
+// malloc_trim() holds each worker's arena while it returns the free pages, which takes tens of
+// milliseconds after a flood.
+void Daemon::trim_heap() {
+  if (host_.data_plane && !host_.data_plane->is_idle_for(kTrimDelay) &&
+      read_anonymous_memory_size() > kMaxBusyTrimBytes) {
+    trim_timer_.start(kTrimDelay);
+  } else {
+    ::malloc_trim(0);
+  }
 }
 
 void Daemon::refresh_engine_report() {

@@ -51,6 +51,7 @@ class Daemon {
   void handle_controller_message(const schema::ControllerMessage& message);
   void start_save();
   void on_save_finished(const std::string& error);
+  void trim_heap();
   void refresh_engine_report();
   void send_status();
   void send_telemetry();
