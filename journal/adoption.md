@@ -114,3 +114,5 @@ The first guesses, the AF_XDP mailboxes and the start check, were wrong: every f
 At 384b66a, with less other load, 2 of 48 runs failed. None lost a frame or a signal. They reordered 653 frames and 1 frame between
 the two hosts that change owners, and that is open. The barrier skips a peer that is silent for 512 ms, needs the sender's
 `overlayd`, and does not cover frames that the receiver's gate holds.
+In the first run the sender's `overlayd` answered no request for 1 s, so no barrier was sent, and 652 of the late frames belonged to one
+worker of the receiver. In the second the receiver's `overlayd` was down shortly before; it was not traced further.

@@ -91,7 +91,9 @@ The workers' priority was the first suspect. At load average 21, the p99 was 0.9
 
 - In four of five runs the slowest ping, 18 to 30 ms, came 2 s after the last save, when the control thread calls `malloc_trim()`. That locks
   the worker's arena, which had just held 128 MiB of deferred frames. A heap above 48 MiB is now trimmed only while the workers are
-  idle. The price is that a host which is never idle can keep a flood's memory.
+  idle. The price is that a host which is never idle can keep a flood's memory. In four alternating runs of 384b66a and 5d94d2e on a loaded
+  machine, the slowest ping went from 27, 17, 13 and 7.0 ms to 5.4, 2.3, 4.4 and 2.6 ms, and the p99 from 1.2, 0.9, 1.8 and 2.7 ms to 0.9, 1.5,
+  1.0 and 1.0 ms, at 0.9 to 1.8 ms without a flood. Other commits lie between the two.
 - While the queue first grows, page faults and `mprotect()` take half of the receiving worker's time. That is not fixed. Large
   blocks for the queue's frames would remove the system calls.
 
