@@ -1,59 +1,65 @@
-# Failing simulation seeds and their causes
+# Sweeps, and the seeds that lost or reordered a frame
 
-Replay one with `overlay-simulation --seed N --trace`. Any change to the product can shift a seed's
-schedule, so a seed that starts to pass is no proof of a fix. The seeds below fail at b12a63a unless
-another commit is named. [paths.md](paths.md#still-open) lists more.
+Replay a seed at its commit with `overlay-simulation --seed N --trace`. Any product change shifts the schedules, so a seed
+that starts to pass proves nothing. Each product fix since c102918 has a unit test that fails without it.
+Earlier losses are in [fences.md](fences.md), late frames in [recovery.md](recovery.md), and moves in [moves.md](moves.md).
 
-## Fixed
+## Sweeps
 
-| Seeds | Cause | Commit |
+| Commit | Seeds | Failed |
 |---|---|---|
-| 42011, 48953, 55305, 63528 | A path with over 3 s of delay was fenced after the copy of its last delivered frame had expired. No copy matched the reply's fingerprint, so the discarded frames were not repeated. Copies are now searched for 6 s. 10152, 12767, 29135, 81167 and 91063 also pass since | c0828bc |
-| 44739 | A host rebooted twice in 0.4 s. The first boot's epoch fence request arrived 0.6 s late and fenced the second's paths. A request is now refused if its cookie precedes the last fence | 12b76d1 |
-| 57965 | A marker waited 4 s in a paused peer, which became the path's round trip. The path was then filtered, its fence was due after 8 s, and held frames expired at 6 s. The wait is now capped at 2 s. 13735, 89609, 92133 and 95591 also pass since | f13188f |
+| 0.2.0, with fewer faults | 10,000 | 395 |
+| 36c0dad | 1,000,020 | 506: 5 format mismatches, 74 late fallbacks, 3 reordered, 106 wrong signals, 7 duplicated, 96 lost, 215 late |
+| A later one | 400,000 | 35 |
+| d6e981e | 567,000 | 23 |
+| 50ebeae, under a tighter rule | 606,000 | 41 |
 
-Rejected for the first: treating every copy as lost when none matches. That needs no longer retention,
-but any fingerprint mismatch would then duplicate frames.
+## Causes
 
-The cap did not change the failure rate: 13 of seeds 1 to 15,000 fail before and after it. 13735 passes, and 13514 fails.
+| Seed | Cause | Fix |
+|---|---|---|
+| 42011 at b12a63a | A path with over 3 s of delay was fenced after the copy of its last delivered frame had expired | Copies are searched for 6 s. Repeating all copies when none matches would duplicate frames |
+| 44739 at b12a63a | The epoch fence request of one boot fenced the next boot's paths | Its cookie must follow the last fence |
+| 57965 at b12a63a | A peer's pause became the round trip, so a fence was due after the hold timeout | The wait is at most 2 s |
+| 1003694 at c102918 | A build without Geneve counted as a proof that the Geneve paths were empty. A 3.7 s old frame arrived after the next handover | The sender fences them if it sent within 5.1 s |
+| 1032843 at c102918 | A pair had no usable format for 6.5 s, except for 170 ms. The stage notice prompted a request only on the filtered port | It also asks in a format that answers |
+| 1492768 at c102918 | A receiver rebooted and was paused for 5.4 s, while the sender changed its worker count. One worker then said that no earlier epoch had frames, which were in the other's socket | That reply waits until all workers have read their backlogs |
+| 108805 at 2f3717b, with `--faults stage,adopt,unmanage,kill,power-loss,delay,controller-loss,handover` | A rebooted sender's idle lanes had moved to Geneve before its peer counted as stock, so they did not inherit their VXLAN ports, and left them undrained after the adoption | Not fixed. Every lane of every worker should inherit its port |
+| 2093890 at 0f6bc21 | A too-big reply for a stalled guest died with its host, which was paused before the stall ended | The checker was wrong. It now asks whether the guest was stalled when the host last ran |
+
+The first fix for 1003694 fenced every undrained path of a missing format. Inherited lanes count as used until the start, so an
+idle pair's first frame after the last handover of a rollout waited 20 to 80 ms for a refused fence.
+
+## Sixteen slow paths at an adoption
+
+A fence cannot tell which frames the receiver's kernel has delivered. The sender therefore waited 2 s, unless the whole VXLAN port
+was filtered. Sixteen slow paths look the same, and a unit test lost 5 of 405 frames.
+
+| Option | Verdict |
+|---|---|
+| The classifier records the kernel's last frame of each path | No wait and no loss, but it needs 2 s of history before each take-over. Not built |
+| The sender always waits | It only estimates the adoption's time, and does not know which paths have delivered since |
+| **The receiver refuses the fence** for 2 s, unless the path has delivered since or its frames are that old | Chosen |
+
+The price: a VXLAN filter at an adoption delays frames for up to 2.4 s, as it did in 8 of at most 15,000 directed seeds.
+The simulated `overlayd` owns port 4789, so the default sweep does not run this code. `--share-kernel-port` does, and allows that wait.
+
+## F21 and F26 of 0.2.0
+
+**F26**, an event for a delivered frame that fits, is re-created in `Size.AHandoverDuringAnAudit…`. The frame is the first large one on its
+port, and the receiver crashes before confirming it. The sender starts an audit, which lost control packets prolong, and then hands over. The state named the receiver's new
+process but not the audit, so the successor compared the digests of two processes. Fixed in dbaa986. 1b7baa6 saves the same fields, but the run's
+records are gone, so whether it had a handover is unknown. A frame sent just before a quick restart can still get a suspected event, because the sender
+assumes the [earliest possible start](receipts.md).
+
+**F21**: a start waited 2 s for fences that it had forgotten, and the peer's whole backlog then overflowed the AF_XDP ring. Fences are now in the
+runtime record, and backlogs leave [in windows](lanes.md#releasing-a-backlog).
+`reproductions/fence-crashes.toml` passed on AF_XDP with seeds 1 to 3.
 
 ## Open
 
-| Seeds | Kind | Cause |
-|---|---|---|
-| 35719, 44556 | P6 lost | The receiver was just adopted, and the sender has restarted within 2 s and has no current tables. One of its workers still sends without a lease, as to a stock host. Another has a lease and requests an epoch fence, which covers the paths of all workers. Inferred from the traces. The workers would have to share that the peer is managed |
-| 57965 at f13188f | P7, 0.37 s overdue | No frame is lost now, but the capped wait still uses a round trip that measured a pause |
-| 77619 | P6 lost | A broadcast fits two peers and is too big for a third. The sending guest is stalled, and its host is killed, which by the trace loses the queued too-big reply. That loss is allowed, but `may_await_stalled_sender` covers only frames that were sent to no peer. The checker is unchanged |
-| 13307 | P6 lost | 6 ms after a restart with an empty disk, a host sends on a path that its previous epoch had fenced. Not traced further |
-| 65710 | P7 in a move | Also failed as a loss in a move at 12b76d1. Not traced |
-| 2529 at 12b76d1 | P7, 0.17 s overdue | Beside a black hole, a path fence request takes seven attempts and 0.9 s. It passes at b12a63a |
-| 13514 at f13188f | P1 late fallback, by 1.5 ms | Not traced. The cap first changes the run 26 s earlier |
-
-## A million seeds at 36c0dad
-
-506 of seeds 1 to 1,000,020 fail. They were counted, not traced.
-
-| Kind | Seeds | Examples |
-|---|---|---|
-| P1 format mismatch | 5 | 181690, 247813, 260906, 344810, 896831. In four, a handover closed the socket that held a frame |
-| P1 late fallback or resumption at a filtered port | 74 | |
-| P3 reordered | 3 | 632873, 762691, 799085 |
-| P5 false signal or suspicion | 85 | |
-| P5 late or missing signal | 21 | 72242, 132802 |
-| P6 duplicated | 7 | 18854, 39695, 274033 |
-| P6 lost | 96, 22 of them in a move | 92710, 110919 |
-| P7 late | 215, 25 of them in a move | |
-
-The same rule failed 395 of 10,000 seeds on the code of 0.2.0, with an earlier list of faults.
-
-## Every small scenario at 36c0dad
-
-57 scenarios ran with `--seed 4` on three uplinks with 1 and 4 workers, two at a time on 8-core machines. 316 of 342 runs passed.
-
-| Runs | Outcome |
+| Case | What is known |
 |---|---|
-| `move-dead-path`, `random-builds`: 6 each | No violation, but this seed misses an expectation: the dead path carried nothing, and no VXLAN frame crossed |
-| `floods` on UDP and AF_XDP: 4; `endurance` on AF_XDP with 4 workers: 1 | Void |
-| `endurance`: 4; `evacuate` with 4 workers: 2 | P7: 1 to 462 late frames. `endurance` has had both of its floods at their higher rates since its last pass |
-| `random-adoption`, `size-faults`, on AF_XDP with 4 workers | 37 frames and 1 frame lost after they crossed the fabric |
-| `filters-and-moves` on UDP | One false too-big signal |
+| 2481414 at e8e2b7d: one frame lost | A host that missed its hand-back discards an unleased frame at an old fence. The sender crashes 17 ms later, before repeating it |
+| 208078 near aa49b69, with `--faults stage,adopt,unmanage,kill,power-loss,delay,pause`: one frame reordered | A fenced frame waits 3.8 s in the socket of a paused host, and is then delivered. Probably the host is unmanaged and its fence expires by the time of reading. It should expire only once the backlog is read |
+| `filters-and-sizes.toml --seed 5 --uplink af-xdp --workers 4` at a53a2db: one frame lost | It is reported as P1, but arrived 2 ms after the stage command and 51 ms before the last VXLAN frame, just after its receiver's restart. The cause is not established |
