@@ -62,4 +62,4 @@ runtime record, and backlogs leave [in windows](lanes.md#releasing-a-backlog).
 |---|---|
 | 2481414 at e8e2b7d: one frame lost | A host that missed its hand-back discards an unleased frame at an old fence. The sender crashes 17 ms later, before repeating it |
 | 208078 near aa49b69, with `--faults stage,adopt,unmanage,kill,power-loss,delay,pause`: one frame reordered | A fenced frame waits 3.8 s in the socket of a paused host, and is then delivered. Probably the host is unmanaged and its fence expires by the time of reading. It should expire only once the backlog is read |
-| `filters-and-sizes.toml --seed 5 --uplink af-xdp --workers 4` at a53a2db: one frame lost | It is reported as P1, but arrived 2 ms after the stage command and 51 ms before the last VXLAN frame, just after its receiver's restart. The cause is not established |
+| `filters-and-sizes.toml --seed 5 --uplink af-xdp --workers 4` at a53a2db: one frame lost | It is reported as P1, but arrived 2 ms after the stage command and 51 ms before the last VXLAN frame, just after its receiver's restart. 4 of 9 later runs lost another frame that was sent while its receiver was down and crossed after the restart. The cause is not established |
