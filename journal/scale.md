@@ -192,7 +192,7 @@ was needed. P1 to P6 held over 249 M frames, but the run failed.
 | A rollback took 2.6 s | Probably the first row below |
 
 A temporary test ran 36 engines at a 22 ms round trip with a quarter of the paths dead, for 160 seeds (24 for the first row's "before").
-The three changes were measured together.
+The three changes were measured together, in a prototype. **Only the second is in the product**; the first and third defects are open.
 
 | Cause | Change | Slowest before | After |
 |---|---|---|---|
