@@ -84,10 +84,41 @@ before the stop. With 200 echoes a second, one run of the libvirt test lost 9 of
 The descriptors are taken when the move is armed, because QEMU can exit before the new host pulls. They keep
 the device alive, so they are closed a second or two after that exit.
 
-Two losses remain. Without vhost-net, QEMU reads one frame after the stop and discards it. And frames between
-local guests stay in the bridge: the old host's reach the dead device until its tables change, and the new
-host drops those that its own guests' newer frames have overtaken. Sending them through `overlayd` during a
-move would need forwarding entries that cannot be relearned, also for further addresses, and a drain at the end.
+Without vhost-net, QEMU reads one frame after the stop and discards it.
+
+## The neighbors of a migrating guest
+
+`test_migration.py` replaces QEMU with a hypervisor that loses nothing. One guest moves there and back with 100 rounds of
+downtime, and four guests send each other a unicast frame and a broadcast in every round, about 4,000 in each flow.
+
+| Flow | Lost before: unicast, broadcast | Cause |
+|---|---|---|
+| To and from a third host | 0, 0 | So the libvirt test's one echo is not lost in Overlay |
+| Old host's guest to the mover | 105, 201 | The bridge filled the dead TAP device until the tables changed, and broadcasts that were read back were discarded as duplicates |
+| New host's guest to the mover | 110, 201 | The pulled frames were dropped because their source is a resident |
+| Mover to the old host's guest | 10, 10 | The mover was still a resident there |
+| Mover to the new host's guest | 13, 13 | It was a resident before its last frames had come from the old host |
+
+All are 0 now. The common cause was that the bridge and the engine each decided who carries a pair's frames, at
+different times. Now the classifier decides once for each frame, and writes the decision into the source address of the
+relay's copy. Around a move it diverts the pair's frames at the destination's port, behind the bridge's rules, and the
+ordinary routes order them. The pair returns to the bridge by a compare-and-swap on a word that also counts the diverted
+packets, so nothing is held. A pair that is never idle for a moment stays on the slower path.
+
+| Option | Why not |
+|---|---|
+| Divert from when the move is armed | Minutes of slow local traffic, with the same two transitions |
+| Let the engine replicate broadcasts during the diversion | They would pass isolated ports |
+| Stamp the frame in `tc_index` at the guest's port | An ingress filter with a `flowid`, as libvirt's rate cap has, overwrites it |
+| Annotate with a VLAN tag | 16 bits do not hold a slot and a count |
+
+The test then failed 3 of 5 runs with a repeated broadcast. The new TAP device had queued the floods of the milliseconds before
+the classifier was attached, so its queue is now purged when it is identified.
+
+Still open: a frame from a further address has no room for the annotation, and on its way back from `overlayd` the bridge would
+learn that address on the VXLAN device. It needs a delivery that bypasses the bridge. Frames that wait in a shaper on the old
+TAP device are not read back either. The frames that were routed to the relay before the diversion are not counted, so
+the return assumes that no softirq takes 500 ms.
 
 ## C++ for BPF
 

@@ -13,7 +13,7 @@ set_source_files_properties(steering.cc PROPERTIES OBJECT_DEPENDS ${steering_obj
   COMPILE_DEFINITIONS STEERING_OBJECT_PATH="${steering_object}")
 
 add_library(overlay_bridge STATIC
-  adoption_record.cc bpf_map.cc device_identity.cc netlink.cc port_binder.cc port_identity.cc steering.cc
-  stock_host.cc tc_hook.cc)
+  adoption_record.cc bpf_map.cc device_identity.cc guest_directory.cc netlink.cc port_binder.cc
+  port_identity.cc residency.cc steering.cc stock_host.cc tc_hook.cc)
 target_link_libraries(overlay_bridge PUBLIC
   overlay_io overlay_schema absl::strings nlohmann_json::nlohmann_json)

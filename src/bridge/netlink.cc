@@ -174,7 +174,7 @@ int append_fdb_entry(nl_msg* message, void* entries) {
 int send_fdb_request(nl_sock* socket, int type, int flags, const FdbEntry& entry) {
   ndmsg neighbor{.ndm_family = AF_BRIDGE, .ndm_ifindex = entry.ifindex};
   neighbor.ndm_state = entry.remote_address ? NUD_PERMANENT : NUD_NOARP;
-  neighbor.ndm_flags = entry.remote_address ? NTF_SELF : NTF_MASTER;
+  neighbor.ndm_flags = entry.remote_address ? NTF_SELF : NTF_MASTER | NTF_STICKY;
   const uint64_t mac = htobe64(entry.mac << 16);
   nl_msg* message = nlmsg_alloc_simple(type, flags);
   nlmsg_append(message, &neighbor, sizeof neighbor, NLMSG_ALIGNTO);

@@ -4,10 +4,10 @@
 
 #include <algorithm>
 #include <array>
-#include <atomic>
 
 #include "bridge/device_identity.h"
 #include "bridge/port_identity.h"
+#include "bridge/residency.h"
 
 namespace overlay::bridge {
 namespace {
@@ -15,14 +15,17 @@ namespace {
 /// Takes the burst that the gate releases while overlayd waits for a lease or for the CPU.
 constexpr uint32_t kRelayQueuePackets = 16384;
 
-template <typename Value>
-Value load_shared(Value& value) {
-  return std::atomic_ref(value).load();
-}
-
-template <typename Value>
-void store_shared(Value& value, std::type_identity_t<Value> new_value) {
-  std::atomic_ref(value).store(new_value);
+/// A new port gets the bridge's floods until the classifier is attached, and a migrating guest has
+/// had those on its old host. Linux discards the frames that exceed a TAP device's new queue
+/// length.
+void purge_tap_queues(Netlink& netlink, const Link& link) {
+  constexpr uint32_t kDefaultQueuePackets = 1000;
+  if (link.kind == "tun") {
+    netlink.set_queue_length(link.ifindex, 0);
+    // The length is still 0 if the previous process crashed here.
+    netlink.set_queue_length(link.ifindex,
+                             link.queue_length != 0 ? link.queue_length : kDefaultQueuePackets);
+  }
 }
 
 }  // namespace
@@ -123,11 +126,14 @@ void PortBinder::bind_network(const StockNetwork& stock_network, const AdoptedNe
     if (const uint64_t mac = mac_by_ifindex[port.link->ifindex]) {
       record_failure(*port.link, [&] {
         store_shared(slot.is_gateway, network.vms_by_mac.at(mac).is_gateway);
+        if (slot.mac == 0 && network.vms_by_mac.at(mac).location == kArriving) {
+          purge_tap_queues(netlink_, *port.link);
+        }
+        set_location(slot, mac, network.vms_by_mac.at(mac));
         store_shared(slot.mac, mac);
         if (port.source_macs.contains(mac)) {
           store_shared(slot.is_confirmed, 1);
         }
-        set_location(slot, network.vms_by_mac.at(mac).location);
       });
       if (slot.is_confirmed != 0 || get_port_address(mac) == port.link->mac) {
         awaited_claims_.erase(slot_index);
@@ -166,7 +172,7 @@ uint32_t PortBinder::assign_slot(const Link& port, uint32_t vni) {
 /// A slot goes from one VM to another only through this state.
 void PortBinder::clear_identity(SteeringSlot& slot) {
   if (slot.mac != 0) {
-    set_location(slot, kAway);
+    set_location(slot, slot.mac, {.location = kAway});
     store_shared(slot.mac, 0);
     store_shared(slot.relay_ifindex, 0);
     store_shared(slot.is_confirmed, 0);
@@ -207,31 +213,35 @@ void PortBinder::remove_addresses(const std::function<bool(const AddressKey&)>& 
   }
 }
 
-/// A static forwarding entry replaces any that still leads to the VM's previous host or port.
-void PortBinder::set_location(SteeringSlot& slot, GuestLocation location) {
-  const FdbEntry entry{.ifindex = static_cast<int>(slot.ifindex), .mac = slot.mac};
-  const bool was_resident = load_shared(slot.location) == kResident;
-  if (location == kArriving && was_resident) {
-    return;
-  }
-  if (location == kArriving) {
-    GuestLocation expected = kAway;
-    std::atomic_ref(slot.location).compare_exchange_strong(expected, kArriving);
-    return;
-  }
-  store_shared(slot.location, location);
-  if (location == kAway) {
-    slots_with_entries_.erase(&slot);
-    if (was_resident) {
-      try {
-        netlink_.remove_fdb_entry(entry);
-      } catch (const std::runtime_error&) {
-        // The entry has gone with the port.
-      }
+/// A resident's sticky forwarding entry replaces any that still leads to the VM's previous host or
+/// port, and the frames that still come from that host do not move it.
+void PortBinder::set_location(SteeringSlot& slot, uint64_t mac, const AdoptedVm& vm) {
+  const FdbEntry entry{.ifindex = static_cast<int>(slot.ifindex), .mac = mac};
+  SteeringState& state = steering_.get_state();
+  // During a move, the guest's frames and the workers know its location before the tables do.
+  const GuestLocation observed = load_shared(slot.location);
+  const GuestLocation location = vm.is_armed && observed != kAway ? observed : vm.location;
+  if (location == kArrived || location == kResident) {
+    if (steering_.get_owner() == kOwnerDaemon && !slots_with_entries_.contains(&slot)) {
+      netlink_.add_fdb_entry(entry);
+      slots_with_entries_.insert(&slot);
     }
-  } else if (steering_.get_owner() == kOwnerDaemon && !slots_with_entries_.contains(&slot)) {
-    netlink_.add_fdb_entry(entry);
-    slots_with_entries_.insert(&slot);
+    if (observed != kResident) {
+      begin_residency(state, slot);
+    }
+    return;
+  }
+  if (location != observed) {
+    end_residency(state, slot, location);
+    store_shared(slot.location, location);
+  }
+  slots_with_entries_.erase(&slot);
+  if (load_shared(slot.end_generation) != 0) {
+    try {
+      netlink_.remove_fdb_entry(entry);
+    } catch (const std::runtime_error&) {
+      // The entry has gone with the port.
+    }
   }
 }
 

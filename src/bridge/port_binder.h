@@ -17,6 +17,8 @@ namespace overlay::bridge {
 struct AdoptedVm {
   std::string interface;
   GuestLocation location = kResident;
+  /// A move from or to this host is armed.
+  bool is_armed = false;
   std::vector<uint32_t> tags;
   std::vector<uint64_t> extra_macs;
   bool is_gateway = false;
@@ -53,7 +55,7 @@ class PortBinder {
   void write_addresses(uint32_t vni, const AdoptedNetwork& network,
                        const std::map<uint64_t, uint32_t>& slots);
   void remove_addresses(const std::function<bool(const AddressKey&)>& is_stale);
-  void set_location(SteeringSlot& slot, GuestLocation location);
+  void set_location(SteeringSlot& slot, uint64_t mac, const AdoptedVm& vm);
   void apply_tag_rules(const AdoptedNetwork& network, const std::map<uint64_t, uint32_t>& slots);
   void attach_tunnel(const StockNetwork& network);
   void attach_relays(const AdoptedNetwork& network, std::span<const Link> links,

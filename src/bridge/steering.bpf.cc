@@ -5,6 +5,7 @@
 //   guest -> bridge -> VXLAN device, egress -> the guest's relay -> overlayd
 //   uplink (UDP port rewritten) -> overlayd -> relay -> VXLAN device, ingress -> bridge -> guest
 //   guest -> bridge -> local guest, if the tag rules allow it
+//   guest -> bridge -> the port of a guest that moves, egress -> the sender's relay -> overlayd
 //
 // While the gate is closed, VXLAN devices and uplinks divert tenant traffic to the hold queue.
 #include <linux/bpf.h>
@@ -18,7 +19,18 @@ using namespace overlay::bridge;
 using namespace overlay::bridge::bpf;
 using namespace overlay::wire;
 
+/// The frame whose copies the bridge is passing to its ports on this CPU.
+struct CurrentFrame {
+  uint64_t fingerprint;
+  uint32_t first_ifindex;
+  uint32_t last_ifindex;
+  /// Read once, so that all copies are judged by the same residents.
+  uint32_t generation;
+  uint32_t relayed_count;
+};
+
 extern "C" {
+[[gnu::section(".maps")]] Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, CurrentFrame, 1, 0> frame_map;
 [[gnu::section(".maps")]] Map<BPF_MAP_TYPE_ARRAY, uint32_t, SteeringState, 1, BPF_F_MMAPABLE>
     state_map;
 [[gnu::section(
@@ -71,6 +83,7 @@ Addresses load_addresses(const __sk_buff* skb) {
   return {load_mac(header), load_mac(header + 6)};
 }
 
+bool is_group_address(MacAddress mac) { return (mac >> 40 & 1) != 0; }
 bool is_link_local_group(MacAddress mac) { return mac - kSpanningTreeGroup - 1 < 15; }
 
 int count_drop(State& state, SteeringCounter counter) {
@@ -243,7 +256,10 @@ int receive_from_guest(__sk_buff* skb, State& state, const SteeringDevice& devic
   } else if (slot->is_confirmed == 0 || slot->location == kArriving) {
     slot->is_confirmed = 1;
     __sync_val_compare_and_swap(reinterpret_cast<volatile uint32_t*>(&slot->location), kArriving,
-                                kResident);
+                                kArrived);
+  }
+  if (CurrentFrame* frame = find_value(frame_map, 0)) {
+    frame->fingerprint = 0;
   }
   if (state.owner != kOwnerDaemon) {
     return kContinue;
@@ -254,10 +270,14 @@ int receive_from_guest(__sk_buff* skb, State& state, const SteeringDevice& devic
   return is_link_local_group(addresses.destination) ? kDrop : kContinue;
 }
 
-bool is_resident(uint32_t vni, MacAddress mac) {
-  const uint32_t* slot_index = find_value(address_map, {mac, vni, 0});
-  Slot* slot = slot_index != nullptr ? find_value(slot_map, *slot_index) : nullptr;
-  return slot != nullptr && slot->location == kResident;
+bool is_bridged_to(const SteeringDevice& device, MacAddress source_mac) {
+  const uint32_t* slot_index = find_value(address_map, {source_mac, device.vni, 0});
+  Slot* source = slot_index != nullptr ? find_value(slot_map, *slot_index) : nullptr;
+  if (source == nullptr) {
+    return false;
+  }
+  Slot* destination = find_value(slot_map, device.slot);
+  return destination != nullptr && is_bridged(*source, *destination, source->diversion);
 }
 
 int receive_from_relay(__sk_buff* skb, State& state, const SteeringDevice& device) {
@@ -267,14 +287,42 @@ int receive_from_relay(__sk_buff* skb, State& state, const SteeringDevice& devic
   if (device.slot == 0) {
     return count_drop(state, kNoPort);
   }
-  // The bridge has delivered a resident's frames already. Those that come from the resident's old
-  // host have been overtaken.
+  // The bridge has delivered such a frame already, or newer ones.
   const Addresses addresses = load_addresses(skb);
-  if (is_resident(device.vni, addresses.source) || is_link_local_group(addresses.destination)) {
+  if (is_bridged_to(device, addresses.source) || is_link_local_group(addresses.destination)) {
     return kDrop;
   }
   skb->tc_index = kDeliveryFlag | device.slot;
   return redirect_packet(device.tunnel_ifindex, BPF_F_INGRESS);
+}
+
+/// The bridge passes a frame's copies to their ports in one run on one CPU. The ingress hook marks
+/// the start of the next frame, unless a shaper lies between it and the bridge.
+CurrentFrame* get_current_frame(const __sk_buff* skb, State& state) {
+  CurrentFrame* frame = find_value(frame_map, 0);
+  if (frame == nullptr) {
+    return nullptr;
+  }
+  uint64_t words[6];
+  load_bytes(skb, 0, words, sizeof words - 8);
+  load_bytes(skb, skb->len - 8, &words[5], 8);
+  uint64_t fingerprint = uint64_t{skb->ingress_ifindex} << 32 | skb->len;
+  for (const uint64_t word : words) {
+    fingerprint = fingerprint * 0x9e3779b97f4a7c15 + word;
+  }
+  const uint32_t ifindex = skb->ifindex;
+  if (fingerprint != frame->fingerprint || ifindex == frame->first_ifindex ||
+      ifindex == frame->last_ifindex) {
+    *frame = {.fingerprint = fingerprint, .first_ifindex = ifindex, .generation = state.generation};
+  }
+  frame->last_ifindex = ifindex;
+  return frame;
+}
+
+void annotate_frame(__sk_buff* skb, uint64_t annotation) {
+  alignas(8) uint8_t address[6];
+  store_mac(address, annotation);
+  store_bytes(skb, 6, address, sizeof address, 0);
 }
 
 /// The hold is here, after any shaper that has delayed the frame.
@@ -288,7 +336,60 @@ int send_to_tunnel(__sk_buff* skb, State& state, const SteeringDevice* origin) {
   if (consume_released_mark(skb) || state.owner == kOwnerKernel) {
     return kContinue;
   }
-  return source != nullptr ? send_to_relay(state, *source) : kDrop;
+  if (source == nullptr) {
+    return kDrop;
+  }
+  CurrentFrame* frame = get_current_frame(skb, state);
+  if (frame == nullptr) {
+    return kDrop;
+  }
+  const Addresses addresses = load_addresses(skb);
+  if (!is_group_address(addresses.destination)) {
+    if (frame->relayed_count++ != 0) {
+      return kDrop;
+    }
+  } else if (addresses.source == source->mac) {
+    annotate_frame(skb, kAnnotationFlag | frame->generation);
+  }
+  return send_to_relay(state, *source);
+}
+
+/// Returns kContinue if the bridge delivers the frame itself.
+int divert_if_moving(__sk_buff* skb, State& state, const SteeringDevice& device, Slot& source,
+                     Slot& destination) {
+  CurrentFrame* frame = get_current_frame(skb, state);
+  if (frame == nullptr) {
+    return kDrop;
+  }
+  const Addresses addresses = load_addresses(skb);
+  const bool is_broadcast = is_group_address(addresses.destination);
+  if (is_broadcast &&
+      !(was_resident(source, frame->generation) && was_resident(destination, frame->generation))) {
+    return kDrop;
+  }
+  if (is_bridged(source, destination, source.diversion)) {
+    return kContinue;
+  }
+  // A further address that came back from overlayd would be learned on the VXLAN device.
+  const bool is_annotated = addresses.source == source.mac;
+  if (!is_annotated && source.location >= kArrived && destination.location >= kArrived) {
+    return kContinue;
+  }
+  // overlayd needs only one copy of a unicast frame that the bridge floods.
+  if (is_broadcast ? !is_annotated
+                   : (addresses.destination != destination.mac &&
+                      !is_further_address(device, destination, addresses.destination)) ||
+                         frame->relayed_count++ != 0) {
+    return kDrop;
+  }
+  if (is_annotated) {
+    const uint64_t diversion = __sync_fetch_and_add(&source.diversion, kDivertedIncrement);
+    if (is_bridged(source, destination, diversion)) {
+      return kContinue;
+    }
+    annotate_frame(skb, make_diverted_annotation(diversion, device.slot));
+  }
+  return send_to_relay(state, source);
 }
 
 int send_to_guest(__sk_buff* skb, State& state, const SteeringDevice& device,
@@ -307,9 +408,12 @@ int send_to_guest(__sk_buff* skb, State& state, const SteeringDevice& device,
   const uint32_t source_index = origin->slot & kSlotMask;
   Slot* source = find_value(slot_map, source_index);
   Slot* destination = find_value(slot_map, device.slot);
-  if (source == nullptr || destination == nullptr || source->location != kResident ||
-      destination->location != kResident) {
+  if (source == nullptr || destination == nullptr || destination->mac == 0) {
     return kDrop;
+  }
+  if (const int action = divert_if_moving(skb, state, device, *source, *destination);
+      action != kContinue) {
+    return action;
   }
   const bool is_denied =
       (destination->denied_sources[source_index / 64] >> source_index % 64 & 1) != 0;

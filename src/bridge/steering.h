@@ -41,6 +41,8 @@ class Steering {
   /// Memory shared with the classifier.
   SteeringState& get_state() const { return *state_; }
   std::span<SteeringSlot> get_slots() const { return {slots_.get(), kSlotCount}; }
+  /// The same, for as long as the pointers exist.
+  auto share_memory() const { return std::pair(state_, slots_); }
   HashMap<AddressKey, uint32_t>& get_addresses() { return addresses_; }
   SteeringOwner get_owner() const;
   void set_owner(SteeringOwner owner);

@@ -9,7 +9,7 @@
 namespace overlay::bridge {
 
 /// The layout of these maps. They stay in the kernel while the programs are upgraded.
-inline constexpr uint32_t kSteeringVersion = 2;
+inline constexpr uint32_t kSteeringVersion = 3;
 /// The UDP port of the kernel's VXLAN devices.
 inline constexpr uint16_t kVxlanUdpPort = wire::kKernelFormatInfo.udp_port;
 
@@ -58,16 +58,30 @@ struct SteeringDevice {
 /// Only residents exchange frames through the bridge. All other frames pass through overlayd.
 enum GuestLocation : uint32_t {
   kAway,
-  /// The VM moves to this host. Its first frame makes it a resident.
+  /// The guest runs on the other host of its move. A frame from it means that it has arrived.
   kArriving,
+  /// overlayd is about to write the guest's forwarding entry.
+  kArrived,
   kResident,
 };
+
+/// SteeringSlot::diversion has a generation in bits 0-31, a round in 32-39, and then a count.
+inline constexpr uint64_t kRoundIncrement = uint64_t{1} << 32;
+inline constexpr uint64_t kDivertedIncrement = uint64_t{1} << 40;
 
 struct SteeringSlot {
   /// The VM's address, or 0 while the port is not identified.
   uint64_t mac;
   /// The last source address other than `mac`.
   uint64_t claimed_mac;
+  /// Frames to and from guests that have moved here after this generation are diverted to the
+  /// relay. The count of those packets is in the same word, so that a compare-and-swap advances the
+  /// generation only if overlayd has delivered them all. A new round resets the count.
+  uint64_t diversion;
+  /// The half-open interval of SteeringState::generation in which the guest is a resident. It
+  /// begins at 0 unless the guest has moved here.
+  uint32_t first_generation;
+  uint32_t end_generation;
   /// 0 in a free slot.
   uint32_t ifindex;
   uint32_t relay_ifindex;
@@ -81,6 +95,32 @@ struct SteeringSlot {
   /// One bit for each slot whose frames the network's tag rules do not allow to this one.
   uint64_t denied_sources[(kSlotCount + 63) / 64];
 };
+
+[[gnu::always_inline]] inline bool was_resident(const volatile SteeringSlot& slot,
+                                                uint32_t generation) {
+  return generation < slot.end_generation && generation >= slot.first_generation;
+}
+
+/// `diversion` is a value of that field of `source`.
+[[gnu::always_inline]] inline bool is_bridged(const volatile SteeringSlot& source,
+                                              const volatile SteeringSlot& destination,
+                                              uint64_t diversion) {
+  const auto generation = static_cast<uint32_t>(diversion);
+  return source.location == kResident && destination.location == kResident &&
+         generation >= source.first_generation && generation >= destination.first_generation;
+}
+
+/// An annotation replaces the VM's own address as the source of a frame in its relay. That of the
+/// tunnel's copy of a broadcast has the generation whose residents got a copy from the bridge.
+inline constexpr uint64_t kAnnotationFlag = uint64_t{1} << 40;
+/// That of a diverted frame has the round in bits 0-7, the count in 8-23 and the destination's
+/// slot.
+inline constexpr uint64_t kDivertedFlag = uint64_t{1} << 41;
+
+[[gnu::always_inline]] inline uint64_t make_diverted_annotation(uint64_t diversion, uint64_t slot) {
+  return kAnnotationFlag | kDivertedFlag | slot << 24 | (diversion >> 32 & 0xffffff);
+}
+inline uint32_t get_annotated_slot(uint64_t annotation) { return annotation >> 24 & 0xffff; }
 
 /// With `slot` 0, the key of an address that a VM has. Its value is the slot of the port whose
 /// primary address it is, or 0. With a port's slot, the key of a further address of that port.
@@ -111,6 +151,8 @@ struct SteeringState {
   int64_t segmenter_packet_count;
   uint64_t merged_packet_time_ns;
   uint64_t drop_counts[kSteeringCounterCount];
+  /// Counts the changes of the set of residents.
+  uint32_t generation;
   uint32_t hold_queue_ifindex;
   uint32_t segmenter_ifindex;
   wire::Ipv4Address host_address;

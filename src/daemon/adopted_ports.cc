@@ -110,6 +110,7 @@ bridge::AdoptedNetworks AdoptedPorts::collect_networks() const {
     adopted->second.vms_by_mac[key.mac] = {
         .interface = vm->second.interface(),
         .location = get_location(vm->second, config_.uplink.address),
+        .is_armed = vm->second.next_host_address() != 0,
         .tags = {vm->second.tags().begin(), vm->second.tags().end()},
         .extra_macs = {vm->second.extra_macs().begin(), vm->second.extra_macs().end()},
         .is_gateway = vm->second.is_gateway()};
@@ -128,11 +129,20 @@ void AdoptedPorts::bind_ports(Classifier& classifier,
     std::ranges::move(
         classifier.binder.bind_ports(classifier.links, collect_networks(), fdb_entries),
         std::back_inserter(problems));
+    publish_slots();
     std::ranges::move(
         classifier.leaving_guests.follow_tables(classifier.steering, classifier.links),
         std::back_inserter(problems));
   }
   set_problems(std::move(problems));
+}
+
+void AdoptedPorts::publish_slots() {
+  if (host_.data_plane) {
+    host_.data_plane->get_ports().get_guests().load_slots(
+        classifier_ ? &classifier_->steering : nullptr,
+        [this, &loop = loop_] { loop.post_task([this] { update_ports(); }); });
+  }
 }
 
 void AdoptedPorts::update_ports() {
@@ -147,6 +157,7 @@ void AdoptedPorts::update_ports() {
     }
     if (classifier_ && std::atomic_ref(classifier_->steering.get_state().is_being_removed).load()) {
       classifier_.reset();
+      publish_slots();
     }
     if (classifier_) {
       refresh_links(*classifier_);

@@ -48,6 +48,7 @@ class AdoptedPorts {
   void refresh_links(Classifier& classifier);
   void bind_ports(Classifier& classifier, std::span<const bridge::FdbEntry> fdb_entries);
   bridge::AdoptedNetworks collect_networks() const;
+  void publish_slots();
   void set_problems(std::vector<std::string> problems);
   void handle_timer();
 

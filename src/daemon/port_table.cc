@@ -104,7 +104,26 @@ std::filesystem::path PortTable::get_socket_path(const schema::Vm& vm) const {
   return config_.runtime_directory / "ports" / (vm.name() + ".sock");
 }
 
-std::unique_ptr<io::Port> PortTable::create_port(const schema::Vm& vm) const {
+std::unique_ptr<io::Port> PortTable::attach_bridge(const schema::Vm& vm,
+                                                   std::unique_ptr<io::Port> port) {
+  if (vm.port_type() != schema::PORT_TYPE_ADOPTED) {
+    return port;
+  }
+  // The relay has frames from before this process, and is read before AdoptedPorts runs.
+  if (!guests_->is_loaded()) {
+    std::optional<bridge::Steering> steering;
+    try {
+      steering = bridge::Steering::find_classifier();
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("cannot open the classifier: {}", error.what());
+    }
+    guests_->load_slots(steering ? &*steering : nullptr, [] {});
+  }
+  port->bridge = guests_->create_port({vm.vni(), vm.mac()});
+  return port;
+}
+
+std::unique_ptr<io::Port> PortTable::create_port(const schema::Vm& vm) {
   // Two ports on one device would hand one tenant's frames to another.
   for (const auto& [key, entry] : entries_) {
     if (has_same_device(entry.vm, vm)) {
@@ -125,7 +144,7 @@ std::unique_ptr<io::Port> PortTable::create_port(const schema::Vm& vm) const {
       return port;
     }
     case schema::PORT_TYPE_ADOPTED:
-      return io::create_tap_port(bridge::resolve_relay_name(vm));
+      return attach_bridge(vm, io::create_tap_port(bridge::resolve_relay_name(vm)));
     default:
       throw std::runtime_error(fmt::format("unknown port type {}", int{vm.port_type()}));
   }
@@ -143,11 +162,12 @@ void PortTable::import_port(const schema::Vm& vm, io::ExportedDevice exported,
   } catch (const std::runtime_error& error) {
     spdlog::warn("cannot mark the device of VM '{}': {}", vm.name(), error.what());
   }
-  entries_[{vm.vni(), vm.mac()}] = {vm,
-                                    vm.port_type() == schema::PORT_TYPE_VHOST_USER
-                                        ? io::import_vhost_user_port(std::move(exported))
-                                        : io::import_tap_port(std::move(exported)),
-                                    worker_index};
+  entries_[{vm.vni(), vm.mac()}] = {
+      vm,
+      vm.port_type() == schema::PORT_TYPE_VHOST_USER
+          ? io::import_vhost_user_port(std::move(exported))
+          : attach_bridge(vm, io::import_tap_port(std::move(exported))),
+      worker_index};
 }
 
 uint32_t PortTable::select_worker(const schema::Vm& vm) const {

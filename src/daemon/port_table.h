@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "bridge/guest_directory.h"
 #include "daemon/config.h"
 #include "daemon/table_set.h"
 #include "datapath/engine.h"
@@ -24,6 +25,7 @@ class PortTable {
       : config_(config), record_(record) {}
 
   const std::map<datapath::VmKey, Entry>& get_entries() const { return entries_; }
+  bridge::GuestDirectory& get_guests() const { return *guests_; }
   /// Why the last create_missing_ports() could not create a port. Empty if it created all.
   const std::string& get_error() const { return error_; }
   /// The names of the VMs whose ports it could not create.
@@ -49,11 +51,14 @@ class PortTable {
  private:
   bool is_local(const schema::Vm& vm) const;
   std::filesystem::path get_socket_path(const schema::Vm& vm) const;
-  std::unique_ptr<io::Port> create_port(const schema::Vm& vm) const;
+  std::unique_ptr<io::Port> create_port(const schema::Vm& vm);
+  /// Gives the port of an adopted VM its BridgePort.
+  std::unique_ptr<io::Port> attach_bridge(const schema::Vm& vm, std::unique_ptr<io::Port> port);
   uint32_t select_worker(const schema::Vm& vm) const;
 
   const Config& config_;
   protocol::RuntimeRecord& record_;
+  std::unique_ptr<bridge::GuestDirectory> guests_ = std::make_unique<bridge::GuestDirectory>();
   std::map<datapath::VmKey, Entry> entries_;
   std::string error_;
   std::vector<std::string> failed_vms_;

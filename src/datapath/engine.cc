@@ -316,6 +316,7 @@ void Engine::run_timers() {
   if (now >= pipeline.moves.get_deadline()) {
     pipeline.finish_broadcasts();
     pipeline.moves.update_moves();
+    pipeline.resume_bridging();
   }
   implementation_->complete_operation();
   if (now >= implementation_->assignment_check_at) {

@@ -3,6 +3,18 @@
 #include "wire/inner_frame.h"
 
 namespace overlay::datapath {
+namespace {
+
+/// Returns `frame` as the guest with the address `mac` has sent it.
+OwnedFrame copy_without_annotation(wire::Bytes frame, wire::MacAddress mac) {
+  OwnedFrame copy(frame.begin(), frame.end());
+  if (wire::is_multicast(wire::load_mac(&copy[6]))) {
+    wire::store_mac(&copy[6], mac);
+  }
+  return copy;
+}
+
+}  // namespace
 
 void GuestInput::set_limits(uint64_t max_bits_per_second, uint32_t max_broadcasts_per_second) {
   // The segments of two TCP packets with segmentation offload fit the bucket at any rate.
@@ -33,7 +45,11 @@ GuestInput::Batch GuestInput::read_batch(Port& device, std::span<wire::Bytes> bu
   }
   counters_[kVmSentFrames] += read_count;
   counters_[kVmSentBytes] += byte_count;
-  if (observer != nullptr) [[unlikely]] {
+  if (observer != nullptr && device.bridge) [[unlikely]] {
+    for (const wire::Bytes frame : frames) {
+      observer->on_frames(std::array{wire::Bytes(copy_without_annotation(frame, vm_.mac))});
+    }
+  } else if (observer != nullptr) [[unlikely]] {
     observer->on_frames(frames);
   }
   if (byte_limiter_.is_enabled() || broadcast_limiter_.is_enabled()) [[unlikely]] {
@@ -43,6 +59,11 @@ GuestInput::Batch GuestInput::read_batch(Port& device, std::span<wire::Bytes> bu
     return {read_count, frames};
   }
   std::vector<TooBigSignal> signals = split_oversize_frames(frames);
+  if (device.bridge) {
+    for (TooBigSignal& signal : signals) {
+      signal.headers = copy_without_annotation(signal.headers, vm_.mac);
+    }
+  }
   device.release();
   is_batch_in_device_ = false;
   return {read_count, peek_unsent_frames(buffer), std::move(signals)};

@@ -137,7 +137,8 @@ void LocalPorts::send_or_enqueue(LocalPort& port, std::span<const wire::Bytes> f
 }
 
 size_t LocalPorts::send_frames(LocalPort& port, std::span<const wire::Bytes> frames) {
-  if (port.device == nullptr || port.is_departed) {
+  if (port.device == nullptr || port.is_departed ||
+      (port.device->bridge && !port.device->bridge->is_ready())) {
     return 0;
   }
   const size_t sent_count = port.device->send(frames);
@@ -227,13 +228,11 @@ ReceiveQueue::Frames LocalPorts::take_frames(
 ReceiveQueue::Frames LocalPorts::take_queued_frames(LocalPort& port) {
   ReceiveQueue::Frames frames;
   if (port.is_departed && port.device != nullptr) {
+    if (port.device->bridge) {
+      port.device->bridge->leave_bridge();
+    }
     for (OwnedFrame& frame : port.device->take_unread_frames()) {
-      // A local VM's broadcast comes through the bridge, and the engine has made its own copy.
-      const ValidatedFrame addresses = ValidatedFrame::from_bytes(frame);
-      if (!wire::is_multicast(addresses.destination) ||
-          find({port.key.vni, addresses.source}) == nullptr) {
-        frames.push_back({context_.now, std::move(frame)});
-      }
+      frames.push_back({context_.now, std::move(frame)});
     }
   }
   std::ranges::move(take_frames(port, [](const ReceiveQueue::Frame&) { return true; }),

@@ -21,12 +21,18 @@ class Moves final : public VmListener, public MessageHandler {
   void apply_tables(const schema::TableUpdate& update);
   /// Call after a device has been attached or detached.
   void follow_tables();
+  void schedule_update(protocol::Time time) { moves_.schedule_update(time); }
   void request_update() { moves_.schedule_update(moves_.engine.now); }
 
   /// `source` is moving, and its guest has sent frames.
   void on_guest_frames(const Vm& source);
   /// For a frame that needs_route(). Returns false if it may be sent.
   bool hold_frame(const Vm& source, const Vm& destination, const ValidatedFrame& frame);
+  /// True if no frame from the local `source` to `destination` waits for a move.
+  bool is_route_open(const Vm& source, wire::MacAddress destination) const {
+    const auto port = ports_.find(source.key);
+    return port != ports_.end() && port->second.get_routes().is_open(destination);
+  }
   const MoveGrants& get_grants() const { return grants_; }
   /// `sender` takes `vm` to be elsewhere than this host does. Whichever knows less is told.
   /// `vm` may be null.

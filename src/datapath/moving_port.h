@@ -21,6 +21,7 @@ class MovingPort {
   void on_message(wire::Ipv4Address sender, const wire::MoveMessage& message);
   void update_moves();
   schema::MoveProgress get_progress() const;
+  const OutgoingRoutes& get_routes() const { return outgoing_; }
 
   void save(state::MovingPort& saved, HeldFrameCodec& codec);
   void restore(const state::MovingPort& saved, HeldFrameCodec& codec);

@@ -30,6 +30,11 @@ class OutgoingRoutes {
   /// For a port whose guest has left: lists the routes whose frames may still be in flight.
   void report_drains(wire::TransferStatus& status);
   bool are_all_open() const;
+  bool is_open(wire::MacAddress destination) const {
+    const auto entry = entries_.find(destination);
+    return entry == entries_.end() ||
+           (entry->second->open_lanes == wire::kAllLanes && entry->second->queue.empty());
+  }
   /// True if no route waits for the source's previous host.
   bool is_source_drained() const;
 

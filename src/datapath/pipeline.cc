@@ -151,6 +151,7 @@ size_t Pipeline::forward_frames(Vm& source, std::span<const wire::Bytes> frames,
                                 size_t max_copy_count) {
   const VmKey source_key = source.key;
   size_t valid_count = 0;
+  uint64_t annotated_mask = 0;
   size_t consumed_count = 0;
   for (size_t copy_count = 0; consumed_count < frames.size(); ++consumed_count) {
     const wire::Bytes bytes = frames[consumed_count];
@@ -158,7 +159,7 @@ size_t Pipeline::forward_frames(Vm& source, std::span<const wire::Bytes> frames,
       count_sent_drop(source, kDropMalformed);
       continue;
     }
-    const ValidatedFrame frame = ValidatedFrame::from_bytes(bytes);
+    ValidatedFrame frame = ValidatedFrame::from_bytes(bytes);
     if (wire::is_multicast(frame.destination)) [[unlikely]] {
       tables.update_members(*source.network);
       copy_count += get_broadcast_cost(source) - 1;
@@ -166,8 +167,13 @@ size_t Pipeline::forward_frames(Vm& source, std::span<const wire::Bytes> frames,
     if (++copy_count > max_copy_count && valid_count != 0) [[unlikely]] {
       break;
     }
-    if (frame.source != source_key.mac && !check_source(source, frame.source)) [[unlikely]] {
-      continue;
+    if (frame.source != source_key.mac) [[unlikely]] {
+      if (wire::is_multicast(frame.source) && source.port->device->bridge) {
+        frame = remove_annotation(source, bytes, valid_count);
+        annotated_mask |= uint64_t{1} << valid_count;
+      } else if (!check_source(source, frame.source)) {
+        continue;
+      }
     }
     tables.prefetch_vm({source_key.vni, frame.destination});
     valid_frames_[valid_count++] = frame;
@@ -187,6 +193,10 @@ size_t Pipeline::forward_frames(Vm& source, std::span<const wire::Bytes> frames,
     moves.on_guest_frames(source);
   }
   for (size_t index = 0; index < valid_count; ++index) {
+    if ((annotated_mask >> index & 1) != 0) [[unlikely]] {
+      forward_annotated_frame(source, index);
+      continue;
+    }
     prefetch_body(valid_frames_[index].bytes);
     forward(source, destinations[index], valid_frames_[index]);
   }
@@ -228,7 +238,7 @@ void Pipeline::forward_held_frame(HeldFrame& frame) {
 [[gnu::always_inline]] inline void Pipeline::forward(Vm& source, Vm* destination,
                                                      const ValidatedFrame& frame) {
   if (wire::is_multicast(frame.destination)) [[unlikely]] {
-    broadcast(source, frame);
+    forward_broadcast(source, frame);
     return;
   }
   if (destination == nullptr) [[unlikely]] {
@@ -293,7 +303,7 @@ void Pipeline::deliver_locally(const Vm& source, const Vm& destination,
   }
 }
 
-void Pipeline::broadcast(Vm& source, const ValidatedFrame& frame) {
+void Pipeline::forward_broadcast(Vm& source, const ValidatedFrame& frame) {
   Network& network = *source.network;
   tables.update_members(network);
   broadcast_count_ = std::max(broadcast_count_ + 1, 1U);
@@ -315,7 +325,7 @@ void Pipeline::broadcast(Vm& source, const ValidatedFrame& frame) {
     }
   }
   for (Vm* destination : source.is_routed ? network.routed_vms : network.directed_vms) {
-    if (destination != &source) {
+    if (destination != &source && !has_bridge_copy(source, *destination)) {
       forward_to_vm(source, *destination, frame, broadcast_count_);
     }
   }
@@ -345,7 +355,7 @@ void Pipeline::deliver_broadcast(wire::Ipv4Address sender, const Vm& source, wir
                                  wire::Bytes frame) {
   tables.update_members(*source.network);
   for (const Vm* destination : source.network->local_vms) {
-    if (destination != &source &&
+    if (destination != &source && !has_bridge_copy(source, *destination) &&
         !(sender == context.config.address &&
           is_bridged(source, *destination, wire::load_mac(&frame[6]))) &&
         (!(source.is_moving || destination->is_moving) ||

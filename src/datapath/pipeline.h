@@ -29,6 +29,8 @@ class Pipeline final : private MoveForwarder {
   void complete_batch();
   /// Call once the ports have had their turn. Backlogs continue if the uplink has space.
   void resume_release();
+  /// Returns drained pairs of adopted VMs to their bridges. Call after Moves::update_moves().
+  void resume_bridging();
 
   // In order of construction.
   Context context;
@@ -69,7 +71,13 @@ class Pipeline final : private MoveForwarder {
   /// The slow path to one VM: the frame has waited for a move, or has a group address.
   void forward_to_vm(Vm& source, Vm& destination, const ValidatedFrame& frame,
                      uint32_t broadcast_id = 0);
-  void broadcast(Vm& source, const ValidatedFrame& frame);
+  void forward_broadcast(Vm& source, const ValidatedFrame& frame);
+  /// Returns a copy of `bytes` with the source address restored. `index` is that in the batch.
+  ValidatedFrame remove_annotation(const Vm& source, wire::Bytes bytes, size_t index);
+  void forward_annotated_frame(Vm& source, size_t index);
+  /// True if the bridge has made its own copy of the current broadcast for `destination`.
+  bool has_bridge_copy(const Vm& source, const Vm& destination) const;
+  void schedule_resume(BridgePort& bridge);
   void continue_broadcast(LocalPort& port, size_t max_peer_count);
   /// Returns false, after counting the drop, if the packet has no valid tunnel header.
   bool decode_packet(const InboundPacket& packet, wire::TunnelHeader& header);
@@ -105,11 +113,14 @@ class Pipeline final : private MoveForwarder {
   bool may_split_broadcast_ = false;
   /// Those with a PartialBroadcast.
   std::vector<LocalPort*> broadcasting_ports_;
+  /// Of the broadcast that is being forwarded, or 0.
+  Annotation annotation_ = 0;
   // Batches live here because constructing them would cost every empty poll.
   std::array<wire::Bytes, kBatchSize> port_frames_;
   std::array<ValidatedFrame, kBatchSize> valid_frames_;
   std::array<InboundPacket, kBatchSize> inbound_packets_;
   std::array<DecodedPacket, kBatchSize> decoded_packets_;
+  std::array<std::pair<Annotation, OwnedFrame>, kBatchSize> annotated_frames_;
 };
 
 }  // namespace overlay::datapath

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <memory>
 #include <span>
 #include <vector>
 
+#include "datapath/bridge_port.h"
 #include "wire/bytes.h"
 
 namespace overlay::datapath {
@@ -38,6 +40,9 @@ class Port {
   /// For a guest that has moved to another host: the frames that it has left unread on this one,
   /// oldest first, unless they have moved with its memory.
   virtual std::vector<OwnedFrame> take_unread_frames() { return {}; }
+
+  /// Null unless the port is the relay of an adopted VM.
+  std::unique_ptr<BridgePort> bridge;
 };
 
 }  // namespace overlay::datapath

@@ -1,0 +1,166 @@
+#include "bridge/guest_directory.h"
+
+#include "bridge/residency.h"
+
+namespace overlay::bridge {
+namespace {
+
+/// After this time, a softirq that had routed a frame to the relay before a round began has
+/// finished. The frames of the round itself are counted.
+constexpr protocol::Duration kGracePeriod = std::chrono::milliseconds(500);
+/// A round whose count does not match by then has lost a frame to a full relay or a rate limit.
+constexpr protocol::Duration kRoundDuration = 2 * kGracePeriod;
+
+}  // namespace
+
+struct GuestDirectory::Snapshot {
+  SteeringSlot* find_slot(datapath::VmKey vm) const {
+    const auto entry = slots_by_vm.find(vm);
+    return entry != slots_by_vm.end() && load_shared(entry->second->mac) == vm.mac ? entry->second
+                                                                                   : nullptr;
+  }
+  void notify_once() const {
+    if (!is_notified.exchange(true)) {
+      on_location_changed();
+    }
+  }
+
+  std::shared_ptr<SteeringState> state;
+  std::shared_ptr<SteeringSlot> slots;
+  std::map<datapath::VmKey, SteeringSlot*> slots_by_vm;
+  std::function<void()> on_location_changed;
+  mutable std::atomic<bool> is_notified = false;
+};
+
+class GuestDirectory::Port final : public datapath::BridgePort {
+ public:
+  Port(GuestDirectory& directory, datapath::VmKey vm) : directory_(directory), vm_(vm) {}
+
+  bool is_ready() override {
+    const auto snapshot = directory_.get_snapshot();
+    SteeringSlot* slot = snapshot->find_slot(vm_);
+    const GuestLocation location = slot != nullptr ? load_shared(slot->location) : kAway;
+    if (location == kArrived) {
+      snapshot->notify_once();
+    }
+    return location != kArriving && location != kArrived;
+  }
+
+  void leave_bridge() override {
+    const auto snapshot = directory_.get_snapshot();
+    SteeringSlot* slot = snapshot->find_slot(vm_);
+    if (slot != nullptr && load_shared(slot->location) == kResident) {
+      end_residency(*snapshot->state, *slot, kArriving);
+      snapshot->on_location_changed();
+    }
+  }
+
+  std::optional<wire::MacAddress> read_annotation(datapath::Annotation annotation) override {
+    if ((annotation & kDivertedFlag) == 0) {
+      return std::nullopt;
+    }
+    // The segments of one packet have one annotation.
+    if (std::exchange(last_annotation_, annotation) != annotation &&
+        static_cast<uint8_t>(annotation) == static_cast<uint8_t>(diversion_ >> 32)) {
+      diversion_ += kDivertedIncrement;
+    }
+    const auto snapshot = directory_.get_snapshot();
+    const uint32_t slot_index = get_annotated_slot(annotation);
+    return snapshot->slots && slot_index < kSlotCount
+               ? load_shared(snapshot->slots.get()[slot_index].mac)
+               : 0;
+  }
+
+  bool has_copy(datapath::Annotation annotation, wire::MacAddress destination) override {
+    const auto snapshot = directory_.get_snapshot();
+    return std::ranges::all_of(std::array{vm_.mac, destination}, [&](wire::MacAddress mac) {
+      const SteeringSlot* slot = snapshot->find_slot({vm_.vni, mac});
+      return slot != nullptr && was_resident(*slot, static_cast<uint32_t>(annotation));
+    });
+  }
+
+  protocol::Time get_resume_time(protocol::Time now) override {
+    const auto snapshot = directory_.get_snapshot();
+    SteeringSlot* slot = snapshot->find_slot(vm_);
+    if (slot == nullptr || list_diverted_destinations(*snapshot, *slot).empty()) {
+      return protocol::kNever;
+    }
+    if (now >= round_end_) {
+      round_end_ = now + kRoundDuration;
+      round_generation_ = load_shared(snapshot->state->generation);
+      diversion_ = (load_shared(slot->diversion) + kRoundIncrement) % kDivertedIncrement;
+      store_shared(slot->diversion, diversion_);
+    }
+    return round_end_ - kRoundDuration + kGracePeriod;
+  }
+
+  void resume_bridging(const std::function<bool(wire::MacAddress)>& is_drained) override {
+    const auto snapshot = directory_.get_snapshot();
+    SteeringSlot* slot = snapshot->find_slot(vm_);
+    uint64_t expected = diversion_;
+    if (slot != nullptr &&
+        std::ranges::all_of(list_diverted_destinations(*snapshot, *slot), is_drained) &&
+        std::atomic_ref(slot->diversion)
+            .compare_exchange_strong(expected, diversion_ >> 32 << 32 | round_generation_)) {
+      round_end_ = protocol::kDistantPast;
+    }
+  }
+
+ private:
+  std::vector<wire::MacAddress> list_diverted_destinations(const Snapshot& snapshot,
+                                                           SteeringSlot& source) const {
+    const auto is_here = [&](SteeringSlot& slot) {
+      const GuestLocation location = load_shared(slot.location);
+      if (location == kArrived) {
+        snapshot.notify_once();
+      }
+      return location == kArrived || location == kResident;
+    };
+    std::vector<wire::MacAddress> macs;
+    for (auto entry = snapshot.slots_by_vm.lower_bound({vm_.vni, 0});
+         is_here(source) && entry != snapshot.slots_by_vm.end() && entry->first.vni == vm_.vni;
+         ++entry) {
+      if (entry->second != &source && is_here(*entry->second) &&
+          !is_bridged(source, *entry->second, load_shared(source.diversion))) {
+        macs.push_back(entry->first.mac);
+      }
+    }
+    return macs;
+  }
+
+  GuestDirectory& directory_;
+  datapath::VmKey vm_;
+  datapath::Annotation last_annotation_ = 0;
+  /// Equals SteeringSlot::diversion if every packet that was diverted in this round has been read.
+  uint64_t diversion_ = 0;
+  uint32_t round_generation_ = 0;
+  protocol::Time round_end_ = protocol::kDistantPast;
+};
+
+std::unique_ptr<datapath::BridgePort> GuestDirectory::create_port(datapath::VmKey vm) {
+  return std::make_unique<Port>(*this, vm);
+}
+
+void GuestDirectory::load_slots(const Steering* steering,
+                                std::function<void()> on_location_changed) {
+  auto snapshot = std::make_shared<Snapshot>();
+  snapshot->on_location_changed = std::move(on_location_changed);
+  if (steering != nullptr) {
+    std::tie(snapshot->state, snapshot->slots) = steering->share_memory();
+    for (const auto& [ifindex, device] : steering->list_devices()) {
+      SteeringSlot& slot = steering->get_slots()[device.slot];
+      if (device.role == kRoleGuest && slot.mac != 0) {
+        snapshot->slots_by_vm[{device.vni, slot.mac}] = &slot;
+      }
+    }
+  }
+  const std::scoped_lock lock(mutex_);
+  snapshot_ = std::move(snapshot);
+}
+
+std::shared_ptr<const GuestDirectory::Snapshot> GuestDirectory::get_snapshot() {
+  const std::scoped_lock lock(mutex_);
+  return snapshot_;
+}
+
+}  // namespace overlay::bridge

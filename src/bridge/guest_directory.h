@@ -1,0 +1,32 @@
+// Gives the workers access to the classifier's slots of their adopted VMs.
+#pragma once
+
+#include <mutex>
+
+#include "bridge/steering.h"
+#include "datapath/bridge_port.h"
+#include "datapath/vm_key.h"
+
+namespace overlay::bridge {
+
+/// Its methods belong to the control thread. It must outlive its ports.
+class GuestDirectory {
+ public:
+  /// Call load_slots() first.
+  std::unique_ptr<datapath::BridgePort> create_port(datapath::VmKey vm);
+  /// Reads the ports' identities from `steering`, which is null on a host without a classifier.
+  /// A worker calls `on_location_changed` when PortBinder has to follow an arrival or a departure.
+  void load_slots(const Steering* steering, std::function<void()> on_location_changed);
+  bool is_loaded() const { return snapshot_ != nullptr; }
+
+ private:
+  struct Snapshot;
+  class Port;
+
+  std::shared_ptr<const Snapshot> get_snapshot();
+
+  std::mutex mutex_;
+  std::shared_ptr<const Snapshot> snapshot_;
+};
+
+}  // namespace overlay::bridge

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "protocol/time.h"
+#include "wire/headers.h"
+
+namespace overlay::datapath {
+
+/// Replaces the source address of a frame from a relay, and has the group bit set. It tells what
+/// the bridge has done with the frame, and only the BridgePort interprets it.
+using Annotation = wire::MacAddress;
+
+/// An adopted VM's port on its Linux bridge. The bridge carries the frames between two local guests
+/// by itself, except around a move of either: it then diverts them to the engine. Any worker may
+/// call is_ready(). The other methods belong to the one that polls the VM's port.
+class BridgePort {
+ public:
+  virtual ~BridgePort() = default;
+
+  /// False until the bridge has the forwarding entry of a guest that moves here.
+  virtual bool is_ready() = 0;
+  /// The guest has arrived on another host, so the bridge must give it no further frame.
+  virtual void leave_bridge() = 0;
+
+  /// Call once for each annotated frame, in order. Returns the only VM that a diverted frame is
+  /// for, which is 0 if its port has gone, and nothing for the tunnel's copy of a broadcast.
+  virtual std::optional<wire::MacAddress> read_annotation(Annotation annotation) = 0;
+  /// True if the bridge has made its own copy of that broadcast for `destination`.
+  virtual bool has_copy(Annotation annotation, wire::MacAddress destination) = 0;
+
+  /// When to call resume_bridging(). kNever if no frames of this guest are diverted.
+  virtual protocol::Time get_resume_time(protocol::Time now) = 0;
+  /// Call after the port was found empty. Ends the diversion unless a frame has been diverted
+  /// since, or `is_drained` is false for a destination.
+  virtual void resume_bridging(const std::function<bool(wire::MacAddress)>& is_drained) = 0;
+};
+
+}  // namespace overlay::datapath

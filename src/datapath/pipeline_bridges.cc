@@ -1,0 +1,73 @@
+// Pipeline's part in the frames between the guests of one Linux bridge. See BridgePort.
+#include "datapath/pipeline.h"
+
+namespace overlay::datapath {
+namespace {
+
+constexpr protocol::Duration kResumeRetryInterval = std::chrono::milliseconds(5);
+/// Polls of a busy port in one attempt to find it empty.
+constexpr int kMaxResumePollCount = 4;
+
+}  // namespace
+
+ValidatedFrame Pipeline::remove_annotation(const Vm& source, wire::Bytes bytes, size_t index) {
+  auto& [annotation, frame] = annotated_frames_[index];
+  annotation = wire::load_mac(&bytes[6]);
+  frame.assign(bytes.begin(), bytes.end());
+  wire::store_mac(&frame[6], source.key.mac);
+  return ValidatedFrame::from_bytes(frame);
+}
+
+void Pipeline::forward_annotated_frame(Vm& source, size_t index) {
+  const Annotation annotation = annotated_frames_[index].first;
+  BridgePort& bridge = *source.port->device->bridge;
+  const std::optional<wire::MacAddress> mac = bridge.read_annotation(annotation);
+  if (!mac && wire::is_multicast(valid_frames_[index].destination)) {
+    annotation_ = annotation;
+    forward_broadcast(source, valid_frames_[index]);
+    annotation_ = 0;
+  } else if (Vm* destination = tables.find_vm({source.key.vni, mac.value_or(0)})) {
+    forward_to_vm(source, *destination, valid_frames_[index]);
+    schedule_resume(bridge);
+  } else {
+    count_sent_drop(source, kDropUnknownDestination);
+  }
+}
+
+bool Pipeline::has_bridge_copy(const Vm& source, const Vm& destination) const {
+  return annotation_ != 0 &&
+         source.port->device->bridge->has_copy(annotation_, destination.key.mac);
+}
+
+void Pipeline::schedule_resume(BridgePort& bridge) {
+  moves.schedule_update(
+      std::max(bridge.get_resume_time(context.now), context.now + kResumeRetryInterval));
+}
+
+void Pipeline::resume_bridging() {
+  for (const auto& [key, port] : ports.get_all()) {
+    if (!port->is_polled || port->vm == nullptr || port->device == nullptr ||
+        !port->device->bridge) {
+      continue;
+    }
+    BridgePort& bridge = *port->device->bridge;
+    const auto is_drained = [this, &source = *port->vm](wire::MacAddress mac) {
+      const Vm* destination = tables.find_vm({source.key.vni, mac});
+      return destination != nullptr && destination->host == context.config.address &&
+             source.host == context.config.address && moves.is_route_open(source, mac) &&
+             destination->port->queue->empty();
+    };
+    if (bridge.get_resume_time(context.now) <= context.now) {
+      for (int count = 0; count < kMaxResumePollCount; ++count) {
+        if (poll_port(*port) == 0) {
+          ports.flush();
+          bridge.resume_bridging(is_drained);
+          break;
+        }
+      }
+    }
+    schedule_resume(bridge);
+  }
+}
+
+}  // namespace overlay::datapath
