@@ -115,6 +115,10 @@ packets, so nothing is held. A pair that is never idle for a moment stays on the
 The test then failed 3 of 5 runs with a repeated broadcast. The new TAP device had queued the floods of the milliseconds before
 the classifier was attached, so its queue is now purged when it is identified.
 
+With eight labs at once, two runs failed the lab's verdict. In the one whose log was kept, one of the two hosts
+delayed another tenant by 141 ms. The worker's read-back made two TAP ioctls, which wait for the machine-wide RTNL lock. The control
+thread makes them now. That cause was found by reading, not by a trace.
+
 Still open: a frame from a further address has no room for the annotation, and on its way back from `overlayd` the bridge would
 learn that address on the VXLAN device. It needs a delivery that bypasses the bridge. Frames that wait in a shaper on the old
 TAP device are not read back either. The frames that were routed to the relay before the diversion are not counted, so

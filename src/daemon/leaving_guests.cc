@@ -71,6 +71,8 @@ void LeavingGuests::release_exited_guests() {
   for (auto& [ifindex, guest] : guests_) {
     if (guest.has_exited) {
       guest.queues.reset();
+    } else if (guest.queues) {
+      guest.queues->refresh_header_size();
     }
     guest.has_exited = guest.queues && guest.queues->has_process_exited();
   }

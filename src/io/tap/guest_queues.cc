@@ -110,12 +110,15 @@ GuestQueues::GuestQueues(const std::string& interface) {
       }
     }
     if (!queues_.empty()) {
+      refresh_header_size();
       return;
     }
   }
   throw std::runtime_error(fmt::format(
       "found no process with TAP device {} open; overlayd needs CAP_SYS_PTRACE", interface));
 }
+
+void GuestQueues::refresh_header_size() const { header_size_ = get_header_size(queues_.front()); }
 
 bool GuestQueues::has_process_exited() const {
   pollfd entry = {.fd = process_.get(), .events = POLLIN};
@@ -125,7 +128,7 @@ bool GuestQueues::has_process_exited() const {
 std::vector<datapath::OwnedFrame> GuestQueues::read_frames() const {
   std::vector<datapath::OwnedFrame> frames;
   for (const common::FileDescriptor& queue : queues_) {
-    const size_t header_size = get_header_size(queue);
+    const size_t header_size = header_size_;
     std::vector<uint8_t> buffer(header_size + datapath::kMaxGuestFrameSize);
     const iovec vector = {buffer.data(), buffer.size()};
     for (size_t count = 0; count < kMaxPacketCount; ++count) {

@@ -2,6 +2,7 @@
 // Nothing announces that stop, so they are read back through the hypervisor's own descriptors.
 #pragma once
 
+#include <atomic>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,9 @@ class GuestQueues {
   /// Throws std::runtime_error if there is none, as without CAP_SYS_PTRACE.
   explicit GuestQueues(const std::string& interface);
 
+  /// Follows the guest's negotiation of features. It waits for the RTNL lock, so no worker calls
+  /// it.
+  void refresh_header_size() const;
   bool has_process_exited() const;
   /// Call only once the guest has stopped for good.
   std::vector<datapath::OwnedFrame> read_frames() const;
@@ -24,6 +28,7 @@ class GuestQueues {
  private:
   common::FileDescriptor process_;
   std::vector<common::FileDescriptor> queues_;
+  mutable std::atomic<size_t> header_size_ = 0;
 };
 
 }  // namespace overlay::io::tap
