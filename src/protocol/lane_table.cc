@@ -180,7 +180,7 @@ PathId LaneTable::select_path(size_t index, const PeerSession& session) const {
             lane.get_awaited_size() == 0);
   };
   const auto has_answered = [&](PathId path) {
-    return path == current || is_vetted(lane, path, session);
+    return path == current || is_vetted(index, path, session);
   };
   const auto is_working = [&](PathId path) { return is_usable(path) && has_answered(path); };
   const auto is_wide = [&](PathId path) {
@@ -217,9 +217,11 @@ PathId LaneTable::select_path(size_t index, const PeerSession& session) const {
   return find_path(is_wide, is_working, is_slow, is_usable);
 }
 
-bool LaneTable::is_vetted(const Lane& lane, PathId next, const PeerSession& session) const {
-  // What stopped the lane's path may have stopped the next one too.
-  const Path& path = paths_[lane.get_path()];
+bool LaneTable::is_vetted(size_t lane, PathId next, const PeerSession& session) const {
+  // What stopped the lane's path, or the one that it prefers, may have stopped the next one too.
+  const Path& path = get_lane_path(lane).is_healthy() && next != lanes_[lane].get_path()
+                         ? paths_[get_home_path(lane, session)]
+                         : get_lane_path(lane);
   return path.is_healthy() || session.is_stock() ||
          paths_[next].get_marked_until() >= path.get_silent_since();
 }
@@ -252,7 +254,7 @@ void LaneTable::advance_lane(size_t index, const PeerSession& session, const Lan
       (session.is_stock() || lane.get_phase() == Lane::Phase::kHolding ||
        (now - paths_[next].get_marked_until() < kLeaseDuration && !needs_probe(lane, next, now) &&
         paths_[next].is_healthy() && !paths_[next].is_blocked()));
-  const bool is_next_vetted = is_vetted(lane, next, session);
+  const bool is_next_vetted = is_vetted(index, next, session);
   if (can_stay && !(is_next_ready && is_next_vetted)) {
     lane.cancel_switch();
   } else if (is_drained(lane, session) && is_next_vetted) {
@@ -345,18 +347,18 @@ void LaneTable::add_lane_demands(size_t index, const LaneDemand& demand, const P
   const PathId next_id = next_paths_[index];
   Path& next = edit_path(next_id);
   demands[next_id].needs_answer |=
-      next.is_fenced() || !next.is_healthy() || !is_vetted(lane, next_id, session);
+      next.is_fenced() || !next.is_healthy() || !is_vetted(index, next_id, session);
   demands[next_id].is_urgent |= has_held_frames;
   if (has_held_frames && has_lane(demand.large_frame_lanes, index) &&
       demands[next_id].needs_answer && !next.get_mtu().is_measured()) {
     // The probes go with the marker, which saves the frame a round trip.
     next.get_mtu().start_check();
   }
-  if (next_id != lane.get_path() && is_vetted(lane, next_id, session) &&
+  if (next_id != lane.get_path() && is_vetted(index, next_id, session) &&
       ((next.is_healthy() && session.get_round_trip().is_prompt(next.get_round_trip())) ||
        path.get_health() == Path::Health::kDead)) {
     current.has_replacement = true;
-  } else if (!path.is_healthy()) {
+  } else if (!path.is_healthy() || !is_vetted(index, next_id, session)) {
     add_survey_demands(index, session, demands);
   }
   if (next_id != lane.get_path() && (is_leaving || session.can_send(get_format(next_id), now))) {
@@ -388,7 +390,7 @@ void LaneTable::add_survey_demands(size_t index, const PeerSession& session, Pat
   const bool has_own_path_answered = paths_[lane.get_path()].get_health() == Path::Health::kSlow;
   if (has_own_path_answered || (paths & paths_.select_paths(std::not_fn(&Path::is_healthy))) != 0) {
     visit_paths(paths, [&](PathId id) {
-      demands[id].needs_answer |= !edit_path(id).is_healthy() || !is_vetted(lane, id, session);
+      demands[id].needs_answer |= !edit_path(id).is_healthy() || !is_vetted(index, id, session);
     });
   }
 }

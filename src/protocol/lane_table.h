@@ -115,8 +115,8 @@ class LaneTable {
   /// The paths of the lane's DSCP class and of the default class.
   PathSet get_allowed_paths(size_t lane, wire::Format format) const;
   PathId select_path(size_t lane, const PeerSession& session) const;
-  /// False while `next` has not answered since the lane's own path fell silent.
-  bool is_vetted(const Lane& lane, PathId next, const PeerSession& session) const;
+  /// False while `next` has not answered since the lane's own or preferred path fell silent.
+  bool is_vetted(size_t lane, PathId next, const PeerSession& session) const;
   /// True if the lane's frames may be larger than `next` is known to carry.
   bool needs_probe(const Lane& lane, PathId next, Time now) const;
   void advance_lane(size_t index, const PeerSession& session, const LaneDemand& demand, Time now,

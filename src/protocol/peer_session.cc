@@ -395,7 +395,9 @@ void PeerSession::send_lease_request(Format format, Time now, RequestSink& sink)
                   ? sweep_timeout
                   : std::max(timeout, sweep_timeout);
     for (uint8_t port_index = 0; port_index < wire::kLaneCount; ++port_index) {
-      sink.send_request(make_request(kType, format, port_index, now, port_index % 4));
+      // Half of the replies take the route that has just worked, and each other one its own.
+      sink.send_request(
+          make_request(kType, format, port_index, now, port_index % 2 * (port_index / 2 + 1)));
     }
   } else {
     const uint8_t port_index = (monitor.get_answered_port() + miss_count) % wire::kLaneCount;
