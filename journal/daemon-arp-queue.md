@@ -38,3 +38,13 @@ has the window. The price is that the kernel takes 60 s longer to declare a neig
 `fib_multipath_use_neigh`.
 
 libnl cannot set these, so all settings now go through `/proc/sys/net`, which the unit makes writable.
+
+## Still open: a neighbor whose entry is gone
+
+After a partition of over 60 s, or a flush, the first frame waits for the next ARP request, up to 300 ms. None of these options is built or measured.
+
+| Option | Assessment |
+|---|---|
+| An interval of 25 ms | One dead host among 1,000 on a segment could draw 40,000 broadcasts a second. |
+| Reinstall the last MAC address as a stale entry | Defeats an operator's flush after an address change. |
+| After netlink reports a failed neighbor, send a unicast request to its last MAC address every 20 ms | Preferred: no broadcast, and the reply completes the kernel's entry. The unit must allow `AF_PACKET`. |

@@ -104,6 +104,37 @@ showed the polls leaving in one burst behind an ARP request: `isolate` flushes t
 A real outage keeps them for 60 s ([daemon-arp-queue.md](daemon-arp-queue.md)). A shorter interval would multiply the broadcasts
 for every dead host on the segment, so it stays, and the rule adds it to that fault.
 
+## One seed in 100,000
+
+At c102918 the remaining seeds had a cause each. Cutting the rule's allowances to 70% found no further seed in 30,000, and neither did
+20,000 seeds of 15 faults. Only the length of the sweep found them.
+
+**Only the last row is fixed.** The other changes were tried together and are not in the tree. With them the datapath tests passed, and 4,000 seeds
+before the correction below. That is too few at this failure rate.
+
+| Seed | Cause | Change tried |
+|---|---|---|
+| 1445884 at c102918 | Two pauses in a row made a host's only peer look like overload, and its timeout 455 ms | The host-wide round trip always needs two slow peers |
+| 1169922 at c102918 | An idle lane began to send during a sweep, and its path took two more round trips to fall silent | A format that is being swept admits no frame |
+| 1551047 at c102918 | The first replacement port was dead too, which cost 340 ms, although lease replies had shown a working one | That port is tested with the first choice |
+| 1552511 at c102918 | Polls tried one route each because the target format had been silent for 3 s, although the other had answered | The 3 s count from the peer's last reply |
+| 1362678 at c102918 | A scan resumed the confirmation of 13 paths' MTUs, and the frame waited 14 ms for the probe budget | A scan sends one pair of probes instead of ten |
+| 1813911 at 353b819 | Replayed replies of a dead process reported fences. Each was refused, and the backoff of refusals then delayed a real fence by 1 s | Only the present process can report one |
+| 2086524 at 0f6bc21 | Eight paths were scanned together, but one advanced in each round. By inference, its reply made the others' rounds unnecessary for a moment | An abandoned round's replies count |
+| 579338 at 50ebeae | A resumed peer answered 3,000 queued requests at once | It skips those that are 400 ms older than a waiting retransmission |
+
+An abandoned round at first also gave a round-trip sample. It cannot time out, so a slow path raised the peer's estimate, and the test of a delayed
+port then had 594 frames fenced, against its limit of 500.
+
+No change was tried for these:
+
+| Seed | What the trace shows |
+|---|---|
+| 2405013 at 8aebca5 | After a restart and a handover, the epoch fence is requested 110 ms after the handover, although the restart was 1 s earlier |
+| 2454144 at e8e2b7d | After three pauses of the peer in a row, no request leaves for 750 ms. Probably the cause of 1445884 |
+| 2883383 at 2f3717b | After a handover to the Geneve-only build, a frame waits 20 ms for a second path fence request |
+| 2979382 at cfd8d3a | On a round trip of 450 ms the first replacement port is dead too, as in 1551047 |
+
 ## Still open
 
 Under the tighter rule, 24 of 606,000 seeds at 50ebeae have a late frame outside a move, and none a late fallback. The causes below
@@ -111,9 +142,8 @@ are read from the traces.
 
 | Case | Seeds | Why it stays |
 |---|---|---|
-| A sender whose tables take the peer for unmanaged sends into a VXLAN filter, and resends once it learns better | 851570 at 60ed3ed | A stock host answers nothing, so the filter cannot be seen |
-| A restart, a detour and an MTU search in a row, on a round trip of hundreds of milliseconds | 195228 at d6e981e | Each takes its own round trips, and the rule grants six for all |
+| A sender whose tables take the peer for unmanaged sends into a VXLAN filter, and resends once it learns better | 851570 at 60ed3ed, 5007953 at c102918, 2113260 at 0f6bc21 | A stock host answers nothing, so the filter cannot be seen |
+| A restart, a detour and an MTU search in a row, on a round trip of hundreds of milliseconds | 195228 at d6e981e, 1619825 at c102918 | Each takes its own round trips, and the rule grants six for all |
 | A host whose check budget is spent resends after 560 ms, and the filter checker allows 500 | 118051 at d6e981e | The budget keeps control packets under 5% |
-| A peer resumes after 10 s and answers 3,000 queued requests at once. A worker that reads 64 packets every 2 ms delays a third host's frame by 38 ms | 579338 at 50ebeae | The responder would have to skip requests that a later one supersedes |
 | A broadcast's copy waits 0.7 s for a route's grant, while the old host of an unfinished move is cut off | 515569 at 50ebeae | The cause is not established. The seed passes at e7cdbcd, perhaps only because its schedule has shifted |
 | A move's new host reboots before the move has finished, and pulls again from an old host that is cut off. A local frame waits 0.9 s, until the partition ends | 99827 at e7cdbcd | P7 lets a frame wait for its VM's other host, so the checker may be wrong here. That is not reviewed |
