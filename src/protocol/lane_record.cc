@@ -8,6 +8,8 @@ namespace overlay::protocol {
 namespace {
 
 constexpr RecordKey kLayoutKey = {RecordKind::kLane};
+/// The index of a peer's entry that belongs to no worker.
+constexpr uint32_t kUnleasedIndex = wire::kMaxWorkerCount;
 
 template <typename Entry>
 std::optional<Entry> parse_entry(const std::optional<std::string>& value) {
@@ -72,8 +74,15 @@ void LaneRecord::load_layout(paths::LayoutEntry::Origin origin) {
 }
 
 std::optional<paths::LanesEntry> LaneRecord::find_lanes(wire::Ipv4Address peer) {
-  auto entry =
-      parse_entry<paths::LanesEntry>(record_.find_entry({RecordKind::kLane, peer, worker_index_}));
+  return find_entry({RecordKind::kLane, peer, worker_index_});
+}
+
+bool LaneRecord::has_unleased_epoch(wire::Ipv4Address peer) {
+  return find_entry({RecordKind::kLane, peer, kUnleasedIndex}).has_value();
+}
+
+std::optional<paths::LanesEntry> LaneRecord::find_entry(const RecordKey& key) {
+  auto entry = parse_entry<paths::LanesEntry>(record_.find_entry(key));
   return entry && entry->epoch() == get_layout().epoch() ? entry : std::nullopt;
 }
 
@@ -86,8 +95,18 @@ bool LaneRecord::is_settled(wire::Ipv4Address peer) {
 }
 
 void LaneRecord::put_lanes(wire::Ipv4Address peer, paths::LanesEntry entry) {
+  put_entry({RecordKind::kLane, peer, worker_index_}, std::move(entry));
+}
+
+void LaneRecord::put_unleased_epoch(wire::Ipv4Address peer) {
+  paths::LanesEntry entry;
+  entry.set_covers_all_workers(true);
+  put_entry({RecordKind::kLane, peer, kUnleasedIndex}, std::move(entry));
+}
+
+void LaneRecord::put_entry(const RecordKey& key, paths::LanesEntry entry) {
   entry.set_epoch(get_layout().epoch());
-  if (!record_.put_entry({RecordKind::kLane, peer, worker_index_}, entry.SerializeAsString())) {
+  if (!record_.put_entry(key, entry.SerializeAsString())) {
     // Without the layout, the next process begins a new epoch.
     record_.erase_entry(kLayoutKey);
   }

@@ -35,8 +35,13 @@ class LaneRecord {
   bool is_settled(wire::Ipv4Address peer);
   /// Call before a frame is sent on a path that the entry names.
   void put_lanes(wire::Ipv4Address peer, paths::LanesEntry entry);
+  /// Settles the earlier epoch without a fence, for all workers, because `peer` is unmanaged.
+  void put_unleased_epoch(wire::Ipv4Address peer);
+  bool has_unleased_epoch(wire::Ipv4Address peer);
 
  private:
+  std::optional<paths::LanesEntry> find_entry(const RecordKey& key);
+  void put_entry(const RecordKey& key, paths::LanesEntry entry);
   void load_layout(paths::LayoutEntry::Origin origin);
 
   RuntimeRecord& record_;

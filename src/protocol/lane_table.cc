@@ -282,12 +282,8 @@ LaneTable::Changes LaneTable::select_paths(const PeerSession& session, const Lan
   if (session.is_stock() && !earlier_epoch_.is_settled()) {
     // This worker will not hear of a fence, so no other may request one for it.
     earlier_epoch_.set_paths(0, true);
-    // The earlier epoch's lanes took the same ports, which they must drain before they leave them.
-    for (Lane& lane : lanes_) {
-      if (!lane.has_sent() && get_format(lane.get_path()) == wire::kOldFormat) {
-        lane.inherit_path(lane.get_path(), record_.get_start_time());
-      }
-    }
+    record_.put_unleased_epoch(peer_);
+    inherit_unleased_paths();
   }
   visit_paths(earlier_epoch_.get_paths(), [&](PathId path) {
     if (paths_[path].is_drained(session) || !is_enabled(Safeguard::kRestartDrain)) {
@@ -530,6 +526,7 @@ void LaneTable::on_lease_reply(const wire::ControlMessage& reply, const paths::S
   if (!earlier_epoch_.is_recordable()) {
     earlier_epoch_.on_lease_reply(status, session, record_);
     inherit_paths(earlier_epoch_.get_paths(), record_.get_start_time());
+    inherit_unleased_paths();
   }
   visit_paths(paths_.get_used_paths(), [&](PathId path) {
     if (path < status.idle_ms_size() && !status.is_overloaded()) {

@@ -111,6 +111,9 @@ class LaneTable {
   void load_record();
   void write_record();
   void inherit_paths(PathSet paths, Time time);
+  /// Toward an unmanaged peer, each lane of the earlier epoch took its own port in the old format.
+  /// The lanes must drain those paths before they leave them. Call before the first frame.
+  void inherit_unleased_paths();
   bool is_drained(const Lane& lane, const PeerSession& session) const;
   /// The paths of the lane's DSCP class and of the default class.
   PathSet get_allowed_paths(size_t lane, wire::Format format) const;

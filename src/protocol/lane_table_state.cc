@@ -23,6 +23,15 @@ void LaneTable::load_record() {
     is_recorded_ = true;
   } else if (record_.is_settled(peer_)) {
     earlier_epoch_.set_paths(0, true);
+    inherit_unleased_paths();
+  }
+}
+
+void LaneTable::inherit_unleased_paths() {
+  if (record_.has_unleased_epoch(peer_)) {
+    for (size_t lane = 0; lane < kLaneCount; ++lane) {
+      lanes_[lane].inherit_path(make_path_id(wire::kOldFormat, lane), record_.get_start_time());
+    }
   }
 }
 

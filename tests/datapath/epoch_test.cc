@@ -34,5 +34,39 @@ TEST_F(Epochs, ANewEpochWaitsUntilEveryWorkerHasReadTheFramesOfUnrecordedLeases)
   EXPECT_THAT(find_tenant_frames(kVxlan), SizeIs(1));
 }
 
+TEST_F(Epochs, ARebootedSenderDrainsItsUnleasedPathAfterThePeersAdoption) {
+  const auto set_receiver_unmanaged = [&](bool is_unmanaged) {
+    schema::TableUpdate update;
+    schema::Host& host = *update.add_hosts();
+    host.set_address(get_address(1));
+    host.set_unmanaged(is_unmanaged);
+    fleet.apply_tables(update);
+  };
+  TestVm& other_receiver = fleet.add_vm(1);
+  set_receiver_unmanaged(true);
+  send_stream(1s, 10ms);
+  const size_t port = find_tenant_frames(kVxlan).back().source_port % wire::kLaneCount;
+  forward_link.extra_lane_delays[kVxlan][port] = 1500ms;
+  send_frame();
+  fleet.advance(10ms);
+
+  // The new epoch's lanes prefer Geneve until the silent peer counts as a stock host.
+  forward_link.filter = &Datagram::is_tenant_frame;
+  set_receiver_unmanaged(false);
+  fleet.get_host(0).runtime_record = std::make_shared<protocol::RuntimeRecord>();
+  fleet.restart_host(0);
+  fleet.set_stage(0, STAGE_SWITCHED);
+  set_receiver_unmanaged(true);
+  fleet.send_frame(sender, sender.make_frame(other_receiver.mac, 100, 0, {.source = 0x0A000063}));
+  fleet.advance(300ms);
+
+  forward_link.filter = nullptr;
+  set_receiver_unmanaged(false);
+  fleet.set_stage(1, STAGE_SWITCHED);
+  fleet.advance(10ms);
+  send_stream(2s, 10ms);
+  expect_all_delivered();
+}
+
 }  // namespace
 }  // namespace overlay::testing
