@@ -289,14 +289,19 @@ TEST_F(VhostPortTest, KeepsEachSendersOrderWhileControlMessagesAreServed) {
     });
   }
   std::array<uint32_t, kSenderCount> counts = {};
-  EXPECT_TRUE(wait_until(poller_, [&] {
-    guest_.synchronize_backend();
-    for (const Buffer& frame : guest_.take_received_frames()) {
+  // The timeout applies to each batch, because on a busy machine a yield takes a time slice.
+  while (std::ranges::count(counts, kFrameCount) != kSenderCount) {
+    std::vector<Buffer> frames;
+    ASSERT_TRUE(wait_until(poller_, [&] {
+      guest_.synchronize_backend();
+      frames = guest_.take_received_frames();
+      return !frames.empty();
+    }));
+    for (const Buffer& frame : frames) {
       EXPECT_EQ(frame, make_frame(frame.size(), counts.at(frame.size() - 60)++));
       guest_.post_buffers(1);
     }
-    return std::ranges::count(counts, kFrameCount) == kSenderCount;
-  }));
+  }
 }
 
 TEST_F(VhostPortTest, OnlyRemoveEndpointDeletesTheSocketFile) {
