@@ -72,6 +72,9 @@ struct Context {
   protocol::Time kernel_may_receive_at = protocol::kNever;
   /// When that last ended, if EngineConfig::shares_kernel_port.
   protocol::Time kernel_received_until = protocol::kDistantPast;
+  /// Every packet that arrived before this time has been processed. Fences expire by it and not by
+  /// `now`, because a packet can wait in the uplink for any time. FencedFrames advances it.
+  protocol::Time uplink_read_until = protocol::kDistantPast;
   protocol::HostRoundTrip round_trip;
   Counters counters = {};
   HoldPool hold_pool;

@@ -28,13 +28,14 @@ bool is_answered_while_starting(const ControlMessage& request) {
 
 ControlHandler::ControlHandler(Context& context, Transmitter& transmitter, Uplink& uplink,
                                Tables& tables, Moves& moves, protocol::Responder& responder,
-                               EngineObserver& observer)
+                               FencedFrames& fenced_frames, EngineObserver& observer)
     : context_(context),
       transmitter_(transmitter),
       uplink_(uplink),
       tables_(tables),
       moves_(moves),
       responder_(responder),
+      fenced_frames_(fenced_frames),
       observer_(observer) {
   register_handler(protocol::kPathFenceRequest, MessageRole::kRequest, fences_);
   register_handler(protocol::kPathFenceReply, MessageRole::kReply, fences_);
@@ -159,6 +160,7 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
   } else if (protocol::is_legacy_witness_request(request)) {
     witnesses_.answer_legacy_request(peer, request);
   } else if (request.type == MessageType::kMarker) {
+    fenced_frames_.on_marker(peer, request);
     transmitter_.add_reply(packet.source,
                            responder_.answer_marker(peer.get_inbound(), request, context_.now));
   } else if (request.type == MessageType::kReceiptRequest) {
@@ -268,6 +270,7 @@ bool ControlHandler::is_backlog_read(uint64_t token) const {
 }
 
 void ControlHandler::run_deferred() {
+  fenced_frames_.run_timers();
   witnesses_.send_requests();
   release_take_over_requests();
   fences_.answer_requests();
@@ -290,6 +293,11 @@ void ControlHandler::run_deferred() {
             }
           });
     } else if (Peer* peer = tables_.find_peer(source)) {
+      if (request.type != MessageType::kLeaseRequest) {
+        fenced_frames_.on_fence_request(*peer, request);
+      } else if (!fenced_frames_.admit_lease_request(*peer, request)) {
+        continue;
+      }
       protocol::InboundPeer& inbound = peer->get_inbound();
       if (context_.is_unmanaged) {
         responder_.on_implied_grant(wire::kOldFormat, context_.now);
@@ -330,7 +338,7 @@ protocol::Time ControlHandler::get_deadline() const {
     return context_.now;
   }
   return std::min({responder_.get_close_time(), take_over_check_at_, witnesses_.get_deadline(),
-                   lease_releases_.get_deadline()});
+                   lease_releases_.get_deadline(), fenced_frames_.get_deadline()});
 }
 
 }  // namespace overlay::datapath

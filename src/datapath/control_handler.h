@@ -18,7 +18,8 @@ namespace overlay::datapath {
 class ControlHandler {
  public:
   ControlHandler(Context& context, Transmitter& transmitter, Uplink& uplink, Tables& tables,
-                 Moves& moves, protocol::Responder& responder, EngineObserver& observer);
+                 Moves& moves, protocol::Responder& responder, FencedFrames& fenced_frames,
+                 EngineObserver& observer);
 
   /// Passes the messages of the payload type `type` to `handler`, which must outlive this object.
   void register_handler(wire::MessageType type, MessageRole role, MessageHandler& handler);
@@ -91,13 +92,15 @@ class ControlHandler {
   Tables& tables_;
   Moves& moves_;
   protocol::Responder& responder_;
+  FencedFrames& fenced_frames_;
   EngineObserver& observer_;
   /// By message type.
   std::array<Registration, 256> registrations_;
   EchoHandler echo_handler_{context_, transmitter_, *this};
   Witnesses witnesses_{context_, transmitter_, tables_, *this};
   LeaseReleases lease_releases_{context_, tables_, responder_, *this};
-  FenceHandler fences_{context_, transmitter_, uplink_, tables_, responder_, observer_};
+  FenceHandler fences_{context_,   transmitter_,   uplink_,  tables_,
+                       responder_, fenced_frames_, observer_};
   std::deque<DeferredRequest> deferred_requests_;
   /// The newest request time of each key that has joined a non-empty `deferred_requests_`.
   absl::flat_hash_map<RequestKey, protocol::Time> newest_request_times_;

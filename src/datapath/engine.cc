@@ -131,6 +131,7 @@ void Engine::apply_tables(const schema::TableUpdate& update) {
   Pipeline& pipeline = implementation_->begin_operation();
   pipeline.finish_broadcasts();
   pipeline.moves.apply_tables(update);
+  pipeline.fenced_frames.follow_tables();
   implementation_->complete_operation();
 }
 

@@ -58,6 +58,7 @@ std::string Engine::export_state() const {
         context.counters[counter];
   }
 
+  pipeline.fenced_frames.save(saved);
   context.fragments.save(saved, context.now);
   HeldFrameCodec codec(saved);
   pipeline.moves.save(saved, codec);
@@ -143,6 +144,7 @@ void Engine::import_state(const std::string& state) {
     }
   }
   pipeline.moves.restore(saved, codec);
+  pipeline.fenced_frames.restore(saved);
   // Nothing is sent here, because the predecessor carries on if the handover fails.
   pipeline.ports.schedule_retry();
 }

@@ -24,12 +24,14 @@ void hide_last_frames(wire::ControlMessage& reply) {
 }  // namespace
 
 FenceHandler::FenceHandler(Context& context, Transmitter& transmitter, Uplink& uplink,
-                           Tables& tables, protocol::Responder& responder, EngineObserver& observer)
+                           Tables& tables, protocol::Responder& responder,
+                           FencedFrames& fenced_frames, EngineObserver& observer)
     : context_(context),
       transmitter_(transmitter),
       uplink_(uplink),
       tables_(tables),
       responder_(responder),
+      fenced_frames_(fenced_frames),
       observer_(observer) {}
 
 bool FenceHandler::is_receiver_of(wire::Ipv4Address source, uint32_t worker) const {
@@ -75,9 +77,13 @@ void FenceHandler::answer_requests() {
        requests_.pop_front()) {
     const auto& [source, request, token] = requests_.front();
     Peer* peer = tables_.find_peer(source);
-    if (peer != nullptr && request.type == protocol::kEpochFenceRequest) {
+    if (peer == nullptr) {
+      continue;
+    }
+    fenced_frames_.on_fence_request(*peer, request);
+    if (request.type == protocol::kEpochFenceRequest) {
       fence_earlier_epochs(*peer, request);
-    } else if (peer != nullptr) {
+    } else {
       fence_paths(*peer, request);
     }
   }
@@ -85,6 +91,11 @@ void FenceHandler::answer_requests() {
 
 void FenceHandler::fence_paths(Peer& peer, wire::ControlMessage request) {
   const protocol::Time now = context_.now;
+  if (!context_.is_unmanaged &&
+      protocol::parse_payload<paths::FenceRequest>(request).reported_paths() != 0) {
+    // The sender will repeat frames that may still be in flight.
+    peer.get_inbound().get_worker(request.worker, now).paths.extend_fences(now);
+  }
   const bool may_kernel_receive =
       context_.config.shares_kernel_port && now >= context_.kernel_may_receive_at;
   if (may_kernel_receive || now < context_.kernel_received_until + protocol::kFenceDuration) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "datapath/fenced_frames.h"
 #include "datapath/message_handler.h"
 #include "datapath/tables.h"
 
@@ -12,7 +13,8 @@ namespace overlay::datapath {
 class FenceHandler final : public MessageHandler {
  public:
   FenceHandler(Context& context, Transmitter& transmitter, Uplink& uplink, Tables& tables,
-               protocol::Responder& responder, EngineObserver& observer);
+               protocol::Responder& responder, FencedFrames& fenced_frames,
+               EngineObserver& observer);
 
   void on_message(Peer& peer, const InboundPacket& packet,
                   const wire::ControlMessage& message) override;
@@ -39,6 +41,7 @@ class FenceHandler final : public MessageHandler {
   Uplink& uplink_;
   Tables& tables_;
   protocol::Responder& responder_;
+  FencedFrames& fenced_frames_;
   EngineObserver& observer_;
   std::deque<Request> requests_;
 };

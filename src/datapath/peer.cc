@@ -174,9 +174,6 @@ void Peer::on_stock_traffic() {
 }
 
 void Peer::on_agent_message(const wire::ControlMessage& message) {
-  if (context_.is_unmanaged && message.type == MessageType::kLeaseRequest) {
-    inbound_.expire_fences(message.worker, context_.now);
-  }
   if (message.is_unmanaged) {
     return;
   }
@@ -195,7 +192,12 @@ void Peer::send_request(const wire::ControlMessage& request) {
   message.worker = context_.config.worker_index;
   message.offered_formats = session_.get_usable_formats();
   if (message.type == MessageType::kLeaseRequest) {
-    protocol::set_payload(message, lanes_.on_lease_request_sent(context_.now));
+    paths::SenderEpoch epoch = lanes_.on_lease_request_sent(context_.now);
+    if (may_have_unleased_frames()) {
+      epoch.set_is_receiver_unmanaged(true);
+      message.cookie = notice_cookie_.value_or(message.cookie);
+    }
+    protocol::set_payload(message, epoch);
     // A request in another format says nothing about the port that the frames take.
     if (session_.get_last_sent(message.format) == session_.get_last_sent()) {
       reset_heartbeat_countdown();
@@ -237,33 +239,26 @@ void Peer::send_stage_notices() {
   }
 }
 
-void Peer::send_stage_notice(uint8_t worker_index, PathId path) {
+void Peer::send_stage_notice(uint8_t worker_index, PathId path, wire::Cookie cookie) {
   const wire::Format format = protocol::get_format(path);
   const bool is_linked = wire::has_format(context_.policy.build_formats, format);
-  transmitter_.add_control_message(address_, protocol::get_port_index(path),
-                                   is_linked ? format : session_.get_target(),
-                                   {.type = MessageType::kStageNotice, .worker = worker_index});
+  transmitter_.add_control_message(
+      address_, protocol::get_port_index(path), is_linked ? format : session_.get_target(),
+      {.type = MessageType::kStageNotice, .worker = worker_index, .cookie = cookie});
 }
 
-bool Peer::discard_fenced_frame(uint8_t worker_index, PathId path) {
-  const Time now = context_.now;
-  protocol::InboundWorker& worker = inbound_.get_worker(worker_index, now);
-  if (!context_.is_unmanaged) {
-    worker.paths.on_frame_discarded(now);
-  } else if (now >= worker.paths.get_expiry()) {
-    // Its peers may use no lease, and then lift no fence.
-    return false;
+void Peer::on_stage_notice(const wire::ControlMessage& notice) {
+  session_.on_stage_notice(context_.now);
+  const bool is_about_fence = notice.cookie.incarnation != 0;
+  if (is_about_fence) {
+    notice_cookie_ = notice.cookie;
+    answer_requested_at_ = context_.now;
   }
-  // A sender without a lease asks for no report, and so does not know of the fence.
-  if (now - std::max(std::ranges::max(worker.last_heard), worker.notified_at) >=
-      kPathCheckInterval) {
-    worker.notified_at = now;
-    for (const wire::Format format : wire::kFormats) {
-      send_stage_notice(worker_index,
-                        protocol::make_path_id(format, protocol::get_port_index(path)));
-    }
+  if (session_.is_stock() || (is_about_fence && may_have_unleased_frames())) {
+    // The session asks a stock host nothing. A reply that lists a fence closes `unleased_gate_`.
+    send_request(
+        session_.make_routed_request(MessageType::kLeaseRequest, context_.now, notice_count_++));
   }
-  return true;
 }
 
 void Peer::on_reply(const wire::ControlMessage& reply) {
@@ -286,11 +281,7 @@ void Peer::on_reply(const wire::ControlMessage& reply) {
     }
     lanes_.on_epoch_fence_reply(reply, status, session_, now);
   } else if (reply.type == MessageType::kStageNotice) {
-    session_.on_stage_notice(now);
-    if (session_.is_stock()) {
-      // The session asks a stock host nothing. A reply that lists a fence closes `unleased_gate_`.
-      send_request(session_.make_routed_request(MessageType::kLeaseRequest, now, 0));
-    }
+    on_stage_notice(reply);
   }
   // A probe's reply only adds to its round.
   if (reply.probe_size == 0) {
@@ -300,6 +291,8 @@ void Peer::on_reply(const wire::ControlMessage& reply) {
 
 void Peer::on_lease_reply(wire::ControlMessage reply, const paths::Status& status) {
   const Time request_time = protocol::get_request_time(reply);
+  notice_cookie_.reset();
+  notice_count_ = 0;
   // The session takes this field as permission to send without a lease.
   reply.is_unmanaged = reply.is_unmanaged && unleased_gate_.proves_no_fence(status, request_time);
   if (!reply.is_unmanaged) {

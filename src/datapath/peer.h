@@ -115,8 +115,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
     const protocol::PathId path = protocol::make_path_id(packet.format, port_offset);
     protocol::InboundWorker& worker =
         inbound_.get_worker(port_offset / wire::kLaneCount, context_.now);
-    if (inbound_.may_have_fences() && protocol::has_path(worker.paths.get_fenced_paths(), path) &&
-        discard_fenced_frame(port_offset / wire::kLaneCount, path)) {
+    if (inbound_.may_have_fences() && protocol::has_path(worker.paths.get_fenced_paths(), path)) {
       return false;
     }
     worker.paths.on_frame(path,
@@ -140,6 +139,8 @@ class alignas(64) Peer final : private protocol::RequestSink {
                        const std::optional<wire::ControlMessage>& request);
   /// Tells the peer's recent senders to ask again, because the offered formats changed.
   void send_stage_notices();
+  /// A notice with a `cookie` is about a fence, and prompts a lease request even from an idle peer.
+  void send_stage_notice(uint8_t worker_index, protocol::PathId path, wire::Cookie cookie = {});
   /// Sends a request or notice of a payload type once, without a lease and in no lane's order. The
   /// caller repeats it with a rising `attempt`, which selects other paths for it and its reply. Its
   /// nonce is `request_time`, its cookie the peer's newest, and its worker `worker` or this one.
@@ -245,9 +246,11 @@ class alignas(64) Peer final : private protocol::RequestSink {
   void schedule_path_check();
   void run_path_check();
   void on_stock_traffic();
-  /// Returns false if the fence has expired.
-  bool discard_fenced_frame(uint8_t worker_index, protocol::PathId path);
-  void send_stage_notice(uint8_t worker_index, protocol::PathId path);
+  void on_stage_notice(const wire::ControlMessage& notice);
+  /// True if this host may have sent the peer a frame without a lease within a packet lifetime.
+  bool may_have_unleased_frames() const {
+    return session_.is_stock() || context_.now < kernel_frames_end_;
+  }
   void configure_session();
   void update_unleased_gate();
   /// True if a move or the unleased gate waits for a reply, and the peer has shown that it is
@@ -293,6 +296,8 @@ class alignas(64) Peer final : private protocol::RequestSink {
   bool is_unmanaged_ = false;
   bool is_ready_ = false;
   uint8_t first_released_lane_ = 0;
+  /// The notices since the last lease reply. Each is answered on another route.
+  uint8_t notice_count_ = 0;
   uint16_t stock_mtu_ = 0;
   std::optional<wire::CapabilitySet> capabilities_;
   PeerSchedule& schedule_;
@@ -305,6 +310,8 @@ class alignas(64) Peer final : private protocol::RequestSink {
   protocol::Time answer_requested_at_ = protocol::kDistantPast;
   protocol::Time probe_started_at_ = protocol::kDistantPast;
   protocol::PathSet probed_paths_ = 0;
+  /// From a notice about a fence. Lease requests echo it until one is answered.
+  std::optional<wire::Cookie> notice_cookie_;
   protocol::RateThreshold frame_rate_;
   protocol::UnleasedGate unleased_gate_;
   protocol::PeerSession session_;

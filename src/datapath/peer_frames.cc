@@ -204,7 +204,7 @@ void Peer::on_path_fence_reply(const wire::ControlMessage& reply, const paths::S
                  get_last_delivery(reply, last_frame, session_, context_.now), drained_until,
                  context_.lane_record.get_start_time(), context_.now)) {
           large_count += copy->outer_size > protocol::kBasePathMtu ? 1 : 0;
-          if (!context_.sent_frames.is_forgotten(*copy)) {
+          if (!context_.sent_frames.is_forgotten(copy->encapsulation->source.vni, copy->sent_at)) {
             ++context_.counters[kResent];
             pool.push(lost_frames[copy->lane],
                       pool.allocate(ValidatedFrame::from_bytes(copy->bytes), copy->encapsulation,

@@ -64,7 +64,12 @@ Pipeline::Pipeline(EngineConfig config, Clock& clock, Uplink& uplink, EngineObse
       tables(context, transmitter, schedule, ports),
       responder(wire::get_formats(context.config.codecs), context.config.incarnation, context.now),
       moves(context, transmitter, ports, tables, observer, *this),
-      control(context, transmitter, uplink, tables, moves, responder, observer),
+      fenced_frames(context, uplink, tables, responder,
+                    [this](const InboundPacket& packet) {
+                      handle_packets({&packet, 1});
+                      ports.flush();
+                    }),
+      control(context, transmitter, uplink, tables, moves, responder, fenced_frames, observer),
       uplink_(uplink),
       observer_(observer) {
   control.register_handler(wire::kMoveBatch, MessageRole::kRequest, moves);
@@ -545,8 +550,10 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
     return;
   }
   if (!peer->on_frame_received(packet, header.frame)) [[unlikely]] {
-    ++context.counters[kDropFenced];
-    return;
+    if (!fenced_frames.admit_frame(*peer, packet, header.vni)) {
+      return;
+    }
+    peer->on_frame_received(packet, header.frame);
   }
   ++context.counters[get_format_counter(kReceivedVxlan, packet.format)];
   if (frame.source != source->key.mac) [[unlikely]] {

@@ -40,6 +40,7 @@ class Pipeline final : private MoveForwarder {
   Tables tables;
   protocol::Responder responder;
   Moves moves;
+  FencedFrames fenced_frames;
   ControlHandler control;
 
  private:

@@ -130,9 +130,9 @@ void SentFrames::forget_network(uint32_t vni, protocol::Time now) {
   }
 }
 
-bool SentFrames::is_forgotten(const Copy& copy) const {
-  const auto entry = deletion_times_.find(copy.encapsulation->source.vni);
-  return entry != deletion_times_.end() && entry->second >= copy.sent_at;
+bool SentFrames::is_forgotten(uint32_t vni, protocol::Time time) const {
+  const auto entry = deletion_times_.find(vni);
+  return entry != deletion_times_.end() && entry->second >= time;
 }
 
 }  // namespace overlay::datapath

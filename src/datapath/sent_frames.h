@@ -60,7 +60,8 @@ class SentFrames {
                                             protocol::Time now) const;
   /// No frame of a deleted network may reach the next user of its VNI.
   void forget_network(uint32_t vni, protocol::Time now);
-  bool is_forgotten(const Copy& copy) const;
+  /// True if the network `vni` has been deleted since `time`.
+  bool is_forgotten(uint32_t vni, protocol::Time time) const;
 
  private:
   static constexpr protocol::Duration kLoadWindow = std::chrono::milliseconds(100);

@@ -311,7 +311,7 @@ void Tables::set_unmanaged(bool is_unmanaged) {
       const uint16_t port = wire::kFirstLanePort + worker * wire::kLaneCount;
       if (wire::select_receive_worker(address, port, context_.config.worker_count) ==
           context_.config.worker_index) {
-        peer->get_inbound().expire_fences(worker, context_.now);
+        peer->get_inbound().expire_fences(worker, context_.uplink_read_until);
       }
     }
   }

@@ -26,6 +26,10 @@ bool may_lack_grants(const RuntimeRecord& record, const paths::SenderEpoch& epoc
   return epoch.is_recent() && now - kFormatCloseDelay < record.get_complete_since();
 }
 
+Time compute_expiry(Time last_granted_at, Time fenced_at) {
+  return std::max(last_granted_at + add_drift_margin(kLeaseDuration), fenced_at + kFenceDuration);
+}
+
 }  // namespace
 
 InboundPaths::InboundPaths(RuntimeRecord& record, wire::Ipv4Address peer, uint8_t worker,
@@ -61,6 +65,21 @@ bool InboundPaths::has_recent_fence(const RuntimeRecord& record, wire::Ipv4Addre
                                return (entry.fenced_paths() & get_format_paths(format)) != 0 &&
                                       now < Time(Duration(entry.fenced_at())) + kFenceDuration;
                              });
+}
+
+std::vector<Time> InboundPaths::list_expiries(const RuntimeRecord& record) {
+  std::vector<Time> expiries;
+  for (const auto& [key, value] : record.list_entries(RecordKind::kFence)) {
+    if (const paths::InboundEntry entry = parse_entry(value); entry.fenced_paths() != 0) {
+      expiries.push_back(
+          compute_expiry(read_time(entry.last_granted_at()), read_time(entry.fenced_at())));
+    }
+  }
+  return expiries;
+}
+
+Time InboundPaths::get_expiry() const {
+  return compute_expiry(last_granted_at_, std::max(fenced_at_, extended_at_));
 }
 
 PathSet InboundPaths::get_fingerprinted_paths() const {
@@ -167,13 +186,16 @@ bool InboundPaths::lift_fences(PathSet paths) {
   return write_entry(fenced_paths_, fenced_at_, std::nullopt);
 }
 
-void InboundPaths::expire_fences(Time now) {
-  if (fenced_paths_ != 0 && now >= get_expiry()) {
+void InboundPaths::expire_fences(Time read_until) {
+  if (has_expired_fences(read_until)) {
     lift_fences(kAllPaths);
   }
 }
 
 void InboundPaths::save(state::Inbound& saved) const {
+  if (extended_at_ != kDistantPast) {
+    saved.set_fences_extended_at(write_time(extended_at_));
+  }
   for (const LastFrame& frame : last_frames_) {
     saved.add_last_frames(uint64_t{frame.ticks} << 32 | frame.fingerprint);
   }
@@ -181,6 +203,9 @@ void InboundPaths::save(state::Inbound& saved) const {
 
 void InboundPaths::restore(const state::Inbound& saved, Time now) {
   epoch_added_at_ = now;
+  if (saved.has_fences_extended_at()) {
+    extended_at_ = std::min(read_time(saved.fences_extended_at()), now);
+  }
   for (LastFrame& frame : last_frames_) {
     frame.fingerprint = wire::kUnknownFingerprint;
   }

@@ -26,16 +26,20 @@ class InboundPaths {
   static bool has_recent_fence(const RuntimeRecord& record, wire::Ipv4Address peer,
                                wire::Format format, Time now);
 
+  /// The get_expiry() of each recorded entry that has a fence.
+  static std::vector<Time> list_expiries(const RuntimeRecord& record);
+
   PathSet get_fenced_paths() const { return fenced_paths_; }
   Time get_fenced_at() const { return fenced_at_; }
   /// When the fences end if this host is unmanaged. As for a format that closes, their frames have
   /// then outlived both their lease and kMaxPacketLifetime.
-  Time get_expiry() const {
-    return std::max(last_granted_at_ + add_drift_margin(kLeaseDuration),
-                    std::max(fenced_at_, discarded_at_) + kFenceDuration);
+  Time get_expiry() const;
+  /// Every packet that arrived before `read_until` has been processed.
+  bool has_expired_fences(Time read_until) const {
+    return fenced_paths_ != 0 && read_until >= get_expiry();
   }
-  /// A managed host has discarded a frame, whose sender may need the fence in order to repeat it.
-  void on_frame_discarded(Time now) { discarded_at_ = now; }
+  /// Postpones the expiry, because the sender may repeat frames that it sent after the fence.
+  void extend_fences(Time now) { extended_at_ = now; }
 
   void on_frame(PathId path, uint32_t fingerprint, Time now) {
     last_frames_[path] = {to_ticks(now), fingerprint};
@@ -60,7 +64,7 @@ class InboundPaths {
   bool fence_paths(PathSet paths, Time now);
   bool lift_fences(PathSet paths);
   /// For a host that is or was unmanaged, whose peers may send without a lease or a marker.
-  void expire_fences(Time now);
+  void expire_fences(Time read_until);
 
   /// The fences are in the runtime record.
   void save(state::Inbound& saved) const;
@@ -88,7 +92,7 @@ class InboundPaths {
   Time fenced_at_ = kDistantPast;
   /// The latest cookie of a fence request. The fenced frames' leases were granted no later.
   Time last_granted_at_ = kDistantPast;
-  Time discarded_at_ = kDistantPast;
+  Time extended_at_ = kDistantPast;
   /// The process of the last request, and when it took the place of another.
   uint64_t incarnation_ = 0;
   Time incarnation_changed_at_ = kDistantPast;

@@ -26,11 +26,11 @@ bool InboundPeer::fence_earlier_epochs(uint8_t worker, const paths::SenderEpoch&
                    .fence_earlier_epochs(epoch, issued_at, now);
 }
 
-void InboundPeer::expire_fences(uint8_t worker, Time now) {
+void InboundPeer::expire_fences(uint8_t worker, Time read_until) {
   if (worker < workers_.size()) {
-    workers_[worker].paths.expire_fences(now);
+    workers_[worker].paths.expire_fences(read_until);
   } else {
-    InboundPaths(*record_, address_, worker, now).expire_fences(now);
+    InboundPaths(*record_, address_, worker, read_until).expire_fences(read_until);
   }
 }
 
@@ -53,7 +53,8 @@ std::vector<std::pair<uint8_t, PathId>> InboundPeer::list_recent_workers(Time no
 
 bool InboundPeer::has_recent_request(Time now) const {
   return std::ranges::any_of(workers_, [&](const InboundWorker& worker) {
-    return now - std::ranges::max(worker.last_heard) < kFormatCloseDelay;
+    return now - std::max(std::ranges::max(worker.last_heard), worker.notified_at) <
+           kFormatCloseDelay;
   });
 }
 

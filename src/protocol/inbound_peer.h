@@ -40,7 +40,7 @@ class InboundPeer {
   bool has_earlier_epoch(const paths::SenderEpoch& epoch, Time now) const {
     return InboundPaths::has_earlier_epoch(*record_, address_, epoch, now);
   }
-  void expire_fences(uint8_t worker, Time now);
+  void expire_fences(uint8_t worker, Time read_until);
   /// This host's kernel may have delivered a frame of any old-format path until `now`.
   void on_kernel_frames(Time now);
   wire::Ipv4Address get_address() const { return address_; }
@@ -54,6 +54,7 @@ class InboundPeer {
 
   /// The workers that sent a request within a lease duration, with their reply paths.
   std::vector<std::pair<uint8_t, PathId>> list_recent_workers(Time now) const;
+  /// True if a worker has recently sent a request, or was asked for one after a discarded frame.
   bool has_recent_request(Time now) const;
   bool has_received() const { return !workers_.empty(); }
   void invalidate_receipts(Time now);

@@ -100,7 +100,7 @@ ControlMessage Responder::make_reply(InboundPeer& peer, const ControlMessage& re
     reply.open_formats |= accepts(peer, format) ? wire::to_set(format) : 0;
   }
   reply.max_tag_count = wire::kMaxTagCount;
-  reply.cookie = {.incarnation = incarnation_, .time_ns = write_time(now)};
+  reply.cookie = make_cookie(now);
   InboundWorker& worker = peer.get_worker(request.worker, now);
   ReceiptLog& receipts = worker.receipts;
   reply.lane_digests = receipts.get_digests();

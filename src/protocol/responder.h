@@ -58,6 +58,9 @@ class Responder {
                                            Time now) const;
   /// A reply that the requester may take as a lease for `format` is about to be sent.
   void on_implied_grant(wire::Format format, Time now) { last_granted_[format] = now; }
+  wire::Cookie make_cookie(Time now) const {
+    return {.incarnation = incarnation_, .time_ns = write_time(now)};
+  }
   /// True if this process issued `cookie` recently, and not before `earliest`.
   bool is_fresh(const wire::Cookie& cookie, Time now, Time earliest = kDistantPast) const;
 

@@ -43,6 +43,31 @@ class Fences : public PairTest<STAGE_LEGACY> {
     fleet.advance(200ms);
     ASSERT_THAT(find_messages(protocol::kEpochFenceReply), Not(IsEmpty()));
   }
+
+  void send_after_missed_hand_back(const std::function<void()>& after_first_frame) {
+    fence_earlier_epoch();
+    fleet.advance(4s);
+    // The receiver is cut off while it is handed back, and returns with its old tables.
+    forward_link.blocked_formats = return_link.blocked_formats = wire::kAllFormats;
+    schema::TableUpdate update;
+    schema::Host& host = *update.add_hosts();
+    host.set_address(get_address(1));
+    host.set_unmanaged(true);
+    fleet.get_engine(0).apply_tables(update);
+    fleet.advance(5s);
+    ASSERT_FALSE(fleet.get_engine(0).is_hand_back_pending());
+    forward_link.blocked_formats = return_link.blocked_formats = 0;
+    fleet.restart_host(1);
+    // This flow's lane has not lifted its path's fence, and the probe that would report it is lost.
+    forward_link.filter = &Datagram::is_tenant_frame;
+    for (int index = 0; index < 100; ++index, fleet.advance(1ms)) {
+      send_frame(100, {.source = 0x0A000063});
+      forward_link.filter = nullptr;
+      if (index == 0) {
+        after_first_frame();
+      }
+    }
+  }
 };
 
 TEST_F(Fences, AnUndoneHandBackDoesNotLiftARecentFence) {
@@ -83,26 +108,21 @@ TEST_F(Fences, AnUnmanagedHostThatStaysSilentGetsUnleasedFrames) {
   expect_all_delivered();
 }
 
+TEST_F(Fences, AnExpiredFenceDiscardsNoUnleasedFrame) {
+  send_after_missed_hand_back([] {});
+  EXPECT_EQ(fleet.get_counter(1, Counter::kDropFenced), 0);
+  expect_all_delivered();
+}
+
 TEST_F(Fences, UnleasedFramesThatAFenceDiscardsAreSentAgain) {
-  fence_earlier_epoch();
-  fleet.advance(4s);
-  // The receiver is cut off while it is handed back, and returns with its old tables.
-  forward_link.blocked_formats = return_link.blocked_formats = wire::kAllFormats;
-  schema::TableUpdate update;
-  schema::Host& host = *update.add_hosts();
-  host.set_address(get_address(1));
-  host.set_unmanaged(true);
-  fleet.get_engine(0).apply_tables(update);
-  fleet.advance(5s);
-  ASSERT_FALSE(fleet.get_engine(0).is_hand_back_pending());
-  forward_link.blocked_formats = return_link.blocked_formats = 0;
-  fleet.restart_host(1);
-  // This flow's lane has not lifted its path's fence, and the probe that would report it is lost.
-  forward_link.filter = &Datagram::is_tenant_frame;
-  for (int index = 0; index < 100; ++index, fleet.advance(1ms)) {
-    send_frame(100, {.source = 0x0A000063});
-    forward_link.filter = nullptr;
-  }
+  send_after_missed_hand_back([&] {
+    // A replayed request from before the hand-back makes the receiver discard the held frame.
+    const Datagram request = find_messages(MessageType::kLeaseRequest).at(0);
+    return_link.delays = {2ms, 2ms};
+    for (int index = 0; index < 7; ++index, fleet.advance(1ms)) {
+      fleet.inject_datagram(request);
+    }
+  });
   EXPECT_GT(fleet.get_counter(1, Counter::kDropFenced), 0);
   expect_all_delivered();
 }

@@ -213,6 +213,9 @@ void TestFleet::inject_error(datapath::UplinkError::Kind kind, const Datagram& d
 
 void TestFleet::run_engines() {
   for (const auto& host : hosts_) {
+    if (host->is_paused) {
+      continue;
+    }
     while (!host->inbox.empty()) {
       host->engine->poll_uplink();
     }
@@ -227,7 +230,7 @@ void TestFleet::advance(Duration duration) {
   while (now_ < end) {
     Time next = in_flight_.empty() ? end : std::min(end, in_flight_.begin()->first);
     for (const auto& host : hosts_) {
-      next = std::min(next, host->engine->get_next_deadline());
+      next = host->is_paused ? next : std::min(next, host->engine->get_next_deadline());
     }
     now_ = std::min(end, std::max(next, now_ + 1us));
     while (!in_flight_.empty() && in_flight_.begin()->first <= now_) {

@@ -115,6 +115,8 @@ class TestFleet final : public datapath::Clock {
     size_t congestion_threshold = SIZE_MAX;
     /// An Ethernet uplink's backlog is read only once every worker has read its part.
     bool is_other_worker_stopped = false;
+    /// The engine does not run, and `inbox` grows.
+    bool is_paused = false;
     std::vector<datapath::UplinkError> queued_errors;
     std::vector<datapath::UplinkError> taken_errors;
     std::vector<TooBigEvent> too_big_events;
