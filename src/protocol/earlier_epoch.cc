@@ -64,12 +64,11 @@ Time EarlierEpoch::send_requests(LaneRecord& record, const PathEnvironment& envi
     phase_ = Phase::kConfirming;
     confirming_since_ = now;
   }
-  Time due_at = record.get_start_time() + (phase_ == Phase::kFencing           ? kPathTimeout
-                                           : phase_ == Phase::kAwaitingSilence ? kSilenceDuration
-                                                                               : Duration{});
+  Time due_at =
+      record.get_start_time() + (phase_ == Phase::kAwaitingSilence ? kSilenceDuration : Duration{});
   if (phase_ == Phase::kFencing) {
     // The marker that lifts a fence must not overtake the frames that the fence is for.
-    advance_time(due_at, record.get_dscp_change_end());
+    due_at = std::max(record.get_epoch_start_time() + kPathTimeout, record.get_dscp_change_end());
   }
   if (now < due_at) {
     return due_at;

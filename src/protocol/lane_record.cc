@@ -58,6 +58,7 @@ void LaneRecord::load_layout(paths::LayoutEntry::Origin origin) {
   }
   paths::LayoutEntry& layout = layout_.emplace();
   layout.set_epoch(random_value_ | uint64_t{1} << 63);
+  layout.set_started_at(started_at_.time_since_epoch().count());
   layout.set_worker_count(worker_count_);
   layout.set_flow_hash_version(wire::kFlowHashVersion);
   layout.mutable_dscp_classes()->Assign(dscp_values.begin(), dscp_values.end());

@@ -22,6 +22,8 @@ class LaneRecord {
 
   /// When this process started.
   Time get_start_time() const { return started_at_; }
+  /// No frame of an earlier epoch was sent after this time.
+  Time get_epoch_start_time() { return Time(Duration(get_layout().started_at())); }
   const paths::LayoutEntry& get_layout();
   const wire::DscpClasses& get_dscp_classes() const { return dscp_classes_; }
   /// Until this time, a marker may overtake earlier frames of its path, which had another DSCP.

@@ -68,5 +68,16 @@ TEST_F(Epochs, ARebootedSenderDrainsItsUnleasedPathAfterThePeersAdoption) {
   expect_all_delivered();
 }
 
+TEST_F(Epochs, AHandoverDoesNotRestartTheWaitForTheEpochFence) {
+  send_stream(100ms, 10ms);
+  fleet.get_host(0).runtime_record = std::make_shared<protocol::RuntimeRecord>();
+  fleet.restart_host(0);
+  fleet.advance(1s);
+  send_frame();
+
+  fleet.advance(20ms);
+  EXPECT_EQ(receiver.received_frames.size(), sent_frames.size());
+}
+
 }  // namespace
 }  // namespace overlay::testing
