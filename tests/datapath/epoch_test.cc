@@ -74,7 +74,9 @@ TEST_F(Epochs, AHandoverDoesNotRestartTheWaitForTheEpochFence) {
   fleet.restart_host(0);
   fleet.advance(1s);
   send_frame();
-
+  const auto state = fleet.get_engine(0).export_state();
+  fleet.restart_host(0);
+  fleet.get_engine(0).import_state(state);
   fleet.advance(20ms);
   EXPECT_EQ(receiver.received_frames.size(), sent_frames.size());
 }
