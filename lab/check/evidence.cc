@@ -177,7 +177,7 @@ Interval Evidence::get_send_time(const Channel& channel, uint32_t sequence) cons
 Interval Evidence::get_arrival_time(const Channel& channel, const Track& track,
                                     uint32_t sequence) const {
   if (!track.sequences.find_first(sequence + 1)) {
-    return {track.interval.end, track.interval.end};
+    return {track.highest_sequence_time, track.highest_sequence_time};
   }
   if (auto entry = track.delayed_runs.upper_bound(sequence); entry != track.delayed_runs.begin()) {
     const auto& [first, run] = *--entry;
@@ -201,6 +201,7 @@ Track Evidence::decode_track(const records::Track& message) const {
                  Tags(message.tags().begin(), message.tags().end()),
                  SequenceSet(message.sequences()),
                  {message.first_ns(), message.last_ns()},
+                 message.highest_sequence_ns(),
                  static_cast<wire::Ecn>(message.outer_ecn()),
                  static_cast<wire::Ecn>(message.inner_ecn())};
   for (const records::DelayedRun& run : message.delayed_runs()) {
@@ -231,6 +232,11 @@ void Evidence::add_track(uint32_t channel, Track track) {
       existing->delayed_runs.insert(entry);
     }
   }
+  const auto get_highest_frame = [](const Track& part) {
+    return std::pair(part.sequences.find_last_below(kNoIndex), part.highest_sequence_time);
+  };
+  existing->highest_sequence_time =
+      std::max(get_highest_frame(*existing), get_highest_frame(track)).second;
   existing->sequences.insert_all(track.sequences);
   existing->interval = {std::min(existing->interval.start, track.interval.start),
                         std::max(existing->interval.end, track.interval.end)};

@@ -72,6 +72,8 @@ struct Track {
   Tags tags;
   SequenceSet sequences;
   Interval interval;
+  /// Only a flow keeps its order, so this can precede `interval.end`.
+  Nanoseconds highest_sequence_time;
   wire::Ecn outer_ecn;
   wire::Ecn inner_ecn;
   /// By first sequence number. They do not overlap.

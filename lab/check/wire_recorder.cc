@@ -65,6 +65,8 @@ struct Track {
   traffic::SequenceSet sequences;
   Nanoseconds first_time = 0;
   Nanoseconds last_time = 0;
+  Nanoseconds highest_sequence_time = 0;
+  uint32_t highest_sequence = 0;
   uint32_t tag_list_index = 0;
   std::vector<DelayedRun> delayed_runs;
 };
@@ -236,6 +238,7 @@ class WireRecorder::Implementation {
       track.sequences.encode(*message.mutable_sequences());
       message.set_first_ns(track.first_time);
       message.set_last_ns(track.last_time);
+      message.set_highest_sequence_ns(track.highest_sequence_time);
       for (const DelayedRun& run : track.delayed_runs) {
         records::DelayedRun& run_message = *message.add_delayed_runs();
         run_message.set_first_sequence(run.first_sequence);
@@ -265,6 +268,7 @@ class WireRecorder::Implementation {
     track.mutable_tags()->Add(tags.begin(), tags.end());
     track.set_first_ns(time);
     track.set_last_ns(time);
+    track.set_highest_sequence_ns(time);
     const uint8_t* ip = traffic::get_link_payload(packet.frame).packet.data();
     // A broadcast's copy for one VM has the group bit set in its source.
     fragment.set_source_mac(wire::load_mac(&packet.frame[6]) & ~(uint64_t{1} << 40));
@@ -282,6 +286,10 @@ class WireRecorder::Implementation {
       tag_lists_.push_back(decode_tags(tags));
     }
     track.last_time = time;
+    if (header.sequence >= track.highest_sequence) {
+      track.highest_sequence = header.sequence;
+      track.highest_sequence_time = time;
+    }
     if (track.sequences.insert(header.sequence) && key.outcome != WireOutcome::kDuplicated &&
         time - header.send_time > kMaxPromptAge) {
       record_delayed_frame(track.delayed_runs, header.sequence, time);

@@ -126,6 +126,26 @@ TEST_F(Verdict, FullRingOfADeadHostIsNoShortfall) {
   EXPECT_EQ(report_["verdict"], "passed");
 }
 
+/// The track's highest sequence, 999, crosses at 9.99 s and is lost. 998 crosses at 10.2 s.
+void lose_last_frame_and_hold_its_predecessor(Frame& frame) {
+  if (frame.sequence == 998) {
+    frame.latency = frame.wire_delay = to_time(10.2) - frame.send_time;
+  } else if (frame.sequence == 999) {
+    frame.drop({kDelivered});
+  }
+}
+
+TEST_F(Verdict, LossAtADeadHostIsExcusedAlthoughAnEarlierFrameCrossesAfterTheRestart) {
+  add_outage("h1", 9.975, 10.19);
+  EXPECT_EQ(judge(lose_last_frame_and_hold_its_predecessor), Counts());
+  EXPECT_EQ(report_["excused_loss_by_fault"], (Json{{"kill", 1}}));
+}
+
+TEST_F(Verdict, LossAtALiveHostIsNotExcusedBecauseAnEarlierFrameCrossesAfterACrash) {
+  add_outage("h1", 10.19, 11);
+  EXPECT_EQ(judge(lose_last_frame_and_hold_its_predecessor)["unexplained_loss"], 1);
+}
+
 TEST_F(Verdict, UnknownHistoryRecordNamesItsLine) {
   add_record("host_exploded", 1);
   EXPECT_THAT([&] { judge(); }, testing::ThrowsMessage<common::InputError>(HasSubstr("line 4")));
