@@ -35,9 +35,10 @@ bool MoveGrants::admits_frame(wire::Ipv4Address sender, const Vm& source, const 
   const protocol::Placement& placement = destination.placement;
   const PortRole role = placement.get_role(address);
   const Port* device = destination.port->device;
-  const bool is_detached = device != nullptr && device->get_guest_state() == GuestState::kDetached;
+  const GuestState guest_state =
+      device != nullptr ? device->get_guest_state() : GuestState::kUnknown;
   if ((role == PortRole::kDeparted && placement.get_current().previous_host != address) ||
-      (is_shared && placement.get_unordered_host() != 0 && is_detached)) {
+      (is_shared && placement.get_unordered_host() != 0 && guest_state == GuestState::kDetached)) {
     return false;
   }
   if (sender == address) {
@@ -78,8 +79,11 @@ bool MoveGrants::admits_frame(wire::Ipv4Address sender, const Vm& source, const 
       moves_.tables.predates_boot(is_listed                  ? placement.get_listed()
                                   : role == PortRole::kArmed ? placement.get_next()
                                                              : placement.get_current());
+  // The tables may be older than the guest's arrival.
+  const bool has_arrived =
+      is_listed || role == PortRole::kCurrent || guest_state == GuestState::kAttached;
   return placement.has_returned(address)
-             ? may_lack_grant && is_listed
+             ? may_lack_grant && has_arrived
              : may_lack_grant || (is_listed && placement.get_current().previous_host == 0);
 }
 

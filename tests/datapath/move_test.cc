@@ -671,6 +671,28 @@ TEST_F(MoveTest, ASenderThatMissedAMoveAndAReturnLosesNoFrame) {
   expect_all_delivered();
 }
 
+TEST_F(MoveTest, AHostThatRebootsAfterAnUnrecordedReturnHonorsItsGrants) {
+  migrate_guest();
+  fleet.advance(6s);
+  for (int step = 0; step < 2; ++step) {
+    ASSERT_TRUE(protocol::advance_move(entry, {get_progress()}));
+    fleet.apply_tables(make_update());
+  }
+  protocol::arm_move(entry, get_address(kOldHost), /*is_ordered=*/true, revision + 1);
+  fleet.apply_tables(make_update());
+  set_guest_running(new_port, false);
+  set_guest_running(old_port, true);
+  exchange_frames(old_port, 5, 10ms);
+  reboot_host(kOldHost);
+  // The frame is read before the host has looked for its guest.
+  inbound_frames.push_back(peer.make_frame(old_port.mac, 100, inbound_frames.size()));
+  fleet.inject_datagram(
+      encapsulate_frame(kPeerHost, kOldHost, kGeneve, kVni, inbound_frames.back()));
+  exchange_frames(old_port, 5);
+  fleet.advance(1s);
+  expect_all_delivered();
+}
+
 TEST_F(MoveTest, ALocationThatTheTablesContradictIsIgnored) {
   wire::MoveBatch batch;
   wire::MoveMessage& message = *batch.add_messages();
