@@ -15,7 +15,8 @@ bool Peer::has_state() const {
 
 bool Peer::needs_handover() const {
   return has_state() ||
-         (unleased_gate_.is_open() && protocol::UnleasedGate::is_boot_recent(context_.now));
+         (unleased_gate_.is_open() ? protocol::UnleasedGate::is_boot_recent(context_.now)
+                                   : is_unmanaged_);
 }
 
 void Peer::save(state::Peer& saved, HeldFrameCodec& codec) const {
@@ -23,6 +24,9 @@ void Peer::save(state::Peer& saved, HeldFrameCodec& codec) const {
   saved.set_heartbeat_countdown(heartbeat_countdown_);
   saved.set_spread_until(protocol::write_time(frame_rate_.get_exceeded_until()));
   saved.set_probe_answered_at(protocol::write_time(unleased_gate_.get_answered_at()));
+  if (is_unmanaged_ && !unleased_gate_.is_open()) {
+    unleased_gate_.save(*saved.mutable_closed_gate());
+  }
   session_.save(*saved.mutable_session());
   inbound_.save(saved);
   lanes_.save(saved);
@@ -42,6 +46,8 @@ void Peer::restore(const state::Peer& saved, HeldFrameCodec& codec, bool has_oth
     unleased_gate_.forget_fences();
     unleased_gate_.on_probe_answer(protocol::read_time(saved.probe_answered_at()));
     unleased_gate_.update_gate(context_.now);
+  } else if (is_unmanaged_ && saved.has_closed_gate()) {
+    unleased_gate_.restore(saved.closed_gate(), context_.now);
   }
   inbound_.restore(saved, context_.now);
   heartbeat_countdown_ = std::clamp<uint32_t>(saved.heartbeat_countdown(), 1, heartbeat_countdown_);

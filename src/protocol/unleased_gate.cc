@@ -104,4 +104,17 @@ bool UnleasedGate::update_gate(Time now) {
   return true;
 }
 
+void UnleasedGate::save(state::ClosedGate& saved) const {
+  saved.set_asked_at(write_time(asked_at_));
+  saved.set_objected_at(write_time(objected_at_));
+}
+
+void UnleasedGate::restore(const state::ClosedGate& saved, Time now) {
+  is_open_ = false;
+  may_have_fences_ = true;
+  asked_at_ = std::min(read_time(saved.asked_at()), now);
+  objected_at_ = std::min(read_time(saved.objected_at()), now);
+  next_request_at_ = now;
+}
+
 }  // namespace overlay::protocol

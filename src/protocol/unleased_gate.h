@@ -2,6 +2,7 @@
 
 #include "protocol/path_messages.h"
 #include "protocol/runtime_record.h"
+#include "protocol/state_fields.h"
 
 namespace overlay::protocol {
 
@@ -48,6 +49,10 @@ class UnleasedGate {
   bool is_awaiting_probe(Time now) const {
     return is_open_ && now >= answered_at_ + kLeaseDuration;
   }
+
+  /// For a gate that is closed although the tables call the peer unmanaged.
+  void save(state::ClosedGate& saved) const;
+  void restore(const state::ClosedGate& saved, Time now);
 
  private:
   Time find_last_fence_request() const { return decode_time(record_.find_entry(key_)); }

@@ -5,16 +5,16 @@
 namespace overlay::testing {
 namespace {
 
+schema::TableUpdate make_receiver_update(bool is_unmanaged) {
+  schema::TableUpdate update;
+  schema::Host& host = *update.add_hosts();
+  host.set_address(get_address(1));
+  host.set_unmanaged(is_unmanaged);
+  return update;
+}
+
 class FenceExpiry : public PairTest<STAGE_LEGACY> {
  protected:
-  static schema::TableUpdate make_receiver_update(bool is_unmanaged) {
-    schema::TableUpdate update;
-    schema::Host& host = *update.add_hosts();
-    host.set_address(get_address(1));
-    host.set_unmanaged(is_unmanaged);
-    return update;
-  }
-
   void set_receiver_unmanaged(bool is_unmanaged) {
     fleet.apply_tables(make_receiver_update(is_unmanaged));
   }
@@ -186,6 +186,22 @@ TEST_F(FenceExpiry, AReplayedRequestOfAnEarlierHandBackEndsNoFence) {
   }
   EXPECT_GT(fleet.get_counter(1, Counter::kDropFenced), 0);
   expect_all_delivered();
+}
+
+TEST(UnleasedGate, AHandoverDoesNotRestartTheTimeoutForASilentHost) {
+  TestFleet fleet(2, STAGE_LEGACY);
+  TestVm& sender = fleet.add_vm(0);
+  const TestVm& receiver = fleet.add_vm(1);
+  fleet.get_link(0, 1).filter = &Datagram::is_tenant_frame;
+  fleet.apply_tables(make_receiver_update(true));
+  fleet.send_frame(sender, sender.make_frame(receiver.mac));
+  fleet.advance(150ms);
+  ASSERT_THAT(receiver.received_frames, IsEmpty());
+  const std::string state = fleet.get_engine(0).export_state();
+  fleet.restart_host(0);
+  fleet.get_engine(0).import_state(state);
+  fleet.advance(70ms);
+  EXPECT_THAT(receiver.received_frames, SizeIs(1));
 }
 
 }  // namespace
