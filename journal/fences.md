@@ -58,10 +58,30 @@ managed hosts, after a hand-back that was undone within 10 ms (`tests/datapath/h
 My first version counted the lease from the fence. A request that was 1.9 s late then set a fence that outlasted its
 sender's wait for a silent peer, and unleased frames were lost. The lease now counts from the request's cookie.
 
-Still open: seed 2481414 at e8e2b7d. A host was marked unmanaged while it was down, and returned with its old tables and
-an epoch fence. That discarded an unleased frame, whose sender crashed 17 ms later, before it had repeated the frame.
-
 A frame that outlives its lease and a hand-back can still be repeated. Between hosts that stay managed, no fence expires.
+
+## A missed hand-back
+
+In seed 2481414 at e8e2b7d, a host was marked unmanaged while it was down, and returned with its old tables and
+an epoch fence. That discarded an unleased frame, whose sender crashed 17 ms later, before it had repeated the frame.
+The receiver cannot tell such a frame from a very late fenced one.
+
+| Option | Verdict |
+|---|---|
+| Old fences expire at a restart | Order would rest on a timeout, and a partition hides a hand-back too. Not built |
+| Unleased frames get source ports of their own | It is exact, but adds 16 paths that each adoption must drain. Not built |
+| A starting host asks its fences' senders before it is live | A silent peer would delay the start. Not built |
+| **Hold what arrives after the expiry, and ask the sender** | Chosen: `FencedFrames` |
+
+A lease request says whether its sender takes the receiver for unmanaged. If so, the expired fences end and the held
+frames are delivered. Otherwise they are discarded. The request needs a fresh cookie, which the receiver's notice supplies,
+because a replay from an earlier hand-back would end a fence between managed hosts.
+
+A held frame is still lost if its sender crashes and stays away for 6 s, or returns with other tables, and the receiver's tables
+stay old. The same goes for a crash just after a discard, which a replayed request or over 1 MiB of held frames causes.
+
+A paused host's backlog can hold frames from both sides of the expiry, and has no arrival times. All are discarded,
+and the sender repeats the unleased ones, unless the receiver's kernel may have delivered them.
 
 ## Epochs
 

@@ -13,6 +13,11 @@ Earlier losses are in [fences.md](fences.md), late frames in [recovery.md](recov
 | A later one | 400,000 | 35 |
 | d6e981e | 567,000 | 23 |
 | 50ebeae, under a tighter rule | 606,000 | 41 |
+| 3b7a178 | 100,000 | 4 late |
+| 3b7a178, hand-back faults | 40,000 | 0 |
+| 3b7a178, move faults: `--faults move,kill,pause,partition,delay,handover,power-loss,stage` | 40,000 | 4: 2 lost, 2 late |
+| c547afb: default, hand-back and slow-port faults | 20,000, 30,000 and 20,000 | 0 |
+| With the fixes for 6203178 and 6204473: default faults, and moves with reboots | 20,000 and 30,000 | 0 |
 
 ## Causes
 
@@ -24,8 +29,12 @@ Earlier losses are in [fences.md](fences.md), late frames in [recovery.md](recov
 | 1003694 at c102918 | A build without Geneve counted as a proof that the Geneve paths were empty. A 3.7 s old frame arrived after the next handover | The sender fences them if it sent within 5.1 s |
 | 1032843 at c102918 | A pair had no usable format for 6.5 s, except for 170 ms. The stage notice prompted a request only on the filtered port | It also asks in a format that answers |
 | 1492768 at c102918 | A receiver rebooted and was paused for 5.4 s, while the sender changed its worker count. One worker then said that no earlier epoch had frames, which were in the other's socket | That reply waits until all workers have read their backlogs |
-| 108805 at 2f3717b, with `--faults stage,adopt,unmanage,kill,power-loss,delay,controller-loss,handover` | A rebooted sender's idle lanes had moved to Geneve before its peer counted as stock, so they did not inherit their VXLAN ports, and left them undrained after the adoption | Not fixed. Every lane of every worker should inherit its port |
+| 108805 at 2f3717b, with `--faults stage,adopt,unmanage,kill,power-loss,delay,controller-loss,handover` | A rebooted sender's idle lanes had moved to Geneve before its peer counted as stock, so they did not inherit their VXLAN ports, and left them undrained after the adoption | Every lane of every worker inherits its port, through a record entry |
 | 2093890 at 0f6bc21 | A too-big reply for a stalled guest died with its host, which was paused before the stall ended | The checker was wrong. It now asks whether the guest was stalled when the host last ran |
+| 2481414 at e8e2b7d | A host that had missed its hand-back discarded an unleased frame at an old fence, and the sender crashed before repeating it | It [holds the frame and asks the sender](fences.md#a-missed-hand-back) |
+| 208078 near aa49b69 | An unmanaged host judged a fence's expiry by the time of reading. The seed was not replayed, but after a pause a unit test got 43 of 400 frames twice | A fence expires once the backlog from before its expiry is read |
+| 6203178 at 3b7a178, with the move faults | Two handovers each restarted the 200 ms wait for a silent stock host, and a crash then destroyed the overdue frame | The gate's timeout is handed over |
+| 6204473, likewise | A VM returned to a host, which rebooted before the tables had the arrival. It refused 20 frames under its earlier boot's grant | An attached guest counts as an arrival too |
 
 The first fix for 1003694 fenced every undrained path of a missing format. Inherited lanes count as used until the start, so an
 idle pair's first frame after the last handover of a rollout waited 20 to 80 ms for a refused fence.
@@ -60,6 +69,6 @@ runtime record, and backlogs leave [in windows](lanes.md#releasing-a-backlog).
 
 | Case | What is known |
 |---|---|
-| 2481414 at e8e2b7d: one frame lost | A host that missed its hand-back discards an unleased frame at an old fence. The sender crashes 17 ms later, before repeating it |
-| 208078 near aa49b69, with `--faults stage,adopt,unmanage,kill,power-loss,delay,pause`: one frame reordered | A fenced frame waits 3.8 s in the socket of a paused host, and is then delivered. Probably the host is unmanaged and its fence expires by the time of reading. It should expire only once the backlog is read |
+| 6216646 at 3b7a178, with the move faults, and 99827 at e7cdbcd: a local frame waits 4 s and 0.9 s | A new host reboots before a controller has recorded the old host's retirement, and pulls again from that host, which is now silent. Saving learned locations to disk would end the first case. Not built |
+| 515569 at 50ebeae: a broadcast's copy waits 0.7 s | The old host is cut off twice, 10 ms apart, and the wait ends 4.1 s after that gap, as the move's timeout prescribes. The rule ignores outages over 4.9 s when it dates a move's end, so it took the old host off the way 0.7 s earlier. The rule looks wrong here, but is unchanged and not reviewed |
 | `filters-and-sizes.toml --seed 5 --uplink af-xdp --workers 4` at a53a2db: one frame lost | It is reported as P1, but arrived 2 ms after the stage command and 51 ms before the last VXLAN frame, just after its receiver's restart. 4 of 9 later runs lost another frame that was sent while its receiver was down and crossed after the restart. The cause is not established |

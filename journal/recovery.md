@@ -145,5 +145,5 @@ are read from the traces.
 | A sender whose tables take the peer for unmanaged sends into a VXLAN filter, and resends once it learns better | 851570 at 60ed3ed, 5007953 at c102918, 2113260 at 0f6bc21 | A stock host answers nothing, so the filter cannot be seen |
 | A restart, a detour and an MTU search in a row, on a round trip of hundreds of milliseconds | 195228 at d6e981e, 1619825 at c102918 | Each takes its own round trips, and the rule grants six for all |
 | A host whose check budget is spent resends after 560 ms, and the filter checker allows 500 | 118051 at d6e981e | The budget keeps control packets under 5% |
-| A broadcast's copy waits 0.7 s for a route's grant, while the old host of an unfinished move is cut off | 515569 at 50ebeae | The cause is not established. The seed passes at e7cdbcd, perhaps only because its schedule has shifted |
+| A broadcast's copy waits 0.7 s for a route's grant, while the old host of an unfinished move is cut off | 515569 at 50ebeae | A 10 ms gap between two partitions restarts the move's timeout; see [open-seeds.md](open-seeds.md#open) |
 | A move's new host reboots before the move has finished, and pulls again from an old host that is cut off. A local frame waits 0.9 s, until the partition ends | 99827 at e7cdbcd | P7 lets a frame wait for its VM's other host, so the checker may be wrong here. That is not reviewed |
