@@ -83,6 +83,10 @@ bool Backlog::holds_earlier_frame(size_t index, Time time) const {
 }
 
 Time Backlog::get_release_time(Time answered_until) const {
+  if (stalled_since_ != protocol::kNever) {
+    return context_.now +
+           std::clamp((context_.now - stalled_since_) / 8, kCongestionCheckInterval, kMaxPause);
+  }
   if (!is_releasing_) {
     return protocol::kNever;
   }
@@ -92,6 +96,12 @@ Time Backlog::get_release_time(Time answered_until) const {
 }
 
 bool Backlog::start_release(Time answered_until) {
+  if (context_.is_uplink_stalled && get_holding_lanes() != 0) {
+    stalled_since_ = std::min(stalled_since_, context_.now);
+    added_count_ = 0;
+    return false;
+  }
+  stalled_since_ = protocol::kNever;
   if (is_releasing_ && context_.now < get_release_time(answered_until)) {
     return false;
   }

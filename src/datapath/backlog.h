@@ -34,7 +34,7 @@ class Backlog {
   /// When a lost frame was last released.
   protocol::Time get_resent_at() const { return resent_at_; }
 
-  /// Begins a step. Returns false if the next window waits for a reply.
+  /// Begins a step. Returns false if the next window waits for a reply, or the uplink is stalled.
   bool start_release(protocol::Time answered_until);
   bool has_release_budget() const { return step_budget_ != 0; }
   /// The caller passes the frame to HoldPool::free().
@@ -60,6 +60,8 @@ class Backlog {
   std::array<LaneQueue, wire::kLaneCount> lanes_;
   protocol::Time paused_at_ = protocol::kDistantPast;
   protocol::Time resent_at_ = protocol::kDistantPast;
+  /// Since when frames have waited for a stalled uplink.
+  protocol::Time stalled_since_ = protocol::kNever;
   /// Frames that were added since the last step.
   uint32_t added_count_ = 0;
   uint32_t window_budget_ = 0;

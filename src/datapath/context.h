@@ -88,6 +88,8 @@ struct Context {
   /// Released frames have congested the uplink. Backlogs wait until the ports have forwarded this
   /// many frames, or have left space.
   size_t release_debt = 0;
+  /// Uplink::is_stalled(), as of the last send or Pipeline::check_stalled_uplink().
+  bool is_uplink_stalled = false;
   /// Signals are raised deep inside a peer and routed once the pipeline is between batches.
   std::vector<TooBigSignal> too_big_signals;
   uint32_t last_signalled_broadcast_id = 0;

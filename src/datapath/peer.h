@@ -90,7 +90,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
     const wire::Format format = protocol::get_format(admission.path);
     const PrebuiltHeader& header = encapsulation->tagged[format];
     if (wire::kOuterHeaderSize + header.size + frame.bytes.size() <= admission.max_outer_size &&
-        context_.now < renewal_times_[format]) [[likely]] {
+        context_.now < renewal_times_[format] && !context_.is_uplink_stalled) [[likely]] {
       transmit_frame(lane, encapsulation, header, frame, flow.ecn);
     } else {
       send_slowly(encapsulation, frame, flow_hash, broadcast_id);

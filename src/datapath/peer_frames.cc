@@ -41,7 +41,7 @@ void Peer::send_slowly(const std::shared_ptr<const Encapsulation>& encapsulation
   const PrebuiltHeader& header = encapsulation->tagged[format];
   // Order is per flow, so a frame need not wait for the backlog or the MTU search of others. It
   // does wait while they need the lane's path drained.
-  if (!backlog_.get_queue(lane).empty() &&
+  if (!backlog_.get_queue(lane).empty() && !context_.is_uplink_stalled &&
       !backlog_.may_hold_flow(lane, encapsulation->source, flow_hash) &&
       wire::kOuterHeaderSize + header.size + frame.bytes.size() <= get_size_limit(lane) &&
       context_.now < renewal_times_[format] && lanes_.can_send(lane, session_, context_.now) &&

@@ -75,13 +75,21 @@ Pipeline::Pipeline(EngineConfig config, Clock& clock, Uplink& uplink, EngineObse
   control.register_handler(wire::kMoveBatch, MessageRole::kRequest, moves);
 }
 
+void Pipeline::check_stalled_uplink() {
+  if (context.is_uplink_stalled) [[unlikely]] {
+    context.is_uplink_stalled = uplink_.is_stalled();
+  }
+}
+
 void Pipeline::resume_release() {
+  check_stalled_uplink();
   if (context.release_debt != 0 && !uplink_.is_congested()) [[unlikely]] {
     context.release_debt = 0;
   }
 }
 
 size_t Pipeline::poll_port(LocalPort& port) {
+  check_stalled_uplink();
   const size_t frame_count =
       port.broadcast.peers.empty() ? forward_port_batch(port, kBatchSize) : 1;
   if (!port.broadcast.peers.empty()) [[unlikely]] {

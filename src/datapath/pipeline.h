@@ -44,6 +44,8 @@ class Pipeline final : private MoveForwarder {
   ControlHandler control;
 
  private:
+  /// Notices the end of a stall.
+  void check_stalled_uplink();
   struct DecodedPacket {
     const InboundPacket* packet;
     wire::TunnelHeader header;

@@ -45,6 +45,7 @@ void Transmitter::add_control_message(wire::Ipv4Address destination, uint8_t lan
 void Transmitter::flush() {
   if (batch_size_ != 0) {
     context_.counters[kDropUplink] += uplink_.send(std::span(batch_).first(batch_size_));
+    context_.is_uplink_stalled = uplink_.is_stalled();
     batch_size_ = 0;
     // Read after the send, so that no frame is younger than its lane's last-sent time.
     context_.update_time();

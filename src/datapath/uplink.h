@@ -65,6 +65,9 @@ class Uplink {
   /// guests, do not poll ports meanwhile. Keep treating the uplink as usual: receive() transmits
   /// the queue, and on_readable announces free space.
   virtual bool is_congested() const { return false; }
+  /// True while a further packet would join a long queue, or that of a link that is down. It could
+  /// expire there, so the engine holds tenant frames, and sends only control messages.
+  virtual bool is_stalled() const { return false; }
 
   /// Returns pending ICMP errors, readable until the next call. Cheap when there are none.
   virtual std::span<const UplinkError> receive_errors() = 0;

@@ -30,6 +30,25 @@ TEST_F(Lease, ABacklogWaitsWhileItCongestsTheUplink) {
   expect_all_delivered();
 }
 
+TEST_F(Lease, ABacklogWaitsWhileTheUplinkIsStalled) {
+  fleet.get_host(0).stall_threshold = 0;
+  send_stream(2s, 10ms);
+  EXPECT_THAT(find_tenant_frames(kGeneve), IsEmpty());
+  fleet.get_host(0).stall_threshold = SIZE_MAX;
+  fleet.advance(60ms);
+  EXPECT_EQ(receiver.received_frames, sent_frames);
+}
+
+TEST_F(Lease, AFrameWithALeaseWaitsWhileTheUplinkIsStalled) {
+  send_frame();
+  fleet.advance(10ms);
+  fleet.get_host(0).stall_threshold = fleet.sent_datagrams.size();
+  send_stream(100ms, 10ms);
+  EXPECT_THAT(find_tenant_frames(kGeneve), SizeIs(2)) << "the second frame begins the stall";
+  fleet.get_host(0).stall_threshold = SIZE_MAX;
+  expect_all_delivered();
+}
+
 TEST_F(Lease, FirstFrameWaitsOneRoundTripForAGrant) {
   send_frame();
   fleet.advance(190us);

@@ -93,6 +93,7 @@ class TestFleet final : public datapath::Clock {
     bool is_congested() const override {
       return fleet.sent_datagrams.size() > congestion_threshold;
     }
+    bool is_stalled() const override { return fleet.sent_datagrams.size() > stall_threshold; }
     uint64_t mark_backlog() override { return read_count + inbox.size(); }
     bool is_backlog_read(uint64_t token) const override {
       return read_count >= token && !is_other_worker_stopped;
@@ -113,6 +114,8 @@ class TestFleet final : public datapath::Clock {
     uint64_t read_count = 0;
     /// The uplink is congested while the fleet has sent more datagrams than this.
     size_t congestion_threshold = SIZE_MAX;
+    /// The same for a stall.
+    size_t stall_threshold = SIZE_MAX;
     /// An Ethernet uplink's backlog is read only once every worker has read its part.
     bool is_other_worker_stopped = false;
     /// The engine does not run, and `inbox` grows.

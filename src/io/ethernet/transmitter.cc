@@ -35,13 +35,6 @@ constexpr auto kRefreshRetryInterval = 1s;
 constexpr auto kIcmpInterval = 200us;
 constexpr int kIcmpBurstSize = 1000;
 
-/// The monotonic clock at the resolution of the kernel's tick, which is cheaper to read.
-Time read_coarse_clock() {
-  timespec reading;
-  ::clock_gettime(CLOCK_MONOTONIC_COARSE, &reading);
-  return Time(std::chrono::seconds(reading.tv_sec) + std::chrono::nanoseconds(reading.tv_nsec));
-}
-
 uint32_t get_frame_size(const OutboundPacket& packet) {
   return kOuterSize + packet.header_size + packet.body.size();
 }
@@ -58,13 +51,20 @@ void export_queue(const FrameQueue& queue, wire::Ipv4Address next_hop,
 
 }  // namespace
 
+Time read_coarse_clock() {
+  timespec reading;
+  ::clock_gettime(CLOCK_MONOTONIC_COARSE, &reading);
+  return Time(std::chrono::seconds(reading.tv_sec) + std::chrono::nanoseconds(reading.tv_nsec));
+}
+
 Transmitter::Transmitter(const EthernetConfig& config, HostIdentity host, uint32_t worker_index,
-                         Link& link)
+                         Link& link, ClockFunction read_clock)
     : config_(config),
       host_(host),
       first_port_(wire::kFirstLanePort + worker_index * wire::kLaneCount),
       checksummed_formats_(config.geneve_checksum ? get_tagged_formats() : 0),
-      link_(&link) {
+      link_(&link),
+      read_clock_(read_clock) {
   if (config.prefix_length > 32) {
     throw std::runtime_error("the uplink's prefix length exceeds 32");
   }
@@ -109,7 +109,7 @@ inline void Transmitter::write_frame(const OutboundPacket& packet, wire::MacAddr
 size_t Transmitter::send_packets(std::span<const OutboundPacket> packets) {
   flush_backlog();
   const uint64_t earlier_drop_count = link_drop_count_ + unresolved_drop_count_;
-  const Time now = config_.next_hop_mac ? Time() : read_coarse_clock();
+  const Time now = config_.next_hop_mac ? Time() : read_clock_();
   Batch batch;
   for (const OutboundPacket& packet : packets) {
     const wire::MacAddress mac =
@@ -138,7 +138,7 @@ size_t Transmitter::send_packets(std::span<const OutboundPacket> packets) {
       });
   is_link_down_ = is_link_down_ && sent_count == 0;
   for (size_t index = sent_count; index < batch.count; ++index) {
-    if (uint8_t* output = append_to_backlog(batch.sizes[index], read_coarse_clock())) {
+    if (uint8_t* output = append_to_backlog(batch.sizes[index], read_clock_())) {
       write_frame(*batch.packets[index], batch.macs[index], output);
     }
   }
@@ -149,15 +149,19 @@ uint8_t* Transmitter::append_to_backlog(size_t size, Time time) {
     ++link_drop_count_;
     return nullptr;
   }
+  if (backlog_.is_empty()) {
+    protocol::advance_time(blocked_since_, time);
+  }
   return backlog_.append_frame(size, time);
 }
 
 void Transmitter::send_backlog() {
-  const Time limit = read_coarse_clock() - kMaxQueueTime;
+  const Time now = read_clock_();
+  const Time limit = now - kMaxQueueTime;
   while (true) {
     if (const size_t expired_count = backlog_.remove_older_than(limit)) {
       link_timeout_count_ += expired_count;
-      is_link_down_ = true;
+      is_link_down_ |= blocked_since_ <= limit;
     }
     std::array<wire::Bytes, datapath::kBatchSize> frames;
     const size_t count = std::min(frames.size(), backlog_.get_frame_count());
@@ -169,6 +173,7 @@ void Transmitter::send_backlog() {
       return;
     }
     backlog_.remove_oldest(sent_count);
+    blocked_since_ = now;
     is_link_down_ = false;
   }
 }
@@ -216,7 +221,7 @@ void Transmitter::learn_neighbor(const ArpPacket& packet) {
       wire::is_multicast(packet.sender_mac)) {
     return;
   }
-  const Time now = read_coarse_clock();
+  const Time now = read_clock_();
   neighbors_[address] = {packet.sender_mac, now + kNeighborLifetime};
   auto entry = unresolved_.extract(address);
   if (!entry) {
@@ -225,6 +230,9 @@ void Transmitter::learn_neighbor(const ArpPacket& packet) {
   FrameQueue& queue = entry.mapped();
   unresolved_byte_count_ -= queue.get_byte_count();
   unresolved_drop_count_ += queue.remove_older_than(now - kMaxQueueTime);
+  if (backlog_.is_empty()) {
+    blocked_since_ = now;  // These frames have waited for ARP, not for the link.
+  }
   for (; !queue.is_empty(); queue.remove_oldest(1)) {
     if (uint8_t* output = append_to_backlog(queue.get_frame(0).size(), queue.get_queue_time(0))) {
       copy_bytes(output, queue.get_frame(0));
@@ -239,7 +247,7 @@ void Transmitter::run_timers() {
   if (backlog_.is_empty()) {
     backlog_ = {};  // Frees the memory of a burst.
   }
-  const Time limit = read_coarse_clock() - kMaxQueueTime;
+  const Time limit = read_clock_() - kMaxQueueTime;
   unresolved_byte_count_ = 0;
   for (auto entry = unresolved_.begin(); entry != unresolved_.end();) {
     unresolved_drop_count_ += entry->second.remove_older_than(limit);
@@ -253,7 +261,7 @@ void Transmitter::run_timers() {
 }
 
 void Transmitter::send_arp(wire::MacAddress destination, const ArpPacket& packet) {
-  if (uint8_t* output = append_to_backlog(kMinFrameSize, read_coarse_clock())) {
+  if (uint8_t* output = append_to_backlog(kMinFrameSize, read_clock_())) {
     write_arp_packet(
         wire::write_ethernet_header(output, destination, host_.mac, wire::kEtherTypeArp), packet);
     flush_backlog();
@@ -274,7 +282,7 @@ void Transmitter::send_port_unreachable(wire::MacAddress source_mac, wire::Ipv4A
                                         wire::Bytes packet) {
   constexpr size_t kHeadersSize = wire::kIpv4HeaderSize + wire::kIcmpHeaderSize;
   constexpr size_t kMaxReplySize = 576;
-  const Time now = read_coarse_clock();
+  const Time now = read_clock_();
   if (now < next_icmp_time_) {
     return;
   }
@@ -307,7 +315,7 @@ void Transmitter::export_position(state::EthernetPosition& position) const {
 }
 
 void Transmitter::import_position(const state::EthernetPosition& position) {
-  const Time refresh_time = read_coarse_clock() + kNeighborLifetime;
+  const Time refresh_time = read_clock_() + kNeighborLifetime;
   const int count = std::min(position.neighbor_addresses_size(), position.neighbor_macs_size());
   neighbors_.reserve(count);
   for (int index = 0; index < count; ++index) {

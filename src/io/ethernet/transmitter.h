@@ -16,6 +16,9 @@ struct HostIdentity {
   wire::Ipv4Address address;
 };
 
+/// The monotonic clock at the resolution of the kernel's tick, which is cheaper to read.
+protocol::Time read_coarse_clock();
+
 /// One worker's sending side: it writes the outer headers, resolves next hops with ARP, and queues
 /// what must wait for a reply or for space on the link.
 class Transmitter {
@@ -25,7 +28,10 @@ class Transmitter {
   /// Call run_timers() at this interval while has_queued_frames().
   static constexpr protocol::Duration kTimerInterval = std::chrono::milliseconds(100);
 
-  Transmitter(const EthernetConfig& config, HostIdentity host, uint32_t worker_index, Link& link);
+  using ClockFunction = protocol::Time (*)();
+
+  Transmitter(const EthernetConfig& config, HostIdentity host, uint32_t worker_index, Link& link,
+              ClockFunction read_clock = read_coarse_clock);
 
   /// Returns the number of packets dropped now. Queued packets that expire are only counted.
   size_t send_packets(std::span<const datapath::OutboundPacket> packets);
@@ -50,6 +56,10 @@ class Transmitter {
   }
   /// A link that has taken nothing for kMaxQueueTime is down, and must not block local traffic.
   bool is_congested() const { return !backlog_.is_empty() && !is_link_down_; }
+  /// As in datapath::Uplink. While the backlog is empty, only a packet can test the link.
+  bool is_stalled() const {
+    return backlog_.get_frame_count() > (is_link_down_ ? 0 : kMaxPromptFrameCount);
+  }
   bool has_queued_frames() const { return !backlog_.is_empty() || !unresolved_.empty(); }
   void run_timers();
 
@@ -58,6 +68,9 @@ class Transmitter {
   void append_counters(std::vector<DeviceCounter>& counters) const;
 
  private:
+  /// More than the batch of a port that congested the link, with its control packets.
+  static constexpr size_t kMaxPromptFrameCount = 2 * datapath::kBatchSize;
+
   struct Neighbor {
     wire::MacAddress mac;
     protocol::Time refresh_time;
@@ -87,12 +100,15 @@ class Transmitter {
   uint16_t first_port_;
   wire::FormatSet checksummed_formats_;
   Link* link_;
+  ClockFunction read_clock_;
 
   absl::flat_hash_map<wire::Ipv4Address, Neighbor> neighbors_;
   /// Frames without a destination MAC address, by next hop.
   absl::flat_hash_map<wire::Ipv4Address, FrameQueue> unresolved_;
   size_t unresolved_byte_count_ = 0;
   FrameQueue backlog_;
+  /// The link has taken no frame of `backlog_` since this time.
+  protocol::Time blocked_since_ = protocol::kDistantPast;
   bool is_link_down_ = false;
   protocol::Time next_icmp_time_ = protocol::kDistantPast;
 

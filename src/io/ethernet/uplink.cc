@@ -60,6 +60,7 @@ class EthernetUplink final : public Uplink {
   DeviceHealth check_health() override;
   void reopen_device() override;
   bool is_congested() const override { return transmitter_.is_congested(); }
+  bool is_stalled() const override { return transmitter_.is_stalled(); }
 
   size_t receive(std::span<InboundPacket> packets) override;
   bool has_backlog() const override {
