@@ -33,6 +33,7 @@ class Faults:
         self._get_time_ns = fleet.machines.get_time_ns
         self._enabled_names = fleet.options.faults
         self._duration_s = fleet.options.duration
+        self._max_outage_s = fleet.options.max_outage
         self._host_locks = collections.defaultdict(asyncio.Lock)
         self._rule_numbers = itertools.count()
 
@@ -78,7 +79,7 @@ class Faults:
             self._start_host_fault(next(names), generator.choice(self._plan.hosts), generator)
 
     def _start_host_fault(self, name, host, generator, delay_s=0):
-        duration_s = generator.uniform(0.05, 2.5)
+        duration_s = generator.uniform(0.05, self._max_outage_s)
         if name in self._enabled_names:
             self._tasks.create_task(self._inject_host_fault(name, host, duration_s, delay_s))
 
@@ -94,6 +95,8 @@ class Faults:
             elif name == "pause":
                 drop_count = await fleet.count_receive_drops(host)
                 await self._pause_process(f"h{host}", duration_s)
+                if fleet.options.uplink == "af-xdp":
+                    self._tasks.create_task(fleet.record_overflow_end(host))
                 keys["has_overflowed"] = await fleet.count_receive_drops(host) > drop_count
             else:
                 await fleet.kill_process(f"h{host}")
@@ -119,7 +122,7 @@ class Faults:
     def _start_underlay_fault(self, name, sources, destinations, generator, delay_s=0):
         path = generator.randrange(len(PATH_DELAYS_US))
         match, effect, duration_s = {
-            "partition": ({}, {"drop": True}, generator.uniform(0.2, 2.5)),
+            "partition": ({}, {"drop": True}, generator.uniform(0.2, self._max_outage_s)),
             "dead_path": ({"paths": [path]}, {"drop": True}, 4),
             "filter": ({"format": "geneve"}, {generator.choice(["drop", "reject"]): True}, 4),
             "mtu": (generator.choice([{}, {"paths": [path]}]),

@@ -20,6 +20,7 @@ ETCD_ADDRESS = "10.255.1.1"
 CONTROL_ADDRESSES = {**CONTROLLERS, "etcd": ETCD_ADDRESS, "operator": "10.255.2.1"}
 GATEWAY_MAC = "02:00:a9:fe:00:01"
 READY_TIMEOUT_S = 20
+OVERFLOW_SAMPLING_NS = 200_000_000
 PROBE_PROGRAM = Path(__file__).resolve().with_name("environment_probes.py")
 
 
@@ -271,6 +272,22 @@ type = "{self.options.uplink}"
         lines = Path(f"/proc/{self.processes[f'h{host}'].pid}/net/snmp").read_text().splitlines()
         names, values = (line.split() for line in lines if line.startswith("Udp:"))
         return int(values[names.index("RcvbufErrors")])
+
+    async def record_overflow_end(self, host):
+        """Logs until when the AF_XDP ring of a resumed host stayed full. It excuses no loss."""
+        with open(f"/proc/{self.processes[f'h{host}'].pid}/net/dev", "rb", buffering=0) as table:
+            def read_drop_count():
+                table.seek(0)
+                return int(table.read().partition(b"eth0:")[2].split()[3])
+
+            start_ns = last_drop_ns = self.machines.get_time_ns()
+            first_count = last_count = read_drop_count()
+            while self.machines.get_time_ns() < start_ns + OVERFLOW_SAMPLING_NS:
+                await asyncio.sleep(0.001)
+                if (count := read_drop_count()) > last_count:
+                    last_count, last_drop_ns = count, self.machines.get_time_ns()
+        self.add_event("overflow", start_ns, end_ns=last_drop_ns, host=host,
+                       packet_count=last_count - first_count)
 
     async def kill_process(self, name):
         self._exit_watchers.pop(name).cancel()
