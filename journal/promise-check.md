@@ -2,6 +2,33 @@
 
 Each check was done by a model that wrote none of the product, the lab or its checkers.
 
+## The check after 3b7a178
+
+All runs shared one 32-core machine with builds and simulation sweeps, two at a time. The judge was not
+changed, and no failed seed was repeated. The promises and their checks are [as before](#promises).
+
+| Commit | Seeds, on all uplinks with 1 and 4 workers | Load average | Passed | Failed |
+|---|---|---|---|---|
+| a2f0738 | 1000 to 1005 | 21 to 41 | 5 | 1: F35 |
+| a2f0738 | 1006 to 1009, with hosts of 0.2.0 | 41 | 4 | |
+| a2f0738 | 1100 to 1111, `--max-outage 8` | 31 to 44 | 11 | 1: F36 |
+
+| | Finding | State |
+|---|---|---|
+| F35 | P6, seed 1001 on AF_XDP: 4 copies were lost that had been sent 1 to 6 ms after the end of their receiver's pause, in which its ring had overflowed | Open. The ring may still have been full, but that was not measured. The fault log now has the drops after each pause |
+| F36 | P7, seed 1106 on UDP: 17,117 copies were late. A move's new host was down from 3.2 to 10.0 s, and its old host paused from 5.5 to 13.9 s. The three routes examined resumed at 13.9 s | Probably the judge's error: P7 allows that wait, but `list_residences` ends every move after 6 s. The run still counts as failed |
+
+Reading the check against the documents found two gaps. No single pause or partition outlasted the timeouts of
+4 and 6 s, so "a timeout never affects order" was hardly tested; `--max-outage` now does that. And
+`--previous-release` upgrades the hosts of 0.2.0 before the first fault, so it judges only their first second
+of traffic and their handover. That gap remains.
+
+| Change to an existing test or checker | As strict as before? |
+|---|---|
+| a2f0738: the sender order test's timeout applies to each batch | Yes for order and loss. The total time has no limit of 20 s any more, which nothing promises |
+| c547afb: `UnleasedFramesThatAFenceDiscardsAreSentAgain` is split | Yes. The old scenario must deliver everything without a discard, and a new one still requires the discard and the retransmission |
+| da07d45: the lab records when a track's highest sequence crossed | Yes. A recorded time replaces an estimate, and tests cover both directions of the old error |
+
 ## The check of 0.3.0
 
 **Result.** No run had a frame that was reordered, duplicated, corrupted or on another network, a false
