@@ -69,6 +69,7 @@ runtime record, and backlogs leave [in windows](lanes.md#releasing-a-backlog).
 
 | Case | What is known |
 |---|---|
+| 6806232 at 789ffab, with `--share-kernel-port --faults stage,adopt,unmanage,kill,power-loss,delay,pause,handover,move,partition`: one frame lost, in 12,000 seeds | A sender restarts twice in 2.1 s, and sends without a lease to an unmanaged host that is down. That returns with an epoch fence, probably not yet expired, and discards the frame. Its reply hides the last frame, so nothing is repeated. The second start is a reboot, which forgets the fence request, and the gate then waits only 200 ms |
 | 6216646 at 3b7a178, with the move faults, and 99827 at e7cdbcd: a local frame waits 4 s and 0.9 s | A new host reboots before a controller has recorded the old host's retirement, and pulls again from that host, which is now silent. Saving learned locations to disk would end the first case. Not built |
 | 515569 at 50ebeae: a broadcast's copy waits 0.7 s | The old host is cut off twice, 10 ms apart, and the wait ends 4.1 s after that gap, as the move's timeout prescribes. The rule ignores outages over 4.9 s when it dates a move's end, so it took the old host off the way 0.7 s earlier. The rule looks wrong here, but is unchanged and not reviewed |
 | `filters-and-sizes.toml --seed 5 --uplink af-xdp --workers 4` at a53a2db: one frame lost | It is reported as P1, but arrived 2 ms after the stage command and 51 ms before the last VXLAN frame, just after its receiver's restart. 4 of 9 later runs lost another frame that was sent while its receiver was down and crossed after the restart. The cause is not established |
