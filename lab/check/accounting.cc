@@ -230,9 +230,9 @@ class MissingFrame {
             .value_or(sequence_);
     const Interval first_drop = run_.evidence.get_arrival_time(channel_, track, first);
     const Interval drop = get_arrival_time(track);
-    const bool is_stock = history_.may_be_stock(track.source_host, drop) ||
-                          history_.may_be_stock(track.destination_host, drop);
-    if (!is_stock &&
+    const bool is_unmanaged = history_.may_be_unmanaged(track.source_host, drop) ||
+                              history_.may_be_unmanaged(track.destination_host, drop);
+    if (!is_unmanaged &&
         rule::get_lateness(fault_log_,
                            fault_log_.make_copy(channel_, receiver_, first_drop, drop.end),
                            drop.start) > 0) {

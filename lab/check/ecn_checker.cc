@@ -35,9 +35,9 @@ void check_encapsulation(const Run& run, const Channel& channel, const Track& tr
       return marking.ecn == track.outer_ecn && marking.interval.overlaps(transit) &&
              marking.affects_pair(track.source_host, track.destination_host);
     };
-    const auto is_stock = [](Build build) { return build == Build::kStock; };
+    const auto is_unmanaged = [](Build build) { return build == Build::kUnmanaged; };
     if (std::ranges::none_of(run.history.ecn_markings, has_marked) &&
-        !(is_ce_reset && run.history.may_run(track.source_host, transit, is_stock))) {
+        !(is_ce_reset && run.history.may_run(track.source_host, transit, is_unmanaged))) {
       wrong.insert(sequence);
     }
   });

@@ -65,8 +65,8 @@ void FaultLog::list_host_faults(uint32_t host, const Interval& interval,
     filter.add_fault({.effect = kDisturbance,
                       .cause = "upgrade",
                       .interval = upgrade,
-                      .max_delay = run_.history.may_be_stock(host, upgrade) ? kMaxAdoptionDelay
-                                                                            : kMaxHandoverDelay,
+                      .max_delay = run_.history.may_be_unmanaged(host, upgrade) ? kMaxAdoptionDelay
+                                                                                : kMaxHandoverDelay,
                       .recovery_time = kQueueRecoveryTime});
   }
   filter.add_fault({kCrash, "eviction", {history.eviction_time, kNever}, true});

@@ -21,7 +21,7 @@ enum Stage : uint8_t { kLegacy, kExpanded, kSwitched, kCommitted, kContracted };
 inline constexpr std::array<std::string_view, 5> kStageNames = {"legacy", "expanded", "switched",
                                                                 "committed", "contracted"};
 
-enum class Build : uint8_t { kBothFormats, kVxlanOnly, kGeneveOnly, kStock };
+enum class Build : uint8_t { kBothFormats, kVxlanOnly, kGeneveOnly, kUnmanaged };
 inline constexpr std::array<std::string_view, 4> kBuildNames = {"overlayd", "overlayd-vxlan",
                                                                 "overlayd-geneve", "stock"};
 constexpr bool has_format(Build build, Format format) {
@@ -92,7 +92,7 @@ struct HostHistory {
   /// The targets of the operator's commands.
   std::vector<Period<Stage>> targets = {{{}, kLegacy}};
   Nanoseconds eviction_time = kNever;
-  /// From then on a stock host keeps VXLAN, and takes part in no barrier.
+  /// From then on an unmanaged host keeps VXLAN, and takes part in no barrier.
   Nanoseconds exemption_time = kNever;
 
   Nanoseconds get_rollout_exit_time() const { return std::min(eviction_time, exemption_time); }
@@ -209,8 +209,8 @@ struct History {
       return period.interval.overlaps(interval) && predicate(period.value);
     });
   }
-  bool may_be_stock(uint32_t host, const Interval& interval) const {
-    return may_run(host, interval, [](Build build) { return build == Build::kStock; });
+  bool may_be_unmanaged(uint32_t host, const Interval& interval) const {
+    return may_run(host, interval, [](Build build) { return build == Build::kUnmanaged; });
   }
   bool may_have_format(uint32_t host, Format format, const Interval& interval) const {
     return may_run(host, interval, [&](Build build) { return has_format(build, format); });

@@ -33,8 +33,8 @@ void check_reception(const Run& run, const Channel& channel, uint32_t vm,
 void check_isolation(const Run& run, Findings& findings) {
   for (uint32_t host = 0; host < run.plan.hosts.size(); ++host) {
     const uint64_t count = run.history.hosts[host].stack_packet_count;
-    // The bridges of a stock host pass group frames up, and that is the kernel's doing.
-    if (!run.history.may_be_stock(host, Interval())) {
+    // The bridges of an unmanaged host pass group frames up, and that is the kernel's doing.
+    if (!run.history.may_be_unmanaged(host, Interval())) {
       findings.add_violation(kHostStack, count, run.evidence.origin, [&] {
         return fmt::format("the network stack of {} received {} tenant packets",
                            run.plan.hosts[host].name, count);

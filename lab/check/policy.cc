@@ -16,9 +16,9 @@ bool is_allowed(const traffic::Network& network, const Tags& source, const Tags&
   return !network.is_default_deny;
 }
 
-bool may_be_stock(const Run& run, const HostList& hosts, const Interval& interval) {
+bool may_be_unmanaged(const Run& run, const HostList& hosts, const Interval& interval) {
   return std::ranges::any_of(
-      hosts, [&](uint32_t host) { return run.history.may_be_stock(host, interval); });
+      hosts, [&](uint32_t host) { return run.history.may_be_unmanaged(host, interval); });
 }
 
 }  // namespace
@@ -32,14 +32,14 @@ Verdicts get_verdicts(const Run& run, const Channel& channel, uint32_t receiver,
   }
   const HostList source_hosts = run.history.find_hosts(channel.source_vm, interval);
   if (channel.kind == traffic::FrameKind::kSpoofed) {
-    return {.may_allow = may_be_stock(run, source_hosts, interval), .may_deny = true};
+    return {.may_allow = may_be_unmanaged(run, source_hosts, interval), .may_deny = true};
   }
   if (network.rules.empty() && !network.is_default_deny) {
     return {.may_allow = true};
   }
   HostList hosts = run.history.find_hosts(receiver, interval);
-  // A stock host enforces no rules.
-  Verdicts verdicts = {.may_allow = may_be_stock(run, hosts, interval)};
+  // An unmanaged host enforces no rules.
+  Verdicts verdicts = {.may_allow = may_be_unmanaged(run, hosts, interval)};
   hosts.insert(hosts.end(), source_hosts.begin(), source_hosts.end());
   for (const Tags* source : run.history.find_tags(channel.source_vm, hosts, interval)) {
     for (const Tags* destination : run.history.find_tags(receiver, hosts, interval)) {

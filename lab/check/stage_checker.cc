@@ -72,7 +72,7 @@ class StageChecker {
     });
   }
 
-  /// A stock host is in the fleet without being in the status. A host that joins later is in
+  /// An unmanaged host is in the fleet without being in the status. A host that joins later is in
   /// neither.
   bool is_member(uint32_t host, const Interval& interval) const {
     const HostHistory& history = hosts_[host];
@@ -80,7 +80,7 @@ class StageChecker {
     return history.get_rollout_exit_time() > interval.end &&
            (has_sample || (run_.history.find_outage(host, interval) == nullptr &&
                            run_.history.may_run(host, interval, [](Build build) {
-                             return build == Build::kStock;
+                             return build == Build::kUnmanaged;
                            })));
   }
 

@@ -190,7 +190,7 @@ class WireRecorder::Implementation {
     const auto& [path, payload] = *outer;
     const auto packet = parse_tunnel_packet(payload, path.is_geneve);
     if (!packet) {
-      // A build without Geneve tests for a stock peer with a VXLAN request to the Geneve port.
+      // A build without Geneve tests for an unmanaged peer with a VXLAN request to the Geneve port.
       const auto request = parse_tunnel_packet(payload, false);
       ++(request && request->vni == kManagementVni ? control_packet_count_
                                                    : malformed_packet_count_);

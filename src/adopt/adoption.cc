@@ -55,7 +55,7 @@ class Adoption {
         options_(options),
         lock_(acquire_lock(options.runtime_directory)),
         links_(netlink_.list_links()),
-        networks_(read_stock_networks(netlink_, links_)),
+        networks_(read_vxlan_networks(netlink_, links_)),
         steering_(Steering::find_classifier()),
         previous_(PreviousClassifier::find_attached(links_)) {
     get_address_holder(links_, view.address);
@@ -206,13 +206,13 @@ class Adoption {
   }
 
   void set_vxlan_devices_up() {
-    for (const StockNetwork& network : networks_) {
+    for (const VxlanNetwork& network : networks_) {
       netlink_.set_link_up(network.vxlan_device.ifindex, true);
     }
     wait_until(
         [&] {
           return std::ranges::all_of(
-              bridge::find_stock_networks(netlink_.list_links(), {}), [](const auto& network) {
+              bridge::find_vxlan_networks(netlink_.list_links(), {}), [](const auto& network) {
                 return !network.bridge.is_up || network.vxlan_device.port_settings.get_integer(
                                                     IFLA_BRPORT_STATE) == BR_STATE_FORWARDING;
               });
@@ -236,7 +236,7 @@ class Adoption {
   common::FileDescriptor lock_;
   Netlink netlink_;
   std::vector<Link> links_;
-  std::vector<StockNetwork> networks_;
+  std::vector<VxlanNetwork> networks_;
   std::optional<Steering> steering_;
   std::optional<PreviousClassifier> previous_;
 };

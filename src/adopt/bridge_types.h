@@ -2,7 +2,7 @@
 #pragma once
 
 #include "bridge/steering.h"
-#include "bridge/stock_host.h"
+#include "bridge/vxlan_network.h"
 
 namespace overlay::adopt {
 
@@ -10,6 +10,6 @@ using bridge::FdbEntry;
 using bridge::Link;
 using bridge::Netlink;
 using bridge::Steering;
-using bridge::StockNetwork;
+using bridge::VxlanNetwork;
 
 }  // namespace overlay::adopt

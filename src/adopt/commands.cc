@@ -62,7 +62,7 @@ void sync_entries(const Arguments& arguments) {
   Netlink netlink;
   const std::vector<Link> links = netlink.list_links();
   get_address_holder(links, view.address);
-  const std::vector<StockNetwork> networks = read_stock_networks(netlink, links);
+  const std::vector<VxlanNetwork> networks = read_vxlan_networks(netlink, links);
   if (!arguments.is_dry_run) {
     set_host_macs(netlink, view, networks);
   }
@@ -167,7 +167,7 @@ void run_import(const Arguments& arguments) {
   }
   Netlink netlink;
   const std::vector<Link> links = netlink.list_links();
-  const std::vector<StockNetwork> networks = read_stock_networks(netlink, links);
+  const std::vector<VxlanNetwork> networks = read_vxlan_networks(netlink, links);
   for (const std::string& problem : list_other_port_problems(links)) {
     spdlog::warn("not imported: {}", problem);
   }

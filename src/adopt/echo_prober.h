@@ -8,7 +8,7 @@
 
 namespace overlay::adopt {
 
-/// Exchanges ICMP echoes with peers: the only probe that a stock host answers.
+/// Exchanges ICMP echoes with peers: the only probe that an unmanaged host answers.
 class EchoProber {
  public:
   explicit EchoProber(uint32_t source_address);

@@ -9,7 +9,7 @@
 namespace overlay::adopt {
 namespace {
 
-std::vector<FdbChange> list_expected_entries(const NetworkView& view, const StockNetwork& network) {
+std::vector<FdbChange> list_expected_entries(const NetworkView& view, const VxlanNetwork& network) {
   std::vector<FdbChange> additions;
   const auto add_entry = [&](const Link& device, uint64_t mac, std::optional<uint32_t> address) {
     additions.push_back({.entry = {device.ifindex, mac, address}, .device_name = device.name});
@@ -28,7 +28,7 @@ std::vector<FdbChange> list_expected_entries(const NetworkView& view, const Stoc
   return additions;
 }
 
-void plan_network(const HostView& host, const NetworkView& view, const StockNetwork& network,
+void plan_network(const HostView& host, const NetworkView& view, const VxlanNetwork& network,
                   FdbPlan& plan) {
   const std::set<FdbEntry> present_entries(network.fdb_entries.begin(), network.fdb_entries.end());
   std::set<FdbEntry> expected_entries;
@@ -58,9 +58,9 @@ void plan_network(const HostView& host, const NetworkView& view, const StockNetw
 
 }  // namespace
 
-FdbPlan plan_fdb_changes(const HostView& view, std::span<const StockNetwork> networks) {
+FdbPlan plan_fdb_changes(const HostView& view, std::span<const VxlanNetwork> networks) {
   FdbPlan plan;
-  for (const StockNetwork& network : networks) {
+  for (const VxlanNetwork& network : networks) {
     if (const auto found = view.networks_by_vni.find(network.vni);
         found != view.networks_by_vni.end()) {
       plan_network(view, found->second, network, plan);
@@ -81,9 +81,9 @@ void apply_fdb_changes(Netlink& netlink, std::span<const FdbChange> changes) {
 
 uint64_t get_host_mac(uint32_t host_address) { return uint64_t{0x024f} << 32 | host_address; }
 
-void set_host_macs(Netlink& netlink, const HostView& view, std::span<const StockNetwork> networks) {
+void set_host_macs(Netlink& netlink, const HostView& view, std::span<const VxlanNetwork> networks) {
   const uint64_t mac = get_host_mac(view.address);
-  for (const StockNetwork& network : networks) {
+  for (const VxlanNetwork& network : networks) {
     if (!view.networks_by_vni.contains(network.vni) || !network.bridge.address_texts.empty()) {
       continue;
     }

@@ -1,4 +1,4 @@
-// Computes the changes that make a stock host's forwarding entries match the inventory.
+// Computes the changes that make an unmanaged host's forwarding entries match the inventory.
 #pragma once
 
 #include <span>
@@ -26,14 +26,14 @@ struct FdbPlan {
 };
 
 /// Leaves out the networks whose VNI is not in the inventory.
-FdbPlan plan_fdb_changes(const HostView& view, std::span<const StockNetwork> networks);
+FdbPlan plan_fdb_changes(const HostView& view, std::span<const VxlanNetwork> networks);
 void apply_fdb_changes(Netlink& netlink, std::span<const FdbChange> changes);
-/// A stock host sends IGMP and IPv6 packets of its own into each network, and its peers learn their
-/// source address. This one tells a take-over there that no guest is behind it.
+/// An unmanaged host sends IGMP and IPv6 packets of its own into each network, and its peers learn
+/// their source address. This one tells a take-over there that no guest is behind it.
 uint64_t get_host_mac(uint32_t host_address);
 /// Gives that address to the VXLAN devices and bridges of the inventory's networks, unless the
 /// bridge has an IP address.
-void set_host_macs(Netlink& netlink, const HostView& view, std::span<const StockNetwork> networks);
+void set_host_macs(Netlink& netlink, const HostView& view, std::span<const VxlanNetwork> networks);
 
 /// Returns a line of input for `bridge -batch`.
 std::string format_fdb_change(const FdbChange& change);

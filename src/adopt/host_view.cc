@@ -30,7 +30,7 @@ const NetworkView& HostView::get_network(uint32_t vni) const {
   return network == networks_by_vni.end() ? kEmptyNetwork : network->second;
 }
 
-std::map<int, uint64_t> NetworkView::identify_ports(const StockNetwork& network,
+std::map<int, uint64_t> NetworkView::identify_ports(const VxlanNetwork& network,
                                                     bool needs_strong_evidence) const {
   bridge::InterfaceByMac interfaces;
   for (const LocalVm& vm : local_vms) {

@@ -33,7 +33,7 @@ struct NetworkView {
   bool has_tag_rules = false;
 
   /// Returns the MAC address of the adopted VM behind each identified port, by ifindex.
-  std::map<int, uint64_t> identify_ports(const StockNetwork& network,
+  std::map<int, uint64_t> identify_ports(const VxlanNetwork& network,
                                          bool needs_strong_evidence) const;
 };
 

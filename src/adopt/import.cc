@@ -23,12 +23,12 @@ auto& find_or_add_entry(Entries& entries, Predicate predicate) {
   return found != entries.end() ? *found : *entries.Add();
 }
 
-uint32_t select_address(const ImportOptions& options, std::span<const StockNetwork> networks) {
+uint32_t select_address(const ImportOptions& options, std::span<const VxlanNetwork> networks) {
   if (options.address) {
     return *options.address;
   }
   std::set<uint32_t> addresses;
-  for (const StockNetwork& network : networks) {
+  for (const VxlanNetwork& network : networks) {
     addresses.insert(network.local_address);
   }
   if (addresses.size() != 1 || addresses.contains(0)) {
@@ -37,7 +37,7 @@ uint32_t select_address(const ImportOptions& options, std::span<const StockNetwo
   return *addresses.begin();
 }
 
-uint64_t select_mac(const ImportOptions& options, const StockNetwork& network, const Link& port,
+uint64_t select_mac(const ImportOptions& options, const VxlanNetwork& network, const Link& port,
                     uint64_t inventory_mac) {
   if (const auto given = options.mac_by_interface.find(port.name);
       given != options.mac_by_interface.end()) {
@@ -76,18 +76,18 @@ std::string select_vm_name(const schema::InventorySpec& inventory, const std::st
 }
 
 /// An entry is the same VM if it has the same network and MAC address, whatever its interface.
-void import_network(const ImportOptions& options, const StockNetwork& stock_network,
+void import_network(const ImportOptions& options, const VxlanNetwork& vxlan_network,
                     const NetworkView& known_vms, schema::InventorySpec& inventory) {
   schema::Network& network = find_or_add_entry(
-      *inventory.mutable_networks(), [&](auto& entry) { return entry.vni() == stock_network.vni; });
+      *inventory.mutable_networks(), [&](auto& entry) { return entry.vni() == vxlan_network.vni; });
   if (network.name().empty()) {
-    network.set_name(fmt::format("vni-{}", stock_network.vni));
-    network.set_vni(stock_network.vni);
+    network.set_name(fmt::format("vni-{}", vxlan_network.vni));
+    network.set_vni(vxlan_network.vni);
   }
   std::map<int, uint64_t> known_macs =
-      known_vms.identify_ports(stock_network, /*needs_strong_evidence=*/false);
-  for (const Link& port : stock_network.guest_ports) {
-    const uint64_t mac = select_mac(options, stock_network, port, known_macs[port.ifindex]);
+      known_vms.identify_ports(vxlan_network, /*needs_strong_evidence=*/false);
+  for (const Link& port : vxlan_network.guest_ports) {
+    const uint64_t mac = select_mac(options, vxlan_network, port, known_macs[port.ifindex]);
     for (schema::VmSpec& other : *inventory.mutable_vms()) {
       if (other.host() == options.host_name && other.vm().interface() == port.name) {
         other.mutable_vm()->clear_interface();
@@ -101,14 +101,14 @@ void import_network(const ImportOptions& options, const StockNetwork& stock_netw
     if (vm.name().empty()) {
       vm.set_name(select_vm_name(inventory, options.host_name + "-" + port.name));
       vm.set_guest_mtu(
-          std::min({port.mtu, stock_network.bridge.mtu, stock_network.vxlan_device.mtu}));
+          std::min({port.mtu, vxlan_network.bridge.mtu, vxlan_network.vxlan_device.mtu}));
     }
     spec.set_host(options.host_name);
     spec.set_network(network.name());
     vm.set_port_type(schema::PORT_TYPE_ADOPTED);
     vm.set_interface(port.name);
     vm.set_mac(mac);
-    for (const FdbEntry& entry : stock_network.fdb_entries) {
+    for (const FdbEntry& entry : vxlan_network.fdb_entries) {
       if (entry.ifindex == port.ifindex && entry.mac != mac && !vm.is_gateway() &&
           std::count(vm.extra_macs().begin(), vm.extra_macs().end(), entry.mac) == 0) {
         vm.add_extra_macs(entry.mac);
@@ -120,7 +120,7 @@ void import_network(const ImportOptions& options, const StockNetwork& stock_netw
 }  // namespace
 
 void import_host(const ImportOptions& options, std::span<const Link> links,
-                 std::span<const StockNetwork> networks, schema::InventorySpec& inventory) {
+                 std::span<const VxlanNetwork> networks, schema::InventorySpec& inventory) {
   for (const auto& given : options.mac_by_interface) {
     if (std::ranges::count(links, given.first, &Link::name) == 0) {
       throw InputError(fmt::format("--mac {}: no such device", given.first));
@@ -141,7 +141,7 @@ void import_host(const ImportOptions& options, std::span<const Link> links,
                                  common::format_ipv4(address)));
   }
   const HostView view = build_host_view(inventory, options.host_name);
-  for (const StockNetwork& network : networks) {
+  for (const VxlanNetwork& network : networks) {
     import_network(options, network, view.get_network(network.vni), inventory);
   }
 }

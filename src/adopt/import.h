@@ -1,4 +1,4 @@
-// Describes a stock host in the inventory.
+// Describes an unmanaged host in the inventory.
 #pragma once
 
 #include <map>
@@ -20,6 +20,6 @@ struct ImportOptions {
 /// Adds the host, its networks and its VMs to `inventory`. An entry that exists keeps its name and
 /// what the kernel does not know, such as tags. Throws common::InputError if a value is ambiguous.
 void import_host(const ImportOptions& options, std::span<const Link> links,
-                 std::span<const StockNetwork> networks, schema::InventorySpec& inventory);
+                 std::span<const VxlanNetwork> networks, schema::InventorySpec& inventory);
 
 }  // namespace overlay::adopt

@@ -23,7 +23,7 @@ constexpr auto kPollInterval = std::chrono::milliseconds(50);
 /// the overlay.
 nlohmann::json describe_expected_port(pugi::xml_node interface,
                                       const std::filesystem::path& runtime_directory,
-                                      std::span<const StockNetwork> adopted_networks) {
+                                      std::span<const VxlanNetwork> adopted_networks) {
   const std::string mac_text = interface.child("mac").attribute("address").value();
   const auto mac = common::parse_mac(mac_text);
   if (!mac) {
@@ -34,7 +34,7 @@ nlohmann::json describe_expected_port(pugi::xml_node interface,
   if (path.parent_path() == runtime_directory / "ports") {
     return {{"type", "vhost-user"}, {"mac", common::format_mac(*mac)}, {"vm", path.stem()}};
   }
-  for (const StockNetwork& network : adopted_networks) {
+  for (const VxlanNetwork& network : adopted_networks) {
     if (network.bridge.name == source.attribute("bridge").value()) {
       return {{"type", "adopted"}, {"mac", common::format_mac(*mac)}, {"vni", network.vni}};
     }
@@ -75,9 +75,9 @@ void wait_for_domain_ports(const std::string& domain_xml,
   if (const pugi::xml_parse_result result = document.load_string(domain_xml.c_str()); !result) {
     throw common::InputError(fmt::format("the domain's XML is invalid: {}", result.description()));
   }
-  std::vector<StockNetwork> adopted_networks;
+  std::vector<VxlanNetwork> adopted_networks;
   if (bridge::load_adoption_record(runtime_directory)) {
-    adopted_networks = bridge::find_stock_networks(Netlink().list_links(), {});
+    adopted_networks = bridge::find_vxlan_networks(Netlink().list_links(), {});
   }
   std::vector<nlohmann::json> expected_ports;
   for (const pugi::xml_node interface :

@@ -2,7 +2,7 @@
 //
 //   1. Close the gate. Packets from guests and from the underlay wait in the hold queue.
 //   2. Flush the old owner. The kernel forwards synchronously; overlayd has queues.
-//   3. Drain the old paths. The two owners use different outer source ports, and a stock peer
+//   3. Drain the old paths. The two owners use different outer source ports, and an unmanaged peer
 //      acknowledges no marker. So wait for an ICMP echo from each peer, then for the largest
 //      difference between the delays of two paths to one peer. An unmanaged peer that is changing
 //      its own owner may receive the two paths on different workers, so its overlayd then confirms

@@ -23,7 +23,7 @@ constexpr uint64_t kLocallyAdministeredBit = uint64_t{2} << 40;
 /// The bridge and its ports keep forwarding, so their other settings keep their effect.
 class NetworkCheck {
  public:
-  NetworkCheck(const TakeOverContext& context, const StockNetwork& network,
+  NetworkCheck(const TakeOverContext& context, const VxlanNetwork& network,
                std::vector<std::string>& problems)
       : context_(context),
         network_(network),
@@ -142,18 +142,18 @@ class NetworkCheck {
   }
 
   const TakeOverContext& context_;
-  const StockNetwork& network_;
+  const VxlanNetwork& network_;
   const NetworkView& view_;
   std::vector<std::string>& problems_;
 };
 
 }  // namespace
 
-std::vector<StockNetwork> read_stock_networks(Netlink& netlink, std::span<const Link> links) {
+std::vector<VxlanNetwork> read_vxlan_networks(Netlink& netlink, std::span<const Link> links) {
   if (const auto problems = bridge::list_layout_problems(links); !problems.empty()) {
     throw RefusalError(fmt::to_string(fmt::join(problems, "\n  ")));
   }
-  return bridge::find_stock_networks(links, netlink.list_fdb_entries());
+  return bridge::find_vxlan_networks(links, netlink.list_fdb_entries());
 }
 
 std::vector<std::string> list_other_port_problems(std::span<const Link> links) {
@@ -168,7 +168,7 @@ std::vector<std::string> list_other_port_problems(std::span<const Link> links) {
 }
 
 std::vector<std::string> list_take_over_problems(const TakeOverContext& context,
-                                                 std::span<const StockNetwork> networks) {
+                                                 std::span<const VxlanNetwork> networks) {
   // A device on another UDP port is left alone unless it carries one of the inventory's networks.
   std::vector<Link> inventory_tunnels;
   std::ranges::copy_if(context.links, std::back_inserter(inventory_tunnels), [&](const Link& link) {
@@ -176,7 +176,7 @@ std::vector<std::string> list_take_over_problems(const TakeOverContext& context,
   });
   std::vector<std::string> problems =
       list_other_port_problems(networks.empty() ? context.links : inventory_tunnels);
-  for (const StockNetwork& network : networks) {
+  for (const VxlanNetwork& network : networks) {
     NetworkCheck check(context, network, problems);
     check.check_bridge();
     check.check_tunnel();
@@ -192,10 +192,10 @@ std::vector<std::string> list_take_over_problems(const TakeOverContext& context,
 }
 
 std::vector<std::string> list_hand_back_problems(const HostView& view,
-                                                 std::span<const StockNetwork> networks) {
+                                                 std::span<const VxlanNetwork> networks) {
   std::vector<std::string> problems;
   for (const auto& [vni, network_view] : view.networks_by_vni) {
-    const auto network = std::ranges::find(networks, vni, &StockNetwork::vni);
+    const auto network = std::ranges::find(networks, vni, &VxlanNetwork::vni);
     for (const LocalVm& vm : network_view.local_vms) {
       if (!vm.is_adopted) {
         problems.push_back(fmt::format("the port type of VM {} is not adopted", vm.name));

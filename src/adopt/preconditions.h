@@ -11,7 +11,7 @@
 namespace overlay::adopt {
 
 /// Throws RefusalError for a layout that overlayd cannot replace, even by force.
-std::vector<StockNetwork> read_stock_networks(Netlink& netlink, std::span<const Link> links);
+std::vector<VxlanNetwork> read_vxlan_networks(Netlink& netlink, std::span<const Link> links);
 
 /// The bridges whose VXLAN device uses a UDP port other than 4789.
 std::vector<std::string> list_other_port_problems(std::span<const Link> links);
@@ -28,9 +28,9 @@ struct TakeOverContext {
 
 /// What the kernel does and overlayd would not.
 std::vector<std::string> list_take_over_problems(const TakeOverContext& context,
-                                                 std::span<const StockNetwork> networks);
+                                                 std::span<const VxlanNetwork> networks);
 /// What overlayd forwards and the kernel would not.
 std::vector<std::string> list_hand_back_problems(const HostView& view,
-                                                 std::span<const StockNetwork> networks);
+                                                 std::span<const VxlanNetwork> networks);
 
 }  // namespace overlay::adopt

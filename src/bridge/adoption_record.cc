@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "bridge/stock_host.h"
+#include "bridge/vxlan_network.h"
 #include "common/address.h"
 #include "common/file.h"
 

@@ -6,7 +6,7 @@
 
 #include <array>
 
-#include "bridge/stock_host.h"
+#include "bridge/vxlan_network.h"
 #include "wire/bytes.h"
 
 namespace overlay::bridge {

@@ -37,11 +37,11 @@ std::vector<std::string> PortBinder::bind_ports(std::span<const Link> links,
   used_ifindexes_.clear();
   awaited_claims_.clear();
   problems_ = list_layout_problems(links);
-  const std::vector<StockNetwork> stock_networks = find_stock_networks(links, fdb_entries);
+  const std::vector<VxlanNetwork> vxlan_networks = find_vxlan_networks(links, fdb_entries);
 
   // A port that has left its network gives up its VM before any other port takes it.
   std::map<int, uint32_t> vni_by_port;
-  for (const StockNetwork& network : stock_networks) {
+  for (const VxlanNetwork& network : vxlan_networks) {
     for (const Link& port : network.guest_ports) {
       vni_by_port[port.ifindex] = network.vni;
     }
@@ -54,36 +54,36 @@ std::vector<std::string> PortBinder::bind_ports(std::span<const Link> links,
   }
 
   const AdoptedNetwork empty_network;
-  for (const StockNetwork& network : stock_networks) {
+  for (const VxlanNetwork& network : vxlan_networks) {
     const auto found = networks.find(network.vni);
     bind_network(network, found == networks.end() ? empty_network : found->second, links);
   }
   for (const auto& [vni, network] : networks) {
-    if (std::ranges::count(stock_networks, vni, &StockNetwork::vni) == 0) {
+    if (std::ranges::count(vxlan_networks, vni, &VxlanNetwork::vni) == 0) {
       attach_relays(network, links, {.role = kRoleRelay, .vni = vni}, {});
     }
   }
   remove_addresses([&](const AddressKey& key) {
-    return std::ranges::count(stock_networks, key.vni, &StockNetwork::vni) == 0;
+    return std::ranges::count(vxlan_networks, key.vni, &VxlanNetwork::vni) == 0;
   });
   detach_unused_devices();
   return std::move(problems_);
 }
 
-void PortBinder::bind_network(const StockNetwork& stock_network, const AdoptedNetwork& network,
+void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNetwork& network,
                               std::span<const Link> links) {
-  const uint32_t vni = stock_network.vni;
-  attach_device(stock_network.bridge, {.role = kRoleBridge, .vni = vni});
-  attach_tunnel(stock_network);
+  const uint32_t vni = vxlan_network.vni;
+  attach_device(vxlan_network.bridge, {.role = kRoleBridge, .vni = vni});
+  attach_tunnel(vxlan_network);
 
   std::vector<PortEvidence> ports =
-      collect_evidence(stock_network.guest_ports, stock_network.fdb_entries);
+      collect_evidence(vxlan_network.guest_ports, vxlan_network.fdb_entries);
   std::map<int, uint32_t> slot_by_ifindex;
   for (PortEvidence& port : ports) {
     const uint32_t slot_index = assign_slot(*port.link, vni);
     slot_by_ifindex[port.link->ifindex] = slot_index;
     SteeringSlot& slot = steering_.get_slots()[slot_index];
-    store_shared(slot.tunnel_ifindex, stock_network.vxlan_device.ifindex);
+    store_shared(slot.tunnel_ifindex, vxlan_network.vxlan_device.ifindex);
     port.current_mac = slot.mac;
     awaited_claims_[slot_index] = load_shared(slot.claimed_mac);
     port.source_macs.insert(
@@ -110,7 +110,7 @@ void PortBinder::bind_network(const StockNetwork& stock_network, const AdoptedNe
     } else if (port.link->has_carrier) {
       problems_.push_back(fmt::format(
           "port {} of bridge {} is blocked: it matches no adopted VM of VNI {} on this host",
-          port.link->name, stock_network.bridge.name, vni));
+          port.link->name, vxlan_network.bridge.name, vni));
     }
   }
   write_addresses(vni, network, slot_by_mac);
@@ -118,7 +118,7 @@ void PortBinder::bind_network(const StockNetwork& stock_network, const AdoptedNe
   attach_relays(network, links,
                 {.role = kRoleRelay,
                  .vni = vni,
-                 .tunnel_ifindex = static_cast<uint32_t>(stock_network.vxlan_device.ifindex)},
+                 .tunnel_ifindex = static_cast<uint32_t>(vxlan_network.vxlan_device.ifindex)},
                 slot_by_mac);
   for (const PortEvidence& port : ports) {
     const uint32_t slot_index = slot_by_ifindex[port.link->ifindex];
@@ -265,7 +265,7 @@ void PortBinder::apply_tag_rules(const AdoptedNetwork& network,
 
 /// A bridge silently drops a frame that exceeds the MTU of the VXLAN device, and overlayd must get
 /// it in order to signal it.
-void PortBinder::attach_tunnel(const StockNetwork& network) {
+void PortBinder::attach_tunnel(const VxlanNetwork& network) {
   const Link& tunnel = network.vxlan_device;
   SteeringDevice device{.role = kRoleTunnel, .vni = network.vni};
   if (const auto found = devices_.find(tunnel.ifindex); found != devices_.end()) {

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "bridge/steering.h"
-#include "bridge/stock_host.h"
+#include "bridge/vxlan_network.h"
 #include "datapath/policy.h"
 
 namespace overlay::bridge {
@@ -48,7 +48,7 @@ class PortBinder {
   bool has_new_evidence() const;
 
  private:
-  void bind_network(const StockNetwork& stock_network, const AdoptedNetwork& network,
+  void bind_network(const VxlanNetwork& vxlan_network, const AdoptedNetwork& network,
                     std::span<const Link> links);
   uint32_t assign_slot(const Link& port, uint32_t vni);
   void clear_identity(SteeringSlot& slot);
@@ -57,7 +57,7 @@ class PortBinder {
   void remove_addresses(const std::function<bool(const AddressKey&)>& is_stale);
   void set_location(SteeringSlot& slot, uint64_t mac, const AdoptedVm& vm);
   void apply_tag_rules(const AdoptedNetwork& network, const std::map<uint64_t, uint32_t>& slots);
-  void attach_tunnel(const StockNetwork& network);
+  void attach_tunnel(const VxlanNetwork& network);
   void attach_relays(const AdoptedNetwork& network, std::span<const Link> links,
                      const SteeringDevice& device, const std::map<uint64_t, uint32_t>& slots);
   void attach_device(const Link& link, const SteeringDevice& device);

@@ -157,8 +157,9 @@ bool is_merged_inside_tunnel(const __sk_buff* skb, uint32_t frame_offset) {
 }
 
 /// A UDP socket gets neither the segment size nor the unfinished checksum of an inner packet, so
-/// those packets first cross the segmenter: a veth pair without offloads. A stock peer's checksum
-/// can be unfinished in any packet. A managed peer's packets follow a merged one to keep the order.
+/// those packets first cross the segmenter: a veth pair without offloads. An unmanaged peer's
+/// checksum can be unfinished in any packet. A managed peer's packets follow a merged one to keep
+/// the order.
 uint32_t select_segmenter_mark(const __sk_buff* skb, State& state, uint16_t source_port,
                                uint32_t frame_offset, uint32_t packet_count) {
   const bool is_merged = is_merged_inside_tunnel(skb, frame_offset);

@@ -11,7 +11,7 @@
 #include "daemon/daemon.h"
 #include "daemon/exit_status.h"
 #include "daemon/format_names.h"
-#include "daemon/stock_host_gate.h"
+#include "daemon/unmanaged_host_gate.h"
 #include "io/underlay_mtu.h"
 
 // gRPC 1.51 sizes its thread pool and its per-CPU tables by this function, and has no setting for
@@ -130,7 +130,7 @@ void run_gate(const std::filesystem::path& config_file, std::filesystem::path ru
       weakly_canonical(config->runtime_directory) != weakly_canonical(runtime_directory)) {
     config.reset();
   }
-  pass_stock_host_gate(runtime_directory, config, kBuildCodecs);
+  pass_unmanaged_host_gate(runtime_directory, config, kBuildCodecs);
 }
 
 int run_command_line(int argc, char** argv) {
@@ -170,8 +170,7 @@ int run_command_line(int argc, char** argv) {
       ->check(CLI::Range(14, 65535))
       ->capture_default_str();
   CLI::App* check = app.add_subcommand("check", "Validate the configuration and its key files");
-  CLI::App* gate =
-      app.add_subcommand("gate", "Wait until a stock kernel VXLAN host may carry traffic");
+  CLI::App* gate = app.add_subcommand("gate", "Wait until a kernel VXLAN host may carry traffic");
   std::string runtime_directory;
   gate->add_option("--runtime-directory", runtime_directory,
                    "The one that overlayd last used (default: the configuration's)");

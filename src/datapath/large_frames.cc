@@ -41,7 +41,7 @@ LargeFrames::~LargeFrames() {
 
 bool LargeFrames::add_frame(PathId path, uint8_t lane, const Encapsulation& encapsulation,
                             const ValidatedFrame& frame, size_t outer_size, Time next_service) {
-  if (session_.is_stock()) {
+  if (session_.is_unleased()) {
     return false;
   }
   const wire::Format format = get_format(path);
@@ -188,7 +188,7 @@ wire::FormatSet LargeFrames::get_measurable_formats() const {
 void LargeFrames::expire_frames(PathId path) {
   HeaderLog& log = get_log(path);
   const Time expiry = context_.now - kMaxHoldTime;
-  if (session_.is_stock() && get_format(path) != wire::kOldFormat &&
+  if (session_.is_unleased() && get_format(path) != wire::kOldFormat &&
       !session_.can_mark(get_format(path))) {
     log.discard_before(context_.header_records, kNever);
   } else if (log.get_audit() != nullptr) {
@@ -217,7 +217,7 @@ Time LargeFrames::send_requests(protocol::RequestSink& sink) {
 Time LargeFrames::request_confirmation(PathId id) {
   Path& path = lanes_.edit_path(id);
   const Time now = context_.now;
-  if (session_.is_stock()) {
+  if (session_.is_unleased()) {
     // The peer's agent is about to give its port to the kernel.
     path.get_mtu().start_check();
   } else if (!is_measurable(id) && path.is_drained(session_)) {

@@ -52,9 +52,9 @@ void Peer::configure(const schema::Host& host) {
     context_.last_unleased = context_.last_sent[wire::kOldFormat] = context_.now;
   }
   inbound_.set_exempt(host.exempt());
-  stock_mtu_ = host.underlay_mtu() == 0
-                   ? context_.get_link_mtu()
-                   : std::clamp<uint32_t>(host.underlay_mtu(), 576, context_.get_link_mtu());
+  unmanaged_mtu_ = host.underlay_mtu() == 0
+                       ? context_.get_link_mtu()
+                       : std::clamp<uint32_t>(host.underlay_mtu(), 576, context_.get_link_mtu());
   apply_policy();
 }
 
@@ -62,7 +62,7 @@ void Peer::configure_session() {
   session_.configure(
       inbound_.is_exempt() ? protocol::make_exempt_policy(context_.policy) : context_.policy,
       is_unmanaged_ && unleased_gate_.is_open(), context_.now);
-  may_be_stock_ = session_.may_be_stock();
+  may_be_unmanaged_ = session_.may_be_unmanaged();
   renewal_times_.fill(protocol::kDistantPast);
 }
 
@@ -81,7 +81,7 @@ void Peer::update_unleased_gate() {
 void Peer::apply_policy() {
   configure_session();
   if (has_recent_frames() || std::min(timer_deadline_, unleased_gate_.get_deadline()) != kNever ||
-      (session_.has_any_lease(context_.now) && !session_.is_stock())) {
+      (session_.has_any_lease(context_.now) && !session_.is_unleased())) {
     schedule_now();
   }
 }
@@ -113,7 +113,7 @@ void Peer::on_batch_sent() {
     // No stage waits for the frames to an exempt host.
     context_.last_sent[format] = inbound_.is_exempt() ? context_.last_sent[format] : now;
   }
-  if (session_.is_stock()) {
+  if (session_.is_unleased()) {
     context_.last_unleased = inbound_.is_exempt() ? context_.last_unleased : now;
   } else if (path_check_at_ == kNever) {
     schedule_path_check();
@@ -167,8 +167,8 @@ void Peer::on_heartbeat_due(wire::Format format) {
   }
 }
 
-void Peer::on_stock_traffic() {
-  if (session_.on_stock_traffic(context_.now)) {
+void Peer::on_unmanaged_traffic() {
+  if (session_.on_unmanaged_traffic(context_.now)) {
     schedule_now();
   }
 }
@@ -177,11 +177,11 @@ void Peer::on_agent_message(const wire::ControlMessage& message) {
   if (message.is_unmanaged) {
     return;
   }
-  const bool was_stock = session_.is_stock();
+  const bool was_unleased = session_.is_unleased();
   session_.on_agent_message();
-  may_be_stock_ = false;
+  may_be_unmanaged_ = false;
   const bool has_returned = !wire::is_reply(message.type) && session_.on_peer_request();
-  if (was_stock != session_.is_stock() || has_returned) {
+  if (was_unleased != session_.is_unleased() || has_returned) {
     schedule_now();
   }
 }
@@ -254,8 +254,9 @@ void Peer::on_stage_notice(const wire::ControlMessage& notice) {
     notice_cookie_ = notice.cookie;
     answer_requested_at_ = context_.now;
   }
-  if (session_.is_stock() || (is_about_fence && may_have_unleased_frames())) {
-    // The session asks a stock host nothing. A reply that lists a fence closes `unleased_gate_`.
+  if (session_.is_unleased() || (is_about_fence && may_have_unleased_frames())) {
+    // The session asks an unmanaged host nothing. A reply that lists a fence closes
+    // `unleased_gate_`.
     send_request(
         session_.make_routed_request(MessageType::kLeaseRequest, context_.now, notice_count_++));
   }
@@ -339,7 +340,7 @@ void Peer::on_uplink_error(const UplinkError& error,
     if (large_frames_.on_too_big_hint(protocol::make_path_id(error.format, error.lane))) {
       schedule_now();
     }
-  } else if (request && (request->type == MessageType::kLeaseRequest || session_.is_stock())) {
+  } else if (request && (request->type == MessageType::kLeaseRequest || session_.is_unleased())) {
     session_.on_port_unreachable(*request, context_.now);
     unleased_gate_.on_probe_answer(protocol::get_request_time(*request));
     schedule_now();
@@ -364,7 +365,7 @@ void Peer::select_paths() {
   if (unstamped_lanes_ != 0) {
     transmitter_.flush();
   }
-  // Nothing drains the paths to a stock host, so its lanes need the same ports in every epoch.
+  // Nothing drains the paths to an unmanaged host, so its lanes need the same ports in every epoch.
   lanes_.set_spread(is_unmanaged_ || frame_rate_.is_exceeded(context_.now));
   const protocol::LaneTable::Changes changes =
       lanes_.select_paths(session_, get_lane_demand(), context_.now);
@@ -389,11 +390,11 @@ void Peer::run_protocol() {
   if (is_unmanaged_) {
     update_unleased_gate();
   }
-  if (session_.is_stock() && !inbound_.is_exempt()) {
+  if (session_.is_unleased() && !inbound_.is_exempt()) {
     context_.record_unleased_sending();
   }
-  if (unleased_gate_.poll_probe(session_.is_stock() && has_held_frames(), context_.now)) {
-    // Only the new format's port makes a stock host answer.
+  if (unleased_gate_.poll_probe(session_.is_unleased() && has_held_frames(), context_.now)) {
+    // Only the new format's port makes an unmanaged host answer.
     for (const wire::Format format : wire::kFormats) {
       send_request(session_.make_request(MessageType::kLeaseRequest, format, 0, context_.now, 0));
     }
@@ -462,7 +463,7 @@ void Peer::update_admissions() {
   for (wire::Format format : wire::kFormats) {
     renewal_times_[format] = session_.get_renewal_time(format);
   }
-  if (session_.is_stock()) {
+  if (session_.is_unleased()) {
     Time& renewal_time = renewal_times_[wire::kOldFormat];
     renewal_time = unleased_gate_.is_awaiting_probe(context_.now)
                        ? protocol::kDistantPast
@@ -492,10 +493,10 @@ protocol::LaneSet Peer::get_flushed_lanes(Flush& flush) {
     if (protocol::has_lane(flush.holding_lanes | flush.flushed_lanes, lane)) {
       continue;
     }
-    // A stock host acknowledges nothing.
-    if (!session_.is_stock() && !lanes_.is_lane_flushed(lane, session_, flush.sent_at)) {
+    // An unmanaged host acknowledges nothing.
+    if (!session_.is_unleased() && !lanes_.is_lane_flushed(lane, session_, flush.sent_at)) {
       request_flush(wire::kAllFormats, flush.sent_at);
-    } else if (session_.is_stock() || large_frames_.settle_frames(lane, flush.sent_at)) {
+    } else if (session_.is_unleased() || large_frames_.settle_frames(lane, flush.sent_at)) {
       flush.flushed_lanes |= 1U << lane;
     } else {
       schedule_now();
@@ -566,7 +567,7 @@ void Peer::update_probed_paths() {
     const bool has_timed_out =
         path.is_round_in_flight() &&
         context_.now - std::max(path.get_round_time(), probe_started_at_) >= kProbeTimeout;
-    if (has_timed_out || !path.get_mtu().needs_round() || session_.is_stock() ||
+    if (has_timed_out || !path.get_mtu().needs_round() || session_.is_unleased() ||
         !session_.can_mark(protocol::get_format(id))) {
       probed_paths_ &= ~protocol::to_path_set(id);
     }

@@ -67,7 +67,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
     __builtin_prefetch(&renewal_times_);
     __builtin_prefetch(&admissions_);
   }
-  void prefetch_for_receive() const { __builtin_prefetch(&may_be_stock_); }
+  void prefetch_for_receive() const { __builtin_prefetch(&may_be_unmanaged_); }
 
   static uint8_t select_lane(uint32_t flow_hash) { return flow_hash % wire::kLaneCount; }
   /// The lanes that `frame` may take on a host without DSCP classes. Moves name lanes in that way.
@@ -106,8 +106,8 @@ class alignas(64) Peer final : private protocol::RequestSink {
   [[gnu::always_inline]] bool on_frame_received(const InboundPacket& packet, wire::Bytes frame) {
     if (!wire::is_lane_port(packet.source_port)) [[unlikely]] {
       // A frame from a lane's port comes from an agent, whatever a stale disk says.
-      if (may_be_stock_ && packet.format == wire::kOldFormat) {
-        on_stock_traffic();
+      if (may_be_unmanaged_ && packet.format == wire::kOldFormat) {
+        on_unmanaged_traffic();
       }
       return true;
     }
@@ -175,7 +175,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// The peer has become unmanaged, and its fences or the large frames from before are not settled.
   bool is_hand_back_pending() const {
     return (is_unmanaged_ && !unleased_gate_.is_open()) ||
-           (session_.is_stock() && large_frames_.get_unconfirmed_paths() != 0);
+           (session_.is_unleased() && large_frames_.get_unconfirmed_paths() != 0);
   }
   /// Keeps the frames of a deleted network from reaching a successor with its VNI.
   void forget_network(uint32_t vni);
@@ -245,11 +245,11 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// A lease reply reports the paths, so one is requested soon after every frame, budget allowing.
   void schedule_path_check();
   void run_path_check();
-  void on_stock_traffic();
+  void on_unmanaged_traffic();
   void on_stage_notice(const wire::ControlMessage& notice);
   /// True if this host may have sent the peer a frame without a lease within a packet lifetime.
   bool may_have_unleased_frames() const {
-    return session_.is_stock() || context_.now < kernel_frames_end_;
+    return session_.is_unleased() || context_.now < kernel_frames_end_;
   }
   void configure_session();
   void update_unleased_gate();
@@ -290,7 +290,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// A lease reply has reported on the frames sent up to this time.
   protocol::Time checked_until_ = protocol::kDistantPast;
   alignas(64) std::array<Admission, wire::kLaneCount> admissions_;
-  bool may_be_stock_ = false;
+  bool may_be_unmanaged_ = false;
   protocol::InboundPeer inbound_;
 
   bool is_unmanaged_ = false;
@@ -298,7 +298,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
   uint8_t first_released_lane_ = 0;
   /// The notices since the last lease reply. Each is answered on another route.
   uint8_t notice_count_ = 0;
-  uint16_t stock_mtu_ = 0;
+  uint16_t unmanaged_mtu_ = 0;
   std::optional<wire::CapabilitySet> capabilities_;
   PeerSchedule& schedule_;
   protocol::Time kernel_frames_end_ = protocol::kDistantPast;

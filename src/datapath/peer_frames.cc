@@ -76,12 +76,12 @@ void Peer::hold_frame(HeldFrame* frame, uint32_t flow_hash, uint32_t broadcast_i
 }
 
 uint16_t Peer::get_size_limit(uint8_t lane) const {
-  return session_.is_stock() ? stock_mtu_ : lanes_.get_lane_path(lane).get_mtu().get_limit();
+  return session_.is_unleased() ? unmanaged_mtu_ : lanes_.get_lane_path(lane).get_mtu().get_limit();
 }
 
 Fit Peer::check_size(uint8_t lane, size_t outer_size, Time enqueued_at) {
-  if (session_.is_stock()) {
-    return outer_size <= stock_mtu_ ? Fit::kFits : Fit::kTooBig;
+  if (session_.is_unleased()) {
+    return outer_size <= unmanaged_mtu_ ? Fit::kFits : Fit::kTooBig;
   }
   const Fit fit =
       lanes_.check_size(lane, outer_size, enqueued_at, context_.get_link_mtu(), context_.now);
@@ -93,7 +93,7 @@ Fit Peer::check_size(uint8_t lane, size_t outer_size, Time enqueued_at) {
 }
 
 void Peer::release_frames() {
-  if ((session_.is_stock() && unleased_gate_.is_awaiting_probe(context_.now)) ||
+  if ((session_.is_unleased() && unleased_gate_.is_awaiting_probe(context_.now)) ||
       !backlog_.start_release(session_.get_answered_until())) {
     return;
   }
@@ -108,7 +108,7 @@ void Peer::release_frames() {
       }
     }
   }
-  if (backlog_.finish_release(!session_.is_stock())) {
+  if (backlog_.finish_release(!session_.is_unleased())) {
     session_.request_reply();
   }
 }
@@ -122,7 +122,7 @@ bool Peer::release_first_frame(uint8_t lane) {
   const Encapsulation& encapsulation = *head.encapsulation;
   if (!lanes_.can_send(lane, session_, context_.now)) {
     // A first measurement shares its round trip with the first lease request.
-    if (session_.get_answered_until() == protocol::kDistantPast && !session_.may_be_stock() &&
+    if (session_.get_answered_until() == protocol::kDistantPast && !session_.may_be_unmanaged() &&
         wire::kOuterHeaderSize + encapsulation.tagged[format].size + head.size >
             get_size_limit(lane)) {
       lanes_.edit_path(admissions_[lane].path).get_mtu().start_check();
@@ -178,7 +178,7 @@ void Peer::handle_oversize_frame(uint8_t lane, const HeldFrame& frame,
     return;
   }
   // The result of an unfinished search may be too low, and the guest would keep it for minutes.
-  const bool is_suspected = !session_.is_stock() &&
+  const bool is_suspected = !session_.is_unleased() &&
                             context_.now - frame.enqueued_at >= kMaxSizeWait &&
                             lanes_.get_lane_path(lane).get_mtu().needs_round();
   ++context_.counters[is_suspected ? kTooBigSuspected : kTooBig];

@@ -57,7 +57,7 @@ schema::PeerReport make_peer_summary(const Peer& peer, const Context& context) {
     report.set_active_formats(report.active_formats() |
                               wire::to_set(protocol::get_format(state.get_path())));
     const bool is_measured =
-        session.is_stock() || lanes.get_lane_path(lane).get_mtu().is_measured();
+        session.is_unleased() || lanes.get_lane_path(lane).get_mtu().is_measured();
     if (is_measured &&
         (report.min_path_mtu() == 0 || peer.get_size_limit(lane) < report.min_path_mtu())) {
       report.set_min_path_mtu(peer.get_size_limit(lane));
@@ -85,8 +85,8 @@ schema::PeerReport make_peer_report(const Peer& peer, const Context& context) {
   schema::PeerReport report = make_peer_summary(peer, context);
   report.set_round_trip_us(
       duration_cast<std::chrono::microseconds>(session.get_round_trip().get_smoothed()).count());
-  report.set_build_formats(session.is_stock() ? wire::to_set(wire::kOldFormat)
-                                              : session.get_peer_build_formats());
+  report.set_build_formats(session.is_unleased() ? wire::to_set(wire::kOldFormat)
+                                                 : session.get_peer_build_formats());
   protocol::PathSet current_paths = 0;
   for (uint8_t lane = 0; lane < wire::kLaneCount; ++lane) {
     current_paths |= protocol::to_path_set(lanes.get_lane(lane).get_path());
@@ -106,7 +106,7 @@ schema::PeerReport make_peer_report(const Peer& peer, const Context& context) {
       entry.set_lane(protocol::get_port_index(id));
       entry.set_format(format);
       entry.set_is_current(protocol::has_path(current_paths, id));
-      if (session.is_stock()) {
+      if (session.is_unleased()) {
         entry.set_path_mtu(
             format == wire::kOldFormat ? peer.get_size_limit(protocol::get_port_index(id)) : 0);
       } else if (mtu.is_measured() && path.get_health() != Path::Health::kDead &&

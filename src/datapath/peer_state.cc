@@ -42,7 +42,7 @@ void Peer::save(state::Peer& saved, HeldFrameCodec& codec) const {
 
 void Peer::restore(const state::Peer& saved, HeldFrameCodec& codec, bool has_other_flow_hash) {
   session_.restore(saved.session());
-  if (session_.is_stock()) {
+  if (session_.is_unleased()) {
     unleased_gate_.forget_fences();
     unleased_gate_.on_probe_answer(protocol::read_time(saved.probe_answered_at()));
     unleased_gate_.update_gate(context_.now);

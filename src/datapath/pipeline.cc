@@ -419,7 +419,7 @@ bool Pipeline::read_uplink_backlog(std::optional<uint64_t>& token) {
   }
   const wire::DecodeResult result = codec->decode_header(packet.payload, header);
   if (result != wire::DecodeResult::kOk || !has_valid_size(header.frame)) [[unlikely]] {
-    // A build with only the old format sends its test for a stock host to the new one's port.
+    // A build with only the old format sends its test for an unmanaged host to the new one's port.
     const wire::Codec* old_codec = context.config.codecs[wire::kOldFormat];
     if (old_codec != nullptr &&
         old_codec->decode_header(packet.payload, header) == wire::DecodeResult::kOk &&

@@ -47,8 +47,8 @@ class Transmitter {
   void add_reply(wire::Ipv4Address destination, const wire::ControlMessage& reply) {
     add_control_message(destination, reply.reply_lane, reply.reply_format, reply);
   }
-  /// The probe for a stock host only has to reach the Geneve port, so a build without that codec
-  /// sends it as VXLAN.
+  /// The probe for an unmanaged host only has to reach the Geneve port, so a build without that
+  /// codec sends it as VXLAN.
   const wire::Codec* get_control_codec(wire::Format format) const {
     const wire::CodecTable& codecs = context_.config.codecs;
     return codecs[format] != nullptr ? codecs[format] : codecs[wire::kOldFormat];

@@ -157,7 +157,7 @@ void LaneTable::add_scan_demands(const Lane& lane, Time now, PathDemands& demand
 PathId LaneTable::get_home_path(size_t lane, const PeerSession& session) const {
   const wire::Format format = session.get_target();
   // A peer that cannot fence has no other defence against a dead path than the hash.
-  if (is_spread_ || !session.can_fence() || session.may_be_stock()) {
+  if (is_spread_ || !session.can_fence() || session.may_be_unmanaged()) {
     return make_path_id(format, lane);
   }
   // The formats get different ports, because the receiver has one digest for each port.
@@ -169,7 +169,7 @@ PathId LaneTable::select_path(size_t index, const PeerSession& session) const {
   const Lane& lane = lanes_[index];
   const PathId current = lane.get_path();
   const wire::Format format = session.get_target();
-  if (session.is_stock()) {
+  if (session.is_unleased()) {
     // Nothing can be learned about its paths, and nothing drains them.
     return make_path_id(format, get_port_index(current));
   }
@@ -222,7 +222,7 @@ bool LaneTable::is_vetted(size_t lane, PathId next, const PeerSession& session) 
   const Path& path = get_lane_path(lane).is_healthy() && next != lanes_[lane].get_path()
                          ? paths_[get_home_path(lane, session)]
                          : get_lane_path(lane);
-  return path.is_healthy() || session.is_stock() ||
+  return path.is_healthy() || session.is_unleased() ||
          paths_[next].get_marked_until() >= path.get_silent_since();
 }
 
@@ -251,7 +251,7 @@ void LaneTable::advance_lane(size_t index, const PeerSession& session, const Lan
   // A lane that can stay does so until it will not have to wait on the next path.
   const bool is_next_ready =
       session.can_send(get_format(next), now) &&
-      (session.is_stock() || lane.get_phase() == Lane::Phase::kHolding ||
+      (session.is_unleased() || lane.get_phase() == Lane::Phase::kHolding ||
        (now - paths_[next].get_marked_until() < kLeaseDuration && !needs_probe(lane, next, now) &&
         paths_[next].is_healthy() && !paths_[next].is_blocked()));
   const bool is_next_vetted = is_vetted(index, next, session);
@@ -279,7 +279,7 @@ LaneTable::Changes LaneTable::select_paths(const PeerSession& session, const Lan
     changes.has_path_failed |= edit_path(path).update_health(session, now);
   });
   failed_at_ = changes.has_path_failed ? now : failed_at_;
-  if (session.is_stock() && !earlier_epoch_.is_settled()) {
+  if (session.is_unleased() && !earlier_epoch_.is_settled()) {
     // This worker will not hear of a fence, so no other may request one for it.
     earlier_epoch_.set_paths(0, true);
     record_.put_unleased_epoch(peer_);
@@ -331,7 +331,7 @@ void LaneTable::add_lane_demands(size_t index, const LaneDemand& demand, const P
     return;
   }
   current.is_urgent |= has_held_frames && !(is_leaving && path.is_fence_requested());
-  if (session.is_stock()) {
+  if (session.is_unleased()) {
     return;
   }
   current.needs_measurement |= !is_leaving;

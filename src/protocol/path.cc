@@ -80,8 +80,8 @@ bool Path::update_health(const PeerSession& session, Time now) {
   // A path that no lane prefers is not tested further, so its verdict expires.
   const Duration verdict_lifetime =
       health_ == Health::kSilent ? kMinRetestInterval : kVerdictLifetime;
-  if (session.is_stock() || (!is_healthy() && !is_round_in_flight() &&
-                             now - std::max(round_sent_at_, silent_since_) > verdict_lifetime)) {
+  if (session.is_unleased() || (!is_healthy() && !is_round_in_flight() &&
+                                now - std::max(round_sent_at_, silent_since_) > verdict_lifetime)) {
     health_ = Health::kAnswering;
   }
   if (!session.can_fence()) {
@@ -90,7 +90,7 @@ bool Path::update_health(const PeerSession& session, Time now) {
   // An idle time cannot show the loss of a frame that closely followed a delivered one.
   const bool is_unconfirmed = (health_ == Health::kDead && now - last_sent_ >= kPathTimeout) ||
                               (!is_healthy() && has_sent_at_resumption(session));
-  if (is_drained(session) || session.is_stock() || now - last_sent_ > 2 * kLeaseDuration) {
+  if (is_drained(session) || session.is_unleased() || now - last_sent_ > 2 * kLeaseDuration) {
     is_suspect_ = false;
   } else if (has_own_frames_ && now - last_sent_ < kLeaseDuration &&
              (is_unconfirmed ||
@@ -119,8 +119,8 @@ Time Path::request_silence_proof(PeerSession& session, Time now) const {
   if (now >= silent_at) {
     session.request_reply();
   }
-  // No reply comes from a stock host. The session's next timer run takes the silence as proof.
-  return now < silent_at || session.is_stock() ? std::max(now, silent_at) : kNever;
+  // No reply comes from an unmanaged host. The session's next timer run takes the silence as proof.
+  return now < silent_at || session.is_unleased() ? std::max(now, silent_at) : kNever;
 }
 
 Time Path::get_retry_time(const PathDemand& demand, const PeerSession& session, Time now) const {
@@ -169,13 +169,14 @@ Time Path::send_markers(const PathDemand& demand, const PathEnvironment& environ
   Time deadline =
       needs_proof && !session.can_fence() ? request_silence_proof(session, now) : kNever;
   // A host that was managed a moment ago still has its agent, which can settle earlier frames.
-  const bool can_mark = session.can_mark(get_format(id_)) || (session.is_stock() && needs_probes);
+  const bool can_mark =
+      session.can_mark(get_format(id_)) || (session.is_unleased() && needs_probes);
   if (!can_mark || (!needs_marker && !needs_probes)) {
     round_time_ = kNever;
     return deadline;
   }
 
-  if (is_round_in_flight() && miss_count_ >= kMaxBlindMissCount && !session.is_stock() &&
+  if (is_round_in_flight() && miss_count_ >= kMaxBlindMissCount && !session.is_unleased() &&
       session.get_answered_until() < round_sent_at_ &&
       now >= get_retry_time(demand, session, now)) {
     // The whole peer is silent or far behind. One lease request waits for it, for all its paths.

@@ -14,7 +14,7 @@ using wire::kNewFormat;
 using wire::kOldFormat;
 using Reachability = FormatMonitor::Reachability;
 
-/// A frame sent this close to the expiry renews a stock host's lease.
+/// A frame sent this close to the expiry renews an unmanaged host's lease.
 constexpr Duration kRenewalLead = 1s;
 constexpr Duration kMinHeartbeatInterval = 20ms;
 /// A frame sent this long after the last request renews the lease. That bounds how long a sparse
@@ -38,16 +38,16 @@ void PeerSession::configure(const SendPolicy& policy, bool is_unmanaged, Time no
   is_unmanaged_ = is_unmanaged;
   if (is_unmanaged && policy.allows_unleased &&
       wire::has_format(policy.build_formats, kOldFormat)) {
-    grant_stock_lease(now, kNever);
-  } else if (is_stock_ && (!may_be_stock() || leases_[kOldFormat].expires_at == kNever)) {
-    is_stock_ = false;
+    grant_unmanaged_lease(now, kNever);
+  } else if (is_unleased_ && (!may_be_unmanaged() || leases_[kOldFormat].expires_at == kNever)) {
+    is_unleased_ = false;
     offered_formats_ = wire::kAllFormats;
     leases_[kOldFormat].expires_at = kDistantPast;
   }
 }
 
-void PeerSession::grant_stock_lease(Time granted_at, Time expires_at) {
-  is_stock_ = true;
+void PeerSession::grant_unmanaged_lease(Time granted_at, Time expires_at) {
+  is_unleased_ = true;
   offered_formats_ = wire::to_set(kOldFormat);
   peer_build_formats_ = 0;
   for (Format format : kFormats) {
@@ -108,7 +108,7 @@ bool PeerSession::run_timers(Time now, bool has_held_frames, ControlBudget& budg
     if (now >= get_cross_check_time(format)) {
       request_cross_check(format, now);
     }
-    if (is_stock_) {
+    if (is_unleased_) {
       advance_time(leases_[format].drained_until, now - kSilenceDuration);
     }
   }
@@ -164,8 +164,8 @@ Time PeerSession::get_poll_time(bool has_held_frames, Time now) const {
       monitor.get_reachability() == Reachability::kSweeping && now - replied_at_ < kShortSilence;
   // A lane keeps its format until it can switch, so the frames need not be in the target's.
   const bool has_sent_frames = get_last_sent() > monitor.get_answered_until();
-  if (!monitor.needs_reply() || is_sweeping || is_stock_ || !(has_held_frames || has_sent_frames) ||
-      !is_enabled(Safeguard::kCrossCheck)) {
+  if (!monitor.needs_reply() || is_sweeping || is_unleased_ ||
+      !(has_held_frames || has_sent_frames) || !is_enabled(Safeguard::kCrossCheck)) {
     return kNever;
   }
   const Time asked_at = std::min(monitor.get_unanswered_since(), monitor.get_requested_at());
@@ -251,7 +251,8 @@ bool PeerSession::request_heartbeat(Format format, Time now) {
 bool PeerSession::revoke_grants(Format format, Time time) {
   Lease& lease = leases_[format];
   advance_time(lease.revoked_at, time);
-  if (is_stock_ || lease.expires_at == kDistantPast || lease.expires_at > time + kLeaseDuration) {
+  if (is_unleased_ || lease.expires_at == kDistantPast ||
+      lease.expires_at > time + kLeaseDuration) {
     return false;
   }
   lease.expires_at = kDistantPast;
@@ -284,10 +285,10 @@ void PeerSession::on_lease_used(Format format, Time now) {
 Time PeerSession::get_renewal_time(Format format) const {
   const Time expires_at = leases_[format].expires_at;
   const bool is_renewable = wire::has_format(get_allowed_formats() & offered_formats_, format);
-  if (monitors_[format].needs_reply() || (is_stock_ && !is_renewable)) {
+  if (monitors_[format].needs_reply() || (is_unleased_ && !is_renewable)) {
     return expires_at;
   }
-  if (is_stock_) {
+  if (is_unleased_) {
     return expires_at - kRenewalLead;
   }
   // A lane may use a lease that cannot be renewed to its end, so that port is tested too. Counting
@@ -298,7 +299,7 @@ Time PeerSession::get_renewal_time(Format format) const {
 }
 
 void PeerSession::request_format_fence(Format format, Time now) {
-  if (!format_fence_ && !is_stock_ && is_unreachable(format) && get_candidate() != format &&
+  if (!format_fence_ && !is_unleased_ && is_unreachable(format) && get_candidate() != format &&
       sweep_cookie_.incarnation != 0) {
     // The peer will discard frames in this format, so none may be sent without a new grant.
     revoke_grants(format, now);
@@ -423,9 +424,9 @@ void PeerSession::send_lease_request(Format format, Time now, RequestSink& sink)
   }
   monitor.on_request_sent(now, timeout);
 
-  if (format == kOldFormat && may_be_stock()) {
-    // A stock host answers on the new format's port with an ICMP port-unreachable, or through an
-    // agent that says that it is unmanaged.
+  if (format == kOldFormat && may_be_unmanaged()) {
+    // An unmanaged host answers on the new format's port with an ICMP port-unreachable, or through
+    // an agent that says that it is unmanaged.
     sink.send_request(make_request(kType, kNewFormat, 0, now, 0));
   }
 }
@@ -475,8 +476,8 @@ unsigned PeerSession::get_miss_count(Time sent_at, unsigned attempt) const {
 
 void PeerSession::on_agent_message() {
   has_agent_ = true;
-  if (is_stock_ && leases_[kOldFormat].expires_at != kNever) {
-    is_stock_ = false;
+  if (is_unleased_ && leases_[kOldFormat].expires_at != kNever) {
+    is_unleased_ = false;
     offered_formats_ = wire::kAllFormats;
   }
 }
@@ -521,10 +522,10 @@ void PeerSession::on_reply(const wire::ControlMessage& reply, bool is_peer_overl
 
 void PeerSession::on_lease_reply(const wire::ControlMessage& reply, Time now) {
   const Time request_time = get_request_time(reply);
-  if (is_stock_evidence(reply)) {
-    on_stock_evidence(request_time);
+  if (is_unmanaged_evidence(reply)) {
+    on_unmanaged_evidence(request_time);
   }
-  if (is_stock_) {
+  if (is_unleased_) {
     return;
   }
   if (request_time > newest_lease_reply_) {
@@ -578,33 +579,33 @@ void PeerSession::on_lease_reply(const wire::ControlMessage& reply, Time now) {
   }
 }
 
-bool PeerSession::is_stock_evidence(const wire::ControlMessage& reply) const {
+bool PeerSession::is_unmanaged_evidence(const wire::ControlMessage& reply) const {
   // The tables can miss a hand-back for as long as this host reaches no controller. The peer's
   // kernel then has the old format's port, and its agent answers only on the other one.
   const bool is_handed_back = reply.format != kOldFormat && is_in_doubt(kOldFormat) &&
                               (policy_.allows_unleased || !policy_.is_joined);
   return reply.is_unmanaged && wire::has_format(reply.offered_formats, kOldFormat) &&
-         (is_stock_ || may_be_stock() || is_handed_back);
+         (is_unleased_ || may_be_unmanaged() || is_handed_back);
 }
 
-void PeerSession::on_stock_evidence(Time request_time) {
+void PeerSession::on_unmanaged_evidence(Time request_time) {
   if (request_time + kLeaseDuration > leases_[kOldFormat].expires_at) {
-    grant_stock_lease(request_time, request_time + kLeaseDuration);
+    grant_unmanaged_lease(request_time, request_time + kLeaseDuration);
   }
 }
 
 void PeerSession::on_port_unreachable(const wire::ControlMessage& request, Time now) {
   const Time request_time = get_request_time(request);
   if (request.type != wire::MessageType::kLeaseRequest) {
-    // A stock host whose agent has gone has no process that could deliver the new format.
+    // An unmanaged host whose agent has gone has no process that could deliver the new format.
     Lease& lease = leases_[request.format];
-    if (is_stock_ && request.format != kOldFormat && request_time > lease.last_sent) {
+    if (is_unleased_ && request.format != kOldFormat && request_time > lease.last_sent) {
       advance_time(lease.drained_until, request_time);
     }
     return;
   }
-  if (may_be_stock() && request.format == kNewFormat) {
-    on_stock_evidence(request_time);
+  if (may_be_unmanaged() && request.format == kNewFormat) {
+    on_unmanaged_evidence(request_time);
     return;
   }
   FormatMonitor& monitor = monitors_[request.format];
@@ -618,11 +619,11 @@ void PeerSession::on_port_unreachable(const wire::ControlMessage& request, Time 
   }
 }
 
-bool PeerSession::on_stock_traffic(Time now) {
+bool PeerSession::on_unmanaged_traffic(Time now) {
   if (now + kLeaseDuration - kRenewalLead < leases_[kOldFormat].expires_at) {
     return false;
   }
-  grant_stock_lease(now, now + kLeaseDuration);
+  grant_unmanaged_lease(now, now + kLeaseDuration);
   return true;
 }
 
@@ -647,7 +648,7 @@ bool PeerSession::is_fallback() const {
 }
 
 bool PeerSession::can_mark(Format format) const {
-  if (is_stock_) {
+  if (is_unleased_) {
     // A host that was managed a moment ago still has its agent on the new format's port.
     return format != kOldFormat && leases_[format].last_sent != kDistantPast &&
            wire::has_format(policy_.build_formats, format);

@@ -49,17 +49,17 @@ class PeerSession {
   bool on_peer_request();
   bool has_peer_asked() const { return has_peer_asked_; }
   /// A port-unreachable quoted any packet in `format`. Anyone can forge that, so it counts only if
-  /// the peer becomes a stock host without having replied since.
+  /// the peer becomes an unmanaged host without having replied since.
   void on_port_closed(wire::Format format) { closed_formats_ |= wire::to_set(format); }
   /// `request` is ours, and an ICMP port-unreachable quoted it.
   void on_port_unreachable(const wire::ControlMessage& request, Time now);
-  /// The old format arrived while may_be_stock(). Returns true if that renewed the lease.
-  bool on_stock_traffic(Time now);
+  /// The old format arrived while may_be_unmanaged(). Returns true if that renewed the lease.
+  bool on_unmanaged_traffic(Time now);
   /// The peer's offer changed. A replayed notice costs one request.
   void on_stage_notice(Time now);
   void prefetch_for_sent() const {
     __builtin_prefetch(&leases_);
-    __builtin_prefetch(&is_stock_);
+    __builtin_prefetch(&is_unleased_);
   }
   void on_sent(wire::Format format, Time now) { leases_[format].last_sent = now; }
 
@@ -108,13 +108,13 @@ class PeerSession {
   wire::FormatSet get_usable_formats() const;
   /// True if a marker in `format` can be expected to be answered.
   bool can_mark(wire::Format format) const;
-  /// False for release 0.2.0 and a stock host. Only silence proves their dead paths empty.
-  bool can_fence() const { return can_fence_ && !is_stock_; }
+  /// False for release 0.2.0 and an unmanaged host. Only silence proves their dead paths empty.
+  bool can_fence() const { return can_fence_ && !is_unleased_; }
   bool is_peer_overloaded() const { return is_peer_overloaded_; }
   /// A kernel VXLAN host: it answers nothing and has a configured MTU.
-  bool is_stock() const { return is_stock_; }
+  bool is_unleased() const { return is_unleased_; }
   /// Only the disk says that the peer is unmanaged, so that needs evidence.
-  bool may_be_stock() const {
+  bool may_be_unmanaged() const {
     return is_unmanaged_ && !policy_.is_joined && !has_agent_ &&
            wire::has_format(policy_.build_formats, wire::kOldFormat);
   }
@@ -154,12 +154,12 @@ class PeerSession {
   void request_cross_check(wire::Format format, Time now);
   void send_lease_request(wire::Format format, Time now, RequestSink& sink);
   Time send_format_fence_request(Time now, RequestSink& sink);
-  bool is_stock_evidence(const wire::ControlMessage& reply) const;
-  void on_stock_evidence(Time request_time);
-  void grant_stock_lease(Time granted_at, Time expires_at);
+  bool is_unmanaged_evidence(const wire::ControlMessage& reply) const;
+  void on_unmanaged_evidence(Time request_time);
+  void grant_unmanaged_lease(Time granted_at, Time expires_at);
 
   std::array<Lease, wire::kFormatCount> leases_;
-  bool is_stock_ = false;
+  bool is_unleased_ = false;
   std::array<FormatMonitor, wire::kFormatCount> monitors_;
   SendPolicy policy_;
   RoundTripEstimator round_trip_;

@@ -26,7 +26,7 @@ void PeerSession::save(state::Session& saved) const {
   saved.set_offered_formats(offered_formats_);
   saved.set_build_formats(peer_build_formats_);
   saved.set_max_tag_count(max_tag_count_);
-  saved.set_is_stock(is_stock_);
+  saved.set_is_unleased(is_unleased_);
   saved.set_has_agent(has_agent_);
   saved.set_lacks_fences(!can_fence_);
 }
@@ -53,7 +53,7 @@ void PeerSession::restore(const state::Session& saved) {
   offered_formats_ = saved.offered_formats();
   peer_build_formats_ = saved.build_formats();
   max_tag_count_ = saved.max_tag_count();
-  is_stock_ = saved.is_stock();
+  is_unleased_ = saved.is_unleased();
   has_agent_ = saved.has_agent();
   can_fence_ = !saved.lacks_fences();
 }

@@ -12,7 +12,7 @@ constexpr Duration kRequestInterval = 50ms;
 constexpr Duration kReplyTimeout = 200ms;
 /// Below the rate at which Linux sends ICMP errors to one address.
 constexpr Duration kProbeInterval = 2s;
-/// A stock host behind a firewall answers no probe, and P7 allows a frame 10 ms.
+/// An unmanaged host behind a firewall answers no probe, and P7 allows a frame 10 ms.
 constexpr Duration kProbeTimeout = 5ms;
 /// The monotonic clock starts at the boot. What the previous boot requested is not recorded.
 constexpr Time kBootTime = {};

@@ -23,8 +23,8 @@ class PrivateNetworkTest : public ::testing::Test {
     ASSERT_EQ(std::system(("set -e\n" + script).c_str()), 0) << script;
   }
 
-  std::vector<StockNetwork> read_networks() {
-    return read_stock_networks(netlink_, netlink_.list_links());
+  std::vector<VxlanNetwork> read_networks() {
+    return read_vxlan_networks(netlink_, netlink_.list_links());
   }
 };
 

@@ -1,4 +1,4 @@
-"""overlay-adopt on a running stock fleet. The lab's checkers account for every frame."""
+"""overlay-adopt on a running unmanaged fleet. The lab's checkers account for every frame."""
 
 import collections
 import itertools

@@ -64,7 +64,7 @@ TEST_F(EcnPromise, OuterFieldIsACopyUnlessTheFabricMarkedThatPairThen) {
   EXPECT_EQ(report_["ecn_changes"], 1);
 }
 
-TEST_F(EcnPromise, OnlyAStockHostMayResetCeOnTheOutside) {
+TEST_F(EcnPromise, OnlyAnUnmanagedHostMayResetCeOnTheOutside) {
   EXPECT_EQ(judge_frame(kCe, kEct0, kCe), one_violation_);
   add_record("host_live", -1, {{"host", "h0"}, {"build", "stock"}});
   EXPECT_EQ(judge_frame(kCe, kEct0, kCe), Counts());

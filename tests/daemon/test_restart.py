@@ -122,13 +122,13 @@ def test_vxlan_build_waits_out_a_dead_holder(fleet):
     assert time.monotonic() - start_time >= GATE_SECONDS
 
 
-def test_stock_host_gate_asks_the_holders(fleet):
+def test_unmanaged_host_gate_asks_the_holders(fleet):
     first, _ = crash_lease_grantor(fleet)
     assert "no peer holds a lease for geneve any more" in first.run_command("gate").stderr
     assert "waiting up to 0 ms" in first.run_command("gate").stderr
 
 
-def test_stock_host_gate_without_configuration_waits_once(fleet):
+def test_unmanaged_host_gate_without_configuration_waits_once(fleet):
     host = fleet.add_host()
     fleet.controller.assign_stage("switched")
     host.start_daemon()

@@ -84,9 +84,9 @@ TEST_F(HandBack, ALaneOnGeneveDrainsInOneRoundTripWhenItsPeerBecomesUnmanaged) {
   forward_link.delays = {100us, 5ms};
   send_stream(50ms, 50us);
   schema::TableUpdate update;
-  schema::Host& stock_host = *update.add_hosts();
-  stock_host.set_address(get_address(1));
-  stock_host.set_unmanaged(true);
+  schema::Host& unmanaged_host = *update.add_hosts();
+  unmanaged_host.set_address(get_address(1));
+  unmanaged_host.set_unmanaged(true);
   fleet.apply_tables(update);
   send_stream(6ms, 50us);
   EXPECT_THAT(find_tenant_frames(kVxlan), SizeIs(120));

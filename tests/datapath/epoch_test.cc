@@ -50,7 +50,7 @@ TEST_F(Epochs, ARebootedSenderDrainsItsUnleasedPathAfterThePeersAdoption) {
   send_frame();
   fleet.advance(10ms);
 
-  // The new epoch's lanes prefer Geneve until the silent peer counts as a stock host.
+  // The new epoch's lanes prefer Geneve until the silent peer counts as an unmanaged host.
   forward_link.filter = &Datagram::is_tenant_frame;
   set_receiver_unmanaged(false);
   fleet.get_host(0).runtime_record = std::make_shared<protocol::RuntimeRecord>();

@@ -192,11 +192,11 @@ TEST_F(Lease, AFrameForASilentPeerIsDroppedAndCountedAfterSixSeconds) {
   EXPECT_EQ(fleet.get_counter(0, Counter::kDropHoldTimeout), 1);
 }
 
-TEST_F(Lease, ARestartedHostSendsToAStockHostWhoseIdleAgentAnswersOnlyOnTheGenevePort) {
+TEST_F(Lease, ARestartedHostSendsToAnUnmanagedHostWhoseIdleAgentAnswersOnlyOnTheGenevePort) {
   schema::TableUpdate update;
-  schema::Host& stock_host = *update.add_hosts();
-  stock_host.set_address(get_address(1));
-  stock_host.set_unmanaged(true);
+  schema::Host& unmanaged_host = *update.add_hosts();
+  unmanaged_host.set_address(get_address(1));
+  unmanaged_host.set_unmanaged(true);
   fleet.apply_tables(update);
   fleet.set_stage(1, STAGE_LEGACY);
   forward_link.filter = [](Datagram& datagram) {
@@ -217,9 +217,9 @@ TEST_F(Lease, AHostWhoseTablesMissedAHandBackKeepsSendingToThatPeer) {
   fleet.set_stage(1, STAGE_LEGACY);
   send_stream(1s, 10ms);
   schema::TableUpdate update;
-  schema::Host& stock_host = *update.add_hosts();
-  stock_host.set_address(get_address(1));
-  stock_host.set_unmanaged(true);
+  schema::Host& unmanaged_host = *update.add_hosts();
+  unmanaged_host.set_address(get_address(1));
+  unmanaged_host.set_unmanaged(true);
   fleet.get_engine(1).apply_tables(update);
   forward_link.filter = [](Datagram& datagram) {
     return datagram.format == kGeneve || datagram.is_tenant_frame();

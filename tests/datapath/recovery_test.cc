@@ -245,7 +245,7 @@ TEST_F(Recovery, AReplyThatIsDelayedByAHundredMillisecondsCausesNoPoll) {
   EXPECT_LE(find_messages(MessageType::kLeaseRequest).size(), 8);
 }
 
-TEST(RecentBoot, AHandoverDoesNotRepeatTheWaitForASilentStockHost) {
+TEST(RecentBoot, AHandoverDoesNotRepeatTheWaitForASilentUnmanagedHost) {
   // The monotonic clock is at 0 once the fleet is idle.
   TestFleet fleet(2, STAGE_LEGACY, 1 << 20, Time(-10s));
   TestVm& sender = fleet.add_vm(0);

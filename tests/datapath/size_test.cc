@@ -303,9 +303,9 @@ TEST_F(Size, FramesLostBeforeThePeerBecomesUnmanagedGetTheirSignalsAtOnce) {
   forward_link.mtu = 1500;
   send_frame(1500);
   schema::TableUpdate update;
-  schema::Host& stock_host = *update.add_hosts();
-  stock_host.set_address(get_address(1));
-  stock_host.set_unmanaged(true);
+  schema::Host& unmanaged_host = *update.add_hosts();
+  unmanaged_host.set_address(get_address(1));
+  unmanaged_host.set_unmanaged(true);
   fleet.apply_tables(update);
   fleet.advance(10ms);
   EXPECT_THAT(get_signals(), ElementsAre(std::pair(1450, 1)));

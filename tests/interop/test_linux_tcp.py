@@ -1,4 +1,4 @@
-"""Linux TCP and ping between TAP guests, and a stock kernel VXLAN host, during a cutover."""
+"""Linux TCP and ping between TAP guests, and a kernel VXLAN host, during a cutover."""
 
 import json
 import re
@@ -99,12 +99,12 @@ def test_64_tag_bytes_signal_mtu_1486_and_tcp_carries_on(tmp_path):
         lab.stop()
 
 
-def test_stock_host_exchanges_tcp_with_a_switched_host_and_blocks_committed(tmp_path):
+def test_unmanaged_host_exchanges_tcp_with_a_switched_host_and_blocks_committed(tmp_path):
     scenario = (format_fleet(3) + '[[hosts]]\nselect = "h2"\nbuild = "stock"\n'
                 + UNEQUAL_PATHS + format_vm("a", "h0", "192.168.7.1", tags=range(15))
                 + format_vm("b", "h1", "192.168.7.2") + format_vm("stock", "h2", "192.168.7.3"))
     with start_lab(tmp_path, scenario) as lab:
-        # The stock host must keep order itself: its guest's link is FIFO, and its kernel does not
+        # Host h2 must keep order itself: its guest's link is FIFO, and its kernel does not
         # move a connection to another outer source port after a retransmission.
         lab.pin_receive_queues("h2", lab.info["vms"]["stock"]["interface"])
         lab.pin_receive_queues("guest-stock", "eth0")

@@ -274,7 +274,7 @@ void raise_delay(World& world) { delay_routes(world, draw_pair(world)); }
 
 /// One tunnel port is slower than the packet lifetime, often while the sender switches from it.
 void delay_port(World& world) {
-  // Only time can drain a stock host's paths.
+  // Only time can drain an unmanaged host's paths.
   if (world.fleet.hosts[0].starts_unmanaged) {
     return;
   }
@@ -336,7 +336,7 @@ void restart_in_other_stage(World& world) {
 void restart_with_other_workers(World& world) {
   Random& random = world.scheduler.random;
   const std::pair<int, int> pair = draw_pair(world);
-  // Only time can drain the paths to a stock host.
+  // Only time can drain the paths to an unmanaged host.
   if (world.fleet.hosts[0].starts_unmanaged) {
     return;
   }

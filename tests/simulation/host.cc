@@ -18,7 +18,7 @@ Host::Host(World& world, int index)
     sockets_.push_back(std::make_unique<Sockets>(world, index, worker));
   }
   if (world.fleet.hosts[index].starts_unmanaged) {
-    stock_host_ = std::make_unique<StockHost>(world, index);
+    unmanaged_host_ = std::make_unique<UnmanagedHost>(world, index);
   }
 }
 
@@ -147,7 +147,7 @@ void Host::kill_process() {
   world_.scheduler.trace("h{} is killed", index_);
   world_.history.crash_times[index_].push_back(world_.scheduler.now());
   ++process_id_;
-  stock_host_.reset();
+  unmanaged_host_.reset();
   start_check_.reset();
   workers_.clear();
   state_.reset();
@@ -289,8 +289,8 @@ void Host::finish_handover(wire::FormatSet build_formats, const std::vector<std:
 }
 
 void Host::receive_packet(Packet packet) {
-  if (stock_host_) {
-    stock_host_->receive_packet(packet);
+  if (unmanaged_host_) {
+    unmanaged_host_->receive_packet(packet);
     return;
   }
   const uint32_t worker = wire::select_receive_worker(get_host_address(packet.source),
@@ -308,8 +308,8 @@ void Host::receive_icmp_error(datapath::UplinkError::Kind kind, const Packet& pa
 }
 
 void Host::on_guest_frame(int vm) {
-  if (stock_host_) {
-    stock_host_->forward_guest_frames(vm);
+  if (unmanaged_host_) {
+    unmanaged_host_->forward_guest_frames(vm);
   } else if (!workers_.empty()) {
     workers_[get_polling_worker(vm)]->wake();
   }
@@ -433,11 +433,11 @@ void Host::update_status() {
 }
 
 wire::FormatSet Host::get_bound_formats() const {
-  return stock_host_ || !workers_.empty() ? build_formats_ : 0;
+  return unmanaged_host_ || !workers_.empty() ? build_formats_ : 0;
 }
 
 bool Host::sends_port_unreachable() const {
-  return stock_host_ || world_.fleet.hosts[index_].sends_port_unreachable;
+  return unmanaged_host_ || world_.fleet.hosts[index_].sends_port_unreachable;
 }
 
 std::optional<schema::Stage> Host::get_stage() const {

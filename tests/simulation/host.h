@@ -6,7 +6,7 @@
 
 #include "daemon/host_state.h"
 #include "tests/simulation/start_check_driver.h"
-#include "tests/simulation/stock_host.h"
+#include "tests/simulation/unmanaged_host.h"
 #include "tests/simulation/worker.h"
 
 namespace overlay::simulation {
@@ -62,7 +62,7 @@ class Host {
 
   // The checkers.
 
-  bool is_unmanaged() const { return stock_host_ != nullptr; }
+  bool is_unmanaged() const { return unmanaged_host_ != nullptr; }
   bool has_process() const { return state_.has_value(); }
   bool is_suspended() const { return is_suspended_; }
   bool is_serving() const { return get_bound_formats() != 0 && !is_suspended_; }
@@ -109,7 +109,7 @@ class Host {
   /// A real boot takes longer than the packets that a fence discards stay in the underlay.
   Instant booted_at_ = kLongAgo;
   std::vector<std::unique_ptr<Sockets>> sockets_;
-  std::unique_ptr<StockHost> stock_host_;
+  std::unique_ptr<UnmanagedHost> unmanaged_host_;
 
   uint64_t process_id_ = 0;
   wire::FormatSet build_formats_ = wire::to_set(wire::kVxlan);

@@ -58,7 +58,7 @@ bool is_explained_by_link(World& world, const FrameRecord& frame, uint32_t ip_mt
   for (wire::Format format : wire::kFormats) {
     for (int port = 0; port < kSourcePortCount; ++port) {
       const Link::Path& path = link.paths[format][port];
-      // The path to a stock host has a configured MTU. Any other must have been in use.
+      // The path to an unmanaged host has a configured MTU. Any other must have been in use.
       const bool is_candidate =
           path.last_sent >= start ||
           (format == wire::kVxlan && world.fleet.hosts[destination].starts_unmanaged);

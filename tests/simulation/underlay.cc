@@ -15,7 +15,8 @@ constexpr int kJitterDivisor = 8;
 /// What a 576-byte ICMP error leaves of the UDP payload.
 constexpr size_t kMaxQuoteSize = 520;
 
-/// A VXLAN-only build tests for a stock host by sending a VXLAN control message to the Geneve port.
+/// A VXLAN-only build tests for an unmanaged host by sending a VXLAN control message to the Geneve
+/// port.
 bool decode_packet(const Packet& packet, wire::TunnelHeader& header) {
   return kAllCodecs[packet.format]->decode_header(packet.payload, header) ==
              wire::DecodeResult::kOk ||
@@ -125,7 +126,7 @@ Underlay::Underlay(World& world) : world_(world) {
   for (auto& row : links_) {
     for (Link& link : row) {
       for (Route& route : link.routes) {
-        // A stock host cannot be probed, so its paths must have the configured MTU.
+        // An unmanaged host cannot be probed, so its paths must have the configured MTU.
         const bool is_small =
             random.draw_chance(small_mtu_share) && !world.fleet.hosts[0].starts_unmanaged;
         route = {
@@ -297,13 +298,14 @@ void Underlay::forge_icmp_error() {
       random.draw_element(packet.payload) ^= 0x55;
     }
     const ErrorKind kind = random.draw_choice({ErrorKind::kPortUnreachable, ErrorKind::kTooBig});
-    // This one is exactly what a stock host sends, and only a machine on the path can forge it.
-    const bool is_stock_evidence =
+    // This one is exactly what an unmanaged host sends, and only a machine on the path can forge
+    // it.
+    const bool is_unmanaged_evidence =
         kind == ErrorKind::kPortUnreachable && packet.format == wire::kGeneve &&
         world_.fleet.hosts[packet.destination].starts_unmanaged &&
         !world_.hosts[packet.source]->has_rejoined_since_start() &&
         world_.scheduler.now() - packet.sent_at < protocol::kLeaseDuration;
-    if (!is_stock_evidence) {
+    if (!is_unmanaged_evidence) {
       send_icmp_error(kind, std::move(packet), {});
     }
   }

@@ -1,4 +1,4 @@
-"""Kernel devices of VMs: TAP ports, guest namespaces, and the bridges of stock hosts."""
+"""Kernel devices of VMs: TAP ports, guest namespaces, and the bridges of unmanaged hosts."""
 
 import asyncio
 import json
@@ -41,13 +41,13 @@ class GuestDevices:
     def _list_port_commands(self, vm: Vm) -> list[str]:
         interface = self._environment.fleet.interfaces[vm.name]
         guest_device = f"name eth0 netns {get_guest_namespace(vm.name)} address {vm.mac}"
-        is_stock = self._inventory.get_port_type(vm) == "adopted"
-        if is_stock and vm.guest == "namespace":
+        is_unmanaged = self._inventory.get_port_type(vm) == "adopted"
+        if is_unmanaged and vm.guest == "namespace":
             commands = [f"link add {interface} type veth peer {guest_device}"]
         else:
             commands = [f"tuntap add {interface} mode tap"]
         commands.append(f"link set {interface} mtu {PORT_MTU} txqueuelen 10000 up")
-        if is_stock:
+        if is_unmanaged:
             vni = self._inventory.networks[vm.network].vni
             # The address is the one that libvirt gives a port.
             commands += [*self._list_bridge_commands(vm.host, vni),

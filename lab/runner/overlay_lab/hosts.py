@@ -25,14 +25,14 @@ FAKETIME_LIBRARY = Path(
     f"/usr/lib/{sysconfig.get_config_var('MULTIARCH')}/faketime/libfaketimeMT.so.1")
 EXIT_BUILD_REFUSED = 3
 EXIT_HANDOVER_REFUSED = 4
-STOCK_VXLAN_RECEIVE_PORT = 14789
+KERNEL_VXLAN_RECEIVE_PORT = 14789
 GATEWAY_MAC = "02:00:a9:fe:00:01"
 # The new process's request to freeze, and its last system call before it commits.
 HANDOVER_SYSTEM_CALLS = {"prepared": ("sendmsg", 2), "frozen": ("rt_sigpending", 2)}
 
 
 class HostNode(Node):
-    """A stock host runs overlayd too, but that carries no frame until the host is adopted."""
+    """An unmanaged host runs overlayd too, but that carries no frame until the host is adopted."""
 
     def __init__(self, environment: Environment, host: Host, disk: Disk | None,
                  shared_directory: Path, has_fake_clock: bool) -> None:
@@ -40,10 +40,10 @@ class HostNode(Node):
         self.host = host
         self.release = host.release
         self.files = HostFiles(host.name)
-        self.is_stock = host.build == "stock"
-        self.build = "overlayd" if self.is_stock else host.build
+        self.is_unmanaged = host.build == "stock"
+        self.build = "overlayd" if self.is_unmanaged else host.build
         self._is_changing_owner = False
-        self._is_recorded_down = not self.is_stock
+        self._is_recorded_down = not self.is_unmanaged
         self._clock_offset_s = 0.0
         self._disk_recovery: asyncio.Task[None] | None = None
         self._process_environment: dict[str, str] = {}
@@ -75,8 +75,8 @@ class HostNode(Node):
             format_table(self._build_uplink_table(), "[uplink]")])
 
     def _build_uplink_table(self) -> JsonObject:
-        if self.is_stock:
-            return {"type": "udp", "vxlan_receive_port": STOCK_VXLAN_RECEIVE_PORT}
+        if self.is_unmanaged:
+            return {"type": "udp", "vxlan_receive_port": KERNEL_VXLAN_RECEIVE_PORT}
         match self.environment.fleet.table.uplink:
             case "vhost-user":
                 return {"type": "vhost-user", "socket_paths": [self.files.uplink_socket],
@@ -123,19 +123,19 @@ class HostNode(Node):
                    else monotonic_ns + environment.clock_offset_ns)
         self._is_recorded_down = False
         environment.add_record("host_live", time_ns, host=self.name,
-                               build="stock" if self.is_stock else self.build, **keys)
+                               build="stock" if self.is_unmanaged else self.build, **keys)
 
     def begin_owner_change(self) -> None:
         self._is_changing_owner = True
 
-    def end_owner_change(self, is_stock: bool) -> None:
-        self._is_changing_owner, self.is_stock = False, is_stock
-        if is_stock or not self._is_recorded_down:
+    def end_owner_change(self, is_unmanaged: bool) -> None:
+        self._is_changing_owner, self.is_unmanaged = False, is_unmanaged
+        if is_unmanaged or not self._is_recorded_down:
             self.record_live()
 
     def _record_down(self, cause: str) -> None:
-        """The kernel of a stock host forwards whatever happens to its idle overlayd."""
-        if self.is_stock and not self._is_changing_owner and cause != "power_loss":
+        """The kernel of an unmanaged host forwards whatever happens to its idle overlayd."""
+        if self.is_unmanaged and not self._is_changing_owner and cause != "power_loss":
             return
         self._is_recorded_down = True
         self.environment.add_record("host_down", self.environment.get_time_ns(), host=self.name,

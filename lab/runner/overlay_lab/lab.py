@@ -89,17 +89,17 @@ class Lab:
     async def start_hosts(self, names: list[str]) -> None:
         hosts = self.get_local_hosts(names)
         await gather_all(host.start() for host in hosts)
-        await self.synchronize_stock_hosts()
+        await self.synchronize_unmanaged_hosts()
         for host in hosts:
-            if host.is_stock:
+            if host.is_unmanaged:
                 host.record_live()
         await self.traffic.watch_events([host.name for host in hosts])
 
-    async def synchronize_stock_hosts(self) -> None:
-        """Programs the forwarding entries of this machine's stock hosts."""
+    async def synchronize_unmanaged_hosts(self) -> None:
+        """Programs the forwarding entries of this machine's unmanaged hosts."""
         for result in await gather_all(
                 self.run_overlay_adopt(host, "sync") for host in self.hosts.values()
-                if host.is_stock and self.inventory.hosts[host.name].present):
+                if host.is_unmanaged and self.inventory.hosts[host.name].present):
             result.require_success()
 
     async def run_overlay_adopt(self, host: HostNode, command: str, *options: str) -> CommandResult:

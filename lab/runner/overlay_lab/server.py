@@ -116,7 +116,7 @@ def _describe_lab(lab: Lab) -> JsonObject:
                        for name, namespace in namespaces.items()},
         "hosts": {name: {"address": host.host.address, "config": str(host.files.config),
                          "runtime_directory": str(host.files.runtime_directory),
-                         "build": "stock" if host.is_stock else host.build}
+                         "build": "stock" if host.is_unmanaged else host.build}
                   for name, host in lab.hosts.items()},
         "vms": {vm.name: {"host": vm.host, "network": vm.network, "mac": vm.mac, "ip": vm.ip,
                           "vni": lab.inventory.networks[vm.network].vni, "guest": vm.guest,

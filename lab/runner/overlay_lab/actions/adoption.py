@@ -16,10 +16,10 @@ RETRY_INTERVAL_S = 0.5
 RETRIED_EXIT_CODES = (1, 3, 4)
 
 
-def require_stock_hosts(validation: Validation, selector: str) -> None:
+def require_unmanaged_hosts(validation: Validation, selector: str) -> None:
     for name in validation.check_selector(selector, "hosts"):
         if validation.fleet.hosts[name].build != "stock":
-            raise InvalidValue(("hosts",), f"{name} does not start as a stock host")
+            raise InvalidValue(("hosts",), f"{name} does not start as an unmanaged host")
 
 
 @register_action("adopt", "hand_back")
@@ -32,7 +32,7 @@ class Adoption(HostStep):
     retry_s: Seconds = 0.0
 
     def validate(self, validation: Validation) -> None:
-        require_stock_hosts(validation, self.hosts)
+        require_unmanaged_hosts(validation, self.hosts)
 
     async def run(self, context: Context) -> None:
         names = context.resolve_names(self.hosts)
@@ -48,7 +48,7 @@ class Adoption(HostStep):
         record = open_upgrade_record(context, host)
         host.begin_owner_change()
         await self._run_command(context, host)
-        host.end_owner_change(is_stock=self.action == "hand_back")
+        host.end_owner_change(is_unmanaged=self.action == "hand_back")
         record["end_ns"] = context.environment.get_time_ns()
 
     async def _run_command(self, context: Context, host: HostNode) -> None:
@@ -72,12 +72,12 @@ class Adoption(HostStep):
 @register_action("exempt")
 @dataclass(kw_only=True)
 class Exemption(OperatorStep):
-    """Leaves stock hosts on VXLAN for good, as a hardware gateway would be."""
+    """Leaves unmanaged hosts on VXLAN for good, as a hardware gateway would be."""
 
     hosts: str
 
     def validate(self, validation: Validation) -> None:
-        require_stock_hosts(validation, self.hosts)
+        require_unmanaged_hosts(validation, self.hosts)
 
     async def run(self, context: Context) -> None:
         for name in context.resolve_names(self.hosts):

@@ -27,7 +27,7 @@ async def _change_inventory(context: Context, *arguments: str) -> None:
     await context.run_on_leader(
         lambda: control_plane.check_overlayctl(*arguments, *WAIT_OPTIONS) if arguments
         else control_plane.apply_inventory(*WAIT_OPTIONS[:2]))
-    await context.lab.synchronize_stock_hosts()
+    await context.lab.synchronize_unmanaged_hosts()
     await context.synchronize()
 
 
@@ -152,11 +152,11 @@ class MoveVm(VmStep):
         vm, selector = fleet.vms[self.vm], fleet.parse_selector(self.to, ("to",))
         if (selector.sample_size or len(selector.candidates)) != 1:
             raise InvalidValue(("to",), "expected one host")
-        has_stock_host = any(fleet.hosts[name].build == "stock"
-                             for name in [vm.host, *selector.candidates])
-        if not _can_move(vm) or has_stock_host:
+        has_unmanaged_host = any(fleet.hosts[name].build == "stock"
+                                 for name in [vm.host, *selector.candidates])
+        if not _can_move(vm) or has_unmanaged_host:
             raise InvalidValue(("vm",), "only a generator's VM on a vhost-user port can move, and "
-                                        "not from or to a stock host")
+                                        "not from or to an unmanaged host")
 
     async def run(self, context: Context) -> None:
         vm, (host_name,) = self.get_vm(context), context.resolve_names(self.to)
@@ -185,7 +185,7 @@ class Evacuate(Step):
         for name in sources | destinations:
             if fleet.hosts[name].build == "stock":
                 raise InvalidValue(("hosts" if name in sources else "to",),
-                                   f"{name} is a stock host")
+                                   f"{name} is an unmanaged host")
         for vm in fleet.vms.values():
             if vm.host in sources and not _can_move(vm):
                 raise InvalidValue(("hosts",), f"{vm.name} on {vm.host} is not a generator's VM "

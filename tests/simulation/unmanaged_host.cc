@@ -1,4 +1,4 @@
-#include "tests/simulation/stock_host.h"
+#include "tests/simulation/unmanaged_host.h"
 
 #include <set>
 
@@ -10,7 +10,7 @@ namespace overlay::simulation {
 
 constexpr uint16_t kEphemeralPort = 49152;
 
-std::vector<int> StockHost::find_destinations(uint32_t vni, wire::Bytes frame) const {
+std::vector<int> UnmanagedHost::find_destinations(uint32_t vni, wire::Bytes frame) const {
   const wire::MacAddress destination = wire::load_mac(&frame[0]);
   std::vector<int> vms;
   for (int vm = 0; vm < std::ssize(world_.fleet.vms); ++vm) {
@@ -23,7 +23,7 @@ std::vector<int> StockHost::find_destinations(uint32_t vni, wire::Bytes frame) c
   return vms;
 }
 
-void StockHost::forward_guest_frames(int vm) {
+void UnmanagedHost::forward_guest_frames(int vm) {
   const uint32_t vni = world_.fleet.get_vni(vm);
   for (const Buffer& frame : std::exchange(world_.guests[vm]->transmit_queue, {})) {
     const FrameId id = read_frame_id(frame);
@@ -43,7 +43,7 @@ void StockHost::forward_guest_frames(int vm) {
       if (host == host_) {
         receive_packet(packet);
       } else if (packet.get_outer_size() > world_.fleet.underlay_mtu) {
-        world_.delivery_checker.excuse_packet(packet, "excused: refused by a stock host");
+        world_.delivery_checker.excuse_packet(packet, "excused: refused by an unmanaged host");
       } else {
         world_.underlay.send_packet(packet);
       }
@@ -51,7 +51,7 @@ void StockHost::forward_guest_frames(int vm) {
   }
 }
 
-void StockHost::receive_packet(const Packet& packet) {
+void UnmanagedHost::receive_packet(const Packet& packet) {
   wire::TunnelHeader header = {};
   wire::kVxlanCodec.decode_header(packet.payload, header);
   for (int vm : find_destinations(header.vni, header.frame)) {

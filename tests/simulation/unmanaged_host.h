@@ -8,9 +8,9 @@ namespace overlay::simulation {
 
 struct World;
 
-class StockHost {
+class UnmanagedHost {
  public:
-  StockHost(World& world, int host) : world_(world), host_(host) {}
+  UnmanagedHost(World& world, int host) : world_(world), host_(host) {}
 
   void forward_guest_frames(int vm);
   void receive_packet(const Packet& packet);

@@ -1,4 +1,4 @@
-#include "daemon/stock_host_gate.h"
+#include "daemon/unmanaged_host_gate.h"
 
 #include <spdlog/spdlog.h>
 
@@ -14,7 +14,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr wire::FormatSet kStockFormats = wire::to_set(wire::kOldFormat);
+constexpr wire::FormatSet kUnmanagedFormats = wire::to_set(wire::kOldFormat);
 
 /// Returns once the formats are released, or at `deadline`.
 void ask_lease_holders(const Config& config, const wire::CodecTable& codecs,
@@ -34,7 +34,7 @@ void ask_lease_holders(const Config& config, const wire::CodecTable& codecs,
   timer.start(deadline - get_monotonic_time());
   const StartCheckRunner runner(
       config.uplink, engine_config, state->tables,
-      {datapath::TableSource::kThisBoot, wire::kAllFormats & ~kStockFormats}, loop, [] {});
+      {datapath::TableSource::kThisBoot, wire::kAllFormats & ~kUnmanagedFormats}, loop, [] {});
   while (timer.is_pending() && !runner.get_check().has_left_formats()) {
     loop.run_once();
   }
@@ -42,13 +42,13 @@ void ask_lease_holders(const Config& config, const wire::CodecTable& codecs,
 
 }  // namespace
 
-void pass_stock_host_gate(const std::filesystem::path& runtime_directory,
-                          const std::optional<Config>& config, const wire::CodecTable& codecs) {
+void pass_unmanaged_host_gate(const std::filesystem::path& runtime_directory,
+                              const std::optional<Config>& config, const wire::CodecTable& codecs) {
   const common::FileDescriptor lock = lock_runtime_directory(runtime_directory);
   const auto record = std::make_shared<RecordFile>(runtime_directory);
   record->take_ownership();
   StartGate gate(*record);
-  const protocol::Duration delay = gate.compute_lease_delay(kStockFormats);
+  const protocol::Duration delay = gate.compute_lease_delay(kUnmanagedFormats);
   spdlog::info("waiting up to {} ms, until no peer holds a lease for {}", delay / 1ms,
                wire::kFormatInfo[wire::kNewFormat].name);
   protocol::Time deadline = get_monotonic_time() + delay;
@@ -62,7 +62,7 @@ void pass_stock_host_gate(const std::filesystem::path& runtime_directory,
   }
   std::this_thread::sleep_until(deadline);
   std::this_thread::sleep_for(gate.compute_fence_delay());
-  gate.record_open_formats(kStockFormats);
+  gate.record_open_formats(kUnmanagedFormats);
 }
 
 }  // namespace overlay::daemon

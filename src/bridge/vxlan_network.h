@@ -8,7 +8,7 @@
 
 namespace overlay::bridge {
 
-struct StockNetwork {
+struct VxlanNetwork {
   uint32_t vni = 0;
   /// 0 if the route selects the source address.
   uint32_t local_address = 0;
@@ -21,7 +21,7 @@ struct StockNetwork {
 };
 
 /// Returns the bridges that have a VXLAN device on UDP port 4789, in VNI order.
-std::vector<StockNetwork> find_stock_networks(std::span<const Link> links,
+std::vector<VxlanNetwork> find_vxlan_networks(std::span<const Link> links,
                                               std::span<const FdbEntry> fdb_entries);
 
 /// Returns one sentence for each VXLAN device on UDP port 4789 that does not have one VNI and one

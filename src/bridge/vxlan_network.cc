@@ -1,4 +1,4 @@
-#include "bridge/stock_host.h"
+#include "bridge/vxlan_network.h"
 
 #include <fmt/format.h>
 #include <linux/if_link.h>
@@ -24,10 +24,10 @@ const Link* find_bridge(std::span<const Link> links, const Link& port) {
   return master != nullptr && master->kind == "bridge" ? master : nullptr;
 }
 
-StockNetwork read_network(const Link& bridge, const Link& vxlan_device,
+VxlanNetwork read_network(const Link& bridge, const Link& vxlan_device,
                           const VxlanSettings& settings, std::span<const Link> links,
                           std::span<const FdbEntry> fdb_entries) {
-  StockNetwork network{.vni = settings.vni,
+  VxlanNetwork network{.vni = settings.vni,
                        .local_address = settings.local_address,
                        .bridge = bridge,
                        .vxlan_device = vxlan_device};
@@ -48,9 +48,9 @@ StockNetwork read_network(const Link& bridge, const Link& vxlan_device,
 
 }  // namespace
 
-std::vector<StockNetwork> find_stock_networks(std::span<const Link> links,
+std::vector<VxlanNetwork> find_vxlan_networks(std::span<const Link> links,
                                               std::span<const FdbEntry> fdb_entries) {
-  std::vector<StockNetwork> networks;
+  std::vector<VxlanNetwork> networks;
   std::set<const Link*> bridges;
   for (const Link& link : links) {
     const Link* bridge = is_tunnel(link) ? find_bridge(links, link) : nullptr;
@@ -58,7 +58,7 @@ std::vector<StockNetwork> find_stock_networks(std::span<const Link> links,
       networks.push_back(read_network(*bridge, link, *link.vxlan, links, fdb_entries));
     }
   }
-  std::ranges::sort(networks, {}, &StockNetwork::vni);
+  std::ranges::sort(networks, {}, &VxlanNetwork::vni);
   return networks;
 }
 

@@ -36,7 +36,7 @@ schema::InventorySpec parse_fleet(const std::string& vms) {
       .spec;
 }
 
-class StockHostTest : public PrivateNetworkTest {
+class UnmanagedHostTest : public PrivateNetworkTest {
  protected:
   void SetUp() override {
     run_shell(R"(
@@ -81,7 +81,7 @@ class StockHostTest : public PrivateNetworkTest {
       format_vm("web", "local", 1, "port = 'adopted'\ninterface = 'vnet0'\ntags = [5]");
 };
 
-TEST_F(StockHostTest, ImportDescribesHostNetworkAndVm) {
+TEST_F(UnmanagedHostTest, ImportDescribesHostNetworkAndVm) {
   run_shell("ip link add other type vxlan id 8 dstport 8472");
   const auto expected = inventory::parse_inventory(R"(
     host = [{ name = "local", address = "192.0.2.1", managed = false, underlay_mtu = 1600 }]
@@ -99,12 +99,12 @@ TEST_F(StockHostTest, ImportDescribesHostNetworkAndVm) {
   EXPECT_EQ(run_import().DebugString(), expected.DebugString());
 }
 
-TEST_F(StockHostTest, ImportKeepsWhatTheInventorySaysOfKnownEntries) {
+TEST_F(UnmanagedHostTest, ImportKeepsWhatTheInventorySaysOfKnownEntries) {
   const schema::InventorySpec known = parse_fleet(format_vm("db", "east", 2) + local_vm_);
   EXPECT_EQ(inventory::format_inventory(run_import(known)), inventory::format_inventory(known));
 }
 
-TEST_F(StockHostTest, ImportNeedsOneMacAddressOnEachPort) {
+TEST_F(UnmanagedHostTest, ImportNeedsOneMacAddressOnEachPort) {
   run_shell("ip tuntap add silent mode tap; ip link set silent master br7");
   EXPECT_THAT([&] { run_import(); },
               ThrowsMessage<std::runtime_error>(HasSubstr("0 MAC addresses on port silent")));
@@ -115,7 +115,7 @@ TEST_F(StockHostTest, ImportNeedsOneMacAddressOnEachPort) {
               ThrowsMessage<std::runtime_error>(HasSubstr("2 MAC addresses on port vnet0")));
 }
 
-TEST_F(StockHostTest, ImportListsTheFurtherAddressesOfAPortAndTakeOverAcceptsThem) {
+TEST_F(UnmanagedHostTest, ImportListsTheFurtherAddressesOfAPortAndTakeOverAcceptsThem) {
   run_shell(R"(
     ip link set vnet0 address fe:00:00:00:00:01
     bridge fdb add 00:00:5e:00:01:07 dev vnet0 master static)");
@@ -129,13 +129,13 @@ TEST_F(StockHostTest, ImportListsTheFurtherAddressesOfAPortAndTakeOverAcceptsThe
       IsEmpty());
 }
 
-TEST_F(StockHostTest, MetadataDeviceIsRefused) {
+TEST_F(UnmanagedHostTest, MetadataDeviceIsRefused) {
   run_shell("ip link add shared type vxlan external dstport 4789");
   EXPECT_THAT([&] { read_networks(); },
               ThrowsMessage<std::runtime_error>(HasSubstr("shared uses external")));
 }
 
-TEST_F(StockHostTest, SyncFollowsAdditionMoveAndRemoval) {
+TEST_F(UnmanagedHostTest, SyncFollowsAdditionMoveAndRemoval) {
   EXPECT_THAT(run_sync(build_view(format_vm("db", "east", 2))),
               ElementsAre("fdb replace 02:00:00:00:00:02 dev vx7 self permanent dst 192.0.2.2",
                           "fdb replace 02:00:00:00:00:02 dev vx7 master static",
@@ -151,7 +151,7 @@ TEST_F(StockHostTest, SyncFollowsAdditionMoveAndRemoval) {
                            "fdb del 00:00:00:00:00:00 dev vx7 self permanent dst 192.0.2.3"));
 }
 
-TEST_F(StockHostTest, PrintedChangesAreInputForBridgeBatch) {
+TEST_F(UnmanagedHostTest, PrintedChangesAreInputForBridgeBatch) {
   for (const std::string& vms : {format_vm("db", "east", 2), std::string()}) {
     std::string script = "bridge -batch - <<END\n";
     for (const FdbChange& change : plan_fdb_changes(build_view(vms), read_networks()).changes) {
@@ -162,13 +162,13 @@ TEST_F(StockHostTest, PrintedChangesAreInputForBridgeBatch) {
   }
 }
 
-TEST_F(StockHostTest, EntryToUnknownHostSurvivesSyncAndBlocksTakeOver) {
+TEST_F(UnmanagedHostTest, EntryToUnknownHostSurvivesSyncAndBlocksTakeOver) {
   run_shell("bridge fdb append 00:00:00:00:00:00 dev vx7 self permanent dst 192.0.2.77");
   EXPECT_THAT(run_sync(build_view("")), IsEmpty());
   EXPECT_THAT(list_problems(), ElementsAre(HasSubstr("192.0.2.77, which is not a host")));
 }
 
-TEST_F(StockHostTest, TakeOverNamesTheTrafficThatItWouldCutOff) {
+TEST_F(UnmanagedHostTest, TakeOverNamesTheTrafficThatItWouldCutOff) {
   EXPECT_THAT(list_problems(), IsEmpty());
   run_shell(R"(
     ip address add 10.0.0.254/24 dev br7
@@ -180,7 +180,7 @@ TEST_F(StockHostTest, TakeOverNamesTheTrafficThatItWouldCutOff) {
                                    HasSubstr("port vnet1")));
 }
 
-TEST_F(StockHostTest, TakeOverNamesEachVxlanSettingThatItWouldNotPreserve) {
+TEST_F(UnmanagedHostTest, TakeOverNamesEachVxlanSettingThatItWouldNotPreserve) {
   for (const std::string setting : {"tos inherit", "tos 0x28", "ttl 8", "ttl inherit", "remcsumtx",
                                     "remcsumrx", "gbp", "proxy", "rsc", "srcport 1000 2000"}) {
     run_shell("ip link delete vx7; ip link add vx7 master br7 type vxlan id 7 dstport 4789 " +
@@ -190,7 +190,7 @@ TEST_F(StockHostTest, TakeOverNamesEachVxlanSettingThatItWouldNotPreserve) {
   }
 }
 
-TEST_F(StockHostTest, TakeOverAcceptsTosInheritIfTheDaemonHasDscpClasses) {
+TEST_F(UnmanagedHostTest, TakeOverAcceptsTosInheritIfTheDaemonHasDscpClasses) {
   run_shell("ip link set vx7 type vxlan tos inherit");
   EXPECT_THAT(list_problems(), ElementsAre(HasSubstr("dscp_classes")));
   EXPECT_THAT(list_problems({}, /*has_dscp_classes=*/true), IsEmpty());
@@ -202,7 +202,7 @@ TEST(VxlanSettingsTest, UnknownAttributeIsAcceptedOnlyWithValueZero) {
               ElementsAre(HasSubstr("attribute 900"), HasSubstr("attribute 901")));
 }
 
-TEST_F(StockHostTest, TakeOverNamesWhatElseItWouldNotPreserve) {
+TEST_F(UnmanagedHostTest, TakeOverNamesWhatElseItWouldNotPreserve) {
   struct Case {
     std::string change, undo, problem;
   };
@@ -229,21 +229,21 @@ TEST_F(StockHostTest, TakeOverNamesWhatElseItWouldNotPreserve) {
 }
 
 // Some kernels are built without VLAN filtering, so the attribute is set here.
-TEST_F(StockHostTest, TakeOverNamesVlanFiltering) {
-  std::vector<StockNetwork> networks = read_networks();
+TEST_F(UnmanagedHostTest, TakeOverNamesVlanFiltering) {
+  std::vector<VxlanNetwork> networks = read_networks();
   networks.at(0).bridge.settings[IFLA_BR_VLAN_FILTERING] = "\1";
   EXPECT_THAT(
       list_take_over_problems({netlink_, build_view(""), netlink_.list_links(), 1600}, networks),
       ElementsAre(HasSubstr("br7 has vlan_filtering")));
 }
 
-TEST_F(StockHostTest, TakeOverNamesAnUnlistedAddressBehindAnotherHost) {
+TEST_F(UnmanagedHostTest, TakeOverNamesAnUnlistedAddressBehindAnotherHost) {
   run_shell("bridge fdb add 00:00:5e:00:01:07 dev vx7 master dynamic");
   EXPECT_THAT(list_problems(), ElementsAre(HasSubstr("00:00:5e:00:01:07")));
   EXPECT_THAT(list_problems({0x00005e000107}), IsEmpty());
 }
 
-TEST_F(StockHostTest, TakeOverAcceptsTheAddressesOfOtherHostsBridges) {
+TEST_F(UnmanagedHostTest, TakeOverAcceptsTheAddressesOfOtherHostsBridges) {
   set_host_macs(netlink_, build_view(""), read_networks());
   EXPECT_EQ(netlink_.get_link("br7").mac, 0x024fc0000201);
   run_shell("bridge fdb add 02:4f:c0:00:02:02 dev vx7 master dynamic");
@@ -257,7 +257,7 @@ TEST_F(StockHostTest, TakeOverAcceptsTheAddressesOfOtherHostsBridges) {
   EXPECT_THAT(list_problems(), IsEmpty());
 }
 
-TEST_F(StockHostTest, ImportFollowsAVmToItsNewInterfaceAndDoesNotReuseItsEntry) {
+TEST_F(UnmanagedHostTest, ImportFollowsAVmToItsNewInterfaceAndDoesNotReuseItsEntry) {
   run_shell(R"(
     ip link set vnet0 down; ip link set vnet0 name vnet1
     ip tuntap add vnet0 mode tap
@@ -272,7 +272,7 @@ TEST_F(StockHostTest, ImportFollowsAVmToItsNewInterfaceAndDoesNotReuseItsEntry) 
   EXPECT_THAT(vms, UnorderedElementsAre("web vnet1 1 tags", "local-vnet0 vnet0 0 tags"));
 }
 
-TEST_F(StockHostTest, HandBackNamesTheTrafficThatItWouldCutOff) {
+TEST_F(UnmanagedHostTest, HandBackNamesTheTrafficThatItWouldCutOff) {
   EXPECT_THAT(list_hand_back_problems(build_view(""), read_networks()), IsEmpty());
   run_shell("ip link delete vx7");
   EXPECT_THAT(list_hand_back_problems(build_view(format_vm("native", "local", 3)), read_networks()),

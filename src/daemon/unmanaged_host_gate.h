@@ -7,7 +7,7 @@ namespace overlay::daemon {
 
 /// Returns once no frame in the new format is on its way to or from this host. Without `config`,
 /// saved tables or a network, it cannot ask the peers and waits for their leases to expire.
-void pass_stock_host_gate(const std::filesystem::path& runtime_directory,
-                          const std::optional<Config>& config, const wire::CodecTable& codecs);
+void pass_unmanaged_host_gate(const std::filesystem::path& runtime_directory,
+                              const std::optional<Config>& config, const wire::CodecTable& codecs);
 
 }  // namespace overlay::daemon
