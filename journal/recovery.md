@@ -109,31 +109,29 @@ for every dead host on the segment, so it stays, and the rule adds it to that fa
 At c102918 the remaining seeds had a cause each. Cutting the rule's allowances to 70% found no further seed in 30,000, and neither did
 20,000 seeds of 15 faults. Only the length of the sweep found them.
 
-**Only the last row is fixed.** The other changes were tried together and are not in the tree. With them the datapath tests passed, and 4,000 seeds
-before the correction below. That is too few at this failure rate.
+Each of the first ten changes has a unit test that fails without it. They were swept only together: an earlier version of them
+failed 1 of 400,000 seeds (8120428), where 3b7a178 failed 4 of 100,000.
 
-| Seed | Cause | Change tried |
+| Seed | Cause | Change |
 |---|---|---|
-| 1445884 at c102918 | Two pauses in a row made a host's only peer look like overload, and its timeout 455 ms | The host-wide round trip always needs two slow peers |
-| 1169922 at c102918 | An idle lane began to send during a sweep, and its path took two more round trips to fall silent | A format that is being swept admits no frame |
-| 1551047 at c102918 | The first replacement port was dead too, which cost 340 ms, although lease replies had shown a working one | That port is tested with the first choice |
+| 1445884 at c102918, probably 2454144 at e8e2b7d | Two pauses in a row made a host's only peer look like overload, and its timeout 455 ms | The host-wide round trip always needs two slow peers |
+| 1169922 at c102918 | An idle lane began to send during a sweep, and its path took two more round trips to fall silent | A suspect path of an unreachable format falls silent after 10 ms |
+| 1551047 at c102918, 2979382 at cfd8d3a | The first replacement port was dead too, which cost 340 ms, although lease replies had shown a working one | That port is tested with the first choice |
 | 1552511 at c102918 | Polls tried one route each because the target format had been silent for 3 s, although the other had answered | The 3 s count from the peer's last reply |
+| Not recorded | A pair that still sent under its lease polled every 100 ms, although a spent budget had cut each poll to one route | Such a poll is repeated after 25 ms |
 | 1362678 at c102918 | A scan resumed the confirmation of 13 paths' MTUs, and the frame waited 14 ms for the probe budget | A scan sends one pair of probes instead of ten |
-| 1813911 at 353b819 | Replayed replies of a dead process reported fences. Each was refused, and the backoff of refusals then delayed a real fence by 1 s | Only the present process can report one |
 | 2086524 at 0f6bc21 | Eight paths were scanned together, but one advanced in each round. By inference, its reply made the others' rounds unnecessary for a moment | An abandoned round's replies count |
+| 6008434 | A search found a wide path that was measured before the lane's preferred one died. The lane did not take it without a new answer, and nothing asked for one | The search accepts only paths that the lane would take, and probes the others |
+| 1813911 at 353b819 | Replayed replies of a dead process reported fences. Each was refused, and the backoff of refusals then delayed a real fence by 1 s | The refusal of a reported fence causes no backoff |
+| 2883383 at 2f3717b | After a handover, a fence request had no cookie, and the frame waited 20 ms for the second one | A request with an outdated cookie is replaced at once |
+| 2405013 at 8aebca5, 6057006 | A handover restarted the 110 ms before an epoch fence | They count from the epoch's first process |
 | 579338 at 50ebeae | A resumed peer answered 3,000 queued requests at once | It skips those that are 400 ms older than a waiting retransmission |
 
 An abandoned round at first also gave a round-trip sample. It cannot time out, so a slow path raised the peer's estimate, and the test of a delayed
 port then had 594 frames fenced, against its limit of 500.
 
-No change was tried for these:
-
-| Seed | What the trace shows |
-|---|---|
-| 2405013 at 8aebca5 | After a restart and a handover, the epoch fence is requested 110 ms after the handover, although the restart was 1 s earlier |
-| 2454144 at e8e2b7d | After three pauses of the peer in a row, no request leaves for 750 ms. Probably the cause of 1445884 |
-| 2883383 at 2f3717b | After a handover to the Geneve-only build, a frame waits 20 ms for a second path fence request |
-| 2979382 at cfd8d3a | On a round trip of 450 ms the first replacement port is dead too, as in 1551047 |
+For 6008434 it also worked to ignore measurements from before any path fell silent. The chosen change uses the lane's own condition, so the two
+cannot disagree again. Its test seemed to show a reorder, but had compared two flows as one: a frame of one waited for a scan while a frame of the other left.
 
 ## Still open
 

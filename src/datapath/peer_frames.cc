@@ -83,8 +83,8 @@ Fit Peer::check_size(uint8_t lane, size_t outer_size, Time enqueued_at) {
   if (session_.is_unleased()) {
     return outer_size <= unmanaged_mtu_ ? Fit::kFits : Fit::kTooBig;
   }
-  const Fit fit =
-      lanes_.check_size(lane, outer_size, enqueued_at, context_.get_link_mtu(), context_.now);
+  const Fit fit = lanes_.check_size(lane, outer_size, enqueued_at, session_,
+                                    context_.get_link_mtu(), context_.now);
   // A frame that would time out during a slow search is fragmented, or reported as suspected.
   const bool is_last_chance =
       context_.now - enqueued_at >= kMaxSizeWait &&

@@ -77,7 +77,7 @@ bool LaneTable::is_narrow(PathId path, Time now) const {
 }
 
 LaneTable::Fit LaneTable::check_size(size_t index, size_t outer_size, Time enqueued_at,
-                                     uint16_t link_mtu, Time now) {
+                                     const PeerSession& session, uint16_t link_mtu, Time now) {
   Lane& lane = lanes_[index];
   PathMtu& mtu = edit_path(lane.get_path()).get_mtu();
   lane.set_awaited_size(0);
@@ -91,7 +91,7 @@ LaneTable::Fit LaneTable::check_size(size_t index, size_t outer_size, Time enque
   const bool is_too_big =
       mtu.is_confirmed() && (age <= kMaxRefusalAge || mtu.get_measured_at() >= enqueued_at);
   const bool has_alternative = (is_too_big || mtu.is_searching()) && outer_size <= link_mtu &&
-                               search_wider_path(index, outer_size, now);
+                               search_wider_path(index, outer_size, session, now);
   if (is_too_big && !has_alternative) {
     return Fit::kTooBig;
   }
@@ -105,7 +105,8 @@ PathSet LaneTable::get_allowed_paths(size_t lane, wire::Format format) const {
          << make_path_id(format, 0);
 }
 
-bool LaneTable::search_wider_path(size_t index, uint16_t size, Time now) {
+bool LaneTable::search_wider_path(size_t index, uint16_t size, const PeerSession& session,
+                                  Time now) {
   Lane& lane = lanes_[index];
   const PathMtu& own_mtu = paths_[lane.get_path()].get_mtu();
   // What lowered this path's MTU, or stopped any path, may have done the same to the others.
@@ -118,7 +119,8 @@ bool LaneTable::search_wider_path(size_t index, uint16_t size, Time now) {
     if (id != lane.get_path() && !path.get_mtu().has_rejected(size, now - kNarrowPathAge)) {
       unknown_paths |= to_path_set(id);
       is_any_answering |= path.get_health() < Path::Health::kDead;
-      if (path.is_healthy() && path.get_mtu().get_passed_at() >= since) {
+      if (path.is_healthy() && path.get_mtu().get_passed_at() >= since &&
+          is_vetted(index, id, session)) {
         widest_limit = std::max(widest_limit, path.get_mtu().get_limit());
       }
     }
@@ -148,6 +150,9 @@ void LaneTable::add_scan_demands(const Lane& lane, Time now, PathDemands& demand
                   demand.needs_measurement = true;
                 } else if (size != 0 && !mtu.has_rejected(size, now - kNarrowPathAge)) {
                   demand.needs_measurement = demand.is_urgent = true;
+                  demand.hints.is_scan = std::ranges::none_of(lanes_, [&](const Lane& other) {
+                    return other.get_path() == id && other.get_awaited_size() != 0;
+                  });
                   demand.hints.frame_size =
                       std::max(demand.hints.frame_size, size > mtu.get_limit() ? size : scan_size);
                 }
@@ -384,11 +389,13 @@ void LaneTable::add_survey_demands(size_t index, const PeerSession& session, Pat
   const PathSet paths =
       get_allowed_paths(index, session.get_target()) & ~to_path_set(lane.get_path());
   const bool has_own_path_answered = paths_[lane.get_path()].get_health() == Path::Health::kSlow;
-  if (has_own_path_answered || (paths & paths_.select_paths(std::not_fn(&Path::is_healthy))) != 0) {
-    visit_paths(paths, [&](PathId id) {
-      demands[id].needs_answer |= !edit_path(id).is_healthy() || !is_vetted(index, id, session);
-    });
-  }
+  const bool needs_all_ports =
+      has_own_path_answered || (paths & paths_.select_paths(std::not_fn(&Path::is_healthy))) != 0;
+  const PathId answered_path = make_path_id(
+      session.get_target(), session.get_monitor(session.get_target()).get_answered_port());
+  visit_paths(needs_all_ports ? paths : paths & to_path_set(answered_path), [&](PathId id) {
+    demands[id].needs_answer |= !edit_path(id).is_healthy() || !is_vetted(index, id, session);
+  });
 }
 
 void LaneTable::add_search_hints(PathDemands& demands, Time now) const {
@@ -436,6 +443,7 @@ Time LaneTable::send_requests(const LaneDemand& demand, bool is_active,
   }
   visit_paths(demand.unconfirmed_paths, [&](PathId path) {
     demands[path].needs_measurement = true;
+    demands[path].hints.is_scan = false;
     demands[path].is_urgent |= paths_[path].get_health() != Path::Health::kDead;
     // Until a dead path is proven empty, a frame without a receipt may still be delivered.
     demands[path].needs_drain |= !paths_[path].is_healthy() && !paths_[path].is_drained(session);
@@ -552,8 +560,11 @@ void LaneTable::on_path_fence_reply(const wire::ControlMessage& reply, const pat
     }
   }
   if (request_time == fence_requested_at_) {
-    visit_paths(fence_paths_ & ~status.fenced_paths(),
-                [&](PathId path) { edit_path(path).on_fence_refused(now); });
+    // A request without a cookie of the peer's present process is replaced at once.
+    if (fence_cookie_.incarnation == session.get_first_cookie().first.incarnation) {
+      visit_paths(fence_paths_ & ~status.fenced_paths(),
+                  [&](PathId path) { edit_path(path).on_fence_refused(now); });
+    }
     fence_paths_ &= status.fenced_paths();
   }
 }

@@ -75,7 +75,8 @@ class LaneTable {
 
   /// Judges the outer size of the lane's first held frame. It starts measurements where they are
   /// due, and a change of path if another one carries the frame.
-  Fit check_size(size_t lane, size_t outer_size, Time enqueued_at, uint16_t link_mtu, Time now);
+  Fit check_size(size_t lane, size_t outer_size, Time enqueued_at, const PeerSession& session,
+                 uint16_t link_mtu, Time now);
   void on_sent(size_t lane, Time now) { lanes_[lane].on_sent(now); }
 
   /// Copies the lanes' send times to their paths. The fast path stamps only the lanes.
@@ -125,11 +126,12 @@ class LaneTable {
   void advance_lane(size_t index, const PeerSession& session, const LaneDemand& demand, Time now,
                     Changes& changes);
   /// Looks for another path that carries `size`. Returns false once none that answers may.
-  bool search_wider_path(size_t index, uint16_t size, Time now);
+  bool search_wider_path(size_t index, uint16_t size, const PeerSession& session, Time now);
   void add_lane_demands(size_t index, const LaneDemand& demand, const PeerSession& session,
                         Time now, PathDemands& demands);
   void add_scan_demands(const Lane& lane, Time now, PathDemands& demands) const;
-  /// Tests all ports at once, when the first choice to replace the lane's path has failed too.
+  /// Tests the port that last answered along with the first choice to replace the lane's path, and
+  /// all ports once one of those has failed too.
   void add_survey_demands(size_t index, const PeerSession& session, PathDemands& demands);
   void add_search_hints(PathDemands& demands, Time now) const;
   Time send_fence_request(const PathDemands& demands, const PathEnvironment& environment);

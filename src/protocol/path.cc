@@ -55,6 +55,11 @@ Time Path::get_silence_time(const PeerSession& session, Time now) const {
       (!is_suspect_ && session.get_answered_until() < round_time_)) {
     return kNever;
   }
+  if (is_suspect_ && session.is_unreachable(get_format(id_)) &&
+      session.is_in_doubt(get_format(id_))) {
+    // The sweep has already timed out on this path.
+    return round_time_ + RoundTripEstimator::kMinTimeout;
+  }
   const RoundTripEstimator& round_trip = session.get_round_trip();
   // A lease request in the format may have waited through part of an overload's delay already.
   const Time asked_at =
@@ -148,6 +153,7 @@ Time Path::get_retry_time(const PathDemand& demand, const PeerSession& session, 
 
 Time Path::reserve_probes(const PathDemand& demand, const PathEnvironment& environment) {
   if (probes_due_at_ == kNever || (demand.is_urgent && !are_probes_urgent_)) {
+    probed_since_ = kNever;
     mtu_.on_round_start(demand.hints);
     const std::vector<uint16_t> sizes = mtu_.get_probe_sizes(environment.link_mtu);
     are_probes_urgent_ = demand.is_urgent;
@@ -230,6 +236,7 @@ void Path::start_round(bool has_probes, const PathDemand& demand,
   is_round_answered_ = false;
   miss_count_ = health_ >= Health::kDead ? miss_count_ % 128 + 1 : 0;
   has_probes_ = has_probes;
+  probed_since_ = has_probes ? environment.now : kNever;
   if (has_probes) {
     probes_due_at_ = kNever;
     mtu_.on_round_start(demand.hints);
@@ -284,7 +291,7 @@ Path::RoundResult Path::on_marker_reply(const wire::ControlMessage& reply, bool 
     is_suspect_ &= request_time < std::min(round_time_, last_sent_);
     advance_time(marked_until_, request_time);
   }
-  const bool is_current = request_time >= round_time_;
+  const bool is_current = request_time >= std::min(round_time_, probed_since_);
   if (reply.probe_size != 0) {
     if (is_current) {
       mtu_.on_probe_acknowledged(reply.probe_size, request_time);
@@ -304,11 +311,12 @@ Path::RoundResult Path::on_marker_reply(const wire::ControlMessage& reply, bool 
   if (!is_current) {
     return RoundResult::kNone;
   }
-  round_time_ = kNever;
-  refusal_count_ = 0;
-  if (is_healthy()) {
+  // An abandoned round cannot time out, so its path may be much slower than the peer.
+  if (is_healthy() && is_round_in_flight()) {
     session.get_round_trip().add_sample(now - request_time, now);
   }
+  round_time_ = probed_since_ = kNever;
+  refusal_count_ = 0;
   if (has_probes_) {
     mtu_.on_round_complete(link_mtu, request_time);
   }
@@ -344,9 +352,10 @@ void Path::on_fence_requested(Time now) {
 
 void Path::on_fence_refused(Time now) {
   if (is_fence_requested()) {
+    // The request that follows a report is not repeated, and so needs no backoff.
+    refusal_count_ += !is_fence_reported() && refusal_count_ < kMaxRefusalDoublingCount;
     fence_ = Fence::kNone;
     fence_time_ = now;
-    refusal_count_ = std::min(refusal_count_ + 1, kMaxRefusalDoublingCount);
   }
 }
 

@@ -149,6 +149,8 @@ class Path {
   /// A reply to any transmission of the round completes it.
   Time round_time_ = kNever;
   Time round_sent_at_ = kDistantPast;
+  /// The start of the round whose probes `mtu_` is counting, even if that round is abandoned.
+  Time probed_since_ = kNever;
   Time probes_due_at_ = kNever;
   Duration round_trip_{};
   /// The receiver's clock when a marker last found the path open.

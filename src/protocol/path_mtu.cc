@@ -108,7 +108,7 @@ std::vector<uint16_t> PathMtu::get_phase_sizes(uint16_t link_mtu) const {
     case Phase::kSearching:
       return get_search_sizes();
     case Phase::kConfirming:
-      return make_pairs(next_size, limit_, kConfirmationPairCount);
+      return make_pairs(next_size, limit_, hints_.is_scan ? 1 : kConfirmationPairCount);
   }
   return {};
 }

@@ -25,6 +25,8 @@ class PathMtu {
     uint16_t frame_size = 0;
     /// No frame depends on the result, so one round suffices to take over `sibling_mtu`.
     bool allows_estimate = false;
+    /// Only another path's frame waits, and one lost probe rules this path out for it.
+    bool is_scan = false;
   };
 
   /// The largest size known to pass.

@@ -22,7 +22,8 @@ constexpr Duration kMinHeartbeatInterval = 20ms;
 constexpr Duration kMaxHeartbeatInterval = 500ms;
 constexpr Duration kMinSweepTimeout = 30ms;
 constexpr Duration kPollInterval = 25ms;
-/// While the frames are sent and not held. More polls would fill the queue of a paused peer.
+/// After a poll in all formats, while the frames are sent and not held. More polls would fill the
+/// queue of a paused peer.
 constexpr Duration kSlowPollInterval = 100ms;
 /// A reply on busy hosts often takes several mean round trips, but seldom this long.
 constexpr Duration kMaxSchedulingDelay = 150ms;
@@ -171,7 +172,8 @@ Time PeerSession::get_poll_time(bool has_held_frames, Time now) const {
   const Time asked_at = std::min(monitor.get_unanswered_since(), monitor.get_requested_at());
   const Time previous =
       std::max(monitor.get_requested_at(), has_peer_asked_ ? kDistantPast : polled_at_);
-  const bool is_fast = has_held_frames || has_peer_asked_ || previous - asked_at < kShortSilence;
+  const bool is_fast = has_held_frames || has_polled_one_route_ || has_peer_asked_ ||
+                       previous - asked_at < kShortSilence;
   const Duration first_delay =
       has_held_frames ? std::min(8 * round_trip_.get_host_smoothed(now), kMaxSchedulingDelay)
                       : kMaxSchedulingDelay;
@@ -185,10 +187,12 @@ void PeerSession::poll_peer(ControlBudget& budget, Time now) {
   const bool is_urgent =
       std::exchange(has_peer_asked_, false) || now - kShortSilence < target.get_unanswered_since();
   using Poll = ControlBudget::Poll;
-  const bool may_be_dead = now - kLeaseDuration > target.get_unanswered_since();
+  const bool may_be_dead =
+      now - kLeaseDuration > std::max(target.get_unanswered_since(), replied_at_);
   const Poll largest = may_be_dead ? Poll::kOneRoute : Poll::kAllFormats;
   const Poll poll =
       target.is_request_due(now) ? Poll::kNone : budget.take_poll(is_urgent, largest, now);
+  has_polled_one_route_ = poll == Poll::kOneRoute && !may_be_dead;
   if (poll == Poll::kNone) {
     return;
   }

@@ -189,6 +189,8 @@ class PeerSession {
   bool has_agent_ = false;
   /// The requests that are due ask for a reply in every format.
   bool is_polling_ = false;
+  /// The budget reduced the last poll to one packet.
+  bool has_polled_one_route_ = false;
   /// The peer has sent a request since the last poll.
   bool has_peer_asked_ = false;
   /// A reply has ended a long silence since the last run_timers().

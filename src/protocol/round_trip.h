@@ -20,20 +20,17 @@ class HostRoundTrip {
       other_peer_slow_at_ = peer_slow_at != slow_at_ ? slow_at_ : other_peer_slow_at_;
       peer_slow_at = slow_at_ = now;
     }
-    smoothed_ = get_smoothed(now);
+    smoothed_ = get_average(now);
     smoothed_ += (std::min(sample, kMaxSample) - smoothed_) / 16;
     sampled_at_ = now;
   }
 
-  Duration get_smoothed(Time now) const {
-    return now - sampled_at_ < kMaxPacketLifetime ? smoothed_ : Duration{};
-  }
-  /// The same, but at most kMaxUnconfirmed unless two peers have recently been slower. A single
+  /// At most kMaxUnconfirmed unless two peers have recently been slower. A single
   /// slow peer can dominate the samples, and is no evidence of overload.
-  Duration get_confirmed(Time now) const {
+  Duration get_smoothed(Time now) const {
     return now - other_peer_slow_at_ < kMaxPacketLifetime
-               ? get_smoothed(now)
-               : std::min(get_smoothed(now), kMaxUnconfirmed);
+               ? get_average(now)
+               : std::min(get_average(now), kMaxUnconfirmed);
   }
 
  private:
@@ -41,6 +38,10 @@ class HostRoundTrip {
   static constexpr Duration kMaxSample = std::chrono::milliseconds(500);
   /// Four times this is RoundTripEstimator::kMaxTimeout.
   static constexpr Duration kMaxUnconfirmed = std::chrono::milliseconds(50);
+
+  Duration get_average(Time now) const {
+    return now - sampled_at_ < kMaxPacketLifetime ? smoothed_ : Duration{};
+  }
 
   Duration smoothed_{};
   Time sampled_at_ = kDistantPast;
@@ -124,7 +125,7 @@ class RoundTripEstimator {
   /// A peer that has just answered quickly is not behind whatever delays the others.
   Duration get_host_round_trip(Time now) const {
     return now - sampled_at_ < kLeaseDuration ? std::min(host_.get_smoothed(now), latest_)
-                                              : host_.get_confirmed(now);
+                                              : host_.get_smoothed(now);
   }
   Duration get_upper_estimate() const {
     return std::min(smoothed_ + 4 * variation_, 3 * latest_ + kMaxJitter);

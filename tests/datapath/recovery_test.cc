@@ -1,4 +1,5 @@
 // How soon frames flow again after a fault, whatever its length and whatever preceded it.
+#include "protocol/path_messages.h"
 #include "tests/datapath/pair_test.h"
 
 namespace overlay::testing {
@@ -243,6 +244,101 @@ TEST_F(Recovery, AReplyThatIsDelayedByAHundredMillisecondsCausesNoPoll) {
   delay_replies(140ms);
   // The check, and its retransmissions in both formats after 10, 30 and 70 ms.
   EXPECT_LE(find_messages(MessageType::kLeaseRequest).size(), 8);
+}
+
+TEST_F(Recovery, AFenceRequestWithAnOutdatedCookieIsRepeatedWithoutBackoff) {
+  send_stream(100ms, 5ms);
+  const uint16_t port = find_tenant_frames(kGeneve).back().source_port;
+  forward_link.filter = [&](const Datagram& datagram) {
+    return datagram.source_port != port && !datagram.is_message(protocol::kPathFenceRequest);
+  };
+  send_frame();
+  fleet.advance(300ms);
+  const Buffer held_frame = send_frame();
+  // The handover state has no cookie.
+  const std::string state = fleet.get_engine(0).export_state();
+  fleet.restart_host(0);
+  forward_link.filter = [&](const Datagram& datagram) { return datagram.source_port != port; };
+  fleet.get_engine(0).import_state(state);
+  fleet.advance(2ms);
+  EXPECT_TRUE(receiver.received_frames.back() == held_frame);
+}
+
+TEST_F(Recovery, APeerThatAnswersInAnotherFormatIsPolledOnSeveralRoutes) {
+  fleet.set_stage(0, STAGE_EXPANDED);
+  forward_link.blocked_formats = wire::to_set(kVxlan);
+  const auto count_requests = [&] {
+    fleet.sent_datagrams.clear();
+    send_stream(1s, 100ms);
+    return find_messages(MessageType::kLeaseRequest).size();
+  };
+  send_stream(1s, 100ms);
+  const size_t early_count = count_requests();
+  send_stream(2s, 100ms);
+  EXPECT_GE(count_requests(), early_count * 9 / 10);
+}
+
+TEST_F(Recovery, ALaneTestsThePortOfTheLastLeaseReplyWithItsFirstChoice) {
+  constexpr Duration kRoundTrip = 200ms;
+  forward_link.delays = return_link.delays = {kRoundTrip / 2, kRoundTrip / 2};
+  send_stream(6s, 10ms);
+  const size_t port =
+      (find_tenant_frames(kGeneve).back().source_port + wire::kLaneCount / 2) % wire::kLaneCount;
+  forward_link.filter = [&](const Datagram& datagram) {
+    return datagram.format == kVxlan || datagram.source_port % wire::kLaneCount == port;
+  };
+  send_stream(100ms, 10ms);
+  EXPECT_LE(wait_for_delivery(), 6 * kRoundTrip);
+  expect_all_delivered();
+}
+
+TEST_F(Recovery, ALaneTakesAWidePathThatWasMeasuredBeforeItsPreferredOneDied) {
+  send_stream(100ms, 10ms);
+  const size_t home_port = find_tenant_frames(kGeneve).back().source_port % wire::kLaneCount;
+  std::array<size_t, wire::kLaneCount> max_payload_sizes;
+  max_payload_sizes.fill(1250);
+  max_payload_sizes[home_port ^ 1] = 1400;
+  max_payload_sizes[home_port ^ 2] = 1600;
+  // The lane takes the first path that answers with a sufficient size.
+  forward_link.extra_lane_delays[kGeneve][home_port ^ 2] = 2ms;
+  forward_link.filter = [&](const Datagram& datagram) {
+    return datagram.payload.size() <= max_payload_sizes[datagram.source_port % wire::kLaneCount];
+  };
+  Ipv4Fields other_flow;
+  other_flow.protocol = 132;
+  send_frame(1200, other_flow);
+  send_stream(3900ms, 10ms, 1200);
+  ASSERT_EQ(find_tenant_frames(kGeneve).back().source_port % wire::kLaneCount, home_port ^ 1);
+  send_frame(1400, other_flow);
+  fleet.advance(50ms);
+  max_payload_sizes[home_port] = 0;
+  send_stream(400ms, 10ms, 1200);
+  send_frame(1400);
+  EXPECT_LE(wait_for_delivery(), 10ms);
+  // Only the frames of one flow are ordered, and the two flows differ in the IP protocol.
+  const auto get_protocol = [](const Buffer& frame) { return frame.at(23); };
+  std::ranges::stable_sort(sent_frames, {}, get_protocol);
+  std::ranges::stable_sort(receiver.received_frames, {}, get_protocol);
+  expect_all_delivered();
+}
+
+TEST(SpentPollBudget, APairThatSendsUnderItsLeaseTriesARouteEvery25Milliseconds) {
+  TestFleet fleet(5, STAGE_SWITCHED);
+  TestVm& sender = fleet.add_vm(0);
+  const TestVm& receiver = fleet.add_vm(1);
+  for (int host = 2; host < 5; ++host) {
+    fleet.get_link(0, host).blocked_formats = wire::kAllFormats;
+    fleet.send_frame(sender, sender.make_frame(fleet.add_vm(host).mac));
+  }
+  fleet.send_frame(sender, sender.make_frame(receiver.mac));
+  fleet.advance(500ms);
+  fleet.get_link(0, 1).blocked_formats = wire::kAllFormats;
+  fleet.send_frame(sender, sender.make_frame(receiver.mac));
+  fleet.advance(500ms);
+  fleet.sent_datagrams.clear();
+  fleet.advance(1s);
+  // 40 polls, and at most ten requests of the backoff.
+  EXPECT_NEAR(std::ranges::count(fleet.sent_datagrams, 1, &Datagram::destination), 45, 5);
 }
 
 TEST(RecentBoot, AHandoverDoesNotRepeatTheWaitForASilentUnmanagedHost) {

@@ -78,6 +78,19 @@ TEST(PathMtu, FindsEveryMtuExactlyAndRechecksItInOneRound) {
   }
 }
 
+TEST(PathMtu, AScanResumesAConfirmationWithOnePairOfProbes) {
+  PathMtu mtu;
+  mtu.start_check();
+  for (int round = 0; round < 3; ++round) {
+    run_round(mtu, 1458, 1600);
+  }
+  const Time time(std::chrono::seconds(9));
+  run_round(mtu, 1458, 1600, time, {.frame_size = 1500, .is_scan = true});
+  EXPECT_EQ(mtu.get_probe_sizes(1600), (std::vector<uint16_t>{1459, 1458}));
+  EXPECT_TRUE(mtu.has_rejected(1500, time));
+  EXPECT_FALSE(mtu.is_confirmed());
+}
+
 TEST(PathMtu, FollowsAFallAndARise) {
   PathMtu mtu;
   for (uint16_t path_mtu : {1600, 1599, 1300, 1301, 1200, 1600}) {

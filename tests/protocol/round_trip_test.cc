@@ -28,7 +28,12 @@ TEST_F(RoundTrip, OneSlowPeerDoesNotPostponeTheRetransmissionsToAnother) {
   add_samples(first_peer, 400ms);
   EXPECT_LE(unsampled_peer.get_overdue_time(now), 100ms);
   EXPECT_LE(unsampled_peer.get_timeout(8, now), RoundTripEstimator::kMaxTimeout);
-  EXPECT_GE(first_peer.get_timeout(0, now), 400ms);
+}
+
+TEST_F(RoundTrip, OneSlowPeerKeepsItsOwnTimeoutCapped) {
+  add_samples(first_peer, 400ms);
+  EXPECT_EQ(first_peer.get_timeout(8, now), RoundTripEstimator::kMaxTimeout);
+  EXPECT_EQ(first_peer.get_overdue_time(now), 800ms);
 }
 
 TEST_F(RoundTrip, TwoSlowPeersIndicateOverloadUntilOneOfTheSamplesExpires) {
