@@ -51,6 +51,7 @@ SWITCHED = make_event("stage", 1, 2, stage="switched")
 UNDERLAY_DELAY = make_event("environment", 9.99, 10.19, cause="underlay", machines=[0, 0],
                             delay_ns=convert_to_ns(0.2))
 BROADCAST_COPIES = [receive(receiver=peer) for peer in PLAN.list_peers(SOURCE)]
+OLD_HOST_PAUSE = make_event("pause", 9.9, 12, host=DESTINATION.host)
 LOST, DELAYED = "P1/P6 lost", "P7 delayed"
 # name: (expected violation, sent rows, received rows, events)
 CASES = {
@@ -112,6 +113,16 @@ CASES = {
                             [make_event("pause", 9, 11, host=SOURCE.host)]),
     "delayed by another host": (DELAYED, [send()], [receive(time_s=11)], [
         make_move(9.9, 10.1), make_event("pause", 9, 11, host=BYSTANDER)]),
+    "delayed by the old host after the new host's outage": (None, [send()], [receive(time_s=12)], [
+        make_move(1, 2), make_event("pause", 2.1, 3.5, host=NEW_HOST),
+        make_event("kill", 3.5, 5, host=NEW_HOST), OLD_HOST_PAUSE]),
+    "delayed by the old host 6 s after that outage": (DELAYED, [send()], [receive(time_s=12)], [
+        make_move(1, 2), make_event("pause", 2.1, 3.8, host=NEW_HOST), OLD_HOST_PAUSE]),
+    "delayed by an old host retired before that outage": (DELAYED, [send()], [receive(time_s=12)], [
+        make_move(1, 2), make_event("pause", 3.1, 8, host=NEW_HOST), OLD_HOST_PAUSE]),
+    "delayed by the old host after a third host's outage": (
+        DELAYED, [send()], [receive(time_s=12)],
+        [make_move(1, 2), make_event("pause", 2.1, 8, host=BYSTANDER), OLD_HOST_PAUSE]),
     "delayed past the recovery": (DELAYED, [send()], [receive(time_s=12.2)],
                                   [make_event("pause", 9, 11, host=SOURCE.host)]),
     "delayed by the underlay": (DELAYED, [send()], [receive(time_s=10.2)], [UNDERLAY_DELAY]),
