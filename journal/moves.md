@@ -157,11 +157,65 @@ Three alternating runs of fd047c4 and 5575530 on an idle 32-core machine. Times 
 
 All runs passed. A plain move is about 1 ms slower, probably for the confirmation.
 
+## Four losses beside reboots and adoptions
+
+Each has a test in `tests/datapath/move_test.cc`. The tests of the first three were run without the fix, and failed.
+
+| Found by | Cause | Fix |
+|---|---|---|
+| Seed 581060 at 50ebeae | A sender that missed O's adoption used no lease, so O neither waited for it nor informed it | It asks for a lease every 2 s of traffic. After 3 s without an answer, frames wait for a reply, an ICMP error or 5 ms |
+| Seed 49965 at 9005020 | O and a sender forgot a finished move in reboots, and nobody pulled what O then collected | O announces the VM as in doubt, so the frames wait in their sender |
+| Seeds 1222991 and 1418929 at c102918 | A rebooted N took frames under its earlier boot's grants for 5.1 s. A wait for the controller, or a pause, lasted longer | The record keeps the boot's table revision, and N takes them for any stay that began before it |
+| The promise check, seed 707 on vhost-user | By reading: the guard after a reboot took a guest that had not reconnected for one that had left | The guard is deleted. The doubt keeps senders away instead |
+
+| Rejected | Why |
+|---|---|
+| A resumed sender reads its uplink first | It covers a pause, but no partition |
+| O fences a sender without a lease, which sends its copies again | They must be rerouted ahead of newer frames, and a busy worker keeps none |
+| O waits for every host that missed its adoption | One dead host would block all moves from O |
+| Learned locations on disk | A move would wait for a disk, and an empty one defeats it |
+| A rebooted O asks the other hosts | Possibly none remembers |
+
+The model had missed the second loss, because a reboot excused the flow's later frames too. It no longer does so before the first
+frame, and finds the loss without `doubt-after-reboot`. In place of the guard, the model now assumes that no packet
+outlives both a timeout and its receiver's reboot, as the protocol does.
+
+The stricter model then lost a frame that a rebooted sender sent to O, although O knew of the move. That was the model's fault:
+it let a lease survive its holder's reboot. The product asks for a new one, which O withholds from an uninformed incarnation.
+
+## A request of a sender's earlier boot
+
+The stricter model also found a real loss. A request waits on N for a pull, and its sender reboots and forgets the move.
+O does not know of the move yet, and leases to the next boot. N then grants the old request, and discards the frames under that lease.
+`ARequestOfASendersEarlierBootCutsOffNoFrameOfItsNextOne` re-creates it.
+
+| Option | Verdict |
+|---|---|
+| Each sender informs O before it asks | Built. An idle host cost 8 packets instead of 5, and a move over one working path 640 ms instead of at most 400 |
+| The request names its incarnation, and O those that it has leased to | Incarnations are random, so a mismatch does not say which is the later one. It would need the chosen exchange as well |
+| Requests expire | A reboot can be shorter than a packet's lifetime |
+| **A sender with a lease from O must ask after O knew of the move**, which N tells it | Chosen. Its boot was then alive when O began to withhold leases |
+
+N tells those senders with O's first status, while they still drain. That is one packet for each, and none for an idle host.
+If it is lost, the reply to the first request says the same, at the cost of one round trip.
+
+## Size
+
+The move code has 2,787 lines, against 1,833 in 0.2.0: `wc -l` of `arrival`, `departure`, `move*`, `moving_port`, `outgoing_routes` and
+`shared_move_state` in `datapath`, of `move*`, `placement`, `route` and `transfer` in `protocol`, and of `move*` in `wire`.
+**The goal of fewer lines is still missed.**
+
+## Cost and pacing of the messages
+
+Control messages of type 32 carry a `MoveBatch` of [move_messages.proto](../src/wire/move_messages.proto). A move
+costs each idle host of the network five packets. A request is repeated after 10, 20 and then 40 ms, and every 200 ms after 8 s.
+The first retransmission takes the other format, and from the third a copy takes a random path. Those for which no unicast frame waits are sent 30 µs apart, and
+repeated after at least 0.4 ms for each one that is still unanswered, up to 500 ms.
+
 ## Open
 
-- A sender that was paused through both a host's adoption and a move off it sends without a lease, and its first frames
-  are lost (seed 581060 at 50ebeae).
-- If O and a sender both reboot after a move has finished, the controller has not recorded the arrival, and N is down, the
-  sender's frames collect on O and are lost when N returns (seed 49965 at 9005020). Saving learned locations to disk would end that.
+- An unmanaged host behind a firewall is silent, so a sender that missed an adoption waits only 5 ms. If O's answer is lost or slower, the
+  frames sent until it arrives are lost.
+- The doubt has one epoch for each move. A sender that got its grant after O's first reboot is not stopped by a second one.
 - The simulation does not notice when the old host grants leases to uninformed hosts. The model
   and a unit test do.

@@ -176,7 +176,8 @@ State& add_crash_step(Expansion& expansion, int host, std::string_view name) {
             .grants = port.grants,
             .has_rebooted_with_guest = port.has_rebooted_with_guest,
             .has_rebooted_without_guest = port.has_rebooted_without_guest,
-            .is_gate_closed = port.is_gate_closed};
+            .is_gate_closed = port.is_gate_closed,
+            .unleased_hosts = port.unleased_hosts};
     if (!expansion.bounds.has_rule(Rule::kRecordGrants)) {
       port.grants = {};
     }
@@ -191,6 +192,19 @@ State& add_crash_step(Expansion& expansion, int host, std::string_view name) {
 /// The host comes back with the controller's tables, and its guests start afresh.
 void add_reboot_step(Expansion& expansion, int host) {
   State& next = add_crash_step(expansion, host, "REBOOT (host)");
+  if (next.frames.size == 0) {
+    // A reboot excuses no frame that is sent after it.
+    next.may_lose = expansion.state.may_lose;
+  }
+  // By assumption, no packet outlives both the timeout that gave it up and a reboot.
+  for (int index = next.packets.size; index-- > 0;) {
+    const Packet& packet = next.packets.items[index];
+    const int source = next.frames.items[packet.copy.frame].source;
+    if (packet.to == host && expansion.state.may_lose[source] != 0) {
+      next.may_lose[source] = 0xFF;
+      next.packets.remove_at(index);
+    }
+  }
   for (int vm = 0; vm < expansion.bounds.vm_count; ++vm) {
     Port& port = next.hosts[host].ports[vm];
     port.grants = {};
@@ -201,6 +215,11 @@ void add_reboot_step(Expansion& expansion, int host) {
     port.has_rebooted_without_guest =
         port.exists != 0 && next.get_guest_host(vm) != host && !is_armed ? 1 : 0;
     next.hosts[host].versions[vm] = next.vms[vm].listed_version;
+    for (int old_host = 0; old_host < expansion.bounds.host_count; ++old_host) {
+      if (next.is_departed(old_host, vm)) {
+        next.hosts[old_host].ports[vm].unleased_hosts |= 1 << host;
+      }
+    }
     if (next.get_guest_host(vm) != host) {
       continue;
     }

@@ -12,14 +12,6 @@ bool is_known_sender(const State& state, const Packet& packet, int source) {
          (epoch < vm.guest_epoch + vm.is_armed && packet.from == vm.locations[epoch + 1].host);
 }
 
-/// True if the source cannot have sent a newer frame from another host than the packet's sender.
-bool is_newest_sender(const State& state, const Packet& packet, int source) {
-  const Vm& vm = state.vms[source];
-  const int epoch = get_epoch(state.get_version(packet.to, source));
-  return epoch == vm.guest_epoch + vm.is_armed && packet.from == vm.locations[epoch].host &&
-         vm.locations[epoch].is_return == 0;
-}
-
 bool admits_packet(const Expansion& expansion, const Packet& packet, int source, int vm) {
   const State& state = expansion.state;
   const Bounds& bounds = expansion.bounds;
@@ -42,10 +34,6 @@ bool admits_packet(const Expansion& expansion, const Packet& packet, int source,
   const Location& location = entry.locations[epoch];
   if (packet.copy.destination == kBroadcast && location.is_unsettled != 0 &&
       bounds.has_rule(Rule::kRefuseSharedCopies)) {
-    return false;
-  }
-  if (port.has_rebooted_without_guest != 0 && !is_newest_sender(state, packet, source) &&
-      bounds.has_rule(Rule::kGuardAfterReboot)) {
     return false;
   }
   return location.is_return == 0 || port.has_rebooted_with_guest != 0 ||

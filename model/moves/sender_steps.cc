@@ -43,11 +43,21 @@ void add_route_steps(Expansion& expansion, int host, int source, int destination
     return;
   }
   const bool needs_drain = (target.is_unsettled | state.get_location(host, source).is_return) != 0;
-  if (request == Request::kUnsent &&
+  // The new host tells the sender, which then repeats its request.
+  const bool is_previous_informed =
+      target.previous_host != kNoHost &&
+      get_epoch(state.get_version(target.previous_host, destination)) == target_epoch;
+  const bool repeats_request =
+      request == Request::kSyncing && is_previous_informed &&
+      !has_bit(state.informed_requests[source][destination][source_epoch], target_epoch);
+  if ((request == Request::kUnsent || repeats_request) &&
       (!needs_drain || is_owner || is_drained(state, host, target.host, source, destination) ||
        !bounds.has_rule(Rule::kDrainTarget))) {
     State& next = add_step("request (host, source, destination)");
-    next.requests[source][destination][source_epoch][target_epoch] = Request::kSent;
+    next.requests[source][destination][source_epoch][target_epoch] =
+        std::max(request, Request::kSent);
+    next.informed_requests[source][destination][source_epoch] |=
+        repeats_request ? 1 << target_epoch : 0;
     get_route(next).is_previous_drained = 1;
   }
   if (request == Request::kGranted && route.is_granted == 0) {
@@ -56,13 +66,14 @@ void add_route_steps(Expansion& expansion, int host, int source, int destination
   }
 }
 
-/// True if `vm` has left `target`, `host` does not know it, and the log takes no more frames.
+/// True if `vm` has left `target`, `host` does not know it, and holds no earlier lease.
 bool is_lease_withheld(const State& state, int host, int target, int vm) {
   const int last_epoch = get_epoch(state.get_version(target, vm));
   for (int epoch = get_epoch(state.get_version(host, vm)) + 1; epoch <= last_epoch; ++epoch) {
     if (state.vms[vm].locations[epoch].previous_host == target &&
         (epoch < last_epoch || !state.is_departed(target, vm) ||
-         state.hosts[target].ports[vm].is_gate_closed != 0)) {
+         state.hosts[target].ports[vm].is_gate_closed != 0 ||
+         has_bit(state.hosts[target].ports[vm].unleased_hosts, host))) {
       return true;
     }
   }
@@ -75,6 +86,12 @@ void add_transmission(Expansion& expansion, int host, int target, Copy copy, int
   for (int vm = 0; vm < expansion.bounds.vm_count; ++vm) {
     if (has_bit(recipients, vm) && is_lease_withheld(expansion.state, host, target, vm) &&
         expansion.bounds.has_rule(Rule::kWithholdLease)) {
+      return;
+    }
+    // The sender learns with its lease that it needs a grant, which only the guest's host gives.
+    if (has_bit(recipients, vm) &&
+        expansion.state.hosts[target].ports[vm].has_rebooted_without_guest != 0 &&
+        expansion.bounds.has_rule(Rule::kDoubtAfterReboot)) {
       return;
     }
   }

@@ -116,6 +116,9 @@ struct Port {
   Byte has_session;
   Byte is_gate_closed;
   Byte has_ended;
+  /// A mask of the hosts whose leases ended, or were lost in a reboot, after this one learned of
+  /// the move.
+  Byte unleased_hosts;
   /// Masks of VMs.
   Byte switched_sources;
   Byte drained_destinations;
@@ -176,6 +179,8 @@ struct State {
   Queue<Packet, kMaxCopyCount> packets;
   /// By source, destination and their epochs.
   Request requests[kMaxVmCount][kMaxVmCount][kMaxEpochCount][kMaxEpochCount];
+  /// Masks of the destination's epochs: the request was sent after its old host knew of the move.
+  Byte informed_requests[kMaxVmCount][kMaxVmCount][kMaxEpochCount];
   Byte silent_hosts;
   Byte move_count;
   Byte fault_count;

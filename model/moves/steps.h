@@ -8,7 +8,7 @@
 
 namespace overlay::model {
 
-/// The rules of docs/moves.md. The model must fail without any one of them.
+/// The rules of README.md. The model must fail without any one of them.
 #define OVERLAY_MOVE_RULES(X)                    \
   X(kDrainPreviousHost, "drain-previous-host")   \
   X(kAwaitSource, "await-source")                \
@@ -21,7 +21,8 @@ namespace overlay::model {
   X(kCutPulledFrames, "cut-pulled-frames")       \
   X(kRefuseSharedCopies, "refuse-shared-copies") \
   X(kGrantAfterReturn, "grant-after-return")     \
-  X(kGuardAfterReboot, "guard-after-reboot")     \
+  X(kDoubtAfterReboot, "doubt-after-reboot")     \
+  X(kRefuseEarlierBoot, "refuse-earlier-boot")   \
   X(kLogLocations, "log-locations")              \
   X(kUnsentFirst, "unsent-first")                \
   X(kDiscardRetiredLog, "discard-retired-log")   \

@@ -40,8 +40,17 @@ void add_sync_steps(Expansion& expansion, int host, int vm, int source) {
     if (expansion.state.requests[source][vm][source_epoch][epoch] != Request::kSyncing) {
       continue;
     }
-    State& next = expansion.add_step(StepKind::kProtocol,
+    // Any other request is granted only if its sender has no lease. A lease need not lapse.
+    const int sender = expansion.state.vms[source].locations[source_epoch].host;
+    const bool is_informed =
+        has_bit(expansion.state.informed_requests[source][vm][source_epoch], epoch) ||
+        !expansion.bounds.has_rule(Rule::kRefuseEarlierBoot);
+    if (!is_informed && !is_drained(expansion.state, sender, host, source, vm)) {
+      continue;
+    }
+    State& next = expansion.add_step(is_informed ? StepKind::kProtocol : StepKind::kEnvironment,
                                      {"log sync (host, vm, source)", {host, vm, source}});
+    next.hosts[host].ports[vm].unleased_hosts |= is_informed ? 0 : 1 << sender;
     next.requests[source][vm][source_epoch][epoch] = Request::kLogged;
     learn_version(next, host, source, 2 * source_epoch);
     Port& port = next.hosts[host].ports[vm];

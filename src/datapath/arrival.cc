@@ -12,11 +12,27 @@ std::optional<ValidatedFrame> parse_frame(const std::string& bytes) {
 
 }  // namespace
 
+bool Arrival::is_sending(wire::MacAddress source) const {
+  const wire::TransferStatus* status = reader_.get_status();
+  return status != nullptr && std::ranges::binary_search(status->sending_macs(), source);
+}
+
 void Arrival::on_chunk(const wire::TransferChunk& chunk) {
+  const bool had_status = reader_.get_status() != nullptr;
   for (const wire::TransferBatch& batch : reader_.on_chunk(chunk, moves_.engine.now)) {
     apply_batch(batch);
   }
   moves_.ports.flush();
+  if (had_status || reader_.get_status() == nullptr) {
+    return;
+  }
+  // This reaches the senders while they drain, and saves each a refused request.
+  for (const wire::MacAddress mac : reader_.get_status()->sending_macs()) {
+    const Vm* source = moves_.tables.find_vm({vm_.key.vni, mac});
+    if (source != nullptr && uses_routes(source->peer)) {
+      grants_.grant_lanes(vm_, *source, 0, 0, /*is_previous_informed=*/true);
+    }
+  }
 }
 
 void Arrival::apply_batch(const wire::TransferBatch& batch) {

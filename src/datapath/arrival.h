@@ -17,6 +17,8 @@ class Arrival {
   bool is_synced(uint64_t token) {
     return reader_.is_synced(token) && moves_.shared.is_applied(event_count_);
   }
+  /// True if the old host has reported that it may still get frames from `source`.
+  bool is_sending(wire::MacAddress source) const;
   void on_chunk(const wire::TransferChunk& chunk);
   void update_transfer();
   protocol::TransferReader& get_reader() { return reader_; }

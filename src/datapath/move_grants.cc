@@ -88,8 +88,9 @@ bool MoveGrants::admits_frame(wire::Ipv4Address sender, const Vm& source, const 
 }
 
 void MoveGrants::grant_lanes(const Vm& destination, const Vm& source, wire::LaneSet lanes,
-                             unsigned attempt) {
+                             unsigned attempt, bool is_previous_informed) {
   wire::MoveMessage message = make_move_message(destination, &source, attempt);
+  message.set_is_previous_informed(is_previous_informed);
   *message.mutable_grant() = get_grant(destination, source.key.mac);
   if ((lanes & ~get_owned_lanes(message.grant(), source.host)) != 0) {
     protocol::assign_lanes(*message.mutable_grant(), lanes, source.host);

@@ -21,7 +21,8 @@ class MoveGrants {
                     wire::Bytes frame, bool is_shared) const;
 
   /// Gives `lanes` to the host of `source`, and replies with the route's grant.
-  void grant_lanes(const Vm& destination, const Vm& source, wire::LaneSet lanes, unsigned attempt);
+  void grant_lanes(const Vm& destination, const Vm& source, wire::LaneSet lanes, unsigned attempt,
+                   bool is_previous_informed);
   void apply_grant(const wire::MoveMessage& message);
   /// Erases the grants of `cleared_port`, which may be null, and those that the tables have ended.
   void prune_grants(const Vm* cleared_port);

@@ -86,15 +86,22 @@ void MovingPort::locate_guest() {
   }
 }
 
+bool MovingPort::may_be_of_earlier_boot(const wire::MoveMessage& request) const {
+  const wire::MacAddress source = request.source().mac();
+  return !request.is_previous_informed() && arrival_ && arrival_->is_sending(source) &&
+         (request.requested_lanes() & grants_.get_lanes(vm_, source, 0)) != 0;
+}
+
 void MovingPort::on_request(const wire::MoveMessage& request) {
   const wire::MacAddress source = request.source().mac();
   if (!arrival_ || (request.requested_lanes() & grants_.get_lanes(vm_, source, 0)) == 0 ||
-      !is_enabled(protocol::Safeguard::kPullBeforeGrant)) {
+      may_be_of_earlier_boot(request) || !is_enabled(protocol::Safeguard::kPullBeforeGrant)) {
     answer_request(request, request.requested_lanes());
     return;
   }
   PendingRequest& pending = pending_requests_[source];
   if (pending.message.source().epoch() != request.source().epoch() ||
+      (request.is_previous_informed() && !pending.message.is_previous_informed()) ||
       (request.requested_lanes() & ~pending.message.requested_lanes()) != 0) {
     pending = {request, arrival_->get_reader().request_sync()};
   } else {
@@ -107,7 +114,8 @@ void MovingPort::answer_request(const wire::MoveMessage& request, wire::LaneSet 
   const Vm* source = moves_.tables.find_vm({vm_.key.vni, request.source().mac()});
   if (source != nullptr && is_same_location(request.vm(), vm_) &&
       is_same_location(request.source(), *source)) {
-    grants_.grant_lanes(vm_, *source, lanes, request.attempt());
+    grants_.grant_lanes(vm_, *source, may_be_of_earlier_boot(request) ? 0 : lanes,
+                        request.attempt(), arrival_ && arrival_->is_sending(source->key.mac));
   }
 }
 

@@ -36,8 +36,11 @@ class MovingPort {
   /// A port without its guest asks the VM's other host, which knows of its arrival and of this
   /// host's retirement.
   void locate_guest();
+  /// True if the sender may have rebooted since `request`, and got a lease from the old host before
+  /// that knew of the move. A grant would cut off the frames under that lease.
+  bool may_be_of_earlier_boot(const wire::MoveMessage& request) const;
   void on_request(const wire::MoveMessage& request);
-  /// Grants `lanes`, unless the source has moved on since `request`.
+  /// Grants `lanes`, unless the source may have moved or rebooted since `request`.
   void answer_request(const wire::MoveMessage& request, wire::LaneSet lanes);
 
   MoveContext& moves_;

@@ -107,7 +107,8 @@ void OutgoingRoutes::on_message(wire::Ipv4Address sender, const wire::MoveMessag
   }
   if (message.has_grant() && message.source().mac() == source_.key.mac &&
       is_same_location(message.source(), source_)) {
-    entry->second->route.on_grant(protocol::get_owned_lanes(message.grant(), source_.host));
+    entry->second->route.on_grant(protocol::get_owned_lanes(message.grant(), source_.host),
+                                  message.is_previous_informed());
   } else if (message.has_location_nonce() && sender == vm->host) {
     // A new host repeats its notice after a reboot.
     entry->second->route.forget_grant();
@@ -164,6 +165,7 @@ void OutgoingRoutes::update_routes(const wire::TransferStatus* status,
       wire::MoveMessage request =
           make_move_message(destination, &source_, route.get_timer().get_attempt());
       request.set_requested_lanes(*lanes);
+      request.set_is_previous_informed(route.is_previous_informed());
       moves_.send_message(destination.host, std::move(request));
       moves_.on_paced_request();
     }

@@ -30,8 +30,8 @@ std::optional<wire::LaneSet> Route::poll_request(const Drains& drains, Time now,
     // The receiver cannot tell the lane of a late IP fragment, so all lanes give up together.
     lanes = 0;
   }
-  lanes |= drained_lanes_;
-  if (std::exchange(drained_lanes_, lanes) != lanes) {
+  lanes = drained_lanes_ |= lanes;
+  if (std::exchange(requested_lanes_, lanes) != lanes) {
     timer_.reset_backoff(now);
     return lanes;
   }
@@ -40,7 +40,10 @@ std::optional<wire::LaneSet> Route::poll_request(const Drains& drains, Time now,
                                                                : std::nullopt;
 }
 
-void Route::on_grant(wire::LaneSet lanes) {
+void Route::on_grant(wire::LaneSet lanes, bool is_previous_informed) {
+  if (is_previous_informed && !std::exchange(is_previous_informed_, true)) {
+    requested_lanes_ = 0;
+  }
   answered_after_ = timer_.get_waited();
   granted_lanes_ |= lanes;
 }

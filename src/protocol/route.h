@@ -34,7 +34,7 @@ class Route {
 
   /// Returns the lanes to ask for, if a request is due. `vm_count` is that of MoveTimer::poll().
   std::optional<wire::LaneSet> poll_request(const Drains& drains, Time now, size_t vm_count);
-  void on_grant(wire::LaneSet lanes);
+  void on_grant(wire::LaneSet lanes, bool is_previous_informed = false);
   /// The receiver may have lost its grant, so it is asked again.
   void forget_grant() { granted_lanes_ = 0; }
 
@@ -42,6 +42,8 @@ class Route {
   wire::LaneSet get_open_lanes() const { return granted_lanes_ & source_lanes_; }
   /// The source's previous host has nothing left that the route would wait for.
   bool is_source_drained() const { return source_lanes_ == wire::kAllLanes; }
+  /// The destination's previous host knows of the move, so it withholds leases from a later boot.
+  bool is_previous_informed() const { return is_previous_informed_; }
   Duration get_receiver_silence() const { return timer_.get_waited() - answered_after_; }
   const MoveTimer& get_timer() const { return timer_; }
 
@@ -55,6 +57,9 @@ class Route {
   wire::LaneSet source_lanes_ = 0;
   wire::LaneSet drained_lanes_ = 0;
   wire::LaneSet granted_lanes_ = 0;
+  /// Those of the latest request, or 0 if it must be repeated at once.
+  wire::LaneSet requested_lanes_ = 0;
+  bool is_previous_informed_ = false;
 };
 
 /// For `host` 0, the lanes that have no owner.

@@ -495,6 +495,24 @@ TEST_F(MoveTest, ANewHostHonorsTheGrantsOfItsEarlierBootWithoutATimeout) {
   expect_all_delivered();
 }
 
+TEST_F(MoveTest, ARequestOfASendersEarlierBootCutsOffNoFrameOfItsNextOne) {
+  set_connected(kNewHost, kOldHost, false);
+  migrate_guest();
+  fleet.advance(100ms);
+  set_connected(kNewHost, kPeerHost, false);
+  reboot_host(kPeerHost);
+  send_to_vm();
+  fleet.advance(500ms);
+
+  fleet.get_link(kPeerHost, kOldHost).delays = {80ms, 80ms};
+  send_to_vm();
+  fleet.advance(1ms);
+  set_connected(kNewHost, kOldHost, true);
+  set_connected(kNewHost, kPeerHost, true);
+  fleet.advance(5s);
+  expect_all_delivered();
+}
+
 TEST_F(MoveTest, TheNewHostRefusesAFrameOfAnEarlierStay) {
   fleet.advance(6s);
   const Buffer late_frame = peer.make_frame(old_port.mac, 100, 200);
