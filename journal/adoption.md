@@ -116,3 +116,25 @@ the two hosts that change owners, and that is open. The barrier skips a peer tha
 `overlayd`, and does not cover frames that the receiver's gate holds.
 In the first run the sender's `overlayd` answered no request for 1 s, so no barrier was sent, and 652 of the late frames belonged to one
 worker of the receiver. In the second the receiver's `overlayd` was down shortly before; it was not traced further.
+
+## Arrival epochs
+
+The barrier above let a timeout decide the order, so it is gone. Only the receiver sees both of a peer's paths in their
+order of arrival. Its classifier counts the changes of any peer between kernel and lane ports, and writes the count into
+the reserved bits of the VXLAN header. The workers deliver one epoch before the next. Nothing crosses the network, the
+sender's `overlayd` is not needed, and packets that the receiver's gate has held are stamped on release.
+
+| Option | Verdict |
+|---|---|
+| The barrier without a timeout | A stalled peer would hold all of the sender's traffic |
+| All VXLAN from one peer on one worker | A marker must reach its path's worker, and one peer could use only one core |
+| An epoch for each peer, whose packets wait in a side queue | Other peers would never wait, but it needs a copy, a memory limit that drops, and backlog tokens across threads. Not built |
+| One epoch for the host | Chosen. Each change makes all workers wait once for the longest backlog. A flood's later packets have the new epoch, so they prolong nothing |
+
+Two defects of the first version were found by reading. A worker that polls an empty socket counts as holding during
+`recvmmsg`, and the wait required all others to be idle in one pass; each is now checked off once. And every peer's first
+packet started an epoch, which is 1,000 waits after a take-over in a large fleet.
+
+`adopt-stalled-receiver.toml` pauses the receiver for 3 s around each owner change. At 4 workers and a load average near 60, the barrier
+reordered 495 to 2,546 frames in 3 of 4 seeds, and the epochs none in 4. A draft with one cycle and 2,000 frames/s caught the barrier
+in only 2 of 8 runs. One with 8,000 frames/s lost 830 frames once, with the barrier; its burst of 24,000 exceeded the guest's TAP queue.

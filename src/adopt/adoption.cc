@@ -223,8 +223,7 @@ class Adoption {
   OwnerChangeResult run_owner_change(Steering& steering, OwnerChange change) {
     change.host_address = view_.address;
     change.peers = view_.list_peers();
-    change.run_read_barrier = std::bind_front(run_read_barrier, options_.runtime_directory);
-    change.wait_for_backlogs = std::bind_front(wait_for_backlogs, options_.runtime_directory);
+    change.is_forced = options_.is_forced;
     change.path_delay_spread = std::chrono::microseconds(options_.path_delay_spread_us);
     steering.get_state().holds_at_guest_ports =
         steering.get_owner() == bridge::kOwnerPreviousClassifier;

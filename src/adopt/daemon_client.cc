@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
-#include <thread>
 
 #include "adopt/refusal_error.h"
 #include "common/address.h"
@@ -14,8 +13,6 @@ namespace {
 
 constexpr auto kStatusTimeout = std::chrono::seconds(10);
 constexpr auto kBindTimeout = std::chrono::seconds(120);
-constexpr auto kBarrierPollInterval = std::chrono::microseconds(200);
-constexpr auto kBarrierRetransmitInterval = std::chrono::milliseconds(20);
 
 std::optional<daemon::AdminChannel> find_daemon(const std::filesystem::path& runtime_directory) {
   try {
@@ -96,53 +93,6 @@ bool flush_daemon(const std::filesystem::path& runtime_directory,
         error);
   }
   return error.empty();
-}
-
-std::set<uint32_t> run_read_barrier(const std::filesystem::path& runtime_directory,
-                                    const std::set<uint32_t>& peers,
-                                    std::chrono::milliseconds timeout) {
-  using Clock = std::chrono::steady_clock;
-  const Clock::time_point start_time = Clock::now();
-  daemon::admin::Request request;
-  daemon::admin::ReadBarrierRequest& barrier = *request.mutable_read_barrier();
-  barrier.mutable_peers()->Assign(peers.begin(), peers.end());
-  barrier.set_start_time_ns(std::chrono::nanoseconds(start_time.time_since_epoch()).count());
-  try {
-    auto channel = daemon::AdminChannel::connect_to_daemon(runtime_directory);
-    uint32_t attempt_count = 0;
-    for (Clock::duration elapsed{}; !barrier.peers().empty() && elapsed < timeout;
-         elapsed = Clock::now() - start_time) {
-      if (elapsed >= attempt_count * kBarrierRetransmitInterval) {
-        barrier.set_port_index(attempt_count++);
-      } else {
-        barrier.clear_port_index();
-        std::this_thread::sleep_for(kBarrierPollInterval);
-      }
-      const daemon::admin::Response response = channel.call_daemon(request, timeout);
-      if (!response.error().empty()) {
-        throw std::runtime_error(response.error());
-      }
-      *barrier.mutable_peers() = response.pending_peers();
-    }
-  } catch (const std::runtime_error& error) {
-    spdlog::warn("overlayd sends no read barrier: {}", error.what());
-  }
-  std::set<uint32_t> confirmed_peers = peers;
-  for (const uint32_t peer : barrier.peers()) {
-    confirmed_peers.erase(peer);
-  }
-  return confirmed_peers;
-}
-
-void wait_for_backlogs(const std::filesystem::path& runtime_directory,
-                       std::chrono::milliseconds timeout) {
-  daemon::admin::Request request;
-  request.mutable_read_backlogs();
-  try {
-    daemon::AdminChannel::connect_to_daemon(runtime_directory).call_daemon(request, timeout);
-  } catch (const std::runtime_error& error) {
-    spdlog::warn("overlayd has not read the released packets: {}", error.what());
-  }
 }
 
 }  // namespace overlay::adopt

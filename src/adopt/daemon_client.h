@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <filesystem>
 #include <nlohmann/json_fwd.hpp>
-#include <set>
 
 #include "daemon/admin_channel.h"
 
@@ -38,15 +37,5 @@ bool is_daemon_running(const std::filesystem::path& runtime_directory);
 /// True once overlayd has delivered every frame that has reached it, or if it does not run.
 bool flush_daemon(const std::filesystem::path& runtime_directory,
                   std::chrono::milliseconds timeout);
-
-/// Returns the subset of `peers` that are managed, or whose overlayd confirms within `timeout` that
-/// it has read every packet that has reached it. It is empty if the local overlayd does not answer.
-std::set<uint32_t> run_read_barrier(const std::filesystem::path& runtime_directory,
-                                    const std::set<uint32_t>& peers,
-                                    std::chrono::milliseconds timeout);
-
-/// Returns once overlayd has read every packet that has reached it, or after `timeout`.
-void wait_for_backlogs(const std::filesystem::path& runtime_directory,
-                       std::chrono::milliseconds timeout);
 
 }  // namespace overlay::adopt

@@ -11,8 +11,6 @@
 #include <thread>
 
 #include "common/system_error.h"
-#include "wire/format.h"
-#include "wire/headers.h"
 
 namespace overlay::adopt {
 namespace {
@@ -25,7 +23,6 @@ constexpr auto kDeadlineMargin = 1s;
 constexpr auto kEnqueueTimeout = 200ms;
 /// Bounds the release when packets arrive faster than they are released.
 constexpr auto kReleaseTimeout = 10s;
-constexpr auto kBacklogTimeout = 512ms;
 constexpr size_t kMaxPacketSize = 1 << 17;
 constexpr size_t kVirtioHeaderSize = 10;
 
@@ -33,9 +30,8 @@ uint64_t get_time_ns() { return std::chrono::nanoseconds(Clock::now().time_since
 
 }  // namespace
 
-Gate::Gate(Netlink& netlink, Steering& steering, BacklogWaiter backlog_waiter)
-    : backlog_waiter_(std::move(backlog_waiter)),
-      state_(steering.get_state()),
+Gate::Gate(Netlink& netlink, Steering& steering)
+    : state_(steering.get_state()),
       hold_queue_(common::check_descriptor(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC),
                                            "open /dev/net/tun")) {
   // An earlier command may have died with the gate closed.
@@ -71,27 +67,6 @@ std::chrono::nanoseconds Gate::get_hold_duration() const {
   return std::chrono::nanoseconds(state_.open_time_ns - state_.close_time_ns);
 }
 
-void Gate::wait_at_source_port_change(wire::Bytes frame) {
-  const auto datagram = wire::parse_ipv4_udp(frame.subspan(wire::parse_link_header(frame).size));
-  const uint16_t tag = wire::load_big_endian<uint16_t>(&frame[wire::kEthernetHeaderSize]);
-  if (!datagram || datagram->ip.destination != state_.host_address ||
-      tag >= bridge::kFirstGuestSlot || state_.owner == bridge::kOwnerKernel) {
-    return;
-  }
-  const bool has_lane_port = wire::is_lane_port(datagram->source_port);
-  if (const auto source = unread_sources_.find(datagram->ip.source);
-      source != unread_sources_.end() && source->second != has_lane_port) {
-    wait_for_released_packets();
-  }
-  unread_sources_[datagram->ip.source] = has_lane_port;
-}
-
-void Gate::wait_for_released_packets() {
-  extend_deadline(kBacklogTimeout);
-  backlog_waiter_(kBacklogTimeout);
-  unread_sources_.clear();
-}
-
 bool Gate::release_packet(wire::MutableBytes buffer) {
   const ssize_t size = read(hold_queue_.get(), buffer.data(), buffer.size());
   if (size < 0) {
@@ -100,7 +75,6 @@ bool Gate::release_packet(wire::MutableBytes buffer) {
   // The host's own IPv6 stack also sends on the device. Only held packets have a VLAN tag.
   const wire::Bytes frame = buffer.first(size).subspan(kVirtioHeaderSize);
   if (wire::load_big_endian<uint16_t>(&frame[2 * ETH_ALEN]) == ETH_P_8021Q) {
-    wait_at_source_port_change(frame);
     // The write returns after the classifier has passed the packet to its owner.
     if (write(hold_queue_.get(), buffer.data(), size) < 0) {
       spdlog::warn("release a held packet of {} bytes: {}", size, std::strerror(errno));
@@ -114,7 +88,6 @@ void Gate::release_packets() {
   std::vector<uint8_t> buffer(kMaxPacketSize);
   std::atomic_ref gate(state_.gate);
   auto enqueue_deadline = Clock::time_point::max();
-  bool has_waited = false;
   for (const auto release_deadline = Clock::now() + kReleaseTimeout;;) {
     extend_deadline({});
     auto gate_value = gate.load();
@@ -128,12 +101,6 @@ void Gate::release_packets() {
     }
     if (!is_closed) {
       return;
-    }
-    // A peer's next packet may pass the open gate from another source port. This waits only once,
-    // because packets keep arriving meanwhile.
-    if (!unread_sources_.empty() && !std::exchange(has_waited, true)) {
-      wait_for_released_packets();
-      continue;
     }
     state_.open_time_ns = get_time_ns();
     const uint64_t held_count = gate_value / bridge::kGateIncrement;

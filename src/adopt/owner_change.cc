@@ -34,7 +34,6 @@ bool drain_old_paths(Gate& gate, EchoProber& prober, const OwnerChange& change,
         "{} of {} peers answer no ICMP echo; only --path-delay-spread-us orders frames to them",
         change.peers.size() - responsive_peers.size(), change.peers.size());
   }
-  const std::set<uint32_t> daemon_peers = change.run_read_barrier(change.peers, kMaxTimeout);
   spdlog::debug("closing the gate");
   gate.close_gate();
   std::this_thread::sleep_for(kClassifierExitDelay);
@@ -44,13 +43,16 @@ bool drain_old_paths(Gate& gate, EchoProber& prober, const OwnerChange& change,
   }
   spdlog::debug("the old owner is flushed");
   gate.extend_deadline(timeout + change.path_delay_spread);
-  if (prober.probe_peers(responsive_peers, timeout) != responsive_peers && timeout < kMaxTimeout) {
-    return false;
+  if (prober.probe_peers(responsive_peers, timeout) != responsive_peers) {
+    spdlog::warn("a peer has not answered an ICMP echo within {} ms (--force proceeds at {} ms)",
+                 timeout.count(), kMaxTimeout.count());
+    if (!change.is_forced || timeout < kMaxTimeout) {
+      return false;
+    }
   }
   spdlog::debug("the peers have answered");
   std::this_thread::sleep_for(change.path_delay_spread);
-  gate.extend_deadline(timeout);
-  return change.run_read_barrier(daemon_peers, timeout) == daemon_peers || timeout == kMaxTimeout;
+  return true;
 }
 
 void run_steps(Gate& gate, Steering& steering, EchoProber& prober, const OwnerChange& change) {
@@ -83,7 +85,7 @@ void isolate_process() {
 }  // namespace
 
 OwnerChangeResult change_owner(Netlink& netlink, Steering& steering, const OwnerChange& change) {
-  Gate gate(netlink, steering, change.wait_for_backlogs);
+  Gate gate(netlink, steering);
   EchoProber prober(change.host_address);
   const pid_t child = common::check_system_call(fork(), "fork");
   if (child == 0) {

@@ -4,9 +4,8 @@
 //   2. Flush the old owner. The kernel forwards synchronously; overlayd has queues.
 //   3. Drain the old paths. The two owners use different outer source ports, and an unmanaged peer
 //      acknowledges no marker. So wait for an ICMP echo from each peer, then for the largest
-//      difference between the delays of two paths to one peer. An unmanaged peer that is changing
-//      its own owner may receive the two paths on different workers, so its overlayd then confirms
-//      that all have read their backlogs.
+//      difference between the delays of two paths to one peer. From its uplink on, the peer keeps
+//      the order itself: see io/udp/arrival_order.h.
 //   4. Change the owner, release the held packets to it and open the gate.
 //
 // The owner changes in one store, after the drain. So releasing the packets is correct at any
@@ -26,14 +25,10 @@ struct OwnerChange {
   uint32_t host_address = 0;
   std::set<uint32_t> peers;
   std::chrono::microseconds path_delay_spread{};
+  /// Lets the last attempt proceed without the echo of a peer that has answered before the hold.
+  bool is_forced = false;
   /// Called before and during each hold. Returns within `timeout`. False cancels the attempt.
   std::function<bool(std::chrono::milliseconds timeout)> flush_old_owner;
-  /// Returns those of `peers` that confirm within `timeout` that they have read their backlogs.
-  std::function<std::set<uint32_t>(const std::set<uint32_t>& peers,
-                                   std::chrono::milliseconds timeout)>
-      run_read_barrier = [](const auto& peers, auto) { return peers; };
-  /// See Gate::BacklogWaiter.
-  std::function<void(std::chrono::milliseconds timeout)> wait_for_backlogs = [](auto) {};
   /// Called last, and must not wait. False cancels the change.
   std::function<bool()> is_new_owner_running = [] { return true; };
   /// Called before the held packets are released.

@@ -30,6 +30,12 @@ Value* find_value(Map<kType, Key, Value, kCapacity, kFlags>& map, std::type_iden
   return call_helper<BPF_FUNC_map_lookup_elem, Value*>(&map, &key);
 }
 
+template <int kType, typename Key, typename Value, int kCapacity, int kFlags>
+void set_value(Map<kType, Key, Value, kCapacity, kFlags>& map, std::type_identity_t<Key> key,
+               std::type_identity_t<Value> value) {
+  call_helper<BPF_FUNC_map_update_elem>(&map, &key, &value, uint64_t{BPF_ANY});
+}
+
 inline uint64_t get_time_ns() { return call_helper<BPF_FUNC_ktime_get_ns, uint64_t>(); }
 
 inline int redirect_packet(uint32_t ifindex, uint64_t flags) {

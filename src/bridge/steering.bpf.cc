@@ -13,6 +13,7 @@
 
 #include "bridge/bpf_support.h"
 #include "bridge/steering_maps.h"
+#include "wire/arrival_epoch.h"
 #include "wire/headers.h"
 
 using namespace overlay::bridge;
@@ -42,6 +43,8 @@ extern "C" {
 [[gnu::section(
     ".maps")]] Map<BPF_MAP_TYPE_HASH, AddressKey, uint32_t, 64 * kSlotCount, BPF_F_NO_PREALLOC>
     address_map;
+/// The forwarder that has sent each peer's latest tenant packet.
+[[gnu::section(".maps")]] Map<BPF_MAP_TYPE_LRU_HASH, Ipv4Address, SteeringOwner, 32768, 0> peer_map;
 }
 
 // The kernel rejects the type information of a function with a reference parameter.
@@ -182,7 +185,37 @@ uint32_t select_segmenter_mark(const __sk_buff* skb, State& state, uint16_t sour
   return mark | kCountedFlag;
 }
 
-int rewrite_port(__sk_buff* skb, State& state, uint32_t udp_offset) {
+/// `ip` is the outer IPv4 header, and `tunnel` the UDP and VXLAN headers of a tenant packet.
+void track_peer_owner(State& state, const uint8_t* ip, const uint8_t* tunnel) {
+  // A kernel with a wide ip_local_port_range uses the lanes' ports too, but by default without DF.
+  const bool is_from_daemon = is_lane_port(load_big_endian<uint16_t>(tunnel)) &&
+                              (load_big_endian<uint16_t>(ip + 6) & kDontFragment) != 0;
+  const SteeringOwner owner = is_from_daemon ? kOwnerDaemon : kOwnerKernel;
+  const auto peer = load_big_endian<Ipv4Address>(ip + 12);
+  const SteeringOwner* previous = find_value(peer_map, peer);
+  if (previous != nullptr && *previous == owner) {
+    return;
+  }
+  // A peer's first packet follows none, so it need not make the workers wait. The count is first,
+  // so that a CPU that sees the new owner also sees the new epoch.
+  if (previous != nullptr) {
+    __sync_fetch_and_add(&state.peer_change_count, 1);
+  }
+  set_value(peer_map, peer, owner);
+}
+
+/// Writes the arrival epoch and overlayd's UDP port.
+int send_to_daemon(__sk_buff* skb, State& state, uint32_t udp_offset, const uint8_t* ip,
+                   const uint8_t* tunnel) {
+  if (load_big_endian<uint32_t>(tunnel + 12) >> 8 != kManagementVni) {
+    track_peer_owner(state, ip, tunnel);
+  }
+  const auto old_word = load_big_endian<uint32_t>(tunnel + kUdpHeaderSize);
+  const auto word = swap_big_endian<uint32_t>((old_word & ~kArrivalEpochMask) |
+                                              make_arrival_epoch(state.peer_change_count));
+  replace_l4_checksum(skb, udp_offset + 6, swap_big_endian(old_word), word,
+                      BPF_F_MARK_MANGLED_0 | sizeof word);
+  store_bytes(skb, udp_offset + kUdpHeaderSize, &word, sizeof word, 0);
   const auto port = swap_big_endian<uint16_t>(state.receive_port);
   replace_l4_checksum(skb, udp_offset + 6, swap_big_endian(kVxlanUdpPort), port,
                       BPF_F_MARK_MANGLED_0 | sizeof port);
@@ -214,7 +247,7 @@ int receive_from_uplink(__sk_buff* skb, State& state, const SteeringDevice& devi
       store_bytes(skb, udp_offset + 6, &no_checksum, sizeof no_checksum, 0);
     }
     skb->mark = 0;
-    return rewrite_port(skb, state, udp_offset);
+    return send_to_daemon(skb, state, udp_offset, ip, tunnel);
   }
   // Control messages always reach overlayd: it may need a lease in order to flush its frames.
   const bool is_control = load_big_endian<uint32_t>(tunnel + 12) >> 8 == kManagementVni;
@@ -230,7 +263,7 @@ int receive_from_uplink(__sk_buff* skb, State& state, const SteeringDevice& devi
     skb->mark = mark | device.slot;
     return redirect_packet(state.segmenter_ifindex, 0);
   }
-  return rewrite_port(skb, state, udp_offset);
+  return send_to_daemon(skb, state, udp_offset, ip, tunnel);
 }
 
 bool is_further_address(const SteeringDevice& device, Slot& slot, MacAddress mac) {

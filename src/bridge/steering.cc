@@ -11,6 +11,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <chrono>
 
 asm(".pushsection .rodata\n"
     ".balign 8\n"
@@ -95,6 +96,9 @@ Steering Steering::install_classifier(Netlink& netlink, const Settings& settings
   steering.state_->host_address = settings.host_address;
   steering.state_->receive_port = settings.receive_port;
   steering.state_->owner = settings.owner;
+  // overlayd outlives a hand-back, so the epochs must not repeat those of the last classifier.
+  steering.state_->peer_change_count = static_cast<uint32_t>(
+      std::chrono::steady_clock::now().time_since_epoch() / std::chrono::milliseconds(1));
   steering.state_->segmenter_ifindex = get_ifindex(kSegmenterInputName);
   steering.attach_device(get_ifindex(kSegmenterOutputName), {.role = kRoleSegmenter});
   return steering;

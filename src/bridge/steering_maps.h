@@ -9,7 +9,7 @@
 namespace overlay::bridge {
 
 /// The layout of these maps. They stay in the kernel while the programs are upgraded.
-inline constexpr uint32_t kSteeringVersion = 3;
+inline constexpr uint32_t kSteeringVersion = 4;
 /// The UDP port of the kernel's VXLAN devices.
 inline constexpr uint16_t kVxlanUdpPort = wire::kKernelFormatInfo.udp_port;
 
@@ -153,6 +153,8 @@ struct SteeringState {
   uint64_t drop_counts[kSteeringCounterCount];
   /// Counts the changes of the set of residents.
   uint32_t generation;
+  /// See wire/arrival_epoch.h.
+  uint32_t peer_change_count;
   uint32_t hold_queue_ifindex;
   uint32_t segmenter_ifindex;
   wire::Ipv4Address host_address;

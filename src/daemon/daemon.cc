@@ -11,7 +11,6 @@
 #include "daemon/format_names.h"
 #include "daemon/handover_target.h"
 #include "daemon/signals.h"
-#include "datapath/echo_handler.h"
 
 namespace overlay::daemon {
 namespace {
@@ -522,15 +521,6 @@ void Daemon::handle_admin_request(const admin::Request& request,
       return handover_.handle_freeze(request.freeze(), connection);
     case admin::Request::kFlush:
       return start_flush(connection);
-    case admin::Request::kReadBacklogs:
-      return get_live_data_plane().run_on_worker(0, [&](Worker& worker) {
-        worker.wait_for_backlogs([this, connection] {
-          loop_.post_task([connection] { send_response(connection, {}); });
-        });
-      });
-    case admin::Request::kReadBarrier:
-      response = advance_read_barrier(request.read_barrier());
-      break;
     case admin::Request::kGetStatus:
       refresh_engine_report();
       response.set_status_json(format_status_json(get_status_sources()));
@@ -554,37 +544,13 @@ void Daemon::handle_admin_request(const admin::Request& request,
   send_response(connection, response);
 }
 
-DataPlane& Daemon::get_live_data_plane() const {
+void Daemon::start_flush(const AdminConnection& connection) {
   if (!host_.data_plane) {
     throw std::runtime_error("the host is not live yet");
   }
-  return *host_.data_plane;
-}
-
-admin::Response Daemon::advance_read_barrier(const admin::ReadBarrierRequest& request) const {
-  const protocol::Time start_time(protocol::Duration(request.start_time_ns()));
-  admin::Response response;
-  get_live_data_plane().run_on_worker(0, [&](Worker& worker) {
-    datapath::EchoHandler& echoes = worker.get_engine().get_echo_handler();
-    for (const wire::Ipv4Address peer : request.peers()) {
-      // Leases and markers order the frames to a managed peer.
-      if (!host_.state.get_tables().is_unmanaged(peer) ||
-          echoes.has_passed_read_barrier(peer, start_time)) {
-        continue;
-      }
-      response.add_pending_peers(peer);
-      if (request.has_port_index()) {
-        echoes.send_read_barrier(peer, request.port_index() % wire::kLaneCount);
-      }
-    }
-  });
-  return response;
-}
-
-void Daemon::start_flush(const AdminConnection& connection) {
   const auto pending_count = std::make_shared<std::atomic<uint32_t>>(config_.uplink.worker_count);
   const protocol::Time deadline = get_monotonic_time() + kFlushTimeout;
-  get_live_data_plane().run_on_workers([&](Worker& worker) {
+  host_.data_plane->run_on_workers([&](Worker& worker) {
     worker.start_flush(deadline, [this, pending_count, connection] {
       if (--*pending_count == 0) {
         loop_.post_task([connection] { send_response(connection, {}); });

@@ -59,9 +59,6 @@ class Daemon {
 
   void collect_notifications();
   void handle_admin_request(const admin::Request& request, const AdminConnection& connection);
-  /// Throws std::runtime_error if the host is not live.
-  DataPlane& get_live_data_plane() const;
-  admin::Response advance_read_barrier(const admin::ReadBarrierRequest& request) const;
   void start_flush(const AdminConnection& connection);
   void reload_control_keys();
   void handle_signal();

@@ -7,7 +7,6 @@
 
 #include "common/system_error.h"
 #include "daemon/event_loop.h"
-#include "datapath/echo_handler.h"
 
 namespace overlay::daemon {
 namespace {
@@ -215,7 +214,6 @@ void Worker::run_loop() {
   // It affects only this thread, and fails without CAP_SYS_NICE or RLIMIT_NICE.
   std::ignore = ::nice(kNiceIncrement);
   engine_.prefault_memory();
-  engine_.get_echo_handler().set_backlog_waiter(std::bind_front(&Worker::wait_for_backlogs, this));
   while (!should_exit_) {
     if (is_forwarding_) {
       run_iteration();
@@ -248,9 +246,6 @@ void Worker::run_iteration() {
                                is_engine_backlogged_);
   if (!flushes_.empty()) {
     finish_flushes();
-  }
-  if (!backlog_waits_.empty()) {
-    finish_backlog_waits();
   }
   wait_for_input(frame_count);
 }
@@ -335,7 +330,7 @@ void Worker::wait_for_input(size_t frame_count) {
   const protocol::Time wait_start_time = now();
   Duration timeout =
       deadline == protocol::kNever ? Duration::max() : std::max(deadline - wait_start_time, 0ns);
-  if (!changed_ports_.empty() || !backlog_waits_.empty()) {
+  if (!changed_ports_.empty()) {
     timeout = {};
   } else if (!flushes_.empty()) {
     timeout = std::min(timeout, kFlushCheckInterval);
@@ -426,34 +421,6 @@ void Worker::finish_flushes() {
       flush.on_flushed();
     }
     return is_flushed || round_time_ >= flush.deadline;
-  });
-}
-
-void Worker::wait_for_backlogs(Task on_read) {
-  const auto pending_count = std::make_shared<size_t>(group_.size());
-  const Task count_worker = [this, pending_count, on_read = std::move(on_read)] {
-    if (--*pending_count == 0 && is_forwarding_) {
-      on_read();
-    }
-  };
-  for (const auto& worker : group_) {
-    worker->post_task([this, &other = *worker, count_worker] {
-      if (other.is_forwarding_) {
-        other.backlog_waits_.push_back(
-            {other.uplink_->mark_backlog(), [this, count_worker] { post_task(count_worker); }});
-      }
-    });
-  }
-}
-
-void Worker::finish_backlog_waits() {
-  poll_uplink();
-  std::erase_if(backlog_waits_, [this](const BacklogWait& wait) {
-    const bool is_read = uplink_->is_backlog_read(wait.token);
-    if (is_read) {
-      wait.on_read();
-    }
-    return is_read;
   });
 }
 

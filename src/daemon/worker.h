@@ -66,9 +66,6 @@ class Worker final : private datapath::Clock, private datapath::EngineObserver {
   /// Calls `on_flushed` once the input that is pending now has been forwarded and the managed
   /// peers have acknowledged it, unless that takes until `deadline`.
   void start_flush(protocol::Time deadline, Task on_flushed);
-  /// Calls `on_read` on this worker, once every worker has read its uplink's present backlog. It is
-  /// never called if forwarding has stopped by then.
-  void wait_for_backlogs(Task on_read);
   void add_counters(CounterMap& counters) const;
   /// This worker's part of every port's counters.
   VmCounterMap get_vm_counters() const;
@@ -99,11 +96,6 @@ class Worker final : private datapath::Clock, private datapath::EngineObserver {
     protocol::Time sent_at = protocol::kNever;
   };
 
-  struct BacklogWait {
-    uint64_t token;
-    Task on_read;
-  };
-
   protocol::Time now() override;
   void on_too_big(datapath::VmKey vm, wire::Bytes headers, uint32_t frame_size,
                   uint32_t ip_mtu) override;
@@ -129,7 +121,6 @@ class Worker final : private datapath::Clock, private datapath::EngineObserver {
   void publish_guest_states();
   void update_guest_state(datapath::VmKey vm);
   void finish_flushes();
-  void finish_backlog_waits();
 
   const uint32_t index_;
   const protocol::Duration coalesce_interval_;
@@ -146,7 +137,6 @@ class Worker final : private datapath::Clock, private datapath::EngineObserver {
   std::vector<PortSlot*> polled_ports_;
   std::vector<datapath::VmKey> changed_ports_;
   std::vector<Flush> flushes_;
-  std::vector<BacklogWait> backlog_waits_;
   CounterMap detached_port_counters_;
   PollBudget poll_budget_;
   PortScheduler port_scheduler_;

@@ -8,32 +8,12 @@ EchoHandler::EchoHandler(Context& context, Transmitter& transmitter, ControlHand
     : context_(context), transmitter_(transmitter) {
   control.register_handler(kEchoRequest, MessageRole::kRequest, *this);
   control.register_handler(kEchoReply, MessageRole::kReply, *this);
-  control.register_handler(kReadBarrierRequest, MessageRole::kRequest, *this);
-  control.register_handler(kReadBarrierReply, MessageRole::kReply, *this);
 }
 
 void EchoHandler::send_request(wire::Ipv4Address peer, wire::Format format, uint8_t port_index) {
-  add_request(kEchoRequest, peer, format, port_index);
-}
-
-void EchoHandler::send_read_barrier(wire::Ipv4Address peer, uint8_t port_index) {
-  context_.update_time();
-  for (const wire::Format format : wire::kFormats) {
-    add_request(kReadBarrierRequest, peer, format, port_index);
-  }
-  transmitter_.flush();
-}
-
-bool EchoHandler::has_passed_read_barrier(wire::Ipv4Address peer, protocol::Time time) const {
-  const auto entry = barrier_times_.find(peer);
-  return entry != barrier_times_.end() && entry->second >= time;
-}
-
-void EchoHandler::add_request(wire::MessageType type, wire::Ipv4Address peer, wire::Format format,
-                              uint8_t port_index) {
   if (wire::has_format(context_.policy.build_formats, format)) {
     transmitter_.add_control_message(peer, port_index, format,
-                                     {.type = type,
+                                     {.type = kEchoRequest,
                                       .format = format,
                                       .lane = port_index,
                                       .reply_format = format,
@@ -50,18 +30,6 @@ void EchoHandler::on_message(Peer& /*peer*/, const InboundPacket& packet,
     wire::ControlMessage reply = message;
     reply.type = kEchoReply;
     transmitter_.add_reply(packet.source, reply);
-  } else if (message.type == kReadBarrierRequest) {
-    if (backlog_waiter_) {
-      backlog_waiter_([this, source = packet.source, reply = message]() mutable {
-        context_.update_time();
-        reply.type = kReadBarrierReply;
-        transmitter_.add_reply(source, reply);
-        transmitter_.flush();
-      });
-    }
-  } else if (message.type == kReadBarrierReply) {
-    protocol::Time& time = barrier_times_[packet.source];
-    time = std::max(time, protocol::get_request_time(message));
   } else if (message.format == packet.format) {
     protocol::Time& time = replies_[{packet.source, packet.format}];
     time = std::max(time, protocol::get_request_time(message));

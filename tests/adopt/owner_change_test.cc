@@ -11,12 +11,14 @@
 
 #include <atomic>
 #include <csignal>
+#include <fstream>
 #include <numeric>
 #include <thread>
 
 #include "adopt/gate.h"
 #include "bridge/device_identity.h"
 #include "bridge/port_binder.h"
+#include "io/factory.h"
 #include "tests/adopt/private_network.h"
 #include "tests/wire/packet_builder.h"
 
@@ -37,6 +39,7 @@ constexpr uint64_t kUplinkMac = 0x020000000099;
 constexpr uint64_t kGuestMac = 0x02000000000A;
 constexpr uint64_t kRemoteMac = 0x02000000000B;
 constexpr uint16_t kReceivePort = 14789;
+constexpr uint16_t kKernelSourcePort = 50000;
 constexpr uint32_t kMarker = 0x5EC0FFEE;
 constexpr uint32_t kMaxPacketCount = 32000;
 
@@ -78,11 +81,12 @@ PacketBuilder make_payload(uint32_t sequence) {
   return PacketBuilder(0).add_bytes(payload).add_udp().add_ipv4();
 }
 
-Buffer make_vxlan_packet(uint32_t sequence, Buffer vni = {0, 0, 7}) {
+Buffer make_vxlan_packet(uint32_t sequence, Buffer vni = {0, 0, 7},
+                         uint16_t source_port = kKernelSourcePort) {
   return make_payload(sequence)
       .add_ethernet(kGuestMac, kRemoteMac)
       .add_bytes({8, 0, 0, 0, vni[0], vni[1], vni[2], 0})
-      .add_udp(50000, kVxlanUdpPort)
+      .add_udp(source_port, kVxlanUdpPort)
       .add_ipv4({.source = kPeerAddress, .destination = kHostAddress})
       .add_ethernet(kUplinkMac)
       .build();
@@ -185,20 +189,57 @@ TEST_P(OwnerChangeTest, TakeOverSplitsEachDirectionAtOnePacket) {
   expect_split(sent, guest_, socket_);
 }
 
-TEST_P(OwnerChangeTest, GateStaysClosedUntilTheDaemonHasReadTheReleasedPackets) {
-  std::vector<Sequences> backlogs;
-  Gate gate(netlink_, steering_, [&](auto) {
-    EXPECT_NE(steering_.get_state().gate & kGateClosed, 0);
-    backlogs.push_back(read_sequences(socket_));
-  });
-  gate.close_gate();
-  gate.extend_deadline(60s);
-  write_frame(uplink_, make_vxlan_packet(0));
-  write_frame(uplink_, make_vxlan_packet(1));
+TEST_P(OwnerChangeTest, WorkersKeepTheOrderOfAPeerThatChangesItsOwnerWhileTheyAreStalled) {
+  ASSERT_NE(wire::select_receive_worker(kPeerAddress, kKernelSourcePort, 2),
+            wire::select_receive_worker(kPeerAddress, wire::kFirstLanePort, 2));
+  socket_ = {};
+  const auto uplinks =
+      io::create_uplinks({.address = kHostAddress,
+                          .worker_count = 2,
+                          .device = io::UdpUplinkConfig{.vxlan_receive_port = kReceivePort}});
   steering_.set_owner(kOwnerDaemon);
-  gate.release_packets();
-  EXPECT_EQ(backlogs, (std::vector<Sequences>{{0, 1}}));
-  EXPECT_EQ(steering_.get_state().gate & kGateClosed, 0);
+  constexpr uint32_t kPacketsPerOwner = 100;
+  Sequences sent(5 * size_t{kPacketsPerOwner});
+  std::iota(sent.begin(), sent.end(), 0);
+  for (const bool is_held : {false, true}) {
+    Gate gate(netlink_, steering_);
+    if (is_held) {
+      gate.close_gate();
+      gate.extend_deadline(60s);
+    }
+    for (const uint32_t sequence : sent) {
+      const bool is_from_kernel = sequence / kPacketsPerOwner % 2 == 0;
+      write_frame(uplink_,
+                  make_vxlan_packet(sequence, {0, 0, 7},
+                                    is_from_kernel ? kKernelSourcePort : wire::kFirstLanePort));
+    }
+    gate.release_packets();
+    Sequences received;
+    for (size_t poll_count = 0; poll_count < sent.size(); ++poll_count) {
+      io::Uplink& uplink = *uplinks[poll_count % uplinks.size()];
+      std::array<datapath::InboundPacket, 48> packets{};
+      for (const auto& packet : std::span(packets).first(uplink.receive(packets))) {
+        received.push_back(wire::load_big_endian<uint32_t>(packet.payload.last(4).data()));
+      }
+      uplink.release();
+    }
+    EXPECT_EQ(received, sent) << "is_held = " << is_held;
+  }
+}
+
+TEST_P(OwnerChangeTest, PeerThatAnswersOnlyOutsideTheHoldCancelsTheChangeUnlessItIsForced) {
+  run_shell("ip link set lo up");
+  OwnerChange change = {.new_owner = kOwnerDaemon,
+                        .host_address = kHostAddress,
+                        .peers = {kHostAddress},
+                        .flush_old_owner = [&](auto) {
+                          std::ofstream("/proc/sys/net/ipv4/icmp_echo_ignore_all")
+                              << (steering_.get_state().gate & kGateClosed);
+                          return true;
+                        }};
+  EXPECT_THROW(change_owner(netlink_, steering_, change), std::runtime_error);
+  change.is_forced = true;
+  EXPECT_NO_THROW(change_owner(netlink_, steering_, change));
 }
 
 TEST_P(OwnerChangeTest, FramesThatLeaveAShaperDuringTheHoldAreHeld) {

@@ -52,6 +52,7 @@ add_scenario_test(floods EXTENDED OPTIONS --generators 4 --fabric-threads 2 --wo
 add_scenario_test(filters-and-moves OPTIONS --seed 415 --uplink af-xdp)
 add_scenario_test(filters-and-sizes EXTENDED OPTIONS --seed 101)
 add_scenario_test(hand-back-after-crash EXTENDED OPTIONS --seed 4)
+add_scenario_test(adopt-stalled-receiver EXTENDED OPTIONS --seed 3)
 add_scenario_test(swap-delay-300 OPTIONS --seed 1410)
 add_scenario_test(move-swaps EXTENDED OPTIONS --seed 1030 --workers 2)
 add_scenario_test(move-cut-sender EXTENDED OPTIONS --seed 1310)

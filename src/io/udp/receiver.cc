@@ -3,6 +3,8 @@
 #include <linux/sock_diag.h>
 #include <netinet/udp.h>
 
+#include <thread>
+
 #include "common/system_error.h"
 #include "wire/headers.h"
 
@@ -33,6 +35,33 @@ Receiver::Receiver(common::FileDescriptor socket, wire::Format format)
   }
 }
 
+void Receiver::join_arrival_order(std::shared_ptr<ArrivalOrder> order, uint32_t worker_index) {
+  order->add_socket(worker_index, socket_.get());
+  arrival_order_ = std::move(order);
+  worker_index_ = worker_index;
+}
+
+bool Receiver::is_in_arrival_order(wire::Bytes payload, bool is_oldest) {
+  const uint32_t epoch =
+      payload.size() < sizeof(uint32_t)
+          ? wire::kNoArrivalEpoch
+          : wire::load_big_endian<uint32_t>(payload.data()) & wire::kArrivalEpochMask;
+  if (!is_oldest) {
+    return arrival_order_->is_open(epoch);
+  }
+  const bool is_open = arrival_order_->try_open_epoch(worker_index_, epoch);
+  if (!is_open) {
+    std::this_thread::yield();  // The other worker may need this CPU.
+  }
+  return is_open;
+}
+
+void Receiver::release_packets() {
+  if (arrival_order_) {
+    arrival_order_->set_holding(worker_index_, has_buffered_packets());
+  }
+}
+
 size_t Receiver::receive(std::span<datapath::InboundPacket> packets) {
   if (!has_buffered_packets()) {
     read_socket();
@@ -40,6 +69,9 @@ size_t Receiver::receive(std::span<datapath::InboundPacket> packets) {
   size_t count = 0;
   while (count < packets.size() && has_buffered_packets()) {
     auto& [packet, segment_size] = messages_[next_message_];
+    if (arrival_order_ && !is_in_arrival_order(packet.payload, count == 0)) [[unlikely]] {
+      break;
+    }
     const size_t size = std::min(segment_size, packet.payload.size());
     packets[count] = packet;
     packets[count++].payload = packet.payload.first(size);
@@ -49,10 +81,16 @@ size_t Receiver::receive(std::span<datapath::InboundPacket> packets) {
   if (!has_buffered_packets()) {
     position_ = read_position_;
   }
+  if (count == 0) {
+    release_packets();
+  }
   return count;
 }
 
 void Receiver::read_socket() {
+  if (arrival_order_) {
+    arrival_order_->set_holding(worker_index_, true);
+  }
   messages_.clear();
   next_message_ = 0;
   const int count = ::recvmmsg(socket_.get(), headers_.data(), kMessageCount, 0, nullptr);
@@ -130,6 +168,9 @@ void Receiver::import_buffered_packets(const state::UdpPosition& position) {
                            message.segment_size()});
       position_ = read_position_ - 1;  // Earlier tokens cover these packets too.
     }
+  }
+  if (arrival_order_) {
+    arrival_order_->set_holding(worker_index_, has_buffered_packets());
   }
 }
 

@@ -11,6 +11,7 @@
 #include "datapath/uplink.h"
 #include "io/mapping.h"
 #include "io/state.pb.h"
+#include "io/udp/arrival_order.h"
 
 namespace overlay::io::udp {
 
@@ -21,8 +22,14 @@ class Receiver {
   Receiver(const Receiver&) = delete;
   Receiver& operator=(const Receiver&) = delete;
 
-  /// The packets stay readable until the next call.
+  /// Call before the first packet is received or imported.
+  void join_arrival_order(std::shared_ptr<ArrivalOrder> order, uint32_t worker_index);
+
+  /// The packets stay readable until the next call. Returns 0, with buffered packets, while another
+  /// worker has earlier ones in the ArrivalOrder.
   size_t receive(std::span<datapath::InboundPacket> packets);
+  /// The packets that receive() has returned are delivered.
+  void release_packets();
   /// True if packets have been read from the socket but not yet returned.
   bool has_buffered_packets() const { return next_message_ < messages_.size(); }
 
@@ -57,6 +64,8 @@ class Receiver {
   };
 
   void read_socket();
+  /// `is_oldest` if every earlier packet of this receiver is delivered.
+  bool is_in_arrival_order(wire::Bytes payload, bool is_oldest);
   Message parse_message(mmsghdr& header) const;
   uint32_t get_memory_statistic(int index) const;
 
@@ -67,6 +76,9 @@ class Receiver {
   std::array<mmsghdr, kMessageCount> headers_;
   std::vector<Message> messages_;
   size_t next_message_ = 0;
+  /// Null unless this is one of several VXLAN receivers of a host that can be adopted.
+  std::shared_ptr<ArrivalOrder> arrival_order_;
+  uint32_t worker_index_ = 0;
 
   // Backlog positions count the socket memory of datagrams, in 256-byte units and modulo 2^32.
   // Reading underestimates it, so a token is never reached early.

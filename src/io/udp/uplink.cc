@@ -29,6 +29,10 @@ class UdpUplink final : public Uplink {
   /// Takes the sockets that `reader` has, if it is not null, and opens the others.
   UdpUplink(const UplinkConfig& config, uint32_t worker_index, ExportReader* reader);
 
+  /// Has no effect unless a classifier can lead the kernel's port to this uplink.
+  void join_arrival_order(const UplinkConfig& config, const std::shared_ptr<ArrivalOrder>& order,
+                          uint32_t worker_index);
+
   void start(Poller& poller, DeviceCallbacks callbacks) override;
   void stop() override {
     receive_watch_.clear();
@@ -43,7 +47,7 @@ class UdpUplink final : public Uplink {
   DeviceHealth check_health() override { return {settings_ ? settings_->refresh_settings() : ""}; }
 
   size_t receive(std::span<datapath::InboundPacket> packets) override;
-  void release() override {}
+  void release() override;
   size_t send(std::span<const datapath::OutboundPacket> packets) override;
   std::span<const datapath::UplinkError> receive_errors() override { return errors_.take_errors(); }
   uint64_t mark_backlog() override;
@@ -101,6 +105,20 @@ UdpUplink::UdpUplink(const UplinkConfig& config, uint32_t worker_index, ExportRe
   open_lanes(config.address, worker_index, reader);
   if (worker_index == 0) {
     settings_.emplace(config.address);
+  }
+}
+
+void UdpUplink::join_arrival_order(const UplinkConfig& config,
+                                   const std::shared_ptr<ArrivalOrder>& order,
+                                   uint32_t worker_index) {
+  const uint16_t port = std::get<UdpUplinkConfig>(config.device).vxlan_receive_port;
+  if (config.worker_count == 1 || port == wire::kKernelFormatInfo.udp_port) {
+    return;
+  }
+  for (const auto& receiver : receivers_) {
+    if (receiver && get_bound_port(receiver->get_socket().get()) == port) {
+      receiver->join_arrival_order(order, worker_index);
+    }
   }
 }
 
@@ -186,6 +204,14 @@ size_t UdpUplink::receive(std::span<datapath::InboundPacket> packets) {
   return 0;
 }
 
+void UdpUplink::release() {
+  for (const auto& receiver : receivers_) {
+    if (receiver) {
+      receiver->release_packets();
+    }
+  }
+}
+
 size_t UdpUplink::send(std::span<const datapath::OutboundPacket> packets) {
   const size_t drop_count = receive_watch_.is_empty() ? packets.size() : sender_.send(packets);
   send_drop_count_ += drop_count;
@@ -259,12 +285,15 @@ std::vector<DeviceCounter> UdpUplink::get_counters() const {
 std::vector<std::unique_ptr<Uplink>> make_uplinks(const UplinkConfig& config,
                                                   std::vector<ExportedDevice> exported) {
   std::vector<std::unique_ptr<Uplink>> uplinks;
+  const auto arrival_order = std::make_shared<ArrivalOrder>();
   for (uint32_t index = 0; index < config.worker_count; ++index) {
     std::optional<ExportReader> reader;
     if (!exported.empty()) {
       reader.emplace(std::move(exported[index]), state::Device::kUdpUplink);
     }
-    uplinks.push_back(std::make_unique<UdpUplink>(config, index, reader ? &*reader : nullptr));
+    auto uplink = std::make_unique<UdpUplink>(config, index, reader ? &*reader : nullptr);
+    uplink->join_arrival_order(config, arrival_order, index);
+    uplinks.push_back(std::move(uplink));
   }
   return uplinks;
 }
