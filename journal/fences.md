@@ -81,7 +81,30 @@ A held frame is still lost if its sender crashes and stays away for 6 s, or retu
 stay old. The same goes for a crash just after a discard, which a replayed request or over 1 MiB of held frames causes.
 
 A paused host's backlog can hold frames from both sides of the expiry, and has no arrival times. All are discarded,
-and the sender repeats the unleased ones, unless the receiver's kernel may have delivered them.
+and the sender repeats the unleased ones.
+
+## A fence that a reboot forgot
+
+In seed 6806232 at 789ffab, a sender rebooted 2.0 s after its epoch fence at an unmanaged host, which was down. The gate opened after
+200 ms. The receiver returned 0.1 s before the fence's expiry and discarded a frame. Its kernel may have delivered earlier ones, so
+its reply hid the path's last frame, and nothing was repeated.
+
+My first guess was a fence that had expired before the start. That was wrong for this seed, but unit tests lost a frame there too, and in the
+backlog of a paused host. All three have one cause: a host that shares its port with the kernel could not say what it had discarded.
+
+| Option | Verdict |
+|---|---|
+| The gate waits for a silent peer until 4.1 s after a boot | It also delays frames to every plain kernel host, and leaves the other two cases. Not built |
+| A port-unreachable shortens that wait | A host whose `overlayd` is down sends one too. Not built |
+| Fence requests are saved to disk | It adds a disk write to the 200 ms in which a dead path is left. Not built |
+| **The reply names the first discarded frame** | Chosen. The path is FIFO, so the sender repeats from that frame on |
+
+A fence request can overtake the frames. The reply therefore leaves a path out until a frame or a marker has come through it, or its frames are 2 s old.
+A discard also keeps the fence for 1 s if the sender has restarted since, so that the request still finds it. Without each of these three parts,
+and without the handover of the fingerprint, a test in `hand_back_test.cc` fails.
+
+Two cases remain, both by reasoning, and neither was seen in a sweep. The frames are lost if the sender crashes, or hears no reply until the fence has expired.
+They are duplicated if the kernel gets the port between a discard and the reply.
 
 ## Epochs
 

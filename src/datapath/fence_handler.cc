@@ -1,25 +1,10 @@
 #include "datapath/fence_handler.h"
 
-#include "wire/frame_digest.h"
-
 namespace overlay::datapath {
 namespace {
 
 /// Requests beyond this are ignored, and their senders repeat them.
 constexpr size_t kMaxRequestCount = 8192;
-
-/// The kernel of an unmanaged host delivers frames that overlayd never sees. The reply must not
-/// make their sender send them again.
-void hide_last_frames(wire::ControlMessage& reply) {
-  auto status = protocol::parse_payload<paths::Status>(reply);
-  for (paths::LastFrame& frame : *status.mutable_last_frames()) {
-    if (protocol::get_format(frame.path()) == wire::kOldFormat) {
-      frame.set_idle_us(0);
-      frame.set_fingerprint(wire::kUnknownFingerprint);
-    }
-  }
-  protocol::set_payload(reply, status);
-}
 
 }  // namespace
 
@@ -113,7 +98,13 @@ void FenceHandler::fence_paths(Peer& peer, wire::ControlMessage request) {
   }
   wire::ControlMessage reply = responder_.answer_path_fence(peer.get_inbound(), request, now);
   if (may_kernel_receive) {
-    hide_last_frames(reply);
+    // The kernel delivers frames that overlayd never sees, and the sender must not repeat those.
+    auto status = protocol::parse_payload<paths::Status>(reply);
+    peer.get_inbound()
+        .get_worker(request.worker, now)
+        .paths.hide_last_frames(protocol::parse_payload<paths::FenceRequest>(request),
+                                responder_.get_issue_time(request.cookie, now), status);
+    protocol::set_payload(reply, status);
   }
   transmitter_.add_reply(peer.get_address(), reply);
 }

@@ -1,5 +1,7 @@
 #include "datapath/fenced_frames.h"
 
+#include "wire/frame_digest.h"
+
 namespace overlay::datapath {
 namespace {
 
@@ -38,7 +40,8 @@ void FencedFrames::schedule_recorded_expiries() {
   }
 }
 
-bool FencedFrames::admit_frame(Peer& peer, const InboundPacket& packet, uint32_t vni) {
+bool FencedFrames::admit_frame(Peer& peer, const InboundPacket& packet,
+                               const wire::TunnelHeader& header) {
   const uint8_t worker = get_worker_index(packet.source_port);
   protocol::InboundPaths& paths = peer.get_inbound().get_worker(worker, context_.now).paths;
   const bool is_expired = paths.has_expired_fences(context_.uplink_read_until);
@@ -46,6 +49,9 @@ bool FencedFrames::admit_frame(Peer& peer, const InboundPacket& packet, uint32_t
     paths.expire_fences(context_.uplink_read_until);
     return true;
   }
+  paths.on_fenced_frame(
+      protocol::make_path_id(packet.format, packet.source_port % wire::kLaneCount),
+      wire::get_fingerprint(header.frame));
   if (!is_expired || packet.format != wire::kOldFormat ||
       held_bytes_ + packet.payload.size() > kMaxHeldBytes) {
     discard_held_frames(peer, worker);
@@ -60,7 +66,7 @@ bool FencedFrames::admit_frame(Peer& peer, const InboundPacket& packet, uint32_t
   held.set_source(packet.source);
   held.set_source_port(packet.source_port);
   held.set_ecn(packet.ecn);
-  held.set_vni(vni);
+  held.set_vni(header.vni);
   held.set_held_at(protocol::write_time(context_.now));
   hold_packet(std::move(held));
   return false;
@@ -111,8 +117,9 @@ void FencedFrames::discard_frame(Peer& peer, uint16_t source_port) {
   const bool is_past_expiry = now >= worker.paths.get_expiry();
   if (!context_.is_unmanaged || is_past_expiry) {
     worker.paths.extend_fences(now);
-    schedule_expiry(worker.paths.get_expiry());
   }
+  worker.paths.on_discard(now);
+  schedule_expiry(worker.paths.get_expiry_after_restart());
   // A sender without a lease asks for no report, and so does not know of the fence.
   if (is_past_expiry ||
       now - std::max(std::ranges::max(worker.last_heard), worker.notified_at) >= kNoticeInterval) {

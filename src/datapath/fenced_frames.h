@@ -20,7 +20,7 @@ class FencedFrames {
                std::function<void(const InboundPacket&)> receive_packet);
 
   /// Returns true if the fence has ended. Otherwise the packet is held, or counted as dropped.
-  bool admit_frame(Peer& peer, const InboundPacket& packet, uint32_t vni);
+  bool admit_frame(Peer& peer, const InboundPacket& packet, const wire::TunnelHeader& header);
   /// Call these three before the request is answered, because its reply may tell the sender that
   /// the held frames will never be delivered.
   void on_marker(Peer& peer, const wire::ControlMessage& marker);

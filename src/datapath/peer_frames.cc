@@ -201,6 +201,7 @@ void Peer::on_path_fence_reply(const wire::ControlMessage& reply, const paths::S
         size_t large_count = 0;
         for (const SentFrames::Copy* copy : context_.sent_frames.list_lost_frames(
                  newest_copies_[last_frame.path()], last_frame.fingerprint(),
+                 last_frame.first_discarded_fingerprint(),
                  get_last_delivery(reply, last_frame, session_, context_.now), drained_until,
                  context_.lane_record.get_start_time(), context_.now)) {
           large_count += copy->outer_size > protocol::kBasePathMtu ? 1 : 0;

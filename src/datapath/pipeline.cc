@@ -558,7 +558,7 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
     return;
   }
   if (!peer->on_frame_received(packet, header.frame)) [[unlikely]] {
-    if (!fenced_frames.admit_frame(*peer, packet, header.vni)) {
+    if (!fenced_frames.admit_frame(*peer, packet, header)) {
       return;
     }
     peer->on_frame_received(packet, header.frame);

@@ -97,18 +97,21 @@ bool SentFrames::has_other_fingerprint(CopyId id, uint32_t fingerprint) const {
 }
 
 std::vector<const SentFrames::Copy*> SentFrames::list_lost_frames(
-    CopyId newest, uint32_t last_fingerprint, protocol::Time last_delivery,
-    protocol::Time drained_until, protocol::Time start_time, protocol::Time now) const {
+    CopyId newest, uint32_t last_fingerprint, uint32_t discarded_fingerprint,
+    protocol::Time last_delivery, protocol::Time drained_until, protocol::Time start_time,
+    protocol::Time now) const {
   // The path is FIFO, so nothing behind its last delivered frame has arrived.
   std::vector<const Copy*> frames;
   size_t lost_count = 0;
   // A frame without a copy precedes all copies. That is relied on only while the path can hold one,
   // because a frame that the underlay has altered matches no copy either.
-  bool are_all_lost = last_fingerprint > wire::kNoFrameFingerprint && drained_until < start_time &&
-                      now - start_time < kRetentionTime;
+  bool are_all_lost =
+      std::max(last_fingerprint, discarded_fingerprint) > wire::kNoFrameFingerprint &&
+      drained_until < start_time && now - start_time < kRetentionTime;
   for (const Copy* copy = find_copy(newest);
        copy != nullptr && now - copy->sent_at < kRetentionTime; copy = find_copy(copy->previous)) {
-    if (copy->sent_at <= last_delivery && wire::get_fingerprint(copy->bytes) == last_fingerprint) {
+    const uint32_t fingerprint = wire::get_fingerprint(copy->bytes);
+    if (copy->sent_at <= last_delivery && fingerprint == last_fingerprint) {
       // Of equal frames this is the latest, so that none is delivered twice.
       are_all_lost = true;
       break;
@@ -116,6 +119,10 @@ std::vector<const SentFrames::Copy*> SentFrames::list_lost_frames(
     if (copy->sent_at > drained_until && now - copy->sent_at < kLifetime) {
       frames.push_back(copy);
       lost_count = copy->sent_at > last_delivery ? frames.size() : lost_count;
+    }
+    if (fingerprint == discarded_fingerprint) {
+      are_all_lost = true;
+      break;
     }
   }
   frames.resize(are_all_lost ? frames.size() : lost_count);

@@ -51,10 +51,12 @@ class SentFrames {
   /// True if the copy `id` still exists and has another fingerprint.
   bool has_other_fingerprint(CopyId id, uint32_t fingerprint) const;
   /// The frames of a fenced path that certainly were not delivered, oldest first. They are those
-  /// after `drained_until` that follow the frame with `last_fingerprint` or were sent after
-  /// `last_delivery`. The former can be a frame of the previous process, if that ran until
-  /// `start_time`. They stay valid until the next call.
+  /// after `drained_until` that follow the frame with `last_fingerprint`, begin at the one with
+  /// `discarded_fingerprint`, or were sent after `last_delivery`. A fingerprint can be that of a
+  /// frame of the previous process, if that ran until `start_time`. They stay valid until the next
+  /// call.
   std::vector<const Copy*> list_lost_frames(CopyId newest, uint32_t last_fingerprint,
+                                            uint32_t discarded_fingerprint,
                                             protocol::Time last_delivery,
                                             protocol::Time drained_until, protocol::Time start_time,
                                             protocol::Time now) const;

@@ -12,6 +12,9 @@ using std::chrono::duration_cast;
 constexpr size_t kMaxEpochCount = 4;
 /// Longer idle times are reported as this one, which takes two bytes.
 constexpr std::chrono::milliseconds kMaxReportedIdleTime(16383);
+/// The longest that a discard postpones the expiry. After a lease, this still ends within
+/// UnleasedGate's timeout for a silent peer.
+constexpr Duration kDiscardReportTimeout = 2 * kFenceDuration - add_drift_margin(kLeaseDuration);
 
 paths::InboundEntry parse_entry(const std::string& value) {
   paths::InboundEntry entry;
@@ -79,7 +82,14 @@ std::vector<Time> InboundPaths::list_expiries(const RuntimeRecord& record) {
 }
 
 Time InboundPaths::get_expiry() const {
-  return compute_expiry(last_granted_at_, std::max(fenced_at_, extended_at_));
+  const bool may_have_restarted = incarnation_ == 0 || incarnation_changed_at_ > fenced_at_;
+  return may_have_restarted ? get_expiry_after_restart()
+                            : compute_expiry(last_granted_at_, std::max(fenced_at_, extended_at_));
+}
+
+Time InboundPaths::get_expiry_after_restart() const {
+  const Time expiry = compute_expiry(last_granted_at_, std::max(fenced_at_, extended_at_));
+  return std::max(expiry, std::min(discarded_at_, expiry) + kDiscardReportTimeout);
 }
 
 PathSet InboundPaths::get_fingerprinted_paths() const {
@@ -161,7 +171,34 @@ void InboundPaths::fence_silent_paths(const paths::FenceRequest& request, Time i
     frame.set_path(path);
     frame.set_idle_us(duration_cast<std::chrono::microseconds>(get_idle_time(path, now)).count());
     frame.set_fingerprint(last_frames_[path].fingerprint);
+    if (frame.fingerprint() == wire::kUnknownFingerprint) {
+      frame.set_first_discarded_fingerprint(find_first_fenced_frame(path));
+    }
   });
+}
+
+uint32_t InboundPaths::find_first_fenced_frame(PathId path) const {
+  const auto entry = first_fenced_frames_.find(path);
+  return entry == first_fenced_frames_.end() ? wire::kUnknownFingerprint : entry->second;
+}
+
+void InboundPaths::hide_last_frames(const paths::FenceRequest& request, Time issued_at,
+                                    paths::Status& status) const {
+  auto& frames = *status.mutable_last_frames();
+  for (auto frame = frames.begin(); frame != frames.end();) {
+    const PathId path = frame->path();
+    if (get_format(path) != wire::kOldFormat) {
+      ++frame;
+      continue;
+    }
+    frame->set_idle_us(0);
+    frame->set_fingerprint(wire::kUnknownFingerprint);
+    frame->set_first_discarded_fingerprint(find_first_fenced_frame(path));
+    // While the first frame to be discarded may be in flight, the sender has to ask again.
+    const bool is_final = first_fenced_frames_.contains(path) || heard_at_[path] > issued_at ||
+                          has_path(request.expired_paths(), path);
+    frame = is_final ? std::next(frame) : frames.erase(frame);
+  }
 }
 
 bool InboundPaths::fence_earlier_epochs(const paths::SenderEpoch& epoch, Time issued_at, Time now) {
@@ -183,6 +220,8 @@ bool InboundPaths::fence_paths(PathSet paths, Time now) {
 
 bool InboundPaths::lift_fences(PathSet paths) {
   fenced_paths_ &= ~paths;
+  std::erase_if(first_fenced_frames_,
+                [&](const auto& entry) { return has_path(paths, entry.first); });
   return write_entry(fenced_paths_, fenced_at_, std::nullopt);
 }
 
@@ -196,6 +235,11 @@ void InboundPaths::save(state::Inbound& saved) const {
   if (extended_at_ != kDistantPast) {
     saved.set_fences_extended_at(write_time(extended_at_));
   }
+  if (discarded_at_ != kDistantPast) {
+    saved.set_discarded_at(write_time(discarded_at_));
+  }
+  saved.mutable_first_fenced_frames()->insert(first_fenced_frames_.begin(),
+                                              first_fenced_frames_.end());
   for (const LastFrame& frame : last_frames_) {
     saved.add_last_frames(uint64_t{frame.ticks} << 32 | frame.fingerprint);
   }
@@ -205,6 +249,13 @@ void InboundPaths::restore(const state::Inbound& saved, Time now) {
   epoch_added_at_ = now;
   if (saved.has_fences_extended_at()) {
     extended_at_ = std::min(read_time(saved.fences_extended_at()), now);
+  }
+  if (saved.has_discarded_at()) {
+    discarded_at_ = std::min(read_time(saved.discarded_at()), now);
+  }
+  for (const auto& [path, fingerprint] : saved.first_fenced_frames()) {
+    check_state(path < kPathCount, "fenced path");
+    on_fenced_frame(path, fingerprint);
   }
   for (LastFrame& frame : last_frames_) {
     frame.fingerprint = wire::kUnknownFingerprint;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <vector>
 
 #include "protocol/path_id.h"
@@ -34,6 +35,9 @@ class InboundPaths {
   /// When the fences end if this host is unmanaged. As for a format that closes, their frames have
   /// then outlived both their lease and kMaxPacketLifetime.
   Time get_expiry() const;
+  /// The get_expiry() if the sender has restarted since the fence. A reboot makes it forget the
+  /// fence, so it gets time to ask for the frames that were discarded.
+  Time get_expiry_after_restart() const;
   /// Every packet that arrived before `read_until` has been processed.
   bool has_expired_fences(Time read_until) const {
     return fenced_paths_ != 0 && read_until >= get_expiry();
@@ -44,6 +48,11 @@ class InboundPaths {
   void on_frame(PathId path, uint32_t fingerprint, Time now) {
     last_frames_[path] = {to_ticks(now), fingerprint};
   }
+  /// Call for each frame that a fence holds or discards.
+  void on_fenced_frame(PathId path, uint32_t fingerprint) {
+    first_fenced_frames_.try_emplace(path, fingerprint);
+  }
+  void on_discard(Time now) { discarded_at_ = now; }
   /// The paths whose last delivered frame has a known fingerprint.
   PathSet get_fingerprinted_paths() const;
   /// Call as each request arrives.
@@ -57,6 +66,10 @@ class InboundPaths {
   /// Fences those of the requested paths that have been silent since the cookie was issued.
   void fence_silent_paths(const paths::FenceRequest& request, Time issued_at, Time now,
                           paths::Status& status);
+  /// Replaces the last frames that fence_silent_paths() has reported, for a host whose kernel may
+  /// have delivered later ones.
+  void hide_last_frames(const paths::FenceRequest& request, Time issued_at,
+                        paths::Status& status) const;
   /// Fences all paths, unless `epoch` has no predecessor. Returns false if that cannot be recorded,
   /// or if the request's cookie was issued before the last fence or the last new epoch.
   bool fence_earlier_epochs(const paths::SenderEpoch& epoch, Time issued_at, Time now);
@@ -82,6 +95,8 @@ class InboundPaths {
 
   /// Never longer than the true one.
   Duration get_idle_time(PathId path, Time now) const;
+  /// wire::kUnknownFingerprint if no frame has met the path's fence.
+  uint32_t find_first_fenced_frame(PathId path) const;
   bool has_epoch(uint64_t epoch) const;
   bool write_entry(PathSet fenced_paths, Time fenced_at, std::optional<uint64_t> new_epoch);
 
@@ -93,6 +108,8 @@ class InboundPaths {
   /// The latest cookie of a fence request. The fenced frames' leases were granted no later.
   Time last_granted_at_ = kDistantPast;
   Time extended_at_ = kDistantPast;
+  Time discarded_at_ = kDistantPast;
+  std::map<PathId, uint32_t> first_fenced_frames_;
   /// The process of the last request, and when it took the place of another.
   uint64_t incarnation_ = 0;
   Time incarnation_changed_at_ = kDistantPast;

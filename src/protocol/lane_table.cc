@@ -494,7 +494,7 @@ Time LaneTable::send_fence_request(const PathDemands& demands, const PathEnviron
     payload.set_paths(paths);
     payload.set_reported_paths(paths_.select_paths(&Path::is_fence_reported));
     payload.set_expired_paths(paths & paths_.select_paths([&](const Path& path) {
-      return path.get_last_sent() + kSilenceDuration <= fence_requested_at_;
+      return path.get_last_sent() + kSilenceDuration <= now;
     }));
     set_payload(request, payload);
     if (environment.budget.try_retry(now)) {

@@ -63,13 +63,13 @@ class Responder {
   }
   /// True if this process issued `cookie` recently, and not before `earliest`.
   bool is_fresh(const wire::Cookie& cookie, Time now, Time earliest = kDistantPast) const;
+  /// The time of a cookie that this process issued, or else kDistantPast.
+  Time get_issue_time(const wire::Cookie& cookie, Time now) const;
 
   void save(state::Responder& saved) const;
   void restore(const state::Responder& saved, uint64_t incarnation);
 
  private:
-  /// The time of a cookie that this process issued, or else kDistantPast.
-  Time get_issue_time(const wire::Cookie& cookie, Time now) const;
   /// Release 0.2.0 lifts no fence with a marker. It expects a fence to last kFenceDuration, and its
   /// format to be refused meanwhile. Returns false while that is so.
   bool expire_fences(InboundPaths& inbound, const wire::ControlMessage& request, Time arrived_at,

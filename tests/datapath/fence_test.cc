@@ -1,59 +1,19 @@
 // A sender must never use a path that is fenced, and a fence must outlast its path's frames.
-#include "protocol/path_messages.h"
-#include "tests/datapath/pair_test.h"
+#include "tests/datapath/fence_fixture.h"
 
 namespace overlay::testing {
 namespace {
 
 using ::testing::Not;
 
-class Fences : public PairTest<STAGE_LEGACY> {
+class Fences : public FenceFixture {
  protected:
-  void set_receiver_unmanaged(bool is_unmanaged) {
-    schema::TableUpdate update;
-    schema::Host& host = *update.add_hosts();
-    host.set_address(get_address(1));
-    host.set_unmanaged(is_unmanaged);
-    fleet.apply_tables(update);
-  }
-
-  /// The flow's path is fenced while it holds frames that take `delay`.
-  void fence_slow_path(Duration delay) {
-    send_stream(100ms, 1ms);
-    const size_t port = find_tenant_frames(kVxlan).back().source_port % wire::kLaneCount;
-    forward_link.extra_lane_delays[kVxlan][port] = delay;
-    send_stream(300ms, 1ms);
-    ASSERT_EQ(fleet.get_counter(0, Counter::kFences), 1);
-  }
-
-  void restart_sender(bool keeps_record) {
-    if (!keeps_record) {
-      fleet.get_host(0).runtime_record = std::make_shared<protocol::RuntimeRecord>();
-    }
-    fleet.restart_host(0);
-    fleet.set_stage(0, STAGE_LEGACY);
-  }
-
-  /// Fences every path. The first frame lifts only its own path's fence.
-  void fence_earlier_epoch() {
-    send_stream(10ms, 1ms);
-    fleet.advance(10ms);
-    restart_sender(/*keeps_record=*/false);
-    send_frame();
-    fleet.advance(200ms);
-    ASSERT_THAT(find_messages(protocol::kEpochFenceReply), Not(IsEmpty()));
-  }
-
   void send_after_missed_hand_back(const std::function<void()>& after_first_frame) {
     fence_earlier_epoch();
     fleet.advance(4s);
     // The receiver is cut off while it is handed back, and returns with its old tables.
     forward_link.blocked_formats = return_link.blocked_formats = wire::kAllFormats;
-    schema::TableUpdate update;
-    schema::Host& host = *update.add_hosts();
-    host.set_address(get_address(1));
-    host.set_unmanaged(true);
-    fleet.get_engine(0).apply_tables(update);
+    fleet.get_engine(0).apply_tables(make_receiver_update(true));
     fleet.advance(5s);
     ASSERT_FALSE(fleet.get_engine(0).is_hand_back_pending());
     forward_link.blocked_formats = return_link.blocked_formats = 0;
@@ -61,7 +21,7 @@ class Fences : public PairTest<STAGE_LEGACY> {
     // This flow's lane has not lifted its path's fence, and the probe that would report it is lost.
     forward_link.filter = &Datagram::is_tenant_frame;
     for (int index = 0; index < 100; ++index, fleet.advance(1ms)) {
-      send_frame(100, {.source = 0x0A000063});
+      send_frame_on_fenced_path();
       forward_link.filter = nullptr;
       if (index == 0) {
         after_first_frame();
@@ -204,11 +164,7 @@ TEST_F(Fences, AFilteredOldFormatIsFencedPromptlyIfTheKernelNeverHadThePort) {
 }
 
 TEST_F(Fences, AHostThatMissedAHandBackKeepsSendingOnceTheAgentAnswersInTheOldFormatAgain) {
-  schema::TableUpdate update;
-  schema::Host& host = *update.add_hosts();
-  host.set_address(get_address(1));
-  host.set_unmanaged(true);
-  fleet.get_engine(1).apply_tables(update);
+  fleet.get_engine(1).apply_tables(make_receiver_update(true));
   forward_link.filter = [](Datagram& datagram) {
     return datagram.format == kGeneve || datagram.is_tenant_frame();
   };

@@ -1,50 +1,30 @@
 // The kernel honors no fence, so a hand-back ends fences without a marker.
-#include "protocol/path_messages.h"
-#include "tests/datapath/pair_test.h"
+#include "tests/datapath/fence_fixture.h"
 
 namespace overlay::testing {
 namespace {
 
-schema::TableUpdate make_receiver_update(bool is_unmanaged) {
-  schema::TableUpdate update;
-  schema::Host& host = *update.add_hosts();
-  host.set_address(get_address(1));
-  host.set_unmanaged(is_unmanaged);
-  return update;
-}
+/// A path with this delay outlasts kMaxPacketLifetime, but not its frames' lease.
+constexpr Duration kSlowPathDelay = 2800ms;
 
-class FenceExpiry : public PairTest<STAGE_LEGACY> {
+class FenceExpiry : public FenceFixture {
  protected:
-  void set_receiver_unmanaged(bool is_unmanaged) {
-    fleet.apply_tables(make_receiver_update(is_unmanaged));
-  }
-
-  /// The sender reboots. Its first frame lifts only its own path's fence.
-  void fence_all_paths() {
-    send_stream(10ms, 1ms);
+  /// The receiver is paused from before its fences expire until after an unleased frame arrives.
+  void send_into_backlog_after_expiry() {
+    fence_earlier_epoch();
+    set_receiver_unmanaged(true);
+    fleet.advance(100ms);
+    fleet.get_host(1).is_paused = true;
+    fleet.advance(4300ms);
+    ASSERT_FALSE(fleet.get_engine(0).is_hand_back_pending());
+    send_frame_on_fenced_path();
     fleet.advance(10ms);
-    fleet.get_host(0).runtime_record = std::make_shared<protocol::RuntimeRecord>();
-    fleet.restart_host(0);
-    fleet.set_stage(0, STAGE_LEGACY);
-    send_frame();
-    fleet.advance(200ms);
-    ASSERT_FALSE(find_messages(protocol::kEpochFenceReply).empty());
-  }
-
-  void send_frame_on_fenced_path() { send_frame(100, {.source = 0x0A000063}); }
-
-  /// By default, the fenced path's frames outlive kMaxPacketLifetime, but not their lease.
-  void fence_slow_path(Duration delay = 2800ms) {
-    send_stream(100ms, 1ms);
-    const size_t port = find_tenant_frames(kVxlan).back().source_port % wire::kLaneCount;
-    forward_link.extra_lane_delays[kVxlan][port] = delay;
-    send_stream(300ms, 1ms);
-    ASSERT_EQ(fleet.get_counter(0, Counter::kFences), 1);
+    fleet.get_host(1).is_paused = false;
   }
 };
 
 TEST_F(FenceExpiry, AHandBackIsPendingWhileAFencedFrameIsWithinItsLease) {
-  fence_slow_path();
+  fence_slow_path(kSlowPathDelay);
   set_receiver_unmanaged(true);
   send_stream(2500ms, 10ms);
   EXPECT_TRUE(fleet.get_engine(0).is_hand_back_pending());
@@ -54,7 +34,7 @@ TEST_F(FenceExpiry, AHandBackIsPendingWhileAFencedFrameIsWithinItsLease) {
 }
 
 TEST_F(FenceExpiry, AnUndoneHandBackRepeatsNoFencedFrame) {
-  fence_slow_path();
+  fence_slow_path(kSlowPathDelay);
   send_stream(2100ms, 10ms);
   set_receiver_unmanaged(true);
   send_stream(10ms, 1ms);
@@ -70,9 +50,7 @@ TEST_F(FenceExpiry, ADelayedRequestSetsNoFenceThatOutlastsTheSendersTimeout) {
   forward_link.filter = [](Datagram& datagram) {
     return !datagram.is_message(protocol::kEpochFenceRequest);
   };
-  fleet.get_host(0).runtime_record = std::make_shared<protocol::RuntimeRecord>();
-  fleet.restart_host(0);
-  fleet.set_stage(0, STAGE_LEGACY);
+  restart_sender(/*keeps_record=*/false);
   send_frame();
   fleet.advance(115ms);
   const std::vector<Datagram> requests = find_messages(protocol::kEpochFenceRequest);
@@ -92,7 +70,7 @@ TEST_F(FenceExpiry, ADelayedRequestSetsNoFenceThatOutlastsTheSendersTimeout) {
 }
 
 TEST_F(FenceExpiry, APausedUnmanagedHostDeliversNoFencedFrameFromItsBacklog) {
-  fence_slow_path();
+  fence_slow_path(kSlowPathDelay);
   set_receiver_unmanaged(true);
   fleet.advance(1s);
   fleet.get_host(1).is_paused = true;
@@ -107,23 +85,104 @@ TEST_F(FenceExpiry, UnleasedFramesInTheSameBacklogAreSentAgain) {
   fleet.get_host(1).shares_kernel_port = false;
   fleet.restart_host(1);
   fleet.set_stage(1, STAGE_LEGACY);
-  fence_all_paths();
-  set_receiver_unmanaged(true);
-  fleet.advance(100ms);
-  fleet.get_host(1).is_paused = true;
-  fleet.advance(4300ms);
-  ASSERT_FALSE(fleet.get_engine(0).is_hand_back_pending());
-  send_frame_on_fenced_path();
-  fleet.advance(10ms);
-  fleet.get_host(1).is_paused = false;
+  send_into_backlog_after_expiry();
   expect_all_delivered();
+}
+
+TEST_F(FenceExpiry, UnleasedFramesInABacklogAreSentAgainIfTheKernelSharesThePort) {
+  send_into_backlog_after_expiry();
+  expect_all_delivered();
+}
+
+TEST_F(FenceExpiry, AFenceThatExpiredBeforeAStartLosesNoFrame) {
+  fence_earlier_epoch();
+  forward_link.blocked_formats = wire::kAllFormats;
+  set_receiver_unmanaged(true);
+  fleet.advance(4500ms);
+  fleet.restart_host(1);
+  // The frame is in the first batch that the new process reads.
+  send_frame_on_fenced_path();
+  forward_link.blocked_formats = 0;
+  fleet.inject_datagram(find_tenant_frames(kVxlan).back());
+  expect_all_delivered();
+}
+
+/// The sender reboots after a fence, and sends without a lease to the silent, unmanaged receiver.
+class ForgottenFence : public FenceExpiry {
+ protected:
+  void SetUp() override {
+    fence_earlier_epoch();
+    set_receiver_unmanaged(true);
+    forward_link.blocked_formats = wire::kAllFormats;
+    restart_sender(/*keeps_record=*/false);
+    // The receiver's kernel may have delivered this frame, so it must not be sent again.
+    send_frame_on_fenced_path();
+    sent_frames.pop_back();
+    fleet.advance(600ms);
+    ASSERT_FALSE(fleet.get_engine(0).is_hand_back_pending());
+    forward_link.blocked_formats = 0;
+  }
+
+  void send_fenced_frames() {
+    for (int index = 0; index < 5; ++index) {
+      send_frame_on_fenced_path();
+    }
+  }
+};
+
+TEST_F(ForgottenFence, OnlyTheDiscardedFramesAreSentAgain) {
+  fleet.restart_host(1);
+  send_fenced_frames();
+  expect_all_delivered();
+  EXPECT_EQ(fleet.get_counter(1, Counter::kDropFenced), 5);
+}
+
+TEST_F(ForgottenFence, TheFirstDiscardedFrameIsHandedOver) {
+  return_link.blocked_formats = wire::kAllFormats;
+  send_fenced_frames();
+  fleet.advance(10ms);
+  const std::string state = fleet.get_engine(1).export_state();
+  fleet.restart_host(1);
+  fleet.get_engine(1).import_state(state);
+  return_link.blocked_formats = 0;
+  fleet.advance(50ms);
+  send_fenced_frames();
+  expect_all_delivered();
+}
+
+TEST_F(ForgottenFence, FramesThatTheFenceRequestOvertakesAreSentAgain) {
+  const size_t port = find_tenant_frames(kVxlan).back().source_port % wire::kLaneCount;
+  forward_link.extra_lane_delays[kVxlan][port] = 50ms;
+  send_fenced_frames();
+  // This one's path is fenced too, and reveals the fences first.
+  fleet.send_frame(sender, sender.make_frame(receiver.mac, 101, 0, {.source = 0x0A000065}));
+  fleet.advance(20ms);
+  ASSERT_EQ(fleet.get_counter(1, Counter::kDropFenced), 1);
+  fleet.advance(1s);
+  ASSERT_EQ(
+      std::erase_if(receiver.received_frames,
+                    [&](const Buffer& frame) { return frame.size() > sent_frames[0].size(); }),
+      1);
+  expect_all_delivered();
+}
+
+TEST_F(ForgottenFence, TheFenceOutlastsTheReportOfALateDiscard) {
+  fleet.advance(2100ms);
+  return_link.delays = {200ms, 200ms};
+  // The fence would expire during this loop, before the sender hears of it.
+  for (int index = 0; index < 40; ++index, fleet.advance(10ms)) {
+    send_frame_on_fenced_path();
+  }
+  fleet.advance(2s);
+  expect_all_delivered();
+  EXPECT_GT(fleet.get_counter(1, Counter::kDropFenced), 0);
 }
 
 /// The receiver is down while it is handed back, and returns with its fences and its old tables.
 class MissedHandBack : public FenceExpiry {
  protected:
   void SetUp() override {
-    fence_all_paths();
+    fence_earlier_epoch();
     forward_link.blocked_formats = wire::kAllFormats;
     fleet.get_engine(0).apply_tables(make_receiver_update(true));
     fleet.advance(4500ms);

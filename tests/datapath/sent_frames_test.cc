@@ -26,9 +26,9 @@ TEST(SentFrames, AnExpiredCopyIdentifiesTheLastFrameThatASlowPathDelivered) {
   }
   const protocol::Time now = start_time + kFrameCount * kInterval;
   const auto list_lost_frames = [&](int last_delivered_index) {
-    return sent_frames.list_lost_frames(newest,
-                                        wire::get_fingerprint(make_frame(last_delivered_index)),
-                                        now, protocol::kDistantPast, start_time - 1h, now);
+    return sent_frames.list_lost_frames(
+        newest, wire::get_fingerprint(make_frame(last_delivered_index)), wire::kUnknownFingerprint,
+        now, protocol::kDistantPast, start_time - 1h, now);
   };
 
   // Frame 0 was sent 4 s ago. Only the frames of the last 3 s are sent again.

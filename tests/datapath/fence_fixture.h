@@ -1,0 +1,53 @@
+#pragma once
+
+#include "protocol/path_messages.h"
+#include "tests/datapath/pair_test.h"
+
+namespace overlay::testing {
+
+inline schema::TableUpdate make_receiver_update(bool is_unmanaged) {
+  schema::TableUpdate update;
+  schema::Host& host = *update.add_hosts();
+  host.set_address(get_address(1));
+  host.set_unmanaged(is_unmanaged);
+  return update;
+}
+
+class FenceFixture : public PairTest<STAGE_LEGACY> {
+ protected:
+  void set_receiver_unmanaged(bool is_unmanaged) {
+    fleet.apply_tables(make_receiver_update(is_unmanaged));
+  }
+
+  /// The flow's path is fenced while it holds frames that take `delay`.
+  void fence_slow_path(Duration delay) {
+    send_stream(100ms, 1ms);
+    const size_t port = find_tenant_frames(kVxlan).back().source_port % wire::kLaneCount;
+    forward_link.extra_lane_delays[kVxlan][port] = delay;
+    send_stream(300ms, 1ms);
+    ASSERT_EQ(fleet.get_counter(0, Counter::kFences), 1);
+  }
+
+  void restart_sender(bool keeps_record) {
+    if (!keeps_record) {
+      fleet.get_host(0).runtime_record = std::make_shared<protocol::RuntimeRecord>();
+    }
+    fleet.restart_host(0);
+    fleet.set_stage(0, STAGE_LEGACY);
+  }
+
+  /// Fences every path. The first frame lifts only its own path's fence.
+  void fence_earlier_epoch() {
+    send_stream(10ms, 1ms);
+    fleet.advance(10ms);
+    restart_sender(/*keeps_record=*/false);
+    send_frame();
+    fleet.advance(200ms);
+    ASSERT_FALSE(find_messages(protocol::kEpochFenceReply).empty());
+  }
+
+  /// Its lane has not lifted the fence of fence_earlier_epoch().
+  void send_frame_on_fenced_path() { send_frame(100, {.source = 0x0A000063}); }
+};
+
+}  // namespace overlay::testing
