@@ -33,6 +33,26 @@ def inject_fault(step, fault):
             f"trace={name}", "-e", f"inject={name}:{fault}:when={occurrence}"]
 
 
+def fail_after_claim(host, step, fault):
+    """Returns a new process that `fault` has ended at `step`, which follows its claim.
+
+    A process that misses its first freeze makes another attempt, in which the counted system call
+    is an earlier step. The old process must survive that, and another new one is launched.
+    """
+    def try_launch():
+        process = host.launch_process("--handover", wrapper=inject_fault(step, fault))
+        wait_until(lambda: process.handle.poll() is not None or "retrying" in process.read_log())
+        if "retrying" not in process.read_log():
+            return process
+        process.kill()
+        assert host.get_status()["pid"] == host.process.handle.pid
+        return None
+
+    process = wait_until(try_launch)
+    assert process.wait_for_exit() == -signal.SIGKILL
+    return process
+
+
 def open_streams(first, second):
     return (FrameStream(first.open_guest(), second.open_guest()),
             FrameStream(second.open_guest(), first.open_guest()))
@@ -131,8 +151,7 @@ def test_new_process_that_fails_as_it_reports_ready_loses_nothing(fleet, fault):
     with outbound, inbound:
         for _ in range(3):
             outbound.wait_for_progress()
-            process = first.launch_process("--handover", wrapper=inject_fault("ready", fault))
-            assert process.wait_for_exit() == -signal.SIGKILL
+            fail_after_claim(first, "ready", fault)
             assert first.get_status()["pid"] == first.process.handle.pid
         assert first.process.read_log().count("died or hung before its commit") == 3
         first.hand_over()
@@ -147,7 +166,7 @@ def test_failed_upgrade_does_not_wait_at_the_start_gate(fleet, has_rejoined):
         fleet.controller.stop_replicas()
         host.process.kill()
         host.start_daemon("overlayd-vxlan")
-    host.launch_process("--handover", wrapper=inject_fault("complete", "signal=KILL"))
+    fail_after_claim(host, "complete", "signal=KILL")
     if has_rejoined:
         host.process.wait_until_ready()
     else:
@@ -160,8 +179,7 @@ def test_failed_upgrade_does_not_wait_at_the_start_gate(fleet, has_rejoined):
 def test_new_process_that_fails_after_its_commit_is_replaced_by_the_old_one(fleet, fault):
     first, second = fleet.start_pair()
     fleet.controller.stop_replicas()
-    process = first.launch_process("--handover", wrapper=inject_fault("complete", fault))
-    assert process.wait_for_exit() == -signal.SIGKILL
+    process = fail_after_claim(first, "complete", fault)
     assert "handover: committed" in process.read_log()
     first.process.wait_until_ready()
     outbound, inbound = open_streams(first, second)
