@@ -133,6 +133,24 @@ port then had 594 frames fenced, against its limit of 500.
 For 6008434 it also worked to ignore measurements from before any path fell silent. The chosen change uses the lane's own condition, so the two
 cannot disagree again. Its test seemed to show a reorder, but had compared two flows as one: a frame of one waited for a scan while a frame of the other left.
 
+## A missed adoption
+
+A sender whose tables lagged took an adopted peer for unmanaged. It sent into a VXLAN filter without noticing, and repeated the frames 2 to 3 s late
+when its tables arrived (851570 at 60ed3ed, 5007953 at c102918, 2113260 at 0f6bc21, and 8120428, 10027311 and 10078771 at 51ba82f). This had been left
+because an unmanaged host answers nothing. That was wrong: in 8120428 the peer had answered two probes as a managed host, and the sender ignored that.
+
+| Option | Verdict |
+|---|---|
+| Keep the unleased gate closed while the peer calls itself managed | At a hand-back the peer's tables may be the older ones, and a closed gate asks 20 times a second. Not built |
+| Probe more often than every 2 s | Linux limits its ICMP errors, and a restarted sender needs them as evidence. Not built |
+| **The reply has the revision at which the peer is managed. A newer one than the sender's acts as that table update** | Chosen. It adds no state that an earlier update would not have caused |
+
+The periodic probe alone would leave 2 s. So an adopted host notifies its recent senders, and any request of a managed host prompts a probe.
+Each worker learns by itself, and a new process learns again with its first probe.
+
+With `--faults stage,adopt,controller-lag,controller-loss,busy-filter,filter,black-hole`, 1 of 3,000 seeds failed before, of which 15% have an unmanaged host.
+With one in every run, 0 of 15,000 fail now, and 0 of 13,000 with crashes, handovers and hand-backs added.
+
 ## Still open
 
 Under the tighter rule, 24 of 606,000 seeds at 50ebeae have a late frame outside a move, and none a late fallback. The causes below
@@ -140,7 +158,6 @@ are read from the traces.
 
 | Case | Seeds | Why it stays |
 |---|---|---|
-| A sender whose tables take the peer for unmanaged sends into a VXLAN filter, and resends once it learns better | 851570 at 60ed3ed, 5007953 at c102918, 2113260 at 0f6bc21 | A stock host answers nothing, so the filter cannot be seen |
 | A restart, a detour and an MTU search in a row, on a round trip of hundreds of milliseconds | 195228 at d6e981e, 1619825 at c102918 | Each takes its own round trips, and the rule grants six for all |
 | A host whose check budget is spent resends after 560 ms, and the filter checker allows 500 | 118051 at d6e981e | The budget keeps control packets under 5% |
 | A broadcast's copy waits 0.7 s for a route's grant, while the old host of an unfinished move is cut off | 515569 at 50ebeae | A 10 ms gap between two partitions restarts the move's timeout; see [open-seeds.md](open-seeds.md#open) |

@@ -78,6 +78,9 @@ void ControlHandler::handle_packet(const InboundPacket& packet, wire::Bytes fram
       !wire::has_format(context_.policy.build_formats, message->reply_format)) {
     message->reply_format = packet.format;
   }
+  if (role != MessageRole::kReply && !message->is_unmanaged) {
+    peer->check_adoption();
+  }
   if (role == MessageRole::kRequest && !wire::is_payload_type(message->type)) {
     handle_request(*peer, packet, *message);
     return;
@@ -96,6 +99,10 @@ void ControlHandler::handle_packet(const InboundPacket& packet, wire::Bytes fram
   } else if (wire::is_known_format(message->format)) {
     if (message->type == MessageType::kLeaseReply && message->is_granted) {
       lease_releases_.record_held_lease(packet.source, message->format);
+    }
+    if (message->type == MessageType::kLeaseReply && peer->is_unmanaged()) {
+      tables_.learn_adoption(*peer,
+                             protocol::parse_payload<paths::Status>(*message).managed_revision());
     }
     peer->on_agent_message(*message);
     peer->on_reply(*message);
@@ -305,7 +312,8 @@ void ControlHandler::run_deferred() {
       }
       ControlMessage reply =
           request.type == MessageType::kLeaseRequest
-              ? responder_.answer_lease(inbound, request, arrived_at, context_.now)
+              ? responder_.answer_lease(inbound, request, arrived_at, context_.now,
+                                        context_.is_unmanaged ? 0 : tables_.get_revision())
               : responder_.answer_format_fence(inbound, request, context_.now);
       if (request.type == MessageType::kLeaseRequest) {
         lease_releases_.complete_lease_reply(source, request, reply);

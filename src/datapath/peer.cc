@@ -78,6 +78,21 @@ void Peer::update_unleased_gate() {
   }
 }
 
+void Peer::send_unleased_probe() {
+  // Only the new format's port makes an unmanaged host answer.
+  for (const wire::Format format : wire::kFormats) {
+    send_request(session_.make_request(MessageType::kLeaseRequest, format, 0, context_.now, 0));
+  }
+}
+
+void Peer::check_adoption() {
+  if (session_.is_unleased() && has_recent_frames() &&
+      context_.now - adoption_checked_at_ >= kPathCheckInterval) {
+    adoption_checked_at_ = context_.now;
+    send_unleased_probe();
+  }
+}
+
 void Peer::apply_policy() {
   configure_session();
   if (has_recent_frames() || std::min(timer_deadline_, unleased_gate_.get_deadline()) != kNever ||
@@ -394,10 +409,7 @@ void Peer::run_protocol() {
     context_.record_unleased_sending();
   }
   if (unleased_gate_.poll_probe(session_.is_unleased() && has_held_frames(), context_.now)) {
-    // Only the new format's port makes an unmanaged host answer.
-    for (const wire::Format format : wire::kFormats) {
-      send_request(session_.make_request(MessageType::kLeaseRequest, format, 0, context_.now, 0));
-    }
+    send_unleased_probe();
   }
   const bool is_waiting = has_held_frames() || needs_route_search();
   context_.counters[kFallbacks] +=

@@ -137,7 +137,10 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// `request` is the quoted message if it is ours and authentic. Otherwise the error is a hint.
   void on_uplink_error(const UplinkError& error,
                        const std::optional<wire::ControlMessage>& request);
-  /// Tells the peer's recent senders to ask again, because the offered formats changed.
+  /// The peer calls itself managed in a request or notice, which may be outdated or replayed. A
+  /// sender without a lease asks it, because only a lease reply has the revision of that claim.
+  void check_adoption();
+  /// Tells the peer's recent senders to ask again, because the answer has changed.
   void send_stage_notices();
   /// A notice with a `cookie` is about a fence, and prompts a lease request even from an idle peer.
   void send_stage_notice(uint8_t worker_index, protocol::PathId path, wire::Cookie cookie = {});
@@ -253,6 +256,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
   }
   void configure_session();
   void update_unleased_gate();
+  void send_unleased_probe();
   /// True if a move or the unleased gate waits for a reply, and the peer has shown that it is
   /// alive. It is then polled as for held frames.
   bool needs_route_search() const;
@@ -308,6 +312,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
   wire::FormatSet flushed_formats_ = 0;
   protocol::Time flush_polled_at_ = protocol::kDistantPast;
   protocol::Time answer_requested_at_ = protocol::kDistantPast;
+  protocol::Time adoption_checked_at_ = protocol::kDistantPast;
   protocol::Time probe_started_at_ = protocol::kDistantPast;
   protocol::PathSet probed_paths_ = 0;
   /// From a notice about a fence. Lease requests echo it until one is answered.

@@ -275,6 +275,13 @@ void Tables::set_local(Vm& vm, bool is_local) {
   }
 }
 
+void Tables::learn_adoption(Peer& peer, uint64_t revision) {
+  if (revision > revision_) {
+    peer.configure({});
+    link_peers();
+  }
+}
+
 void Tables::link_peers() {
   for (const auto& [vni, network] : networks_) {
     network->are_members_current = false;
@@ -303,6 +310,8 @@ void Tables::set_unmanaged(bool is_unmanaged) {
     context_.kernel_received_until = context_.now;
   }
   for (const auto& [address, peer] : peers_) {
+    // A sender whose tables lag learns of the adoption from the lease reply that this prompts.
+    peer->send_stage_notices();
     peer->get_inbound().invalidate_receipts(context_.now);
     if (has_kernel_frames) {
       peer->get_inbound().on_kernel_frames(context_.now);

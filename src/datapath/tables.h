@@ -79,6 +79,8 @@ class Tables {
   }
   /// Keeps a new location, which a host has announced, until the tables supersede it.
   void learn_location(VmKey key, const protocol::Location& location, VmListener& listener);
+  /// `peer` is managed at `revision`. If the tables are older, that counts until they next list it.
+  void learn_adoption(Peer& peer, uint64_t revision);
 
   [[gnu::always_inline]] Vm* find_vm(VmKey key) const {
     const auto entry = vm_index_.find(key, KeyHash()(key));
@@ -111,6 +113,7 @@ class Tables {
     return entry == networks_.end() ? nullptr : entry->second.get();
   }
 
+  uint64_t get_revision() const { return revision_; }
   const auto& get_peers() const { return peers_; }
   const schema::WitnessList& get_witness_list() const { return witness_list_; }
   void update_members(Network& network) const;

@@ -140,7 +140,7 @@ bool Responder::expire_fences(InboundPaths& inbound, const ControlMessage& reque
 }
 
 ControlMessage Responder::answer_lease(InboundPeer& peer, const ControlMessage& request,
-                                       Time arrived_at, Time now) {
+                                       Time arrived_at, Time now, uint64_t managed_revision) {
   const Format format = request.format;
   InboundPaths& inbound = peer.get_worker(request.worker, now).paths;
   bool is_granted = false;
@@ -160,6 +160,7 @@ ControlMessage Responder::answer_lease(InboundPeer& peer, const ControlMessage& 
   paths::Status status;
   inbound.add_last_deliveries(status, now);
   status.set_has_earlier_epoch(epoch.is_unsettled() && peer.has_earlier_epoch(epoch, now));
+  status.set_managed_revision(epoch.is_receiver_unmanaged() ? managed_revision : 0);
   ControlMessage reply = make_reply(peer, request, now, std::move(status));
   reply.is_granted = is_granted;
   return reply;

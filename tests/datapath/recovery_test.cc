@@ -322,6 +322,77 @@ TEST_F(Recovery, ALaneTakesAWidePathThatWasMeasuredBeforeItsPreferredOneDied) {
   expect_all_delivered();
 }
 
+/// The sender's tables call the receiver unmanaged, at revision 5.
+class MissedAdoption : public Recovery {
+ protected:
+  MissedAdoption() {
+    fleet.apply_tables(make_receiver_update(5, true));
+    send_stream(100ms, 10ms);
+  }
+
+  static schema::TableUpdate make_receiver_update(uint64_t revision, bool is_unmanaged) {
+    schema::TableUpdate update;
+    update.set_revision(revision);
+    schema::Host& host = *update.add_hosts();
+    host.set_address(get_address(1));
+    host.set_unmanaged(is_unmanaged);
+    return update;
+  }
+
+  /// The adoption's notices are lost.
+  void adopt_receiver_silently(uint64_t revision) {
+    return_link.blocked_formats = wire::kAllFormats;
+    fleet.get_engine(1).apply_tables(make_receiver_update(revision, false));
+    return_link.blocked_formats = 0;
+  }
+
+  wire::Format get_next_frame_format() {
+    send_frame();
+    fleet.advance(10ms);
+    return find_datagrams(&Datagram::is_tenant_frame).back().format;
+  }
+};
+
+TEST_F(MissedAdoption, TheReceiverTellsItsRecentSenders) {
+  fleet.get_engine(1).apply_tables(make_receiver_update(6, false));
+  send_stream(20ms, 10ms);
+  EXPECT_EQ(get_next_frame_format(), kGeneve);
+  expect_all_delivered();
+}
+
+TEST_F(MissedAdoption, ARequestOfTheReceiverPromptsAProbe) {
+  adopt_receiver_silently(6);
+  fleet.send_frame(receiver, receiver.make_frame(sender.mac));
+  send_stream(20ms, 10ms);
+  EXPECT_EQ(get_next_frame_format(), kGeneve);
+  expect_all_delivered();
+}
+
+TEST_F(MissedAdoption, AFilterAfterThePeriodicProbeLosesNoFrame) {
+  adopt_receiver_silently(6);
+  send_stream(2100ms, 10ms);
+  forward_link.blocked_formats = wire::to_set(kVxlan);
+  send_stream(200ms, 10ms);
+  EXPECT_LE(wait_for_delivery(), 1ms);
+  expect_all_delivered();
+}
+
+TEST_F(MissedAdoption, AReceiverWithOlderTablesStaysUnmanaged) {
+  fleet.get_engine(1).apply_tables(make_receiver_update(4, false));
+  send_stream(2100ms, 10ms);
+  EXPECT_EQ(get_next_frame_format(), kVxlan);
+  expect_all_delivered();
+}
+
+TEST_F(MissedAdoption, TheTablesOfALaterHandBackTakeEffect) {
+  fleet.get_engine(1).apply_tables(make_receiver_update(6, false));
+  send_stream(100ms, 10ms);
+  fleet.apply_tables(make_receiver_update(7, true));
+  send_stream(2100ms, 10ms);
+  EXPECT_EQ(get_next_frame_format(), kVxlan);
+  expect_all_delivered();
+}
+
 TEST(SpentPollBudget, APairThatSendsUnderItsLeaseTriesARouteEvery25Milliseconds) {
   TestFleet fleet(5, STAGE_SWITCHED);
   TestVm& sender = fleet.add_vm(0);
