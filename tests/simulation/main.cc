@@ -49,6 +49,7 @@ Summary run_seeds(const Arguments& arguments) {
       if (const std::optional<Violation>& violation = result.violation) {
         fmt::print("seed {}: {} {} (faults:{})\n", seed, violation->kind, violation->detail,
                    result.fault_names);
+        std::fflush(stdout);
         ++summary.violation_counts[violation->kind];
         if (!arguments.expected_violation.empty() &&
             violation->kind.starts_with(arguments.expected_violation)) {
