@@ -19,11 +19,22 @@ class FenceFixture : public PairTest<STAGE_LEGACY> {
     fleet.apply_tables(make_receiver_update(is_unmanaged));
   }
 
+  void start_and_undo_hand_back() {
+    set_receiver_unmanaged(true);
+    send_stream(10ms, 1ms);
+    set_receiver_unmanaged(false);
+  }
+
+  /// Adds `delay` to the path of the last frame.
+  void delay_current_path(Duration delay) {
+    const size_t port = find_tenant_frames(kVxlan).back().source_port % wire::kLaneCount;
+    forward_link.extra_lane_delays[kVxlan][port] = delay;
+  }
+
   /// The flow's path is fenced while it holds frames that take `delay`.
   void fence_slow_path(Duration delay) {
     send_stream(100ms, 1ms);
-    const size_t port = find_tenant_frames(kVxlan).back().source_port % wire::kLaneCount;
-    forward_link.extra_lane_delays[kVxlan][port] = delay;
+    delay_current_path(delay);
     send_stream(300ms, 1ms);
     ASSERT_EQ(fleet.get_counter(0, Counter::kFences), 1);
   }

@@ -32,9 +32,7 @@ class Fences : public FenceFixture {
 
 TEST_F(Fences, AnUndoneHandBackDoesNotLiftARecentFence) {
   fence_slow_path(1900ms);
-  set_receiver_unmanaged(true);
-  send_stream(10ms, 1ms);
-  set_receiver_unmanaged(false);
+  start_and_undo_hand_back();
   send_stream(2s, 10ms);
   EXPECT_GT(fleet.get_counter(1, Counter::kDropFenced), 0);
   expect_all_delivered();
@@ -90,8 +88,7 @@ TEST_F(Fences, UnleasedFramesThatAFenceDiscardsAreSentAgain) {
 TEST_F(Fences, ASlowPathIsNotFencedWhileTheKernelMayHaveDeliveredItsFrames) {
   set_receiver_unmanaged(true);
   send_stream(1s, 10ms);
-  const size_t port = find_tenant_frames(kVxlan).back().source_port % wire::kLaneCount;
-  forward_link.extra_lane_delays[kVxlan][port] = 400ms;
+  delay_current_path(400ms);
   send_stream(50ms, 10ms);
   set_receiver_unmanaged(false);
   send_stream(1s, 10ms);
@@ -113,8 +110,7 @@ TEST_F(Fences, NoFrameIsLostIfEveryOldFormatPathIsSlowAtAnAdoption) {
 TEST_F(Fences, AHandoverAfterAnAdoptionLosesNoFrameOfASlowPath) {
   set_receiver_unmanaged(true);
   send_stream(1s, 10ms);
-  const size_t port = find_tenant_frames(kVxlan).back().source_port % wire::kLaneCount;
-  forward_link.extra_lane_delays[kVxlan][port] = 900ms;
+  delay_current_path(900ms);
   send_stream(50ms, 10ms);
   set_receiver_unmanaged(false);
   for (const int host : {0, 1}) {
@@ -186,8 +182,7 @@ TEST_F(Fences, AReplayedReportOfALiftedFenceSetsNoNewOne) {
   send_frame();
   fleet.advance(200ms);
   const uint64_t drop_count = fleet.get_counter(1, Counter::kDropFenced);
-  const size_t port = find_tenant_frames(kVxlan).back().source_port % wire::kLaneCount;
-  forward_link.extra_lane_delays[kVxlan][port] = 5ms;
+  delay_current_path(5ms);
   send_frame();
   fleet.inject_datagram(report);
   expect_all_delivered();

@@ -36,9 +36,7 @@ TEST_F(FenceExpiry, AHandBackIsPendingWhileAFencedFrameIsWithinItsLease) {
 TEST_F(FenceExpiry, AnUndoneHandBackRepeatsNoFencedFrame) {
   fence_slow_path(kSlowPathDelay);
   send_stream(2100ms, 10ms);
-  set_receiver_unmanaged(true);
-  send_stream(10ms, 1ms);
-  set_receiver_unmanaged(false);
+  start_and_undo_hand_back();
   send_stream(1s, 10ms);
   EXPECT_GT(fleet.get_counter(1, Counter::kDropFenced), 0);
   expect_all_delivered();
@@ -151,8 +149,7 @@ TEST_F(ForgottenFence, TheFirstDiscardedFrameIsHandedOver) {
 }
 
 TEST_F(ForgottenFence, FramesThatTheFenceRequestOvertakesAreSentAgain) {
-  const size_t port = find_tenant_frames(kVxlan).back().source_port % wire::kLaneCount;
-  forward_link.extra_lane_delays[kVxlan][port] = 50ms;
+  delay_current_path(50ms);
   send_fenced_frames();
   // This one's path is fenced too, and reveals the fences first.
   fleet.send_frame(sender, sender.make_frame(receiver.mac, 101, 0, {.source = 0x0A000065}));
