@@ -200,7 +200,8 @@ void add_reboot_step(Expansion& expansion, int host) {
   for (int index = next.packets.size; index-- > 0;) {
     const Packet& packet = next.packets.items[index];
     const int source = next.frames.items[packet.copy.frame].source;
-    if (packet.to == host && expansion.state.may_lose[source] != 0) {
+    if (packet.to == host && expansion.state.has_timed_out != 0 &&
+        expansion.state.may_lose[source] != 0) {
       next.may_lose[source] = 0xFF;
       next.packets.remove_at(index);
     }

@@ -184,6 +184,7 @@ struct State {
   Byte silent_hosts;
   Byte move_count;
   Byte fault_count;
+  Byte has_timed_out;
 
   // For the checker.
   Queue<Frame, kMaxFrameCount> frames;

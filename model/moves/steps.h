@@ -97,10 +97,12 @@ class Expansion {
   bool may_fault() const { return state.fault_count < bounds.fault_count; }
   /// Returns null if the timeout would be a fault beyond the bound.
   State* add_timeout(bool is_against_silent_host, const Label& label) {
-    if (is_against_silent_host) {
-      return &add_step(StepKind::kRecovery, label);
+    if (!is_against_silent_host && !may_fault()) {
+      return nullptr;
     }
-    return may_fault() ? &add_step(StepKind::kFault, label) : nullptr;
+    State& next = add_step(is_against_silent_host ? StepKind::kRecovery : StepKind::kFault, label);
+    next.has_timed_out = 1;
+    return &next;
   }
 
   const Bounds& bounds;
