@@ -506,6 +506,7 @@ void Daemon::collect_notifications() {
   host_.events->count_lost_events(batch.lost_event_count);
   if (batch.has_move_progress) {
     refresh_engine_report();
+    start_save();
   }
 }
 

@@ -67,6 +67,7 @@ void HostState::forget_revisions() {
 
 void HostState::on_engine_report(const EngineReport& report) {
   report_ = report;
+  version_ += tables_.set_retired_moves(report.moves) ? 1 : 0;
   applied_revision_ = tables_.get_revision();
   if (!report.is_hand_back_pending) {
     settled_revision_ = applied_revision_;

@@ -7,8 +7,14 @@ namespace overlay::daemon {
 
 void TableSet::apply_update(const schema::TableUpdate& update) {
   if (update.is_snapshot()) {
+    // A controller does not know them.
+    auto retired_moves = std::move(retired_moves_);
     *this = TableSet();
+    retired_moves_ = std::move(retired_moves);
     is_loaded_ = true;
+  }
+  for (const schema::MoveReport& move : update.retired_moves()) {
+    retired_moves_[{move.vm().vni(), move.vm().mac()}] = move;
   }
   revision_ = update.revision();
   if (update.has_witness_list()) {
@@ -48,7 +54,23 @@ schema::TableUpdate TableSet::make_snapshot() const {
   for (const auto& [identifier, vm] : vms_) {
     *snapshot.add_vms() = vm;
   }
+  for (const auto& [identifier, move] : retired_moves_) {
+    *snapshot.add_retired_moves() = move;
+  }
   return snapshot;
+}
+
+bool TableSet::set_retired_moves(const std::vector<schema::MoveReport>& reports) {
+  auto earlier_moves = std::exchange(retired_moves_, {});
+  bool has_new_move = false;
+  for (const schema::MoveReport& move : reports) {
+    if (move.progress() >= schema::MOVE_PROGRESS_RETIRED) {
+      const VmIdentifier vm = {move.vm().vni(), move.vm().mac()};
+      retired_moves_[vm] = move;
+      has_new_move |= earlier_moves[vm].location_epoch() != move.location_epoch();
+    }
+  }
+  return has_new_move;
 }
 
 bool TableSet::is_repeated_by(const schema::TableUpdate& update) const {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <utility>
+#include <vector>
 
 #include "schema/tables.pb.h"
 
@@ -17,6 +18,9 @@ class TableSet {
   schema::TableUpdate make_snapshot() const;
   /// True if `update` is a snapshot that would change nothing.
   bool is_repeated_by(const schema::TableUpdate& update) const;
+
+  /// Keeps the `reports` of retired old hosts for the snapshots. Returns true if one is new.
+  bool set_retired_moves(const std::vector<schema::MoveReport>& reports);
 
   /// False until the first snapshot.
   bool is_loaded() const { return is_loaded_; }
@@ -39,6 +43,7 @@ class TableSet {
   std::map<uint32_t, schema::Network> networks_;
   std::map<VmIdentifier, schema::Vm> vms_;
   schema::WitnessList witness_list_;
+  std::map<VmIdentifier, schema::MoveReport> retired_moves_;
 };
 
 }  // namespace overlay::daemon

@@ -105,8 +105,24 @@ void Moves::on_vm_removed(Vm& vm) {
   moving_vms_.erase(vm.key);
 }
 
+void Moves::restore_retirement(const schema::MoveReport& move) {
+  const Vm* vm = moves_.tables.find_vm({move.vm().vni(), move.vm().mac()});
+  if (vm == nullptr) {
+    return;
+  }
+  for (protocol::Location location : {vm->placement.get_current(), vm->placement.get_next()}) {
+    if (location.epoch == move.location_epoch() && location.host == moves_.get_address()) {
+      location.previous_host = 0;
+      learn_location(vm->key, location);
+    }
+  }
+}
+
 void Moves::apply_tables(const schema::TableUpdate& update) {
   moves_.tables.apply(update, *this);
+  for (const schema::MoveReport& move : update.retired_moves()) {
+    restore_retirement(move);
+  }
   has_snapshot_ |= update.is_snapshot();
   if (has_snapshot_) {
     grants_.prune_grants(nullptr);
@@ -217,16 +233,18 @@ void Moves::apply_event(const MoveEvent& event) {
     return;
   }
   for (const wire::VmLocation* announced : {&message.vm(), &message.source()}) {
-    const VmKey key = {message.vni(), announced->mac()};
-    const auto location = protocol::Location::from_message(*announced);
-    if (moves_.tables.is_new_location(key, location)) {
-      // Each version has its own entry, so a slower worker cannot overwrite a newer one. Without
-      // the entry, a restarted host learns the location with its next lease.
-      std::ignore = moves_.engine.config.runtime_record->put_entry(
-          {RecordKind::kMove, key.vni, key.mac, location.get_version()},
-          make_location_message(key, location).SerializeAsString());
-      moves_.tables.learn_location(key, location, *this);
-    }
+    learn_location({message.vni(), announced->mac()}, protocol::Location::from_message(*announced));
+  }
+}
+
+void Moves::learn_location(VmKey key, const protocol::Location& location) {
+  if (moves_.tables.is_new_location(key, location)) {
+    // Each version has its own entry, so a slower worker cannot overwrite a newer one. Without the
+    // entry, a restarted host learns the location with its next lease.
+    std::ignore = moves_.engine.config.runtime_record->put_entry(
+        {RecordKind::kMove, key.vni, key.mac, location.get_version()},
+        make_location_message(key, location).SerializeAsString());
+    moves_.tables.learn_location(key, location, *this);
   }
 }
 
@@ -325,6 +343,7 @@ std::vector<schema::MoveReport> Moves::get_reports() const {
       report.mutable_vm()->set_vni(key.vni);
       report.mutable_vm()->set_mac(key.mac);
       report.set_progress(progress);
+      report.set_location_epoch(moves_.tables.find_vm(key)->placement.get_current().epoch);
     }
   }
   return reports;

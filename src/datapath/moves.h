@@ -66,6 +66,9 @@ class Moves final : public VmListener, public MessageHandler {
   void load_record();
   /// Applies the locations in `event`, and its grant if that is this host's.
   void apply_event(const MoveEvent& event);
+  void learn_location(VmKey key, const protocol::Location& location);
+  /// Ignores `move` unless the tables have it.
+  void restore_retirement(const schema::MoveReport& move);
   /// Applies and returns `events_`.
   std::vector<MoveEvent> apply_events();
   void dispatch_message(wire::Ipv4Address sender, const wire::MoveMessage& message);

@@ -51,6 +51,32 @@ TEST(HostStateTest, ConfirmsOnlyAfterSaveAndEffect) {
   EXPECT_EQ(get_confirmed_epoch(state), 2U);
 }
 
+TEST(HostStateTest, SavesARetirementOnceAndKeepsItUntilTheEnginesDropIt) {
+  HostState state(kAddress, std::nullopt);
+  state.on_controller_message(make_answer(1, 10));
+  complete_save(state);
+  EngineReport report = kInEffect;
+  schema::MoveReport& move = report.moves.emplace_back();
+  move.set_location_epoch(20);
+  move.set_progress(schema::MOVE_PROGRESS_ARRIVED);
+  state.on_engine_report(report);
+  EXPECT_FALSE(state.start_save());
+
+  move.set_progress(schema::MOVE_PROGRESS_RETIRED);
+  state.on_engine_report(report);
+  const std::optional<SavedState> saved = state.start_save();
+  ASSERT_TRUE(saved);
+  state.on_save_finished("");
+  state.on_engine_report(report);
+  EXPECT_FALSE(state.start_save());
+
+  HostState rebooted_state(kAddress, saved);
+  rebooted_state.on_controller_message(make_answer(1, 11));
+  EXPECT_EQ(rebooted_state.get_tables().make_snapshot().retired_moves_size(), 1);
+  rebooted_state.on_engine_report(kInEffect);
+  EXPECT_EQ(rebooted_state.get_tables().make_snapshot().retired_moves_size(), 0);
+}
+
 TEST(HostStateTest, PassesOnASnapshotOnlyIfItDiffers) {
   HostState state(kAddress, std::nullopt);
   schema::ControllerMessage message = make_answer(1, 10);

@@ -513,6 +513,35 @@ TEST_F(MoveTest, ARequestOfASendersEarlierBootCutsOffNoFrameOfItsNextOne) {
   expect_all_delivered();
 }
 
+TEST_F(MoveTest, ARebootedNewHostDoesNotWaitForAnOldHostWhoseRetirementItHasSaved) {
+  TestVm& neighbor = fleet.add_vm(kNewHost);
+  migrate_guest();
+  fleet.advance(10s);
+  ASSERT_EQ(get_progress(), schema::MOVE_PROGRESS_RETIRED);
+  schema::TableUpdate saved_tables = make_update();
+  *saved_tables.add_retired_moves() = fleet.get_engine(kNewHost).get_move_reports().front();
+  fleet.apply_tables(saved_tables);
+  isolate_host(kNewHost);
+  reboot_host(kNewHost);
+  fleet.send_frame(neighbor, neighbor.make_frame(new_port.mac));
+  fleet.send_frame(new_port, new_port.make_frame(neighbor.mac));
+  fleet.advance(10ms);
+  EXPECT_THAT(new_port.received_frames, SizeIs(1));
+  EXPECT_THAT(neighbor.received_frames, SizeIs(1));
+}
+
+TEST_F(MoveTest, TheSavedRetirementOfAnotherMoveIsIgnored) {
+  schema::TableUpdate saved_tables = make_update();
+  schema::MoveReport& move = *saved_tables.add_retired_moves();
+  move.mutable_vm()->set_vni(kVni);
+  move.mutable_vm()->set_mac(old_port.mac);
+  move.set_location_epoch(protocol::to_epoch(revision + 1));
+  fleet.apply_tables(saved_tables);
+  exchange_frames(old_port, 5);
+  EXPECT_EQ(get_progress(), schema::MOVE_PROGRESS_NONE);
+  expect_all_delivered();
+}
+
 TEST_F(MoveTest, TheNewHostRefusesAFrameOfAnEarlierStay) {
   fleet.advance(6s);
   const Buffer late_frame = peer.make_frame(old_port.mac, 100, 200);
