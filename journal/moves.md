@@ -199,6 +199,27 @@ O does not know of the move yet, and leases to the next boot. N then grants the 
 N tells those senders with O's first status, while they still drain. That is one packet for each, and none for an idle host.
 If it is lost, the reply to the first request says the same, at the cost of one round trip.
 
+## Late frames beside a silent old host
+
+**Seed 6216646 at 3b7a178.** N retired O while no controller was reachable, rebooted, and waited 4 s for the silent O again.
+N now saves its retirements with its tables, and nothing waits for that save. It applies one only to the move that the tables have.
+
+| Rejected | Why |
+|---|---|
+| N announces the retirement, and asks after a reboot | One more packet for each host, and in a network of two hosts nobody is left to ask |
+| A rebooted N does not wait for O | With tables that lack the arrival, it cannot tell a restarted guest from one that arrives now |
+
+**Seeds 515569 at 50ebeae and 20031049 at 135d3b0.** The rule was wrong. O was cut off from before the move until 2.6 s and 3.9 s
+after the arrival, answered for 10 and 61 ms, and fell silent again. The rule took the first outage, of over 4.9 s in all, for one in which
+the move had timed out, although nobody waits for O before the arrival. No product can meet that: after an outage of 3.3 s and a
+short gap, the loss rule forbids giving O up for another 3.4 s, and the delay rule forbade waiting beyond 6.4 s.
+The outage now counts from the guest's departure, and has the bound of one that begins then. With only that change, 515569 passes at 50ebeae.
+
+**Seed 20071539 at 135d3b0.** The rule again. A dead third host's lease kept O from being retired, O was paused 4.7 s after the arrival,
+and N rebooted 3.7 s into its timeout and began it again. The verdict depended on the future: had the pause ended 0.8 s sooner,
+still after the frame's loss, O would have been on the way. A long outage now counts until a crash of a waiting host within its timeout.
+The rebooted N could skip the wait for its local routes, but it cannot know that their frames have left the path to O.
+
 ## Size
 
 The move code has 2,787 lines, against 1,833 in 0.2.0: `wc -l` of `arrival`, `departure`, `move*`, `moving_port`, `outgoing_routes` and
@@ -214,6 +235,8 @@ repeated after at least 0.4 ms for each one that is still unanswered, up to 500 
 
 ## Open
 
+- A new host that could not save a retirement, or has lost that disk, and reboots before a controller has recorded it, waits up to 4 s for
+  a silent old host again. In seed 99827 at 50ebeae its disk was full for the 8 s before the reboot.
 - An unmanaged host behind a firewall is silent, so a sender that missed an adoption waits only 5 ms. If O's answer is lost or slower, the
   frames sent until it arrives are lost.
 - The doubt has one epoch for each move. A sender that got its grant after O's first reboot is not stopped by a second one.

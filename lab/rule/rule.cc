@@ -42,6 +42,28 @@ void sort_faults(FaultList& faults) {
   std::ranges::sort(faults, {}, [](const Fault& fault) { return fault.interval.start; });
 }
 
+/// An outage of an old host that outlasts the timeout does not prolong the move, unless a crash
+/// among `waiting_faults` begins the timeout again. It then counts until that crash.
+void cut_timed_out_outages(FaultList& old_host_faults, const FaultList& waiting_faults,
+                           Nanoseconds departure_time) {
+  for (Fault& fault : old_host_faults) {
+    // Nobody waits for the old host before the guest has left it.
+    const Nanoseconds start = std::max(fault.interval.start, departure_time);
+    if (!is_blocking(fault) || fault.interval.end - start < kHoldTimeout) {
+      continue;
+    }
+    const auto crash = std::ranges::find_if(waiting_faults, [&](const Fault& other) {
+      return other.effect == Effect::kCrash && start <= other.interval.start &&
+             other.interval.start < start + kHoldTimeout;
+    });
+    if (crash == waiting_faults.end()) {
+      fault.can_time_out = false;
+    } else {
+      fault.interval.end = crash->interval.start;
+    }
+  }
+}
+
 /// The hosts of one copy's way during an interval, and their faults.
 class Way {
  public:
@@ -170,20 +192,17 @@ class Way {
     std::ranges::copy(list_residence_hosts(log_, copy_.receiver_vm, later),
                       std::back_inserter(hosts));
     FaultList faults;
-    log_.list_host_faults(residence.host, later, faults);
-    for (const uint32_t host : hosts) {
-      log_.list_link_faults(residence.host, host, later, faults);
-    }
-    const auto has_timed_out = [](const Fault& fault) {
-      return is_blocking(fault) && fault.interval.end - fault.interval.start >= kHoldTimeout;
-    };
-    faults.erase(std::remove_if(faults.begin(), faults.end(), has_timed_out), faults.end());
+    FaultList old_host_faults;
+    log_.list_host_faults(residence.host, later, old_host_faults);
     for (const uint32_t first : hosts) {
+      log_.list_link_faults(residence.host, first, later, old_host_faults);
       log_.list_host_faults(first, later, faults);
       for (const uint32_t second : hosts) {
         log_.list_link_faults(first, second, later, faults);
       }
     }
+    cut_timed_out_outages(old_host_faults, faults, departure_time);
+    std::ranges::copy(old_host_faults, std::back_inserter(faults));
     sort_faults(faults);
     Nanoseconds end = departure_time + kMoveDuration;
     for (const Fault& fault : faults) {

@@ -131,6 +131,30 @@ TEST_F(Containment, OldHostThatStillAnswersProlongsTheMove) {
   EXPECT_EQ(count_late_frames(8, 9), 0);
 }
 
+TEST_F(Containment, OutageThatEndsBeforeTheMovesTimeoutProlongsTheMove) {
+  add_interval("vm_moved", 3.9, 4, {{"vm", "b"}, {"host", "h2"}});
+  add_pause("h1", 0.5, 7);
+  add_record("host_down", 7.01, {{"host", "h1"}, {"cause", "pause"}});
+  EXPECT_EQ(count_late_frames(6, 11.1), 0);
+  EXPECT_GT(count_late_frames(6, 13.6), 0);
+}
+
+TEST_F(Containment, OutageThatOutlastsTheMovesTimeoutDoesNot) {
+  add_interval("vm_moved", 1.9, 2, {{"vm", "b"}, {"host", "h2"}});
+  add_pause("h1", 0.5, 7);
+  add_record("host_down", 7.01, {{"host", "h1"}, {"cause", "pause"}});
+  EXPECT_EQ(count_late_frames(9, 10), 98);
+}
+
+TEST_F(Containment, OnlyACrashWithinTheMovesTimeoutBeginsItAgain) {
+  add_interval("vm_moved", 0.9, 1, {{"vm", "b"}, {"host", "h2"}});
+  add_record("host_down", 3, {{"host", "h1"}, {"cause", "pause"}});
+  add_outage("h2", 8, 8.1);
+  EXPECT_EQ(count_late_frames(9, 10), 98);
+  add_outage("h2", 7.5, 7.6);
+  EXPECT_EQ(count_late_frames(9, 10), 0);
+}
+
 TEST_F(Containment, CrashExcusesAFrameThatStillWaitedForAMove) {
   const auto count_lost_frames = [&] {
     return judge([](Frame& frame) {
