@@ -120,7 +120,7 @@ failed 1 of 400,000 seeds (8120428), where 3b7a178 failed 4 of 100,000.
 | 1552511 at c102918 | Polls tried one route each because the target format had been silent for 3 s, although the other had answered | The 3 s count from the peer's last reply |
 | Not recorded | A pair that still sent under its lease polled every 100 ms, although a spent budget had cut each poll to one route | Such a poll is repeated after 25 ms |
 | 1362678 at c102918 | A scan resumed the confirmation of 13 paths' MTUs, and the frame waited 14 ms for the probe budget | A scan sends one pair of probes instead of ten |
-| 2086524 at 0f6bc21 | Eight paths were scanned together, but one advanced in each round. By inference, its reply made the others' rounds unnecessary for a moment | An abandoned round's replies count |
+| 2086524 at 0f6bc21; 6225676 at 3b7a178, with the move faults | Eight paths were scanned together, but one advanced in each round. By inference, its reply made the others' rounds unnecessary for a moment | An abandoned round's replies count |
 | 6008434 | A search found a wide path that was measured before the lane's preferred one died. The lane did not take it without a new answer, and nothing asked for one | The search accepts only paths that the lane would take, and probes the others |
 | 1813911 at 353b819 | Replayed replies of a dead process reported fences. Each was refused, and the backoff of refusals then delayed a real fence by 1 s | The refusal of a reported fence causes no backoff |
 | 2883383 at 2f3717b | After a handover, a fence request had no cookie, and the frame waited 20 ms for the second one | A request with an outdated cookie is replaced at once |
@@ -136,7 +136,7 @@ cannot disagree again. Its test seemed to show a reorder, but had compared two f
 ## A missed adoption
 
 A sender whose tables lagged took an adopted peer for unmanaged. It sent into a VXLAN filter without noticing, and repeated the frames 2 to 3 s late
-when its tables arrived (851570 at 60ed3ed, 5007953 at c102918, 2113260 at 0f6bc21, and 8120428, 10027311 and 10078771 at 51ba82f). This had been left
+when its tables arrived (851570 at 60ed3ed, 5007953 at c102918, 2113260 at 0f6bc21, 9307794 at 99e8cb3, and 8120428, 10027311 and 10078771 at 51ba82f). This had been left
 because an unmanaged host answers nothing. That was wrong: in 8120428 the peer had answered two probes as a managed host, and the sender ignored that.
 
 | Option | Verdict |
@@ -150,6 +150,13 @@ Each worker learns by itself, and a new process learns again with its first prob
 
 With `--faults stage,adopt,controller-lag,controller-loss,busy-filter,filter,black-hole`, 1 of 3,000 seeds failed before, of which 15% have an unmanaged host.
 With one in every run, 0 of 15,000 fail now, and 0 of 13,000 with crashes, handovers and hand-backs added.
+
+## The sender's own pause
+
+In 10173197 at 51ba82f, a sender was paused twice in a row, each time with a reply unread in its socket. The second sample confirmed the first, so the round trip
+became 2.3 s and no poll was due. Beside two dead routes, it then tried one route every 200 ms. A peer's pause corrects itself, because the peer also answers the latest
+retransmission. A paused sender has sent none. A timer that is over 200 ms overdue now shows such a pause, and an exchange across it is no sample of the peer.
+It still counts for the host, as at most two timeouts, because an overloaded host must back off.
 
 ## Still open
 

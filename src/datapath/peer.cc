@@ -113,6 +113,7 @@ void Peer::on_timer(Time deadline) {
     run_path_check();
   }
   if (deadline == timer_deadline_) {
+    session_.get_round_trip().detect_local_pause(deadline, context_.now);
     timer_deadline_ = kNever;
     schedule_now();
   }
@@ -279,6 +280,7 @@ void Peer::on_stage_notice(const wire::ControlMessage& notice) {
 
 void Peer::on_reply(const wire::ControlMessage& reply) {
   const Time now = context_.now;
+  session_.get_round_trip().detect_local_pause(timer_deadline_, now);
   const auto status = protocol::parse_payload<paths::Status>(reply);
   if (reply.type == MessageType::kLeaseReply) {
     on_lease_reply(reply, status);
@@ -446,8 +448,8 @@ void Peer::run_protocol() {
   }
   update_admissions();
   if (deadline < timer_deadline_) {
-    timer_deadline_ = deadline;
-    schedule_.timers.emplace(deadline, address_);
+    timer_deadline_ = std::max(deadline, now);
+    schedule_.timers.emplace(timer_deadline_, address_);
   }
   // Frames that follow are stamped later than the requests.
   context_.update_time();

@@ -63,7 +63,17 @@ class RoundTripEstimator {
 
   explicit RoundTripEstimator(HostRoundTrip& host) : host_(host) {}
 
+  /// Call before add_sample(). A timer that is long overdue shows that this worker was paused.
+  void detect_local_pause(Time timer_deadline, Time now) {
+    local_pause_end_ = now - kMaxTimeout > timer_deadline ? now : local_pause_end_;
+  }
+
   void add_sample(Duration sample, Time now) {
+    if (now - sample < local_pause_end_) {
+      // The reply may have waited unread, which is evidence about this host only.
+      host_.add_sample(std::min(sample, 2 * get_timeout(0, now)), slow_at_, now);
+      return;
+    }
     if (now - std::min(sample, kMaxRoundDuration) >= round_started_at_) {
       sample_limit_ = std::max(2 * get_timeout(0, now), round_minimum_);
       round_started_at_ = now;
@@ -139,6 +149,7 @@ class RoundTripEstimator {
   /// A round ends after one round trip or kMaxRoundDuration.
   Duration round_minimum_{};
   Time round_started_at_ = kDistantPast;
+  Time local_pause_end_ = kDistantPast;
   Time slow_at_ = kDistantPast;
   Time sampled_at_ = kDistantPast;
 };

@@ -246,6 +246,28 @@ TEST_F(Recovery, AReplyThatIsDelayedByAHundredMillisecondsCausesNoPoll) {
   EXPECT_LE(find_messages(MessageType::kLeaseRequest).size(), 8);
 }
 
+TEST_F(Recovery, PausesOfTheSenderWithUnreadRepliesDoNotPostponeItsPolls) {
+  send_stream(100ms, 5ms);
+  fleet.advance(4s);
+  for (const Duration pause : {4000ms, 2000ms}) {
+    send_frame();
+    fleet.get_host(0).is_paused = true;
+    fleet.advance(pause);
+    fleet.get_host(0).is_paused = false;
+    fleet.advance(1us);
+  }
+  block_formats(wire::kAllFormats);
+  fleet.advance(1100ms);
+  send_frame();
+  fleet.advance(410ms);
+  block_formats(0);
+  send_frame();
+  fleet.sent_datagrams.clear();
+  fleet.advance(30ms);
+  EXPECT_THAT(find_messages(MessageType::kLeaseReply), ::testing::Not(IsEmpty()));
+  expect_all_delivered();
+}
+
 TEST_F(Recovery, AFenceRequestWithAnOutdatedCookieIsRepeatedWithoutBackoff) {
   send_stream(100ms, 5ms);
   const uint16_t port = find_tenant_frames(kGeneve).back().source_port;
