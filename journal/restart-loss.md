@@ -37,3 +37,23 @@ The first expiry marked the link as down, even if it was only slow. That ended t
 
 All six runs needed 4 s of room, so they say nothing about P7. The second run after the change had 111 late frames, which were not traced.
 Control messages still expire, about 13,000 a run. So do the frames that are already queued when a link stops for over 1 s.
+
+## Frames lost just after a pause on AF_XDP
+
+The [promise check](promise-check.md)'s seed 1001 lost 4 frames that were sent 1 to 6 ms after its receiver's logged pause (F35). The ring had overflowed during the pause.
+Either it was still full, or the peers' backlogs had filled it again, which would be the product's fault.
+
+A temporary patch to 789ffab logged the ring's fill, its drop count and the worker's CPU time at each batch. It ran seed 1001 41 times, 40 of them with `--duration 10`,
+and five other seeds, at a load average of about 40 to 60 on 32 cores. 47 pauses overflowed a ring.
+
+| Measure | Result |
+|---|---|
+| Drops after the worker's first batch | None in all 47 |
+| The worker's CPU time until the end of that batch | 0.2 to 8.5 ms, median 0.7 ms |
+| Its wait in a run queue until then | Up to 15 ms, median 0.4 ms |
+| Pauses with drops after `SIGCONT` | At least 4, with up to 25 packets |
+| Runs that failed like F35 | 1, with 3 frames |
+
+In that run the first batch ended at least 8.3 ms after `SIGCONT` and 2.7 ms after the logged end, with 0.9 ms of CPU time. The main thread's first activity was 0.4 ms earlier.
+So the process had not yet resumed, and the frames met the queue that the pause had filled. The kernel counted no run-queue wait, so the
+delay was probably the wakeup of an idle virtual CPU. The product is unchanged. The check dates a pause's end by its signal, which is too early.
