@@ -199,6 +199,13 @@ O does not know of the move yet, and leases to the next boot. N then grants the 
 N tells those senders with O's first status, while they still drain. That is one packet for each, and none for an idle host.
 If it is lost, the reply to the first request says the same, at the cost of one round trip.
 
+## A second reboot of the old host
+
+The doubt has one epoch for each move, so a sender that got its grant after O's first reboot was not stopped by a second one.
+A unit test lost both frames that it then sent. A notice of the doubt now closes an open route. O repeats that notice
+after each start, and grants no lease until it is answered. N is exempt, because O polls it with the same message.
+Another epoch for each boot would need a counter that survives the reboot.
+
 ## Late frames beside a silent old host
 
 **Seed 6216646 at 3b7a178.** N retired O while no controller was reachable, rebooted, and waited 4 s for the silent O again.
@@ -213,7 +220,7 @@ N now saves its retirements with its tables, and nothing waits for that save. It
 after the arrival, answered for 10 and 61 ms, and fell silent again. The rule took the first outage, of over 4.9 s in all, for one in which
 the move had timed out, although nobody waits for O before the arrival. No product can meet that: after an outage of 3.3 s and a
 short gap, the loss rule forbids giving O up for another 3.4 s, and the delay rule forbade waiting beyond 6.4 s.
-The outage now counts from the guest's departure, and has the bound of one that begins then. With only that change, 515569 passes at 50ebeae.
+The outage now counts from the guest's departure, and has the bound of one that begins then. With only the rule changed, these seeds and the next pass at their commits.
 
 **Seed 20071539 at 135d3b0.** The rule again. A dead third host's lease kept O from being retired, O was paused 4.7 s after the arrival,
 and N rebooted 3.7 s into its timeout and began it again. The verdict depended on the future: had the pause ended 0.8 s sooner,
@@ -239,6 +246,5 @@ repeated after at least 0.4 ms for each one that is still unanswered, up to 500 
   a silent old host again. In seed 99827 at 50ebeae its disk was full for the 8 s before the reboot.
 - An unmanaged host behind a firewall is silent, so a sender that missed an adoption waits only 5 ms. If O's answer is lost or slower, the
   frames sent until it arrives are lost.
-- The doubt has one epoch for each move. A sender that got its grant after O's first reboot is not stopped by a second one.
 - The simulation does not notice when the old host grants leases to uninformed hosts. The model
   and a unit test do.

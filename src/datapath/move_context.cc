@@ -1,5 +1,7 @@
 #include "datapath/move_context.h"
 
+#include "wire/directed_copy.h"
+
 namespace overlay::datapath {
 namespace {
 
@@ -66,6 +68,15 @@ void MoveContext::direct_held_broadcasts(const Vm& member, wire::Ipv4Address hos
     }
   }
   peer->direct_held_broadcasts(member.key.vni, macs);
+}
+
+void MoveContext::release_frames_for(const Vm& vm) {
+  const auto is_for_vm = [&](const HeldFrame& frame) {
+    return tables.has_address(vm, {frame.owner.vni, wire::get_addressed_vm(frame.get_bytes())});
+  };
+  if (vm.peer != nullptr) {
+    vm.peer->take_frames(is_for_vm, released);
+  }
 }
 
 void MoveContext::publish_event(wire::Ipv4Address sender, wire::MoveMessage message) {

@@ -49,6 +49,8 @@ struct MoveContext {
   wire::LaneSet advance_flush(wire::Ipv4Address host, Flush& flush);
   /// Replaces the network's held broadcasts for `host` with a copy for each of its VMs.
   void direct_held_broadcasts(const Vm& member, wire::Ipv4Address host);
+  /// Moves the frames for `vm` from its host's hold queues to `released`.
+  void release_frames_for(const Vm& vm);
   void schedule_update(protocol::Time time) { deadline = std::min(deadline, time); }
 
   void publish_event(wire::Ipv4Address sender, wire::MoveMessage message);

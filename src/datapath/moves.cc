@@ -1,7 +1,5 @@
 #include "datapath/moves.h"
 
-#include "wire/directed_copy.h"
-
 namespace overlay::datapath {
 namespace {
 
@@ -42,14 +40,7 @@ void Moves::on_placement_changing(Vm& vm, const protocol::Placement& placement) 
     // A shared broadcast could otherwise reach the VM on both hosts or on neither.
     moves_.direct_held_broadcasts(vm, vm.host);
     moves_.direct_held_broadcasts(vm, new_host);
-    if (vm.peer != nullptr) {
-      vm.peer->take_frames(
-          [&](const HeldFrame& frame) {
-            return moves_.tables.has_address(
-                vm, {frame.owner.vni, wire::get_addressed_vm(frame.get_bytes())});
-          },
-          moves_.released);
-    }
+    moves_.release_frames_for(vm);
   }
   const PortRole old_role = vm.placement.get_role(moves_.get_address());
   const PortRole role = placement.get_role(moves_.get_address());

@@ -112,6 +112,13 @@ void OutgoingRoutes::on_message(wire::Ipv4Address sender, const wire::MoveMessag
   } else if (message.has_location_nonce() && sender == vm->host) {
     // A new host repeats its notice after a reboot.
     entry->second->route.forget_grant();
+    // An old host may have rebooted again, now without the guest. Only the next host would know.
+    if (vm->placement.get_current().is_in_doubt() && entry->second->open_lanes != 0 &&
+        vm->placement.get_next().host != moves_.get_address()) {
+      moves_.release_frames_for(*vm);
+      entry->second->destination_epoch = 0;  // Differs from every epoch in doubt.
+      renew_entry(entry->second, *vm);
+    }
   }
 }
 

@@ -1,6 +1,7 @@
 """Reboots without a controller, on a current disk and on one restored from a backup."""
 import pytest
 from daemon_fleet import ENDPOINTS, VNI, open_hung_replicas, wait_until
+from schema.tables_pb2 import MOVE_PROGRESS_RETIRED
 from tap_guest import FrameStream
 
 
@@ -147,3 +148,23 @@ def test_crashed_host_with_outdated_tables_hears_so_from_a_witness(fleet):
     with open_hung_replicas():
         first.start_daemon()
     assert "witness 127.0.1.2 requires 2" in first.process.read_log()
+
+
+def test_retirement_that_no_controller_has_recorded_survives_a_reboot(fleet):
+    old_host, new_host = start_witnesses(fleet, 2)
+    old_host.cut_power()
+    controller = fleet.controller
+    vm = controller.tables.vms[0]
+    vm.host_address, vm.previous_host_address = new_host.address, old_host.address
+    vm.former_host_addresses.append(old_host.address)
+    vm.epoch = controller.tables.revision + 1
+    controller.publish_tables()
+    wait_until(lambda: controller.get_status(new_host.name).saved_revision == vm.epoch)
+    disk = new_host.state_path.read_bytes()
+    wait_until(lambda: new_host.state_path.read_bytes() != disk)
+
+    new_host.cut_power()
+    del controller.sessions[new_host.name]
+    new_host.start_daemon()
+    (move,) = wait_until(lambda: controller.get_status(new_host.name).moves)
+    assert move.progress == MOVE_PROGRESS_RETIRED

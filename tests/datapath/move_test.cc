@@ -457,6 +457,27 @@ TEST_F(MoveTest, ASenderAndAnOldHostThatForgotTheMoveLoseNoFrameWhileTheNewHostI
   expect_all_delivered();
 }
 
+TEST_F(MoveTest, AnOldHostThatRebootsBeforeAndAfterTheMoveCollectsNoFrame) {
+  reboot_host(kOldHost);
+  set_guest_running(old_port, true);
+  exchange_frames(old_port, 10, 100ms);
+  isolate_host(kPeerHost);
+  migrate_guest();
+  fleet.advance(6s);
+  ASSERT_EQ(get_progress(), schema::MOVE_PROGRESS_RETIRED);
+  isolate_host(kNewHost);
+  reboot_host(kOldHost);
+  send_to_vm();
+  set_connected(kPeerHost, kOldHost, true);
+  fleet.advance(1s);
+  send_to_vm();
+  fleet.advance(1s);
+  set_connected(kNewHost, kOldHost, true);
+  set_connected(kNewHost, kPeerHost, true);
+  fleet.advance(1s);
+  expect_all_delivered();
+}
+
 TEST_F(MoveTest, ARebootedOldHostThatHasTheGuestDoesNotWaitForTheNewHost) {
   isolate_host(kNewHost);
   reboot_host(kOldHost);
