@@ -119,10 +119,30 @@ With eight labs at once, two runs failed the lab's verdict. In the one whose log
 delayed another tenant by 141 ms. The worker's read-back made two TAP ioctls, which wait for the machine-wide RTNL lock. The control
 thread makes them now. That cause was found by reading, not by a trace.
 
-Still open: a frame from a further address has no room for the annotation, and on its way back from `overlayd` the bridge would
-learn that address on the VXLAN device. It needs a delivery that bypasses the bridge. Frames that wait in a shaper on the old
-TAP device are not read back either. The frames that were routed to the relay before the diversion are not counted, so
-the return assumes that no softirq takes 500 ms.
+The frames that were routed to the relay before the diversion are not counted, so the return assumes that no softirq takes 500 ms.
+
+## Further addresses, gateways and shapers in a migration
+
+Three variants of `test_migration.py`, each with two migrations and 4,000 to 5,000 frames in a flow, at a load average near 60.
+All now lose nothing.
+
+| Variant | Before | Cause | Change |
+|---|---|---|---|
+| Every guest also uses a further address | Up to 30 lost in a flow, and 2 reordered | Its frames had no annotation, and the bridges learned it on the wrong port | An address that one VM lists gets a sticky entry, and an index in 10 spare bits of the annotation |
+| The mover is a gateway, with an unlisted address that is silent | 2,434 of 5,078 frames for that address lost | The new bridge had learned it on the VXLAN device | Learned entries for a mover's shared addresses are removed at the arrival and the departure |
+| The same | 1 duplicate, after that change | The bridge delivered a flooded frame, and the tunnel's copy followed the guest | The guest's copy suppresses the tunnel's. This relies on the bridge flooding to its newer ports first |
+| The same | 42 to 50 frames of the mover lost | The host's IPv6 stack sent on the new relay. A gateway may use any source, so that counted as its arrival, 25 ms after the move was armed | IPv6 is off on the TAP devices that `overlayd` creates |
+| A 700 kbit/s shaper on the old port | 96 to 98 lost in each flow to the mover | They left the shaper after the last read-back | The first batch waits until the qdisc is empty, for up to 1 s. After that nothing more is read back, which keeps the order |
+
+The note that an annotation has no room for a further address was wrong. What is hard is an address that can fail over: the
+bridge must be able to learn it on the VXLAN device, and would do so from every diverted frame.
+
+| Option for those | Why not |
+|---|---|
+| A sticky entry, or no learning on the tunnel, during the diversion | A pair that is never idle stays diverted, and would block a failover for as long |
+| Deliver them around the bridge | Right for diverted frames, but a frame that was held for an arriving guest has not passed its port's rules |
+
+Four runs of the libvirt test lost 0, 0, 1 and 1 of 955 to 1,245 echoes. An earlier run with 2 was not reproduced.
 
 ## C++ for BPF
 

@@ -124,6 +124,7 @@ class Adoption {
     if (steering_) {
       steering_->get_state().is_being_removed = true;
       wait_for_port_update();
+      remove_further_entries(netlink_, *steering_);
       restore_tunnel_mtus(netlink_, *steering_);
     }
     Steering::remove_classifier(netlink_);

@@ -28,6 +28,8 @@ struct GuestDirectory::Snapshot {
   std::shared_ptr<SteeringState> state;
   std::shared_ptr<SteeringSlot> slots;
   std::map<datapath::VmKey, SteeringSlot*> slots_by_vm;
+  /// By slot and address index.
+  std::map<std::pair<const SteeringSlot*, uint32_t>, wire::MacAddress> further_macs;
   std::function<void()> on_location_changed;
   mutable std::atomic<bool> is_notified = false;
 };
@@ -53,6 +55,16 @@ class GuestDirectory::Port final : public datapath::BridgePort {
       end_residency(*snapshot->state, *slot, kArriving);
       snapshot->on_location_changed();
     }
+  }
+
+  wire::MacAddress get_source(datapath::Annotation annotation) override {
+    const uint32_t index = get_address_index(annotation);
+    if (index == 0) {
+      return vm_.mac;
+    }
+    const auto snapshot = directory_.get_snapshot();
+    const auto entry = snapshot->further_macs.find({snapshot->find_slot(vm_), index});
+    return entry != snapshot->further_macs.end() ? entry->second : 0;
   }
 
   std::optional<wire::MacAddress> read_annotation(datapath::Annotation annotation) override {
@@ -141,7 +153,7 @@ std::unique_ptr<datapath::BridgePort> GuestDirectory::create_port(datapath::VmKe
   return std::make_unique<Port>(*this, vm);
 }
 
-void GuestDirectory::load_slots(const Steering* steering,
+void GuestDirectory::load_slots(const Steering* steering, const AddressMap& addresses,
                                 std::function<void()> on_location_changed) {
   auto snapshot = std::make_shared<Snapshot>();
   snapshot->on_location_changed = std::move(on_location_changed);
@@ -151,6 +163,11 @@ void GuestDirectory::load_slots(const Steering* steering,
       SteeringSlot& slot = steering->get_slots()[device.slot];
       if (device.role == kRoleGuest && slot.mac != 0) {
         snapshot->slots_by_vm[{device.vni, slot.mac}] = &slot;
+      }
+    }
+    for (const auto& [key, index] : addresses) {
+      if (key.slot != 0) {
+        snapshot->further_macs[{&steering->get_slots()[key.slot], index}] = key.mac;
       }
     }
   }

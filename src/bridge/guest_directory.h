@@ -15,8 +15,10 @@ class GuestDirectory {
   /// Call load_slots() first.
   std::unique_ptr<datapath::BridgePort> create_port(datapath::VmKey vm);
   /// Reads the ports' identities from `steering`, which is null on a host without a classifier.
-  /// A worker calls `on_location_changed` when PortBinder has to follow an arrival or a departure.
-  void load_slots(const Steering* steering, std::function<void()> on_location_changed);
+  /// `addresses` is a copy of its address map. A worker calls `on_location_changed` when PortBinder
+  /// has to follow an arrival or a departure.
+  void load_slots(const Steering* steering, const AddressMap& addresses,
+                  std::function<void()> on_location_changed);
   bool is_loaded() const { return snapshot_ != nullptr; }
 
  private:

@@ -316,6 +316,22 @@ std::vector<std::string> Netlink::list_qdiscs(int ifindex) {
   return kinds;
 }
 
+std::optional<uint64_t> Netlink::get_shaper_backlog(int ifindex) {
+  constexpr std::array<std::string_view, 6> kWorkConservingKinds = {
+      "noqueue", "pfifo_fast", "fq_codel", "mq", "ingress", "clsact"};
+  std::optional<uint64_t> packet_count;
+  visit_objects<rtnl_tc>(
+      [&](nl_cache** cache) { return rtnl_qdisc_alloc_cache(socket_.get(), cache); }, "list qdiscs",
+      [&](rtnl_tc* qdisc) {
+        if (rtnl_tc_get_ifindex(qdisc) == ifindex &&
+            std::ranges::count(kWorkConservingKinds, rtnl_tc_get_kind(qdisc)) == 0) {
+          // A parent counts the packets of its children.
+          packet_count = std::max(packet_count.value_or(0), rtnl_tc_get_stat(qdisc, RTNL_TC_QLEN));
+        }
+      });
+  return packet_count;
+}
+
 std::vector<uint32_t> Netlink::list_filter_handles(int ifindex) {
   std::vector<uint32_t> handles;
   for (const uint32_t direction : {TC_H_MIN_INGRESS, TC_H_MIN_EGRESS}) {

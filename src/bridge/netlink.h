@@ -96,6 +96,9 @@ class Netlink {
   void delete_link(int ifindex);
   /// Returns the kinds of the device's qdiscs, such as "htb" and "ingress".
   std::vector<std::string> list_qdiscs(int ifindex);
+  /// Returns the number of packets in the device's qdiscs, or nothing if none of them delays
+  /// packets that the device would accept.
+  std::optional<uint64_t> get_shaper_backlog(int ifindex);
   /// Returns the handles of the device's tc ingress and egress filters.
   std::vector<uint32_t> list_filter_handles(int ifindex);
 

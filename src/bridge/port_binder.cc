@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <array>
+#include <bitset>
+#include <utility>
 
 #include "bridge/device_identity.h"
 #include "bridge/port_identity.h"
@@ -25,6 +27,59 @@ void purge_tap_queues(Netlink& netlink, const Link& link) {
     // The length is still 0 if the previous process crashed here.
     netlink.set_queue_length(link.ifindex,
                              link.queue_length != 0 ? link.queue_length : kDefaultQueuePackets);
+  }
+}
+
+/// The VM's primary address, and the further ones that no other VM lists.
+std::vector<uint64_t> list_exclusive_macs(const AdoptedNetwork& network, uint64_t mac) {
+  std::vector<uint64_t> macs = {mac};
+  std::ranges::copy_if(
+      network.vms_by_mac.at(mac).extra_macs, std::back_inserter(macs),
+      [&](uint64_t extra_mac) { return network.listed_macs.count(extra_mac) == 1; });
+  return macs;
+}
+
+/// Sets the value of each further address in `expected`. Frames in a relay carry those indexes, so
+/// an address keeps its own, and a new one takes none that its port has in `current`.
+void assign_address_indexes(const AddressMap& current, AddressMap& expected) {
+  std::map<uint32_t, std::bitset<kAddressIndexCount>> used_by_slot;
+  for (auto& [key, index] : expected) {
+    if (key.slot == 0) {
+      continue;
+    }
+    if (const auto found = current.find(key); found != current.end()) {
+      index = found->second;
+      continue;
+    }
+    const auto [used, is_new] = used_by_slot.try_emplace(key.slot, 1);
+    if (is_new) {
+      for (const auto& [current_key, current_index] : current) {
+        if (current_key.slot == key.slot) {
+          used->second.set(current_index);
+        }
+      }
+    }
+    while (used->second.test(index)) {
+      ++index;
+    }
+    used->second.set(index);
+  }
+}
+
+void remove_entry_if_present(Netlink& netlink, uint32_t ifindex, uint64_t mac) {
+  try {
+    netlink.remove_fdb_entry({.ifindex = static_cast<int>(ifindex), .mac = mac});
+  } catch (const std::runtime_error&) {
+    // The entry has gone with the port.
+  }
+}
+
+/// Removes the static forwarding entry that belongs to this entry of the address map, if it is that
+/// of a further address.
+void remove_further_entry(Netlink& netlink, const Steering& steering, const AddressKey& key,
+                          uint32_t value) {
+  if (key.slot == 0 && value != 0 && steering.get_slots()[value].mac != key.mac) {
+    remove_entry_if_present(netlink, steering.get_slots()[value].ifindex, key.mac);
   }
 }
 
@@ -129,7 +184,7 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
         if (slot.mac == 0 && network.vms_by_mac.at(mac).location == kArriving) {
           purge_tap_queues(netlink_, *port.link);
         }
-        set_location(slot, mac, network.vms_by_mac.at(mac));
+        set_location(slot, list_exclusive_macs(network, mac), network.vms_by_mac.at(mac));
         store_shared(slot.mac, mac);
         if (port.source_macs.contains(mac)) {
           store_shared(slot.is_confirmed, 1);
@@ -172,7 +227,7 @@ uint32_t PortBinder::assign_slot(const Link& port, uint32_t vni) {
 /// A slot goes from one VM to another only through this state.
 void PortBinder::clear_identity(SteeringSlot& slot) {
   if (slot.mac != 0) {
-    set_location(slot, slot.mac, {.location = kAway});
+    set_location(slot, {slot.mac}, {.location = kAway});
     store_shared(slot.mac, 0);
     store_shared(slot.relay_ifindex, 0);
     store_shared(slot.is_confirmed, 0);
@@ -181,30 +236,41 @@ void PortBinder::clear_identity(SteeringSlot& slot) {
 
 void PortBinder::write_addresses(uint32_t vni, const AdoptedNetwork& network,
                                  const std::map<uint64_t, uint32_t>& slots) {
-  std::map<AddressKey, uint32_t> expected;
-  for (const uint64_t mac : network.listed_macs) {
-    expected[{mac, vni, 0}] = 0;
+  AddressMap expected;
+  if (std::ranges::any_of(network.vms_by_mac,
+                          [](const auto& vm) { return vm.second.is_gateway; })) {
+    for (const uint64_t mac : network.listed_macs) {
+      expected[{mac, vni, 0}] = 0;
+    }
   }
   for (const auto& [mac, slot_index] : slots) {
-    expected[{mac, vni, 0}] = slot_index;
+    for (const uint64_t exclusive_mac : list_exclusive_macs(network, mac)) {
+      expected[{exclusive_mac, vni, 0}] = slot_index;
+    }
     for (const uint64_t extra_mac : network.vms_by_mac.at(mac).extra_macs) {
       expected[{extra_mac, vni, slot_index}] = 0;
     }
   }
+  assign_address_indexes(addresses_, expected);
   remove_addresses(
       [&](const AddressKey& key) { return key.vni == vni && !expected.contains(key); });
   for (const auto& [key, value] : expected) {
-    if (const auto found = addresses_.find(key);
-        found == addresses_.end() || found->second != value) {
-      steering_.get_addresses().set_entry(key, value);
-      addresses_[key] = value;
+    const auto found = addresses_.find(key);
+    if (found != addresses_.end() && found->second == value) {
+      continue;
     }
+    if (found != addresses_.end()) {
+      remove_further_entry(netlink_, steering_, key, found->second);
+    }
+    steering_.get_addresses().set_entry(key, value);
+    addresses_[key] = value;
   }
 }
 
 void PortBinder::remove_addresses(const std::function<bool(const AddressKey&)>& is_stale) {
   for (auto entry = addresses_.begin(); entry != addresses_.end();) {
     if (is_stale(entry->first)) {
+      remove_further_entry(netlink_, steering_, entry->first, entry->second);
       steering_.get_addresses().remove_entry(entry->first);
       entry = addresses_.erase(entry);
     } else {
@@ -213,18 +279,23 @@ void PortBinder::remove_addresses(const std::function<bool(const AddressKey&)>& 
   }
 }
 
-/// A resident's sticky forwarding entry replaces any that still leads to the VM's previous host or
-/// port, and the frames that still come from that host do not move it.
-void PortBinder::set_location(SteeringSlot& slot, uint64_t mac, const AdoptedVm& vm) {
-  const FdbEntry entry{.ifindex = static_cast<int>(slot.ifindex), .mac = mac};
+/// A resident's sticky forwarding entries replace any that still lead to the VM's previous host or
+/// port, and the frames that still come from that host do not move them.
+void PortBinder::set_location(SteeringSlot& slot, const std::vector<uint64_t>& exclusive_macs,
+                              const AdoptedVm& vm) {
   SteeringState& state = steering_.get_state();
   // During a move, the guest's frames and the workers know its location before the tables do.
   const GuestLocation observed = load_shared(slot.location);
   const GuestLocation location = vm.is_armed && observed != kAway ? observed : vm.location;
   if (location == kArrived || location == kResident) {
-    if (steering_.get_owner() == kOwnerDaemon && !slots_with_entries_.contains(&slot)) {
-      netlink_.add_fdb_entry(entry);
-      slots_with_entries_.insert(&slot);
+    if (steering_.get_owner() == kOwnerDaemon && static_macs_[&slot] != exclusive_macs) {
+      for (const uint64_t mac : exclusive_macs) {
+        netlink_.add_fdb_entry({.ifindex = static_cast<int>(slot.ifindex), .mac = mac});
+      }
+      static_macs_[&slot] = exclusive_macs;
+    }
+    if (observed == kArriving || observed == kArrived) {
+      remove_learned_entries(slot.tunnel_ifindex, vm, exclusive_macs.size());
     }
     if (observed != kResident) {
       begin_residency(state, slot);
@@ -235,12 +306,28 @@ void PortBinder::set_location(SteeringSlot& slot, uint64_t mac, const AdoptedVm&
     end_residency(state, slot, location);
     store_shared(slot.location, location);
   }
-  slots_with_entries_.erase(&slot);
+  if (static_macs_.erase(&slot) != 0) {
+    remove_learned_entries(slot.ifindex, vm, exclusive_macs.size());
+  }
   if (load_shared(slot.end_generation) != 0) {
-    try {
-      netlink_.remove_fdb_entry(entry);
-    } catch (const std::runtime_error&) {
-      // The entry has gone with the port.
+    for (const uint64_t mac : exclusive_macs) {
+      remove_entry_if_present(netlink_, slot.ifindex, mac);
+    }
+  }
+}
+
+/// An address that can fail over to another VM has no static entry. After a move, the bridge floods
+/// the frames for it until it has learned it again.
+void PortBinder::remove_learned_entries(uint32_t ifindex, const AdoptedVm& vm,
+                                        size_t exclusive_count) {
+  if (!vm.is_gateway && exclusive_count > vm.extra_macs.size()) {
+    return;
+  }
+  for (const FdbEntry& entry : netlink_.list_fdb_entries()) {
+    if (std::cmp_equal(entry.ifindex, ifindex) && entry.kind == FdbEntry::Kind::kLearned &&
+        !entry.remote_address &&
+        (vm.is_gateway || std::ranges::count(vm.extra_macs, entry.mac) != 0)) {
+      remove_entry_if_present(netlink_, ifindex, entry.mac);
     }
   }
 }
@@ -346,6 +433,12 @@ void PortBinder::record_failure(const Link& link, const std::function<void()>& o
     operation();
   } catch (const std::runtime_error& error) {
     problems_.push_back(fmt::format("{}: {}", link.name, error.what()));
+  }
+}
+
+void remove_further_entries(Netlink& netlink, Steering& steering) {
+  for (const auto& [key, value] : steering.get_addresses().list_entries()) {
+    remove_further_entry(netlink, steering, key, value);
   }
 }
 

@@ -27,8 +27,9 @@ struct AdoptedVm {
 struct AdoptedNetwork {
   datapath::Policy policy;
   std::map<uint64_t, AdoptedVm> vms_by_mac;
-  /// The addresses of all its VMs on all hosts. Needed only if one of `vms_by_mac` is a gateway.
-  std::vector<uint64_t> listed_macs;
+  /// The addresses of each of its VMs on all hosts. Needed only if one of `vms_by_mac` is a gateway
+  /// or has `extra_macs`.
+  std::multiset<uint64_t> listed_macs;
 };
 
 /// By VNI.
@@ -46,6 +47,7 @@ class PortBinder {
   bool is_waiting_for_frames() const { return !awaited_claims_.empty(); }
   /// True if such a frame has come since bind_ports().
   bool has_new_evidence() const;
+  const AddressMap& get_addresses() const { return addresses_; }
 
  private:
   void bind_network(const VxlanNetwork& vxlan_network, const AdoptedNetwork& network,
@@ -55,7 +57,10 @@ class PortBinder {
   void write_addresses(uint32_t vni, const AdoptedNetwork& network,
                        const std::map<uint64_t, uint32_t>& slots);
   void remove_addresses(const std::function<bool(const AddressKey&)>& is_stale);
-  void set_location(SteeringSlot& slot, uint64_t mac, const AdoptedVm& vm);
+  /// Only that VM may use `exclusive_macs`, so they get static forwarding entries.
+  void set_location(SteeringSlot& slot, const std::vector<uint64_t>& exclusive_macs,
+                    const AdoptedVm& vm);
+  void remove_learned_entries(uint32_t ifindex, const AdoptedVm& vm, size_t exclusive_count);
   void apply_tag_rules(const AdoptedNetwork& network, const std::map<uint64_t, uint32_t>& slots);
   void attach_tunnel(const VxlanNetwork& network);
   void attach_relays(const AdoptedNetwork& network, std::span<const Link> links,
@@ -69,10 +74,10 @@ class PortBinder {
   Steering& steering_;
   /// The devices that this process has attached.
   std::set<int> attached_ifindexes_;
-  /// The slots whose static forwarding entry this process has written.
-  std::set<const SteeringSlot*> slots_with_entries_;
+  /// The addresses of the static forwarding entries that this process has written.
+  std::map<const SteeringSlot*, std::vector<uint64_t>> static_macs_;
   /// A copy of the classifier's map.
-  std::map<AddressKey, uint32_t> addresses_ = steering_.get_addresses().list_entries();
+  AddressMap addresses_ = steering_.get_addresses().list_entries();
   /// By slot.
   std::map<uint32_t, uint64_t> awaited_claims_;
 
@@ -82,6 +87,8 @@ class PortBinder {
   std::vector<std::string> problems_;
 };
 
+/// Lets the bridges learn the guests' further addresses on any port again.
+void remove_further_entries(Netlink& netlink, Steering& steering);
 /// Undoes the change that bind_ports() has made to the VXLAN devices.
 void restore_tunnel_mtus(Netlink& netlink, const Steering& steering);
 

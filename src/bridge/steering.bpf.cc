@@ -359,6 +359,21 @@ void annotate_frame(__sk_buff* skb, uint64_t annotation) {
   store_bytes(skb, 6, address, sizeof address, 0);
 }
 
+/// Returns the annotation's bits for the source `mac` of a frame from `origin`, or 0 if other VMs
+/// may use that address. The bridge must then be able to learn it on the VXLAN device, so the frame
+/// cannot return from overlayd to this bridge.
+uint64_t find_annotation(const SteeringDevice& origin, Slot& source, MacAddress mac) {
+  if (mac == source.mac) {
+    return make_annotation(0);
+  }
+  const uint32_t* owner = find_value(address_map, {mac, origin.vni, 0});
+  if (owner == nullptr || *owner != origin.slot) {
+    return 0;
+  }
+  const uint32_t* index = find_value(address_map, {mac, origin.vni, origin.slot});
+  return index != nullptr ? make_annotation(*index) : 0;
+}
+
 /// The hold is here, after any shaper that has delayed the frame.
 int send_to_tunnel(__sk_buff* skb, State& state, const SteeringDevice* origin) {
   Slot* source = origin != nullptr && origin->role == kRoleGuest
@@ -382,15 +397,15 @@ int send_to_tunnel(__sk_buff* skb, State& state, const SteeringDevice* origin) {
     if (frame->relayed_count++ != 0) {
       return kDrop;
     }
-  } else if (addresses.source == source->mac) {
-    annotate_frame(skb, kAnnotationFlag | frame->generation);
+  } else if (const uint64_t annotation = find_annotation(*origin, *source, addresses.source)) {
+    annotate_frame(skb, annotation | frame->generation);
   }
   return send_to_relay(state, *source);
 }
 
 /// Returns kContinue if the bridge delivers the frame itself.
-int divert_if_moving(__sk_buff* skb, State& state, const SteeringDevice& device, Slot& source,
-                     Slot& destination) {
+int divert_if_moving(__sk_buff* skb, State& state, const SteeringDevice& device,
+                     const SteeringDevice& origin, Slot& source, Slot& destination) {
   CurrentFrame* frame = get_current_frame(skb, state);
   if (frame == nullptr) {
     return kDrop;
@@ -402,10 +417,15 @@ int divert_if_moving(__sk_buff* skb, State& state, const SteeringDevice& device,
     return kDrop;
   }
   if (is_bridged(source, destination, source.diversion)) {
+    // If the bridge floods this frame, the tunnel's copy could follow the gateway to its next host.
+    if (!is_broadcast && destination.is_gateway != 0 &&
+        find_value(address_map, {addresses.destination, device.vni, 0}) == nullptr) {
+      ++frame->relayed_count;
+    }
     return kContinue;
   }
-  // A further address that came back from overlayd would be learned on the VXLAN device.
-  const bool is_annotated = addresses.source == source.mac;
+  const uint64_t annotation = find_annotation(origin, source, addresses.source);
+  const bool is_annotated = annotation != 0;
   if (!is_annotated && source.location >= kArrived && destination.location >= kArrived) {
     return kContinue;
   }
@@ -421,7 +441,7 @@ int divert_if_moving(__sk_buff* skb, State& state, const SteeringDevice& device,
     if (is_bridged(source, destination, diversion)) {
       return kContinue;
     }
-    annotate_frame(skb, make_diverted_annotation(diversion, device.slot));
+    annotate_frame(skb, annotation | make_diversion_bits(diversion, device.slot));
   }
   return send_to_relay(state, source);
 }
@@ -445,7 +465,7 @@ int send_to_guest(__sk_buff* skb, State& state, const SteeringDevice& device,
   if (source == nullptr || destination == nullptr || destination->mac == 0) {
     return kDrop;
   }
-  if (const int action = divert_if_moving(skb, state, device, *source, *destination);
+  if (const int action = divert_if_moving(skb, state, device, *origin, *source, *destination);
       action != kContinue) {
     return action;
   }

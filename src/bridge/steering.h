@@ -13,6 +13,8 @@
 
 namespace overlay::bridge {
 
+using AddressMap = std::map<AddressKey, uint32_t>;
+
 class Steering {
  public:
   struct Settings {

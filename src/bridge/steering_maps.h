@@ -110,20 +110,31 @@ struct SteeringSlot {
          generation >= source.first_generation && generation >= destination.first_generation;
 }
 
-/// An annotation replaces the VM's own address as the source of a frame in its relay. That of the
-/// tunnel's copy of a broadcast has the generation whose residents got a copy from the bridge.
+/// An annotation replaces the source of a frame in a relay, if no other VM may use that address.
+/// That of the tunnel's copy of a broadcast has the generation whose residents got a copy from the
+/// bridge.
 inline constexpr uint64_t kAnnotationFlag = uint64_t{1} << 40;
 /// That of a diverted frame has the round in bits 0-7, the count in 8-23 and the destination's
 /// slot.
 inline constexpr uint64_t kDivertedFlag = uint64_t{1} << 41;
 
-[[gnu::always_inline]] inline uint64_t make_diverted_annotation(uint64_t diversion, uint64_t slot) {
-  return kAnnotationFlag | kDivertedFlag | slot << 24 | (diversion >> 32 & 0xffffff);
-}
-inline uint32_t get_annotated_slot(uint64_t annotation) { return annotation >> 24 & 0xffff; }
+/// Bits 36-39 and 42-47 have the index of the replaced address, which is 0 for the primary one.
+inline constexpr uint32_t kAddressIndexCount = 1024;
 
-/// With `slot` 0, the key of an address that a VM has. Its value is the slot of the port whose
-/// primary address it is, or 0. With a port's slot, the key of a further address of that port.
+[[gnu::always_inline]] inline uint64_t make_annotation(uint64_t address_index) {
+  return kAnnotationFlag | (address_index & 0xf) << 36 | address_index >> 4 << 42;
+}
+[[gnu::always_inline]] inline uint64_t make_diversion_bits(uint64_t diversion, uint64_t slot) {
+  return kDivertedFlag | slot << 24 | (diversion >> 32 & 0xffffff);
+}
+inline uint32_t get_annotated_slot(uint64_t annotation) { return annotation >> 24 & 0xfff; }
+inline uint32_t get_address_index(uint64_t annotation) {
+  return (annotation >> 36 & 0xf) | annotation >> 42 << 4;
+}
+
+/// With `slot` 0, the key of an address that a VM has. Its value is the slot of the only port that
+/// may use it, or 0. With a port's slot, the key of a further address of that port. Its value is
+/// the address's index.
 struct AddressKey {
   uint64_t mac;
   uint32_t vni;

@@ -20,12 +20,12 @@ bridge::GuestLocation get_location(const schema::Vm& vm, wire::Ipv4Address addre
   return vm.next_host_address() == address ? bridge::kArriving : bridge::kAway;
 }
 
-std::vector<uint64_t> list_macs(const TableSet& tables, uint32_t vni) {
-  std::vector<uint64_t> macs;
+std::multiset<uint64_t> list_macs(const TableSet& tables, uint32_t vni) {
+  std::multiset<uint64_t> macs;
   const auto& vms = tables.get_vms();
   for (auto vm = vms.lower_bound({vni, 0}); vm != vms.end() && vm->first.first == vni; ++vm) {
-    macs.push_back(vm->second.mac());
-    macs.insert(macs.end(), vm->second.extra_macs().begin(), vm->second.extra_macs().end());
+    macs.insert(vm->second.mac());
+    macs.insert(vm->second.extra_macs().begin(), vm->second.extra_macs().end());
   }
   return macs;
 }
@@ -114,7 +114,8 @@ bridge::AdoptedNetworks AdoptedPorts::collect_networks() const {
         .tags = {vm->second.tags().begin(), vm->second.tags().end()},
         .extra_macs = {vm->second.extra_macs().begin(), vm->second.extra_macs().end()},
         .is_gateway = vm->second.is_gateway()};
-    if (vm->second.is_gateway()) {
+    if ((vm->second.is_gateway() || !vm->second.extra_macs().empty()) &&
+        adopted->second.listed_macs.empty()) {
       adopted->second.listed_macs = list_macs(tables, key.vni);
     }
   }
@@ -141,6 +142,7 @@ void AdoptedPorts::publish_slots() {
   if (host_.data_plane) {
     host_.data_plane->get_ports().get_guests().load_slots(
         classifier_ ? &classifier_->steering : nullptr,
+        classifier_ ? classifier_->binder.get_addresses() : bridge::AddressMap(),
         [this, &loop = loop_] { loop.post_task([this] { update_ports(); }); });
   }
 }

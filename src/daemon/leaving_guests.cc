@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "bridge/residency.h"
+
 namespace overlay::daemon {
 namespace {
 
@@ -10,6 +12,7 @@ namespace {
 constexpr protocol::Duration kExitCheckInterval = std::chrono::seconds(1);
 /// Holds 50,000 packets a second for QEMU's default downtime of 300 ms.
 constexpr uint32_t kQueuePackets = 16384;
+constexpr protocol::Duration kShaperPollInterval = std::chrono::milliseconds(2);
 
 }  // namespace
 
@@ -35,8 +38,10 @@ std::vector<std::string> LeavingGuests::follow_tables(const bridge::Steering& st
     if (vm != vms.end() && port != ports.end() && link.has_carrier &&
         (vm->second.previous_host_address() == address ||
          (vm->second.host_address() == address && vm->second.next_host_address() != 0))) {
-      const Guest& guest = guests_[link.ifindex] =
+      Guest& guest = guests_[link.ifindex] =
           previous ? std::move(previous.mapped()) : open_guest(link);
+      guest.has_left = bridge::load_shared(steering.get_slots()[device->second.slot].location) !=
+                       bridge::kResident;
       port->second.port->set_guest_queues(guest.queues);
       if (!guest.error.empty()) {
         problems.push_back(fmt::format("a migration of VM '{}' will lose frames: {}",
@@ -50,6 +55,7 @@ std::vector<std::string> LeavingGuests::follow_tables(const bridge::Steering& st
       }
     }
   }
+  check_shapers(/*is_poll=*/true);
   if (!is_timer_running && !guests_.empty()) {
     timer_.start(kExitCheckInterval);
   }
@@ -60,6 +66,7 @@ LeavingGuests::Guest LeavingGuests::open_guest(const bridge::Link& link) {
   Guest guest = {.original_queue_length = link.queue_length};
   try {
     guest.queues = std::make_shared<io::tap::GuestQueues>(link.name);
+    guest.queues->set_shaper_backlogged(netlink_.get_shaper_backlog(link.ifindex).has_value());
     netlink_.set_queue_length(link.ifindex, std::max(link.queue_length, kQueuePackets));
   } catch (const std::runtime_error& error) {
     guest.error = error.what();
@@ -76,8 +83,26 @@ void LeavingGuests::release_exited_guests() {
     }
     guest.has_exited = guest.queues && guest.queues->has_process_exited();
   }
+  check_shapers(/*is_poll=*/false);
   if (!guests_.empty()) {
     timer_.start(kExitCheckInterval);
+  }
+}
+
+void LeavingGuests::check_shapers(bool is_poll) {
+  for (const auto& [ifindex, guest] : guests_) {
+    if (!guest.queues || (guest.has_left ? !guest.queues->has_frames_in_shaper() : is_poll)) {
+      continue;
+    }
+    try {
+      const std::optional<uint64_t> packet_count = netlink_.get_shaper_backlog(ifindex);
+      guest.queues->set_shaper_backlogged(packet_count && (*packet_count != 0 || !guest.has_left));
+    } catch (const std::runtime_error& error) {
+      spdlog::debug("cannot read the shaper of device {}: {}", ifindex, error.what());
+    }
+    if (guest.has_left && guest.queues->has_frames_in_shaper()) {
+      shaper_timer_.start(kShaperPollInterval);
+    }
   }
 }
 

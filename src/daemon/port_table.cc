@@ -117,7 +117,9 @@ std::unique_ptr<io::Port> PortTable::attach_bridge(const schema::Vm& vm,
     } catch (const std::runtime_error& error) {
       spdlog::warn("cannot open the classifier: {}", error.what());
     }
-    guests_->load_slots(steering ? &*steering : nullptr, [] {});
+    guests_->load_slots(steering ? &*steering : nullptr,
+                        steering ? steering->get_addresses().list_entries() : bridge::AddressMap(),
+                        [] {});
   }
   port->bridge = guests_->create_port({vm.vni(), vm.mac()});
   return port;

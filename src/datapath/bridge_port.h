@@ -24,6 +24,8 @@ class BridgePort {
   /// The guest has arrived on another host, so the bridge must give it no further frame.
   virtual void leave_bridge() = 0;
 
+  /// The source address that `annotation` has replaced, or 0 if the VM no longer has it.
+  virtual wire::MacAddress get_source(Annotation annotation) = 0;
   /// Call once for each annotated frame, in order. Returns the only VM that a diverted frame is
   /// for, which is 0 if its port has gone, and nothing for the tunnel's copy of a broadcast.
   virtual std::optional<wire::MacAddress> read_annotation(Annotation annotation) = 0;

@@ -1,8 +1,16 @@
 #include "datapath/departure.h"
 
+#include "protocol/move_timer.h"
 #include "wire/directed_copy.h"
 
 namespace overlay::datapath {
+namespace {
+
+/// The guest's new host has to get the first batch before it gives up on this one.
+constexpr protocol::Duration kShaperTimeout = protocol::kMoveTimeout / 4;
+constexpr protocol::Duration kShaperPollInterval = std::chrono::milliseconds(1);
+
+}  // namespace
 
 void Departure::on_pull(const wire::MoveMessage& message) {
   event_count_ = event_count_.value_or(moves_.shared.get_published_count());
@@ -70,9 +78,25 @@ void Departure::write_status(wire::TransferStatus& status) {
   }
 }
 
+bool Departure::is_waiting_for_shaper() {
+  Port* device = vm_.port->device;
+  if (has_started() || device == nullptr || !device->bridge) {
+    return false;
+  }
+  device->bridge->leave_bridge();
+  const protocol::Time now = moves_.engine.now;
+  shaper_deadline_ = std::min(shaper_deadline_, now + kShaperTimeout);
+  if (now >= shaper_deadline_ || !device->has_frames_in_shaper()) {
+    return false;
+  }
+  moves_.schedule_update(now + kShaperPollInterval);
+  return true;
+}
+
 void Departure::update_transfer() {
   Context& engine = moves_.engine;
-  if (event_count_ && !writer_.has_batch() && moves_.shared.is_applied(*event_count_)) {
+  if (event_count_ && !writer_.has_batch() && moves_.shared.is_applied(*event_count_) &&
+      !is_waiting_for_shaper()) {
     wire::TransferBatch batch;
     if (!has_started()) {
       take_unsent_frames(batch);

@@ -27,6 +27,11 @@ class ExtraAddresses {
 
   /// The VMs that may send from `mac`, in the order of their primary addresses.
   std::span<Vm* const> get_candidates(wire::MacAddress mac) const;
+  /// True if exactly one VM lists `mac`.
+  bool is_exclusive(wire::MacAddress mac) const {
+    const auto entry = entries_.find(mac);
+    return entry != entries_.end() && entry->second.vms.size() == 1;
+  }
   /// The VMs that get a frame for `mac`.
   std::span<Vm* const> get_receivers(wire::MacAddress mac) const;
   /// The VM that has sent a frame from `mac` on `host`, or null. Of several candidates on that host

@@ -5,11 +5,11 @@
 namespace overlay::datapath {
 namespace {
 
-/// Returns `frame` as the guest with the address `mac` has sent it.
-OwnedFrame copy_without_annotation(wire::Bytes frame, wire::MacAddress mac) {
+/// Returns `frame` as the guest has sent it.
+OwnedFrame copy_without_annotation(wire::Bytes frame, BridgePort& bridge) {
   OwnedFrame copy(frame.begin(), frame.end());
-  if (wire::is_multicast(wire::load_mac(&copy[6]))) {
-    wire::store_mac(&copy[6], mac);
+  if (const wire::MacAddress source = wire::load_mac(&copy[6]); wire::is_multicast(source)) {
+    wire::store_mac(&copy[6], bridge.get_source(source));
   }
   return copy;
 }
@@ -47,7 +47,7 @@ GuestInput::Batch GuestInput::read_batch(Port& device, std::span<wire::Bytes> bu
   counters_[kVmSentBytes] += byte_count;
   if (observer != nullptr && device.bridge) [[unlikely]] {
     for (const wire::Bytes frame : frames) {
-      observer->on_frames(std::array{wire::Bytes(copy_without_annotation(frame, vm_.mac))});
+      observer->on_frames(std::array{wire::Bytes(copy_without_annotation(frame, *device.bridge))});
     }
   } else if (observer != nullptr) [[unlikely]] {
     observer->on_frames(frames);
@@ -61,7 +61,7 @@ GuestInput::Batch GuestInput::read_batch(Port& device, std::span<wire::Bytes> bu
   std::vector<TooBigSignal> signals = split_oversize_frames(frames);
   if (device.bridge) {
     for (TooBigSignal& signal : signals) {
-      signal.headers = copy_without_annotation(signal.headers, vm_.mac);
+      signal.headers = copy_without_annotation(signal.headers, *device.bridge);
     }
   }
   device.release();

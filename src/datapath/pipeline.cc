@@ -24,8 +24,8 @@ bool has_valid_size(wire::Bytes frame) {
   return frame.size() >= wire::kEthernetHeaderSize && frame.size() <= wire::kMaxFrameSize;
 }
 
-/// True if the Linux bridge has already given the frame to `destination`. The adoption's classifier
-/// discards a second copy by its source address, which it can do only for a primary one.
+/// True if the Linux bridge has already given the frame to `destination`, unless the classifier of
+/// the adoption tracks `source_mac`. It then annotates broadcasts, and discards second copies.
 bool is_bridged(const Vm& source, const Vm& destination, wire::MacAddress source_mac) {
   return source_mac != source.key.mac && source.port->is_adopted && destination.port->is_adopted;
 }
@@ -181,12 +181,14 @@ size_t Pipeline::forward_frames(Vm& source, std::span<const wire::Bytes> frames,
       break;
     }
     if (frame.source != source_key.mac) [[unlikely]] {
-      if (wire::is_multicast(frame.source) && source.port->device->bridge) {
+      const bool is_annotated = wire::is_multicast(frame.source) && source.port->device->bridge;
+      if (is_annotated) {
         frame = remove_annotation(source, bytes, valid_count);
-        annotated_mask |= uint64_t{1} << valid_count;
-      } else if (!check_source(source, frame.source)) {
+      }
+      if (!check_source(source, frame.source)) {
         continue;
       }
+      annotated_mask |= uint64_t{is_annotated} << valid_count;
     }
     tables.prefetch_vm({source_key.vni, frame.destination});
     valid_frames_[valid_count++] = frame;
@@ -311,7 +313,8 @@ void Pipeline::forward_to_extra_address(Vm& source, const ValidatedFrame& frame)
 
 void Pipeline::deliver_locally(const Vm& source, const Vm& destination,
                                const ValidatedFrame& frame) {
-  if (!is_bridged(source, destination, frame.source)) {
+  if (!is_bridged(source, destination, frame.source) ||
+      source.network->extra_addresses.is_exclusive(frame.source)) {
     deliver(source, {}, destination, ports.copy_frame(frame));
   }
 }
@@ -369,7 +372,7 @@ void Pipeline::deliver_broadcast(wire::Ipv4Address sender, const Vm& source, wir
   tables.update_members(*source.network);
   for (const Vm* destination : source.network->local_vms) {
     if (destination != &source && !has_bridge_copy(source, *destination) &&
-        !(sender == context.config.address &&
+        !(sender == context.config.address && annotation_ == 0 &&
           is_bridged(source, *destination, wire::load_mac(&frame[6]))) &&
         (!(source.is_moving || destination->is_moving) ||
          moves.get_grants().admits_frame(sender, source, *destination, frame,

@@ -14,7 +14,7 @@ ValidatedFrame Pipeline::remove_annotation(const Vm& source, wire::Bytes bytes, 
   auto& [annotation, frame] = annotated_frames_[index];
   annotation = wire::load_mac(&bytes[6]);
   frame.assign(bytes.begin(), bytes.end());
-  wire::store_mac(&frame[6], source.key.mac);
+  wire::store_mac(&frame[6], source.port->device->bridge->get_source(annotation));
   return ValidatedFrame::from_bytes(frame);
 }
 

@@ -40,6 +40,9 @@ class Port {
   /// For a guest that has moved to another host: the frames that it has left unread on this one,
   /// oldest first, unless they have moved with its memory.
   virtual std::vector<OwnedFrame> take_unread_frames() { return {}; }
+  /// True while a shaper may have frames that take_unread_frames() cannot return yet. That call
+  /// gives them up, since they would follow newer ones.
+  virtual bool has_frames_in_shaper() { return false; }
 
   /// Null unless the port is the relay of an adopted VM.
   std::unique_ptr<BridgePort> bridge;

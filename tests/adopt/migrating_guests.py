@@ -2,6 +2,8 @@
 
 It runs inside the lab. Each line of standard input is a command, answered by one line of JSON:
 `start NAME HOST MAC`, `prepare HOST`, `send`, `migrate`, `exchange` and `finish`.
+`add_address NAME MAC` gives a guest a further address, from which it sends in every round, or
+only once if `once` follows.
 The first guest migrates. Unlike QEMU's, this hypervisor loses no frame of its own.
 """
 
@@ -15,7 +17,7 @@ import struct
 import subprocess
 import sys
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 TUNSETIFF = 0x400454CA
 IFF_TAP_NO_PI = 0x1002
@@ -33,11 +35,12 @@ class Guest:
     name: str
     mac: bytes
     tap: int | None
+    further_macs: list[bytes] = field(default_factory=list)
+    further_sources: list[bytes] = field(default_factory=list)
 
 
-def name_flow(destination: bytes, sender: Guest, receiver: Guest) -> str:
-    kind = "broadcast" if destination == BROADCAST else "unicast"
-    return f"{kind} {sender.name} to {receiver.name}"
+def name_flow(frame: bytes, sender: Guest, receiver: Guest) -> str:
+    return f"{sender.name} ({frame[6:12].hex(':')}) to {receiver.name} ({frame[:6].hex(':')})"
 
 
 def create_tap(host: str, mac: bytes, holders: dict[int, subprocess.Popen[bytes]]) -> int:
@@ -67,6 +70,14 @@ class Hypervisor:
             mac = bytes.fromhex(arguments[2].replace(":", ""))
             tap = create_tap(arguments[1], mac, self._holders)
             self._guests[mac] = Guest(arguments[0], mac, tap)
+        elif command == "add_address":
+            (guest,) = (guest for guest in self._guests.values() if guest.name == arguments[0])
+            mac = bytes.fromhex(arguments[1].replace(":", ""))
+            guest.further_macs.append(mac)
+            if "once" in arguments:
+                self._send_frame(guest, mac, BROADCAST, self._list_others(guest))
+            else:
+                guest.further_sources.append(mac)
         elif command == "prepare":
             self._next_tap = create_tap(arguments[0], next(iter(self._guests)), self._holders)
         elif command == "send":
@@ -76,8 +87,8 @@ class Hypervisor:
         elif command == "exchange":
             first, second, *_ = self._guests.values()
             self._round_index += 1
-            self._send_frame(first, second.mac, [second])
-            self._send_frame(second, first.mac, [first])
+            self._send_frame(first, first.mac, second.mac, [second])
+            self._send_frame(second, second.mac, first.mac, [first])
         else:
             return self._list_errors()
         return None
@@ -86,12 +97,17 @@ class Hypervisor:
         for _ in range(round_count):
             self._round_index += 1
             for guest in self._guests.values():
-                others = [other for other in self._guests.values() if other is not guest]
-                self._send_frame(guest, BROADCAST, others)
-                for other in others:
-                    self._send_frame(guest, other.mac, [other])
+                others = self._list_others(guest)
+                for source in [guest.mac, *guest.further_sources]:
+                    self._send_frame(guest, source, BROADCAST, others)
+                    for other in others:
+                        for destination in [other.mac, *other.further_macs]:
+                            self._send_frame(guest, source, destination, [other])
             time.sleep(SEND_INTERVAL_S)
             self._receive_frames()
+
+    def _list_others(self, guest: Guest) -> list[Guest]:
+        return [other for other in self._guests.values() if other is not guest]
 
     def _migrate_guest(self, guest: Guest) -> None:
         old_tap, guest.tap = guest.tap, None
@@ -102,20 +118,23 @@ class Hypervisor:
         self._holders.pop(old_tap).communicate()
         os.close(old_tap)
 
-    def _send_frame(self, guest: Guest, destination: bytes, receivers: list[Guest]) -> None:
+    def _send_frame(self, guest: Guest, source: bytes, destination: bytes,
+                    receivers: list[Guest]) -> None:
         if guest.tap is None:
             return
-        os.write(guest.tap,
-                 destination + guest.mac + ETHER_TYPE + struct.pack("!I46x", self._round_index))
+        frame = destination + source + ETHER_TYPE + struct.pack("!I6s40x", self._round_index,
+                                                                guest.mac)
+        os.write(guest.tap, frame)
         for receiver in receivers:
-            self._sent[name_flow(destination, guest, receiver)].append(self._round_index)
+            self._sent[name_flow(frame, guest, receiver)].append(self._round_index)
 
     def _receive_frames(self) -> None:
         for guest in self._guests.values():
             while guest.tap is not None and select.select([guest.tap], [], [], 0)[0]:
                 frame = os.read(guest.tap, 2048)
-                if frame[12:14] == ETHER_TYPE and frame[:6] in (BROADCAST, guest.mac):
-                    flow = name_flow(frame[:6], self._guests[frame[6:12]], guest)
+                if frame[12:14] == ETHER_TYPE and frame[:6] in (BROADCAST, guest.mac,
+                                                                *guest.further_macs):
+                    flow = name_flow(frame, self._guests[frame[18:24]], guest)
                     self._received[flow].append(int.from_bytes(frame[14:18], "big"))
 
     def _list_errors(self) -> list[str]:
@@ -124,7 +143,8 @@ class Hypervisor:
         while self._received != self._sent and time.monotonic() < deadline:
             time.sleep(SEND_INTERVAL_S)
             self._receive_frames()
-        return [f"{flow}: {len(set(sent) - set(received))} of {len(sent)} lost, "
+        return [f"{flow}: {len(set(sent) - set(received))} of {len(sent)} lost "
+                f"(first in rounds {sorted(set(sent) - set(received))[:3]}), "
                 f"{len(received) - len(set(received))} duplicated, "
                 f"{sum(left > right for left, right in zip(received, received[1:]))} reordered"
                 for flow, sent in self._sent.items() if (received := self._received[flow]) != sent]

@@ -285,6 +285,31 @@ TEST_P(OwnerChangeTest, GuestSendsOnlyFromItsListedAddressesAndAGatewayFromUnlis
   EXPECT_EQ(list_passed_sources({}), Sequences{0});
 }
 
+TEST_P(OwnerChangeTest, FurtherAddressHasAStaticEntryOnlyWhileOneVmOfAnAdoptedHostListsIt) {
+  constexpr uint64_t kFurtherMac = 0x020000000077;
+  steering_.set_owner(kOwnerDaemon);
+  const auto bind_ports = [&](const std::vector<uint64_t>& extra_macs,
+                              const std::multiset<uint64_t>& listed_macs) {
+    AdoptedNetworks networks;
+    networks[7] = {.vms_by_mac = {{kGuestMac, {.extra_macs = extra_macs}}},
+                   .listed_macs = listed_macs};
+    PortBinder(netlink_, steering_).bind_ports(netlink_.list_links(), networks);
+  };
+  const auto count_entries = [&] {
+    return std::ranges::count(netlink_.list_fdb_entries(), kFurtherMac, &FdbEntry::mac);
+  };
+  for (const std::function<void()>& end_exclusive_use : std::vector<std::function<void()>>{
+           [&] {
+             bind_ports({kFurtherMac}, {kFurtherMac, kFurtherMac});
+           },
+           [&] { bind_ports({}, {}); }, [&] { remove_further_entries(netlink_, steering_); }}) {
+    bind_ports({kFurtherMac}, {kFurtherMac});
+    EXPECT_EQ(count_entries(), 1);
+    end_exclusive_use();
+    EXPECT_EQ(count_entries(), 0);
+  }
+}
+
 TEST_P(OwnerChangeTest, HandBackSplitsEachDirectionAtOnePacket) {
   steering_.set_owner(kOwnerDaemon);
   const Sequences sent = run_under_traffic([&] { run_change(kOwnerKernel, [] { return true; }); });

@@ -16,7 +16,9 @@ SCENARIO = format_fleet(3).replace("[fleet]", '[fleet]\nbuild = "stock"') + "".j
     format_vm(f"idle{index}", f"h{index}", f"192.168.7.1{index}") for index in range(3))
 
 
-def test_migration_delivers_every_frame_once_and_in_order(tmp_path: Path) -> None:
+def check_migrations(tmp_path: Path, further_macs: dict[str, str] | None = None,
+                     is_gateway: bool = False, has_shaper: bool = False) -> None:
+    """With `is_gateway`, the inventory does not list the mover's entry of `further_macs`."""
     with start_lab(tmp_path, SCENARIO) as lab:
         lab.run_step(action="adopt", hosts="all")
         hypervisor = lab.start_command(
@@ -33,17 +35,35 @@ def test_migration_delivers_every_frame_once_and_in_order(tmp_path: Path) -> Non
         def is_forwarding(host: str) -> bool:
             return "disabled" not in lab.run_shell(host, "bridge link show | grep vnet")
 
+        def set_shaper(host: str, rate: str) -> None:
+            *_, port = (link["ifname"] for link in json.loads(lab.run_shell(host, "ip -json link"))
+                        if link.get("address") == "fe" + MACS["mover"][2:])
+            lab.run_shell(host,
+                          f"tc qdisc replace dev {port} root tbf rate {rate} burst 2k limit 1m")
+
         for name, host in HOSTS.items():
             send_command(f"start {name} {host} {MACS[name]}")
             lab.run_overlayctl("vm", "add", name, "--network", "tenant", "--host", host,
                                "--mac", MACS[name], "--port", "adopted", "--wait")
             wait_until(lambda: MACS[name] in list_entries(host) and is_forwarding(host),
                        f"the port of {name} is identified")
+        for name, mac in (further_macs or {}).items():
+            options = ["--gateway", "true"] if is_gateway else ["--extra-macs", mac]
+            lab.run_overlayctl("vm", "set", name, *options, "--wait")
+            send_command(f"add_address {name} {mac}" + (" once" if is_gateway else ""))
+        assert not send_command("finish")
+        if has_shaper:
+            set_shaper("h1", "1gbit")
         send_command("send")
-        for host in ("h2", "h1"):
+        for old_host, host in (("h1", "h2"), ("h2", "h1")):
             send_command(f"prepare {host}")
+            # Linux drops frames while it replaces a qdisc, but not when it changes an empty one.
+            if has_shaper:
+                set_shaper(host, "1gbit")
             wait_until(lambda: is_forwarding(host), f"the new port on {host} forwards")
             lab.run_overlayctl("vm", "move", "mover", host, "--wait")
+            if has_shaper:
+                set_shaper(old_host, "700kbit")
             send_command("migrate")
             lab.run_overlayctl("wait", "--moves")
         errors = send_command("finish")
@@ -62,3 +82,19 @@ def test_migration_delivers_every_frame_once_and_in_order(tmp_path: Path) -> Non
         wait_until(is_pair_bridged, "the bridge carries the local frames again")
         hypervisor.communicate()
         lab.stop()
+
+
+def test_migration_delivers_every_frame_once_and_in_order(tmp_path: Path) -> None:
+    check_migrations(tmp_path)
+
+
+def test_migration_delivers_the_frames_of_further_addresses(tmp_path: Path) -> None:
+    check_migrations(tmp_path, {name: "02" + mac[2:] for name, mac in MACS.items()})
+
+
+def test_migration_delivers_the_frames_for_a_silent_address_of_a_gateway(tmp_path: Path) -> None:
+    check_migrations(tmp_path, {"mover": "02:00:00:00:00:01"}, is_gateway=True)
+
+
+def test_migration_delivers_the_frames_in_a_shaper(tmp_path: Path) -> None:
+    check_migrations(tmp_path, has_shaper=True)

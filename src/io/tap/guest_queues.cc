@@ -127,6 +127,10 @@ bool GuestQueues::has_process_exited() const {
 
 std::vector<datapath::OwnedFrame> GuestQueues::read_frames() const {
   std::vector<datapath::OwnedFrame> frames;
+  if (is_abandoned_) {
+    return frames;
+  }
+  is_abandoned_ = is_shaper_backlogged_.load();
   for (const common::FileDescriptor& queue : queues_) {
     const size_t header_size = header_size_;
     std::vector<uint8_t> buffer(header_size + datapath::kMaxGuestFrameSize);

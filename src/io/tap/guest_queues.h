@@ -22,13 +22,19 @@ class GuestQueues {
   /// it.
   void refresh_header_size() const;
   bool has_process_exited() const;
-  /// Call only once the guest has stopped for good.
+  /// Whether the device's qdisc has frames now, or may have some when the guest leaves.
+  void set_shaper_backlogged(bool is_backlogged) const { is_shaper_backlogged_ = is_backlogged; }
+  bool has_frames_in_shaper() const { return is_shaper_backlogged_ && !is_abandoned_; }
+  /// Call only once the guest has stopped for good. After a call during which the shaper has had
+  /// frames, it returns none.
   std::vector<datapath::OwnedFrame> read_frames() const;
 
  private:
   common::FileDescriptor process_;
   std::vector<common::FileDescriptor> queues_;
   mutable std::atomic<size_t> header_size_ = 0;
+  mutable std::atomic<bool> is_shaper_backlogged_ = false;
+  mutable std::atomic<bool> is_abandoned_ = false;
 };
 
 }  // namespace overlay::io::tap

@@ -1,6 +1,10 @@
 #include "io/tap/interface.h"
 
 #include <linux/if.h>
+#include <spdlog/spdlog.h>
+
+#include <filesystem>
+#include <fstream>
 
 #include "io/netlink.h"
 
@@ -11,9 +15,19 @@ constexpr std::string_view kAlias = "created by overlayd";
 /// Frames that the kernel queues while the worker is busy or a handover is under way.
 constexpr int kQueueLength = 8192;
 
+/// The host would send its neighbor discovery into the port. A gateway may use any source address,
+/// so those frames would count as its guest's, and as the guest's arrival during a move.
+void disable_ipv6(const std::string& name) {
+  const std::filesystem::path path = "/proc/sys/net/ipv6/conf/" + name + "/disable_ipv6";
+  if (std::filesystem::exists(path) && !(std::ofstream(path) << 1 << std::flush)) {
+    spdlog::warn("cannot set {} to 1, so a gateway's port passes the host's frames", path.string());
+  }
+}
+
 }  // namespace
 
 void configure_new_interface(const std::string& name) {
+  disable_ipv6(name);
   const NetlinkLink changes(::rtnl_link_alloc(), ::rtnl_link_put);
   ::rtnl_link_set_ifalias(changes.get(), kAlias.data());
   ::rtnl_link_set_txqlen(changes.get(), kQueueLength);

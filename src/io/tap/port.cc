@@ -79,6 +79,11 @@ class TapPort final : public Port {
     const auto queues = guest_queues_.lock();
     return queues ? queues->read_frames() : std::vector<datapath::OwnedFrame>();
   }
+  bool has_frames_in_shaper() override {
+    const std::scoped_lock lock(guest_queues_mutex_);
+    const auto queues = guest_queues_.lock();
+    return queues && queues->has_frames_in_shaper();
+  }
 
  private:
   bool is_deleted() const {
