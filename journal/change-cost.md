@@ -54,9 +54,9 @@ Its p99 was about 300 ms, and at 10,000 hosts it did 55 to 98 changes a second.
 The two columns come from different VMs, and the changes were not measured one by one. The first version sent
 the witnesses nothing, and did 218 changes a second in the last row's spanning network; two tests caught that.
 
-## Missed
+## Why the p99 did not move
 
-The spanning network's p99 has not moved. The guess that the decision thread was the limit was wrong: the latency
+The spanning network's p99 stayed. The guess that the decision thread was the limit was wrong: the latency
 is the same at 150 and at 500 changes a second. Timers showed a transaction with etcd taking 14 ms, not 3, while
 hosts' replies arrived. gRPC 1.51's `epoll1` engine has one queue for all connections and passes it to another
 thread for each event, and a change crosses it about six times.
@@ -64,4 +64,32 @@ thread for each event, and a change crosses it about six times.
 Pacing avoids the queue only while the machine handles 10,000 events a second. On the development machine, under
 other load, the best runs had a p99 of 133 and 147 ms with pacing and 400 ms without, and the worst ran over 2 s either way.
 5,000 and 6,700 a second gave 270 and 217 ms at best. `GRPC_POLL_STRATEGY=poll` kept etcd at 4 to 8 ms, but its best p99 was
-258 ms. Not tried: clocking the updates by the hosts' replies, and more than three replicas.
+258 ms.
+
+## One traversal instead of two
+
+A change waited for the running round of updates, and then for its own. Hosts now take turns in one queue, and an update is
+encoded at its host's turn. The guess was that this alone would give 140 ms. It gave nothing: at 10,000 updates a second for each
+replica, the replies saturated the poller, and a commit took 65 ms. With one traversal, a lower rate costs half as much as before.
+
+| Updates/s for each replica | Mean commit, ms | p99, ms, three runs |
+|---|---|---|
+| 10,000 | 64-65 | 255, 256, 260 |
+| 6,700 | 12-24 | 163, 178, 195 |
+| 5,000 | 7-9 | 177, 179, 181 |
+| 3,300 | 8 | 222, 224, 225 |
+
+5,700 was chosen, for its distance from saturation. The price is that a stage change takes 25 ms longer to reach a replica's 333 hosts.
+Then d69d6b2 and the new code alternated on one idle 32-vCPU VM:
+
+| 1,000 hosts, p99 in ms | Before | After |
+|---|---|---|
+| Small networks | 35, 36, 36 | 37, 37, 41 |
+| Spanning | 205, 220, 241 | 181, 183, 185 |
+| The same through all three controllers | 259, 284, 298 | 232, 243, 252 |
+
+At 10,000 hosts, witnesses now alternate with affected hosts, and one run did 214 of 220 changes a second in the spanning network.
+On a VM that waited 10 to 130 s for its host's CPUs, the old code and the queue at 10,000 a second both had a p99 of 0.3 to 1.8 s.
+
+Still missed: 200 ms through all three controllers, probably because their transactions conflict. Not tried: clocking the updates by the hosts'
+replies, which would adapt the rate to the machine, and more than three replicas.

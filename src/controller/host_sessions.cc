@@ -274,54 +274,77 @@ schema::MoveProgress HostSessions::get_move_progress(const std::string& host_nam
 
 void HostSessions::send_updates(const FleetState& state, inventory::DirtyKeys& dirty_keys) {
   const bool can_send_tables = state.lost_revision == 0;
-  const Clock::time_point now = Clock::now();
-  const bool are_witnesses_due = has_stale_witnesses() && now >= next_witness_time_;
-  if (!needs_full_update_ && (!can_send_tables || (dirty_keys.is_empty() && !are_witnesses_due))) {
-    published_revision_ = can_send_tables ? state.inventory.get_revision() : published_revision_;
-    return;
-  }
-  // Changes accumulate meanwhile, so a busy network of 1,000 hosts costs each of them some 30
-  // updates a second, whatever the rate of changes.
-  if (!needs_full_update_ && sender_.is_busy()) {
-    return;
-  }
-  if (!encoder_ || encoder_revision_ != state.inventory.get_revision()) {
-    encoder_.emplace(state.inventory);
-    encoder_revision_ = state.inventory.get_revision();
-  }
-  if (std::exchange(needs_full_update_, false) || !dirty_keys.hosts.empty()) {
-    for (auto& [name, session] : sessions_) {
-      send_update(state, dirty_keys, name, session);
-    }
-  } else {
-    update_hosts(state, dirty_keys, dirty_keys.affected_hosts);
+  const uint64_t revision = state.inventory.get_revision();
+  if (can_send_tables && !dirty_keys.is_empty()) {
+    // The affected hosts of a host's own change are not listed.
+    needs_full_update_ |= !dirty_keys.hosts.empty();
     unwitnessed_hosts_.insert(dirty_keys.affected_hosts.begin(), dirty_keys.affected_hosts.end());
+    queue_.push_changes(std::exchange(dirty_keys, {}), queued_revision_);
+  }
+  if (encoder_revision_ != revision) {
+    encoder_.reset();
+  }
+  if (std::exchange(needs_full_update_, false)) {
+    for (auto& [name, session] : sessions_) {
+      send_update(state, queue_.get_dirty_keys(), name, session);
+    }
+    if (can_send_tables) {
+      clear_queues();
+    }
+  } else if (can_send_tables) {
+    send_queued_updates(state);
   }
   sender_.flush_messages();
-  if (!can_send_tables) {
-    return;
+  if (can_send_tables) {
+    queued_revision_ = revision;
+    published_revision_ = queue_.get_complete_revision().value_or(revision);
   }
-  if (now >= next_witness_time_) {
-    inventory::AddressSet witnesses =
-        find_witnesses(state.inventory, std::exchange(unwitnessed_hosts_, {}));
-    absl::erase_if(witnesses,
-                   [&](uint32_t address) { return dirty_keys.affected_hosts.contains(address); });
-    update_hosts(state, {}, witnesses);
-    next_witness_time_ =
-        now + std::min<Clock::duration>(sender_.flush_messages() * kWitnessPausePerHost,
-                                        kMaxWitnessPause);
-  }
-  dirty_keys = {};
-  published_revision_ = state.inventory.get_revision();
 }
 
-void HostSessions::update_hosts(const FleetState& state, const inventory::DirtyKeys& dirty_keys,
-                                const inventory::AddressSet& addresses) {
-  for (const uint32_t address : addresses) {
-    const std::string& name = state.inventory.find_host(address)->host.name();
-    if (const auto entry = sessions_.find(name); entry != sessions_.end()) {
-      send_update(state, dirty_keys, name, entry->second);
+void HostSessions::send_queued_updates(const FleetState& state) {
+  if (const Clock::time_point now = Clock::now();
+      stale_witnesses_.empty() && !unwitnessed_hosts_.empty() && now >= next_witness_time_) {
+    for (const uint32_t address :
+         find_witnesses(state.inventory, std::exchange(unwitnessed_hosts_, {}))) {
+      if (!is_queued(address) && find_session(state, address) != sessions_.end()) {
+        stale_witnesses_.push_back(address);
+      }
     }
+    next_witness_time_ =
+        now +
+        std::min<Clock::duration>(stale_witnesses_.size() * kWitnessPausePerHost, kMaxWitnessPause);
+  }
+  // The two queues alternate, so that neither can starve the other.
+  while (sender_.has_capacity() && (!queue_.is_empty() || !stale_witnesses_.empty())) {
+    if (!queue_.is_empty()) {
+      update_host(state, queue_.get_dirty_keys(), queue_.get_front());
+      queue_.pop_front();
+    }
+    if (!stale_witnesses_.empty()) {
+      // An update without its own changes would give a queued host a revision that it lacks.
+      if (!is_queued(stale_witnesses_.back())) {
+        update_host(state, {}, stale_witnesses_.back());
+      }
+      stale_witnesses_.pop_back();
+    }
+  }
+}
+
+void HostSessions::clear_queues() {
+  queue_ = {};
+  unwitnessed_hosts_.clear();
+  stale_witnesses_.clear();
+}
+
+HostSessions::Sessions::iterator HostSessions::find_session(const FleetState& state,
+                                                            uint32_t address) {
+  return sessions_.find(state.inventory.find_host(address)->host.name());
+}
+
+void HostSessions::update_host(const FleetState& state, const inventory::DirtyKeys& dirty_keys,
+                               uint32_t address) {
+  if (const auto entry = find_session(state, address); entry != sessions_.end()) {
+    send_update(state, dirty_keys, entry->first, entry->second);
   }
 }
 
@@ -331,6 +354,10 @@ void HostSessions::send_update(const FleetState& state, const inventory::DirtyKe
     return session.stream->close({grpc::ABORTED, "the host was removed or has joined again"});
   }
   const inventory::HostEntry& host = *state.inventory.find_host(name);
+  if (!encoder_) {
+    encoder_.emplace(state.inventory);
+    encoder_revision_ = state.inventory.get_revision();
+  }
   std::optional<std::string> tables;
   if (state.lost_revision == 0 && session.sent_revision == 0) {
     tables = encoder_.value().encode_snapshot(host, session.sent_keys);
@@ -423,6 +450,7 @@ void HostSessions::close_all(const grpc::Status& status) {
     erase_session(sessions_.begin());
   }
   encoder_.reset();
+  clear_queues();
 }
 
 std::shared_ptr<HostStream> HostSessions::find_stream(const std::string& host_name) const {

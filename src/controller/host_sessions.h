@@ -3,6 +3,7 @@
 #pragma once
 
 #include "controller/fleet_state.h"
+#include "controller/update_queue.h"
 #include "controller/update_sender.h"
 #include "inventory/table_encoder.h"
 #include "store/ephemeral_store.h"
@@ -33,11 +34,12 @@ class HostSessions {
   schema::MoveProgress get_move_progress(const std::string& host_name, const schema::Vm& vm,
                                          uint64_t revision) const;
 
-  /// Brings every host up to `state`, which must be committed. Clears `dirty_keys` once sent,
-  /// which takes further calls while the last update is still being sent.
+  /// Takes `dirty_keys`, and starts to bring every host up to `state`, which must be committed.
   void send_updates(const FleetState& state, inventory::DirtyKeys& dirty_keys);
   /// True while send_updates() has further work even without dirty keys.
-  bool has_stale_witnesses() const { return !unwitnessed_hosts_.empty(); }
+  bool has_unsent_updates() const {
+    return !queue_.is_empty() || !unwitnessed_hosts_.empty() || !stale_witnesses_.empty();
+  }
   /// Call after send_updates().
   void publish_presence(store::EphemeralStore& ephemeral_store);
   void publish_telemetry(store::EphemeralStore& ephemeral_store);
@@ -68,8 +70,15 @@ class HostSessions {
 
   bool collect_report(const FleetState& state, Sessions::iterator entry);
   void erase_session(Sessions::iterator entry);
-  void update_hosts(const FleetState& state, const inventory::DirtyKeys& dirty_keys,
-                    const inventory::AddressSet& addresses);
+  Sessions::iterator find_session(const FleetState& state, uint32_t address);
+  /// Encodes as many updates as `sender_` takes.
+  void send_queued_updates(const FleetState& state);
+  bool is_queued(uint32_t address) const {
+    return queue_.get_dirty_keys().affected_hosts.contains(address);
+  }
+  void clear_queues();
+  void update_host(const FleetState& state, const inventory::DirtyKeys& dirty_keys,
+                   uint32_t address);
   void send_update(const FleetState& state, const inventory::DirtyKeys& dirty_keys,
                    const std::string& name, Session& session);
   void update_lag(const Session& session);
@@ -84,9 +93,13 @@ class HostSessions {
   /// Hosts other than those of the dirty keys may need an update.
   bool needs_full_update_ = true;
   uint64_t published_revision_ = 0;
+  /// The changes up to this revision have been passed to `queue_`.
+  uint64_t queued_revision_ = 0;
+  UpdateQueue queue_;
   UpdateSender sender_;
   /// The hosts whose witnesses may lack their latest revision.
   inventory::AddressSet unwitnessed_hosts_;
+  std::vector<uint32_t> stale_witnesses_;
   Clock::time_point next_witness_time_;
   /// Kept for one revision, so that hosts that join one after another share its cache.
   std::optional<inventory::TableEncoder> encoder_;

@@ -78,7 +78,7 @@ void Replica::run(const std::stop_token& stop_token, const std::function<void()>
   while (!stop_token.stop_requested() && !fatal_error) {
     std::unique_lock lock(inbox_mutex_);
     const bool has_unsent_updates =
-        (!dirty_keys_.is_empty() || sessions_.has_stale_witnesses()) && state_.lost_revision == 0;
+        (!dirty_keys_.is_empty() || sessions_.has_unsent_updates()) && state_.lost_revision == 0;
     is_inbox_signalled_.wait_for(lock, stop_token, has_unsent_updates ? 0ms : kTickInterval,
                                  [&] { return inbox_.is_signalled; });
     inbox = std::exchange(inbox_, {});

@@ -3,9 +3,12 @@
 namespace overlay::controller {
 namespace {
 
-/// Of each of the four workers: 10,000 messages a second in all.
+/// Of each of the four workers: 5,700 messages a second in all. Near 10,000, the hosts' replies
+/// saturate gRPC's poller (journal/change-cost.md).
 constexpr size_t kBurstSize = 4;
-constexpr auto kBurstInterval = std::chrono::microseconds(1600);
+constexpr auto kBurstInterval = std::chrono::microseconds(2800);
+/// 16 ms of sending.
+constexpr size_t kMaxUnsentCount = 92;
 
 }  // namespace
 
@@ -20,35 +23,38 @@ void UpdateSender::queue_message(std::shared_ptr<HostStream> stream,
                                  schema::ControllerMessage message) {
   const size_t index = std::hash<std::string>()(stream->get_hello().host_name()) % workers_.size();
   workers_[index].queued.emplace_back(std::move(stream), std::move(message));
+  ++unsent_count_;
 }
 
-size_t UpdateSender::flush_messages() {
-  size_t count = 0;
+bool UpdateSender::has_capacity() const { return unsent_count_ < kMaxUnsentCount; }
+
+void UpdateSender::flush_messages() {
   for (Worker& worker : workers_) {
     if (worker.queued.empty()) {
       continue;
     }
-    count += worker.queued.size();
-    unsent_count_ += worker.queued.size();
     const std::scoped_lock lock(worker.mutex);
     std::ranges::move(worker.queued, std::back_inserter(worker.flushed));
     worker.queued.clear();
     worker.has_flushed.notify_one();
   }
-  return count;
 }
 
 void UpdateSender::send_until_stopped(Worker& worker, const std::stop_token& stop_token) {
+  std::chrono::steady_clock::time_point due_time;
+  size_t sent_count = 0;
   std::unique_lock lock(worker.mutex);
   while (worker.has_flushed.wait(lock, stop_token, [&] { return !worker.flushed.empty(); })) {
     Messages messages = std::exchange(worker.flushed, {});
     lock.unlock();
-    const auto start_time = std::chrono::steady_clock::now();
-    for (size_t index = 0; index < messages.size(); ++index) {
-      std::this_thread::sleep_until(start_time + index / kBurstSize * kBurstInterval);
-      messages[index].first->send(std::move(messages[index].second));
+    due_time = std::max(due_time, std::chrono::steady_clock::now() - kBurstInterval);
+    for (auto& [stream, message] : messages) {
+      if (++sent_count % kBurstSize == 0) {
+        std::this_thread::sleep_until(due_time += kBurstInterval);
+      }
+      stream->send(std::move(message));
+      --unsent_count_;
     }
-    unsent_count_ -= messages.size();
     messages.clear();
     lock.lock();
   }

@@ -18,9 +18,10 @@ class UpdateSender {
   UpdateSender();
 
   void queue_message(std::shared_ptr<HostStream> stream, schema::ControllerMessage message);
-  /// Starts to send the queued messages, and returns their number.
-  size_t flush_messages();
-  bool is_busy() const { return unsent_count_ != 0; }
+  /// Starts to send the queued messages.
+  void flush_messages();
+  /// False once the unsent messages outlast the caller's usual wait for etcd.
+  bool has_capacity() const;
 
  private:
   using Messages = std::vector<std::pair<std::shared_ptr<HostStream>, schema::ControllerMessage>>;
