@@ -10,7 +10,7 @@ import random
 import shutil
 import signal
 
-from fleet import CONTROLLERS, get_runtime_directory
+from fleet import CONTROLLERS, CommandTimeoutError, get_runtime_directory, read_thread_run_times_ns
 from plan import PATH_DELAYS_US, STAGES
 
 FIRST_FAULT_S = 3
@@ -109,9 +109,14 @@ class Faults:
             fleet.add_event(name, start_ns, host=host, **keys)
 
     async def _pause_process(self, name, duration_s):
-        self._fleet.processes[name].send_signal(signal.SIGSTOP)
+        """Returns once the kernel has run each thread again, which can be 8 ms after SIGCONT."""
+        process = self._fleet.processes[name]
+        process.send_signal(signal.SIGSTOP)
         await asyncio.sleep(duration_s)
-        self._fleet.processes[name].send_signal(signal.SIGCONT)
+        run_times_ns = read_thread_run_times_ns(process.pid)
+        process.send_signal(signal.SIGCONT)
+        while run_times_ns.items() & read_thread_run_times_ns(process.pid).items():
+            await asyncio.sleep(0.001)
 
     async def _run_underlay_faults(self, generator):
         names = self._shuffle_forever(generator, UNDERLAY_FAULT_NAMES)
@@ -186,10 +191,19 @@ class Faults:
             if self._get_elapsed_s() > self._duration_s - 8:
                 return
             stage, start_ns = generator.choice(stages), self._get_time_ns()
-            await self._fleet.run_overlayctl("stage", stage, "--all", "--wait",
-                                             "--accept-mtu-reduction")
+            await self._change_stage(stage)
             self._fleet.add_event("stage", start_ns, stage=stage)
             await asyncio.sleep(generator.uniform(1.5, 5))
+
+    async def _change_stage(self, stage):
+        """The judge decides whether faults explain a timeout."""
+        while True:
+            start_ns = self._get_time_ns()
+            try:
+                return await self._fleet.run_overlayctl("stage", stage, "--all", "--wait",
+                                                        "--accept-mtu-reduction")
+            except CommandTimeoutError as error:
+                self._fleet.add_event("stage_timeout", start_ns, message=str(error))
 
     async def _run_disk_samples(self, _):
         while self._get_elapsed_s() < self._duration_s:

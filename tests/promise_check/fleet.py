@@ -1,6 +1,7 @@
 """This machine's share of the fleet: the underlay, the hosts and the control plane."""
 
 import asyncio
+import contextlib
 import itertools
 import json
 import os
@@ -26,6 +27,18 @@ PROBE_PROGRAM = Path(__file__).resolve().with_name("environment_probes.py")
 
 class FleetError(Exception):
     """An operation that the product's documents promise has failed."""
+
+
+class CommandTimeoutError(FleetError):
+    """The change of an `overlayctl` command was accepted, but is not yet in effect."""
+
+
+def read_thread_run_times_ns(pid):
+    run_times_ns = {}
+    for path in Path(f"/proc/{pid}/task").glob("*/schedstat"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            run_times_ns[path] = int(path.read_text().split()[0])
+    return run_times_ns
 
 
 def get_host_directory(host):
@@ -237,7 +250,8 @@ type = "{self.options.uplink}"
             if status != 1:
                 break
             await asyncio.sleep(1)
-        raise FleetError(f"`overlayctl {' '.join(map(str, arguments))}` exited with {status}: "
+        error_type = CommandTimeoutError if "not in effect within" in output else FleetError
+        raise error_type(f"`overlayctl {' '.join(map(str, arguments))}` exited with {status}: "
                          f"{output}")
 
     async def start_host(self, host, *arguments, is_old_build=False):

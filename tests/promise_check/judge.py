@@ -7,7 +7,8 @@ import itertools
 from environment import Environment
 from plan import (BROADCAST, DENIED_DESTINATION_TAG, DENIED_SOURCE_TAG, KIND_FRAME, KIND_SUSPECTED,
                   KIND_UNKNOWN, RECEIVED_ROW_LENGTH, SENT_ROW_LENGTH, STAGES, iterate_rows)
-from ways import SECOND_NS, Way, has_overlap, select_events
+from ways import (OUTAGE_TYPES, RECOVERY_NS, SECOND_NS, Way, has_overlap, merge_intervals,
+                  select_events)
 
 # P7's 10 ms, the 28 round trips of a move beside a small MTU, and a polling recorder.
 DELAY_ALLOWANCE_NS = 150_000_000
@@ -71,6 +72,7 @@ class Judge:
                 else:
                     self._check_copy(row, destination)
         self._check_stages()
+        self._check_stage_timeouts()
         for event in select_events(self._events, "failure"):
             self._verdict.add_violation("operation failed", event["message"], event["start_ns"])
         if not self._arrivals:
@@ -213,6 +215,17 @@ class Judge:
                     sample for sample in samples if sample["host"] == host):
                 if first["epoch"] == second["epoch"] and first["stage"] in BARRIERS:
                     self._check_barrier(first, second, samples)
+
+    def _check_stage_timeouts(self):
+        """P4 lets a rollout stall, but only while a host or the control plane is unavailable."""
+        faults = select_events(self._events, *OUTAGE_TYPES, "control")
+        outages = merge_intervals((fault["start_ns"], fault["end_ns"] + RECOVERY_NS)
+                                  for fault in faults)
+        for timeout in select_events(self._events, "stage_timeout"):
+            if not any(start_ns <= timeout["start_ns"] + RECOVERY_NS and timeout["end_ns"] <= end_ns
+                       for start_ns, end_ns in outages):
+                self._verdict.add_violation("operation failed", timeout["message"],
+                                            timeout["start_ns"])
 
     def _check_barrier(self, first, second, samples):
         for other in samples:

@@ -52,6 +52,7 @@ UNDERLAY_DELAY = make_event("environment", 9.99, 10.19, cause="underlay", machin
                             delay_ns=convert_to_ns(0.2))
 BROADCAST_COPIES = [receive(receiver=peer) for peer in PLAN.list_peers(SOURCE)]
 OLD_HOST_PAUSE = make_event("pause", 9.9, 12, host=DESTINATION.host)
+STAGE_TIMEOUT = make_event("stage_timeout", 20, 50, message="timeout")
 LOST, DELAYED = "P1/P6 lost", "P7 delayed"
 # name: (expected violation, sent rows, received rows, events)
 CASES = {
@@ -97,6 +98,12 @@ CASES = {
     "stage saved": (None, [], [], [SWITCHED, make_disk_sample(3, 0, "switched")]),
     "stage not saved": ("P4 stage not saved", [], [],
                         [SWITCHED, make_disk_sample(3, 0, "expanded")]),
+    "stage timeout in continuous outages": (None, [], [], [
+        STAGE_TIMEOUT, make_event("kill", 19, 30, host=0), make_event("control", 30.5, 50)]),
+    "stage timeout despite a gap": ("operation failed", [], [], [
+        STAGE_TIMEOUT, make_event("kill", 19, 30, host=0), make_event("control", 31.1, 50)]),
+    "stage timeout beside a flood": ("operation failed", [], [], [
+        STAGE_TIMEOUT, make_event("flood", 19, 50, host=BYSTANDER)]),
     "barrier passed": ("P4 barrier passed", [], [], [
         make_disk_sample(1, 0, "legacy"), make_disk_sample(2, 1, "committed"),
         make_disk_sample(3, 0, "legacy")]),
