@@ -138,3 +138,20 @@ packet started an epoch, which is 1,000 waits after a take-over in a large fleet
 `adopt-stalled-receiver.toml` pauses the receiver for 3 s around each owner change. At 4 workers and a load average near 60, the barrier
 reordered 495 to 2,546 frames in 3 of 4 seeds, and the epochs none in 4. A draft with one cycle and 2,000 frames/s caught the barrier
 in only 2 of 8 runs. One with 8,000 frames/s lost 830 frames once, with the barrier; its burst of 24,000 exceeded the guest's TAP queue.
+
+## A reboot beside a hand-back
+
+`random-adoption.toml --seed 1` once gave a false too-big signal. Its timeline cuts the power of h3, whose build has only VXLAN,
+close to several hand-backs, and the load decides how close. Repeats at 1 and 4 workers and a load average of 50 to 100 showed two defects.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| 7 and 15 delivered frames reported as suspected losses | A host vouched for its receipts during the first 500 ms of a hand-back, but the kernel had the traffic sooner. The rebooted sender still sent under a lease | The flush before the owner changes ends that time |
+| h3's frames for a handed-back peer waited 4 s in 9 of 24 runs | The peer's `overlayd` had only the Geneve port, which h3 never tried. It waited out a silence, or repeated a fence request for good | It asks on that port while the gate is closed, and routes requests there while it answers |
+
+The lease requests alone removed the 4 s, but h3 then lost all frames for the peer in 3 of 24 runs, because its fence requests still went to
+the kernel. A unit test shows that stall without either change too. With both, its frames wait 3.1 s for the fence to expire, and those
+of a build with both formats 2.8 s. The first guess, the wait after a recent boot, was wrong: the lab does not reset the monotonic clock.
+
+Open: in one run h0, with both formats and switched, reached a controller again just after h4's hand-back. It held every frame for h4 from then
+until it was killed 4.8 s later, and 1,006 were overdue by then. That was not traced.

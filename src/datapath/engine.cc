@@ -190,6 +190,10 @@ std::vector<schema::MoveReport> Engine::get_move_reports() const {
 
 bool Engine::advance_flush(Time time) {
   Pipeline& pipeline = implementation_->begin_operation();
+  if (Context& context = pipeline.context; context.is_unmanaged) {
+    // The owner changes right after this flush, and the receipts lack what the kernel delivers.
+    context.kernel_may_receive_at = std::min(context.kernel_may_receive_at, context.now);
+  }
   bool is_flushed = true;
   for (const auto& [address, peer] : pipeline.tables.get_peers()) {
     // A peer that has been dead for long must not block the flush.

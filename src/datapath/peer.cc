@@ -75,6 +75,12 @@ void Peer::update_unleased_gate() {
   if (needs_request) {
     answer_requested_at_ = context_.now;
     session_.request_reply();
+    // After a hand-back the peer's overlayd has only the new format's port, which the session of a
+    // build without that format does not try.
+    if (!wire::has_format(context_.policy.build_formats, wire::kNewFormat)) {
+      send_request(
+          session_.make_request(MessageType::kLeaseRequest, wire::kNewFormat, 0, context_.now, 0));
+    }
   }
 }
 

@@ -292,8 +292,8 @@ void Tables::link_peers() {
 }
 
 void Tables::set_unmanaged(bool is_unmanaged) {
-  // Peers settle their large frames this soon after a hand-back begins. The kernel cannot have
-  // received frames and been taken over again by then.
+  // Peers settle their large frames this soon after a hand-back begins. Engine::advance_flush()
+  // ends that time earlier if the kernel is about to get the traffic.
   constexpr protocol::Duration kHandBackDuration = std::chrono::milliseconds(500);
   if (std::exchange(context_.is_unmanaged, is_unmanaged) == is_unmanaged) {
     return;

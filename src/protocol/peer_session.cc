@@ -463,7 +463,11 @@ wire::ControlMessage PeerSession::make_routed_request(wire::MessageType type, Ti
           ? answered_format
           : target_;
   auto format = static_cast<Format>((first_format + attempt) % wire::kFormatCount);
-  if (!wire::has_format(policy_.build_formats, format)) {
+  // Any port takes a control message in the old format, and after a hand-back only the new format's
+  // port answers.
+  const bool is_port_answering = format != kOldFormat && monitors_[format].get_answered_until() >
+                                                             request_time - kLeaseDuration;
+  if (!wire::has_format(policy_.build_formats, format) && !is_port_answering) {
     format = wire::select_newest_format(policy_.build_formats);
   }
   // Request and reply change formats at different rates, so that every combination is tried.

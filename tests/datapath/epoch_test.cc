@@ -34,6 +34,31 @@ TEST_F(Epochs, ANewEpochWaitsUntilEveryWorkerHasReadTheFramesOfUnrecordedLeases)
   EXPECT_THAT(find_tenant_frames(kVxlan), SizeIs(1));
 }
 
+TEST_F(Epochs, ARebootedVxlanOnlyBuildReachesAHandedBackPeerThroughItsOtherPort) {
+  send_stream(1s, 10ms);
+  fleet.get_host(0).runtime_record = std::make_shared<protocol::RuntimeRecord>();
+  fleet.restart_host(0, {&wire::kVxlanCodec, nullptr});
+  fleet.set_stage(0, STAGE_LEGACY);
+  send_frame();
+  fleet.advance(5ms);
+  // The receiver's kernel takes the VXLAN port before the earlier epoch is fenced.
+  forward_link.filter = [](Datagram& datagram) {
+    return datagram.format == kGeneve || datagram.is_tenant_frame();
+  };
+  send_stream(300ms, 10ms);
+  schema::TableUpdate update;
+  schema::Host& host = *update.add_hosts();
+  host.set_address(get_address(1));
+  host.set_unmanaged(true);
+  fleet.apply_tables(update);
+  // No marker can lift the fence, so it has to expire, as for a build with both formats.
+  send_stream(3500ms, 10ms);
+  fleet.advance(10ms);
+  EXPECT_EQ(receiver.received_frames.size(), sent_frames.size());
+  send_stream(7s, 10ms);
+  expect_all_delivered();
+}
+
 TEST_F(Epochs, ARebootedSenderDrainsItsUnleasedPathAfterThePeersAdoption) {
   const auto set_receiver_unmanaged = [&](bool is_unmanaged) {
     schema::TableUpdate update;

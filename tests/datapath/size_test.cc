@@ -331,6 +331,24 @@ TEST_F(Size, AFrameThatAKernelDeliveredIsNotReportedAfterTheTakeOver) {
   EXPECT_THAT(fleet.get_host(0).too_big_events, IsEmpty());
 }
 
+TEST_F(Size, AFrameThatAKernelDeliveredJustAfterAFastHandBackIsNotReported) {
+  fleet.set_stage(0, STAGE_LEGACY);
+  send_frame(1500);
+  fleet.advance(10ms);
+  schema::TableUpdate update;
+  schema::Host& host = *update.add_hosts();
+  host.set_address(get_address(1));
+  host.set_unmanaged(true);
+  fleet.get_engine(1).apply_tables(update);
+  ASSERT_TRUE(fleet.get_engine(1).advance_flush(fleet.now()));
+  // The receiver's overlayd does not see the frame that its kernel delivers.
+  forward_link.filter = [](Datagram& datagram) { return !datagram.is_tenant_frame(); };
+  send_frame(1500);
+  fleet.get_engine(0).apply_tables(update);
+  fleet.advance(3s);
+  EXPECT_THAT(fleet.get_host(0).too_big_events, IsEmpty());
+}
+
 TEST_F(Size, SignalsComeWithinTwoSecondsWhileTwoInFiveControlMessagesAreLost) {
   std::mt19937 random(1);
   forward_link.filter = return_link.filter = [&](const Datagram& datagram) {
