@@ -206,6 +206,13 @@ A unit test lost both frames that it then sent. A notice of the doubt now closes
 after each start, and grants no lease until it is answered. N is exempt, because O polls it with the same message.
 Another epoch for each boot would need a counter that survives the reboot.
 
+## An old host that missed a forced move
+
+Seed 20302112 at c38c662, with `--faults move,power-loss,controller-loss,controller-lag,stale-disk,empty-disk,full-disk,worker-change,pause,partition`.
+O was down through a forced move and came back without a controller. N had retired it, and told only the hosts that still
+had a VM of the network. O then leased to a sender that had missed the move too, and collected its frames.
+N now tells the hosts that the VM has left as well, until they answer.
+
 ## Late frames beside a silent old host
 
 **Seed 6216646 at 3b7a178.** N retired O while no controller was reachable, rebooted, and waited 4 s for the silent O again.
@@ -242,6 +249,8 @@ repeated after at least 0.4 ms for each one that is still unanswered, up to 500 
 
 ## Open
 
+- After a forced move that both O and a sender have missed, the sender's frames are lost until one of them hears from N or a controller.
+  N repeats its notice every 200 ms. Saving those frames would need a second transfer from a retired host.
 - A new host that could not save a retirement, or has lost that disk, and reboots before a controller has recorded it, waits up to 4 s for
   a silent old host again. In seed 99827 at 50ebeae its disk was full for the 8 s before the reboot.
 - An unmanaged host behind a firewall is silent, so a sender that missed an adoption waits only 5 ms. If O's answer is lost or slower, the

@@ -17,6 +17,14 @@ void MoveNotices::follow_tables(const std::set<VmKey>& moving_vms) {
         moved.members[host] = earlier.members[host];
       }
     }
+    // An old host that was retired in its silence must not lease to a sender that missed the move.
+    if (vm.host == address) {
+      const wire::Ipv4Address listed_host = vm.placement.get_listed().host;
+      moved.members[listed_host] = earlier.members[listed_host];
+      for (const wire::Ipv4Address host : vm.placement.get_former_hosts()) {
+        moved.members[host] = earlier.members[host];
+      }
+    }
     moved.members.erase(0);
     moved.members.erase(address);
   }

@@ -36,7 +36,7 @@ class MoveNotices {
   struct MovedVm {
     const Vm* vm = nullptr;
     uint64_t epoch = 0;
-    /// The other hosts of its network.
+    /// The other hosts of its network and, on the new host, those that it has left.
     std::map<wire::Ipv4Address, Member> members = {};
   };
 

@@ -55,6 +55,7 @@ class Placement {
   const Location& get_current() const { return current_; }
   /// What the tables alone say.
   const Location& get_listed() const { return listed_; }
+  const std::vector<wire::Ipv4Address>& get_former_hosts() const { return former_hosts_; }
   /// The location for which the VM is armed. Its host is 0 if there is none.
   Location get_next() const { return next_.epoch > current_.epoch ? next_ : Location(); }
   /// What the old host of an armed VM announces after a reboot.

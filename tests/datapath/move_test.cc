@@ -666,6 +666,26 @@ TEST_F(MoveTest, AnOldHostThatMissedTheWholeMoveForwardsItsOwnSendersFrames) {
   expect_all_delivered();
 }
 
+TEST_F(MoveTest, AnOldHostThatMissedAForcedMoveLearnsOfItFromTheNewHost) {
+  protocol::relocate_vm(entry, get_address(kOldHost), revision + 1);
+  fleet.apply_tables(make_update());
+  isolate_host(kOldHost);
+  isolate_host(kPeerHost);
+  protocol::arm_move(entry, get_address(kNewHost), /*is_ordered=*/true, revision + 1);
+  fleet.get_engine(kNewHost).apply_tables(make_update());
+  migrate_guest();
+  fleet.advance(6s);
+  ASSERT_EQ(get_progress(), schema::MOVE_PROGRESS_RETIRED);
+  set_connected(kOldHost, kNewHost, true);
+  fleet.advance(400ms);
+  set_connected(kPeerHost, kOldHost, true);
+  send_to_vm();
+  fleet.advance(100ms);
+  set_connected(kPeerHost, kNewHost, true);
+  fleet.advance(1s);
+  expect_all_delivered();
+}
+
 TEST_F(MoveTest, TheOldHostIsNotRetiredWithAFrameOfASourceThatHasMovedSince) {
   TestVm& new_peer = fleet.add_vm(kOtherHost, {}, kVni, peer.mac);
   set_guest_running(new_peer, false);
