@@ -236,9 +236,9 @@ The rebooted N could skip the wait for its local routes, but it cannot know that
 
 ## Size
 
-The move code has 2,787 lines, against 1,833 in 0.2.0: `wc -l` of `arrival`, `departure`, `move*`, `moving_port`, `outgoing_routes` and
+The move code has 2,915 lines, against 1,833 in 0.2.0: `wc -l` of `arrival`, `departure`, `move*`, `moving_port`, `outgoing_routes` and
 `shared_move_state` in `datapath`, of `move*`, `placement`, `route` and `transfer` in `protocol`, and of `move*` in `wire`.
-**The goal of fewer lines is still missed.**
+**The goal of fewer lines is still missed.** The model finds a violation without any one of its 20 rules, so none of those can go.
 
 ## Cost and pacing of the messages
 
