@@ -86,9 +86,10 @@ bool LargeFrames::is_measurable(PathId path) const {
 
 bool LargeFrames::is_closed(PathId id, Time request_time) const {
   const Path& path = lanes_.get_path(id);
+  // The request takes another path, so it can overtake the frames until their proof has arrived.
   return path.is_drained(session_) &&
          (!path.is_fenced() || request_time > path.get_fence_granted_at()) &&
-         request_time > path.get_marked_until();
+         request_time > std::max(path.get_marked_until(), path.get_drain_replied_at());
 }
 
 void LargeFrames::on_lease_reply(const wire::ControlMessage& reply) {

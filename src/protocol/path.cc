@@ -289,6 +289,7 @@ Path::RoundResult Path::on_marker_reply(const wire::ControlMessage& reply, bool 
       fence_time_ = request_time;
     }
     is_suspect_ &= request_time < std::min(round_time_, last_sent_);
+    drain_replied_at_ = marked_until_ < last_sent_ ? now : drain_replied_at_;
     advance_time(marked_until_, request_time);
   }
   const bool is_current = request_time >= std::min(round_time_, probed_since_);
@@ -407,7 +408,7 @@ void Path::restore(const state::Path& saved, uint16_t link_mtu, Time now) {
   health_ = static_cast<Health>(saved.health());
   fence_ = static_cast<Fence>(saved.fence());
   fence_time_ = fence_ == Fence::kNone ? kDistantPast : now;
-  silent_since_ = now;
+  silent_since_ = drain_replied_at_ = now;
   is_suspect_ = saved.is_suspect();
   has_own_frames_ = saved.has_own_frames();
   if (saved.mtu() >= kBasePathMtu && saved.mtu() <= link_mtu) {

@@ -72,6 +72,8 @@ class Path {
   Duration get_round_trip() const { return round_trip_; }
   /// When the newest acknowledged marker was sent.
   Time get_marked_until() const { return marked_until_; }
+  /// When the marker reply that last drained the path arrived.
+  Time get_drain_replied_at() const { return drain_replied_at_; }
   Time get_last_sent() const { return last_sent_; }
   /// Every frame sent up to this time has been delivered or never will be.
   Time get_drained_until(const PeerSession& session) const {
@@ -142,6 +144,7 @@ class Path {
   Time last_sent_ = kDistantPast;
   Time last_sent_before_request_ = kDistantPast;
   Time marked_until_ = kDistantPast;
+  Time drain_replied_at_ = kDistantPast;
   Time fenced_until_ = kDistantPast;
   /// When `fence_` last changed.
   Time fence_time_ = kDistantPast;

@@ -268,6 +268,40 @@ TEST_F(Recovery, PausesOfTheSenderWithUnreadRepliesDoNotPostponeItsPolls) {
   expect_all_delivered();
 }
 
+TEST_F(Recovery, ALeaseReplyThatOvertookALargeFrameOnADeadPathCausesNoEvent) {
+  send_stream(100ms, 10ms, 1400);
+  fleet.advance(100ms);
+  const uint16_t port = find_tenant_frames(kGeneve).back().source_port;
+  std::vector<Datagram> delayed_datagrams;
+  forward_link.filter = [&](const Datagram& datagram) {
+    if (datagram.source_port == port && datagram.format == kGeneve) {
+      delayed_datagrams.push_back(datagram);
+      return false;
+    }
+    return !datagram.is_message(protocol::kPathFenceRequest);
+  };
+  send_frame(1400);
+  fleet.advance(250ms);
+  return_link.blocked_formats = wire::kAllFormats;
+  fleet.advance(100ms);
+  const Datagram early_reply = find_messages(MessageType::kLeaseReply).back();
+
+  // The reply to a probe drains the path, but leaves it dead.
+  return_link.blocked_formats = 0;
+  return_link.filter = [](const Datagram& datagram) {
+    return datagram.decode_message().value().probe_size != 0;
+  };
+  for (const Datagram& datagram : std::exchange(delayed_datagrams, {})) {
+    fleet.inject_datagram(datagram);
+  }
+  fleet.advance(1ms);
+  fleet.inject_datagram(early_reply);
+  fleet.advance(1ms);
+  forward_link.filter = return_link.filter = nullptr;
+  expect_all_delivered();
+  EXPECT_THAT(fleet.get_host(0).too_big_events, IsEmpty());
+}
+
 TEST_F(Recovery, AFenceRequestWithAnOutdatedCookieIsRepeatedWithoutBackoff) {
   send_stream(100ms, 5ms);
   const uint16_t port = find_tenant_frames(kGeneve).back().source_port;
