@@ -218,7 +218,9 @@ class Judge:
 
     def _check_stage_timeouts(self):
         """P4 lets a rollout stall, but only while a host or the control plane is unavailable."""
-        faults = select_events(self._events, *OUTAGE_TYPES, "control")
+        faults = select_events(self._events, *OUTAGE_TYPES) + [
+            fault for fault in select_events(self._events, "control")
+            if "etcd" in fault["names"] or len(fault["names"]) > 1]
         outages = merge_intervals((fault["start_ns"], fault["end_ns"] + RECOVERY_NS)
                                   for fault in faults)
         for timeout in select_events(self._events, "stage_timeout"):

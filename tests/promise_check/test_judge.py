@@ -73,7 +73,8 @@ CASES = {
         make_event("pause", 9, 11, host=SOURCE.host, has_overflowed=True)]),
     "lost in a handover": (LOST, [send()], [], [make_event("handover", 9, 11, host=SOURCE.host)]),
     "lost in a flood": (LOST, [send()], [], [make_event("flood", 9, 11, host=SOURCE.host)]),
-    "lost without controllers": (LOST, [send()], [], [make_event("control", 9, 11)]),
+    "lost without controllers": (LOST, [send()], [],
+                                 [make_event("control", 9, 11, names=["etcd"])]),
     "lost in a partition": (None, [send()], [], [make_event("partition", 9, 11, pairs=FORWARD)]),
     "lost beside a reverse cut": (LOST, [send()], [],
                                   [make_event("partition", 9, 11, pairs=REVERSE)]),
@@ -99,9 +100,13 @@ CASES = {
     "stage not saved": ("P4 stage not saved", [], [],
                         [SWITCHED, make_disk_sample(3, 0, "expanded")]),
     "stage timeout in continuous outages": (None, [], [], [
-        STAGE_TIMEOUT, make_event("kill", 19, 30, host=0), make_event("control", 30.5, 50)]),
+        STAGE_TIMEOUT, make_event("kill", 19, 30, host=0),
+        make_event("control", 30.5, 50, names=["etcd"])]),
     "stage timeout despite a gap": ("operation failed", [], [], [
-        STAGE_TIMEOUT, make_event("kill", 19, 30, host=0), make_event("control", 31.1, 50)]),
+        STAGE_TIMEOUT, make_event("kill", 19, 30, host=0),
+        make_event("control", 31.1, 50, names=["etcd"])]),
+    "stage timeout with one controller left": ("operation failed", [], [], [
+        STAGE_TIMEOUT, make_event("control", 19, 50, names=["controller0"])]),
     "stage timeout beside a flood": ("operation failed", [], [], [
         STAGE_TIMEOUT, make_event("flood", 19, 50, host=BYSTANDER)]),
     "barrier passed": ("P4 barrier passed", [], [], [
