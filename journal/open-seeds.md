@@ -18,6 +18,11 @@ Earlier losses are in [fences.md](fences.md), late frames in [recovery.md](recov
 | 3b7a178, move faults: `--faults move,kill,pause,partition,delay,handover,power-loss,stage` | 40,000 | 4: 2 lost, 2 late |
 | c547afb: default, hand-back and slow-port faults | 20,000, 30,000 and 20,000 | 0 |
 | With the fixes for 6203178 and 6204473: default faults, and moves with reboots | 20,000 and 30,000 | 0 |
+| An earlier version of 51ba82f, from 8,000,000 | 400,000 | 1 late: 8120428 |
+| 51ba82f, from 10,000,000 | 200,000 | 3 late: 10027311, 10078771, 10173197 |
+| 125a367, from 10,210,000 | 290,000 | 2: 10303047, 10429070 |
+| e6b9b03, from 10,600,000 | 40,000 | 0 |
+| e6b9b03: two sets of crash, pause and path faults | 15,000 each | 0 |
 
 ## Causes
 
@@ -35,6 +40,14 @@ Earlier losses are in [fences.md](fences.md), late frames in [recovery.md](recov
 | 208078 near aa49b69 | An unmanaged host judged a fence's expiry by the time of reading. The seed was not replayed, but after a pause a unit test got 43 of 400 frames twice | A fence expires once the backlog from before its expiry is read |
 | 6203178 at 3b7a178, with the move faults | Two handovers each restarted the 200 ms wait for a silent stock host, and a crash then destroyed the overdue frame | The gate's timeout is handed over |
 | 6204473, likewise | A VM returned to a host, which rebooted before the tables had the arrival. It refused 20 frames under its earlier boot's grant | An attached guest counts as an arrival too |
+| 6806232 at 789ffab, with `--share-kernel-port` and the hand-back faults | A rebooted sender had forgotten its fence at a silent unmanaged host, whose reply hid the discarded frame | The reply [names the first discarded frame](fences.md#a-fence-that-a-reboot-forgot) |
+| 6216646 at 3b7a178, with the move faults; 10429070 at 125a367 | A new host rebooted before a controller had recorded the old host's retirement, and pulled from the silent host again | It [saves the retirement](moves.md#late-frames-beside-a-silent-old-host) |
+| 515569 at 50ebeae | The rule took an outage that began before the move for a timeout | [It counts from the departure](moves.md#late-frames-beside-a-silent-old-host) |
+| 20302112 at c38c662, with move and controller faults | An old host that missed a forced move got no notice once it was retired | See [moves.md](moves.md#an-old-host-that-missed-a-forced-move) |
+| 8120428, 10027311 and 10078771 at 51ba82f; 9307794 at 99e8cb3 | A sender with lagging tables sent without a lease into a VXLAN filter | It [learns of the adoption from the peer](recovery.md#a-missed-adoption) |
+| 10173197 at 51ba82f | Two pauses of the sender became the round trip | An exchange across [its own pause](recovery.md#the-senders-own-pause) is no sample |
+| 10303047 at 125a367 | A delivered frame got a suspected too-big event. A lease request left after the marker that drained a dead path, but overtook it, so the reply's digest lacked the frame | Only a request sent after the marker's reply settles the path's large frames |
+| `filters-and-sizes.toml --seed 5 --uplink af-xdp --workers 4` at a53a2db | The checker was wrong, and 8 of 25 runs failed | da07d45, after which 30 of 30 passed |
 
 The first fix for 1003694 fenced every undrained path of a missing format. Inherited lanes count as used until the start, so an
 idle pair's first frame after the last handover of a rollout waited 20 to 80 ms for a refused fence.
@@ -69,7 +82,5 @@ runtime record, and backlogs leave [in windows](lanes.md#releasing-a-backlog).
 
 | Case | What is known |
 |---|---|
-| 6806232 at 789ffab, with `--share-kernel-port --faults stage,adopt,unmanage,kill,power-loss,delay,pause,handover,move,partition`: one frame lost, in 12,000 seeds | A sender restarts twice in 2.1 s, and sends without a lease to an unmanaged host that is down. That returns with an epoch fence, probably not yet expired, and discards the frame. Its reply hides the last frame, so nothing is repeated. The second start is a reboot, which forgets the fence request, and the gate then waits only 200 ms |
-| 6216646 at 3b7a178, with the move faults, and 99827 at e7cdbcd: a local frame waits 4 s and 0.9 s | A new host reboots before a controller has recorded the old host's retirement, and pulls again from that host, which is now silent. Saving learned locations to disk would end the first case. Not built |
-| 515569 at 50ebeae: a broadcast's copy waits 0.7 s | The old host is cut off twice, 10 ms apart, and the wait ends 4.1 s after that gap, as the move's timeout prescribes. The rule ignores outages over 4.9 s when it dates a move's end, so it took the old host off the way 0.7 s earlier. The rule looks wrong here, but is unchanged and not reviewed |
-| `filters-and-sizes.toml --seed 5 --uplink af-xdp --workers 4` at a53a2db: one frame lost | It is reported as P1, but arrived 2 ms after the stage command and 51 ms before the last VXLAN frame, just after its receiver's restart. 4 of 9 later runs lost another frame that was sent while its receiver was down and crossed after the restart. The cause is not established |
+| 99827 at 50ebeae: a local frame waits 0.9 s | As 6216646, but the new host's disk was full for the 8 s before its reboot, so the retirement was not saved |
+| 195228 at d6e981e, 1619825 at c102918, 118051 at d6e981e: late frames | See [recovery.md](recovery.md#still-open). No change was aimed at them, and no sweep since 51ba82f has shown them |

@@ -160,12 +160,9 @@ It still counts for the host, as at most two timeouts, because an overloaded hos
 
 ## Still open
 
-Under the tighter rule, 24 of 606,000 seeds at 50ebeae have a late frame outside a move, and none a late fallback. The causes below
-are read from the traces.
+The causes below are read from the traces. [open-seeds.md](open-seeds.md) has the sweeps, and the seeds of moves.
 
 | Case | Seeds | Why it stays |
 |---|---|---|
 | A restart, a detour and an MTU search in a row, on a round trip of hundreds of milliseconds | 195228 at d6e981e, 1619825 at c102918 | Each takes its own round trips, and the rule grants six for all |
 | A host whose check budget is spent resends after 560 ms, and the filter checker allows 500 | 118051 at d6e981e | The budget keeps control packets under 5% |
-| A broadcast's copy waits 0.7 s for a route's grant, while the old host of an unfinished move is cut off | 515569 at 50ebeae | A 10 ms gap between two partitions restarts the move's timeout; see [open-seeds.md](open-seeds.md#open) |
-| A move's new host reboots before the move has finished, and pulls again from an old host that is cut off. A local frame waits 0.9 s, until the partition ends | 99827 at e7cdbcd | P7 lets a frame wait for its VM's other host, so the checker may be wrong here. That is not reviewed |
