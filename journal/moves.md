@@ -208,7 +208,7 @@ Another epoch for each boot would need a counter that survives the reboot.
 
 ## An old host that missed a forced move
 
-Seed 20302112 at c38c662, with `--faults move,power-loss,controller-loss,controller-lag,stale-disk,empty-disk,full-disk,worker-change,pause,partition`.
+Seed 20302112 at 20f704b with c38c662 cherry-picked, with `--faults move,power-loss,controller-loss,controller-lag,stale-disk,empty-disk,full-disk,worker-change,pause,partition`.
 O was down through a forced move and came back without a controller. N had retired it, and told only the hosts that still
 had a VM of the network. O then leased to a sender that had missed the move too, and collected its frames.
 N now tells the hosts that the VM has left as well, until they answer.
@@ -229,10 +229,20 @@ the move had timed out, although nobody waits for O before the arrival. No produ
 short gap, the loss rule forbids giving O up for another 3.4 s, and the delay rule forbade waiting beyond 6.4 s.
 The outage now counts from the guest's departure, and has the bound of one that begins then. With only the rule changed, these seeds and the next pass at their commits.
 
-**Seed 20071539 at 135d3b0.** The rule again. A dead third host's lease kept O from being retired, O was paused 4.7 s after the arrival,
+**Seed 20071539 at d69d6b2 with 135d3b0 cherry-picked.** The rule again. A dead third host's lease kept O from being retired, O was paused 4.7 s after the arrival,
 and N rebooted 3.7 s into its timeout and began it again. The verdict depended on the future: had the pause ended 0.8 s sooner,
 still after the frame's loss, O would have been on the way. A long outage now counts until a crash of a waiting host within its timeout.
 The rebooted N could skip the wait for its local routes, but it cannot know that their frames have left the path to O.
+
+## Sweeps
+
+| Faults beside `move` | Build | Seeds | Failed |
+|---|---|---|---|
+| `kill,pause,partition,delay,handover,power-loss,stage` | With the rule for earlier boots | 93,000 | 20031049, 20071539 |
+| The same | Three later ones, up to b39706a | 120,000 | 0 |
+| `power-loss,partition,controller-loss,handover,pause` | With the fix for a second reboot | 12,000 | 0 |
+| `kill,handover,black-hole,control-loss,slow-port,replay,stall,mtu-dip,delay` | The same | 20,000 | 0 |
+| Those of seed 20302112 | The same, and b39706a | 20,000 each | 20302112, and 0 |
 
 ## Size
 
