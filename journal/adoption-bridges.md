@@ -131,6 +131,7 @@ All now lose nothing.
 | Every guest also uses a further address | Up to 30 lost in a flow, and 2 reordered | Its frames had no annotation, and the bridges learned it on the wrong port | An address that one VM lists gets a sticky entry, and an index in 10 spare bits of the annotation |
 | The mover is a gateway, with an unlisted address that is silent | 2,434 of 5,078 frames for that address lost | The new bridge had learned it on the VXLAN device | Learned entries for a mover's shared addresses are removed at the arrival and the departure |
 | The same | 1 duplicate, after that change | The bridge delivered a flooded frame, and the tunnel's copy followed the guest | The guest's copy suppresses the tunnel's. This relies on the bridge flooding to its newer ports first |
+| The same | 1 lost, in 4 of 8 later runs | A flooded frame is still diverted when the old port loses its identity, and the engine then knew no destination | It forwards such a frame by its destination address. 10 of 10 runs then passed |
 | The same | 42 to 50 frames of the mover lost | The host's IPv6 stack sent on the new relay. A gateway may use any source, so that counted as its arrival, 25 ms after the move was armed | IPv6 is off on the TAP devices that `overlayd` creates |
 | A 700 kbit/s shaper on the old port | 96 to 98 lost in each flow to the mover | They left the shaper after the last read-back | The first batch waits until the qdisc is empty, for up to 1 s. After that nothing more is read back, which keeps the order |
 

@@ -153,5 +153,8 @@ The lease requests alone removed the 4 s, but h3 then lost all frames for the pe
 the kernel. A unit test shows that stall without either change too. With both, its frames wait 3.1 s for the fence to expire, and those
 of a build with both formats 2.8 s. The first guess, the wait after a recent boot, was wrong: the lab does not reset the monotonic clock.
 
-Open: in one run h0, with both formats and switched, reached a controller again just after h4's hand-back. It held every frame for h4 from then
+With all changes, 39 of 40 runs passed, and none lost a frame or gave a false signal.
+
+Open: in the other, h3 rebooted during a hand-back, and the peer was adopted again 4.7 s later. h3's frames for it waited up to 5.4 s.
+And in an earlier run h0, with both formats and switched, reached a controller again just after h4's hand-back. It held every frame for h4 from then
 until it was killed 4.8 s later, and 1,006 were overdue by then. That was not traced.

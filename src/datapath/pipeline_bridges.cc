@@ -22,13 +22,18 @@ void Pipeline::forward_annotated_frame(Vm& source, size_t index) {
   const Annotation annotation = annotated_frames_[index].first;
   BridgePort& bridge = *source.port->device->bridge;
   const std::optional<wire::MacAddress> mac = bridge.read_annotation(annotation);
-  if (!mac && wire::is_multicast(valid_frames_[index].destination)) {
+  const ValidatedFrame& frame = valid_frames_[index];
+  // The destination's port loses its identity after a move, while frames for it are in the relay.
+  const wire::MacAddress vm_mac = mac && *mac != 0 ? *mac : frame.destination;
+  if (!mac && wire::is_multicast(frame.destination)) {
     annotation_ = annotation;
-    forward_broadcast(source, valid_frames_[index]);
+    forward_broadcast(source, frame);
     annotation_ = 0;
-  } else if (Vm* destination = tables.find_vm({source.key.vni, mac.value_or(0)})) {
-    forward_to_vm(source, *destination, valid_frames_[index]);
+  } else if (Vm* destination = tables.find_vm({source.key.vni, vm_mac})) {
+    forward_to_vm(source, *destination, frame);
     schedule_resume(bridge);
+  } else if (!wire::is_multicast(frame.destination)) {
+    forward_to_extra_address(source, frame);
   } else {
     count_sent_drop(source, kDropUnknownDestination);
   }
