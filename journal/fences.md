@@ -106,6 +106,17 @@ and without the handover of the fingerprint, a test in `hand_back_test.cc` fails
 Two cases remain, both by reasoning, and neither was seen in a sweep. The frames are lost if the sender crashes, or hears no reply until the fence has expired.
 They are duplicated if the kernel gets the port between a discard and the reply.
 
+## Fence requests to a kernel
+
+In one run of `random-adoption.toml`, a sender that had missed a hand-back held all frames for that peer for over 4.8 s. A shortened timeline did not
+repeat it in 20 runs, nor did 342 trials of two engines. With a fence shortly before the hand-back, 80 of 200 trials stalled for 5.1 to 5.4 s.
+
+The recent request kept the sender on leases, and the kernel answered no marker. The sender therefore asked for new fences, which were refused for 2 s and then lasted 3 s.
+It now asks for none on a VXLAN path while the peer calls itself unmanaged and answers only on its Geneve port. Without an earlier fence, the same
+replies already end the leases. The 200 trials then waited at most 1.2 s, for the earlier fence alone.
+
+The lab's stall began when the sender rejoined, 0.8 s after the owner change, and the trials' at the owner change. So this may not be that run's cause.
+
 ## Epochs
 
 | Seeds | Cause | Fix |

@@ -317,6 +317,7 @@ void Peer::on_lease_reply(wire::ControlMessage reply, const paths::Status& statu
   const Time request_time = protocol::get_request_time(reply);
   notice_cookie_.reset();
   notice_count_ = 0;
+  session_.on_owner_report(reply.is_unmanaged);
   // The session takes this field as permission to send without a lease.
   reply.is_unmanaged = reply.is_unmanaged && unleased_gate_.proves_no_fence(status, request_time);
   if (!reply.is_unmanaged) {

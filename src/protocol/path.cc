@@ -334,7 +334,8 @@ Time Path::get_fence_time(const PathDemand& demand, const PeerSession& session) 
   const bool is_undrainable = health_ >= Health::kDead ||
                               (health_ == Health::kSilent && !session.is_peer_overloaded()) ||
                               !session.can_mark(get_format(id_));
-  if (fence_ != Fence::kNone || !needs_proof || !is_undrainable || !session.can_fence()) {
+  if (fence_ != Fence::kNone || !needs_proof || !is_undrainable || !session.can_fence() ||
+      (get_format(id_) == wire::kOldFormat && session.is_handed_back())) {
     return kNever;
   }
   // What a fence discards has therefore taken kPathTimeout longer than the request.

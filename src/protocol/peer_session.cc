@@ -587,13 +587,16 @@ void PeerSession::on_lease_reply(const wire::ControlMessage& reply, Time now) {
   }
 }
 
+bool PeerSession::may_kernel_have_port() const {
+  return is_in_doubt(kOldFormat) && (policy_.allows_unleased || !policy_.is_joined);
+}
+
 bool PeerSession::is_unmanaged_evidence(const wire::ControlMessage& reply) const {
   // The tables can miss a hand-back for as long as this host reaches no controller. The peer's
   // kernel then has the old format's port, and its agent answers only on the other one.
-  const bool is_handed_back = reply.format != kOldFormat && is_in_doubt(kOldFormat) &&
-                              (policy_.allows_unleased || !policy_.is_joined);
+  const bool has_missed_hand_back = reply.format != kOldFormat && may_kernel_have_port();
   return reply.is_unmanaged && wire::has_format(reply.offered_formats, kOldFormat) &&
-         (is_unleased_ || may_be_unmanaged() || is_handed_back);
+         (is_unleased_ || may_be_unmanaged() || has_missed_hand_back);
 }
 
 void PeerSession::on_unmanaged_evidence(Time request_time) {

@@ -110,6 +110,11 @@ class PeerSession {
   bool can_mark(wire::Format format) const;
   /// False for release 0.2.0 and an unmanaged host. Only silence proves their dead paths empty.
   bool can_fence() const { return can_fence_ && !is_unleased_; }
+  /// Call for each lease reply, with its flag as the peer has set it.
+  void on_owner_report(bool is_unmanaged) { has_unmanaged_report_ = is_unmanaged; }
+  /// The peer's kernel appears to have the old format's port. This session becomes unleased once
+  /// the peer has no fence, so a further fence request would only postpone that.
+  bool is_handed_back() const { return has_unmanaged_report_ && may_kernel_have_port(); }
   bool is_peer_overloaded() const { return is_peer_overloaded_; }
   /// A kernel VXLAN host: it answers nothing and has a configured MTU.
   bool is_unleased() const { return is_unleased_; }
@@ -140,6 +145,7 @@ class PeerSession {
   void restore(const state::Session& saved);
 
  private:
+  bool may_kernel_have_port() const;
   wire::FormatSet get_reachable_formats() const;
   wire::FormatSet get_allowed_formats() const;
   /// The newest allowed format that is not known to fail.
@@ -187,6 +193,7 @@ class PeerSession {
   bool is_peer_overloaded_ = false;
   bool is_unmanaged_ = false;
   bool has_agent_ = false;
+  bool has_unmanaged_report_ = false;
   /// The requests that are due ask for a reply in every format.
   bool is_polling_ = false;
   /// The budget reduced the last poll to one packet.

@@ -105,6 +105,24 @@ TEST_F(FenceExpiry, AFenceThatExpiredBeforeAStartLosesNoFrame) {
   expect_all_delivered();
 }
 
+TEST_F(FenceExpiry, ASenderThatMissedAHandBackRequestsNoFurtherFence) {
+  fence_slow_path(300ms);
+  forward_link.extra_lane_delays = {};
+  fleet.get_engine(1).apply_tables(make_receiver_update(true));
+  send_stream(1s, 10ms);
+  // The receiver's kernel gets the VXLAN port, and ignores control messages.
+  forward_link.filter = [&](Datagram& datagram) {
+    if (datagram.format == kVxlan && datagram.is_tenant_frame()) {
+      const wire::Bytes frame = datagram.decode_header().frame;
+      receiver.received_frames.emplace_back(frame.begin(), frame.end());
+    }
+    return datagram.format != kVxlan;
+  };
+  // The first fence expires during this stream, and a second one would outlast it.
+  send_stream(2500ms, 10ms);
+  EXPECT_TRUE(receiver.received_frames == sent_frames);
+}
+
 /// The sender reboots after a fence, and sends without a lease to the silent, unmanaged receiver.
 class ForgottenFence : public FenceExpiry {
  protected:
