@@ -104,3 +104,18 @@ The numbers are those of [promise-check.md](promise-check.md). F22 involves a mo
 The seeds that lost, duplicated or reordered frames are in [fences.md](fences.md).
 
 The extra delay at a switch misses its goal of 0.5 ms at p99.9. A run at 10318cc gave 3.2 ms, and 1.9 ms without a switch. It was not profiled.
+
+## A dead path toward a flooded host
+
+`endurance.toml --seed 62` on four machines delayed 11 frames by up to 329 ms, all toward the flooded host as a path died. The run at 400 hosts had shown the same.
+A receiver reported overload whenever it was 512 frames behind, and its peers then suspected no path. A flood in bursts keeps that backlog up
+although nothing is lost. In a unit test, a quiet tenant's lanes were still on dead paths after 250 ms, with 248 of 1,400 frames missing.
+
+| Option | Verdict |
+|---|---|
+| A higher frame count | The queues range from 256 frames to 32 MiB |
+| No overload report | A full queue drops markers, and healthy paths would be fenced and their frames repeated into it |
+| **Report it only if the uplink's drop counter has also risen** | Chosen. A lease reply waits for the backlog, so delay alone cannot make one path look worse than another |
+
+A vhost-user driver reports no drops, so there a ring that is three quarters full counts. Seeds 62 to 64 then passed, but on noisier machines
+with 184 to 355 ms of room for scheduling instead of 103, so the unit test is the evidence.

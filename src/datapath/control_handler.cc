@@ -13,7 +13,8 @@ using wire::MessageType;
 
 /// Requests beyond this are ignored, and their senders repeat them.
 constexpr size_t kMaxDeferredRequestCount = 8192;
-/// A worker that is this many frames behind its uplink may be losing packets there.
+/// A worker that is this many frames behind its uplink asks it whether packets were lost. Peers
+/// then suspect none of their paths, so a backlog alone must not count: a flood keeps one up.
 constexpr uint64_t kOverloadFrameCount = 512;
 /// Of the retransmissions that wait together, those this close to the newest are answered, because
 /// each names another reply path. A burst of replies to all would delay the requester's frames.
@@ -276,6 +277,11 @@ bool ControlHandler::is_backlog_read(uint64_t token) const {
   return uplink_.is_backlog_read(token) || !is_enabled(protocol::Safeguard::kArrivalOrder);
 }
 
+bool ControlHandler::has_uplink_overflowed() {
+  const uint64_t count = uplink_.get_overflow_count();
+  return std::exchange(uplink_overflow_count_, count) != count;
+}
+
 void ControlHandler::run_deferred() {
   fenced_frames_.run_timers();
   witnesses_.send_requests();
@@ -284,7 +290,8 @@ void ControlHandler::run_deferred() {
   for (; !deferred_requests_.empty() && is_backlog_read(deferred_requests_.front().backlog_token);
        deferred_requests_.pop_front()) {
     const auto& [source, request, arrived_at, token, received_count] = deferred_requests_.front();
-    if (context_.sum_format_counters(kReceivedVxlan) - received_count > kOverloadFrameCount) {
+    if (context_.sum_format_counters(kReceivedVxlan) - received_count > kOverloadFrameCount &&
+        has_uplink_overflowed()) {
       responder_.on_overload(context_.now);
     }
     if (is_superseded(deferred_requests_.front())) {

@@ -83,6 +83,8 @@ class ControlHandler {
   void release_take_over_requests();
   bool have_all_workers_read(protocol::Time time) const;
   bool is_backlog_read(uint64_t token) const;
+  /// Since the previous call.
+  bool has_uplink_overflowed();
   /// Tells the other workers that this one has read every packet that arrived before `time`.
   void publish_read_time(protocol::Time time) const;
 
@@ -109,6 +111,7 @@ class ControlHandler {
   std::deque<BacklogMark> requested_reads_;
   protocol::Time take_over_check_at_ = protocol::kNever;
   std::optional<BacklogMark> deferred_close_;
+  uint64_t uplink_overflow_count_ = 0;
 };
 
 }  // namespace overlay::datapath

@@ -80,6 +80,9 @@ class Uplink {
   /// True if only other workers can advance `token`. The uplink becomes readable once they have, so
   /// the caller need not poll, which would take the CPU from them.
   virtual bool is_waiting_for_workers(uint64_t /*token*/) const { return false; }
+  /// Changes whenever the device may have dropped packets because its receive queue was full. It
+  /// can take a system call.
+  virtual uint64_t get_overflow_count() const { return 0; }
 };
 
 }  // namespace overlay::datapath

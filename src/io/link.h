@@ -32,6 +32,8 @@ class Link {
   /// As in datapath::Uplink.
   virtual uint64_t mark_backlog() = 0;
   virtual bool is_backlog_read(uint64_t token) const = 0;
+  /// The same, for any worker.
+  virtual uint64_t get_overflow_count() const { return 0; }
 
   /// Finds buffers for a prefix of at most datapath::kBatchSize frames, and returns its length.
   /// Unless that is 0, the link stays locked until the caller has written them and calls

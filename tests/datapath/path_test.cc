@@ -117,6 +117,47 @@ TEST_F(Paths, DeadPathsAreLeftWithin200MillisecondsAndLoseNoFrame) {
   expect_each_flow_delivered();
 }
 
+/// The receiver reads its uplink every 5 ms, and finds 600 frames of another host behind the
+/// pair's.
+class FloodedPaths : public Paths {
+ protected:
+  void send_flows_beside_flood(Duration duration, uint64_t overflow_count_per_read) {
+    TestFleet::Host& host = fleet.get_host(1);
+    for (const Time end = fleet.now() + duration; fleet.now() < end;) {
+      host.is_paused = true;
+      send_flows(4ms, 200us);
+      fleet.advance(500us);
+      for (int index = 0; index < 600; ++index) {
+        fleet.send_frame(flooder, flooder.make_frame(victim.mac, 100, index));
+      }
+      fleet.advance(400us);
+      host.overflow_count += overflow_count_per_read;
+      host.is_paused = false;
+      fleet.advance(100us);
+    }
+  }
+
+  TestVm& flooder = fleet.add_vm(2);
+  TestVm& victim = fleet.add_vm(1);
+};
+
+TEST_F(FloodedPaths, AFloodThatTheUplinkAbsorbsDoesNotKeepLanesOnDeadPaths) {
+  spread_lanes();
+  send_flows_beside_flood(100ms, 0);
+  kill_bad_paths();
+  send_flows_beside_flood(250ms, 0);
+  EXPECT_EQ(receiver.received_frames.size(), sent_frames.size());
+  expect_each_flow_delivered();
+}
+
+TEST_F(FloodedPaths, LossesAtAnOverflowingUplinkAreNotBlamedOnPaths) {
+  spread_lanes();
+  send_flows_beside_flood(100ms, 1);
+  kill_bad_paths();
+  send_flows_beside_flood(250ms, 1);
+  EXPECT_EQ(fleet.get_counter(0, Counter::kFences), 0);
+}
+
 TEST_F(Paths, ALoneFrameOnADeadPathArrivesWithin250Milliseconds) {
   spread_lanes();
   kill_bad_paths();

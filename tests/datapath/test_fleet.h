@@ -98,6 +98,7 @@ class TestFleet final : public datapath::Clock {
     bool is_backlog_read(uint64_t token) const override {
       return read_count >= token && !is_other_worker_stopped;
     }
+    uint64_t get_overflow_count() const override { return overflow_count; }
     void on_too_big(datapath::VmKey vm, wire::Bytes headers, uint32_t frame_size,
                     uint32_t ip_mtu) override;
     void on_suspected_too_big(datapath::VmKey vm, wire::Bytes headers, uint32_t frame_size,
@@ -112,6 +113,7 @@ class TestFleet final : public datapath::Clock {
     std::deque<Datagram> inbox;
     std::vector<Datagram> taken_datagrams;
     uint64_t read_count = 0;
+    uint64_t overflow_count = 0;
     /// The uplink is congested while the fleet has sent more datagrams than this.
     size_t congestion_threshold = SIZE_MAX;
     /// The same for a stall.

@@ -234,6 +234,22 @@ TEST_F(VhostUplinkTest, AnswersAFormatOutsideTheBuildWithPortUnreachable) {
   EXPECT_EQ(Buffer(reply.begin() + 34, reply.end()), Buffer(expected.begin() + 34, expected.end()));
 }
 
+TEST_F(VhostUplinkTest, EveryWorkerSeesANearlyFullRingAsAnOverflow) {
+  config_.worker_count = 2;
+  start_host();
+  for (const auto& [frame_count, is_overflow] : {std::pair(150, false), std::pair(250, true)}) {
+    for (int index = 0; index < frame_count; ++index) {
+      network_.transmit_frame(make_datagram(payload_));
+    }
+    const uint64_t token = uplinks_[0]->mark_backlog();
+    EXPECT_EQ(uplinks_[1]->get_overflow_count() != 0, is_overflow);
+    for (int round = 0; !uplinks_[0]->is_backlog_read(token); ++round) {
+      ASSERT_LT(round, 10);
+      poll_workers();
+    }
+  }
+}
+
 TEST_F(VhostUplinkTest, BacklogTokenCoversPacketsOnAnotherWorkersLink) {
   config_.worker_count = 2;
   start_host();

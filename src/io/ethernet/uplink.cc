@@ -74,6 +74,7 @@ class EthernetUplink final : public Uplink {
   bool is_waiting_for_workers(uint64_t token) const override {
     return read_token_ >= token && taken_frames_.is_empty() && !is_backlog_read(token);
   }
+  uint64_t get_overflow_count() const override;
 
  private:
   enum class Origin : bool { kLink, kMailbox };
@@ -444,6 +445,15 @@ bool EthernetUplink::is_backlog_read(uint64_t token) const {
     }
   }
   return true;
+}
+
+// Any link can have this worker's packets.
+uint64_t EthernetUplink::get_overflow_count() const {
+  uint64_t count = 0;
+  for (const auto& link : adapter_->links) {
+    count += link->get_overflow_count();
+  }
+  return count;
 }
 
 ExportedDevice EthernetUplink::export_device() const {

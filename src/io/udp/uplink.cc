@@ -52,6 +52,7 @@ class UdpUplink final : public Uplink {
   std::span<const datapath::UplinkError> receive_errors() override { return errors_.take_errors(); }
   uint64_t mark_backlog() override;
   bool is_backlog_read(uint64_t token) const override;
+  uint64_t get_overflow_count() const override;
 
  private:
   void open_lanes(wire::Ipv4Address address, uint32_t worker_index, ExportReader* reader);
@@ -272,12 +273,16 @@ void UdpUplink::import_position(const std::string& position) {
   }
 }
 
-std::vector<DeviceCounter> UdpUplink::get_counters() const {
+uint64_t UdpUplink::get_overflow_count() const {
   uint64_t overflow_count = 0;
   for (const auto& receiver : receivers_) {
     overflow_count += receiver ? receiver->get_overflow_count() : 0;
   }
-  return {{"drop_send_failed", send_drop_count_}, {"drop_receive_socket", overflow_count}};
+  return overflow_count;
+}
+
+std::vector<DeviceCounter> UdpUplink::get_counters() const {
+  return {{"drop_send_failed", send_drop_count_}, {"drop_receive_socket", get_overflow_count()}};
 }
 
 }  // namespace

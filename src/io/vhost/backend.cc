@@ -224,8 +224,14 @@ void Backend::disable_notifications() {
 }
 
 uint64_t Backend::mark_backlog() {
-  return transmit_queue_ ? transmit_counters_.consumed_buffers + transmit_queue_->count_pending()
-                         : 0;
+  if (!transmit_queue_) {
+    return 0;
+  }
+  const size_t pending_count = transmit_queue_->count_pending();
+  if (pending_count >= session_->get_queue(kTransmitQueue).size * 3 / 4) {
+    ++full_ring_count_;
+  }
+  return transmit_counters_.consumed_buffers + pending_count;
 }
 
 bool Backend::is_backlog_read(uint64_t token) const {

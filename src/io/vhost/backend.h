@@ -42,6 +42,8 @@ class Backend final : public Link {
   void release() override { transmit_queue_->release_frames(); }
   uint64_t mark_backlog() override;
   bool is_backlog_read(uint64_t token) const override;
+  /// The driver reports no drops, so this counts the backlog marks that found the ring nearly full.
+  uint64_t get_overflow_count() const override { return full_ring_count_; }
 
   size_t reserve_frames(std::span<const uint32_t> frame_sizes, uint8_t** buffers) override;
   void commit_frames() override;
@@ -73,6 +75,7 @@ class Backend final : public Link {
   std::optional<Session> session_;
   std::atomic<uint64_t> generation_ = 0;
   std::atomic<bool> is_attached_ = false;
+  std::atomic<uint64_t> full_ring_count_ = 0;
   uint64_t connection_count_ = 0;
   uint64_t protocol_error_count_ = 0;
 

@@ -190,9 +190,13 @@ void Socket::run_transmission() {
   is_transmit_pending_ = is_pending;
 }
 
-void Socket::append_counters(std::vector<DeviceCounter>& counters) const {
+uint64_t Socket::get_overflow_count() const {
   const auto statistics = get_xdp_option<xdp_statistics>(socket_.get(), XDP_STATISTICS);
-  add_counter(counters, "drop_receive_socket", statistics.rx_dropped + statistics.rx_ring_full);
+  return statistics.rx_dropped + statistics.rx_ring_full;
+}
+
+void Socket::append_counters(std::vector<DeviceCounter>& counters) const {
+  add_counter(counters, "drop_receive_socket", get_overflow_count());
   const std::lock_guard lock(mutex_);
   add_counter(counters, "drop_send_failed", oversize_count_ + device_drop_count_);
 }

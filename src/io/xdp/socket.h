@@ -39,6 +39,7 @@ class Socket final : public Link {
   bool is_backlog_read(uint64_t token) const override {
     return static_cast<int32_t>(receive_ring_.load_consumer() + unreleased_count_ - token) >= 0;
   }
+  uint64_t get_overflow_count() const override;
 
   size_t reserve_frames(std::span<const uint32_t> frame_sizes, uint8_t** buffers) override;
   void commit_frames() override;
