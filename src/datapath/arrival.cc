@@ -35,6 +35,16 @@ void Arrival::on_chunk(const wire::TransferChunk& chunk) {
   }
 }
 
+bool Arrival::is_late(const ValidatedFrame& frame) const {
+  const auto is_granted = [&](wire::MacAddress source) {
+    return (Peer::get_possible_lanes(frame.bytes) & grants_.get_lanes(vm_, source, 0)) == 0;
+  };
+  const std::span<Vm* const> senders = vm_.network->extra_addresses.get_candidates(frame.source);
+  return senders.empty() || moves_.tables.find_vm({vm_.key.vni, frame.source}) != nullptr
+             ? is_granted(frame.source)
+             : std::ranges::all_of(senders, [&](const Vm* vm) { return is_granted(vm->key.mac); });
+}
+
 void Arrival::apply_batch(const wire::TransferBatch& batch) {
   // The batch may have a source's frames from its new host, so its old one must get no grant.
   for (const wire::VmLocation& message : batch.status().locations()) {
@@ -47,8 +57,7 @@ void Arrival::apply_batch(const wire::TransferBatch& batch) {
   }
   for (const wire::TransferBatch::ReceivedFrame& received : batch.received_frames()) {
     const std::optional<ValidatedFrame> frame = parse_frame(received.data());
-    if (frame && (received.is_signal() || (Peer::get_possible_lanes(frame->bytes) &
-                                           grants_.get_lanes(vm_, frame->source, 0)) != 0)) {
+    if (frame && (received.is_signal() || !is_late(*frame))) {
       moves_.ports.deliver(*vm_.port, moves_.ports.copy_frame(*frame));
     } else {
       ++moves_.engine.counters[kDropLateAfterMove];

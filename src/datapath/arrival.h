@@ -24,6 +24,8 @@ class Arrival {
   protocol::TransferReader& get_reader() { return reader_; }
 
  private:
+  /// True if newer frames of its flow may have been delivered, because its lane has been granted.
+  bool is_late(const ValidatedFrame& frame) const;
   void apply_batch(const wire::TransferBatch& batch);
   /// True if the old host has nothing left, and gets nothing more, that a route waits for.
   bool is_complete() const;

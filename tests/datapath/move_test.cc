@@ -297,6 +297,40 @@ TEST_F(MoveTest, FramesThatReachTheOldHostAfterTheCutAreDiscardedAlsoAfterACrash
   EXPECT_EQ(fleet.get_counter(kNewHost, datapath::kDropLateAfterMove), 1);
 }
 
+TEST_F(MoveTest, AFrameFromAFurtherAddressThatFollowsTheCutIsDiscardedToo) {
+  constexpr wire::MacAddress kFurtherMac = 0x00005E000101;
+  schema::TableUpdate update = make_update();
+  schema::Vm& peer_entry = *update.add_vms();
+  peer_entry.set_vni(kVni);
+  peer_entry.set_mac(peer.mac);
+  peer_entry.set_host_address(get_address(kPeerHost));
+  peer_entry.add_extra_macs(kFurtherMac);
+  fleet.apply_tables(update);
+  const auto send_from_further_address = [&](size_t size) {
+    Buffer frame = PacketBuilder(size).add_ipv4().add_ethernet(old_port.mac, kFurtherMac).build();
+    fleet.send_frame(peer, frame);
+    return frame;
+  };
+  // The lease of a silent source keeps the old host's log open.
+  TestVm& bystander = fleet.add_vm(kOtherHost);
+  inbound_frames.push_back(bystander.make_frame(old_port.mac));
+  fleet.send_frame(bystander, inbound_frames.back());
+  fleet.advance(1ms);
+  isolate_host(kOtherHost);
+  set_connected(kPeerHost, kOldHost, false);
+  const Buffer late_frame = send_from_further_address(50);
+  migrate_guest();
+  fleet.advance(1ms);
+  for (size_t size = 51; size <= 91; ++size, fleet.advance(100ms)) {
+    inbound_frames.push_back(send_from_further_address(size));
+  }
+  fleet.restart_host(kNewHost);
+  fleet.inject_datagram(encapsulate_frame(kPeerHost, kOldHost, kGeneve, kVni, late_frame));
+  fleet.advance(100ms);
+  EXPECT_TRUE(get_vm_frames() == inbound_frames)
+      << get_vm_frames().size() << " of " << inbound_frames.size();
+}
+
 TEST_F(MoveTest, AHandoverOfEachHostAtAnyMomentOfASlowMoveLosesNothing) {
   for (int host = 0; host < kHostCount; ++host) {
     for (int other = 0; other < kHostCount; ++other) {
