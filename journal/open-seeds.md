@@ -23,6 +23,7 @@ Earlier losses are in [fences.md](fences.md), late frames in [recovery.md](recov
 | 125a367, from 10,210,000 | 290,000 | 2: 10303047, 10429070 |
 | e6b9b03, from 10,600,000 | 40,000 | 0 |
 | e6b9b03: two sets of crash, pause and path faults | 15,000 each | 0 |
+| 88ac4d1, from 11,000,000 | 150,000 | 1 late: 11136776 |
 
 ## Causes
 
@@ -47,6 +48,7 @@ Earlier losses are in [fences.md](fences.md), late frames in [recovery.md](recov
 | 8120428, 10027311 and 10078771 at 51ba82f; 9307794 at 99e8cb3 | A sender with lagging tables sent without a lease into a VXLAN filter | It [learns of the adoption from the peer](recovery.md#a-missed-adoption) |
 | 10173197 at 51ba82f | Two pauses of the sender became the round trip | An exchange across [its own pause](recovery.md#the-senders-own-pause) is no sample |
 | 10303047 at 125a367 | A delivered frame got a suspected too-big event. A lease request left after the marker that drained a dead path, but overtook it, so the reply's digest lacked the frame | Only a request sent after the marker's reply settles the path's large frames |
+| 11136776 at 88ac4d1 | A rebooted host handed over before its first frame, so its epoch began only then, and a frame waited for the 110 ms before the epoch fence | A handover records the epoch |
 | `filters-and-sizes.toml --seed 5 --uplink af-xdp --workers 4` at a53a2db | The checker was wrong, and 8 of 25 runs failed | da07d45, after which 30 of 30 passed |
 
 The first fix for 1003694 fenced every undrained path of a missing format. Inherited lanes count as used until the start, so an

@@ -38,6 +38,8 @@ size_t Engine::estimate_state_size() const {
 
 std::string Engine::export_state() const {
   Pipeline& pipeline = implementation_->begin_operation();
+  // Records the epoch if no peer has needed it yet. The next process would give it a later start.
+  pipeline.context.lane_record.get_layout();
   const Context& context = pipeline.context;
   google::protobuf::Arena arena(get_arena_options());
   state::Engine& saved = *google::protobuf::Arena::CreateMessage<state::Engine>(&arena);

@@ -93,6 +93,20 @@ TEST_F(Epochs, ARebootedSenderDrainsItsUnleasedPathAfterThePeersAdoption) {
   expect_all_delivered();
 }
 
+TEST_F(Epochs, AProcessThatSentNoFrameHandsOverTheStartOfItsEpoch) {
+  send_stream(100ms, 10ms);
+  fleet.get_host(0).runtime_record = std::make_shared<protocol::RuntimeRecord>();
+  fleet.restart_host(0);
+  fleet.advance(1s);
+  const std::string state = fleet.get_engine(0).export_state();
+  fleet.restart_host(0);
+  fleet.get_engine(0).import_state(state);
+  send_frame();
+
+  fleet.advance(20ms);
+  EXPECT_EQ(receiver.received_frames.size(), sent_frames.size());
+}
+
 TEST_F(Epochs, AHandoverDoesNotRestartTheWaitForTheEpochFence) {
   send_stream(100ms, 10ms);
   fleet.get_host(0).runtime_record = std::make_shared<protocol::RuntimeRecord>();
