@@ -132,6 +132,14 @@ CASES = {
         make_move(1, 2), make_event("pause", 2.1, 3.8, host=NEW_HOST), OLD_HOST_PAUSE]),
     "delayed by an old host retired before that outage": (DELAYED, [send()], [receive(time_s=12)], [
         make_move(1, 2), make_event("pause", 3.1, 8, host=NEW_HOST), OLD_HOST_PAUSE]),
+    "delayed by the old host after a crash in a slow retirement": (
+        None, [send()], [receive(time_s=12)],
+        [make_move(1, 2), make_event("pause", 1, 7, host=BYSTANDER),
+         make_event("kill", 7, 8, host=NEW_HOST), OLD_HOST_PAUSE]),
+    "delayed by the old host after a crash past a slow retirement": (
+        DELAYED, [send()], [receive(time_s=12)],
+        [make_move(1, 2), make_event("pause", 1, 7, host=BYSTANDER),
+         make_event("kill", 8.1, 8.5, host=NEW_HOST), OLD_HOST_PAUSE]),
     "delayed by the old host after a third host's outage": (
         DELAYED, [send()], [receive(time_s=12)],
         [make_move(1, 2), make_event("pause", 2.1, 8, host=BYSTANDER), OLD_HOST_PAUSE]),

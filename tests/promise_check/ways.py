@@ -53,13 +53,13 @@ def list_stage_intervals(events, lowest_stage):
     return intervals + ([(start_ns, math.inf)] if start_ns else [])
 
 
-def find_retirement_start_ns(events, move):
+def find_retirement_time_ns(events, move, retirement_ns):
     """Only the new host retires the old one, so its outages before that postpone the retirement."""
-    start_ns = move["end_ns"]
+    time_ns = move["end_ns"] + retirement_ns
     for event in select_events(events, *CRASH_TYPES, "pause"):
-        if event["host"] == move["new_host"] and event["start_ns"] <= start_ns + RETIREMENT_NS:
-            start_ns = max(start_ns, event["end_ns"])
-    return start_ns
+        if event["host"] == move["new_host"] and event["start_ns"] <= time_ns:
+            time_ns = max(time_ns, event["end_ns"] + retirement_ns)
+    return time_ns
 
 
 def list_residences(events, vm):
@@ -73,7 +73,7 @@ def list_residences(events, vm):
             is_slow = has_overlap(disturbances, move["stop_ns"], move["end_ns"] + RETIREMENT_NS)
             retirement_ns = SLOW_RETIREMENT_NS if is_slow else RETIREMENT_NS
             residences.append(
-                (start_ns, find_retirement_start_ns(events, move) + retirement_ns, host))
+                (start_ns, find_retirement_time_ns(events, move, retirement_ns), host))
             start_ns, host = move["start_ns"], move["new_host"]
     return residences + [(start_ns, math.inf, host)]
 
