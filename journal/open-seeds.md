@@ -24,6 +24,7 @@ Earlier losses are in [fences.md](fences.md), late frames in [recovery.md](recov
 | e6b9b03, from 10,600,000 | 40,000 | 0 |
 | e6b9b03: two sets of crash, pause and path faults | 15,000 each | 0 |
 | 88ac4d1, from 11,000,000 | 150,000 | 1 late: 11136776 |
+| df5f64b, from 11,600,000 | 100,000 | 0 |
 
 ## Causes
 
