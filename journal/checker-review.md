@@ -173,3 +173,19 @@ Each change was read before or soon after it was merged, by a reviewer who did n
 | The test of fenced unleased frames loses the sender's first lease request | Agreed. Otherwise no frame meets the fence. The assertions are the same |
 | A hand-back is pending for a fence's lease, not for 2 s | Stricter. The earlier test asserted the time at which frames could be duplicated |
 | The package test runs AF_XDP on a bond, and expects the refusal for a VLAN | Stricter. Made by the reviewer and read by a second model. It had failed since bonds were supported |
+
+## Fifth review, from 8889b86
+
+Every changed or deleted line of the tests, the lab and the models was read. Commits that only add tests are not listed.
+
+| Change | Judgment |
+|---|---|
+| The libvirt wrapper resizes only `-m` (19ab996); the rename to "unmanaged" (d69d6b2); shared fixtures of the fence tests (70a36f3, e06f83d) | As strict. No assertion or timing changed |
+| One slow peer's own timeout is capped, where it had to reach 400 ms (51ba82f) | As strict. Two exact values replace a bound on the behavior that the commit removes |
+| The move model drops packets in flight at a reboot (135d3b0) | Refused in that form: it did so after any earlier fault, but the assumption names a timeout. Agreed with 42dfa80, which requires one. The model is stricter for frames sent after a reboot |
+| The test of the gate's wait for `overlayd` is replaced (05f000b) | Stricter. That wait is gone, and the new test checks the delivered order |
+| A handover test relaunches a process whose fault missed its step (6e0cb28) | As strict. It is bounded in time, and the old process must survive the miss |
+| The rule counts an old host's outage from the guest's departure, and up to a waiting host's crash (20f704b) | Looser in those two cases, and changed after failing seeds. Agreed: no host can run a timeout before the departure or across its own crash, and P7 puts the old host on the way. Tests bound both |
+| The adopted migration test has three more variants (f79fbe7) | Stricter. The steps are the same, and flows are told apart by address |
+
+The reviewer's own [changes to the promise check](promise-check.md#changes-to-the-check-after-8889b86) were read by others.

@@ -2,6 +2,55 @@
 
 Each check was done by a model that wrote none of the product, the lab or its checkers.
 
+## The check at 9ef279f
+
+**10 of 12 fresh seeds passed, and 2 failed P7 (F37).** No run violated P1 to P6. They had 10.7 M copies, 303 moves, 120 crashes,
+90 pauses and 134 handovers. Three ran at a time on a 32-core machine that a simulation sweep saturated, at a load average of 45 to 76.
+
+| Uplink | Workers | Outages up to 2.5 s | Up to 8 s |
+|---|---|---|---|
+| UDP | 1 | 3000 passed | 3006 passed |
+| UDP | 4 | **3001: 659 copies late, up to 307 ms** | **3007: 119 copies late, up to 239 ms** |
+| AF_XDP | 1 | 3002 passed | 3008 passed |
+| AF_XDP | 4 | 3003 passed | 3009 passed |
+| vhost-user | 1 | 3004 passed | 3010 passed |
+| vhost-user | 4 | 3005 passed | 3011 passed |
+
+Before that, 53 fresh seeds ran one at a time through the same combinations, with 47 M copies. 41 passed.
+
+| Commit | Seeds | Load average | Failed, with the late copies |
+|---|---|---|---|
+| d69d6b2 | 2000 to 2007 | 45 to 65 | F37: 2001 (21), 2003 (17), 2007 (587) |
+| 05f000b | 2008 to 2014 | 53 to 91 | F37: 2009 (564) |
+| 125a367 | 2015 to 2023 | 28 to 46 | F37: 2022 (4). F37 and F38: 2021 (264) |
+| 20f704b | 2024 to 2030 | 49 to 72 | F37: 2024 (1), 2025 (542) |
+| baee7ea | 2031 to 2042 | 40 to 88 | F37: 2031 (1), 2033 (206), 2039 (680) |
+| da07794 | 2043 to 2048 | 13 to 41 | F39: 2045 (4,943, and 775 lost) |
+| df5f64b | 2049 to 2052 | 15 to 53 | |
+
+Two failed seeds were repeated to examine them, and both failed again: 1106 at d69d6b2 with F36, and 2021 at baee7ea with F37 (94).
+
+| | Finding | State |
+|---|---|---|
+| F35 | Loss just after a pause on AF_XDP | The check's error: the process [had not run yet](restart-loss.md#frames-lost-just-after-a-pause-on-af_xdp) |
+| F36 | Seed 1106. The new host was paused and rebooted from the arrival until 10.2 s. Frames resumed with the old host at 13.9 s, within the move's timeout of 4 s | The judge's error. The repeated run's record, with 16,911 late copies, passes the corrected judge |
+| F37 | P7: delays of 150 to 317 ms. Of the fresh seeds with 4 workers, 7 of 11 on UDP had them, 4 of 11 on AF_XDP and none of 10 on vhost-user; with one worker, 2 of 33 | **Open**, and probably F33. The probes explain all but at most 130 ms of each delay, and none of the 14 runs at a load average under 39 had one. Only 3 of those were on UDP with 4 workers, so a share of the product is not excluded. The late copies of 3001 and 3007 were all sent during a flood |
+| F38 | Seed 2021: `stage contracted --wait` timed out, and the aborted run showed 205 P4 and 12,382 P5 violations | The check's error. A host or the control plane was down for all 30 s, apart from gaps under 1 s, and P4 allows that stall. The violations came from the command's missing event |
+| F39 | Seed 2045: a partition kept a move open for 5 s, and its new host then crashed. The next process forwarded none of the VM's frames while the old host was paused, and was then paused for 8.7 s itself | The judge's error, as in F36: P7 allows the wait. Its cause is inferred from the times. Before the crash the VM's frames had flowed, so a record of that progress could avoid it |
+
+The check still covers neither adoption, the tags' values, nor faults while hosts run 0.2.0, and its P7 limit is 150 ms.
+
+### Changes to the check after 8889b86
+
+Each followed a failure, permits more in that case, and was read by a reviewer who did not write it. No limit, seed or workload changed.
+The failed runs still count as failed.
+
+| Change | For | What still fails |
+|---|---|---|
+| The new host's outages postpone the old host's retirement (7e9e4a9, 9ef279f) | F36, F39 | A wait for the old host 6 s after such an outage, after a third host's outage, or after one that began too late. The first version counted only outages in the first second |
+| A pause ends when the kernel has run each thread again (b37cf02) | F35 | A ring that overflows later |
+| A stage command is repeated after a timeout (b37cf02, da07794) | F38 | Any timeout that outages did not cover, with 1 s of recovery each. At the reviewer's request, one controller is no outage. The rule then excused one timeout each in 2033 and 2048 |
+
 ## The check after 3b7a178
 
 All runs shared one 32-core machine with builds and simulation sweeps, two at a time. The judge was not
@@ -15,8 +64,8 @@ changed, and no failed seed was repeated. The promises and their checks are [as 
 
 | | Finding | State |
 |---|---|---|
-| F35 | P6, seed 1001 on AF_XDP: 4 copies were lost that had been sent 1 to 6 ms after the end of their receiver's pause, in which its ring had overflowed | Open. The ring may still have been full, but that was not measured. The fault log now has the drops after each pause |
-| F36 | P7, seed 1106 on UDP: 17,117 copies were late. A move's new host was down from 3.2 to 10.0 s, and its old host paused from 5.5 to 13.9 s. The three routes examined resumed at 13.9 s | Probably the judge's error: P7 allows that wait, but `list_residences` ends every move after 6 s. The run still counts as failed |
+| F35 | P6, seed 1001 on AF_XDP: 4 copies were lost that had been sent 1 to 6 ms after the end of their receiver's pause, in which its ring had overflowed | [Settled above](#the-check-at-9ef279f) |
+| F36 | P7, seed 1106 on UDP: 17,117 copies were late. A move's new host was down from 3.2 to 10.0 s, and its old host paused from 5.5 to 13.9 s. The three routes examined resumed at 13.9 s | [Settled above](#the-check-at-9ef279f). The run still counts as failed |
 
 Reading the check against the documents found two gaps. No single pause or partition outlasted the timeouts of
 4 and 6 s, so "a timeout never affects order" was hardly tested; `--max-outage` now does that. And
