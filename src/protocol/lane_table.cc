@@ -228,7 +228,7 @@ bool LaneTable::is_vetted(size_t lane, PathId next, const PeerSession& session) 
                          ? paths_[get_home_path(lane, session)]
                          : get_lane_path(lane);
   return path.is_healthy() || session.is_unleased() ||
-         paths_[next].get_marked_until() >= path.get_silent_since();
+         paths_[next].get_marked_until() >= path.get_failed_at();
 }
 
 bool LaneTable::needs_probe(const Lane& lane, PathId next, Time now) const {

@@ -104,7 +104,7 @@ bool Path::update_health(const PeerSession& session, Time now) {
   }
   if (health_ == Health::kAnswering && now >= get_silence_time(session, now)) {
     health_ = Health::kSilent;
-    silent_since_ = now;
+    failed_at_ = silent_since_ = now;
     round_sent_at_ = kDistantPast;
     return is_suspect_;
   }
@@ -396,6 +396,7 @@ void Path::save(state::Path& saved) const {
   saved.set_mtu(mtu_.is_confirmed() ? mtu_.get_limit() : 0);
   saved.set_health(static_cast<uint32_t>(health_));
   saved.set_fence(static_cast<uint32_t>(fence_));
+  saved.set_failed_at(write_time(failed_at_));
   saved.set_is_suspect(is_suspect_);
   saved.set_has_own_frames(has_own_frames_);
 }
@@ -409,6 +410,7 @@ void Path::restore(const state::Path& saved, uint16_t link_mtu, Time now) {
   health_ = static_cast<Health>(saved.health());
   fence_ = static_cast<Fence>(saved.fence());
   fence_time_ = fence_ == Fence::kNone ? kDistantPast : now;
+  failed_at_ = read_time(saved.failed_at());
   silent_since_ = drain_replied_at_ = now;
   is_suspect_ = saved.is_suspect();
   has_own_frames_ = saved.has_own_frames();

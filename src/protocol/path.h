@@ -64,7 +64,7 @@ class Path {
   bool is_blocked() const { return fence_ != Fence::kNone || (is_suspect_ && !is_healthy()); }
   bool is_fenced() const { return fence_ == Fence::kGranted; }
   /// When it last became silent.
-  Time get_silent_since() const { return silent_since_; }
+  Time get_failed_at() const { return failed_at_; }
   bool is_suspect() const { return is_suspect_; }
   bool is_round_in_flight() const { return round_time_ != kNever; }
   /// When the round in flight began.
@@ -148,6 +148,8 @@ class Path {
   Time fenced_until_ = kDistantPast;
   /// When `fence_` last changed.
   Time fence_time_ = kDistantPast;
+  Time failed_at_ = kDistantPast;
+  /// `failed_at_` or a later handover, which abandons the round in flight.
   Time silent_since_ = kDistantPast;
   /// A reply to any transmission of the round completes it.
   Time round_time_ = kNever;

@@ -58,6 +58,18 @@ TEST_F(SinglePath, OutdatedFenceReportsDoNotPostponeAFence) {
   EXPECT_EQ(path.get_fence_time({.needs_drain = true}, session), now + kPathTimeout);
 }
 
+TEST_F(SinglePath, AHandoverKeepsTheFailureTimeThatReplacementPathsAreTestedAgainst) {
+  send_markers({.needs_measurement = true, .is_urgent = true});
+  session.on_reply({.type = wire::MessageType::kLeaseReply, .nonce = to_nonce(now)}, false, now);
+  path.update_health(session, now + 1s);
+  ASSERT_FALSE(path.is_healthy());
+  state::Path saved;
+  path.save(saved);
+  Path restored(make_path_id(wire::kOldFormat, 0));
+  restored.restore(saved, kLinkMtu, now + 4s);
+  EXPECT_EQ(restored.get_failed_at(), now + 1s);
+}
+
 TEST_F(SinglePath, APathOfAnUnreachableFormatFallsSilentWithoutWaitingForRoundTrips) {
   state::Session saved;
   session.save(saved);
