@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 
 #include "protocol/time.h"
@@ -77,7 +78,7 @@ class ControlBudget {
   }
 
   /// How a silent peer may be asked before its backoff ends.
-  enum class Poll : uint8_t { kNone, kOneRoute, kAllFormats };
+  enum class Poll : uint8_t { kNone, kOneRoute, kAllFormats, kAllPorts };
   /// A host gets 250 urgent polls a second, or as many packets of others. Those leave half of the
   /// burst, so that dead peers cannot delay the recovery of one that has just fallen silent.
   Poll take_poll(bool is_urgent, Poll largest, Time now) {
@@ -87,7 +88,7 @@ class ControlBudget {
     const Poll poll = is_urgent                       ? Poll::kAllFormats
                       : polls_.is_nearly_full(4, now) ? largest
                                                       : Poll::kOneRoute;
-    polls_.reserve_units(poll == Poll::kAllFormats && !is_urgent ? kPollPacketCount : 1, now);
+    polls_.reserve_units(is_urgent ? 1 : kPollPacketCounts[static_cast<size_t>(poll)], now);
     return poll;
   }
   /// What cut off one peer has usually cut off others too, and has ended for them as well.
@@ -106,7 +107,8 @@ class ControlBudget {
   static constexpr int64_t kRetryBurstSize = 512;
   static constexpr Duration kPollCost = std::chrono::milliseconds(4);
   static constexpr int64_t kPollBurstSize = 256;
-  static constexpr int64_t kPollPacketCount = 4;
+  /// Indexed by Poll.
+  static constexpr std::array<int64_t, 4> kPollPacketCounts = {0, 1, 4, 18};
   static constexpr int64_t kFramesPerRequest = 100;
 
   Pacer checks_by_time_;

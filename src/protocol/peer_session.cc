@@ -183,20 +183,24 @@ Time PeerSession::get_poll_time(bool has_held_frames, Time now) const {
 
 void PeerSession::poll_peer(ControlBudget& budget, Time now) {
   FormatMonitor& target = monitors_[target_];
-  polled_at_ = now;
+  const bool was_silence_short =
+      std::exchange(polled_at_, now) - kShortSilence < target.get_unanswered_since();
   const bool is_urgent =
       std::exchange(has_peer_asked_, false) || now - kShortSilence < target.get_unanswered_since();
   using Poll = ControlBudget::Poll;
   const bool may_be_dead =
       now - kLeaseDuration > std::max(target.get_unanswered_since(), replied_at_);
-  const Poll largest = may_be_dead ? Poll::kOneRoute : Poll::kAllFormats;
+  const Poll largest = may_be_dead         ? Poll::kOneRoute
+                       : was_silence_short ? Poll::kAllPorts
+                                           : Poll::kAllFormats;
   const Poll poll =
       target.is_request_due(now) ? Poll::kNone : budget.take_poll(is_urgent, largest, now);
   has_polled_one_route_ = poll == Poll::kOneRoute && !may_be_dead;
   if (poll == Poll::kNone) {
     return;
   }
-  is_polling_ = poll == Poll::kAllFormats && target.is_outstanding();
+  is_polling_ = poll >= Poll::kAllFormats && target.is_outstanding();
+  is_polling_all_ports_ = poll == Poll::kAllPorts;
   Format oldest = target_;
   for (Format format : kFormats) {
     FormatMonitor& monitor = monitors_[format];
@@ -382,6 +386,14 @@ Time PeerSession::send_requests(Time now, bool is_active, bool has_held_frames, 
   return std::min(deadline, get_poll_time(has_held_frames, now));
 }
 
+void PeerSession::send_from_all_ports(Format format, Time now, RequestSink& sink) const {
+  for (uint8_t port_index = 0; port_index < wire::kLaneCount; ++port_index) {
+    // Half of the replies take the route that has just worked, and each other one its own.
+    sink.send_request(make_request(wire::MessageType::kLeaseRequest, format, port_index, now,
+                                   port_index % 2 * (port_index / 2 + 1)));
+  }
+}
+
 void PeerSession::send_lease_request(Format format, Time now, RequestSink& sink) {
   constexpr wire::MessageType kType = wire::MessageType::kLeaseRequest;
   FormatMonitor& monitor = monitors_[format];
@@ -399,11 +411,9 @@ void PeerSession::send_lease_request(Format format, Time now, RequestSink& sink)
     timeout = now - monitor.get_swept_since() < 4 * sweep_timeout
                   ? sweep_timeout
                   : std::max(timeout, sweep_timeout);
-    for (uint8_t port_index = 0; port_index < wire::kLaneCount; ++port_index) {
-      // Half of the replies take the route that has just worked, and each other one its own.
-      sink.send_request(
-          make_request(kType, format, port_index, now, port_index % 2 * (port_index / 2 + 1)));
-    }
+    send_from_all_ports(format, now, sink);
+  } else if (is_polling_ && is_polling_all_ports_ && format == target_) {
+    send_from_all_ports(format, now, sink);
   } else {
     const uint8_t port_index = (monitor.get_answered_port() + miss_count) % wire::kLaneCount;
     wire::ControlMessage request = make_request(kType, format, port_index, now, miss_count);

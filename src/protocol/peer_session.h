@@ -27,7 +27,8 @@ inline constexpr Duration kSilenceDuration = add_drift_margin(kMaxPacketLifetime
 ///
 /// Retransmissions back off. While frames depend on the reply, the peer is also polled at a fixed
 /// interval, as far as the host's budget allows. The polls cover every pair of request and reply
-/// formats: at once while the silence is short, and then in turn.
+/// formats: at once while the silence is short, and then in turn. The first poll after a short
+/// silence leaves from every source port.
 class PeerSession {
  public:
   explicit PeerSession(HostRoundTrip& host_round_trip) : round_trip_(host_round_trip) {}
@@ -158,6 +159,7 @@ class PeerSession {
   void poll_peer(ControlBudget& budget, Time now);
   Time get_cross_check_time(wire::Format format) const;
   void request_cross_check(wire::Format format, Time now);
+  void send_from_all_ports(wire::Format format, Time now, RequestSink& sink) const;
   void send_lease_request(wire::Format format, Time now, RequestSink& sink);
   Time send_format_fence_request(Time now, RequestSink& sink);
   bool is_unmanaged_evidence(const wire::ControlMessage& reply) const;
@@ -196,6 +198,8 @@ class PeerSession {
   bool has_unmanaged_report_ = false;
   /// The requests that are due ask for a reply in every format.
   bool is_polling_ = false;
+  /// In that poll, the target's request leaves from every source port.
+  bool is_polling_all_ports_ = false;
   /// The budget reduced the last poll to one packet.
   bool has_polled_one_route_ = false;
   /// The peer has sent a request since the last poll.

@@ -183,6 +183,21 @@ TEST_F(Paths, SlowPathsAreFencedAndTheirFramesArriveOnceAndInOrder) {
   expect_each_flow_delivered();
 }
 
+class OneWorkingPort : public Paths, public ::testing::WithParamInterface<int> {};
+
+TEST_P(OneWorkingPort, IsFoundBeforeThePollsSlowDown) {
+  send_flows(1s, 2ms);
+  forward_link.filter = [](const Datagram& datagram) {
+    return datagram.format == kGeneve && datagram.source_port == wire::kFirstLanePort + GetParam();
+  };
+  const size_t earlier_frame_count = sent_frames.size();
+  send_flows(400ms, 2ms);
+  EXPECT_GT(receiver.received_frames.size(), earlier_frame_count);
+  expect_each_flow_delivered();
+}
+
+INSTANTIATE_TEST_SUITE_P(EveryPort, OneWorkingPort, ::testing::Range<int>(0, kLaneCount));
+
 TEST_F(Paths, AFenceOutlivesTheReceiverAndNeverExpires) {
   spread_lanes();
   delay_bad_paths(20s);
