@@ -59,7 +59,7 @@ TEST_F(SinglePath, OutdatedFenceReportsDoNotPostponeAFence) {
 }
 
 TEST_F(SinglePath, AHandoverKeepsTheFailureTimeThatReplacementPathsAreTestedAgainst) {
-  send_markers({.needs_measurement = true, .is_urgent = true});
+  send_markers({.needs_answer = true});
   session.on_reply({.type = wire::MessageType::kLeaseReply, .nonce = to_nonce(now)}, false, now);
   path.update_health(session, now + 1s);
   ASSERT_FALSE(path.is_healthy());
