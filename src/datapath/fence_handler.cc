@@ -116,9 +116,13 @@ void FenceHandler::fence_earlier_epochs(Peer& peer, const wire::ControlMessage& 
   protocol::InboundPeer& inbound = peer.get_inbound();
   paths::Status status;
   for (uint8_t worker = 0; worker < wire::kMaxWorkerCount; ++worker) {
-    if (is_receiver_of(peer.get_address(), worker) &&
-        inbound.fence_earlier_epochs(worker, epoch, issued_at, context_.now)) {
+    if (!is_receiver_of(peer.get_address(), worker)) {
+      continue;
+    }
+    if (inbound.fence_earlier_epochs(worker, epoch, issued_at, context_.now)) {
       status.set_settled_workers(status.settled_workers() | 1U << worker);
+    } else {
+      status.set_is_epoch_fence_refused(true);
     }
   }
   wire::ControlMessage reply = request;

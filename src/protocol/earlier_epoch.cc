@@ -49,6 +49,7 @@ void EarlierEpoch::on_lease_reply(const paths::Status& status, const PeerSession
 void EarlierEpoch::on_fence_reply(const paths::Status& status) {
   static_assert(wire::kMaxWorkerCount == 8);
   settled_workers_ |= status.settled_workers();
+  is_fence_refused_ |= status.is_epoch_fence_refused();
   if (phase_ == Phase::kFencing && settled_workers_ == UINT8_MAX) {
     set_paths(0, true);
   }
@@ -77,7 +78,9 @@ Time EarlierEpoch::send_requests(LaneRecord& record, const PathEnvironment& envi
     session.request_reply();
     return kNever;
   }
-  if (now >= fence_timer_.get_due_time(session, now)) {
+  // The usual cause of a refusal is an outdated cookie, which the reply has replaced.
+  if (now >= fence_timer_.get_due_time(session, now) ||
+      (is_fence_refused_ && fence_timer_.is_first_attempt_answered(session))) {
     const bool is_first = !fence_timer_.has_sent();
     wire::ControlMessage request = fence_timer_.make_request(kEpochFenceRequest, session, now);
     set_payload(request, describe_epoch(record, now));

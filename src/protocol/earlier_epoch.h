@@ -49,6 +49,7 @@ class EarlierEpoch {
   wire::Ipv4Address peer_;
   Phase phase_ = Phase::kUnknown;
   uint8_t settled_workers_ = 0;
+  bool is_fence_refused_ = false;
   bool covers_all_workers_ = false;
 };
 

@@ -9,6 +9,10 @@ namespace overlay::protocol {
 class RequestTimer {
  public:
   bool has_sent() const { return sent_at_ != kDistantPast; }
+  /// True if there was one transmission, and the peer has answered it or a later request.
+  bool is_first_attempt_answered(const PeerSession& session) const {
+    return attempt_count_ == 1 && session.get_answered_until() >= sent_at_;
+  }
 
   Time get_due_time(const PeerSession& session, Time now) const {
     const unsigned miss_count = session.get_miss_count(sent_at_, attempt_count_);

@@ -1,4 +1,6 @@
 // A sender's new epoch must not overtake the frames of its earlier one.
+#include "protocol/path_messages.h"
+#include "protocol/round_trip.h"
 #include "tests/datapath/pair_test.h"
 
 namespace overlay::testing {
@@ -117,6 +119,21 @@ TEST_F(Epochs, AHandoverDoesNotRestartTheWaitForTheEpochFence) {
   fleet.restart_host(0);
   fleet.get_engine(0).import_state(state);
   fleet.advance(20ms);
+  EXPECT_EQ(receiver.received_frames.size(), sent_frames.size());
+}
+
+TEST_F(Epochs, AFenceThatIsRefusedAfterTheReceiversHandoverIsRepeatedWithoutATimeout) {
+  send_stream(100ms, 10ms);
+  fleet.get_host(0).runtime_record = std::make_shared<protocol::RuntimeRecord>();
+  fleet.restart_host(0);
+  send_frame();
+  fleet.advance(50ms);
+  const auto state = fleet.get_engine(1).export_state();
+  fleet.restart_host(1);
+  fleet.get_engine(1).import_state(state);
+  fleet.sent_datagrams.clear();
+  fleet.advance(protocol::kPathTimeout - 50ms + 2ms);
+  EXPECT_THAT(find_messages(protocol::kEpochFenceRequest), SizeIs(2));
   EXPECT_EQ(receiver.received_frames.size(), sent_frames.size());
 }
 
