@@ -553,7 +553,8 @@ bool Peer::release_format(wire::Format format, Time time) {
 
 bool Peer::needs_route_search() const {
   return session_.has_peer_asked() &&
-         context_.now - answer_requested_at_ < protocol::RoundTripEstimator::kMaxTimeout;
+         context_.now - std::max(answer_requested_at_, flush_polled_at_) <
+             protocol::RoundTripEstimator::kMaxTimeout;
 }
 
 void Peer::request_answer() {

@@ -663,6 +663,27 @@ TEST_F(MoveTest, TheNewHostPollsForTheOneWorkingRouteToAnOldHostThatIsAlive) {
   expect_all_delivered();
 }
 
+TEST_F(MoveTest, ASenderPollsALiveOldHostWhileItWaitsForADrain) {
+  TestVm& old_neighbor = fleet.add_vm(kOldHost);
+  const TestVm& peer_neighbor = fleet.add_vm(kPeerHost);
+  exchange_frames(old_port, 10);
+  fleet.advance(1s);
+  TestLink& link = fleet.get_link(kPeerHost, kOldHost);
+  link.filter = [](const Datagram&) { return false; };
+  migrate_guest();
+  fleet.advance(10ms);
+  send_to_vm();
+  fleet.send_frame(old_neighbor, old_neighbor.make_frame(peer_neighbor.mac));
+  fleet.advance(1s);
+  link.filter = [](const Datagram& datagram) { return datagram.format == kVxlan; };
+  const Time start = fleet.now();
+  while (get_vm_frames().size() < inbound_frames.size() && fleet.now() - start < 3s) {
+    fleet.advance(10ms);
+  }
+  EXPECT_LE(fleet.now() - start, 100ms);
+  expect_all_delivered();
+}
+
 TEST_F(MoveTest, AFrameOutlastsWaitsForThreeLinksInARow) {
   isolate_host(kOldHost);
   fleet.send_frame(old_port, old_port.make_frame(peer.mac));
