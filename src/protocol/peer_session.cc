@@ -115,7 +115,7 @@ bool PeerSession::run_timers(Time now, bool has_held_frames, ControlBudget& budg
   }
   // A working format stays the target until a better one has been granted.
   const Format candidate = get_candidate();
-  if (can_send(candidate, now) || !can_send(target_, now) ||
+  if ((can_send(candidate, now) && now >= target_held_until_) || !can_send(target_, now) ||
       !wire::has_format(get_allowed_formats() & offered_formats_, target_)) {
     target_ = candidate;
   }
@@ -534,6 +534,10 @@ void PeerSession::on_reply(const wire::ControlMessage& reply, bool is_peer_overl
     is_peer_overloaded_ = is_peer_overloaded;
   } else if (reply.cookie.incarnation == cookie_.incarnation) {
     cookie_.time_ns = std::max(cookie_.time_ns, reply.cookie.time_ns);
+  }
+  if (!is_prompt && is_unreachable(reply.format)) {
+    // The port is slow, not filtered. Lanes that return now would be fenced there again.
+    target_held_until_ = now + kRetestInterval;
   }
   monitors_[reply.format].on_reply(request_time, reply.lane, is_prompt);
 }

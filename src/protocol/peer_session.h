@@ -183,6 +183,8 @@ class PeerSession {
   Time resumed_at_ = kDistantPast;
   /// When a poll was last due, whether or not the budget allowed it.
   Time polled_at_ = kDistantPast;
+  /// Until this time, a working target is kept although a better format has a lease.
+  Time target_held_until_ = kDistantPast;
   wire::FormatSet closed_formats_ = 0;
   wire::Format target_ = wire::kOldFormat;
   /// The path on which the newest reply came.
