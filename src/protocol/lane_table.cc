@@ -88,8 +88,11 @@ LaneTable::Fit LaneTable::check_size(size_t index, size_t outer_size, Time enque
   if (!mtu.is_confirmed() || age > kMaxRefusalAge / 2) {
     mtu.start_check();
   }
-  const bool is_too_big =
-      mtu.is_confirmed() && (age <= kMaxRefusalAge || mtu.get_measured_at() >= enqueued_at);
+  // An MTU cannot rise above the link's, so that result stays valid while it is refreshed.
+  const Duration refresh_time =
+      mtu.get_limit() == link_mtu ? 2 * session.get_round_trip().get_latest() : Duration{};
+  const bool is_too_big = mtu.is_confirmed() && (age <= kMaxRefusalAge + refresh_time ||
+                                                 mtu.get_measured_at() >= enqueued_at);
   const bool has_alternative = (is_too_big || mtu.is_searching()) && outer_size <= link_mtu &&
                                search_wider_path(index, outer_size, session, now);
   if (is_too_big && !has_alternative) {
@@ -245,12 +248,17 @@ void LaneTable::advance_lane(size_t index, const PeerSession& session, const Lan
   }
   const PathId current = lane.get_path();
   lane.on_mtu_lowered(std::max(paths_[current].get_mtu().get_lowered_at(), failed_at_));
-  const PathId next = next_paths_[index] = select_path(index, session);
+  const Path& path = paths_[current];
+  const PathId preferred = select_path(index, session);
+  // A port that is not known to carry the waiting frame would add a drain and another measurement.
+  const bool must_finish_measurement =
+      lane.get_awaited_size() > paths_[preferred].get_mtu().get_limit() &&
+      get_format(preferred) == get_format(current) && path.is_healthy() && !path.is_blocked();
+  const PathId next = next_paths_[index] = must_finish_measurement ? current : preferred;
   if (next == current) {
     lane.cancel_switch();
     return;
   }
-  const Path& path = paths_[current];
   const bool can_stay = lane.is_active(now) && session.can_send(get_format(current), now) &&
                         !path.is_blocked() && lane.get_awaited_size() == 0;
   // A lane that can stay does so until it will not have to wait on the next path.

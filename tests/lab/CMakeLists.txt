@@ -27,7 +27,7 @@ foreach(name contract-with-blocked-port rollback-with-blocked-port exempt-gatewa
   add_scenario_test(${name})
 endforeach()
 foreach(name host-faults downgrade underlay-faults mtu forgery random-faults size-faults move-faults
-    move-outages upgrade-faults delay-jumps restart-races random-tenants random-builds
+    move-outages upgrade-faults delay-jumps long-delay restart-races random-tenants random-builds
     switch-overflows-hold lossy-switch-overflows-hold
     random-adoption mixed-faults receiver-restarts crash-after-move stale-after-move
     move-controller-outage move-paused-peer move-dead-bystander move-dead-old-host move-dead-path
