@@ -88,8 +88,7 @@ Fit Peer::check_size(uint8_t lane, size_t outer_size, Time enqueued_at) {
   // A frame that would time out during a slow search is fragmented, or reported as suspected.
   const bool is_last_chance =
       context_.now - enqueued_at >= kMaxSizeWait &&
-      (outer_size > context_.get_link_mtu() ||
-       lanes_.get_lane_path(lane).get_mtu().has_rejected(outer_size, enqueued_at));
+      lanes_.get_lane_path(lane).get_mtu().has_rejected(outer_size, enqueued_at);
   return fit == Fit::kUnknown && is_last_chance ? Fit::kTooBig : fit;
 }
 
@@ -180,7 +179,6 @@ void Peer::handle_oversize_frame(uint8_t lane, const HeldFrame& frame,
   }
   // The result of an unfinished search may be too low, and the guest would keep it for minutes.
   const bool is_suspected = !session_.is_unleased() &&
-                            get_size_limit(lane) < context_.get_link_mtu() &&
                             context_.now - frame.enqueued_at >= kMaxSizeWait &&
                             lanes_.get_lane_path(lane).get_mtu().needs_round();
   ++context_.counters[is_suspected ? kTooBigSuspected : kTooBig];
