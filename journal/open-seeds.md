@@ -25,6 +25,9 @@ Earlier losses are in [fences.md](fences.md), late frames in [recovery.md](recov
 | e6b9b03: two sets of crash, pause and path faults | 15,000 each | 0 |
 | 88ac4d1, from 11,000,000 | 150,000 | 1 late: 11136776 |
 | df5f64b, from 11,600,000 | 100,000 | 0 |
+| 9ef279f, from 50,000,000 | At least 389,000 | 2: 50146982 late, 50389786 lost |
+| 61ca9fb, from 50,000,000 | At least 455,000 | 3 late: 50160930, 50349395, 50455126 |
+| f728e7c, from 51,000,000 | At least 211,000 | 2 late: 51116752, 51211710. 2 wrong MTUs, which [that commit caused](long-round-trips.md) |
 
 ## Causes
 
@@ -50,6 +53,11 @@ Earlier losses are in [fences.md](fences.md), late frames in [recovery.md](recov
 | 10173197 at 51ba82f | Two pauses of the sender became the round trip | An exchange across [its own pause](recovery.md#the-senders-own-pause) is no sample |
 | 10303047 at 125a367 | A delivered frame got a suspected too-big event. A lease request left after the marker that drained a dead path, but overtook it, so the reply's digest lacked the frame | Only a request sent after the marker's reply settles the path's large frames |
 | 11136776 at 88ac4d1 | A rebooted host handed over before its first frame, so its epoch began only then, and a frame waited for the 110 ms before the epoch fence | A handover records the epoch |
+| 50389786 at 9ef279f | Both ports had 2.8 s of delay. A handover reset the time of a path's failure, so its replacements were tested again | That time is handed over |
+| 50146982 at 9ef279f | Beside a VXLAN filter and dead routes in both directions, each poll tried one useful route, and after 250 ms only every 100 ms | The first slow poll leaves from all 16 ports. With one working port, the longest stall fell from 680 to 380 ms |
+| 50160930 at 61ca9fb | A receiver's handover outdated the cookie of an epoch fence request, and the frame waited for a retransmission timeout | The reply says that it refused, and the request is repeated at once |
+| 50349395 at 61ca9fb | Geneve was 250 ms slower than VXLAN. The lane fenced its path to fall back, a late reply restored Geneve before it had left, and this repeated. Two wrong guesses: that the replacement was as slow, and that it had no lease | After a slow reply, the fallback lasts one more second. Such a pair still alternates between the formats |
+| 50455126 at 61ca9fb | A move's frames waited in their route for a drain, which caused no polls, so the format that had recovered was tried once a second | A drain polls a peer that sends requests: 10 to 60 ms instead of 230 to 380. With only 1 route of 32 left, it still takes over 3 s |
 | `filters-and-sizes.toml --seed 5 --uplink af-xdp --workers 4` at a53a2db | The checker was wrong, and 8 of 25 runs failed | da07d45, after which 30 of 30 passed |
 
 The first fix for 1003694 fenced every undrained path of a missing format. Inherited lanes count as used until the start, so an
@@ -87,3 +95,5 @@ runtime record, and backlogs leave [in windows](lanes.md#releasing-a-backlog).
 |---|---|
 | 99827 at 50ebeae: a local frame waits 0.9 s | As 6216646, but the new host's disk was full for the 8 s before its reboot, so the retirement was not saved |
 | 195228 at d6e981e, 1619825 at c102918, 118051 at d6e981e: late frames | See [recovery.md](recovery.md#still-open). No change was aimed at them, and no sweep since 51ba82f has shown them |
+| 51116752 at f728e7c: a broadcast is 7 ms overdue | It started MTU searches on 16 paths to each of three peers, and their probes queued for the worker's 62 MB/s |
+| 51211710 at f728e7c: a pulled frame is 26 ms overdue | Geneve was filtered and a route dead. Only a lease reply teaches a working route, so each pull began on the dead ones again |

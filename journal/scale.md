@@ -192,7 +192,7 @@ was needed. P1 to P6 held over 249 M frames, but the run failed.
 | A rollback took 2.6 s | Probably the first row below |
 
 A temporary test ran 36 engines at a 22 ms round trip with a quarter of the paths dead, for 160 seeds (24 for the first row's "before").
-The three changes were measured together, in a prototype. **Only the second is in the product**; the first and third defects are open.
+The three changes were measured together, in a prototype. All three are in the product.
 
 | Cause | Change | Slowest before | After |
 |---|---|---|---|
@@ -203,6 +203,21 @@ The three changes were measured together, in a prototype. **Only the second is i
 `thousand-local.toml --seed 5` failed once on a machine with other load and a profiler, where a frame needed 3 s of room. The broadcaster
 lost 3,765 copies that its engine counted as sent. The inferred cause is its uplink's queue timeout, behind fabric iterations of 768 ms.
 That counter could not be read, because a handover followed.
+
+### Three seeds in a row at 9ef279f
+
+Neither scenario passed three seeds in a row.
+
+| Scenario, machines | Seeds | Outcome |
+|---|---|---|
+| `thousand.toml`, 101 | 71 to 73 | No violation in 1,160 M frames, but **all three were void**. On a few slow machines, frames needed 2.7 to 4.6 s of scheduling room and links queued for up to 2.8 s |
+| `endurance.toml --scale 20 --fps 3000000`, 68 | 74, 76 | **Void**: frames needed 1,117 and 1,013 ms of room |
+| The same | 75 | **Failed P7**: two frames took 303 ms as a path died, and were 20 ms overdue. Not traced. P1 to P6 held over the 744 M frames of the three runs |
+| `endurance.toml`, 20 hosts, 4 | 62 to 64 | Passed, shortly before that commit |
+
+In the runs of `thousand.toml`, a rollback took 1.4 to 2.3 s to `expanded` and 3.1 to 5.2 s to `legacy`, `contracted` 4.3 to 5.1 s and `finalize`
+1.6 to 2.9 s. Control packets were 4.7%. Whether the slow machines or the commit made these times longer than at 50ebeae is not known.
+At 400 hosts, control packets were 6.9%, and a rollback took 1.8 to 2.2 s.
 
 ### A deadlock that only several workers showed
 

@@ -1,0 +1,22 @@
+# Oversize frames at round trips of seconds
+
+`delay-jumps.toml --seed 7078 --uplink af-xdp` lost 150 frames to the hold timeout at 6b8f497. A fault of 2 s, with a round trip of 1.8 s, had
+lasted 6.4 s, probably because the loaded machine stalled the lab. With the fault set to 15 s, three of three seeds lost over 420 frames that fit.
+F28 of 0.2.0 was of the same kind.
+
+An oversize frame holds its lane until the path's MTU is measured again. A waiting lane also left at once for its preferred port, which
+costs no further delay at a short round trip. Here it added a drain and another measurement, although that port could not carry the frame either.
+
+| Change | Result, with three seeds each |
+|---|---|
+| **A lane finishes its measurement, unless the other port is known to carry the frame** | With the third row: no loss. With a switch and a rollback during the delay, 6 frames of one seed got no signal. 2 of 14 unit test cases fail without it |
+| **An MTU that equals the link's stays valid for two more round trips**, since it cannot rise | `long-delay.toml`, which has that switch and rollback, passes |
+| At the timeout, a frame above the link's MTU is told that MTU | Reverted. After a 6 s partition the path's MTU had fallen, and seeds 51141135 and 51204951 got a wrong one |
+| At the timeout, a frame of unknown fit is sent, and receipts report its loss | No gain in the open case below: 526 to 929 lost, against 543 to 619. Not kept |
+
+## Open
+
+`reproductions/long-delay-small-mtu.toml` adds a path MTU below the link's. Each new path then needs a search of five rounds, or 9 s, and
+543 to 619 frames that fit are lost, in the traced run while the rollback drained a lane behind such a search. Without the switch no such frame is lost, but
+up to 631 oversize frames get only a suspected event or none. At a round trip of 0.8 s, up to 322 do. A search that finishes before the lane
+switches would avoid most of it.
