@@ -59,6 +59,7 @@ Earlier losses are in [fences.md](fences.md), late frames in [recovery.md](recov
 | 50349395 at 61ca9fb | Geneve was 250 ms slower than VXLAN. The lane fenced its path to fall back, a late reply restored Geneve before it had left, and this repeated. Two wrong guesses: that the replacement was as slow, and that it had no lease | After a slow reply, the fallback lasts one more second. Such a pair still alternates between the formats |
 | 50455126 at 61ca9fb | A move's frames waited in their route for a drain, which caused no polls, so the format that had recovered was tried once a second | A drain polls a peer that sends requests: 10 to 60 ms instead of 230 to 380. With only 1 route of 32 left, it still takes over 3 s |
 | `filters-and-sizes.toml --seed 5 --uplink af-xdp --workers 4` at a53a2db | The checker was wrong, and 8 of 25 runs failed | da07d45, after which 30 of 30 passed |
+| `demo.toml --seed 9280 --uplink af-xdp --workers 4` | The checker was wrong. A frame of another channel had moved the lane to a port with the nominal MTU, where it refused an oversize frame. The checker considered only reduced ports as alternatives | It also accepts the nominal MTU if such a port delivered a frame of that host pair and format, with no MTU change in between. The same records now pass |
 
 The first fix for 1003694 fenced every undrained path of a missing format. Inherited lanes count as used until the start, so an
 idle pair's first frame after the last handover of a rollout waited 20 to 80 ms for a refused fence.

@@ -21,12 +21,58 @@ void add_unique(List& list, uint32_t value) {
   }
 }
 
+/// Extends `interval` in both directions to the nearest of `mtu_changes`.
+Interval extend_to_changes(const Interval& interval, std::span<const Interval> mtu_changes) {
+  Interval extended = {-kNever, kNever};
+  for (const Interval& change : mtu_changes) {
+    if (change.start <= interval.start) {
+      extended.start = std::max(extended.start, std::min(change.end, interval.start));
+    }
+    // A frame that is delivered just after a change may have entered the path before it.
+    if (change.widen(0, kInFlightTime).end >= interval.end) {
+      extended.end = std::min(extended.end, std::max(change.start, interval.end));
+    }
+  }
+  return extended;
+}
+
 }  // namespace
 
 MtuModel::MtuModel(const Run& run) : run_(run), spans_(run.evidence.path_spans) {
   for (auto& [hosts, spans] : spans_) {
     extend_spans(spans);
   }
+  collect_nominal_intervals();
+}
+
+void MtuModel::collect_nominal_intervals() {
+  for (const ChannelEvidence& channel : run_.evidence.channels) {
+    for (const Track& track : channel.tracks) {
+      const auto entry = spans_.find(std::pair(track.source_host, track.destination_host));
+      if (entry == spans_.end() || track.outcome != WireOutcome::kDelivered ||
+          std::ranges::any_of(entry->second, [&](const PathSpan& span) {
+            return span.source_port == track.source_port && span.format == track.format;
+          })) {
+        continue;
+      }
+      const Interval extended = extend_to_changes(track.interval, run_.history.mtu_changes);
+      auto& intervals =
+          nominal_intervals_[{track.source_host, track.destination_host, track.format}];
+      if (std::ranges::none_of(intervals, [&](const Interval& known) {
+            return known.start <= extended.start && known.end >= extended.end;
+          })) {
+        intervals.push_back(extended);
+      }
+    }
+  }
+}
+
+bool MtuModel::has_nominal_path(uint32_t source_host, uint32_t destination_host, Format format,
+                                const Interval& interval) const {
+  const auto entry = nominal_intervals_.find(std::tuple(source_host, destination_host, format));
+  return entry != nominal_intervals_.end() &&
+         std::ranges::any_of(entry->second,
+                             [&](const Interval& known) { return known.overlaps(interval); });
 }
 
 void MtuModel::extend_spans(std::vector<PathSpan>& spans) const {
@@ -128,6 +174,9 @@ MtuModel::Limits MtuModel::find_path_mtus(const Channel& channel, uint32_t sourc
       if (span.format == format && span.interval.overlaps(interval)) {
         add_unique(mtus, std::min(span.mtu, device_mtu));
       }
+    }
+    if (has_nominal_path(source_host, destination_host, format, interval)) {
+      add_unique(mtus, std::min(run_.plan.underlay_mtu, device_mtu));
     }
   }
   if (ports.empty() || reduced_ports.size() < ports.size()) {

@@ -24,10 +24,17 @@ class MtuModel {
   std::array<bool, 2> find_formats(const Channel& channel, uint32_t sequence, uint32_t source_host,
                                    uint32_t destination_host, const Interval& interval) const;
   void extend_spans(std::vector<PathSpan>& spans) const;
+  void collect_nominal_intervals();
+  bool has_nominal_path(uint32_t source_host, uint32_t destination_host, Format format,
+                        const Interval& interval) const;
 
   const Run& run_;
   /// As Evidence::path_spans, but each interval is all the time that the MTU may have applied.
   absl::flat_hash_map<std::pair<uint32_t, uint32_t>, std::vector<PathSpan>> spans_;
+  /// By source host, destination host and format, for the pairs in `spans_`: when a path without
+  /// spans is known to have had the nominal MTU.
+  absl::flat_hash_map<std::tuple<uint32_t, uint32_t, Format>, absl::InlinedVector<Interval, 1>>
+      nominal_intervals_;
 };
 
 /// The bytes that the tunnel adds to an inner IP packet of `channel`, with its link header.

@@ -489,6 +489,70 @@ TEST_F(SizePromise, SuspectedSignalExplainsOnlyAFrameDroppedForItsSize) {
   EXPECT_EQ(judge(suspect_frame(kDelivered, 1)), (Counts{{"false_too_big", 1}}));
 }
 
+/// The main stream crosses only a path with MTU 1,560, but the signal for its frame 860, at 8.6 s,
+/// names the device's limit. A second stream of the same host pair has another source port.
+class AlternatePathSize : public SizePromise {
+ protected:
+  AlternatePathSize() {
+    document_["streams"].push_back(
+        {{"name", "second"}, {"source", "a"}, {"destination", "b"}, {"fps", 10}});
+  }
+
+  uint64_t count_false_signals(const std::function<void(Frame&)>& treat_second_stream,
+                               uint32_t signalled_mtu = 1550, uint32_t sequence = 860) {
+    return judge([&](Frame& frame) {
+      if (frame.channel->index != 0) {
+        frame.source_port = 61441;
+        treat_second_stream(frame);
+        return;
+      }
+      frame.path_mtu = 1560;
+      refuse_above(1510, frame.sequence == sequence ? signalled_mtu : 1510)(frame);
+    })["false_too_big"];
+  }
+
+  static void keep_frame(Frame& /*frame*/) {}
+};
+
+TEST_F(AlternatePathSize, DeviceLimitIsTrueIfThePairUsedANominalPath) {
+  EXPECT_EQ(count_false_signals(keep_frame), 0);
+  EXPECT_EQ(report_["verdict"], "passed");
+}
+
+TEST_F(AlternatePathSize, NominalPathExcusesNoLargerMtuAndNoFrameThatFitsIt) {
+  EXPECT_EQ(count_false_signals(keep_frame, 1551), 1);
+  EXPECT_EQ(count_false_signals(keep_frame, 1550, 849), 1);
+}
+
+TEST_F(AlternatePathSize, DeviceLimitIsFalseIfEveryKnownPathIsReduced) {
+  EXPECT_EQ(count_false_signals([](Frame& frame) { frame.path_mtu = 1599; }), 1);
+}
+
+TEST_F(AlternatePathSize, NominalPathMustDeliverInTheSameFormatToTheSameHost) {
+  EXPECT_EQ(count_false_signals([](Frame& frame) { frame.drop({kDroppedByRule}); }), 1);
+  EXPECT_EQ(count_false_signals([](Frame& frame) { frame.format = kGeneve; }), 1);
+  document_["streams"][1]["destination"] = "c";
+  EXPECT_EQ(count_false_signals(keep_frame), 1);
+}
+
+TEST_F(AlternatePathSize, NominalPathIsUnknownBeyondAnMtuChange) {
+  const auto use_nominal_path_between = [](double start_s, double end_s) {
+    return [=](Frame& frame) {
+      if (!frame.is_sent_between(start_s, end_s)) {
+        frame.source_port = 61440;
+        frame.path_mtu = 1560;
+      }
+    };
+  };
+  EXPECT_EQ(count_false_signals(use_nominal_path_between(0, 2)), 0);
+  EXPECT_EQ(count_false_signals(use_nominal_path_between(9.5, 10)), 0);
+  add_interval("mtu_change", 2.99, 3);
+  add_interval("mtu_change", 8.99, 9);
+  EXPECT_EQ(count_false_signals(use_nominal_path_between(0, 2)), 1);
+  EXPECT_EQ(count_false_signals(use_nominal_path_between(4, 5)), 0);
+  EXPECT_EQ(count_false_signals(use_nominal_path_between(9.5, 10)), 1);
+}
+
 using DeliveryPromise = SimulatedRun;
 
 TEST_F(DeliveryPromise, LostFrameIsUnexplainedAndDescribed) {

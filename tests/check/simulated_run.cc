@@ -17,7 +17,8 @@ std::vector<uint8_t> encapsulate(const Plan& plan, const Frame& frame,
                       .destination = plan.hosts[hop.destination_host].address,
                       .total_size = static_cast<uint16_t>(packet.size()),
                       .traffic_class = frame.outer_ecn.value_or(frame.channel->ecn)});
-  output = wire::write_udp_header(output, 61440, is_geneve ? 6081 : 4789, packet.size() - 28);
+  output = wire::write_udp_header(output, frame.source_port, is_geneve ? 6081 : 4789,
+                                  packet.size() - 28);
   std::vector<uint32_t> words = {
       is_geneve ? static_cast<uint32_t>(option_size / 4 << 24 | 0x6558) : frame.vxlan_flags,
       frame.vni << 8};

@@ -33,6 +33,7 @@ struct Frame {
   uint32_t vni;
   Tags tags;
   Format format = kVxlan;
+  uint16_t source_port = 61440;
   uint32_t path_mtu = 1600;
   Nanoseconds wire_delay = kLatency / 2;
   Nanoseconds latency = kLatency;
