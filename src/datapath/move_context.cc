@@ -135,7 +135,8 @@ void MoveContext::send_batch(wire::Ipv4Address host, const wire::MoveBatch& batc
   }
   // The answer yields a path that works, and the peer's capabilities.
   if (attempt > 1) {
-    peer.request_answer();
+    peer.request_answer(
+        std::ranges::any_of(batch.messages(), &wire::MoveMessage::has_pull_request));
   }
 }
 

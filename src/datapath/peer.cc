@@ -552,13 +552,15 @@ bool Peer::release_format(wire::Format format, Time time) {
 }
 
 bool Peer::needs_route_search() const {
-  return session_.has_peer_asked() &&
-         context_.now - std::max(answer_requested_at_, flush_polled_at_) <
-             protocol::RoundTripEstimator::kMaxTimeout;
+  const Time requested_at = session_.has_peer_asked()
+                                ? std::max(answer_requested_at_, flush_polled_at_)
+                                : frames_waited_at_;
+  return context_.now - requested_at < protocol::RoundTripEstimator::kMaxTimeout;
 }
 
-void Peer::request_answer() {
+void Peer::request_answer(bool do_frames_wait) {
   answer_requested_at_ = context_.now;
+  frames_waited_at_ = do_frames_wait ? context_.now : frames_waited_at_;
   if (session_.request_heartbeat(session_.get_target(), context_.now)) {
     schedule_now();
   }

@@ -166,7 +166,8 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// it returns true, which means that no frame under those grants can still be delivered.
   bool release_format(wire::Format format, protocol::Time time);
   /// Asks the peer for a sign of life, even if no frame is for it.
-  void request_answer();
+  /// With `do_frames_wait`, the peer is polled even if it has sent no request.
+  void request_answer(bool do_frames_wait);
   /// Appends the matching held frames to `output`, each lane's in order.
   void take_frames(const HoldPool::Predicate& predicate, HoldQueue& output);
   /// Replaces each held plain broadcast of the network `vni` with a directed copy for each of
@@ -257,8 +258,8 @@ class alignas(64) Peer final : private protocol::RequestSink {
   void configure_session();
   void update_unleased_gate();
   void send_unleased_probe();
-  /// True if a move or the unleased gate waits for a reply, and the peer has shown that it is
-  /// alive. It is then polled as for held frames.
+  /// True if a move or the unleased gate waits for a reply, and frames depend on it or the peer
+  /// has shown that it is alive. It is then polled as for held frames.
   bool needs_route_search() const;
   void on_lease_reply(wire::ControlMessage reply, const paths::Status& status);
   void on_marker_reply(const wire::ControlMessage& reply, const paths::Status& status);
@@ -312,6 +313,8 @@ class alignas(64) Peer final : private protocol::RequestSink {
   wire::FormatSet flushed_formats_ = 0;
   protocol::Time flush_polled_at_ = protocol::kDistantPast;
   protocol::Time answer_requested_at_ = protocol::kDistantPast;
+  /// The last request_answer() for which frames waited.
+  protocol::Time frames_waited_at_ = protocol::kDistantPast;
   protocol::Time adoption_checked_at_ = protocol::kDistantPast;
   protocol::Time probe_started_at_ = protocol::kDistantPast;
   protocol::PathSet probed_paths_ = 0;

@@ -642,9 +642,7 @@ TEST_F(MoveTest, AFilteredPortDelaysAMoveByAFewRetransmissions) {
   EXPECT_EQ(get_progress(), schema::MOVE_PROGRESS_RETIRED);
 }
 
-TEST_F(MoveTest, TheNewHostPollsForTheOneWorkingRouteToAnOldHostThatIsAlive) {
-  TestVm& old_neighbor = fleet.add_vm(kOldHost);
-  const TestVm& new_neighbor = fleet.add_vm(kNewHost);
+TEST_F(MoveTest, TheNewHostPollsForTheOneWorkingRouteToTheOldHost) {
   fleet.get_link(kNewHost, kOldHost).filter = [](const Datagram& datagram) {
     return datagram.format == kVxlan && datagram.source_port % wire::kLaneCount == 7;
   };
@@ -654,7 +652,6 @@ TEST_F(MoveTest, TheNewHostPollsForTheOneWorkingRouteToAnOldHostThatIsAlive) {
   }
   fleet.advance(10ms);
   set_guest_running(new_port, true);
-  fleet.send_frame(old_neighbor, old_neighbor.make_frame(new_neighbor.mac));
   const Time start = fleet.now();
   while (get_vm_frames().size() < inbound_frames.size() && fleet.now() - start < 3s) {
     fleet.advance(10ms);
