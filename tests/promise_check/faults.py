@@ -10,7 +10,7 @@ import random
 import shutil
 import signal
 
-from fleet import CONTROLLERS, CommandTimeoutError, get_runtime_directory, read_thread_run_times_ns
+from fleet import CONTROLLERS, CommandTimeoutError, get_runtime_directory, read_timeslice_counts
 from plan import PATH_DELAYS_US, STAGES
 
 FIRST_FAULT_S = 3
@@ -113,9 +113,9 @@ class Faults:
         process = self._fleet.processes[name]
         process.send_signal(signal.SIGSTOP)
         await asyncio.sleep(duration_s)
-        run_times_ns = read_thread_run_times_ns(process.pid)
+        timeslice_counts = read_timeslice_counts(process.pid)
         process.send_signal(signal.SIGCONT)
-        while run_times_ns.items() & read_thread_run_times_ns(process.pid).items():
+        while timeslice_counts.items() & read_timeslice_counts(process.pid).items():
             await asyncio.sleep(0.001)
 
     async def _run_underlay_faults(self, generator):

@@ -33,12 +33,12 @@ class CommandTimeoutError(FleetError):
     """The change of an `overlayctl` command was accepted, but is not yet in effect."""
 
 
-def read_thread_run_times_ns(pid):
-    run_times_ns = {}
+def read_timeslice_counts(pid):
+    timeslice_counts = {}
     for path in Path(f"/proc/{pid}/task").glob("*/schedstat"):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            run_times_ns[path] = int(path.read_text().split()[0])
-    return run_times_ns
+            timeslice_counts[path] = int(path.read_text().split()[2])
+    return timeslice_counts
 
 
 def get_host_directory(host):
