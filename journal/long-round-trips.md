@@ -20,3 +20,6 @@ costs no further delay at a short round trip. Here it added a drain and another 
 543 to 619 frames that fit are lost, in the traced run while the rollback drained a lane behind such a search. Without the switch no such frame is lost, but
 up to 631 oversize frames get only a suspected event or none. At a round trip of 0.8 s, up to 322 do. A search that finishes before the lane
 switches would avoid most of it.
+
+The second change has a price, found by reading. If the MTU falls below the link's during those two round trips, a signal still names the old one,
+and the guest learns the new one only from the late signal for its next large frame.

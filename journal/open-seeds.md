@@ -28,6 +28,21 @@ Earlier losses are in [fences.md](fences.md), late frames in [recovery.md](recov
 | 9ef279f, from 50,000,000 | At least 389,000 | 2: 50146982 late, 50389786 lost |
 | 61ca9fb, from 50,000,000 | At least 455,000 | 3 late: 50160930, 50349395, 50455126 |
 | f728e7c, from 51,000,000 | At least 211,000 | 2 late: 51116752, 51211710. 2 wrong MTUs, which [that commit caused](long-round-trips.md) |
+| 67e30d1, from 52,000,000, with 3,801 M delivered frames | 1,000,000 | 3 late: 52209497, 52433360, 52576359 |
+| 43c9600, from 53,000,000 | 200,000 | 2 late: 53133535, 53197568 |
+
+## Every scenario on every uplink
+
+Each scenario ran on the three uplinks with 1 and 4 workers, with a new seed each time. The 61 or 62 light ones ran seven at a time beside a sweep, at a load
+average of about 50. `playground`, `costs`, `fleet-faults`, `miravel` and the two with 1,000 hosts were left out.
+
+| Commit | Scenarios | Passed | The others |
+|---|---|---|---|
+| 6b8f497 | Light | 364 of 366 | `delay-jumps` [lost frames](long-round-trips.md). In `dead-paths`, seed 7211, one fault met no packet |
+| f728e7c | 50 light ones, once each, with every `duration_s` 2.5 times as long | 50 of 50 | |
+| 67e30d1 | Light | 371 of 372 | `demo`, seed 9280: the checker's error, below |
+| 2273a8f | `broadcast-storm`, `endurance` and the two that overflow the hold | 24 of 24 | |
+| 2273a8f | `floods` and `switch-delay`, whose rates are meant for the vhost-user uplink | 5 of 12 | On UDP and AF_XDP, six overflowed the fabric and were void. `switch-delay`, seed 7124 on AF_XDP with one worker, had 5,715 late frames beside a third host's crash or restart. The listed ones were 16 ms overdue. Not traced |
 
 ## Causes
 
@@ -58,6 +73,7 @@ Earlier losses are in [fences.md](fences.md), late frames in [recovery.md](recov
 | 50160930 at 61ca9fb | A receiver's handover outdated the cookie of an epoch fence request, and the frame waited for a retransmission timeout | The reply says that it refused, and the request is repeated at once |
 | 50349395 at 61ca9fb | Geneve was 250 ms slower than VXLAN. The lane fenced its path to fall back, a late reply restored Geneve before it had left, and this repeated. Two wrong guesses: that the replacement was as slow, and that it had no lease | After a slow reply, the fallback lasts one more second. Such a pair still alternates between the formats |
 | 50455126 at 61ca9fb | A move's frames waited in their route for a drain, which caused no polls, so the format that had recovered was tried once a second | A drain polls a peer that sends requests: 10 to 60 ms instead of 230 to 380. With only 1 route of 32 left, it still takes over 3 s |
+| 51211710 at f728e7c, 52209497 at 67e30d1 | Beside a filter and a dead route, each pull began on the dead routes again. Only a lease reply teaches a working one, and only the worker that received the old host's requests polled | An unanswered pull polls the old host: under 400 ms instead of 2,320 with 1 route of 32 |
 | `filters-and-sizes.toml --seed 5 --uplink af-xdp --workers 4` at a53a2db | The checker was wrong, and 8 of 25 runs failed | da07d45, after which 30 of 30 passed |
 | `demo.toml --seed 9280 --uplink af-xdp --workers 4` | The checker was wrong. A frame of another channel had moved the lane to a port with the nominal MTU, where it refused an oversize frame. The checker considered only reduced ports as alternatives | It also accepts the nominal MTU if such a port delivered a frame of that host pair and format, with no MTU change in between. The same records now pass |
 
@@ -96,5 +112,6 @@ runtime record, and backlogs leave [in windows](lanes.md#releasing-a-backlog).
 |---|---|
 | 99827 at 50ebeae: a local frame waits 0.9 s | As 6216646, but the new host's disk was full for the 8 s before its reboot, so the retirement was not saved |
 | 195228 at d6e981e, 1619825 at c102918, 118051 at d6e981e: late frames | See [recovery.md](recovery.md#still-open). No change was aimed at them, and no sweep since 51ba82f has shown them |
-| 51116752 at f728e7c: a broadcast is 7 ms overdue | It started MTU searches on 16 paths to each of three peers, and their probes queued for the worker's 62 MB/s |
-| 51211710 at f728e7c: a pulled frame is 26 ms overdue | Geneve was filtered and a route dead. Only a lease reply teaches a working route, so each pull began on the dead ones again |
+| 51116752 at f728e7c, 52433360 at 67e30d1: a large frame is 7 or 1 ms overdue | The first started MTU searches on 16 paths to each of three peers, and their probes queued for the worker's 62 MB/s. The second waited during 1.4 MB of probes |
+| 52576359 at 67e30d1, 53133535 at 43c9600: a frame takes over 13 s | Every path of the only usable format has over 2.1 s of delay, which exceeds the longest wait before a fence. The fence takes the other port and overtakes the frame, which is then repeated on the same path, until the delay ends |
+| 53197568 at 43c9600: a frame for a moved VM is 0.6 s overdue | A partition between the move's hosts had a gap of 65 ms, and the move ended 4 s after it. By inference, a reply in the gap restarted the timeout. The seed passes at 67e30d1 |

@@ -2,7 +2,18 @@
 
 Each check was done by a model that wrote none of the product, the lab or its checkers.
 
+## The check at 43c9600
+
+The product's author repeated the existing check on three 8-core machines, on all uplinks, with 1 and 4 workers and outages of up to 8 s.
+**9 of 10 runs passed, and none violated P1 to P7** in 9.6 M copies. Seeds 3201 to 3209 were new.
+
+The first run of seed 3206 timed out (F40): the check never saw the end of a controller's pause, although the logs show that controller at work
+afterward. It waited for each thread's run time to grow, and a short run was probably accounted as none. It now waits for each thread's timeslice count
+(f376ee3), which a reviewer who did not write the change found at least as strict. Seeds 3206 to 3209 then passed.
+
 ## The check at 9ef279f
+
+On three idle 8-core machines, seeds 3101 to 3105 passed, three of them on UDP with 4 workers. The rest of this section is about one loaded machine.
 
 **10 of 12 fresh seeds passed, and 2 failed P7 (F37).** No run violated P1 to P6. They had 10.7 M copies, 303 moves, 120 crashes,
 90 pauses and 134 handovers. Three ran at a time on a 32-core machine that a simulation sweep saturated, at a load average of 45 to 76.
