@@ -185,6 +185,11 @@ uint32_t select_segmenter_mark(const __sk_buff* skb, State& state, uint16_t sour
   return mark | kCountedFlag;
 }
 
+/// `tunnel` is a packet's UDP and VXLAN headers.
+bool is_control_message(const uint8_t* tunnel) {
+  return load_big_endian<uint32_t>(tunnel + 12) >> 8 == kManagementVni;
+}
+
 /// `ip` is the outer IPv4 header, and `tunnel` the UDP and VXLAN headers of a tenant packet.
 void track_peer_owner(State& state, const uint8_t* ip, const uint8_t* tunnel) {
   // A kernel with a wide ip_local_port_range uses the lanes' ports too, but by default without DF.
@@ -207,7 +212,7 @@ void track_peer_owner(State& state, const uint8_t* ip, const uint8_t* tunnel) {
 /// Writes the arrival epoch and overlayd's UDP port.
 int send_to_daemon(__sk_buff* skb, State& state, uint32_t udp_offset, const uint8_t* ip,
                    const uint8_t* tunnel) {
-  if (load_big_endian<uint32_t>(tunnel + 12) >> 8 != kManagementVni) {
+  if (!is_control_message(tunnel)) {
     track_peer_owner(state, ip, tunnel);
   }
   const auto old_word = load_big_endian<uint32_t>(tunnel + kUdpHeaderSize);
@@ -250,7 +255,7 @@ int receive_from_uplink(__sk_buff* skb, State& state, const SteeringDevice& devi
     return send_to_daemon(skb, state, udp_offset, ip, tunnel);
   }
   // Control messages always reach overlayd: it may need a lease in order to flush its frames.
-  const bool is_control = load_big_endian<uint32_t>(tunnel + 12) >> 8 == kManagementVni;
+  const bool is_control = is_control_message(tunnel);
   const uint32_t packet_count = skb->gso_size != 0 && skb->gso_segs != 0 ? skb->gso_segs : 1;
   if (!is_control && !consume_released_mark(skb) && claim_hold(state, packet_count)) {
     return hold_packet(skb, state, device.slot);

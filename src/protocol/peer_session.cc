@@ -187,7 +187,6 @@ void PeerSession::poll_peer(ControlBudget& budget, Time now) {
       std::exchange(polled_at_, now) - kShortSilence < target.get_unanswered_since();
   const bool is_urgent =
       std::exchange(has_peer_asked_, false) || now - kShortSilence < target.get_unanswered_since();
-  using Poll = ControlBudget::Poll;
   const bool may_be_dead =
       now - kLeaseDuration > std::max(target.get_unanswered_since(), replied_at_);
   const Poll largest = may_be_dead         ? Poll::kOneRoute
@@ -199,12 +198,11 @@ void PeerSession::poll_peer(ControlBudget& budget, Time now) {
   if (poll == Poll::kNone) {
     return;
   }
-  is_polling_ = poll >= Poll::kAllFormats && target.is_outstanding();
-  is_polling_all_ports_ = poll == Poll::kAllPorts;
+  due_poll_ = target.is_outstanding() ? poll : Poll::kOneRoute;
   Format oldest = target_;
   for (Format format : kFormats) {
     FormatMonitor& monitor = monitors_[format];
-    if (is_polling_) {
+    if (is_polling_all_formats()) {
       request_lease(format);
       monitor.set_retry_time(now);
     } else if (monitor.is_outstanding() &&
@@ -357,7 +355,7 @@ void PeerSession::retain_leases(wire::FormatSet used_formats) {
 Time PeerSession::send_requests(Time now, bool is_active, bool has_held_frames, RequestSink& sink) {
   if (!is_active) {
     std::ranges::for_each(monitors_, &FormatMonitor::abandon_request);
-    is_polling_ = false;
+    due_poll_ = Poll::kNone;
     return kNever;
   }
   if (has_held_frames || has_any_lease(now)) {
@@ -382,7 +380,7 @@ Time PeerSession::send_requests(Time now, bool is_active, bool has_held_frames, 
           std::min({deadline, monitors_[format].get_retry_time(), get_cross_check_time(format)});
     }
   }
-  is_polling_ = false;
+  due_poll_ = Poll::kNone;
   return std::min(deadline, get_poll_time(has_held_frames, now));
 }
 
@@ -400,7 +398,7 @@ void PeerSession::send_lease_request(Format format, Time now, RequestSink& sink)
   const uint32_t miss_count = monitor.get_miss_count();
   Duration timeout = round_trip_.get_timeout(miss_count, now);
   const bool may_sweep = monitor.get_reachability() == Reachability::kSweeping
-                             ? !is_polling_
+                             ? !is_polling_all_formats()
                              : !monitor.is_unreachable() && !is_peer_overloaded_;
   if (may_sweep && is_in_doubt(format) && is_answered_elsewhere(format, now - kLeaseDuration)) {
     sweep_cookie_ = monitor.get_swept_since() == kNever ? cookie_ : sweep_cookie_;
@@ -412,7 +410,7 @@ void PeerSession::send_lease_request(Format format, Time now, RequestSink& sink)
                   ? sweep_timeout
                   : std::max(timeout, sweep_timeout);
     send_from_all_ports(format, now, sink);
-  } else if (is_polling_ && is_polling_all_ports_ && format == target_) {
+  } else if (due_poll_ == Poll::kAllPorts && format == target_) {
     send_from_all_ports(format, now, sink);
   } else {
     const uint8_t port_index = (monitor.get_answered_port() + miss_count) % wire::kLaneCount;
@@ -424,7 +422,7 @@ void PeerSession::send_lease_request(Format format, Time now, RequestSink& sink)
     }
     sink.send_request(request);
     for (Format other : kFormats) {
-      if (is_polling_ && other != request.reply_format &&
+      if (is_polling_all_formats() && other != request.reply_format &&
           wire::has_format(policy_.build_formats, other)) {
         wire::ControlMessage copy = request;
         copy.lane = (port_index + wire::kLaneCount / 2) % wire::kLaneCount;

@@ -146,6 +146,10 @@ class PeerSession {
   void restore(const state::Session& saved);
 
  private:
+  using Poll = ControlBudget::Poll;
+
+  /// True if the requests that are due ask for a reply in every format.
+  bool is_polling_all_formats() const { return due_poll_ >= Poll::kAllFormats; }
   bool may_kernel_have_port() const;
   wire::FormatSet get_reachable_formats() const;
   wire::FormatSet get_allowed_formats() const;
@@ -198,10 +202,8 @@ class PeerSession {
   bool is_unmanaged_ = false;
   bool has_agent_ = false;
   bool has_unmanaged_report_ = false;
-  /// The requests that are due ask for a reply in every format.
-  bool is_polling_ = false;
-  /// In that poll, the target's request leaves from every source port.
-  bool is_polling_all_ports_ = false;
+  /// The poll that the next send_requests() performs.
+  Poll due_poll_ = Poll::kNone;
   /// The budget reduced the last poll to one packet.
   bool has_polled_one_route_ = false;
   /// The peer has sent a request since the last poll.

@@ -169,9 +169,7 @@ void Receiver::import_buffered_packets(const state::UdpPosition& position) {
       position_ = read_position_ - 1;  // Earlier tokens cover these packets too.
     }
   }
-  if (arrival_order_) {
-    arrival_order_->set_holding(worker_index_, has_buffered_packets());
-  }
+  release_packets();
 }
 
 }  // namespace overlay::io::udp
