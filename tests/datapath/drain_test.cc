@@ -61,9 +61,7 @@ TEST_F(Drain, AHandoverAtAnyMomentOfTheSwitchLosesNothing) {
   for (int index = 0; index < 20; ++index) {
     send_stream(2ms, 50us);
     for (int host : {0, 1}) {
-      const std::string state = fleet.get_engine(host).export_state();
-      fleet.restart_host(host);
-      fleet.get_engine(host).import_state(state);
+      fleet.hand_over(host);
     }
   }
   send_stream(50ms, 50us);
@@ -83,11 +81,7 @@ using HandBack = PairTest<STAGE_SWITCHED>;
 TEST_F(HandBack, ALaneOnGeneveDrainsInOneRoundTripWhenItsPeerBecomesUnmanaged) {
   forward_link.delays = {100us, 5ms};
   send_stream(50ms, 50us);
-  schema::TableUpdate update;
-  schema::Host& unmanaged_host = *update.add_hosts();
-  unmanaged_host.set_address(get_address(1));
-  unmanaged_host.set_unmanaged(true);
-  fleet.apply_tables(update);
+  fleet.apply_tables(make_host_update(1, /*is_unmanaged=*/true));
   send_stream(6ms, 50us);
   EXPECT_THAT(find_tenant_frames(kVxlan), SizeIs(120));
   expect_all_delivered();

@@ -25,8 +25,7 @@ TEST_F(Epochs, ANewEpochWaitsUntilEveryWorkerHasReadTheFramesOfUnrecordedLeases)
   update.add_hosts()->set_address(get_address(0));
   host.engine->apply_tables(update);
   fleet.advance(6s);
-  fleet.get_host(0).runtime_record = std::make_shared<protocol::RuntimeRecord>();
-  fleet.restart_host(0);
+  fleet.reboot_host(0);
 
   send_frame();
   fleet.advance(100ms);
@@ -38,8 +37,7 @@ TEST_F(Epochs, ANewEpochWaitsUntilEveryWorkerHasReadTheFramesOfUnrecordedLeases)
 
 TEST_F(Epochs, ARebootedVxlanOnlyBuildReachesAHandedBackPeerThroughItsOtherPort) {
   send_stream(1s, 10ms);
-  fleet.get_host(0).runtime_record = std::make_shared<protocol::RuntimeRecord>();
-  fleet.restart_host(0, {&wire::kVxlanCodec, nullptr});
+  fleet.reboot_host(0, {&wire::kVxlanCodec, nullptr});
   fleet.set_stage(0, STAGE_LEGACY);
   send_frame();
   fleet.advance(5ms);
@@ -48,11 +46,7 @@ TEST_F(Epochs, ARebootedVxlanOnlyBuildReachesAHandedBackPeerThroughItsOtherPort)
     return datagram.format == kGeneve || datagram.is_tenant_frame();
   };
   send_stream(300ms, 10ms);
-  schema::TableUpdate update;
-  schema::Host& host = *update.add_hosts();
-  host.set_address(get_address(1));
-  host.set_unmanaged(true);
-  fleet.apply_tables(update);
+  fleet.apply_tables(make_host_update(1, /*is_unmanaged=*/true));
   // No marker can lift the fence, so it has to expire, as for a build with both formats.
   send_stream(3500ms, 10ms);
   fleet.advance(10ms);
@@ -63,11 +57,7 @@ TEST_F(Epochs, ARebootedVxlanOnlyBuildReachesAHandedBackPeerThroughItsOtherPort)
 
 TEST_F(Epochs, ARebootedSenderDrainsItsUnleasedPathAfterThePeersAdoption) {
   const auto set_receiver_unmanaged = [&](bool is_unmanaged) {
-    schema::TableUpdate update;
-    schema::Host& host = *update.add_hosts();
-    host.set_address(get_address(1));
-    host.set_unmanaged(is_unmanaged);
-    fleet.apply_tables(update);
+    fleet.apply_tables(make_host_update(1, is_unmanaged));
   };
   TestVm& other_receiver = fleet.add_vm(1);
   set_receiver_unmanaged(true);
@@ -80,8 +70,7 @@ TEST_F(Epochs, ARebootedSenderDrainsItsUnleasedPathAfterThePeersAdoption) {
   // The new epoch's lanes prefer Geneve until the silent peer counts as an unmanaged host.
   forward_link.filter = &Datagram::is_tenant_frame;
   set_receiver_unmanaged(false);
-  fleet.get_host(0).runtime_record = std::make_shared<protocol::RuntimeRecord>();
-  fleet.restart_host(0);
+  fleet.reboot_host(0);
   fleet.set_stage(0, STAGE_SWITCHED);
   set_receiver_unmanaged(true);
   fleet.send_frame(sender, sender.make_frame(other_receiver.mac, 100, 0, {.source = 0x0A000063}));
@@ -97,12 +86,9 @@ TEST_F(Epochs, ARebootedSenderDrainsItsUnleasedPathAfterThePeersAdoption) {
 
 TEST_F(Epochs, AProcessThatSentNoFrameHandsOverTheStartOfItsEpoch) {
   send_stream(100ms, 10ms);
-  fleet.get_host(0).runtime_record = std::make_shared<protocol::RuntimeRecord>();
-  fleet.restart_host(0);
+  fleet.reboot_host(0);
   fleet.advance(1s);
-  const std::string state = fleet.get_engine(0).export_state();
-  fleet.restart_host(0);
-  fleet.get_engine(0).import_state(state);
+  fleet.hand_over(0);
   send_frame();
 
   fleet.advance(20ms);
@@ -111,26 +97,20 @@ TEST_F(Epochs, AProcessThatSentNoFrameHandsOverTheStartOfItsEpoch) {
 
 TEST_F(Epochs, AHandoverDoesNotRestartTheWaitForTheEpochFence) {
   send_stream(100ms, 10ms);
-  fleet.get_host(0).runtime_record = std::make_shared<protocol::RuntimeRecord>();
-  fleet.restart_host(0);
+  fleet.reboot_host(0);
   fleet.advance(1s);
   send_frame();
-  const auto state = fleet.get_engine(0).export_state();
-  fleet.restart_host(0);
-  fleet.get_engine(0).import_state(state);
+  fleet.hand_over(0);
   fleet.advance(20ms);
   EXPECT_EQ(receiver.received_frames.size(), sent_frames.size());
 }
 
 TEST_F(Epochs, AFenceThatIsRefusedAfterTheReceiversHandoverIsRepeatedWithoutATimeout) {
   send_stream(100ms, 10ms);
-  fleet.get_host(0).runtime_record = std::make_shared<protocol::RuntimeRecord>();
-  fleet.restart_host(0);
+  fleet.reboot_host(0);
   send_frame();
   fleet.advance(50ms);
-  const auto state = fleet.get_engine(1).export_state();
-  fleet.restart_host(1);
-  fleet.get_engine(1).import_state(state);
+  fleet.hand_over(1);
   fleet.sent_datagrams.clear();
   fleet.advance(protocol::kPathTimeout - 50ms + 2ms);
   EXPECT_THAT(find_messages(protocol::kEpochFenceRequest), SizeIs(2));

@@ -5,18 +5,10 @@
 
 namespace overlay::testing {
 
-inline schema::TableUpdate make_receiver_update(bool is_unmanaged) {
-  schema::TableUpdate update;
-  schema::Host& host = *update.add_hosts();
-  host.set_address(get_address(1));
-  host.set_unmanaged(is_unmanaged);
-  return update;
-}
-
 class FenceFixture : public PairTest<STAGE_LEGACY> {
  protected:
   void set_receiver_unmanaged(bool is_unmanaged) {
-    fleet.apply_tables(make_receiver_update(is_unmanaged));
+    fleet.apply_tables(make_host_update(1, is_unmanaged));
   }
 
   void start_and_undo_hand_back() {
@@ -40,10 +32,11 @@ class FenceFixture : public PairTest<STAGE_LEGACY> {
   }
 
   void restart_sender(bool keeps_record) {
-    if (!keeps_record) {
-      fleet.get_host(0).runtime_record = std::make_shared<protocol::RuntimeRecord>();
+    if (keeps_record) {
+      fleet.restart_host(0);
+    } else {
+      fleet.reboot_host(0);
     }
-    fleet.restart_host(0);
     fleet.set_stage(0, STAGE_LEGACY);
   }
 

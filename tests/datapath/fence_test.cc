@@ -13,7 +13,7 @@ class Fences : public FenceFixture {
     fleet.advance(4s);
     // The receiver is cut off while it is handed back, and returns with its old tables.
     forward_link.blocked_formats = return_link.blocked_formats = wire::kAllFormats;
-    fleet.get_engine(0).apply_tables(make_receiver_update(true));
+    fleet.get_engine(0).apply_tables(make_host_update(1, /*is_unmanaged=*/true));
     fleet.advance(5s);
     ASSERT_FALSE(fleet.get_engine(0).is_hand_back_pending());
     forward_link.blocked_formats = return_link.blocked_formats = 0;
@@ -114,9 +114,7 @@ TEST_F(Fences, AHandoverAfterAnAdoptionLosesNoFrameOfASlowPath) {
   send_stream(50ms, 10ms);
   set_receiver_unmanaged(false);
   for (const int host : {0, 1}) {
-    const std::string state = fleet.get_engine(host).export_state();
-    fleet.restart_host(host);
-    fleet.get_engine(host).import_state(state);
+    fleet.hand_over(host);
   }
   send_stream(2s, 10ms);
   expect_all_delivered();
@@ -160,7 +158,7 @@ TEST_F(Fences, AFilteredOldFormatIsFencedPromptlyIfTheKernelNeverHadThePort) {
 }
 
 TEST_F(Fences, AHostThatMissedAHandBackKeepsSendingOnceTheAgentAnswersInTheOldFormatAgain) {
-  fleet.get_engine(1).apply_tables(make_receiver_update(true));
+  fleet.get_engine(1).apply_tables(make_host_update(1, /*is_unmanaged=*/true));
   forward_link.filter = [](Datagram& datagram) {
     return datagram.format == kGeneve || datagram.is_tenant_frame();
   };
@@ -176,9 +174,7 @@ TEST_F(Fences, AReplayedReportOfALiftedFenceSetsNoNewOne) {
   forward_link.extra_lane_delays = {};
   send_stream(6s, 10ms);
   // The successor does not know when it last saw the path open.
-  const std::string state = fleet.get_engine(0).export_state();
-  fleet.restart_host(0);
-  fleet.get_engine(0).import_state(state);
+  fleet.hand_over(0);
   send_frame();
   fleet.advance(200ms);
   const uint64_t drop_count = fleet.get_counter(1, Counter::kDropFenced);
@@ -213,9 +209,7 @@ TEST_F(Fences, AFrameThatOutlastsABuildWithoutItsFormatIsNotReordered) {
   send_stream(1s, 10ms);
   ASSERT_EQ(receiver.received_frames.back(), sent_frames.back());
   const size_t received_count = receiver.received_frames.size();
-  const std::string state = fleet.get_engine(1).export_state();
-  fleet.restart_host(1);
-  fleet.get_engine(1).import_state(state);
+  fleet.hand_over(1);
   fleet.set_stage(1, STAGE_EXPANDED);
   fleet.advance(2s);
   EXPECT_EQ(receiver.received_frames.size(), received_count);

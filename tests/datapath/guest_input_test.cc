@@ -41,9 +41,7 @@ TEST_F(GuestInput, OnePollMakesAboutOneBatchOfCopiesAndTheRestFollowsInOrder) {
 TEST_F(GuestInput, AHandoverKeepsTheUnsentFramesAndTheCounters) {
   queue_broadcasts();
   fleet.get_engine(0).poll_port(sender.port_id);
-  const std::string state = fleet.get_engine(0).export_state();
-  fleet.restart_host(0);
-  fleet.get_engine(0).import_state(state);
+  fleet.hand_over(0);
   poll_until_empty();
   expect_all_delivered();
   EXPECT_EQ(get_counters(sender)[datapath::kVmSentFrames], sent_frames.size());

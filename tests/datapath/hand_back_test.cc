@@ -108,7 +108,7 @@ TEST_F(FenceExpiry, AFenceThatExpiredBeforeAStartLosesNoFrame) {
 TEST_F(FenceExpiry, ASenderThatMissedAHandBackRequestsNoFurtherFence) {
   fence_slow_path(300ms);
   forward_link.extra_lane_delays = {};
-  fleet.get_engine(1).apply_tables(make_receiver_update(true));
+  fleet.get_engine(1).apply_tables(make_host_update(1, /*is_unmanaged=*/true));
   send_stream(1s, 10ms);
   // The receiver's kernel gets the VXLAN port, and ignores control messages.
   forward_link.filter = [&](Datagram& datagram) {
@@ -157,9 +157,7 @@ TEST_F(ForgottenFence, TheFirstDiscardedFrameIsHandedOver) {
   return_link.blocked_formats = wire::kAllFormats;
   send_fenced_frames();
   fleet.advance(10ms);
-  const std::string state = fleet.get_engine(1).export_state();
-  fleet.restart_host(1);
-  fleet.get_engine(1).import_state(state);
+  fleet.hand_over(1);
   return_link.blocked_formats = 0;
   fleet.advance(50ms);
   send_fenced_frames();
@@ -199,7 +197,7 @@ class MissedHandBack : public FenceExpiry {
   void SetUp() override {
     fence_earlier_epoch();
     forward_link.blocked_formats = wire::kAllFormats;
-    fleet.get_engine(0).apply_tables(make_receiver_update(true));
+    fleet.get_engine(0).apply_tables(make_host_update(1, /*is_unmanaged=*/true));
     fleet.advance(4500ms);
     ASSERT_FALSE(fleet.get_engine(0).is_hand_back_pending());
     forward_link.blocked_formats = 0;
@@ -213,7 +211,7 @@ class MissedHandBack : public FenceExpiry {
     send_frame_on_fenced_path();
     fleet.advance(10ms);
     fleet.restart_host(0);
-    fleet.get_engine(0).apply_tables(make_receiver_update(true));
+    fleet.get_engine(0).apply_tables(make_host_update(1, /*is_unmanaged=*/true));
     fleet.set_stage(0, STAGE_LEGACY);
     return_link.blocked_formats = 0;
   }
@@ -234,9 +232,7 @@ TEST_F(MissedHandBack, AHeldFramePrecedesThoseOfTheSendersNextProcess) {
 
 TEST_F(MissedHandBack, AHeldFrameSurvivesAHandover) {
   send_frame_and_crash_sender();
-  const std::string state = fleet.get_engine(1).export_state();
-  fleet.restart_host(1);
-  fleet.get_engine(1).import_state(state);
+  fleet.hand_over(1);
   expect_all_delivered();
 }
 
@@ -267,13 +263,11 @@ TEST(UnleasedGate, AHandoverDoesNotRestartTheTimeoutForASilentHost) {
   TestVm& sender = fleet.add_vm(0);
   const TestVm& receiver = fleet.add_vm(1);
   fleet.get_link(0, 1).filter = &Datagram::is_tenant_frame;
-  fleet.apply_tables(make_receiver_update(true));
+  fleet.apply_tables(make_host_update(1, /*is_unmanaged=*/true));
   fleet.send_frame(sender, sender.make_frame(receiver.mac));
   fleet.advance(150ms);
   ASSERT_THAT(receiver.received_frames, IsEmpty());
-  const std::string state = fleet.get_engine(0).export_state();
-  fleet.restart_host(0);
-  fleet.get_engine(0).import_state(state);
+  fleet.hand_over(0);
   fleet.advance(70ms);
   EXPECT_THAT(receiver.received_frames, SizeIs(1));
 }

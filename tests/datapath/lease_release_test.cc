@@ -72,8 +72,7 @@ TEST_F(LeaseRelease, ARestartedReceiverKnowsItsHolders) {
 }
 
 TEST_F(LeaseRelease, WithoutARecordEveryPeerIsAHolder) {
-  fleet.get_host(1).runtime_record = std::make_shared<protocol::RuntimeRecord>();
-  fleet.restart_host(1);
+  fleet.reboot_host(1);
   fleet.get_link(1, 2).blocked_formats = wire::kAllFormats;
   fleet.set_stage(1, STAGE_LEGACY);
   fleet.advance(1s);

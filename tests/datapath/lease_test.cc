@@ -193,11 +193,7 @@ TEST_F(Lease, AFrameForASilentPeerIsDroppedAndCountedAfterSixSeconds) {
 }
 
 TEST_F(Lease, ARestartedHostSendsToAnUnmanagedHostWhoseIdleAgentAnswersOnlyOnTheGenevePort) {
-  schema::TableUpdate update;
-  schema::Host& unmanaged_host = *update.add_hosts();
-  unmanaged_host.set_address(get_address(1));
-  unmanaged_host.set_unmanaged(true);
-  fleet.apply_tables(update);
+  fleet.apply_tables(make_host_update(1, /*is_unmanaged=*/true));
   fleet.set_stage(1, STAGE_LEGACY);
   forward_link.filter = [](Datagram& datagram) {
     return datagram.format == kGeneve || datagram.is_tenant_frame();
@@ -216,10 +212,7 @@ TEST_F(Lease, ARestartedHostSendsToAnUnmanagedHostWhoseIdleAgentAnswersOnlyOnThe
 TEST_F(Lease, AHostWhoseTablesMissedAHandBackKeepsSendingToThatPeer) {
   fleet.set_stage(1, STAGE_LEGACY);
   send_stream(1s, 10ms);
-  schema::TableUpdate update;
-  schema::Host& unmanaged_host = *update.add_hosts();
-  unmanaged_host.set_address(get_address(1));
-  unmanaged_host.set_unmanaged(true);
+  const schema::TableUpdate update = make_host_update(1, /*is_unmanaged=*/true);
   fleet.get_engine(1).apply_tables(update);
   forward_link.filter = [](Datagram& datagram) {
     return datagram.format == kGeneve || datagram.is_tenant_frame();

@@ -92,25 +92,19 @@ class MoveTest : public ::testing::Test {
         << peer.received_frames.size() << " of " << outbound_frames.size();
   }
 
-  void hand_over(int host) {
-    const std::string state = fleet.get_engine(host).export_state();
-    fleet.restart_host(host);
-    fleet.get_engine(host).import_state(state);
-  }
-
-  void reboot_host(int host) {
-    fleet.get_host(host).runtime_record = std::make_shared<protocol::RuntimeRecord>();
-    fleet.restart_host(host);
+  /// Returns the time until the VM has all its frames, or 3 s.
+  Duration wait_for_inbound_frames() {
+    const Time start = fleet.now();
+    while (get_vm_frames().size() < inbound_frames.size() && fleet.now() - start < 3s) {
+      fleet.advance(10ms);
+    }
+    return fleet.now() - start;
   }
 
   /// Gives kPeerHost tables from before the adoption of `host`.
   void set_unmanaged_for_peer(int host) {
-    schema::TableUpdate outdated;
-    outdated.set_revision(revision - 1);
-    schema::Host& host_entry = *outdated.add_hosts();
-    host_entry.set_address(get_address(host));
-    host_entry.set_unmanaged(true);
-    fleet.get_engine(kPeerHost).apply_tables(outdated);
+    fleet.get_engine(kPeerHost).apply_tables(
+        make_host_update(host, /*is_unmanaged=*/true, revision - 1));
   }
 
   schema::MoveProgress get_progress() {
@@ -345,7 +339,7 @@ TEST_F(MoveTest, AHandoverOfEachHostAtAnyMomentOfASlowMoveLosesNothing) {
   set_guest_running(new_port, true);
   for (int count = 0; count < 30; ++count) {
     exchange_frames(new_port, 3);
-    hand_over(count % 3);
+    fleet.hand_over(count % 3);
   }
   fleet.advance(1s);
   expect_all_delivered();
@@ -478,8 +472,8 @@ TEST_F(MoveTest, ASenderAndAnOldHostThatForgotTheMoveLoseNoFrameWhileTheNewHostI
   fleet.advance(6s);
   ASSERT_EQ(get_progress(), schema::MOVE_PROGRESS_RETIRED);
   isolate_host(kNewHost);
-  reboot_host(kOldHost);
-  reboot_host(kPeerHost);
+  fleet.reboot_host(kOldHost);
+  fleet.reboot_host(kPeerHost);
   send_to_vm();
   inbound_frames.push_back(peer.make_frame(kBroadcast));
   fleet.send_frame(peer, inbound_frames.back());
@@ -492,7 +486,7 @@ TEST_F(MoveTest, ASenderAndAnOldHostThatForgotTheMoveLoseNoFrameWhileTheNewHostI
 }
 
 TEST_F(MoveTest, AnOldHostThatRebootsBeforeAndAfterTheMoveCollectsNoFrame) {
-  reboot_host(kOldHost);
+  fleet.reboot_host(kOldHost);
   set_guest_running(old_port, true);
   exchange_frames(old_port, 10, 100ms);
   isolate_host(kPeerHost);
@@ -500,7 +494,7 @@ TEST_F(MoveTest, AnOldHostThatRebootsBeforeAndAfterTheMoveCollectsNoFrame) {
   fleet.advance(6s);
   ASSERT_EQ(get_progress(), schema::MOVE_PROGRESS_RETIRED);
   isolate_host(kNewHost);
-  reboot_host(kOldHost);
+  fleet.reboot_host(kOldHost);
   send_to_vm();
   set_connected(kPeerHost, kOldHost, true);
   fleet.advance(1s);
@@ -514,7 +508,7 @@ TEST_F(MoveTest, AnOldHostThatRebootsBeforeAndAfterTheMoveCollectsNoFrame) {
 
 TEST_F(MoveTest, ARebootedOldHostThatHasTheGuestDoesNotWaitForTheNewHost) {
   isolate_host(kNewHost);
-  reboot_host(kOldHost);
+  fleet.reboot_host(kOldHost);
   set_guest_running(old_port, true);
   exchange_frames(old_port, 10, 100ms);
   expect_all_delivered();
@@ -528,7 +522,7 @@ TEST_F(MoveTest, ARebootedOldHostThatHasTheGuestDoesNotWaitForTheNewHost) {
 
 TEST_F(MoveTest, ARebootedHostKeepsTheFramesOfAnArmedSourceUntilItsGuestAttaches) {
   set_guest_running(peer, false);
-  reboot_host(kPeerHost);
+  fleet.reboot_host(kPeerHost);
   send_from_vm(old_port);
   fleet.advance(10ms);
   set_guest_running(peer, true);
@@ -543,7 +537,7 @@ TEST_F(MoveTest, ANewHostHonorsTheGrantsOfItsEarlierBootWithoutATimeout) {
   fleet.get_link(kNewHost, kPeerHost).filter = [](const Datagram& datagram) {
     return !datagram.is_message(wire::kMoveBatch);
   };
-  reboot_host(kNewHost);
+  fleet.reboot_host(kNewHost);
   fleet.advance(10s);
   send_to_vm();
   fleet.advance(1s);
@@ -555,7 +549,7 @@ TEST_F(MoveTest, ARequestOfASendersEarlierBootCutsOffNoFrameOfItsNextOne) {
   migrate_guest();
   fleet.advance(100ms);
   set_connected(kNewHost, kPeerHost, false);
-  reboot_host(kPeerHost);
+  fleet.reboot_host(kPeerHost);
   send_to_vm();
   fleet.advance(500ms);
 
@@ -577,7 +571,7 @@ TEST_F(MoveTest, ARebootedNewHostDoesNotWaitForAnOldHostWhoseRetirementItHasSave
   *saved_tables.add_retired_moves() = fleet.get_engine(kNewHost).get_move_reports().front();
   fleet.apply_tables(saved_tables);
   isolate_host(kNewHost);
-  reboot_host(kNewHost);
+  fleet.reboot_host(kNewHost);
   fleet.send_frame(neighbor, neighbor.make_frame(new_port.mac));
   fleet.send_frame(new_port, new_port.make_frame(neighbor.mac));
   fleet.advance(10ms);
@@ -652,11 +646,7 @@ TEST_F(MoveTest, TheNewHostPollsForTheOneWorkingRouteToTheOldHost) {
   }
   fleet.advance(10ms);
   set_guest_running(new_port, true);
-  const Time start = fleet.now();
-  while (get_vm_frames().size() < inbound_frames.size() && fleet.now() - start < 3s) {
-    fleet.advance(10ms);
-  }
-  EXPECT_LE(fleet.now() - start, 400ms);
+  EXPECT_LE(wait_for_inbound_frames(), 400ms);
   expect_all_delivered();
 }
 
@@ -673,11 +663,7 @@ TEST_F(MoveTest, ASenderPollsALiveOldHostWhileItWaitsForADrain) {
   fleet.send_frame(old_neighbor, old_neighbor.make_frame(peer_neighbor.mac));
   fleet.advance(1s);
   link.filter = [](const Datagram& datagram) { return datagram.format == kVxlan; };
-  const Time start = fleet.now();
-  while (get_vm_frames().size() < inbound_frames.size() && fleet.now() - start < 3s) {
-    fleet.advance(10ms);
-  }
-  EXPECT_LE(fleet.now() - start, 100ms);
+  EXPECT_LE(wait_for_inbound_frames(), 100ms);
   expect_all_delivered();
 }
 
@@ -823,7 +809,7 @@ TEST_F(MoveTest, AHostThatRebootsAfterAnUnrecordedReturnHonorsItsGrants) {
   set_guest_running(new_port, false);
   set_guest_running(old_port, true);
   exchange_frames(old_port, 5, 10ms);
-  reboot_host(kOldHost);
+  fleet.reboot_host(kOldHost);
   // The frame is read before the host has looked for its guest.
   inbound_frames.push_back(peer.make_frame(old_port.mac, 100, inbound_frames.size()));
   fleet.inject_datagram(

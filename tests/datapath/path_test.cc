@@ -235,8 +235,7 @@ TEST_F(Paths, ASenderWithoutItsRecordFencesWhatItsPredecessorSent) {
     forward_link.extra_lane_delays[kGeneve][port] = 50ms;
   }
   send_flows(10ms, 100us);
-  fleet.get_host(0).runtime_record = std::make_shared<protocol::RuntimeRecord>();
-  fleet.restart_host(0);
+  fleet.reboot_host(0);
   fleet.set_stage(0, STAGE_SWITCHED);
   send_flows(300ms, 100us);
   EXPECT_THAT(find_messages(protocol::kEpochFenceReply), Not(IsEmpty()));
@@ -275,9 +274,7 @@ TEST_F(Paths, LaterFragmentsFollowTheirFirstAlsoAfterAHandover) {
   }
   for (uint16_t flow = 0; flow < kFlowCount; ++flow) {
     send_buffer(make_flow_frame(flow, 100, {.fragment_field = wire::kMoreFragments}));
-    const std::string state = fleet.get_engine(0).export_state();
-    fleet.restart_host(0);
-    fleet.get_engine(0).import_state(state);
+    fleet.hand_over(0);
     send_buffer(make_flow_frame(9999, 100, {.fragment_field = 10}));
     send_buffer(make_flow_frame(flow, 100));
     fleet.advance(10ms);

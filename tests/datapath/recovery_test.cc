@@ -382,23 +382,14 @@ TEST_F(Recovery, ALaneTakesAWidePathThatWasMeasuredBeforeItsPreferredOneDied) {
 class MissedAdoption : public Recovery {
  protected:
   MissedAdoption() {
-    fleet.apply_tables(make_receiver_update(5, true));
+    fleet.apply_tables(make_host_update(1, /*is_unmanaged=*/true, 5));
     send_stream(100ms, 10ms);
-  }
-
-  static schema::TableUpdate make_receiver_update(uint64_t revision, bool is_unmanaged) {
-    schema::TableUpdate update;
-    update.set_revision(revision);
-    schema::Host& host = *update.add_hosts();
-    host.set_address(get_address(1));
-    host.set_unmanaged(is_unmanaged);
-    return update;
   }
 
   /// The adoption's notices are lost.
   void adopt_receiver_silently(uint64_t revision) {
     return_link.blocked_formats = wire::kAllFormats;
-    fleet.get_engine(1).apply_tables(make_receiver_update(revision, false));
+    fleet.get_engine(1).apply_tables(make_host_update(1, /*is_unmanaged=*/false, revision));
     return_link.blocked_formats = 0;
   }
 
@@ -410,7 +401,7 @@ class MissedAdoption : public Recovery {
 };
 
 TEST_F(MissedAdoption, TheReceiverTellsItsRecentSenders) {
-  fleet.get_engine(1).apply_tables(make_receiver_update(6, false));
+  fleet.get_engine(1).apply_tables(make_host_update(1, /*is_unmanaged=*/false, 6));
   send_stream(20ms, 10ms);
   EXPECT_EQ(get_next_frame_format(), kGeneve);
   expect_all_delivered();
@@ -434,16 +425,16 @@ TEST_F(MissedAdoption, AFilterAfterThePeriodicProbeLosesNoFrame) {
 }
 
 TEST_F(MissedAdoption, AReceiverWithOlderTablesStaysUnmanaged) {
-  fleet.get_engine(1).apply_tables(make_receiver_update(4, false));
+  fleet.get_engine(1).apply_tables(make_host_update(1, /*is_unmanaged=*/false, 4));
   send_stream(2100ms, 10ms);
   EXPECT_EQ(get_next_frame_format(), kVxlan);
   expect_all_delivered();
 }
 
 TEST_F(MissedAdoption, TheTablesOfALaterHandBackTakeEffect) {
-  fleet.get_engine(1).apply_tables(make_receiver_update(6, false));
+  fleet.get_engine(1).apply_tables(make_host_update(1, /*is_unmanaged=*/false, 6));
   send_stream(100ms, 10ms);
-  fleet.apply_tables(make_receiver_update(7, true));
+  fleet.apply_tables(make_host_update(1, /*is_unmanaged=*/true, 7));
   send_stream(2100ms, 10ms);
   EXPECT_EQ(get_next_frame_format(), kVxlan);
   expect_all_delivered();
@@ -474,16 +465,10 @@ TEST(RecentBoot, AHandoverDoesNotRepeatTheWaitForASilentUnmanagedHost) {
   TestVm& sender = fleet.add_vm(0);
   const TestVm& receiver = fleet.add_vm(1);
   fleet.get_link(0, 1).filter = &Datagram::is_tenant_frame;
-  schema::TableUpdate update;
-  schema::Host& host = *update.add_hosts();
-  host.set_address(get_address(1));
-  host.set_unmanaged(true);
-  fleet.apply_tables(update);
+  fleet.apply_tables(make_host_update(1, /*is_unmanaged=*/true));
   fleet.advance(300ms);
 
-  const std::string state = fleet.get_engine(0).export_state();
-  fleet.restart_host(0);
-  fleet.get_engine(0).import_state(state);
+  fleet.hand_over(0);
   fleet.sent_datagrams.clear();
   fleet.send_frame(sender, sender.make_frame(receiver.mac));
   fleet.advance(1ms);

@@ -169,9 +169,7 @@ TEST_F(Size, AFrameLostInTheFirstMicrosecondsOfARestartedReceiverIsReported) {
     forward_link.mtu = 1600;
     if (has_handover) {
       fleet.advance(20ms);
-      const std::string state = fleet.get_engine(1).export_state();
-      fleet.restart_host(1);
-      fleet.get_engine(1).import_state(state);
+      fleet.hand_over(1);
     }
     fleet.advance(2s);
     EXPECT_THAT(fleet.get_host(0).too_big_events, SizeIs(1)) << "handover: " << has_handover;
@@ -184,9 +182,7 @@ TEST_F(Size, AFrameDeliveredBetweenTheReceiversRestartAndItsHandoverIsNotReporte
   fleet.restart_host(1);
   send_frame(1450);
   fleet.advance(1ms);
-  const std::string state = fleet.get_engine(1).export_state();
-  fleet.restart_host(1);
-  fleet.get_engine(1).import_state(state);
+  fleet.hand_over(1);
   fleet.advance(2s);
   expect_all_delivered();
   EXPECT_THAT(fleet.get_host(0).too_big_events, IsEmpty());
@@ -206,9 +202,7 @@ TEST_F(Size, AHandoverDuringAnAuditReportsNoFrameThatACrashedReceiverHadDelivere
   };
   fleet.advance(200ms);
   ASSERT_FALSE(find_messages(MessageType::kReceiptRequest).empty());
-  const std::string state = fleet.get_engine(0).export_state();
-  fleet.restart_host(0);
-  fleet.get_engine(0).import_state(state);
+  fleet.hand_over(0);
   forward_link.filter = nullptr;
   fleet.advance(3s);
   EXPECT_THAT(fleet.get_host(0).too_big_events, IsEmpty());
@@ -302,11 +296,7 @@ TEST_F(Size, FramesLostBeforeThePeerBecomesUnmanagedGetTheirSignalsAtOnce) {
   fleet.advance(10ms);
   forward_link.mtu = 1500;
   send_frame(1500);
-  schema::TableUpdate update;
-  schema::Host& unmanaged_host = *update.add_hosts();
-  unmanaged_host.set_address(get_address(1));
-  unmanaged_host.set_unmanaged(true);
-  fleet.apply_tables(update);
+  fleet.apply_tables(make_host_update(1, /*is_unmanaged=*/true));
   fleet.advance(10ms);
   EXPECT_THAT(get_signals(), ElementsAre(std::pair(1450, 1)));
 }
@@ -315,10 +305,7 @@ TEST_F(Size, AFrameThatAKernelDeliveredIsNotReportedAfterTheTakeOver) {
   fleet.set_stage(0, STAGE_LEGACY);
   send_frame(1500);
   fleet.advance(10ms);
-  schema::TableUpdate update;
-  schema::Host& host = *update.add_hosts();
-  host.set_address(get_address(1));
-  host.set_unmanaged(true);
+  const schema::TableUpdate update = make_host_update(1, /*is_unmanaged=*/true);
   // The sender learns of the hand-back late, when the receiver's kernel has the VXLAN port.
   fleet.get_engine(1).apply_tables(update);
   forward_link.blocked_formats = wire::to_set(kVxlan);
@@ -335,10 +322,7 @@ TEST_F(Size, AFrameThatAKernelDeliveredJustAfterAFastHandBackIsNotReported) {
   fleet.set_stage(0, STAGE_LEGACY);
   send_frame(1500);
   fleet.advance(10ms);
-  schema::TableUpdate update;
-  schema::Host& host = *update.add_hosts();
-  host.set_address(get_address(1));
-  host.set_unmanaged(true);
+  const schema::TableUpdate update = make_host_update(1, /*is_unmanaged=*/true);
   fleet.get_engine(1).apply_tables(update);
   ASSERT_TRUE(fleet.get_engine(1).advance_flush(fleet.now()));
   // The receiver's overlayd does not see the frame that its kernel delivers.

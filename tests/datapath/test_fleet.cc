@@ -17,6 +17,15 @@ bool Datagram::is_message(wire::MessageType type) const {
   return wire::peek_message_type(decode_header().frame) == type;
 }
 
+schema::TableUpdate make_host_update(int host, bool is_unmanaged, uint64_t revision) {
+  schema::TableUpdate update;
+  update.set_revision(revision);
+  schema::Host& entry = *update.add_hosts();
+  entry.set_address(get_address(host));
+  entry.set_unmanaged(is_unmanaged);
+  return update;
+}
+
 Datagram encapsulate_frame(int source, int destination, wire::Format format, uint32_t vni,
                            const Buffer& frame, const std::vector<uint32_t>& tags) {
   Buffer header(wire::kMaxTunnelHeaderSize);
@@ -155,6 +164,17 @@ void TestFleet::set_stage(int host, schema::Stage stage) {
   schema::Assignment assignment;
   assignment.set_stage(stage);
   get_engine(host).set_assignment(assignment);
+}
+
+void TestFleet::reboot_host(int host, wire::CodecTable codecs) {
+  get_host(host).runtime_record = std::make_shared<protocol::RuntimeRecord>();
+  restart_host(host, codecs);
+}
+
+void TestFleet::hand_over(int host) {
+  const std::string state = get_engine(host).export_state();
+  restart_host(host);
+  get_engine(host).import_state(state);
 }
 
 void TestFleet::restart_host(int host, wire::CodecTable codecs) {

@@ -43,6 +43,8 @@ struct Datagram {
 Datagram encapsulate_frame(int source, int destination, wire::Format format, uint32_t vni,
                            const Buffer& frame, const std::vector<uint32_t>& tags = {});
 
+schema::TableUpdate make_host_update(int host, bool is_unmanaged, uint64_t revision = 0);
+
 /// One direction between two hosts. Each path is FIFO.
 struct TestLink {
   std::array<Duration, wire::kFormatCount> delays = {100us, 100us};
@@ -153,6 +155,10 @@ class TestFleet final : public datapath::Clock {
   void set_stage(int host, schema::Stage stage);
   /// Replaces the host's engine with a new one that has the tables and ports, but no assignment.
   void restart_host(int host, wire::CodecTable codecs = kAllCodecs);
+  /// The same, with an empty runtime record.
+  void reboot_host(int host, wire::CodecTable codecs = kAllCodecs);
+  /// Replaces the host's engine with one that imports its state.
+  void hand_over(int host);
 
   /// Gives the frame to the VM's host, without advancing the time.
   void send_frame(TestVm& vm, Buffer frame);
