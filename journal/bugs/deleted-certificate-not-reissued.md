@@ -1,0 +1,14 @@
+# The runbook's certificate rotation issues no host or operator certificate
+
+Status: open. Severity 2. Found by an independent model tester of the operator's tools.
+
+**Trigger:** delete `hosts/NAME/certificate.pem` or `operators/NAME/certificate.pem`, and run `overlayctl credentials DIRECTORY`.
+
+**Observed:** "created 0 credentials", exit 0, and the directory has no certificate. 3 of 3 runs. **Control** (`operator/`): reissued.
+Two more, seen by hand: the controller's certificate is reissued without its earlier `--controller-name`s, and repeating the
+original command with the same `--controller-name` exits 2, although "running the command again keeps what exists".
+
+**Cause:** `generate_credentials` (src/ctl/credentials.cc:222) issues only for the names on the command line, although it visits every
+existing directory just below. Line 158 refuses `--controller-name` without comparing it with the certificate.
+
+**Test:** `tests/regression/operator/deleted-certificate-not-reissued.sh`, an expected failure.

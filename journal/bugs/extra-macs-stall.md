@@ -1,0 +1,15 @@
+# Many `extra_macs` stop a host's forwarding for seconds, and make every handover fail
+
+Status: open. Severity 2. Found by an independent model tester of resource exhaustion.
+
+**Trigger:** plain use, no fault. One network has 128 VMs with 256 `extra_macs` each. `overlayctl vm add` puts one
+more VM of it on host h1, while another tenant sends 2,000 frames/s from h1 to h2. Then `overlayd --handover` runs on h1.
+
+**Observed:** h1 forwards nothing for a time that grows with the square of the addresses in its tables.
+
+**Cause:** `src/datapath/address_owners.h:24`. `AddressOwners::get_or_create` runs `std::erase_if` over the whole map
+for each new address. `ExtraAddresses::set_vm` calls it inside `Engine::apply_tables`, on the forwarding thread
+(`src/daemon/data_plane.cc:126`) and under a mutex that all workers share. The new process of a handover does the same at
+`src/daemon/handover_target.cc:96`, and misses the fixed `kPrepareTimeout` (`src/daemon/handover_source.cc:23`).
+
+**Test:** `tests/regression/stress/extra-macs-stall.py`, an expected failure.

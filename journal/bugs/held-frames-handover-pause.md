@@ -1,0 +1,15 @@
+# Frames that wait for a dead host make a handover pause for over a second, and other tenants lose frames
+
+Status: open. Severity 2. Found by an independent model tester of resource exhaustion.
+
+**Trigger:** h1 has `workers = 8` and `hold_capacity_mib = 64`. Eight guests each send 100,000 small frames/s to a VM on h3, which is down. h1 is handed over while another
+tenant sends up to 10,000 frames/s from a TAP port to h2.
+
+**Observed:** in 3 of 3 runs the handover succeeded after a pause of 1.1 to 1.5 s, and the other tenant lost 6,176 to 11,013 frames. In two runs an earlier attempt
+had already paused forwarding and was aborted ("it did not commit within 1000 ms"). With the default 16 MiB and 25,000 frames/s for each guest, the pause was
+514 and 565 ms, with no loss at this rate; a TAP queue has 8,192 entries. With one worker it was 87 ms. The eight workers shared three CPUs.
+
+**Cause:** only the queues for guests are copied before the freeze (`QueueCopier`). The hold pools are serialized inside it (`src/daemon/handover_source.cc:253`), and
+imported for one worker after the other (`src/daemon/handover_target.cc:135`). `handle_prepare` knows the state's size, and never refuses for it.
+
+**Test:** `tests/regression/stress/held-frames-handover-pause.py`, an expected failure.

@@ -1,0 +1,17 @@
+# One connection without credentials makes `overlayd` or a controller allocate without a limit
+
+Status: open. Severity 1. Found by an independent model tester of resource exhaustion.
+
+**Trigger:** a client connects to `metrics_address`, or to the controller's `--http-listen` port, and sends bytes without a line feed.
+A misdirected binary stream does that too. The runbook puts the controller's port on `0.0.0.0`.
+
+**Observed:** in 3 of 3 runs, 256 MiB of input raised the peak memory of `overlayd` by 255 to 256 MiB and that of the controller by 255 MiB.
+In a longer run `overlayd` grew by 508 MiB in 7 s. The units set no `MemoryMax=`, and `overlayd.service` has
+`OOMScoreAdjust=-900`, so the kernel would end guests first. Only the loopback (plain HTTP) form of the controller's port was run; its
+HTTPS form uses the same parser and asks for no client certificate.
+
+**Cause:** cpp-httplib 0.11.4 reads a request or header line into a growing buffer, and checks its length only afterwards. It also limits neither the
+count of headers nor the duration of a request. `src/daemon/metrics_server.cc:23-27` and `src/controller/http_server.cc:55`
+limit only the body and each single read, and the token is checked after the headers are parsed.
+
+**Test:** `tests/regression/stress/http-line-unbounded-memory.py`, an expected failure.

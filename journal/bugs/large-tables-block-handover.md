@@ -1,0 +1,12 @@
+# A host with very large tables and 8 workers cannot be handed over
+
+Status: open. Severity 3. Found by an independent model tester of resource exhaustion.
+
+**Trigger:** h1 has `workers = 8`, and shares a network with 249,000 VMs. `overlayd --handover` runs.
+
+**Observed:** it retries for 12 s and exits 4, in 2 of 2 runs, and in 2 of 2 attempts with 200,000 VMs: "it was not ready to freeze within 2000 ms". Traffic is not harmed. The size at
+which it begins depends on the CPU. Separately, the `vm add` that gave h1 such a network stopped its other tenants for 743 ms at 200,000 VMs, and for 22 ms at 14,000 with one worker.
+
+**Cause:** the new process loads the tables into one engine after the other (`src/daemon/handover_target.cc:96`), and `kPrepareTimeout` (`src/daemon/handover_source.cc:23`) is 2 s whatever their size.
+
+**Test:** `tests/regression/stress/large-tables-block-handover.py`, an expected failure.

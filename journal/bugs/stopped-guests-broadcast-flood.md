@@ -1,0 +1,16 @@
+# Broadcasts to stopped or hung guests bypass overload shedding, and cost other tenants seconds and frames
+
+Status: open. Severity 1. Found by an independent model tester of resource exhaustion.
+
+**Trigger:** one tenant, no fault. It has 200 stopped VMs on h2 (vhost-user ports without a front end). Its VM on h1 sends 100,000 broadcasts/s of
+64 bytes for 8 s. Another tenant sends 500 frames/s from h1 to h2.
+
+**Observed:** in 3 of 3 runs the other tenant's median delay was 2.8 to 10.2 s, and in two of them it lost 2,378 and 2,495 of about 4,000 frames.
+h2 counted no `drop_overload`. Single runs of variants:
+
+**Cause:** `LocalPorts::hold_frames` (`src/datapath/local_ports.cc:171`) takes a stalled port out of the `DeliveryScheduler`, so its network has no deferred work
+and is never shed. Each batch is then copied into every port's queue, and each copy calls `evict_frames` (line 257), which scans all ports and builds a
+`std::map`: the cost grows with the square of the ports. The 10 ms shortcut (lines 111 and 287) covers only the queue that was just evicted from. All
+of it runs in the loop that reads the uplink.
+
+**Test:** `tests/regression/stress/stopped-guests-broadcast-flood.py`, an expected failure.

@@ -1,0 +1,22 @@
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS extended.txt)
+file(STRINGS extended.txt extended_names)
+file(GLOB scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*-*.py */*-*.sh)
+foreach(script IN LISTS scripts)
+  cmake_path(REMOVE_EXTENSION script OUTPUT_VARIABLE name)
+  file(STRINGS ${script} previous_release_lines REGEX PREVIOUS_RELEASE)
+  set(configurations)
+  if(previous_release_lines OR name IN_LIST extended_names)
+    set(configurations CONFIGURATIONS Extended)
+  endif()
+  add_test(NAME regression_${name} ${configurations} WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
+    COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run ${CMAKE_CURRENT_SOURCE_DIR}/${script})
+  set_tests_properties(regression_${name} PROPERTIES LABELS "system;regression" TIMEOUT 400 ENVIRONMENT
+    "OVERLAY_BIN_DIRECTORY=${CMAKE_RUNTIME_OUTPUT_DIRECTORY};PREVIOUS_RELEASE=${PROJECT_BINARY_DIR}/previous-release/bin")
+  if(previous_release_lines)
+    set_tests_properties(regression_${name} PROPERTIES
+      LABELS "system;regression;upgrade" FIXTURES_REQUIRED previous_release)
+  endif()
+  if(name IN_LIST extended_names)
+    set_tests_properties(regression_${name} PROPERTIES RUN_SERIAL TRUE)
+  endif()
+endforeach()

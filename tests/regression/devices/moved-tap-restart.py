@@ -1,0 +1,41 @@
+#!/usr/bin/env python3
+"""A TAP device that was moved into its guest's namespace must work after overlayd restarts.
+
+--control gives the guest a macvlan device above the TAP device instead.
+"""
+
+import signal
+import time
+
+from device_fleet import (Fleet, SetupError, count_ping_replies, format_vm, run_command,
+                          run_in_private_namespaces)
+
+
+def run_test(is_control):
+    fleet = Fleet(2, [format_vm(1, 1), format_vm(2, 2)])
+    fleet.start_hosts()
+    fleet.attach_guest(1, 1, moves_device=not is_control)
+    fleet.attach_guest(2, 2)
+    time.sleep(1.5)
+    if error := fleet.get_status(1).get("error"):
+        print(f"OK: overlayd reports the moved device as an error: {error}")
+        return 0
+    if count_ping_replies(2, 1) != 5:
+        raise SetupError("vm2 does not reach vm1 before the restart")
+    fleet.stop_host(1, signal.SIGTERM)
+    fleet.start_host(1)
+    time.sleep(10)
+    reply_count = count_ping_replies(2, 1, 20)
+    error = fleet.get_status(1).get("error")
+    print("host:", run_command("ip -brief link show type tun", "h1"), end="")
+    print("guest:", run_command("ip -brief link | grep -v ^lo", "vm1"), end="")
+    print(fleet.run_overlayctl("status", check=False))
+    summary = f"{reply_count} of 20 pings answered 10 s after the restart, status error {error!r}"
+    if reply_count == 0 and not error:
+        print(f"BUG: {summary}")
+        return 1
+    print(f"OK: {summary}")
+    return 0
+
+
+run_in_private_namespaces(run_test)
