@@ -25,6 +25,8 @@ struct TooBigSignal {
   uint32_t max_frame_size;
   /// The frame was lost, but it fits the path now.
   bool is_suspected = false;
+  /// The primary address of the frame's VM. If it is 0, `headers` are as they were on the wire.
+  wire::MacAddress sender = 0;
 };
 
 /// What all parts of one engine share.

@@ -156,6 +156,10 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
   ++context_.counters[kControlReceived];
   peer.set_capabilities(request.capabilities);
   peer.on_agent_message(request);
+  if (request.type == MessageType::kLeaseRequest) {
+    peer.get_inbound_aliases().on_lease_request(
+        protocol::parse_payload<paths::SenderEpoch>(request).uses_aliases(), context_.now);
+  }
   protocol::Responder::on_request(peer.get_inbound(), request, packet.format, context_.now);
   if (context_.now >= context_.kernel_may_receive_at) {
     peer.get_inbound().invalidate_receipts(context_.now);

@@ -1,7 +1,6 @@
 #include "datapath/departure.h"
 
 #include "protocol/move_timer.h"
-#include "wire/directed_copy.h"
 
 namespace overlay::datapath {
 namespace {
@@ -26,17 +25,24 @@ void Departure::take_unsent_frames(wire::TransferBatch& batch) {
       moves_.direct_held_broadcasts(vm_, address);
       // A frame for a VM's previous host stays, since its route may have given it up already.
       const auto is_unsent = [&, host = address](const HeldFrame& frame) {
-        const Vm* destination =
-            moves_.tables.find_vm({vm_.key.vni, wire::get_addressed_vm(frame.get_bytes())});
+        const Vm* destination = find_addressed_vm(moves_.tables, vm_.key.vni, frame.get_bytes());
         return frame.owner == vm_.key && (destination == nullptr || destination->host == host);
       };
       peer->take_frames(is_unsent, frames);
     }
   }
   outgoing_.take_frames(frames);
+  const bool accepts_aliases =
+      wire::has_capability(moves_.tables.get_or_add_peer(vm_.host).get_capabilities().value_or(0),
+                           wire::Capability::kAliases);
   while (!frames.empty()) {
     HeldFrame* frame = moves_.engine.hold_pool.pop(frames);
-    batch.add_unsent_frames(frame->data(), frame->size);
+    const ValidatedFrame held = ValidatedFrame::from_bytes(frame->get_bytes());
+    if (const std::optional<ValidatedFrame> unsent =
+            accepts_aliases ? held : remove_destination_alias(moves_.tables, vm_.key.vni, held)) {
+      unsent->copy_addresses(frame->data());
+      batch.add_unsent_frames(frame->data(), frame->size);
+    }
     moves_.engine.hold_pool.free(frame);
   }
 }

@@ -1,11 +1,16 @@
 #include "datapath/extra_addresses.h"
 
 #include "datapath/tables.h"
+#include "wire/address_alias.h"
 
 namespace overlay::datapath {
 namespace {
 
 wire::MacAddress get_primary_mac(const Vm* vm) { return vm->key.mac; }
+
+wire::MacAddress get_alias(const Vm& vm, wire::MacAddress mac) {
+  return wire::apply_alias_mask(mac, vm.key.mac, wire::AliasKind::kListedAddress);
+}
 
 }  // namespace
 
@@ -19,6 +24,7 @@ void ExtraAddresses::set_vm(Vm& vm, const schema::Vm& entry, AddressOwners& owne
     }
   }
   for (const wire::MacAddress mac : vm.extra_macs) {
+    aliases_[get_alias(vm, mac)] = &vm;
     Entry& address = entries_[mac];
     address.owner = owners.get_or_create({vm.key.vni, mac});
     if (std::ranges::count(address.vms, &vm) == 0) {
@@ -39,6 +45,7 @@ void ExtraAddresses::remove_vm(Vm& vm) {
 }
 
 void ExtraAddresses::remove_address(Vm& vm, wire::MacAddress mac) {
+  aliases_.erase(get_alias(vm, mac));
   if (const auto entry = entries_.find(mac); entry != entries_.end()) {
     std::erase(entry->second.vms, &vm);
     if (entry->second.vms.empty()) {
@@ -63,27 +70,51 @@ std::span<Vm* const> ExtraAddresses::get_receivers(wire::MacAddress mac) const {
   return owner != candidates.end() ? std::span(owner, 1) : candidates;
 }
 
+bool ExtraAddresses::is_shared_by(const Vm& vm, wire::MacAddress mac) const {
+  return get_candidates(mac).size() > 1 && find_alias(get_alias(vm, mac)) == &vm;
+}
+
+Vm* ExtraAddresses::find_alias(wire::MacAddress alias) const {
+  const auto entry = aliases_.find(alias);
+  return entry != aliases_.end() ? entry->second : nullptr;
+}
+
 Vm* ExtraAddresses::find_sender(wire::MacAddress mac, wire::Ipv4Address host) const {
+  const auto get_rank = [&](const Vm* vm) {
+    return std::tuple(!vm->placement.may_send_from(host), vm->host != host, vm->needs_grants);
+  };
   for (const std::span<Vm* const> vms : {get_receivers(mac), get_candidates(mac)}) {
-    for (Vm* vm : vms) {
-      if (vm->placement.may_send_from(host)) {
-        return vm;
-      }
+    const auto best = std::ranges::min_element(vms, {}, get_rank);
+    if (best != vms.end() && (*best)->placement.may_send_from(host)) {
+      return *best;
     }
   }
   return nullptr;
 }
 
 bool ExtraAddresses::claim_address(const Vm& vm, wire::MacAddress mac) const {
-  if (std::ranges::count(get_candidates(mac), &vm) == 0) {
+  // A gateway must not pass for another VM by sending from its alias.
+  if (std::ranges::count(get_candidates(mac), &vm) == 0 || aliases_.contains(mac)) {
     return false;
   }
+  set_owner(mac, vm.key.mac);
+  return true;
+}
+
+void ExtraAddresses::claim_address_for_host(wire::Ipv4Address host, wire::MacAddress mac) const {
+  const auto may_send = [&](const Vm* vm) { return vm->placement.may_send_from(host); };
+  const std::span<Vm* const> candidates = get_candidates(mac);
+  set_owner(mac, std::ranges::count_if(candidates, may_send) == 1
+                     ? get_primary_mac(*std::ranges::find_if(candidates, may_send))
+                     : 0);
+}
+
+void ExtraAddresses::set_owner(wire::MacAddress mac, wire::MacAddress owner) const {
   // A store for every frame would move the cache line between the workers.
   if (const auto entry = entries_.find(mac);
-      entry != entries_.end() && entry->second.owner->load() != vm.key.mac) {
-    entry->second.owner->store(vm.key.mac);
+      entry != entries_.end() && entry->second.owner->load() != owner) {
+    entry->second.owner->store(owner);
   }
-  return true;
 }
 
 }  // namespace overlay::datapath

@@ -32,13 +32,23 @@ class ExtraAddresses {
     const auto entry = entries_.find(mac);
     return entry != entries_.end() && entry->second.vms.size() == 1;
   }
+  bool is_listed(wire::MacAddress mac) const { return entries_.contains(mac); }
+  /// True if `vm` and another VM list `mac`.
+  bool is_shared_by(const Vm& vm, wire::MacAddress mac) const;
+  /// The VM that lists the address with this wire::AliasKind::kListedAddress alias, or null.
+  Vm* find_alias(wire::MacAddress alias) const;
+  Vm* get_gateway() const { return gateway_; }
   /// The VMs that get a frame for `mac`.
   std::span<Vm* const> get_receivers(wire::MacAddress mac) const;
-  /// The VM that has sent a frame from `mac` on `host`, or null. Of several candidates on that host
-  /// it is the owner, or else the first.
+  /// For a frame without an alias: the VM that has sent it from `mac` on `host`, or null. Of
+  /// several candidates it is the owner, or else the first of those that most certainly run on
+  /// `host`.
   Vm* find_sender(wire::MacAddress mac, wire::Ipv4Address host) const;
   /// Returns false unless `vm` is a candidate for `mac`. Otherwise it becomes the owner.
   bool claim_address(const Vm& vm, wire::MacAddress mac) const;
+  /// For a frame without an alias from `mac` on `host`. Unless only one candidate can have sent it,
+  /// the address has no owner afterward.
+  void claim_address_for_host(wire::Ipv4Address host, wire::MacAddress mac) const;
 
  private:
   struct Entry {
@@ -47,8 +57,10 @@ class ExtraAddresses {
   };
 
   void remove_address(Vm& vm, wire::MacAddress mac);
+  void set_owner(wire::MacAddress mac, wire::MacAddress owner) const;
 
   absl::flat_hash_map<wire::MacAddress, Entry> entries_;
+  absl::flat_hash_map<wire::MacAddress, Vm*> aliases_;
   Vm* gateway_ = nullptr;
 };
 

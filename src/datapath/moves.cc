@@ -82,8 +82,8 @@ void Moves::reclaim_frames(const Vm& vm) {
         (source->is_routed && !grants_.is_granted(vm, *source))) {
       return false;
     }
-    pool.push(moves_.released,
-              pool.allocate_for(vm.key.mac, frame, source->encapsulation, moves_.engine.now));
+    pool.push(moves_.released, pool.allocate_for(vm.key.mac, direct_shared_frame(vm, frame),
+                                                 source->encapsulation, moves_.engine.now));
     return true;
   });
 }

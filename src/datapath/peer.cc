@@ -25,13 +25,15 @@ constexpr Duration kProbeTimeout = 2s;
 
 }  // namespace
 
-Peer::Peer(Context& context, Transmitter& transmitter, PeerSchedule& schedule,
+Peer::Peer(Context& context, Transmitter& transmitter, PeerSchedule& schedule, const Tables& tables,
            wire::Ipv4Address address)
     : context_(context),
       transmitter_(transmitter),
       address_(address),
       heartbeat_countdown_(kHeartbeatFrameCount),
       inbound_(*context.config.runtime_record, address),
+      inbound_aliases_(*context.config.runtime_record, address, context.config.worker_index),
+      tables_(tables),
       schedule_(schedule),
       unleased_gate_(*context.config.runtime_record, address, context.now),
       session_(context.round_trip),
@@ -219,6 +221,9 @@ void Peer::send_request(const wire::ControlMessage& request) {
       epoch.set_is_receiver_unmanaged(true);
       message.cookie = notice_cookie_.value_or(message.cookie);
     }
+    // Without a lease, the next frame follows a reply, which sets `accepts_aliases_`.
+    epoch.set_uses_aliases(!is_unmanaged_ && !session_.is_unleased() &&
+                           (accepts_aliases_ || !session_.has_any_lease(context_.now)));
     protocol::set_payload(message, epoch);
     // A request in another format says nothing about the port that the frames take.
     if (session_.get_last_sent(message.format) == session_.get_last_sent()) {
@@ -271,6 +276,7 @@ void Peer::send_stage_notice(uint8_t worker_index, PathId path, wire::Cookie coo
 
 void Peer::on_stage_notice(const wire::ControlMessage& notice) {
   session_.on_stage_notice(context_.now);
+  accepts_aliases_ &= !notice.is_unmanaged;
   const bool is_about_fence = notice.cookie.incarnation != 0;
   if (is_about_fence) {
     notice_cookie_ = notice.cookie;
@@ -318,6 +324,8 @@ void Peer::on_lease_reply(wire::ControlMessage reply, const paths::Status& statu
   notice_cookie_.reset();
   notice_count_ = 0;
   session_.on_owner_report(reply.is_unmanaged);
+  accepts_aliases_ =
+      !reply.is_unmanaged && wire::has_capability(reply.capabilities, wire::Capability::kAliases);
   // The session takes this field as permission to send without a lease.
   reply.is_unmanaged = reply.is_unmanaged && unleased_gate_.proves_no_fence(status, request_time);
   if (!reply.is_unmanaged) {

@@ -2,9 +2,11 @@
 
 #include <queue>
 
+#include "datapath/aliases.h"
 #include "datapath/backlog.h"
 #include "datapath/large_frames.h"
 #include "datapath/transmitter.h"
+#include "protocol/inbound_aliases.h"
 #include "protocol/rate_threshold.h"
 #include "protocol/responder.h"
 #include "protocol/unleased_gate.h"
@@ -36,7 +38,7 @@ struct Flush {
 /// other frame joins the backlog, and run_protocol() decides its fate.
 class alignas(64) Peer final : private protocol::RequestSink {
  public:
-  Peer(Context& context, Transmitter& transmitter, PeerSchedule& schedule,
+  Peer(Context& context, Transmitter& transmitter, PeerSchedule& schedule, const Tables& tables,
        wire::Ipv4Address address);
 
   /// Call when the host's entry or the context's policy changes.
@@ -51,6 +53,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
   std::optional<wire::CapabilitySet> get_capabilities() const { return capabilities_; }
   void set_capabilities(wire::CapabilitySet capabilities) { capabilities_ = capabilities; }
   protocol::InboundPeer& get_inbound() { return inbound_; }
+  protocol::InboundAliases& get_inbound_aliases() { return inbound_aliases_; }
   const protocol::PeerSession& get_session() const { return session_; }
   const protocol::LaneTable& get_lanes() const { return lanes_; }
   /// The MTU of the lane's current path, or a lower bound.
@@ -215,9 +218,16 @@ class alignas(64) Peer final : private protocol::RequestSink {
     return classes.empty() ? hash : classes.apply_to_hash(hash, flow.dscp);
   }
 
+  /// Gives `frame` the addresses that the peer can decode. Returns false if it needs no such frame.
+  bool encode_addresses(VmKey source, ValidatedFrame& frame) const;
+
   [[gnu::always_inline]] void transmit_frame(
       uint8_t lane, const std::shared_ptr<const Encapsulation>& encapsulation,
-      const PrebuiltHeader& header, const ValidatedFrame& frame, uint8_t ecn) {
+      const PrebuiltHeader& header, ValidatedFrame frame, uint8_t ecn) {
+    if (frame.source != encapsulation->source.mac &&
+        !encode_addresses(encapsulation->source, frame)) [[unlikely]] {
+      return;
+    }
     const protocol::PathId path = admissions_[lane].path;
     transmitter_.add_frame(address_, protocol::get_port_index(path), protocol::get_format(path),
                            header, frame, ecn);
@@ -305,6 +315,10 @@ class alignas(64) Peer final : private protocol::RequestSink {
   uint8_t notice_count_ = 0;
   uint16_t unmanaged_mtu_ = 0;
   std::optional<wire::CapabilitySet> capabilities_;
+  /// By its latest lease reply or notice.
+  bool accepts_aliases_ = false;
+  protocol::InboundAliases inbound_aliases_;
+  const Tables& tables_;
   PeerSchedule& schedule_;
   protocol::Time kernel_frames_end_ = protocol::kDistantPast;
   protocol::Time last_held_at_ = protocol::kDistantPast;

@@ -34,6 +34,15 @@ Time get_last_delivery(const wire::ControlMessage& reply, const paths::LastFrame
 
 }  // namespace
 
+bool Peer::encode_addresses(VmKey source, ValidatedFrame& frame) const {
+  const std::optional<ValidatedFrame> encoded =
+      accepts_aliases_ && !session_.is_unleased()
+          ? encode_sender(tables_, source, frame)
+          : remove_destination_alias(tables_, source.vni, frame);
+  frame = encoded.value_or(frame);
+  return encoded.has_value();
+}
+
 void Peer::send_slowly(const std::shared_ptr<const Encapsulation>& encapsulation,
                        const ValidatedFrame& frame, uint32_t flow_hash, uint32_t broadcast_id) {
   const uint8_t lane = select_lane(flow_hash);
@@ -187,7 +196,8 @@ void Peer::handle_oversize_frame(uint8_t lane, const HeldFrame& frame,
                                       .headers = {quoted.begin(), quoted.end()},
                                       .frame_size = frame.size,
                                       .max_frame_size = max_frame_size,
-                                      .is_suspected = is_suspected});
+                                      .is_suspected = is_suspected,
+                                      .sender = frame.encapsulation->source.mac});
 }
 
 void Peer::on_path_fence_reply(const wire::ControlMessage& reply, const paths::Status& status) {
@@ -207,9 +217,12 @@ void Peer::on_path_fence_reply(const wire::ControlMessage& reply, const paths::S
           large_count += copy->outer_size > protocol::kBasePathMtu ? 1 : 0;
           if (!context_.sent_frames.is_forgotten(copy->encapsulation->source.vni, copy->sent_at)) {
             ++context_.counters[kResent];
+            const AttributedFrame lost =
+                decode_sender(tables_, copy->encapsulation->source.vni, context_.config.address,
+                              ValidatedFrame::from_bytes(copy->bytes), accepts_aliases_);
             pool.push(lost_frames[copy->lane],
-                      pool.allocate(ValidatedFrame::from_bytes(copy->bytes), copy->encapsulation,
-                                    copy->encapsulation->source, copy->sent_at));
+                      pool.allocate(lost.frame, copy->encapsulation, copy->encapsulation->source,
+                                    copy->sent_at));
           }
         }
         large_frames_.remove_newest_frames(last_frame.path(), large_count);

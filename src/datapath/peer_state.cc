@@ -29,6 +29,8 @@ void Peer::save(state::Peer& saved, HeldFrameCodec& codec) const {
   }
   session_.save(*saved.mutable_session());
   inbound_.save(saved);
+  saved.set_accepts_aliases(accepts_aliases_);
+  inbound_aliases_.save(saved);
   lanes_.save(saved);
   large_frames_.save(saved);
   for (uint8_t lane = 0; lane < wire::kLaneCount; ++lane) {
@@ -50,6 +52,8 @@ void Peer::restore(const state::Peer& saved, HeldFrameCodec& codec, bool has_oth
     unleased_gate_.restore(saved.closed_gate(), context_.now);
   }
   inbound_.restore(saved, context_.now);
+  accepts_aliases_ = saved.accepts_aliases();
+  inbound_aliases_.restore(saved, context_.now);
   heartbeat_countdown_ = std::clamp<uint32_t>(saved.heartbeat_countdown(), 1, heartbeat_countdown_);
   if (has_other_flow_hash) {
     restore_with_other_flow_hash(saved, codec);

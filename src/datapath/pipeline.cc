@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "wire/address_resolution.h"
 #include "wire/directed_copy.h"
 #include "wire/tcp_mss.h"
 
@@ -28,6 +29,14 @@ bool has_valid_size(wire::Bytes frame) {
 /// the adoption tracks `source_mac`. It then annotates broadcasts, and discards second copies.
 bool is_bridged(const Vm& source, const Vm& destination, wire::MacAddress source_mac) {
   return source_mac != source.key.mac && source.port->is_adopted && destination.port->is_adopted;
+}
+
+/// False for a frame that the host's own stack can have sent. A gateway's port accepts any source
+/// address, and a device above it sends MLD, IGMP, LLDP and the like as soon as it is up.
+bool is_from_guest(const Vm& source, const ValidatedFrame& frame) {
+  return frame.source == source.key.mac || !wire::is_multicast(frame.destination) ||
+         source.network->extra_addresses.is_listed(frame.source) ||
+         wire::is_address_resolution(frame.bytes);
 }
 
 /// What a broadcast from `source` costs, in unicast frames. A copy for another host counts twice,
@@ -134,7 +143,7 @@ size_t Pipeline::forward_port_batch(LocalPort& port, size_t max_copy_count) {
     for (const TooBigSignal& signal : batch.too_big_signals) {
       if (check_source(*port.vm, wire::load_mac(&signal.headers[6]))) {
         ++context.counters[kTooBig];
-        context.too_big_signals.push_back(signal);
+        context.too_big_signals.emplace_back(signal).sender = port.key.mac;
       }
     }
   } else {
@@ -204,7 +213,10 @@ size_t Pipeline::forward_frames(Vm& source, std::span<const wire::Bytes> frames,
       destination->peer->prefetch_for_send();
     }
   }
-  if (source.is_moving && valid_count != 0) [[unlikely]] {
+  if (source.is_moving &&
+      std::ranges::any_of(std::span(valid_frames_).first(valid_count), [&](const auto& frame) {
+        return is_from_guest(source, frame);
+      })) [[unlikely]] {
     moves.on_guest_frames(source);
   }
   for (size_t index = 0; index < valid_count; ++index) {
@@ -233,21 +245,19 @@ void Pipeline::forward_held_frame(HeldFrame& frame) {
     ++context.counters[kDropUnknownSource];
     return;
   }
-  Vm* destination = tables.find_vm({source->key.vni, wire::get_addressed_vm(frame.get_bytes())});
-  if (destination == nullptr && !wire::is_directed_copy(frame.get_bytes())) {
-    forward_to_extra_address(*source, ValidatedFrame::from_bytes(frame.get_bytes()));
-    return;
-  }
-  if (destination == nullptr) {
+  const uint32_t vni = source->key.vni;
+  const bool is_directed = wire::is_directed_copy(frame.get_bytes());
+  const auto [destination, original] =
+      is_directed ? restore_directed_frame(tables, vni, {frame.data(), frame.size})
+                  : AttributedFrame{find_addressed_vm(tables, vni, frame.get_bytes()),
+                                    ValidatedFrame::from_bytes(frame.get_bytes())};
+  if (destination != nullptr) {
+    forward_to_vm(*source, *destination, original, frame.broadcast_id);
+  } else if (is_directed) {
     count_sent_drop(*source, kDropUnknownDestination);
-    return;
+  } else {
+    forward_to_extra_address(*source, original);
   }
-  forward_to_vm(
-      *source, *destination,
-      ValidatedFrame::from_bytes(wire::is_directed_copy(frame.get_bytes())
-                                     ? wire::restore_directed_copy({frame.data(), frame.size}).frame
-                                     : frame.get_bytes()),
-      frame.broadcast_id);
 }
 
 [[gnu::always_inline]] inline void Pipeline::forward(Vm& source, Vm* destination,
@@ -279,13 +289,14 @@ void Pipeline::forward_held_frame(HeldFrame& frame) {
 
 void Pipeline::forward_to_vm(Vm& source, Vm& destination, const ValidatedFrame& frame,
                              uint32_t broadcast_id) {
-  if (needs_route(source, destination) && moves.hold_frame(source, destination, frame)) {
+  const ValidatedFrame copy = direct_shared_frame(destination, frame);
+  if (needs_route(source, destination) && moves.hold_frame(source, destination, copy)) {
     return;
   }
   if (destination.peer != nullptr && destination.peer->is_unmanaged()) {
-    destination.peer->send(source.encapsulation, frame, broadcast_id);
+    destination.peer->send(source.encapsulation, copy, broadcast_id);
   } else if (destination.peer != nullptr) {
-    destination.peer->send_to(destination.key.mac, source.encapsulation, frame, broadcast_id);
+    destination.peer->send_to(destination.key.mac, source.encapsulation, copy, broadcast_id);
   } else if (destination.port != nullptr) {
     deliver_locally(source, destination, frame);
   } else {
@@ -294,17 +305,17 @@ void Pipeline::forward_to_vm(Vm& source, Vm& destination, const ValidatedFrame& 
 }
 
 void Pipeline::forward_to_extra_address(Vm& source, const ValidatedFrame& frame) {
-  const std::span<Vm* const> receivers =
-      source.network->extra_addresses.get_receivers(frame.destination);
   bool is_forwarded = false;
-  for (auto receiver = receivers.begin(); receiver != receivers.end(); ++receiver) {
-    // Another host gives its one copy to all its receivers.
-    const Peer* peer = (*receiver)->peer;
-    if (*receiver != &source && (peer == nullptr || std::ranges::count(receivers.begin(), receiver,
-                                                                       peer, &Vm::peer) == 0)) {
-      forward(source, *receiver, frame);
-      is_forwarded = true;
+  for (Vm* receiver : source.network->extra_addresses.get_receivers(frame.destination)) {
+    if (receiver == &source) {
+      continue;
     }
+    if (receiver->peer != nullptr) {
+      forward(source, receiver, direct_shared_frame(*receiver, frame));
+    } else {
+      forward_to_vm(source, *receiver, frame);
+    }
+    is_forwarded = true;
   }
   if (!is_forwarded) {
     count_sent_drop(source, kDropUnknownDestination);
@@ -527,20 +538,48 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
   deliver(source, tags, *destination, frame.bytes);
 }
 
+Pipeline::ResolvedFrame Pipeline::resolve_frame(const InboundPacket& packet, uint32_t vni,
+                                                ValidatedFrame frame) {
+  Peer* peer = tables.find_peer(packet.source);
+  // A kernel sends from other ports, and a host that waits for its take-over is sent no aliases.
+  const bool is_encoded = peer != nullptr &&
+                          peer->get_inbound_aliases().are_required(context.now) &&
+                          wire::is_lane_port(packet.source_port) && !context.is_unmanaged;
+  const auto [source, decoded] = decode_sender(tables, vni, packet.source, frame, is_encoded);
+  ResolvedFrame resolved = {.frame = frame,
+                            .source = source,
+                            .destination = nullptr,
+                            .is_directed = wire::is_multicast(decoded.source),
+                            .is_source_inferred = source == nullptr};
+  if (resolved.is_directed) {
+    const AttributedFrame restored = restore_directed_frame(tables, vni, ports.copy_frame(decoded));
+    resolved.destination = restored.vm;
+    resolved.frame = restored.frame;
+  } else {
+    resolved.destination = tables.find_vm({vni, decoded.destination});
+    if (decoded.source != frame.source) {
+      resolved.frame = ValidatedFrame::from_bytes(ports.copy_frame(decoded));
+    }
+  }
+  if (source == nullptr && !is_encoded) {
+    resolved.source = tables.find_sender({vni, resolved.frame.source}, packet.source);
+  }
+  return resolved;
+}
+
 [[gnu::always_inline]] inline void Pipeline::receive_frame(const InboundPacket& packet,
                                                            const wire::TunnelHeader& header,
                                                            Vm* source, Vm* destination) {
   ValidatedFrame frame = ValidatedFrame::from_bytes(header.frame);
   bool is_broadcast = wire::is_multicast(frame.destination);
-  if (wire::is_multicast(frame.source)) [[unlikely]] {
-    const wire::RestoredCopy copy = wire::restore_directed_copy(ports.copy_frame(frame));
-    frame = ValidatedFrame::from_bytes(copy.frame);
-    source = tables.find_vm({header.vni, frame.source});
-    destination = tables.find_vm({header.vni, copy.vm});
-    is_broadcast = false;
-  }
+  bool is_source_inferred = false;
   if (source == nullptr) [[unlikely]] {
-    source = tables.find_sender({header.vni, frame.source}, packet.source);
+    const ResolvedFrame resolved = resolve_frame(packet, header.vni, frame);
+    frame = resolved.frame;
+    source = resolved.source;
+    destination = resolved.destination;
+    is_broadcast = !resolved.is_directed && wire::is_multicast(frame.destination);
+    is_source_inferred = resolved.is_source_inferred;
   }
   Peer* peer = source != nullptr && source->host == packet.source ? source->peer : nullptr;
   if (peer == nullptr) [[unlikely]] {
@@ -567,7 +606,9 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
     peer->on_frame_received(packet, header.frame);
   }
   ++context.counters[get_format_counter(kReceivedVxlan, packet.format)];
-  if (frame.source != source->key.mac) [[unlikely]] {
+  if (is_source_inferred) [[unlikely]] {
+    source->network->extra_addresses.claim_address_for_host(packet.source, frame.source);
+  } else if (frame.source != source->key.mac) [[unlikely]] {
     tables.claim_address(*source, frame.source);
   }
   if (!is_broadcast && (destination == nullptr || destination->port == nullptr)) [[unlikely]] {
@@ -585,14 +626,22 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
 
 bool Pipeline::accept_for_extra_address(const InboundPacket& packet, wire::Bytes tags,
                                         const Vm& source, const ValidatedFrame& frame) {
-  bool is_accepted = false;
-  for (const Vm* receiver : source.network->extra_addresses.get_receivers(frame.destination)) {
-    if (receiver->port != nullptr && receiver != &source) {
-      accept_frame(packet, tags, source, receiver, frame);
-      is_accepted = true;
+  const ExtraAddresses& addresses = source.network->extra_addresses;
+  // The sender has chosen this host, so an owner elsewhere does not count.
+  for (const std::span<Vm* const> receivers :
+       {addresses.get_receivers(frame.destination), addresses.get_candidates(frame.destination)}) {
+    bool is_accepted = false;
+    for (const Vm* receiver : receivers) {
+      if (receiver->port != nullptr && receiver != &source) {
+        accept_frame(packet, tags, source, receiver, frame);
+        is_accepted = true;
+      }
+    }
+    if (is_accepted) {
+      return true;
     }
   }
-  return is_accepted;
+  return false;
 }
 
 bool Pipeline::shed_frame(const Vm& source, const Vm* destination) {
@@ -623,11 +672,21 @@ wire::Bytes Pipeline::clamp_mss(const Vm& destination, const ValidatedFrame& fra
 }
 
 void Pipeline::route_too_big_signal(TooBigSignal& signal) {
+  Vm* source = tables.find_vm({signal.vni, signal.sender});
+  if (signal.sender == 0) {
+    const AttributedFrame decoded =
+        decode_sender(tables, signal.vni, context.config.address,
+                      ValidatedFrame::from_bytes(signal.headers), /*is_encoded=*/false);
+    decoded.frame.copy_addresses(signal.headers.data());
+    source = decoded.vm;
+  }
   if (wire::is_directed_copy(signal.headers)) {
-    wire::restore_directed_copy(signal.headers, /*is_complete=*/false);
+    restore_directed_frame(tables, signal.vni, signal.headers, /*is_complete=*/false);
   }
   const ValidatedFrame frame = ValidatedFrame::from_bytes(signal.headers);
-  Vm* source = tables.find_sender({signal.vni, frame.source}, context.config.address);
+  if (source == nullptr && signal.sender == 0) {
+    source = tables.find_sender({signal.vni, frame.source}, context.config.address);
+  }
   if (source == nullptr) {
     return;
   }

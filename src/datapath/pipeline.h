@@ -53,6 +53,16 @@ class Pipeline final : private MoveForwarder {
     Vm* destination;
   };
 
+  /// A received frame as its guest sent it. Either VM may be null.
+  struct ResolvedFrame {
+    ValidatedFrame frame;
+    Vm* source;
+    Vm* destination;
+    bool is_directed;
+    /// The frame has no alias, so `source` is inferred from its host.
+    bool is_source_inferred;
+  };
+
   void forward_held_frame(HeldFrame& frame) override;
   void read_port_empty(LocalPort& port) override;
 
@@ -89,6 +99,8 @@ class Pipeline final : private MoveForwarder {
   /// `source` and `destination` are the VMs with the frame's MAC addresses, or null.
   void receive_frame(const InboundPacket& packet, const wire::TunnelHeader& header, Vm* source,
                      Vm* destination);
+  /// For a frame whose source is no VM's primary address.
+  ResolvedFrame resolve_frame(const InboundPacket& packet, uint32_t vni, ValidatedFrame frame);
   /// The rest of receive_frame(), for a valid frame. `destination` is null for a broadcast.
   void accept_frame(const InboundPacket& packet, wire::Bytes tags, const Vm& source,
                     const Vm* destination, ValidatedFrame frame);

@@ -27,7 +27,7 @@ void Tables::apply(const schema::TableUpdate& update, VmListener& listener) {
     }
     std::unique_ptr<Peer>& peer = peers_[host.address()];
     if (!peer) {
-      peer = std::make_unique<Peer>(context_, transmitter_, schedule_, host.address());
+      peer = std::make_unique<Peer>(context_, transmitter_, schedule_, *this, host.address());
       have_peers_changed = true;
     }
     have_peers_changed |= peer->is_unmanaged() != host.unmanaged();
@@ -116,8 +116,8 @@ Peer& Tables::get_or_add_peer(wire::Ipv4Address address) {
   if (Peer* peer = find_peer(address)) {
     return *peer;
   }
-  Peer& peer =
-      *(peers_[address] = std::make_unique<Peer>(context_, transmitter_, schedule_, address));
+  Peer& peer = *(peers_[address] =
+                     std::make_unique<Peer>(context_, transmitter_, schedule_, *this, address));
   peer.configure({});
   link_peers();
   return peer;
@@ -132,9 +132,12 @@ Vm* Tables::find_sender(VmKey address, wire::Ipv4Address host) const {
 }
 
 bool Tables::has_address(const Vm& vm, VmKey address) const {
+  const ExtraAddresses& extra_addresses = vm.network->extra_addresses;
   return address == vm.key ||
          (address.vni == vm.key.vni && find_vm(address) == nullptr &&
-          std::ranges::count(vm.network->extra_addresses.get_candidates(address.mac), &vm) != 0);
+          (extra_addresses.find_alias(address.mac) != nullptr
+               ? extra_addresses.find_alias(address.mac) == &vm
+               : std::ranges::count(extra_addresses.get_candidates(address.mac), &vm) != 0));
 }
 
 bool Tables::is_plausible(VmKey key, const protocol::Location& location) const {
@@ -301,6 +304,10 @@ void Tables::set_unmanaged(bool is_unmanaged) {
   if (is_unmanaged) {
     context_.kernel_may_receive_at =
         context_.policy.is_joined ? context_.now + kHandBackDuration : context_.now;
+    // The kernel decodes no aliases, and a notice makes a sender stop using them.
+    for (const auto& [address, peer] : peers_) {
+      peer->send_stage_notices();
+    }
     return;
   }
   const bool has_kernel_frames =
@@ -313,6 +320,7 @@ void Tables::set_unmanaged(bool is_unmanaged) {
     // A sender whose tables lag learns of the adoption from the lease reply that this prompts.
     peer->send_stage_notices();
     peer->get_inbound().invalidate_receipts(context_.now);
+    peer->get_inbound_aliases().on_lease_request(/*uses_aliases=*/false, context_.now);
     if (has_kernel_frames) {
       peer->get_inbound().on_kernel_frames(context_.now);
     }

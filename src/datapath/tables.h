@@ -87,15 +87,15 @@ class Tables {
     return entry == vm_index_.end() ? nullptr : entry->second;
   }
 
-  /// The VM that has sent a frame from `address` on `host`, or null. A primary address gives its
-  /// VM on any host.
+  /// The VM that has sent a frame without an alias from `address` on `host`, or null. A primary
+  /// address gives its VM on any host.
   Vm* find_sender(VmKey address, wire::Ipv4Address host) const;
   /// True if `vm` may send from `mac`, which is not its primary address. It then owns `mac`.
   bool claim_address(const Vm& vm, wire::MacAddress mac) const {
     return find_vm({vm.key.vni, mac}) == nullptr &&
            vm.network->extra_addresses.claim_address(vm, mac);
   }
-  /// True if a frame for `address` may be meant for `vm`.
+  /// True if a frame for `address`, which can be an alias, may be meant for `vm`.
   bool has_address(const Vm& vm, VmKey address) const;
 
   void prefetch_vm(VmKey key) const { vm_index_.prefetch(key); }

@@ -38,6 +38,7 @@ enum class RecordKind : uint8_t {
   kBootRevision = 12,
   kFenceRequest = 20,
   kUnleasedSender = 21,
+  kInboundAliases = 40,
 };
 
 struct RecordKey {

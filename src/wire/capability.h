@@ -19,6 +19,8 @@ enum class Capability : uint8_t {
   kExemptHosts = 8,
   /// Answers echo requests, and runs a ReachabilityCommand.
   kEcho = 9,
+  /// Decodes the aliases of wire/address_alias.h.
+  kAliases = 14,
 };
 
 using CapabilitySet = uint32_t;
@@ -34,6 +36,6 @@ constexpr bool has_capability(CapabilitySet capabilities, Capability capability)
 inline constexpr CapabilitySet kLocalCapabilities =
     to_set(Capability::kPayloads) | to_set(Capability::kLeaseRelease) |
     to_set(Capability::kPathFences) | to_set(Capability::kRoutes) |
-    to_set(Capability::kExemptHosts) | to_set(Capability::kEcho);
+    to_set(Capability::kExemptHosts) | to_set(Capability::kEcho) | to_set(Capability::kAliases);
 
 }  // namespace overlay::wire
