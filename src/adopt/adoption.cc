@@ -15,12 +15,15 @@
 #include "adopt/fdb_sync.h"
 #include "adopt/preconditions.h"
 #include "adopt/previous_classifier.h"
+#include "adopt/uplink_check.h"
 #include "bridge/port_binder.h"
+#include "common/file.h"
 #include "common/system_error.h"
 
 namespace overlay::adopt {
 namespace {
 
+namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 using bridge::AdoptionRecord;
 
@@ -38,14 +41,15 @@ void wait_until(Predicate predicate, Describe describe) {
   }
 }
 
-/// The child process of an owner change inherits the lock, so a second command also waits for it.
-common::FileDescriptor acquire_lock(const std::filesystem::path& runtime_directory) {
-  std::filesystem::create_directories(runtime_directory);
-  const auto path = runtime_directory / "adopt.lock";
-  auto lock = common::check_descriptor(open(path.c_str(), O_CREAT | O_RDWR | O_CLOEXEC, 0600),
-                                       "open " + path.string());
-  common::check_system_call(flock(lock.get(), LOCK_EX), "lock " + path.string());
-  return lock;
+/// The adoption record is written after the owner has changed, which is too late to refuse.
+void check_writable(const fs::path& state_directory) {
+  const fs::path path = state_directory / "adoption.probe";
+  try {
+    common::write_file_atomically(path, "\n");
+    fs::remove(path);
+  } catch (const std::system_error& error) {
+    throw RefusalError(fmt::format("cannot save the adoption record: {}", error.what()));
+  }
 }
 
 class Adoption {
@@ -53,9 +57,8 @@ class Adoption {
   Adoption(const HostView& view, const AdoptionOptions& options)
       : view_(view),
         options_(options),
-        lock_(acquire_lock(options.runtime_directory)),
+        lock_(acquire_host_lock()),
         links_(netlink_.list_links()),
-        networks_(read_vxlan_networks(netlink_, links_)),
         steering_(Steering::find_classifier()),
         previous_(PreviousClassifier::find_attached(links_)) {
     get_address_holder(links_, view.address);
@@ -63,42 +66,46 @@ class Adoption {
 
   std::optional<OwnerChangeResult> take_over_host() {
     const bool is_adopted = steering_ && steering_->get_owner() == bridge::kOwnerDaemon;
-    AdoptionRecord record = select_record();
+    networks_ = read_vxlan_networks(netlink_, links_);
+    LiveDaemon daemon = connect_to_live_daemon(options_.paths.runtime_directory, view_.address);
+    const fs::path state_directory = get_state_directory();
+    const std::optional<AdoptionRecord> saved_record =
+        bridge::load_adoption_record(state_directory);
+    const AdoptionRecord record = select_record(saved_record);
     const std::vector<int> uplinks = find_uplinks(record);
-    LiveDaemon daemon = connect_to_live_daemon(options_.runtime_directory, view_.address);
+    std::vector<std::string> problems = list_uplink_problems(view_, links_, uplinks);
     if (!is_adopted) {
-      check_problems(list_take_over_problems({.netlink = netlink_,
-                                              .view = view_,
-                                              .links = links_,
-                                              .underlay_mtu = daemon.underlay_mtu,
-                                              .has_dscp_classes = daemon.has_dscp_classes,
-                                              .ignored_macs = options_.ignored_macs},
-                                             networks_));
+      std::ranges::move(list_take_over_problems(make_context(daemon), networks_),
+                        std::back_inserter(problems));
     }
-    Steering& steering = steering_ ? *steering_
-                                   : steering_.emplace(Steering::install_classifier(
-                                         netlink_, {record.hook_type, view_.address,
-                                                    daemon.receive_port, bridge::kOwnerKernel}));
-    record.hook_type = static_cast<bridge::HookType>(steering.get_state().hook_type);
-    steering.get_state().is_being_removed = false;
-    steering.get_state().receive_port = daemon.receive_port;
-    if (!is_adopted && previous_ && previous_->is_active()) {
-      steering.set_owner(bridge::kOwnerPreviousClassifier);
-    }
-    for (const int ifindex : uplinks) {
-      steering.attach_uplink(ifindex);
-    }
+    check_problems(problems);
+    options_.check_manageable();
+    check_writable(state_directory);
 
     std::optional<OwnerChangeResult> result;
-    if (!is_adopted) {
-      wait_for_ports(daemon);
-      result = give_traffic_to_daemon(steering, daemon);
+    try {
+      Steering& steering = prepare_classifier(record, uplinks, daemon);
+      if (saved_record) {
+        // overlayd attaches no port while it cannot read the file.
+        bridge::save_adoption_record(state_directory, record);
+      }
+      if (!is_adopted) {
+        wait_for_ports(daemon);
+        result = give_traffic_to_daemon(steering, daemon);
+      }
+    } catch (const std::runtime_error&) {
+      if (!saved_record && !(steering_ && steering_->get_owner() == bridge::kOwnerDaemon)) {
+        undo_preparation();
+      }
+      throw;
     }
     if (previous_) {
       previous_->deactivate();
+    }
+    bridge::save_adoption_record(state_directory, record);
+    if (previous_) {
       PreviousClassifier::detach_from_devices(links_);
     }
-    bridge::save_adoption_record(options_.runtime_directory, record);
     for (const std::string& problem : daemon.bind_ports()) {
       spdlog::warn("{}", problem);
     }
@@ -110,24 +117,36 @@ class Adoption {
     if (previous_) {
       throw RefusalError("release 0.2.0 adopted this host; run take-over first");
     }
-    check_problems(list_hand_back_problems(view_, networks_));
+    networks_ = read_usable_networks(netlink_, links_);
+    std::vector<std::string> problems = list_hand_back_problems(view_, networks_);
+    std::optional<fs::path> state_directory;
+    try {
+      state_directory = get_state_directory();
+    } catch (const RefusalError& error) {
+      if (view_.is_managed) {
+        problems.push_back(fmt::format("overlayd may adopt the host again: {}", error.what()));
+      }
+    }
+    check_problems(problems);
+    const bool is_owned_by_daemon = steering_ && steering_->get_owner() == bridge::kOwnerDaemon;
+    const bool was_adopted = is_owned_by_daemon || view_.is_managed;
     options_.set_managed(false);
     std::optional<OwnerChangeResult> result;
-    if (steering_ && steering_->get_owner() == bridge::kOwnerDaemon) {
-      // The kernel's entries have not followed the VMs since the take-over.
-      apply_fdb_changes(netlink_, plan_fdb_changes(view_, networks_).changes);
+    if (steering_ && is_owned_by_daemon) {
+      update_tunnel_entries();
       result = run_owner_change(
           *steering_, {.new_owner = bridge::kOwnerKernel,
                        .flush_old_owner = std::bind_front(&Adoption::flush_old_owner, this)});
     }
-    bridge::remove_adoption_record(options_.runtime_directory);
-    if (steering_) {
-      steering_->get_state().is_being_removed = true;
-      wait_for_port_update();
-      remove_further_entries(netlink_, *steering_);
-      restore_tunnel_mtus(netlink_, *steering_);
+    if (state_directory) {
+      bridge::remove_adoption_record(*state_directory);
     }
-    Steering::remove_classifier(netlink_);
+    remove_classifier();
+    synchronize_entries(netlink_, view_, /*removes_foreign_entries=*/was_adopted);
+    // An overlayd that started before the record was removed has installed a new classifier.
+    if (is_daemon_owner(netlink_.list_links())) {
+      throw std::runtime_error("overlayd has started meanwhile and has the traffic; retry");
+    }
     return result;
   }
 
@@ -142,17 +161,108 @@ class Adoption {
     }
   }
 
-  /// A repeated command keeps the uplinks of the first.
-  AdoptionRecord select_record() const {
-    AdoptionRecord record = options_.record;
-    if (const auto saved = bridge::load_adoption_record(options_.runtime_directory);
-        saved && record.uplink_names.empty()) {
-      record.uplink_names = saved->uplink_names;
+  fs::path get_state_directory() const {
+    if (const auto directory = find_state_directory(options_.paths)) {
+      return *directory;
     }
-    if (previous_) {
+    throw RefusalError(fmt::format("{} does not exist; pass overlayd's configuration as --config",
+                                   options_.paths.config_file.string()));
+  }
+
+  /// A repeated command keeps the uplinks of the first, also if that was of release 0.2.0.
+  AdoptionRecord select_record(const std::optional<AdoptionRecord>& saved_record) const {
+    AdoptionRecord record = options_.record;
+    if (record.uplink_names.empty() && saved_record) {
+      record.uplink_names = saved_record->uplink_names;
+    }
+    if (record.uplink_names.empty() && previous_ &&
+        previous_->get_uplink_names() !=
+            std::vector{get_address_holder(links_, view_.address).name}) {
+      record.uplink_names = previous_->get_uplink_names();
+    }
+    if (steering_) {
+      record.hook_type = static_cast<bridge::HookType>(steering_->get_state().hook_type);
+    } else if (previous_) {
       record.hook_type = previous_->get_hook_type();
     }
     return record;
+  }
+
+  TakeOverContext make_context(const LiveDaemon& daemon) {
+    TakeOverContext context{.netlink = netlink_,
+                            .view = view_,
+                            .links = links_,
+                            .underlay_mtu = daemon.underlay_mtu,
+                            .has_dscp_classes = daemon.has_dscp_classes,
+                            .ignored_macs = options_.ignored_macs};
+    if (previous_ && previous_->is_active()) {
+      context.previous_guest_ports = previous_->get_guest_ports();
+    }
+    return context;
+  }
+
+  /// Leaves the traffic with its present owner.
+  Steering& prepare_classifier(const AdoptionRecord& record, std::span<const int> uplinks,
+                               const LiveDaemon& daemon) {
+    Steering& steering = steering_ ? *steering_
+                                   : steering_.emplace(Steering::install_classifier(
+                                         netlink_, {record.hook_type, view_.address,
+                                                    daemon.receive_port, bridge::kOwnerKernel}));
+    steering.get_state().is_being_removed = false;
+    steering.get_state().receive_port = daemon.receive_port;
+    if (steering.get_owner() != bridge::kOwnerDaemon && previous_ && previous_->is_active()) {
+      steering.set_owner(bridge::kOwnerPreviousClassifier);
+    }
+    for (const int ifindex : uplinks) {
+      steering.attach_uplink(ifindex);
+    }
+    return steering;
+  }
+
+  /// The caller reports the failure that has caused this, so a further one is only logged.
+  void undo_preparation() {
+    try {
+      for (const VxlanNetwork& network : networks_) {
+        if (!network.vxlan_device.is_up) {
+          netlink_.set_link_up(network.vxlan_device.ifindex, false);
+        }
+      }
+      remove_classifier();
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("{}", error.what());
+    }
+  }
+
+  void remove_classifier() {
+    if (steering_) {
+      steering_->get_state().is_being_removed = true;
+      wait_for_port_update();
+      remove_further_entries(netlink_, *steering_);
+      restore_tunnel_mtus(netlink_, *steering_);
+    }
+    Steering::remove_classifier(netlink_);
+  }
+
+  /// The VXLAN devices' entries have not followed the VMs since overlayd became the owner. The new
+  /// ones are not sticky, because it may remain the owner.
+  void update_tunnel_entries() {
+    for (const VxlanNetwork& network : read_usable_networks(netlink_, links_)) {
+      for (const FdbEntry& entry : network.fdb_entries) {
+        if (entry.remote_address && entry.kind == FdbEntry::Kind::kLearned) {
+          netlink_.remove_fdb_entry(entry);
+        }
+      }
+    }
+    std::vector<FdbChange> changes = plan_fdb_changes(view_, read_usable_networks(netlink_, links_))
+                                         .list_changes(/*removes_foreign_entries=*/true);
+    std::erase_if(changes, [&](const FdbChange& change) {
+      return change.action == FdbChange::Action::kRemove &&
+             !bridge::find_link(links_, change.entry.ifindex)->vxlan;
+    });
+    for (FdbChange& change : changes) {
+      change.entry.is_movable |= bridge::find_link(links_, change.entry.ifindex)->vxlan.has_value();
+    }
+    apply_fdb_changes(netlink_, changes);
   }
 
   std::vector<int> find_uplinks(const AdoptionRecord& record) const {
@@ -175,8 +285,8 @@ class Adoption {
   /// Updates and requests run on one thread, so any reply means that the update has ended.
   void wait_for_port_update() const {
     try {
-      if (is_daemon_running(options_.runtime_directory)) {
-        read_daemon_status(options_.runtime_directory);
+      if (is_daemon_running(options_.paths.runtime_directory)) {
+        read_daemon_status(options_.paths.runtime_directory);
       }
     } catch (const std::runtime_error& error) {
       const std::string message = fmt::format(
@@ -190,7 +300,7 @@ class Adoption {
   }
 
   bool flush_old_owner(std::chrono::milliseconds timeout) const {
-    return flush_daemon(options_.runtime_directory, timeout) || options_.is_forced;
+    return flush_daemon(options_.paths.runtime_directory, timeout) || options_.is_forced;
   }
 
   OwnerChangeResult give_traffic_to_daemon(Steering& steering, const LiveDaemon& daemon) {
@@ -199,6 +309,7 @@ class Adoption {
                        .is_new_owner_running = [&] { return daemon.is_running(); }};
     if (previous_ && steering.get_owner() == bridge::kOwnerPreviousClassifier) {
       // That release sets the VXLAN devices down, and sends local frames through overlayd.
+      update_tunnel_entries();
       set_vxlan_devices_up();
       change.flush_old_owner = std::bind_front(&Adoption::flush_old_owner, this);
       change.on_owner_changed = [&previous = *previous_] { previous.deactivate(); };
@@ -242,6 +353,21 @@ class Adoption {
 };
 
 }  // namespace
+
+common::FileDescriptor acquire_host_lock() {
+  // Every process of a network namespace opens the same inode, whatever its runtime directory.
+  auto lock = common::check_descriptor(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC),
+                                       "open the network namespace");
+  common::check_system_call(flock(lock.get(), LOCK_EX), "lock the network namespace");
+  return lock;
+}
+
+bool is_daemon_owner(std::span<const Link> links) {
+  const std::optional<Steering> steering = Steering::find_classifier();
+  const std::optional<PreviousClassifier> previous = PreviousClassifier::find_attached(links);
+  return (steering && steering->get_owner() == bridge::kOwnerDaemon) ||
+         (previous && previous->is_active());
+}
 
 std::optional<OwnerChangeResult> take_over_host(const HostView& view,
                                                 const AdoptionOptions& options) {

@@ -3,28 +3,38 @@
 #pragma once
 
 #include <chrono>
-#include <filesystem>
 #include <functional>
 #include <optional>
 
 #include "adopt/host_view.h"
 #include "adopt/owner_change.h"
 #include "adopt/refusal_error.h"
+#include "adopt/state_directory.h"
 #include "bridge/adoption_record.h"
+#include "common/file_descriptor.h"
 
 namespace overlay::adopt {
 
 struct AdoptionOptions {
-  std::filesystem::path runtime_directory = "/run/overlayd";
+  DaemonPaths paths;
   bridge::AdoptionRecord record;
   uint32_t path_delay_spread_us = 4000;
   /// Addresses outside the inventory that need no connectivity.
   std::set<uint64_t> ignored_macs;
   /// Proceeds although some traffic will be cut off.
   bool is_forced = false;
+  /// Throws if the controllers would refuse set_managed(true). Changes nothing.
+  std::function<void()> check_manageable;
   /// Records in the inventory whether the host is managed, and waits until that is in effect.
   std::function<void(bool is_managed)> set_managed;
 };
+
+/// Excludes the other commands of this network namespace while the descriptor is open. The child
+/// process of an owner change inherits it, so a second command also waits for that.
+common::FileDescriptor acquire_host_lock();
+
+/// True if the classifier of this release or of release 0.2.0 gives the traffic to overlayd.
+bool is_daemon_owner(std::span<const Link> links);
 
 /// Each returns no result if the new owner already had the traffic.
 std::optional<OwnerChangeResult> take_over_host(const HostView& view,

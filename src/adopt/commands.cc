@@ -11,7 +11,6 @@
 #include "adopt/import.h"
 #include "adopt/libvirt_hook.h"
 #include "adopt/preconditions.h"
-#include "adopt/previous_classifier.h"
 #include "common/address.h"
 #include "common/file.h"
 #include "common/toml_reader.h"
@@ -53,33 +52,53 @@ void warn_of_foreign_entries(const FdbPlan& plan) {
   }
 }
 
-void sync_entries(const Arguments& arguments) {
+/// The other networks are current when this throws.
+void check_layout(const HostView& view, std::vector<Link> links) {
+  std::erase_if(links, [&](const Link& link) {
+    return link.vxlan && !view.networks_by_vni.contains(link.vxlan->vni) &&
+           link.master_ifindex == 0;
+  });
+  if (const auto problems = bridge::list_layout_problems(links); !problems.empty()) {
+    throw std::runtime_error(fmt::format("not synchronized: {}", fmt::join(problems, "\n  ")));
+  }
+}
+
+/// Returns false, and changes nothing, if overlayd has the traffic.
+bool sync_entries(const Arguments& arguments) {
+  Netlink netlink;
+  // An adopted host need not have the credentials or the file any more.
+  if (is_daemon_owner(netlink.list_links())) {
+    return false;
+  }
   const HostView view =
       build_host_view(arguments.inventory_path.empty()
                           ? ctl::OperatorClient(arguments.client).get_inventory()
                           : inventory::parse_inventory_file(arguments.inventory_path).spec,
                       arguments.host_name);
-  Netlink netlink;
+  const common::FileDescriptor lock = acquire_host_lock();
   const std::vector<Link> links = netlink.list_links();
-  get_address_holder(links, view.address);
-  const std::vector<VxlanNetwork> networks = read_vxlan_networks(netlink, links);
-  if (!arguments.is_dry_run) {
-    set_host_macs(netlink, view, networks);
+  if (is_daemon_owner(links)) {
+    return false;
   }
-  FdbPlan plan = plan_fdb_changes(view, networks);
-  if (arguments.adoption.is_forced) {
-    std::ranges::move(plan.foreign_removals, std::back_inserter(plan.changes));
-  } else {
+  get_address_holder(links, view.address);
+  const std::vector<VxlanNetwork> networks = read_usable_networks(netlink, links);
+  const FdbPlan plan = plan_fdb_changes(view, networks);
+  const bool is_forced = arguments.adoption.is_forced;
+  if (!is_forced) {
     warn_of_foreign_entries(plan);
   }
   if (arguments.is_dry_run) {
-    for (const FdbChange& change : plan.changes) {
+    for (const FdbChange& change : plan.list_changes(is_forced)) {
       print_output(format_fdb_change(change) + "\n");
     }
-  } else if (!plan.changes.empty()) {
-    apply_fdb_changes(netlink, plan.changes);
-    spdlog::info("changed {} forwarding entries", plan.changes.size());
+  } else {
+    set_host_macs(netlink, view, networks);
+    if (const size_t change_count = synchronize_entries(netlink, view, is_forced)) {
+      spdlog::info("changed {} forwarding entries", change_count);
+    }
   }
+  check_layout(view, links);
+  return true;
 }
 
 /// Peers drain their Geneve lanes with markers only while the host is managed. Toward an unmanaged
@@ -97,19 +116,42 @@ void return_to_legacy(ctl::OperatorClient& client, const std::string& host_name)
   client.wait_until(wait);
 }
 
-void set_host_managed(const Arguments& arguments, bool is_managed) {
-  ctl::OperatorClient client(arguments.client);
+ctl::api::ChangeRequest make_managed_request(const Arguments& arguments, bool is_managed) {
   ctl::api::ChangeRequest request;
   request.mutable_edit()->mutable_set_managed()->set_name(arguments.host_name);
   request.mutable_edit()->mutable_set_managed()->set_value(is_managed);
+  return request;
+}
+
+void check_host_manageable(const Arguments& arguments) {
+  ctl::api::ChangeRequest request = make_managed_request(arguments, true);
+  request.set_is_dry_run(true);
+  try {
+    ctl::OperatorClient(arguments.client).make_change(request, /*retries_refusal=*/true);
+  } catch (const ctl::CallError& error) {
+    if (error.get_status().error_code() == grpc::INVALID_ARGUMENT) {
+      throw RefusalError(fmt::format("the host cannot become managed: {}", error.what()));
+    }
+    throw;
+  }
+}
+
+void set_host_managed(const Arguments& arguments, bool is_managed) {
+  ctl::OperatorClient client(arguments.client);
+  ctl::api::ChangeRequest request = make_managed_request(arguments, is_managed);
   if (!is_managed) {
-    // The dry run refuses a fleet above switched, before the host's target changes.
+    const auto is_stopped = [&] {
+      return !is_daemon_running(arguments.adoption.paths.runtime_directory);
+    };
+    // The dry run refuses a fleet above switched, and a host with an unfinished move, before the
+    // host's target changes.
+    request.set_is_daemon_stopped(is_stopped());
     request.set_is_dry_run(true);
     if (client.make_change(request, /*retries_refusal=*/true).is_changed()) {
       return_to_legacy(client, arguments.host_name);
     }
     request.set_is_dry_run(false);
-    request.set_is_daemon_stopped(!is_daemon_running(arguments.adoption.runtime_directory));
+    request.set_is_daemon_stopped(is_stopped());
   }
   ctl::api::WaitRequest wait;
   wait.set_revision(client.make_change(request, /*retries_refusal=*/true).revision());
@@ -136,6 +178,7 @@ void run_adoption_command(const Arguments& arguments, decltype(take_over_host) c
     }
     options.ignored_macs.insert(*mac);
   }
+  options.check_manageable = [&] { check_host_manageable(arguments); };
   options.set_managed = [&](bool is_managed) { set_host_managed(arguments, is_managed); };
   const std::optional<OwnerChangeResult> result = command(view, options);
   const auto [hold_duration, packet_count] = result.value_or(OwnerChangeResult{});
@@ -180,15 +223,21 @@ void run_import(const Arguments& arguments) {
 }
 
 void run_sync(const Arguments& arguments) {
-  if (!arguments.interval_seconds) {
-    sync_entries(arguments);
-    return;
-  }
-  while (true) {
+  for (bool was_active = true;;) {
     try {
-      sync_entries(arguments);
+      const bool is_active = sync_entries(arguments);
+      if (was_active && !is_active) {
+        spdlog::info("overlayd forwards for {}, so sync changes nothing", arguments.host_name);
+      }
+      was_active = is_active;
     } catch (const std::runtime_error& error) {
+      if (!arguments.interval_seconds) {
+        throw;
+      }
       spdlog::error("{}", error.what());
+    }
+    if (!arguments.interval_seconds) {
+      return;
     }
     std::this_thread::sleep_for(std::chrono::duration<double>(*arguments.interval_seconds));
   }
@@ -196,11 +245,7 @@ void run_sync(const Arguments& arguments) {
 
 void run_status(const Arguments& arguments) {
   const std::vector<Link> links = Netlink().list_links();
-  const std::optional<Steering> steering = Steering::find_classifier();
-  const std::optional<PreviousClassifier> previous = PreviousClassifier::find_attached(links);
-  const bool is_adopted = (steering && steering->get_owner() == bridge::kOwnerDaemon) ||
-                          (previous && previous->is_active());
-  const char* owner = is_adopted ? "overlayd" : "kernel";
+  const char* owner = is_daemon_owner(links) ? "overlayd" : "kernel";
   std::vector<std::string> devices;
   for (const Link& link : links) {
     if (find_program(link.ifindex, bridge::kIngressSite) ||
@@ -215,7 +260,7 @@ void run_status(const Arguments& arguments) {
 }
 
 void run_wait_for_ports(const Arguments& arguments) {
-  wait_for_domain_ports(common::read_file("/dev/stdin"), arguments.adoption.runtime_directory,
+  wait_for_domain_ports(common::read_file("/dev/stdin"), arguments.adoption.paths,
                         std::chrono::duration<double>(arguments.client.timeout_seconds));
 }
 

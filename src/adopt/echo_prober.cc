@@ -37,6 +37,10 @@ EchoProber::EchoProber(uint32_t source_address)
         setsockopt(socket_.get(), SOL_SOCKET, option, &kSocketBufferSize, sizeof kSocketBufferSize),
         "size the ICMP socket's buffers");
   }
+  const int is_enabled = 1;
+  common::check_system_call(
+      setsockopt(socket_.get(), IPPROTO_IP, IP_PKTINFO, &is_enabled, sizeof is_enabled),
+      "enable IP_PKTINFO on the ICMP socket");
   const sockaddr_in source = make_socket_address(source_address);
   common::check_system_call(
       bind(socket_.get(), reinterpret_cast<const sockaddr*>(&source), sizeof source),
@@ -78,10 +82,23 @@ void EchoProber::receive_replies(std::set<uint32_t>& pending_peers) {
     iphdr ip;
     icmphdr icmp;
   } reply{};
-  for (ssize_t size = 0; (size = recv(socket_.get(), &reply, sizeof reply, 0)) >= 0;) {
+  iovec buffer{&reply, sizeof reply};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(in_pktinfo))> control{};
+  while (true) {
+    msghdr message{.msg_iov = &buffer,
+                   .msg_iovlen = 1,
+                   .msg_control = control.data(),
+                   .msg_controllen = control.size()};
+    const ssize_t size = recvmsg(socket_.get(), &message, 0);
+    if (size < 0) {
+      return;
+    }
     if (size == sizeof reply && reply.ip.ihl == 5 && reply.icmp.type == ICMP_ECHOREPLY &&
         std::memcmp(&reply.icmp.un.echo, &round_id_, sizeof round_id_) == 0) {
       pending_peers.erase(ntohl(reply.ip.saddr));
+      in_pktinfo arrival{};
+      std::memcpy(&arrival, CMSG_DATA(CMSG_FIRSTHDR(&message)), sizeof arrival);
+      arrival_ifindexes_.insert(arrival.ipi_ifindex);
     }
   }
 }

@@ -15,6 +15,8 @@ class EchoProber {
 
   /// Returns the subset of `peers` that answer a new request within `timeout`.
   std::set<uint32_t> probe_peers(const std::set<uint32_t>& peers, std::chrono::nanoseconds timeout);
+  /// The devices on which the replies have arrived.
+  const std::set<int>& get_arrival_ifindexes() const { return arrival_ifindexes_; }
 
  private:
   void send_request(uint32_t peer);
@@ -23,6 +25,7 @@ class EchoProber {
   common::FileDescriptor socket_;
   /// The identifier and sequence number of the current round.
   uint32_t round_id_;
+  std::set<int> arrival_ifindexes_;
 };
 
 }  // namespace overlay::adopt

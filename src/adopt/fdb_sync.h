@@ -23,14 +23,20 @@ struct FdbPlan {
   std::vector<FdbChange> changes;
   /// Removals of entries that lead to a host outside the inventory, which may not be imported yet.
   std::vector<FdbChange> foreign_removals;
+
+  std::vector<FdbChange> list_changes(bool removes_foreign_entries) const;
 };
 
 /// Leaves out the networks whose VNI is not in the inventory.
 FdbPlan plan_fdb_changes(const HostView& view, std::span<const VxlanNetwork> networks);
 void apply_fdb_changes(Netlink& netlink, std::span<const FdbChange> changes);
+/// Applies plans until the kernel's entries match `view`, and returns the count of changes. Throws
+/// std::runtime_error if they do not.
+size_t synchronize_entries(Netlink& netlink, const HostView& view, bool removes_foreign_entries);
 /// An unmanaged host sends IGMP and IPv6 packets of its own into each network, and its peers learn
 /// their source address. This one tells a take-over there that no guest is behind it.
 uint64_t get_host_mac(uint32_t host_address);
+bool is_host_mac(const HostView& view, uint64_t mac);
 /// Gives that address to the VXLAN devices and bridges of the inventory's networks, unless the
 /// bridge has an IP address.
 void set_host_macs(Netlink& netlink, const HostView& view, std::span<const VxlanNetwork> networks);

@@ -1,6 +1,9 @@
 #include "adopt/host_view.h"
 
+#include <linux/netdevice.h>
+
 #include <algorithm>
+#include <fstream>
 #include <unordered_map>
 
 #include "adopt/refusal_error.h"
@@ -8,7 +11,7 @@
 #include "common/address.h"
 #include "common/toml_reader.h"
 #include "datapath/policy.h"
-#include "schema/inventory.pb.h"
+#include "inventory/inventory.h"
 
 namespace overlay::adopt {
 
@@ -42,6 +45,12 @@ std::map<int, uint64_t> NetworkView::identify_ports(const VxlanNetwork& network,
                                 interfaces, needs_strong_evidence);
 }
 
+bool has_derived_address(const Link& port) {
+  int assign_type = NET_ADDR_SET;
+  std::ifstream("/sys/class/net/" + port.name + "/addr_assign_type") >> assign_type;
+  return port.mac >> 40 == 0xfe && assign_type != NET_ADDR_RANDOM;
+}
+
 const Link& get_address_holder(std::span<const Link> links, uint32_t address) {
   const Link* holder = bridge::find_address_holder(links, address);
   if (holder == nullptr) {
@@ -54,7 +63,11 @@ const Link& get_address_holder(std::span<const Link> links, uint32_t address) {
 HostView build_host_view(const schema::InventorySpec& inventory, const std::string& host_name) {
   HostView view;
   std::unordered_map<std::string, uint32_t> address_by_host;
+  std::set<uint32_t> managed_addresses;
   for (const schema::Host& host : inventory.hosts()) {
+    if (!host.unmanaged()) {
+      managed_addresses.insert(host.address());
+    }
     address_by_host[host.name()] = host.address();
     view.fleet_addresses.insert(host.address());
   }
@@ -62,6 +75,7 @@ HostView build_host_view(const schema::InventorySpec& inventory, const std::stri
     throw common::InputError("the inventory has no host '" + host_name + "'");
   }
   view.address = address_by_host[host_name];
+  view.is_managed = managed_addresses.contains(view.address);
 
   std::unordered_map<std::string, NetworkView*> network_by_name;
   for (const schema::Network& network : inventory.networks()) {
@@ -73,17 +87,37 @@ HostView build_host_view(const schema::InventorySpec& inventory, const std::stri
     const schema::Vm& vm = spec.vm();
     network.listed_macs.insert(vm.mac());
     network.listed_macs.insert(vm.extra_macs().begin(), vm.extra_macs().end());
-    network.has_gateway |= vm.is_gateway();
-    if (spec.host() == host_name) {
-      const bool is_adopted = vm.port_type() == schema::PORT_TYPE_ADOPTED;
-      network.local_vms.push_back({vm.name(),
-                                   vm.mac(),
-                                   is_adopted,
-                                   vm.interface(),
-                                   {vm.extra_macs().begin(), vm.extra_macs().end()},
-                                   vm.is_gateway()});
-    } else {
-      network.remote_address_by_mac[vm.mac()] = address_by_host.at(spec.host());
+    // Only a controller's inventory has the addresses.
+    const uint32_t address =
+        vm.host_address() != 0 ? vm.host_address() : address_by_host.at(spec.host());
+    for (const uint32_t location : {address, address_by_host.at(spec.host())}) {
+      for (const uint64_t mac : vm.extra_macs()) {
+        network.hosts_by_further_mac[mac].insert(location);
+      }
+      if (vm.is_gateway()) {
+        network.gateway_hosts.insert(location);
+      }
+    }
+    if (const auto locations = inventory::get_locations(vm);
+        locations.size() > 1 && std::ranges::count(locations, view.address) != 0) {
+      view.moving_vms.push_back(vm.name());
+    }
+    if (address != view.address) {
+      network.remote_address_by_mac[vm.mac()] = address;
+      if (!managed_addresses.contains(vm.host_address())) {
+        network.unconfirmed_vms[vm.mac()] = vm.interface();
+      }
+      continue;
+    }
+    network.local_vms.push_back({vm.name(),
+                                 vm.mac(),
+                                 vm.port_type() == schema::PORT_TYPE_ADOPTED,
+                                 inventory::get_interface(vm, address),
+                                 {vm.extra_macs().begin(), vm.extra_macs().end()},
+                                 vm.is_gateway()});
+    if (vm.next_host_address() != 0) {
+      network.departing_macs.insert(vm.mac());
+      network.remote_address_by_mac[vm.mac()] = vm.next_host_address();
     }
   }
   return view;

@@ -26,10 +26,18 @@ struct LocalVm {
 
 struct NetworkView {
   std::vector<LocalVm> local_vms;
+  /// A VM whose move is armed is at its old host, unless that is this one.
   std::map<uint64_t, uint32_t> remote_address_by_mac;
+  /// The VMs whose move from this host is armed. They are both local and remote.
+  std::set<uint64_t> departing_macs;
+  /// The interface names of the remote VMs whose arrival no host has reported: those of an
+  /// inventory file or of an unmanaged host. Their guests may still run here.
+  std::map<uint64_t, std::string> unconfirmed_vms;
+  /// The hosts of the VMs that list each further address, and those of the gateways.
+  std::map<uint64_t, std::set<uint32_t>> hosts_by_further_mac;
+  std::set<uint32_t> gateway_hosts;
   /// The primary and further addresses of all its VMs.
   std::set<uint64_t> listed_macs;
-  bool has_gateway = false;
   bool has_tag_rules = false;
 
   /// Returns the MAC address of the adopted VM behind each identified port, by ifindex.
@@ -39,6 +47,9 @@ struct NetworkView {
 
 struct HostView {
   uint32_t address = 0;
+  bool is_managed = false;
+  /// The VMs whose move from or to this host has not finished.
+  std::vector<std::string> moving_vms;
   /// The addresses of all hosts.
   std::set<uint32_t> fleet_addresses;
   /// All networks, with or without a VM on this host.
@@ -52,6 +63,10 @@ struct HostView {
 
 /// Throws common::InputError if `inventory` has no host `host_name`.
 HostView build_host_view(const schema::InventorySpec& inventory, const std::string& host_name);
+
+/// True if `port` has an address that a hypervisor has derived from its guest's, with the first
+/// byte fe. One in 64 of the addresses that Linux chooses at random also begins with fe.
+bool has_derived_address(const Link& port);
 
 /// Returns the device that has `address`. Throws RefusalError if this is another machine.
 const Link& get_address_holder(std::span<const Link> links, uint32_t address);

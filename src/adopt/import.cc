@@ -57,6 +57,13 @@ uint64_t select_mac(const ImportOptions& options, const VxlanNetwork& network, c
       return mac;
     }
   }
+  if (macs.size() == 1 && has_derived_address(port)) {
+    throw InputError(fmt::format(
+        "bridge {0} has only the MAC address {1} on port {2}, whose own address {3} belongs to "
+        "another; pass --mac {2}=MAC",
+        network.bridge.name, common::format_mac(macs.front()), port.name,
+        common::format_mac(port.mac)));
+  }
   if (macs.size() != 1) {
     throw InputError(
         fmt::format("bridge {0} has {1} MAC addresses on port {2}, expected 1; pass --mac {2}=MAC",

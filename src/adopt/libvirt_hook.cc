@@ -19,11 +19,15 @@ namespace {
 
 constexpr auto kPollInterval = std::chrono::milliseconds(50);
 
+bool is_adopted(const DaemonPaths& paths) {
+  const auto state_directory = find_state_directory(paths);
+  return state_directory && bridge::load_adoption_record(*state_directory);
+}
+
 /// Returns the fields of an entry of overlayd's list of ports, or null if the interface is not on
 /// the overlay.
-nlohmann::json describe_expected_port(pugi::xml_node interface,
-                                      const std::filesystem::path& runtime_directory,
-                                      std::span<const VxlanNetwork> adopted_networks) {
+nlohmann::json describe_expected_port(pugi::xml_node interface, const DaemonPaths& paths,
+                                      std::span<const VxlanNetwork> networks) {
   const std::string mac_text = interface.child("mac").attribute("address").value();
   const auto mac = common::parse_mac(mac_text);
   if (!mac) {
@@ -31,11 +35,11 @@ nlohmann::json describe_expected_port(pugi::xml_node interface,
   }
   const pugi::xml_node source = interface.child("source");
   const std::filesystem::path path = source.attribute("path").value();
-  if (path.parent_path() == runtime_directory / "ports") {
+  if (path.parent_path() == paths.runtime_directory / "ports") {
     return {{"type", "vhost-user"}, {"mac", common::format_mac(*mac)}, {"vm", path.stem()}};
   }
-  for (const VxlanNetwork& network : adopted_networks) {
-    if (network.bridge.name == source.attribute("bridge").value()) {
+  for (const VxlanNetwork& network : networks) {
+    if (network.bridge.name == source.attribute("bridge").value() && is_adopted(paths)) {
       return {{"type", "adopted"}, {"mac", common::format_mac(*mac)}, {"vni", network.vni}};
     }
   }
@@ -68,28 +72,24 @@ std::string find_missing_port(const std::vector<nlohmann::json>& expected_ports,
 
 }  // namespace
 
-void wait_for_domain_ports(const std::string& domain_xml,
-                           const std::filesystem::path& runtime_directory,
+void wait_for_domain_ports(const std::string& domain_xml, const DaemonPaths& paths,
                            std::chrono::duration<double> timeout) {
   pugi::xml_document document;
   if (const pugi::xml_parse_result result = document.load_string(domain_xml.c_str()); !result) {
     throw common::InputError(fmt::format("the domain's XML is invalid: {}", result.description()));
   }
-  std::vector<VxlanNetwork> adopted_networks;
-  if (bridge::load_adoption_record(runtime_directory)) {
-    adopted_networks = bridge::find_vxlan_networks(Netlink().list_links(), {});
-  }
+  const std::vector<VxlanNetwork> networks =
+      bridge::find_vxlan_networks(Netlink().list_links(), {});
   std::vector<nlohmann::json> expected_ports;
   for (const pugi::xml_node interface :
        document.child("domain").child("devices").children("interface")) {
-    if (auto port = describe_expected_port(interface, runtime_directory, adopted_networks);
-        !port.is_null()) {
+    if (auto port = describe_expected_port(interface, paths, networks); !port.is_null()) {
       expected_ports.push_back(std::move(port));
     }
   }
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   while (!expected_ports.empty()) {
-    const std::string problem = find_missing_port(expected_ports, runtime_directory);
+    const std::string problem = find_missing_port(expected_ports, paths.runtime_directory);
     if (problem.empty()) {
       return;
     }

@@ -3,15 +3,15 @@
 #pragma once
 
 #include <chrono>
-#include <filesystem>
 #include <string>
+
+#include "adopt/state_directory.h"
 
 namespace overlay::adopt {
 
 /// Throws RefusalError if a port is still missing after `timeout`, which makes libvirt cancel the
 /// start or the migration. Needs no credentials.
-void wait_for_domain_ports(const std::string& domain_xml,
-                           const std::filesystem::path& runtime_directory,
+void wait_for_domain_ports(const std::string& domain_xml, const DaemonPaths& paths,
                            std::chrono::duration<double> timeout);
 
 }  // namespace overlay::adopt

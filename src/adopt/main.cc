@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <grpc/support/log.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include "adopt/commands.h"
 #include "common/program.h"
@@ -35,7 +36,7 @@ class CommandLine {
     app.add_subcommand("status", "Print who forwards, and the devices that have the classifier")
         ->callback([this] { selected_command_ = run_status; });
     add_adoption_options(add_command("hand-back", "Give the traffic to the kernel", run_hand_back));
-    add_runtime_directory_option(
+    add_daemon_path_options(
         *app.add_subcommand("wait-for-ports",
                             "Wait until overlayd has the ports of the libvirt domain on stdin")
              ->callback([this] { selected_command_ = run_wait_for_ports; }));
@@ -92,16 +93,20 @@ class CommandLine {
                      "Also remove the entries that lead outside the inventory");
   }
 
-  void add_runtime_directory_option(CLI::App& command) {
+  void add_daemon_path_options(CLI::App& command) {
     command
-        .add_option("--runtime-directory", arguments_.adoption.runtime_directory,
+        .add_option("--runtime-directory", arguments_.adoption.paths.runtime_directory,
                     "As in overlayd.toml")
+        ->capture_default_str();
+    command
+        .add_option("--config", arguments_.adoption.paths.config_file,
+                    "overlayd's configuration, read if overlayd has not run since a reboot")
         ->capture_default_str();
   }
 
   void add_adoption_options(CLI::App& command) {
     AdoptionOptions& options = arguments_.adoption;
-    add_runtime_directory_option(command);
+    add_daemon_path_options(command);
     command.add_option(
         "--uplink", options.record.uplink_names,
         "A device on which VXLAN arrives (default: the one with the host's address)");
@@ -124,6 +129,8 @@ class CommandLine {
 int main(int argc, char** argv) {
   // The error of a failed call repeats what gRPC would log for each attempt.
   gpr_set_log_function([](gpr_log_func_args* entry) { spdlog::debug("gRPC: {}", entry->message); });
+  // overlayd reads the adoption record as its own user.
+  umask(022);
   CLI::App app("Moves a host between kernel VXLAN and overlayd while its VMs run", "overlay-adopt");
   overlay::adopt::CommandLine command_line(app);
   return overlay::common::run_program(app, argc, argv,

@@ -1,6 +1,7 @@
 #include "adopt/preconditions.h"
 
 #include <fmt/format.h>
+#include <linux/if_bridge.h>
 #include <linux/if_link.h>
 #include <spdlog/spdlog.h>
 
@@ -9,6 +10,7 @@
 #include "adopt/fdb_sync.h"
 #include "adopt/refusal_error.h"
 #include "adopt/vxlan_settings.h"
+#include "bridge/port_identity.h"
 #include "common/address.h"
 
 namespace overlay::adopt {
@@ -40,6 +42,19 @@ class NetworkCheck {
                                      {IFLA_BR_GROUP_FWD_MASK, "group_fwd_mask"}}) {
       if (bridge.settings.get_integer(type) != 0) {
         add_problem("bridge {} has {}, which is not supported", bridge.name, name);
+      }
+    }
+    for (const Link& link : context_.links) {
+      if (link.parent_ifindex == bridge.ifindex && link.kind != "veth") {
+        for (const std::string& address : link.address_texts) {
+          add_problem("device {} above bridge {} has the address {}, which no VM could reach",
+                      link.name, bridge.name, address);
+        }
+      }
+      if (link.master_ifindex == bridge.ifindex &&
+          link.port_settings.get_integer(IFLA_BRPORT_GROUP_FWD_MASK) != 0) {
+        add_problem("port {} of bridge {} has group_fwd_mask, which is not supported", link.name,
+                    bridge.name);
       }
     }
   }
@@ -90,6 +105,14 @@ class NetworkCheck {
         continue;
       }
       const LocalVm& vm = *std::ranges::find(view_.local_vms, mac->second, &LocalVm::mac);
+      const auto is_derived_from = [&](uint64_t vm_mac) {
+        return bridge::get_port_address(vm_mac) == port.mac;
+      };
+      if (has_derived_address(port) && !is_derived_from(vm.mac) &&
+          std::ranges::none_of(vm.extra_macs, is_derived_from)) {
+        add_problem("port {} has the address {}, so its guest has an address that VM {} lacks",
+                    port.name, format_mac(port.mac), vm.name);
+      }
       for (const FdbEntry& entry : network_.fdb_entries) {
         const bool is_allowed = entry.mac == vm.mac || vm.extra_macs.contains(entry.mac) ||
                                 (vm.is_gateway && !view_.listed_macs.contains(entry.mac));
@@ -111,8 +134,8 @@ class NetworkCheck {
                     tunnel.name, format_mac(entry.mac));
       }
       if (entry.ifindex == tunnel.ifindex && entry.mac != 0 &&
-          !view_.listed_macs.contains(entry.mac) && !view_.has_gateway &&
-          !context_.ignored_macs.contains(entry.mac) && !is_host_mac(entry.mac)) {
+          !view_.listed_macs.contains(entry.mac) && view_.gateway_hosts.empty() &&
+          !context_.ignored_macs.contains(entry.mac) && !is_host_mac(context_.view, entry.mac)) {
         is_unanswered_by_mac[entry.mac] |= entry.is_unanswered;
       }
     }
@@ -131,11 +154,6 @@ class NetworkCheck {
   }
 
  private:
-  bool is_host_mac(uint64_t mac) const {
-    const auto address = static_cast<uint32_t>(mac);
-    return mac == get_host_mac(address) && context_.view.fleet_addresses.contains(address);
-  }
-
   template <typename... Arguments>
   void add_problem(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
     problems_.push_back(fmt::format(format, std::forward<Arguments>(arguments)...));
@@ -147,6 +165,29 @@ class NetworkCheck {
   std::vector<std::string>& problems_;
 };
 
+/// That classifier connects a port directly to its relay, so it needs no bridge or VXLAN device.
+void check_previous_ports(std::span<const Link> links, std::span<const int> ifindexes,
+                          std::span<const VxlanNetwork> networks,
+                          std::vector<std::string>& problems) {
+  for (const int ifindex : ifindexes) {
+    const Link& port = *bridge::find_link(links, ifindex);
+    const auto network = std::ranges::find_if(networks, [&](const VxlanNetwork& other) {
+      return other.bridge.ifindex == port.master_ifindex;
+    });
+    if (network == networks.end()) {
+      problems.push_back(fmt::format(
+          "port {} is on no bridge with a VXLAN device, which this release needs", port.name));
+    } else if (!network->bridge.is_up) {
+      problems.push_back(fmt::format("bridge {} of port {} is down, and this release needs it up",
+                                     network->bridge.name, port.name));
+    } else if (port.has_carrier &&
+               port.port_settings.get_integer(IFLA_BRPORT_STATE) != BR_STATE_FORWARDING) {
+      problems.push_back(fmt::format("port {} of bridge {} is not in the state forwarding",
+                                     port.name, network->bridge.name));
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<VxlanNetwork> read_vxlan_networks(Netlink& netlink, std::span<const Link> links) {
@@ -154,6 +195,17 @@ std::vector<VxlanNetwork> read_vxlan_networks(Netlink& netlink, std::span<const 
     throw RefusalError(fmt::to_string(fmt::join(problems, "\n  ")));
   }
   return bridge::find_vxlan_networks(links, netlink.list_fdb_entries());
+}
+
+std::vector<VxlanNetwork> read_usable_networks(Netlink& netlink, std::span<const Link> links) {
+  std::vector<VxlanNetwork> networks =
+      bridge::find_vxlan_networks(links, netlink.list_fdb_entries());
+  std::erase_if(networks, [](const VxlanNetwork& network) {
+    std::vector<Link> members = network.guest_ports;
+    members.insert(members.end(), {network.bridge, network.vxlan_device});
+    return !bridge::list_layout_problems(members).empty();
+  });
+  return networks;
 }
 
 std::vector<std::string> list_other_port_problems(std::span<const Link> links) {
@@ -181,7 +233,17 @@ std::vector<std::string> list_take_over_problems(const TakeOverContext& context,
     check.check_bridge();
     check.check_tunnel();
     check.check_guest_ports();
-    check.check_remote_entries();
+    if (!context.previous_guest_ports) {
+      check.check_remote_entries();
+    }
+  }
+  for (const std::string& name : context.view.moving_vms) {
+    problems.push_back(fmt::format("the move of VM {} has not finished", name));
+  }
+  if (context.previous_guest_ports) {
+    // The VXLAN devices are down, so their entries are outdated and without effect.
+    check_previous_ports(context.links, *context.previous_guest_ports, networks, problems);
+    return problems;
   }
   for (const FdbChange& removal : plan_fdb_changes(context.view, networks).foreign_removals) {
     problems.push_back(fmt::format("{} forwards {} to {}, which is not a host in the inventory",

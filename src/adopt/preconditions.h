@@ -1,6 +1,7 @@
 // Finds what a change of owner would not preserve. Each list has one sentence for each problem.
 #pragma once
 
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -13,6 +14,9 @@ namespace overlay::adopt {
 /// Throws RefusalError for a layout that overlayd cannot replace, even by force.
 std::vector<VxlanNetwork> read_vxlan_networks(Netlink& netlink, std::span<const Link> links);
 
+/// Leaves out the networks that have such a layout.
+std::vector<VxlanNetwork> read_usable_networks(Netlink& netlink, std::span<const Link> links);
+
 /// The bridges whose VXLAN device uses a UDP port other than 4789.
 std::vector<std::string> list_other_port_problems(std::span<const Link> links);
 
@@ -24,6 +28,8 @@ struct TakeOverContext {
   uint32_t underlay_mtu;
   bool has_dscp_classes = false;
   std::set<uint64_t> ignored_macs;
+  /// Set while release 0.2.0's classifier has the traffic: the guest ports that it connects.
+  std::optional<std::vector<int>> previous_guest_ports;
 };
 
 /// What the kernel does and overlayd would not.

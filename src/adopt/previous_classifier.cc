@@ -4,6 +4,18 @@
 #include <atomic>
 
 namespace overlay::adopt {
+namespace {
+
+/// A value of that classifier's device_map.
+struct PreviousDevice {
+  enum Role : uint32_t { kUplink, kGuest };
+
+  Role role;
+  uint32_t peer_ifindex;
+  uint32_t tag;
+};
+
+}  // namespace
 
 /// The start of that classifier's state_map.
 struct PreviousClassifier::State {
@@ -19,6 +31,15 @@ std::optional<PreviousClassifier> PreviousClassifier::find_attached(std::span<co
       PreviousClassifier classifier;
       classifier.state_ = std::static_pointer_cast<State>(
           bridge::map_array(program.get(), "state_map", sizeof(State)));
+      const bridge::HashMap<int, PreviousDevice> devices(program.get(), "device_map");
+      for (const auto& [ifindex, device] : devices.list_entries()) {
+        const Link* attached = bridge::find_link(links, ifindex);
+        if (attached != nullptr && device.role == PreviousDevice::kUplink) {
+          classifier.uplink_names_.push_back(attached->name);
+        } else if (attached != nullptr && device.role == PreviousDevice::kGuest) {
+          classifier.guest_ports_.push_back(ifindex);
+        }
+      }
       return classifier;
     }
   }

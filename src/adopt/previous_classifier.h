@@ -20,11 +20,16 @@ class PreviousClassifier {
   /// Makes it pass the guests' frames to their bridges.
   void deactivate();
   bridge::HookType get_hook_type() const;
+  /// The devices that it is attached to as uplinks, and as guest ports.
+  const std::vector<std::string>& get_uplink_names() const { return uplink_names_; }
+  const std::vector<int>& get_guest_ports() const { return guest_ports_; }
 
  private:
   struct State;
 
   std::shared_ptr<State> state_;
+  std::vector<std::string> uplink_names_;
+  std::vector<int> guest_ports_;
 };
 
 }  // namespace overlay::adopt

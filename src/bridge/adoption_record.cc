@@ -49,8 +49,13 @@ void link_adoption_record(const fs::path& runtime_directory, const fs::path& sta
   }
 }
 
-std::optional<AdoptionRecord> load_adoption_record(const fs::path& runtime_directory) {
-  const fs::path path = runtime_directory / kFileName;
+std::optional<fs::path> find_linked_state_directory(const fs::path& runtime_directory) {
+  const fs::path link = runtime_directory / kFileName;
+  return fs::is_symlink(link) ? std::optional(fs::read_symlink(link).parent_path()) : std::nullopt;
+}
+
+std::optional<AdoptionRecord> load_adoption_record(const fs::path& directory) {
+  const fs::path path = directory / kFileName;
   if (!fs::exists(path)) {
     return std::nullopt;
   }
@@ -63,17 +68,15 @@ std::optional<AdoptionRecord> load_adoption_record(const fs::path& runtime_direc
   }
 }
 
-void save_adoption_record(const fs::path& runtime_directory, const AdoptionRecord& record) {
+void save_adoption_record(const fs::path& state_directory, const AdoptionRecord& record) {
   const nlohmann::json document{{"uplinks", record.uplink_names},
                                 {"uses_clsact", record.hook_type == HookType::kClsact}};
-  common::write_file_atomically(fs::read_symlink(runtime_directory / kFileName), document.dump());
+  common::write_file_atomically(state_directory / kFileName, document.dump());
 }
 
-void remove_adoption_record(const fs::path& runtime_directory) {
-  if (const fs::path link = runtime_directory / kFileName; fs::exists(link)) {
-    const fs::path path = fs::read_symlink(link);
-    fs::remove(path);
-    common::sync_directory(path.parent_path());
+void remove_adoption_record(const fs::path& state_directory) {
+  if (fs::remove(state_directory / kFileName)) {
+    common::sync_directory(state_directory);
   }
 }
 

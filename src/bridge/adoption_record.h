@@ -25,9 +25,13 @@ struct AdoptionRecord {
 
 void link_adoption_record(const std::filesystem::path& runtime_directory,
                           const std::filesystem::path& state_directory);
-std::optional<AdoptionRecord> load_adoption_record(const std::filesystem::path& runtime_directory);
-void save_adoption_record(const std::filesystem::path& runtime_directory,
+/// Returns nothing unless overlayd has run since the last reboot.
+std::optional<std::filesystem::path> find_linked_state_directory(
+    const std::filesystem::path& runtime_directory);
+/// `directory` is the state directory, or a runtime directory that has the link.
+std::optional<AdoptionRecord> load_adoption_record(const std::filesystem::path& directory);
+void save_adoption_record(const std::filesystem::path& state_directory,
                           const AdoptionRecord& record);
-void remove_adoption_record(const std::filesystem::path& runtime_directory);
+void remove_adoption_record(const std::filesystem::path& state_directory);
 
 }  // namespace overlay::bridge

@@ -105,6 +105,9 @@ int append_link(nl_msg* message, void* links) {
             .name = get_text(attributes[IFLA_IFNAME]),
             .kind = get_text(kind[IFLA_INFO_KIND]),
             .master_ifindex = static_cast<int>(attributes.get_integer(IFLA_MASTER)),
+            .parent_ifindex = attributes.contains(IFLA_LINK_NETNSID)
+                                  ? 0
+                                  : static_cast<int>(attributes.get_integer(IFLA_LINK)),
             .mac = mac.size() == ETH_ALEN ? load_big_endian(mac.data(), ETH_ALEN) : 0,
             .mtu = static_cast<uint32_t>(attributes.get_integer(IFLA_MTU)),
             .max_mtu = static_cast<uint32_t>(attributes.get_integer(IFLA_MAX_MTU)),
@@ -153,8 +156,16 @@ int append_fdb_entry(nl_msg* message, void* entries) {
     entry.remote_address = is_ipv4 ? ntohl(nla_get_u32(attributes[NDA_DST])) : 0;
     entry.has_overrides =
         !is_ipv4 || attributes[NDA_PORT] != nullptr || attributes[NDA_VNI] != nullptr;
+    for (const uint16_t type : {NDA_DST, NDA_PORT, NDA_VNI, NDA_IFINDEX}) {
+      if (attributes[type] != nullptr && (type != NDA_DST || !is_ipv4)) {
+        entry.destination_attributes[type].assign(
+            static_cast<const char*>(nla_data(attributes[type])), nla_len(attributes[type]));
+      }
+    }
   } else if (attributes[NDA_MASTER] == nullptr || attributes[NDA_VLAN] != nullptr) {
     return NL_SKIP;
+  } else {
+    entry.is_movable = (neighbor->ndm_flags & NTF_STICKY) == 0;
   }
   if ((neighbor->ndm_state & (NUD_PERMANENT | NUD_NOARP)) == 0) {
     entry.kind = FdbEntry::Kind::kLearned;
@@ -174,13 +185,17 @@ int append_fdb_entry(nl_msg* message, void* entries) {
 int send_fdb_request(nl_sock* socket, int type, int flags, const FdbEntry& entry) {
   ndmsg neighbor{.ndm_family = AF_BRIDGE, .ndm_ifindex = entry.ifindex};
   neighbor.ndm_state = entry.remote_address ? NUD_PERMANENT : NUD_NOARP;
-  neighbor.ndm_flags = entry.remote_address ? NTF_SELF : NTF_MASTER | NTF_STICKY;
+  neighbor.ndm_flags =
+      entry.remote_address ? NTF_SELF : NTF_MASTER | (entry.is_movable ? 0 : NTF_STICKY);
   const uint64_t mac = htobe64(entry.mac << 16);
   nl_msg* message = nlmsg_alloc_simple(type, flags);
   nlmsg_append(message, &neighbor, sizeof neighbor, NLMSG_ALIGNTO);
   nla_put(message, NDA_LLADDR, ETH_ALEN, &mac);
-  if (entry.remote_address) {
+  if (entry.remote_address && !entry.destination_attributes.contains(NDA_DST)) {
     nla_put_u32(message, NDA_DST, htonl(*entry.remote_address));
+  }
+  for (const auto& [attribute_type, payload] : entry.destination_attributes) {
+    nla_put(message, attribute_type, static_cast<int>(payload.size()), payload.data());
   }
   return nl_send_sync(socket, message);
 }

@@ -33,6 +33,8 @@ struct Link {
   /// As in `ip link add type KIND`. Empty for a physical device.
   std::string kind;
   int master_ifindex = 0;
+  /// The device below a VLAN or macvlan, or the peer of a veth, if it is in this namespace.
+  int parent_ifindex = 0;
   uint64_t mac = 0;
   uint32_t mtu = 0;
   uint32_t max_mtu = 0;
@@ -64,6 +66,10 @@ struct FdbEntry {
   bool has_overrides = false;
   /// Of a learned entry: the address has sent frames since a frame last went to it.
   bool is_unanswered = false;
+  /// Of a bridge's entry: it is not sticky, so a frame from `mac` on another port moves it there.
+  bool is_movable = false;
+  /// The attributes beside an IPv4 address by which Linux tells two destinations apart.
+  std::map<uint16_t, std::string> destination_attributes;
 
   // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads a defaulted comparison.
   auto operator<=>(const FdbEntry&) const = default;

@@ -82,7 +82,7 @@ std::vector<PortEvidence> collect_evidence(std::span<const Link> guest_ports,
   for (const Link& link : guest_ports) {
     PortEvidence& port = ports.emplace_back(PortEvidence{.link = &link});
     for (const FdbEntry& entry : fdb_entries) {
-      if (entry.ifindex == link.ifindex) {
+      if (entry.ifindex == link.ifindex && entry.is_movable) {
         port.source_macs.insert(entry.mac);
       }
     }

@@ -40,7 +40,8 @@ uint64_t get_port_address(uint64_t guest_mac);
 std::map<int, uint64_t> identify_ports(std::span<const PortEvidence> ports,
                                        const InterfaceByMac& vms, bool has_tag_rules);
 
-/// Returns the evidence in the bridge's forwarding entries.
+/// Returns the evidence in the bridge's forwarding entries. A sticky entry is none: it follows from
+/// an earlier identification, and stays on its port whatever the guests send.
 std::vector<PortEvidence> collect_evidence(std::span<const Link> guest_ports,
                                            std::span<const FdbEntry> fdb_entries);
 

@@ -135,7 +135,7 @@ Config load_config(const std::filesystem::path& path, wire::FormatSet build_form
   config.control_key_file = root.get_path("control_key_file");
   config.underlay_mtu =
       root.get_integer<uint32_t>("underlay_mtu", io::kMinUnderlayMtu, io::kMaxUnderlayMtu, 0);
-  config.state_directory = root.get_path("state_directory", "/var/lib/overlayd");
+  config.state_directory = root.get_path("state_directory", kDefaultStateDirectory);
   config.runtime_directory = root.get_path("runtime_directory", kDefaultRuntimeDirectory);
   read_worker_settings(root, config);
   const std::vector<uint32_t> dscp_values = root.get_array<uint32_t>("dscp_classes");

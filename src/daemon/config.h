@@ -16,6 +16,7 @@ namespace overlay::daemon {
 
 inline constexpr const char* kDefaultConfigFile = "/etc/overlay/overlayd.toml";
 inline constexpr const char* kDefaultRuntimeDirectory = "/run/overlayd";
+inline constexpr const char* kDefaultStateDirectory = "/var/lib/overlayd";
 
 struct ControllerConfig {
   std::vector<std::string> endpoints;

@@ -46,7 +46,7 @@ class UnmanagedHostTest : public PrivateNetworkTest {
       ip link add br7 up type bridge
       ip link add vx7 master br7 mtu 1450 up type vxlan id 7 dstport 4789 local 192.0.2.1 nolearning
       ip tuntap add vnet0 mode tap
-      ip link set vnet0 master br7 up
+      ip link set vnet0 address 3a:00:00:00:00:01 master br7 up
       bridge fdb add 02:00:00:00:00:01 dev vnet0 master static)");
   }
 
@@ -138,7 +138,7 @@ TEST_F(UnmanagedHostTest, MetadataDeviceIsRefused) {
 TEST_F(UnmanagedHostTest, SyncFollowsAdditionMoveAndRemoval) {
   EXPECT_THAT(run_sync(build_view(format_vm("db", "east", 2))),
               ElementsAre("fdb replace 02:00:00:00:00:02 dev vx7 self permanent dst 192.0.2.2",
-                          "fdb replace 02:00:00:00:00:02 dev vx7 master static",
+                          "fdb replace 02:00:00:00:00:02 dev vx7 master static sticky",
                           "fdb append 00:00:00:00:00:00 dev vx7 self permanent dst 192.0.2.2"));
   EXPECT_THAT(run_sync(build_view(format_vm("db", "west", 2))),
               ElementsAre("fdb replace 02:00:00:00:00:02 dev vx7 self permanent dst 192.0.2.3",
@@ -147,7 +147,7 @@ TEST_F(UnmanagedHostTest, SyncFollowsAdditionMoveAndRemoval) {
   EXPECT_THAT(
       run_sync(build_view("")),
       UnorderedElementsAre("fdb del 02:00:00:00:00:02 dev vx7 self permanent dst 192.0.2.3",
-                           "fdb del 02:00:00:00:00:02 dev vx7 master static",
+                           "fdb del 02:00:00:00:00:02 dev vx7 master static sticky",
                            "fdb del 00:00:00:00:00:00 dev vx7 self permanent dst 192.0.2.3"));
 }
 
@@ -261,7 +261,7 @@ TEST_F(UnmanagedHostTest, ImportFollowsAVmToItsNewInterfaceAndDoesNotReuseItsEnt
   run_shell(R"(
     ip link set vnet0 down; ip link set vnet0 name vnet1
     ip tuntap add vnet0 mode tap
-    ip link set vnet0 master br7 up
+    ip link set vnet0 address 3a:00:00:00:00:02 master br7 up
     bridge fdb add 02:00:00:00:00:05 dev vnet0 master static)");
   const schema::InventorySpec spec = run_import(parse_fleet(local_vm_));
   std::vector<std::string> vms;
