@@ -17,6 +17,11 @@ constexpr auto kBackgroundWriteInterval = 200ms;
 /// By Priority. A transaction ends with the value that exceeds its limit.
 constexpr std::array<size_t, 2> kMaxTransactionSizes = {kMaxValueSize / 2, kMaxValueSize / 8};
 
+/// Holds the number of the replica's latest transaction.
+constexpr std::string_view kSequenceKey = "sequence";
+
+std::string format_sequence(uint64_t sequence) { return fmt::format("{:016x}", sequence); }
+
 }  // namespace
 
 EphemeralStore::EphemeralStore(EtcdClient& client, const std::string& prefix, Listener listener)
@@ -87,6 +92,7 @@ void EphemeralStore::on_events(const EtcdWatcher::Events& events, bool is_snapsh
         }
       }
     }
+    missing_values.erase(std::string(kSequenceKey));
     for (const auto& [key, value] : missing_values) {
       dirty_keys_[kUrgent].insert(key);
     }
@@ -134,19 +140,29 @@ void EphemeralStore::maintain_lease() {
 }
 
 void EphemeralStore::write_dirty_keys(Priority priority) {
+  // A request that timed out can still commit, after a later one. So the writes are the branch in
+  // which no transaction with this number or a higher one has committed. A comparison with the
+  // value of a missing key fails too.
   etcd::TxnRequest request;
+  etcd::Compare& is_superseded = *request.add_compare();
+  is_superseded.set_key(own_prefix_ + std::string(kSequenceKey));
+  is_superseded.set_target(etcd::Compare::VALUE);
+  is_superseded.set_result(etcd::Compare::GREATER);
+  is_superseded.set_value(format_sequence(write_count_));
+  *request.add_failure() =
+      make_put(is_superseded.key(), format_sequence(++write_count_), lease_id_);
   std::set<std::string> written_keys;
   std::unique_lock lock(mutex_);
   std::set<std::string>& dirty_keys = dirty_keys_[priority];
   auto key = priority == kUrgent ? dirty_keys.begin() : dirty_keys.upper_bound(background_cursor_);
-  for (size_t size = 0; !dirty_keys.empty() && request.success_size() < kMaxOperationCount &&
+  for (size_t size = 0; !dirty_keys.empty() && request.failure_size() < kMaxOperationCount &&
                         size < kMaxTransactionSizes[priority];) {
     key = key == dirty_keys.end() ? dirty_keys.begin() : key;
     if (const auto value = values_.find(*key); value != values_.end()) {
-      *request.add_success() = make_put(own_prefix_ + *key, value->second, lease_id_);
+      *request.add_failure() = make_put(own_prefix_ + *key, value->second, lease_id_);
       size += value->second.size();
     } else {
-      *request.add_success() = make_delete(own_prefix_ + *key);
+      *request.add_failure() = make_delete(own_prefix_ + *key);
     }
     if (priority == kBackground) {
       background_cursor_ = *key;
@@ -164,11 +180,8 @@ void EphemeralStore::write_dirty_keys(Priority priority) {
     dirty_keys.merge(written_keys);
     throw;
   }
-  // A full etcd accepts deletions.
-  if (std::ranges::any_of(request.success(), &etcd::RequestOp::has_put)) {
-    lock.lock();
-    write_error_.clear();
-  }
+  lock.lock();
+  write_error_.clear();
 }
 
 }  // namespace overlay::store

@@ -61,6 +61,7 @@ class EphemeralStore {
 
   // Used by the writer thread only.
   int64_t lease_id_ = 0;
+  uint64_t write_count_ = 0;
   std::chrono::steady_clock::time_point next_renewal_time_;
   std::string background_cursor_;
 
