@@ -25,6 +25,7 @@ schema::HostRecord encode_host(const std::string& name, const protocol::HostRoll
   record.set_highest(host.highest);
   record.set_has_ever_confirmed(host.has_ever_confirmed);
   record.set_needs_readback(host.needs_readback);
+  record.set_is_read_back(host.is_read_back);
   return record;
 }
 
@@ -39,7 +40,8 @@ protocol::HostRollout decode_host(const schema::HostRecord& record) {
           .lowest = record.lowest(),
           .highest = record.highest(),
           .has_ever_confirmed = record.has_ever_confirmed(),
-          .needs_readback = record.needs_readback()};
+          .needs_readback = record.needs_readback(),
+          .is_read_back = record.is_read_back()};
 }
 
 schema::FleetRecord encode_fleet(const protocol::Rollout& rollout, uint64_t lost_revision) {
@@ -78,6 +80,7 @@ void FleetState::apply_change(const schema::StateChange& change, inventory::Dirt
     rollout.is_rollback_forced = change.fleet().is_rollback_forced();
     rollout.generation = change.fleet().generation();
     lost_revision = change.fleet().lost_revision();
+    rollout.is_host_list_stale = lost_revision != 0;
   }
   for (const std::string& name : change.removed_hosts()) {
     rollout.hosts.erase(name);
@@ -95,6 +98,9 @@ void FleetState::apply_change(const schema::StateChange& change, inventory::Dirt
   for (const schema::RequestRecord& record : change.requests()) {
     requests.add_record(record);
   }
+  for (const schema::HistoryRecord& record : change.histories()) {
+    histories.add_record(record);
+  }
 }
 
 schema::StateChange FleetState::make_snapshot() const {
@@ -109,6 +115,7 @@ schema::StateChange FleetState::make_snapshot() const {
   }
   *snapshot.mutable_plan() = plan;
   snapshot.mutable_requests()->Add(requests.get_records().begin(), requests.get_records().end());
+  snapshot.mutable_histories()->Add(histories.get_records().begin(), histories.get_records().end());
   return snapshot;
 }
 
@@ -122,9 +129,7 @@ uint64_t Decision::get_next_revision() const {
   if (state.lost_revision == 0) {
     return state.inventory.get_revision() + 1;
   }
-  // Absent hosts may hold revisions above any that was reported, so leave a gap.
-  constexpr uint64_t kRecoveryGap = 1'000'000'000;
-  return (state.lost_revision / kRecoveryGap + 1) * kRecoveryGap;
+  return protocol::skip_recovery_gap(std::max(state.lost_revision, state.inventory.get_revision()));
 }
 
 void Decision::record_event(std::string action, std::string detail) {

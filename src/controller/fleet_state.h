@@ -1,6 +1,7 @@
 // The state that the change log replicates, and the decisions that extend it.
 #pragma once
 
+#include "controller/history.h"
 #include "controller/request_history.h"
 #include "inventory/inventory.h"
 #include "protocol/rollout.h"
@@ -32,6 +33,7 @@ struct FleetState {
   /// See FleetRecord.lost_revision. While it is set, no tables are sent.
   uint64_t lost_revision = 0;
   RequestHistory requests;
+  HistoryList histories;
 
   void apply_change(const schema::StateChange& change, inventory::DirtyKeys& dirty_keys);
   schema::StateChange make_snapshot() const;

@@ -2,10 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "common/address.h"
-#include "controller/exempt_hosts.h"
+#include "controller/host_admission.h"
 #include "controller/host_directory.h"
-#include "controller/waves.h"
 #include "inventory/validation.h"
 #include "protocol/generation.h"
 #include "protocol/move_steps.h"
@@ -39,73 +37,6 @@ std::string truncate_text(const std::string& text, size_t max_length) {
     --length;
   }
   return text.substr(0, length);
-}
-
-void join_rollout(const schema::Hello& hello, const std::optional<schema::Assignment>& saved,
-                  Decision& decision) {
-  const protocol::JoinResult result =
-      decision.rollout.edit().join(hello.host_name(), hello.build_formats(), saved);
-  if (result.detected_restore) {
-    const std::string cause = fmt::format(
-        "host '{}' holds an assignment that the store lacks; reading back every host's stage",
-        hello.host_name());
-    decision.record_event("detect-restore", cause);
-    stop_waves(decision, cause);
-  }
-  if (result.started_rollback) {
-    const std::string cause =
-        fmt::format("host '{}' returned with a {}-only build; every target is lowered to switched",
-                    hello.host_name(), kOldFormatTitle);
-    decision.record_event("automatic-rollback", cause);
-    stop_waves(decision, cause);
-  }
-}
-
-grpc::Status decide_join(const schema::Hello& hello, Decision& decision) {
-  const FleetState& state = decision.state;
-  if (hello.table_revision() > state.inventory.get_revision()) {
-    if (decision.lost_revision == 0) {
-      decision.record_event(
-          "detect-restore",
-          fmt::format("host '{}' holds revision {} but the store is at {}; tables are withheld "
-                      "until the current inventory is applied",
-                      hello.host_name(), hello.table_revision(), state.inventory.get_revision()));
-    }
-    decision.lost_revision = std::max(decision.lost_revision, hello.table_revision());
-  }
-  const inventory::HostEntry* entry = state.inventory.find_host(hello.host_name());
-  if (entry == nullptr) {
-    return {grpc::NOT_FOUND, fmt::format("host '{}' is not in the inventory", hello.host_name())};
-  }
-  if (entry->host.address() != hello.address()) {
-    return {grpc::NOT_FOUND,
-            fmt::format("host '{}' has address {} in the inventory, not {}", hello.host_name(),
-                        common::format_ipv4(entry->host.address()),
-                        common::format_ipv4(hello.address()))};
-  }
-  if (grpc::Status status = check_exempt_peers(state, hello); !status.ok()) {
-    return status;
-  }
-  try {
-    join_rollout(
-        hello,
-        hello.has_saved_assignment() ? std::optional(hello.saved_assignment()) : std::nullopt,
-        decision);
-  } catch (const protocol::RolloutError& error) {
-    return {grpc::FAILED_PRECONDITION, error.what()};
-  }
-  schema::HostProcess process;
-  process.set_name(hello.host_name());
-  process.set_incarnation(hello.incarnation());
-  process.set_software_version(hello.software_version());
-  process.set_underlay_mtu(hello.underlay_mtu());
-  process.set_capabilities(hello.capabilities());
-  const auto current = state.processes.find(hello.host_name());
-  if (current == state.processes.end() ||
-      current->second.SerializeAsString() != process.SerializeAsString()) {
-    *decision.change.add_processes() = std::move(process);
-  }
-  return grpc::Status::OK;
 }
 
 /// False if the host was removed, or another of its processes has joined since.
@@ -207,16 +138,6 @@ void HostSessions::close_silent_streams(const FleetState& state) {
   }
 }
 
-std::vector<grpc::Status> HostSessions::decide_joins(const Streams& candidates,
-                                                     Decision& decision) {
-  std::vector<grpc::Status> statuses;
-  for (const auto& stream : candidates) {
-    statuses.push_back(stream->is_closed() ? grpc::Status::CANCELLED
-                                           : decide_join(stream->get_hello(), decision));
-  }
-  return statuses;
-}
-
 void HostSessions::admit(std::shared_ptr<HostStream> stream, int64_t join_order) {
   const std::string name = stream->get_hello().host_name();
   spdlog::debug("host '{}' joined", name);
@@ -227,6 +148,9 @@ void HostSessions::admit(std::shared_ptr<HostStream> stream, int64_t join_order)
     lagging_hosts_.erase(session.number);
   }
   session = {.stream = std::move(stream), .join_order = join_order, .number = ++session_count_};
+  // The host keeps this ID for as long as its tables are withheld.
+  session.sent_assignment.set_revision_history_id(
+      session.stream->get_hello().saved_assignment().revision_history_id());
   mark_presence_dirty(name);
   update_lag(session);
   needs_full_update_ = true;
@@ -368,10 +292,16 @@ void HostSessions::send_update(const FleetState& state, const inventory::DirtyKe
   schema::ControllerMessage message;
   // A host of the previous generation lacks the new format, so it is never assigned more than
   // legacy.
-  if (const auto assignment = protocol::convert_assignment(
-          state.rollout.get_assignment(name), session.stream->get_hello().generation());
-      assignment && assignment->epoch() != session.sent_assignment.epoch()) {
-    *message.mutable_assignment() = session.sent_assignment = *assignment;
+  if (auto assignment = protocol::convert_assignment(state.rollout.get_assignment(name),
+                                                     session.stream->get_hello().generation())) {
+    assignment->set_epoch_history_id(state.histories.find_epoch_id(assignment->epoch()));
+    assignment->set_revision_history_id(
+        tables ? state.histories.find_revision_id(state.inventory.get_revision())
+               : session.sent_assignment.revision_history_id());
+    if (assignment->epoch() != session.sent_assignment.epoch() ||
+        assignment->revision_history_id() != session.sent_assignment.revision_history_id()) {
+      *message.mutable_assignment() = session.sent_assignment = *assignment;
+    }
   }
   if (tables) {
     // An unknown field is serialized verbatim, which avoids parsing the encoded tables.

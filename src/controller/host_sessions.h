@@ -22,9 +22,6 @@ class HostSessions {
   /// Call when an assignment or a process may have changed.
   void on_hosts_changed() { needs_full_update_ = true; }
 
-  /// Records the joins of `candidates`, and returns for each one OK or its refusal. The state must
-  /// have been read from etcd after their Hello arrived, or they could be moved backward.
-  static std::vector<grpc::Status> decide_joins(const Streams& candidates, Decision& decision);
   /// Call once the decision that joined `stream` has committed.
   void admit(std::shared_ptr<HostStream> stream, int64_t join_order);
 

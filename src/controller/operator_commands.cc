@@ -129,6 +129,7 @@ class CommandHandler {
       case api::ChangeRequest::kPauseRollout:
         return pause_waves(decision_, "paused by " + decision_.actor);
       case api::ChangeRequest::kResumeRollout:
+        require_readback();
         return resume_waves(decision_, request_.resume_rollout());
       case api::ChangeRequest::kAbortRollout:
         return abort_waves(decision_, "aborted by " + decision_.actor);
@@ -144,6 +145,14 @@ class CommandHandler {
     return select_hosts(state_.inventory, selector);
   }
 
+  void require_current_inventory() const {
+    if (state_.lost_revision != 0) {
+      throw RequestError(RequestError::kRefused,
+                         "the store was restored and its inventory is older than the hosts' "
+                         "tables; apply the current inventory file first");
+    }
+  }
+
   void require_readback() const {
     std::vector<std::string> names;
     for (const auto& [name, host] : state_.rollout.hosts) {
@@ -157,6 +166,7 @@ class CommandHandler {
           fmt::format("the store was restored, and {} must first rejoin or be evicted",
                       inventory::describe_names("host", names)));
     }
+    require_current_inventory();
   }
 
   void require_no_waves() const {
@@ -245,10 +255,8 @@ class CommandHandler {
   void edit_inventory(const schema::InventoryEdit& edit) {
     const bool is_eviction = edit.has_remove_hosts() && edit.remove_hosts().with_vms();
     const bool is_recovery = state_.lost_revision != 0;
-    if (is_recovery && !edit.has_replace()) {
-      throw RequestError(RequestError::kRefused,
-                         "the store was restored and its inventory is older than the hosts' "
-                         "tables; apply the current inventory file first");
+    if (!edit.has_replace()) {
+      require_current_inventory();
     }
     schema::InventoryChange change = inventory::plan_change(
         state_.inventory, edit, decision_.get_next_revision(),
@@ -269,15 +277,16 @@ class CommandHandler {
     for (const std::string& name : change.removed_hosts()) {
       decision_.rollout.edit().remove_host(name);
     }
-    for (const schema::Host& host : change.hosts()) {
-      update_rollout_host(host);
-    }
     if (is_recovery) {
+      recover_rollout_hosts(change);
       // Every host's tables were withheld.
       for (const auto& [name, host] : decision_.rollout->hosts) {
         response_.add_affected_hosts(name);
       }
     } else {
+      for (const schema::Host& host : change.hosts()) {
+        update_rollout_host(host);
+      }
       set_affected_addresses(state_.inventory.find_affected_hosts(change), change);
       set_required_hosts(edit, change);
     }
@@ -305,10 +314,26 @@ class CommandHandler {
     }
   }
 
-  void update_rollout_host(const schema::Host& host) {
-    if (state_.lost_revision == 0) {
-      require_legacy_for_hand_back(host);
+  /// `change` lists every host.
+  void recover_rollout_hosts(const schema::InventoryChange& change) {
+    protocol::Rollout& rollout = decision_.rollout.edit();
+    for (const schema::Host& host : change.hosts()) {
+      const auto current = rollout.hosts.find(host.name());
+      if (host.unmanaged() && current != rollout.hosts.end() && current->second.is_read_back &&
+          current->second.stage > schema::STAGE_LEGACY && presence_.contains(host.name())) {
+        inventory::reject_entry(
+            "host", host.name(),
+            fmt::format("its overlayd runs at stage {}; list it as managed, or stop that overlayd",
+                        get_stage_name(current->second.stage)),
+            RequestError::kRefused);
+      }
+      rollout.recover_host(host.name(), !host.unmanaged(), host.exempt());
     }
+    rollout.accept_host_list();
+  }
+
+  void update_rollout_host(const schema::Host& host) {
+    require_legacy_for_hand_back(host);
     try {
       if (decision_.rollout->hosts.contains(host.name())) {
         decision_.rollout.edit().set_exempt(host.name(), host.exempt());

@@ -222,7 +222,15 @@ grpc::Status OperatorService::GetInventory(grpc::ServerContext* context,
                            "the store was restored and its inventory is older than the hosts' "
                            "tables; overlayctl export --stale prints it");
       }
-      return state.inventory.make_spec();
+      schema::InventorySpec spec = state.inventory.make_spec();
+      // After a restore, a host's stage shows that it was adopted since the backup.
+      for (schema::Host& host : *spec.mutable_hosts()) {
+        if (state.rollout.hosts.at(host.name()).is_managed) {
+          host.clear_unmanaged();
+          host.clear_exempt();
+        }
+      }
+      return spec;
     });
   });
 }

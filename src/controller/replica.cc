@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "controller/host_admission.h"
 #include "controller/memory_budget.h"
 #include "controller/operator_commands.h"
 #include "inventory/request_error.h"
@@ -22,6 +23,8 @@ constexpr auto kMinPassInterval = 4ms;
 constexpr auto kPollInterval = 500ms;
 /// After this long without etcd, hosts are sent away to find a replica that has it.
 constexpr auto kStoreLossTimeout = 3s;
+/// A replica that has not read for this long, as in a pause, may have missed a restore.
+constexpr auto kMaxReadInterval = 2 * kPollInterval;
 constexpr auto kHeartbeatInterval = 1s;
 constexpr auto kCompactionInterval = 60s;
 constexpr size_t kMaxAttemptCount = 100;
@@ -121,17 +124,9 @@ void Replica::process_inbox(Inbox& inbox) {
   if (state_.rollout.generation != wire::kGeneration) {
     commit_decision(begin_next_cutover);
   }
-  if (highest_revision_ > std::max(state_.inventory.get_revision(), state_.lost_revision)) {
-    commit_decision([&](Decision& decision) {
-      if (highest_revision_ > std::max(state_.inventory.get_revision(), state_.lost_revision)) {
-        decision.lost_revision = highest_revision_;
-        decision.record_event(
-            "detect-restore",
-            fmt::format("the inventory went from revision {} back to {}; tables are withheld until "
-                        "the current inventory is applied",
-                        highest_revision_, state_.inventory.get_revision()));
-      }
-    });
+  if (lost_state_) {
+    commit_decision([&](Decision& decision) { lost_state_->decide_restore(decision); });
+    lost_state_.reset();
   }
   // Hosts first: their Hello may reveal a restore, which operator commands must not overlook.
   const bool has_new_confirmation = sessions_.collect_reports(state_, inbox.reporting_hosts);
@@ -191,7 +186,7 @@ void Replica::commit_changes(std::vector<PendingChange>& changes, bool is_state_
       outcomes = {std::current_exception()};
     }
     if (!std::exchange(is_state_current, true) && commit_count_ == commit_count) {
-      read_log();
+      reread_log();
       continue;
     }
     for (size_t index = 0; index < outcomes.size(); ++index) {
@@ -210,8 +205,7 @@ void Replica::admit_candidates(const HostSessions::Streams& candidates) {
     return;
   }
   std::vector<grpc::Status> statuses;
-  commit_decision(
-      [&](Decision& decision) { statuses = HostSessions::decide_joins(candidates, decision); });
+  commit_decision([&](Decision& decision) { statuses = decide_joins(candidates, decision); });
   for (size_t index = 0; index < candidates.size(); ++index) {
     if (statuses[index].ok()) {
       sessions_.admit(candidates[index], etcd_revision_);
@@ -244,7 +238,7 @@ void Replica::on_store_failure(const std::string& cause) {
   if (is_store_available_.exchange(false) || is_first_attempt) {
     spdlog::warn("the store is unavailable: {}", cause);
   }
-  may_advance_rollout_ = true;
+  may_advance_rollout_ = needs_new_history_ = true;
   health_.reset_absences();
   wave_driver_.reset_timer();
   if (Clock::now() - read_time_ >= kStoreLossTimeout) {
@@ -253,8 +247,10 @@ void Replica::on_store_failure(const std::string& cause) {
   }
 }
 
-void Replica::read_log() {
+bool Replica::read_log() {
   const store::LogUpdate update = log_.read_after(state_.position);
+  needs_new_history_ |= update.is_reset || Clock::now() - read_time_ > kMaxReadInterval;
+  const ReplacedState previous_state(state_);
   read_time_ = Clock::now();
   etcd_revision_ = update.etcd_revision;
   if (!is_store_available_.exchange(true)) {
@@ -279,13 +275,20 @@ void Replica::read_log() {
   if (state_.rollout.generation > wire::kGeneration) {
     throw store::IncompatibleStore("a newer controller has begun the next cutover");
   }
+  const bool is_restored = update.is_reset && previous_state.is_lost(state_);
+  if (is_restored && !lost_state_) {
+    lost_state_ = previous_state;
+  }
+  return is_restored;
+}
+
+void Replica::reread_log() {
+  if (read_log()) {
+    throw StoreUnavailable("the store was restored");
+  }
 }
 
 void Replica::apply_change(const schema::StateChange& change, store::LogPosition position) {
-  // An apply that ends a recovery starts a new history, whatever revisions came before.
-  if (state_.lost_revision != 0 && change.inventory().revision() != 0) {
-    highest_revision_ = 0;
-  }
   state_.apply_change(change, dirty_keys_);
   if (change.has_fleet() || !change.hosts().empty() || !change.removed_hosts().empty() ||
       !change.processes().empty()) {
@@ -293,7 +296,6 @@ void Replica::apply_change(const schema::StateChange& change, store::LogPosition
     sessions_.on_hosts_changed();
   }
   state_.position = position;
-  highest_revision_ = std::max(highest_revision_, state_.inventory.get_revision());
   log_size_since_checkpoint_ += std::max(change.ByteSizeLong(), kMinEntrySize);
 }
 
@@ -311,6 +313,13 @@ void Replica::commit_decision(const std::function<void(Decision&)>& decide) {
     if (!decision.finish()) {
       return;
     }
+    const bool begins_history =
+        needs_new_history_ && (decision.change.inventory().revision() != 0 ||
+                               decision.rollout->epoch != state_.rollout.epoch);
+    if (begins_history) {
+      *decision.change.add_histories() =
+          HistoryList::make_record(state_.inventory.get_revision(), state_.rollout.epoch);
+    }
     if (!has_priority) {
       wait_for_priority_holder();
     }
@@ -319,6 +328,7 @@ void Replica::commit_decision(const std::function<void(Decision&)>& decide) {
         spdlog::info("{} by {}: {}", event.action(), event.actor(), event.detail());
       }
       ++commit_count_;
+      needs_new_history_ &= !begins_history;
       const absl::WriterMutexLock lock(&state_mutex_);
       return apply_change(decision.change, *position);
     }
@@ -334,7 +344,7 @@ void Replica::commit_decision(const std::function<void(Decision&)>& decide) {
     if (attempt % kAttemptCountPerUpdate == kAttemptCountPerUpdate - 1) {
       sessions_.send_updates(state_, dirty_keys_);
     }
-    read_log();
+    reread_log();
   }
   throw StoreUnavailable(fmt::format("{} transactions in a row conflicted", kMaxAttemptCount));
 }

@@ -12,6 +12,7 @@
 #include "controller/edit_batch.h"
 #include "controller/inventory_driver.h"
 #include "controller/path_gate.h"
+#include "controller/restore.h"
 #include "controller/waves.h"
 
 namespace overlay::controller {
@@ -76,7 +77,11 @@ class Replica : public HostStreamListener {
   void commit_changes(std::vector<PendingChange>& changes, bool is_state_current);
   void fail_inbox(Inbox& inbox, const std::string& cause);
   void on_store_failure(const std::string& cause);
-  void read_log();
+  /// Returns true if it finds that the store was restored.
+  bool read_log();
+  /// For use after the pass has begun to decide. Throws StoreUnavailable after a restore, so that
+  /// the next pass records it before anything else.
+  void reread_log();
   void apply_change(const schema::StateChange& change, store::LogPosition position);
   /// Calls `decide` again after each conflict.
   void commit_decision(const std::function<void(Decision&)>& decide);
@@ -110,8 +115,10 @@ class Replica : public HostStreamListener {
   bool may_advance_rollout_ = true;
   /// The rollout has changed since the path gate last saw it.
   bool is_path_gate_stale_ = true;
-  /// The highest inventory revision that this process has seen, in any history of the store.
-  uint64_t highest_revision_ = 0;
+  /// Set from the reload that found a restore until the store has recorded it.
+  std::optional<ReplacedState> lost_state_;
+  /// The store may have been replaced since this replica last issued a revision or an epoch.
+  bool needs_new_history_ = true;
   int64_t etcd_revision_ = 0;
   int64_t compactable_revision_ = 0;
   size_t log_size_since_checkpoint_ = 0;

@@ -309,7 +309,9 @@ api::FleetStatus describe_state(const FleetState& state, const Presence& presenc
     status.add_moving_vms(name);
   }
   for (const auto& [vni, history] : state.inventory.get_quarantines()) {
-    status.add_quarantined_vnis(vni);
+    if (vni != inventory::kEveryUnusedVni) {
+      status.add_quarantined_vnis(vni);
+    }
   }
   for (const auto& [name, entry] : state.inventory.get_hosts()) {
     *status.add_hosts() = make_host_state(state, presence, entry.host);
@@ -325,7 +327,11 @@ api::FleetStatus describe_state(const FleetState& state, const Presence& presenc
   for (api::Blocker& blocker : find_move_blockers(state, presence)) {
     *status.add_move_blockers() = std::move(blocker);
   }
-  status.set_is_settled(status.blockers().empty());
+  status.set_is_settled(status.blockers().empty() &&
+                        std::ranges::all_of(state.rollout.hosts, [](const auto& entry) {
+                          const HostRollout& host = entry.second;
+                          return !host.is_managed || host.stage == host.target;
+                        }));
   *status.mutable_rollout() = make_wave_status(state.plan);
 
   std::optional<schema::Stage> lowest;

@@ -63,7 +63,13 @@ class ChangePlanner {
   schema::InventoryChange plan(const InventoryEdit& edit) && {
     forces_moves_ = edit.forces_moves();
     plan_edit(edit);
-    validate_change(inventory_, change_);
+    if (is_recovery_) {
+      // The change lists every entry, and nothing of the backup may stand in its way.
+      validate_change(Inventory(), get_written_entries());
+      supersede_lost_tables();
+    } else {
+      validate_change(inventory_, change_);
+    }
     if (change_.ByteSizeLong() != 0 || is_recovery_) {
       change_.set_revision(revision_);
     }
@@ -71,6 +77,27 @@ class ChangePlanner {
   }
 
  private:
+  schema::InventoryChange get_written_entries() const {
+    schema::InventoryChange written = change_;
+    written.clear_removed_hosts();
+    written.clear_removed_networks();
+    written.clear_removed_vms();
+    return written;
+  }
+
+  /// Any host may hold tables of the lost history, with any VNI.
+  void supersede_lost_tables() {
+    schema::VniHistory& history = *change_.add_histories();
+    history.set_vni(kEveryUnusedVni);
+    history.set_removal_revision(revision_);
+    for (const schema::Host& host : change_.hosts()) {
+      history.add_host_addresses(host.address());
+      schema::Witness& witness = *change_.add_required_revisions();
+      witness.set_address(host.address());
+      witness.set_required_revision(revision_);
+    }
+  }
+
   void plan_edit(const InventoryEdit& edit) {
     switch (edit.kind_case()) {
       case InventoryEdit::kReplace:
@@ -121,7 +148,10 @@ class ChangePlanner {
 
   void write_host(const schema::Host& host) {
     const HostEntry* current = inventory_.find_host(host.name());
-    if (current == nullptr || !is_equal(current->host, host)) {
+    if (is_recovery_ && current != nullptr && current->host.address() != host.address()) {
+      change_.add_removed_hosts(host.name());
+    }
+    if (is_recovery_ || current == nullptr || !is_equal(current->host, host)) {
       *change_.add_hosts() = host;
     }
   }
@@ -137,7 +167,7 @@ class ChangePlanner {
     if (is_recovery_ && inventory_.get_quarantines().contains(network.vni())) {
       change_.add_released_vnis(network.vni());
     }
-    if (current == nullptr || !is_equal(current->network, network)) {
+    if (is_recovery_ || current == nullptr || !is_equal(current->network, network)) {
       *change_.add_networks() = network;
     }
   }
@@ -224,7 +254,8 @@ class ChangePlanner {
       copy_placement(*current, vm);
       erase_former_hosts(vm, std::not_fn(is_host_kept));
       relocate_vm(vm, host, /*is_cold=*/false);
-    } else if (current != nullptr && current->vni() == vm.vni() && current->mac() == vm.mac()) {
+    } else if (is_recovery_ ||
+               (current != nullptr && current->vni() == vm.vni() && current->mac() == vm.mac())) {
       // Hosts may have learned a location that the new one must supersede.
       vm.set_epoch(revision_);
     }

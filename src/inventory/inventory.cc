@@ -60,8 +60,9 @@ uint32_t get_final_location(const schema::Vm& vm) {
 
 void Inventory::apply_change(const schema::InventoryChange& change, DirtyKeys& dirty_keys) {
   revision_ = std::max(revision_, change.revision());
-  // A snapshot is applied to an empty inventory, and brings its own required revisions.
+  // A snapshot or a recovery that fills an empty inventory brings its own required revisions.
   const AddressSet affected_hosts = hosts_.empty() ? AddressSet() : find_affected_hosts(change);
+  former_host_names_.insert(change.former_host_names().begin(), change.former_host_names().end());
   for (const std::string& name : change.removed_vms()) {
     erase_vm(name, dirty_keys);
     moves_.erase(name);
@@ -79,6 +80,7 @@ void Inventory::apply_change(const schema::InventoryChange& change, DirtyKeys& d
     exempt_addresses_.erase(address);
     witness_ring_.erase(get_ring_position(address));
     hosts_.erase(name);
+    former_host_names_.insert(name);
   }
   for (const uint32_t vni : change.released_vnis()) {
     quarantines_.erase(vni);
@@ -87,6 +89,7 @@ void Inventory::apply_change(const schema::InventoryChange& change, DirtyKeys& d
   for (const schema::Host& host : change.hosts()) {
     HostEntry& entry = hosts_[host.name()];
     entry.host = host;
+    former_host_names_.erase(host.name());
     hosts_by_address_[host.address()] = &entry;
     dirty_keys.hosts.insert(host.address());
     if (host.exempt()) {
@@ -216,6 +219,7 @@ schema::InventoryChange Inventory::make_snapshot() const {
   for (const auto& [vni, history] : quarantines_) {
     *snapshot.add_histories() = history;
   }
+  snapshot.mutable_former_host_names()->Add(former_host_names_.begin(), former_host_names_.end());
   return snapshot;
 }
 

@@ -17,6 +17,10 @@ namespace overlay::inventory {
 
 using AddressSet = absl::flat_hash_set<uint32_t>;
 
+/// A lost history may have used any VNI. The quarantine with this key covers all that have no
+/// network, until every host has saved the recovery.
+inline constexpr uint32_t kEveryUnusedVni = 0;
+
 struct HostEntry {
   schema::Host host;
   /// The networks that have a port on the host, or a VM that has left it and has not settled.
@@ -93,6 +97,8 @@ class Inventory {
   /// The VMs whose move is finished, and that have not settled.
   const auto& get_retired_vms() const { return retired_vms_; }
   const auto& get_quarantines() const { return quarantines_; }
+  /// True if the host was removed or evicted, and not added again.
+  bool is_former_host(const std::string& name) const { return former_host_names_.contains(name); }
 
   // Each returns null if there is no such entry.
   const HostEntry* find_host(const std::string& name) const;
@@ -119,6 +125,7 @@ class Inventory {
   std::map<std::string, schema::Move> moves_;
   std::set<std::string> retired_vms_;
   std::map<uint32_t, schema::VniHistory> quarantines_;
+  std::set<std::string> former_host_names_;
 };
 
 }  // namespace overlay::inventory

@@ -111,6 +111,14 @@ void validate_networks(const Inventory& inventory, const schema::InventoryChange
                                network.vni()),
                    RequestError::kRetryLater);
     }
+    if (inventory.get_quarantines().contains(kEveryUnusedVni) &&
+        inventory.find_network(network.vni()) == nullptr) {
+      reject_entry("network", network.name(),
+                   fmt::format("the store was restored, so VNI {} is quarantined until every "
+                               "managed host has saved its new tables or is evicted",
+                               network.vni()),
+                   RequestError::kRetryLater);
+    }
   }
 }
 

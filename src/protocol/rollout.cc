@@ -1,6 +1,7 @@
 #include "protocol/rollout.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/generation.h"
 
@@ -101,8 +102,8 @@ auto& get_host(RolloutType& rollout, const std::string& name) {
   return entry->second;
 }
 
-void check_unmanaged_is_allowed(const Rollout& rollout, const std::string& name) {
-  if (rollout.is_finalized || compute_bounds(rollout).highest_possible > STAGE_SWITCHED) {
+void check_unmanaged_is_allowed(const Rollout& rollout, const std::string& name, Stage highest) {
+  if (rollout.is_finalized || highest > STAGE_SWITCHED) {
     throw RolloutError("host '" + name +
                        "' cannot be unmanaged while any host may be above stage switched, unless "
                        "it is exempt");
@@ -115,6 +116,9 @@ void check_target_is_allowed(const Rollout& rollout, Stage target) {
   }
   if (rollout.is_recovering()) {
     throw RolloutError("the store was restored and not every host's stage has been read back");
+  }
+  if (rollout.is_host_list_stale) {
+    throw RolloutError("the store was restored; apply the current inventory file first");
   }
 }
 
@@ -134,23 +138,70 @@ void mark_finalized(Rollout& rollout) {
   ++rollout.epoch;
   for (auto& [name, host] : rollout.hosts) {
     host.target = STAGE_CONTRACTED;
-    if (!host.is_exempt) {
-      host.is_managed = true;
+    if (host.is_managed) {
       assign_stage(host, STAGE_CONTRACTED, rollout.epoch);
     }
   }
 }
 
-/// The backup's targets may have been reversed since, so every host stays in its current stage.
-void start_recovery(Rollout& rollout) {
+/// Whether `saved` comes from a lost history, and the store has not replaced it since.
+bool is_assignment_lost(const HostRollout& host, const schema::Assignment& saved,
+                        AssignmentOrigin origin) {
+  switch (origin) {
+    case AssignmentOrigin::kLostHistory:
+      return host.needs_readback || skip_recovery_gap(saved.epoch()) > host.epoch;
+    case AssignmentOrigin::kUnknown:
+      // The epoch of a host that has never joined this store is unrelated to its saved one.
+      return (host.needs_readback && host.build_formats == 0) || is_ahead_of_store(host, saved);
+    case AssignmentOrigin::kKnownHistory:
+      break;
+  }
+  return is_ahead_of_store(host, saved);
+}
+
+/// Takes the lowest target of the managed hosts that have rejoined, also for the unmanaged ones.
+void derive_fleet_target(Rollout& rollout) {
+  std::optional<Stage> lowest;
+  for (const auto& [name, host] : rollout.hosts) {
+    if (host.is_managed && !host.needs_readback) {
+      lowest = std::min(lowest.value_or(host.target), host.target);
+    }
+  }
+  rollout.fleet_target = lowest.value_or(rollout.fleet_target);
   for (auto& [name, host] : rollout.hosts) {
-    host.needs_readback = host.is_managed;
-    host.target = host.is_exempt ? host.target : host.stage;
+    host.target = host.is_managed ? host.target : rollout.fleet_target;
+  }
+}
+
+/// The lowest and the highest stage of the hosts with is_read_back. Inverted if there is none.
+std::pair<Stage, Stage> find_read_back_range(const Rollout& rollout) {
+  Stage lowest = STAGE_CONTRACTED;
+  Stage highest = STAGE_LEGACY;
+  for (const auto& [name, host] : rollout.hosts) {
+    if (host.is_managed && host.is_read_back) {
+      lowest = std::min(lowest, host.stage);
+      highest = std::max(highest, host.stage);
+    }
+  }
+  return {lowest, highest};
+}
+
+/// A host that rejoined with an empty or old disk has the backup's stage. If that cannot coexist
+/// with the stages that were read back, it is outdated and must not pull the others toward it.
+void align_outdated_hosts(Rollout& rollout) {
+  const auto [lowest, highest] = find_read_back_range(rollout);
+  const Stage floor = get_floor(highest);
+  const Stage ceiling = get_ceiling(lowest);
+  for (auto& [name, host] : rollout.hosts) {
+    if (floor <= ceiling && host.is_managed && !host.needs_readback && !host.is_read_back &&
+        !host.lacks_format(wire::kNewFormat) && (host.stage < floor || host.stage > ceiling)) {
+      host.target = std::clamp(host.stage, floor, ceiling);
+      assign_stage(host, host.target, ++rollout.epoch);
+    }
   }
 }
 
 void read_back_assignment(Rollout& rollout, HostRollout& host, const schema::Assignment& saved) {
-  rollout.epoch = std::max(rollout.epoch, saved.epoch());
   if (saved.finalized() && !rollout.is_finalized) {
     mark_finalized(rollout);
   }
@@ -173,10 +224,10 @@ void Rollout::add_host(const std::string& name, bool is_managed, bool is_exempt)
   if (hosts.contains(name)) {
     throw RolloutError("host '" + name + "' already exists");
   }
-  if (!is_managed && !is_exempt) {
-    check_unmanaged_is_allowed(*this, name);
-  }
   const FleetBounds bounds = compute_bounds(*this);
+  if (!is_managed && !is_exempt) {
+    check_unmanaged_is_allowed(*this, name, bounds.highest_possible);
+  }
   const Stage floor = is_finalized ? STAGE_CONTRACTED : get_floor(bounds.highest_possible);
   const Stage stage = is_exempt ? STAGE_LEGACY : floor;
   ++epoch;
@@ -191,8 +242,11 @@ void Rollout::add_host(const std::string& name, bool is_managed, bool is_exempt)
 }
 
 void Rollout::remove_host(const std::string& name) {
-  get_host(*this, name);
+  const bool needs_readback = get_host(*this, name).needs_readback;
   hosts.erase(name);
+  if (needs_readback) {
+    derive_fleet_target(*this);
+  }
 }
 
 void Rollout::set_managed(const std::string& name, bool is_managed) {
@@ -201,11 +255,13 @@ void Rollout::set_managed(const std::string& name, bool is_managed) {
     return;
   }
   if (!is_managed) {
-    check_unmanaged_is_allowed(*this, name);
-    host.needs_readback = false;
+    check_unmanaged_is_allowed(*this, name, compute_bounds(*this).highest_possible);
   }
   host.is_managed = is_managed;
   assign_stage(host, STAGE_LEGACY, ++epoch);
+  if (std::exchange(host.needs_readback, false)) {
+    derive_fleet_target(*this);
+  }
 }
 
 void Rollout::set_exempt(const std::string& name, bool is_exempt) {
@@ -284,37 +340,98 @@ void Rollout::begin_next_cutover() {
   is_finalized = false;
 }
 
-JoinResult Rollout::join(const std::string& name, wire::FormatSet build_formats,
-                         const std::optional<schema::Assignment>& saved_assignment) {
-  HostRollout& host = get_host(*this, name);
+// The backup's targets may have been reversed since, so every host stays in its current stage.
+void Rollout::start_recovery(uint64_t lost_epoch) {
+  if (is_recovering()) {
+    epoch = std::max(epoch, skip_recovery_gap(lost_epoch));
+    return;
+  }
+  epoch = skip_recovery_gap(std::max(epoch, lost_epoch));
+  is_rollback_forced = false;
+  for (auto& [name, host] : hosts) {
+    host.needs_readback = host.is_managed;
+    host.is_read_back = false;
+    host.target = host.is_managed ? host.stage : host.target;
+  }
+}
+
+void Rollout::recover_host(const std::string& name, bool is_managed, bool is_exempt) {
+  const auto [entry, is_new] = hosts.try_emplace(name);
+  HostRollout& host = entry->second;
+  host.is_exempt = is_exempt;
+  if (is_managed && host.is_managed && !is_new) {
+    return;
+  }
+  const Stage stage = is_managed && is_finalized ? STAGE_CONTRACTED : STAGE_LEGACY;
+  ++epoch;
+  host = {.is_managed = is_managed,
+          .is_exempt = is_exempt,
+          .build_formats = is_managed ? wire::FormatSet{} : host.build_formats,
+          .target = stage,
+          .stage = stage,
+          .epoch = epoch,
+          .confirmed_epoch = epoch - 1,
+          .lowest = stage,
+          .highest = stage,
+          .needs_readback = is_managed};
+}
+
+void Rollout::accept_host_list() {
+  const Stage highest = find_read_back_range(*this).second;
+  for (const auto& [name, host] : hosts) {
+    if (!host.is_managed && !host.is_exempt) {
+      check_unmanaged_is_allowed(*this, name, highest);
+    }
+  }
+  is_host_list_stale = false;
+  derive_fleet_target(*this);
+}
+
+std::optional<std::string> Rollout::find_build_conflict(
+    const std::string& name, wire::FormatSet build_formats,
+    const std::optional<schema::Assignment>& saved_assignment) const {
   const bool will_be_finalized =
       is_finalized || (saved_assignment && saved_assignment->finalized());
   if (will_be_finalized && !wire::has_format(build_formats, wire::kNewFormat)) {
-    throw RolloutError("the rollout is finalized and the build on host '" + name + "' lacks " +
-                       get_title(wire::kNewFormat) + "; run overlayd");
+    return "the rollout is finalized and the build on host '" + name + "' lacks " +
+           get_title(wire::kNewFormat) + "; run overlayd";
   }
   if (!will_be_finalized && !wire::has_format(build_formats, wire::kOldFormat)) {
-    throw RolloutError("the rollout is not finalized and the build on host '" + name + "' lacks " +
-                       get_title(wire::kOldFormat) + "; run overlayd until overlayctl finalize");
+    return "the rollout is not finalized and the build on host '" + name + "' lacks " +
+           get_title(wire::kOldFormat) + "; run overlayd until overlayctl finalize";
+  }
+  return std::nullopt;
+}
+
+JoinResult Rollout::join(const std::string& name, wire::FormatSet build_formats,
+                         const std::optional<schema::Assignment>& saved_assignment,
+                         AssignmentOrigin origin) {
+  HostRollout& host = get_host(*this, name);
+  if (const auto conflict = find_build_conflict(name, build_formats, saved_assignment)) {
+    throw RolloutError(*conflict);
   }
 
   JoinResult result;
-  if (saved_assignment &&
-      (is_ahead_of_store(host, *saved_assignment) || will_be_finalized != is_finalized)) {
+  bool is_first_rejoin = host.needs_readback;
+  if (saved_assignment && (is_assignment_lost(host, *saved_assignment, origin) ||
+                           (saved_assignment->finalized() && !is_finalized))) {
     result.detected_restore = !is_recovering();
-    if (result.detected_restore) {
-      start_recovery(*this);
-    }
+    start_recovery(saved_assignment->epoch());
     read_back_assignment(*this, host, *saved_assignment);
-  }
-  if (host.needs_readback || result.detected_restore) {
-    host.needs_readback = false;
-    fleet_target = std::ranges::min_element(hosts, {}, [](const auto& entry) {
-                     return entry.second.target;
-                   })->second.target;
+    host.is_read_back = is_first_rejoin = true;
+  } else if (saved_assignment && host.needs_readback && host.has_ever_confirmed &&
+             saved_assignment->epoch() >= host.confirmed_epoch &&
+             saved_assignment->stage() != host.stage) {
+    // The restored store may have taken a step before the restore was detected.
+    read_back_assignment(*this, host, *saved_assignment);
   }
 
   host.build_formats = build_formats;
+  if (is_first_rejoin) {
+    host.needs_readback = false;
+    align_outdated_hosts(*this);
+    derive_fleet_target(*this);
+  }
   if (host.lacks_format(wire::kNewFormat) && host.stage != STAGE_LEGACY) {
     result.started_rollback = compute_bounds(*this).highest_possible > STAGE_SWITCHED;
     assign_stage(host, STAGE_LEGACY, ++epoch);
@@ -338,7 +455,7 @@ void Rollout::confirm(const std::string& name, const schema::Assignment& assignm
 }
 
 bool Rollout::advance(const std::function<bool(const std::string&)>& has_passed_gate) {
-  if (is_finalized || is_recovering()) {
+  if (is_finalized || is_frozen()) {
     return false;
   }
   const FleetBounds bounds = compute_bounds(*this);
@@ -359,7 +476,7 @@ bool Rollout::advance(const std::function<bool(const std::string&)>& has_passed_
 
 GatedHosts Rollout::find_gated_hosts() const {
   GatedHosts gated;
-  if (is_finalized || is_recovering()) {
+  if (is_finalized || is_frozen()) {
     return gated;
   }
   const FleetBounds bounds = compute_bounds(*this);

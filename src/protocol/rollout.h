@@ -23,6 +23,16 @@ class RolloutError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// The first revision or epoch of a recovery in which `value` was the highest one reported. Absent
+/// hosts may hold higher ones, so it leaves a gap.
+constexpr uint64_t skip_recovery_gap(uint64_t value) {
+  constexpr uint64_t kRecoveryGap = 1'000'000'000;
+  return (value / kRecoveryGap + 1) * kRecoveryGap;
+}
+
+/// Which history of the store issued a host's saved assignment.
+enum class AssignmentOrigin : uint8_t { kUnknown, kKnownHistory, kLostHistory };
+
 struct HostRollout {
   bool is_managed = true;
   /// An unmanaged host that keeps the old format for good. It takes part in no barrier.
@@ -42,6 +52,8 @@ struct HostRollout {
   bool has_ever_confirmed = false;
   /// The store was restored from a backup, and join() has not been called for the host since.
   bool needs_readback = false;
+  /// In the latest recovery, the host held an assignment that the store had lost.
+  bool is_read_back = false;
 
   bool is_confirmed() const { return confirmed_epoch == epoch; }
   /// False until the host has joined.
@@ -93,6 +105,8 @@ struct Rollout {
   bool is_finalized = false;
   /// No step down is gated. Ends once no host is above its target.
   bool is_rollback_forced = false;
+  /// The store was restored, and `hosts` may lack some or misstate whether they are managed.
+  bool is_host_list_stale = false;
   /// See wire::kGeneration. Only begin_next_cutover() may be called while it differs.
   uint32_t generation = 0;
   std::map<std::string, HostRollout, std::less<>> hosts;
@@ -113,13 +127,30 @@ struct Rollout {
   /// Takes a finalized or empty fleet of the previous generation to `legacy` of this build's.
   void begin_next_cutover();
 
+  // After a restore.
+
+  /// Makes each host's stage its target, and waits for every managed host to join. Later epochs
+  /// are above `lost_epoch`.
+  void start_recovery(uint64_t lost_epoch = 0);
+  /// Adds or corrects a host as the current inventory lists it. No transition is checked, because
+  /// the lost history has made it already.
+  void recover_host(const std::string& name, bool is_managed, bool is_exempt);
+  /// Call after recover_host() for every host. Throws RolloutError if the stages that were read
+  /// back rule out an unmanaged host of the list.
+  void accept_host_list();
+
   // Host events.
 
   /// Call for each Hello, and for a connected host whose needs_readback is set. Idempotent. Throws
   /// RolloutError if the build may not join. A build without the new format is assigned `legacy`
   /// at once, whatever the other hosts' stages are, because it cannot be in any other stage.
   JoinResult join(const std::string& name, wire::FormatSet build_formats,
-                  const std::optional<schema::Assignment>& saved_assignment);
+                  const std::optional<schema::Assignment>& saved_assignment,
+                  AssignmentOrigin origin = AssignmentOrigin::kUnknown);
+  /// Why join() would refuse the build. Empty if it would not.
+  std::optional<std::string> find_build_conflict(
+      const std::string& name, wire::FormatSet build_formats,
+      const std::optional<schema::Assignment>& saved_assignment) const;
   /// Ignores anything but the latest assignment.
   void confirm(const std::string& name, const schema::Assignment& assignment);
 
@@ -132,6 +163,8 @@ struct Rollout {
 
   schema::Assignment get_assignment(const std::string& name) const;
   bool is_recovering() const;
+  /// The barriers cannot be evaluated, so no host takes a step.
+  bool is_frozen() const { return is_host_list_stale || is_recovering(); }
   /// The hosts that the rollout is waiting for. After advance(), empty means that every managed
   /// host has confirmed its target or is listed by find_gated_hosts().
   std::vector<Blocker> find_blockers() const;

@@ -201,7 +201,9 @@ class MockHost:
 
     def _check_assignment(self, assignment):
         if self.assignment:
-            self._require(assignment.epoch > self.assignment.epoch or assignment == self.assignment,
+            is_repeated = all(getattr(assignment, field) == getattr(self.assignment, field)
+                              for field in ["epoch", "stage", "finalized", "generation"])
+            self._require(assignment.epoch > self.assignment.epoch or is_repeated,
                           f"epoch {assignment.epoch} follows {self.assignment.epoch}")
         if self.formats == VXLAN or (self.assignment and self.assignment.stage == assignment.stage):
             return

@@ -1,0 +1,121 @@
+#include "controller/host_admission.h"
+
+#include <fmt/format.h>
+
+#include "common/address.h"
+#include "controller/exempt_hosts.h"
+#include "controller/restore.h"
+#include "controller/waves.h"
+
+namespace overlay::controller {
+namespace {
+
+std::optional<schema::Assignment> get_saved_assignment(const schema::Hello& hello) {
+  return hello.has_saved_assignment() ? std::optional(hello.saved_assignment()) : std::nullopt;
+}
+
+/// A host that the backup lacks can reveal a restore. One that the store has a reason to refuse
+/// may hold the state of another fleet, and must not stop this one.
+bool may_reveal_restore(const FleetState& state, const schema::Hello& hello) {
+  const inventory::HostEntry* entry = state.inventory.find_host(hello.host_name());
+  if (entry == nullptr) {
+    return !state.inventory.is_former_host(hello.host_name());
+  }
+  const bool has_known_history = std::ranges::count(state.histories.get_records(),
+                                                    hello.saved_assignment().revision_history_id(),
+                                                    &schema::HistoryRecord::id) != 0;
+  return (entry->host.address() == hello.address() || has_known_history) &&
+         !state.rollout.find_build_conflict(hello.host_name(), hello.build_formats(),
+                                            get_saved_assignment(hello));
+}
+
+void compare_tables(const schema::Hello& hello, Decision& decision) {
+  const FleetState& state = decision.state;
+  if (state.histories.is_revision_lost(hello.table_revision(),
+                                       hello.saved_assignment().revision_history_id(),
+                                       state.inventory.get_revision()) &&
+      may_reveal_restore(state, hello)) {
+    mark_inventory_stale(decision, hello.table_revision(),
+                         fmt::format("host '{}'", hello.host_name()));
+  }
+}
+
+grpc::Status decide_join(const schema::Hello& hello, Decision& decision) {
+  const FleetState& state = decision.state;
+  const inventory::HostEntry* entry = state.inventory.find_host(hello.host_name());
+  if (entry == nullptr) {
+    return {grpc::NOT_FOUND, fmt::format("host '{}' is not in the inventory", hello.host_name())};
+  }
+  if (entry->host.address() != hello.address()) {
+    return {grpc::NOT_FOUND,
+            fmt::format("host '{}' has address {} in the inventory, not {}", hello.host_name(),
+                        common::format_ipv4(entry->host.address()),
+                        common::format_ipv4(hello.address()))};
+  }
+  if (decision.lost_revision == 0) {
+    if (grpc::Status status = check_exempt_peers(state, hello); !status.ok()) {
+      return status;
+    }
+  }
+  try {
+    join_rollout(hello, get_saved_assignment(hello), decision);
+  } catch (const protocol::RolloutError& error) {
+    // Another host may yet reveal that the rollout was finalized.
+    const bool is_uncertain = !decision.rollout->is_finalized && decision.rollout->is_frozen();
+    return {is_uncertain ? grpc::UNAVAILABLE : grpc::FAILED_PRECONDITION, error.what()};
+  }
+  schema::HostProcess process;
+  process.set_name(hello.host_name());
+  process.set_incarnation(hello.incarnation());
+  process.set_software_version(hello.software_version());
+  process.set_underlay_mtu(hello.underlay_mtu());
+  process.set_capabilities(hello.capabilities());
+  const auto current = state.processes.find(hello.host_name());
+  if (current == state.processes.end() ||
+      current->second.SerializeAsString() != process.SerializeAsString()) {
+    *decision.change.add_processes() = std::move(process);
+  }
+  return grpc::Status::OK;
+}
+
+}  // namespace
+
+std::vector<grpc::Status> decide_joins(const std::vector<std::shared_ptr<HostStream>>& candidates,
+                                       Decision& decision) {
+  for (const auto& stream : candidates) {
+    compare_tables(stream->get_hello(), decision);
+  }
+  std::vector<grpc::Status> statuses;
+  for (const auto& stream : candidates) {
+    grpc::Status status =
+        stream->is_closed() ? grpc::Status::CANCELLED : decide_join(stream->get_hello(), decision);
+    // NOT_FOUND keeps a starting host from forwarding.
+    if (status.error_code() == grpc::NOT_FOUND && decision.lost_revision != 0) {
+      status = {grpc::UNAVAILABLE, "the store was restored, and " + status.error_message()};
+    }
+    statuses.push_back(std::move(status));
+  }
+  return statuses;
+}
+
+void join_rollout(const schema::Hello& hello, const std::optional<schema::Assignment>& saved,
+                  Decision& decision) {
+  const protocol::JoinResult result = decision.rollout.edit().join(
+      hello.host_name(), hello.build_formats(), saved,
+      decision.state.histories.find_origin(saved.value_or(schema::Assignment())));
+  if (result.detected_restore) {
+    record_restore(decision,
+                   fmt::format("host '{}' holds an assignment that the store lacks; reading back "
+                               "every host's stage",
+                               hello.host_name()));
+  }
+  if (result.started_rollback) {
+    const std::string cause =
+        fmt::format("host '{}' returned with a {}-only build; every target is lowered to switched",
+                    hello.host_name(), kOldFormatTitle);
+    decision.record_event("automatic-rollback", cause);
+    stop_waves(decision, cause);
+  }
+}
+
+}  // namespace overlay::controller

@@ -1,0 +1,35 @@
+// What the controller does once it learns that the store was restored from a backup, or emptied.
+#pragma once
+
+#include "controller/fleet_state.h"
+
+namespace overlay::controller {
+
+/// Audits the restore, and stops the waves.
+void record_restore(Decision& decision, const std::string& cause);
+
+/// `holder` has tables of `revision`, which the store lacks. Until the next `apply`, no tables are
+/// sent and no stage changes.
+void mark_inventory_stale(Decision& decision, uint64_t revision, const std::string& holder);
+
+/// What a replica had read before it reloaded the store.
+class ReplacedState {
+ public:
+  explicit ReplacedState(const FleetState& state);
+
+  /// Whether `state` lacks some of it, and no recovery has begun since.
+  bool is_lost(const FleetState& state) const;
+  void decide_restore(Decision& decision) const;
+
+ private:
+  bool is_inventory_lost(const FleetState& state) const;
+  bool is_rollout_lost(const FleetState& state) const;
+
+  uint64_t sequence_;
+  uint64_t revision_;
+  uint64_t revision_history_id_;
+  uint64_t epoch_;
+  uint64_t epoch_history_id_;
+};
+
+}  // namespace overlay::controller
