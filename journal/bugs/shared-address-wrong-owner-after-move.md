@@ -1,6 +1,6 @@
 # Moving an idle VRRP backup off the master's host misdelivers and drops the master's frames
 
-Status: open. Severity 2. Found by an independent model tester of tenants and moves.
+Status: fixed. Severity 2. Found by an independent model tester of tenants and moves.
 
 **Trigger:** Two VMs on one host list one address. Only the one with the higher `mac` sends from it, with an advertisement every
 second. The other is migrated.
@@ -13,4 +13,8 @@ from the address.
 from the host, and pipeline.cc:571 makes it the owner. Frames for the address then follow the backup. Frames from the master are
 checked against the backup's grant (pipeline.cc:501), whose lanes belong to its new host.
 
-**Test:** `tests/regression/tenants/shared-address-wrong-owner-after-move.py`, an expected failure.
+**Fix:** An alias names the sender ([gateway-tags-for-unknown-vm](gateway-tags-for-unknown-vm.md)), which selects the owner and the grant. For a frame
+without one, the receiver prefers a VM that runs on that host and is settled.
+
+**Tests:** `tests/regression/tenants/shared-address-wrong-owner-after-move.py`, and in `tests/datapath/aliases_test.cc`
+`Aliases.TheOwnerKeepsItsFramesWhenTheOtherVmMoves`, `Aliases.AnArmedOwnerHidesNoFailoverToItsNextHost`.
