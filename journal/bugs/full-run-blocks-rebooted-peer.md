@@ -1,6 +1,6 @@
 # A host that has rebooted cannot send to a peer whose `/run` is full, and no status shows it
 
-Status: open. Severity 1. Found by an independent model tester of resource exhaustion.
+Status: fixed. Severity 1. Found by an independent model tester of resource exhaustion.
 
 **Trigger:** another program fills the tmpfs that holds h1's runtime directory, as a volatile journal can. Traffic goes on without loss. Then h2 reboots normally.
 
@@ -11,4 +11,8 @@ Status: open. Severity 1. Found by an independent model tester of resource exhau
 (`src/protocol/inbound_paths.cc:214`) refuses when `write_entry` cannot write (line 287), even long after any earlier frame has expired. Leases are still
 granted, so the pair counts as reachable.
 
-**Test:** `tests/regression/stress/full-run-blocks-rebooted-peer.py`, an expected failure.
+**Fix:** The same as for [full-run-blocks-fallback](full-run-blocks-fallback.md): no change of the record fails, and no process trusts a file that lacks one.
+
+**Cost:** See there.
+
+**Tests:** `tests/regression/stress/full-run-blocks-rebooted-peer.py`, and `RecordFileTest`.

@@ -1,6 +1,6 @@
 # A VM that moves to a host whose `/run` is full receives nothing, while every command reports success
 
-Status: open. Severity 1. Found by an independent model tester of resource exhaustion.
+Status: fixed. Severity 1. Found by an independent model tester of resource exhaustion.
 
 **Trigger:** another program fills the tmpfs that holds h1's runtime directory. A VM then moves live from h2 to h1, and a VM on h3 sends to it for 10 s.
 
@@ -9,4 +9,8 @@ Status: open. Severity 1. Found by an independent model tester of resource exhau
 
 **Cause:** `MoveGrants::grant_lanes` (`src/datapath/move_grants.cc:97-100`) returns without a reply when it cannot record a grant, so no sender ever gets a route.
 
-**Test:** `tests/regression/stress/full-run-isolates-moved-vm.py`, an expected failure.
+**Fix:** The same as for [full-run-blocks-fallback](full-run-blocks-fallback.md): no change of the record fails, and no process trusts a file that lacks one.
+
+**Cost:** See there.
+
+**Tests:** `tests/regression/stress/full-run-isolates-moved-vm.py`, and `RecordFileTest`.

@@ -1,6 +1,6 @@
 # A handover discards a `reload-keys` that succeeded while the handover waited
 
-Status: open. Severity 1. Found by an independent model tester of the operator's tools.
+Status: fixed. Severity 1. Found by an independent model tester of the operator's tools.
 
 **Trigger:** a handover waits, here about 5 s for Geneve to close (it may retry for 12 s). Step 1 of the control key rotation reaches
 the host meanwhile, and `overlayd reload-keys` exits 0. Step 2 then begins on another host.
@@ -12,4 +12,11 @@ Nothing shows which keys a process has. 3 of 3 runs. **Control** (step 1 after t
 **Cause:** the new process reads the key file once, in its constructor (src/daemon/daemon.cc:54), before `take_over_host` retries. The old
 process serves `admin.sock` and SIGHUP until the commit, and its keys are not passed on.
 
-**Test:** `tests/regression/operator/reload-keys-during-handover.py`, an expected failure.
+**Fix:** The new process reads the key file again right after its commit. That also covers an old process of 0.3.0, and a `SIGHUP` that the
+old process had not handled yet.
+
+**Not chosen, or wrong at first:** Passing the keys in the frozen state. An old process of 0.3.0 would not send them, and the file may be newer than they are.
+
+**Cost:** None. The file is read while the workers already forward.
+
+**Tests:** `tests/regression/operator/reload-keys-during-handover.py`.

@@ -1,6 +1,6 @@
 # `reload-keys` exits 0 but has no effect on a host that waits for its witnesses
 
-Status: open. Severity 1. Found by an independent model tester of the operator's tools.
+Status: fixed. Severity 1. Found by an independent model tester of the operator's tools.
 
 **Trigger:** a host was powered off during a control key rotation, and boots while no controller is reachable. The operator copies the
 current key file and runs `overlayd reload-keys`, as the runbook says.
@@ -11,4 +11,8 @@ so until a controller returns or `overlayd` is restarted. 3 of 3 runs. **Control
 **Cause:** `Daemon::reload_control_keys` (src/daemon/daemon.cc:563) updates only the data plane's engines. The engines of `start_check_`
 keep their copy of the old keys.
 
-**Test:** `tests/regression/operator/reload-keys-while-starting.py`, an expected failure.
+**Fix:** A reload also reaches the engines of the start check.
+
+**Cost:** None.
+
+**Tests:** `tests/regression/operator/reload-keys-while-starting.py`.

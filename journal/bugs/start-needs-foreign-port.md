@@ -1,6 +1,6 @@
 # overlayd-geneve never starts after a reboot if another service has UDP 4789
 
-Status: open. Severity 1. Found by an independent model tester of the core.
+Status: fixed. Severity 1. Found by an independent model tester of the core.
 
 **Trigger:** After `finalize` and the handover to `overlayd-geneve`, UDP 4789 is free, and something else on the host takes it: here a
 kernel VXLAN device, as Docker, a CNI or a leftover device of the old setup would. The host forwards, and restarts work. Then it reboots.
@@ -12,4 +12,8 @@ further. All VMs of the host stay down. The conflict is invisible until the rebo
 (src/daemon/start_check_runner.cc:25) opens its port to ask the lease holders. `Daemon::begin_start_check()`
 (src/daemon/daemon.cc) lets the exception end the process. `kOpenFormats` is never recorded, so each start meets the whole gate again.
 
-**Test:** `tests/regression/core/start-needs-foreign-port.py`, an expected failure.
+**Fix:** If the start check cannot open the port of a format that the build lacks, it runs without that format, and the host waits for the gate's timer.
+
+**Cost:** Such a start takes up to 5.1 s.
+
+**Tests:** `tests/regression/core/start-needs-foreign-port.py`.

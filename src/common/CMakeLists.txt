@@ -5,3 +5,6 @@ target_link_libraries(overlay_common PUBLIC
 
 add_library(overlay_credentials STATIC credentials.cc)
 target_link_libraries(overlay_credentials PUBLIC overlay_common PkgConfig::grpc PRIVATE OpenSSL::SSL)
+
+add_library(overlay_http STATIC http_listener.cc)
+target_link_libraries(overlay_http PUBLIC overlay_common OpenSSL::SSL PkgConfig::httplib)

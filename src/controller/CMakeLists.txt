@@ -15,5 +15,5 @@ add_executable(overlay-controller
   path_prober.cc preflight.cc presence.cc replica.cc status.cc telemetry_summary.cc trace.cc
   update_queue.cc update_sender.cc waves.cc)
 target_link_libraries(overlay-controller PRIVATE
-  overlay_credentials overlay_inventory overlay_message_json overlay_protocol overlay_store
-  absl::synchronization absl::time OpenSSL::Crypto PkgConfig::httplib PkgConfig::systemd prometheus-cpp::core)
+  overlay_credentials overlay_http overlay_inventory overlay_message_json overlay_protocol overlay_store
+  absl::synchronization absl::time OpenSSL::Crypto PkgConfig::systemd prometheus-cpp::core)

@@ -2,10 +2,10 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
-#include <httplib.h>
 #include <openssl/crypto.h>
 
 #include "common/file.h"
+#include "common/http_listener.h"
 #include "common/toml_reader.h"
 #include "controller/dashboard.h"
 #include "controller/dashboard_assets.h"
@@ -17,6 +17,7 @@ namespace {
 
 constexpr size_t kMinTokenLength = 16;
 constexpr size_t kThreadCount = 8;
+constexpr std::chrono::seconds kRequestTimeout(5);
 
 bool is_authorized(const httplib::Request& request, const std::string& token) {
   const std::string header = request.get_header_value("Authorization");
@@ -43,17 +44,12 @@ std::string read_token(const std::filesystem::path& path) {
 }  // namespace
 
 HttpServer::HttpServer(Replica& replica, const common::Endpoint& endpoint,
-                       const std::filesystem::path& credentials_directory) {
-  if (common::is_loopback(endpoint)) {
-    server_ = std::make_unique<httplib::Server>();
-  } else {
-    server_ =
-        std::make_unique<httplib::SSLServer>((credentials_directory / kCertificateFileName).c_str(),
-                                             (credentials_directory / kKeyFileName).c_str());
+                       const std::filesystem::path& credentials_directory)
+    : server_(std::make_unique<common::HttpListener>(kThreadCount, kRequestTimeout)) {
+  if (!common::is_loopback(endpoint)) {
+    server_->enable_tls(credentials_directory / kCertificateFileName,
+                        credentials_directory / kKeyFileName);
   }
-  server_->new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
-  server_->set_payload_max_length(0);
-  server_->set_keep_alive_timeout(1);
   // The library's default is SO_REUSEPORT, which would let two replicas share a port unnoticed.
   server_->set_socket_options([](int socket) {
     const int is_enabled = 1;
@@ -87,19 +83,11 @@ HttpServer::HttpServer(Replica& replica, const common::Endpoint& endpoint,
   add_route("/metrics", "text/plain; version=0.0.4; charset=utf-8",
             [&replica] { return format_metrics(replica); });
 
-  if (!server_->bind_to_port(endpoint.host, endpoint.port)) {
+  if (!server_->start_listening(endpoint)) {
     throw std::runtime_error(fmt::format("cannot listen on {}:{}", endpoint.host, endpoint.port));
   }
-  listener_ = std::async(std::launch::async, [this] { return server_->listen_after_bind(); });
 }
 
-HttpServer::~HttpServer() {
-  // stop() has no effect until the listener thread has started.
-  while (!server_->is_running() &&
-         listener_.wait_for(std::chrono::milliseconds(1)) != std::future_status::ready) {
-  }
-  server_->stop();
-  listener_.wait();
-}
+HttpServer::~HttpServer() = default;
 
 }  // namespace overlay::controller

@@ -5,8 +5,8 @@
 #include "common/address.h"
 #include "controller/replica.h"
 
-namespace httplib {
-class Server;
+namespace overlay::common {
+class HttpListener;
 }
 
 namespace overlay::controller {
@@ -20,8 +20,7 @@ class HttpServer {
   ~HttpServer();
 
  private:
-  std::unique_ptr<httplib::Server> server_;
-  std::future<bool> listener_;
+  std::unique_ptr<common::HttpListener> server_;
 };
 
 }  // namespace overlay::controller

@@ -96,6 +96,8 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
       controller_(config.controller, make_hello(), make_controller_callbacks()) {
   periodic_timer_.start(kPeriodicInterval);
   if (host_.data_plane) {
+    // The old process may have acknowledged a reload since this one read the file.
+    try_reload_control_keys();
     host_.events->write_queues();
     on_live();
     complete_handover(host_);
@@ -191,6 +193,9 @@ schema::HostStatus Daemon::get_host_status() const {
   if (status.error().empty()) {
     status.set_error(adopted_ports_.get_error());
   }
+  if (status.error().empty()) {
+    status.set_error(host_.record->get_error());
+  }
   if (host_.data_plane) {
     const std::vector<std::string>& names = host_.data_plane->get_ports().get_failed_vms();
     status.mutable_failed_vms()->Assign(names.begin(), names.end());
@@ -251,10 +256,24 @@ void Daemon::begin_start_check() {
                     tables.get_revision());
     spdlog::info("{}", start_error_);
   }
-  start_check_ = std::make_unique<StartCheckRunner>(
-      config_.uplink, DataPlane::make_engine_config(get_dependencies(), host_.record),
-      tables.make_snapshot(), datapath::StartCheck::Options{table_source_, leaving_formats}, loop_,
-      [this] { on_start_check_polled(); });
+  const auto start_runner = [&](wire::FormatSet formats) {
+    start_check_ = std::make_unique<StartCheckRunner>(
+        config_.uplink, DataPlane::make_engine_config(get_dependencies(), host_.record),
+        tables.make_snapshot(), datapath::StartCheck::Options{table_source_, formats}, loop_,
+        [this] { on_start_check_polled(); });
+  };
+  try {
+    start_runner(leaving_formats);
+  } catch (const std::system_error& error) {
+    if (leaving_formats == 0) {
+      throw;
+    }
+    // Another program may have the port of a format that this build lacks. `gate_timer_` remains.
+    spdlog::warn("cannot ask the lease holders: {}", error.what());
+    if (needs_witnesses) {
+      start_runner(0);
+    }
+  }
 }
 
 void Daemon::on_start_check_polled() {
@@ -278,7 +297,7 @@ void Daemon::become_live_if_allowed() {
   }
   begin_start_check();
   const bool has_passed_gate =
-      !gate_timer_.is_pending() || (start_check_ && start_check_->get_check().has_left_formats());
+      !gate_timer_.is_pending() || (start_check_ && start_check_->has_passed_gate());
   if (!has_passed_gate || fence_timer_.is_pending() || !may_trust_tables()) {
     return;
   }
@@ -472,12 +491,16 @@ void Daemon::send_telemetry() {
 
 void Daemon::run_periodic_work() {
   periodic_timer_.start(kPeriodicInterval);
+  if (!host_.state.is_saving() && state_file_.can_repair_copy()) {
+    host_.state.mark_unsaved();
+  }
   start_save();
   if (!host_.data_plane) {
     return;
   }
   if (!handover_.is_active()) {
     host_.record->compact_log();
+    send_status();
   }
   if (!handover_.is_active() && host_.data_plane->check_devices()) {
     send_status();
@@ -566,7 +589,18 @@ void Daemon::reload_control_keys() {
     host_.data_plane->run_on_workers(
         [this](Worker& worker) { worker.get_engine().set_control_keys(keys_); });
   }
+  if (start_check_) {
+    start_check_->set_control_keys(keys_);
+  }
   spdlog::info("loaded {} control keys", keys_.size());
+}
+
+void Daemon::try_reload_control_keys() {
+  try {
+    reload_control_keys();
+  } catch (const common::InputError& error) {
+    spdlog::error("keeping the previous control keys: {}", error.what());
+  }
 }
 
 void Daemon::handle_signal() {
@@ -575,11 +609,7 @@ void Daemon::handle_signal() {
     throw ExitError(0, fmt::format("stopping on signal {}", number));
   }
   if (number == SIGHUP) {
-    try {
-      reload_control_keys();
-    } catch (const common::InputError& error) {
-      spdlog::error("keeping the previous control keys: {}", error.what());
-    }
+    try_reload_control_keys();
   }
 }
 

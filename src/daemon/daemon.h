@@ -61,6 +61,8 @@ class Daemon {
   void handle_admin_request(const admin::Request& request, const AdminConnection& connection);
   void start_flush(const AdminConnection& connection);
   void reload_control_keys();
+  /// Keeps the present keys if the file is invalid.
+  void try_reload_control_keys();
   void handle_signal();
 
   const Config& config_;

@@ -34,6 +34,13 @@ void kill_process(const common::FileDescriptor& pidfd) {
   ::syscall(SYS_pidfd_send_signal, pidfd.get(), SIGKILL, nullptr, 0);
 }
 
+template <typename Message>
+void add_unsaved_record(Message& message, const RecordFile& record) {
+  if (std::optional<std::string> entries = record.export_unsaved_entries()) {
+    message.set_unsaved_record(*std::move(entries));
+  }
+}
+
 void set_vm_key(schema::VmKey& key, datapath::VmKey vm) {
   key.set_vni(vm.vni);
   key.set_mac(vm.mac);
@@ -157,6 +164,7 @@ void HandoverSource::handle_prepare(const admin::PrepareRequest& request,
   preparation.set_memory_descriptor(descriptors.add(std::move(memory_file)));
   preparation.set_state_size(state_size);
   preparation.set_has_long_queues(has_long_queues());
+  add_unsaved_record(preparation, *host_.record);
   export_devices(*attempt, preparation, descriptors);
   if (send_response(connection, response, descriptors)) {
     spdlog::info("preparing a handover to process {}", pid);
@@ -334,6 +342,7 @@ void HandoverSource::send_frozen_state(admin::Response& response) const {
     }
     port.set_position(entry.port->export_position());
   }
+  add_unsaved_record(state, *host_.record);
   callbacks_.collect_notifications();
   host_.events->export_queues(state, descriptors);
   attempt_->memory.store_frozen_state(response);

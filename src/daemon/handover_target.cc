@@ -45,6 +45,12 @@ admin::Response call_old_process(AdminChannel& channel, const admin::Request& re
   return response;
 }
 
+template <typename Message>
+void update_record(RecordFile& record, const Message& message) {
+  record.catch_up(message.has_unsaved_record() ? std::optional(message.unsaved_record())
+                                               : std::nullopt);
+}
+
 void import_port(HostResources& host, const admin::Port& port, DescriptorList& descriptors) {
   host.data_plane->import_port(
       host.state.get_tables().get_vms().at({port.vm().vni(), port.vm().mac()}),
@@ -80,6 +86,7 @@ HostResources import_preparation(const DataPlane::Dependencies& dependencies, Ev
   }
   const io::UplinkConfig& uplink_config = dependencies.config.uplink;
   const auto record = std::make_shared<RecordFile>(dependencies.config.runtime_directory);
+  update_record(*record, preparation);
   HostResources host = {
       .lock = descriptors.take(preparation.lock_descriptor()),
       .admin_listener = descriptors.take(preparation.admin_listener_descriptor()),
@@ -117,7 +124,7 @@ void copy_queues(AdminChannel& channel, HostResources& host) {
 
 void import_frozen_state(HostResources& host, const admin::FrozenState& state,
                          DescriptorList& descriptors) {
-  host.record->catch_up();
+  update_record(*host.record, state);
   for (const admin::Port& port : state.ports()) {
     if (port.has_device()) {
       import_port(host, port, descriptors);

@@ -53,10 +53,4 @@ void remove_legacy_files(const std::filesystem::path& runtime_directory) {
   }
 }
 
-void invalidate_legacy_files(const std::filesystem::path& runtime_directory) {
-  if (has_legacy_files(runtime_directory)) {
-    std::filesystem::resize_file(runtime_directory / "open-formats", 0);
-  }
-}
-
 }  // namespace overlay::daemon

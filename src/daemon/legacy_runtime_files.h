@@ -13,7 +13,5 @@ bool has_legacy_files(const std::filesystem::path& runtime_directory);
 bool read_legacy_files(const std::filesystem::path& runtime_directory, std::string_view boot_id,
                        std::map<protocol::RecordKey, std::string>& entries);
 void remove_legacy_files(const std::filesystem::path& runtime_directory);
-/// Empties `open-formats`, which then covers all formats.
-void invalidate_legacy_files(const std::filesystem::path& runtime_directory);
 
 }  // namespace overlay::daemon

@@ -11,6 +11,7 @@
 #include "daemon/daemon.h"
 #include "daemon/exit_status.h"
 #include "daemon/format_names.h"
+#include "daemon/service_user.h"
 #include "daemon/unmanaged_host_gate.h"
 #include "io/underlay_mtu.h"
 
@@ -63,6 +64,13 @@ common::FileDescriptor detach_process() {
 
 int run_daemon(Config config, Daemon::StartMode mode, bool should_detach) {
   check_credential_files(config);
+  for (const std::filesystem::path& directory :
+       {config.state_directory, config.runtime_directory}) {
+    if (const auto conflict = find_user_conflict(directory)) {
+      spdlog::error("{}", *conflict);
+      return mode == Daemon::StartMode::kHandover ? kExitHandoverFailed : common::kExitInvalidInput;
+    }
+  }
   if (config.underlay_mtu == 0) {
     config.underlay_mtu = io::find_underlay_mtu(config.uplink);
   }
@@ -130,6 +138,7 @@ void run_gate(const std::filesystem::path& config_file, std::filesystem::path ru
       weakly_canonical(config->runtime_directory) != weakly_canonical(runtime_directory)) {
     config.reset();
   }
+  use_owner_for_files(runtime_directory);
   pass_unmanaged_host_gate(runtime_directory, config, kBuildCodecs);
 }
 

@@ -1,16 +1,17 @@
 #include "daemon/metrics_server.h"
 
 #include <fmt/format.h>
-#include <httplib.h>
 
 #include <future>
+
+#include "common/http_listener.h"
 
 namespace overlay::daemon {
 namespace {
 
 using namespace std::chrono_literals;
 
-/// Limits each wait of a request, and so the time that a request can delay the process's exit.
+/// For a client's request, and for the control thread's answer to it.
 constexpr std::chrono::seconds kTimeout = 1s;
 constexpr size_t kThreadCount = 2;
 
@@ -18,13 +19,7 @@ constexpr size_t kThreadCount = 2;
 
 MetricsServer::MetricsServer(const common::Endpoint& address, EventLoop& loop,
                              const std::function<std::string()>& format_metrics)
-    : server_(std::make_unique<httplib::Server>()) {
-  server_->new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
-  server_->set_keep_alive_max_count(1)
-      .set_keep_alive_timeout(kTimeout.count())
-      .set_read_timeout(kTimeout)
-      .set_write_timeout(kTimeout)
-      .set_payload_max_length(0);
+    : server_(std::make_unique<common::HttpListener>(kThreadCount, kTimeout)) {
   server_->Get("/metrics", [&loop, format_metrics](const auto&, httplib::Response& response) {
     auto task = std::make_shared<std::packaged_task<std::string()>>(format_metrics);
     std::future<std::string> text = task->get_future();
@@ -35,23 +30,12 @@ MetricsServer::MetricsServer(const common::Endpoint& address, EventLoop& loop,
       response.status = 503;
     }
   });
-  if (!server_->bind_to_port(address.host, address.port)) {
+  if (!server_->start_listening(address)) {
     throw std::runtime_error(
         fmt::format("cannot listen on metrics_address {}:{}", address.host, address.port));
   }
-  thread_ = std::thread([this] {
-    server_->listen_after_bind();
-    has_stopped_ = true;
-  });
 }
 
-MetricsServer::~MetricsServer() {
-  // stop() has no effect before the thread has started listening.
-  while (!server_->is_running() && !has_stopped_) {
-    std::this_thread::sleep_for(1ms);
-  }
-  server_->stop();
-  thread_.join();
-}
+MetricsServer::~MetricsServer() = default;
 
 }  // namespace overlay::daemon

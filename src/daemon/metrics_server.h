@@ -1,15 +1,13 @@
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <memory>
-#include <thread>
 
 #include "common/address.h"
 #include "daemon/event_loop.h"
 
-namespace httplib {
-class Server;
+namespace overlay::common {
+class HttpListener;
 }
 
 namespace overlay::daemon {
@@ -23,9 +21,7 @@ class MetricsServer {
   ~MetricsServer();
 
  private:
-  std::unique_ptr<httplib::Server> server_;
-  std::atomic<bool> has_stopped_ = false;
-  std::thread thread_;
+  std::unique_ptr<common::HttpListener> server_;
 };
 
 }  // namespace overlay::daemon

@@ -10,6 +10,7 @@
 #include "daemon/event_loop.h"
 #include "daemon/legacy_runtime_files.h"
 #include "daemon/state.pb.h"
+#include "protocol/time.h"
 
 namespace overlay::daemon {
 namespace {
@@ -40,6 +41,14 @@ void encode_change(const RecordKey& key, std::optional<std::string_view> value, 
   }
   google::protobuf::io::StringOutputStream output(&log);
   google::protobuf::util::SerializeDelimitedToZeroCopyStream(change, &output);
+}
+
+std::string encode_entries(const std::map<RecordKey, std::string>& entries) {
+  std::string log;
+  for (const auto& [key, value] : entries) {
+    encode_change(key, value, log);
+  }
+  return log;
 }
 
 /// Returns the size of the complete changes at the start of `log`.
@@ -73,6 +82,7 @@ RecordFile::RecordFile(std::filesystem::path runtime_directory)
 void RecordFile::load_entries() {
   entries_.clear();
   file_.reset();
+  has_log_ = false;
   if (has_legacy_files(directory_)) {
     is_from_earlier_boot_ = !read_legacy_files(directory_, get_boot_id(), entries_);
     return;
@@ -80,16 +90,20 @@ void RecordFile::load_entries() {
   file_.reset(::open((directory_ / "record").c_str(), O_RDWR | O_CLOEXEC));
   const std::string log = read_log(0);
   const size_t header_size = header_prefix_.size() + 2;
+  if (file_ && log.empty()) {
+    const protocol::Time expiry = get_monotonic_time() + protocol::kFenceDuration;
+    entries_[{RecordKind::kFencedUntil}] =
+        protocol::encode_number(expiry.time_since_epoch().count());
+  }
   if (log.size() < header_size || !log.starts_with(header_prefix_)) {
     is_from_earlier_boot_ = log.size() >= header_size && log.starts_with(kMagic);
-    file_.reset();
     return;
   }
   log_size_ = header_size + replay_changes(std::string_view(log).substr(header_size), entries_);
-  if (log[header_prefix_.size()] != '0') {
+  has_log_ = log[header_prefix_.size()] == '0';
+  if (!has_log_) {
     entries_.erase({RecordKind::kOpenFormats});
     entries_.erase({RecordKind::kCompleteSince});
-    file_.reset();
   }
 }
 
@@ -108,69 +122,88 @@ std::string RecordFile::read_log(size_t offset) const {
   return log;
 }
 
-void RecordFile::catch_up() {
+void RecordFile::catch_up(const std::optional<std::string>& unsaved_entries) {
   const std::scoped_lock lock(mutex_);
+  const bool has_changes = !std::exchange(pending_changes_, {}).empty();
   char flag = 0;
-  if (std::exchange(pending_changes_, {}).empty() &&
-      ::pread(file_.get(), &flag, 1, static_cast<off_t>(header_prefix_.size())) == 1 &&
-      flag == '0') {
+  if (unsaved_entries) {
+    has_log_ = false;
+    entries_.clear();
+    replay_changes(*unsaved_entries, entries_);
+  } else if (has_log_ && !has_changes &&
+             ::pread(file_.get(), &flag, 1, static_cast<off_t>(header_prefix_.size())) == 1 &&
+             flag == '0') {
     log_size_ += replay_changes(read_log(log_size_), entries_);
   } else {
     load_entries();
   }
 }
 
+std::optional<std::string> RecordFile::export_unsaved_entries() const {
+  const std::scoped_lock lock(mutex_);
+  return has_log_ ? std::nullopt : std::optional(encode_entries(entries_));
+}
+
+std::string RecordFile::get_error() const {
+  const std::scoped_lock lock(mutex_);
+  return error_;
+}
+
 void RecordFile::take_ownership() {
   is_owner_ = true;
   const std::string changes = std::exchange(pending_changes_, {});
-  if (!read_log(log_size_).empty()) {
-    // The previous process died in the middle of a write.
-    common::check_system_call(::ftruncate(file_.get(), static_cast<off_t>(log_size_)),
-                              "truncate the runtime record");
-  }
-  if (!file_) {
-    replace_log(entries_, 0);
-  } else if (!changes.empty()) {
+  if (has_log_) {
+    if (!read_log(log_size_).empty()) {
+      // The previous process died in the middle of a write.
+      common::check_system_call(::ftruncate(file_.get(), static_cast<off_t>(log_size_)),
+                                "truncate the runtime record");
+    }
     append_to_log(changes);
+  } else {
+    replace_log(entries_, std::nullopt);
   }
   start_recording(get_monotonic_time());
 }
 
 bool RecordFile::persist_change(const RecordKey& key, std::optional<std::string_view> value) {
-  std::string change;
-  encode_change(key, value, change);
-  if (is_owner_) {
-    return append_to_log(change);
+  encode_change(key, value, pending_changes_);
+  if (is_owner_ && has_log_) {
+    append_to_log(std::exchange(pending_changes_, {}));
   }
-  pending_changes_ += change;
   return true;
 }
 
-bool RecordFile::append_to_log(std::string_view changes) {
-  const auto offset = static_cast<off_t>(log_size_);
-  if (std::cmp_equal(::pwrite(file_.get(), changes.data(), changes.size(), offset),
-                     changes.size())) {
-    log_size_ += changes.size();
-    return true;
+void RecordFile::append_to_log(std::string_view changes) {
+  while (!changes.empty()) {
+    const ssize_t size =
+        ::pwrite(file_.get(), changes.data(), changes.size(), static_cast<off_t>(log_size_));
+    if (size < 0) {
+      return discard_log(std::generic_category().message(errno));
+    }
+    log_size_ += size;
+    changes.remove_prefix(size);
   }
-  if (!std::exchange(has_failed_write_, true)) {
-    spdlog::warn("cannot write {}; a restart may have to wait for leases to expire",
-                 (directory_ / "record").string());
-  }
-  if (file_ && (::pwrite(file_.get(), "1", 1, static_cast<off_t>(header_prefix_.size())) != 1 ||
-                ::ftruncate(file_.get(), offset) != 0)) {
-    common::throw_system_error("invalidate the runtime record");
-  }
-  return false;
+}
+
+void RecordFile::discard_log(std::string_view cause) {
+  const std::filesystem::path path = directory_ / "record";
+  common::check_descriptor(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600),
+                           "truncate " + path.string());
+  remove_legacy_files(directory_);
+  has_log_ = false;
+  error_ = fmt::format("cannot write {} ({}); a restart would wait for leases to expire",
+                       path.string(), cause);
+  spdlog::warn("{}", error_);
 }
 
 void RecordFile::compact_log() {
   std::unique_lock lock(mutex_);
   const size_t log_size = log_size_;
-  if (!file_) {
+  if (!has_log_) {
     const EntryMap entries = entries_;
+    pending_changes_.clear();
     lock.unlock();
-    replace_log(entries, 0);
+    replace_log(entries, std::nullopt);
   } else if (log_size > std::max(kMinCompactionSize, 4 * compacted_size_)) {
     lock.unlock();
     const size_t header_size = header_prefix_.size() + 2;
@@ -180,11 +213,8 @@ void RecordFile::compact_log() {
   }
 }
 
-void RecordFile::replace_log(const EntryMap& entries, size_t offset) {
-  std::string log = header_prefix_ + "0\n";
-  for (const auto& [key, value] : entries) {
-    encode_change(key, value, log);
-  }
+void RecordFile::replace_log(const EntryMap& entries, std::optional<size_t> offset) {
+  const std::string log = header_prefix_ + "0\n" + encode_entries(entries);
   const std::filesystem::path temporary_path = directory_ / "record.tmp";
   try {
     common::FileDescriptor file = common::check_descriptor(
@@ -192,22 +222,26 @@ void RecordFile::replace_log(const EntryMap& entries, size_t offset) {
         "create " + temporary_path.string());
     common::write_all(file.get(), log, temporary_path.string());
     const std::scoped_lock lock(mutex_);
-    const std::string tail = read_log(offset);
-    common::write_all(file.get(), tail, temporary_path.string());
-    if (has_failed_write_) {
-      common::check_system_call(
-          ::pwrite(file.get(), "1", 1, static_cast<off_t>(header_prefix_.size())),
-          "write " + temporary_path.string());
+    if (offset && !has_log_) {
+      // A worker has discarded the log that `entries` came from.
+      ::unlink(temporary_path.c_str());
+      return;
     }
+    const std::string tail = offset ? read_log(*offset) : std::exchange(pending_changes_, {});
+    common::write_all(file.get(), tail, temporary_path.string());
     std::filesystem::rename(temporary_path, directory_ / "record");
     std::swap(file_, file);
+    has_log_ = true;
+    error_.clear();
     compacted_size_ = log.size();
     log_size_ = log.size() + tail.size();
     remove_legacy_files(directory_);
   } catch (const std::system_error& error) {
-    spdlog::warn("cannot rewrite the runtime record: {}", error.what());
     ::unlink(temporary_path.c_str());
-    invalidate_legacy_files(directory_);
+    const std::scoped_lock lock(mutex_);
+    if (!has_log_ && error_.empty()) {
+      discard_log(error.code().message());
+    }
   }
 }
 

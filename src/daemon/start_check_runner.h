@@ -17,6 +17,11 @@ class StartCheckRunner final : private datapath::Clock {
   ~StartCheckRunner() override;
 
   const datapath::StartCheck& get_check() const { return check_.value(); }
+  /// False also if the check asks no lease holders.
+  bool has_passed_gate() const { return leaving_formats_ != 0 && get_check().has_left_formats(); }
+  void set_control_keys(const std::vector<wire::ControlKey>& keys) {
+    check_.value().set_control_keys(keys);
+  }
   void apply_tables(const schema::TableUpdate& snapshot);
   /// Returns the uplinks, stopped and with the build's formats. Destroy the runner afterwards.
   std::vector<std::unique_ptr<io::Uplink>> release_uplinks();

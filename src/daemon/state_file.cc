@@ -75,6 +75,13 @@ std::optional<SavedState> StateFile::load_newest_state() const {
   return select_newest_state(std::move(saved), load_file(get_copy_path()));
 }
 
+bool StateFile::can_repair_copy() const {
+  std::error_code error;
+  return missing_copy_size_ != 0 &&
+         std::filesystem::space(config_.runtime_directory, error).available > missing_copy_size_ &&
+         !error;
+}
+
 void StateFile::save_state(SavedState state) const {
   StateRecord record;
   record.set_host_name(config_.name);
@@ -91,9 +98,11 @@ void StateFile::save_state(SavedState state) const {
 
   try {
     common::write_file_atomically(get_copy_path(), content, 0600, common::Durability::kPageCache);
+    missing_copy_size_ = 0;
   } catch (const std::system_error& error) {
     spdlog::warn("cannot keep a copy of the state: {}", error.what());
     ::unlink(get_copy_path().c_str());
+    missing_copy_size_ = content.size();
   }
   create_directories_durably(config_.state_directory);
   common::write_file_atomically(get_path(), content, 0600);

@@ -5,6 +5,7 @@
 // a restart within one boot the newest state even if the disk is full or has been rolled back.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <future>
 
@@ -23,6 +24,8 @@ class StateFile {
   std::optional<SavedState> load_newest_state() const;
   /// False if nothing has been saved since the boot, so that the state file may be a backup.
   bool has_copy() const { return load_file(get_copy_path()).has_value(); }
+  /// True if the last save could not write the copy, and there is space for it now.
+  bool can_repair_copy() const;
   /// Returns once the state is durable. Throws std::system_error.
   void save_state(SavedState state) const;
   /// Saves on another thread, which then calls `on_finished` with the error or an empty string.
@@ -35,6 +38,8 @@ class StateFile {
   SavedState decode_state(std::string_view content) const;
 
   const Config& config_;
+  /// 0 if the copy was written.
+  mutable std::atomic<size_t> missing_copy_size_ = 0;
   /// Its destructor waits for the save.
   std::future<void> pending_save_;
 };

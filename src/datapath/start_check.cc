@@ -56,6 +56,12 @@ void StartCheck::apply_tables(const schema::TableUpdate& snapshot) {
   }
 }
 
+void StartCheck::set_control_keys(const std::vector<wire::ControlKey>& keys) {
+  for (const auto& engine : engines_) {
+    engine->set_control_keys(keys);
+  }
+}
+
 bool StartCheck::has_left_formats() const {
   return std::ranges::all_of(
       engines_, [](const auto& engine) { return engine->get_lease_releases().has_left_formats(); });

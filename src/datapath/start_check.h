@@ -35,6 +35,7 @@ class StartCheck final : private EngineObserver {
 
   /// Newer tables may name more lease holders.
   void apply_tables(const schema::TableUpdate& snapshot);
+  void set_control_keys(const std::vector<wire::ControlKey>& keys);
   /// Reads one batch from each uplink and runs the timers. Returns the number of packets.
   size_t poll_uplinks();
   protocol::Time get_next_deadline() const;

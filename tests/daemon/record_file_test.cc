@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "common/file.h"
+#include "daemon/event_loop.h"
 #include "daemon/record_entries.h"
 #include "tests/common/temporary_directory.h"
 
@@ -96,19 +97,75 @@ TEST_F(RecordFileTest, CompactionKeepsTheChangesThatAWorkerMakesMeanwhile) {
   EXPECT_EQ(open_record().find_entry(kFirstKey), record_.find_entry(kFirstKey));
 }
 
-TEST_F(RecordFileTest, FailedWriteChangesNothingAndMarksTheRecordIncomplete) {
+/// While it exists, a write that would make any file longer than `size` fails.
+class FileSizeLimit {
+ public:
+  explicit FileSizeLimit(size_t size) {
+    ::getrlimit(RLIMIT_FSIZE, &original_limit_);
+    const rlimit limit = {size, original_limit_.rlim_max};
+    std::signal(SIGXFSZ, SIG_IGN);
+    ::setrlimit(RLIMIT_FSIZE, &limit);
+  }
+  ~FileSizeLimit() { ::setrlimit(RLIMIT_FSIZE, &original_limit_); }
+
+ private:
+  rlimit original_limit_ = {};
+};
+
+TEST_F(RecordFileTest, FailedWriteTakesEffectAndNextProcessTrustsNoEntry) {
+  ASSERT_TRUE(record_.put_entry(kOpenFormatsKey, "1"));
+  ASSERT_TRUE(record_.put_entry(kFirstKey, "old"));
+  {
+    const FileSizeLimit limit(std::filesystem::file_size(get_log_path()) + 2);
+    std::ignore = record_.put_entry(kFirstKey, "too long");
+  }
+  EXPECT_EQ(record_.find_entry(kFirstKey), "too long");
+  EXPECT_THAT(record_.get_error(), ::testing::HasSubstr("File too large"));
+  const protocol::Time start_time = get_monotonic_time();
+  const RecordFile next = open_record();
+  EXPECT_EQ(next.find_entry(kFirstKey), std::nullopt);
+  EXPECT_EQ(next.find_entry(kOpenFormatsKey), std::nullopt);
+  EXPECT_EQ(next.get_complete_since(), protocol::kNever);
+  EXPECT_GE(protocol::decode_time(next.find_entry({RecordKind::kFencedUntil})),
+            start_time + protocol::kFenceDuration);
+}
+
+TEST_F(RecordFileTest, RecordIsWrittenAgainOnceThereIsSpace) {
+  ASSERT_TRUE(record_.put_entry(kSecondKey, "erased"));
+  {
+    const FileSizeLimit limit(1);
+    std::ignore = record_.put_entry(kFirstKey, "new");
+    record_.compact_log();
+    record_.erase_entry(kSecondKey);
+  }
+  record_.compact_log();
+  EXPECT_EQ(record_.get_error(), "");
+  const RecordFile next = open_record();
+  EXPECT_THAT(next.list_entries(RecordKind::kMove),
+              ::testing::ElementsAre(std::pair(kFirstKey, "new")));
+  EXPECT_EQ(next.get_complete_since(), record_.get_complete_since());
+  EXPECT_EQ(next.find_entry({RecordKind::kFencedUntil}), std::nullopt);
+}
+
+TEST_F(RecordFileTest, HandoverPassesOnTheEntriesThatTheFileLacks) {
+  RecordFile next = open_record();
+  {
+    const FileSizeLimit limit(1);
+    std::ignore = record_.put_entry(kFirstKey, "unsaved");
+    next.catch_up(record_.export_unsaved_entries());
+    next.take_ownership();
+  }
+  EXPECT_EQ(next.find_entry(kFirstKey), "unsaved");
+  EXPECT_EQ(next.get_complete_since(), record_.get_complete_since());
+  EXPECT_NE(next.get_error(), "");
+}
+
+TEST_F(RecordFileTest, IncompleteLogOfRelease030KeepsItsEntriesButProvesNothing) {
   ASSERT_TRUE(record_.put_entry(kOpenFormatsKey, "1"));
   ASSERT_TRUE(record_.put_entry(kFirstKey, "kept"));
-  rlimit original_limit = {};
-  ::getrlimit(RLIMIT_FSIZE, &original_limit);
-  const rlimit limit = {std::filesystem::file_size(get_log_path()) + 2, original_limit.rlim_max};
-  std::signal(SIGXFSZ, SIG_IGN);
-  ::setrlimit(RLIMIT_FSIZE, &limit);
-  const bool is_written = record_.put_entry(kFirstKey, "too long");
-  ::setrlimit(RLIMIT_FSIZE, &original_limit);
-
-  EXPECT_FALSE(is_written);
-  EXPECT_EQ(record_.find_entry(kFirstKey), "kept");
+  std::string log = common::read_file(get_log_path());
+  log[log.find('\n') - 1] = '1';
+  common::write_file_atomically(get_log_path(), log);
   const RecordFile next = open_record();
   EXPECT_EQ(next.find_entry(kFirstKey), "kept");
   EXPECT_EQ(next.find_entry(kOpenFormatsKey), std::nullopt);
