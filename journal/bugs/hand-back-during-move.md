@@ -1,10 +1,14 @@
 # `hand-back` accepts a host from which a move is armed, and cuts off the guest that still runs there
 
-Status: open. Severity 1. Found by an independent model tester of adoption.
+Status: fixed. Severity 1. Found by an independent model tester of adoption.
 
-**Trigger:** `vm move --wait`, and then `hand-back` of the old host before the guest has migrated, as with a slow or failed migration.
+**How it showed:** `hand-back` of a move's old host exited 0, and the guest that still ran there got 0 of 20 frames.
 
-**Cause:** the inventory lists an armed VM on its new host, so `build_host_view` (src/adopt/host_view.cc:77-87) takes it for remote, and
-src/adopt/adoption.cc:118 replaces its bridge entry with a sticky one on the VXLAN device. `list_hand_back_problems` does not look at moves.
+**Cause:** the view put the armed VM on its new host, and nothing looked at moves.
 
-**Test:** `tests/regression/adoption/hand-back-during-move.py`, an expected failure.
+**Fix:** the controller refuses to make a host of an unfinished move unmanaged. An absent old host is accepted, because its guest
+needs the hand-back, and the guest keeps its entry as in sync-cuts-off-precopy. `take-over` refuses a host of an unfinished move
+too.
+
+**Tests:** `tests/regression/adoption/hand-back-during-move.py`,
+`test_host_of_an_unfinished_move_is_unmanaged_only_if_it_is_the_old_one_and_absent`.

@@ -1,14 +1,14 @@
 # `hand-back` on a rebooted host without overlayd reports success, restores no traffic, and is undone later
 
-Status: open. Severity 1. Found by an independent model tester of adoption.
+Status: fixed. Severity 1. Found by an independent model tester of adoption.
 
-**Trigger:** an adopted host reboots, and overlayd does not start, the usual reason for a hand-back. The operator runs `hand-back`.
+**How it showed:** `hand-back` exited 0, 0 of 20 outbound frames were delivered, and the next start of `overlayd` adopted the host
+again.
 
-**Observed:** it prints `the kernel already forwards for h1`, exits 0 and marks the host unmanaged. But:
+**Cause:** it wrote forwarding entries only if it found a classifier, and took a missing link for a missing adoption record.
 
-**Cause:** (1) src/adopt/adoption.cc:116-118 writes the entries only if it finds a classifier. (2) `remove_adoption_record`
-(src/bridge/adoption_record.cc:72-78) reaches the record only through a symbolic link in the runtime directory, which a reboot removes,
-and takes a missing link for a missing record. `open_classifier` (src/daemon/adopted_ports.cc:64) trusts the record although the tables call
-the host unmanaged.
+**Fix:** it always writes and verifies the entries, finds the record as the hook does, and refuses a managed host whose state
+directory it cannot find. It ends by checking that the kernel has the traffic.
 
-**Test:** `tests/regression/adoption/hand-back-undone-after-reboot.py`, an expected failure.
+**Tests:** `tests/regression/adoption/hand-back-undone-after-reboot.py`,
+`test_hand_back_and_the_hook_find_the_record_through_the_configuration`.

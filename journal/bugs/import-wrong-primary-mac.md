@@ -1,9 +1,13 @@
 # `import` takes a virtual address for the VM's own, against the port's `fe` address
 
-Status: open. Severity 2. Found by an independent model tester of adoption.
+Status: fixed. Severity 2. Found by an independent model tester of adoption.
 
-**Trigger:** the bridge has one entry for a libvirt guest, and it is a further address, as for a VRRP master whose own address has aged out.
+**How it showed:** `import` gave a libvirt guest its VRRP address as `mac`, and after `take-over` 0 of 20 frames from its own were
+delivered.
 
-**Cause:** `select_mac` (src/adopt/import.cc:60-65) accepts a single entry even if the port's `fe` address belongs to another one.
+**Cause:** a port's only forwarding entry was accepted against the port's `fe` address.
 
-**Test:** `tests/regression/adoption/import-wrong-primary-mac.py`, an expected failure.
+**Fix:** `import` asks for `--mac`, and `take-over` refuses a port whose `fe` address belongs to no address of its VM. An address
+that Linux chose at random (`addr_assign_type`) does not count, since one in 64 of those begins with `fe`.
+
+**Tests:** `tests/regression/adoption/import-wrong-primary-mac.py`, `TakeOverNamesAnUnfinishedMoveAndAPortAddressOfAnotherGuest`.

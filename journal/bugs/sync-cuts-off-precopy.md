@@ -1,13 +1,17 @@
 # `sync` cuts off a migrating guest for the whole pre-copy phase
 
-Status: open. Severity 1. Found by an independent model tester of adoption.
+Status: fixed. Severity 1. Found by an independent model tester of adoption.
 
-**Trigger:** a live migration from an unmanaged host to an adopted one: `vm move --wait`, and then the old host's periodic `sync`.
+**How it showed:** after `vm move --wait` from an unmanaged host, its next `sync` left the running guest with 0 of 20 frames.
 
-**Observed** 5 s later, with the guest still on the old host: 0 of 20 frames from a managed host, and 0 of 20 from a guest on its own bridge.
-Repeated in 3 of 3 runs. The control (no `sync` yet) gets 20 and 20.
+**Cause:** the view put an armed VM on its new host, and `sync` replaced the guest's entry with a sticky one on the VXLAN device.
 
-**Cause:** `build_host_view` (src/adopt/host_view.cc:77-87) places an armed VM on its new host. src/adopt/fdb_sync.cc:20 then replaces the guest's
-bridge entry with a sticky one on the VXLAN device.
+**Fix:** a controller's inventory has the VM's present host, and every host's entries lead there. On the old host the guest's
+entry only stops being sticky, so its first frame from the new host moves it. Where no host reports the arrival (an inventory
+file, an unmanaged new host), the same holds for a port with a carrier, the entry, and the VM's `fe` address or name.
 
-**Test:** `tests/regression/adoption/sync-cuts-off-precopy.py`, an expected failure.
+**Cost:** none. A file does not say that a move is armed, so a third host that reads one exported meanwhile still sends to the new
+host early.
+
+**Tests:** `tests/regression/adoption/sync-cuts-off-precopy.py`, `SyncKeepsTheEntryOfARunningGuestUntilItsArrivalIsReported`,
+`SyncLeadsToTheOldHostOfAnArmedMove`.

@@ -1,14 +1,15 @@
 # After a move, `sync` does not correct an unmanaged host's entry for the VM's further address
 
-Status: open. Severity 2. Found by an independent model tester of adoption.
+Status: fixed. Severity 2. Found by an independent model tester of adoption.
 
-**Trigger:** a VM with an `extra_macs` address of its own migrates. An unmanaged peer, whose VXLAN device has the default `learning`, had
-learned that address. The guest announces only its primary address, as QEMU does.
+**How it showed:** after a move and two runs of `sync`, 0 of 20 frames reached the VM's further address.
 
-**Observed** after two runs of `sync`: 20 of 20 frames reach the primary address, and 0 of 20 the further one. Repeated in 3 of 3 runs.
-In the control the guest also announces the further address, and 20 arrive.
+**Cause:** `sync` kept every learned entry, also one that led to the old host.
 
-**Cause:** `build_host_view` (src/adopt/host_view.cc:86) lists only primary addresses, and `plan_network` keeps learned entries
-(src/adopt/fdb_sync.cc:51). The entry leads to the old host until it ages out, or the peer hears that address.
+**Fix:** it removes a learned entry that leads to no host whose VM lists the address, or for an unlisted address, to no gateway.
+The frames are flooded until it is learned again. `hand-back` removes all of the VXLAN devices' learned destinations.
 
-**Test:** `tests/regression/adoption/sync-ignores-further-address.py`, an expected failure.
+**Rejected:** a static entry for an address that one VM lists. `import` lists a VRRP address for the master only, so that entry
+would break the failover on an unmanaged fleet.
+
+**Tests:** `tests/regression/adoption/sync-ignores-further-address.py`, `SyncRemovesLearnedEntriesThatLeadToNoUserOfTheirAddress`.

@@ -1,10 +1,14 @@
 # `sync --force` cannot remove a multicast group, so every broadcast arrives twice
 
-Status: open. Severity 1. Found by an independent model tester of adoption.
+Status: fixed. Severity 1. Found by an independent model tester of adoption.
 
-**Trigger:** that step, on VXLAN devices created with `group 239.1.1.1 dev eth0`. Linux requires `dev` with a group.
+**How it showed:** `sync --force` exited 0, the group's entry stayed, and 100 broadcasts arrived as 200 copies.
 
-**Cause:** the entry is `dst 239.1.1.1 via eth0`. `append_fdb_entry` and `send_fdb_request` (src/bridge/netlink.cc:141-186) ignore
-`NDA_IFINDEX`. Linux matches a destination by address, port, VNI and interface, and reports success if none matches.
+**Cause:** Linux matches a destination by address, port, VNI and outgoing device, and reports success if none matches. The removal
+named only the address.
 
-**Test:** `tests/regression/adoption/sync-keeps-multicast-group.py`, an expected failure.
+**Fix:** an entry keeps those attributes and sends them back. `sync` and `hand-back` plan again after applying, and fail if
+changes remain. A VXLAN device with an unsupported layout no longer stops them for the other networks.
+
+**Tests:** `tests/regression/adoption/sync-keeps-multicast-group.py`, `SyncRemovesDestinationsWithTheirOwnDevicePortOrVni`,
+`VxlanDeviceOutsideABridgeStopsNeitherSyncNorHandBack`.

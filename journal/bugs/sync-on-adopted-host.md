@@ -1,13 +1,15 @@
 # A `sync --interval` that still runs after `take-over` cuts off every migrating VM
 
-Status: open. Severity 1. Found by an independent model tester of adoption.
+Status: fixed. Severity 1. Found by an independent model tester of adoption.
 
-**Trigger:** the procedure of docs/adoption.md as written. Step 2 starts `sync --interval`, and no step stops it. A VM then
-migrates between two adopted hosts.
+**How it showed:** a `sync --interval` left running after `take-over` made a migrating VM get 0 of 100 frames, before and after
+its arrival.
 
-**Cause:** `sync_entries` (src/adopt/commands.cc:56-83) checks neither that the host is unmanaged nor who owns the traffic. It replaces
-the guest's sticky bridge entry with one on the VXLAN device (src/adopt/fdb_sync.cc:20), and the bridge then discards the frames that
-overlayd injects on that device. overlayd does not restore its entry, because `static_macs_` says that it has written it
-(src/bridge/port_binder.cc:291).
+**Cause:** `sync` did not look at who has the traffic, and replaced `overlayd`'s entries.
 
-**Test:** `tests/regression/adoption/sync-on-adopted-host.py`, an expected failure.
+**Fix:** `sync` changes nothing while either release's classifier gives the traffic to `overlayd`, and resumes after a hand-back.
+All three commands lock the network namespace's inode, so `sync` needs no runtime directory to exclude an owner change.
+
+**Cost:** a `sync` of an earlier release that is still running must be restarted.
+
+**Tests:** `tests/regression/adoption/sync-on-adopted-host.py`.

@@ -1,12 +1,19 @@
 # `sync` gives a VM's frames to another guest for good, and `take-over` then gives that guest the VM's identity
 
-Status: open. Severity 1. Found by an independent model tester of adoption.
+Status: fixed. Severity 1. Found by an independent model tester of adoption.
 
-**Trigger:** an unmanaged host whose hypervisor sets no `fe` port address, such as plain QEMU with `tap%d`. Two guests restart in the other
-order, and so get each other's interface names. One `sync` runs while they boot, as `--interval 5` will.
+**How it showed:** two guests restarted with each other's TAP names, and one got all 20 frames for the other, also after
+`take-over` under tag rules.
 
-**Cause:** `list_expected_entries` (src/adopt/fdb_sync.cc:25-27) writes a static, sticky entry on the name alone, so the bridge can no longer learn
-the true port. `collect_evidence` (src/bridge/port_identity.cc:84-88) then takes that entry for "the guest has sent from this address", which
-raises the guess to `kNameAndSource` for every later `sync`, for `take-over`, and for overlayd (src/daemon/adopted_ports.cc:203).
+**Cause:** `sync` wrote a sticky entry on a port's name alone, and that entry then counted as traffic from the guest.
 
-**Test:** `tests/regression/adoption/sync-pins-swapped-names.py`, an expected failure.
+**Fix:** `sync` pins a local VM only to a port with its `fe` address, or to one that cannot learn, and removes other sticky
+entries of listed addresses. Sticky entries are no evidence for `import`, `take-over` or `overlayd`.
+
+**Rejected:** a static entry that is not sticky. It survives the loss of the carrier, so a persistent TAP device would pass it to
+its next guest.
+
+**Cost:** the bridge floods frames for a silent guest without an `fe` address, as any Linux bridge does. Under tag rules,
+`take-over` refuses such a port until the guest has sent.
+
+**Tests:** `tests/regression/adoption/sync-pins-swapped-names.py`, `SyncPinsALocalVmOnlyToAPortWithItsAddress`.

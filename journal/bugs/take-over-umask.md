@@ -1,15 +1,13 @@
 # `take-over` with umask 027 leaves the host adopted, but unable to attach ports or change rules
 
-Status: open. Severity 1. Found by an independent model tester of adoption.
+Status: fixed. Severity 1. Found by an independent model tester of adoption.
 
-**Trigger:** overlayd runs as its own user with the capabilities of the shipped unit and drop-in. Root runs `take-over` with umask 027
-(or 077), the default of hardened servers.
+**How it showed:** with umask 027, `take-over` changed the owner and failed. 20 of 20 denied frames then passed, and no new port
+was attached.
 
-**Observed:** the owner changes, and then the command exits 1 with `read RUNTIME/adoption.json: Permission denied`. A repeat fails in the
-same way. overlayd has the traffic but no longer updates the classifier: after `vm set-tags --wait`, 20 of 20 denied frames are delivered,
-and a restarted guest sends 0 of 20 frames. Repeated in 3 of 3 runs. The control (umask 022) exits 0, with 0 and 20.
+**Cause:** root created the adoption record with mode 0640, and `overlayd` reads it as its own user.
 
-**Cause:** `save_adoption_record` (src/bridge/adoption_record.cc:69) creates the file as root with mode `0644 & ~umask` in overlayd's state
-directory. `open_classifier` (src/daemon/adopted_ports.cc:57-59) discards the classifier before it reads the record, and throws on each retry.
+**Fix:** `overlay-adopt` sets its umask to 022. A repeated `take-over` rewrites an unreadable record first, and every one checks
+that the state directory is writable before the owner changes.
 
-**Test:** `tests/regression/adoption/take-over-umask.py`, an expected failure.
+**Tests:** `tests/regression/adoption/take-over-umask.py`.

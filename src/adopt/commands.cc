@@ -140,18 +140,14 @@ void set_host_managed(const Arguments& arguments, bool is_managed) {
   ctl::OperatorClient client(arguments.client);
   ctl::api::ChangeRequest request = make_managed_request(arguments, is_managed);
   if (!is_managed) {
-    const auto is_stopped = [&] {
-      return !is_daemon_running(arguments.adoption.paths.runtime_directory);
-    };
     // The dry run refuses a fleet above switched, and a host with an unfinished move, before the
     // host's target changes.
-    request.set_is_daemon_stopped(is_stopped());
     request.set_is_dry_run(true);
     if (client.make_change(request, /*retries_refusal=*/true).is_changed()) {
       return_to_legacy(client, arguments.host_name);
     }
     request.set_is_dry_run(false);
-    request.set_is_daemon_stopped(is_stopped());
+    request.set_is_daemon_stopped(!is_daemon_running(arguments.adoption.paths.runtime_directory));
   }
   ctl::api::WaitRequest wait;
   wait.set_revision(client.make_change(request, /*retries_refusal=*/true).revision());

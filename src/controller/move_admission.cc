@@ -46,10 +46,52 @@ void reject_blocking_hosts(const schema::InventoryChange& change, const schema::
   }
 }
 
+/// An unmanaged host reports no arrival and passes on no frames. An absent old host does neither in
+/// any case, and its guest needs the hand-back.
+void check_unmanaged_hosts(const inventory::Inventory& inventory, const Presence& presence,
+                           const schema::InventoryChange& change) {
+  std::map<uint32_t, std::string> names;
+  for (const schema::Host& host : change.hosts()) {
+    const inventory::HostEntry* current = inventory.find_host(host.name());
+    if (host.unmanaged() && current != nullptr && !current->host.unmanaged()) {
+      names[host.address()] = host.name();
+    }
+  }
+  if (names.empty()) {
+    return;
+  }
+  std::map<std::string, const schema::Vm*> vms;
+  for (const auto& [name, move] : inventory.get_moves()) {
+    vms[name] = inventory.find_vm(name);
+  }
+  for (const schema::Vm& vm : change.vms()) {
+    vms[vm.name()] = &vm;
+  }
+  for (const std::string& name : change.removed_vms()) {
+    vms.erase(name);
+  }
+  for (const auto& [name, vm] : vms) {
+    const auto locations = inventory::get_locations(*vm);
+    for (const uint32_t address : locations) {
+      const auto host = names.find(address);
+      if (locations.size() > 1 && host != names.end() &&
+          (address == inventory::get_final_location(*vm) || presence.contains(host->second))) {
+        inventory::reject_entry(
+            "host", host->second,
+            fmt::format("it cannot be unmanaged until the move of VM '{}' has finished; wait, or "
+                        "move the VM with --cold to the host that runs its guest",
+                        name),
+            inventory::RequestError::kRefused);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 void check_new_moves(const FleetState& state, const Presence& presence,
                      const schema::InventoryChange& change) {
+  check_unmanaged_hosts(state.inventory, presence, change);
   std::map<std::string, const schema::Move*> moves;
   for (const schema::Move& move : change.moves()) {
     moves[move.vm_name()] = &move;

@@ -6,7 +6,8 @@
 
 namespace overlay::controller {
 
-/// Throws inventory::RequestError if a move that `change` starts cannot start now.
+/// Throws inventory::RequestError if a move that `change` starts cannot start now, or if `change`
+/// makes a host unmanaged that a move needs.
 void check_new_moves(const FleetState& state, const Presence& presence,
                      const schema::InventoryChange& change);
 

@@ -109,6 +109,50 @@ def test_commands_are_idempotent_and_refusals_change_nothing(lab):
     lab.stop()
 
 
+def test_take_over_refuses_an_uplink_on_which_no_peer_arrives(lab):
+    lab.run_shell("h0", "ip link add unused up type veth")
+    refusal = lab.run_command("h0", *build_command(lab, "take-over"), "--uplink=unused",
+                              check=False)
+    assert refusal.returncode == 3 and "pass --uplink eth0" in refusal.stderr
+    assert read_host_state(lab) == STATE_AFTER["hand-back"]
+    lab.stop()
+
+
+def test_take_over_that_fails_before_the_owner_changes_removes_its_classifier(lab):
+    failure = lab.run_command("h0", "strace", "--output=/dev/null", "--trace=openat",
+                              "--trace-path=/dev/net/tun", "--inject=openat:error=EACCES",
+                              *build_command(lab, "take-over"), check=False)
+    assert failure.returncode == 1 and "open /dev/net/tun" in failure.stderr
+    assert read_host_state(lab) == STATE_AFTER["hand-back"]
+    lab.stop()
+
+
+def test_hand_back_and_the_hook_find_the_record_through_the_configuration(tmp_path):
+    with start_lab(tmp_path, SCENARIO.replace("max_excused_loss = 0", "")) as lab:
+        lab.run_step(action="adopt", hosts="all")
+        lab.run_step(action="kill", hosts="h0", name="crash")
+        host = lab.info["hosts"]["h0"]
+        link = f"{host['runtime_directory']}/adoption.json"
+        record = lab.run_shell("h0", f"readlink {link}; rm {link}").strip()
+        vm = next(vm for vm in lab.info["vms"].values() if vm["host"] == "h0")
+
+        def run_hook(*options):
+            return lab.run_command(
+                "h0", PROGRAM, "wait-for-ports", "--timeout=0.1", "--runtime-directory",
+                host["runtime_directory"], *options, check=False,
+                input_text=f"<domain><devices><interface><mac address='{vm['mac']}'/>"
+                           f"<source bridge='br{vm['vni']}'/></interface></devices></domain>")
+
+        config_option = f"--config={host['config']}"
+        assert [run_hook().returncode, run_hook(config_option).returncode] == [3, 3]
+        refusal = lab.run_command("h0", *build_command(lab, "hand-back"), check=False)
+        assert refusal.returncode == 3 and "--config" in refusal.stderr
+        lab.run_command("h0", *build_command(lab, "hand-back"), config_option)
+        lab.run_shell("h0", f"test ! -e {record}")
+        assert run_hook(config_option).returncode == 0
+        lab.stop()
+
+
 def test_hand_back_fails_until_overlayd_can_flush(tmp_path):
     with start_lab(tmp_path, SCENARIO.replace("max_excused_loss = 0", "")) as lab:
         lab.run_step(action="adopt", hosts="all")

@@ -2,10 +2,14 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <linux/if_link.h>
+#include <linux/if_tun.h>
+#include <net/if.h>
+#include <sys/ioctl.h>
 
 #include "adopt/fdb_sync.h"
 #include "adopt/import.h"
 #include "adopt/preconditions.h"
+#include "adopt/uplink_check.h"
 #include "adopt/vxlan_settings.h"
 #include "inventory/inventory_file.h"
 #include "tests/adopt/private_network.h"
@@ -77,6 +81,31 @@ class UnmanagedHostTest : public PrivateNetworkTest {
                                    read_networks());
   }
 
+  /// The view of a controller's inventory, in which the VM `name` has these addresses.
+  HostView build_moving_view(const std::string& remote_vms, const std::string& name,
+                             uint32_t host_address, uint32_t next_host_address) {
+    schema::InventorySpec spec = parse_fleet(local_vm_ + remote_vms);
+    for (schema::VmSpec& entry : *spec.mutable_vms()) {
+      if (entry.vm().name() == name) {
+        entry.set_host("east");
+        entry.mutable_vm()->set_host_address(host_address);
+        entry.mutable_vm()->set_next_host_address(next_host_address);
+      }
+    }
+    return build_host_view(spec, "local");
+  }
+
+  /// vnet0 has a carrier while the result is open.
+  static common::FileDescriptor start_guest() {
+    auto tap = common::check_descriptor(open("/dev/net/tun", O_RDWR | O_CLOEXEC), "open tun");
+    ifreq request{};
+    std::string_view("vnet0").copy(request.ifr_name, IFNAMSIZ - 1);
+    request.ifr_flags = IFF_TAP | IFF_NO_PI;
+    common::check_system_call(ioctl(tap.get(), TUNSETIFF, &request), "TUNSETIFF");
+    return tap;
+  }
+
+  static constexpr uint32_t kLocal = 0xC0000201, kEast = 0xC0000202, kWest = 0xC0000203;
   const std::string local_vm_ =
       format_vm("web", "local", 1, "port = 'adopted'\ninterface = 'vnet0'\ntags = [5]");
 };
@@ -151,6 +180,108 @@ TEST_F(UnmanagedHostTest, SyncFollowsAdditionMoveAndRemoval) {
                            "fdb del 00:00:00:00:00:00 dev vx7 self permanent dst 192.0.2.3"));
 }
 
+TEST_F(UnmanagedHostTest, SyncPinsALocalVmOnlyToAPortWithItsAddress) {
+  run_shell("bridge fdb replace 02:00:00:00:00:01 dev vnet0 master static sticky");
+  EXPECT_THAT(build_view("").get_network(7).identify_ports(read_networks().at(0), true), IsEmpty());
+  EXPECT_THAT(run_sync(build_view("")),
+              ElementsAre("fdb del 02:00:00:00:00:01 dev vnet0 master static sticky"));
+  run_shell("ip link set vnet0 address fe:00:00:00:00:01");
+  EXPECT_THAT(run_sync(build_view("")),
+              ElementsAre("fdb replace 02:00:00:00:00:01 dev vnet0 master static sticky"));
+}
+
+TEST_F(UnmanagedHostTest, SyncKeepsTheEntryOfARunningGuestUntilItsArrivalIsReported) {
+  const common::FileDescriptor guest = start_guest();
+  run_shell("ip link set vnet0 address fe:00:00:00:00:01");
+  const HostView file_view = build_moving_view("", "web", 0, 0);
+  for (const HostView& view : {build_moving_view("", "web", kLocal, kEast), file_view}) {
+    run_sync(build_view(""));
+    EXPECT_THAT(run_sync(view),
+                ElementsAre("fdb replace 02:00:00:00:00:01 dev vx7 self permanent dst 192.0.2.2",
+                            "fdb replace 02:00:00:00:00:01 dev vnet0 master static",
+                            "fdb append 00:00:00:00:00:00 dev vx7 self permanent dst 192.0.2.2"));
+  }
+  EXPECT_THAT(run_sync(build_moving_view("", "web", kEast, 0)),
+              ElementsAre("fdb replace 02:00:00:00:00:01 dev vx7 master static sticky"));
+}
+
+TEST_F(UnmanagedHostTest, SyncLeadsToTheOldHostOfAnArmedMove) {
+  const std::string database = format_vm("db", "west", 2);
+  run_sync(build_view(database));
+  EXPECT_THAT(run_sync(build_moving_view(database, "db", kWest, kEast)), IsEmpty());
+}
+
+TEST_F(UnmanagedHostTest, SyncRemovesLearnedEntriesThatLeadToNoUserOfTheirAddress) {
+  run_shell(R"(
+    bridge fdb add 00:00:5e:00:01:01 dev vx7 self dynamic dst 192.0.2.2
+    bridge fdb add 00:00:5e:00:01:02 dev vx7 self dynamic dst 192.0.2.3
+    bridge fdb add 02:00:00:00:00:77 dev vx7 self dynamic dst 192.0.2.2
+    bridge fdb add 02:00:00:00:00:78 dev vx7 self dynamic dst 192.0.2.3)");
+  std::vector<std::string> changes = run_sync(build_view(
+      format_vm("db", "east", 2,
+                "is_gateway = true\nextra_macs = ['00:00:5e:00:01:01', '00:00:5e:00:01:02']")));
+  std::erase_if(changes, [](const std::string& line) { return !line.starts_with("fdb del"); });
+  EXPECT_THAT(changes, ElementsAre(HasSubstr("00:00:5e:00:01:02"), HasSubstr("02:00:00:00:00:78")));
+}
+
+TEST_F(UnmanagedHostTest, SyncRemovesDestinationsWithTheirOwnDevicePortOrVni) {
+  run_shell(R"(
+    for suffix in "2 via uplink" "3 via uplink" "2 port 8472" "2 vni 9" "77 via uplink"; do
+      bridge fdb append 00:00:00:00:00:00 dev vx7 self permanent dst 192.0.2.$suffix
+    done)");
+  EXPECT_EQ(synchronize_entries(netlink_, build_view(format_vm("db", "east", 2)), true), 6);
+  run_shell(R"sh(test "$(bridge fdb show dev vx7 | grep ^00:00:00:00:00:00 | cut -d' ' -f2-5)" = \
+                 "dst 192.0.2.2 via uplink")sh");
+}
+
+TEST_F(UnmanagedHostTest, VxlanDeviceOutsideABridgeStopsNeitherSyncNorHandBack) {
+  run_shell("ip link add stray type vxlan id 8 dstport 4789");
+  const HostView view = build_view(format_vm("db", "east", 2));
+  EXPECT_EQ(synchronize_entries(netlink_, view, false), 3);
+  EXPECT_THAT(list_hand_back_problems(view, read_usable_networks(netlink_, netlink_.list_links())),
+              IsEmpty());
+}
+
+TEST_F(UnmanagedHostTest, TakeOverNamesAnUnfinishedMoveAndAPortAddressOfAnotherGuest) {
+  EXPECT_THAT(list_take_over_problems({netlink_, build_moving_view("", "web", kLocal, kEast),
+                                       netlink_.list_links(), 1600},
+                                      read_networks()),
+              ElementsAre(HasSubstr("move of VM web")));
+  run_shell("ip link set vnet0 address fe:00:00:00:00:09");
+  EXPECT_THAT(list_problems(), ElementsAre(HasSubstr("fe:00:00:00:00:09")));
+}
+
+TEST_F(UnmanagedHostTest, TakeOverNamesThePortsThatOnlyThePreviousClassifierConnects) {
+  const auto list_upgrade_problems = [&] {
+    return list_take_over_problems(
+        {.netlink = netlink_,
+         .view = build_view(""),
+         .links = netlink_.list_links(),
+         .underlay_mtu = 1600,
+         .previous_guest_ports = std::vector{netlink_.get_link("vnet0").ifindex}},
+        read_networks());
+  };
+  run_shell(R"(
+    bridge fdb add 02:00:00:00:00:03 dev vx7 master static
+    bridge fdb add 02:00:00:00:00:03 dev vx7 self permanent dst 192.0.2.77)");
+  EXPECT_THAT(list_upgrade_problems(), IsEmpty());
+  run_shell("ip link set br7 down");
+  EXPECT_THAT(list_upgrade_problems(), ElementsAre(HasSubstr("br7 of port vnet0 is down")));
+  run_shell("ip link delete vx7");
+  EXPECT_THAT(list_upgrade_problems(), ElementsAre(HasSubstr("vnet0 is on no bridge with")));
+}
+
+TEST_F(UnmanagedHostTest, TakeOverNamesAnUplinkThatCannotReceiveEthernetFrames) {
+  run_shell("ip link add empty type bridge; ip tuntap add tunnel mode tun");
+  const auto list_for_uplink = [&](const std::string& name) {
+    return list_uplink_problems(build_view(""), netlink_.list_links(),
+                                std::vector{netlink_.get_link(name).ifindex});
+  };
+  EXPECT_THAT(list_for_uplink("uplink"), IsEmpty());
+  EXPECT_THAT(list_for_uplink("empty"), ElementsAre(HasSubstr("empty receives no packets")));
+  EXPECT_THAT(list_for_uplink("tunnel"), ElementsAre(HasSubstr("tunnel is not an Ethernet")));
+}
+
 TEST_F(UnmanagedHostTest, PrintedChangesAreInputForBridgeBatch) {
   for (const std::string& vms : {format_vm("db", "east", 2), std::string()}) {
     std::string script = "bridge -batch - <<END\n";
@@ -214,6 +345,8 @@ TEST_F(UnmanagedHostTest, TakeOverNamesWhatElseItWouldNotPreserve) {
            {"bridge link set dev vx7 flood off", "bridge link set dev vx7 flood on", "flood off"},
            {"ip link set br7 type bridge stp_state 1", "ip link set br7 type bridge stp_state 0",
             "stp_state"},
+           {"ip link add link br7 name upper type macvlan; ip address add 10.0.0.9/24 dev upper",
+            "ip link delete upper", "upper above bridge br7"},
            {"ip address add fd00::1/64 dev br7", "ip address flush dev br7", "fd00::1"},
            {"ip link set uplink mtu 9000; ip link set vx7 mtu 8950", "ip link set vx7 mtu 1450",
             "up to 9000 bytes"},

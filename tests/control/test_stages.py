@@ -116,6 +116,20 @@ def test_unmanaged_host_blocks_committed_until_it_is_adopted(cluster):
         "host", "add", "h5", "--address", "192.0.2.5", "--unmanaged", status=3)
 
 
+def test_host_of_an_unfinished_move_is_unmanaged_only_if_it_is_the_old_one_and_absent(cluster):
+    cluster.run_ctl("vm", "move", "p1", "h3", "--wait")
+    for host in ["h1", "h3"]:
+        for options in [[], ["--dry-run"]]:
+            assert "move of VM 'p1'" in cluster.run_ctl("host", "unmanage", host, *options,
+                                                        status=3)
+        cluster.hosts[host].stop()
+    wait_until(lambda: cluster.get_status()["connected_host_count"] == len(cluster.hosts) - 2)
+    assert "move of VM 'p1'" in cluster.run_ctl("host", "unmanage", "h3", "--force", status=3)
+    cluster.run_ctl("host", "unmanage", "h1", "--force")
+    cluster.run_ctl("vm", "move", "p1", "h1", "--cold")
+    cluster.run_ctl("host", "unmanage", "h3", "--force")
+
+
 def test_absent_host_is_unmanaged_only_with_force(cluster):
     cluster.run_ctl("stage", "switched", "--all", "--wait")
     assert "--force" not in cluster.run_ctl("host", "unmanage", "h4", "--force", status=3)
