@@ -328,6 +328,16 @@ void ControlHandler::run_deferred() {
               : responder_.answer_format_fence(inbound, request, context_.now);
       if (request.type == MessageType::kLeaseRequest) {
         lease_releases_.complete_lease_reply(source, request, reply);
+        if (inbound.get_worker(request.worker, context_.now)
+                .needs_reply_sweep(request, context_.now) &&
+            peer->get_session().get_round_trip().get_congestion().get_backoff(context_.now) ==
+                protocol::Duration{} &&
+            context_.budget.try_reply_sweep(context_.now)) {
+          for (size_t step = 1; step < wire::kLaneCount; ++step) {
+            transmitter_.add_reply(source, reply);
+            reply.reply_lane = (reply.reply_lane + 1) % wire::kLaneCount;
+          }
+        }
       }
       transmitter_.add_reply(source, reply);
     }

@@ -20,33 +20,40 @@ HeldFrameCodec::HeldFrameCodec(Context& context, const state::Engine& input) : c
 
 void HeldFrameCodec::save(const HoldQueue& queue, SavedFrames& saved) {
   for (const HeldFrame* frame = queue.front(); frame != nullptr; frame = frame->next) {
-    state::HeldFrame& saved_frame = *saved.Add();
-    saved_frame.set_enqueued_at(protocol::write_time(frame->enqueued_at));
-    saved_frame.set_data(frame->get_bytes().data(), frame->size);
-    const Encapsulation* encapsulation = frame->encapsulation.get();
-    const auto [entry, is_new] = source_indexes_.emplace(encapsulation, source_indexes_.size());
-    saved_frame.set_source(entry->second);
-    if (is_new) {
-      state::Source& source = *output_->add_sources();
-      source.set_vni(encapsulation->source.vni);
-      source.set_mac(encapsulation->source.mac);
-      source.mutable_tags()->Add(encapsulation->tags.begin(), encapsulation->tags.end());
-      source.set_may_omit_tags(encapsulation->may_omit_tags);
-    }
+    save_frame(frame->get_bytes(), *frame->encapsulation, frame->enqueued_at, *saved.Add());
   }
+}
+
+void HeldFrameCodec::save_frame(wire::Bytes bytes, const Encapsulation& encapsulation,
+                                protocol::Time enqueued_at, state::HeldFrame& saved) {
+  saved.set_enqueued_at(protocol::write_time(enqueued_at));
+  saved.set_data(bytes.data(), bytes.size());
+  const auto [entry, is_new] = source_indexes_.emplace(&encapsulation, source_indexes_.size());
+  saved.set_source(entry->second);
+  if (is_new) {
+    state::Source& source = *output_->add_sources();
+    source.set_vni(encapsulation.source.vni);
+    source.set_mac(encapsulation.source.mac);
+    source.mutable_tags()->Add(encapsulation.tags.begin(), encapsulation.tags.end());
+    source.set_may_omit_tags(encapsulation.may_omit_tags);
+  }
+}
+
+std::pair<ValidatedFrame, std::shared_ptr<const Encapsulation>> HeldFrameCodec::read_frame(
+    const state::HeldFrame& saved) const {
+  const wire::Bytes bytes(reinterpret_cast<const uint8_t*>(saved.data().data()),
+                          saved.data().size());
+  check_state(bytes.size() >= wire::kEthernetHeaderSize && bytes.size() <= wire::kMaxFrameSize &&
+                  saved.source() < sources_.size(),
+              "held frame");
+  return {ValidatedFrame::from_bytes(bytes), sources_[saved.source()]};
 }
 
 void HeldFrameCodec::restore(const SavedFrames& saved, HoldQueue& queue) {
   for (const state::HeldFrame& saved_frame : saved) {
-    const wire::Bytes bytes(reinterpret_cast<const uint8_t*>(saved_frame.data().data()),
-                            saved_frame.data().size());
-    check_state(bytes.size() >= wire::kEthernetHeaderSize && bytes.size() <= wire::kMaxFrameSize &&
-                    saved_frame.source() < sources_.size(),
-                "held frame");
-    const auto& encapsulation = sources_[saved_frame.source()];
+    const auto [frame, encapsulation] = read_frame(saved_frame);
     context_->hold_pool.push(
-        queue, context_->hold_pool.allocate(ValidatedFrame::from_bytes(bytes), encapsulation,
-                                            encapsulation->source,
+        queue, context_->hold_pool.allocate(frame, encapsulation, encapsulation->source,
                                             protocol::read_time(saved_frame.enqueued_at())));
   }
 }

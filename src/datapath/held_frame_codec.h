@@ -18,6 +18,11 @@ class HeldFrameCodec {
 
   void save(const HoldQueue& queue, SavedFrames& saved);
   void restore(const SavedFrames& saved, HoldQueue& queue);
+  void save_frame(wire::Bytes bytes, const Encapsulation& encapsulation, protocol::Time enqueued_at,
+                  state::HeldFrame& saved);
+  /// The frame's bytes are those in `saved`.
+  std::pair<ValidatedFrame, std::shared_ptr<const Encapsulation>> read_frame(
+      const state::HeldFrame& saved) const;
 
  private:
   state::Engine* output_ = nullptr;

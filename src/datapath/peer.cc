@@ -39,7 +39,8 @@ Peer::Peer(Context& context, Transmitter& transmitter, PeerSchedule& schedule, c
       session_(context.round_trip),
       lanes_(context.lane_record, address),
       backlog_(context),
-      large_frames_(context, session_, lanes_) {}
+      large_frames_(context, session_, lanes_),
+      resend_log_(context, session_) {}
 
 void Peer::configure(const schema::Host& host) {
   if (std::exchange(is_unmanaged_, host.unmanaged()) != host.unmanaged()) {
@@ -224,6 +225,8 @@ void Peer::send_request(const wire::ControlMessage& request) {
     // Without a lease, the next frame follows a reply, which sets `accepts_aliases_`.
     epoch.set_uses_aliases(!is_unmanaged_ && !session_.is_unleased() &&
                            (accepts_aliases_ || !session_.has_any_lease(context_.now)));
+    epoch.set_lacks_copies(!resend_log_.is_copying());
+    epoch.set_is_unanswered(session_.is_silent(context_.now));
     protocol::set_payload(message, epoch);
     // A request in another format says nothing about the port that the frames take.
     if (session_.get_last_sent(message.format) == session_.get_last_sent()) {
@@ -335,12 +338,11 @@ void Peer::on_lease_reply(wire::ControlMessage reply, const paths::Status& statu
   session_.on_reply(reply, status.is_overloaded(), context_.now);
   session_.on_lease_reply(reply, context_.now);
   lanes_.on_lease_reply(reply, status, session_, context_.now);
-  for (const paths::LastFrame& frame : status.last_frames()) {
-    if (frame.path() < protocol::kPathCount && !status.is_overloaded() &&
-        context_.sent_frames.has_other_fingerprint(newest_copies_[frame.path()],
-                                                   frame.fingerprint())) {
-      lanes_.edit_path(frame.path()).on_last_frame_mismatch(request_time, session_, context_.now);
-    }
+  if (request_time >= session_.get_newest_lease_reply()) {
+    const protocol::PathSet incomplete_paths = resend_log_.on_lease_reply(status);
+    protocol::visit_paths(status.is_overloaded() ? 0 : incomplete_paths, [&](PathId path) {
+      lanes_.edit_path(path).on_last_frame_mismatch(request_time, session_, context_.now);
+    });
   }
   large_frames_.on_lease_reply(reply);
   // A reply also ends the retransmissions that were to check later frames.
@@ -386,6 +388,7 @@ protocol::LaneDemand Peer::get_lane_demand() const {
           .large_frame_lanes = backlog_.get_large_frame_lanes(),
           .unconfirmed_paths = large_frames_.get_unconfirmed_paths(),
           .probed_paths = probed_paths_,
+          .unrepeatable_paths = resend_log_.get_unrepeatable_paths(lanes_),
           .flush_time = flush_time_,
           .flushed_formats = flushed_formats_,
           .is_moving = context_.now - flush_polled_at_ < protocol::kMaxFlushRetryInterval,
@@ -397,8 +400,10 @@ void Peer::select_paths() {
   if (unstamped_lanes_ != 0) {
     transmitter_.flush();
   }
+  const bool is_bulk = frame_rate_.is_exceeded(context_.now);
+  resend_log_.set_bulk(is_bulk);
   // Nothing drains the paths to an unmanaged host, so its lanes need the same ports in every epoch.
-  lanes_.set_spread(is_unmanaged_ || frame_rate_.is_exceeded(context_.now));
+  lanes_.set_spread(is_unmanaged_ || is_bulk);
   const protocol::LaneTable::Changes changes =
       lanes_.select_paths(session_, get_lane_demand(), context_.now);
   context_.counters[kLaneSwitches] += changes.format_change_count;
@@ -483,6 +488,7 @@ Time Peer::send_requests() {
   deadline = std::min(deadline, lanes_.send_requests(demand, is_active,
                                                      {session_, context_.budget, *this,
                                                       context_.get_link_mtu(), now}));
+  resend_log_.pin_paths(lanes_.get_fence_paths());
   return std::min(deadline,
                   session_.send_requests(now, is_active,
                                          demand.holding_lanes != 0 || needs_route_search(), *this));

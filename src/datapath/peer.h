@@ -5,6 +5,7 @@
 #include "datapath/aliases.h"
 #include "datapath/backlog.h"
 #include "datapath/large_frames.h"
+#include "datapath/resend_log.h"
 #include "datapath/transmitter.h"
 #include "protocol/inbound_aliases.h"
 #include "protocol/rate_threshold.h"
@@ -121,10 +122,9 @@ class alignas(64) Peer final : private protocol::RequestSink {
     if (inbound_.may_have_fences() && protocol::has_path(worker.paths.get_fenced_paths(), path)) {
       return false;
     }
-    worker.paths.on_frame(path,
-                          context_.sent_frames.is_enabled() ? wire::get_fingerprint(frame)
-                                                            : wire::kUnknownFingerprint,
-                          context_.now);
+    worker.paths.on_frame(
+        path, worker.paths.needs_identities() ? wire::identify_frame(frame) : wire::FrameIdentity{},
+        context_.now);
     const size_t outer_size = wire::kOuterHeaderSize + packet.payload.size();
     if (outer_size > protocol::kBasePathMtu && frame.size() >= wire::kDigestedSize) {
       worker.receipts.add(protocol::get_port_index(path),
@@ -242,10 +242,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
         large_frames_.add_frame(path, lane, *encapsulation, frame, outer_size, timer_deadline_)) {
       schedule_now();
     }
-    if (context_.sent_frames.is_enabled()) {
-      context_.sent_frames.add_frame(newest_copies_[path], encapsulation, frame, lane, outer_size,
-                                     context_.now);
-    }
+    resend_log_.add_frame(path, lane, encapsulation, frame, outer_size);
     if (--heartbeat_countdown_ == 0) [[unlikely]] {
       on_heartbeat_due(protocol::get_format(path));
     }
@@ -340,7 +337,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
   protocol::LaneTable lanes_;
   Backlog backlog_;
   LargeFrames large_frames_;
-  std::array<SentFrames::CopyId, protocol::kPathCount> newest_copies_ = {};
+  ResendLog resend_log_;
 };
 
 }  // namespace overlay::datapath

@@ -20,9 +20,8 @@ Time get_last_delivery(const wire::ControlMessage& reply, const paths::LastFrame
   using namespace std::chrono_literals;
   const protocol::Duration idle_time =
       std::chrono::microseconds(std::min<uint64_t>(last_frame.idle_us(), 24h / 1us));
-  // The receiver's clock may be 2% faster than ours.
-  const Time last_delivery = now - (idle_time - idle_time / 32);
-  // That margin would cost the frames that the first lease has released. Idle times are rounded.
+  const Time last_delivery = datapath::get_last_delivery(idle_time, now);
+  // Its margin would cost the frames that the first lease has released. Idle times are rounded.
   const auto [cookie, received_at] = session.get_first_cookie();
   const bool was_never_used =
       last_frame.fingerprint() == wire::kNoFrameFingerprint &&
@@ -75,8 +74,9 @@ void Peer::hold_frame(HeldFrame* frame, uint32_t flow_hash, uint32_t broadcast_i
   frame->broadcast_id = broadcast_id;
   ++context_.counters[kHeld];
   // Behind other held frames, this one changes little that run_protocol() acts on.
-  const bool must_resume = lanes_.get_lane(lane).get_phase() == protocol::Lane::Phase::kHolding &&
-                           context_.hold_pool.is_nearly_full();
+  const bool must_resume = context_.hold_pool.is_nearly_full() &&
+                           (lanes_.get_lane(lane).get_phase() == protocol::Lane::Phase::kHolding ||
+                            lanes_.get_lane_path(lane).is_fence_postponed(context_.now));
   if (backlog_.get_queue(lane).empty() || must_resume) {
     schedule_now();
   }
@@ -209,22 +209,21 @@ void Peer::on_path_fence_reply(const wire::ControlMessage& reply, const paths::S
       [&](const paths::LastFrame& last_frame, Time drained_until) {
         ++context_.counters[kFences];
         size_t large_count = 0;
-        for (const SentFrames::Copy* copy : context_.sent_frames.list_lost_frames(
-                 newest_copies_[last_frame.path()], last_frame.fingerprint(),
-                 last_frame.first_discarded_fingerprint(),
-                 get_last_delivery(reply, last_frame, session_, context_.now), drained_until,
-                 context_.lane_record.get_start_time(), context_.now)) {
-          large_count += copy->outer_size > protocol::kBasePathMtu ? 1 : 0;
-          if (!context_.sent_frames.is_forgotten(copy->encapsulation->source.vni, copy->sent_at)) {
+        const auto hold_copy = [&](const SentFrame& copy) {
+          const VmKey source = copy.encapsulation->source;
+          large_count += copy.outer_size > protocol::kBasePathMtu ? 1 : 0;
+          if (!context_.sent_frames.is_forgotten(source.vni, copy.sent_at)) {
             ++context_.counters[kResent];
             const AttributedFrame lost =
-                decode_sender(tables_, copy->encapsulation->source.vni, context_.config.address,
-                              ValidatedFrame::from_bytes(copy->bytes), accepts_aliases_);
-            pool.push(lost_frames[copy->lane],
-                      pool.allocate(lost.frame, copy->encapsulation, copy->encapsulation->source,
-                                    copy->sent_at));
+                decode_sender(tables_, source.vni, context_.config.address,
+                              ValidatedFrame::from_bytes(copy.get_bytes()), accepts_aliases_);
+            pool.push(lost_frames[copy.lane],
+                      pool.allocate(lost.frame, copy.encapsulation, source, copy.sent_at));
           }
-        }
+        };
+        resend_log_.take_lost_frames(last_frame,
+                                     get_last_delivery(reply, last_frame, session_, context_.now),
+                                     drained_until, hold_copy);
         large_frames_.remove_newest_frames(last_frame.path(), large_count);
       });
   for (uint8_t lane = 0; lane < kLaneCount; ++lane) {

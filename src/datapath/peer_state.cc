@@ -33,6 +33,7 @@ void Peer::save(state::Peer& saved, HeldFrameCodec& codec) const {
   inbound_aliases_.save(saved);
   lanes_.save(saved);
   large_frames_.save(saved);
+  resend_log_.save(saved, codec);
   for (uint8_t lane = 0; lane < wire::kLaneCount; ++lane) {
     if (!backlog_.get_queue(lane).empty()) {
       state::LaneBacklog& saved_backlog = *saved.add_backlogs();
@@ -60,6 +61,7 @@ void Peer::restore(const state::Peer& saved, HeldFrameCodec& codec, bool has_oth
   } else {
     frame_rate_.set_exceeded_until(protocol::read_time(saved.spread_until()));
     lanes_.restore(saved, context_.get_link_mtu(), context_.now);
+    resend_log_.restore(saved, codec);
     if (saved.lanes().empty()) {
       // The lanes begin anew, and only a new lease's reply tells them which paths are fenced.
       for (const wire::Format format : wire::kFormats) {

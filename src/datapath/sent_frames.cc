@@ -1,139 +1,113 @@
 #include "datapath/sent_frames.h"
 
-#include "wire/frame_digest.h"
+#include <cstring>
+#include <utility>
+
+#include "datapath/hold_pool.h"
 
 namespace overlay::datapath {
 namespace {
 
-constexpr size_t kBlockSize = size_t{64} << 10;
-/// 4 MiB hold 200 ms at 160 Mbit/s.
-constexpr size_t kMaxBlockCount = 64;
-/// A block of frames of 400 bytes has 144.
-constexpr size_t kTypicalCopyCount = 192;
-constexpr int kCopyIndexBits = 16;
-/// A sparse pair may notice a dead path only with its next lease.
-constexpr protocol::Duration kLifetime = protocol::kLeaseDuration;
-/// An older copy is not sent again, but it can be the last frame that a slow path has delivered.
-constexpr protocol::Duration kRetentionTime = 2 * kLifetime;
+/// A path at 2 Gbit/s sends this much until its failure is noticed.
+constexpr size_t kCapacityBytes = size_t{32} << 20;
+/// An eviction compares all queues, so it frees this much at once.
+constexpr size_t kEvictionBytes = size_t{64} << 10;
+constexpr size_t kPrefaultedBytesPerSize = size_t{512} << 10;
 
 }  // namespace
 
 void SentFrames::finish_load_window(uint64_t frame_count, protocol::Time now) {
   const bool is_window_late = now >= load_window_end_ + kLoadWindow;
-  is_enabled_ = frame_count - window_frame_count_ <= kMaxWindowFrameCount || is_window_late;
+  is_overloaded_ = frame_count - window_frame_count_ > kMaxWindowFrameCount && !is_window_late;
   window_frame_count_ = frame_count;
   load_window_end_ = now + kLoadWindow;
-  if (!is_enabled_) {
-    // A path's copies must have no gap, or its last delivered frame could be in it.
-    while (!blocks_.empty()) {
-      recycle_oldest_block();
+  // Backward, because an emptied queue is replaced by the last one.
+  for (size_t index = queues_.size(); index-- > 0;) {
+    SentQueue& queue = *queues_[index];
+    while (queue.head != nullptr && now - queue.head->sent_at > kMaxHoldTime) {
+      evict_frame(queue);
     }
   }
 }
 
 void SentFrames::prefault_memory(uint32_t worker_count) {
-  free_blocks_.resize(kMaxBlockCount / worker_count);
-  for (Block& block : free_blocks_) {
-    block.bytes = std::make_unique<uint8_t[]>(kBlockSize);
-    block.copies.resize(kTypicalCopyCount);
-    block.copies.clear();
+  for (const size_t frame_size : {64, 576, 1514}) {
+    const size_t size = sizeof(SentFrame) + frame_size;
+    std::vector<void*> blocks(kPrefaultedBytesPerSize / size / worker_count);
+    for (void*& block : blocks) {
+      block = std::memset(memory_.allocate(size, alignof(SentFrame)), 0, size);
+    }
+    for (void* block : blocks) {
+      memory_.deallocate(block, size, alignof(SentFrame));
+    }
   }
 }
 
-void SentFrames::recycle_oldest_block() {
-  Block& block = free_blocks_.emplace_back(std::move(blocks_.front()));
-  blocks_.pop_front();
-  ++first_block_number_;
-  block.copies.clear();
-  block.used_size = 0;
-}
-
-void SentFrames::start_block(protocol::Time now) {
-  while (!blocks_.empty() && (blocks_.size() == kMaxBlockCount ||
-                              now - blocks_.front().copies.back().sent_at > kRetentionTime)) {
-    recycle_oldest_block();
-  }
-  if (free_blocks_.empty()) {
-    blocks_.emplace_back().bytes = std::make_unique_for_overwrite<uint8_t[]>(kBlockSize);
-  } else {
-    blocks_.push_back(std::move(free_blocks_.back()));
-    free_blocks_.pop_back();
-  }
-}
-
-void SentFrames::add_frame(CopyId& newest,
+void SentFrames::add_frame(SentQueue& queue,
                            const std::shared_ptr<const Encapsulation>& encapsulation,
                            const ValidatedFrame& frame, uint8_t lane, size_t outer_size,
-                           protocol::Time now) {
-  const size_t size = frame.bytes.size();
-  if (blocks_.empty() ||
-      blocks_.back().used_size + blocks_.back().copies.size() * sizeof(Copy) + size > kBlockSize) {
-    start_block(now);
+                           protocol::Time sent_at) {
+  const size_t size = sizeof(SentFrame) + frame.bytes.size();
+  auto* copy = new (memory_.allocate(size, alignof(SentFrame)))
+      SentFrame{.encapsulation = encapsulation,
+                .sent_at = sent_at,
+                .size = static_cast<uint16_t>(frame.bytes.size()),
+                .outer_size = static_cast<uint16_t>(outer_size),
+                .lane = lane};
+  frame.copy_to(reinterpret_cast<uint8_t*>(copy + 1), copy->size);
+  copy->identity = wire::identify_frame(copy->get_bytes());
+  if (queue.head == nullptr) {
+    queue.index = queues_.size();
+    queues_.push_back(&queue);
   }
-  Block& block = blocks_.back();
-  uint8_t* bytes = &block.bytes[block.used_size];
-  block.used_size += size;
-  frame.copy_to(bytes, size);
-  const CopyId id =
-      (first_block_number_ + blocks_.size() - 1) << kCopyIndexBits | block.copies.size();
-  block.copies.push_back({encapsulation,
-                          {bytes, size},
-                          now,
-                          std::exchange(newest, id),
-                          static_cast<uint16_t>(outer_size),
-                          lane});
+  (queue.head == nullptr ? queue.head : queue.tail->next) = copy;
+  queue.tail = copy;
+  queue.byte_count += size;
+  used_bytes_ += size;
+  if (used_bytes_ > kCapacityBytes) {
+    shrink_largest_queue();
+  }
 }
 
-const SentFrames::Copy* SentFrames::find_copy(CopyId id) const {
-  const uint64_t block_number = id >> kCopyIndexBits;
-  return block_number < first_block_number_
-             ? nullptr
-             : &blocks_[block_number - first_block_number_].copies[id % (1U << kCopyIndexBits)];
+void SentFrames::shrink_largest_queue() {
+  SentQueue& victim = *std::ranges::max(
+      queues_, {}, [](const SentQueue* queue) { return queue->is_pinned ? 0 : queue->byte_count; });
+  const size_t remaining_bytes =
+      victim.byte_count - std::min<size_t>(kEvictionBytes, victim.byte_count);
+  while (victim.byte_count > remaining_bytes) {
+    evict_frame(victim);
+  }
 }
 
-bool SentFrames::has_other_fingerprint(CopyId id, uint32_t fingerprint) const {
-  const Copy* copy = find_copy(id);
-  return copy != nullptr && wire::get_fingerprint(copy->bytes) != fingerprint;
-}
-
-std::vector<const SentFrames::Copy*> SentFrames::list_lost_frames(
-    CopyId newest, uint32_t last_fingerprint, uint32_t discarded_fingerprint,
-    protocol::Time last_delivery, protocol::Time drained_until, protocol::Time start_time,
-    protocol::Time now) const {
-  // The path is FIFO, so nothing behind its last delivered frame has arrived.
-  std::vector<const Copy*> frames;
-  size_t lost_count = 0;
-  // A frame without a copy precedes all copies. That is relied on only while the path can hold one,
-  // because a frame that the underlay has altered matches no copy either.
-  bool are_all_lost =
-      std::max(last_fingerprint, discarded_fingerprint) > wire::kNoFrameFingerprint &&
-      drained_until < start_time && now - start_time < kRetentionTime;
-  for (const Copy* copy = find_copy(newest);
-       copy != nullptr && now - copy->sent_at < kRetentionTime; copy = find_copy(copy->previous)) {
-    const uint32_t fingerprint = wire::get_fingerprint(copy->bytes);
-    if (copy->sent_at <= last_delivery && fingerprint == last_fingerprint) {
-      // Of equal frames this is the latest, so that none is delivered twice.
-      are_all_lost = true;
-      break;
-    }
-    if (copy->sent_at > drained_until && now - copy->sent_at < kLifetime) {
-      frames.push_back(copy);
-      lost_count = copy->sent_at > last_delivery ? frames.size() : lost_count;
-    }
-    if (fingerprint == discarded_fingerprint) {
-      are_all_lost = true;
-      break;
+void SentFrames::free_frames(SentQueue& queue, const SentFrame* end) {
+  while (queue.head != end) {
+    SentFrame* copy = std::exchange(queue.head, queue.head->next);
+    const size_t size = sizeof(SentFrame) + copy->size;
+    queue.byte_count -= size;
+    used_bytes_ -= size;
+    copy->~SentFrame();
+    memory_.deallocate(copy, size, alignof(SentFrame));
+    if (queue.head == nullptr) {
+      queue.tail = nullptr;
+      queues_.back()->index = queue.index;
+      queues_[queue.index] = queues_.back();
+      queues_.pop_back();
     }
   }
-  frames.resize(are_all_lost ? frames.size() : lost_count);
-  std::ranges::reverse(frames);
-  return frames;
+}
+
+void SentFrames::evict_frame(SentQueue& queue) {
+  queue.uncopied_until = queue.head->sent_at;
+  if (queue.base_digest) {
+    *queue.base_digest += queue.head->identity.hash;
+  }
+  free_frames(queue, queue.head->next);
 }
 
 void SentFrames::forget_network(uint32_t vni, protocol::Time now) {
   if (deletion_times_.insert_or_assign(vni, now).second && deletion_times_.size() % 64 == 0) {
     absl::erase_if(deletion_times_,
-                   [&](const auto& item) { return now - item.second > kLifetime; });
+                   [&](const auto& item) { return now - item.second > kMaxHoldTime; });
   }
 }
 

@@ -2,64 +2,75 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
 #include <memory>
+#include <memory_resource>
+#include <optional>
 #include <vector>
 
 #include "datapath/encapsulation.h"
 #include "protocol/time.h"
+#include "wire/frame_digest.h"
+#include "wire/inner_frame.h"
 
 namespace overlay::datapath {
 
-/// Copies of the frames that one worker has sent recently. A dead path and a slow one look the
-/// same, and a fence discards what either still holds, so those frames are sent again on another
-/// path.
-///
-/// A worker that forwards over 250,000 frames a second has no time for that. It keeps no copies and
-/// computes no fingerprints.
+/// A copy of a frame that was sent. Its bytes follow the struct.
+struct SentFrame {
+  SentFrame* next = nullptr;
+  std::shared_ptr<const Encapsulation> encapsulation;
+  protocol::Time sent_at;
+  wire::FrameIdentity identity;
+  uint16_t size = 0;
+  uint16_t outer_size = 0;
+  uint8_t lane = 0;
+
+  wire::Bytes get_bytes() const { return {reinterpret_cast<const uint8_t*>(this + 1), size}; }
+};
+
+/// The copies of one path's unacknowledged frames, oldest first and without a gap. It must be
+/// cleared through SentFrames before it is destroyed.
+struct SentQueue {
+  SentFrame* head = nullptr;
+  SentFrame* tail = nullptr;
+  /// The frames up to this time have no copy, and may be undelivered.
+  protocol::Time uncopied_until = protocol::kDistantPast;
+  /// The receiver's digest once it has every frame before `head`, if that is known.
+  std::optional<uint32_t> base_digest;
+  wire::FrameIdentity last_acknowledged;
+  uint32_t byte_count = 0;
+  /// Its position among the non-empty queues.
+  uint32_t index = 0;
+  /// A fence may discard the frames, so the copies must not be evicted.
+  bool is_pinned = false;
+};
+
+/// The memory for the copies of all peers of one worker. When it is full, the largest queue loses
+/// its oldest copies.
 class SentFrames {
  public:
-  /// Names a path's newest copy, which links to the earlier ones. 0: none.
-  using CopyId = uint64_t;
-
-  struct Copy {
-    std::shared_ptr<const Encapsulation> encapsulation;
-    wire::Bytes bytes;
-    protocol::Time sent_at;
-    CopyId previous;
-    uint16_t outer_size;
-    uint8_t lane;
-  };
-
-  /// Touches this worker's part of the memory for one worker's copies. The first second of traffic
-  /// would otherwise take a thousand page faults, and they can be slow in a virtual machine.
+  /// Touches this worker's part of the memory for typical traffic. The first second of that would
+  /// otherwise take hundreds of page faults, and they can be slow in a virtual machine.
   void prefault_memory(uint32_t worker_count);
 
-  bool is_enabled() const { return is_enabled_; }
-  /// `frame_count` is the total of the frames that the worker has sent and received.
+  /// A worker that sends over 250,000 frames a second has no time to copy bulk traffic.
+  bool is_overloaded() const { return is_overloaded_; }
+  /// `frame_count` is the total of the frames that the worker has sent.
   void update_load(uint64_t frame_count, protocol::Time now) {
-    if (now >= load_window_end_ ||
-        (is_enabled_ && frame_count - window_frame_count_ > kMaxWindowFrameCount)) [[unlikely]] {
+    if (now >= load_window_end_ || (!is_overloaded_ && frame_count - window_frame_count_ >
+                                                           kMaxWindowFrameCount)) [[unlikely]] {
       finish_load_window(frame_count, now);
     }
   }
+  size_t get_used_bytes() const { return used_bytes_; }
 
-  /// Keeps `frame`, which follows the copy `newest` on its path. `newest` then names it.
-  void add_frame(CopyId& newest, const std::shared_ptr<const Encapsulation>& encapsulation,
-                 const ValidatedFrame& frame, uint8_t lane, size_t outer_size, protocol::Time now);
+  void add_frame(SentQueue& queue, const std::shared_ptr<const Encapsulation>& encapsulation,
+                 const ValidatedFrame& frame, uint8_t lane, size_t outer_size,
+                 protocol::Time sent_at);
+  /// Frees the copies before `end`, which may be null.
+  void free_frames(SentQueue& queue, const SentFrame* end);
+  /// Frees the oldest copy, although its frame is unacknowledged.
+  void evict_frame(SentQueue& queue);
 
-  /// True if the copy `id` still exists and has another fingerprint.
-  bool has_other_fingerprint(CopyId id, uint32_t fingerprint) const;
-  /// The frames of a fenced path that certainly were not delivered, oldest first. They are those
-  /// after `drained_until` that follow the frame with `last_fingerprint`, begin at the one with
-  /// `discarded_fingerprint`, or were sent after `last_delivery`. A fingerprint can be that of a
-  /// frame of the previous process, if that ran until `start_time`. They stay valid until the next
-  /// call.
-  std::vector<const Copy*> list_lost_frames(CopyId newest, uint32_t last_fingerprint,
-                                            uint32_t discarded_fingerprint,
-                                            protocol::Time last_delivery,
-                                            protocol::Time drained_until, protocol::Time start_time,
-                                            protocol::Time now) const;
   /// No frame of a deleted network may reach the next user of its VNI.
   void forget_network(uint32_t vni, protocol::Time now);
   /// True if the network `vni` has been deleted since `time`.
@@ -69,24 +80,17 @@ class SentFrames {
   static constexpr protocol::Duration kLoadWindow = std::chrono::milliseconds(100);
   static constexpr uint64_t kMaxWindowFrameCount = 25'000;
 
-  struct Block {
-    std::vector<Copy> copies;
-    std::unique_ptr<uint8_t[]> bytes;
-    size_t used_size = 0;
-  };
-
   void finish_load_window(uint64_t frame_count, protocol::Time now);
-  void start_block(protocol::Time now);
-  void recycle_oldest_block();
-  /// Null if the copy has been overwritten.
-  const Copy* find_copy(CopyId id) const;
+  void shrink_largest_queue();
 
-  bool is_enabled_ = true;
+  bool is_overloaded_ = false;
   protocol::Time load_window_end_ = protocol::kDistantPast;
   uint64_t window_frame_count_ = 0;
-  std::deque<Block> blocks_;
-  std::vector<Block> free_blocks_;
-  uint64_t first_block_number_ = 1;
+  size_t used_bytes_ = 0;
+  std::pmr::unsynchronized_pool_resource memory_{
+      {.max_blocks_per_chunk = 256,
+       .largest_required_pool_block = sizeof(SentFrame) + wire::kMaxFrameSize}};
+  std::vector<SentQueue*> queues_;
   /// By VNI: when the network was deleted.
   absl::flat_hash_map<uint32_t, protocol::Time> deletion_times_;
 };

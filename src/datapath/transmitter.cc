@@ -58,9 +58,7 @@ void Transmitter::flush() {
     context_.hold_pool.free(frame);
   }
   sent_frames_.clear();
-  context_.sent_frames.update_load(
-      context_.sum_format_counters(kSentVxlan) + context_.sum_format_counters(kReceivedVxlan),
-      context_.now);
+  context_.sent_frames.update_load(context_.sum_format_counters(kSentVxlan), context_.now);
 }
 
 }  // namespace overlay::datapath

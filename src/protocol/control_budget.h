@@ -30,6 +30,13 @@ class Pacer {
   void charge_unit(Time now) {
     full_at_ = std::min(std::max(full_at_, now) + unit_cost_, now + 2 * burst_duration_);
   }
+  bool try_take_unit(Time now) {
+    if (!is_available(now)) {
+      return false;
+    }
+    charge_unit(now);
+    return true;
+  }
   void refill() { full_at_ = kDistantPast; }
 
  private:
@@ -69,13 +76,7 @@ class ControlBudget {
 
   /// Returns true if a marker or fence request may be repeated. A host gets 1,000 a second, so that
   /// retransmissions cannot feed the overload that causes them.
-  bool try_retry(Time now) {
-    if (!retries_.is_available(now)) {
-      return false;
-    }
-    retries_.charge_unit(now);
-    return true;
-  }
+  bool try_retry(Time now) { return retries_.try_take_unit(now); }
 
   /// How a silent peer may be asked before its backoff ends.
   enum class Poll : uint8_t { kNone, kOneRoute, kAllFormats, kAllPorts };
@@ -93,6 +94,9 @@ class ControlBudget {
   }
   /// What cut off one peer has usually cut off others too, and has ended for them as well.
   void on_peer_returned() { polls_.refill(); }
+
+  /// Returns true if a reply may leave from every source port. A worker gets 16 of those a second.
+  bool try_reply_sweep(Time now) { return reply_sweeps_.try_take_unit(now); }
 
   /// Returns when probes of `byte_count` bytes may be sent. Frames wait for the urgent ones.
   Time reserve_probes(size_t byte_count, bool is_urgent, Time now) {
@@ -114,6 +118,7 @@ class ControlBudget {
   Pacer checks_by_time_;
   Pacer retries_;
   Pacer polls_;
+  Pacer reply_sweeps_{Duration(std::chrono::seconds(1)) / 16, 16};
   int64_t frame_credit_ = 0;
   uint64_t counted_frame_count_ = 0;
   Time failed_at_ = kDistantPast;

@@ -1,7 +1,7 @@
 #include "protocol/inbound_paths.h"
 
 #include "protocol/safeguard.h"
-#include "wire/frame_digest.h"
+#include "wire/flow_hash.h"
 
 namespace overlay::protocol {
 namespace {
@@ -37,8 +37,10 @@ Time compute_expiry(Time last_granted_at, Time fenced_at) {
 
 InboundPaths::InboundPaths(RuntimeRecord& record, wire::Ipv4Address peer, uint8_t worker,
                            Time start_time)
-    : record_(&record), key_{RecordKind::kFence, peer, worker} {
-  last_frames_.fill({to_ticks(start_time), wire::kNoFrameFingerprint});
+    : digest_seed_(wire::mix_bits(write_time(start_time))),
+      record_(&record),
+      key_{RecordKind::kFence, peer, worker} {
+  last_frames_.fill({to_ticks(start_time), wire::kNoFrameFingerprint, 0, digest_seed_});
   heard_at_.fill(start_time);
   const paths::InboundEntry entry = parse_entry(record.find_entry(key_).value_or(""));
   epochs_.assign(entry.epochs().begin(), entry.epochs().end());
@@ -101,6 +103,10 @@ PathSet InboundPaths::get_fingerprinted_paths() const {
 }
 
 void InboundPaths::on_request(const wire::ControlMessage& request, Time now) {
+  if (request.type == wire::MessageType::kLeaseRequest) {
+    needs_identities_ = wire::has_capability(request.capabilities, wire::Capability::kPathFences) &&
+                        !parse_payload<paths::SenderEpoch>(request).lacks_copies();
+  }
   // A process knows nothing of the fence requests that its predecessor has in flight.
   if (std::exchange(incarnation_, request.incarnation) != request.incarnation) {
     incarnation_changed_at_ = now;
@@ -133,7 +139,18 @@ Duration InboundPaths::get_idle_time(PathId path, Time now) const {
   return Duration(int64_t{std::max(tick_count, 1U) - 1} << kTickShift);
 }
 
+paths::LastFrame& InboundPaths::add_last_frame(PathId path, paths::Status& status) const {
+  const LastFrame& last = last_frames_[path];
+  paths::LastFrame& frame = *status.add_last_frames();
+  frame.set_path(path);
+  frame.set_fingerprint(last.fingerprint);
+  frame.set_hash(last.hash);
+  frame.set_digest(last.hash != 0 ? last.digest : 0);
+  return frame;
+}
+
 void InboundPaths::add_last_deliveries(paths::Status& status, Time now) const {
+  status.set_digest_seed(digest_seed_);
   status.mutable_idle_ms()->Reserve(kPathCount);
   for (size_t path = 0; path < kPathCount; ++path) {
     const auto idle_time = duration_cast<std::chrono::milliseconds>(get_idle_time(path, now));
@@ -141,9 +158,7 @@ void InboundPaths::add_last_deliveries(paths::Status& status, Time now) const {
     status.add_idle_ms(
         (is_unused ? kMaxReportedIdleTime : std::min(idle_time, kMaxReportedIdleTime)).count());
     if (last_frames_[path].fingerprint > wire::kNoFrameFingerprint && idle_time < kLeaseDuration) {
-      paths::LastFrame& frame = *status.add_last_frames();
-      frame.set_path(path);
-      frame.set_fingerprint(last_frames_[path].fingerprint);
+      add_last_frame(path, status);
     }
   }
 }
@@ -167,10 +182,8 @@ void InboundPaths::fence_silent_paths(const paths::FenceRequest& request, Time i
       advance_time(heard_at_[path], issued_at);
       return;
     }
-    paths::LastFrame& frame = *status.add_last_frames();
-    frame.set_path(path);
+    paths::LastFrame& frame = add_last_frame(path, status);
     frame.set_idle_us(duration_cast<std::chrono::microseconds>(get_idle_time(path, now)).count());
-    frame.set_fingerprint(last_frames_[path].fingerprint);
     if (frame.fingerprint() == wire::kUnknownFingerprint) {
       frame.set_first_discarded_fingerprint(find_first_fenced_frame(path));
     }
@@ -193,6 +206,8 @@ void InboundPaths::hide_last_frames(const paths::FenceRequest& request, Time iss
     }
     frame->set_idle_us(0);
     frame->set_fingerprint(wire::kUnknownFingerprint);
+    frame->clear_hash();
+    frame->clear_digest();
     frame->set_first_discarded_fingerprint(find_first_fenced_frame(path));
     // While the first frame to be discarded may be in flight, the sender has to ask again.
     const bool is_final = first_fenced_frames_.contains(path) || heard_at_[path] > issued_at ||
@@ -242,7 +257,9 @@ void InboundPaths::save(state::Inbound& saved) const {
                                               first_fenced_frames_.end());
   for (const LastFrame& frame : last_frames_) {
     saved.add_last_frames(uint64_t{frame.ticks} << 32 | frame.fingerprint);
+    saved.add_frame_digests(uint64_t{frame.hash} << 32 | frame.digest);
   }
+  saved.set_digest_seed(digest_seed_);
 }
 
 void InboundPaths::restore(const state::Inbound& saved, Time now) {
@@ -261,8 +278,13 @@ void InboundPaths::restore(const state::Inbound& saved, Time now) {
     frame.fingerprint = wire::kUnknownFingerprint;
   }
   for (int path = 0; path < std::min<int>(saved.last_frames_size(), kPathCount); ++path) {
-    last_frames_[path] = {static_cast<uint32_t>(saved.last_frames(path) >> 32),
-                          static_cast<uint32_t>(saved.last_frames(path))};
+    last_frames_[path].ticks = saved.last_frames(path) >> 32;
+    last_frames_[path].fingerprint = saved.last_frames(path);
+  }
+  for (int path = 0; path < std::min<int>(saved.frame_digests_size(), kPathCount); ++path) {
+    last_frames_[path].hash = saved.frame_digests(path) >> 32;
+    last_frames_[path].digest = saved.frame_digests(path);
+    digest_seed_ = saved.digest_seed();
   }
 }
 

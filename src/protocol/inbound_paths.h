@@ -8,6 +8,7 @@
 #include "protocol/path_messages.h"
 #include "protocol/runtime_record.h"
 #include "protocol/state_fields.h"
+#include "wire/frame_digest.h"
 
 namespace overlay::protocol {
 
@@ -45,8 +46,13 @@ class InboundPaths {
   /// Postpones the expiry, because the sender may repeat frames that it sent after the fence.
   void extend_fences(Time now) { extended_at_ = now; }
 
-  void on_frame(PathId path, uint32_t fingerprint, Time now) {
-    last_frames_[path] = {to_ticks(now), fingerprint};
+  /// False if the sender has no use for the identities of its frames.
+  bool needs_identities() const { return needs_identities_; }
+  void on_frame(PathId path, wire::FrameIdentity identity, Time now) {
+    LastFrame& frame = last_frames_[path];
+    // A frame without a hash changes the digest too, which then matches none of the sender's.
+    frame = {to_ticks(now), identity.fingerprint, identity.hash,
+             frame.digest + (identity.hash | 1)};
   }
   /// Call for each frame that a fence holds or discards.
   void on_fenced_frame(PathId path, uint32_t fingerprint) {
@@ -87,6 +93,8 @@ class InboundPaths {
   struct LastFrame {
     uint32_t ticks;
     uint32_t fingerprint;
+    uint32_t hash;
+    uint32_t digest;
   };
 
   /// An idle time wraps after 78 hours, to a shorter one, which is always the safe side.
@@ -95,12 +103,15 @@ class InboundPaths {
 
   /// Never longer than the true one.
   Duration get_idle_time(PathId path, Time now) const;
+  paths::LastFrame& add_last_frame(PathId path, paths::Status& status) const;
   /// wire::kUnknownFingerprint if no frame has met the path's fence.
   uint32_t find_first_fenced_frame(PathId path) const;
   bool has_epoch(uint64_t epoch) const;
   bool write_entry(PathSet fenced_paths, Time fenced_at, std::optional<uint64_t> new_epoch);
 
   PathSet fenced_paths_ = 0;
+  bool needs_identities_ = true;
+  uint32_t digest_seed_;
   std::array<LastFrame, kPathCount> last_frames_;
   /// A fence request needs a later cookie: when a marker last arrived, or a fence was refused.
   std::array<Time, kPathCount> heard_at_;

@@ -1,8 +1,21 @@
 #include "protocol/inbound_peer.h"
 
-#include "wire/frame_digest.h"
+#include <utility>
 
 namespace overlay::protocol {
+
+bool InboundWorker::needs_reply_sweep(const wire::ControlMessage& request, Time now) {
+  if (std::exchange(echoed_cookie_time, request.cookie.time_ns) != request.cookie.time_ns ||
+      echoed_since == kNever) {
+    echoed_since = now;
+  }
+  if (now - echoed_since < kPathTimeout ||
+      !parse_payload<paths::SenderEpoch>(request).is_unanswered()) {
+    return false;
+  }
+  echoed_since = now;
+  return true;
+}
 
 void InboundPeer::add_workers(size_t count, Time now) {
   while (workers_.size() < count) {
@@ -37,7 +50,7 @@ void InboundPeer::expire_fences(uint8_t worker, Time read_until) {
 void InboundPeer::on_kernel_frames(Time now) {
   for (InboundWorker& worker : workers_) {
     visit_paths(get_format_paths(wire::kOldFormat),
-                [&](PathId path) { worker.paths.on_frame(path, wire::kUnknownFingerprint, now); });
+                [&](PathId path) { worker.paths.on_frame(path, {}, now); });
   }
 }
 

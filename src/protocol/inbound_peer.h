@@ -17,6 +17,13 @@ struct InboundWorker {
   Time notified_at = kDistantPast;
   /// The path on which the last request asked for its reply.
   PathId reply_path = make_path_id(wire::kOldFormat, 0);
+  /// The cookie of the last lease request, and since when replies have not replaced it.
+  int64_t echoed_cookie_time = 0;
+  Time echoed_since = kNever;
+
+  /// Call for each lease request that is answered. Returns true if the earlier replies were lost,
+  /// so that this one should leave from every source port.
+  bool needs_reply_sweep(const wire::ControlMessage& request, Time now);
 };
 
 /// The receiver's view of one peer.

@@ -290,6 +290,8 @@ LaneTable::Changes LaneTable::select_paths(const PeerSession& session, const Lan
   Changes changes;
   visit_paths(paths_.get_used_paths(), [&](PathId path) {
     changes.has_path_failed |= edit_path(path).update_health(session, now);
+    edit_path(path).set_repeatable(!has_path(demand.unrepeatable_paths, path), demand.may_hold,
+                                   now);
   });
   failed_at_ = changes.has_path_failed ? now : failed_at_;
   if (session.is_unleased() && !earlier_epoch_.is_settled()) {
@@ -312,7 +314,11 @@ LaneTable::Changes LaneTable::select_paths(const PeerSession& session, const Lan
     if (lane.get_phase() != Lane::Phase::kLeaving) {
       changes.used_formats |= wire::to_set(get_format(lane.get_path()));
     }
-    changes.switching_lanes |= lane.get_phase() == Lane::Phase::kHolding ? 1U << index : 0;
+    const Path& path = get_lane_path(index);
+    // The frames may only be late, and their successors must not be lost for that.
+    const bool is_switching = lane.get_phase() == Lane::Phase::kHolding ||
+                              (path.is_suspect() && !path.is_healthy() && path.may_be_slow(now));
+    changes.switching_lanes |= is_switching ? 1U << index : 0;
   }
   if (!is_recorded_ && earlier_epoch_.is_recordable()) {
     write_record();

@@ -23,6 +23,8 @@ struct LaneDemand {
   PathSet unconfirmed_paths = 0;
   /// Paths that preflight is measuring.
   PathSet probed_paths = 0;
+  /// Paths on which a fence could discard a frame that would not be sent again.
+  PathSet unrepeatable_paths = 0;
   /// Frames sent up to this time in these formats must be proven delivered.
   Time flush_time = kDistantPast;
   wire::FormatSet flushed_formats = 0;
@@ -49,6 +51,7 @@ class LaneTable {
     bool has_path_failed = false;
     /// Formats that a lane sends in.
     wire::FormatSet used_formats = 0;
+    /// Lanes that hold their frames until their path is drained or fenced.
     LaneSet switching_lanes = 0;
   };
 
@@ -70,6 +73,8 @@ class LaneTable {
   bool is_flushed(wire::FormatSet formats, const PeerSession& session, Time time);
   /// True while some path is being tested or fenced because of frames that it may have lost.
   bool has_suspect_path() const;
+  /// The paths whose fence has been requested.
+  PathSet get_fence_paths() const { return fence_paths_; }
   /// True if a path to the peer is known to carry more than the healthy path `path`.
   bool is_narrow(PathId path, Time now) const;
 

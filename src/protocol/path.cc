@@ -276,6 +276,7 @@ void Path::send_round(const PathDemand& demand, const PathEnvironment& environme
 Path::RoundResult Path::on_marker_reply(const wire::ControlMessage& reply, bool is_fenced,
                                         PeerSession& session, uint16_t link_mtu, Time now) {
   const Time request_time = get_request_time(reply);
+  replied_at_ = now;
   if (is_fenced) {
     on_fence_reported(reply, session, now);
   } else {
@@ -343,8 +344,10 @@ Time Path::get_fence_time(const PathDemand& demand, const PeerSession& session) 
   const Duration timeout =
       kPathTimeout +
       (demand.has_replacement ? Duration{} : std::min(2 * round_trip_, kSilenceDuration));
-  return std::max(last_sent_ + timeout,
-                  fence_time_ + RoundTripEstimator::kMinTimeout * (1 << refusal_count_));
+  const Time harmless_at =
+      is_repeatable_ ? kDistantPast : std::min(get_loss_time(), last_sent_ + kSilenceDuration);
+  return std::max({last_sent_ + timeout, harmless_at,
+                   fence_time_ + RoundTripEstimator::kMinTimeout * (1 << refusal_count_)});
 }
 
 void Path::on_fence_requested(Time now) {

@@ -61,7 +61,21 @@ class Path {
   Health get_health() const { return health_; }
   bool is_healthy() const { return health_ == Health::kAnswering; }
   /// No frame may be sent, because it would be lost or discarded.
-  bool is_blocked() const { return fence_ != Fence::kNone || (is_suspect_ && !is_healthy()); }
+  bool is_blocked() const {
+    return fence_ != Fence::kNone || (is_suspect_ && !is_healthy() && !takes_overflow_);
+  }
+  /// False once it has answered no marker for a packet's lifetime, so that its frames are lost.
+  bool may_be_slow(Time now) const { return now < get_loss_time(); }
+  /// A fence could discard frames that are only late, and that would not be sent again.
+  bool is_fence_postponed(Time now) const {
+    return !is_repeatable_ && is_suspect_ && may_be_slow(now);
+  }
+  /// `is_repeatable` is true if every frame that a fence could discard would be sent again. If not,
+  /// the lanes wait for the path, and continue on it unless they `may_hold` their frames.
+  void set_repeatable(bool is_repeatable, bool may_hold, Time now) {
+    is_repeatable_ = is_repeatable;
+    takes_overflow_ = !may_hold && is_fence_postponed(now);
+  }
   bool is_fenced() const { return fence_ == Fence::kGranted; }
   /// When it last became silent.
   Time get_failed_at() const { return failed_at_; }
@@ -127,6 +141,7 @@ class Path {
  private:
   enum class Fence : uint8_t { kNone, kRequested, kReported, kGranted };
 
+  Time get_loss_time() const { return std::max(failed_at_, replied_at_) + kSilenceDuration; }
   Time get_silence_time(const PeerSession& session, Time now) const;
   /// A paused peer reads its queue when it resumes, so its idle times hide a loss just after that.
   bool has_sent_at_resumption(const PeerSession& session) const;
@@ -145,6 +160,8 @@ class Path {
   Time last_sent_before_request_ = kDistantPast;
   Time marked_until_ = kDistantPast;
   Time drain_replied_at_ = kDistantPast;
+  /// When the last marker reply arrived.
+  Time replied_at_ = kDistantPast;
   Time fenced_until_ = kDistantPast;
   /// When `fence_` last changed.
   Time fence_time_ = kDistantPast;
@@ -170,6 +187,8 @@ class Path {
   /// The receiver has reported that its latest frames are missing.
   bool is_suspect_ = false;
   bool has_own_frames_ = false;
+  bool is_repeatable_ = true;
+  bool takes_overflow_ = false;
   bool has_probes_ = false;
   bool is_round_answered_ = true;
   bool are_probes_urgent_ = false;

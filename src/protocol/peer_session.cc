@@ -32,6 +32,16 @@ constexpr Duration kShortSilence = 250ms;
 /// How often an unreachable format is tried while another one works.
 constexpr Duration kRetestInterval = 1s;
 
+/// Attempt n leaves from the nth source port after the one that last worked. With these two steps,
+/// 512 attempts combine each source port with each reply port and reply format.
+unsigned get_reply_port_step(unsigned attempt) {
+  // The first 16 triangular numbers differ modulo 16.
+  const unsigned index = attempt % wire::kLaneCount;
+  return index * (index + 1) / 2 + attempt / (wire::kLaneCount * wire::kFormatCount);
+}
+
+unsigned get_reply_format_step(unsigned attempt) { return attempt + attempt / wire::kLaneCount; }
+
 }  // namespace
 
 void PeerSession::configure(const SendPolicy& policy, bool is_unmanaged, Time now) {
@@ -98,15 +108,19 @@ bool PeerSession::run_timers(Time now, bool has_held_frames, ControlBudget& budg
       monitors_[target_].set_retry_time(now);
     }
   }
-  if (now >= get_poll_time(has_held_frames, now)) {
+  PeerCongestion& congestion = round_trip_.get_congestion();
+  if (congestion.get_backoff(now) == Duration{} && now >= get_poll_time(has_held_frames, now)) {
     poll_peer(budget, now);
   }
   bool became_unreachable = false;
   for (Format format : kFormats) {
     if (monitors_[format].has_timed_out(now)) {
-      became_unreachable |= handle_timeout(format);
+      congestion.on_timeout(monitors_[format].get_unanswered_since());
+      became_unreachable |=
+          congestion.try_retransmission(monitors_[format].get_requested_at(), now) &&
+          handle_timeout(format);
     }
-    if (now >= get_cross_check_time(format)) {
+    if (now >= get_cross_check_time(format, now)) {
       request_cross_check(format, now);
     }
     if (is_unleased_) {
@@ -130,6 +144,11 @@ bool PeerSession::is_answered_elsewhere(Format format, Time time) const {
 
 bool PeerSession::is_in_doubt(Format format) const {
   return is_answered_elsewhere(format, monitors_[format].get_unanswered_since());
+}
+
+bool PeerSession::is_silent(Time now) const {
+  return now - std::max(kShortSilence, round_trip_.get_overdue_time(now)) >=
+         std::max(monitors_[target_].get_unanswered_since(), replied_at_);
 }
 
 bool PeerSession::has_sweep_failed(Format format) const {
@@ -218,13 +237,14 @@ bool PeerSession::on_peer_request() {
          !std::exchange(has_peer_asked_, true);
 }
 
-Time PeerSession::get_cross_check_time(Format format) const {
+Time PeerSession::get_cross_check_time(Format format, Time now) const {
   // Under overload every request is late, so only a lease that may be losing frames gets more than
   // one cross-check.
   const FormatMonitor& monitor = monitors_[format];
   const bool is_in_use = leases_[format].last_sent > monitor.get_answered_until() &&
                          monitor.get_cross_checked_at() < leases_[format].expires_at;
-  return is_in_use || format == target_ ? monitor.get_cross_check_time(is_in_use) : kNever;
+  const bool is_repeated = is_in_use && round_trip_.get_congestion().get_backoff(now) == Duration{};
+  return is_in_use || format == target_ ? monitor.get_cross_check_time(is_repeated) : kNever;
 }
 
 void PeerSession::request_cross_check(Format format, Time now) {
@@ -355,6 +375,7 @@ void PeerSession::retain_leases(wire::FormatSet used_formats) {
 Time PeerSession::send_requests(Time now, bool is_active, bool has_held_frames, RequestSink& sink) {
   if (!is_active) {
     std::ranges::for_each(monitors_, &FormatMonitor::abandon_request);
+    round_trip_.get_congestion().on_requests_abandoned();
     due_poll_ = Poll::kNone;
     return kNever;
   }
@@ -376,12 +397,16 @@ Time PeerSession::send_requests(Time now, bool is_active, bool has_held_frames, 
       send_lease_request(format, now, sink);
     }
     if (monitors_[format].needs_reply()) {
-      deadline =
-          std::min({deadline, monitors_[format].get_retry_time(), get_cross_check_time(format)});
+      deadline = std::min(
+          {deadline, monitors_[format].get_retry_time(), get_cross_check_time(format, now)});
     }
   }
   due_poll_ = Poll::kNone;
-  return std::min(deadline, get_poll_time(has_held_frames, now));
+  deadline = std::min(deadline, get_poll_time(has_held_frames, now));
+  // Another peer's reply can end the backoff at any time.
+  return deadline <= now && round_trip_.get_congestion().get_backoff(now) != Duration{}
+             ? now + kPollInterval
+             : deadline;
 }
 
 void PeerSession::send_from_all_ports(Format format, Time now, RequestSink& sink) const {
@@ -418,7 +443,7 @@ void PeerSession::send_lease_request(Format format, Time now, RequestSink& sink)
     if (reply_format_ && monitors_[*reply_format_].get_unanswered_since() <
                              std::min(monitor.get_unanswered_since(), now)) {
       // The usual reply format is in doubt, and a port is often filtered in both directions.
-      request.reply_format = miss_count % 2 == 0 ? format : *reply_format_;
+      request.reply_format = get_reply_format_step(miss_count) % 2 == 0 ? format : *reply_format_;
     }
     sink.send_request(request);
     for (Format other : kFormats) {
@@ -448,7 +473,8 @@ wire::ControlMessage PeerSession::make_request(wire::MessageType type, Format fo
                                                unsigned miss_count) const {
   const Format first_reply_format =
       request_time - newest_reply_ < kLeaseDuration ? reply_format_.value_or(format) : format;
-  auto reply_format = static_cast<Format>((first_reply_format + miss_count) % wire::kFormatCount);
+  auto reply_format = static_cast<Format>((first_reply_format + get_reply_format_step(miss_count)) %
+                                          wire::kFormatCount);
   if (!wire::has_format(policy_.build_formats, reply_format)) {
     reply_format = wire::select_newest_format(policy_.build_formats);
   }
@@ -456,7 +482,8 @@ wire::ControlMessage PeerSession::make_request(wire::MessageType type, Format fo
           .format = format,
           .lane = port_index,
           .reply_format = reply_format,
-          .reply_lane = static_cast<uint8_t>((reply_port_ + miss_count) % wire::kLaneCount),
+          .reply_lane = static_cast<uint8_t>((reply_port_ + get_reply_port_step(miss_count)) %
+                                             wire::kLaneCount),
           .nonce = to_nonce(request_time),
           .cookie = cookie_};
 }
@@ -522,6 +549,7 @@ void PeerSession::on_reply(const wire::ControlMessage& reply, bool is_peer_overl
       first_cookie_ = {reply.cookie, now};
     }
     round_trip_.lower_latest(now - request_time);
+    round_trip_.get_congestion().on_reply(now - request_time, now);
     newest_reply_ = request_time;
     closed_formats_ = 0;
     cookie_ = reply.cookie;

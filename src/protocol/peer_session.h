@@ -28,7 +28,8 @@ inline constexpr Duration kSilenceDuration = add_drift_margin(kMaxPacketLifetime
 /// Retransmissions back off. While frames depend on the reply, the peer is also polled at a fixed
 /// interval, as far as the host's budget allows. The polls cover every pair of request and reply
 /// formats: at once while the silence is short, and then in turn. The first poll after a short
-/// silence leaves from every source port.
+/// silence leaves from every source port. Under congestion there are no polls, and
+/// retransmissions wait for PeerCongestion::get_backoff().
 class PeerSession {
  public:
   explicit PeerSession(HostRoundTrip& host_round_trip) : round_trip_(host_round_trip) {}
@@ -104,6 +105,8 @@ class PeerSession {
   bool is_in_doubt(wire::Format format) const;
   /// True if a request has timed out, and no later one in the target's format was answered.
   bool is_retrying() const { return monitors_[target_].get_miss_count() != 0; }
+  /// True if no route has answered for much longer than a reply takes.
+  bool is_silent(Time now) const;
   bool is_fallback() const;
   /// The formats that this worker can use, as its requests announce them.
   wire::FormatSet get_usable_formats() const;
@@ -161,7 +164,7 @@ class PeerSession {
   bool handle_timeout(wire::Format format);
   Time get_poll_time(bool has_held_frames, Time now) const;
   void poll_peer(ControlBudget& budget, Time now);
-  Time get_cross_check_time(wire::Format format) const;
+  Time get_cross_check_time(wire::Format format, Time now) const;
   void request_cross_check(wire::Format format, Time now);
   void send_from_all_ports(wire::Format format, Time now, RequestSink& sink) const;
   void send_lease_request(wire::Format format, Time now, RequestSink& sink);

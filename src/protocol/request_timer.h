@@ -28,14 +28,14 @@ class RequestTimer {
     // Every second one takes the route that last worked. That alone would not do, because
     // another worker of the peer replies from other ports.
     const unsigned attempt = attempt_count_ % 2 == 0 ? 0 : attempt_count_ / 2 + 1;
-    attempt_count_ = attempt_count_ % 128 + 1;
+    ++attempt_count_;
     sent_at_ = now;
     return session.make_routed_request(type, now, attempt);
   }
 
  private:
   Time sent_at_ = kDistantPast;
-  uint8_t attempt_count_ = 0;
+  unsigned attempt_count_ = 0;
 };
 
 }  // namespace overlay::protocol

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/congestion_monitor.h"
 #include "protocol/path_id.h"
 
 namespace overlay::protocol {
@@ -33,6 +34,8 @@ class HostRoundTrip {
                : std::min(get_average(now), kMaxUnconfirmed);
   }
 
+  HostCongestion& get_congestion() { return congestion_; }
+
  private:
   /// Limits the weight of one paused peer.
   static constexpr Duration kMaxSample = std::chrono::milliseconds(500);
@@ -48,6 +51,7 @@ class HostRoundTrip {
   /// The last sample over kMaxUnconfirmed, and the last one from another peer than that one's.
   Time slow_at_ = kDistantPast;
   Time other_peer_slow_at_ = kDistantPast;
+  HostCongestion congestion_;
 };
 
 /// One peer's smoothed round-trip time and the retransmission timeout from it, as in RFC 6298.
@@ -61,7 +65,8 @@ class RoundTripEstimator {
   static constexpr Duration kMaxTimeout = std::chrono::milliseconds(200);
   static constexpr Duration kMinTimeout = std::chrono::milliseconds(10);
 
-  explicit RoundTripEstimator(HostRoundTrip& host) : host_(host) {}
+  explicit RoundTripEstimator(HostRoundTrip& host)
+      : host_(host), congestion_(host.get_congestion()) {}
 
   /// Call before add_sample(). A timer that is long overdue shows that this worker was paused.
   void detect_local_pause(Time timer_deadline, Time now) {
@@ -94,11 +99,14 @@ class RoundTripEstimator {
     smoothed_ += (sample - smoothed_) / 8;
   }
 
+  PeerCongestion& get_congestion() { return congestion_; }
+  const PeerCongestion& get_congestion() const { return congestion_; }
   Duration get_smoothed() const { return smoothed_; }
   Duration get_host_smoothed(Time now) const { return host_.get_smoothed(now); }
   /// How late a reply may be only because this host and its peers are short of CPU time.
   Duration get_overload_delay(Time now) const {
-    return std::min(4 * host_.get_smoothed(now), get_upper_estimate());
+    return std::max(std::min(4 * host_.get_smoothed(now), get_upper_estimate()),
+                    2 * congestion_.get_queue_delay(now));
   }
   Duration get_latest() const { return latest_; }
   /// False if an exchange that took `round_trip` was on a much slower path than the latest one.
@@ -115,7 +123,8 @@ class RoundTripEstimator {
   }
 
   Duration get_timeout(unsigned miss_count, Time now) const {
-    const Duration host_timeout = std::min(4 * get_host_round_trip(now), kMaxHostTimeout);
+    const Duration host_timeout = std::max(std::min(4 * get_host_round_trip(now), kMaxHostTimeout),
+                                           2 * congestion_.get_queue_delay(now));
     const Duration peer_timeout =
         smoothed_ == Duration{} ? kInitialTimeout : std::max(kMinTimeout, get_upper_estimate());
     return std::min(std::max(peer_timeout, host_timeout) * (1 << std::min(miss_count, 8U)),
@@ -142,6 +151,7 @@ class RoundTripEstimator {
   }
 
   HostRoundTrip& host_;
+  PeerCongestion congestion_;
   Duration smoothed_{};
   Duration variation_{};
   Duration latest_{};

@@ -27,4 +27,19 @@ inline uint32_t get_fingerprint(Bytes frame) {
   return std::max(hash, kNoFrameFingerprint + 1);
 }
 
+struct FrameIdentity {
+  /// Release 0.3.0 knows only this, which covers the first kDigestedSize bytes.
+  uint32_t fingerprint = kUnknownFingerprint;
+  /// It covers all bytes. 0: unknown.
+  uint32_t hash = 0;
+};
+
+inline FrameIdentity identify_frame(Bytes frame) {
+  const uint32_t fingerprint = get_fingerprint(frame);
+  const Bytes rest = frame.subspan(std::min(frame.size(), kDigestedSize));
+  // An odd hash repeats no sum within 2^32 equal frames.
+  return {fingerprint,
+          static_cast<uint32_t>(XXH3_64bits_withSeed(rest.data(), rest.size(), fingerprint)) | 1};
+}
+
 }  // namespace overlay::wire

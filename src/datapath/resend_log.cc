@@ -1,0 +1,243 @@
+#include "datapath/resend_log.h"
+
+#include "datapath/held_frame_codec.h"
+
+namespace overlay::datapath {
+namespace {
+
+using protocol::PathId;
+using protocol::PathSet;
+using protocol::Time;
+using protocol::to_path_set;
+
+/// The limit for a peer that acknowledges nothing, and for the copies that a handover passes on.
+constexpr size_t kSmallCapacityBytes = size_t{4} << 20;
+
+bool is_same_frame(wire::FrameIdentity identity, const paths::LastFrame& last_frame) {
+  return last_frame.fingerprint() > wire::kNoFrameFingerprint &&
+         identity.fingerprint == last_frame.fingerprint() &&
+         (last_frame.hash() == 0 || identity.hash == last_frame.hash());
+}
+
+}  // namespace
+
+Time get_last_delivery(protocol::Duration idle_time, Time now) {
+  // The receiver's clock may be 2% faster than ours.
+  return now - (idle_time - idle_time / 32);
+}
+
+ResendLog::~ResendLog() {
+  for (const std::unique_ptr<SentQueue>& queue : queues_) {
+    if (queue) {
+      context_.sent_frames.free_frames(*queue, nullptr);
+    }
+  }
+}
+
+SentQueue& ResendLog::get_queue(PathId path) {
+  queues_.resize(protocol::kPathCount);
+  if (!queues_[path]) {
+    queues_[path] = std::make_unique<SentQueue>(SentQueue{.base_digest = digest_seed_});
+  }
+  SentQueue& queue = *queues_[path];
+  if (protocol::has_path(uncopied_paths_, path)) {
+    uncopied_paths_ &= ~to_path_set(path);
+    context_.sent_frames.free_frames(queue, nullptr);
+    queue = {.uncopied_until = context_.now};
+  }
+  return queue;
+}
+
+void ResendLog::copy_frame(PathId path, uint8_t lane,
+                           const std::shared_ptr<const Encapsulation>& encapsulation,
+                           const ValidatedFrame& frame, size_t outer_size) {
+  SentFrames& sent_frames = context_.sent_frames;
+  SentQueue& queue = get_queue(path);
+  sent_frames.add_frame(queue, encapsulation, frame, lane, outer_size, context_.now);
+  while (!session_.can_fence() && sent_frames.get_used_bytes() > kSmallCapacityBytes &&
+         queue.byte_count > kSmallCapacityBytes / wire::kLaneCount) {
+    sent_frames.evict_frame(queue);
+  }
+}
+
+bool ResendLog::acknowledge_frames(SentQueue& queue, const paths::LastFrame& last_frame,
+                                   Time last_delivery, bool is_final) {
+  const bool has_digest = last_frame.hash() != 0;
+  const bool is_acknowledged = is_same_frame(queue.last_acknowledged, last_frame);
+  bool is_match = is_acknowledged;
+  const SentFrame* last = nullptr;
+  uint32_t digest = queue.base_digest.value_or(0);
+  for (const SentFrame* copy = queue.head; copy != nullptr && copy->sent_at <= last_delivery;
+       copy = copy->next) {
+    // Without a digest, the later ones of equal frames keep their copies until the fence.
+    if (is_match && (has_digest ? queue.base_digest && digest == last_frame.digest() : !is_final)) {
+      break;
+    }
+    digest += copy->identity.hash;
+    is_match = is_same_frame(copy->identity, last_frame);
+    last = is_match ? copy : last;
+  }
+  if (last != nullptr) {
+    queue.last_acknowledged = last->identity;
+    queue.uncopied_until = protocol::kDistantPast;
+    queue.base_digest = has_digest ? std::optional(last_frame.digest()) : std::nullopt;
+    context_.sent_frames.free_frames(queue, last->next);
+  }
+  return is_acknowledged || last != nullptr;
+}
+
+PathSet ResendLog::on_lease_reply(const paths::Status& status) {
+  if (std::exchange(digest_seed_, status.digest_seed()) != status.digest_seed()) {
+    for (const std::unique_ptr<SentQueue>& queue : queues_) {
+      if (queue) {
+        // The digest may include earlier frames, which can only make more of them seem delivered.
+        queue->base_digest = queue->head == nullptr ? std::optional(digest_seed_) : std::nullopt;
+      }
+    }
+  }
+  const auto get_idle_time = [&](int path) -> protocol::Duration {
+    return path < status.idle_ms_size() ? std::chrono::milliseconds(status.idle_ms(path))
+                                        : protocol::kLeaseDuration;
+  };
+  unidentified_paths_ = 0;
+  protocol::visit_paths(protocol::kAllPaths, [&](PathId path) {
+    unidentified_paths_ |= get_idle_time(path) < protocol::kLeaseDuration ? to_path_set(path) : 0;
+  });
+  PathSet incomplete_paths = 0;
+  for (const paths::LastFrame& last_frame : status.last_frames()) {
+    if (last_frame.path() >= protocol::kPathCount) {
+      continue;
+    }
+    const PathId path = last_frame.path();
+    unidentified_paths_ &= ~to_path_set(path);
+    SentQueue& queue = get_queue(path);
+    acknowledge_frames(queue, last_frame, get_last_delivery(get_idle_time(path), context_.now),
+                       /*is_final=*/false);
+    if (queue.tail != nullptr &&
+        (last_frame.hash() != 0 || !is_same_frame(queue.tail->identity, last_frame))) {
+      incomplete_paths |= to_path_set(path);
+    }
+  }
+  return incomplete_paths;
+}
+
+PathSet ResendLog::get_unrepeatable_paths(const protocol::LaneTable& lanes) const {
+  PathSet paths = uncopied_paths_ | unidentified_paths_;
+  size_t held_bytes = context_.hold_pool.get_used_bytes();
+  for (size_t path = 0; path < queues_.size(); ++path) {
+    held_bytes += queues_[path] ? queues_[path]->byte_count : 0;
+    if (queues_[path] &&
+        queues_[path]->uncopied_until > std::max(lanes.get_path(path).get_drained_until(session_),
+                                                 context_.now - kMaxHoldTime)) {
+      paths |= to_path_set(path);
+    }
+  }
+  // The copies would have to wait in the hold pool, whose capacity is extended meanwhile.
+  return held_bytes > context_.hold_pool.get_capacity(protocol::kDistantPast) / 2
+             ? protocol::kAllPaths
+             : paths;
+}
+
+void ResendLog::pin_paths(PathSet paths) {
+  for (size_t path = 0; path < queues_.size(); ++path) {
+    if (queues_[path]) {
+      queues_[path]->is_pinned = protocol::has_path(paths, path);
+    }
+  }
+}
+
+void ResendLog::take_lost_frames(const paths::LastFrame& last_frame, Time last_delivery,
+                                 Time drained_until,
+                                 const std::function<void(const SentFrame&)>& on_loss) {
+  SentQueue& queue = get_queue(last_frame.path());
+  const Time now = context_.now;
+  // The path is FIFO, so nothing behind its last delivered frame has arrived.
+  const bool is_found = acknowledge_frames(queue, last_frame, last_delivery, /*is_final=*/true);
+  // A frame of the previous process precedes all copies. That is relied on only while the path can
+  // hold one, because a frame that the underlay has altered matches no copy either.
+  const Time start_time = context_.lane_record.get_start_time();
+  const bool may_precede_copies =
+      std::max(last_frame.fingerprint(), last_frame.first_discarded_fingerprint()) >
+          wire::kNoFrameFingerprint &&
+      drained_until < start_time && now - start_time < kMaxHoldTime;
+  const SentFrame* first_lost = is_found || may_precede_copies ? queue.head : nullptr;
+  for (const SentFrame* copy = queue.head; copy != nullptr; copy = copy->next) {
+    if (copy->identity.fingerprint == last_frame.first_discarded_fingerprint() ||
+        (first_lost == nullptr && copy->sent_at > last_delivery)) {
+      first_lost = copy;
+    }
+  }
+  for (const SentFrame* copy = first_lost; copy != nullptr; copy = copy->next) {
+    if (copy->sent_at > drained_until && now - copy->sent_at < kMaxHoldTime) {
+      on_loss(*copy);
+    }
+  }
+  context_.sent_frames.free_frames(queue, nullptr);
+  queue.base_digest = last_frame.hash() != 0 ? std::optional(last_frame.digest()) : std::nullopt;
+}
+
+void ResendLog::save(state::Peer& saved, HeldFrameCodec& codec) const {
+  state::ResendLog& saved_log = *saved.mutable_resend_log();
+  saved_log.set_digest_seed(digest_seed_);
+  saved_log.set_unidentified_paths(unidentified_paths_);
+  PathSet uncopied_paths = uncopied_paths_;
+  for (size_t path = 0; path < queues_.size(); ++path) {
+    if (!queues_[path]) {
+      continue;
+    }
+    const SentQueue& queue = *queues_[path];
+    // More copies would prolong the handover's pause.
+    if (queue.head != nullptr && !queue.is_pinned &&
+        (!session_.can_fence() || context_.sent_frames.get_used_bytes() > kSmallCapacityBytes)) {
+      uncopied_paths |= to_path_set(path);
+      continue;
+    }
+    state::SentQueue& saved_queue = *saved_log.add_queues();
+    saved_queue.set_path(path);
+    saved_queue.set_uncopied_until(protocol::write_time(queue.uncopied_until));
+    if (queue.base_digest) {
+      saved_queue.set_base_digest(*queue.base_digest);
+    }
+    saved_queue.set_acknowledged_fingerprint(queue.last_acknowledged.fingerprint);
+    saved_queue.set_acknowledged_hash(queue.last_acknowledged.hash);
+    for (const SentFrame* copy = queue.head; copy != nullptr; copy = copy->next) {
+      state::SentFrame& saved_copy = *saved_queue.add_frames();
+      saved_copy.set_lane(copy->lane);
+      saved_copy.set_outer_size(copy->outer_size);
+      codec.save_frame(copy->get_bytes(), *copy->encapsulation, copy->sent_at,
+                       *saved_copy.mutable_frame());
+    }
+  }
+  saved_log.set_uncopied_paths(uncopied_paths);
+}
+
+void ResendLog::restore(const state::Peer& saved, const HeldFrameCodec& codec) {
+  const state::ResendLog& saved_log = saved.resend_log();
+  digest_seed_ = saved_log.digest_seed();
+  unidentified_paths_ = saved_log.unidentified_paths();
+  for (const state::SentQueue& saved_queue : saved_log.queues()) {
+    protocol::check_state(saved_queue.path() < protocol::kPathCount, "path");
+    SentQueue& queue = get_queue(saved_queue.path());
+    queue.uncopied_until = protocol::read_time(saved_queue.uncopied_until());
+    queue.base_digest =
+        saved_queue.has_base_digest() ? std::optional(saved_queue.base_digest()) : std::nullopt;
+    queue.last_acknowledged = {saved_queue.acknowledged_fingerprint(),
+                               saved_queue.acknowledged_hash()};
+    for (const state::SentFrame& saved_copy : saved_queue.frames()) {
+      protocol::check_state(saved_copy.lane() < wire::kLaneCount, "lane index");
+      const auto [frame, encapsulation] = codec.read_frame(saved_copy.frame());
+      context_.sent_frames.add_frame(queue, encapsulation, frame, saved_copy.lane(),
+                                     saved_copy.outer_size(),
+                                     protocol::read_time(saved_copy.frame().enqueued_at()));
+    }
+  }
+  PathSet uncopied_paths = saved_log.uncopied_paths();
+  if (!saved.has_resend_log()) {
+    for (const state::Path& path : saved.paths()) {
+      uncopied_paths |= path.has_own_frames() ? to_path_set(path.id() % protocol::kPathCount) : 0;
+    }
+  }
+  uncopied_paths_ = uncopied_paths;
+}
+
+}  // namespace overlay::datapath

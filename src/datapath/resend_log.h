@@ -1,0 +1,77 @@
+#pragma once
+
+#include <functional>
+
+#include "datapath/context.h"
+#include "protocol/lane_table.h"
+
+namespace overlay::datapath {
+
+class HeldFrameCodec;
+
+/// The frames toward one peer that are not yet acknowledged. A dead path and a slow one look the
+/// same, and a fence discards what either still holds, so those frames are sent again.
+///
+/// Replies name each path's last delivered frame by its hash. Equal frames are told apart by the
+/// path's digest, which is the sum of the hashes. Where that fails, the latest of them counts as
+/// delivered, so that none arrives twice.
+class ResendLog {
+ public:
+  ResendLog(Context& context, const protocol::PeerSession& session)
+      : context_(context), session_(session) {}
+  ~ResendLog();
+
+  bool is_copying() const { return !is_bulk_ || !context_.sent_frames.is_overloaded(); }
+  void set_bulk(bool is_bulk) { is_bulk_ = is_bulk; }
+
+  void add_frame(protocol::PathId path, uint8_t lane,
+                 const std::shared_ptr<const Encapsulation>& encapsulation,
+                 const ValidatedFrame& frame, size_t outer_size) {
+    if (is_copying()) {
+      copy_frame(path, lane, encapsulation, frame, outer_size);
+    } else {
+      uncopied_paths_ |= protocol::to_path_set(path);
+    }
+  }
+
+  /// Frees the copies that `status` acknowledges. Returns the paths whose last frame it lacks.
+  protocol::PathSet on_lease_reply(const paths::Status& status);
+  /// The paths on which a fence could discard a frame that would not be sent again.
+  protocol::PathSet get_unrepeatable_paths(const protocol::LaneTable& lanes) const;
+  /// Protects the copies of `paths`, and of no others, from eviction.
+  void pin_paths(protocol::PathSet paths);
+  /// Passes the frames of a fenced path that certainly were not delivered to `on_loss`, oldest
+  /// first, and frees all its copies. No delivered frame was sent after `last_delivery`.
+  void take_lost_frames(const paths::LastFrame& last_frame, protocol::Time last_delivery,
+                        protocol::Time drained_until,
+                        const std::function<void(const SentFrame&)>& on_loss);
+
+  void save(state::Peer& saved, HeldFrameCodec& codec) const;
+  void restore(const state::Peer& saved, const HeldFrameCodec& codec);
+
+ private:
+  SentQueue& get_queue(protocol::PathId path);
+  void copy_frame(protocol::PathId path, uint8_t lane,
+                  const std::shared_ptr<const Encapsulation>& encapsulation,
+                  const ValidatedFrame& frame, size_t outer_size);
+  /// Frees the copies up to the last delivered frame. Returns false if that is unknown.
+  bool acknowledge_frames(SentQueue& queue, const paths::LastFrame& last_frame,
+                          protocol::Time last_delivery, bool is_final);
+
+  Context& context_;
+  /// Paths whose newest frame has no copy. get_queue() applies this to their queues.
+  protocol::PathSet uncopied_paths_ = 0;
+  bool is_bulk_ = false;
+  /// Identifies the receiver's digests, which all begin at this value.
+  uint32_t digest_seed_ = 0;
+  /// The receiver cannot name their last frames.
+  protocol::PathSet unidentified_paths_ = 0;
+  const protocol::PeerSession& session_;
+  /// By path. The queues are allocated on first use.
+  std::vector<std::unique_ptr<SentQueue>> queues_;
+};
+
+/// A time after which no frame that a path has delivered was sent.
+protocol::Time get_last_delivery(protocol::Duration idle_time, protocol::Time now);
+
+}  // namespace overlay::datapath
