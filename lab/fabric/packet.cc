@@ -137,6 +137,14 @@ std::optional<ParsedPacket> parse_packet(wire::Bytes frame) {
   } else if (header[9] == IPPROTO_ICMP && transport.size() >= kIcmpHeaderSize) {
     packet.packet_class = PacketClass::kIcmp;
     packet.is_tunnel_error = quotes_tunnel_packet(transport);
+  } else if (header[9] == IPPROTO_TCP && transport.size() >= 2 * sizeof(uint16_t)) {
+    const auto source_port = load_big_endian<uint16_t>(transport.data());
+    const auto destination_port = load_big_endian<uint16_t>(transport.data() + 2);
+    const uint16_t probed_port = wire::kKernelFormatInfo.udp_port;
+    if (source_port == probed_port || destination_port == probed_port) {
+      packet.is_path_probe = true;
+      packet.source_port = source_port == probed_port ? destination_port : source_port;
+    }
   }
   return packet;
 }

@@ -37,7 +37,10 @@ struct ParsedPacket {
   /// Offset in `frame` of the UDP or ICMP header.
   size_t transport_offset = 0;
 
-  // The rest is set only for tunnel packets.
+  /// A TCP segment to or from VXLAN's port number, with which overlay-adopt measures the paths.
+  bool is_path_probe = false;
+
+  // The rest is set only for tunnel packets. A path probe has its other port as `source_port`.
   wire::Format format = wire::kVxlan;
   uint16_t source_port = 0;
   /// An index into kMessageNames.
@@ -45,6 +48,8 @@ struct ParsedPacket {
   wire::Bytes inner_frame;
 
   bool is_tunnel() const { return packet_class <= PacketClass::kControl; }
+  /// The other packets take the first path, so that a scenario's paths spare the control plane.
+  bool has_own_path() const { return is_tunnel() || is_path_probe; }
   /// The low two bits of the IPv4 header's second byte.
   uint8_t get_ecn() const { return frame[wire::kEthernetHeaderSize + 1] & wire::kEcnMask; }
   size_t get_ip_size() const { return frame.size() - wire::kEthernetHeaderSize; }

@@ -14,7 +14,7 @@ constexpr uint16_t kForgedMtu = 1200;
 
 /// Queue 0 has all other traffic, so delaying a controller or one port delays nothing else.
 size_t get_queue_index(const RoutedPacket& packet) {
-  return packet.is_tunnel() ? 1 + packet.path_index * wire::kFormatCount + packet.format : 0;
+  return packet.has_own_path() ? 1 + packet.path_index * wire::kFormatCount + packet.format : 0;
 }
 
 }  // namespace
@@ -92,7 +92,7 @@ RuleEffect Router::apply_rules(const RoutedPacket& packet) {
 void Router::forward_packet(RoutedPacket& packet, int64_t now_ns) {
   Pair& pair = get_pair(packet);
   PathConfig path{.delay_ns = config_.paths[0].delay_ns, .mtu = config_.mtu};
-  if (packet.is_tunnel()) {
+  if (packet.has_own_path()) {
     packet.path_index = select_path(packet);
     path = config_.paths[packet.path_index];
   }

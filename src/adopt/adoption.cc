@@ -13,6 +13,7 @@
 
 #include "adopt/daemon_client.h"
 #include "adopt/fdb_sync.h"
+#include "adopt/path_spread.h"
 #include "adopt/preconditions.h"
 #include "adopt/previous_classifier.h"
 #include "adopt/uplink_check.h"
@@ -29,6 +30,8 @@ using bridge::AdoptionRecord;
 
 constexpr auto kDeviceTimeout = 10s;
 constexpr auto kDevicePollInterval = 10ms;
+/// For the queues that build up after the measurement, and for the peers that answer no probe.
+constexpr auto kMinPathDelaySpread = 4ms;
 
 template <typename Predicate, typename Describe>
 void wait_until(Predicate predicate, Describe describe) {
@@ -336,7 +339,10 @@ class Adoption {
     change.host_address = view_.address;
     change.peers = view_.list_peers();
     change.is_forced = options_.is_forced;
-    change.path_delay_spread = std::chrono::microseconds(options_.path_delay_spread_us);
+    change.path_delay_spread =
+        options_.path_delay_spread_us
+            ? std::chrono::microseconds(*options_.path_delay_spread_us)
+            : measure_path_delay_spread(view_.address, change.peers, kMinPathDelaySpread);
     steering.get_state().holds_at_guest_ports =
         steering.get_owner() == bridge::kOwnerPreviousClassifier;
     return change_owner(netlink_, steering, change);

@@ -18,7 +18,8 @@ namespace overlay::adopt {
 struct AdoptionOptions {
   DaemonPaths paths;
   bridge::AdoptionRecord record;
-  uint32_t path_delay_spread_us = 4000;
+  /// Measured if absent.
+  std::optional<uint32_t> path_delay_spread_us;
   /// Addresses outside the inventory that need no connectivity.
   std::set<uint64_t> ignored_macs;
   /// Proceeds although some traffic will be cut off.

@@ -9,6 +9,7 @@
 #include <cstring>
 #include <random>
 
+#include "adopt/probe_socket.h"
 #include "common/system_error.h"
 #include "wire/checksum.h"
 
@@ -18,33 +19,15 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr auto kRetransmitInterval = std::chrono::milliseconds(20);
-/// Holds the requests for, and the replies of, 10,000 peers.
-constexpr int kSocketBufferSize = 16 << 20;
-
-sockaddr_in make_socket_address(uint32_t address) {
-  return {.sin_family = AF_INET, .sin_addr = {htonl(address)}};
-}
 
 }  // namespace
 
 EchoProber::EchoProber(uint32_t source_address)
-    : socket_(common::check_descriptor(
-          socket(AF_INET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, IPPROTO_ICMP),
-          "open an ICMP socket")),
-      round_id_(std::random_device()()) {
-  for (const int option : {SO_SNDBUFFORCE, SO_RCVBUFFORCE}) {
-    common::check_system_call(
-        setsockopt(socket_.get(), SOL_SOCKET, option, &kSocketBufferSize, sizeof kSocketBufferSize),
-        "size the ICMP socket's buffers");
-  }
+    : socket_(open_probe_socket(IPPROTO_ICMP, source_address)), round_id_(std::random_device()()) {
   const int is_enabled = 1;
   common::check_system_call(
       setsockopt(socket_.get(), IPPROTO_IP, IP_PKTINFO, &is_enabled, sizeof is_enabled),
       "enable IP_PKTINFO on the ICMP socket");
-  const sockaddr_in source = make_socket_address(source_address);
-  common::check_system_call(
-      bind(socket_.get(), reinterpret_cast<const sockaddr*>(&source), sizeof source),
-      "bind the ICMP socket");
 }
 
 std::set<uint32_t> EchoProber::probe_peers(const std::set<uint32_t>& peers,
@@ -71,10 +54,7 @@ void EchoProber::send_request(uint32_t peer) {
   std::array<uint8_t, 8> request{ICMP_ECHO};
   std::memcpy(&request[4], &round_id_, sizeof round_id_);
   wire::store_big_endian(&request[2], wire::compute_checksum(request));
-  const sockaddr_in destination = make_socket_address(peer);
-  // A peer without a route counts as one that does not answer.
-  sendto(socket_.get(), request.data(), request.size(), 0,
-         reinterpret_cast<const sockaddr*>(&destination), sizeof destination);
+  send_to_peer(socket_, peer, request);
 }
 
 void EchoProber::receive_replies(std::set<uint32_t>& pending_peers) {

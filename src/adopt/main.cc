@@ -112,9 +112,9 @@ class CommandLine {
         "A device on which VXLAN arrives (default: the one with the host's address)");
     command
         .add_option("--path-delay-spread-us", options.path_delay_spread_us,
-                    "Largest difference between the delays of two paths to one peer")
-        ->check(CLI::Range(0U, kMaxPathDelaySpreadUs))
-        ->capture_default_str();
+                    "Largest difference between the delays of two paths to one peer (default: "
+                    "measured, at least 4000)")
+        ->check(CLI::Range(0U, kMaxPathDelaySpreadUs));
     command.add_flag("--force", options.is_forced, "Proceed although some traffic will be cut off");
   }
 

@@ -109,6 +109,13 @@ def test_commands_are_idempotent_and_refusals_change_nothing(lab):
     lab.stop()
 
 
+def test_hold_outlasts_the_slowest_path(tmp_path):
+    with start_lab(tmp_path, SCENARIO.replace("delay_us = 3500", "delay_us = 30_000")) as lab:
+        for command in STATE_AFTER:
+            assert change_owner(lab, command)["hold_us"] >= 30_000
+        lab.stop()
+
+
 def test_take_over_refuses_an_uplink_on_which_no_peer_arrives(lab):
     lab.run_shell("h0", "ip link add unused up type veth")
     refusal = lab.run_command("h0", *build_command(lab, "take-over"), "--uplink=unused",

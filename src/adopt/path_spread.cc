@@ -1,0 +1,144 @@
+#include "adopt/path_spread.h"
+
+#include <linux/filter.h>
+#include <netinet/ip.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <random>
+
+#include "adopt/probe_socket.h"
+#include "bridge/steering_maps.h"
+#include "common/system_error.h"
+#include "wire/checksum.h"
+
+namespace overlay::adopt {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+/// Of 16 paths, the probes miss a given one with a probability of 1.6%.
+constexpr uint16_t kProbesPerPeer = 64;
+/// The first port that Linux gives to a VXLAN packet by default.
+constexpr uint16_t kFirstSourcePort = 32768;
+constexpr auto kReplyTimeout = 512ms;
+/// A busy CPU delays single probes, so each port counts with its shortest round trip.
+constexpr int kMaxRoundCount = 3;
+
+class PathProber {
+ public:
+  explicit PathProber(uint32_t host_address)
+      : host_address_(host_address), socket_(open_probe_socket(IPPROTO_TCP, host_address)) {
+    // The socket would otherwise get a copy of each of the host's TCP segments.
+    std::array<sock_filter, 5> instructions{{
+        BPF_STMT(BPF_LDX | BPF_B | BPF_MSH, 0),
+        BPF_STMT(BPF_LD | BPF_H | BPF_IND, offsetof(tcphdr, source)),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, bridge::kVxlanUdpPort, 0, 1),
+        BPF_STMT(BPF_RET | BPF_K, sizeof(Reply)),
+        BPF_STMT(BPF_RET | BPF_K, 0),
+    }};
+    const sock_fprog filter{instructions.size(), instructions.data()};
+    common::check_system_call(
+        setsockopt(socket_.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter),
+        "filter the probe socket");
+  }
+
+  void run_round(const std::set<uint32_t>& peers) {
+    ++sequence_number_;
+    send_times_.clear();
+    for (const uint32_t peer : peers) {
+      for (uint16_t index = 0; index < kProbesPerPeer; ++index) {
+        send_probe(peer, kFirstSourcePort + index);
+        receive_replies();
+      }
+    }
+    for (const auto deadline = Clock::now() + kReplyTimeout;
+         !send_times_.empty() && Clock::now() < deadline;) {
+      pollfd descriptor{.fd = socket_.get(), .events = POLLIN};
+      poll(&descriptor, 1, /*timeout=*/20);
+      receive_replies();
+    }
+  }
+
+  Clock::duration get_spread(uint32_t peer) {
+    const auto& round_trips = round_trips_[peer];
+    if (round_trips.empty()) {
+      return {};
+    }
+    const auto [shortest, longest] = std::ranges::minmax_element(
+        round_trips, {}, [](const auto& entry) { return entry.second; });
+    return longest->second - shortest->second;
+  }
+
+ private:
+  struct Reply {
+    iphdr ip;
+    tcphdr tcp;
+  };
+
+  void send_probe(uint32_t peer, uint16_t source_port) {
+    tcphdr header{};
+    header.source = htons(source_port);
+    header.dest = htons(bridge::kVxlanUdpPort);
+    header.seq = htonl(sequence_number_);
+    header.doff = sizeof header / 4;
+    header.syn = 1;
+    header.check =
+        htons(wire::Checksum()
+                  .add_ipv4_pseudo_header(host_address_, peer, IPPROTO_TCP, sizeof header)
+                  .add_bytes({reinterpret_cast<const uint8_t*>(&header), sizeof header})
+                  .finish());
+    send_times_[{peer, source_port}] = Clock::now();
+    send_to_peer(socket_, peer, {reinterpret_cast<const uint8_t*>(&header), sizeof header});
+  }
+
+  void receive_replies() {
+    Reply reply{};
+    for (ssize_t size = 0; (size = recv(socket_.get(), &reply, sizeof reply, 0)) >= 0;) {
+      const auto probe = send_times_.find({ntohl(reply.ip.saddr), ntohs(reply.tcp.dest)});
+      if (size != sizeof reply || reply.ip.ihl != 5 || probe == send_times_.end() ||
+          ntohl(reply.tcp.ack_seq) != sequence_number_ + 1) {
+        continue;
+      }
+      const auto [peer, source_port] = probe->first;
+      Clock::duration& shortest =
+          round_trips_[peer].try_emplace(source_port, Clock::duration::max()).first->second;
+      shortest = std::min(shortest, Clock::now() - probe->second);
+      send_times_.erase(probe);
+    }
+  }
+
+  uint32_t host_address_;
+  common::FileDescriptor socket_;
+  /// Of the current round's probes.
+  uint32_t sequence_number_ = std::random_device()();
+  /// Of those that have no reply yet, by peer and source port.
+  std::map<std::pair<uint32_t, uint16_t>, Clock::time_point> send_times_;
+  /// By peer and source port.
+  std::map<uint32_t, std::map<uint16_t, Clock::duration>> round_trips_;
+};
+
+}  // namespace
+
+std::chrono::microseconds measure_path_delay_spread(uint32_t host_address,
+                                                    const std::set<uint32_t>& peers,
+                                                    std::chrono::microseconds minimum) {
+  PathProber prober(host_address);
+  std::set<uint32_t> uneven_peers = peers;
+  for (int round = 0; round < kMaxRoundCount && !uneven_peers.empty(); ++round) {
+    prober.run_round(uneven_peers);
+    std::erase_if(uneven_peers, [&](uint32_t peer) { return prober.get_spread(peer) <= minimum; });
+  }
+  std::chrono::microseconds spread = minimum;
+  for (const uint32_t peer : uneven_peers) {
+    spread =
+        std::max(spread, std::chrono::ceil<std::chrono::microseconds>(prober.get_spread(peer)));
+  }
+  return spread;
+}
+
+}  // namespace overlay::adopt

@@ -1,0 +1,18 @@
+// Measures how much the delays of the underlay's paths to one peer differ.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <set>
+
+namespace overlay::adopt {
+
+/// Returns the largest difference between two round trips to one of `peers`, or `minimum` if that
+/// is larger. The underlay selects a path by a packet's ports, and an unmanaged host answers no
+/// tunnel packet, so the probes are TCP segments from many ports, to which a closed port replies
+/// with a reset. A path whose probes get no reply within 512 ms is not measured.
+std::chrono::microseconds measure_path_delay_spread(uint32_t host_address,
+                                                    const std::set<uint32_t>& peers,
+                                                    std::chrono::microseconds minimum);
+
+}  // namespace overlay::adopt
