@@ -1,11 +1,17 @@
 # A managed host with adopted VMs but no classifier loses all their frames and reports no error
 
-Status: open. Severity 1. Found by an independent model tester of adoption.
+Status: fixed. Severity 1. Found by an independent model tester of adoption.
 
-**Trigger:** an adopted host reboots with an empty state directory (a reinstallation or a replaced disk; a backup from before the
-adoption would do the same). overlayd gets its tables from the controller and goes live.
+**How it showed:** After a reboot with an empty state directory, no frame crossed hosts, denied frames passed, and `status` was
+clean.
 
-**Cause:** only `STATE/adoption.json` says that the host is adopted. Without it, `update_ports` calls `set_problems({})`
-(src/daemon/adopted_ports.cc:167-169), although the tables call the host managed and give it adopted VMs.
+**Cause:** Only `adoption.json` said that the host is adopted.
 
-**Test:** `tests/regression/adoption/adopted-vm-without-classifier.py`, an expected failure.
+**Fix:** overlayd installs the classifier when a controller's tables call the host managed and give it adopted VMs, and writes a
+missing or damaged record again from the kernel's state. It does not do so beside the classifier of 0.2.0, or on tables that may
+predate a hand-back. If it cannot, the host has an error and its adopted VMs count as failed.
+
+**Cost:** Marking a host managed by an inventory edit now adopts it without the checks and the hold of `take-over`. Without
+`CAP_SYS_ADMIN`, overlayd can name the VMs but not block them.
+
+**Test:** `tests/regression/adoption/adopted-vm-without-classifier.py`, `tests/regression/adoption/kernel-state-changes.py`.

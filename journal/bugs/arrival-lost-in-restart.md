@@ -1,12 +1,12 @@
 # A VM that arrives while its new host's overlayd restarts stays unreachable until it sends by itself
 
-Status: open. Severity 1. Found by an independent model tester of adoption.
+Status: fixed. Severity 1. Found by an independent model tester of adoption.
 
-**Trigger:** the new host's overlayd is killed and is down for about 1 s, during which the migrated guest sends its five announcements, at
-QEMU's intervals. The guest is an idle server, which sends only in reply.
+**How it showed:** A guest that announced itself while its new host's overlayd was down got no frame until it sent again.
 
-**Cause:** the classifier records the arrival (`kArrived`, src/bridge/steering.bpf.cc:297), and the next process makes the guest a resident
-(src/bridge/port_binder.cc:288-301). But the engine learns of an arrival only from a frame in the relay (src/datapath/pipeline.cc:207),
-because a relay's `get_guest_state` is always `kUnknown` (src/io/tap/port.cc:72), and the relay had no reader.
+**Cause:** The engine learned of an arrival only from a frame in the relay.
 
-**Test:** `tests/regression/adoption/arrival-lost-in-restart.py`, an expected failure.
+**Fix:** An armed port reads the guest's location from the classifier every 50 ms. For a port that was not yet identified or
+attached, the slot's last source address or the bridge's learned entry shows the arrival.
+
+**Test:** `tests/regression/adoption/arrival-lost-in-restart.py`, `tests/regression/adoption/arrival-without-relayed-frame.py`.

@@ -1,12 +1,15 @@
 # `take-over` accepts bridges with `mcast_querier`, and multicast and IPv6 between hosts stop minutes later
 
-Status: open. Severity 1. Found by an independent model tester of adoption.
+Status: fixed. Severity 1. Found by an independent model tester of adoption.
 
-**Trigger:** the bridges have `mcast_querier 1` and the default snooping. Both hosts are adopted, without a refusal. The script
-shortens the bridges' timers from about 260 s to 5 s.
+**How it showed:** With `mcast_querier 1`, multicast and IPv6 neighbor discovery between hosts stopped once the snooping state had
+expired.
 
-**Cause:** `send_to_tunnel` drops the bridge's own frames (src/bridge/steering.bpf.cc:393), and a receiver drops those of an unmanaged host's
-bridge as an unknown source. No query arrives on the VXLAN port, so it ceases to be a router port. Each bridge still has its own querier, so it
-keeps snooping, and sends neither reports nor groups to the tunnel. `check_bridge` (src/adopt/preconditions.cc:38) does not test the setting.
+**Cause:** A bridge's own queries do not pass overlayd, so the VXLAN ports ceased to be router ports.
 
-**Test:** `tests/regression/adoption/bridge-querier-cut-off.py`, an expected failure.
+**Fix:** overlayd makes the VXLAN port of a bridge with a querier a permanent router port, and `sync` does so on an unmanaged
+host.
+
+**Cost:** Such a bridge sends all multicast to its tunnel, also after a hand-back.
+
+**Test:** `tests/regression/adoption/bridge-querier-cut-off.py`.

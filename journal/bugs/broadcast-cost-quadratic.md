@@ -1,10 +1,18 @@
 # An adopted bridge with 200 guests carries only about 20 broadcasts a second
 
-Status: open. Severity 2. Found by an independent model tester of adoption.
+Status: fixed. Severity 2. Found by an independent model tester of adoption.
 
-**Trigger:** 200 guests of one network on one host. A remote guest sends 100 broadcasts a second for 5 s.
+**How it showed:** 200 guests on one bridge got about 160 of 500 broadcasts at 100 a second.
 
-**Cause:** overlayd writes one copy for each local VM (src/datapath/pipeline.cc:370-383), the bridge floods each to all ports, and the classifier drops all
-but one (src/bridge/steering.bpf.cc:457): 40,000 clones for one broadcast.
+**Cause:** overlayd wrote one copy for each guest, and the bridge flooded each to all ports.
 
-**Test:** `tests/regression/adoption/broadcast-cost-quadratic.py`, an expected failure.
+**Fix:** Each port still queues its own copy, so rules, counters, moves and handovers are unchanged. The first port to send a copy
+takes the same frame from the head of its neighbors' queues and writes it once, with the index of a set of slots that the
+classifier checks on egress.
+
+**Attempts:** Sharing only while the queues are empty was rejected on paper: one deferred broadcast costs so much that they would
+never empty again.
+
+**Cost:** Each broadcast for an adopted guest passes through its port's queue.
+
+**Test:** `tests/regression/adoption/broadcast-cost-quadratic.py`, `tests/regression/adoption/shared-broadcast-copies.py`.

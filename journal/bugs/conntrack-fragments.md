@@ -1,15 +1,20 @@
 # With br_netfilter and conntrack, IPv6 fragments are lost, repeated and bypass tag rules
 
-Status: open. Severity 1. Found by an independent model tester of adoption.
+Status: fixed. Severity 1. Found by an independent model tester of adoption.
 
-**Trigger:** plain use, no fault. The adopted host has `br_netfilter` (`bridge-nf-call-ip6tables=1`, the module's default,
-and required by iptables-based `nwfilter` and security groups) and any rule that uses conntrack. The script has only
-`ct state established accept` in the host's own input chain. A guest on a TAP port sends an IPv6 datagram above its MTU.
+**How it showed:** With `br_netfilter` and any conntrack rule, 0 of 60 IPv6 fragments reached a remote guest, a remote multicast
+arrived as up to 120 copies, and 60 of 60 passed a deny rule.
 
-**Cause:** conntrack reassembles the datagram on the bridge, and `br_nf_dev_queue_xmit` fragments it again. The slow path of
-`ip6_fragment` allocates new buffers, and `ip6_copy_metadata`, unlike IPv4's, does not copy `skb_iif` (from memory of the kernel's
-source; the observations agree). So `skb->ingress_ifindex` is 0 on egress, and `origin` is null (src/bridge/steering.bpf.cc:516).
-`send_to_tunnel` drops the fragment (line 393). `send_to_guest` skips the `tc_index` test (line 457), takes the fragment for one of
-"the host's own frames" (line 461), and passes it to every port.
+**Cause:** The fragments that Linux makes after reassembly have no `ingress_ifindex`, so the classifier took them for the host's
+own frames. Besides, conntrack merges the copies of a multicast fragment that overlayd wrote for each guest.
 
-**Test:** `tests/regression/adoption/conntrack-fragments.py`, an expected failure.
+**Fix:** A guest's ingress hook writes its slot into `tc_index`, which fragments inherit. An ingress qdisc overwrites that, so a
+map also has the slot that last sent a fragment from each address. A fragment with no origin is dropped. overlayd writes one copy
+of a multicast frame for all guests of a bridge ([broadcast-cost-quadratic](broadcast-cost-quadratic.md)). A new overlayd replaces
+the attached programs atomically and keeps their maps, so a handover from a748316 installs the fix; none of 2,400 rounds of five
+flows was lost in handovers both ways, with tcx and with clsact.
+
+**Cost:** Copies that cannot be shared, as for a guest in mid-move, can still meet in conntrack, which then gives the datagram to
+only one of those guests.
+
+**Test:** `tests/regression/adoption/conntrack-fragments.py`.

@@ -1,12 +1,13 @@
 # A VXLAN device created with `dev` puts overlayd into an endless loop of MTU changes
 
-Status: open. Severity 1. Found by an independent model tester of adoption.
+Status: fixed. Severity 1. Found by an independent model tester of adoption.
 
-**Trigger:** plain use. `take-over` of a host with `ip link add vxlan100 type vxlan id 100 dstport 4789 local A dev eth0`, a
-common form, and the only one for a multicast group. `take-over` exits 0.
+**How it showed:** With a VXLAN device created with `dev`, overlayd caused thousands of link events a second and had a permanent
+error.
 
-**Cause:** src/bridge/port_binder.cc:361-372. Linux reports `IFLA_MAX_MTU` 65535 for such a device, but rejects more than the lower
-device's MTU less 50. `raises_mtu` stays true, each attempt first changes the bridge's MTU twice, and those two link events start
-the next update (src/daemon/adopted_ports.cc:38).
+**Cause:** Linux reports a maximum MTU of 65535 but rejects more than the lower device's less 50. Each attempt first changed the
+bridge's MTU, and those events started the next.
 
-**Test:** `tests/regression/adoption/dev-vxlan-mtu-loop.py`, an expected failure.
+**Fix:** The limit is computed from the lower device, and a bridge's MTU is fixed once for each VXLAN device that joins it.
+
+**Test:** `tests/regression/adoption/dev-vxlan-mtu-loop.py`.

@@ -1,9 +1,12 @@
 # With `ovsegment0` down, an adopted host loses all frames from unmanaged hosts, and reports nothing
 
-Status: open. Severity 2. Found by an independent model tester of adoption.
+Status: fixed. Severity 2. Found by an independent model tester of adoption.
 
-**Trigger:** `ip link set ovsegment0 down`.
+**How it showed:** With `ovsegment0` down, no frame from an unmanaged host arrived, and there was no error.
 
-**Cause:** only `install_classifier` (src/bridge/steering.cc:86-93) configures the pair; `find_classifier` and `update_ports` never check it.
+**Cause:** Only the installation configured the pair.
 
-**Test:** `tests/regression/adoption/segmenter-down.py`, an expected failure.
+**Fix:** overlayd corrects or creates the pair in each check of the kernel's state. Without the pair, the classifier is found on
+any other device.
+
+**Test:** `tests/regression/adoption/segmenter-down.py`, `tests/regression/adoption/kernel-state-changes.py`.

@@ -1,12 +1,12 @@
 # An adopted host receives no VXLAN after its uplink is re-created and gets its address late
 
-Status: open. Severity 1. Found by an independent model tester of adoption.
+Status: fixed. Severity 1. Found by an independent model tester of adoption.
 
-**Trigger:** the device with the host's address is deleted and created again (`ifdown; ifup` of a VLAN or bond, a driver reload), and
-the address arrives after the last link event, as with DHCP. The script waits 3 s.
+**How it showed:** After the uplink was created again and got its address 3 s later, no inbound frame arrived until some other
+link event.
 
-**Cause:** `LinkMonitor` joins only `RTNLGRP_LINK` (src/bridge/netlink.cc:212), but the uplink is found by its address
-(src/bridge/adoption_record.cc:23). `refresh_links` (src/daemon/adopted_ports.cc:80-94) clears `needs_links_` although it has found no
-uplink, so the new device never gets the classifier. The kernel decapsulates the packets, and `send_to_guest` drops them.
+**Cause:** overlayd listened only to link events, and finds the uplink by its address.
 
-**Test:** `tests/regression/adoption/uplink-address-after-link.py`, an expected failure.
+**Fix:** It also listens to address events, and looks for the uplink once a second.
+
+**Test:** `tests/regression/adoption/uplink-address-after-link.py`, `tests/regression/adoption/kernel-state-changes.py`.

@@ -12,8 +12,8 @@ namespace overlay::bridge {
 using common::check_descriptor;
 using common::check_system_call;
 
-common::FileDescriptor open_map(int program, std::string_view name) {
-  std::array<uint32_t, 8> map_ids{};
+common::FileDescriptor find_map(int program, std::string_view name) {
+  std::array<uint32_t, 16> map_ids{};
   bpf_prog_info program_info{};
   program_info.nr_map_ids = map_ids.size();
   program_info.map_ids = reinterpret_cast<uintptr_t>(map_ids.data());
@@ -29,7 +29,15 @@ common::FileDescriptor open_map(int program, std::string_view name) {
       return map;
     }
   }
-  throw std::runtime_error(fmt::format("the attached classifier has no map '{}'", name));
+  return {};
+}
+
+common::FileDescriptor open_map(int program, std::string_view name) {
+  common::FileDescriptor map = find_map(program, name);
+  if (!map) {
+    throw std::runtime_error(fmt::format("the attached classifier has no map '{}'", name));
+  }
+  return map;
 }
 
 std::shared_ptr<void> map_array(int program, std::string_view name, size_t size) {

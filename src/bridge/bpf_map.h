@@ -11,6 +11,8 @@
 
 namespace overlay::bridge {
 
+/// Returns an invalid descriptor if the program uses no such map.
+common::FileDescriptor find_map(int program, std::string_view name);
 common::FileDescriptor open_map(int program, std::string_view name);
 
 /// Maps the first `size` bytes of an array.

@@ -6,7 +6,9 @@
 
 #include <array>
 
+#include "bridge/tc_hook.h"
 #include "bridge/vxlan_network.h"
+#include "io/tap/interface.h"
 #include "wire/bytes.h"
 
 namespace overlay::bridge {
@@ -36,19 +38,29 @@ std::string get_relay_name(uint32_t vni, uint64_t mac) {
 std::string resolve_relay_name(const schema::Vm& vm) {
   std::string name = get_relay_name(vm.vni(), vm.mac());
   std::array<char, IFNAMSIZ> primary_name{};
-  if (if_indextoname(if_nametoindex(name.c_str()), primary_name.data()) != nullptr) {
-    return primary_name.data();
-  }
+  const bool is_taken =
+      if_indextoname(if_nametoindex(name.c_str()), primary_name.data()) != nullptr;
   std::string previous_name = get_previous_relay_name(vm.interface());
   if (if_nametoindex(previous_name.c_str()) != 0) {
     Netlink netlink;
     const Link link = netlink.get_link(previous_name);
-    if (link.alternative_names.empty()) {
+    if (link.alternative_names.empty() && !is_taken) {
       netlink.add_alternative_name(link.ifindex, name);
       return previous_name;
     }
+    // After a return to that release, its classifier uses the second of two relays.
+    if (link.alternative_names.empty() && find_program(link.ifindex, kPreviousSite)) {
+      return previous_name;
+    }
   }
-  return name;
+  return is_taken ? primary_name.data() : name;
+}
+
+void remove_if_closed_relay(Netlink& netlink, const Link& link) {
+  if (link.kind == "tun" && link.name.starts_with("ovr") && link.name.size() == IFNAMSIZ - 1 &&
+      link.is_up && !link.has_carrier && io::tap::is_own_interface(link.name)) {
+    netlink.delete_link(link.ifindex);
+  }
 }
 
 void claim_tap_device(const schema::Vm& vm) {

@@ -1,6 +1,9 @@
 #include "bridge/guest_directory.h"
 
+#include <set>
+
 #include "bridge/residency.h"
+#include "wire/headers.h"
 
 namespace overlay::bridge {
 namespace {
@@ -10,6 +13,8 @@ namespace {
 constexpr protocol::Duration kGracePeriod = std::chrono::milliseconds(500);
 /// A round whose count does not match by then has lost a frame to a full relay or a rate limit.
 constexpr protocol::Duration kRoundDuration = 2 * kGracePeriod;
+
+using SlotBits = std::array<uint64_t, kSlotWordCount>;
 
 }  // namespace
 
@@ -25,11 +30,32 @@ struct GuestDirectory::Snapshot {
     }
   }
 
+  /// Returns the index of a receiver set with `bits`. A set is reused only while half the ring
+  /// protects it, because frames that refer to it are on their way through the kernel.
+  uint32_t write_receiver_set(const SlotBits& bits) const {
+    const std::scoped_lock lock(set_mutex);
+    std::atomic_ref next_number(receiver_sets->next_number);
+    if (set_numbers.size() == kReceiverSetCount) {
+      set_numbers.clear();
+    }
+    const auto [entry, is_new] = set_numbers.try_emplace(bits);
+    if (is_new || next_number - entry->second > kReceiverSetCount / 2) {
+      entry->second = next_number++;
+      std::ranges::copy(bits, receiver_sets->slots[entry->second % kReceiverSetCount]);
+    }
+    return entry->second % kReceiverSetCount;
+  }
+
   std::shared_ptr<SteeringState> state;
   std::shared_ptr<SteeringSlot> slots;
   std::map<datapath::VmKey, SteeringSlot*> slots_by_vm;
   /// By slot and address index.
   std::map<std::pair<const SteeringSlot*, uint32_t>, wire::MacAddress> further_macs;
+  /// The addresses that only one local guest may use.
+  std::set<datapath::VmKey> exclusive_macs;
+  std::shared_ptr<ReceiverSets> receiver_sets;
+  mutable std::mutex set_mutex;
+  mutable std::map<SlotBits, uint64_t> set_numbers;
   std::function<void()> on_location_changed;
   mutable std::atomic<bool> is_notified = false;
 };
@@ -46,6 +72,44 @@ class GuestDirectory::Port final : public datapath::BridgePort {
       snapshot->notify_once();
     }
     return location != kArriving && location != kArrived;
+  }
+
+  bool has_arrived() override {
+    const auto snapshot = directory_.get_snapshot();
+    SteeringSlot* slot = snapshot->find_slot(vm_);
+    const GuestLocation location = slot != nullptr ? load_shared(slot->location) : kAway;
+    return location == kArrived ||
+           (location == kResident && load_shared(slot->first_generation) != 0);
+  }
+
+  std::vector<uint8_t> make_shared_copy(wire::Bytes frame,
+                                        std::span<const wire::MacAddress> other_macs) override {
+    constexpr size_t kAddressesSize = 12;
+    const auto snapshot = directory_.get_snapshot();
+    SteeringSlot* own_slot = snapshot->find_slot(vm_);
+    // The classifier decides for each receiver whether the bridge has delivered a guest's frame.
+    if (!snapshot->receiver_sets || own_slot == nullptr ||
+        snapshot->exclusive_macs.contains({vm_.vni, wire::load_mac(&frame[6])})) {
+      return {};
+    }
+    SlotBits bits{};
+    const auto add_slot = [&](const SteeringSlot* slot) {
+      const size_t index = slot - snapshot->slots.get();
+      bits[index / 64] |= uint64_t{1} << index % 64;
+    };
+    add_slot(own_slot);
+    for (const wire::MacAddress mac : other_macs) {
+      if (const SteeringSlot* slot = snapshot->find_slot({vm_.vni, mac})) {
+        add_slot(slot);
+      }
+    }
+    std::array<uint8_t, 4> tag{};
+    wire::store_big_endian<uint32_t>(
+        tag.data(), uint32_t{wire::kEtherTypeVlan} << 16 | snapshot->write_receiver_set(bits));
+    std::vector<uint8_t> copy(frame.begin(), frame.end());
+    copy.insert(copy.begin() + kAddressesSize, tag.begin(), tag.end());
+    copy[6] |= 1;
+    return copy;
   }
 
   void leave_bridge() override {
@@ -159,6 +223,7 @@ void GuestDirectory::load_slots(const Steering* steering, const AddressMap& addr
   snapshot->on_location_changed = std::move(on_location_changed);
   if (steering != nullptr) {
     std::tie(snapshot->state, snapshot->slots) = steering->share_memory();
+    snapshot->receiver_sets = steering->get_receiver_sets();
     for (const auto& [ifindex, device] : steering->list_devices()) {
       SteeringSlot& slot = steering->get_slots()[device.slot];
       if (device.role == kRoleGuest && slot.mac != 0) {
@@ -168,6 +233,8 @@ void GuestDirectory::load_slots(const Steering* steering, const AddressMap& addr
     for (const auto& [key, index] : addresses) {
       if (key.slot != 0) {
         snapshot->further_macs[{&steering->get_slots()[key.slot], index}] = key.mac;
+      } else if (index != 0) {
+        snapshot->exclusive_macs.insert({key.vni, key.mac});
       }
     }
   }

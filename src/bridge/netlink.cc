@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 #include <fmt/format.h>
 #include <linux/if.h>
+#include <linux/if_bridge.h>
 #include <linux/if_ether.h>
 #include <linux/pkt_sched.h>
 #include <netlink/msg.h>
@@ -224,7 +225,9 @@ uint64_t Attributes::get_integer(uint16_t type) const {
 
 LinkMonitor::LinkMonitor() {
   constexpr std::string_view kOperation = "subscribe to changes of network devices";
-  check_netlink_result(nl_socket_add_membership(socket_.get(), RTNLGRP_LINK), kOperation);
+  check_netlink_result(
+      nl_socket_add_memberships(socket_.get(), RTNLGRP_LINK, RTNLGRP_IPV4_IFADDR, RTNLGRP_TC, 0),
+      kOperation);
   check_netlink_result(nl_socket_set_nonblocking(socket_.get()), kOperation);
 }
 
@@ -291,6 +294,17 @@ void Netlink::set_mac(int ifindex, uint64_t mac) {
 
 void Netlink::set_mtu(int ifindex, uint32_t mtu) {
   change_link(socket_.get(), ifindex, [&](rtnl_link* changes) { rtnl_link_set_mtu(changes, mtu); });
+}
+
+void Netlink::set_multicast_router(int ifindex) {
+  ifinfomsg info{.ifi_family = AF_BRIDGE, .ifi_index = ifindex};
+  nl_msg* message = nlmsg_alloc_simple(RTM_SETLINK, 0);
+  nlmsg_append(message, &info, sizeof info, NLMSG_ALIGNTO);
+  nlattr* settings = nla_nest_start(message, IFLA_PROTINFO | NLA_F_NESTED);
+  nla_put_u8(message, IFLA_BRPORT_MULTICAST_ROUTER, MDB_RTR_TYPE_PERM);
+  nla_nest_end(message, settings);
+  check_netlink_result(nl_send_sync(socket_.get(), message),
+                       fmt::format("set mcast_router on network device {}", ifindex));
 }
 
 void Netlink::add_alternative_name(int ifindex, const std::string& name) {

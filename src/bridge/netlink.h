@@ -75,7 +75,7 @@ struct FdbEntry {
   auto operator<=>(const FdbEntry&) const = default;
 };
 
-/// Tells whether any device has changed.
+/// Tells whether any device, IPv4 address, qdisc or tc filter has changed.
 class LinkMonitor {
  public:
   LinkMonitor();
@@ -97,6 +97,8 @@ class Netlink {
   void set_queue_length(int ifindex, uint32_t packet_count);
   void set_mac(int ifindex, uint64_t mac);
   void set_mtu(int ifindex, uint32_t mtu);
+  /// Makes a bridge port a permanent multicast router port.
+  void set_multicast_router(int ifindex);
   void add_alternative_name(int ifindex, const std::string& name);
   void add_veth_pair(const std::string& name, const std::string& peer_name);
   void delete_link(int ifindex);

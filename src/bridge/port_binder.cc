@@ -8,7 +8,6 @@
 #include <utility>
 
 #include "bridge/device_identity.h"
-#include "bridge/port_identity.h"
 #include "bridge/residency.h"
 
 namespace overlay::bridge {
@@ -83,7 +82,22 @@ void remove_further_entry(Netlink& netlink, const Steering& steering, const Addr
   }
 }
 
+/// True if `bridge` connects only guests, and one has the port address of a VM of `network`.
+bool has_guest_of(const VxlanNetwork& bridge, const AdoptedNetwork& network) {
+  const auto is_guest = [](const Link& port) { return port.kind == "tun" || port.kind == "veth"; };
+  return bridge.bridge.address_texts.empty() && std::ranges::all_of(bridge.guest_ports, is_guest) &&
+         std::ranges::any_of(network.vms_by_mac, [&](const auto& vm) {
+           return std::ranges::count(bridge.guest_ports, get_port_address(vm.first), &Link::mac) !=
+                  0;
+         });
+}
+
 }  // namespace
+
+void PortBinder::invalidate_cache() {
+  attached_ifindexes_.clear();
+  written_slots_.clear();
+}
 
 std::vector<std::string> PortBinder::bind_ports(std::span<const Link> links,
                                                 const AdoptedNetworks& networks,
@@ -92,7 +106,10 @@ std::vector<std::string> PortBinder::bind_ports(std::span<const Link> links,
   used_ifindexes_.clear();
   awaited_claims_.clear();
   problems_ = list_layout_problems(links);
-  const std::vector<VxlanNetwork> vxlan_networks = find_vxlan_networks(links, fdb_entries);
+  std::vector<VxlanNetwork> vxlan_networks = find_vxlan_networks(links, fdb_entries);
+  if (steering_.get_owner() == kOwnerDaemon) {
+    add_bridges_without_tunnel(links, networks, vxlan_networks);
+  }
 
   // A port that has left its network gives up its VM before any other port takes it.
   std::map<int, uint32_t> vni_by_port;
@@ -121,15 +138,54 @@ std::vector<std::string> PortBinder::bind_ports(std::span<const Link> links,
   remove_addresses([&](const AddressKey& key) {
     return std::ranges::count(vxlan_networks, key.vni, &VxlanNetwork::vni) == 0;
   });
-  detach_unused_devices();
+  detach_unused_devices(links);
+  remove_unused_relays(links, networks);
   return std::move(problems_);
+}
+
+void PortBinder::add_bridges_without_tunnel(std::span<const Link> links,
+                                            const AdoptedNetworks& networks,
+                                            std::vector<VxlanNetwork>& vxlan_networks) {
+  std::set<uint32_t> tunnel_vnis;
+  std::set<int> tunnel_bridges;
+  for (const VxlanNetwork& network : vxlan_networks) {
+    tunnel_vnis.insert(network.vni);
+    tunnel_bridges.insert(network.bridge.ifindex);
+  }
+  for (const Link& link : links) {
+    if (link.kind != "bridge" || tunnel_bridges.contains(link.ifindex)) {
+      continue;
+    }
+    const auto device = devices_.find(link.ifindex);
+    const bool is_known = device != devices_.end() && device->second.role == kRoleBridge;
+    const bool keeps_vni =
+        is_known && std::ranges::count(vxlan_networks, device->second.vni, &VxlanNetwork::vni) == 0;
+    VxlanNetwork bridge = read_bridge(link, keeps_vni ? device->second.vni : 0, links);
+    // Tenants reuse addresses, so the ports of a new bridge do not tell its network.
+    if (is_known ? bridge.guest_ports.empty() && !networks.contains(bridge.vni)
+                 : std::ranges::none_of(networks, [&](const auto& network) {
+                     return !tunnel_vnis.contains(network.first) &&
+                            has_guest_of(bridge, network.second);
+                   })) {
+      continue;
+    }
+    if (!bridge.guest_ports.empty()) {
+      problems_.push_back(fmt::format("bridge {} has no VXLAN device, so its guests reach {}",
+                                      link.name, bridge.vni != 0 ? "no other host" : "nothing"));
+    }
+    vxlan_networks.push_back(std::move(bridge));
+  }
 }
 
 void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNetwork& network,
                               std::span<const Link> links) {
   const uint32_t vni = vxlan_network.vni;
-  attach_device(vxlan_network.bridge, {.role = kRoleBridge, .vni = vni});
-  attach_tunnel(vxlan_network);
+  const auto tunnel_ifindex = static_cast<uint32_t>(vxlan_network.vxlan_device.ifindex);
+  if (tunnel_ifindex != 0) {
+    attach_tunnel(vxlan_network, links);
+  } else {
+    attach_device(vxlan_network.bridge, {.role = kRoleBridge, .vni = vni});
+  }
 
   std::vector<PortEvidence> ports =
       collect_evidence(vxlan_network.guest_ports, vxlan_network.fdb_entries);
@@ -138,7 +194,10 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
     const uint32_t slot_index = assign_slot(*port.link, vni);
     slot_by_ifindex[port.link->ifindex] = slot_index;
     SteeringSlot& slot = steering_.get_slots()[slot_index];
-    store_shared(slot.tunnel_ifindex, vxlan_network.vxlan_device.ifindex);
+    store_shared(slot.tunnel_ifindex, tunnel_ifindex);
+    if (!port.link->has_carrier) {
+      store_shared(slot.claimed_mac, 0);
+    }
     port.current_mac = slot.mac;
     awaited_claims_[slot_index] = load_shared(slot.claimed_mac);
     port.source_macs.insert(
@@ -162,6 +221,9 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
     }
     if (mac != 0) {
       slot_by_mac[mac] = slot_index;
+    } else if (port.link->has_carrier && vni == 0) {
+      problems_.push_back(fmt::format("port {} of bridge {} is blocked", port.link->name,
+                                      vxlan_network.bridge.name));
     } else if (port.link->has_carrier) {
       problems_.push_back(fmt::format(
           "port {} of bridge {} is blocked: it matches no adopted VM of VNI {} on this host",
@@ -170,26 +232,13 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
   }
   write_addresses(vni, network, slot_by_mac);
   apply_tag_rules(network, slot_by_mac);
-  attach_relays(network, links,
-                {.role = kRoleRelay,
-                 .vni = vni,
-                 .tunnel_ifindex = static_cast<uint32_t>(vxlan_network.vxlan_device.ifindex)},
+  attach_relays(network, links, {.role = kRoleRelay, .vni = vni, .tunnel_ifindex = tunnel_ifindex},
                 slot_by_mac);
   for (const PortEvidence& port : ports) {
     const uint32_t slot_index = slot_by_ifindex[port.link->ifindex];
     SteeringSlot& slot = steering_.get_slots()[slot_index];
     if (const uint64_t mac = mac_by_ifindex[port.link->ifindex]) {
-      record_failure(*port.link, [&] {
-        store_shared(slot.is_gateway, network.vms_by_mac.at(mac).is_gateway);
-        if (slot.mac == 0 && network.vms_by_mac.at(mac).location == kArriving) {
-          purge_tap_queues(netlink_, *port.link);
-        }
-        set_location(slot, list_exclusive_macs(network, mac), network.vms_by_mac.at(mac));
-        store_shared(slot.mac, mac);
-        if (port.source_macs.contains(mac)) {
-          store_shared(slot.is_confirmed, 1);
-        }
-      });
+      record_failure(*port.link, [&] { set_identity(slot, port, network, mac); });
       if (slot.is_confirmed != 0 || get_port_address(mac) == port.link->mac) {
         awaited_claims_.erase(slot_index);
       }
@@ -220,13 +269,51 @@ uint32_t PortBinder::assign_slot(const Link& port, uint32_t vni) {
       slot_index = slot - slots.begin();
     }
   }
-  attach_device(port, {.role = kRoleGuest, .slot = slot_index, .vni = vni});
+  // A device without the programs may be a new one with the ifindex of a deleted port.
+  if (attach_device(port, {.role = kRoleGuest, .slot = slot_index, .vni = vni}) &&
+      slots[slot_index].mac != 0) {
+    store_shared(slots[slot_index].is_confirmed, 0);
+    store_shared(slots[slot_index].claimed_mac, 0);
+  }
   return slot_index;
+}
+
+void PortBinder::set_identity(SteeringSlot& slot, const PortEvidence& port,
+                              const AdoptedNetwork& network, uint64_t mac) {
+  const AdoptedVm& vm = network.vms_by_mac.at(mac);
+  const std::vector<uint64_t> exclusive_macs = list_exclusive_macs(network, mac);
+  store_shared(slot.is_gateway, vm.is_gateway);
+  const bool is_new_arrival = slot.mac == 0 && vm.location == kArriving;
+  if (is_new_arrival) {
+    purge_tap_queues(netlink_, *port.link);
+  }
+  set_location(slot, exclusive_macs, vm);
+  store_shared(slot.mac, mac);
+  if (port.source_macs.contains(mac)) {
+    store_shared(slot.is_confirmed, 1);
+  }
+  if (is_new_arrival && has_sent_early(slot, mac)) {
+    store_shared(slot.location, kArrived);
+    set_location(slot, exclusive_macs, vm);
+  }
+}
+
+bool PortBinder::has_sent_early(SteeringSlot& slot, uint64_t mac) {
+  // Before the classifier was attached, only the bridge has seen the frames.
+  return load_shared(slot.claimed_mac) == mac ||
+         std::ranges::any_of(netlink_.list_fdb_entries(), [&](const FdbEntry& entry) {
+           return std::cmp_equal(entry.ifindex, slot.ifindex) && entry.mac == mac &&
+                  entry.kind == FdbEntry::Kind::kLearned;
+         });
 }
 
 /// A slot goes from one VM to another only through this state.
 void PortBinder::clear_identity(SteeringSlot& slot) {
   if (slot.mac != 0) {
+    // A frame from before a departure must not count as the guest's next arrival.
+    if (load_shared(slot.location) != kResident) {
+      store_shared(slot.claimed_mac, 0);
+    }
     set_location(slot, {slot.mac}, {.location = kAway});
     store_shared(slot.mac, 0);
     store_shared(slot.relay_ifindex, 0);
@@ -242,6 +329,9 @@ void PortBinder::write_addresses(uint32_t vni, const AdoptedNetwork& network,
     for (const uint64_t mac : network.listed_macs) {
       expected[{mac, vni, 0}] = 0;
     }
+  }
+  for (const auto& [mac, vm] : network.vms_by_mac) {
+    expected[{mac, vni, 0}] = 0;
   }
   for (const auto& [mac, slot_index] : slots) {
     for (const uint64_t exclusive_mac : list_exclusive_macs(network, mac)) {
@@ -288,11 +378,13 @@ void PortBinder::set_location(SteeringSlot& slot, const std::vector<uint64_t>& e
   const GuestLocation observed = load_shared(slot.location);
   const GuestLocation location = vm.is_armed && observed != kAway ? observed : vm.location;
   if (location == kArrived || location == kResident) {
-    if (steering_.get_owner() == kOwnerDaemon && static_macs_[&slot] != exclusive_macs) {
+    if (steering_.get_owner() == kOwnerDaemon &&
+        (static_macs_[&slot] != exclusive_macs || !written_slots_.contains(&slot))) {
       for (const uint64_t mac : exclusive_macs) {
         netlink_.add_fdb_entry({.ifindex = static_cast<int>(slot.ifindex), .mac = mac});
       }
       static_macs_[&slot] = exclusive_macs;
+      written_slots_.insert(&slot);
     }
     if (observed == kArriving || observed == kArrived) {
       remove_learned_entries(slot.tunnel_ifindex, vm, exclusive_macs.size());
@@ -324,8 +416,8 @@ void PortBinder::remove_learned_entries(uint32_t ifindex, const AdoptedVm& vm,
     return;
   }
   for (const FdbEntry& entry : netlink_.list_fdb_entries()) {
-    if (std::cmp_equal(entry.ifindex, ifindex) && entry.kind == FdbEntry::Kind::kLearned &&
-        !entry.remote_address &&
+    if (std::cmp_equal(entry.ifindex, ifindex) && entry.is_movable &&
+        entry.kind != FdbEntry::Kind::kBridgeAddress &&
         (vm.is_gateway || std::ranges::count(vm.extra_macs, entry.mac) != 0)) {
       remove_entry_if_present(netlink_, ifindex, entry.mac);
     }
@@ -352,24 +444,42 @@ void PortBinder::apply_tag_rules(const AdoptedNetwork& network,
 
 /// A bridge silently drops a frame that exceeds the MTU of the VXLAN device, and overlayd must get
 /// it in order to signal it.
-void PortBinder::attach_tunnel(const VxlanNetwork& network) {
+void PortBinder::attach_tunnel(const VxlanNetwork& network, std::span<const Link> links) {
   const Link& tunnel = network.vxlan_device;
-  SteeringDevice device{.role = kRoleTunnel, .vni = network.vni};
-  if (const auto found = devices_.find(tunnel.ifindex); found != devices_.end()) {
-    device.original_mtu = found->second.original_mtu;
+  const auto get_entry = [&](const Link& link) {
+    const auto found = devices_.find(link.ifindex);
+    return found != devices_.end() ? found->second : SteeringDevice{};
+  };
+  const uint32_t raised_from_mtu = get_entry(tunnel).original_mtu;
+  const uint32_t max_mtu = get_max_tunnel_mtu(tunnel, links);
+  SteeringDevice device{.role = kRoleTunnel, .vni = network.vni, .original_mtu = raised_from_mtu};
+  SteeringDevice bridge{.role = kRoleBridge, .vni = network.vni};
+  if (steering_.get_owner() != kOwnerDaemon) {
+    attach_device(network.bridge, bridge);
+    attach_device(tunnel, device);
+    return;
   }
-  const bool raises_mtu = steering_.get_owner() == kOwnerDaemon && tunnel.mtu < tunnel.max_mtu;
-  if (raises_mtu) {
+  // A device that follows the MTU of its lower device keeps its first value.
+  if (tunnel.mtu < max_mtu && (raised_from_mtu == 0 || max_mtu == tunnel.max_mtu)) {
     device.original_mtu = tunnel.mtu;
   }
   attach_device(tunnel, device);
-  if (raises_mtu) {
-    record_failure(tunnel, [&] {
-      // New guests inherit the bridge's MTU, which follows its ports until it has been changed.
-      netlink_.set_mtu(network.bridge.ifindex, network.bridge.mtu + 1);
-      netlink_.set_mtu(network.bridge.ifindex, network.bridge.mtu);
-      netlink_.set_mtu(tunnel.ifindex, tunnel.max_mtu);
-    });
+  bridge.tunnel_ifindex = tunnel.ifindex;
+  uint32_t tunnel_mtu = tunnel.mtu;
+  // This causes link events and so another call, so it is not repeated after a failure.
+  if (get_entry(network.bridge) != bridge) {
+    record_failure(network.bridge,
+                   [&] { tunnel_mtu = fix_bridge_mtu(netlink_, network, raised_from_mtu); });
+  }
+  attach_device(network.bridge, bridge);
+  record_failure(tunnel, [&] {
+    flood_multicast_to_tunnel(netlink_, network);
+    if (tunnel_mtu < max_mtu) {
+      netlink_.set_mtu(tunnel.ifindex, max_mtu);
+    }
+  });
+  if (!tunnel.is_up && std::ranges::any_of(network.guest_ports, &Link::has_carrier)) {
+    problems_.push_back(fmt::format("VXLAN device {} is down", tunnel.name));
   }
 }
 
@@ -377,7 +487,8 @@ void PortBinder::attach_relays(const AdoptedNetwork& network, std::span<const Li
                                const SteeringDevice& device,
                                const std::map<uint64_t, uint32_t>& slots) {
   for (const auto& [mac, vm] : network.vms_by_mac) {
-    const std::string relay_name = get_relay_name(device.vni, mac);
+    const std::string relay_name =
+        vm.relay_name.empty() ? get_relay_name(device.vni, mac) : vm.relay_name;
     const Link* relay = find_link(links, relay_name);
     const auto slot = slots.find(mac);
     SteeringDevice relay_device = device;
@@ -386,6 +497,9 @@ void PortBinder::attach_relays(const AdoptedNetwork& network, std::span<const Li
     }
     if (relay != nullptr) {
       attach_device(*relay, relay_device);
+      if (!relay->is_up) {
+        record_failure(*relay, [&] { netlink_.set_link_up(relay->ifindex, true); });
+      }
       if (relay->queue_length < kRelayQueuePackets) {
         record_failure(*relay,
                        [&] { netlink_.set_queue_length(relay->ifindex, kRelayQueuePackets); });
@@ -401,29 +515,56 @@ void PortBinder::attach_relays(const AdoptedNetwork& network, std::span<const Li
   }
 }
 
-void PortBinder::attach_device(const Link& link, const SteeringDevice& device) {
+bool PortBinder::attach_device(const Link& link, const SteeringDevice& device) {
   used_ifindexes_.insert(link.ifindex);
   const auto found = devices_.find(link.ifindex);
+  bool is_new = false;
   if (found == devices_.end() || found->second != device ||
       !attached_ifindexes_.contains(link.ifindex)) {
     record_failure(link, [&] {
-      steering_.attach_device(link.ifindex, device);
+      is_new = steering_.attach_device(link.ifindex, device);
       attached_ifindexes_.insert(link.ifindex);
     });
   }
+  return is_new;
 }
 
-void PortBinder::detach_unused_devices() {
+void PortBinder::detach_unused_devices(std::span<const Link> links) {
   for (const auto& [ifindex, device] : devices_) {
     const bool is_bound_here = device.role == kRoleGuest || device.role == kRoleTunnel ||
                                device.role == kRoleBridge || device.role == kRoleRelay;
     if (!is_bound_here || used_ifindexes_.contains(ifindex)) {
       continue;
     }
+    if (const Link* link = find_link(links, ifindex);
+        link && link->vxlan && device.original_mtu != 0) {
+      record_failure(*link,
+                     [&, mtu = device.original_mtu] { netlink_.set_mtu(link->ifindex, mtu); });
+    }
     steering_.detach_device(ifindex);
     attached_ifindexes_.erase(ifindex);
     if (device.role == kRoleGuest) {
       store_shared(steering_.get_slots()[device.slot].ifindex, 0);
+    }
+  }
+}
+
+/// Relays are persistent, so one stays if its VM leaves while overlayd is down, or if release 0.2.0
+/// creates a second one under another name.
+void PortBinder::remove_unused_relays(std::span<const Link> links,
+                                      const AdoptedNetworks& networks) {
+  for (const Link& link : links) {
+    if (!used_ifindexes_.contains(link.ifindex)) {
+      record_failure(link, [&] { remove_if_closed_relay(netlink_, link); });
+    }
+  }
+  for (const auto& [vni, network] : networks) {
+    for (const auto& [mac, vm] : network.vms_by_mac) {
+      const std::string name = get_relay_name(vni, mac);
+      const Link* relay = vm.relay_name != name ? find_link(links, vm.relay_name) : nullptr;
+      if (relay != nullptr && find_link(links, name) == nullptr) {
+        record_failure(*relay, [&] { netlink_.add_alternative_name(relay->ifindex, name); });
+      }
     }
   }
 }
@@ -439,16 +580,6 @@ void PortBinder::record_failure(const Link& link, const std::function<void()>& o
 void remove_further_entries(Netlink& netlink, Steering& steering) {
   for (const auto& [key, value] : steering.get_addresses().list_entries()) {
     remove_further_entry(netlink, steering, key, value);
-  }
-}
-
-void restore_tunnel_mtus(Netlink& netlink, const Steering& steering) {
-  const std::map<int, SteeringDevice> devices = steering.list_devices();
-  for (const Link& link : netlink.list_links()) {
-    const auto device = devices.find(link.ifindex);
-    if (device != devices.end() && device->second.original_mtu != 0) {
-      netlink.set_mtu(link.ifindex, device->second.original_mtu);
-    }
   }
 }
 

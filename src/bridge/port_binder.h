@@ -8,7 +8,9 @@
 #include <string>
 #include <vector>
 
+#include "bridge/port_identity.h"
 #include "bridge/steering.h"
+#include "bridge/tunnel_settings.h"
 #include "bridge/vxlan_network.h"
 #include "datapath/policy.h"
 
@@ -16,6 +18,9 @@ namespace overlay::bridge {
 
 struct AdoptedVm {
   std::string interface;
+  /// The current name of the TAP device that overlayd has open for the VM. Empty selects
+  /// get_relay_name().
+  std::string relay_name;
   GuestLocation location = kResident;
   /// A move from or to this host is armed.
   bool is_armed = false;
@@ -43,6 +48,8 @@ class PortBinder {
   /// addresses that the bridges have seen count as evidence.
   std::vector<std::string> bind_ports(std::span<const Link> links, const AdoptedNetworks& networks,
                                       std::span<const FdbEntry> fdb_entries = {});
+  /// Makes the next bind_ports() check every attachment and write every forwarding entry.
+  void invalidate_cache();
   /// True while a guest's next frame may change a port's identity.
   bool is_waiting_for_frames() const { return !awaited_claims_.empty(); }
   /// True if such a frame has come since bind_ports().
@@ -50,9 +57,17 @@ class PortBinder {
   const AddressMap& get_addresses() const { return addresses_; }
 
  private:
+  /// A bridge stays under the classifier without a VXLAN device. It keeps its VNI unless another
+  /// bridge has that one. Otherwise its VNI is 0, which blocks its ports.
+  void add_bridges_without_tunnel(std::span<const Link> links, const AdoptedNetworks& networks,
+                                  std::vector<VxlanNetwork>& vxlan_networks);
   void bind_network(const VxlanNetwork& vxlan_network, const AdoptedNetwork& network,
                     std::span<const Link> links);
   uint32_t assign_slot(const Link& port, uint32_t vni);
+  void set_identity(SteeringSlot& slot, const PortEvidence& port, const AdoptedNetwork& network,
+                    uint64_t mac);
+  /// True if the guest has sent from `mac` before its port was identified.
+  bool has_sent_early(SteeringSlot& slot, uint64_t mac);
   void clear_identity(SteeringSlot& slot);
   void write_addresses(uint32_t vni, const AdoptedNetwork& network,
                        const std::map<uint64_t, uint32_t>& slots);
@@ -62,11 +77,13 @@ class PortBinder {
                     const AdoptedVm& vm);
   void remove_learned_entries(uint32_t ifindex, const AdoptedVm& vm, size_t exclusive_count);
   void apply_tag_rules(const AdoptedNetwork& network, const std::map<uint64_t, uint32_t>& slots);
-  void attach_tunnel(const VxlanNetwork& network);
+  void attach_tunnel(const VxlanNetwork& network, std::span<const Link> links);
   void attach_relays(const AdoptedNetwork& network, std::span<const Link> links,
                      const SteeringDevice& device, const std::map<uint64_t, uint32_t>& slots);
-  void attach_device(const Link& link, const SteeringDevice& device);
-  void detach_unused_devices();
+  /// Returns true if the device lacked a program.
+  bool attach_device(const Link& link, const SteeringDevice& device);
+  void detach_unused_devices(std::span<const Link> links);
+  void remove_unused_relays(std::span<const Link> links, const AdoptedNetworks& networks);
   /// A device can vanish at any time, and that must not keep the others from being configured.
   void record_failure(const Link& link, const std::function<void()>& operation);
 
@@ -76,6 +93,8 @@ class PortBinder {
   std::set<int> attached_ifindexes_;
   /// The addresses of the static forwarding entries that this process has written.
   std::map<const SteeringSlot*, std::vector<uint64_t>> static_macs_;
+  /// The slots whose entries it has written since invalidate_cache().
+  std::set<const SteeringSlot*> written_slots_;
   /// A copy of the classifier's map.
   AddressMap addresses_ = steering_.get_addresses().list_entries();
   /// By slot.
@@ -89,7 +108,5 @@ class PortBinder {
 
 /// Lets the bridges learn the guests' further addresses on any port again.
 void remove_further_entries(Netlink& netlink, Steering& steering);
-/// Undoes the change that bind_ports() has made to the VXLAN devices.
-void restore_tunnel_mtus(Netlink& netlink, const Steering& steering);
 
 }  // namespace overlay::bridge

@@ -45,6 +45,10 @@ extern "C" {
     address_map;
 /// The forwarder that has sent each peer's latest tenant packet.
 [[gnu::section(".maps")]] Map<BPF_MAP_TYPE_LRU_HASH, Ipv4Address, SteeringOwner, 32768, 0> peer_map;
+[[gnu::section(".maps")]] Map<BPF_MAP_TYPE_ARRAY, uint32_t, ReceiverSets, 1, BPF_F_MMAPABLE>
+    receiver_map;
+/// The slot that has last sent an IPv6 fragment from an address. The keys have slot 0.
+[[gnu::section(".maps")]] Map<BPF_MAP_TYPE_LRU_HASH, AddressKey, uint32_t, 32768, 0> fragment_map;
 }
 
 // The kernel rejects the type information of a function with a reference parameter.
@@ -65,6 +69,10 @@ constexpr uint32_t kSlotMask = 0xfff;
 /// skb->tc_index of a frame from overlayd, with its destination's slot. Unlike the mark, no
 /// netfilter rule reads or writes it.
 constexpr uint32_t kDeliveryFlag = 0x8000;
+/// Beside kDeliveryFlag, with the index of a receiver set instead of a slot.
+constexpr uint32_t kReceiverSetFlag = 0x1000;
+/// skb->tc_index of a frame from a guest, with its port's slot.
+constexpr uint32_t kGuestFlag = 0x4000;
 /// In the VLAN tag of a held frame that has crossed its bridge, beside its guest port's slot.
 constexpr uint32_t kBridgedFlag = 0x2000;
 /// Packets that have not left the segmenter after this time were dropped in it.
@@ -84,6 +92,21 @@ Addresses load_addresses(const __sk_buff* skb) {
   alignas(8) uint8_t header[12];
   load_bytes(skb, 0, header, sizeof header);
   return {load_mac(header), load_mac(header + 6)};
+}
+
+/// True for IPv6 with an extension header that can precede or be a fragment header, except for the
+/// hop-by-hop header of MLD.
+bool may_be_ipv6_fragment(const __sk_buff* skb) {
+  constexpr uint8_t kHopByHop = 0, kRouting = 43, kFragment = 44, kDestinationOptions = 60;
+  if (skb->protocol != swap_big_endian(kEtherTypeIpv6)) {
+    return false;
+  }
+  uint8_t type;
+  load_bytes(skb, kEthernetHeaderSize + 6, &type, 1);
+  if (type == kHopByHop) {
+    load_bytes(skb, kEthernetHeaderSize + kIpv6HeaderSize, &type, 1);
+  }
+  return type == kRouting || type == kFragment || type == kDestinationOptions;
 }
 
 bool is_group_address(MacAddress mac) { return (mac >> 40 & 1) != 0; }
@@ -291,7 +314,10 @@ int receive_from_guest(__sk_buff* skb, State& state, const SteeringDevice& devic
   const bool is_own_address =
       mac != 0 && (addresses.source == mac || is_further_address(device, *slot, addresses.source));
   if (!is_own_address) {
-    slot->claimed_mac = addresses.source;
+    if (mac != 0 || find_value(address_map, {addresses.source, device.vni, 0}) != nullptr ||
+        find_value(address_map, {slot->claimed_mac, device.vni, 0}) == nullptr) {
+      slot->claimed_mac = addresses.source;
+    }
   } else if (slot->is_confirmed == 0 || slot->location == kArriving) {
     slot->is_confirmed = 1;
     __sync_val_compare_and_swap(reinterpret_cast<volatile uint32_t*>(&slot->location), kArriving,
@@ -299,6 +325,14 @@ int receive_from_guest(__sk_buff* skb, State& state, const SteeringDevice& devic
   }
   if (CurrentFrame* frame = find_value(frame_map, 0)) {
     frame->fingerprint = 0;
+  }
+  skb->tc_index = kGuestFlag | device.slot;
+  if ((is_own_address || state.owner != kOwnerDaemon) && may_be_ipv6_fragment(skb)) {
+    const AddressKey key = {addresses.source, device.vni, 0};
+    if (const uint32_t* last = find_value(fragment_map, key);
+        last == nullptr || *last != device.slot) {
+      set_value(fragment_map, key, device.slot);
+    }
   }
   if (state.owner != kOwnerDaemon) {
     return kContinue;
@@ -323,7 +357,7 @@ int receive_from_relay(__sk_buff* skb, State& state, const SteeringDevice& devic
   if (state.owner == kOwnerPreviousClassifier) {
     return kContinue;
   }
-  if (device.slot == 0) {
+  if (device.slot == 0 || device.tunnel_ifindex == 0) {
     return count_drop(state, kNoPort);
   }
   // The bridge has delivered such a frame already, or newer ones.
@@ -331,7 +365,16 @@ int receive_from_relay(__sk_buff* skb, State& state, const SteeringDevice& devic
   if (is_bridged_to(device, addresses.source) || is_link_local_group(addresses.destination)) {
     return kDrop;
   }
-  skb->tc_index = kDeliveryFlag | device.slot;
+  uint32_t receivers = device.slot;
+  if (is_group_address(addresses.source)) {
+    receivers = kReceiverSetFlag | skb->vlan_tci % kReceiverSetCount;
+    const uint8_t first_byte = addresses.source >> 40 & ~1;
+    if (skb->vlan_present == 0 || pop_vlan(skb) != 0 ||
+        store_bytes(skb, 6, &first_byte, sizeof first_byte, 0) != 0) {
+      return kDrop;
+    }
+  }
+  skb->tc_index = kDeliveryFlag | receivers;
   return redirect_packet(device.tunnel_ifindex, BPF_F_INGRESS);
 }
 
@@ -451,14 +494,51 @@ int divert_if_moving(__sk_buff* skb, State& state, const SteeringDevice& device,
   return send_to_relay(state, source);
 }
 
+/// `tc_index` is that of a frame from overlayd.
+bool is_receiver(uint32_t tc_index, uint32_t slot_index) {
+  if ((tc_index & kReceiverSetFlag) == 0) {
+    return tc_index == (kDeliveryFlag | slot_index);
+  }
+  const volatile ReceiverSets* sets = find_value(receiver_map, 0);
+  return sets != nullptr &&
+         (sets->slots[tc_index % kReceiverSetCount][(slot_index & kSlotMask) / 64] >>
+              slot_index % 64 &
+          1) != 0;
+}
+
+/// Returns the device through which the frame has entered the bridge of `device`, or null.
+///
+/// After conntrack has reassembled an IPv6 datagram, its new fragments have no ingress_ifindex.
+/// They keep tc_index, which an ingress qdisc may have overwritten with its class.
+const SteeringDevice* find_origin(const __sk_buff* skb, const SteeringDevice& device) {
+  uint32_t ifindex = skb->ingress_ifindex;
+  if (ifindex == 0 && (skb->tc_index & kDeliveryFlag) == 0) {
+    uint32_t slot_index = 0;
+    if ((skb->tc_index & ~kSlotMask) == kGuestFlag) {
+      slot_index = skb->tc_index & kSlotMask;
+    } else if (may_be_ipv6_fragment(skb)) {
+      const uint32_t* last = find_value(fragment_map, {load_addresses(skb).source, device.vni, 0});
+      slot_index = last != nullptr ? *last : 0;
+    }
+    Slot* slot = find_value(slot_map, slot_index);
+    ifindex = slot != nullptr ? slot->ifindex : 0;
+  }
+  // A port that has moved to another bridge has no origin until overlayd has identified it again.
+  const SteeringDevice* origin = find_value(device_map, ifindex);
+  return origin != nullptr && origin->vni == device.vni ? origin : nullptr;
+}
+
 int send_to_guest(__sk_buff* skb, State& state, const SteeringDevice& device,
                   const SteeringDevice* origin) {
-  // overlayd makes a copy for each VM, and the bridge may flood every one of them.
-  if (origin != nullptr && origin->role == kRoleTunnel && (skb->tc_index & kDeliveryFlag) != 0) {
-    return skb->tc_index == (kDeliveryFlag | device.slot) ? kContinue : kDrop;
+  // The bridge may flood a frame from overlayd to guests that it is not for.
+  const bool has_no_ingress = skb->ingress_ifindex == 0;
+  if ((skb->tc_index & kDeliveryFlag) != 0 &&
+      (has_no_ingress || (origin != nullptr && origin->role == kRoleTunnel))) {
+    return is_receiver(skb->tc_index, device.slot) ? kContinue : kDrop;
   }
   // The host's own frames include the replies of `reject` rules.
-  if (state.owner != kOwnerDaemon || skb->ingress_ifindex == 0) {
+  if (state.owner != kOwnerDaemon ||
+      (has_no_ingress && origin == nullptr && !may_be_ipv6_fragment(skb))) {
     return kContinue;
   }
   if (origin == nullptr || origin->role != kRoleGuest) {
@@ -512,11 +592,7 @@ extern "C" [[gnu::section("tc")]] int overlay_egress(__sk_buff* skb) {
   if (state == nullptr || device == nullptr) {
     return kContinue;
   }
-  // A port that has moved to another bridge has no origin until overlayd has identified it again.
-  const SteeringDevice* origin = find_value(device_map, skb->ingress_ifindex);
-  if (origin != nullptr && origin->vni != device->vni) {
-    origin = nullptr;
-  }
+  const SteeringDevice* origin = find_origin(skb, *device);
   switch (device->role) {
     case kRoleTunnel:
       return send_to_tunnel(skb, *state, origin);

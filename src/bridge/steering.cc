@@ -13,6 +13,8 @@
 #include <atomic>
 #include <chrono>
 
+#include "bridge/vxlan_network.h"
+
 asm(".pushsection .rodata\n"
     ".balign 8\n"
     "steering_object_begin:\n"
@@ -52,6 +54,43 @@ void disable_offloads(std::string_view name) {
                             fmt::format("turn off the offloads of {}", name));
 }
 
+/// Never 0.
+uint32_t get_program_checksum() {
+  return std::hash<std::string_view>()({steering_object_begin, steering_object_end}) | 1;
+}
+
+struct Programs {
+  common::FileDescriptor ingress;
+  common::FileDescriptor egress;
+};
+
+/// The new programs share the maps that `attached_programs` have.
+Programs load_programs(std::initializer_list<int> attached_programs) {
+  libbpf_set_print(log_libbpf_message);
+  const std::string operation = "load the classifier (needs CAP_SYS_ADMIN and Linux 5.14 or later)";
+  const std::unique_ptr<bpf_object, decltype(&bpf_object__close)> object(
+      bpf_object__open_mem(steering_object_begin, steering_object_end - steering_object_begin,
+                           nullptr),
+      bpf_object__close);
+  if (!object) {
+    common::throw_system_error(operation);
+  }
+  bpf_map* map = nullptr;
+  bpf_object__for_each_map(map, object.get()) {
+    for (const int program : attached_programs) {
+      if (const common::FileDescriptor present = find_map(program, bpf_map__name(map))) {
+        common::check_system_call(bpf_map__reuse_fd(map, present.get()), operation);
+      }
+    }
+  }
+  common::check_system_call(bpf_object__load(object.get()), operation);
+  const auto open_program = [&](const ProgramSite& site) {
+    return common::duplicate_descriptor(bpf_program__fd(
+        bpf_object__find_program_by_name(object.get(), std::string(site.program_name).c_str())));
+  };
+  return {open_program(kIngressSite), open_program(kEgressSite)};
+}
+
 }  // namespace
 
 Steering::Steering(common::FileDescriptor ingress_program, common::FileDescriptor egress_program)
@@ -62,35 +101,22 @@ Steering::Steering(common::FileDescriptor ingress_program, common::FileDescripto
       slots_(std::static_pointer_cast<SteeringSlot>(
           map_array(ingress_program_.get(), "slot_map", kSlotCount * sizeof(SteeringSlot)))),
       devices_(ingress_program_.get(), "device_map"),
-      addresses_(ingress_program_.get(), "address_map") {}
+      addresses_(ingress_program_.get(), "address_map") {
+  map_receiver_sets();
+}
+
+void Steering::map_receiver_sets() {
+  if (state_->program_checksum == get_program_checksum()) {
+    receiver_sets_ = std::static_pointer_cast<ReceiverSets>(
+        map_array(egress_program_.get(), "receiver_map", sizeof(ReceiverSets)));
+  }
+}
 
 Steering Steering::install_classifier(Netlink& netlink, const Settings& settings) {
-  libbpf_set_print(log_libbpf_message);
-  const std::unique_ptr<bpf_object, decltype(&bpf_object__close)> object(
-      bpf_object__open_mem(steering_object_begin, steering_object_end - steering_object_begin,
-                           nullptr),
-      bpf_object__close);
-  if (!object || bpf_object__load(object.get()) < 0) {
-    common::throw_system_error("load the classifier (needs CAP_SYS_ADMIN and Linux 5.14 or later)");
-  }
-  const auto open_program = [&](const ProgramSite& site) {
-    return common::duplicate_descriptor(bpf_program__fd(
-        bpf_object__find_program_by_name(object.get(), std::string(site.program_name).c_str())));
-  };
-  Steering steering(open_program(kIngressSite), open_program(kEgressSite));
-
-  // An interrupted installation may have left the pair behind.
-  if (const int ifindex = get_ifindex(kSegmenterInputName)) {
-    netlink.delete_link(ifindex);
-  }
-  netlink.add_veth_pair(kSegmenterInputName, kSegmenterOutputName);
-  disable_offloads(kSegmenterInputName);
-  // The output is first. A device that comes up without a carrier drops what it is given until the
-  // kernel's link watch has run, which can take a second.
-  for (const char* name : {kSegmenterOutputName, kSegmenterInputName}) {
-    netlink.set_mtu(get_ifindex(name), kSegmenterMtu);
-    netlink.set_link_up(get_ifindex(name), true);
-  }
+  Programs programs = load_programs({});
+  Steering steering(std::move(programs.ingress), std::move(programs.egress));
+  steering.state_->program_checksum = get_program_checksum();
+  steering.map_receiver_sets();
   steering.state_->version = kSteeringVersion;
   steering.state_->hook_type = static_cast<uint8_t>(settings.hook_type);
   steering.state_->host_address = settings.host_address;
@@ -99,28 +125,75 @@ Steering Steering::install_classifier(Netlink& netlink, const Settings& settings
   // overlayd outlives a hand-back, so the epochs must not repeat those of the last classifier.
   steering.state_->peer_change_count = static_cast<uint32_t>(
       std::chrono::steady_clock::now().time_since_epoch() / std::chrono::milliseconds(1));
-  steering.state_->segmenter_ifindex = get_ifindex(kSegmenterInputName);
-  steering.attach_device(get_ifindex(kSegmenterOutputName), {.role = kRoleSegmenter});
+  steering.restore_segmenter(netlink, netlink.list_links());
   return steering;
 }
 
 std::optional<Steering> Steering::find_classifier() {
   libbpf_set_print(log_libbpf_message);
-  const int ifindex = get_ifindex(kSegmenterOutputName);
-  if (ifindex == 0) {
+  const auto find_attached = [ifindex = get_ifindex(kSegmenterOutputName)](const auto& site) {
+    common::FileDescriptor program = find_program(ifindex, site);
+    return program ? std::move(program) : find_program_on_any_device(site);
+  };
+  Programs programs = {.ingress = find_attached(kIngressSite)};
+  if (!programs.ingress) {
     return std::nullopt;
   }
-  common::FileDescriptor ingress_program = find_program(ifindex, kIngressSite);
-  common::FileDescriptor egress_program = find_program(ifindex, kEgressSite);
-  if (!ingress_program || !egress_program) {
-    return std::nullopt;
-  }
-  Steering steering(std::move(ingress_program), std::move(egress_program));
-  if (steering.state_->version != kSteeringVersion) {
+  const auto state = std::static_pointer_cast<SteeringState>(
+      map_array(programs.ingress.get(), "state_map", sizeof(SteeringState)));
+  if (state->version != kSteeringVersion) {
     throw std::runtime_error(fmt::format("the classifier has version {}, expected {}",
-                                         steering.state_->version, kSteeringVersion));
+                                         state->version, kSteeringVersion));
   }
-  return steering;
+  programs.egress = find_attached(kEgressSite);
+  if (!programs.egress) {
+    programs = load_programs({programs.ingress.get()});
+  }
+  return Steering(std::move(programs.ingress), std::move(programs.egress));
+}
+
+void Steering::update_programs(Netlink& netlink) {
+  if (state_->program_checksum == get_program_checksum()) {
+    return;
+  }
+  Programs programs = load_programs({ingress_program_.get(), egress_program_.get()});
+  ingress_program_ = std::move(programs.ingress);
+  egress_program_ = std::move(programs.egress);
+  const auto hook_type = static_cast<HookType>(state_->hook_type);
+  for (const Link& link : netlink.list_links()) {
+    for (const auto& [program, site] : {std::pair(egress_program_.get(), kEgressSite),
+                                        std::pair(ingress_program_.get(), kIngressSite)}) {
+      if (find_program(link.ifindex, site)) {
+        attach_program(program, link.ifindex, site, hook_type);
+      }
+    }
+  }
+  state_->program_checksum = get_program_checksum();
+  map_receiver_sets();
+}
+
+void Steering::restore_segmenter(Netlink& netlink, std::span<const Link> links) {
+  const Link* input = find_link(links, kSegmenterInputName);
+  const Link* output = find_link(links, kSegmenterOutputName);
+  if (input == nullptr || output == nullptr) {
+    if (const Link* remainder = input != nullptr ? input : output) {
+      netlink.delete_link(remainder->ifindex);
+    }
+    netlink.add_veth_pair(kSegmenterInputName, kSegmenterOutputName);
+    input = output = nullptr;
+  }
+  disable_offloads(kSegmenterInputName);
+  attach_device(get_ifindex(kSegmenterOutputName), {.role = kRoleSegmenter});
+  // The output is first. A device that comes up without a carrier drops what it is given until the
+  // kernel's link watch has run, which can take a second.
+  for (const auto& [name, link] :
+       {std::pair(kSegmenterOutputName, output), std::pair(kSegmenterInputName, input)}) {
+    if (link == nullptr || link->mtu != kSegmenterMtu || !link->is_up) {
+      netlink.set_mtu(get_ifindex(name), kSegmenterMtu);
+      netlink.set_link_up(get_ifindex(name), true);
+    }
+  }
+  state_->segmenter_ifindex = get_ifindex(kSegmenterInputName);
 }
 
 void Steering::remove_classifier(Netlink& netlink) {
@@ -135,15 +208,17 @@ void Steering::remove_classifier(Netlink& netlink) {
   }
 }
 
-void Steering::attach_device(int ifindex, const SteeringDevice& device) {
+bool Steering::attach_device(int ifindex, const SteeringDevice& device) {
   devices_.set_entry(ifindex, device);
   const auto hook_type = static_cast<HookType>(state_->hook_type);
+  bool is_new = false;
   if (device.role == kRoleGuest || device.role == kRoleTunnel || device.role == kRoleSegmenter) {
-    attach_program(egress_program_.get(), ifindex, kEgressSite, hook_type);
+    is_new |= attach_program(egress_program_.get(), ifindex, kEgressSite, hook_type);
   }
   if (device.role != kRoleTunnel) {
-    attach_program(ingress_program_.get(), ifindex, kIngressSite, hook_type);
+    is_new |= attach_program(ingress_program_.get(), ifindex, kIngressSite, hook_type);
   }
+  return is_new;
 }
 
 void Steering::attach_uplink(int ifindex) {

@@ -27,13 +27,19 @@ class Steering {
 
   /// Creates the segmenter and attaches a new classifier to it.
   static Steering install_classifier(Netlink& netlink, const Settings& settings);
-  /// Returns the classifier on the segmenter.
+  /// Returns the classifier on the segmenter or, without that, on any other device.
   static std::optional<Steering> find_classifier();
   /// Detaches it from every device and deletes the segmenter.
   static void remove_classifier(Netlink& netlink);
 
-  /// Each of these replaces the earlier role of the device.
-  void attach_device(int ifindex, const SteeringDevice& device);
+  /// Replaces the programs of another build on every device. The maps stay, and no packet is lost.
+  void update_programs(Netlink& netlink);
+  /// Creates the segmenter if it is not among `links`, and corrects its settings.
+  void restore_segmenter(Netlink& netlink, std::span<const Link> links);
+
+  /// Each of these replaces the earlier role of the device. The first returns true if the device
+  /// lacked a program.
+  bool attach_device(int ifindex, const SteeringDevice& device);
   void attach_uplink(int ifindex);
   void attach_hold_queue(int ifindex);
   /// The device may have been deleted.
@@ -45,17 +51,21 @@ class Steering {
   std::span<SteeringSlot> get_slots() const { return {slots_.get(), kSlotCount}; }
   /// The same, for as long as the pointers exist.
   auto share_memory() const { return std::pair(state_, slots_); }
+  /// Null while a device may have the programs of another build.
+  const std::shared_ptr<ReceiverSets>& get_receiver_sets() const { return receiver_sets_; }
   HashMap<AddressKey, uint32_t>& get_addresses() { return addresses_; }
   SteeringOwner get_owner() const;
   void set_owner(SteeringOwner owner);
 
  private:
   Steering(common::FileDescriptor ingress_program, common::FileDescriptor egress_program);
+  void map_receiver_sets();
 
   common::FileDescriptor ingress_program_;
   common::FileDescriptor egress_program_;
   std::shared_ptr<SteeringState> state_;
   std::shared_ptr<SteeringSlot> slots_;
+  std::shared_ptr<ReceiverSets> receiver_sets_;
   HashMap<int, SteeringDevice> devices_;
   HashMap<AddressKey, uint32_t> addresses_;
 };

@@ -47,7 +47,7 @@ struct SteeringDevice {
   /// Of an uplink or a guest port. A relay has that of its guest port, or 0.
   uint32_t slot;
   uint32_t vni;
-  /// Of a relay: the VXLAN device of its network.
+  /// Of a relay or a bridge: the VXLAN device of its network, or 0.
   uint32_t tunnel_ifindex;
   /// Of a VXLAN device whose MTU was raised.
   uint32_t original_mtu;
@@ -69,10 +69,13 @@ enum GuestLocation : uint32_t {
 inline constexpr uint64_t kRoundIncrement = uint64_t{1} << 32;
 inline constexpr uint64_t kDivertedIncrement = uint64_t{1} << 40;
 
+/// One bit for each slot.
+inline constexpr uint32_t kSlotWordCount = (kSlotCount + 63) / 64;
+
 struct SteeringSlot {
   /// The VM's address, or 0 while the port is not identified.
   uint64_t mac;
-  /// The last source address other than `mac`.
+  /// The last source address other than `mac`. An unidentified port prefers that of a VM.
   uint64_t claimed_mac;
   /// Frames to and from guests that have moved here after this generation are diverted to the
   /// relay. The count of those packets is in the same word, so that a compare-and-swap advances the
@@ -93,7 +96,7 @@ struct SteeringSlot {
   /// The guest has sent a frame from `mac`.
   uint32_t is_confirmed;
   /// One bit for each slot whose frames the network's tag rules do not allow to this one.
-  uint64_t denied_sources[(kSlotCount + 63) / 64];
+  uint64_t denied_sources[kSlotWordCount];
 };
 
 [[gnu::always_inline]] inline bool was_resident(const volatile SteeringSlot& slot,
@@ -144,6 +147,16 @@ struct AddressKey {
   auto operator<=>(const AddressKey&) const = default;
 };
 
+/// A bridge floods a group-addressed frame, so overlayd writes one copy for several guests. That
+/// copy has the group bit in its source address, and the index of their set in a VLAN tag.
+inline constexpr uint32_t kReceiverSetCount = 1024;
+
+struct ReceiverSets {
+  /// The sets are a ring, and this is the number of the next one to be written.
+  uint64_t next_number;
+  uint64_t slots[kReceiverSetCount][kSlotWordCount];
+};
+
 enum SteeringCounter : uint32_t { kSpoofedSource, kDeniedByRules, kNoPort, kSteeringCounterCount };
 
 struct SteeringState {
@@ -177,6 +190,10 @@ struct SteeringState {
   bool holds_at_guest_ports;
   /// A hand-back is detaching the classifier, so overlayd must not attach it.
   bool is_being_removed;
+  /// Identifies the programs that every device has. 0 in a classifier of release 0.3.0.
+  uint32_t program_checksum;
 };
+
+static_assert(sizeof(SteeringState) == 120, "new programs reuse the maps of kSteeringVersion");
 
 }  // namespace overlay::bridge

@@ -79,32 +79,55 @@ FileDescriptor find_program(int ifindex, const ProgramSite& site) {
   return program ? std::move(program) : find_on_clsact(ifindex, site);
 }
 
-void attach_program(int program, int ifindex, const ProgramSite& site, HookType type) {
-  while (const FileDescriptor present = find_program(ifindex, site)) {
-    if (get_program_info(present.get()).id == get_program_info(program).id) {
-      return;
+FileDescriptor find_program_on_any_device(const ProgramSite& site) {
+  for (const Link& link : Netlink().list_links()) {
+    if (FileDescriptor program = find_program(link.ifindex, site)) {
+      return program;
     }
-    detach_program(ifindex, site);
   }
+  return {};
+}
+
+bool attach_program(int program, int ifindex, const ProgramSite& site, HookType type) {
   const std::string operation = fmt::format("attach the classifier to device {}", ifindex);
+  const auto is_other = [&](const FileDescriptor& present) {
+    return get_program_info(present.get()).id != get_program_info(program).id;
+  };
+  bpf_tc_hook clsact_hook = make_clsact_hook(ifindex, site);
+  bpf_tc_opts filter = make_clsact_filter(site);
+  filter.prog_fd = program;
+  if (const FileDescriptor present = find_on_tcx(ifindex, site)) {
+    if (is_other(present)) {
+      const struct bpf_prog_attach_opts options = {
+          .sz = sizeof options, .flags = BPF_F_REPLACE, .replace_prog_fd = present.get()};
+      check_system_call(bpf_prog_attach_opts(program, ifindex, get_tcx_type(site), &options),
+                        operation);
+    }
+    return false;
+  }
+  if (const FileDescriptor present = find_on_clsact(ifindex, site)) {
+    if (is_other(present)) {
+      filter.flags = BPF_TC_F_REPLACE;
+      check_system_call(bpf_tc_attach(&clsact_hook, &filter), operation);
+    }
+    return false;
+  }
   if (type == HookType::kTcx) {
     // overlayd and overlay-adopt can attach an uplink at the same time.
     if (const int result = bpf_prog_attach(program, ifindex, get_tcx_type(site), kAttachBefore);
         result != -EEXIST) {
       check_system_call(result, operation + " (before Linux 6.6, pass --clsact)");
     }
-    return;
+    return true;
   }
-  bpf_tc_hook clsact_hook = make_clsact_hook(ifindex, site);
   if (const int result = bpf_tc_hook_create(&clsact_hook); result != -EEXIST) {
     check_system_call(result, operation);
   } else if (site.is_egress && std::ranges::count(Netlink().list_qdiscs(ifindex), "ingress") != 0) {
     // That qdisc would accept the filter and run it on ingress.
     throw std::runtime_error(operation + ": its ingress qdisc excludes --clsact");
   }
-  bpf_tc_opts filter = make_clsact_filter(site);
-  filter.prog_fd = program;
   check_system_call(bpf_tc_attach(&clsact_hook, &filter), operation);
+  return true;
 }
 
 void detach_program(int ifindex, const ProgramSite& site) {

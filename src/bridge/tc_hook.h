@@ -31,8 +31,11 @@ inline constexpr ProgramSite kPreviousSite = {"overlay_steer", false, 0x4f56};
 
 /// Returns the program on either hook type of the device, or an invalid descriptor.
 common::FileDescriptor find_program(int ifindex, const ProgramSite& site);
-/// Puts it before the device's other programs. Replaces another program of the same name.
-void attach_program(int program, int ifindex, const ProgramSite& site, HookType type);
+/// Returns the program on any device, or an invalid descriptor.
+common::FileDescriptor find_program_on_any_device(const ProgramSite& site);
+/// Puts it before the device's other programs, or atomically replaces another program of the same
+/// name. Returns true if the device had no program of that name.
+bool attach_program(int program, int ifindex, const ProgramSite& site, HookType type);
 void detach_program(int ifindex, const ProgramSite& site);
 
 }  // namespace overlay::bridge

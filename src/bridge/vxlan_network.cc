@@ -62,6 +62,10 @@ std::vector<VxlanNetwork> find_vxlan_networks(std::span<const Link> links,
   return networks;
 }
 
+VxlanNetwork read_bridge(const Link& bridge, uint32_t vni, std::span<const Link> links) {
+  return read_network(bridge, {}, {.vni = vni}, links, {});
+}
+
 std::vector<std::string> list_layout_problems(std::span<const Link> links) {
   std::vector<std::string> problems;
   for (const Link& link : links) {

@@ -13,6 +13,7 @@ struct VxlanNetwork {
   /// 0 if the route selects the source address.
   uint32_t local_address = 0;
   Link bridge;
+  /// Its ifindex is 0 in the result of read_bridge().
   Link vxlan_device;
   /// The other ports of the bridge.
   std::vector<Link> guest_ports;
@@ -23,6 +24,9 @@ struct VxlanNetwork {
 /// Returns the bridges that have a VXLAN device on UDP port 4789, in VNI order.
 std::vector<VxlanNetwork> find_vxlan_networks(std::span<const Link> links,
                                               std::span<const FdbEntry> fdb_entries);
+
+/// Returns the network of a bridge that has no VXLAN device.
+VxlanNetwork read_bridge(const Link& bridge, uint32_t vni, std::span<const Link> links);
 
 /// Returns one sentence for each VXLAN device on UDP port 4789 that does not have one VNI and one
 /// bridge to itself.

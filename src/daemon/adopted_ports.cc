@@ -1,5 +1,6 @@
 #include "daemon/adopted_ports.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <atomic>
@@ -12,6 +13,11 @@ using namespace std::chrono_literals;
 /// While a guest's next frame may identify its port.
 constexpr protocol::Duration kEvidencePollInterval = 20ms;
 constexpr protocol::Duration kRetryInterval = 200ms;
+/// For the changes that cause no link event, such as a detached program or a flushed entry.
+constexpr protocol::Duration kVerificationInterval = 1s;
+/// On a host with many ports, the interval is this many times the duration of one verification.
+constexpr int kVerificationIntervalFactor = 20;
+constexpr size_t kMaxReportedProblemCount = 16;
 
 bridge::GuestLocation get_location(const schema::Vm& vm, wire::Ipv4Address address) {
   if (vm.host_address() == address) {
@@ -47,34 +53,101 @@ AdoptedPorts::AdoptedPorts(const Config& config, EventLoop& loop, const HostReso
       loop_(loop),
       host_(host),
       is_paused_(std::move(is_paused)),
-      timer_(loop, [this] { handle_timer(); }) {
+      timer_(loop, [this] { handle_timer(); }),
+      verification_timer_(loop, [this] { verify_kernel_state(); }) {
   // A host that is not live yet needs the classifier on its uplinks in order to hear its peers.
   needs_update_ = true;
   timer_.start({});
+  verification_timer_.start(kVerificationInterval);
 }
 
 void AdoptedPorts::open_classifier() {
-  classifier_.reset();
-  bridge::link_adoption_record(config_.runtime_directory, config_.state_directory);
-  record_ = bridge::load_adoption_record(config_.runtime_directory);
+  load_record();
   const auto* uplink = std::get_if<io::UdpUplinkConfig>(&config_.uplink.device);
+  std::optional<bridge::Steering> steering;
   // With the standard port, no kernel VXLAN device can be up.
   if (uplink != nullptr && uplink->vxlan_receive_port != bridge::kVxlanUdpPort) {
-    std::optional<bridge::Steering> steering = bridge::Steering::find_classifier();
-    if (!steering && record_) {
+    steering = bridge::Steering::find_classifier();
+    has_previous_classifier_ =
+        !steering && static_cast<bool>(bridge::find_program_on_any_device(bridge::kPreviousSite));
+    if (!steering && (record_ || should_adopt())) {
       spdlog::info("adopting the host again");
       bridge::Netlink netlink;
       steering = bridge::Steering::install_classifier(
-          netlink, {record_->hook_type, config_.uplink.address, uplink->vxlan_receive_port,
-                    bridge::kOwnerDaemon});
+          netlink, {record_.value_or(bridge::AdoptionRecord()).hook_type, config_.uplink.address,
+                    uplink->vxlan_receive_port, bridge::kOwnerDaemon});
     }
-    if (steering) {
-      steering->get_state().receive_port = uplink->vxlan_receive_port;
-      classifier_ = std::make_unique<Classifier>(*std::move(steering), *this);
-    }
+  }
+  classifier_.reset();
+  if (steering) {
+    steering->get_state().receive_port = uplink->vxlan_receive_port;
+    classifier_ = std::make_unique<Classifier>(*std::move(steering), *this);
   }
   needs_classifier_ = false;
   needs_links_ = true;
+}
+
+/// No failure here may keep the classifier from being opened.
+void AdoptedPorts::load_record() {
+  record_.reset();
+  try {
+    record_ = bridge::load_adoption_record(config_.state_directory);
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("cannot read the adoption record: {}", error.what());
+  }
+  try {
+    bridge::link_adoption_record(config_.runtime_directory, config_.state_directory);
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("cannot link the adoption record: {}", error.what());
+  }
+}
+
+std::vector<std::string> AdoptedPorts::list_adopted_vms() const {
+  std::vector<std::string> names;
+  if (host_.data_plane && !host_.state.get_tables().is_unmanaged(config_.uplink.address)) {
+    for (const auto& [key, entry] : host_.data_plane->get_ports().get_entries()) {
+      if (entry.vm.port_type() == schema::PORT_TYPE_ADOPTED) {
+        names.push_back(entry.vm.name());
+      }
+    }
+  }
+  return names;
+}
+
+bool AdoptedPorts::should_adopt() const {
+  // Saved tables may predate a hand-back during which overlayd was stopped.
+  return host_.state.has_rejoined() && !has_seen_hand_back_ && !has_previous_classifier_ &&
+         !list_adopted_vms().empty();
+}
+
+/// take-over saves the record before the host becomes managed, and hand-back removes it after the
+/// kernel has become the owner.
+void AdoptedPorts::restore_record(Classifier& classifier) {
+  if (classifier.steering.get_owner() != bridge::kOwnerDaemon || list_adopted_vms().empty()) {
+    return;
+  }
+  const std::optional<bridge::AdoptionRecord> previous_record = record_;
+  load_record();
+  if (record_) {
+    return;
+  }
+  bridge::AdoptionRecord record = {
+      .hook_type = static_cast<bridge::HookType>(classifier.steering.get_state().hook_type)};
+  const bridge::Link* holder =
+      bridge::find_address_holder(classifier.links, config_.uplink.address);
+  bool has_other_uplink = false;
+  for (const auto& [ifindex, device] : classifier.steering.list_devices()) {
+    if (const bridge::Link* link = find_link(classifier.links, ifindex);
+        link != nullptr && device.role == bridge::kRoleUplink) {
+      record.uplink_names.push_back(link->name);
+      has_other_uplink |= link != holder;
+    }
+  }
+  if (!has_other_uplink) {
+    record.uplink_names.clear();
+  }
+  record_ = previous_record.value_or(record);
+  bridge::save_adoption_record(config_.state_directory, *record_);
 }
 
 void AdoptedPorts::refresh_links(Classifier& classifier) {
@@ -83,14 +156,49 @@ void AdoptedPorts::refresh_links(Classifier& classifier) {
     return;
   }
   classifier.links = classifier.netlink.list_links();
-  classifier.uplink_problems.clear();
-  if (record_) {
-    for (const int ifindex : record_->find_uplinks(classifier.links, config_.uplink.address,
-                                                   classifier.uplink_problems)) {
-      classifier.steering.attach_uplink(ifindex);
+  classifier.binder.invalidate_cache();
+  classifier.host_problems.clear();
+  // None of these may keep the guests' ports from being bound.
+  const auto record_failure = [&](std::string_view operation, const auto& step) {
+    try {
+      step();
+    } catch (const std::runtime_error& error) {
+      classifier.host_problems.push_back(fmt::format("cannot {}: {}", operation, error.what()));
+    }
+  };
+  bridge::Steering& steering = classifier.steering;
+  record_failure("update the classifier", [&] { steering.update_programs(classifier.netlink); });
+  record_failure("restore the segmenter",
+                 [&] { steering.restore_segmenter(classifier.netlink, classifier.links); });
+  record_failure("attach the uplinks", [&] { attach_uplinks(classifier); });
+  if (!classifier.has_movable_entries && steering.get_owner() == bridge::kOwnerDaemon) {
+    record_failure("change the forwarding entries", [&] {
+      bridge::make_tunnel_entries_movable(classifier.netlink, classifier.links);
+      classifier.has_movable_entries = true;
+    });
+  }
+  record_failure("save the adoption record", [&] { restore_record(classifier); });
+  needs_links_ = false;
+}
+
+void AdoptedPorts::attach_uplinks(Classifier& classifier) {
+  bridge::Steering& steering = classifier.steering;
+  std::set<int> ifindexes;
+  for (const auto& [ifindex, device] : steering.list_devices()) {
+    if (device.role == bridge::kRoleUplink && find_link(classifier.links, ifindex) != nullptr) {
+      ifindexes.insert(ifindex);
     }
   }
-  needs_links_ = false;
+  // Without a record, take-over has chosen the uplinks, or a new classifier has none yet.
+  if (record_ || (ifindexes.empty() && steering.get_owner() == bridge::kOwnerDaemon)) {
+    const std::vector<int> current =
+        record_.value_or(bridge::AdoptionRecord())
+            .find_uplinks(classifier.links, config_.uplink.address, classifier.host_problems);
+    ifindexes.insert(current.begin(), current.end());
+  }
+  for (const int ifindex : ifindexes) {
+    steering.attach_uplink(ifindex);
+  }
 }
 
 bridge::AdoptedNetworks AdoptedPorts::collect_networks() const {
@@ -109,6 +217,7 @@ bridge::AdoptedNetworks AdoptedPorts::collect_networks() const {
     }
     adopted->second.vms_by_mac[key.mac] = {
         .interface = vm->second.interface(),
+        .relay_name = entry.port->get_interface_name(),
         .location = get_location(vm->second, config_.uplink.address),
         .is_armed = vm->second.next_host_address() != 0,
         .tags = {vm->second.tags().begin(), vm->second.tags().end()},
@@ -124,7 +233,7 @@ bridge::AdoptedNetworks AdoptedPorts::collect_networks() const {
 
 void AdoptedPorts::bind_ports(Classifier& classifier,
                               std::span<const bridge::FdbEntry> fdb_entries) {
-  std::vector<std::string> problems = classifier.uplink_problems;
+  std::vector<std::string> problems = classifier.host_problems;
   // A restarted process leaves the ports as they are until it knows its VMs.
   if (host_.data_plane) {
     std::ranges::move(
@@ -154,10 +263,12 @@ void AdoptedPorts::update_ports() {
     return;
   }
   try {
-    if (needs_classifier_) {
+    has_seen_hand_back_ &= !host_.state.get_tables().is_unmanaged(config_.uplink.address);
+    if (needs_classifier_ || (!classifier_ && should_adopt())) {
       open_classifier();
     }
     if (classifier_ && std::atomic_ref(classifier_->steering.get_state().is_being_removed).load()) {
+      has_seen_hand_back_ = !host_.state.get_tables().is_unmanaged(config_.uplink.address);
       classifier_.reset();
       publish_slots();
     }
@@ -185,6 +296,17 @@ void AdoptedPorts::handle_timer() {
   }
 }
 
+void AdoptedPorts::verify_kernel_state() {
+  const auto start_time = std::chrono::steady_clock::now();
+  if (classifier_ || !failed_vms_.empty()) {
+    needs_links_ = true;
+    update_ports();
+  }
+  verification_timer_.start(std::max<protocol::Duration>(
+      kVerificationInterval,
+      (std::chrono::steady_clock::now() - start_time) * kVerificationIntervalFactor));
+}
+
 std::vector<std::string> AdoptedPorts::reload_classifier() {
   if (is_paused_() || !host_.data_plane) {
     throw std::runtime_error("the host is not live, or a handover is under way");
@@ -202,10 +324,20 @@ std::vector<std::string> AdoptedPorts::reload_classifier() {
   const bool is_adopted = classifier_->steering.get_owner() == bridge::kOwnerDaemon;
   bind_ports(*classifier_, is_adopted ? std::vector<bridge::FdbEntry>()
                                       : classifier_->netlink.list_fdb_entries());
-  return problems_;
+  // take-over waits for the others to end before it changes the owner.
+  return {problems_.begin(), problems_.end() - (failed_vms_.empty() ? 0 : 1)};
 }
 
 void AdoptedPorts::set_problems(std::vector<std::string> problems) {
+  const bool is_served = classifier_ ? classifier_->steering.get_owner() != bridge::kOwnerKernel
+                                     : has_previous_classifier_;
+  failed_vms_ = is_served ? std::vector<std::string>() : list_adopted_vms();
+  if (!failed_vms_.empty()) {
+    problems.push_back(fmt::format(
+        "the host is managed, but no classifier gives overlayd the frames of its {} adopted VMs, "
+        "such as '{}'; run `overlay-adopt take-over`",
+        failed_vms_.size(), failed_vms_.front()));
+  }
   for (const std::string& problem : problems) {
     if (std::ranges::count(problems_, problem) == 0) {
       spdlog::warn("{}", problem);
@@ -214,7 +346,12 @@ void AdoptedPorts::set_problems(std::vector<std::string> problems) {
   problems_ = std::move(problems);
 }
 
-std::string AdoptedPorts::get_error() const { return problems_.empty() ? "" : problems_.front(); }
+std::string AdoptedPorts::get_error() const {
+  const size_t count = std::min(problems_.size(), kMaxReportedProblemCount);
+  return fmt::format(
+      "{}{}", fmt::join(std::span(problems_).first(count), "; "),
+      count < problems_.size() ? fmt::format("; and {} more", problems_.size() - count) : "");
+}
 
 void AdoptedPorts::add_counters(CounterMap& counters) const {
   if (!classifier_) {

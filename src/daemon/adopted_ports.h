@@ -1,5 +1,6 @@
 // Connects the guests on this host's bridges to their relays, as they come and go, and adopts the
-// host again after a reboot. It does nothing on a host that is not adopted. Control thread only.
+// host again after a reboot. It compares the kernel's state with the expected one after every event
+// and at intervals. It does nothing on a host that is not adopted. Control thread only.
 #pragma once
 
 #include <optional>
@@ -27,6 +28,8 @@ class AdoptedPorts {
 
   /// Empty if all is well.
   std::string get_error() const;
+  /// The names of the adopted VMs of a managed host whose traffic no classifier gives to overlayd.
+  const std::vector<std::string>& get_failed_vms() const { return failed_vms_; }
   /// Adds the frames that the classifier has dropped.
   void add_counters(CounterMap& counters) const;
 
@@ -41,16 +44,27 @@ class AdoptedPorts {
     bridge::LinkMonitor monitor;
     io::Poller::Watch watch;
     std::vector<bridge::Link> links;
-    std::vector<std::string> uplink_problems;
+    /// Of the programs, the segmenter, the uplinks and the record.
+    std::vector<std::string> host_problems;
+    /// `overlay-adopt sync` writes sticky ones while the kernel is the owner.
+    bool has_movable_entries = false;
   };
 
   void open_classifier();
+  void load_record();
+  /// Empty unless the host is managed.
+  std::vector<std::string> list_adopted_vms() const;
+  /// True if only a new classifier can serve the adopted VMs.
+  bool should_adopt() const;
+  void restore_record(Classifier& classifier);
   void refresh_links(Classifier& classifier);
+  void attach_uplinks(Classifier& classifier);
   void bind_ports(Classifier& classifier, std::span<const bridge::FdbEntry> fdb_entries);
   bridge::AdoptedNetworks collect_networks() const;
   void publish_slots();
   void set_problems(std::vector<std::string> problems);
   void handle_timer();
+  void verify_kernel_state();
 
   const Config& config_;
   EventLoop& loop_;
@@ -61,8 +75,14 @@ class AdoptedPorts {
   bool needs_classifier_ = true;
   bool needs_links_ = true;
   bool needs_update_ = false;
+  /// Until the tables call the host unmanaged, they may predate that hand-back.
+  bool has_seen_hand_back_ = false;
+  /// That of release 0.2.0 serves the VMs until take-over replaces it.
+  bool has_previous_classifier_ = false;
   std::vector<std::string> problems_;
+  std::vector<std::string> failed_vms_;
   EventLoop::Timer timer_;
+  EventLoop::Timer verification_timer_;
 };
 
 }  // namespace overlay::daemon

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <vector>
 
 #include "protocol/time.h"
 #include "wire/headers.h"
@@ -14,13 +15,20 @@ using Annotation = wire::MacAddress;
 
 /// An adopted VM's port on its Linux bridge. The bridge carries the frames between two local guests
 /// by itself, except around a move of either: it then diverts them to the engine. Any worker may
-/// call is_ready(). The other methods belong to the one that polls the VM's port.
+/// call is_ready() and make_shared_copy(). The other methods belong to the one that polls the VM's
+/// port.
 class BridgePort {
  public:
   virtual ~BridgePort() = default;
 
   /// False until the bridge has the forwarding entry of a guest that moves here.
   virtual bool is_ready() = 0;
+  /// Returns what to write to the relay so that this guest and those with `other_macs` each get
+  /// the group-addressed `frame`. Empty if each needs its own copy.
+  virtual std::vector<uint8_t> make_shared_copy(wire::Bytes frame,
+                                                std::span<const wire::MacAddress> other_macs) = 0;
+  /// True once a guest that moves here has sent a frame, whether or not that has reached the relay.
+  virtual bool has_arrived() = 0;
   /// The guest has arrived on another host, so the bridge must give it no further frame.
   virtual void leave_bridge() = 0;
 

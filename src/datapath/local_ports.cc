@@ -103,6 +103,7 @@ void LocalPorts::reset_copies() {
 }
 
 void LocalPorts::flush() {
+  std::vector<std::pair<LocalPort*, size_t>> bridged_counts;
   for (LocalPort* port : staged_ports_) {
     const auto frames = std::span(port->staged).first(std::exchange(port->staged_count, 0));
     // Copying unicast to a guest's ring costs no more than deferring it would.
@@ -110,6 +111,12 @@ void LocalPorts::flush() {
     const bool is_metered = has_broadcast || port->load.has_costly_send;
     if (has_broadcast && context_.now < port->overflow_end_time && port->queue->is_stalled) {
       count_drops(*port, kDropPortOverflow, frames.size());
+    } else if (has_broadcast && port->has_bridge() &&
+               (port->queue->empty() || port->load.is_scheduled)) {
+      // All copies must be in their queues before the first is sent.
+      port->queue->append_frames(frames, context_.now);
+      scheduler_.on_frames_deferred(*port, port->load, frames.size(), get_memory_size(frames));
+      bridged_counts.emplace_back(port, frames.size());
     } else if (is_metered || !port->queue->empty()) {
       send_or_enqueue(*port, frames, is_metered);
     } else if (const size_t sent_count = send_frames(*port, frames); sent_count < frames.size()) {
@@ -117,6 +124,11 @@ void LocalPorts::flush() {
     }
   }
   staged_ports_.clear();
+  for (const auto& [port, frame_count] : bridged_counts) {
+    if (!scheduler_.should_defer(port->load)) {
+      send_backlog(*port, frame_count, /*may_wait=*/true);
+    }
+  }
 }
 
 void LocalPorts::send_or_enqueue(LocalPort& port, std::span<const wire::Bytes> frames,
@@ -137,28 +149,33 @@ void LocalPorts::send_or_enqueue(LocalPort& port, std::span<const wire::Bytes> f
 }
 
 size_t LocalPorts::send_frames(LocalPort& port, std::span<const wire::Bytes> frames) {
-  if (port.device == nullptr || port.is_departed ||
-      (port.device->bridge && !port.device->bridge->is_ready())) {
+  if (!port.can_send()) {
     return 0;
   }
   const size_t sent_count = port.device->send(frames);
+  count_deliveries(port, frames.first(sent_count));
+  return sent_count;
+}
+
+void LocalPorts::count_deliveries(LocalPort& port, std::span<const wire::Bytes> frames) {
   size_t byte_count = 0;
-  for (const wire::Bytes frame : frames.first(sent_count)) {
+  for (const wire::Bytes frame : frames) {
     byte_count += frame.size();
   }
-  context_.counters[kDelivered] += sent_count;
-  port.counters[kVmReceivedFrames] += sent_count;
+  context_.counters[kDelivered] += frames.size();
+  port.counters[kVmReceivedFrames] += frames.size();
   port.counters[kVmReceivedBytes] += byte_count;
   if (port.observer) [[unlikely]] {
-    port.observer->on_frames(frames.first(sent_count));
+    port.observer->on_frames(frames);
   }
-  return sent_count;
 }
 
 size_t LocalPorts::send_metered_frames(LocalPort& port, std::span<const wire::Bytes> frames) {
   const protocol::Time start_time = context_.clock.now();
-  const size_t sent_count = send_frames(port, frames);
-  scheduler_.on_frames_sent(port.load, sent_count, context_.clock.now() - start_time);
+  size_t other_count = 0;
+  const size_t sent_count = port.has_bridge() ? send_bridged_frames(port, frames, other_count)
+                                              : send_frames(port, frames);
+  scheduler_.on_frames_sent(port.load, sent_count + other_count, context_.clock.now() - start_time);
   return sent_count;
 }
 

@@ -24,6 +24,10 @@ struct LocalPort {
 
   /// Applies the VM's entry in the tables.
   void configure(const schema::Vm& entry);
+  bool has_bridge() const { return device != nullptr && device->bridge; }
+  bool can_send() const {
+    return device != nullptr && !is_departed && (!device->bridge || device->bridge->is_ready());
+  }
 
   VmKey key;
   /// Null until the daemon attaches a device.
@@ -114,6 +118,12 @@ class LocalPorts {
   size_t send_frames(LocalPort& port, std::span<const wire::Bytes> frames);
   /// The same, and charges the time to the port's network.
   size_t send_metered_frames(LocalPort& port, std::span<const wire::Bytes> frames);
+  /// These two are send_frames() for a port with a bridge. They add the frames that they have sent
+  /// from the queues of other ports to `other_count`.
+  size_t send_bridged_frames(LocalPort& port, std::span<const wire::Bytes> frames,
+                             size_t& other_count);
+  size_t send_group_frame(LocalPort& port, wire::Bytes frame, size_t& other_count);
+  void count_deliveries(LocalPort& port, std::span<const wire::Bytes> frames);
   void defer_frames(LocalPort& port, std::span<const wire::Bytes> frames);
   /// For frames that the guest has not accepted.
   void hold_frames(LocalPort& port, std::span<const wire::Bytes> frames);

@@ -8,6 +8,9 @@ using protocol::PortRole;
 
 namespace {
 
+/// The frames of a guest on a bridge may end in a filter, or in a relay that no process reads.
+constexpr protocol::Duration kArrivalPollInterval = std::chrono::milliseconds(50);
+
 /// False while a reboot has left it unknown whether the guest has arrived on its next host.
 bool may_have_guest(const Vm& vm) {
   return vm.port->has_had_guest || !vm.placement.get_current().is_in_doubt();
@@ -71,6 +74,12 @@ void MovingPort::on_message(wire::Ipv4Address sender, const wire::MoveMessage& m
 }
 
 void MovingPort::locate_guest() {
+  if (get_role() == PortRole::kArmed && vm_.port->has_bridge()) {
+    if (vm_.port->device->bridge->has_arrived()) {
+      on_guest_seen();
+    }
+    moves_.schedule_update(moves_.engine.now + kArrivalPollInterval);
+  }
   const GuestState state = vm_.port->device->get_guest_state();
   const wire::Ipv4Address host = departure_ ? vm_.host : vm_.placement.get_next().host;
   if (state == GuestState::kAttached || (state == GuestState::kUnknown && host == 0)) {

@@ -27,6 +27,17 @@ ReceiveQueue::Frame ReceiveQueue::pop_frame() {
   return frame;
 }
 
+wire::Bytes ReceiveQueue::Reader::get_oldest_frame() const {
+  const std::lock_guard lock(queue_->mutex_);
+  return removal_lock_ && !queue_->frames_.empty() ? queue_->frames_.front().bytes : wire::Bytes();
+}
+
+void ReceiveQueue::Reader::remove_oldest_frame() {
+  const std::lock_guard lock(queue_->mutex_);
+  queue_->pop_frame();
+  queue_->frame_count_ = queue_->frames_.size();
+}
+
 std::optional<size_t> ReceiveQueue::send_frames(size_t max_count, const Sender& sender,
                                                 bool may_wait) {
   std::unique_lock removal_lock(removal_mutex_, std::defer_lock);

@@ -37,6 +37,21 @@ class ReceiveQueue {
   /// Returns how many of the frames the guest has accepted.
   using Sender = std::function<size_t(std::span<const wire::Bytes>)>;
 
+  /// Keeps other workers from sending for as long as it exists. It has no frames if one does so.
+  class Reader {
+   public:
+    explicit Reader(ReceiveQueue& queue)
+        : queue_(&queue), removal_lock_(queue.removal_mutex_, std::try_to_lock) {}
+
+    /// Empty if there is none.
+    wire::Bytes get_oldest_frame() const;
+    void remove_oldest_frame();
+
+   private:
+    ReceiveQueue* queue_;
+    std::unique_lock<std::mutex> removal_lock_;
+  };
+
   bool empty() const { return get_frame_count() == 0; }
   size_t get_frame_count() const { return frame_count_.load(); }
   size_t get_memory_size() const { return memory_size_.load(); }

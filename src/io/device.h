@@ -108,6 +108,8 @@ class Port : public Device, public datapath::Port {
   /// Removes what outlives the process, such as the socket file. Call on a stopped port whose VM
   /// has left this host, and not at exit or after a handover.
   virtual void remove_endpoint() {}
+  /// For a relay: the current name of its device. Empty once that has been deleted.
+  virtual std::string get_interface_name() const { return {}; }
   /// For a relay: where take_unread_frames() reads. Any thread may call it.
   virtual void set_guest_queues(const std::weak_ptr<const tap::GuestQueues>& /*queues*/) {}
 };

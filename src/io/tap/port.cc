@@ -70,6 +70,10 @@ class TapPort final : public Port {
   void release() override {}
   size_t send(std::span<const wire::Bytes> frames) override;
   datapath::GuestState get_guest_state() const override { return datapath::GuestState::kUnknown; }
+  std::string get_interface_name() const override {
+    ifreq request = {};
+    return ::ioctl(device_.get(), TUNGETIFF, &request) == 0 ? request.ifr_name : "";
+  }
   void set_guest_queues(const std::weak_ptr<const tap::GuestQueues>& queues) override {
     const std::scoped_lock lock(guest_queues_mutex_);
     guest_queues_ = queues;

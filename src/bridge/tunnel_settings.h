@@ -1,0 +1,27 @@
+// The settings that the VXLAN devices and bridges of an adopted host need.
+#pragma once
+
+#include "bridge/steering.h"
+#include "bridge/vxlan_network.h"
+
+namespace overlay::bridge {
+
+/// Returns the largest MTU that Linux accepts for the VXLAN device `tunnel`.
+uint32_t get_max_tunnel_mtu(const Link& tunnel, std::span<const Link> links);
+
+/// New guests inherit a bridge's MTU, which follows its ports until it has been changed. This fixes
+/// it at the value that it has with the VXLAN device at `original_mtu`, which is 0 if that device's
+/// MTU has not been raised. Returns the VXLAN device's MTU afterwards.
+uint32_t fix_bridge_mtu(Netlink& netlink, const VxlanNetwork& network, uint32_t original_mtu);
+
+/// A bridge with a querier gives multicast only to members and to ports on which it hears queries,
+/// and the queries of a bridge do not pass overlayd. This makes its VXLAN device a router port.
+void flood_multicast_to_tunnel(Netlink& netlink, const VxlanNetwork& network);
+
+/// Lets the bridges learn the addresses of their VXLAN ports' static entries on a guest port.
+void make_tunnel_entries_movable(Netlink& netlink, std::span<const Link> links);
+
+/// Undoes the change of the VXLAN devices' MTUs.
+void restore_tunnel_mtus(Netlink& netlink, const Steering& steering);
+
+}  // namespace overlay::bridge
