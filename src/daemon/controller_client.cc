@@ -72,6 +72,12 @@ void ControllerClient::close_stream() {
   }
 }
 
+void ControllerClient::skip_backoff() {
+  const std::lock_guard lock(mutex_);
+  should_skip_backoff_ = true;
+  condition_.notify_all();
+}
+
 void ControllerClient::run_attempts() {
   ::pthread_setname_np(::pthread_self(), "controller");
   std::minstd_rand generator(std::random_device{}());
@@ -91,8 +97,9 @@ void ControllerClient::run_attempts() {
     }
     if (was_stable || ++failure_count == endpoint_count) {
       failure_count = 0;
-      condition_.wait_for(lock, backoff * std::uniform_real_distribution(0.5, 1.0)(generator),
-                          [this] { return should_exit_; });
+      condition_.wait_for(
+          lock, backoff * std::uniform_real_distribution(0.5, 1.0)(generator),
+          [this] { return should_exit_ || std::exchange(should_skip_backoff_, false); });
       backoff = std::min(2 * backoff, kMaxBackoff);
     }
     if (should_exit_) {

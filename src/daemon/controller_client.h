@@ -34,6 +34,8 @@ class ControllerClient {
   void send_message(schema::HostMessage message);
   /// Ends the current stream, so that the next replica is tried.
   void close_stream();
+  /// Ends the current or the next delay between two attempts.
+  void skip_backoff();
 
  private:
   using Stream = grpc::ClientReaderWriter<schema::HostMessage, schema::ControllerMessage>;
@@ -60,6 +62,7 @@ class ControllerClient {
   bool is_connected_ = false;
   bool has_timed_out_ = false;
   bool should_exit_ = false;
+  bool should_skip_backoff_ = false;
   std::thread thread_;
 };
 

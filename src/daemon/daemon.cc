@@ -90,6 +90,7 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
       fence_timer_(loop_, [this] { become_live_if_allowed(); }),
       gate_timer_(loop_, [this] { become_live_if_allowed(); }),
       rejoin_timer_(loop_, [this] { become_live_if_allowed(); }),
+      objection_timer_(loop_, [this] { abandon_outdated_tables(); }),
       report_timer_(loop_, [this] { refresh_engine_report(); }),
       periodic_timer_(loop_, [this] { run_periodic_work(); }),
       trim_timer_(loop_, [this] { trim_heap(); }),
@@ -99,6 +100,7 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
     // The old process may have acknowledged a reload since this one read the file.
     try_reload_control_keys();
     host_.events->write_queues();
+    host_.data_plane->run_on_workers([this](Worker& worker) { start_witness_watch(worker); });
     on_live();
     complete_handover(host_);
     trim_timer_.start(kTrimDelay);
@@ -196,6 +198,9 @@ schema::HostStatus Daemon::get_host_status() const {
   if (status.error().empty()) {
     status.set_error(host_.record->get_error());
   }
+  if (status.error().empty()) {
+    status.set_error(build_refusal_);
+  }
   if (host_.data_plane) {
     const std::vector<std::string>& names = host_.data_plane->get_ports().get_failed_vms();
     status.mutable_failed_vms()->Assign(names.begin(), names.end());
@@ -234,7 +239,8 @@ bool Daemon::may_trust_tables() const {
     case TableSource::kThisBoot:
       return has_tried_controllers || is_confirmed;
     case TableSource::kEarlierBoot:
-      return has_tried_controllers && is_confirmed;
+      return has_tried_controllers && is_confirmed &&
+             !provisional_tables_.is_outdated(host_.state.get_tables().get_revision());
   }
   return false;
 }
@@ -251,9 +257,12 @@ void Daemon::begin_start_check() {
     return;
   }
   if (table_source_ == TableSource::kEarlierBoot) {
-    start_error_ =
-        fmt::format("waiting for a controller, or for a witness to confirm table revision {}",
-                    tables.get_revision());
+    start_error_ = fmt::format(
+        provisional_tables_.is_outdated(tables.get_revision())
+            ? fmt::runtime("waiting for a controller: table revision {} is outdated")
+            : fmt::runtime(
+                  "waiting for a controller, or for a witness to confirm table revision {}"),
+        tables.get_revision());
     spdlog::info("{}", start_error_);
   }
   const auto start_runner = [&](wire::FormatSet formats) {
@@ -304,6 +313,9 @@ void Daemon::become_live_if_allowed() {
   const HostState& state = host_.state;
   const schema::Assignment& assignment = state.get_assignment().value();
   gate_.record_open_formats(config_.uplink.formats);
+  if (table_source_ == TableSource::kEarlierBoot) {
+    provisional_tables_.mark_provisional(start_check_->get_check().get_witness_check());
+  }
   host_.data_plane = std::make_unique<DataPlane>(
       get_dependencies(), host_.record,
       start_check_ ? start_check_->release_uplinks() : io::create_uplinks(config_.uplink));
@@ -311,6 +323,7 @@ void Daemon::become_live_if_allowed() {
   const schema::TableUpdate snapshot = state.get_tables().make_snapshot();
   host_.data_plane->apply_changes({.tables = &snapshot}, state.get_tables());
   host_.data_plane->start_forwarding([&](Worker& worker) {
+    start_witness_watch(worker);
     worker.get_engine().restore_assignment(assignment);
     if (state.has_rejoined()) {
       worker.get_engine().set_assignment(assignment);
@@ -331,19 +344,55 @@ void Daemon::on_live() {
   refresh_engine_report();
 }
 
+void Daemon::start_witness_watch(Worker& worker) {
+  provisional_tables_.start_watch(worker, host_.state.get_tables(), [this](const auto& objection) {
+    loop_.post_task([this, objection] { on_witness_objection(objection); });
+  });
+}
+
+// During a handover the objection is left to the new process, or to its repetition.
+void Daemon::on_witness_objection(const protocol::WitnessCheck::Objection& objection) {
+  if (table_source_ == TableSource::kController || handover_.is_active() ||
+      objection_timer_.is_pending()) {
+    return;
+  }
+  spdlog::warn("the saved tables have revision {}, and witness {} requires {}",
+               host_.state.get_tables().get_revision(), common::format_ipv4(objection.witness),
+               objection.required_revision);
+  required_revision_ = objection.required_revision;
+  // The witness may only have been the first to reach a controller that has just returned.
+  controller_.skip_backoff();
+  objection_timer_.start(kRejoinTimeout);
+}
+
+void Daemon::abandon_outdated_tables() {
+  if (table_source_ == TableSource::kController || handover_.is_active()) {
+    return;
+  }
+  spdlog::error("no controller has replaced the outdated tables; forwarding stops until one does");
+  provisional_tables_.record_objection(required_revision_);
+  state_file_.remove_copy();
+  throw RestartRequest();
+}
+
 void Daemon::on_stream_joined(const std::string& endpoint) {
   spdlog::info("joined controller {}", endpoint);
   controller_endpoint_ = endpoint;
   endpoint_errors_.clear();
   is_absent_from_inventory_ = false;
+  build_refusal_.clear();
   sent_status_.reset();
   sent_telemetry_hash_.reset();
 }
 
 void Daemon::on_stream_closed(const std::string& endpoint, const grpc::Status& status) {
   if (status.error_code() == grpc::StatusCode::FAILED_PRECONDITION) {
-    throw ExitError(kExitBuildRefused, fmt::format("controller {} refused this build: {}", endpoint,
-                                                   status.error_message()));
+    build_refusal_ =
+        fmt::format("controller {} refused this build: {}", endpoint, status.error_message());
+    // The controller's inventory may be wrong, and an exit would cut off every VM.
+    if (!host_.data_plane) {
+      throw ExitError(kExitBuildRefused, build_refusal_);
+    }
   }
   const std::string error = status.ok() ? "the stream ended" : status.error_message();
   if (std::exchange(endpoint_errors_[endpoint], error) != error) {
@@ -400,6 +449,9 @@ void Daemon::handle_controller_message(const schema::ControllerMessage& message)
       gate_.record_open_formats(config_.uplink.formats);
     }
     host_.data_plane->apply_changes(changes, host_.state.get_tables());
+  }
+  if (message.has_tables()) {
+    provisional_tables_.mark_current(host_.data_plane.get());
   }
   if (message.has_command()) {
     commands_.start_command(message.command());

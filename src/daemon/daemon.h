@@ -10,6 +10,7 @@
 #include "daemon/handover_source.h"
 #include "daemon/metrics_server.h"
 #include "daemon/port_capture.h"
+#include "daemon/provisional_tables.h"
 #include "daemon/start_check_runner.h"
 #include "daemon/state_file.h"
 #include "daemon/status_report.h"
@@ -44,6 +45,10 @@ class Daemon {
   void on_start_check_polled();
   void become_live_if_allowed();
   void on_live();
+  void start_witness_watch(Worker& worker);
+  void on_witness_objection(const protocol::WitnessCheck::Objection& objection);
+  /// Ends forwarding, and throws RestartRequest.
+  void abandon_outdated_tables();
 
   void on_stream_joined(const std::string& endpoint);
   void on_stream_closed(const std::string& endpoint, const grpc::Status& status);
@@ -85,6 +90,9 @@ class Daemon {
   AdminServer admin_server_;
   CommandRunner commands_;
   datapath::TableSource table_source_;
+  ProvisionalTables provisional_tables_{*host_.record, config_.uplink.address};
+  /// From the latest objection to provisional tables.
+  uint64_t required_revision_ = 0;
   /// Null unless the host is starting and asks its peers.
   std::unique_ptr<StartCheckRunner> start_check_;
   /// Why the host is not live yet.
@@ -95,6 +103,8 @@ class Daemon {
   /// The last failure of each endpoint since the host last joined.
   std::map<std::string, std::string> endpoint_errors_;
   bool is_absent_from_inventory_ = false;
+  /// Why a controller has refused the build of this live host since it last joined.
+  std::string build_refusal_;
   /// Messages wait here during a handover.
   std::deque<schema::ControllerMessage> controller_messages_;
   std::optional<std::string> sent_status_;
@@ -105,6 +115,8 @@ class Daemon {
   /// Ends the wait for silent lease holders.
   EventLoop::Timer gate_timer_;
   EventLoop::Timer rejoin_timer_;
+  /// The controllers' time to replace tables that a witness has found outdated.
+  EventLoop::Timer objection_timer_;
   EventLoop::Timer report_timer_;
   EventLoop::Timer periodic_timer_;
   EventLoop::Timer trim_timer_;

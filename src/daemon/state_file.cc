@@ -82,6 +82,13 @@ bool StateFile::can_repair_copy() const {
          !error;
 }
 
+void StateFile::remove_copy() {
+  if (pending_save_.valid()) {
+    pending_save_.wait();
+  }
+  std::filesystem::remove(get_copy_path());
+}
+
 void StateFile::save_state(SavedState state) const {
   StateRecord record;
   record.set_host_name(config_.name);

@@ -26,6 +26,8 @@ class StateFile {
   bool has_copy() const { return load_file(get_copy_path()).has_value(); }
   /// True if the last save could not write the copy, and there is space for it now.
   bool can_repair_copy() const;
+  /// Waits for a save in progress, which would write the copy again.
+  void remove_copy();
   /// Returns once the state is durable. Throws std::system_error.
   void save_state(SavedState state) const;
   /// Saves on another thread, which then calls `on_finished` with the error or an empty string.

@@ -75,6 +75,9 @@ void ControlHandler::handle_packet(const InboundPacket& packet, wire::Bytes fram
     }
     return;
   }
+  if (!witnesses_.admit_message(*peer, *message)) {
+    return;
+  }
   if (!wire::is_known_format(message->reply_format) ||
       !wire::has_format(context_.policy.build_formats, message->reply_format)) {
     message->reply_format = packet.format;

@@ -14,13 +14,35 @@ Witnesses::Witnesses(Context& context, Transmitter& transmitter, Tables& tables,
   control.register_handler(protocol::kWitnessReply, MessageRole::kReply, *this);
 }
 
+void Witnesses::start_watch(const protocol::WitnessWatch& watch, ObjectionHandler on_objection) {
+  watch_ = watch;
+  on_objection_ = std::move(on_objection);
+}
+
+bool Witnesses::admit_message(const Peer& peer, const wire::ControlMessage& message) {
+  if (!watch_ || !watch_->is_blocked(peer.get_address()) ||
+      message.type == protocol::kWitnessReply || message.type == protocol::kWitnessRequest ||
+      protocol::is_legacy_witness_request(message)) {
+    return true;
+  }
+  watch_->hasten_attempt(context_.now);
+  return false;
+}
+
 void Witnesses::send_requests() {
-  const std::optional<unsigned> attempt =
-      check_ != nullptr ? check_->advance_time(context_.now) : std::nullopt;
+  if (check_ != nullptr) {
+    ask_witnesses(check_->get_pending_witnesses(), check_->advance_time(context_.now));
+  } else if (watch_) {
+    ask_witnesses(watch_->get_pending_witnesses(), watch_->advance_time(context_.now));
+  }
+}
+
+void Witnesses::ask_witnesses(const std::set<wire::Ipv4Address>& addresses,
+                              std::optional<unsigned> attempt) {
   if (!attempt) {
     return;
   }
-  for (const wire::Ipv4Address address : check_->get_pending_witnesses()) {
+  for (const wire::Ipv4Address address : addresses) {
     Peer* peer = tables_.find_peer(address);
     if (peer == nullptr) {
       continue;
@@ -47,12 +69,22 @@ void Witnesses::answer_legacy_request(const Peer& peer, const wire::ControlMessa
 
 void Witnesses::on_message(Peer& peer, const InboundPacket& /*packet*/,
                            const wire::ControlMessage& message) {
+  const wire::Ipv4Address address = peer.get_address();
   if (message.type == protocol::kWitnessRequest) {
-    peer.send_reply(message, protocol::encode_witness_reply(protocol::find_required_revision(
-                                 tables_.get_witness_list(), peer.get_address())));
-  } else if (check_ != nullptr) {
-    check_->on_answer(peer.get_address(), protocol::decode_witness_reply(message.payload),
-                      context_.now);
+    const bool is_provisional =
+        context_.config.is_starting || (watch_ && !watch_->get_pending_witnesses().empty());
+    peer.send_reply(
+        message,
+        protocol::encode_witness_reply(
+            protocol::find_required_revision(tables_.get_witness_list(), address), is_provisional));
+    return;
+  }
+  const uint64_t revision = protocol::decode_witness_reply(message.payload);
+  if (check_ != nullptr) {
+    check_->on_answer(address, revision, context_.now);
+  } else if (watch_ && watch_->on_answer(address, revision,
+                                         protocol::is_provisional_witness_reply(message.payload))) {
+    on_objection_({address, revision});
   }
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "datapath/message_handler.h"
 #include "datapath/tables.h"
 #include "protocol/witness.h"
@@ -11,17 +13,27 @@ class ControlHandler;
 /// Answers as a witness, and carries the messages of this host's own check.
 class Witnesses final : private MessageHandler {
  public:
+  using ObjectionHandler = std::function<void(const protocol::WitnessCheck::Objection&)>;
+
   Witnesses(Context& context, Transmitter& transmitter, Tables& tables, ControlHandler& control);
 
   /// `check` must outlive the engine's last call.
   void start_check(protocol::WitnessCheck& check) { check_ = &check; }
+  /// Goes on asking on a live host. `on_objection` may be called repeatedly.
+  void start_watch(const protocol::WitnessWatch& watch, ObjectionHandler on_objection);
+  void stop_watch() { watch_.reset(); }
+  /// False if `message` must be ignored, because its sender is a witness that has not confirmed.
+  bool admit_message(const Peer& peer, const wire::ControlMessage& message);
+
   protocol::Time get_deadline() const {
-    return check_ != nullptr ? check_->get_deadline() : protocol::kNever;
+    return std::min(check_ != nullptr ? check_->get_deadline() : protocol::kNever,
+                    watch_ ? watch_->get_deadline() : protocol::kNever);
   }
   void send_requests();
   void answer_legacy_request(const Peer& peer, const wire::ControlMessage& request);
 
  private:
+  void ask_witnesses(const std::set<wire::Ipv4Address>& addresses, std::optional<unsigned> attempt);
   void on_message(Peer& peer, const InboundPacket& packet,
                   const wire::ControlMessage& message) override;
 
@@ -29,6 +41,8 @@ class Witnesses final : private MessageHandler {
   Transmitter& transmitter_;
   Tables& tables_;
   protocol::WitnessCheck* check_ = nullptr;
+  std::optional<protocol::WitnessWatch> watch_;
+  ObjectionHandler on_objection_;
 };
 
 }  // namespace overlay::datapath

@@ -36,6 +36,7 @@ enum class RecordKind : uint8_t {
   kCompleteSince = 10,
   kHeldLease = 11,
   kBootRevision = 12,
+  kProvisionalTables = 17,
   kFenceRequest = 20,
   kUnleasedSender = 21,
   kInboundAliases = 40,

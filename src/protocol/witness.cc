@@ -10,6 +10,17 @@ using namespace std::chrono_literals;
 /// The interval grows by this much with each attempt.
 constexpr Duration kRetryStep = 2ms;
 constexpr Duration kMaxRetryInterval = 25ms;
+constexpr Duration kWatchInterval = 100ms;
+
+std::set<wire::Ipv4Address> list_other_witnesses(const schema::WitnessList& list,
+                                                 wire::Ipv4Address own_address) {
+  std::set<wire::Ipv4Address> addresses;
+  for (const schema::Witness& witness : list.witnesses()) {
+    addresses.insert(witness.address());
+  }
+  addresses.erase(own_address);
+  return addresses;
+}
 
 }  // namespace
 
@@ -18,8 +29,8 @@ uint64_t find_required_revision(const schema::WitnessList& list, wire::Ipv4Addre
   return entry != list.witnesses().end() ? entry->required_revision() : kUnknownRevision;
 }
 
-std::vector<uint8_t> encode_witness_reply(uint64_t required_revision) {
-  std::vector<uint8_t> payload(sizeof(required_revision));
+std::vector<uint8_t> encode_witness_reply(uint64_t required_revision, bool is_provisional) {
+  std::vector<uint8_t> payload(sizeof(required_revision) + (is_provisional ? 1 : 0), 1);
   wire::store_big_endian(payload.data(), required_revision);
   return payload;
 }
@@ -29,14 +40,15 @@ uint64_t decode_witness_reply(wire::Bytes payload) {
                                             : kUnknownRevision;
 }
 
+bool is_provisional_witness_reply(wire::Bytes payload) {
+  return payload.size() > sizeof(uint64_t) && payload[sizeof(uint64_t)] != 0;
+}
+
 WitnessCheck::WitnessCheck(const schema::WitnessList& list, wire::Ipv4Address own_address,
                            uint64_t revision, Duration confirmation_delay)
-    : revision_(revision), confirmation_delay_(confirmation_delay) {
-  for (const schema::Witness& witness : list.witnesses()) {
-    pending_witnesses_.insert(witness.address());
-  }
-  pending_witnesses_.erase(own_address);
-}
+    : revision_(revision),
+      confirmation_delay_(confirmation_delay),
+      pending_witnesses_(list_other_witnesses(list, own_address)) {}
 
 std::optional<unsigned> WitnessCheck::advance_time(Time now) {
   if (now < get_deadline()) {
@@ -67,6 +79,42 @@ void WitnessCheck::on_answer(wire::Ipv4Address witness, uint64_t required_revisi
 Time WitnessCheck::get_deadline() const {
   const bool is_asking = phase_ == Phase::kAsking || phase_ == Phase::kPartlyConfirmed;
   return is_asking && !pending_witnesses_.empty() ? std::min(retry_at_, confirm_at_) : kNever;
+}
+
+WitnessWatch::WitnessWatch(const schema::WitnessList& list, wire::Ipv4Address own_address,
+                           uint64_t revision,
+                           const std::optional<std::set<wire::Ipv4Address>>& silent_witnesses)
+    : revision_(revision),
+      pending_witnesses_(list_other_witnesses(list, own_address)),
+      blocked_witnesses_(silent_witnesses.value_or(pending_witnesses_)) {}
+
+std::optional<unsigned> WitnessWatch::advance_time(Time now) {
+  if (now < get_deadline()) {
+    return std::nullopt;
+  }
+  asked_at_ = now;
+  retry_at_ = now + kWatchInterval;
+  return attempt_count_++;
+}
+
+bool WitnessWatch::on_answer(wire::Ipv4Address witness, uint64_t required_revision,
+                             bool is_provisional) {
+  if (!pending_witnesses_.contains(witness)) {
+    return false;
+  }
+  if (required_revision > revision_) {
+    blocked_witnesses_.insert(witness);
+    return true;
+  }
+  blocked_witnesses_.erase(witness);
+  if (!is_provisional) {
+    pending_witnesses_.erase(witness);
+  }
+  return false;
+}
+
+void WitnessWatch::hasten_attempt(Time now) {
+  retry_at_ = std::min(retry_at_, std::max(now, asked_at_ + kRetryStep));
 }
 
 }  // namespace overlay::protocol

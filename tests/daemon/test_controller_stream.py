@@ -42,6 +42,18 @@ def test_refused_build_exits_with_the_reason(fleet):
     assert "refused this build: the rollout is finalized" in process.read_log()
 
 
+def test_live_host_keeps_forwarding_if_its_build_is_refused(fleet):
+    first, second = fleet.start_pair()
+    fleet.controller.refusal = (grpc.StatusCode.FAILED_PRECONDITION, "an exempt peer")
+    fleet.controller.stop_replicas()
+    fleet.controller.start_replica(ENDPOINTS[0])
+    wait_until(lambda: "refused this build: an exempt peer" in first.get_status()["error"])
+    with FrameStream(first.open_guest(), second.open_guest()):
+        pass
+    fleet.controller.refusal = None
+    wait_until(lambda: not first.get_status()["error"])
+
+
 def test_host_absent_from_inventory_retries(fleet):
     fleet.controller.refusal = (grpc.StatusCode.NOT_FOUND, "no such host")
     process = fleet.add_host().launch_process()

@@ -113,6 +113,50 @@ def test_restored_hosts_do_not_outvote_a_current_witness(fleet):
     assert_waiting(first, "witness 127.0.1.3 requires 2")
 
 
+def start_on_outdated_confirmation(fleet, settings=""):
+    """The first two hosts reboot on a backup and confirm each other. The third is current and off."""
+    first, second, third = start_witnesses(fleet, 3, settings)
+    backups = {host: host.state_path.read_bytes() for host in (first, second)}
+    give_port_to_other_tenant(fleet, first)
+    publish_change(fleet, fleet.hosts)
+    fleet.controller.stop_replicas()
+    third.process.kill()
+    second.process.kill()
+    second.current_disk = second.state_path.read_bytes()
+    for host, disk in backups.items():
+        reboot_host(host, disk)
+    for host in backups:
+        host.process.wait_until_ready()
+    return first, second, third
+
+
+@pytest.mark.parametrize("worker_count, hands_over", [(1, False), (3, False), (1, True)])
+def test_live_host_stops_when_a_current_witness_returns(fleet, worker_count, hands_over):
+    first, _, third = start_on_outdated_confirmation(fleet, f"workers = {worker_count}")
+    if hands_over:
+        first.hand_over()
+    third.start_daemon()
+    wait_until(lambda: "forwarding stops" in first.process.read_log())
+    # Without the objecting witness, the outdated one confirms the tables again.
+    third.process.kill()
+    first.process.kill()
+    first.process = first.launch_process()
+    assert_waiting(first, "table revision 1 is outdated")
+    fleet.controller.start_replica(ENDPOINTS[0])
+    first.process.wait_until_ready()
+    assert [port["vni"] for port in first.get_status()["ports"]] == [VNI + 1]
+
+
+def test_live_host_stops_when_a_witness_that_confirmed_it_becomes_current(fleet):
+    first, second, _ = start_on_outdated_confirmation(fleet)
+    second.process.kill()
+    second.state_path.write_bytes(second.current_disk)
+    (second.runtime_directory / "state-copy").write_bytes(second.current_disk)
+    second.start_daemon()
+    wait_until(lambda: "witness 127.0.1.2 requires 2" in first.process.read_log())
+    wait_until(lambda: "forwarding stops" in first.process.read_log())
+
+
 def test_crash_within_one_boot_needs_no_witness(fleet):
     first, second = start_witnesses(fleet, 2)
     fleet.controller.stop_replicas()
