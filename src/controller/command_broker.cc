@@ -87,8 +87,12 @@ std::map<std::string, schema::RemoteResult> CommandBroker::run_commands(
              return awaited_results_[entry.first].has_value();
            });
   };
-  while (!has_result_.wait_for(lock, kPresencePollInterval, is_finished) &&
-         Clock::now() < deadline) {
+  std::string store_error;
+  while (!has_result_.wait_for(lock, kPresencePollInterval, is_finished)) {
+    store_error = get_write_error_();
+    if (!store_error.empty() || Clock::now() >= deadline) {
+      break;
+    }
     const std::shared_ptr<const Presence> presence = directory_.get_presence();
     for (const auto& [id, host_name] : hosts_by_id) {
       if (!awaited_results_[id] && !has_same_connection(*first_presence, *presence, host_name)) {
@@ -110,6 +114,9 @@ std::map<std::string, schema::RemoteResult> CommandBroker::run_commands(
   set_values_(values);
   if (is_cancelled_) {
     throw store::StoreUnavailable("the controller is stopping");
+  }
+  if (!store_error.empty()) {
+    throw store::StoreUnavailable(store_error);
   }
   return results;
 }

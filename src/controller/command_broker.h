@@ -18,14 +18,17 @@ class CommandBroker {
  public:
   using FindStream = std::function<std::shared_ptr<HostStream>(const std::string& host_name)>;
   using SetValues = std::function<void(const store::EphemeralStore::Values&)>;
+  using GetWriteError = std::function<std::string()>;
 
-  CommandBroker(const HostDirectory& directory, FindStream find_stream, SetValues set_values)
+  CommandBroker(const HostDirectory& directory, FindStream find_stream, SetValues set_values,
+                GetWriteError get_write_error)
       : directory_(directory),
         find_stream_(std::move(find_stream)),
-        set_values_(std::move(set_values)) {}
+        set_values_(std::move(set_values)),
+        get_write_error_(std::move(get_write_error)) {}
 
   /// Blocks, and returns a result for every host. One that did not answer in time, or whose
-  /// connection ended, has an error.
+  /// connection ended, has an error. Throws StoreUnavailable if etcd accepts no writes.
   std::map<std::string, schema::RemoteResult> run_commands(
       const std::map<std::string, schema::Command>& commands_by_host, Clock::duration timeout);
   /// Makes every current and later run_commands() throw StoreUnavailable.
@@ -50,6 +53,7 @@ class CommandBroker {
   const HostDirectory& directory_;
   const FindStream find_stream_;
   const SetValues set_values_;
+  const GetWriteError get_write_error_;
   std::mutex mutex_;
   std::condition_variable has_result_;
   bool is_cancelled_ = false;

@@ -56,10 +56,12 @@ Replica::Replica(store::EtcdClient& client, const ReplicaOptions& options)
     : client_(client),
       options_(options),
       log_(client, options.key_prefix),
-      broker_(directory_, std::bind_front(&HostSessions::find_stream, &sessions_),
-              [this](const store::EphemeralStore::Values& values) {
-                ephemeral_store_.set_values(values, store::EphemeralStore::kUrgent);
-              }),
+      broker_(
+          directory_, std::bind_front(&HostSessions::find_stream, &sessions_),
+          [this](const store::EphemeralStore::Values& values) {
+            ephemeral_store_.set_values(values, store::EphemeralStore::kUrgent);
+          },
+          [this] { return ephemeral_store_.get_write_error(); }),
       ephemeral_store_(client, options.key_prefix,
                        [this](const auto& updates, bool is_snapshot) {
                          broker_.apply_updates(updates, is_snapshot);

@@ -102,15 +102,18 @@ void OperatorClient::select_next_replica() {
 template <typename Request, typename Response>
 Response OperatorClient::call(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&,
                                                            Response*),
-                              const Request& request, Clock::duration attempt_timeout) {
+                              const Request& request, Clock::duration attempt_timeout,
+                              bool is_probing) {
   std::map<std::string, std::string> errors;
   do {
     if (channel_ == nullptr) {
       connect();
     }
     grpc::ClientContext context;
-    context.set_deadline(std::chrono::system_clock::now() +
-                         std::min(attempt_timeout, deadline_ - Clock::now()));
+    const Clock::time_point start_time = Clock::now();
+    context.set_deadline(
+        std::chrono::system_clock::now() +
+        (is_probing ? attempt_timeout : std::min(attempt_timeout, deadline_ - start_time)));
     Response response;
     const grpc::Status status =
         (*api::OperatorApi::NewStub(channel_).*method)(&context, request, &response);
@@ -121,6 +124,11 @@ Response OperatorClient::call(grpc::Status (Stub::*method)(grpc::ClientContext*,
     if (code != grpc::UNAVAILABLE && code != grpc::DEADLINE_EXCEEDED && code != grpc::CANCELLED &&
         code != grpc::UNKNOWN) {
       throw CallError(status);
+    }
+    // A replica that fails in the middle of its probes leaves the others their time.
+    if (const Clock::duration duration = Clock::now() - start_time;
+        is_probing && duration > kShortCallTimeout && errors.size() < options_.endpoints.size()) {
+      deadline_ += duration;
     }
     std::string& error = errors[options_.endpoints[replica_index_]];
     error = error.empty() || code != grpc::DEADLINE_EXCEEDED ? status.error_message() : error;
@@ -143,15 +151,9 @@ Response OperatorClient::call_with_probes(grpc::Status (Stub::*method)(grpc::Cli
                                                                        const Request&, Response*),
                                           const Request& request) {
   get_audit_log(1);
-  const Clock::time_point deadline = std::exchange(deadline_, Clock::now() + kProbingCallTimeout);
-  try {
-    Response response = call(method, request, kProbingCallTimeout);
-    reset_deadline();
-    return response;
-  } catch (const CallError&) {
-    deadline_ = deadline;
-    throw;
-  }
+  Response response = call(method, request, kProbingCallTimeout, /*is_probing=*/true);
+  reset_deadline();
+  return response;
 }
 
 void OperatorClient::check_capacity(const schema::InventorySpec& spec) {

@@ -62,10 +62,11 @@ class OperatorClient {
   using Clock = std::chrono::steady_clock;
   using Stub = api::OperatorApi::Stub;
 
-  /// Tries the replicas in turn, each for `attempt_timeout`, until one answers.
+  /// Tries the replicas in turn, each for `attempt_timeout`, until one answers. With `is_probing`,
+  /// an attempt may outlast the deadline.
   template <typename Request, typename Response>
   Response call(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Response*),
-                const Request& request, Clock::duration attempt_timeout);
+                const Request& request, Clock::duration attempt_timeout, bool is_probing = false);
   template <typename Request, typename Response>
   Response call_with_probes(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&,
                                                          Response*),

@@ -3,6 +3,7 @@
 #include <absl/random/random.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <limits>
 
 namespace overlay::store {
@@ -12,6 +13,8 @@ namespace {
 constexpr uint64_t kAuditRetentionCount = 1'000'000;
 /// A replica that is at most this far behind a checkpoint continues without a reset.
 constexpr uint64_t kLogRetentionCount = 100;
+/// Fewer entries are kept if they are large: the last one is that which exceeds this size.
+constexpr size_t kLogRetentionSize = 2 * kMaxValueSize;
 
 uint64_t generate_token() {
   thread_local absl::BitGen generator;
@@ -159,7 +162,15 @@ schema::LogEntry ChangeLog::prepare_entry(LogPosition position, const schema::St
     *request.add_success() =
         make_put(fmt::format("{}{:08x}", get_chunk_prefix(entry), entry.chunk_count()),
                  payload.substr(offset, kMaxValueSize));
-    client_.run_transaction(request);
+    try {
+      client_.run_transaction(request);
+    } catch (const StoreUnavailable&) {
+      // A full etcd accepts a transaction that only deletes.
+      request.Clear();
+      *request.add_success() = make_chunk_deletion(entry);
+      client_.run_transaction(request);
+      throw;
+    }
     entry.set_chunk_count(entry.chunk_count() + 1);
   }
   return entry;
@@ -196,8 +207,7 @@ std::optional<LogPosition> ChangeLog::append(LogPosition position,
   }
   if (entry.chunk_count() > 0 && !successor.empty()) {
     etcd::TxnRequest cleanup;
-    *cleanup.add_success() =
-        make_delete(get_chunk_prefix(entry), get_prefix_end(get_chunk_prefix(entry)));
+    *cleanup.add_success() = make_chunk_deletion(entry);
     client_.run_transaction(cleanup);
   }
   return std::nullopt;
@@ -213,30 +223,66 @@ void ChangeLog::write_checkpoint(LogPosition position, const schema::StateChange
 
   // The entry at `position` must still be in the log: the store may have been restored since.
   etcd::TxnRequest read;
-  *read.add_success() = make_range(get_log_key(position.sequence));
+  *read.add_success() =
+      make_range(get_log_key(position.sequence - std::min(position.sequence, kLogRetentionCount)),
+                 get_log_key(position.sequence + 1));
   const etcd::TxnResponse response = client_.run_transaction(read);
-  const auto& entries = response.responses(0).range().kvs();
-  if (entries.empty() || parse_entry(entries[0]).token() != position.token) {
+  const auto& key_values = response.responses(0).range().kvs();
+  std::vector<schema::LogEntry> entries;
+  std::ranges::transform(key_values, std::back_inserter(entries), parse_entry);
+  if (entries.empty() || entries.back().token() != position.token) {
     return;
   }
   etcd::Compare& is_same_history = *request.add_compare();
-  is_same_history.set_key(entries[0].key());
+  is_same_history.set_key(key_values.rbegin()->key());
   is_same_history.set_target(etcd::Compare::VALUE);
-  is_same_history.set_value(entries[0].value());
+  is_same_history.set_value(key_values.rbegin()->value());
 
   const schema::LogEntry entry = prepare_entry({position.sequence, generate_token()}, snapshot);
   *request.add_success() = make_put(is_newer.key(), is_newer.value());
   *request.add_success() = make_put(prefix_ + "checkpoint", entry.SerializeAsString());
-  if (position.sequence > kLogRetentionCount) {
-    const uint64_t first_kept = position.sequence - kLogRetentionCount;
-    *request.add_success() = make_delete(get_log_key(0), get_log_key(first_kept));
-    *request.add_success() = make_delete(get_chunk_prefix(0), get_chunk_prefix(first_kept));
-  }
+  add_deletions(entry, entries, request);
   if (position.sequence > kAuditRetentionCount) {
     *request.add_success() =
         make_delete(get_audit_key(position.sequence - kAuditRetentionCount), get_audit_key(0));
   }
-  client_.run_transaction(request);
+  if (client_.run_transaction(request).succeeded() || entry.chunk_count() == 0) {
+    return;
+  }
+  // The comparison also fails if an attempt that timed out on another member has committed.
+  etcd::TxnRequest cleanup;
+  etcd::Compare& is_committed = *cleanup.add_compare();
+  is_committed.set_key(prefix_ + "checkpoint");
+  is_committed.set_target(etcd::Compare::VALUE);
+  is_committed.set_value(entry.SerializeAsString());
+  *cleanup.add_failure() = make_chunk_deletion(entry);
+  client_.run_transaction(cleanup);
+}
+
+etcd::RequestOp ChangeLog::make_chunk_deletion(const schema::LogEntry& entry) const {
+  return make_delete(get_chunk_prefix(entry), get_prefix_end(get_chunk_prefix(entry)));
+}
+
+void ChangeLog::add_deletions(const schema::LogEntry& checkpoint,
+                              const std::vector<schema::LogEntry>& entries,
+                              etcd::TxnRequest& request) const {
+  std::set<std::string> kept_prefixes = {get_chunk_prefix(checkpoint)};
+  // The oldest entry that remains is only compared with a replica's position, and needs no chunks.
+  auto oldest = entries.rbegin();
+  for (size_t size = 0; size < kLogRetentionSize && std::next(oldest) != entries.rend(); ++oldest) {
+    size += oldest->payload().size() + oldest->chunk_count() * kMaxValueSize;
+    if (oldest->chunk_count() > 0) {
+      kept_prefixes.insert(get_chunk_prefix(*oldest));
+    }
+  }
+  *request.add_success() = make_delete(get_log_key(0), get_log_key(oldest->sequence()));
+  // No other append or checkpoint up to this sequence can commit any more.
+  std::string start = get_chunk_prefix(0);
+  for (const std::string& prefix : kept_prefixes) {
+    *request.add_success() = make_delete(start, prefix);
+    start = get_prefix_end(prefix);
+  }
+  *request.add_success() = make_delete(start, get_chunk_prefix(checkpoint.sequence() + 1));
 }
 
 schema::v1::AuditLog ChangeLog::read_audit_log(uint32_t limit) {

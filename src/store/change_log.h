@@ -66,6 +66,10 @@ class ChangeLog {
   etcd::Compare compare_head(LogPosition position) const;
   /// Writes chunks if the payload needs them.
   schema::LogEntry prepare_entry(LogPosition position, const schema::StateChange& change);
+  /// Adds to `request` the deletion of what `checkpoint` replaces. `entries` end with its sequence.
+  void add_deletions(const schema::LogEntry& checkpoint,
+                     const std::vector<schema::LogEntry>& entries, etcd::TxnRequest& request) const;
+  etcd::RequestOp make_chunk_deletion(const schema::LogEntry& entry) const;
   void read_entry(const schema::LogEntry& entry, LogUpdate& update);
   LogUpdate read_from_checkpoint();
 
