@@ -10,15 +10,27 @@
 namespace overlay::controller {
 namespace {
 
+/// The host at `address` once `change` has been applied, or null.
+const schema::Host* find_host(const inventory::Inventory& inventory,
+                              const schema::InventoryChange& change, uint32_t address) {
+  const auto written = std::ranges::find(change.hosts(), address, &schema::Host::address);
+  if (written != change.hosts().end()) {
+    return &*written;
+  }
+  const inventory::HostEntry* entry = inventory.find_host(address);
+  return entry != nullptr ? &entry->host : nullptr;
+}
+
 /// The managed hosts among those of `vm` and, if `includes_members`, those of its network.
 std::set<std::string> list_managed_hosts(const inventory::Inventory& inventory,
+                                         const schema::InventoryChange& change,
                                          const schema::Vm& vm, bool includes_members) {
   std::set<std::string> names;
   const auto add_hosts = [&](const schema::Vm& member) {
     for (const uint32_t address : inventory::get_locations(member)) {
-      const inventory::HostEntry* entry = inventory.find_host(address);
-      if (entry != nullptr && !entry->host.unmanaged()) {
-        names.insert(entry->host.name());
+      const schema::Host* host = find_host(inventory, change, address);
+      if (host != nullptr && !host->unmanaged()) {
+        names.insert(host->name());
       }
     }
   };
@@ -107,27 +119,29 @@ void check_new_moves(const FleetState& state, const Presence& presence,
     if (move == moves.end() || move->second->revision() != change.revision()) {
       continue;
     }
-    reject_blocking_hosts(change, vm, list_managed_hosts(state.inventory, vm, true), lacks_routes,
+    reject_blocking_hosts(change, vm, list_managed_hosts(state.inventory, change, vm, true),
+                          lacks_routes,
                           "a live move needs release 0.3.0 or later on {}; upgrade first, or stop "
                           "the VM and move it with --cold",
                           inventory::RequestError::kRefused);
     if (!move->second->is_forced()) {
-      reject_blocking_hosts(change, vm, find_required_hosts(state.inventory, presence, vm, false),
-                            is_absent,
-                            "its move needs {}, now absent; wait, or pass --force to accept that "
-                            "frames are lost there",
-                            inventory::RequestError::kRetryLater);
+      reject_blocking_hosts(
+          change, vm, find_required_hosts(state.inventory, presence, vm, false, change), is_absent,
+          "its move needs {}, now absent; wait, or pass --force to accept that "
+          "frames are lost there",
+          inventory::RequestError::kRetryLater);
     }
   }
 }
 
 std::set<std::string> find_required_hosts(const inventory::Inventory& inventory,
                                           const Presence& presence, const schema::Vm& vm,
-                                          bool is_forced) {
-  std::set<std::string> names = list_managed_hosts(inventory, vm, protocol::is_unordered_move(vm));
+                                          bool is_forced, const schema::InventoryChange& change) {
+  std::set<std::string> names =
+      list_managed_hosts(inventory, change, vm, protocol::is_unordered_move(vm));
   std::erase_if(names, [&](const std::string& name) {
     return is_forced && !presence.contains(name) &&
-           inventory.find_host(name)->host.address() != inventory::get_final_location(vm);
+           name != find_host(inventory, change, inventory::get_final_location(vm))->name();
   });
   return names;
 }

@@ -13,9 +13,10 @@ void check_new_moves(const FleetState& state, const Presence& presence,
 
 /// The hosts that must have applied the move of `vm` before its guest migrates: its two hosts,
 /// which tell the others. A move that keeps no order needs all of its network. A forced move needs
-/// no absent host but the new one.
+/// no absent host but the new one. `change` may add hosts, or alter whether they are managed.
 std::set<std::string> find_required_hosts(const inventory::Inventory& inventory,
                                           const Presence& presence, const schema::Vm& vm,
-                                          bool is_forced);
+                                          bool is_forced,
+                                          const schema::InventoryChange& change = {});
 
 }  // namespace overlay::controller

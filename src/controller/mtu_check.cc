@@ -15,6 +15,50 @@ wire::Format get_target_format(const FleetState& state, const schema::Vm& vm) {
   return target >= schema::STAGE_SWITCHED ? wire::kNewFormat : wire::kOldFormat;
 }
 
+/// What a change does to the VMs that a network keeps.
+struct NetworkChange {
+  /// Null if the network's own entry stays.
+  const schema::Network* network = nullptr;
+  /// By name. Null for a VM that leaves the network.
+  std::map<std::string_view, const schema::Vm*> vms;
+  bool has_relocation = false;
+};
+
+std::map<uint32_t, NetworkChange> group_by_network(const inventory::Inventory& inventory,
+                                                   const schema::InventoryChange& change) {
+  std::map<uint32_t, NetworkChange> networks;
+  for (const schema::Network& network : change.networks()) {
+    if (inventory.find_network(network.vni()) != nullptr) {
+      networks[network.vni()].network = &network;
+    }
+  }
+  for (const schema::Vm& vm : change.vms()) {
+    if (const schema::Vm* old_vm = inventory.find_vm(vm.name())) {
+      NetworkChange& network = networks[old_vm->vni()];
+      network.vms[vm.name()] = old_vm->vni() == vm.vni() ? &vm : nullptr;
+      network.has_relocation |=
+          inventory::get_final_location(*old_vm) != inventory::get_final_location(vm);
+    }
+  }
+  for (const std::string& name : change.removed_vms()) {
+    if (const auto network = networks.find(inventory.find_vm(name)->vni());
+        network != networks.end()) {
+      network->second.vms[name] = nullptr;
+    }
+  }
+  return networks;
+}
+
+/// The smallest underlay MTU of `addresses`. Empty if a single host needs no tunnel.
+std::optional<uint32_t> find_tunnel_mtu(const inventory::AddressSet& addresses,
+                                        const auto& get_host_mtu) {
+  uint32_t mtu = inventory::kMaxMtu;
+  for (const uint32_t address : addresses) {
+    mtu = std::min(mtu, get_host_mtu(address));
+  }
+  return addresses.size() > 1 ? std::optional(mtu) : std::nullopt;
+}
+
 }  // namespace
 
 uint32_t get_underlay_mtu(const FleetState& state, uint32_t host_address) {
@@ -58,48 +102,49 @@ inventory::MtuReductions check_switch_mtu(const FleetState& state,
 
 inventory::MtuReductions check_change_mtu(const FleetState& state,
                                           const schema::InventoryChange& change) {
-  absl::flat_hash_map<uint32_t, const schema::Network*> new_networks;
-  std::map<std::string_view, const schema::Vm*> new_vms;
-  for (const schema::Network& network : change.networks()) {
-    new_networks[network.vni()] = &network;
-    if (const inventory::NetworkEntry* entry = state.inventory.find_network(network.vni())) {
-      for (const auto& [mac, vm] : entry->vms_by_mac) {
-        new_vms[vm->name()] = vm;
-      }
+  absl::flat_hash_map<uint32_t, uint32_t> listed_mtus;
+  for (const schema::Host& host : change.hosts()) {
+    if (host.underlay_mtu() != 0 && state.inventory.find_host(host.address()) == nullptr) {
+      listed_mtus[host.address()] = host.underlay_mtu();
     }
   }
-  for (const schema::Vm& vm : change.vms()) {
-    new_vms[vm.name()] = &vm;
-  }
-  for (const std::string& name : change.removed_vms()) {
-    new_vms.erase(name);
-  }
+  const auto get_host_mtu = [&](uint32_t address) {
+    return listed_mtus.contains(address) ? listed_mtus[address] : get_underlay_mtu(state, address);
+  };
 
   inventory::MtuReductions reductions;
-  absl::flat_hash_map<uint32_t, uint32_t> network_mtus;
-  for (const auto& [name, vm] : new_vms) {
-    const schema::Vm* old_vm = state.inventory.find_vm(vm->name());
-    if (old_vm == nullptr || old_vm->vni() != vm->vni() ||
-        get_target_format(state, *vm) != wire::kNewFormat) {
-      continue;
+  for (auto& [vni, edited] : group_by_network(state.inventory, change)) {
+    const inventory::NetworkEntry& entry = *state.inventory.find_network(vni);
+    inventory::AddressSet old_hosts;
+    inventory::AddressSet new_hosts;
+    if (edited.network != nullptr || edited.has_relocation) {
+      for (const auto& [mac, old_vm] : entry.vms_by_mac) {
+        old_hosts.insert(inventory::get_final_location(*old_vm));
+        if (const schema::Vm* vm = edited.vms.try_emplace(old_vm->name(), old_vm).first->second) {
+          new_hosts.insert(inventory::get_final_location(*vm));
+        }
+      }
+    } else if (entry.vms_by_mac.size() > 1) {
+      for (const auto& [address, port_count] : entry.port_counts) {
+        old_hosts.insert(address);
+      }
+      new_hosts = old_hosts;
     }
-    const inventory::NetworkEntry& entry = *state.inventory.find_network(vm->vni());
-    const uint32_t address = inventory::get_final_location(*vm);
-    const bool stays_on_one_host =
-        entry.vms_by_mac.size() == 1 ||
-        (entry.port_counts.size() == 1 && entry.port_counts.contains(address));
-    if (stays_on_one_host) {
-      continue;
+    const std::optional<uint32_t> old_mtu = find_tunnel_mtu(old_hosts, get_host_mtu);
+    const std::optional<uint32_t> new_mtu = find_tunnel_mtu(new_hosts, get_host_mtu);
+    for (const auto& [name, vm] : edited.vms) {
+      if (vm == nullptr || !new_mtu) {
+        continue;
+      }
+      const schema::Vm& old_vm = *state.inventory.find_vm(vm->name());
+      const uint32_t current_mtu =
+          old_mtu ? inventory::get_usable_mtu(old_vm, entry.network,
+                                              get_target_format(state, old_vm), *old_mtu)
+                  : old_vm.guest_mtu();
+      reductions.check_vm(*vm, edited.network != nullptr ? *edited.network : entry.network,
+                          std::min(current_mtu, vm->guest_mtu()), *new_mtu,
+                          get_target_format(state, *vm));
     }
-    uint32_t& old_mtu = network_mtus[vm->vni()];
-    old_mtu = old_mtu != 0 ? old_mtu : get_underlay_mtu(state, entry);
-    const uint32_t current_mtu = inventory::get_usable_mtu(
-        *old_vm, entry.network, get_target_format(state, *old_vm), old_mtu);
-    const auto new_network = new_networks.find(vm->vni());
-    reductions.check_vm(*vm,
-                        new_network != new_networks.end() ? *new_network->second : entry.network,
-                        std::min(current_mtu, vm->guest_mtu()),
-                        std::min(old_mtu, get_underlay_mtu(state, address)));
   }
   return reductions;
 }

@@ -242,7 +242,7 @@ class CommandHandler {
     std::set<std::string> names;
     for (const auto& [name, vm] : vms) {
       if (inventory::get_locations(*vm).size() > 1) {
-        names.merge(find_required_hosts(inventory, presence_, *vm, edit.forces_moves()));
+        names.merge(find_required_hosts(inventory, presence_, *vm, edit.forces_moves(), change));
       }
     }
     response_.mutable_required_hosts()->Assign(names.begin(), names.end());

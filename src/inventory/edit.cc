@@ -316,7 +316,9 @@ class ChangePlanner {
                    "moving the VM to its old host with --force",
                    RequestError::kRetryLater);
     }
-    const bool is_ordered = !inventory_.find_host(vm.host_address())->host.unmanaged();
+    const schema::Host& source = inventory_.find_host(vm.host_address())->host;
+    const bool is_ordered =
+        !resolve_name(listed_hosts_, &source, "host", source.name(), vm).unmanaged();
     protocol::arm_move(vm, destination.address(), is_ordered, revision_);
     if (const std::string& name = inventory_.find_vm(vm.name())->interface();
         name != vm.interface()) {

@@ -113,6 +113,7 @@ void Inventory::apply_change(const schema::InventoryChange& change, DirtyKeys& d
   for (const schema::Network& network : change.networks()) {
     schema::Network& stored = networks_[network.vni()].network;
     vnis_by_name_.erase(stored.name());
+    rule_count_ += network.rules_size() - stored.rules_size();
     stored = network;
     dirty_keys.networks[network.vni()].is_record_dirty = true;
   }
@@ -140,6 +141,7 @@ void Inventory::insert_vm(const schema::Vm& vm, DirtyKeys& dirty_keys) {
   const schema::Vm& stored = vms_[vm.name()] = vm;
   NetworkEntry& network = networks_.at(vm.vni());
   network.vms_by_mac[vm.mac()] = &stored;
+  extra_mac_count_ += vm.extra_macs_size();
   if (vm.is_gateway() || !vm.extra_macs().empty()) {
     network.vms_with_extra_addresses.insert(&stored);
   }
@@ -171,6 +173,7 @@ void Inventory::erase_vm(const std::string& name, DirtyKeys& dirty_keys) {
   const schema::Vm& vm = entry->second;
   NetworkEntry& network = networks_.at(vm.vni());
   network.vms_by_mac.erase(vm.mac());
+  extra_mac_count_ -= vm.extra_macs_size();
   network.vms_with_extra_addresses.erase(&vm);
   for (const uint32_t address : get_locations(vm)) {
     hosts_by_address_.at(address)->interfaces.erase(get_interface(vm, address));
@@ -194,6 +197,7 @@ void Inventory::erase_network(uint32_t vni, DirtyKeys& dirty_keys) {
   }
   dirty_keys.networks[vni].is_record_dirty = true;
   vnis_by_name_.erase(entry.network.name());
+  rule_count_ -= entry.network.rules_size();
   networks_.erase(vni);
 }
 

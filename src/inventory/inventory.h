@@ -93,6 +93,8 @@ class Inventory {
   const AddressSet& get_exempt_addresses() const { return exempt_addresses_; }
   const auto& get_networks() const { return networks_; }
   const auto& get_vms() const { return vms_; }
+  size_t get_rule_count() const { return rule_count_; }
+  size_t get_extra_mac_count() const { return extra_mac_count_; }
   const auto& get_moves() const { return moves_; }
   /// The VMs whose move is finished, and that have not settled.
   const auto& get_retired_vms() const { return retired_vms_; }
@@ -114,6 +116,8 @@ class Inventory {
   void erase_network(uint32_t vni, DirtyKeys& dirty_keys);
 
   uint64_t revision_ = 0;
+  size_t rule_count_ = 0;
+  size_t extra_mac_count_ = 0;
   std::map<std::string, HostEntry> hosts_;
   absl::flat_hash_map<uint32_t, HostEntry*> hosts_by_address_;
   AddressSet exempt_addresses_;

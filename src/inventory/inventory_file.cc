@@ -15,7 +15,11 @@ namespace {
 using common::TomlReader;
 
 constexpr uint32_t kFileVersion = 1;
-constexpr size_t kMaxFileSize = size_t{64} << 20;
+/// No export is longer, with at most this many bytes for each entry, address and rule.
+constexpr size_t kMaxFileSize = size_t{768} << 20;
+static_assert(kMaxHostCount * 300 + kMaxNetworkCount * 200 + kMaxVmCount * 800 +
+                  kMaxTotalExtraMacCount * 21 + kMaxTotalRuleCount * 80 <=
+              kMaxFileSize);
 const std::vector<std::string_view> kVerdictNames = {"deny", "allow"};
 
 void read_host(TomlReader& table, schema::Host& host) {

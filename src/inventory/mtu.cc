@@ -19,13 +19,13 @@ uint32_t get_usable_mtu(const schema::Vm& vm, const schema::Network& network, wi
 }
 
 void MtuReductions::check_vm(const schema::Vm& vm, const schema::Network& network,
-                             uint32_t current_mtu, uint32_t path_mtu) {
-  const uint32_t reduced_mtu = get_usable_mtu(vm, network, wire::kNewFormat, path_mtu);
+                             uint32_t current_mtu, uint32_t path_mtu, wire::Format format) {
+  const uint32_t reduced_mtu = get_usable_mtu(vm, network, format, path_mtu);
   if (reduced_mtu >= current_mtu) {
     return;
   }
   schema::v1::MtuReduction& reduction = networks_[network.name()];
-  const bool is_avoidable = current_mtu + get_overhead(wire::kNewFormat, 0) <= path_mtu;
+  const bool is_avoidable = current_mtu + get_overhead(format, 0) <= path_mtu;
   reduction.set_is_avoided_by_omitting_tags(
       is_avoidable && (reduction.vm_count() == 0 || reduction.is_avoided_by_omitting_tags()));
   reduction.set_network(network.name());

@@ -20,9 +20,9 @@ uint32_t get_usable_mtu(const schema::Vm& vm, const schema::Network& network, wi
 /// Groups VMs that lose MTU by network.
 class MtuReductions {
  public:
-  /// Records `vm` if its usable MTU in the new format, over `path_mtu`, is below `current_mtu`.
+  /// Records `vm` if its usable MTU in `format`, over `path_mtu`, is below `current_mtu`.
   void check_vm(const schema::Vm& vm, const schema::Network& network, uint32_t current_mtu,
-                uint32_t path_mtu);
+                uint32_t path_mtu, wire::Format format = wire::kNewFormat);
 
   /// By network name.
   const std::map<std::string, schema::v1::MtuReduction>& get_networks() const { return networks_; }

@@ -225,6 +225,41 @@ void validate_count(std::string_view entry_type, size_t remaining_count, const E
   }
 }
 
+/// A total that already exceeds `limit` may stay or fall.
+void validate_total(std::string_view description, size_t current_count, size_t count,
+                    size_t limit) {
+  if (count > std::max(limit, current_count)) {
+    throw RequestError(RequestError::kInvalid, fmt::format("{} {} in all exceed the limit of {}",
+                                                           count, description, limit));
+  }
+}
+
+void validate_totals(const Inventory& inventory, const schema::InventoryChange& change) {
+  size_t rule_count = inventory.get_rule_count();
+  size_t extra_mac_count = inventory.get_extra_mac_count();
+  const auto subtract_network = [&](uint32_t vni) {
+    const NetworkEntry* entry = inventory.find_network(vni);
+    rule_count -= entry != nullptr ? entry->network.rules_size() : 0;
+  };
+  const auto subtract_vm = [&](const std::string& name) {
+    const schema::Vm* vm = inventory.find_vm(name);
+    extra_mac_count -= vm != nullptr ? vm->extra_macs_size() : 0;
+  };
+  std::ranges::for_each(change.removed_networks(), subtract_network);
+  std::ranges::for_each(change.removed_vms(), subtract_vm);
+  for (const schema::Network& network : change.networks()) {
+    subtract_network(network.vni());
+    rule_count += network.rules_size();
+  }
+  for (const schema::Vm& vm : change.vms()) {
+    subtract_vm(vm.name());
+    extra_mac_count += vm.extra_macs_size();
+  }
+  validate_total("rules", inventory.get_rule_count(), rule_count, kMaxTotalRuleCount);
+  validate_total("extra_macs", inventory.get_extra_mac_count(), extra_mac_count,
+                 kMaxTotalExtraMacCount);
+}
+
 }  // namespace
 
 bool is_valid_name(std::string_view name) {
@@ -293,6 +328,7 @@ void validate_change(const Inventory& inventory, const schema::InventoryChange& 
   validate_count(
       "VM", inventory.get_vms().size() - change.removed_vms_size(), change.vms(),
       [&](const auto& vm) { return inventory.find_vm(vm.name()) != nullptr; }, kMaxVmCount);
+  validate_totals(inventory, change);
   validate_hosts(inventory, change);
   validate_networks(inventory, change);
   validate_vms(inventory, change);

@@ -13,6 +13,9 @@ inline constexpr size_t kMaxHostCount = 10'000;
 inline constexpr size_t kMaxNetworkCount = 250'000;
 inline constexpr size_t kMaxVmCount = 250'000;
 inline constexpr size_t kMaxRuleCount = 256;
+/// Over the whole inventory, so that `apply` can read every export.
+inline constexpr size_t kMaxTotalRuleCount = 4'000'000;
+inline constexpr size_t kMaxTotalExtraMacCount = 5'000'000;
 inline constexpr uint32_t kMinUnderlayMtu = 1200;
 inline constexpr uint32_t kMinGuestMtu = 68;
 inline constexpr uint32_t kMaxMtu = 9216;
