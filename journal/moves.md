@@ -272,4 +272,4 @@ repeated after at least 0.4 ms for each one that is still unanswered, up to 500 
 
 Found by reading. After a timeout, the new host discards a pulled frame whose lane it has granted, but it looked the grant up by the frame's
 source address. A further address has none, so its late frame was delivered behind newer ones. The lookup now uses the VMs that may send from
-that address. If several list it, the frame is discarded only once all of them have the lane, so it can still be reordered after a timeout.
+that address. For an address that several VMs list, see [bugs/k5-shared-address-reordered.md](bugs/k5-shared-address-reordered.md).

@@ -35,10 +35,13 @@ void Arrival::on_chunk(const wire::TransferChunk& chunk) {
   }
 }
 
-bool Arrival::is_late(const ValidatedFrame& frame) const {
+bool Arrival::is_late(const ValidatedFrame& frame, wire::MacAddress sender) const {
   const auto is_granted = [&](wire::MacAddress source) {
     return (Peer::get_possible_lanes(frame.bytes) & grants_.get_lanes(vm_, source, 0)) == 0;
   };
+  if (sender != 0) {
+    return is_granted(sender);
+  }
   const std::span<Vm* const> senders = vm_.network->extra_addresses.get_candidates(frame.source);
   return senders.empty() || moves_.tables.find_vm({vm_.key.vni, frame.source}) != nullptr
              ? is_granted(frame.source)
@@ -57,7 +60,7 @@ void Arrival::apply_batch(const wire::TransferBatch& batch) {
   }
   for (const wire::TransferBatch::ReceivedFrame& received : batch.received_frames()) {
     const std::optional<ValidatedFrame> frame = parse_frame(received.data());
-    if (frame && (received.is_signal() || !is_late(*frame))) {
+    if (frame && (received.is_signal() || !is_late(*frame, received.sender_mac()))) {
       moves_.ports.deliver(*vm_.port, moves_.ports.copy_frame(*frame));
     } else {
       ++moves_.engine.counters[kDropLateAfterMove];

@@ -25,7 +25,8 @@ class Arrival {
 
  private:
   /// True if newer frames of its flow may have been delivered, because its lane has been granted.
-  bool is_late(const ValidatedFrame& frame) const;
+  /// `sender` is the frame's VM, or 0 if the old host has not named it.
+  bool is_late(const ValidatedFrame& frame, wire::MacAddress sender) const;
   void apply_batch(const wire::TransferBatch& batch);
   /// True if the old host has nothing left, and gets nothing more, that a route waits for.
   bool is_complete() const;

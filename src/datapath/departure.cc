@@ -115,6 +115,7 @@ void Departure::update_transfer() {
     for (const ReceiveQueue::Frame& frame : moves_.ports.take_queued_frames(*vm_.port)) {
       wire::TransferBatch::ReceivedFrame& received = *batch.add_received_frames();
       received.set_data(frame.bytes.data(), frame.bytes.size());
+      received.set_sender_mac(frame.sender);
       received.set_is_signal(frame.too_big_event != nullptr);
     }
     engine.counters[kRelayed] += batch.unsent_frames_size() + batch.received_frames_size();

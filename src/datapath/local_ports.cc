@@ -97,6 +97,11 @@ void LocalPorts::deliver_too_big_reply(LocalPort& port, const ValidatedFrame& re
   }
 }
 
+void LocalPorts::queue_for_transfer(LocalPort& port, wire::Bytes frame, wire::MacAddress sender) {
+  flush();
+  hold_frames(port, {&frame, 1}, sender);
+}
+
 void LocalPorts::reset_copies() {
   flush();
   copies_size_ = 0;
@@ -185,7 +190,8 @@ void LocalPorts::defer_frames(LocalPort& port, std::span<const wire::Bytes> fram
   scheduler_.on_frames_deferred(port, port.load, frames.size(), get_memory_size(frames));
 }
 
-void LocalPorts::hold_frames(LocalPort& port, std::span<const wire::Bytes> frames) {
+void LocalPorts::hold_frames(LocalPort& port, std::span<const wire::Bytes> frames,
+                             wire::MacAddress sender) {
   if (frames.empty()) {
     return;
   }
@@ -193,7 +199,7 @@ void LocalPorts::hold_frames(LocalPort& port, std::span<const wire::Bytes> frame
     schedule_retry();
   }
   scheduler_.unschedule_port(port.load);
-  port.queue->append_frames(frames, context_.now);
+  port.queue->append_frames(frames, context_.now, nullptr, sender);
   port.queue->is_stalled = true;
   context_.counters[kHeld] += frames.size();
   evict_frames();

@@ -85,6 +85,10 @@ class LocalPorts {
     }
   }
 
+  /// For a port whose guest has left: queues a frame that the VM `sender` sent from a further
+  /// address.
+  void queue_for_transfer(LocalPort& port, wire::Bytes frame, wire::MacAddress sender);
+
   /// Delivers the ICMP reply for `event`.
   void deliver_too_big_reply(LocalPort& port, const ValidatedFrame& reply, TooBigEvent event);
 
@@ -126,7 +130,8 @@ class LocalPorts {
   void count_deliveries(LocalPort& port, std::span<const wire::Bytes> frames);
   void defer_frames(LocalPort& port, std::span<const wire::Bytes> frames);
   /// For frames that the guest has not accepted.
-  void hold_frames(LocalPort& port, std::span<const wire::Bytes> frames);
+  void hold_frames(LocalPort& port, std::span<const wire::Bytes> frames,
+                   wire::MacAddress sender = 0);
   /// Sends up to `max_count` frames and returns their count. Afterward the port is scheduled if it
   /// has further frames that its guest may accept.
   /// Only a local sender `may_wait` for another worker, which is its backpressure. Otherwise the

@@ -375,6 +375,12 @@ void Pipeline::forward_broadcast(Vm& source, const ValidatedFrame& frame) {
       return;
     }
   }
+  // The guest's new host tells a late frame by the grant of its VM.
+  if (destination.is_moving && destination.port->is_departed &&
+      wire::load_mac(&frame[6]) != source.key.mac) [[unlikely]] {
+    ports.queue_for_transfer(*destination.port, frame, source.key.mac);
+    return;
+  }
   ports.deliver(*destination.port, frame);
 }
 

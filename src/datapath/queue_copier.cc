@@ -15,6 +15,7 @@ void save_frame(const ReceiveQueue::Frame& frame, state::LocalVm& saved) {
   state::HeldFrame& saved_frame = *saved.add_backlog();
   saved_frame.set_enqueued_at(protocol::write_time(frame.enqueued_at));
   saved_frame.set_data(frame.bytes.data(), frame.bytes.size());
+  saved_frame.set_sender_mac(frame.sender);
   if (const TooBigEvent* event = frame.too_big_event.get()) {
     state::TooBigEvent& saved_event = *saved_frame.mutable_too_big_event();
     saved_event.set_headers(event->headers.data(), event->headers.size());
@@ -84,6 +85,7 @@ void restore_queue(const state::LocalVm& saved, ReceiveQueue& queue) {
                 "queued frame");
     ReceiveQueue::Frame& frame = frames.emplace_front(ReceiveQueue::Frame{
         protocol::read_time(saved_frame.enqueued_at()), {data.begin(), data.end()}});
+    frame.sender = saved_frame.sender_mac();
     if (saved_frame.has_too_big_event()) {
       frame.too_big_event = restore_event(saved_frame.too_big_event());
     } else if (unattached_event != saved.waiting_too_big_events().rend() &&

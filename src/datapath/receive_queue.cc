@@ -8,11 +8,12 @@
 namespace overlay::datapath {
 
 void ReceiveQueue::append_frames(std::span<const wire::Bytes> frames, protocol::Time now,
-                                 const std::shared_ptr<const TooBigEvent>& too_big_event) {
+                                 const std::shared_ptr<const TooBigEvent>& too_big_event,
+                                 wire::MacAddress sender) {
   const std::lock_guard lock(mutex_);
   size_t memory_size = 0;
   for (const wire::Bytes bytes : frames) {
-    frames_.push_back({now, {bytes.begin(), bytes.end()}, too_big_event});
+    frames_.push_back({now, {bytes.begin(), bytes.end()}, too_big_event, sender});
     memory_size += frames_.back().get_memory_size();
   }
   memory_size_ += memory_size;

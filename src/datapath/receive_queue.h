@@ -32,6 +32,8 @@ class ReceiveQueue {
     /// Set for a too-big reply. It is raised if the reply leaves the queue for anything but the
     /// guest.
     std::shared_ptr<const TooBigEvent> too_big_event = nullptr;
+    /// For a guest that has left: the VM that sent the frame from a further address, or 0.
+    wire::MacAddress sender = 0;
   };
   using Frames = std::deque<Frame>;
   /// Returns how many of the frames the guest has accepted.
@@ -57,7 +59,8 @@ class ReceiveQueue {
   size_t get_memory_size() const { return memory_size_.load(); }
 
   void append_frames(std::span<const wire::Bytes> frames, protocol::Time now,
-                     const std::shared_ptr<const TooBigEvent>& too_big_event = nullptr);
+                     const std::shared_ptr<const TooBigEvent>& too_big_event = nullptr,
+                     wire::MacAddress sender = 0);
   /// Offers up to `max_count` frames, at most kBatchSize, and returns how many were accepted.
   /// Without `may_wait`, it offers none and returns nothing while another worker is sending.
   std::optional<size_t> send_frames(size_t max_count, const Sender& sender, bool may_wait);

@@ -325,6 +325,44 @@ TEST_F(MoveTest, AFrameFromAFurtherAddressThatFollowsTheCutIsDiscardedToo) {
       << get_vm_frames().size() << " of " << inbound_frames.size();
 }
 
+TEST_F(MoveTest, AFrameFromASharedAddressThatFollowsTheCutIsDiscardedToo) {
+  constexpr wire::MacAddress kSharedMac = 0x00005E000101;
+  TestVm& backup = fleet.add_vm(kOtherHost);
+  schema::TableUpdate update = make_update();
+  for (const TestVm* vm : {&peer, &backup}) {
+    schema::Vm& sharing_entry = *update.add_vms();
+    sharing_entry.set_vni(kVni);
+    sharing_entry.set_mac(vm->mac);
+    sharing_entry.set_host_address(get_address(vm->host));
+    sharing_entry.add_extra_macs(kSharedMac);
+  }
+  fleet.apply_tables(update);
+  const auto send_from_shared_address = [&](TestVm& vm, size_t size) {
+    Buffer frame = PacketBuilder(size).add_ipv4().add_ethernet(old_port.mac, kSharedMac).build();
+    fleet.send_frame(vm, frame);
+    return frame;
+  };
+  // The backup's lease keeps the old host's log open, and its lanes are never granted.
+  inbound_frames.push_back(send_from_shared_address(backup, 49));
+  fleet.advance(1ms);
+  isolate_host(kOtherHost);
+  set_connected(kPeerHost, kOldHost, false);
+  send_from_shared_address(peer, 50);
+  const Datagram late_datagram = *std::ranges::find_if(
+      fleet.sent_datagrams.rbegin(), fleet.sent_datagrams.rend(), &Datagram::is_tenant_frame);
+  migrate_guest();
+  fleet.advance(1ms);
+  for (size_t size = 51; size <= 91; ++size, fleet.advance(100ms)) {
+    inbound_frames.push_back(send_from_shared_address(peer, size));
+  }
+  fleet.inject_datagram(late_datagram);
+  fleet.hand_over(kOldHost);
+  fleet.advance(100ms);
+  EXPECT_TRUE(get_vm_frames() == inbound_frames)
+      << get_vm_frames().size() << " of " << inbound_frames.size();
+  EXPECT_EQ(fleet.get_counter(kNewHost, datapath::kDropLateAfterMove), 1);
+}
+
 TEST_F(MoveTest, AHandoverOfEachHostAtAnyMomentOfASlowMoveLosesNothing) {
   for (int host = 0; host < kHostCount; ++host) {
     for (int other = 0; other < kHostCount; ++other) {
