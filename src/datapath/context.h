@@ -56,6 +56,7 @@ struct Context {
   /// Never yields the same time twice, so times also order events.
   void update_time() { now = std::max(clock.now(), now + protocol::Duration(1)); }
 
+  bool are_aliases_suspended() const { return now < aliases_suspended_until; }
   uint16_t get_link_mtu() const { return config.underlay_mtu; }
   /// The sum over the formats of the counters that begin with `first`.
   uint64_t sum_format_counters(Counter first) const {
@@ -77,6 +78,9 @@ struct Context {
   /// Every packet that arrived before this time has been processed. Fences expire by it and not by
   /// `now`, because a packet can wait in the uplink for any time. FencedFrames advances it.
   protocol::Time uplink_read_until = protocol::kDistantPast;
+  /// See Engine::suspend_aliases().
+  protocol::Time aliases_suspended_at = protocol::kDistantPast;
+  protocol::Time aliases_suspended_until = protocol::kDistantPast;
   protocol::HostRoundTrip round_trip;
   Counters counters = {};
   HoldPool hold_pool;

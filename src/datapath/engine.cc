@@ -206,6 +206,15 @@ bool Engine::advance_flush(Time time) {
   return is_flushed;
 }
 
+bool Engine::suspend_aliases(protocol::Duration duration) {
+  Context& context = implementation_->begin_operation().context;
+  if (!context.are_aliases_suspended()) {
+    context.aliases_suspended_at = context.now;
+  }
+  context.aliases_suspended_until = context.now + duration;
+  return context.now - context.aliases_suspended_at >= protocol::kFormatCloseDelay;
+}
+
 void Engine::set_control_keys(std::vector<ControlKey> keys) {
   if (keys.empty()) {
     throw std::invalid_argument("an engine needs a control key");

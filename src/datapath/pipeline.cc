@@ -548,9 +548,10 @@ Pipeline::ResolvedFrame Pipeline::resolve_frame(const InboundPacket& packet, uin
                                                 ValidatedFrame frame) {
   Peer* peer = tables.find_peer(packet.source);
   // A kernel sends from other ports, and a host that waits for its take-over is sent no aliases.
-  const bool is_encoded = peer != nullptr &&
-                          peer->get_inbound_aliases().are_required(context.now) &&
-                          wire::is_lane_port(packet.source_port) && !context.is_unmanaged;
+  const bool is_encoded =
+      peer != nullptr && peer->get_inbound_aliases().are_required(context.now) &&
+      wire::is_lane_port(packet.source_port) && !context.is_unmanaged &&
+      context.now >= context.aliases_suspended_until + protocol::kFormatCloseDelay;
   const auto [source, decoded] = decode_sender(tables, vni, packet.source, frame, is_encoded);
   ResolvedFrame resolved = {.frame = frame,
                             .source = source,

@@ -316,6 +316,35 @@ TEST_P(Aliases, AnUndoneHandBackLosesNoFrameOfAGateway) {
   EXPECT_TRUE(client.received_frames == frames);
 }
 
+TEST_P(Aliases, ASuspensionEndsTheirUseInBothDirectionsAndLosesNoFrame) {
+  set_gateway(first);
+  apply_entry(make_entry(client, {kSharedMac}));
+  std::vector<Buffer> inbound_frames;
+  std::vector<Buffer> outbound_frames;
+  // Returns how many of the two frames were sent unchanged.
+  const auto exchange_frames = [&] {
+    fleet.sent_datagrams.clear();
+    fleet.send_frame(first, inbound_frames.emplace_back(make_frame(kUnlistedMac, client.mac)));
+    fleet.send_frame(client, outbound_frames.emplace_back(make_frame(kSharedMac, first.mac)));
+    fleet.advance(5ms);
+    return std::ranges::count_if(fleet.sent_datagrams, [&](const Datagram& datagram) {
+      const Buffer frame = to_buffer(datagram.decode_header().frame);
+      return frame == inbound_frames.back() || frame == outbound_frames.back();
+    });
+  };
+  EXPECT_EQ(exchange_frames(), 0);
+  while (!fleet.get_engine(kClientHost).suspend_aliases(1s)) {
+    exchange_frames();
+  }
+  EXPECT_EQ(exchange_frames(), 2);
+  for (const Time end = fleet.now() + 2s; fleet.now() < end;) {
+    exchange_frames();
+  }
+  EXPECT_EQ(exchange_frames(), 0);
+  EXPECT_TRUE(client.received_frames == inbound_frames);
+  EXPECT_TRUE(first.received_frames == outbound_frames);
+}
+
 TEST_P(Aliases, TheOwnerKeepsItsFramesWhenTheOtherVmMoves) {
   share_address();
   ASSERT_THAT(send_between(second, kSharedMac, client.mac), ElementsAre(&client));
