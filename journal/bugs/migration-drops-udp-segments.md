@@ -1,11 +1,12 @@
 # A migration discards the unread UDP segmentation packets of a local sender
 
-Status: open. Severity 2. Found by an independent model tester of adoption.
+Status: fixed. Severity 2. Found by an independent model tester of adoption.
 
-**Trigger:** the migrating guest's TAP device has `TUN_F_USO4` and `TUN_F_USO6`, as a hypervisor sets them for a guest that negotiates UDP
-segmentation offload. A guest on the same bridge sends with `UDP_SEGMENT`, as QUIC does, during the downtime.
+**How it showed:** 0 of 100 datagrams that a neighbor sent with `UDP_SEGMENT` in the downtime followed the guest.
 
-**Cause:** `append_frames` (src/io/tap/guest_queues.cc:79-92) ignores a packet that `Segmenter::parse_packet` rejects, without a counter, and that accepts
-only TCP (src/io/tap/segmenter.cc:29). overlayd chooses the offloads of its own TAP devices, but not of this one.
+**Cause:** The segmenter accepted only TCP, and the reader of the guest's queue ignored what it rejected.
 
-**Test:** `tests/regression/adoption/migration-drops-udp-segments.py`, an expected failure.
+**Fix:** It also splits UDP. What it cannot parse, such as segmentation inside a guest's own tunnel, counts as
+`drop_invalid_frame`.
+
+**Test:** `tests/regression/adoption/migration-drops-udp-segments.py`. `OffloadTest.UdpSegmentsHaveCorrectLengthsAndChecksums`.

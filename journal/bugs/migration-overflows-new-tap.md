@@ -1,12 +1,17 @@
 # A live migration loses the frames of the downtime beyond the new TAP device's 1,000
 
-Status: open. Severity 2. Found by an independent model tester of adoption.
+Status: fixed. Severity 2. Found by an independent model tester of adoption.
 
-**Trigger:** plain use. An adopted VM that receives 10,000 frames/s migrates with a downtime of 300 ms, QEMU's default limit. Its
-ports have the default `txqueuelen` of 1000, and the guest reads up to 50,000 frames/s.
+**How it showed:** A migration with 3,000 frames in its downtime lost up to 2,130 of them in the new TAP device's default queue of
+1,000.
 
-**Cause:** `LeavingGuests::open_guest` (src/daemon/leaving_guests.cc:70) raises the queue of the old port only. The new host writes the
-transferred frames in one burst, and a relay's write succeeds whether or not the guest's queue has room.
-tests/adopt/migrating_guests.py hides this, because it creates every port with `txqueuelen 16384`.
+**Cause:** Only the old port's queue was lengthened. The test hid it by creating every port with `txqueuelen 16384`.
 
-**Test:** `tests/regression/adoption/migration-overflows-new-tap.py`, an expected failure.
+**Fix:** The new port's queue is 32,767 for the time of the move. Both ports get their original length back once the move is over
+and the queue is empty. The test's ports have the default length, which revealed
+[queue-change-drops-frames](queue-change-drops-frames.md).
+
+**Cost:** Outside a move the queue is the operator's, so a larger backlog that overlayd delivers at once can still overflow it. A
+permanent long queue was rejected: a stopped guest could be made to hold gigabytes of segmentation packets.
+
+**Test:** `tests/regression/adoption/migration-overflows-new-tap.py`. `tests/adopt/test_migration.py`.

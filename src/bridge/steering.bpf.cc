@@ -47,6 +47,8 @@ extern "C" {
 [[gnu::section(".maps")]] Map<BPF_MAP_TYPE_LRU_HASH, Ipv4Address, SteeringOwner, 32768, 0> peer_map;
 [[gnu::section(".maps")]] Map<BPF_MAP_TYPE_ARRAY, uint32_t, ReceiverSets, 1, BPF_F_MMAPABLE>
     receiver_map;
+[[gnu::section(".maps")]] Map<BPF_MAP_TYPE_ARRAY, uint32_t, PortHold, 1, BPF_F_MMAPABLE>
+    port_hold_map;
 /// The slot that has last sent an IPv6 fragment from an address. The keys have slot 0.
 [[gnu::section(".maps")]] Map<BPF_MAP_TYPE_LRU_HASH, AddressKey, uint32_t, 32768, 0> fragment_map;
 }
@@ -559,6 +561,25 @@ int send_to_guest(__sk_buff* skb, State& state, const SteeringDevice& device,
   return is_denied ? count_drop(state, kDeniedByRules) : kContinue;
 }
 
+/// The hold follows the rules, so a released frame passes without them.
+int send_or_hold_for_guest(__sk_buff* skb, State& state, const SteeringDevice& device,
+                           const SteeringDevice* origin) {
+  volatile PortHold* hold = find_value(port_hold_map, 0);
+  if (hold == nullptr || hold->port_ifindex != skb->ifindex) {
+    return send_to_guest(skb, state, device, origin);
+  }
+  if (const SteeringDevice* ingress = find_value(device_map, skb->ingress_ifindex);
+      ingress != nullptr && ingress->role == kRolePortHold) {
+    return kContinue;
+  }
+  const int action = send_to_guest(skb, state, device, origin);
+  return action == kContinue && (hold->gate & kGateClosed) != 0 &&
+                 get_time_ns() < hold->deadline_ns &&
+                 (__sync_fetch_and_add(&hold->gate, kGateIncrement) & kGateClosed) != 0
+             ? redirect_packet(hold->queue_ifindex, 0)
+             : action;
+}
+
 }  // namespace
 #pragma clang attribute pop
 
@@ -579,6 +600,8 @@ extern "C" [[gnu::section("tc")]] int overlay_ingress(__sk_buff* skb) {
       return state->owner == kOwnerKernel ? kContinue : kDrop;
     case kRoleHoldQueue:
       return release_packet(skb, *state);
+    case kRolePortHold:
+      return redirect_packet(device->tunnel_ifindex, 0);
     case kRoleSegmenter:
       return has_segmenter_mark(skb) ? return_to_device(skb->mark & kSlotMask) : kDrop;
     default:
@@ -597,7 +620,7 @@ extern "C" [[gnu::section("tc")]] int overlay_egress(__sk_buff* skb) {
     case kRoleTunnel:
       return send_to_tunnel(skb, *state, origin);
     case kRoleGuest:
-      return send_to_guest(skb, *state, *device, origin);
+      return send_or_hold_for_guest(skb, *state, *device, origin);
     default:
       return kDrop;
   }

@@ -250,6 +250,11 @@ void Steering::detach_device(int ifindex) {
   detach_program(ifindex, kEgressSite);
 }
 
+std::shared_ptr<PortHold> Steering::map_port_hold() const {
+  return std::static_pointer_cast<PortHold>(
+      map_array(egress_program_.get(), "port_hold_map", sizeof(PortHold)));
+}
+
 SteeringOwner Steering::get_owner() const { return std::atomic_ref(state_->owner).load(); }
 
 void Steering::set_owner(SteeringOwner owner) { std::atomic_ref(state_->owner).store(owner); }

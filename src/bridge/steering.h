@@ -44,6 +44,8 @@ class Steering {
   void attach_hold_queue(int ifindex);
   /// The device may have been deleted.
   void detach_device(int ifindex);
+  /// For a device that is about to be deleted.
+  void forget_device(int ifindex) { devices_.remove_entry(ifindex); }
   std::map<int, SteeringDevice> list_devices() const { return devices_.list_entries(); }
 
   /// Memory shared with the classifier.
@@ -53,6 +55,7 @@ class Steering {
   auto share_memory() const { return std::pair(state_, slots_); }
   /// Null while a device may have the programs of another build.
   const std::shared_ptr<ReceiverSets>& get_receiver_sets() const { return receiver_sets_; }
+  std::shared_ptr<PortHold> map_port_hold() const;
   HashMap<AddressKey, uint32_t>& get_addresses() { return addresses_; }
   SteeringOwner get_owner() const;
   void set_owner(SteeringOwner owner);

@@ -40,6 +40,8 @@ enum SteeringRole : uint32_t {
   kRoleRelay,
   kRoleHoldQueue,
   kRoleSegmenter,
+  /// See port_queues.h.
+  kRolePortHold,
 };
 
 struct SteeringDevice {
@@ -47,7 +49,7 @@ struct SteeringDevice {
   /// Of an uplink or a guest port. A relay has that of its guest port, or 0.
   uint32_t slot;
   uint32_t vni;
-  /// Of a relay or a bridge: the VXLAN device of its network, or 0.
+  /// Of a relay or a bridge: the VXLAN device of its network, or 0. Of kRolePortHold: the port.
   uint32_t tunnel_ifindex;
   /// Of a VXLAN device whose MTU was raised.
   uint32_t original_mtu;
@@ -155,6 +157,15 @@ struct ReceiverSets {
   /// The sets are a ring, and this is the number of the next one to be written.
   uint64_t next_number;
   uint64_t slots[kReceiverSetCount][kSlotWordCount];
+};
+
+/// The guest port whose frames go to a device with kRolePortHold.
+struct PortHold {
+  /// As SteeringState::gate and gate_deadline_ns.
+  uint64_t gate;
+  uint64_t deadline_ns;
+  uint32_t port_ifindex;
+  uint32_t queue_ifindex;
 };
 
 enum SteeringCounter : uint32_t { kSpoofedSource, kDeniedByRules, kNoPort, kSteeringCounterCount };

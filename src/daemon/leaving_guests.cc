@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "bridge/residency.h"
+#include "bridge/vxlan_network.h"
 
 namespace overlay::daemon {
 namespace {
@@ -12,11 +13,26 @@ namespace {
 constexpr protocol::Duration kExitCheckInterval = std::chrono::seconds(1);
 /// Holds 50,000 packets a second for QEMU's default downtime of 300 ms.
 constexpr uint32_t kQueuePackets = 16384;
+/// The new host writes the old host's queue and the frames that the senders have held at once.
+/// Linux accepts no longer queue.
+constexpr uint32_t kArrivalQueuePackets = 32767;
+/// For the frames that are still on their way when a move ends.
+constexpr protocol::Duration kQueueRestoreDelay = std::chrono::seconds(1);
 constexpr protocol::Duration kShaperPollInterval = std::chrono::milliseconds(2);
+
+/// Linux discards the frames beyond a TAP device's new queue length.
+bool is_queue_empty(const bridge::Link& link) {
+  try {
+    return !link.has_carrier || !io::tap::GuestQueues(link.name).has_frames();
+  } catch (const std::runtime_error& error) {
+    spdlog::debug("cannot read the queue of {}: {}", link.name, error.what());
+    return false;
+  }
+}
 
 }  // namespace
 
-std::vector<std::string> LeavingGuests::follow_tables(const bridge::Steering& steering,
+std::vector<std::string> LeavingGuests::follow_tables(bridge::Steering& steering,
                                                       std::span<const bridge::Link> links) {
   const wire::Ipv4Address address = host_.state.get_address();
   const auto& vms = host_.state.get_tables().get_vms();
@@ -35,9 +51,21 @@ std::vector<std::string> LeavingGuests::follow_tables(const bridge::Steering& st
     const auto vm = vms.find({key.vni, key.mac});
     const auto port = ports.find(key);
     auto previous = previous_guests.extract(link.ifindex);
-    if (vm != vms.end() && port != ports.end() && link.has_carrier &&
+    const bool is_moving =
+        vm != vms.end() && port != ports.end() &&
+        (vm->second.previous_host_address() != 0 || vm->second.next_host_address() != 0);
+    const bool is_leaving =
+        is_moving &&
         (vm->second.previous_host_address() == address ||
-         (vm->second.host_address() == address && vm->second.next_host_address() != 0))) {
+         (vm->second.host_address() == address && vm->second.next_host_address() != 0));
+    try {
+      const uint32_t moving_length = is_leaving ? kQueuePackets : kArrivalQueuePackets;
+      update_queue_length(steering, link, is_moving ? moving_length : 0);
+    } catch (const std::runtime_error& error) {
+      problems.push_back(
+          fmt::format("cannot change the queue length of port {}: {}", link.name, error.what()));
+    }
+    if (is_leaving && link.has_carrier) {
       Guest& guest = guests_[link.ifindex] =
           previous ? std::move(previous.mapped()) : open_guest(link);
       guest.has_left = bridge::load_shared(steering.get_slots()[device->second.slot].location) !=
@@ -47,13 +75,12 @@ std::vector<std::string> LeavingGuests::follow_tables(const bridge::Steering& st
         problems.push_back(fmt::format("a migration of VM '{}' will lose frames: {}",
                                        vm->second.name(), guest.error));
       }
-    } else if (previous) {
-      try {
-        netlink_.set_queue_length(link.ifindex, previous.mapped().original_queue_length);
-      } catch (const std::runtime_error& error) {
-        spdlog::debug("{} has gone with its guest: {}", link.name, error.what());
-      }
     }
+  }
+  std::erase_if(raised_queues_,
+                [&](const auto& entry) { return find_link(links, entry.first) == nullptr; });
+  if (raised_queues_.empty()) {
+    port_queues_.reset();
   }
   check_shapers(/*is_poll=*/true);
   if (!is_timer_running && !guests_.empty()) {
@@ -62,12 +89,36 @@ std::vector<std::string> LeavingGuests::follow_tables(const bridge::Steering& st
   return problems;
 }
 
+void LeavingGuests::update_queue_length(bridge::Steering& steering, const bridge::Link& link,
+                                        uint32_t min_length) {
+  const auto set_length = [&](uint32_t length) {
+    if (!port_queues_) {
+      port_queues_ = std::make_unique<bridge::PortQueues>(netlink_, steering);
+    }
+    return port_queues_->set_queue_length(link.ifindex, length);
+  };
+  const auto now = std::chrono::steady_clock::now();
+  if (link.queue_length < min_length) {
+    raised_queues_.try_emplace(link.ifindex, RaisedQueue{.original_length = link.queue_length});
+    set_length(min_length);
+  }
+  const auto raised = raised_queues_.find(link.ifindex);
+  if (raised == raised_queues_.end()) {
+    return;
+  }
+  if (min_length != 0) {
+    raised->second.last_move_time = now;
+  } else if (now - raised->second.last_move_time > kQueueRestoreDelay && is_queue_empty(link) &&
+             set_length(raised->second.original_length)) {
+    raised_queues_.erase(raised);
+  }
+}
+
 LeavingGuests::Guest LeavingGuests::open_guest(const bridge::Link& link) {
-  Guest guest = {.original_queue_length = link.queue_length};
+  Guest guest;
   try {
     guest.queues = std::make_shared<io::tap::GuestQueues>(link.name);
     guest.queues->set_shaper_backlogged(netlink_.get_shaper_backlog(link.ifindex).has_value());
-    netlink_.set_queue_length(link.ifindex, std::max(link.queue_length, kQueuePackets));
   } catch (const std::runtime_error& error) {
     guest.error = error.what();
   }

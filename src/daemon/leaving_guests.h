@@ -1,7 +1,9 @@
 // Gives the port of each adopted VM that is armed to leave this host the queues of its guest's TAP
-// device, from which the move takes the frames that the guest has not read. Control thread only.
+// device, from which the move takes the frames that the guest has not read. For the time of a move,
+// it lengthens those queues on both hosts. Control thread only.
 #pragma once
 
+#include "bridge/port_queues.h"
 #include "bridge/steering.h"
 #include "daemon/event_loop.h"
 #include "daemon/host_resources.h"
@@ -19,12 +21,11 @@ class LeavingGuests {
 
   /// Call once the ports are bound. Returns one sentence for each guest whose migration would lose
   /// frames.
-  std::vector<std::string> follow_tables(const bridge::Steering& steering,
+  std::vector<std::string> follow_tables(bridge::Steering& steering,
                                          std::span<const bridge::Link> links);
 
  private:
   struct Guest {
-    uint32_t original_queue_length = 0;
     /// Null after `error`, or once the hypervisor has exited.
     std::shared_ptr<const io::tap::GuestQueues> queues;
     std::string error;
@@ -33,6 +34,16 @@ class LeavingGuests {
     bool has_left = false;
   };
 
+  struct RaisedQueue {
+    uint32_t original_length = 0;
+    /// When the VM was last seen in a move.
+    std::chrono::steady_clock::time_point last_move_time;
+  };
+
+  /// `min_length` is 0 unless the port's VM moves. A change that would lose frames is left to a
+  /// later call.
+  void update_queue_length(bridge::Steering& steering, const bridge::Link& link,
+                           uint32_t min_length);
   Guest open_guest(const bridge::Link& link);
   void release_exited_guests();
   /// With `is_poll`, only those of the guests that have left.
@@ -42,6 +53,8 @@ class LeavingGuests {
   bridge::Netlink& netlink_;
   /// By the ifindex of the TAP device.
   std::map<int, Guest> guests_;
+  std::map<int, RaisedQueue> raised_queues_;
+  std::unique_ptr<bridge::PortQueues> port_queues_;
   EventLoop::Timer timer_;
   EventLoop::Timer shaper_timer_;
 };

@@ -48,7 +48,7 @@ def create_tap(host: str, mac: bytes, holders: dict[int, subprocess.Popen[bytes]
         assert ctypes.CDLL(None).setns(namespace.fileno(), 0) == 0
     tap = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
     request = fcntl.ioctl(tap, TUNSETIFF, struct.pack("16sH22x", b"vnet%d", IFF_TAP_NO_PI))
-    subprocess.run(["ip", "link", "set", request[:16].rstrip(b"\0").decode(), "txqueuelen", "16384",
+    subprocess.run(["ip", "link", "set", request[:16].rstrip(b"\0").decode(),
                     "address", (b"\xfe" + mac[1:]).hex(":"), "master", "br7", "up"], check=True)
     # overlayd looks for the descriptor among the processes of its own network namespace.
     holders[tap] = subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=[tap])

@@ -41,6 +41,42 @@ TEST_P(OffloadTest, SegmentsHaveCorrectHeadersAndChecksums) {
   EXPECT_EQ(payload, PacketBuilder(2500).build());
 }
 
+TEST_P(OffloadTest, UdpSegmentsHaveCorrectLengthsAndChecksums) {
+  const auto sum_pseudo_header = [](size_t size) {
+    return GetParam() ? wire::Checksum().add_ipv4_pseudo_header(kSourceIpv4, kDestinationIpv4,
+                                                                wire::kProtocolUdp, size)
+                      : wire::Checksum()
+                            .add_bytes(kSourceIpv6)
+                            .add_ipv6_pseudo_header(kDestinationIpv6, wire::kProtocolUdp, size);
+  };
+  constexpr size_t kUdpSize = wire::kUdpHeaderSize + 2500;
+  Buffer header(wire::kUdpHeaderSize);
+  wire::store_big_endian<uint16_t>(&header[tap::kUdpSizeOffset], kUdpSize);
+  wire::store_big_endian<uint16_t>(&header[tap::kUdpChecksumOffset],
+                                   ~sum_pseudo_header(kUdpSize).finish());
+  PacketBuilder builder(2500);
+  builder.add_bytes(header);
+  GetParam() ? builder.add_ipv4({.protocol = wire::kProtocolUdp})
+             : builder.add_ipv6({.next_header = wire::kProtocolUdp});
+  const Buffer packet = builder.add_ethernet().build();
+  const auto udp_offset = static_cast<uint16_t>(packet.size() - kUdpSize);
+  const std::vector<Buffer> frames = segment_packet({.flags = tap::kNeedsChecksum,
+                                                     .segmentation_type = tap::kSegmentationUdp,
+                                                     .segment_size = 1001,
+                                                     .checksum_start = udp_offset,
+                                                     .checksum_offset = tap::kUdpChecksumOffset},
+                                                    packet);
+  ASSERT_EQ(frames.size(), 3);
+  Buffer payload;
+  for (const Buffer& frame : frames) {
+    const wire::Bytes udp = wire::Bytes(frame).subspan(udp_offset);
+    EXPECT_EQ(wire::load_big_endian<uint16_t>(&udp[tap::kUdpSizeOffset]), udp.size());
+    EXPECT_EQ(sum_pseudo_header(udp.size()).add_bytes(udp).finish(), 0);
+    payload.insert(payload.end(), udp.begin() + wire::kUdpHeaderSize, udp.end());
+  }
+  EXPECT_EQ(payload, PacketBuilder(2500).build());
+}
+
 TEST_P(OffloadTest, SegmenterRefusesInconsistentHeaders) {
   const TcpPacket packet(GetParam(), 20000, 1000);
   using Change = void (*)(tap::OffloadHeader&);

@@ -125,7 +125,14 @@ bool GuestQueues::has_process_exited() const {
   return ::poll(&entry, 1, 0) > 0;
 }
 
-std::vector<datapath::OwnedFrame> GuestQueues::read_frames() const {
+bool GuestQueues::has_frames() const {
+  return std::ranges::any_of(queues_, [](const common::FileDescriptor& queue) {
+    pollfd entry = {.fd = queue.get(), .events = POLLIN};
+    return ::poll(&entry, 1, 0) > 0 && (entry.revents & POLLIN) != 0;
+  });
+}
+
+std::vector<datapath::OwnedFrame> GuestQueues::read_frames(uint64_t& invalid_count) const {
   std::vector<datapath::OwnedFrame> frames;
   if (is_abandoned_) {
     return frames;
@@ -142,7 +149,9 @@ std::vector<datapath::OwnedFrame> GuestQueues::read_frames() const {
       }
       OffloadHeader header;
       std::memcpy(&header, buffer.data(), std::min(header_size, sizeof header));
+      const size_t frame_count = frames.size();
       append_frames(header, std::span(buffer).subspan(header_size, size - header_size), frames);
+      invalid_count += frames.size() == frame_count ? 1 : 0;
     }
   }
   return frames;

@@ -22,12 +22,13 @@ class GuestQueues {
   /// it.
   void refresh_header_size() const;
   bool has_process_exited() const;
+  bool has_frames() const;
   /// Whether the device's qdisc has frames now, or may have some when the guest leaves.
   void set_shaper_backlogged(bool is_backlogged) const { is_shaper_backlogged_ = is_backlogged; }
   bool has_frames_in_shaper() const { return is_shaper_backlogged_ && !is_abandoned_; }
   /// Call only once the guest has stopped for good. After a call during which the shaper has had
-  /// frames, it returns none.
-  std::vector<datapath::OwnedFrame> read_frames() const;
+  /// frames, it returns none. Adds the packets that it cannot parse to `invalid_count`.
+  std::vector<datapath::OwnedFrame> read_frames(uint64_t& invalid_count) const;
 
  private:
   common::FileDescriptor process_;

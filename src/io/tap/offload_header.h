@@ -21,12 +21,16 @@ inline constexpr uint8_t kNeedsChecksum = 1;
 inline constexpr uint8_t kSegmentationNone = 0;
 inline constexpr uint8_t kSegmentationTcpIpv4 = 1;
 inline constexpr uint8_t kSegmentationTcpIpv6 = 4;
+inline constexpr uint8_t kSegmentationUdp = 5;
 inline constexpr uint8_t kSegmentationEcn = 0x80;
 
 inline constexpr size_t kIpv4SizeOffset = 2;
 inline constexpr size_t kIpv4IdentificationOffset = 4;
 inline constexpr size_t kIpv4ChecksumOffset = 10;
 inline constexpr size_t kIpv6SizeOffset = 4;
+
+inline constexpr size_t kUdpSizeOffset = 4;
+inline constexpr size_t kUdpChecksumOffset = 6;
 
 inline constexpr size_t kTcpHeaderSize = 20;
 inline constexpr size_t kTcpSequenceOffset = 4;

@@ -81,7 +81,7 @@ class TapPort final : public Port {
   std::vector<datapath::OwnedFrame> take_unread_frames() override {
     const std::scoped_lock lock(guest_queues_mutex_);
     const auto queues = guest_queues_.lock();
-    return queues ? queues->read_frames() : std::vector<datapath::OwnedFrame>();
+    return queues ? queues->read_frames(invalid_count_) : std::vector<datapath::OwnedFrame>();
   }
   bool has_frames_in_shaper() override {
     const std::scoped_lock lock(guest_queues_mutex_);

@@ -26,22 +26,27 @@ bool complete_checksum(const OffloadHeader& header, wire::MutableBytes frame) {
 
 std::optional<Segmenter> Segmenter::parse_packet(const OffloadHeader& header, wire::Bytes frame) {
   const uint8_t type = header.segmentation_type & ~kSegmentationEcn;
-  if ((type != kSegmentationTcpIpv4 && type != kSegmentationTcpIpv6) ||
+  const bool is_udp = type == kSegmentationUdp;
+  const size_t min_transport_size = is_udp ? wire::kUdpHeaderSize : kTcpHeaderSize;
+  if ((type != kSegmentationTcpIpv4 && type != kSegmentationTcpIpv6 && !is_udp) ||
       (header.flags & kNeedsChecksum) == 0 || header.segment_size == 0 ||
-      header.checksum_start + kTcpHeaderSize > frame.size()) {
+      header.checksum_start + min_transport_size > frame.size()) {
     return std::nullopt;
   }
   const wire::LinkHeader link = wire::parse_link_header(frame);
   Segmenter segmenter;
-  segmenter.is_ipv4_ = type == kSegmentationTcpIpv4;
+  segmenter.is_udp_ = is_udp;
+  segmenter.is_ipv4_ =
+      is_udp ? link.ether_type == wire::kEtherTypeIpv4 : type == kSegmentationTcpIpv4;
   segmenter.ip_offset_ = link.size;
   segmenter.tcp_offset_ = header.checksum_start;
   segmenter.segment_size_ = header.segment_size;
   const size_t min_ip_size = segmenter.is_ipv4_ ? wire::kIpv4HeaderSize : wire::kIpv6HeaderSize;
-  const size_t tcp_size = (frame[header.checksum_start + kTcpDataOffsetOffset] >> 4) * 4;
+  const size_t tcp_size = is_udp ? wire::kUdpHeaderSize
+                                 : (frame[header.checksum_start + kTcpDataOffsetOffset] >> 4) * 4;
   const size_t headers_size = header.checksum_start + tcp_size;
   if (link.ether_type != (segmenter.is_ipv4_ ? wire::kEtherTypeIpv4 : wire::kEtherTypeIpv6) ||
-      link.size + min_ip_size > header.checksum_start || tcp_size < kTcpHeaderSize ||
+      link.size + min_ip_size > header.checksum_start || tcp_size < min_transport_size ||
       headers_size >= frame.size()) {
     return std::nullopt;
   }
@@ -65,24 +70,29 @@ size_t Segmenter::write_segment(size_t segment_index, uint8_t* output) const {
   store_ip_size({ip, output + tcp_offset_}, is_ipv4_, frame_size - ip_offset_);
 
   uint8_t* tcp = output + tcp_offset_;
-  store_big_endian<uint32_t>(tcp + kTcpSequenceOffset,
-                             load_big_endian<uint32_t>(tcp + kTcpSequenceOffset) + offset);
-  if (segment_index > 0) {
-    tcp[kTcpFlagsOffset] &= ~kTcpWindowReduced;
-  }
-  if (segment_index + 1 < get_segment_count()) {
-    tcp[kTcpFlagsOffset] &= ~(kTcpFin | kTcpPush);
+  const uint32_t tcp_header_size = headers_.size() - tcp_offset_;
+  if (is_udp_) {
+    store_big_endian<uint16_t>(tcp + kUdpSizeOffset, tcp_header_size + payload.size());
+  } else {
+    store_big_endian<uint32_t>(tcp + kTcpSequenceOffset,
+                               load_big_endian<uint32_t>(tcp + kTcpSequenceOffset) + offset);
+    if (segment_index > 0) {
+      tcp[kTcpFlagsOffset] &= ~kTcpWindowReduced;
+    }
+    if (segment_index + 1 < get_segment_count()) {
+      tcp[kTcpFlagsOffset] &= ~(kTcpFin | kTcpPush);
+    }
   }
   // The checksum field holds the pseudo-header's sum with the whole packet's length. Adding the
   // complement of that length removes it.
-  const uint32_t tcp_header_size = headers_.size() - tcp_offset_;
-  store_big_endian(tcp + kTcpChecksumOffset,
-                   wire::Checksum()
-                       .add_word(~static_cast<uint32_t>(tcp_header_size + payload_.size()))
-                       .add_word(tcp_header_size + payload.size())
-                       .add_bytes({tcp, tcp_header_size})
-                       .add_bytes(payload)
-                       .finish());
+  const wire::Checksum checksum =
+      wire::Checksum()
+          .add_word(~static_cast<uint32_t>(tcp_header_size + payload_.size()))
+          .add_word(tcp_header_size + payload.size())
+          .add_bytes({tcp, tcp_header_size})
+          .add_bytes(payload);
+  store_big_endian(tcp + (is_udp_ ? kUdpChecksumOffset : kTcpChecksumOffset),
+                   is_udp_ ? wire::finish_udp_checksum(checksum) : checksum.finish());
   return frame_size;
 }
 

@@ -1,0 +1,31 @@
+// Linux drops the frames that are sent to a device while its queue length changes. So the
+// classifier diverts those of a guest's port to a TAP device meanwhile, from which they return.
+#pragma once
+
+#include "bridge/steering.h"
+
+namespace overlay::bridge {
+
+/// Every function throws std::runtime_error.
+class PortQueues {
+ public:
+  /// Creates the TAP device, which exists for as long as this object does.
+  PortQueues(Netlink& netlink, Steering& steering);
+  ~PortQueues();
+
+  /// Returns false and changes nothing if the port's shaper still has frames after a short wait,
+  /// because Linux would discard them.
+  bool set_queue_length(int ifindex, uint32_t packet_count);
+
+ private:
+  bool wait_for_shaper(int ifindex);
+  void release_frames();
+
+  Netlink& netlink_;
+  Steering& steering_;
+  std::shared_ptr<PortHold> hold_;
+  common::FileDescriptor device_;
+  int ifindex_ = 0;
+};
+
+}  // namespace overlay::bridge
