@@ -22,6 +22,8 @@ using namespace std::chrono_literals;
 /// Controller messages wait while the new process prepares.
 constexpr std::chrono::milliseconds kPrepareTimeout = 2s;
 constexpr std::chrono::milliseconds kMaxFreezeTimeout = 1s;
+/// From each request to prepare. It outlasts the attempt, including its rounds of queue copies.
+constexpr std::chrono::milliseconds kAliasSuspensionDuration = 10s;
 /// From the claim, which is one notification before the commit.
 constexpr std::chrono::milliseconds kCommitTimeout = 500ms;
 /// A hung process would keep the lock and the tunnel ports from a restart after a crash.
@@ -101,6 +103,13 @@ std::optional<HandoverSource::Refusal> HandoverSource::find_refusal(
       std::ranges::any_of(host_.state.get_tables().get_vms(), is_moving)) {
     return Refusal{"a VM of this host's networks is moving, and the new build cannot continue that",
                    true};
+  }
+  if (!wire::has_capability(request.capabilities(), wire::Capability::kAliases) &&
+      std::ranges::count(host_.data_plane->collect_from_workers([](Worker& worker) {
+        return worker.get_engine().suspend_aliases(kAliasSuspensionDuration) ? 1 : 0;
+      }),
+                         0) != 0) {
+    return Refusal{"the new build lacks address aliases, which peers may still send", true};
   }
   const wire::FormatSet missing_formats =
       host_.data_plane->get_engine_report().open_formats &
