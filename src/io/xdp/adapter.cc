@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <linux/ethtool.h>
 #include <linux/sockios.h>
+#include <spdlog/spdlog.h>
 
 #include "io/interface_request.h"
 #include "io/netlink.h"
@@ -29,6 +30,23 @@ uint32_t count_queues(ifreq request) {
     }
   }
   return std::max(channels.combined_count + channels.rx_count, 1U);
+}
+
+/// The XDP program cannot see a tag that the NIC has removed, and would accept every VLAN.
+void disable_vlan_stripping(ifreq request) {
+  ethtool_value flags = {.cmd = ETHTOOL_GFLAGS};
+  request.ifr_data = reinterpret_cast<char*>(&flags);
+  run_interface_request(SIOCETHTOOL, request);
+  if ((flags.data & ETH_FLAG_RXVLAN) == 0) {
+    return;
+  }
+  flags = {ETHTOOL_SFLAGS, flags.data & ~ETH_FLAG_RXVLAN};
+  try {
+    run_interface_request(SIOCETHTOOL, request);
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot turn off rx-vlan-offload, so tunnel packets of any VLAN are accepted: {}",
+                 error.what());
+  }
 }
 
 std::string get_link_type(const std::string& interface) {
@@ -208,6 +226,7 @@ class XdpAdapter final : public Adapter {
           fmt::format("interface {} has {} receive queues, and the limit is {}: see ethtool -L",
                       interface_, links.size() + queue_count, kMaxQueueCount));
     }
+    disable_vlan_stripping(request);
     Device device = {name, links.size(), queue_count, xdp::create_socket_map(queue_count),
                      xdp::create_port_map()};
     for (uint32_t queue_index = 0; queue_index < queue_count; ++queue_index) {

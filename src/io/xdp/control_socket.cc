@@ -7,13 +7,22 @@
 #include "wire/headers.h"
 
 namespace overlay::io::xdp {
+namespace {
 
-common::FileDescriptor ControlSocket::open_socket(uint32_t interface_index) {
+void attach_filter(int socket) {
   constexpr uint32_t kIp = wire::kEthernetHeaderSize;
-  common::FileDescriptor socket = common::check_descriptor(
-      ::socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "create packet socket");
-  attach_socket_filter(socket.get(), SO_ATTACH_FILTER,
+  constexpr auto kMetadata = static_cast<uint32_t>(SKF_AD_OFF);
+  constexpr uint32_t kVlanIdMask = 0x0FFF;
+  attach_socket_filter(socket, SO_ATTACH_FILTER,
                        {
+                           // The kernel has moved any VLAN tag into the metadata. VLAN 0 is
+                           // untagged traffic with a priority.
+                           BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kMetadata + SKF_AD_VLAN_TAG_PRESENT),
+                           BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, 0, 2, 0),
+                           BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kMetadata + SKF_AD_VLAN_TAG),
+                           BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, kVlanIdMask, 11, 0),
+                           BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kMetadata + SKF_AD_PKTTYPE),
+                           BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, PACKET_OTHERHOST, 9, 0),
                            BPF_STMT(BPF_LD | BPF_H | BPF_ABS, kIp - 2),
                            BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, wire::kEtherTypeArp, 6, 0),
                            BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, wire::kEtherTypeIpv4, 0, 6),
@@ -25,6 +34,18 @@ common::FileDescriptor ControlSocket::open_socket(uint32_t interface_index) {
                            BPF_STMT(BPF_RET | BPF_K, UINT16_MAX),
                            BPF_STMT(BPF_RET | BPF_K, 0),
                        });
+}
+
+}  // namespace
+
+ControlSocket::ControlSocket(common::FileDescriptor socket) : socket_(std::move(socket)) {
+  attach_filter(socket_.get());  // An imported socket has the filter of another release.
+}
+
+common::FileDescriptor ControlSocket::open_socket(uint32_t interface_index) {
+  common::FileDescriptor socket = common::check_descriptor(
+      ::socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "create packet socket");
+  attach_filter(socket.get());
   set_socket_option(socket.get(), SOL_PACKET, PACKET_IGNORE_OUTGOING, 1);
   const sockaddr_ll address = {AF_PACKET, wire::swap_big_endian<uint16_t>(ETH_P_ALL),
                                static_cast<int>(interface_index)};

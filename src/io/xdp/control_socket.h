@@ -5,11 +5,11 @@
 namespace overlay::io::xdp {
 
 /// Receives copies of an interface's ARP packets and ICMP destination-unreachable errors, which the
-/// kernel also needs. It cannot send.
+/// kernel also needs, unless they are for another VLAN or another MAC address. It cannot send.
 class ControlSocket final : public Link {
  public:
   static common::FileDescriptor open_socket(uint32_t interface_index);
-  explicit ControlSocket(common::FileDescriptor socket) : socket_(std::move(socket)) {}
+  explicit ControlSocket(common::FileDescriptor socket);
   const common::FileDescriptor& get_socket() const { return socket_; }
   /// False once the interface has been deleted. Any thread may call it.
   bool is_bound() const;
