@@ -16,6 +16,8 @@ class TcpRelay(contextlib.AbstractContextManager):
         self.endpoint = allocate_endpoint()
         self.passes_requests = threading.Event()
         self.passes_responses = threading.Event()
+        # What each client has sent.
+        self.request_streams = []
         self.resume()
         self._server = split_endpoint(server_endpoint)
         self._listener = socket.create_server(split_endpoint(self.endpoint))
@@ -39,14 +41,16 @@ class TcpRelay(contextlib.AbstractContextManager):
             while True:
                 client = self._listener.accept()[0]
                 server = socket.create_connection(self._server)
-                for arguments in [(client, server, self.passes_requests),
-                                  (server, client, self.passes_responses)]:
+                self.request_streams.append(requests := bytearray())
+                for arguments in [(client, server, self.passes_requests, requests),
+                                  (server, client, self.passes_responses, bytearray())]:
                     threading.Thread(target=self._copy_data, args=arguments, daemon=True).start()
 
     @staticmethod
-    def _copy_data(source, destination, is_open):
+    def _copy_data(source, destination, is_open, log):
         with contextlib.suppress(OSError):
             while data := source.recv(65536):
+                log += data
                 is_open.wait()
                 destination.sendall(data)
             destination.shutdown(socket.SHUT_WR)

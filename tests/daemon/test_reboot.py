@@ -114,7 +114,7 @@ def test_restored_hosts_do_not_outvote_a_current_witness(fleet):
 
 
 def start_on_outdated_confirmation(fleet, settings=""):
-    """The first two hosts reboot on a backup and confirm each other. The third is current and off."""
+    """Two hosts reboot on a backup and confirm each other. The third is current and off."""
     first, second, third = start_witnesses(fleet, 3, settings)
     backups = {host: host.state_path.read_bytes() for host in (first, second)}
     give_port_to_other_tenant(fleet, first)
