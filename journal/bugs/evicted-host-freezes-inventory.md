@@ -1,6 +1,6 @@
 # An evicted host's certificate can still freeze the whole fleet's inventory
 
-Status: open. Severity 1. Found by an independent model tester of the operator's tools.
+Status: fixed. Severity 1. Found by an independent model tester of the operator's tools.
 
 **Trigger:** a host is evicted. Its `overlayd` later connects with the old certificate and a state file whose table revision is
 above the store's. In the script, the machine served in a staging fleet in between, and then starts once with its earlier configuration.
@@ -11,7 +11,14 @@ empty disk does not become live. This lasts, after the evicted host has stopped,
 recovery, which skips the VNI quarantine, the MTU check and live-move admission. 3 of 3 runs.
 **Control** (the evicted host has no state file): nothing changes.
 
-**Cause:** `decide_join` (src/controller/host_sessions.cc:66) records `lost_revision` before it checks that the host is in the inventory
-(line 77). The store keeps no record of an eviction.
+**Cause:** the Hello's revision was compared before the host was looked up, and the store forgot evictions.
 
-**Test:** `tests/regression/operator/evicted-host-freezes-inventory.py`, an expected failure.
+**Fix:** the inventory keeps the names of removed hosts until they are added again, and their Hello reveals
+nothing. Neither does one with a refused build, or one with another address and an unknown history.
+
+**Wrong guesses and remaining gaps:** names that a 0.3.0 controller removed before its last checkpoint are
+unknown.
+
+**Cost:** each removed name stays in the checkpoint.
+
+**Test:** `tests/regression/operator/evicted-host-freezes-inventory.py`, and `tests/control/test_restore.py`.

@@ -1,6 +1,6 @@
 # Two kinds of move lower a VM's usable MTU without `--accept-mtu-reduction`
 
-Status: open. Severity 2. Found by an independent model tester of the control plane.
+Status: fixed. Severity 2. Found by an independent model tester of the control plane.
 
 **Trigger, with no fault:**
 1. Below `switched`, `vm move` to a host with `underlay_mtu = 1500`.
@@ -9,8 +9,15 @@ Status: open. Severity 2. Found by an independent model tester of the control pl
 
 **Observed:** both exit 0. Of the VM's frames with 1,500 bytes of payload, 50 of 50 arrive before the move and 0 after.
 
-**Cause:** `check_change_mtu` (src/controller/mtu_check.cc). Line 84 skips every VM whose host's target is below
-`switched`. Line 96 computes the current MTU with tunnel overhead although the network has one host, a case that
-`check_switch_mtu` (line 45) has skipped because no tunnel is used.
+**Cause:** the check skipped VMs below `switched`, assumed a tunnel in a network on one host, and looked only
+at the edited VM.
 
-**Test:** `tests/regression/control/mtu-guard-gaps.py`, an expected failure.
+**Fix:** it compares the usable MTU before and after, each in its own format and with its own set of hosts. A
+move checks every VM of the network.
+
+**Wrong guesses and remaining gaps:** `vm add` stays unchecked, because it lowers the MTU between no two
+existing VMs.
+
+**Cost:** a move takes time in proportion to its network.
+
+**Test:** `tests/regression/control/mtu-guard-gaps.py`.

@@ -1,6 +1,6 @@
 # After a restore, `apply` refuses the current export, and every other edit is refused too
 
-Status: open. Severity 1. Found by an independent model tester of the control plane.
+Status: fixed. Severity 1. Found by an independent model tester of the control plane.
 
 **Trigger:** any of these between the backup and the restore:
 
@@ -8,8 +8,15 @@ Status: open. Severity 1. Found by an independent model tester of the control pl
 state, so the advice cannot be followed. What remains is an `apply` without that host, which also removes its
 running VMs from every peer's tables until a second `apply`.
 
-**Cause:** checks of a transition run against the stale state. `validate_hosts` (src/inventory/validation.cc:85 and
-95) has no recovery mode, and line 95 also ignores that the same change removes the owner. `Rollout::set_managed`
-(src/protocol/rollout.cc:204) calls `check_unmanaged_is_allowed` for an exempt host, unlike `add_host` (line 177).
+**Cause:** the recovery checked transitions from the backup's state, which the lost history had long left.
 
-**Test:** `tests/regression/control/recovery-apply-refused.py`, an expected failure.
+**Fix:** the file is validated alone, a changed address is a removal and an addition, and each host's record
+is set from the file. Reading back `finalize` no longer makes unmanaged hosts managed.
+
+**Wrong guesses and remaining gaps:** a file is still refused if the hosts' own assignments prove it outdated:
+it lists a host as unmanaged whose `overlayd` is connected above `legacy`, or lists one that is not exempt
+beside hosts above `switched`.
+
+**Cost:** none.
+
+**Test:** `tests/regression/control/recovery-apply-refused.py`, and `tests/control/test_restore.py`.

@@ -1,6 +1,6 @@
 # Recovery without a backup drops `contracted` hosts to `legacy` and pulls the fleet down
 
-Status: open. Severity 1. Found by an independent model tester of the control plane.
+Status: fixed. Severity 1. Found by an independent model tester of the control plane.
 
 **Trigger:** a fleet has grown since its last stage change, by more hosts than the stage changes used epochs. In the
 script 2 hosts reach `contracted` and 10 are added; 6 were not enough. Then: an empty etcd, and `apply` of the
@@ -11,8 +11,13 @@ are lowered to `switched`. With UDP 4789 closed toward one host, 0 of 50 frames 
 "Every managed host has confirmed its target." while 10 hosts with target `contracted` are at `switched`, and names
 no blocker.
 
-**Cause:** in an empty store, `Rollout::add_host` (src/protocol/rollout.cc:172) numbers the hosts 1 to N in file
-order. For a host whose saved epoch is below its index, `is_ahead_of_store` (line 123) is false, so it gets the new
-store's `legacy`. Epochs of two unrelated histories are compared.
+**Cause:** epochs of two unrelated histories were compared by value.
 
-**Test:** `tests/regression/control/recovery-resets-stage.py`, an expected failure.
+**Fix:** an assignment with an unknown history ID is read back whatever its epoch, and so is that of a host
+that a recovery added. Epochs then continue at the next multiple of 1,000,000,000. A host with an empty disk
+is moved next to the stages that were read back. `status` calls the fleet settled only if each managed host is
+at its target.
+
+**Cost:** epoch numbers are large after a recovery.
+
+**Test:** `tests/regression/control/recovery-resets-stage.py`, and `tests/control/test_restore.py`.

@@ -1,6 +1,6 @@
 # After a restore, `status` and the inventory can disagree for good on whether a host is managed
 
-Status: open. Severity 2. Found by an independent model tester of the control plane.
+Status: fixed. Severity 2. Found by an independent model tester of the control plane.
 
 **Trigger:** the backup predates a host's adoption. The recovery applies `export --stale`, as the runbook offers.
 
@@ -8,7 +8,12 @@ Status: open. Severity 2. Found by an independent model tester of the control pl
 `stage committed` succeeds, and in one further run so did `contracted` and `finalize`. By the code, the path check skips
 that host, and it has no witnesses.
 
-**Cause:** `read_back_assignment` (src/protocol/rollout.cc:158) sets `is_managed` in the rollout only. `edit_inventory`
-reconciles the two only for hosts whose record changes.
+**Cause:** the readback made the host managed in the rollout only, and the recovery reconciled only hosts
+whose entry changed.
 
-**Test:** `tests/regression/control/restore-hides-unmanaged-host.py`, an expected failure.
+**Fix:** the recovery reconciles every host. `export --stale` lists a host that was read back above `legacy`
+as managed, and `apply` refuses a file that does not.
+
+**Cost:** none.
+
+**Test:** `tests/regression/control/restore-hides-unmanaged-host.py`.

@@ -1,0 +1,34 @@
+#!/usr/bin/env python3
+"""ST16, RS14: `vm add` on an exempt host makes a live overlayd-geneve exit with status 3.
+
+h1 is handed over while it cannot reach the controller. With --control it can, and the edit is
+refused.
+"""
+import time
+
+from adopted_fleet import run_on_host
+from operator_fleet import IS_CONTROL, Stream, get_mac, run_test, wait_until
+
+
+def test_exempt_peer(fleet):
+    fleet.start_fleet(
+        2, suffix='[[host]]\nname = "gateway"\naddress = "10.77.0.9"\nexempt = true\n')
+    fleet.run_ctl("stage", "contracted", "--all", "--wait")
+    fleet.run_ctl("finalize", "--wait")
+    if not IS_CONTROL:
+        run_on_host(1, """nft 'table ip fault { chain output { type filter hook output priority 0;
+                          tcp dport 7400 drop; }; }'""")
+    process = fleet.start_daemon(1, "--handover", build="overlayd-geneve")
+    time.sleep(1)
+    result = fleet.run_ctl("vm", "add", "router", "--network", "tenant", "--host", "gateway",
+                           "--mac", get_mac(9), "--port", "adopted", check=False)
+    run_on_host(1, "nft flush ruleset")
+    wait_until(lambda: process.poll() is not None, 10)
+    stream = Stream(2, 1)
+    time.sleep(1)
+    counts = stream.finish_stream()
+    return (process.poll() is not None or counts["lost"] != 0,
+            f"vm add exited {result.returncode}; h1's exit status is {process.poll()}; {counts}")
+
+
+run_test(test_exempt_peer)
