@@ -297,6 +297,62 @@ TEST_P(KernelUplinkTest, DeletedInterfaceIsReportedAndWorksAgainOnceRecreated) {
   expect_delivery(peer_, host_, kPeer, kHost);
 }
 
+TEST_P(KernelUplinkTest, PacketDoesNotWaitForTheLinkBeyondItsLifetime) {
+  start_hosts();
+  host_namespace_.run_shell("ip link set wire down");
+  const Buffer expired = make_frame(100, 1);
+  for (int index = 0; index < 3; ++index) {
+    send_packet(*host_[0], make_outbound(expired, kPeer));
+  }
+  std::this_thread::sleep_for(protocol::kMaxPacketLifetime);
+
+  host_namespace_.run_shell("ip link set wire up");
+  std::vector<ReceivedPacket> received;
+  ASSERT_TRUE(wait_until(poller_, [&] {
+    send_packet(*host_[0], make_outbound(payload_, kPeer));
+    poll_workers(peer_, received);
+    return !received.empty();
+  }));
+  EXPECT_EQ(received.front().payload, payload_);
+}
+
+TEST_P(KernelUplinkTest, FollowsAChangeOfTheMacAddress) {
+  start_hosts();
+  host_namespace_.run_shell("ip link set wire address 02:00:00:00:00:77");
+  reopen_if_needed();
+  peer_namespace_.run_shell("ip neighbor flush dev wire");
+  exchange_first_packets();
+  peer_namespace_.run_shell("ip neighbor show 10.0.0.2 | grep -q 02:00:00:00:00:77");
+}
+
+TEST_P(KernelUplinkTest, FragmentedPacketsSurviveAHandoverAndAreCoveredByAToken) {
+  config_.worker_count = 2;
+  start_hosts();
+  peer_namespace_.enter();
+  const common::FileDescriptor sender = io::udp::create_socket();
+  const sockaddr_in destination =
+      io::udp::make_socket_address(kHost, wire::kFormatInfo[wire::kVxlan].udp_port);
+  std::vector<Buffer> expected;
+  for (uint32_t index = 0; index < 20; ++index) {
+    expected.push_back(make_frame(4000, index));
+    ASSERT_EQ(::sendto(sender.get(), expected.back().data(), expected.back().size(), 0,
+                       reinterpret_cast<const sockaddr*>(&destination), sizeof(destination)),
+              4000);
+  }
+  // The reply follows the fragments.
+  host_namespace_.run_shell("ping -q -c 1 10.0.0.1 >/dev/null");
+  hand_over(host_, config_, poller_);
+  const std::array tokens = {host_[0]->mark_backlog(), host_[1]->mark_backlog()};
+  std::vector<ReceivedPacket> received;
+  ASSERT_TRUE(wait_until(poller_, [&] {
+    poll_workers(host_, received);
+    return host_[0]->is_backlog_read(tokens[0]) && host_[1]->is_backlog_read(tokens[1]);
+  }));
+  std::vector<Buffer> payloads;
+  std::ranges::transform(received, std::back_inserter(payloads), &ReceivedPacket::payload);
+  EXPECT_EQ(payloads, expected);
+}
+
 TEST_P(KernelUplinkTest, BondCarriesEachPathOnceAfterTheLossOfEitherMember) {
   const Stack stack = get_stack();
   if (stack.veth_names.size() == 1) {

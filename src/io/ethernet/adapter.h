@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <stdexcept>
 #include <vector>
 
 #include "io/export.h"
@@ -16,8 +17,12 @@ class Adapter {
   virtual void export_state(state::EthernetUplink& state, ExportWriter& writer) const = 0;
   /// Called when this process starts serving.
   virtual void activate() {}
-  /// Any thread. `needs_reopen` means that a new adapter can be made now.
+  /// Any thread. `needs_reopen` means that make_replacement() can succeed now.
   virtual DeviceHealth check_health() const { return {}; }
+  /// Releases what this adapter still holds of its interface, and opens that again.
+  virtual std::unique_ptr<Adapter> make_replacement(const UplinkConfig& /*config*/) const {
+    throw std::logic_error("this type of uplink adapter cannot be replaced");
+  }
   /// Returns true if `mac` or `transmit_links` changed. Each uplink must then be reopened.
   virtual bool update_transmit_links() { return false; }
 

@@ -157,6 +157,7 @@ EthernetUplink::EthernetUplink(std::shared_ptr<SharedState> shared, uint32_t wor
 
 void EthernetUplink::select_own_links() {
   links_.clear();
+  backlogged_links_.clear();
   for (size_t index = worker_index_; index < adapter_->links.size(); index += worker_count_) {
     links_.push_back(adapter_->links[index].get());
   }
@@ -165,12 +166,12 @@ void EthernetUplink::select_own_links() {
 
 DeviceHealth EthernetUplink::check_health() {
   if (shared_->adapter->update_transmit_links()) {
-    return {"the bond's active members changed", true};
+    return {"the interface's MAC address or active members changed", true};
   }
   DeviceHealth health = shared_->adapter->check_health();
   if (health.needs_reopen) {
     try {
-      shared_->adapter = make_adapter(shared_->config, nullptr);
+      shared_->adapter = shared_->adapter->make_replacement(shared_->config);
     } catch (const std::runtime_error& error) {
       return {error.what()};
     }

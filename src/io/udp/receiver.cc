@@ -64,8 +64,17 @@ void Receiver::release_packets() {
 
 size_t Receiver::receive(std::span<datapath::InboundPacket> packets) {
   if (!has_buffered_packets()) {
-    read_socket();
+    read_socket(kMessageCount);
   }
+  return take_packets(packets);
+}
+
+size_t Receiver::receive_unbuffered(std::span<datapath::InboundPacket> packets) {
+  read_socket(std::min(packets.size(), kMessageCount));
+  return take_packets(packets);
+}
+
+size_t Receiver::take_packets(std::span<datapath::InboundPacket> packets) {
   size_t count = 0;
   while (count < packets.size() && has_buffered_packets()) {
     auto& [packet, segment_size] = messages_[next_message_];
@@ -87,14 +96,14 @@ size_t Receiver::receive(std::span<datapath::InboundPacket> packets) {
   return count;
 }
 
-void Receiver::read_socket() {
+void Receiver::read_socket(size_t max_count) {
   if (arrival_order_) {
     arrival_order_->set_holding(worker_index_, true);
   }
   messages_.clear();
   next_message_ = 0;
-  const int count = ::recvmmsg(socket_.get(), headers_.data(), kMessageCount, 0, nullptr);
-  const bool is_empty = count < 0 ? errno == EAGAIN : count < static_cast<int>(kMessageCount);
+  const int count = ::recvmmsg(socket_.get(), headers_.data(), max_count, 0, nullptr);
+  const bool is_empty = count < 0 ? errno == EAGAIN : count < static_cast<int>(max_count);
   for (int index = 0; index < count; ++index) {
     messages_.push_back(parse_message(headers_[index]));
     read_position_ += 1 + headers_[index].msg_len / kBacklogUnitSize;

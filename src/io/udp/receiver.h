@@ -28,6 +28,8 @@ class Receiver {
   /// The packets stay readable until the next call. Returns 0, with buffered packets, while another
   /// worker has earlier ones in the ArrivalOrder.
   size_t receive(std::span<datapath::InboundPacket> packets);
+  /// For a socket without GRO: reads no more than `packets` takes, so that none stays buffered.
+  size_t receive_unbuffered(std::span<datapath::InboundPacket> packets);
   /// The packets that receive() has returned are delivered.
   void release_packets();
   /// True if packets have been read from the socket but not yet returned.
@@ -63,7 +65,8 @@ class Receiver {
     alignas(cmsghdr) std::array<char, 2 * CMSG_SPACE(sizeof(int))> control;
   };
 
-  void read_socket();
+  void read_socket(size_t max_count);
+  size_t take_packets(std::span<datapath::InboundPacket> packets);
   /// `is_oldest` if every earlier packet of this receiver is delivered.
   bool is_in_arrival_order(wire::Bytes payload, bool is_oldest);
   Message parse_message(mmsghdr& header) const;

@@ -15,8 +15,6 @@
 namespace overlay::io::udp {
 namespace {
 
-constexpr int kReceiveBufferSize = 32 << 20;
-
 /// Computes wire::select_receive_worker() in the accumulator, then runs `ending`.
 std::vector<sock_filter> make_worker_program(uint32_t worker_count,
                                              std::initializer_list<sock_filter> ending) {

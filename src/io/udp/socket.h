@@ -7,6 +7,8 @@
 
 namespace overlay::io::udp {
 
+inline constexpr int kReceiveBufferSize = 32 << 20;
+
 inline sockaddr_in make_socket_address(wire::Ipv4Address address, uint16_t port) {
   return {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(address)}};
 }

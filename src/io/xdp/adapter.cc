@@ -1,14 +1,20 @@
 #include "io/ethernet/adapter.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/ethtool.h>
 #include <linux/sockios.h>
 #include <spdlog/spdlog.h>
 
+#include <map>
+
+#include "common/system_error.h"
 #include "io/interface_request.h"
 #include "io/netlink.h"
+#include "io/sending_interfaces.h"
 #include "io/xdp/bond.h"
 #include "io/xdp/control_socket.h"
+#include "io/xdp/fallback_socket.h"
 #include "io/xdp/program.h"
 #include "io/xdp/socket.h"
 #include "wire/headers.h"
@@ -80,20 +86,41 @@ wire::MacAddress read_interface_mac(const std::string& interface) {
   return wire::load_mac(reinterpret_cast<const uint8_t*>(request.ifr_hwaddr.sa_data));
 }
 
-/// The links are one AF_XDP socket per queue of each device, and then the control socket. The
-/// devices are the members of a bond, or else the interface alone.
+using SocketsByPort = std::map<uint16_t, common::FileDescriptor>;
+
+/// The links are one AF_XDP socket per queue of each device, the control socket and the
+/// fallback sockets. The devices are the members of a bond, or else the interface alone.
 class XdpAdapter final : public Adapter {
  public:
-  XdpAdapter(const UplinkConfig& config, ExportReader* reader)
-      : interface_(std::get<XdpUplinkConfig>(config.device).interface), formats_(config.formats) {
+  /// Imports the links from `reader` if it is not null. `sockets` has fallback sockets, by UDP
+  /// port.
+  XdpAdapter(const UplinkConfig& config, ExportReader* reader, SocketsByPort sockets)
+      : interface_(std::get<XdpUplinkConfig>(config.device).interface),
+        address_(config.address),
+        formats_(config.formats) {
     mac = read_interface_mac(interface_);
     if (reader == nullptr) {
       open_links(config.address);
     } else {
       import_links(reader->get_state().ethernet_uplink().xdp_interface(), *reader);
     }
+    control_socket_ = static_cast<const xdp::ControlSocket*>(links.back().get());
+    add_fallback_sockets(std::move(sockets));
     select_transmit_links();
     update_transmit_links();
+  }
+
+  std::unique_ptr<Adapter> make_replacement(const UplinkConfig& config) const override {
+    // A device that has left the namespace and returned, or a bond's member, still has the program.
+    for (const Device& device : devices_) {
+      xdp::detach_program(device.attachment.get());
+    }
+    SocketsByPort sockets;
+    for (const xdp::FallbackSocket* socket : fallback_sockets_) {
+      sockets[socket->get_port()] = common::check_descriptor(
+          ::fcntl(socket->get_socket().get(), F_DUPFD_CLOEXEC, 0), "duplicate UDP socket");
+    }
+    return std::make_unique<XdpAdapter>(config, nullptr, std::move(sockets));
   }
 
   void activate() override {
@@ -104,8 +131,8 @@ class XdpAdapter final : public Adapter {
   }
 
   DeviceHealth check_health() const override {
-    if (get_control_socket().is_bound()) {
-      return {bond_error_};
+    if (control_socket_->is_bound()) {
+      return {bond_error_.empty() ? find_queue_error() : bond_error_};
     }
     DeviceHealth health = {fmt::format("uplink interface {} was deleted", interface_)};
     try {
@@ -118,15 +145,21 @@ class XdpAdapter final : public Adapter {
   }
 
   bool update_transmit_links() override {
-    if (!is_bond()) {
+    if (!control_socket_->is_bound()) {
       return false;
+    }
+    if (!is_bond()) {
+      try {
+        return update_mac();
+      } catch (const std::system_error&) {
+        return false;  // The interface has been renamed, and keeps working.
+      }
     }
     std::vector<xdp::BondMember> members;
     bool has_changed = false;
     try {
       members = xdp::list_bond_members(interface_);
-      const wire::MacAddress bond_mac = read_interface_mac(interface_);
-      has_changed = std::exchange(mac, bond_mac) != bond_mac;
+      has_changed = update_mac();
     } catch (const std::runtime_error& error) {
       bond_error_ = error.what();
       return false;
@@ -160,7 +193,11 @@ class XdpAdapter final : public Adapter {
         static_cast<const xdp::Socket&>(*link).export_state(*saved.add_sockets(), writer);
       }
     }
-    interface.set_control_socket(writer.add_descriptor(get_control_socket().get_socket()));
+    interface.set_control_socket(writer.add_descriptor(control_socket_->get_socket()));
+    for (const xdp::FallbackSocket* socket : fallback_sockets_) {
+      (*interface.mutable_fallback_sockets())[socket->get_port()] =
+          writer.add_descriptor(socket->get_socket());
+    }
   }
 
  private:
@@ -176,8 +213,46 @@ class XdpAdapter final : public Adapter {
 
   bool is_bond() const { return devices_.front().name != interface_; }
 
-  const xdp::ControlSocket& get_control_socket() const {
-    return static_cast<const xdp::ControlSocket&>(*links.back());
+  void add_fallback_sockets(SocketsByPort sockets) {
+    for (const wire::Format format : wire::kFormats) {
+      if (!wire::has_format(formats_, format)) {
+        continue;
+      }
+      try {
+        auto socket = std::make_unique<xdp::FallbackSocket>(
+            interface_, address_, format, std::move(sockets[wire::kFormatInfo[format].udp_port]));
+        fallback_sockets_.push_back(socket.get());
+        links.push_back(std::move(socket));
+      } catch (const std::system_error& error) {
+        if (error.code() != std::errc::address_in_use) {
+          throw;
+        }
+        is_port_in_use_ = true;
+        spdlog::warn("{}: the other socket gets the tunnel packets that arrive as fragments",
+                     error.what());
+      }
+    }
+  }
+
+  /// Empty unless a queue has been added whose packets no fallback socket receives.
+  std::string find_queue_error() const {
+    try {
+      for (const Device& device : devices_) {
+        if (count_queues(make_interface_request(device.name)) > device.queue_count &&
+            (is_port_in_use_ || !find_sending_interfaces(address_).has_address)) {
+          return fmt::format("{} got more receive queues after the start; restart overlayd",
+                             device.name);
+        }
+      }
+    } catch (const std::system_error&) {
+      // The device has been renamed, or is a bond's member that has been deleted.
+    }
+    return {};
+  }
+
+  bool update_mac() {
+    const wire::MacAddress interface_mac = read_interface_mac(interface_);
+    return std::exchange(mac, interface_mac) != interface_mac;
   }
 
   /// Consecutive workers get different members.
@@ -267,15 +342,27 @@ class XdpAdapter final : public Adapter {
   }
 
   std::string interface_;
+  wire::Ipv4Address address_;
   wire::FormatSet formats_;
   std::vector<Device> devices_;
+  /// `links` owns these.
+  const xdp::ControlSocket* control_socket_;
+  std::vector<const xdp::FallbackSocket*> fallback_sockets_;
+  bool is_port_in_use_ = false;
   std::string bond_error_;
 };
 
 }  // namespace
 
 std::unique_ptr<Adapter> make_xdp_adapter(const UplinkConfig& config, ExportReader* reader) {
-  return std::make_unique<XdpAdapter>(config, reader);
+  SocketsByPort sockets;
+  if (reader != nullptr) {
+    for (const auto& [port, reference] :
+         reader->get_state().ethernet_uplink().xdp_interface().fallback_sockets()) {
+      sockets[port] = reader->take_descriptor(reference);
+    }
+  }
+  return std::make_unique<XdpAdapter>(config, reader, std::move(sockets));
 }
 
 }  // namespace overlay::io::ethernet

@@ -140,4 +140,8 @@ common::FileDescriptor attach_program(uint32_t interface_index, wire::Ipv4Addres
       "attach the XDP program");
 }
 
+void detach_program(int attachment) {
+  common::check_system_call(::bpf_link_detach(attachment), "detach the XDP program");
+}
+
 }  // namespace overlay::io::xdp

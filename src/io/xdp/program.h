@@ -17,5 +17,7 @@ void set_redirected_formats(int port_map, wire::FormatSet formats);
 /// `port_map`, and passes everything else to the kernel. Closing the result detaches it.
 common::FileDescriptor attach_program(uint32_t interface_index, wire::Ipv4Address address,
                                       int socket_map, int port_map);
+/// Does nothing if the program has been detached already, or its interface deleted.
+void detach_program(int attachment);
 
 }  // namespace overlay::io::xdp

@@ -129,7 +129,10 @@ void Socket::release() {
 
 size_t Socket::reserve_frames(std::span<const uint32_t> frame_sizes, uint8_t** buffers) {
   std::unique_lock lock(mutex_);
-  if (!is_started_) {
+  if (is_started_ && is_device_down_) [[unlikely]] {
+    run_transmission();
+  }
+  if (!is_started_ || is_device_down_) {
     return 0;
   }
   // Counting completions suffices. They are in order in zero-copy mode, and in copy mode a chunk is
@@ -174,6 +177,7 @@ bool Socket::retry_transmission() {
 void Socket::run_transmission() {
   // In copy mode one call sends a limited number of frames, and ends at a frame that is dropped.
   bool is_pending = false;
+  bool is_down = false;
   while (!transmit_ring_.is_empty() && transmit_ring_.needs_wakeup()) {
     // Linux 6.1 publishes its position only once it has consumed all that it has seen.
     const auto get_progress = [&] {
@@ -183,11 +187,27 @@ void Socket::run_transmission() {
     const int error_number = ::send(socket_.get(), nullptr, 0, MSG_DONTWAIT) < 0 ? errno : 0;
     if (get_progress() == progress) {
       is_pending = error_number == EAGAIN || error_number == EBUSY || error_number == ENOBUFS;
+      is_down = error_number == ENETDOWN || error_number == ENXIO;
       break;
     }
     device_drop_count_ += error_number == EBUSY ? 1 : 0;
   }
   is_transmit_pending_ = is_pending;
+  if (is_down && !is_device_down_) {
+    erase_unsent_frames();
+  }
+  is_device_down_ = is_down;
+}
+
+void Socket::erase_unsent_frames() {
+  // The kernel would send them whenever the device returns. A descriptor cannot be withdrawn, and
+  // an invalid one gets no completion. A switch discards a frame of zeros, and learns nothing.
+  for (uint32_t index = transmit_ring_.load_consumer(); index != transmit_ring_.load_producer();
+       ++index) {
+    const xdp_desc& descriptor = transmit_ring_[index];
+    std::memset(memory_.get() + descriptor.addr, 0, descriptor.len);
+    ++device_drop_count_;
+  }
 }
 
 uint64_t Socket::get_overflow_count() const {

@@ -55,6 +55,8 @@ class Socket final : public Link {
   Socket(common::FileDescriptor socket, common::FileDescriptor memory_file, Mapping memory);
   /// Call with `mutex_` held.
   void run_transmission();
+  /// Call with `mutex_` held, while the kernel does not read the transmit ring.
+  void erase_unsent_frames();
 
   common::FileDescriptor socket_;
   common::FileDescriptor memory_file_;
@@ -71,6 +73,8 @@ class Socket final : public Link {
   Ring<uint64_t, kTransmitCount> completion_ring_;
   uint32_t reserved_index_ = 0;
   bool is_started_ = false;
+  /// The transmit ring has only erased frames, and takes no others.
+  bool is_device_down_ = false;
   /// The device was busy, and the kernel sends the rest only when asked again.
   std::atomic<bool> is_transmit_pending_ = false;
   std::vector<uint8_t> discarded_frame_ = std::vector<uint8_t>(kMaxLinkFrameSize);
