@@ -136,6 +136,16 @@ bool Backlog::finish_release(bool can_reply) {
   return true;
 }
 
+void Backlog::set_timeout(Duration timeout) {
+  if (timeout > kMaxHoldTime) {
+    context_.hold_pool.extend_capacity(context_.now + protocol::kMaxPacketLifetime);
+  }
+  for (LaneQueue& lane : lanes_) {
+    lane.queue.can_expire = timeout <= kMaxHoldTime || lane.queue.empty() ||
+                            context_.now - lane.queue.front()->enqueued_at > timeout;
+  }
+}
+
 void Backlog::reserve_switch_memory(protocol::LaneSet switching_lanes) {
   switch_lanes_ = switching_lanes | (switch_lanes_ & get_holding_lanes());
   if (switch_lanes_ != 0) {

@@ -43,6 +43,9 @@ class Backlog {
   bool finish_release(bool can_reply);
   /// When the next step is due.
   protocol::Time get_release_time(protocol::Time answered_until) const;
+  /// Lets the queues keep their frames for `timeout`, if that exceeds kMaxHoldTime. Call it again
+  /// while frames wait.
+  void set_timeout(protocol::Duration timeout);
   /// Keeps the pool large enough for the frames of a switch, until they have left.
   void reserve_switch_memory(protocol::LaneSet switching_lanes);
 

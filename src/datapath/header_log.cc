@@ -15,6 +15,8 @@ using Records = std::vector<const HeaderRecord*>;
 
 /// Bounds the work of one search. Sizes are tried from the largest down.
 constexpr size_t kMaxThresholdCount = 64;
+/// An eviction compares all logs, so it frees up to this many records at once.
+constexpr size_t kMaxEvictionCount = 256;
 /// Longer than the age of any record.
 constexpr std::chrono::hours kMaxUptime(1);
 
@@ -59,6 +61,35 @@ std::optional<Records> find_size_loss(const Records& records, uint64_t missing_s
 }
 
 }  // namespace
+
+size_t HeaderRecordPool::evict_records() {
+  HeaderLog* largest = &log_groups_.front().front();
+  for (const std::span<HeaderLog> logs : log_groups_) {
+    HeaderLog& log = *std::ranges::max_element(logs, {}, &HeaderLog::size);
+    largest = log.size() > largest->size() ? &log : largest;
+  }
+  const size_t count = std::min(kMaxEvictionCount, (largest->size() + 1) / 2);
+  largest->discard_oldest(*this, count);
+  return count;
+}
+
+void HeaderRecordPool::remove_logs(std::span<HeaderLog> logs) {
+  std::erase_if(log_groups_,
+                [&](std::span<HeaderLog> group) { return group.data() == logs.data(); });
+}
+
+void HeaderLog::discard_oldest(HeaderRecordPool& pool, size_t count) {
+  const HeaderRecord* end = head_;
+  for (; count != 0; --count, end = end->next) {
+    if (end->next == nullptr) {
+      min_request_time_ = end->sent_at;
+    }
+  }
+  free_records(pool, end);
+  if (empty()) {
+    audit_.reset();
+  }
+}
 
 void HeaderLog::confirm(HeaderRecordPool& pool, uint64_t received_digest, protocol::Time now) {
   if (audit_) {
@@ -230,6 +261,7 @@ void HeaderLog::discard_before(HeaderRecordPool& pool, protocol::Time time) {
 
 void HeaderLog::remove_newest(HeaderRecordPool& pool, size_t count) {
   std::vector<HeaderRecord*> records;
+  record_count_ = 0;
   for (HeaderRecord* record = std::exchange(head_, nullptr); record != nullptr;
        record = record->next) {
     records.push_back(record);

@@ -35,6 +35,8 @@ struct HeaderRecord {
   uint64_t get_hash() const { return wire::hash_large_frame(headers.data(), outer_size); }
 };
 
+class HeaderLog;
+
 /// Fixed storage for all header logs of a worker. Pages are touched only as they are first used.
 class HeaderRecordPool {
  public:
@@ -65,6 +67,12 @@ class HeaderRecordPool {
 
   void free(HeaderRecord* record) { free_records_.push_back(record); }
 
+  /// Frees the oldest records of the largest log, without a signal, and returns their number. The
+  /// frames for a dead peer therefore cost no other peer its records.
+  size_t evict_records();
+  void add_logs(std::span<HeaderLog> logs) { log_groups_.push_back(logs); }
+  void remove_logs(std::span<HeaderLog> logs);
+
   /// Past this point, confirmations are requested early.
   bool is_filling() const { return records_.size() - free_records_.size() > kCapacity / 8; }
 
@@ -75,6 +83,7 @@ class HeaderRecordPool {
 
   std::vector<HeaderRecord> records_;
   std::vector<HeaderRecord*> free_records_;
+  std::vector<std::span<HeaderLog>> log_groups_;
 };
 
 /// The headers of one path's large frames, kept until their arrival is confirmed. If the path's MTU
@@ -116,22 +125,19 @@ class HeaderLog {
   using LossHandler = std::function<void(const HeaderRecord&, const Measurement&)>;
 
   bool empty() const { return head_ == nullptr; }
+  size_t size() const { return record_count_; }
   protocol::Time get_oldest_time() const { return head_->sent_at; }
   /// Null unless an audit waits for receipts.
   Audit* get_audit() const { return audit_.get(); }
 
-  /// Returns false if an older record had to be reused, or none was available.
-  bool append(HeaderRecordPool& pool, const ValidatedFrame& frame, uint32_t vni, size_t outer_size,
-              size_t min_overhead, protocol::Time now) {
+  /// Returns the number of records that had to be evicted from any log.
+  size_t append(HeaderRecordPool& pool, const ValidatedFrame& frame, uint32_t vni,
+                size_t outer_size, size_t min_overhead, protocol::Time now) {
     HeaderRecord* record = pool.allocate();
-    const bool has_capacity = record != nullptr;
-    if (!has_capacity) {
-      if (empty()) {
-        sent_digest_ += wire::hash_large_frame(frame.bytes.data(), outer_size);
-        min_request_time_ = now;
-        return false;
-      }
-      record = std::exchange(head_, head_->next);
+    size_t evicted_count = 0;
+    if (record == nullptr) [[unlikely]] {
+      evicted_count = pool.evict_records();
+      record = pool.allocate();
     }
     record->sent_at = now;
     record->vni = vni;
@@ -143,7 +149,7 @@ class HeaderLog {
     sent_digest_ += record->get_hash();
     record->digest = sent_digest_;
     link(record);
-    return has_capacity;
+    return evicted_count;
   }
 
   /// Frees the records that `received_digest` confirms.
@@ -159,6 +165,8 @@ class HeaderLog {
                         protocol::Time now, const LossHandler& on_loss);
   /// Settles the audit's records without the remaining receipts.
   void abandon_audit(HeaderRecordPool& pool, protocol::Time now, const LossHandler& on_loss);
+  /// Frees the oldest `count` records, without a signal.
+  void discard_oldest(HeaderRecordPool& pool, size_t count);
   /// Frees the records sent before `time`, without a signal.
   void discard_before(HeaderRecordPool& pool, protocol::Time time);
 
@@ -181,6 +189,7 @@ class HeaderLog {
   void free_records(HeaderRecordPool& pool, const HeaderRecord* end) {
     while (head_ != end) {
       pool.free(std::exchange(head_, head_->next));
+      --record_count_;
     }
   }
 
@@ -188,10 +197,12 @@ class HeaderLog {
     record->next = nullptr;
     (empty() ? head_ : tail_->next) = record;
     tail_ = record;
+    ++record_count_;
   }
 
   HeaderRecord* head_ = nullptr;
   HeaderRecord* tail_ = nullptr;
+  size_t record_count_ = 0;
   uint64_t sent_digest_ = 0;
   /// The receiver's digest less ours, when no frame is in flight.
   uint64_t digest_offset_ = 0;

@@ -37,6 +37,7 @@ LargeFrames::~LargeFrames() {
   for (HeaderLog& log : logs_) {
     log.discard_before(context_.header_records, kNever);
   }
+  context_.header_records.remove_logs(logs_);
 }
 
 bool LargeFrames::add_frame(PathId path, uint8_t lane, const Encapsulation& encapsulation,
@@ -51,10 +52,9 @@ bool LargeFrames::add_frame(PathId path, uint8_t lane, const Encapsulation& enca
       get_log(path).empty() && next_service > context_.now + kConfirmationDelay;
   unconfirmed_paths_ |= protocol::to_path_set(path);
   logged_lanes_[path] |= 1U << lane;
-  if (!get_log(path).append(context_.header_records, frame, encapsulation.source.vni, outer_size,
-                            wire::kOuterHeaderSize + smallest.size, context_.now)) {
-    ++context_.counters[kHeaderLogOverflow];
-  }
+  context_.counters[kHeaderLogOverflow] +=
+      get_log(path).append(context_.header_records, frame, encapsulation.source.vni, outer_size,
+                           wire::kOuterHeaderSize + smallest.size, context_.now);
   if (++count_since_request_ < (context_.header_records.is_filling() ? kEarlyConfirmationFrameCount
                                                                      : kConfirmationFrameCount)) {
     return needs_timer;
@@ -167,8 +167,10 @@ void LargeFrames::on_receipt_reply(const wire::ControlMessage& reply) {
 
 HeaderLog::LossHandler LargeFrames::get_loss_handler() {
   return [this](const HeaderRecord& record, const HeaderLog::Measurement& measurement) {
-    const bool is_suspected = !measurement.is_exceeded_by(record);
     const uint32_t mtu = measurement.mtu.value_or(protocol::kBasePathMtu);
+    // A frame that fits without its tags would be told an MTU that it does not exceed.
+    const bool is_suspected = !measurement.is_exceeded_by(record) ||
+                              uint32_t{record.frame_size} + record.min_overhead <= mtu;
     ++context_.counters[is_suspected ? kTooBigSuspected : kTooBigLate];
     context_.too_big_signals.push_back({.vni = record.vni,
                                         .headers = {record.headers.begin(), record.headers.end()},

@@ -49,6 +49,7 @@ class LargeFrames {
   HeaderLog& get_log(protocol::PathId path) {
     if (logs_.empty()) [[unlikely]] {
       logs_.resize(protocol::kPathCount);
+      context_.header_records.add_logs(logs_);
     }
     return logs_[path];
   }

@@ -227,7 +227,7 @@ void Peer::send_request(const wire::ControlMessage& request) {
                            !session_.is_unleased() &&
                            (accepts_aliases_ || !session_.has_any_lease(context_.now)));
     epoch.set_lacks_copies(!resend_log_.is_copying());
-    epoch.set_is_unanswered(session_.is_silent(context_.now));
+    epoch.set_is_unanswered(session_.is_silent(protocol::kShortSilence, context_.now));
     protocol::set_payload(message, epoch);
     // A request in another format says nothing about the port that the frames take.
     if (session_.get_last_sent(message.format) == session_.get_last_sent()) {
@@ -360,6 +360,11 @@ void Peer::on_marker_reply(const wire::ControlMessage& reply, const paths::Statu
   session_.on_reply(reply, status.is_overloaded(), context_.now);
   lanes_.collect_send_times();
   const PathId path = protocol::make_path_id(reply.format, reply.lane);
+  // The kernel of an unmanaged host delivers frames that its overlayd does not see.
+  if (status.last_frames_size() == 1 && status.last_frames(0).path() == path &&
+      !reply.is_unmanaged && !protocol::has_path(status.fenced_paths(), path)) {
+    resend_overtaken_frames(path, status.last_frames(0), protocol::get_request_time(reply));
+  }
   const Path::RoundResult result =
       lanes_.edit_path(path).on_marker_reply(reply, protocol::has_path(status.fenced_paths(), path),
                                              session_, context_.get_link_mtu(), context_.now);
@@ -390,12 +395,13 @@ protocol::LaneDemand Peer::get_lane_demand() const {
   return {.holding_lanes = backlog_.get_holding_lanes(),
           .large_frame_lanes = backlog_.get_large_frame_lanes(),
           .unconfirmed_paths = large_frames_.get_unconfirmed_paths(),
-          .probed_paths = probed_paths_,
+          .probed_paths = probed_paths_ | resend_log_.get_small_losses().get_paths(),
           .unrepeatable_paths = resend_log_.get_unrepeatable_paths(lanes_),
           .flush_time = flush_time_,
           .flushed_formats = flushed_formats_,
           .is_moving = context_.now - flush_polled_at_ < protocol::kMaxFlushRetryInterval,
-          .may_hold = !context_.hold_pool.is_nearly_full()};
+          .may_hold = !context_.hold_pool.is_nearly_full(),
+          .may_pause = may_pause_};
 }
 
 void Peer::select_paths() {
@@ -405,6 +411,7 @@ void Peer::select_paths() {
   }
   const bool is_bulk = frame_rate_.is_exceeded(context_.now);
   resend_log_.set_bulk(is_bulk);
+  update_pausing();
   // Nothing drains the paths to an unmanaged host, so its lanes need the same ports in every epoch.
   lanes_.set_spread(is_unmanaged_ || is_bulk);
   const protocol::LaneTable::Changes changes =
@@ -457,9 +464,11 @@ void Peer::run_protocol() {
                 std::max(now, backlog_.get_release_time(session_.get_answered_until()))});
   if (has_held_frames()) {
     last_held_at_ = now;
+    const Duration size_timeout = get_size_timeout();
+    backlog_.set_timeout(size_timeout);
     for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
       if (lanes_.get_lane(lane).get_awaited_size() != 0 && !backlog_.get_queue(lane).empty()) {
-        const Time due_at = backlog_.get_queue(lane).front()->enqueued_at + kMaxSizeWait;
+        const Time due_at = backlog_.get_queue(lane).front()->enqueued_at + size_timeout;
         deadline = due_at > now ? std::min(deadline, due_at) : deadline;
       }
     }
@@ -481,12 +490,14 @@ void Peer::run_protocol() {
 Time Peer::send_requests() {
   const Time now = context_.now;
   update_probed_paths();
+  resend_log_.get_small_losses().settle_losses(lanes_);
   Time deadline = large_frames_.send_requests(*this);
   const protocol::LaneDemand demand = get_lane_demand();
   const bool is_active =
       now - std::max(session_.get_last_sent(), answer_requested_at_) < protocol::kLeaseDuration ||
       demand.holding_lanes != 0 || (demand.unconfirmed_paths | demand.probed_paths) != 0 ||
       lanes_.has_suspect_path() ||
+      (lanes_.is_paused() && now - session_.get_last_sent() < kMaxHoldTime) ||
       !lanes_.is_flushed(demand.flushed_formats, session_, flush_time_);
   deadline = std::min(deadline, lanes_.send_requests(demand, is_active,
                                                      {session_, context_.budget, *this,
@@ -511,7 +522,7 @@ void Peer::update_admissions() {
   for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
     const bool is_open = accepts_all_tags && backlog_.get_queue(lane).empty() &&
                          lanes_.can_send(lane, session_, context_.now);
-    admissions_[lane].max_outer_size = is_open ? get_size_limit(lane) : 0;
+    admissions_[lane].max_outer_size = is_open ? get_admitted_size(lane) : 0;
   }
 }
 

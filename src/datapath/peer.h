@@ -200,8 +200,6 @@ class alignas(64) Peer final : private protocol::RequestSink {
   void restore(const state::Peer& saved, HeldFrameCodec& codec, bool has_other_flow_hash);
 
  private:
-  static constexpr protocol::Duration kMaxSizeWait = kMaxHoldTime - std::chrono::milliseconds(50);
-
   /// What send() may do on a lane without run_protocol().
   struct Admission {
     /// 0 while the lane is blocked or has held frames.
@@ -270,8 +268,23 @@ class alignas(64) Peer final : private protocol::RequestSink {
   bool needs_route_search() const;
   void on_lease_reply(wire::ControlMessage reply, const paths::Status& status);
   void on_marker_reply(const wire::ControlMessage& reply, const paths::Status& status);
-  /// Puts the frames that the fenced paths have lost back into their lanes.
   void on_path_fence_reply(const wire::ControlMessage& reply, const paths::Status& status);
+  void resend_overtaken_frames(protocol::PathId path, const paths::LastFrame& last_frame,
+                               protocol::Time marker_time);
+  /// Puts the frames that `take_frames` reports lost on `path` back into their lanes. Returns the
+  /// largest outer size among them.
+  size_t resend_frames(protocol::PathId path,
+                       const std::function<void(const ResendLog::LossHandler&)>& take_frames);
+  /// The largest outer size that the lane sends without a measurement.
+  uint16_t get_admitted_size(uint8_t lane) const;
+  /// How long a frame may wait for an MTU measurement. That takes many round trips, so on a slow
+  /// pair it exceeds kMaxHoldTime, which is for a silent peer.
+  protocol::Duration get_size_timeout() const;
+  /// Lanes do not pause then, because their frames may only be delayed, and would be evicted.
+  bool is_pool_half_full() const {
+    return context_.hold_pool.get_used_bytes() > context_.config.hold_capacity_bytes / 2;
+  }
+  void update_pausing();
   protocol::LaneDemand get_lane_demand() const;
   void select_paths();
   protocol::Time send_requests();
@@ -307,6 +320,8 @@ class alignas(64) Peer final : private protocol::RequestSink {
 
   bool is_unmanaged_ = false;
   bool is_ready_ = false;
+  /// See protocol::LaneDemand.
+  bool may_pause_ = false;
   uint8_t first_released_lane_ = 0;
   /// The notices since the last lease reply. Each is answered on another route.
   uint8_t notice_count_ = 0;
@@ -319,6 +334,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
   PeerSchedule& schedule_;
   protocol::Time kernel_frames_end_ = protocol::kDistantPast;
   protocol::Time last_held_at_ = protocol::kDistantPast;
+  protocol::Time pause_abandoned_at_ = protocol::kDistantPast;
   /// Frames sent up to this time must be proven delivered, in `flushed_formats_`.
   protocol::Time flush_time_ = protocol::kDistantPast;
   wire::FormatSet flushed_formats_ = 0;

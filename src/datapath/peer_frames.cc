@@ -13,6 +13,8 @@ using Fit = protocol::LaneTable::Fit;
 constexpr int kTurnFrameCount = 16;
 /// A too-big reply may have to follow its guest to another host, so it must fit any path itself.
 constexpr size_t kMaxQuoteSize = 1000;
+/// For a lease, a drain, a search on the lane's path and a scan of the others.
+constexpr int kMaxMeasurementRoundCount = 16;
 
 /// A time after which no frame that the fenced path has delivered was sent.
 Time get_last_delivery(const wire::ControlMessage& reply, const paths::LastFrame& last_frame,
@@ -51,7 +53,7 @@ void Peer::send_slowly(const std::shared_ptr<const Encapsulation>& encapsulation
   // does wait while they need the lane's path drained.
   if (!backlog_.get_queue(lane).empty() && !context_.is_uplink_stalled &&
       !backlog_.may_hold_flow(lane, encapsulation->source, flow_hash) &&
-      wire::kOuterHeaderSize + header.size + frame.bytes.size() <= get_size_limit(lane) &&
+      wire::kOuterHeaderSize + header.size + frame.bytes.size() <= get_admitted_size(lane) &&
       context_.now < renewal_times_[format] && lanes_.can_send(lane, session_, context_.now) &&
       session_.get_max_tag_count() >= wire::kMaxTagCount) {
     transmit_frame(lane, encapsulation, header, frame, wire::classify_flow(frame.bytes).ecn);
@@ -77,7 +79,7 @@ void Peer::hold_frame(HeldFrame* frame, uint32_t flow_hash, uint32_t broadcast_i
   const bool must_resume = context_.hold_pool.is_nearly_full() &&
                            (lanes_.get_lane(lane).get_phase() == protocol::Lane::Phase::kHolding ||
                             lanes_.get_lane_path(lane).is_fence_postponed(context_.now));
-  if (backlog_.get_queue(lane).empty() || must_resume) {
+  if (backlog_.get_queue(lane).empty() || must_resume || (may_pause_ && is_pool_half_full())) {
     schedule_now();
   }
   admissions_[lane].max_outer_size = 0;
@@ -88,6 +90,32 @@ uint16_t Peer::get_size_limit(uint8_t lane) const {
   return session_.is_unleased() ? unmanaged_mtu_ : lanes_.get_lane_path(lane).get_mtu().get_limit();
 }
 
+uint16_t Peer::get_admitted_size(uint8_t lane) const {
+  return session_.is_unleased() ? unmanaged_mtu_
+                                : lanes_.get_lane_path(lane).get_mtu().get_trusted_limit();
+}
+
+protocol::Duration Peer::get_size_timeout() const {
+  const protocol::Duration round_trip = session_.get_round_trip().get_latest();
+  const bool is_slow = round_trip > kMaxHoldTime / kMaxMeasurementRoundCount &&
+                       context_.now - session_.get_answered_until() < kMaxHoldTime;
+  return is_slow
+             ? kMaxMeasurementRoundCount * std::min(round_trip, 2 * protocol::kMaxPacketLifetime) +
+                   kMaxHoldTime
+             : kMaxHoldTime - std::chrono::milliseconds(50);
+}
+
+void Peer::update_pausing() {
+  const Time now = context_.now;
+  if (may_pause_ && is_pool_half_full() && (lanes_.is_paused() || lanes_.has_suspect_path())) {
+    pause_abandoned_at_ = now;
+    // The backlog leaves in windows, and grows between them.
+    context_.hold_pool.extend_capacity(now + std::chrono::seconds(1));
+  }
+  may_pause_ = resend_log_.has_marker_reports() && resend_log_.is_copying() &&
+               !is_pool_half_full() && now - pause_abandoned_at_ > protocol::kLeaseDuration;
+}
+
 Fit Peer::check_size(uint8_t lane, size_t outer_size, Time enqueued_at) {
   if (session_.is_unleased()) {
     return outer_size <= unmanaged_mtu_ ? Fit::kFits : Fit::kTooBig;
@@ -96,7 +124,7 @@ Fit Peer::check_size(uint8_t lane, size_t outer_size, Time enqueued_at) {
                                     context_.get_link_mtu(), context_.now);
   // A frame that would time out during a slow search is fragmented, or reported as suspected.
   const bool is_last_chance =
-      context_.now - enqueued_at >= kMaxSizeWait &&
+      context_.now - enqueued_at >= get_size_timeout() &&
       lanes_.get_lane_path(lane).get_mtu().has_rejected(outer_size, enqueued_at);
   return fit == Fit::kUnknown && is_last_chance ? Fit::kTooBig : fit;
 }
@@ -188,7 +216,7 @@ void Peer::handle_oversize_frame(uint8_t lane, const HeldFrame& frame,
   }
   // The result of an unfinished search may be too low, and the guest would keep it for minutes.
   const bool is_suspected = !session_.is_unleased() &&
-                            context_.now - frame.enqueued_at >= kMaxSizeWait &&
+                            context_.now - frame.enqueued_at >= get_size_timeout() &&
                             lanes_.get_lane_path(lane).get_mtu().needs_round();
   ++context_.counters[is_suspected ? kTooBigSuspected : kTooBig];
   const wire::Bytes quoted = bytes.first(std::min(bytes.size(), kMaxQuoteSize));
@@ -202,36 +230,59 @@ void Peer::handle_oversize_frame(uint8_t lane, const HeldFrame& frame,
 
 void Peer::on_path_fence_reply(const wire::ControlMessage& reply, const paths::Status& status) {
   session_.on_reply(reply, status.is_overloaded(), context_.now);
-  HoldPool& pool = context_.hold_pool;
-  std::array<HoldQueue, kLaneCount> lost_frames;
   lanes_.on_path_fence_reply(
       reply, status, session_, context_.now,
       [&](const paths::LastFrame& last_frame, Time drained_until) {
         ++context_.counters[kFences];
-        size_t large_count = 0;
-        const auto hold_copy = [&](const SentFrame& copy) {
-          const VmKey source = copy.encapsulation->source;
-          large_count += copy.outer_size > protocol::kBasePathMtu ? 1 : 0;
-          if (!context_.sent_frames.is_forgotten(source.vni, copy.sent_at)) {
-            ++context_.counters[kResent];
-            const AttributedFrame lost =
-                decode_sender(tables_, source.vni, context_.config.address,
-                              ValidatedFrame::from_bytes(copy.get_bytes()), accepts_aliases_);
-            pool.push(lost_frames[copy.lane],
-                      pool.allocate(lost.frame, copy.encapsulation, source, copy.sent_at));
-          }
-        };
-        resend_log_.take_lost_frames(last_frame,
-                                     get_last_delivery(reply, last_frame, session_, context_.now),
-                                     drained_until, hold_copy);
-        large_frames_.remove_newest_frames(last_frame.path(), large_count);
+        const Time last_delivery = get_last_delivery(reply, last_frame, session_, context_.now);
+        resend_frames(last_frame.path(), [&](const ResendLog::LossHandler& on_loss) {
+          resend_log_.take_lost_frames(last_frame, last_delivery, drained_until, on_loss);
+        });
       });
+}
+
+void Peer::resend_overtaken_frames(protocol::PathId id, const paths::LastFrame& last_frame,
+                                   Time marker_time) {
+  protocol::Path& path = lanes_.edit_path(id);
+  const size_t max_size = resend_frames(id, [&](const ResendLog::LossHandler& on_loss) {
+    resend_log_.take_overtaken_frames(last_frame, marker_time, path.get_drained_until(session_),
+                                      on_loss);
+  });
+  if (max_size > protocol::kMinPathMtu) {
+    path.get_mtu().on_frame_lost();
+  }
+}
+
+size_t Peer::resend_frames(protocol::PathId path,
+                           const std::function<void(const ResendLog::LossHandler&)>& take_frames) {
+  HoldPool& pool = context_.hold_pool;
+  std::array<HoldQueue, kLaneCount> lost_frames;
+  size_t large_count = 0;
+  size_t max_size = 0;
+  take_frames([&](const SentFrame& copy) {
+    const VmKey source = copy.encapsulation->source;
+    large_count += copy.outer_size > protocol::kBasePathMtu ? 1 : 0;
+    max_size = std::max<size_t>(max_size, copy.outer_size);
+    if (!context_.sent_frames.is_forgotten(source.vni, copy.sent_at)) {
+      ++context_.counters[kResent];
+      const AttributedFrame lost =
+          decode_sender(tables_, source.vni, context_.config.address,
+                        ValidatedFrame::from_bytes(copy.get_bytes()), accepts_aliases_);
+      pool.push(lost_frames[copy.lane],
+                pool.allocate(lost.frame, copy.encapsulation, source, copy.sent_at));
+    }
+  });
+  if (large_count != 0) {
+    large_frames_.remove_newest_frames(path, large_count);
+  }
   for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
     if (!lost_frames[lane].empty()) {
       admissions_[lane].max_outer_size = 0;
       backlog_.add_lost_frames(lane, lost_frames[lane]);
+      schedule_now();
     }
   }
+  return max_size;
 }
 
 void Peer::take_frames(const HoldPool::Predicate& predicate, HoldQueue& output) {

@@ -63,9 +63,13 @@ void ResendLog::copy_frame(PathId path, uint8_t lane,
 bool ResendLog::acknowledge_frames(SentQueue& queue, const paths::LastFrame& last_frame,
                                    Time last_delivery, bool is_final) {
   const bool has_digest = last_frame.hash() != 0;
-  const bool is_acknowledged = is_same_frame(queue.last_acknowledged, last_frame);
+  const bool is_acknowledged =
+      is_same_frame(queue.last_acknowledged, last_frame) ||
+      (has_marker_reports() && last_frame.fingerprint() == wire::kNoFrameFingerprint &&
+       last_frame.digest() == digest_seed_ && queue.base_digest == digest_seed_);
   bool is_match = is_acknowledged;
   const SentFrame* last = nullptr;
+  uint32_t missing_sum = 0;
   uint32_t digest = queue.base_digest.value_or(0);
   for (const SentFrame* copy = queue.head; copy != nullptr && copy->sent_at <= last_delivery;
        copy = copy->next) {
@@ -75,10 +79,17 @@ bool ResendLog::acknowledge_frames(SentQueue& queue, const paths::LastFrame& las
     }
     digest += copy->identity.hash;
     is_match = is_same_frame(copy->identity, last_frame);
-    last = is_match ? copy : last;
+    if (is_match) {
+      last = copy;
+      missing_sum = digest - last_frame.digest();
+    }
   }
   if (last != nullptr) {
+    if (has_digest && queue.base_digest && missing_sum != 0) {
+      small_losses_.on_gap(last_frame.path(), *queue.head, *last, missing_sum);
+    }
     queue.last_acknowledged = last->identity;
+    queue.is_repeating = false;
     queue.uncopied_until = protocol::kDistantPast;
     queue.base_digest = has_digest ? std::optional(last_frame.digest()) : std::nullopt;
     context_.sent_frames.free_frames(queue, last->next);
@@ -147,8 +158,7 @@ void ResendLog::pin_paths(PathSet paths) {
 }
 
 void ResendLog::take_lost_frames(const paths::LastFrame& last_frame, Time last_delivery,
-                                 Time drained_until,
-                                 const std::function<void(const SentFrame&)>& on_loss) {
+                                 Time drained_until, const LossHandler& on_loss) {
   SentQueue& queue = get_queue(last_frame.path());
   const Time now = context_.now;
   // The path is FIFO, so nothing behind its last delivered frame has arrived.
@@ -167,13 +177,33 @@ void ResendLog::take_lost_frames(const paths::LastFrame& last_frame, Time last_d
       first_lost = copy;
     }
   }
-  for (const SentFrame* copy = first_lost; copy != nullptr; copy = copy->next) {
-    if (copy->sent_at > drained_until && now - copy->sent_at < kMaxHoldTime) {
+  take_frames(queue, first_lost, drained_until, on_loss);
+  queue.base_digest = last_frame.digest() != 0 ? std::optional(last_frame.digest()) : std::nullopt;
+}
+
+void ResendLog::take_overtaken_frames(const paths::LastFrame& last_frame, Time marker_time,
+                                      Time drained_until, const LossHandler& on_loss) {
+  SentQueue& queue = get_queue(last_frame.path());
+  if (queue.tail == nullptr || queue.tail->sent_at > marker_time || marker_time <= drained_until) {
+    return;
+  }
+  const bool is_found = acknowledge_frames(queue, last_frame, marker_time, /*is_final=*/true);
+  const bool is_repeated =
+      is_found && queue.head != nullptr && !std::exchange(queue.is_repeating, true);
+  take_frames(queue, is_repeated ? queue.head : nullptr, drained_until, on_loss);
+  // Whatever the path has delivered, the next frame follows it.
+  queue.last_acknowledged = {last_frame.fingerprint(), last_frame.hash()};
+  queue.base_digest = last_frame.digest();
+}
+
+void ResendLog::take_frames(SentQueue& queue, const SentFrame* first, Time drained_until,
+                            const LossHandler& on_loss) {
+  for (const SentFrame* copy = first; copy != nullptr; copy = copy->next) {
+    if (copy->sent_at > drained_until && context_.now - copy->sent_at < kMaxHoldTime) {
       on_loss(*copy);
     }
   }
   context_.sent_frames.free_frames(queue, nullptr);
-  queue.base_digest = last_frame.hash() != 0 ? std::optional(last_frame.digest()) : std::nullopt;
 }
 
 void ResendLog::save(state::Peer& saved, HeldFrameCodec& codec) const {

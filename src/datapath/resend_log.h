@@ -2,8 +2,7 @@
 
 #include <functional>
 
-#include "datapath/context.h"
-#include "protocol/lane_table.h"
+#include "datapath/small_frame_losses.h"
 
 namespace overlay::datapath {
 
@@ -18,9 +17,13 @@ class HeldFrameCodec;
 class ResendLog {
  public:
   ResendLog(Context& context, const protocol::PeerSession& session)
-      : context_(context), session_(session) {}
+      : context_(context), session_(session), small_losses_(context) {}
   ~ResendLog();
 
+  using LossHandler = std::function<void(const SentFrame&)>;
+
+  /// True if the peer's marker replies name the last frame, which release 0.3.0's do not.
+  bool has_marker_reports() const { return digest_seed_ != 0; }
   bool is_copying() const { return !is_bulk_ || !context_.sent_frames.is_overloaded(); }
   void set_bulk(bool is_bulk) { is_bulk_ = is_bulk; }
 
@@ -43,8 +46,14 @@ class ResendLog {
   /// Passes the frames of a fenced path that certainly were not delivered to `on_loss`, oldest
   /// first, and frees all its copies. No delivered frame was sent after `last_delivery`.
   void take_lost_frames(const paths::LastFrame& last_frame, protocol::Time last_delivery,
-                        protocol::Time drained_until,
-                        const std::function<void(const SentFrame&)>& on_loss);
+                        protocol::Time drained_until, const LossHandler& on_loss);
+  /// The same for a path that has carried the marker of `marker_time`. If it has also carried a
+  /// later frame, the lost ones would arrive out of order, and so are given up.
+  void take_overtaken_frames(const paths::LastFrame& last_frame, protocol::Time marker_time,
+                             protocol::Time drained_until, const LossHandler& on_loss);
+
+  SmallFrameLosses& get_small_losses() { return small_losses_; }
+  const SmallFrameLosses& get_small_losses() const { return small_losses_; }
 
   void save(state::Peer& saved, HeldFrameCodec& codec) const;
   void restore(const state::Peer& saved, const HeldFrameCodec& codec);
@@ -54,6 +63,9 @@ class ResendLog {
   void copy_frame(protocol::PathId path, uint8_t lane,
                   const std::shared_ptr<const Encapsulation>& encapsulation,
                   const ValidatedFrame& frame, size_t outer_size);
+  /// Passes the copies from `first` on to `on_loss`, unless an earlier proof has settled them.
+  void take_frames(SentQueue& queue, const SentFrame* first, protocol::Time drained_until,
+                   const LossHandler& on_loss);
   /// Frees the copies up to the last delivered frame. Returns false if that is unknown.
   bool acknowledge_frames(SentQueue& queue, const paths::LastFrame& last_frame,
                           protocol::Time last_delivery, bool is_final);
@@ -69,6 +81,7 @@ class ResendLog {
   const protocol::PeerSession& session_;
   /// By path. The queues are allocated on first use.
   std::vector<std::unique_ptr<SentQueue>> queues_;
+  SmallFrameLosses small_losses_;
 };
 
 /// A time after which no frame that a path has delivered was sent.

@@ -42,6 +42,9 @@ struct SentQueue {
   uint32_t index = 0;
   /// A fence may discard the frames, so the copies must not be evicted.
   bool is_pinned = false;
+  /// Frames were sent again after a marker, and none has been acknowledged since. One that the path
+  /// always drops must not be repeated for ever.
+  bool is_repeating = false;
 };
 
 /// The memory for the copies of all peers of one worker. When it is full, the largest queue loses

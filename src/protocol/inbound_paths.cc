@@ -145,7 +145,7 @@ paths::LastFrame& InboundPaths::add_last_frame(PathId path, paths::Status& statu
   frame.set_path(path);
   frame.set_fingerprint(last.fingerprint);
   frame.set_hash(last.hash);
-  frame.set_digest(last.hash != 0 ? last.digest : 0);
+  frame.set_digest(last.digest);
   return frame;
 }
 

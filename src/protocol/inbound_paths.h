@@ -67,6 +67,7 @@ class InboundPaths {
   void on_marker(const wire::ControlMessage& marker, Time issued_at, Time now);
   /// Call before a lease request is answered.
   void on_lease_request(const paths::SenderEpoch& epoch, Time now);
+  paths::LastFrame& add_last_frame(PathId path, paths::Status& status) const;
   void add_last_deliveries(paths::Status& status, Time now) const;
 
   /// Fences those of the requested paths that have been silent since the cookie was issued.
@@ -103,7 +104,6 @@ class InboundPaths {
 
   /// Never longer than the true one.
   Duration get_idle_time(PathId path, Time now) const;
-  paths::LastFrame& add_last_frame(PathId path, paths::Status& status) const;
   /// wire::kUnknownFingerprint if no frame has met the path's fence.
   uint32_t find_first_fenced_frame(PathId path) const;
   bool has_epoch(uint64_t epoch) const;

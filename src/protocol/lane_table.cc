@@ -32,7 +32,7 @@ LaneTable::LaneTable(LaneRecord& record, wire::Ipv4Address peer)
 }
 
 bool LaneTable::can_send(size_t lane, const PeerSession& session, Time now) const {
-  return earlier_epoch_.is_settled() && is_recorded_ && lanes_[lane].is_open() &&
+  return earlier_epoch_.is_settled() && is_recorded_ && !is_paused_ && lanes_[lane].is_open() &&
          session.can_send(get_format(lanes_[lane].get_path()), now) &&
          !get_lane_path(lane).is_blocked();
 }
@@ -81,8 +81,13 @@ LaneTable::Fit LaneTable::check_size(size_t index, size_t outer_size, Time enque
   Lane& lane = lanes_[index];
   PathMtu& mtu = edit_path(lane.get_path()).get_mtu();
   lane.set_awaited_size(0);
-  if (outer_size <= mtu.get_limit()) {
+  if (outer_size <= mtu.get_trusted_limit()) {
     return Fit::kFits;
+  }
+  if (outer_size <= mtu.get_limit()) {
+    mtu.start_check();
+    lane.set_awaited_size(outer_size);
+    return Fit::kUnknown;
   }
   const Duration age = now - mtu.get_measured_at();
   if (!mtu.is_confirmed() || age > kMaxRefusalAge / 2) {
@@ -287,11 +292,15 @@ LaneTable::Changes LaneTable::select_paths(const PeerSession& session, const Lan
   load_record();
   collect_send_times();
   is_spread_ |= was_spread_ && now - record_.get_start_time() < kLeaseDuration;
+  is_paused_ = demand.may_pause && !session.is_unleased() &&
+               session.get_monitor(session.get_target()).needs_reply() &&
+               (is_paused_ || session.is_silent(kPathTimeout, now));
   Changes changes;
   visit_paths(paths_.get_used_paths(), [&](PathId path) {
     changes.has_path_failed |= edit_path(path).update_health(session, now);
     edit_path(path).set_repeatable(!has_path(demand.unrepeatable_paths, path), demand.may_hold,
                                    now);
+    edit_path(path).set_pausing(demand.may_pause);
   });
   failed_at_ = changes.has_path_failed ? now : failed_at_;
   if (session.is_unleased() && !earlier_epoch_.is_settled()) {
@@ -545,6 +554,7 @@ void LaneTable::on_lease_reply(const wire::ControlMessage& reply, const paths::S
   if (request_time < session.get_newest_lease_reply()) {
     return;
   }
+  is_paused_ = false;
   if (!earlier_epoch_.is_recordable()) {
     earlier_epoch_.on_lease_reply(status, session, record_);
     inherit_paths(earlier_epoch_.get_paths(), record_.get_start_time());

@@ -32,6 +32,9 @@ struct LaneDemand {
   bool is_moving = false;
   /// There is memory for a lane to hold its frames for a switch that it could do without.
   bool may_hold = true;
+  /// Lanes may hold their frames while earlier ones are in doubt, because a marker's reply would
+  /// have those sent again. A later frame that arrives first makes that impossible.
+  bool may_pause = false;
 };
 
 /// Maps one worker's lanes toward a peer to paths. Every change of path is the same three steps:
@@ -67,6 +70,8 @@ class LaneTable {
   void set_spread(bool is_spread) { is_spread_ = is_spread; }
 
   bool can_send(size_t lane, const PeerSession& session, Time now) const;
+  /// True while all lanes hold their frames because the peer does not answer.
+  bool is_paused() const { return is_paused_; }
   /// True if the lane's frames up to `time` are delivered or never will be.
   bool is_lane_flushed(size_t lane, const PeerSession& session, Time time);
   /// The same for all lanes that send in one of `formats`.
@@ -161,6 +166,7 @@ class LaneTable {
   RequestTimer fence_timer_;
   wire::Cookie fence_cookie_;
   bool is_spread_ = false;
+  bool is_paused_ = false;
   /// The previous process had spread the lanes, so they stay so until the rate is known.
   bool was_spread_ = false;
   bool is_loaded_ = false;

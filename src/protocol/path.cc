@@ -21,6 +21,8 @@ constexpr Duration kMinRetestInterval = 500ms;
 constexpr int kMaxRetestDoublingCount = 3;
 constexpr int kMaxRefusalDoublingCount = 5;
 constexpr Duration kVerdictLifetime = 5s;
+/// An older frame is not sent again, so its loss is of no interest.
+constexpr Duration kMaxSuspectAge = 2 * kLeaseDuration;
 
 /// True if nothing waits for the path's round but a report.
 bool is_background(const PathDemand& demand) {
@@ -31,7 +33,7 @@ bool is_background(const PathDemand& demand) {
 
 void Path::on_idle_report(Duration idle_time, Time request_time, const PeerSession& session,
                           Time now) {
-  if (!has_own_frames_ || is_drained(session) || now - last_sent_ > kLeaseDuration) {
+  if (!has_own_frames_ || is_drained(session) || now - last_sent_ > kMaxSuspectAge) {
     return;
   }
   // A frame in flight on a slower path than the request's costs a marker, and nothing more.
@@ -40,14 +42,18 @@ void Path::on_idle_report(Duration idle_time, Time request_time, const PeerSessi
       now - reported_until + kIdleTimeMargin +
       (health_ == Health::kSlow ? round_trip_ : std::min(round_trip_, kPathTimeout / 2));
   const bool has_last_frame_arrived = idle_time <= request_time - last_sent_ + kIdleTimeMargin;
-  is_suspect_ = (idle_time > max_idle_time && reported_until > get_drained_until(session) &&
-                 now - reported_until <= kLeaseDuration) ||
-                (is_suspect_ && !has_last_frame_arrived);
+  const bool is_missing = idle_time > max_idle_time &&
+                          reported_until > get_drained_until(session) &&
+                          now - reported_until <= kMaxSuspectAge;
+  is_suspect_ = is_missing || (is_suspect_ && !has_last_frame_arrived);
+  is_loss_reported_ = is_missing || (is_loss_reported_ && is_suspect_);
 }
 
 void Path::on_last_frame_mismatch(Time request_time, const PeerSession& session, Time now) {
-  is_suspect_ |= has_own_frames_ && last_sent_ < request_time && !is_drained(session) &&
-                 now - last_sent_ <= kLeaseDuration;
+  if (has_own_frames_ && last_sent_ < request_time && !is_drained(session) &&
+      now - last_sent_ <= kMaxSuspectAge) {
+    is_suspect_ = is_loss_reported_ = true;
+  }
 }
 
 Time Path::get_silence_time(const PeerSession& session, Time now) const {
@@ -95,8 +101,8 @@ bool Path::update_health(const PeerSession& session, Time now) {
   // An idle time cannot show the loss of a frame that closely followed a delivered one.
   const bool is_unconfirmed = (health_ == Health::kDead && now - last_sent_ >= kPathTimeout) ||
                               (!is_healthy() && has_sent_at_resumption(session));
-  if (is_drained(session) || session.is_unleased() || now - last_sent_ > 2 * kLeaseDuration) {
-    is_suspect_ = false;
+  if (is_drained(session) || session.is_unleased() || now - last_sent_ > kMaxSuspectAge) {
+    is_suspect_ = is_loss_reported_ = false;
   } else if (has_own_frames_ && now - last_sent_ < kLeaseDuration &&
              (is_unconfirmed ||
               (session.is_in_doubt(get_format(id_)) && !session.is_peer_overloaded()))) {
@@ -289,7 +295,8 @@ Path::RoundResult Path::on_marker_reply(const wire::ControlMessage& reply, bool 
       fence_ = Fence::kNone;
       fence_time_ = request_time;
     }
-    is_suspect_ &= request_time < std::min(round_time_, last_sent_);
+    is_suspect_ &= request_time < std::min(is_pausing() ? kNever : round_time_, last_sent_);
+    is_loss_reported_ &= is_suspect_;
     drain_replied_at_ = marked_until_ < last_sent_ ? now : drain_replied_at_;
     advance_time(marked_until_, request_time);
   }
@@ -417,7 +424,7 @@ void Path::restore(const state::Path& saved, uint16_t link_mtu, Time now) {
   silent_since_ = drain_replied_at_ = now;
   is_suspect_ = saved.is_suspect();
   has_own_frames_ = saved.has_own_frames();
-  if (saved.mtu() >= kBasePathMtu && saved.mtu() <= link_mtu) {
+  if (saved.mtu() >= kMinPathMtu && saved.mtu() <= link_mtu) {
     mtu_.restore(saved.mtu());
   }
 }

@@ -62,7 +62,8 @@ class Path {
   bool is_healthy() const { return health_ == Health::kAnswering; }
   /// No frame may be sent, because it would be lost or discarded.
   bool is_blocked() const {
-    return fence_ != Fence::kNone || (is_suspect_ && !is_healthy() && !takes_overflow_);
+    return fence_ != Fence::kNone ||
+           (is_suspect_ && !takes_overflow_ && (!is_healthy() || is_pausing()));
   }
   /// False once it has answered no marker for a packet's lifetime, so that its frames are lost.
   bool may_be_slow(Time now) const { return now < get_loss_time(); }
@@ -76,6 +77,8 @@ class Path {
     is_repeatable_ = is_repeatable;
     takes_overflow_ = !may_hold && is_fence_postponed(now);
   }
+  /// See LaneDemand::may_pause.
+  void set_pausing(bool may_pause) { may_pause_ = may_pause; }
   bool is_fenced() const { return fence_ == Fence::kGranted; }
   /// When it last became silent.
   Time get_failed_at() const { return failed_at_; }
@@ -141,6 +144,7 @@ class Path {
  private:
   enum class Fence : uint8_t { kNone, kRequested, kReported, kGranted };
 
+  bool is_pausing() const { return is_loss_reported_ && may_pause_; }
   Time get_loss_time() const { return std::max(failed_at_, replied_at_) + kSilenceDuration; }
   Time get_silence_time(const PeerSession& session, Time now) const;
   /// A paused peer reads its queue when it resumes, so its idle times hide a loss just after that.
@@ -184,8 +188,11 @@ class Path {
   uint8_t miss_count_ = 0;
   uint8_t retest_count_ = 0;
   uint8_t refusal_count_ = 0;
-  /// The receiver has reported that its latest frames are missing.
+  /// Its latest frames may be missing.
   bool is_suspect_ = false;
+  /// The receiver has reported that.
+  bool is_loss_reported_ = false;
+  bool may_pause_ = false;
   bool has_own_frames_ = false;
   bool is_repeatable_ = true;
   bool takes_overflow_ = false;

@@ -16,7 +16,7 @@ constexpr int kConfirmationPairCount = 10;
 constexpr int kConfirmationReferenceCount = 20;
 // After this many rounds in which the limit itself did not pass, the MTU has fallen again.
 constexpr int kMaxEmptyRoundCount = 2;
-// The same for kBasePathMtu, on a path that breaks that assumption.
+// The same for kBasePathMtu and less, which congestion is more likely to stop than an MTU.
 constexpr int kMaxEmptyBaseRoundCount = 10;
 // A pause can separate a round's transmissions.
 constexpr Duration kMaxConfirmationAge = std::chrono::milliseconds(500);
@@ -36,6 +36,11 @@ void PathMtu::start_check() {
   if (phase_ == Phase::kIdle) {
     set_phase(Phase::kChecking);
   }
+}
+
+void PathMtu::on_frame_lost() {
+  is_in_doubt_ = true;
+  start_check();
 }
 
 void PathMtu::start_scan(uint16_t size) {
@@ -101,7 +106,8 @@ std::vector<uint16_t> PathMtu::get_phase_sizes(uint16_t link_mtu) const {
       return {link_mtu};
     case Phase::kVerifying: {
       // This round can end the measurement long after the check, so it tests for a rise too.
-      std::vector<uint16_t> sizes = make_pairs(limit_, kBasePathMtu, kVerificationPairCount);
+      std::vector<uint16_t> sizes =
+          make_pairs(limit_, get_fallback_limit(), kVerificationPairCount);
       sizes.insert(sizes.begin(), limit_ < link_mtu ? kCheckProbeCount : 0, next_size);
       return sizes;
     }
@@ -118,7 +124,7 @@ void PathMtu::on_probe_acknowledged(uint16_t size, Time sent_at) {
     largest_acknowledged_ = size;
     largest_sent_at_ = sent_at;
   }
-  if (size == (phase_ == Phase::kVerifying ? kBasePathMtu : limit_)) {
+  if (size == (phase_ == Phase::kVerifying ? get_fallback_limit() : limit_)) {
     reference_count_ = std::min(reference_count_ + 1, kConfirmationReferenceCount);
   }
 }
@@ -147,7 +153,7 @@ void PathMtu::on_round_complete(uint16_t link_mtu, Time sent_at) {
       break;
     case Phase::kChecking:
       if (!is_measured_ || passed > limit_) {
-        start_search(std::max(passed, kBasePathMtu), link_mtu, link_mtu, sent_at);
+        start_search(std::max(passed, limit_), link_mtu, link_mtu, sent_at);
       } else if (passed < limit_) {
         set_phase(Phase::kVerifying);
       } else if (is_estimate_ && !hints_.allows_estimate) {
@@ -163,7 +169,7 @@ void PathMtu::on_round_complete(uint16_t link_mtu, Time sent_at) {
         finish_measurement(sent_at);
       } else if (reference_count_ >= kVerificationPairCount ||
                  empty_round_count_ >= kMaxEmptyBaseRoundCount) {
-        start_search(kBasePathMtu, limit_, link_mtu, sent_at);
+        start_search(get_fallback_limit(), limit_, link_mtu, sent_at);
       }
       break;
     case Phase::kSearching:
@@ -173,6 +179,7 @@ void PathMtu::on_round_complete(uint16_t link_mtu, Time sent_at) {
       advance_confirmation(passed, link_mtu, sent_at);
       break;
   }
+  is_in_doubt_ &= passed < limit_;
 }
 
 void PathMtu::record_rejection(uint16_t passed, uint16_t link_mtu, Time sent_at) {
@@ -207,11 +214,12 @@ void PathMtu::advance_confirmation(uint16_t passed, uint16_t link_mtu, Time sent
   if (passed > limit_) {
     start_search(passed, link_mtu, link_mtu, sent_at);
   } else if ((is_confirmed && sent_at - passed_at_ <= kMaxConfirmationAge) ||
-             empty_round_count_ >= kMaxEmptyBaseRoundCount) {
+             (empty_round_count_ >= kMaxEmptyBaseRoundCount && limit_ == kMinPathMtu)) {
     is_estimate_ = false;
     finish_measurement(sent_at);
-  } else if (empty_round_count_ >= kMaxEmptyRoundCount && limit_ > kBasePathMtu) {
-    start_search(kBasePathMtu, limit_, link_mtu, sent_at);
+  } else if (empty_round_count_ >=
+             (limit_ > kBasePathMtu ? kMaxEmptyRoundCount : kMaxEmptyBaseRoundCount)) {
+    start_search(get_fallback_limit(), limit_, link_mtu, sent_at);
   }
 }
 

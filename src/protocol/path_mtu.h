@@ -7,8 +7,10 @@
 
 namespace overlay::protocol {
 
-/// Every path is assumed to carry outer IP packets of this size.
+/// A path is taken to carry outer IP packets of this size until a measurement shows otherwise.
 inline constexpr uint16_t kBasePathMtu = 1200;
+/// No measurement yields less. Every IPv4 host must accept this size (RFC 791).
+inline constexpr uint16_t kMinPathMtu = 576;
 
 /// Measures the MTU of one path in rounds. A round is a burst of padded probes with a small marker
 /// behind them. The path is FIFO, so the marker's reply shows that the unanswered probes are lost.
@@ -31,6 +33,8 @@ class PathMtu {
 
   /// The largest size known to pass.
   uint16_t get_limit() const { return limit_; }
+  /// The same, unless a lost frame has put that in doubt.
+  uint16_t get_trusted_limit() const { return is_in_doubt_ ? kMinPathMtu : limit_; }
   /// True if get_limit() is the MTU and not only a lower bound.
   bool is_measured() const { return is_measured_; }
   /// True if that is certain enough to refuse a frame.
@@ -52,6 +56,8 @@ class PathMtu {
 
   /// Measures again, unless a measurement is running.
   void start_check();
+  /// The same, because the path has dropped a frame over kMinPathMtu and carried a later marker.
+  void on_frame_lost();
   /// The same, but it ends after one round if `size` does not pass.
   void start_scan(uint16_t size);
   /// Takes an earlier measurement, of unknown age.
@@ -82,6 +88,8 @@ class PathMtu {
   std::vector<uint16_t> get_phase_sizes(uint16_t link_mtu) const;
   std::vector<uint16_t> get_search_sizes() const;
   bool is_testing_sibling_mtu() const;
+  /// Where a search begins if limit_ does not pass.
+  uint16_t get_fallback_limit() const { return limit_ > kBasePathMtu ? kBasePathMtu : kMinPathMtu; }
   void record_rejection(uint16_t passed, uint16_t link_mtu, Time sent_at);
   void advance_search(uint16_t passed, uint16_t link_mtu, Time sent_at);
   void advance_confirmation(uint16_t passed, uint16_t link_mtu, Time sent_at);
@@ -109,6 +117,7 @@ class PathMtu {
   uint8_t empty_round_count_ = 0;
   bool is_measured_ = false;
   bool is_estimate_ = false;
+  bool is_in_doubt_ = false;
 };
 
 }  // namespace overlay::protocol

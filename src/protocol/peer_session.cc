@@ -27,8 +27,6 @@ constexpr Duration kPollInterval = 25ms;
 constexpr Duration kSlowPollInterval = 100ms;
 /// A reply on busy hosts often takes several mean round trips, but seldom this long.
 constexpr Duration kMaxSchedulingDelay = 150ms;
-/// A silence that is younger than this is more likely a bad route than a dead peer.
-constexpr Duration kShortSilence = 250ms;
 /// How often an unreachable format is tried while another one works.
 constexpr Duration kRetestInterval = 1s;
 
@@ -146,8 +144,8 @@ bool PeerSession::is_in_doubt(Format format) const {
   return is_answered_elsewhere(format, monitors_[format].get_unanswered_since());
 }
 
-bool PeerSession::is_silent(Time now) const {
-  return now - std::max(kShortSilence, round_trip_.get_overdue_time(now)) >=
+bool PeerSession::is_silent(Duration min_duration, Time now) const {
+  return now - std::max(min_duration, round_trip_.get_overdue_time(now)) >=
          std::max(monitors_[target_].get_unanswered_since(), replied_at_);
 }
 

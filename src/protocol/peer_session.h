@@ -16,6 +16,8 @@ namespace overlay::protocol {
 
 /// After this long, a packet has left the underlay.
 inline constexpr Duration kSilenceDuration = add_drift_margin(kMaxPacketLifetime);
+/// A silence that is younger than this is more likely a bad route than a dead peer.
+inline constexpr Duration kShortSilence = std::chrono::milliseconds(250);
 
 /// The sender's view of one peer: its leases, the format that lanes should use, and the paths on
 /// which requests and replies get through.
@@ -105,8 +107,8 @@ class PeerSession {
   bool is_in_doubt(wire::Format format) const;
   /// True if a request has timed out, and no later one in the target's format was answered.
   bool is_retrying() const { return monitors_[target_].get_miss_count() != 0; }
-  /// True if no route has answered for much longer than a reply takes.
-  bool is_silent(Time now) const;
+  /// True if no route has answered for `min_duration`, and for much longer than a reply takes.
+  bool is_silent(Duration min_duration, Time now) const;
   bool is_fallback() const;
   /// The formats that this worker can use, as its requests announce them.
   wire::FormatSet get_usable_formats() const;

@@ -119,9 +119,11 @@ ControlMessage Responder::make_reply(InboundPeer& peer, const ControlMessage& re
 
 ControlMessage Responder::answer_marker(InboundPeer& peer, const ControlMessage& request,
                                         Time now) const {
-  peer.get_worker(request.worker, now)
-      .paths.on_marker(request, get_issue_time(request.cookie, now), now);
-  return make_reply(peer, request, now);
+  InboundPaths& inbound = peer.get_worker(request.worker, now).paths;
+  inbound.on_marker(request, get_issue_time(request.cookie, now), now);
+  paths::Status status;
+  inbound.add_last_frame(make_path_id(request.format, request.lane), status);
+  return make_reply(peer, request, now, std::move(status));
 }
 
 bool Responder::expire_fences(InboundPaths& inbound, const ControlMessage& request, Time arrived_at,

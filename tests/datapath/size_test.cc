@@ -63,12 +63,24 @@ TEST_F(Size, FramesLostToASilentMtuDropGetTheirSignalsWithinTwoSeconds) {
   EXPECT_THAT(receiver.received_frames, ElementsAre(sent_frames[0], sent_frames[2]));
 }
 
-TEST_F(Size, AFrameLostToABriefMtuDropGetsASuspectedEvent) {
+TEST_F(Size, AFrameLostToABriefMtuDropIsSentAgain) {
+  send_frame(1450);
+  fleet.advance(10ms);
+  forward_link.mtu = 1500;
+  send_frame(1450);
+  forward_link.mtu = 1600;
+  expect_all_delivered();
+  EXPECT_THAT(fleet.get_host(0).too_big_events, IsEmpty());
+  EXPECT_THAT(get_signals(), IsEmpty());
+}
+
+TEST_F(Size, AnOvertakenFrameLostToABriefMtuDropGetsASuspectedEvent) {
   send_frame(1450);
   fleet.advance(10ms);
   forward_link.mtu = 1500;
   const Buffer frame = send_frame(1450);
   forward_link.mtu = 1600;
+  send_frame();
   fleet.advance(2s);
   ASSERT_THAT(fleet.get_host(0).too_big_events, SizeIs(1));
   const TestFleet::TooBigEvent& event = fleet.get_host(0).too_big_events[0];
@@ -121,6 +133,8 @@ class SizeAmidLoss : public Size {
 TEST_F(SizeAmidLoss, ExactlyTheLostFramesAreReportedAfterABriefMtuDrop) {
   send_frames(250);
   forward_link.mtu = 1600;
+  // Without it, the last lost frame would be sent again.
+  send_frame();
   fleet.advance(2s);
   ASSERT_THAT(list_lost_headers(), SizeIs(107));
   EXPECT_TRUE(list_suspected_headers() == list_lost_headers());
@@ -208,18 +222,13 @@ TEST_F(Size, AHandoverDuringAnAuditReportsNoFrameThatACrashedReceiverHadDelivere
   EXPECT_THAT(fleet.get_host(0).too_big_events, IsEmpty());
 }
 
-TEST_F(Size, AFrameWhoseSearchOutlastsTheHoldTimeGetsASuspectedEvent) {
+TEST_F(Size, AFrameWhoseSearchOutlastsTheHoldTimeGetsItsSignal) {
   forward_link.delays = return_link.delays = {600ms, 600ms};
   forward_link.mtu = 1555;
   send_frame(1450);
-  fleet.advance(7s);
-  ASSERT_THAT(fleet.get_host(0).too_big_events, SizeIs(1));
-  EXPECT_TRUE(fleet.get_host(0).too_big_events[0].is_suspected);
-  EXPECT_THAT(get_signals(), IsEmpty());
-  // The search continues with the next frame.
-  send_frame(1450);
-  fleet.advance(5s);
-  EXPECT_THAT(get_signals(), ElementsAre(std::pair(1441, 1)));
+  fleet.advance(12s);
+  EXPECT_THAT(fleet.get_host(0).too_big_events, IsEmpty());
+  EXPECT_THAT(get_signals(), ElementsAre(std::pair(1441, 0)));
 }
 
 TEST_F(Size, AFrameLostOnASlowPathGetsItsSignalWithinTwoSeconds) {

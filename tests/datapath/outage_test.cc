@@ -1,0 +1,149 @@
+// Outages and falls of the MTU that end before a fence, or that need none.
+#include "tests/datapath/pair_test.h"
+
+namespace overlay::testing {
+namespace {
+
+/// The parameters are the outage's milliseconds and the packet size.
+class PartitionTest : public PairTest<STAGE_SWITCHED>,
+                      public ::testing::WithParamInterface<std::tuple<int, int>> {
+ protected:
+  void set_partitioned(bool is_partitioned) {
+    forward_link.blocked_formats = return_link.blocked_formats =
+        is_partitioned ? wire::kAllFormats : 0;
+  }
+
+  const Duration outage = std::get<0>(GetParam()) * 1ms;
+  const size_t packet_size = std::get<1>(GetParam());
+};
+
+TEST_P(PartitionTest, StreamLosesNoFrame) {
+  send_stream(1s, 10ms, packet_size);
+  set_partitioned(true);
+  send_stream(outage, 10ms, packet_size);
+  set_partitioned(false);
+  send_stream(1s, 10ms, packet_size);
+  expect_all_delivered();
+  EXPECT_THAT(fleet.get_host(0).too_big_events, IsEmpty());
+}
+
+TEST_P(PartitionTest, LastFramesOfABurstAreSentAgain) {
+  send_stream(1s, 10ms, packet_size);
+  set_partitioned(true);
+  send_stream(30ms, 10ms, packet_size);
+  fleet.advance(outage);
+  set_partitioned(false);
+  expect_all_delivered();
+}
+
+INSTANTIATE_TEST_SUITE_P(Outages, PartitionTest,
+                         ::testing::Combine(::testing::Values(200, 500, 1000, 2000, 2900, 4500),
+                                            ::testing::Values(100, 1400)));
+
+class MtuFallTest : public PairTest<STAGE_SWITCHED> {
+ protected:
+  size_t count_signals() {
+    return fleet.get_counter(0, Counter::kTooBig) + fleet.get_counter(0, Counter::kTooBigLate);
+  }
+
+  /// Every second frame has `packet_size` and is expected to get a signal.
+  void send_mixed_stream(Duration duration, size_t packet_size) {
+    for (const Time end = fleet.now() + duration; fleet.now() < end; fleet.advance(10ms)) {
+      send_frame(packet_size);
+      sent_frames.pop_back();
+      ++oversize_count;
+      send_frame();
+    }
+  }
+
+  size_t oversize_count = 0;
+};
+
+TEST_F(MtuFallTest, FrameThatThePathAlwaysDropsIsSentAgainOnlyOnce) {
+  send_frame();
+  fleet.advance(100ms);
+  forward_link.filter = std::not_fn(&Datagram::is_tenant_frame);
+  send_frame();
+  fleet.advance(10s);
+  EXPECT_EQ(fleet.get_counter(0, Counter::kResent), 1);
+}
+
+TEST_F(MtuFallTest, PacketsThatFitWithoutTagsAreSentAgainWithoutThem) {
+  schema::Network network;
+  network.set_omit_tags_to_fit(true);
+  fleet.set_network(kVni, network);
+  send_stream(500ms, 2ms, 1480);
+  forward_link.mtu = 1560;
+  send_stream(500ms, 2ms, 1480);
+  expect_all_delivered();
+  EXPECT_THAT(sender.received_frames, IsEmpty());
+}
+
+TEST_F(MtuFallTest, OvertakenPacketThatFitsWithoutTagsGetsNoIcmpError) {
+  schema::Network network;
+  network.set_omit_tags_to_fit(true);
+  fleet.set_network(kVni, network);
+  send_stream(500ms, 2ms, 1480);
+  forward_link.mtu = 1560;
+  send_mixed_stream(2s, 1480);
+  EXPECT_THAT(sender.received_frames, IsEmpty());
+  EXPECT_GT(fleet.get_counter(0, Counter::kTooBigSuspected), 0);
+}
+
+TEST_F(MtuFallTest, PathBelowTheBaseMtuSignalsEveryFrame) {
+  forward_link.mtu = 1000;
+  send_stream(2s, 50ms, 1000);
+  fleet.advance(2s);
+  EXPECT_EQ(count_signals(), sent_frames.size());
+  sent_frames.clear();
+  send_frame(886);
+  expect_all_delivered();
+}
+
+TEST_F(MtuFallTest, FallBelowTheBaseMtuSignalsOvertakenFrames) {
+  send_stream(500ms, 10ms, 1000);
+  forward_link.mtu = 1000;
+  send_mixed_stream(3s, 1000);
+  expect_all_delivered();
+  EXPECT_EQ(count_signals(), oversize_count);
+}
+
+TEST_F(MtuFallTest, PathBelowTheBaseMtuCarriesLargerFramesAfterARise) {
+  forward_link.mtu = 1000;
+  send_stream(1s, 50ms, 1000);
+  forward_link.mtu = 1600;
+  fleet.advance(2s);
+  sent_frames.clear();
+  send_stream(1s, 50ms, 1400);
+  expect_all_delivered();
+}
+
+TEST_F(MtuFallTest, BulkStreamToADeadHostCostsAnotherPeerNoSignal) {
+  const Buffer bulk_frame = sender.make_frame(fleet.add_vm(2).mac, 1400);
+  fleet.send_frame(sender, bulk_frame);
+  send_stream(100ms, 10ms, 1400);
+  fleet.get_link(0, 2).blocked_formats = wire::kAllFormats;
+  for (size_t count = 0; count < 40'000; ++count) {
+    fleet.send_frame(sender, bulk_frame);
+    fleet.sent_datagrams.clear();
+  }
+  ASSERT_GT(fleet.get_counter(0, Counter::kHeaderLogOverflow), 0);
+  forward_link.mtu = 1400;
+  send_mixed_stream(1s, 1400);
+  expect_all_delivered();
+  EXPECT_EQ(count_signals(), oversize_count);
+}
+
+TEST_F(MtuFallTest, SwitchesAtARoundTripOfTwoSecondsLoseNoFrameOrSignal) {
+  forward_link.mtu = 1500;
+  forward_link.delays = return_link.delays = {950ms, 950ms};
+  send_mixed_stream(20s, 1480);
+  fleet.set_stage(0, STAGE_EXPANDED);
+  send_mixed_stream(20s, 1480);
+  fleet.advance(12s);
+  expect_all_delivered();
+  EXPECT_EQ(count_signals(), oversize_count);
+}
+
+}  // namespace
+}  // namespace overlay::testing
