@@ -1,15 +1,18 @@
 # An armed `tap` guest cannot send to a VM that moves, for as long as its planned host is dead
 
-Status: open. Severity 1. Found by an independent model tester of tenants and moves.
+Status: fixed. Severity 1. Found by an independent model tester of tenants' features, and by another of a whole cluster under
+load.
 
-**Trigger:** `web` (a `tap` port on h1) is armed for h2, and h2 dies before the migration. Before the operator cancels that
-move, `peer` is migrated from h3 to h4.
+**Observed.** While the planned host of an armed `tap` VM was dead, none of its frames reached a VM that had moved since.
 
-**Observed:** None arrives in 20 s: 39,999 of 40,939 missing, of which 24,720 are already dropped as `drop_hold_overflow`
-(3 of 3 runs). The other direction works. When the move was cancelled in another run, frames that were 15 s old arrived.
+**Cause.** A renewed route opens only once the guest is known not to have left, and for a `tap` port only the planned host could
+say so.
 
-**Cause:** `OutgoingRoutes::update_routes` (src/datapath/outgoing_routes.cc:183) opens no granted route while
-`confirmed_at < renewed_at_`. For a `tap` port with a next host, `MovingPort::locate_guest` (src/datapath/moving_port.cc:76)
-advances `confirmed_at_` only on that host's reply.
+**Fix.** The old host reads the port empty after a renewal. A frame that follows was written after the renewal, and confirms it. A
+timeout that opens the route was rejected, because it could send a departed guest's old frames after its new ones. If the guest
+sends nothing more, the frames that it had sent before the renewal time out after 6 s.
 
-**Test:** `tests/regression/tenants/armed-tap-waits-for-dead-host.py`, an expected failure.
+**Cost.** None measured.
+
+**Tests.** `tests/regression/tenants/armed-tap-waits-for-dead-host.py`, and
+`MoveTest.ATapGuestWhoseNextHostIsDeadReachesAVmThatMoves`.

@@ -1,17 +1,20 @@
 # A VM that is cold-moved back to its old host receives nothing, for good
 
-Status: open. Severity 1. Found by an independent model tester of a whole cluster under load.
+Status: fixed. Severity 1. Found by an independent model tester of a whole cluster under load.
 
-**Trigger.** No process fails and no packet is lost.
+**Observed.** After a live move and a cold move back, the old host dropped every frame as `drop_late_after_move` if it had applied
+its tables late.
 
-**Observed:** h0 drops every frame from every such sender as `drop_late_after_move`: 73 to 232 of 4,000 arrived in 20 s. (A host
-accepts lanes without an owner for a few seconds after its boot, and the fleet had just started.) It does not recover. `vm move --wait` and `wait --moves` exit 0,
-`status` shows `moving: 0` and no problem, and `trace` says `Verdict forwarded`. The move never settles ("released the former
-hosts" is missing from the audit log). In the random run, it ended at a handover of h0.
+**Cause.** It learned the return from the senders and granted their routes. The older update "finished the move" then removed the
+port and its grants. The senders kept theirs, and a refusal told nobody.
 
-**Cause** (from the code; no patched build confirmed it). The senders' grant requests tell h0 the new location before its tables do. h0 still has the departed port, so it
-becomes current, grants the lanes and sends its notices. It then applies the older update "finished the move", which removes
-the port and with it the grants (`src/datapath/moves.cc:61`, `prune_grants(&vm)`). The next update creates the port again,
-in the same epoch. The senders still hold their routes as granted, and nothing makes them ask again:
+**Fix.** A host keeps the grants of the stay that it knows to be current, even while its tables have no port for it. Every refused
+frame now causes a rate-limited notice that names the route, and the sender asks again. The new host of an unsettled VM repeats
+that notice every second for each route without a grant, so that idle senders do too.
 
-**Test:** `tests/regression/record/cold-move-back-blackhole.py`, an expected failure.
+The same mistake made a receiver with lagging tables refuse a cold-moved source whose lanes an earlier live move had granted to
+its old host. Such a sender has no route to reopen, and now answers the notice with a request.
+
+**Cost.** At most one notice per route and 10 ms while frames are refused. Release 0.3.0 reads it as an ordinary notice.
+
+**Tests.** `tests/regression/record/cold-move-back-blackhole.py`, and `FinishedMoveTest.*`.

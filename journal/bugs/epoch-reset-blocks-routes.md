@@ -1,18 +1,17 @@
 # A renamed or re-added VM restarts at epoch 0, and a lagging host then never grants its routes
 
-Status: open. Severity 1. Found by an independent model tester of tenants and moves.
+Status: fixed. Severity 1. Found by an independent model tester of tenants' features.
 
-**Trigger:** `server` has moved once, at any time. Its host is cut off from the controller, and keeps forwarding. `apply`
-renames `server`; or it is removed and added with the same values (`--remove-and-add`). Traffic is unaffected. Then `client`
-is migrated between two other hosts, without `--force`.
+**Observed.** A VM that had moved once was renamed while its host had no controller. Every frame between it and the next VM to
+move was lost.
 
-**Observed:** Every frame between the two VMs is lost from the move on: 3,457 of 3,493 each way (3 of 3 runs; 1 of 1 with
-`--remove-and-add`), as `drop_hold_timeout`. It ends only when the host reaches a controller. Meanwhile `wait --moves` succeeds,
-and `trace` says `forwarded`.
+**Cause.** The inventory found the earlier entry by name, so the same VNI and MAC got epoch 0. Grants need equal epochs, and
+neither host could adopt the other's.
 
-**Cause:** `resolve_vm` (src/inventory/edit.cc:215-230) looks for the earlier VM by name, so the same (VNI, MAC) gets epoch 0,
-while the lagging host keeps its higher epoch. Requests and grants need equal epochs (`is_same_location`,
-src/datapath/moving_port.cc:54 and 115). Neither side can adopt the other's: `Placement::is_plausible`
-(src/protocol/placement.cc:37) rejects both.
+**Fix.** Every added VM gets its revision as its epoch. `apply` finds the earlier entry by VNI and MAC, so a renamed VM keeps its
+epoch and its move. A new name together with a new host is still a removal and an addition.
 
-**Test:** `tests/regression/tenants/epoch-reset-blocks-routes.py`, an expected failure.
+**Cost.** A few bytes for each VM in etcd and in the tables.
+
+**Tests.** `tests/regression/tenants/epoch-reset-blocks-routes.py`, and `MoveEditTest.TheEpochOfAnAddressNeverFalls` and
+`ARenamedVmKeepsItsEpochAndItsMove`.

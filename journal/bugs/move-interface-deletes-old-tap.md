@@ -1,15 +1,14 @@
 # `vm move --interface` on an armed move deletes the running guest's device on the old host
 
-Status: open. Severity 1. Found by an independent model tester of tenants and moves.
+Status: fixed. Severity 1. Found by an independent model tester of tenants' features.
 
-**Trigger:** `vm move web h2 --wait` exits 4, because h2 has an unrelated device `tap0`. The operator does the natural
-thing: `vm move web h2 --interface tap7 --wait`.
+**Observed.** Repeating `vm move` with `--interface` replaced the device on the old host too.
 
-**Observed:** The command exits 0. h1 deletes `tap0` under the running guest and creates `tap7`. Every later frame is lost:
-1,625 of 2,010 each way (3 of 3 runs). `status` shows no problem.
+**Cause.** `old_interface` was set only when the move was armed. The port type had no such field at all.
 
-**Cause:** `move_vm` (src/inventory/edit.cc:255) overwrites `interface`, and `relocate_vm` returns at line 269-274 because
-the destination is unchanged. `old_interface` is set only when the move is armed (line 290), and only if the names
-differed then. While it is empty, `get_interface` gives the new name to both hosts.
+**Fix.** Every edit of a moving VM keeps the old host's device, now with its type in `old_port_type`. A `vm move` or a
+cancellation that would replace the device on the host that may run the guest is refused.
 
-**Test:** `tests/regression/tenants/move-interface-deletes-old-tap.py`, an expected failure.
+**Cost.** One more field in the stored VM during such a move.
+
+**Tests.** `tests/regression/tenants/move-interface-deletes-old-tap.py`, and `MoveEditTest.*Device*`.

@@ -1,15 +1,17 @@
 # A re-added VM can never reach a VM that has moved away and back
 
-Status: open. Severity 1. Found by an independent model tester of a whole cluster under load.
+Status: fixed. Severity 1. Found by an independent model tester of a whole cluster under load.
 
-**Trigger.**
+**Observed.** A sender whose host missed its removal and addition lost every frame to an unsettled VM that had returned to its
+host.
 
-**Observed:** 0 of 2,000 frames in 20 s, with 4 of 4 hosts connected, `moving: 0` and `Verdict forwarded`. The bystander's return does not end it.
-3 of 3 runs. Control (no partition of h2): 2,000 of 2,000.
+**Cause.** The receiver erased the grant at the removal. The sender kept its route open, and a refusal told nobody.
 
-**Cause** (from the code). The same defect as in `cold-move-back-blackhole.md`, by another path. h0 sees the removal, and
-`MoveGrants::prune_grants` (`src/datapath/move_grants.cc:120`) erases the route's grant. h2 keeps its route open and never asks again. h0 refuses
-lanes without an owner after a return (`move_grants.cc:85`), and does not tell the sender (`src/datapath/pipeline.cc:504`). `web` cannot settle
-without that grant.
+**Fix.** The grant of a removed source stays until its destination has settled. Refusals repair the sender
+([cold-move-back-blackhole](cold-move-back-blackhole.md)), and the added VM has a new epoch
+([epoch-reset-blocks-routes](epoch-reset-blocks-routes.md)).
 
-**Test:** `tests/regression/record/readded-sender-blackhole.py`, an expected failure.
+**Cost.** None beyond those.
+
+**Tests.** `tests/regression/record/readded-sender-blackhole.py`, and
+`FinishedMoveTest.ASenderThatMissedItsRemovalAndAdditionLosesNoFrame`.

@@ -111,7 +111,7 @@ HostView build_host_view(const schema::InventorySpec& inventory, const std::stri
     }
     network.local_vms.push_back({vm.name(),
                                  vm.mac(),
-                                 vm.port_type() == schema::PORT_TYPE_ADOPTED,
+                                 inventory::get_port_type(vm, address) == schema::PORT_TYPE_ADOPTED,
                                  inventory::get_interface(vm, address),
                                  {vm.extra_macs().begin(), vm.extra_macs().end()},
                                  vm.is_gateway()});

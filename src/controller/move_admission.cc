@@ -134,6 +134,21 @@ void check_new_moves(const FleetState& state, const Presence& presence,
   }
 }
 
+void check_cancellations(const inventory::Inventory& inventory, const Presence& presence,
+                         const schema::InventoryChange& change) {
+  for (const schema::Vm& vm : change.vms()) {
+    const schema::Vm* current = inventory.find_vm(vm.vni(), vm.mac());
+    if (current != nullptr && current->previous_host_address() == vm.host_address()) {
+      reject_blocking_hosts(
+          change, vm, {inventory.find_host(current->host_address())->host.name()},
+          [&](const std::string& name) { return presence.contains(name); },
+          "its guest has arrived on {}, which is connected; wait for the move to finish, or stop "
+          "the VM and move it with --cold",
+          inventory::RequestError::kRetryLater);
+    }
+  }
+}
+
 std::set<std::string> find_required_hosts(const inventory::Inventory& inventory,
                                           const Presence& presence, const schema::Vm& vm,
                                           bool is_forced, const schema::InventoryChange& change) {

@@ -272,6 +272,9 @@ class CommandHandler {
     if (!is_recovery) {
       check_exempt_peers(state_, change);
       check_new_moves(state_, presence_, change);
+      if (edit.forces_moves() && !edit.move_vm().is_cold()) {
+        check_cancellations(state_.inventory, presence_, change);
+      }
       require_acceptance(check_change_mtu(state_, change));
     }
     for (const std::string& name : change.removed_hosts()) {

@@ -6,7 +6,7 @@ namespace overlay::datapath {
 namespace {
 
 /// The guest's new host has to get the first batch before it gives up on this one.
-constexpr protocol::Duration kShaperTimeout = protocol::kMoveTimeout / 4;
+constexpr protocol::Duration kPortTimeout = protocol::kMoveTimeout / 4;
 constexpr protocol::Duration kShaperPollInterval = std::chrono::milliseconds(1);
 
 }  // namespace
@@ -18,7 +18,6 @@ void Departure::on_pull(const wire::MoveMessage& message) {
 }
 
 void Departure::take_unsent_frames(wire::TransferBatch& batch) {
-  moves_.forwarder.read_port_empty(*vm_.port);
   HoldQueue frames;
   for (const auto& [address, peer] : moves_.tables.get_peers()) {
     if (!peer->is_unmanaged() && peer->has_held_frames()) {
@@ -84,25 +83,28 @@ void Departure::write_status(wire::TransferStatus& status) {
   }
 }
 
-bool Departure::is_waiting_for_shaper() {
+bool Departure::is_waiting_for_port() {
   Port* device = vm_.port->device;
-  if (has_started() || device == nullptr || !device->bridge) {
+  if (has_started() || device == nullptr) {
     return false;
   }
-  device->bridge->leave_bridge();
+  if (device->bridge) {
+    device->bridge->leave_bridge();
+  }
   const protocol::Time now = moves_.engine.now;
-  shaper_deadline_ = std::min(shaper_deadline_, now + kShaperTimeout);
-  if (now >= shaper_deadline_ || !device->has_frames_in_shaper()) {
+  port_deadline_ = std::min(port_deadline_, now + kPortTimeout);
+  const bool is_empty = moves_.forwarder.read_port_empty(*vm_.port);
+  if (now >= port_deadline_ || (is_empty && !device->has_frames_in_shaper())) {
     return false;
   }
-  moves_.schedule_update(now + kShaperPollInterval);
+  moves_.schedule_update(is_empty ? now + kShaperPollInterval : now);
   return true;
 }
 
 void Departure::update_transfer() {
   Context& engine = moves_.engine;
   if (event_count_ && !writer_.has_batch() && moves_.shared.is_applied(*event_count_) &&
-      !is_waiting_for_shaper()) {
+      !is_waiting_for_port()) {
     wire::TransferBatch batch;
     if (!has_started()) {
       take_unsent_frames(batch);

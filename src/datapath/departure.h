@@ -20,8 +20,9 @@ class Departure {
 
  private:
   void take_unsent_frames(wire::TransferBatch& batch);
-  /// The frames in an adopted port's shaper precede those in the port's queue.
-  bool is_waiting_for_shaper();
+  /// Reads the guest's last frames. Returns true while it, or an adopted port's shaper, has more,
+  /// which must precede the first batch.
+  bool is_waiting_for_port();
   void read_lease_holders();
   void write_status(wire::TransferStatus& status);
   /// True if `host` may have sent a frame for the VM that has yet to arrive.
@@ -35,7 +36,7 @@ class Departure {
   std::optional<uint64_t> event_count_;
   /// When the frames under the leases from before the departure are gone. Host 0 stands for all.
   std::map<wire::Ipv4Address, protocol::Time> lease_end_times_;
-  protocol::Time shaper_deadline_ = protocol::kNever;
+  protocol::Time port_deadline_ = protocol::kNever;
   unsigned pull_attempt_ = 0;
 };
 

@@ -106,8 +106,9 @@ void MoveContext::send_message(wire::Ipv4Address host, wire::MoveMessage message
   *batch.add_messages() = std::move(message);
 }
 
-void MoveContext::send_notice(const Vm& vm, wire::Ipv4Address host, unsigned attempt) {
-  wire::MoveMessage notice = make_move_message(vm, nullptr, attempt);
+void MoveContext::send_notice(const Vm& vm, wire::Ipv4Address host, unsigned attempt,
+                              const Vm* source) {
+  wire::MoveMessage notice = make_move_message(vm, source, attempt);
   notice.set_location_nonce(engine.now.time_since_epoch().count());
   send_message(host, std::move(notice));
 }

@@ -7,14 +7,18 @@
 
 namespace overlay::datapath {
 
+/// Bounds the time for which one port keeps the worker from the others.
+inline constexpr size_t kMaxPortReadCount = 64 * kBatchSize;
+
 /// What moves need from the pipeline.
 class MoveForwarder {
  public:
   virtual ~MoveForwarder() = default;
   /// Routes a frame that a local VM sent earlier. It is unicast or a directed copy.
   virtual void forward_held_frame(HeldFrame& frame) = 0;
-  /// Forwards what the guest left in its port.
-  virtual void read_port_empty(LocalPort& port) = 0;
+  /// Forwards the frames in the guest's port. Returns false if it stopped after
+  /// kMaxPortReadCount of them.
+  virtual bool read_port_empty(LocalPort& port) = 0;
   /// Handles the packets that had arrived at the first of consecutive calls with `token`. Returns
   /// false if the rest is up to another worker, which may have stopped for a handover.
   virtual bool read_uplink_backlog(std::optional<uint64_t>& token) = 0;
@@ -66,7 +70,9 @@ struct MoveContext {
   /// `host` may be this one.
   void send_message(wire::Ipv4Address host, wire::MoveMessage message);
   /// Tells `host` the location of `vm`, and asks for the one that it knows.
-  void send_notice(const Vm& vm, wire::Ipv4Address host, unsigned attempt);
+  /// A non-null `source` also tells `host` that it lacks the grant of the route from there.
+  void send_notice(const Vm& vm, wire::Ipv4Address host, unsigned attempt,
+                   const Vm* source = nullptr);
   /// Sends `reply` once every worker has applied what has been published so far.
   void send_reply(wire::Ipv4Address host, wire::MoveMessage reply);
   /// Sends what is batched, and the replies that need not wait any more.

@@ -12,6 +12,21 @@ protocol::RecordKey make_record_key(VmKey destination, wire::MacAddress source) 
   return {protocol::RecordKind::kMoveRoute, destination.vni, destination.mac, source};
 }
 
+/// `destination` and `source` are null if the tables of the host at `address` lack them.
+bool is_obsolete(const wire::Grant& grant, const Vm* destination, const Vm* source,
+                 wire::Ipv4Address address) {
+  if (destination == nullptr || (destination->port == nullptr && destination->host != address)) {
+    return true;
+  }
+  // The source may be added again, and its host may miss both changes.
+  if (source == nullptr) {
+    return destination->placement.is_settled();
+  }
+  // A stopped VM changes hosts without a grant.
+  return source->placement.is_settled() &&
+         (get_owned_lanes(grant, source->host) | get_owned_lanes(grant, 0)) != wire::kAllLanes;
+}
+
 }  // namespace
 
 const wire::Grant& MoveGrants::get_grant(const Vm& destination, wire::MacAddress source) const {
@@ -109,18 +124,14 @@ void MoveGrants::apply_grant(const wire::MoveMessage& message) {
 }
 
 void MoveGrants::prune_grants(const Vm* cleared_port) {
+  const wire::Ipv4Address address = moves_.get_address();
   absl::erase_if(grants_, [&](const auto& entry) {
     const auto& [key, source_mac] = entry.first;
     const Vm* destination = moves_.tables.find_vm(key);
     const Vm* source = moves_.tables.find_vm({key.vni, source_mac});
-    // A stopped VM changes hosts without a grant.
     const bool has_ended = cleared_port != nullptr
                                ? destination == cleared_port
-                               : destination == nullptr || destination->port == nullptr ||
-                                     source == nullptr ||
-                                     (source->placement.is_settled() &&
-                                      (get_owned_lanes(entry.second, source->host) |
-                                       get_owned_lanes(entry.second, 0)) != wire::kAllLanes);
+                               : is_obsolete(entry.second, destination, source, address);
     if (has_ended) {
       moves_.engine.config.runtime_record->erase_entry(make_record_key(key, source_mac));
     }

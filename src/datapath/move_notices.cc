@@ -1,6 +1,12 @@
 #include "datapath/move_notices.h"
 
 namespace overlay::datapath {
+namespace {
+
+/// Longer than the routes of an undisturbed move take to open.
+constexpr protocol::Duration kGrantCheckInterval = std::chrono::seconds(1);
+
+}  // namespace
 
 void MoveNotices::follow_tables(const std::set<VmKey>& moving_vms) {
   const wire::Ipv4Address address = moves_.get_address();
@@ -10,8 +16,9 @@ void MoveNotices::follow_tables(const std::set<VmKey>& moving_vms) {
     if (!(vm.host == address && !vm.placement.is_settled()) && !vm.placement.has_left(address)) {
       continue;
     }
-    MovedVm& moved = moved_vms_[key] = {&vm, vm.placement.get_current().epoch};
+    MovedVm& moved = moved_vms_[key] = {&vm, vm.placement.get_current().epoch, moves_.engine.now};
     MovedVm earlier = earlier_vms[key].epoch == moved.epoch ? std::move(earlier_vms[key]) : moved;
+    moved.checked_at = earlier.checked_at;
     for (const auto& [mac, member] : vm.network->vms) {
       for (const wire::Ipv4Address host : member->placement.list_hosts()) {
         moved.members[host] = earlier.members[host];
@@ -69,10 +76,45 @@ void MoveNotices::on_reply(wire::Ipv4Address sender, const wire::MoveMessage& re
   }
 }
 
+void MoveNotices::report_refusal(wire::Ipv4Address sender, const Vm& vm, const Vm* source) {
+  if (!uses_routes(moves_.tables.find_peer(sender))) {
+    return;
+  }
+  const protocol::Time now = moves_.engine.now;
+  if (now - protocol::kMoveTimeout > refusal_timers_cleared_at_) {
+    refusal_timers_.clear();
+    refusal_timers_cleared_at_ = now;
+  }
+  protocol::MoveTimer& timer =
+      refusal_timers_[{sender, vm.key, source != nullptr ? source->key.mac : 0}];
+  if (timer.poll(now, refusal_timers_.size())) {
+    moves_.send_notice(vm, sender, timer.get_attempt(), source);
+  }
+}
+
+void MoveNotices::report_missing_grants(MovedVm& moved) {
+  const Vm& vm = *moved.vm;
+  if (moves_.engine.now >= moved.checked_at + kGrantCheckInterval) {
+    moved.checked_at = moves_.engine.now;
+    for (const auto& [mac, source] : vm.network->vms) {
+      // A host that has not acknowledged the location gets notices anyway.
+      const auto member = moved.members.find(source->host);
+      if (!grants_.is_granted(vm, *source) &&
+          (member == moved.members.end() || !member->second.incarnations.empty())) {
+        moves_.send_notice(vm, source->host, kRandomPathAttempt, source.get());
+      }
+    }
+  }
+  moves_.schedule_update(moved.checked_at + kGrantCheckInterval);
+}
+
 void MoveNotices::send_notices() {
   for (auto& [key, moved] : moved_vms_) {
     if (moved.vm->host != moves_.get_address()) {
       continue;
+    }
+    if (moved.vm->port != nullptr && moved.vm->placement.get_current().previous_host == 0) {
+      report_missing_grants(moved);
     }
     const size_t vm_count = std::ranges::count_if(
         moved.members, [](const auto& entry) { return entry.second.incarnations.empty(); });

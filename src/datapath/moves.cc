@@ -50,14 +50,21 @@ void Moves::on_placement_changing(Vm& vm, const protocol::Placement& placement) 
       (placement.get_current().previous_host != moves_.get_address() || !vm.port->has_had_guest)) {
     reclaim_frames(vm);
   }
-  if (role != old_role &&
-      (old_role == PortRole::kDeparted || role == PortRole::kArmed || role == PortRole::kNone)) {
+  const bool is_new_port =
+      role != old_role &&
+      (old_role == PortRole::kDeparted || role == PortRole::kArmed || role == PortRole::kNone);
+  if (is_new_port) {
     // What the earlier port left must not be sent or delivered after a return.
     if (ports_.erase(vm.key) != 0 && role != PortRole::kNone) {
       moves_.ports.clear_queue(*vm.port, kDropLateAfterMove);
     }
     moves_.engine.hold_pool.drop_if([&](const HeldFrame& frame) { return frame.owner == vm.key; },
                                     kDropLateAfterMove);
+  }
+  // Lagging tables can remove the port of a stay that has begun. Its senders keep their grants.
+  const wire::Ipv4Address address = moves_.get_address();
+  if (role == PortRole::kNone ? new_host != address && (role != old_role || vm.host == address)
+                              : is_new_port) {
     grants_.prune_grants(&vm);
   }
   if (placement.is_moving()) {
@@ -183,10 +190,22 @@ bool Moves::hold_frame(const Vm& source, const Vm& destination, const ValidatedF
 }
 
 void Moves::on_misdirected_frame(wire::Ipv4Address sender, const Vm* vm) {
-  if (vm != nullptr && uses_routes(moves_.tables.find_peer(sender)) &&
-      misdirection_timer_.poll(moves_.engine.now)) {
-    moves_.send_notice(*vm, sender, misdirection_timer_.get_attempt());
+  if (vm != nullptr) {
+    notices_.report_refusal(sender, *vm, nullptr);
   }
+}
+
+bool Moves::admit_frame(wire::Ipv4Address sender, const Vm& source, const Vm& destination,
+                        wire::Bytes frame, bool is_shared) {
+  if (grants_.admits_frame(sender, source, destination, frame, is_shared)) {
+    return true;
+  }
+  // A shared broadcast is not meant for a port whose VM is elsewhere.
+  const wire::Ipv4Address address = moves_.get_address();
+  if (sender != address && (!is_shared || destination.host == address)) {
+    notices_.report_refusal(sender, destination, &source);
+  }
+  return false;
 }
 
 void Moves::on_message(Peer& peer, const InboundPacket& /*packet*/,

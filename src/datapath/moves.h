@@ -33,7 +33,9 @@ class Moves final : public VmListener, public MessageHandler {
     const auto port = ports_.find(source.key);
     return port != ports_.end() && port->second.get_routes().is_open(destination);
   }
-  const MoveGrants& get_grants() const { return grants_; }
+  /// Returns MoveGrants::admits_frame(), and tells `sender` of a refusal.
+  bool admit_frame(wire::Ipv4Address sender, const Vm& source, const Vm& destination,
+                   wire::Bytes frame, bool is_shared);
   /// `sender` takes `vm` to be elsewhere than this host does. Whichever knows less is told.
   /// `vm` may be null.
   void on_misdirected_frame(wire::Ipv4Address sender, const Vm* vm);
@@ -82,12 +84,11 @@ class Moves final : public VmListener, public MessageHandler {
   MoveContext moves_;
   Transmitter& transmitter_;
   MoveGrants grants_{moves_};
-  MoveNotices notices_{moves_};
+  MoveNotices notices_{moves_, grants_};
   std::set<VmKey> moving_vms_;
   std::map<VmKey, MovingPort> ports_;
   /// The networks of which a VM has changed since follow_tables().
   std::set<uint32_t> changed_vnis_;
-  protocol::MoveTimer misdirection_timer_;
   bool has_snapshot_ = false;
   /// Taken from the shared state, and applied once the uplink's backlog has been read.
   std::vector<MoveEvent> events_;

@@ -11,6 +11,9 @@ namespace {
 /// The frames of a guest on a bridge may end in a filter, or in a relay that no process reads.
 constexpr protocol::Duration kArrivalPollInterval = std::chrono::milliseconds(50);
 
+/// More than a port can queue: 8,192 packets of 64 segments.
+constexpr size_t kMaxQueuedFrameCount = size_t{8192} * 64;
+
 /// False while a reboot has left it unknown whether the guest has arrived on its next host.
 bool may_have_guest(const Vm& vm) {
   return vm.port->has_had_guest || !vm.placement.get_current().is_in_doubt();
@@ -35,6 +38,11 @@ void MovingPort::follow_tables() {
 }
 
 void MovingPort::on_guest_seen() {
+  // The guest wrote this frame here after `emptied_at_`, so it had not left by then.
+  if (confirmed_at_ < emptied_at_) {
+    confirmed_at_ = emptied_at_;
+    moves_.schedule_update(moves_.engine.now);
+  }
   if (get_role() == PortRole::kArmed) {
     moves_.publish_location(vm_.key, vm_.placement.get_next());
   } else if (vm_.placement.get_unordered_host() == moves_.get_address() &&
@@ -92,6 +100,19 @@ void MovingPort::locate_guest() {
       moves_.send_notice(vm_, host, location_timer_.get_attempt());
     }
     moves_.schedule_update(location_timer_.get_deadline());
+  }
+  if (state == GuestState::kUnknown && get_role() == PortRole::kCurrent &&
+      std::max(confirmed_at_, emptied_at_) < outgoing_.get_renewal_time()) {
+    read_unconfirmed_frames();
+  }
+}
+
+void MovingPort::read_unconfirmed_frames() {
+  const protocol::Time start = moves_.engine.now;
+  if (moves_.forwarder.read_port_empty(*vm_.port) ||
+      (unconfirmed_read_count_ += kMaxPortReadCount) >= kMaxQueuedFrameCount) {
+    emptied_at_ = start;
+    unconfirmed_read_count_ = 0;
   }
 }
 

@@ -36,6 +36,8 @@ class MovingPort {
   /// A port without its guest asks the VM's other host, which knows of its arrival and of this
   /// host's retirement.
   void locate_guest();
+  /// Advances `emptied_at_`, so that the guest's next frame confirms the renewed routes.
+  void read_unconfirmed_frames();
   /// True if the sender may have rebooted since `request`, and got a lease from the old host before
   /// that knew of the move. A grant would cut off the frames under that lease.
   bool may_be_of_earlier_boot(const wire::MoveMessage& request) const;
@@ -53,6 +55,10 @@ class MovingPort {
   std::map<wire::MacAddress, PendingRequest> pending_requests_;
   /// The last time at which the guest is known not to have arrived on another host.
   protocol::Time confirmed_at_ = protocol::kDistantPast;
+  /// Every frame that the guest had written before this time has been read.
+  protocol::Time emptied_at_ = protocol::kDistantPast;
+  /// The frames that read_unconfirmed_frames() has read since then.
+  size_t unconfirmed_read_count_ = 0;
   protocol::MoveTimer location_timer_;
   bool has_unordered_arrival_ = false;
   schema::MoveProgress notified_progress_ = schema::MOVE_PROGRESS_NONE;

@@ -99,14 +99,37 @@ void OutgoingRoutes::take_frames(HoldQueue& output) {
   }
 }
 
-void OutgoingRoutes::on_message(wire::Ipv4Address sender, const wire::MoveMessage& message) {
-  const Vm* vm = moves_.tables.find_vm({source_.key.vni, message.vm().mac()});
-  const auto entry = entries_.find(message.vm().mac());
-  if (entry == entries_.end() || !is_same_location(message.vm(), *vm)) {
+void OutgoingRoutes::on_refusal(const Vm& destination, unsigned attempt) {
+  if (source_.host != moves_.get_address()) {
     return;
   }
-  if (message.has_grant() && message.source().mac() == source_.key.mac &&
-      is_same_location(message.source(), source_)) {
+  if (const auto entry = entries_.find(destination.key.mac); entry != entries_.end()) {
+    entry->second->route.forget_grant();
+    return;
+  }
+  // Both VMs are settled here, so nothing needs a drain. The receiver's tables lag, as after a cold
+  // move of the source, and its next refusal repeats this request.
+  wire::MoveMessage request = make_move_message(destination, &source_, attempt);
+  request.set_requested_lanes(kAllLanes);
+  moves_.send_message(destination.host, std::move(request));
+}
+
+void OutgoingRoutes::on_message(wire::Ipv4Address sender, const wire::MoveMessage& message) {
+  const Vm* vm = moves_.tables.find_vm({source_.key.vni, message.vm().mac()});
+  if (vm == nullptr || !is_same_location(message.vm(), *vm) ||
+      (message.has_source() && (message.source().mac() != source_.key.mac ||
+                                !is_same_location(message.source(), source_)))) {
+    return;
+  }
+  if (message.has_source() && message.has_location_nonce() && sender == vm->host) {
+    on_refusal(*vm, message.attempt());
+    return;
+  }
+  const auto entry = entries_.find(message.vm().mac());
+  if (entry == entries_.end()) {
+    return;
+  }
+  if (message.has_grant() && message.has_source()) {
     entry->second->route.on_grant(protocol::get_owned_lanes(message.grant(), source_.host),
                                   message.is_previous_informed());
   } else if (message.has_location_nonce() && sender == vm->host) {
@@ -181,6 +204,9 @@ void OutgoingRoutes::update_routes(const wire::TransferStatus* status,
   }
   // A host that has missed the guest's arrival elsewhere must not send old frames on a new route.
   if (confirmed_at < renewed_at_) {
+    for (const auto& [mac, entry] : entries_) {
+      entry->queue.can_expire |= moves_.engine.now - renewed_at_ > kMaxHoldTime;
+    }
     return;
   }
   for (const auto& [mac, entry] : entries_) {

@@ -29,6 +29,8 @@ class OutgoingRoutes {
   void update_routes(const wire::TransferStatus* status, protocol::Time confirmed_at);
   /// For a port whose guest has left: lists the routes whose frames may still be in flight.
   void report_drains(wire::TransferStatus& status);
+  /// No lane opens until `confirmed_at` of update_routes() has reached this time.
+  protocol::Time get_renewal_time() const { return renewed_at_; }
   bool are_all_open() const;
   bool is_open(wire::MacAddress destination) const {
     const auto entry = entries_.find(destination);
@@ -60,6 +62,8 @@ class OutgoingRoutes {
 
   /// Starts the route afresh unless `entry` has its present epochs and `needs_grant`.
   void renew_entry(std::unique_ptr<Entry>& entry, const Vm& destination);
+  /// The host of `destination` says that this host lacks the route's grant.
+  void on_refusal(const Vm& destination, unsigned attempt);
   /// Returns the lanes to ask for, if a request is due.
   std::optional<wire::LaneSet> drain_route(Entry& entry, const Vm& destination,
                                            std::optional<wire::LaneSet> source_lanes,

@@ -10,8 +10,6 @@
 namespace overlay::datapath {
 namespace {
 
-/// A guest that has left wrote at most one ring of frames. One that still writes is not waited for.
-constexpr int kMaxDepartedBatchCount = 64;
 /// Held frames that leave between two polls: about a millisecond's work on a kernel uplink.
 constexpr uint32_t kReleaseQuota = 256;
 /// On a congested uplink, the ports may forward this many frames for each held one that leaves.
@@ -230,13 +228,13 @@ size_t Pipeline::forward_frames(Vm& source, std::span<const wire::Bytes> frames,
   return consumed_count;
 }
 
-void Pipeline::read_port_empty(LocalPort& port) {
-  for (int batch = 0; batch < kMaxDepartedBatchCount && port.device != nullptr && port.is_polled;
-       ++batch) {
-    if (forward_port_batch(port, SIZE_MAX) == 0) {
-      break;
+bool Pipeline::read_port_empty(LocalPort& port) {
+  for (size_t batch = 0; batch < kMaxPortReadCount / kBatchSize; ++batch) {
+    if (port.device == nullptr || !port.is_polled || forward_port_batch(port, SIZE_MAX) == 0) {
+      return true;
     }
   }
+  return false;
 }
 
 void Pipeline::forward_held_frame(HeldFrame& frame) {
@@ -392,8 +390,7 @@ void Pipeline::deliver_broadcast(wire::Ipv4Address sender, const Vm& source, wir
         !(sender == context.config.address && annotation_ == 0 &&
           is_bridged(source, *destination, wire::load_mac(&frame[6]))) &&
         (!(source.is_moving || destination->is_moving) ||
-         moves.get_grants().admits_frame(sender, source, *destination, frame,
-                                         /*is_shared=*/true))) {
+         moves.admit_frame(sender, source, *destination, frame, /*is_shared=*/true))) {
       destination->port->has_staged_broadcast = true;
       deliver(source, tags, *destination, frame);
     }
@@ -516,8 +513,8 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
                                                           const Vm* destination,
                                                           ValidatedFrame frame) {
   if (destination != nullptr && (source.is_moving || destination->is_moving) &&
-      !moves.get_grants().admits_frame(packet.source, source, *destination, frame.bytes,
-                                       /*is_shared=*/false)) [[unlikely]] {
+      !moves.admit_frame(packet.source, source, *destination, frame.bytes,
+                         /*is_shared=*/false)) [[unlikely]] {
     ++context.counters[kDropLateAfterMove];
     return;
   }

@@ -64,7 +64,7 @@ class Pipeline final : private MoveForwarder {
   };
 
   void forward_held_frame(HeldFrame& frame) override;
-  void read_port_empty(LocalPort& port) override;
+  bool read_port_empty(LocalPort& port) override;
 
   /// Forwards one batch from a port, and leaves peers that need service scheduled. The batch ends
   /// before the frame that would raise its cost above that of `max_copy_count` unicast frames.

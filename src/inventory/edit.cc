@@ -37,7 +37,37 @@ void copy_placement(const schema::Vm& source, schema::Vm& vm) {
   vm.set_epoch(source.epoch());
   vm.set_next_epoch(source.next_epoch());
   *vm.mutable_former_host_addresses() = source.former_host_addresses();
-  vm.set_old_interface(source.old_interface());
+  vm.clear_old_interface();
+  vm.clear_old_port_type();
+}
+
+/// True if `vm` lists another device than `current` has on the host at `address`.
+bool is_device_replaced(const schema::Vm& current, const schema::Vm& vm, uint32_t address) {
+  return get_interface(current, address) != vm.interface() ||
+         get_port_type(current, address) != vm.port_type();
+}
+
+/// Makes the moving `vm` keep the device that `current` has on its old host.
+void keep_old_device(const schema::Vm& current, schema::Vm& vm) {
+  const uint32_t address = get_initial_location(vm);
+  vm.clear_old_interface();
+  vm.clear_old_port_type();
+  if (is_device_replaced(current, vm, address)) {
+    vm.set_old_interface(get_interface(current, address));
+    vm.set_old_port_type(get_port_type(current, address));
+  }
+}
+
+/// Rejects `vm` if it replaces the device of `current` on `host`, where its guest may run.
+void check_device_kept(const schema::Vm& current, const schema::Vm& vm, const schema::Host& host) {
+  if (is_device_replaced(current, vm, host.address())) {
+    reject_entry("vm", vm.name(),
+                 fmt::format("its guest may be running on host '{}', and would lose its device "
+                             "'{}'; keep that interface and port type, or stop the VM and pass "
+                             "--cold to 'vm move'",
+                             host.name(), get_interface(current, host.address())),
+                 RequestError::kRefused);
+  }
 }
 
 void erase_former_hosts(schema::Vm& vm, const auto& is_erased) {
@@ -245,18 +275,19 @@ class ChangePlanner {
     copy_placement({}, vm);
     vm.set_host_address(host.address());
 
-    const schema::Vm* current = inventory_.find_vm(vm.name());
+    // The hosts know a VM by its VNI and MAC, so one that is only renamed keeps its placement.
+    const schema::Vm* current = inventory_.find_vm(vm.vni(), vm.mac());
     const auto is_host_kept = [&](uint32_t address) {
       return listed_hosts_.contains(inventory_.find_host(address)->host.name());
     };
-    if (current != nullptr && !is_recovery_ && current->vni() == vm.vni() &&
-        current->mac() == vm.mac() && std::ranges::all_of(get_locations(*current), is_host_kept)) {
+    if (current != nullptr && is_replacement_ && !is_recovery_ &&
+        (current->name() == vm.name() || get_final_location(*current) == host.address()) &&
+        std::ranges::all_of(get_locations(*current), is_host_kept)) {
       copy_placement(*current, vm);
       erase_former_hosts(vm, std::not_fn(is_host_kept));
-      relocate_vm(vm, host, /*is_cold=*/false);
-    } else if (is_recovery_ ||
-               (current != nullptr && current->vni() == vm.vni() && current->mac() == vm.mac())) {
-      // Hosts may have learned a location that the new one must supersede.
+      relocate_vm(*current, vm, host, /*is_cold=*/false);
+    } else {
+      // A lagging host may have an earlier location of this VNI and MAC, which must be superseded.
       vm.set_epoch(revision_);
     }
     return vm;
@@ -285,27 +316,38 @@ class ChangePlanner {
     schema::Vm vm = current;
     vm.set_interface(move.interface().empty() ? select_interface(current, destination)
                                               : move.interface());
-    relocate_vm(vm, destination.host, move.is_cold());
+    if (const uint32_t address = destination.host.address();
+        std::ranges::count(get_locations(current), address) != 0) {
+      vm.set_port_type(get_port_type(current, address));
+    }
+    if (!move.is_cold() && current.host_address() == destination.host.address()) {
+      check_device_kept(current, vm, destination.host);
+    }
+    relocate_vm(current, vm, destination.host, move.is_cold());
     write_vm(std::move(vm));
   }
 
   void set_single_location(schema::Vm& vm, uint32_t address) const {
     protocol::relocate_vm(vm, address, revision_);
     vm.clear_old_interface();
+    vm.clear_old_port_type();
   }
 
-  /// `vm` has the name of its device on `destination`.
-  void relocate_vm(schema::Vm& vm, const schema::Host& destination, bool is_cold) {
+  /// `vm` replaces `current`, and has its device on `destination`.
+  void relocate_vm(const schema::Vm& current, schema::Vm& vm, const schema::Host& destination,
+                   bool is_cold) {
     const bool is_moving = get_locations(vm).size() > 1;
     if (get_final_location(vm) == destination.address() && !(is_cold && is_moving)) {
-      const auto move = inventory_.get_moves().find(vm.name());
-      if (forces_moves_ && move != inventory_.get_moves().end() && !move->second.is_forced()) {
-        (*change_.add_moves() = move->second).set_is_forced(true);
+      if (is_moving) {
+        continue_move(current, vm);
       }
       return;
     }
     // The guest may already run on the new host, unreported, so only a forced move back cancels.
-    const bool is_cancellation = forces_moves_ && vm.host_address() == destination.address();
+    const bool is_cancellation = forces_moves_ && get_initial_location(vm) == destination.address();
+    if (is_cancellation && !is_cold) {
+      check_device_kept(current, vm, destination);
+    }
     // An unmanaged host cannot report the guest's arrival.
     if (is_cold || is_cancellation || destination.unmanaged()) {
       return set_single_location(vm, destination.address());
@@ -320,14 +362,22 @@ class ChangePlanner {
     const bool is_ordered =
         !resolve_name(listed_hosts_, &source, "host", source.name(), vm).unmanaged();
     protocol::arm_move(vm, destination.address(), is_ordered, revision_);
-    if (const std::string& name = inventory_.find_vm(vm.name())->interface();
-        name != vm.interface()) {
-      vm.set_old_interface(name);
-    }
+    keep_old_device(current, vm);
     schema::Move& move = *change_.add_moves();
     move.set_vm_name(vm.name());
     move.set_revision(revision_);
     move.set_is_forced(forces_moves_);
+  }
+
+  void continue_move(const schema::Vm& current, schema::Vm& vm) {
+    keep_old_device(current, vm);
+    const auto move = inventory_.get_moves().find(current.name());
+    if (move != inventory_.get_moves().end() &&
+        (current.name() != vm.name() || (forces_moves_ && !move->second.is_forced()))) {
+      schema::Move& kept = *change_.add_moves() = move->second;
+      kept.set_vm_name(vm.name());
+      kept.set_is_forced(kept.is_forced() || forces_moves_);
+    }
   }
 
   void remove_unlisted_entries() {
@@ -367,13 +417,14 @@ class ChangePlanner {
       }
       remaining.erase(std::remove_if(remaining.begin(), remaining.end(), is_removed),
                       remaining.end());
-      if (remaining.empty() || remaining.front() == vm.previous_host_address()) {
+      if (remaining.empty()) {
         change_.add_removed_vms(name);
       } else if (loses_port || std::ranges::any_of(vm.former_host_addresses(), is_removed)) {
         schema::Vm& kept = *change_.add_vms() = vm;
         erase_former_hosts(kept, is_removed);
         if (loses_port) {
           kept.set_interface(get_interface(vm, remaining.front()));
+          kept.set_port_type(get_port_type(vm, remaining.front()));
           set_single_location(kept, remaining.front());
         }
       }

@@ -49,9 +49,22 @@ std::set<uint32_t> get_member_hosts(const schema::Vm& vm) {
   return addresses;
 }
 
+uint32_t get_initial_location(const schema::Vm& vm) {
+  return vm.previous_host_address() != 0 ? vm.previous_host_address() : vm.host_address();
+}
+
+bool has_old_device(const schema::Vm& vm) {
+  return vm.has_old_port_type() || !vm.old_interface().empty();
+}
+
+schema::PortType get_port_type(const schema::Vm& vm, uint32_t address) {
+  return address == get_final_location(vm) || !vm.has_old_port_type() ? vm.port_type()
+                                                                      : vm.old_port_type();
+}
+
 const std::string& get_interface(const schema::Vm& vm, uint32_t address) {
-  return address == get_final_location(vm) || vm.old_interface().empty() ? vm.interface()
-                                                                         : vm.old_interface();
+  return address == get_final_location(vm) || !has_old_device(vm) ? vm.interface()
+                                                                  : vm.old_interface();
 }
 
 uint32_t get_final_location(const schema::Vm& vm) {
@@ -152,7 +165,7 @@ void Inventory::insert_vm(const schema::Vm& vm, DirtyKeys& dirty_keys) {
   }
   const auto locations = get_locations(vm);
   for (const uint32_t address : locations) {
-    if (!vm.interface().empty()) {
+    if (!get_interface(vm, address).empty()) {
       hosts_by_address_.at(address)->interfaces[get_interface(vm, address)] = &stored;
     }
   }

@@ -62,6 +62,12 @@ struct DirtyKeys {
 absl::InlinedVector<uint32_t, 2> get_locations(const schema::Vm& vm);
 /// Those, and the hosts that the VM has left and that still need its network's tables.
 std::set<uint32_t> get_member_hosts(const schema::Vm& vm);
+/// The host that a moving VM leaves. For any other VM, its host.
+uint32_t get_initial_location(const schema::Vm& vm);
+/// True if the two hosts of a moving VM have different devices.
+bool has_old_device(const schema::Vm& vm);
+/// The type of the VM's port on the host at `address`.
+schema::PortType get_port_type(const schema::Vm& vm, uint32_t address);
 /// The name of the VM's device on the host at `address`.
 const std::string& get_interface(const schema::Vm& vm, uint32_t address);
 /// The host on which the VM will be once any move has finished.

@@ -31,9 +31,8 @@ absl::InlinedVector<uint32_t, 8> find_dirty_vnis(const HostEntry& host, const Di
 
 TableEncoder::TableEncoder(const Inventory& inventory) : inventory_(inventory) {
   for (const auto& [name, move] : inventory.get_moves()) {
-    if (const schema::Vm& vm = *inventory.find_vm(name); !vm.old_interface().empty()) {
-      distinct_views_.emplace(vm.vni(), vm.previous_host_address() != 0 ? vm.previous_host_address()
-                                                                        : vm.host_address());
+    if (const schema::Vm& vm = *inventory.find_vm(name); has_old_device(vm)) {
+      distinct_views_.emplace(vm.vni(), get_initial_location(vm));
     }
   }
 }
@@ -108,7 +107,8 @@ TableEncoder::Fragment TableEncoder::encode_network(const NetworkEntry& network,
   const auto add_vm = [&](const schema::Vm& vm) {
     schema::Vm& copy = *update.add_vms() = vm;
     const auto locations = get_locations(vm);
-    if (!vm.old_interface().empty() && std::ranges::count(locations, receiver_address) != 0) {
+    if (has_old_device(vm) && std::ranges::count(locations, receiver_address) != 0) {
+      copy.set_port_type(get_port_type(vm, receiver_address));
       copy.set_interface(get_interface(vm, receiver_address));
     }
     addresses.insert(locations.begin(), locations.end());

@@ -195,12 +195,12 @@ void validate_vms(const Inventory& inventory, const schema::InventoryChange& cha
                    fmt::format("mac {} belongs to vm '{}' in the same network",
                                common::format_mac(vm.mac()), owner->name()));
     }
-    if (vm.interface().empty()) {
-      continue;
-    }
     for (const uint32_t address : get_locations(vm)) {
-      const HostEntry* host = inventory.find_host(address);
       const std::string& interface = get_interface(vm, address);
+      if (interface.empty()) {
+        continue;
+      }
+      const HostEntry* host = inventory.find_host(address);
       const bool is_in_use = host != nullptr && host->interfaces.contains(interface);
       owner = claim_key(interface_owners, std::pair(address, interface),
                         is_in_use ? host->interfaces.at(interface) : nullptr, vm);

@@ -77,6 +77,7 @@ std::optional<std::string_view> advance_move(schema::Vm& vm, const MoveEvidence&
                                 : evidence.progress >= schema::MOVE_PROGRESS_RETIRED) {
         vm.clear_previous_host_address();
         vm.clear_old_interface();
+        vm.clear_old_port_type();
         return "finished the move";
       }
       break;

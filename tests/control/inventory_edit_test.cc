@@ -1,6 +1,7 @@
 #include <absl/strings/str_replace.h>
 
 #include "inventory/request_error.h"
+#include "protocol/move_steps.h"
 #include "tests/control/inventory_fixture.h"
 
 namespace overlay::inventory {
@@ -48,6 +49,107 @@ TEST_F(InventoryEditTest, EvictingEitherHostOfAMoveKeepsTheVmOnTheOther) {
   apply_edit("remove_hosts { names: 'b' with_vms: true }");
   EXPECT_EQ(inventory_.find_vm("r2")->host_address(), inventory_.find_host("a")->host.address());
   EXPECT_TRUE(inventory_.get_moves().empty());
+}
+
+class MoveEditTest : public InventoryFixture {
+ protected:
+  const schema::Vm& get_entry(const std::string& name = "r1") { return get_vm(inventory_, name); }
+  uint32_t get_address(const std::string& host) {
+    return get_host(inventory_, host).host.address();
+  }
+
+  void record_arrival() {
+    schema::InventoryChange change;
+    change.set_revision(inventory_.get_revision() + 1);
+    protocol::advance_move(*change.add_vms() = get_entry(), {schema::MOVE_PROGRESS_ARRIVED});
+    inventory_.apply_change(change, dirty_keys_);
+  }
+
+  /// Applies kSampleInventory with `r1` on `host`. `device` replaces its port and interface.
+  void apply_r1(const std::string& host, const std::string& device, bool is_forced = false) {
+    schema::InventoryEdit edit;
+    *edit.mutable_replace() =
+        parse_inventory(
+            absl::StrReplaceAll(kSampleInventory,
+                                {{R"("a", mac = "020000000001", port = "tap", interface = "t0")",
+                                  "\"" + host + R"(", mac = "020000000001")" + device}}),
+            "sample.toml")
+            .spec;
+    edit.set_forces_moves(is_forced);
+    apply_edit(edit);
+  }
+
+  void expect_old_device() {
+    EXPECT_EQ(get_interface(get_entry(), get_address("a")), "t0");
+    EXPECT_EQ(get_port_type(get_entry(), get_address("a")), schema::PORT_TYPE_TAP);
+    EXPECT_TRUE(inventory_.find_host("a")->interfaces.contains("t0"));
+  }
+};
+
+TEST_F(MoveEditTest, TheEpochOfAnAddressNeverFalls) {
+  apply_edit("move_vm { name: 'r1' host: 'b' is_cold: true }");
+  const uint64_t epoch = get_entry().epoch();
+  apply_edit("remove_vm: 'r1'");
+  replace_inventory(kSampleInventory);
+  EXPECT_GT(get_entry().epoch(), epoch);
+}
+
+TEST_F(MoveEditTest, ARenamedVmKeepsItsEpochAndItsMove) {
+  apply_edit("move_vm { name: 'r2' host: 'c' }");
+  schema::Vm expected = get_entry("r2");
+  expected.set_name("r9");
+  replace_inventory(absl::StrReplaceAll(kSampleInventory,
+                                        {{"\"r2\"", "\"r9\""}, {"host = \"b\"", "host = \"c\""}}));
+  EXPECT_EQ(get_entry("r9").DebugString(), expected.DebugString());
+  ASSERT_EQ(inventory_.get_moves().size(), 1);
+  EXPECT_EQ(inventory_.get_moves().at("r9").revision(), expected.next_epoch());
+}
+
+TEST_F(MoveEditTest, AnotherDeviceForTheNewHostLeavesThatOfTheOldHost) {
+  apply_edit("move_vm { name: 'r1' host: 'b' }");
+  apply_edit("move_vm { name: 'r1' host: 'b' interface: 't7' }");
+  expect_old_device();
+  apply_r1("b", R"(, port = "tap", interface = "t8")");
+  expect_old_device();
+  apply_r1("b", "");
+  expect_old_device();
+  EXPECT_EQ(get_port_type(get_entry(), get_address("b")), schema::PORT_TYPE_VHOST_USER);
+  apply_edit("move_vm { name: 'r1' host: 'a' } forces_moves: true");
+  expect_old_device();
+}
+
+TEST_F(MoveEditTest, AFileThatChangesHostAndPortTypeLeavesTheOldHostsDevice) {
+  apply_r1("b", "");
+  expect_old_device();
+  apply_edit("remove_hosts { names: 'b' with_vms: true }");
+  expect_old_device();
+}
+
+TEST_F(MoveEditTest, NoMoveReplacesTheDeviceOfARunningGuest) {
+  EXPECT_THROW(apply_edit("move_vm { name: 'r1' host: 'a' interface: 't7' }"), RequestError);
+  apply_edit("move_vm { name: 'r1' host: 'b' interface: 't7' }");
+  EXPECT_THROW(apply_r1("a", R"(, port = "tap", interface = "t7")", /*is_forced=*/true),
+               RequestError);
+  record_arrival();
+  EXPECT_THROW(apply_edit("move_vm { name: 'r1' host: 'b' interface: 't8' }"), RequestError);
+  apply_edit("move_vm { name: 'r1' host: 'b' interface: 't7' }");
+  expect_old_device();
+}
+
+TEST_F(MoveEditTest, AForcedFileCancelsAMoveAfterTheArrival) {
+  const std::string device = R"(, port = "tap", interface = "t0")";
+  apply_r1("b", device);
+  record_arrival();
+  EXPECT_THROW(apply_r1("a", device), RequestError);
+  apply_r1("a", device, /*is_forced=*/true);
+  EXPECT_EQ(get_member_hosts(get_entry()), std::set{get_address("a")});
+}
+
+TEST_F(MoveEditTest, EvictingTheNewHostAfterTheArrivalKeepsTheOldHostsDevice) {
+  apply_edit("move_vm { name: 'r1' host: 'c' }");
+  record_arrival();
+  apply_edit("remove_hosts { names: 'c' with_vms: true }");
+  expect_old_device();
 }
 
 TEST_F(InventoryEditTest, OneFileCannotGiveAVniToAnotherNetwork) {

@@ -857,6 +857,156 @@ TEST_F(MoveTest, AHostThatRebootsAfterAnUnrecordedReturnHonorsItsGrants) {
   expect_all_delivered();
 }
 
+/// The VM has moved to kNewHost, and no host honors the grants of an earlier boot any more.
+class FinishedMoveTest : public MoveTest {
+ protected:
+  FinishedMoveTest() {
+    fleet.advance(10s);
+    migrate_guest();
+    exchange_frames(new_port, 50);
+    advance_controller();
+    peer_entry.set_vni(kVni);
+    peer_entry.set_mac(peer.mac);
+    peer_entry.set_host_address(get_address(kPeerHost));
+    // A host prunes grants only once it has had a snapshot.
+    schema::TableUpdate snapshot = make_update();
+    snapshot.set_is_snapshot(true);
+    snapshot.add_networks()->set_vni(kVni);
+    *snapshot.add_vms() = peer_entry;
+    for (int host = 0; host < kHostCount; ++host) {
+      snapshot.add_hosts()->set_address(get_address(host));
+    }
+    fleet.apply_tables(snapshot);
+  }
+
+  void apply_except(int lagging_host, const schema::TableUpdate& update) {
+    for (int host = 0; host < kHostCount; ++host) {
+      if (host != lagging_host) {
+        fleet.get_engine(host).apply_tables(update);
+      }
+    }
+    fleet.advance(50ms);
+  }
+
+  /// Finishes the move, and cold-moves the VM back. kOldHost applies both changes last.
+  void return_to_lagging_host() {
+    ASSERT_TRUE(protocol::advance_move(entry, {get_progress()}));
+    const schema::TableUpdate finish = make_update();
+    set_guest_running(new_port, false);
+    protocol::relocate_vm(entry, get_address(kOldHost), revision + 1);
+    const schema::TableUpdate relocation = make_update();
+    for (const schema::TableUpdate& update : {finish, relocation}) {
+      apply_except(kOldHost, update);
+    }
+    for (const schema::TableUpdate& update : {finish, relocation}) {
+      fleet.get_engine(kOldHost).apply_tables(update);
+      fleet.advance(50ms);
+    }
+    set_guest_running(old_port, true);
+    fleet.advance(50ms);
+    inbound_frames.clear();
+    old_port.received_frames.clear();
+    new_port.received_frames.clear();
+  }
+
+  schema::Vm peer_entry;
+};
+
+TEST_F(FinishedMoveTest, AColdMoveBackToALaggingHostLosesNoFrame) {
+  return_to_lagging_host();
+  exchange_frames(old_port, 20);
+  expect_all_delivered();
+}
+
+TEST_F(FinishedMoveTest, ASenderThatMissedItsRemovalAndAdditionLosesNoFrame) {
+  return_to_lagging_host();
+  schema::TableUpdate removal;
+  removal.set_revision(++revision);
+  schema::VmKey& key = *removal.add_removed_vms();
+  key.set_vni(kVni);
+  key.set_mac(peer.mac);
+  apply_except(kPeerHost, removal);
+  schema::TableUpdate addition;
+  addition.set_revision(++revision);
+  peer_entry.set_epoch(revision);
+  *addition.add_vms() = peer_entry;
+  apply_except(kPeerHost, addition);
+  exchange_frames(old_port, 20);
+  expect_all_delivered();
+}
+
+TEST_F(FinishedMoveTest, AReceiverThatMissedAColdMoveOfASettledSourceGrantsItsRoute) {
+  advance_controller();
+  advance_controller();
+  ASSERT_EQ(protocol::get_move_phase(entry), protocol::MovePhase::kSettled);
+  set_guest_running(new_port, false);
+  protocol::relocate_vm(entry, get_address(kOldHost), revision + 1);
+  apply_except(kPeerHost, make_update());
+  set_guest_running(old_port, true);
+  // The receiver learns the location from the first broadcast, and refuses the second one.
+  for (int count = 0; count < 2; ++count, fleet.advance(20ms)) {
+    fleet.send_frame(old_port, old_port.make_frame(kBroadcast));
+  }
+  peer.received_frames.clear();
+  outbound_frames.clear();
+  send_from_vm(old_port);
+  fleet.advance(10ms);
+  EXPECT_EQ(peer.received_frames, outbound_frames);
+}
+
+TEST_F(FinishedMoveTest, AnIdleSenderIsToldThatItsGrantIsMissing) {
+  return_to_lagging_host();
+  // The controller of release 0.3.0 adds a VM with epoch 0 each time.
+  for (const int host : {kOtherHost, kPeerHost}) {
+    schema::TableUpdate addition;
+    addition.set_revision(++revision);
+    peer_entry.set_host_address(get_address(host));
+    *addition.add_vms() = peer_entry;
+    fleet.get_engine(kOldHost).apply_tables(addition);
+  }
+  const auto get_return_progress = [&] {
+    return fleet.get_engine(kOldHost).get_move_reports().at(0).progress();
+  };
+  EXPECT_EQ(get_return_progress(), schema::MOVE_PROGRESS_RETIRED);
+  fleet.advance(1500ms);
+  EXPECT_EQ(get_return_progress(), schema::MOVE_PROGRESS_GRANTED);
+}
+
+TEST_F(MoveTest, ATapGuestWhoseNextHostIsDeadReachesAVmThatMoves) {
+  old_port.guest_state = GuestState::kUnknown;
+  isolate_host(kNewHost);
+  TestVm& moved_peer = fleet.add_vm(kOtherHost, {}, kVni, peer.mac);
+  set_guest_running(moved_peer, false);
+  schema::TableUpdate update = make_update();
+  schema::Vm& peer_entry = *update.add_vms();
+  peer_entry.set_vni(kVni);
+  peer_entry.set_mac(peer.mac);
+  peer_entry.set_host_address(get_address(kPeerHost));
+  protocol::arm_move(peer_entry, get_address(kOtherHost), /*is_ordered=*/true, revision);
+  fleet.apply_tables(update);
+  outbound_frames.clear();
+  set_guest_running(peer, false);
+  set_guest_running(moved_peer, true);
+  for (int count = 0; count < 50; ++count, fleet.advance(1ms)) {
+    send_from_vm(old_port);
+  }
+  EXPECT_EQ(moved_peer.received_frames, outbound_frames);
+}
+
+TEST_F(MoveTest, EveryFrameOfALongQueueInTheOldPortIsSent) {
+  fleet.get_host(kOldHost).is_paused = true;
+  for (int count = 0; count < 9000; ++count) {
+    outbound_frames.push_back(old_port.make_frame(peer.mac, 100, count));
+    old_port.queued_frames.push_back(outbound_frames.back());
+  }
+  migrate_guest();
+  send_from_vm(new_port);
+  fleet.advance(5ms);
+  fleet.get_host(kOldHost).is_paused = false;
+  fleet.advance(500ms);
+  expect_all_delivered();
+}
+
 TEST_F(MoveTest, ALocationThatTheTablesContradictIsIgnored) {
   wire::MoveBatch batch;
   wire::MoveMessage& message = *batch.add_messages();
