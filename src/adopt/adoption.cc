@@ -92,6 +92,10 @@ class Adoption {
         // overlayd attaches no port while it cannot read the file.
         bridge::save_adoption_record(state_directory, record);
       }
+      if (steering.get_owner() == bridge::kOwnerKernel) {
+        check_problems(
+            list_delivery_problems(view_, netlink_, steering, daemon, options_.list_echo_hosts));
+      }
       if (!is_adopted) {
         wait_for_ports(daemon);
         result = give_traffic_to_daemon(steering, daemon);
@@ -212,6 +216,7 @@ class Adoption {
                                          netlink_, {record.hook_type, view_.address,
                                                     daemon.receive_port, bridge::kOwnerKernel}));
     steering.get_state().is_being_removed = false;
+    steering.get_state().host_address = view_.address;
     steering.get_state().receive_port = daemon.receive_port;
     if (steering.get_owner() != bridge::kOwnerDaemon && previous_ && previous_->is_active()) {
       steering.set_owner(bridge::kOwnerPreviousClassifier);

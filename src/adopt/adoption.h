@@ -6,6 +6,7 @@
 #include <functional>
 #include <optional>
 
+#include "adopt/delivery_check.h"
 #include "adopt/host_view.h"
 #include "adopt/owner_change.h"
 #include "adopt/refusal_error.h"
@@ -26,6 +27,7 @@ struct AdoptionOptions {
   bool is_forced = false;
   /// Throws if the controllers would refuse set_managed(true). Changes nothing.
   std::function<void()> check_manageable;
+  ListEchoHosts list_echo_hosts;
   /// Records in the inventory whether the host is managed, and waits until that is in effect.
   std::function<void(bool is_managed)> set_managed;
 };

@@ -136,6 +136,17 @@ void check_host_manageable(const Arguments& arguments) {
   }
 }
 
+std::set<uint32_t> list_echo_hosts(const Arguments& arguments) {
+  const ctl::api::FleetStatus status = ctl::OperatorClient(arguments.client).get_status();
+  std::set<uint32_t> addresses;
+  for (const ctl::api::HostState& host : status.hosts()) {
+    if (host.is_managed() && host.is_connected() && !host.software_version().starts_with("0.2.")) {
+      addresses.insert(common::parse_ipv4(host.address()).value_or(0));
+    }
+  }
+  return addresses;
+}
+
 void set_host_managed(const Arguments& arguments, bool is_managed) {
   ctl::OperatorClient client(arguments.client);
   ctl::api::ChangeRequest request = make_managed_request(arguments, is_managed);
@@ -175,6 +186,7 @@ void run_adoption_command(const Arguments& arguments, decltype(take_over_host) c
     options.ignored_macs.insert(*mac);
   }
   options.check_manageable = [&] { check_host_manageable(arguments); };
+  options.list_echo_hosts = [&] { return list_echo_hosts(arguments); };
   options.set_managed = [&](bool is_managed) { set_host_managed(arguments, is_managed); };
   const std::optional<OwnerChangeResult> result = command(view, options);
   const auto [hold_duration, packet_count] = result.value_or(OwnerChangeResult{});

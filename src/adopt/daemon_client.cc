@@ -68,6 +68,23 @@ std::vector<std::string> LiveDaemon::bind_ports() {
   return {response.problems().begin(), response.problems().end()};
 }
 
+std::set<uint32_t> LiveDaemon::find_silent_peers(const std::set<uint32_t>& peers,
+                                                 bool accepts_any_format) {
+  daemon::admin::Request request;
+  request.mutable_echo()->mutable_peer_addresses()->Assign(peers.begin(), peers.end());
+  const daemon::admin::Response response = channel.call_daemon(request, kBindTimeout);
+  if (!response.error().empty()) {
+    throw RefusalError("overlayd cannot test its peers; reload it first: " + response.error());
+  }
+  std::set<uint32_t> silent_peers;
+  for (const auto& [peer, formats] : response.answering_formats()) {
+    if (formats == 0 || !accepts_any_format) {
+      silent_peers.insert(peer);
+    }
+  }
+  return silent_peers;
+}
+
 bool is_daemon_running(const std::filesystem::path& runtime_directory) {
   return find_daemon(runtime_directory).has_value();
 }

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <nlohmann/json_fwd.hpp>
+#include <set>
 
 #include "daemon/admin_channel.h"
 
@@ -15,6 +16,9 @@ struct LiveDaemon {
   bool is_running() const { return !channel.wait_until_readable({}); }
   /// Makes it find the classifier and attach the ports. Returns the devices that carry no traffic.
   std::vector<std::string> bind_ports();
+  /// Returns those of `peers` that answer no signed echo in VXLAN or, with `accepts_any_format`, in
+  /// any format.
+  std::set<uint32_t> find_silent_peers(const std::set<uint32_t>& peers, bool accepts_any_format);
 
   daemon::AdminChannel channel;
   /// The UDP port on which it receives VXLAN.

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "common/system_error.h"
+#include "wire/headers.h"
 
 namespace overlay::adopt {
 namespace {
@@ -65,6 +66,19 @@ void Gate::extend_deadline(std::chrono::nanoseconds duration) {
 
 std::chrono::nanoseconds Gate::get_hold_duration() const {
   return std::chrono::nanoseconds(state_.open_time_ns - state_.close_time_ns);
+}
+
+void Gate::inject_packet(uint32_t slot, uint64_t destination_mac, wire::Bytes packet) {
+  constexpr uint64_t kSourceMac = 0x020000000001;
+  std::vector<uint8_t> buffer(kVirtioHeaderSize + ETH_HLEN + 4);
+  uint8_t* frame = &buffer[kVirtioHeaderSize];
+  wire::store_mac(frame, destination_mac);
+  wire::store_mac(frame + ETH_ALEN, kSourceMac);
+  wire::store_big_endian<uint32_t>(frame + ETH_HLEN - 2, ETH_P_8021Q << 16 | slot);
+  wire::store_big_endian<uint16_t>(frame + ETH_HLEN + 2, ETH_P_IP);
+  buffer.insert(buffer.end(), packet.begin(), packet.end());
+  common::check_system_call(write(hold_queue_.get(), buffer.data(), buffer.size()),
+                            "write to the hold queue");
 }
 
 bool Gate::release_packet(wire::MutableBytes buffer) {

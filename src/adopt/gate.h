@@ -24,6 +24,8 @@ class Gate {
   /// Passes the held packets to the current owner, and opens the gate at an instant when none is
   /// left. Any process that shares the hold queue may call it, also on an open gate.
   void release_packets();
+  /// Makes the uplink of `slot` receive an IPv4 packet for `destination_mac`.
+  void inject_packet(uint32_t slot, uint64_t destination_mac, wire::Bytes packet);
   std::chrono::nanoseconds get_hold_duration() const;
   uint64_t get_released_count() const { return state_.released_count; }
 

@@ -1,18 +1,15 @@
 #include "adopt/path_spread.h"
 
-#include <linux/filter.h>
 #include <netinet/ip.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 
 #include <algorithm>
-#include <array>
 #include <map>
 #include <random>
 
 #include "adopt/probe_socket.h"
 #include "bridge/steering_maps.h"
-#include "common/system_error.h"
 #include "wire/checksum.h"
 
 namespace overlay::adopt {
@@ -33,18 +30,7 @@ class PathProber {
  public:
   explicit PathProber(uint32_t host_address)
       : host_address_(host_address), socket_(open_probe_socket(IPPROTO_TCP, host_address)) {
-    // The socket would otherwise get a copy of each of the host's TCP segments.
-    std::array<sock_filter, 5> instructions{{
-        BPF_STMT(BPF_LDX | BPF_B | BPF_MSH, 0),
-        BPF_STMT(BPF_LD | BPF_H | BPF_IND, offsetof(tcphdr, source)),
-        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, bridge::kVxlanUdpPort, 0, 1),
-        BPF_STMT(BPF_RET | BPF_K, sizeof(Reply)),
-        BPF_STMT(BPF_RET | BPF_K, 0),
-    }};
-    const sock_fprog filter{instructions.size(), instructions.data()};
-    common::check_system_call(
-        setsockopt(socket_.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter),
-        "filter the probe socket");
+    filter_source_port(socket_, bridge::kVxlanUdpPort);
   }
 
   void run_round(const std::set<uint32_t>& peers) {

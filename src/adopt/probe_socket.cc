@@ -1,7 +1,10 @@
 #include "adopt/probe_socket.h"
 
+#include <linux/filter.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
+
+#include <array>
 
 #include "common/system_error.h"
 
@@ -30,6 +33,23 @@ common::FileDescriptor open_probe_socket(int protocol, uint32_t source_address) 
       bind(handle.get(), reinterpret_cast<const sockaddr*>(&source), sizeof source),
       "bind the probe socket");
   return handle;
+}
+
+void filter_source_port(const common::FileDescriptor& socket, uint16_t port) {
+  std::array<sock_filter, 5> instructions{{
+      BPF_STMT(BPF_LDX | BPF_B | BPF_MSH, 0),
+      BPF_STMT(BPF_LD | BPF_H | BPF_IND, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, port, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, UINT16_MAX),
+      BPF_STMT(BPF_RET | BPF_K, 0),
+  }};
+  const sock_fprog filter{instructions.size(), instructions.data()};
+  common::check_system_call(
+      setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter),
+      "filter the probe socket");
+  // These have arrived before the filter.
+  while (recv(socket.get(), nullptr, 0, 0) >= 0) {
+  }
 }
 
 void send_to_peer(const common::FileDescriptor& socket, uint32_t peer, wire::Bytes payload) {

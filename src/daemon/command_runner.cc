@@ -60,15 +60,37 @@ void CommandRunner::start_check(const schema::Command& command) {
   advance_checks();
 }
 
+void CommandRunner::start_echoes(const admin::EchoRequest& request,
+                                 const AdminConnection& connection) {
+  if (!host_.data_plane) {
+    throw std::runtime_error("the host is not live yet");
+  }
+  schema::ReachabilityCommand command;
+  command.set_format(wire::kOldFormat);
+  const std::vector peers(request.peer_addresses().begin(), request.peer_addresses().end());
+  admin_checks_.emplace_back(connection, ReachabilityCheck(command, peers, get_monotonic_time()));
+  advance_checks();
+}
+
 // A filter acts on the destination port, so the source ports of one worker are enough.
 void CommandRunner::advance_checks() {
   host_.data_plane->run_on_worker(0, [this](Worker& worker) {
     datapath::Engine& engine = worker.get_engine();
     const datapath::EchoHandler::Replies replies = engine.get_echo_handler().take_replies();
-    for (auto& [id, check] : checks_) {
-      check.run_step(replies, get_monotonic_time(),
-                     std::bind_front(&datapath::Engine::send_echo_request, &engine));
+    const auto run_step = [&](auto& entry) {
+      entry.second.run_step(replies, get_monotonic_time(),
+                            std::bind_front(&datapath::Engine::send_echo_request, &engine));
+    };
+    std::ranges::for_each(checks_, run_step);
+    std::ranges::for_each(admin_checks_, run_step);
+  });
+  std::erase_if(admin_checks_, [](const auto& entry) {
+    if (entry.second.is_finished()) {
+      admin::Response response;
+      *response.mutable_answering_formats() = entry.second.get_result().answering_formats();
+      send_response(entry.first, response);
     }
+    return entry.second.is_finished();
   });
   std::erase_if(checks_, [this](const auto& entry) {
     if (!entry.second.is_finished()) {
@@ -80,7 +102,7 @@ void CommandRunner::advance_checks() {
     on_result_(std::move(result));
     return true;
   });
-  if (!checks_.empty()) {
+  if (!checks_.empty() || !admin_checks_.empty()) {
     check_timer_.start(ReachabilityCheck::kStepInterval);
   }
 }

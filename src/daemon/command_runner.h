@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "daemon/admin_server.h"
 #include "daemon/event_loop.h"
 #include "daemon/host_resources.h"
 #include "daemon/reachability_check.h"
@@ -17,6 +18,8 @@ class CommandRunner {
 
   /// Every command gets one result.
   void start_command(const schema::Command& command);
+  /// Answers on `connection` once every peer has replied or is given up.
+  void start_echoes(const admin::EchoRequest& request, const AdminConnection& connection);
   /// Forgets the commands of a stream that has ended, because the next one may reuse their IDs.
   void cancel_commands() {
     probes_.clear();
@@ -45,6 +48,7 @@ class CommandRunner {
   std::list<Probe> probes_;
   /// By command ID.
   std::map<uint64_t, ReachabilityCheck> checks_;
+  std::list<std::pair<AdminConnection, ReachabilityCheck>> admin_checks_;
   EventLoop::Timer timer_;
   EventLoop::Timer check_timer_;
 };

@@ -96,6 +96,13 @@ UdpUplink::UdpUplink(const UplinkConfig& config, uint32_t worker_index, ExportRe
     if (reader != nullptr && format < state.receive_sockets_size()) {
       socket = reader->take_optional_descriptor(state.receive_sockets(format));
     }
+    // The classifier, and on another host the peers, would still send to the previous port.
+    if (socket && format_port == wire::kKernelFormatInfo.udp_port &&
+        get_bound_port(socket.get()) != port) {
+      throw std::runtime_error(
+          fmt::format("a handover cannot change vxlan_receive_port from {} to {}; restart instead",
+                      get_bound_port(socket.get()), port));
+    }
     // A process of another generation had another format in this slot.
     if (!socket || get_bound_port(socket.get()) != port) {
       socket = open_receive_socket(config.address, port, worker_index, config.worker_count,
