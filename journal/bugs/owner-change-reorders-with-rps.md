@@ -1,13 +1,15 @@
 # `take-over` and `hand-back` reorder a flow if the uplink has receive packet steering
 
-Status: open. Severity 2. Found by an independent model tester of adoption.
+Status: fixed. Severity 2. Found by an independent model tester of adoption.
 
-**Trigger:** the host's uplink has `rps_cpus` set, an ordinary tuning. One flow of about 20,000 frames/s arrives from an unmanaged
-host while the two commands alternate 25 times.
+**How it showed:** with `rps_cpus` on the uplink, 25 cycles of both commands caused 28 to 80 inversions in one flow.
 
-**Cause:** `Gate::release_packet` assumes that "the write returns after the classifier has passed the packet to its owner"
-(src/adopt/gate.cc:78), and opens the gate once the counts match (lines 107-109). With RPS, the redirect to the uplink's ingress
-(src/bridge/steering.bpf.cc:137) only appends the packet to another CPU's backlog. Newer packets that are already in that backlog find
-the gate open, and pass first.
+**Cause:** the gate opened once every held packet had been written back. With receive packet steering, a written packet still
+waits in another CPU's backlog, behind newer ones that then found the gate open.
 
-**Test:** `tests/regression/adoption/owner-change-reorders-with-rps.py`, an expected failure.
+**Fix:** the classifier counts the released packets that have not reached their device's ingress, in the gate's own word. The gate
+opens only while that count is 0, and the release keeps it at or below 256, so that it cannot overflow a backlog.
+
+**Cost:** if a released packet is lost on that way, the hold lasts 200 ms longer.
+
+**Tests:** `tests/regression/adoption/owner-change-reorders-with-rps.py`, `GateStaysClosedWhileAReleasedPacketIsInABacklog`.

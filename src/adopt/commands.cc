@@ -11,6 +11,7 @@
 #include "adopt/import.h"
 #include "adopt/libvirt_hook.h"
 #include "adopt/preconditions.h"
+#include "bridge/tunnel_settings.h"
 #include "common/address.h"
 #include "common/file.h"
 #include "common/toml_reader.h"
@@ -93,6 +94,11 @@ bool sync_entries(const Arguments& arguments) {
     }
   } else {
     set_host_macs(netlink, view, networks);
+    for (const VxlanNetwork& network : networks) {
+      if (view.networks_by_vni.contains(network.vni)) {
+        bridge::flood_multicast_to_tunnel(netlink, network);
+      }
+    }
     if (const size_t change_count = synchronize_entries(netlink, view, is_forced)) {
       spdlog::info("changed {} forwarding entries", change_count);
     }

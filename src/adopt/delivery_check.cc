@@ -73,6 +73,9 @@ std::vector<std::string> list_delivery_problems(const HostView& view, Netlink& n
     const std::set<uint32_t> echo_hosts = list_echo_hosts();
     std::erase_if(silent_peers, [&](uint32_t peer) { return !echo_hosts.contains(peer); });
     const size_t asked_count = silent_peers.size();
+    if (asked_count == 0) {
+      break;
+    }
     silent_peers = daemon.find_silent_peers(silent_peers, /*accepts_any_format=*/view.is_managed);
     has_answer |= silent_peers.size() < asked_count;
     if (!silent_peers.empty()) {

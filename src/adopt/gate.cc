@@ -24,6 +24,8 @@ constexpr auto kDeadlineMargin = 1s;
 constexpr auto kEnqueueTimeout = 200ms;
 /// Bounds the release when packets arrive faster than they are released.
 constexpr auto kReleaseTimeout = 10s;
+/// A CPU drops the packets beyond netdev_max_backlog, which is 1,000 by default.
+constexpr uint64_t kMaxBacklogCount = 256;
 constexpr size_t kMaxPacketSize = 1 << 17;
 constexpr size_t kVirtioHeaderSize = 10;
 
@@ -89,7 +91,7 @@ bool Gate::release_packet(wire::MutableBytes buffer) {
   // The host's own IPv6 stack also sends on the device. Only held packets have a VLAN tag.
   const wire::Bytes frame = buffer.first(size).subspan(kVirtioHeaderSize);
   if (wire::load_big_endian<uint16_t>(&frame[2 * ETH_ALEN]) == ETH_P_8021Q) {
-    // The write returns after the classifier has passed the packet to its owner.
+    // The write returns once the packet is with its owner, or counted as in a backlog.
     if (write(hold_queue_.get(), buffer.data(), size) < 0) {
       spdlog::warn("release a held packet of {} bytes: {}", size, std::strerror(errno));
     }
@@ -98,10 +100,26 @@ bool Gate::release_packet(wire::MutableBytes buffer) {
   return true;
 }
 
+bool Gate::wait_for_backlog(uint64_t max_count) const {
+  const auto is_exceeded = [&] {
+    const uint64_t gate = std::atomic_ref(state_.gate).load();
+    return (gate & bridge::kGateClosed) != 0 && gate / bridge::kGateBacklogIncrement > max_count;
+  };
+  for (const auto deadline = Clock::now() + kEnqueueTimeout; is_exceeded();) {
+    if (Clock::now() > deadline) {
+      spdlog::warn("released packets have not reached their device; some may be reordered");
+      return false;
+    }
+    std::this_thread::yield();
+  }
+  return true;
+}
+
 void Gate::release_packets() {
   std::vector<uint8_t> buffer(kMaxPacketSize);
   std::atomic_ref gate(state_.gate);
   auto enqueue_deadline = Clock::time_point::max();
+  bool is_backlog_moving = true;
   for (const auto release_deadline = Clock::now() + kReleaseTimeout;;) {
     extend_deadline({});
     auto gate_value = gate.load();
@@ -111,13 +129,16 @@ void Gate::release_packets() {
       gate.store(0);
     }
     if (release_packet(buffer)) {
+      is_backlog_moving = is_backlog_moving && wait_for_backlog(kMaxBacklogCount);
       continue;
     }
     if (!is_closed) {
       return;
     }
+    // Newer packets in the same backlog would find the gate open, and overtake the released ones.
+    is_backlog_moving = is_backlog_moving && wait_for_backlog(0);
     state_.open_time_ns = get_time_ns();
-    const uint64_t held_count = gate_value / bridge::kGateIncrement;
+    const uint64_t held_count = gate_value % bridge::kGateBacklogIncrement / bridge::kGateIncrement;
     if (state_.released_count >= held_count) {
       enqueue_deadline = Clock::time_point::max();
       gate.compare_exchange_strong(gate_value, 0);

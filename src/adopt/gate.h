@@ -31,6 +31,8 @@ class Gate {
 
  private:
   bool release_packet(wire::MutableBytes buffer);
+  /// Returns false if more than `max_count` released packets stay in the CPUs' backlogs.
+  bool wait_for_backlog(uint64_t max_count) const;
 
   bridge::SteeringState& state_;
   common::FileDescriptor hold_queue_;

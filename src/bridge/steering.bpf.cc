@@ -127,6 +127,14 @@ bool consume_released_mark(__sk_buff* skb) {
   return true;
 }
 
+bool consume_released_mark_on_ingress(__sk_buff* skb, State& state) {
+  if (!consume_released_mark(skb)) {
+    return false;
+  }
+  __sync_fetch_and_add(&state.gate, -kGateBacklogIncrement);
+  return true;
+}
+
 bool claim_hold(State& state, uint64_t packet_count) {
   return (state.gate & kGateClosed) != 0 && get_time_ns() < state.gate_deadline_ns &&
          (__sync_fetch_and_add(&state.gate, packet_count * kGateIncrement) & kGateClosed) != 0;
@@ -158,8 +166,11 @@ int release_packet(__sk_buff* skb, State& state) {
     return send_to_relay(state, *slot);
   }
   skb->mark = kReleasedMark;
-  return (tag & kBridgedFlag) != 0 ? redirect_packet(slot->tunnel_ifindex, 0)
-                                   : redirect_packet(slot->ifindex, BPF_F_INGRESS);
+  if ((tag & kBridgedFlag) != 0) {
+    return redirect_packet(slot->tunnel_ifindex, 0);
+  }
+  __sync_fetch_and_add(&state.gate, kGateBacklogIncrement);
+  return redirect_packet(slot->ifindex, BPF_F_INGRESS);
 }
 
 bool has_segmenter_mark(const __sk_buff* skb) {
@@ -282,7 +293,8 @@ int receive_from_uplink(__sk_buff* skb, State& state, const SteeringDevice& devi
   // Control messages always reach overlayd: it may need a lease in order to flush its frames.
   const bool is_control = is_control_message(tunnel);
   const uint32_t packet_count = skb->gso_size != 0 && skb->gso_segs != 0 ? skb->gso_segs : 1;
-  if (!is_control && !consume_released_mark(skb) && claim_hold(state, packet_count)) {
+  if (!is_control && !consume_released_mark_on_ingress(skb, state) &&
+      claim_hold(state, packet_count)) {
     return hold_packet(skb, state, device.slot);
   }
   if (!is_control && state.owner == kOwnerKernel) {
@@ -304,7 +316,8 @@ bool is_further_address(const SteeringDevice& device, Slot& slot, MacAddress mac
 /// The source address is checked before the bridge learns it.
 int receive_from_guest(__sk_buff* skb, State& state, const SteeringDevice& device) {
   // The previous classifier takes frames here. Later frames wait behind those that it has held.
-  if (!consume_released_mark(skb) && state.holds_at_guest_ports && claim_hold(state, 1)) {
+  if (!consume_released_mark_on_ingress(skb, state) && state.holds_at_guest_ports &&
+      claim_hold(state, 1)) {
     return hold_packet(skb, state, device.slot);
   }
   Slot* slot = find_value(slot_map, device.slot);

@@ -22,6 +22,9 @@ inline constexpr uint32_t kFirstGuestSlot = 17;
 inline constexpr uint64_t kGateClosed = 1;
 /// Added to SteeringState::gate for each held packet.
 inline constexpr uint64_t kGateIncrement = 2;
+/// Added to SteeringState::gate while a released packet is on its way back to its device's ingress.
+/// With receive packet steering, it waits in another CPU's backlog.
+inline constexpr uint64_t kGateBacklogIncrement = uint64_t{1} << 40;
 
 /// The forwarder that gets the host's tunnel traffic.
 enum SteeringOwner : uint32_t {
@@ -173,7 +176,7 @@ enum SteeringCounter : uint32_t { kSpoofedSource, kDeniedByRules, kNoPort, kStee
 struct SteeringState {
   uint32_t version;
   SteeringOwner owner;
-  /// kGateClosed, plus the count of held packets. One word, so that a compare-and-swap opens the
+  /// kGateClosed, plus the two counts of packets. One word, so that a compare-and-swap opens the
   /// gate only if no packet was held since the last one was released.
   uint64_t gate;
   /// CLOCK_MONOTONIC time after which a closed gate passes packets: its process has died.

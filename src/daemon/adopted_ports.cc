@@ -80,6 +80,7 @@ void AdoptedPorts::open_classifier() {
   }
   classifier_.reset();
   if (steering) {
+    steering->get_state().host_address = config_.uplink.address;
     steering->get_state().receive_port = uplink->vxlan_receive_port;
     classifier_ = std::make_unique<Classifier>(*std::move(steering), *this);
   }

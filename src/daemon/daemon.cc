@@ -597,6 +597,8 @@ void Daemon::handle_admin_request(const admin::Request& request,
       return handover_.handle_freeze(request.freeze(), connection);
     case admin::Request::kFlush:
       return start_flush(connection);
+    case admin::Request::kEcho:
+      return commands_.start_echoes(request.echo(), connection);
     case admin::Request::kGetStatus:
       refresh_engine_report();
       response.set_status_json(format_status_json(get_status_sources()));

@@ -356,6 +356,24 @@ TEST_P(OwnerChangeTest, OwnerThatCannotFlushCausesNoHold) {
   EXPECT_EQ(steering_.get_state().close_time_ns, 0);
 }
 
+// Receive packet steering cannot be stalled at will, so the test counts a packet as in a backlog.
+TEST_P(OwnerChangeTest, GateStaysClosedWhileAReleasedPacketIsInABacklog) {
+  Gate gate(netlink_, steering_);
+  gate.close_gate();
+  gate.extend_deadline(60s);
+  write_frame(uplink_, make_vxlan_packet(1));
+  gate.release_packets();
+  EXPECT_EQ(steering_.get_state().gate, 0);
+
+  gate.close_gate();
+  // This packet is not VXLAN, so the uplink's classifier does not subtract it again.
+  gate.inject_packet(kFirstUplinkSlot, kUplinkMac, make_payload(2).build());
+  EXPECT_EQ(steering_.get_state().gate, kGateClosed + kGateBacklogIncrement);
+  gate.release_packets();
+  EXPECT_GE(gate.get_hold_duration(), 200ms);
+  EXPECT_EQ(steering_.get_state().gate, 0);
+}
+
 TEST_P(OwnerChangeTest, AbandonedGateOpensAtItsDeadline) {
   Gate(netlink_, steering_).close_gate();
   std::this_thread::sleep_for(1100ms);
