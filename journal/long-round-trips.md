@@ -16,10 +16,8 @@ costs no further delay at a short round trip. Here it added a drain and another 
 
 ## Open
 
-`reproductions/long-delay-small-mtu.toml` adds a path MTU below the link's. Each new path then needs a search of five rounds, or 9 s, and
-543 to 619 frames that fit are lost, in the traced run while the rollback drained a lane behind such a search. Without the switch no such frame is lost, but
-up to 631 oversize frames get only a suspected event or none. At a round trip of 0.8 s, up to 322 do. A search that finishes before the lane
-switches would avoid most of it.
+With a path MTU below the link's, each new path needs a search of five rounds, and frames timed out behind it.
+[That was fixed later](bugs/k4-long-round-trip-mtu.md).
 
 The second change has a price, found by reading. If the MTU falls below the link's during those two round trips, a signal still names the old one,
 and the guest learns the new one only from the late signal for its next large frame.

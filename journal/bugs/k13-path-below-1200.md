@@ -1,5 +1,17 @@
 # A path below 1,200 bytes loses frames without a signal, although the underlay sends ICMP
 
-Status: open. Severity 2. Found by an independent model tester of a whole cluster under load.
+Status: fixed. Severity 2. Found by an independent model tester of a whole cluster under load.
 
-**Test:** `tests/regression/record/k13-path-below-1200.py`, an expected failure.
+**How it showed:** 100 of 100 packets of 1,100 bytes vanished on a path of 1,000.
+
+**Cause:** frames of up to 1,200 bytes have no receipts, and no measurement went below that size.
+
+**Fix:** the sender's copies reveal the loss. A path's last frames wait for a measurement and are judged again. For overtaken ones, the gap in the sum of the hashes
+identifies all frames above some size, which are signalled after the measurement. A search continues from 576 bytes after ten rounds in which no probe of 1,200 passed.
+
+**Rejected:** receipts from 576 bytes on. Earlier releases sum from 1,200, so the digests would never match.
+
+**Not covered:** an overtaken frame gets no signal if other frames were lost in the same 40 ms, or at a handover during the measurement. Nor does any frame without a copy, or toward release 0.3.0.
+Control messages are not split, and a move's reach 1,200 bytes.
+
+**Tests:** three cases of `MtuFallTest`, `tests/regression/record/k13-path-below-1200.py`.

@@ -1,15 +1,14 @@
 # With omit_tags_to_fit, a falling MTU refuses packets that fit, with a signal that contradicts itself
 
-Status: open. Severity 2. Found by an independent model tester of the core.
+Status: fixed. Severity 2. Found by an independent model tester of the core.
 
-**Trigger:** A network with `omit_tags_to_fit`, and a VM with 15 tags that sends 1,480-byte packets with DF. The path MTU falls from
-1,600 to 1,560, which carries 1,510-byte packets without the option.
+**How it showed:** with `omit_tags_to_fit`, packets of 1,480 bytes that a falling MTU had dropped were told an MTU of 1,510.
 
-**Observed:** Each of them (20, 18 and 20 in 3 of 3 runs) is answered with ICMP fragmentation-needed for an MTU of 1,510, which
-is above the packet's size. The guest is told that a packet is too big for an MTU that it fits. The signals also count in
-`too_big_late`.
+**Cause:** the loss was judged by the size with tags, and the signalled MTU computed without them.
 
-**Cause:** `Measurement::is_exceeded_by()` (src/datapath/header_log.h:99) compares the size with the tags, while
-`LargeFrames::get_loss_handler()` (src/datapath/large_frames.cc:170-176) computes the signalled MTU from `min_overhead`, without them.
+**Fix:** if no later frame of the path has arrived, the lost ones are [sent again](k27-short-partition-loss.md) after a measurement. They then lose their tags,
+are fragmented or take a wider path like any other. Otherwise order forbids that, and one that fits without its tags gets a suspected event.
 
-**Test:** `tests/regression/core/late-signal-for-fitting-frame.py`, an expected failure.
+**Not changed:** such an overtaken frame is told the MTU of its own path, and is not fragmented.
+
+**Tests:** two cases of `MtuFallTest`, `tests/regression/core/late-signal-for-fitting-frame.py`.

@@ -1,14 +1,17 @@
 # After a fence, lost frames are not resent if their first 128 bytes equal those of the last delivered frame
 
-Status: open. Severity 2. Found by an independent model tester of the core.
+Status: fixed. Severity 2. Found by an independent model tester of the core.
 
-**Trigger:** A flow of 5,000 frames a second whose frames have one size and differ only after byte 128, as in a guest's own
-tunnel without UDP checksums. Its path dies (here UDP 6081 is filtered at `switched`).
+**How it showed:** a flow whose frames differ only after byte 128 lost 3 to 30 frames when its path died.
 
-**Observed:** 27, 3 and 30 of 15,000 frames are lost, in 3 of 3 runs.
+**Cause:** the receiver named its last frame by a hash of 128 bytes, and the sender took the newest match for delivered.
 
-**Cause:** `get_fingerprint()` (src/wire/frame_digest.h:24) hashes only 128 bytes. `SentFrames::list_lost_frames()`
-(src/datapath/sent_frames.cc:114) takes the newest copy with that fingerprint from before `last_delivery` for delivered, and
-`get_last_delivery()` is late by 1/32 of the idle time plus the reply's delay.
+**Fix:** replies add a hash of the whole frame, and the sum of the path's hashes, which also counts frames that are equal in every byte.
+The sum starts from a new seed whenever the receiver loses it, so that a restart cannot make delivered frames look lost. Where it matches no position,
+the newest equal frame still counts as delivered. The hashes of large frames needed no change: their sum counts equal frames, whose signals are equal too.
 
-**Test:** `tests/regression/core/resend-skips-equal-prefix.py`, an expected failure.
+**Rejected:** a count of consecutive equal frames. It misses alternating ones, and is too low after a restart, which would repeat frames.
+
+**Cost:** both hosts hash every byte of a copied frame. Toward release 0.3.0 the bug remains.
+
+**Tests:** `tests/datapath/resend_test.cc`, `tests/regression/core/resend-skips-equal-prefix.py`.

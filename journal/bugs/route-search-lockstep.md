@@ -1,20 +1,16 @@
 # A pair loses every frame for as long as some paths are dead in both directions, although others work
 
-Status: open. Severity 1. Found by an independent model tester of the core.
+Status: fixed. Severity 1. Found by an independent model tester of the core.
 
-**Trigger:** One underlay fault: some equal-cost paths silently discard packets in each direction, and the working source ports of the
-two directions differ. One of two paths is enough: the even ports work from A to B, and the odd ones from B to A.
+**How it showed:** with different working source ports in the two directions, 10 of 24 pairs delivered nothing until the fault ended.
 
-**Observed:** At `legacy`, 10 of 24 pairs deliver nothing until the end of the fault (15 s): 2 of 8 pairs with 8 of 16 ports working each
-way, and 8 of 16 pairs with 4 of 16. Each lost 604 to 759 frames. Half of them deliver for one more lease, so their frames' own path works, and only the lease
-cannot be renewed. `overlayctl status` says "no format passes". 3 of 3 runs. At `switched` with 4 of 16 ports, 5 of 16 pairs fail. It
-does not need a regular pattern: with a random hash of the 5-tuple and a third or a quarter of the paths working, 4 of 64 pairs
-failed (0 of 64 with half).
+**Cause:** a retransmission advanced the request's port, the reply's port and the reply's format by the same count, so it tried 16 of 512 routes.
+The path check's echoes returned on their own port's index.
 
-**Cause:** A retransmission advances the request port and the reply port by the same `miss_count`:
-`(get_answered_port() + miss_count) % 16` in `send_lease_request()` (src/protocol/peer_session.cc:416) and
-`(reply_port_ + miss_count) % 16` in `make_request()` (:459). Their difference never changes, so only 16 of the 256 combinations
-are ever tried, and a poll's copy adds only the difference of 8. `send_from_all_ports()` (:391) tries 16 fixed others, once, unless
-the other format answers.
+**Fix:** every kind of request now takes the three from a sequence that covers all combinations. That alone needs up to 13 s with one working port each way.
+A request therefore says when its sender has heard nothing for 250 ms, and a receiver whose earlier reply was lost answers from all 16 ports.
+The path check's last attempt asks for the same.
 
-**Test:** `tests/regression/core/route-search-lockstep.py`, an expected failure.
+**Cost:** up to 16 such sweeps a second for each worker. A receiver of release 0.3.0 makes none, so that search is slower.
+
+**Tests:** `tests/datapath/route_search_test.cc` (one working port each way), `tests/regression/core/route-search-lockstep.py`.

@@ -11,7 +11,8 @@ constexpr size_t kMaxWindowSize = 192;
 constexpr protocol::Duration kMinTimeout = std::chrono::milliseconds(60);
 constexpr protocol::Duration kMaxTimeout = std::chrono::milliseconds(500);
 /// Attempt n takes the source ports from index n to n + 1 of these, so that no dead path decides.
-constexpr std::array<uint8_t, 4> kPortBounds = {0, 1, 4, wire::kLaneCount};
+constexpr std::array<uint8_t, 4> kPortBounds = {
+    0, 1, datapath::kFirstSweepingEchoIndex, datapath::kFirstSweepingEchoIndex + wire::kLaneCount};
 /// It uses both formats, which tells a filtered port from a peer that is down.
 constexpr unsigned kCrossCheckAttempt = 1;
 /// Enough to find a filter at any host or rack.

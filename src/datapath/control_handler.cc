@@ -336,10 +336,8 @@ void ControlHandler::run_deferred() {
             peer->get_session().get_round_trip().get_congestion().get_backoff(context_.now) ==
                 protocol::Duration{} &&
             context_.budget.try_reply_sweep(context_.now)) {
-          for (size_t step = 1; step < wire::kLaneCount; ++step) {
-            transmitter_.add_reply(source, reply);
-            reply.reply_lane = (reply.reply_lane + 1) % wire::kLaneCount;
-          }
+          transmitter_.add_reply_sweep(source, reply);
+          continue;
         }
       }
       transmitter_.add_reply(source, reply);

@@ -11,17 +11,21 @@ EchoHandler::EchoHandler(Context& context, Transmitter& transmitter, ControlHand
 }
 
 void EchoHandler::send_request(wire::Ipv4Address peer, wire::Format format, uint8_t port_index) {
-  if (wire::has_format(context_.policy.build_formats, format)) {
-    transmitter_.add_control_message(peer, port_index, format,
-                                     {.type = kEchoRequest,
-                                      .format = format,
-                                      .lane = port_index,
-                                      .reply_format = format,
-                                      .reply_lane = port_index,
-                                      .worker = static_cast<uint8_t>(context_.config.worker_index),
-                                      .incarnation = context_.config.incarnation,
-                                      .nonce = protocol::to_nonce(context_.now)});
+  if (!wire::has_format(context_.policy.build_formats, format)) {
+    return;
   }
+  const uint8_t lane = port_index % wire::kLaneCount;
+  transmitter_.add_control_message(
+      peer, lane, format,
+      {.type = kEchoRequest,
+       .format = format,
+       .lane = lane,
+       .reply_format = format,
+       .reply_lane = lane,
+       .worker = static_cast<uint8_t>(context_.config.worker_index),
+       .incarnation = context_.config.incarnation,
+       .nonce = protocol::to_nonce(context_.now),
+       .payload = std::vector<uint8_t>(port_index >= kFirstSweepingEchoIndex ? 1 : 0)});
 }
 
 void EchoHandler::on_message(Peer& /*peer*/, const InboundPacket& packet,
@@ -29,7 +33,15 @@ void EchoHandler::on_message(Peer& /*peer*/, const InboundPacket& packet,
   if (message.type == kEchoRequest) {
     wire::ControlMessage reply = message;
     reply.type = kEchoReply;
-    transmitter_.add_reply(packet.source, reply);
+    if (!message.payload.empty() &&
+        (packet.source != swept_peer_ || context_.now - swept_at_ > protocol::kPathTimeout) &&
+        context_.budget.try_reply_sweep(context_.now)) {
+      swept_peer_ = packet.source;
+      swept_at_ = context_.now;
+      transmitter_.add_reply_sweep(packet.source, reply);
+    } else {
+      transmitter_.add_reply(packet.source, reply);
+    }
   } else if (message.format == packet.format) {
     protocol::Time& time = replies_[{packet.source, packet.format}];
     time = std::max(time, protocol::get_request_time(message));

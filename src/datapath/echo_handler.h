@@ -11,6 +11,9 @@ class ControlHandler;
 
 inline constexpr wire::MessageType kEchoRequest{20};
 inline constexpr wire::MessageType kEchoReply{21};
+/// From this port index on, an echo asks for its reply from every source port, because those that
+/// work may differ between the directions. Indexes wrap at wire::kLaneCount.
+inline constexpr uint8_t kFirstSweepingEchoIndex = 4;
 
 /// An echo takes one format there and back, so its reply shows that the format's UDP port is open
 /// in both directions. It changes no lease, path or fence.
@@ -31,6 +34,9 @@ class EchoHandler final : private MessageHandler {
   Context& context_;
   Transmitter& transmitter_;
   Replies replies_;
+  /// The requests from all ports of a peer arrive together, and get one sweep.
+  wire::Ipv4Address swept_peer_ = 0;
+  protocol::Time swept_at_ = protocol::kDistantPast;
 };
 
 }  // namespace overlay::datapath

@@ -45,6 +45,13 @@ void Transmitter::add_control_message(wire::Ipv4Address destination, uint8_t lan
   flush_if_full();
 }
 
+void Transmitter::add_reply_sweep(wire::Ipv4Address destination, wire::ControlMessage reply) {
+  for (size_t count = 0; count < wire::kLaneCount; ++count) {
+    add_reply(destination, reply);
+    reply.reply_lane = (reply.reply_lane + 1) % wire::kLaneCount;
+  }
+}
+
 void Transmitter::flush() {
   if (batch_size_ != 0) {
     context_.counters[kDropUplink] += uplink_.send(std::span(batch_).first(batch_size_));

@@ -47,6 +47,8 @@ class Transmitter {
   void add_reply(wire::Ipv4Address destination, const wire::ControlMessage& reply) {
     add_control_message(destination, reply.reply_lane, reply.reply_format, reply);
   }
+  /// Sends `reply` from every source port, beginning with the one that it names.
+  void add_reply_sweep(wire::Ipv4Address destination, wire::ControlMessage reply);
   /// The probe for an unmanaged host only has to reach the Geneve port, so a build without that
   /// codec sends it as VXLAN.
   const wire::Codec* get_control_codec(wire::Format format) const {

@@ -1,4 +1,5 @@
 // A pair with a single working source port in each direction.
+#include "datapath/echo_handler.h"
 #include "tests/datapath/pair_test.h"
 
 namespace overlay::testing {
@@ -28,6 +29,16 @@ TEST_P(RouteSearchTest, NewPairLosesNoFrame) {
   drop_other_ports();
   send_stream(8s, 20ms);
   expect_all_delivered();
+}
+
+TEST_P(RouteSearchTest, LastAttemptOfAPathCheckIsAnswered) {
+  drop_other_ports();
+  for (size_t step = 0; step < wire::kLaneCount; ++step) {
+    fleet.get_engine(0).send_echo_request(get_address(1), kGeneve,
+                                          datapath::kFirstSweepingEchoIndex + step);
+  }
+  fleet.advance(1ms);
+  EXPECT_THAT(fleet.get_engine(0).get_echo_handler().take_replies(), SizeIs(1));
 }
 
 INSTANTIATE_TEST_SUITE_P(ReplyPorts, RouteSearchTest, ::testing::Range<int>(0, wire::kLaneCount));
