@@ -7,7 +7,8 @@ Status: fixed. Severity 2. Found by an independent model tester of adoption.
 
 **Cause:** Only the old port's queue was lengthened. The test hid it by creating every port with `txqueuelen 16384`.
 
-**Fix:** The new port's queue is 32,767 for the time of the move. Both ports get their original length back once the move is over
+**Fix:** The new port's queue is 32,767 for the time of the move. The
+network's other adopted guests get 8,192, for the frames that the moving guest sends while its routes are closed. All ports get their original length back once the move is over
 and the queue is empty. The test's ports have the default length, which revealed
 [queue-change-drops-frames](queue-change-drops-frames.md).
 

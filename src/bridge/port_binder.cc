@@ -125,6 +125,7 @@ std::vector<std::string> PortBinder::bind_ports(std::span<const Link> links,
     }
   }
 
+  attach_ports(vxlan_networks);
   const AdoptedNetwork empty_network;
   for (const VxlanNetwork& network : vxlan_networks) {
     const auto found = networks.find(network.vni);
@@ -138,6 +139,7 @@ std::vector<std::string> PortBinder::bind_ports(std::span<const Link> links,
   remove_addresses([&](const AddressKey& key) {
     return std::ranges::count(vxlan_networks, key.vni, &VxlanNetwork::vni) == 0;
   });
+  remove_unchecked_entries(links);
   detach_unused_devices(links);
   remove_unused_relays(links, networks);
   return std::move(problems_);
@@ -177,6 +179,44 @@ void PortBinder::add_bridges_without_tunnel(std::span<const Link> links,
   }
 }
 
+void PortBinder::attach_ports(std::span<const VxlanNetwork> vxlan_networks) {
+  slot_by_ifindex_.clear();
+  new_ifindexes_.clear();
+  std::set<int> ifindexes;
+  for (const VxlanNetwork& network : vxlan_networks) {
+    ifindexes.insert(network.vxlan_device.ifindex);
+    for (const Link& port : network.guest_ports) {
+      slot_by_ifindex_[port.ifindex] = assign_slot(port, network.vni);
+      if (attached_ifindexes_.contains(port.ifindex)) {
+        ifindexes.insert(port.ifindex);
+      }
+    }
+  }
+  ifindexes.erase(0);
+  try {
+    if (steering_.get_owner() == kOwnerDaemon) {
+      filter_.set_ports(ifindexes);
+    } else {
+      filter_.remove_table();
+    }
+  } catch (const std::runtime_error& error) {
+    problems_.emplace_back(error.what());
+  }
+}
+
+void PortBinder::remove_unchecked_entries(std::span<const Link> links) {
+  if (new_ifindexes_.empty() || steering_.get_owner() != kOwnerDaemon) {
+    return;
+  }
+  for (const FdbEntry& entry : netlink_.list_fdb_entries()) {
+    // The entry for the guest's own address can still show its arrival.
+    if (new_ifindexes_.contains(entry.ifindex) && entry.kind == FdbEntry::Kind::kLearned &&
+        get_port_address(entry.mac) != find_link(links, entry.ifindex)->mac) {
+      remove_entry_if_present(netlink_, entry.ifindex, entry.mac);
+    }
+  }
+}
+
 void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNetwork& network,
                               std::span<const Link> links) {
   const uint32_t vni = vxlan_network.vni;
@@ -189,10 +229,8 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
 
   std::vector<PortEvidence> ports =
       collect_evidence(vxlan_network.guest_ports, vxlan_network.fdb_entries);
-  std::map<int, uint32_t> slot_by_ifindex;
   for (PortEvidence& port : ports) {
-    const uint32_t slot_index = assign_slot(*port.link, vni);
-    slot_by_ifindex[port.link->ifindex] = slot_index;
+    const uint32_t slot_index = slot_by_ifindex_[port.link->ifindex];
     SteeringSlot& slot = steering_.get_slots()[slot_index];
     store_shared(slot.tunnel_ifindex, tunnel_ifindex);
     if (!port.link->has_carrier) {
@@ -204,7 +242,7 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
         {awaited_claims_[slot_index], load_shared(slot.is_confirmed) != 0 ? slot.mac : 0});
     port.source_macs.erase(0);
   }
-  std::erase_if(ports, [&](const auto& port) { return slot_by_ifindex[port.link->ifindex] == 0; });
+  std::erase_if(ports, [&](const auto& port) { return slot_by_ifindex_[port.link->ifindex] == 0; });
   InterfaceByMac interfaces;
   for (const auto& [mac, vm] : network.vms_by_mac) {
     interfaces[mac] = vm.interface;
@@ -214,7 +252,7 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
 
   std::map<uint64_t, uint32_t> slot_by_mac;
   for (const PortEvidence& port : ports) {
-    const uint32_t slot_index = slot_by_ifindex[port.link->ifindex];
+    const uint32_t slot_index = slot_by_ifindex_[port.link->ifindex];
     const uint64_t mac = mac_by_ifindex[port.link->ifindex];
     if (mac != port.current_mac) {
       clear_identity(steering_.get_slots()[slot_index]);
@@ -235,7 +273,7 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
   attach_relays(network, links, {.role = kRoleRelay, .vni = vni, .tunnel_ifindex = tunnel_ifindex},
                 slot_by_mac);
   for (const PortEvidence& port : ports) {
-    const uint32_t slot_index = slot_by_ifindex[port.link->ifindex];
+    const uint32_t slot_index = slot_by_ifindex_[port.link->ifindex];
     SteeringSlot& slot = steering_.get_slots()[slot_index];
     if (const uint64_t mac = mac_by_ifindex[port.link->ifindex]) {
       record_failure(*port.link, [&] { set_identity(slot, port, network, mac); });
@@ -270,10 +308,12 @@ uint32_t PortBinder::assign_slot(const Link& port, uint32_t vni) {
     }
   }
   // A device without the programs may be a new one with the ifindex of a deleted port.
-  if (attach_device(port, {.role = kRoleGuest, .slot = slot_index, .vni = vni}) &&
-      slots[slot_index].mac != 0) {
-    store_shared(slots[slot_index].is_confirmed, 0);
-    store_shared(slots[slot_index].claimed_mac, 0);
+  if (attach_device(port, {.role = kRoleGuest, .slot = slot_index, .vni = vni})) {
+    new_ifindexes_.insert(port.ifindex);
+    if (slots[slot_index].mac != 0) {
+      store_shared(slots[slot_index].is_confirmed, 0);
+      store_shared(slots[slot_index].claimed_mac, 0);
+    }
   }
   return slot_index;
 }

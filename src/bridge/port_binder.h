@@ -13,6 +13,7 @@
 #include "bridge/tunnel_settings.h"
 #include "bridge/vxlan_network.h"
 #include "datapath/policy.h"
+#include "io/bridge_port_filter.h"
 
 namespace overlay::bridge {
 
@@ -61,6 +62,10 @@ class PortBinder {
   /// bridge has that one. Otherwise its VNI is 0, which blocks its ports.
   void add_bridges_without_tunnel(std::span<const Link> links, const AdoptedNetworks& networks,
                                   std::vector<VxlanNetwork>& vxlan_networks);
+  /// Attaches the guests' ports, and only then lets their bridges forward to them.
+  void attach_ports(std::span<const VxlanNetwork> vxlan_networks);
+  /// A port can have taught its bridge any address before it was attached.
+  void remove_unchecked_entries(std::span<const Link> links);
   void bind_network(const VxlanNetwork& vxlan_network, const AdoptedNetwork& network,
                     std::span<const Link> links);
   uint32_t assign_slot(const Link& port, uint32_t vni);
@@ -89,6 +94,7 @@ class PortBinder {
 
   Netlink& netlink_;
   Steering& steering_;
+  io::BridgePortFilter filter_;
   /// The devices that this process has attached.
   std::set<int> attached_ifindexes_;
   /// The addresses of the static forwarding entries that this process has written.
@@ -100,9 +106,11 @@ class PortBinder {
   /// By slot.
   std::map<uint32_t, uint64_t> awaited_claims_;
 
-  /// These three belong to one call of bind_ports().
+  /// These belong to one call of bind_ports().
   std::map<int, SteeringDevice> devices_;
   std::set<int> used_ifindexes_;
+  std::map<int, uint32_t> slot_by_ifindex_;
+  std::set<int> new_ifindexes_;
   std::vector<std::string> problems_;
 };
 

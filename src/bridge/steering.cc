@@ -14,6 +14,7 @@
 #include <chrono>
 
 #include "bridge/vxlan_network.h"
+#include "io/bridge_port_filter.h"
 
 asm(".pushsection .rodata\n"
     ".balign 8\n"
@@ -197,6 +198,7 @@ void Steering::restore_segmenter(Netlink& netlink, std::span<const Link> links) 
 }
 
 void Steering::remove_classifier(Netlink& netlink) {
+  io::BridgePortFilter().remove_table();
   for (const Link& link : netlink.list_links()) {
     if (link.name != kSegmenterOutputName) {
       detach_program(link.ifindex, kIngressSite);

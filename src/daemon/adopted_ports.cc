@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <atomic>
+#include <ctime>
 
 namespace overlay::daemon {
 namespace {
@@ -15,9 +16,15 @@ constexpr protocol::Duration kEvidencePollInterval = 20ms;
 constexpr protocol::Duration kRetryInterval = 200ms;
 /// For the changes that cause no link event, such as a detached program or a flushed entry.
 constexpr protocol::Duration kVerificationInterval = 1s;
-/// On a host with many ports, the interval is this many times the duration of one verification.
+/// On a host with many ports, the interval is this many times the CPU time of one verification.
 constexpr int kVerificationIntervalFactor = 20;
 constexpr size_t kMaxReportedProblemCount = 16;
+
+std::chrono::nanoseconds get_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
 
 bridge::GuestLocation get_location(const schema::Vm& vm, wire::Ipv4Address address) {
   if (vm.host_address() == address) {
@@ -298,14 +305,13 @@ void AdoptedPorts::handle_timer() {
 }
 
 void AdoptedPorts::verify_kernel_state() {
-  const auto start_time = std::chrono::steady_clock::now();
+  const std::chrono::nanoseconds start_time = get_thread_cpu_time();
   if (classifier_ || !failed_vms_.empty()) {
     needs_links_ = true;
     update_ports();
   }
   verification_timer_.start(std::max<protocol::Duration>(
-      kVerificationInterval,
-      (std::chrono::steady_clock::now() - start_time) * kVerificationIntervalFactor));
+      kVerificationInterval, (get_thread_cpu_time() - start_time) * kVerificationIntervalFactor));
 }
 
 std::vector<std::string> AdoptedPorts::reload_classifier() {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "bridge/residency.h"
 #include "bridge/vxlan_network.h"
 
@@ -16,14 +18,38 @@ constexpr uint32_t kQueuePackets = 16384;
 /// The new host writes the old host's queue and the frames that the senders have held at once.
 /// Linux accepts no longer queue.
 constexpr uint32_t kArrivalQueuePackets = 32767;
+/// For the frames that a moving guest has sent while its routes were closed.
+constexpr uint32_t kPeerQueuePackets = 8192;
+/// Each change takes the control thread about a millisecond.
+constexpr int kMaxPeerChangeCount = 32;
 /// For the frames that are still on their way when a move ends.
 constexpr protocol::Duration kQueueRestoreDelay = std::chrono::seconds(1);
 constexpr protocol::Duration kShaperPollInterval = std::chrono::milliseconds(2);
 
+bool has_move(const schema::Vm& vm) {
+  return vm.previous_host_address() != 0 || vm.next_host_address() != 0;
+}
+
+bool has_move_in_network(const TableSet& tables, uint32_t vni) {
+  const auto& vms = tables.get_vms();
+  return std::any_of(vms.lower_bound({vni, 0}), vms.lower_bound({vni + 1, 0}),
+                     [](const auto& entry) { return has_move(entry.second); });
+}
+
 /// Linux discards the frames beyond a TAP device's new queue length.
 bool is_queue_empty(const bridge::Link& link) {
   try {
-    return !link.has_carrier || !io::tap::GuestQueues(link.name).has_frames();
+    if (!link.has_carrier) {
+      return true;
+    }
+    // A busy guest's queue is empty only now and then.
+    constexpr int kSampleCount = 1000;
+    const io::tap::GuestQueues queues(link.name);
+    int sample_count = 0;
+    while (sample_count < kSampleCount && queues.has_frames()) {
+      ++sample_count;
+    }
+    return sample_count < kSampleCount;
   } catch (const std::runtime_error& error) {
     spdlog::debug("cannot read the queue of {}: {}", link.name, error.what());
     return false;
@@ -41,6 +67,8 @@ std::vector<std::string> LeavingGuests::follow_tables(bridge::Steering& steering
   std::map<int, Guest> previous_guests = std::exchange(guests_, {});
   const bool is_timer_running = !previous_guests.empty();
   std::vector<std::string> problems;
+  std::map<uint32_t, bool> has_move_by_vni;
+  int peer_change_count = 0;
   for (const bridge::Link& link : links) {
     const auto device = devices.find(link.ifindex);
     if (link.kind != "tun" || device == devices.end() ||
@@ -51,16 +79,23 @@ std::vector<std::string> LeavingGuests::follow_tables(bridge::Steering& steering
     const auto vm = vms.find({key.vni, key.mac});
     const auto port = ports.find(key);
     auto previous = previous_guests.extract(link.ifindex);
-    const bool is_moving =
-        vm != vms.end() && port != ports.end() &&
-        (vm->second.previous_host_address() != 0 || vm->second.next_host_address() != 0);
+    const bool is_identified = vm != vms.end() && port != ports.end();
+    const bool is_moving = is_identified && has_move(vm->second);
+    if (!has_move_by_vni.contains(key.vni)) {
+      has_move_by_vni[key.vni] = has_move_in_network(host_.state.get_tables(), key.vni);
+    }
     const bool is_leaving =
         is_moving &&
         (vm->second.previous_host_address() == address ||
          (vm->second.host_address() == address && vm->second.next_host_address() != 0));
     try {
-      const uint32_t moving_length = is_leaving ? kQueuePackets : kArrivalQueuePackets;
-      update_queue_length(steering, link, is_moving ? moving_length : 0);
+      if (is_moving) {
+        raise_queue(steering, link, is_leaving ? kQueuePackets : kArrivalQueuePackets);
+      } else if (is_identified && has_move_by_vni[key.vni] &&
+                 (link.queue_length >= kPeerQueuePackets ||
+                  peer_change_count++ < kMaxPeerChangeCount)) {
+        raise_queue(steering, link, kPeerQueuePackets);
+      }
     } catch (const std::runtime_error& error) {
       problems.push_back(
           fmt::format("cannot change the queue length of port {}: {}", link.name, error.what()));
@@ -79,6 +114,7 @@ std::vector<std::string> LeavingGuests::follow_tables(bridge::Steering& steering
   }
   std::erase_if(raised_queues_,
                 [&](const auto& entry) { return find_link(links, entry.first) == nullptr; });
+  restore_oldest_queue(steering, links);
   if (raised_queues_.empty()) {
     port_queues_.reset();
   }
@@ -89,29 +125,42 @@ std::vector<std::string> LeavingGuests::follow_tables(bridge::Steering& steering
   return problems;
 }
 
-void LeavingGuests::update_queue_length(bridge::Steering& steering, const bridge::Link& link,
-                                        uint32_t min_length) {
-  const auto set_length = [&](uint32_t length) {
-    if (!port_queues_) {
-      port_queues_ = std::make_unique<bridge::PortQueues>(netlink_, steering);
-    }
-    return port_queues_->set_queue_length(link.ifindex, length);
-  };
-  const auto now = std::chrono::steady_clock::now();
+void LeavingGuests::raise_queue(bridge::Steering& steering, const bridge::Link& link,
+                                uint32_t min_length) {
   if (link.queue_length < min_length) {
     raised_queues_.try_emplace(link.ifindex, RaisedQueue{.original_length = link.queue_length});
-    set_length(min_length);
+    set_queue_length(steering, link.ifindex, min_length);
   }
-  const auto raised = raised_queues_.find(link.ifindex);
-  if (raised == raised_queues_.end()) {
+  if (const auto raised = raised_queues_.find(link.ifindex); raised != raised_queues_.end()) {
+    raised->second.last_move_time = std::chrono::steady_clock::now();
+  }
+}
+
+void LeavingGuests::restore_oldest_queue(bridge::Steering& steering,
+                                         std::span<const bridge::Link> links) {
+  const auto now = std::chrono::steady_clock::now();
+  const auto oldest = std::ranges::min_element(
+      raised_queues_, {}, [](const auto& entry) { return entry.second.last_move_time; });
+  if (oldest == raised_queues_.end() || now - oldest->second.last_move_time < kQueueRestoreDelay) {
     return;
   }
-  if (min_length != 0) {
-    raised->second.last_move_time = now;
-  } else if (now - raised->second.last_move_time > kQueueRestoreDelay && is_queue_empty(link) &&
-             set_length(raised->second.original_length)) {
-    raised_queues_.erase(raised);
+  oldest->second.last_move_time = now;
+  const bridge::Link& link = *find_link(links, oldest->first);
+  try {
+    if (is_queue_empty(link) &&
+        set_queue_length(steering, link.ifindex, oldest->second.original_length)) {
+      raised_queues_.erase(oldest);
+    }
+  } catch (const std::runtime_error& error) {
+    spdlog::debug("cannot restore the queue length of {}: {}", link.name, error.what());
   }
+}
+
+bool LeavingGuests::set_queue_length(bridge::Steering& steering, int ifindex, uint32_t length) {
+  if (!port_queues_) {
+    port_queues_ = std::make_unique<bridge::PortQueues>(netlink_, steering);
+  }
+  return port_queues_->set_queue_length(ifindex, length);
 }
 
 LeavingGuests::Guest LeavingGuests::open_guest(const bridge::Link& link) {

@@ -1,6 +1,7 @@
 // Gives the port of each adopted VM that is armed to leave this host the queues of its guest's TAP
 // device, from which the move takes the frames that the guest has not read. For the time of a move,
-// it lengthens those queues on both hosts. Control thread only.
+// it lengthens the queues of all guests in that network, since each can get a backlog. Control
+// thread only.
 #pragma once
 
 #include "bridge/port_queues.h"
@@ -36,14 +37,15 @@ class LeavingGuests {
 
   struct RaisedQueue {
     uint32_t original_length = 0;
-    /// When the VM was last seen in a move.
+    /// When its network last had a move, or the queue had frames.
     std::chrono::steady_clock::time_point last_move_time;
   };
 
-  /// `min_length` is 0 unless the port's VM moves. A change that would lose frames is left to a
-  /// later call.
-  void update_queue_length(bridge::Steering& steering, const bridge::Link& link,
-                           uint32_t min_length);
+  /// These leave a change that would lose frames to a later call.
+  void raise_queue(bridge::Steering& steering, const bridge::Link& link, uint32_t min_length);
+  /// Only one, because that searches all processes.
+  void restore_oldest_queue(bridge::Steering& steering, std::span<const bridge::Link> links);
+  bool set_queue_length(bridge::Steering& steering, int ifindex, uint32_t length);
   Guest open_guest(const bridge::Link& link);
   void release_exited_guests();
   /// With `is_poll`, only those of the guests that have left.

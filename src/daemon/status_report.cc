@@ -140,6 +140,10 @@ void add_peer_metrics(const std::vector<schema::PeerReport>& peers, MetricList& 
 
 }  // namespace
 
+std::string replace_invalid_utf8(const std::string& text) {
+  return Json::parse(Json(text).dump(-1, ' ', false, Json::error_handler_t::replace));
+}
+
 std::string format_status_json(const StatusSources& sources) {
   const auto& [config, host, status, controller_endpoint, collect_counters] = sources;
   const auto& assignment = host.state.get_assignment();

@@ -17,6 +17,9 @@ struct StatusSources {
   std::function<CounterMap()> collect_counters;
 };
 
+/// Device names and paths can have any bytes, but protobuf parses only UTF-8 in a string.
+std::string replace_invalid_utf8(const std::string& text);
+
 /// The fields are listed in docs/overlayd.md.
 std::string format_status_json(const StatusSources& sources);
 std::string format_saved_state_json(const std::optional<SavedState>& saved);

@@ -50,6 +50,9 @@ def check_changes(fleet, is_control):
     def has_static_entry():
         return f"{local.mac} dev {local.port} sticky" in host.run_shell("bridge fdb show")
 
+    def has_port_filter():
+        return "oif != @ports iif @ports drop" in host.run_shell("nft list ruleset")
+
     def restart_after(change):
         host.stop_daemon()
         change()
@@ -77,6 +80,7 @@ def check_changes(fleet, is_control):
         ("a deleted qdisc", f"tc qdisc del dev {local.port} clsact", is_served),
         ("an uplink's deleted qdisc", "tc qdisc del dev eth0 clsact", is_served),
         ("a deleted entry", f"bridge fdb del {local.mac} dev vnet1 master", has_static_entry),
+        ("a flushed ruleset", "nft flush ruleset", has_port_filter),
         ("a deleted segmenter", "ip link delete ovsegment0", is_served),
         (
             "a segmenter deleted while overlayd is down",
@@ -132,6 +136,11 @@ def check_changes(fleet, is_control):
             "a VM removed while overlayd is down",
             lambda: restart_after(remove_vm_and_state),
             lambda: count_relays() == 1,
+        ),
+        (
+            "a hand-back",
+            lambda: host.run_adopt("hand-back", "--force"),
+            lambda: not has_port_filter(),
         ),
     ]
     for name, change, is_repaired in [("nothing", "", is_served)] + ([] if is_control else steps):
