@@ -1,6 +1,6 @@
 # A renamed `tap` VM keeps its old name in status, metrics and capture
 
-Status: open. Severity 1. Found by an independent model tester of tenants and moves.
+Status: fixed. Severity 1. Found by an independent model tester of tenants and moves.
 
 **Trigger:** `apply` renames blue's `tap` VM `web` to `blue-web`. Tenant red later gets a VM `web` on the same host.
 
@@ -11,4 +11,9 @@ with a renamed VM's new name fails with "has no port on this host".
 (`has_same_device`), and nothing refreshes the copy, which src/daemon/port_capture.cc:24 and src/daemon/status_report.cc:28 and 123
 (the metrics' `vm` label) read.
 
-**Test:** `tests/regression/tenants/renamed-tap-vm-keeps-old-name.py`, an expected failure.
+**Fix:** `PortTable` takes each port's name from the tables at every change. The record has a port's worker by VNI and MAC address, and
+still reads the entries by name of earlier releases.
+
+**Cost:** After a return to 0.3.0 by a restart, a port may get another worker.
+
+**Tests:** `tests/regression/tenants/renamed-tap-vm-keeps-old-name.py`.

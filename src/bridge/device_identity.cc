@@ -14,8 +14,6 @@
 namespace overlay::bridge {
 namespace {
 
-constexpr std::string_view kMarkPrefix = "overlay-vni";
-
 /// 48 bits of an FNV-1a hash.
 std::string get_previous_relay_name(std::string_view interface) {
   uint64_t hash = 0xcbf29ce484222325;
@@ -61,41 +59,6 @@ void remove_if_closed_relay(Netlink& netlink, const Link& link) {
       link.is_up && !link.has_carrier && io::tap::is_own_interface(link.name)) {
     netlink.delete_link(link.ifindex);
   }
-}
-
-void claim_tap_device(const schema::Vm& vm) {
-  if (if_nametoindex(vm.interface().c_str()) == 0) {
-    return;
-  }
-  Netlink netlink;
-  const Link device = netlink.get_link(vm.interface());
-  if (device.kind != "tun") {
-    return;
-  }
-  if (device.master_ifindex != 0) {
-    for (const Link& link : netlink.list_links()) {
-      if (link.vxlan && link.master_ifindex == device.master_ifindex) {
-        throw std::runtime_error(
-            fmt::format("{} is on the bridge of VXLAN device {}; expected port type adopted",
-                        device.name, link.name));
-      }
-    }
-  }
-  // An alternative name is unique in its network namespace, and a VM can change its device.
-  const std::string mark =
-      fmt::format("{}{}-mac{:012x}-{}", kMarkPrefix, vm.vni(), vm.mac(), device.ifindex);
-  for (const std::string& name : device.alternative_names) {
-    if (name == mark) {
-      return;
-    }
-    if (name.starts_with(kMarkPrefix)) {
-      throw std::runtime_error(fmt::format(
-          "{0} belongs to another VM; if that guest has left it, run `ip link property del dev {0} "
-          "altname {1}`",
-          device.name, name));
-    }
-  }
-  netlink.add_alternative_name(device.ifindex, mark);
 }
 
 }  // namespace overlay::bridge

@@ -19,8 +19,4 @@ std::string resolve_relay_name(const schema::Vm& vm);
 /// Deletes `link` if it is a relay that no process has open.
 void remove_if_closed_relay(Netlink& netlink, const Link& link);
 
-/// Marks the device of a tap port as that of `vm`, if it exists. Throws std::runtime_error if it is
-/// marked for another VM, or is on the bridge of a kernel VXLAN device.
-void claim_tap_device(const schema::Vm& vm);
-
 }  // namespace overlay::bridge

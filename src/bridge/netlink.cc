@@ -5,6 +5,7 @@
 #include <linux/if.h>
 #include <linux/if_bridge.h>
 #include <linux/if_ether.h>
+#include <linux/net_namespace.h>
 #include <linux/pkt_sched.h>
 #include <netlink/msg.h>
 #include <netlink/route/addr.h>
@@ -115,6 +116,7 @@ int append_link(nl_msg* message, void* links) {
             .queue_length = static_cast<uint32_t>(attributes.get_integer(IFLA_TXQLEN)),
             .is_up = (info->ifi_flags & IFF_UP) != 0,
             .has_carrier = (info->ifi_flags & IFF_LOWER_UP) != 0,
+            .alias = get_text(attributes[IFLA_IFALIAS]),
             .root_qdisc = get_text(attributes[IFLA_QDISC]),
             .settings = parse_attributes(kind[IFLA_INFO_DATA]),
             .port_settings = parse_attributes(kind[IFLA_INFO_SLAVE_DATA])};
@@ -128,6 +130,32 @@ int append_link(nl_msg* message, void* links) {
   }
   static_cast<std::vector<Link>*>(links)->push_back(std::move(link));
   return NL_OK;
+}
+
+int append_namespace_id(nl_msg* message, void* ids) {
+  const nlattr* id = nlmsg_find_attr(nlmsg_hdr(message), sizeof(rtgenmsg), NETNSA_NSID);
+  static_cast<std::vector<int>*>(ids)->push_back(nla_get_s32(id));
+  return NL_OK;
+}
+
+/// A request with one 32-bit attribute, in the layout of the message.
+template <typename Header>
+struct RequestWithAttribute {
+  alignas(NLMSG_ALIGNTO) Header header{};
+  alignas(NLMSG_ALIGNTO) uint16_t attribute_size = NLA_HDRLEN + sizeof(int32_t);
+  uint16_t attribute_type = 0;
+  int32_t value = 0;
+};
+
+int change_alternative_name(nl_sock* socket, int type, int flags, int ifindex,
+                            const std::string& name) {
+  ifinfomsg info{.ifi_index = ifindex};
+  nl_msg* message = nlmsg_alloc_simple(type, flags);
+  nlmsg_append(message, &info, sizeof info, NLMSG_ALIGNTO);
+  nlattr* properties = nla_nest_start(message, IFLA_PROP_LIST | NLA_F_NESTED);
+  nla_put_string(message, IFLA_ALT_IFNAME, name.c_str());
+  nla_nest_end(message, properties);
+  return nl_send_sync(socket, message);
 }
 
 template <typename Modify>
@@ -308,13 +336,42 @@ void Netlink::set_multicast_router(int ifindex) {
 }
 
 void Netlink::add_alternative_name(int ifindex, const std::string& name) {
-  ifinfomsg info{.ifi_index = ifindex};
-  nl_msg* message = nlmsg_alloc_simple(RTM_NEWLINKPROP, NLM_F_CREATE);
-  nlmsg_append(message, &info, sizeof info, NLMSG_ALIGNTO);
-  nlattr* properties = nla_nest_start(message, IFLA_PROP_LIST | NLA_F_NESTED);
-  nla_put_string(message, IFLA_ALT_IFNAME, name.c_str());
-  nla_nest_end(message, properties);
-  check_netlink_result(nl_send_sync(socket_.get(), message), "add the alternative name " + name);
+  check_netlink_result(
+      change_alternative_name(socket_.get(), RTM_NEWLINKPROP, NLM_F_CREATE, ifindex, name),
+      "add the alternative name " + name);
+}
+
+void Netlink::remove_alternative_name(int ifindex, const std::string& name) {
+  check_netlink_result(change_alternative_name(socket_.get(), RTM_DELLINKPROP, 0, ifindex, name),
+                       "remove the alternative name " + name);
+}
+
+std::vector<int> Netlink::list_namespace_ids() {
+  return dump_entries<int>(socket_.get(), RTM_GETNSID, rtgenmsg{}, append_namespace_id,
+                           "list the network namespaces");
+}
+
+int Netlink::find_namespace_id(int descriptor) {
+  RequestWithAttribute<rtgenmsg> request{.attribute_type = NETNSA_FD, .value = descriptor};
+  std::vector<int> ids;
+  check_netlink_result(nl_send_simple(socket_.get(), RTM_GETNSID, 0, &request, sizeof request),
+                       "query a network namespace");
+  // An error means that the file is no network namespace.
+  if (receive_entries(socket_.get(), append_namespace_id, &ids) < 0) {
+    return -1;
+  }
+  check_netlink_result(nl_wait_for_ack(socket_.get()), "query a network namespace");
+  return ids.at(0);
+}
+
+std::vector<Link> Netlink::list_tap_devices(std::optional<int> namespace_id) {
+  const RequestWithAttribute<ifinfomsg> request{
+      .attribute_type = namespace_id ? IFLA_TARGET_NETNSID : IFLA_UNSPEC,
+      .value = namespace_id.value_or(0)};
+  std::vector<Link> links =
+      dump_entries<Link>(socket_.get(), RTM_GETLINK, request, append_link, "list the TAP devices");
+  std::erase_if(links, [](const Link& link) { return link.kind != "tun"; });
+  return links;
 }
 
 void Netlink::add_veth_pair(const std::string& name, const std::string& peer_name) {

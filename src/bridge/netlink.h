@@ -46,6 +46,7 @@ struct Link {
   /// IPv4 and IPv6 addresses of global scope.
   std::vector<std::string> address_texts;
   std::vector<std::string> alternative_names;
+  std::string alias;
   std::string root_qdisc;
   /// The settings of its kind, and those as a port of its master.
   Attributes settings;
@@ -91,6 +92,12 @@ class LinkMonitor {
 class Netlink {
  public:
   std::vector<Link> list_links();
+  /// The IDs that this network namespace has for others.
+  std::vector<int> list_namespace_ids();
+  /// The ID of the namespace that `descriptor` refers to, or -1.
+  int find_namespace_id(int descriptor);
+  /// Those of another namespace, if `namespace_id` is set. Leaves the addresses empty.
+  std::vector<Link> list_tap_devices(std::optional<int> namespace_id);
   /// Leaves the addresses empty.
   Link get_link(const std::string& name);
   void set_link_up(int ifindex, bool is_up);
@@ -100,6 +107,7 @@ class Netlink {
   /// Makes a bridge port a permanent multicast router port.
   void set_multicast_router(int ifindex);
   void add_alternative_name(int ifindex, const std::string& name);
+  void remove_alternative_name(int ifindex, const std::string& name);
   void add_veth_pair(const std::string& name, const std::string& peer_name);
   void delete_link(int ifindex);
   /// Returns the kinds of the device's qdiscs, such as "htb" and "ingress".

@@ -51,6 +51,14 @@ FileDescriptor connect_unix(const std::filesystem::path& path, int type) {
   return socket;
 }
 
+ucred get_peer_credentials(int socket) {
+  ucred credentials = {};
+  socklen_t size = sizeof(credentials);
+  check_system_call(::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size),
+                    "get SO_PEERCRED");
+  return credentials;
+}
+
 ssize_t send_with_descriptors(int socket, std::span<const uint8_t> data,
                               std::span<const int> descriptors, int flags) {
   if (descriptors.size() > kMaxDescriptorsPerMessage) {

@@ -22,6 +22,9 @@ FileDescriptor listen_unix(const std::filesystem::path& path, int type = SOCK_ST
 /// Throws std::system_error.
 FileDescriptor connect_unix(const std::filesystem::path& path, int type = SOCK_STREAM);
 
+/// Throws std::system_error.
+ucred get_peer_credentials(int socket);
+
 /// As sendmsg(2) with MSG_NOSIGNAL: returns the byte count, or -1 with errno set. `data` must not
 /// be empty.
 ssize_t send_with_descriptors(int socket, std::span<const uint8_t> data,

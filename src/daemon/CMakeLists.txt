@@ -12,9 +12,9 @@ add_library(overlay_daemon STATIC
   data_plane.cc event_loop.cc event_stream.cc handover.cc handover_source.cc
   handover_target.cc heap_reserve.cc leaving_guests.cc
   legacy_runtime_files.cc realtime_priority.cc record_file.cc
-  metrics_server.cc port_table.cc service_user.cc signals.cc start_gate.cc state_file.cc status_report.cc
+  metrics_server.cc port_sockets.cc port_table.cc service_user.cc signals.cc start_gate.cc state_file.cc status_report.cc
   port_capture.cc provisional_tables.cc reachability_check.cc task_queue.cc start_check_runner.cc
-  unmanaged_host_gate.cc worker.cc)
+  tap_devices.cc unmanaged_host_gate.cc worker.cc)
 target_link_libraries(overlay_daemon PUBLIC
   overlay_admin overlay_bridge overlay_credentials overlay_datapath overlay_host_state overlay_http overlay_io
   nlohmann_json::nlohmann_json prometheus-cpp::core

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "common/system_error.h"
+#include "common/unix_socket.h"
 #include "daemon/exit_status.h"
 
 namespace overlay::daemon {
@@ -32,14 +32,6 @@ void send_error(const AdminConnection& connection, const std::string& error, boo
   send_response(connection, response);
 }
 
-ucred get_peer_credentials(int socket) {
-  ucred credentials = {};
-  socklen_t size = sizeof(credentials);
-  common::check_system_call(::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size),
-                            "get SO_PEERCRED");
-  return credentials;
-}
-
 AdminServer::AdminServer(EventLoop& loop, int listener, Callbacks callbacks)
     : loop_(loop),
       listener_(listener),
@@ -51,7 +43,7 @@ void AdminServer::accept_clients() {
   while (common::FileDescriptor socket{
       ::accept4(listener_, nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK)}) {
     const int descriptor = socket.get();
-    const uid_t user = get_peer_credentials(descriptor).uid;
+    const uid_t user = common::get_peer_credentials(descriptor).uid;
     if ((user == 0 || user == ::geteuid()) && clients_.size() < kMaxClientCount) {
       clients_.emplace(descriptor, Client{std::make_shared<AdminChannel>(std::move(socket)),
                                           loop_.watch_descriptor(descriptor, [this, descriptor] {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <sys/socket.h>
-
 #include <map>
 #include <memory>
 
@@ -18,7 +16,6 @@ bool send_response(const AdminConnection& connection, const admin::Response& res
                    const DescriptorList& descriptors = {});
 void send_error(const AdminConnection& connection, const std::string& error,
                 bool is_retryable = false);
-ucred get_peer_credentials(int socket);
 
 /// Accepts connections from root and from the daemon's own user, and reads their requests.
 class AdminServer {

@@ -321,6 +321,9 @@ void Daemon::become_live_if_allowed() {
       start_check_ ? start_check_->release_uplinks() : io::create_uplinks(config_.uplink));
   start_check_.reset();
   const schema::TableUpdate snapshot = state.get_tables().make_snapshot();
+  if (table_source_ == TableSource::kController) {
+    host_.data_plane->get_ports().remove_abandoned_devices(state.get_tables());
+  }
   host_.data_plane->apply_changes({.tables = &snapshot}, state.get_tables());
   host_.data_plane->start_forwarding([&](Worker& worker) {
     start_witness_watch(worker);
@@ -329,7 +332,6 @@ void Daemon::become_live_if_allowed() {
       worker.get_engine().set_assignment(assignment);
     }
   });
-  host_.data_plane->get_ports().remove_stale_sockets();
   adopted_ports_.update_ports();
   on_ready_();
   on_live();

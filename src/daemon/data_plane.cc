@@ -151,8 +151,8 @@ bool DataPlane::check_devices() {
   return std::exchange(device_error_, error) != error;
 }
 
-void DataPlane::import_port(const schema::Vm& vm, io::ExportedDevice exported,
-                            uint32_t worker_index) {
+void DataPlane::import_port(const schema::Vm& vm, const TableSet& tables,
+                            io::ExportedDevice exported, uint32_t worker_index) {
   if (worker_index >= workers_.size()) {
     throw std::runtime_error(fmt::format("VM '{}' has worker index {}", vm.name(), worker_index));
   }
@@ -162,7 +162,7 @@ void DataPlane::import_port(const schema::Vm& vm, io::ExportedDevice exported,
       worker->detach_port(key);
     }
   }
-  ports_.import_port(vm, std::move(exported), worker_index);
+  ports_.import_port(vm, tables, std::move(exported), worker_index);
   for (const auto& worker : workers_) {
     attach_port(*worker, key);
   }

@@ -62,7 +62,8 @@ class DataPlane {
     return device_error_.empty() ? ports_.get_error() : device_error_;
   }
   /// For use while the workers are stopped. Replaces any earlier port of the VM.
-  void import_port(const schema::Vm& vm, io::ExportedDevice exported, uint32_t worker_index);
+  void import_port(const schema::Vm& vm, const TableSet& tables, io::ExportedDevice exported,
+                   uint32_t worker_index);
 
   /// `on_started` runs on each worker before its first poll.
   void start_forwarding(const WorkerFunction& on_started = [](Worker&) {});

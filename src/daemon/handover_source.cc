@@ -9,6 +9,7 @@
 #include <numeric>
 
 #include "common/program.h"
+#include "common/unix_socket.h"
 #include "daemon/exit_status.h"
 #include "daemon/format_names.h"
 #include "daemon/realtime_priority.h"
@@ -154,7 +155,7 @@ void HandoverSource::handle_prepare(const admin::PrepareRequest& request,
   const size_t state_size = std::reduce(state_sizes.begin(), state_sizes.end());
   auto attempt = std::make_unique<Attempt>(memory_file.get(), state_size,
                                            host_.data_plane->get_receive_queues());
-  const pid_t pid = get_peer_credentials(connection.lock()->get_descriptor()).pid;
+  const pid_t pid = common::get_peer_credentials(connection.lock()->get_descriptor()).pid;
   attempt->process = {connection, pid, common::FileDescriptor(::syscall(SYS_pidfd_open, pid, 0))};
 
   attempt->worker_threads = get_worker_threads(*host_.data_plane);

@@ -54,7 +54,7 @@ void update_record(RecordFile& record, const Message& message) {
 void import_port(HostResources& host, const admin::Port& port, DescriptorList& descriptors) {
   host.data_plane->import_port(
       host.state.get_tables().get_vms().at({port.vm().vni(), port.vm().mac()}),
-      decode_device(port.device(), descriptors), port.worker_index());
+      host.state.get_tables(), decode_device(port.device(), descriptors), port.worker_index());
 }
 
 std::vector<std::unique_ptr<io::Uplink>> import_uplinks(const io::UplinkConfig& config,

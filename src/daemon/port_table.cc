@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <set>
 
 #include "bridge/device_identity.h"
 #include "daemon/record_entries.h"
@@ -25,7 +24,28 @@ bool has_same_device(const schema::Vm& left, const schema::Vm& right) {
   }
 }
 
+std::string get_network_name(const TableSet& tables, const schema::Vm& vm) {
+  const auto network = tables.get_networks().find(vm.vni());
+  return network == tables.get_networks().end() ? "" : network->second.name();
+}
+
+/// A vhost-user port keeps its connection when its VM is renamed.
+bool can_keep_port(const PortTable::Entry& entry, const schema::Vm& vm, const TableSet& tables) {
+  return entry.network_name == get_network_name(tables, vm) &&
+         (has_same_device(entry.vm, vm) || (entry.vm.port_type() == schema::PORT_TYPE_VHOST_USER &&
+                                            vm.port_type() == schema::PORT_TYPE_VHOST_USER));
+}
+
 }  // namespace
+
+bridge::TapOwner PortTable::get_tap_owner(const schema::Vm& vm,
+                                          const std::string& network_name) const {
+  return {vm.vni(), vm.mac(), network_name, config_.uplink.address, vm.interface()};
+}
+
+io::PeerFilter PortTable::make_peer_filter(datapath::VmKey vm) {
+  return [this, vm](pid_t pid) { return sockets_.admit_process(vm, pid); };
+}
 
 bool PortTable::is_local(const schema::Vm& vm) const {
   const wire::Ipv4Address address = config_.uplink.address;
@@ -34,7 +54,8 @@ bool PortTable::is_local(const schema::Vm& vm) const {
 }
 
 std::string PortTable::check_ports() {
-  std::string error;
+  std::string error = sockets_.check_processes();
+  sockets_.update_directory();
   for (auto& [key, entry] : entries_) {
     const io::DeviceHealth health = entry.port->check_health();
     entry.needs_reopen = health.needs_reopen;
@@ -43,6 +64,9 @@ std::string PortTable::check_ports() {
       spdlog::info("opening the port of VM '{}' again: {}", entry.vm.name(), health.error);
     } else if (!health.error.empty()) {
       error = fmt::format("the port of VM '{}' is down: {}", entry.vm.name(), health.error);
+    } else if (entry.vm.port_type() == schema::PORT_TYPE_TAP) {
+      tap_devices_.update_descriptor_store(get_tap_owner(entry.vm, entry.network_name),
+                                           *entry.port);
     }
   }
   return error;
@@ -53,7 +77,7 @@ std::vector<datapath::VmKey> PortTable::find_obsolete_ports(const TableSet& tabl
   for (const auto& [key, entry] : entries_) {
     const auto current = tables.get_vms().find({key.vni, key.mac});
     if (entry.needs_reopen || current == tables.get_vms().end() || !is_local(current->second) ||
-        !has_same_device(entry.vm, current->second)) {
+        !can_keep_port(entry, current->second, tables)) {
       obsolete_ports.push_back(key);
     }
   }
@@ -62,17 +86,44 @@ std::vector<datapath::VmKey> PortTable::find_obsolete_ports(const TableSet& tabl
 
 void PortTable::remove_port(datapath::VmKey vm) {
   const auto node = entries_.extract(vm);
-  if (!node.mapped().needs_reopen) {
-    record_.erase_entry(make_port_worker_key(node.mapped().vm.name()));
+  const Entry& entry = node.mapped();
+  if (!entry.needs_reopen) {
+    record_.erase_entry(make_port_worker_key(vm));
+    record_.erase_entry(make_port_worker_key(entry.vm.name()));
   }
-  try {
-    node.mapped().port->remove_endpoint();
-  } catch (const std::runtime_error& error) {
-    spdlog::warn("cannot remove the port of VM '{}': {}", node.mapped().vm.name(), error.what());
+  if (entry.vm.port_type() == schema::PORT_TYPE_VHOST_USER) {
+    sockets_.remove_socket(vm);
+  } else {
+    tap_devices_.remove_stored_descriptor(get_tap_owner(entry.vm, entry.network_name));
+    entry.port->remove_endpoint();
   }
 }
 
+void PortTable::record_worker(const Entry& entry) {
+  std::ignore =
+      record_.put_entry(make_port_worker_key(datapath::VmKey{entry.vm.vni(), entry.vm.mac()}),
+                        protocol::encode_number(entry.worker_index));
+  record_.erase_entry(make_port_worker_key(entry.vm.name()));
+}
+
+void PortTable::update_entries(const TableSet& tables) {
+  std::map<datapath::VmKey, std::string> socket_names;
+  for (auto& [key, entry] : entries_) {
+    const schema::Vm& vm = tables.get_vms().at({key.vni, key.mac});
+    if (vm.name() != entry.vm.name()) {
+      // A port from an earlier release has its entry under the old name.
+      record_worker(entry);
+      entry.vm.set_name(vm.name());
+      if (vm.port_type() == schema::PORT_TYPE_VHOST_USER) {
+        socket_names[key] = vm.name();
+      }
+    }
+  }
+  sockets_.rename_sockets(socket_names);
+}
+
 std::vector<datapath::VmKey> PortTable::create_missing_ports(const TableSet& tables) {
+  update_entries(tables);
   std::vector<datapath::VmKey> created_ports;
   std::string error;
   failed_vms_.clear();
@@ -83,9 +134,9 @@ std::vector<datapath::VmKey> PortTable::create_missing_ports(const TableSet& tab
     }
     try {
       const uint32_t worker_index = select_worker(vm);
-      entries_.emplace(key, Entry{vm, create_port(vm), worker_index});
-      std::ignore =
-          record_.put_entry(make_port_worker_key(vm.name()), protocol::encode_number(worker_index));
+      const std::string network_name = get_network_name(tables, vm);
+      Entry entry = {vm, create_port(vm, network_name), worker_index, network_name};
+      record_worker(entries_.emplace(key, std::move(entry)).first->second);
       created_ports.push_back(key);
     } catch (const std::runtime_error& cause) {
       failed_vms_.push_back(vm.name());
@@ -96,12 +147,10 @@ std::vector<datapath::VmKey> PortTable::create_missing_ports(const TableSet& tab
     spdlog::error("{}", error);
   }
   error_ = error;
+  sockets_.update_directory();
+  tap_devices_.finish_round(!error.empty());
   may_lack_ports_ = !error.empty();
   return created_ports;
-}
-
-std::filesystem::path PortTable::get_socket_path(const schema::Vm& vm) const {
-  return config_.runtime_directory / "ports" / (vm.name() + ".sock");
 }
 
 std::unique_ptr<io::Port> PortTable::attach_bridge(const schema::Vm& vm,
@@ -125,7 +174,8 @@ std::unique_ptr<io::Port> PortTable::attach_bridge(const schema::Vm& vm,
   return port;
 }
 
-std::unique_ptr<io::Port> PortTable::create_port(const schema::Vm& vm) {
+std::unique_ptr<io::Port> PortTable::create_port(const schema::Vm& vm,
+                                                 const std::string& network_name) {
   // Two ports on one device would hand one tenant's frames to another.
   for (const auto& [key, entry] : entries_) {
     if (has_same_device(entry.vm, vm)) {
@@ -133,18 +183,15 @@ std::unique_ptr<io::Port> PortTable::create_port(const schema::Vm& vm) {
     }
   }
   switch (vm.port_type()) {
-    case schema::PORT_TYPE_VHOST_USER:
-      if (vm.name().find_first_of(std::string_view("/\0", 2)) != std::string::npos) {
-        throw std::runtime_error("its name is not a file name");
-      }
-      return io::create_vhost_user_port(get_socket_path(vm), vm.mac());
-    case schema::PORT_TYPE_TAP: {
-      // A device of another VM is not even opened. A new one can be marked only afterwards.
-      bridge::claim_tap_device(vm);
-      std::unique_ptr<io::Port> port = io::create_tap_port(vm.interface());
-      bridge::claim_tap_device(vm);
+    case schema::PORT_TYPE_VHOST_USER: {
+      const datapath::VmKey key = {vm.vni(), vm.mac()};
+      std::unique_ptr<io::Port> port =
+          io::create_vhost_user_port(sockets_.get_path(vm.name()), vm.mac(), make_peer_filter(key));
+      sockets_.add_socket(key, {vm.name(), network_name});
       return port;
     }
+    case schema::PORT_TYPE_TAP:
+      return tap_devices_.open_port(get_tap_owner(vm, network_name));
     case schema::PORT_TYPE_ADOPTED:
       return attach_bridge(vm, io::create_tap_port(bridge::resolve_relay_name(vm)));
     default:
@@ -152,31 +199,38 @@ std::unique_ptr<io::Port> PortTable::create_port(const schema::Vm& vm) {
   }
 }
 
-void PortTable::import_port(const schema::Vm& vm, io::ExportedDevice exported,
-                            uint32_t worker_index) {
+void PortTable::import_port(const schema::Vm& vm, const TableSet& tables,
+                            io::ExportedDevice exported, uint32_t worker_index) {
+  const datapath::VmKey key = {vm.vni(), vm.mac()};
+  const std::string network_name = get_network_name(tables, vm);
+  if (vm.port_type() == schema::PORT_TYPE_VHOST_USER) {
+    sockets_.add_socket(key, {vm.name(), network_name});
+  }
   // Release 0.2.0 left its devices without an identity.
   try {
     if (vm.port_type() == schema::PORT_TYPE_ADOPTED) {
       bridge::resolve_relay_name(vm);
     } else if (vm.port_type() == schema::PORT_TYPE_TAP) {
-      bridge::claim_tap_device(vm);
+      bridge::claim_tap_device(get_tap_owner(vm, network_name));
     }
   } catch (const std::runtime_error& error) {
     spdlog::warn("cannot mark the device of VM '{}': {}", vm.name(), error.what());
   }
-  entries_[{vm.vni(), vm.mac()}] = {
-      vm,
-      vm.port_type() == schema::PORT_TYPE_VHOST_USER
-          ? io::import_vhost_user_port(std::move(exported))
-          : attach_bridge(vm, io::import_tap_port(std::move(exported))),
-      worker_index};
+  entries_[key] = {vm,
+                   vm.port_type() == schema::PORT_TYPE_VHOST_USER
+                       ? io::import_vhost_user_port(std::move(exported), make_peer_filter(key))
+                       : attach_bridge(vm, io::import_tap_port(std::move(exported))),
+                   worker_index, network_name};
 }
 
 uint32_t PortTable::select_worker(const schema::Vm& vm) const {
-  const auto recorded =
-      protocol::decode_number(record_.find_entry(make_port_worker_key(vm.name())));
-  if (recorded && *recorded >= 0 && *recorded < config_.uplink.worker_count) {
-    return *recorded;
+  for (const protocol::RecordKey& key :
+       {make_port_worker_key(vm.name()),
+        make_port_worker_key(datapath::VmKey{vm.vni(), vm.mac()})}) {
+    const auto recorded = protocol::decode_number(record_.find_entry(key));
+    if (recorded && *recorded >= 0 && *recorded < config_.uplink.worker_count) {
+      return *recorded;
+    }
   }
   std::vector<size_t> port_counts(config_.uplink.worker_count);
   for (const auto& [key, entry] : entries_) {
@@ -185,16 +239,17 @@ uint32_t PortTable::select_worker(const schema::Vm& vm) const {
   return std::ranges::min_element(port_counts) - port_counts.begin();
 }
 
-void PortTable::remove_stale_sockets() const {
-  std::set<std::filesystem::path> current_paths;
-  for (const auto& [key, entry] : entries_) {
-    current_paths.insert(get_socket_path(entry.vm));
-  }
-  for (const auto& file :
-       std::filesystem::directory_iterator(config_.runtime_directory / "ports")) {
-    if (file.is_socket() && !current_paths.contains(file.path())) {
-      std::filesystem::remove(file.path());
+void PortTable::remove_abandoned_devices(const TableSet& tables) const {
+  std::vector<bridge::TapOwner> owners;
+  for (const auto& [identifier, vm] : tables.get_vms()) {
+    if (is_local(vm) && vm.port_type() == schema::PORT_TYPE_TAP) {
+      owners.push_back(get_tap_owner(vm, get_network_name(tables, vm)));
     }
+  }
+  try {
+    bridge::remove_abandoned_devices(config_.uplink.address, owners);
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("cannot delete the TAP devices of VMs that have left: {}", error.what());
   }
 }
 

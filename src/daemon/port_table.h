@@ -6,9 +6,11 @@
 
 #include "bridge/guest_directory.h"
 #include "daemon/config.h"
+#include "daemon/port_sockets.h"
 #include "daemon/table_set.h"
+#include "daemon/tap_devices.h"
 #include "datapath/engine.h"
-#include "io/device.h"
+#include "io/factory.h"
 
 namespace overlay::daemon {
 
@@ -18,11 +20,12 @@ class PortTable {
     schema::Vm vm;
     std::unique_ptr<io::Port> port;
     uint32_t worker_index = 0;
+    std::string network_name;
     bool needs_reopen = false;
   };
 
   PortTable(const Config& config, protocol::RuntimeRecord& record)
-      : config_(config), record_(record) {}
+      : config_(config), record_(record), sockets_(config.runtime_directory / "ports", record) {}
 
   const std::map<datapath::VmKey, Entry>& get_entries() const { return entries_; }
   bridge::GuestDirectory& get_guests() const { return *guests_; }
@@ -41,17 +44,21 @@ class PortTable {
   std::vector<datapath::VmKey> find_obsolete_ports(const TableSet& tables) const;
   /// The port must be detached. Also removes its socket file or interface.
   void remove_port(datapath::VmKey vm);
-  /// Returns the VMs whose ports it created.
+  /// Also follows renamed VMs. Returns the VMs whose ports it created.
   std::vector<datapath::VmKey> create_missing_ports(const TableSet& tables);
   /// Adds or replaces the port of `vm` with one from the previous process.
-  void import_port(const schema::Vm& vm, io::ExportedDevice exported, uint32_t worker_index);
-  /// Removes the socket files of VMs that left while no process ran.
-  void remove_stale_sockets() const;
+  void import_port(const schema::Vm& vm, const TableSet& tables, io::ExportedDevice exported,
+                   uint32_t worker_index);
+  /// Deletes the TAP devices of VMs that left while no process ran. `tables` must be current.
+  void remove_abandoned_devices(const TableSet& tables) const;
 
  private:
   bool is_local(const schema::Vm& vm) const;
-  std::filesystem::path get_socket_path(const schema::Vm& vm) const;
-  std::unique_ptr<io::Port> create_port(const schema::Vm& vm);
+  bridge::TapOwner get_tap_owner(const schema::Vm& vm, const std::string& network_name) const;
+  io::PeerFilter make_peer_filter(datapath::VmKey vm);
+  void update_entries(const TableSet& tables);
+  void record_worker(const Entry& entry);
+  std::unique_ptr<io::Port> create_port(const schema::Vm& vm, const std::string& network_name);
   /// Gives the port of an adopted VM its BridgePort.
   std::unique_ptr<io::Port> attach_bridge(const schema::Vm& vm, std::unique_ptr<io::Port> port);
   uint32_t select_worker(const schema::Vm& vm) const;
@@ -59,6 +66,8 @@ class PortTable {
   const Config& config_;
   protocol::RuntimeRecord& record_;
   std::unique_ptr<bridge::GuestDirectory> guests_ = std::make_unique<bridge::GuestDirectory>();
+  PortSockets sockets_;
+  TapDevices tap_devices_;
   std::map<datapath::VmKey, Entry> entries_;
   std::string error_;
   std::vector<std::string> failed_vms_;

@@ -10,6 +10,8 @@
 #include <vector>
 
 #include "io/device.h"
+#include "io/peer_filter.h"
+#include "io/tap/interface.h"
 #include "wire/format.h"
 
 namespace overlay::io {
@@ -17,11 +19,12 @@ namespace overlay::io {
 /// Listens on `socket_path`, replacing a stale socket file. `mac` is the source of the RARP frame
 /// that announces a migrated guest.
 std::unique_ptr<Port> create_vhost_user_port(const std::filesystem::path& socket_path,
-                                             wire::MacAddress mac);
-std::unique_ptr<Port> import_vhost_user_port(ExportedDevice exported);
+                                             wire::MacAddress mac, PeerFilter admit_peer = {});
+std::unique_ptr<Port> import_vhost_user_port(ExportedDevice exported, PeerFilter admit_peer = {});
 
 /// Attaches to the TAP device `interface`. A missing device is created, persistent and up.
 std::unique_ptr<Port> create_tap_port(const std::string& interface);
+std::unique_ptr<Port> create_tap_port(const std::string& interface, tap::OpenDevice device);
 std::unique_ptr<Port> import_tap_port(ExportedDevice exported);
 
 /// Kernel UDP sockets.

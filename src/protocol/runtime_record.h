@@ -40,6 +40,7 @@ enum class RecordKind : uint8_t {
   kFenceRequest = 20,
   kUnleasedSender = 21,
   kInboundAliases = 40,
+  kSocketGuest = 60,
 };
 
 struct RecordKey {

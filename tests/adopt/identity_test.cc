@@ -1,7 +1,9 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "bridge/device_identity.h"
 #include "bridge/port_identity.h"
+#include "bridge/tap_marks.h"
 #include "tests/adopt/private_network.h"
 
 namespace overlay::bridge {
@@ -65,14 +67,33 @@ class DeviceIdentityTest : public adopt::PrivateNetworkTest {
 TEST_F(DeviceIdentityTest, TapDeviceIsRefusedToAnotherNetworkOrAddress) {
   run_shell("ip tuntap add tap0 mode tap; ip tuntap add tap1 mode tap");
   for (const char* interface : {"tap0", "tap0", "tap1"}) {
-    claim_tap_device(make_vm(7, kWeb, interface));
+    claim_tap_device({7, kWeb, "blue", 1, interface});
   }
-  for (const schema::Vm& other : {make_vm(8, kWeb, "tap0"), make_vm(7, kDatabase, "tap0")}) {
+  for (const TapOwner& other : {TapOwner{8, kWeb, "blue", 1, "tap0"},
+                                {7, kDatabase, "blue", 1, "tap0"},
+                                {7, kWeb, "red", 1, "tap0"}}) {
     EXPECT_THAT([&] { claim_tap_device(other); },
                 ThrowsMessage<std::runtime_error>(HasSubstr("tap0 belongs to another VM")));
   }
   run_shell("ip link delete tap0; ip tuntap add tap0 mode tap");
-  claim_tap_device(make_vm(8, kWeb, "tap0"));
+  claim_tap_device({8, kWeb, "blue", 1, "tap0"});
+}
+
+TEST_F(DeviceIdentityTest, RemovingTheNamedMarkReleasesTheDevice) {
+  run_shell("ip tuntap add tap0 mode tap");
+  claim_tap_device({7, 5, "blue", 1, "tap0"});
+  run_shell(fmt::format("ip link property del dev tap0 altname overlay-vni7-mac000000000005-{}",
+                        Netlink().get_link("tap0").ifindex));
+  claim_tap_device({7, 5, "red", 1, "tap0"});
+  EXPECT_THROW(claim_tap_device({7, 5, "blue", 1, "tap0"}), std::runtime_error);
+}
+
+TEST_F(DeviceIdentityTest, MarkOfRelease030IsAcceptedAndCompleted) {
+  run_shell(
+      "ip tuntap add tap0 mode tap;"
+      "ip link property add dev tap0 altname overlay-vni7-mac000000000005-2");
+  claim_tap_device({7, 5, "blue", 1, "tap0"});
+  EXPECT_THROW(claim_tap_device({7, 5, "red", 1, "tap0"}), std::runtime_error);
 }
 
 TEST_F(DeviceIdentityTest, RelayOfThePreviousReleaseStaysWithItsFirstVm) {

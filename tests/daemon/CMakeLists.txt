@@ -5,7 +5,7 @@ overlay_add_test(daemon_test
   LIBRARIES overlay_daemon)
 
 foreach(topic command_line controller_stream port_tools devices dscp full_runtime_directory handover
-    install metrics_clients reboot restart service_user)
+    install metrics_clients port_identity reboot restart service_user)
   add_test(NAME daemon_${topic}_test COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider
     ${CMAKE_CURRENT_SOURCE_DIR}/test_${topic}.py)
   set_tests_properties(daemon_${topic}_test PROPERTIES LABELS system PROCESSORS 1 TIMEOUT 300

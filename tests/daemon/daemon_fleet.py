@@ -40,12 +40,12 @@ def open_hung_replicas():
 class Process:
     """One start of a daemon, with its own notification socket and log."""
 
-    def __init__(self, command, path_prefix):
+    def __init__(self, command, path_prefix, stdin=None):
         self.log_path = path_prefix.with_suffix(".log")
         self.notify_socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
         self.notify_socket.bind(str(path_prefix))
         with self.log_path.open("w") as log:
-            self.handle = subprocess.Popen(command, stderr=log, start_new_session=True,
+            self.handle = subprocess.Popen(command, stdin=stdin, stderr=log, start_new_session=True,
                                            env={**os.environ, "NOTIFY_SOCKET": str(path_prefix)})
 
     def receive_notification(self, timeout=TIMEOUT):
@@ -100,9 +100,9 @@ certificate_file = "../certificate.pem"
 key_file = "../key.pem"
 """)
 
-    def launch_process(self, *arguments, build="overlayd", wrapper=()):
+    def launch_process(self, *arguments, build="overlayd", wrapper=(), stdin=None):
         command = [*wrapper, BIN_DIRECTORY / build, "--config", self.config_path, *arguments]
-        process = Process(command, self.directory / f"process-{len(self.fleet.processes)}")
+        process = Process(command, self.directory / f"process-{len(self.fleet.processes)}", stdin)
         self.fleet.processes.append(process)
         return process
 

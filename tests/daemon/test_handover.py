@@ -10,14 +10,14 @@ import pytest
 from daemon_fleet import TIMEOUT, VNI, wait_until
 from tap_guest import FrameStream
 
-# System calls of the new process, as (name, occurrence). The second sendmsg is a netlink request.
+# The new process's system calls, as (name, occurrence). Two sendmsg calls are netlink requests.
 STEPS = {
     "prepare": ("recvmsg", 1),
     "load": ("recvmsg", 2),
-    "freeze": ("sendmsg", 3),
+    "freeze": ("sendmsg", 4),
     "commit": ("rt_sigpending", 2),
-    "ready": ("sendmsg", 4),
-    "complete": ("sendmsg", 5),
+    "ready": ("sendmsg", 5),
+    "complete": ("sendmsg", 6),
 }
 
 

@@ -1,12 +1,17 @@
 #include "io/tap/interface.h"
 
-#include <linux/if.h>
+#include <fcntl.h>
+#include <linux/if_tun.h>
 #include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
 
 #include <filesystem>
 #include <fstream>
 
+#include "common/system_error.h"
+#include "io/interface_request.h"
 #include "io/netlink.h"
+#include "io/tap/offload_header.h"
 
 namespace overlay::io::tap {
 namespace {
@@ -37,10 +42,33 @@ void configure_new_interface(const std::string& name) {
                        "configure interface " + name);
 }
 
+OpenDevice open_device(const std::string& name) {
+  ifreq request = make_interface_request(name);
+  const std::string operation = "attach to TAP device " + name;
+  const bool is_new = ::if_nametoindex(name.c_str()) == 0;
+  common::FileDescriptor device = common::check_descriptor(
+      ::open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC), "open /dev/net/tun");
+  const auto control_device = [&](unsigned long command, auto argument) {
+    common::check_system_call(::ioctl(device.get(), command, argument), operation);
+  };
+  request.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR;
+  control_device(TUNSETIFF, &request);
+  const int header_size = sizeof(OffloadHeader);
+  control_device(TUNSETVNETHDRSZ, &header_size);
+  control_device(TUNSETOFFLOAD, 0UL | TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6 | TUN_F_TSO_ECN);
+  if (is_new) {
+    configure_new_interface(name);
+    control_device(TUNSETPERSIST, 1UL);
+  }
+  return {std::move(device), is_own_interface(name)};
+}
+
+bool is_own_alias(std::string_view alias) { return alias == kAlias; }
+
 bool is_own_interface(const std::string& name) {
   const NetlinkLink link = query_link(name);
   const char* alias = ::rtnl_link_get_ifalias(link.get());
-  return alias != nullptr && alias == kAlias;
+  return alias != nullptr && is_own_alias(alias);
 }
 
 }  // namespace overlay::io::tap

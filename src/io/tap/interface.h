@@ -2,11 +2,23 @@
 
 #include <string>
 
+#include "common/file_descriptor.h"
+
 namespace overlay::io::tap {
+
+struct OpenDevice {
+  common::FileDescriptor descriptor;
+  /// By a port, also in an earlier process.
+  bool is_created = false;
+};
 
 /// Brings a new interface up with a long queue, and marks it as created by a port.
 void configure_new_interface(const std::string& name);
+/// Attaches to the device in the calling thread's network namespace. A missing one is created
+/// persistent and up, with a long queue. Throws std::runtime_error.
+OpenDevice open_device(const std::string& name);
 /// True if a port created the interface, also in an earlier process.
 bool is_own_interface(const std::string& name);
+bool is_own_alias(std::string_view alias);
 
 }  // namespace overlay::io::tap

@@ -1,4 +1,3 @@
-#include <fcntl.h>
 #include <linux/if_tun.h>
 #include <sys/ioctl.h>
 #include <sys/uio.h>
@@ -248,24 +247,11 @@ void TapPort::import_position(const std::string& position) {
 }  // namespace
 
 std::unique_ptr<Port> create_tap_port(const std::string& interface) {
-  ifreq request = make_interface_request(interface);
-  const std::string operation = "attach to TAP device " + interface;
-  const bool is_new = ::if_nametoindex(interface.c_str()) == 0;
-  common::FileDescriptor device = common::check_descriptor(
-      ::open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC), "open /dev/net/tun");
-  const auto control_device = [&](unsigned long command, auto argument) {
-    common::check_system_call(::ioctl(device.get(), command, argument), operation);
-  };
-  request.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR;
-  control_device(TUNSETIFF, &request);
-  const int header_size = sizeof(OffloadHeader);
-  control_device(TUNSETVNETHDRSZ, &header_size);
-  control_device(TUNSETOFFLOAD, 0UL | TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6 | TUN_F_TSO_ECN);
-  if (is_new) {
-    tap::configure_new_interface(interface);
-    control_device(TUNSETPERSIST, 1UL);
-  }
-  return std::make_unique<TapPort>(interface, std::move(device), tap::is_own_interface(interface));
+  return create_tap_port(interface, tap::open_device(interface));
+}
+
+std::unique_ptr<Port> create_tap_port(const std::string& interface, tap::OpenDevice device) {
+  return std::make_unique<TapPort>(interface, std::move(device.descriptor), device.is_created);
 }
 
 std::unique_ptr<Port> import_tap_port(ExportedDevice exported) {

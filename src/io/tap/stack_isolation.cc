@@ -1,7 +1,9 @@
 #include "io/tap/stack_isolation.h"
 
 #include <fmt/format.h>
+#include <ifaddrs.h>
 #include <net/if.h>
+#include <netinet/in.h>
 #include <netlink/attr.h>
 #include <netlink/msg.h>
 #include <sys/ioctl.h>
@@ -12,6 +14,7 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "common/system_error.h"
 #include "io/netlink.h"
@@ -22,6 +25,7 @@
 #include <linux/netfilter.h>
 #include <linux/netfilter/nf_tables.h>
 #include <linux/netfilter/nfnetlink.h>
+#include <linux/netfilter_bridge.h>
 
 namespace overlay::io::tap {
 namespace {
@@ -53,7 +57,7 @@ void put_expression(nl_msg* message, const char* name, const std::function<void(
 }
 
 /// `meta pkttype set other`.
-void put_rule_expressions(nl_msg* message) {
+void put_packet_type_rule(nl_msg* message) {
   put_expression(message, "immediate", [&] {
     put_number(message, NFTA_IMMEDIATE_DREG, NFT_REG_1);
     put_nested(message, NFTA_IMMEDIATE_DATA,
@@ -62,6 +66,72 @@ void put_rule_expressions(nl_msg* message) {
   put_expression(message, "meta", [&] {
     put_number(message, NFTA_META_KEY, NFT_META_PKTTYPE);
     put_number(message, NFTA_META_SREG, NFT_REG_1);
+  });
+}
+
+/// `iifname INTERFACE drop` or `oifname INTERFACE drop`, by `meta_key`.
+void put_drop_rule(nl_msg* message, uint32_t meta_key, const std::string& interface) {
+  put_expression(message, "meta", [&] {
+    put_number(message, NFTA_META_KEY, meta_key);
+    put_number(message, NFTA_META_DREG, NFT_REG_1);
+  });
+  put_expression(message, "cmp", [&] {
+    put_number(message, NFTA_CMP_SREG, NFT_REG_1);
+    put_number(message, NFTA_CMP_OP, NFT_CMP_EQ);
+    put_nested(message, NFTA_CMP_DATA,
+               [&] { ::nla_put_string(message, NFTA_DATA_VALUE, interface.c_str()); });
+  });
+  put_expression(message, "immediate", [&] {
+    put_number(message, NFTA_IMMEDIATE_DREG, NFT_REG_VERDICT);
+    put_nested(message, NFTA_IMMEDIATE_DATA, [&] {
+      put_nested(message, NFTA_DATA_VERDICT,
+                 [&] { put_number(message, NFTA_VERDICT_CODE, NF_DROP); });
+    });
+  });
+}
+
+/// The devices that have an address other than an IPv6 link-local one.
+std::set<unsigned> list_addressed_devices() {
+  ifaddrs* addresses = nullptr;
+  common::check_system_call(::getifaddrs(&addresses), "list the addresses");
+  const std::unique_ptr<ifaddrs, decltype(&::freeifaddrs)> owner(addresses, ::freeifaddrs);
+  std::set<unsigned> ifindexes;
+  for (const ifaddrs* entry = addresses; entry != nullptr; entry = entry->ifa_next) {
+    const int family = entry->ifa_addr == nullptr ? AF_UNSPEC : entry->ifa_addr->sa_family;
+    if (family == AF_INET ||
+        (family == AF_INET6 &&
+         !IN6_IS_ADDR_LINKLOCAL(&reinterpret_cast<sockaddr_in6*>(entry->ifa_addr)->sin6_addr))) {
+      ifindexes.insert(::if_nametoindex(entry->ifa_name));
+    }
+  }
+  return ifindexes;
+}
+
+/// Null if the device is gone.
+NetlinkLink find_link(int ifindex) {
+  std::array<char, IFNAMSIZ> name = {};
+  return ::if_indextoname(ifindex, name.data()) == nullptr ? NetlinkLink(nullptr, ::rtnl_link_put)
+                                                           : query_link(name.data());
+}
+
+/// Null unless `interface` is a port of a bridge.
+NetlinkLink find_bridge(const std::string& interface) {
+  NetlinkLink master = find_link(::rtnl_link_get_master(query_link(interface).get()));
+  const char* kind = master ? ::rtnl_link_get_type(master.get()) : nullptr;
+  if (kind == nullptr || kind != std::string_view("bridge")) {
+    master.reset();
+  }
+  return master;
+}
+
+/// True if the device, or one above it such as a VLAN, has an address.
+bool is_used_by_host(int ifindex) {
+  return std::ranges::any_of(list_addressed_devices(), [&](int addressed_ifindex) {
+    const NetlinkLink link = find_link(addressed_ifindex);
+    int32_t namespace_id = 0;
+    return addressed_ifindex == ifindex ||
+           (link && ::rtnl_link_get_link(link.get()) == ifindex &&
+            ::rtnl_link_get_link_netnsid(link.get(), &namespace_id) < 0);
   });
 }
 
@@ -100,9 +170,51 @@ class StackIsolation::Table {
     return table;
   }
 
-  Table() {
-    ::nl_socket_disable_seq_check(socket_.get());
-    check_netlink_result(run_command(NFT_MSG_NEWTABLE, NLM_F_CREATE | NLM_F_EXCL,
+  Table() { ::nl_socket_disable_seq_check(socket_.get()); }
+
+  /// Adds a chain with one rule to `chains`.
+  void add_chain(uint8_t family, uint32_t hook, const std::string& interface,
+                 std::vector<Chain>& chains) {
+    const std::string operation = "isolate " + interface + " from the host with nftables";
+    const std::string chain = fmt::format("port-{}", chain_count_++);
+    std::call_once(creation_flags_[family == NFPROTO_BRIDGE], [&] { create_table(family); });
+    const auto put_chain = [&](nl_msg* message) {
+      put_chain_name(message, chain);
+      ::nla_put_string(message, NFTA_CHAIN_TYPE, "filter");
+      put_nested(message, NFTA_CHAIN_HOOK, [&] {
+        put_number(message, NFTA_HOOK_HOOKNUM, hook);
+        put_number(message, NFTA_HOOK_PRIORITY, 0);
+        if (family == NFPROTO_NETDEV) {
+          ::nla_put_string(message, NFTA_HOOK_DEV, interface.c_str());
+        }
+      });
+    };
+    const auto put_rule = [&](nl_msg* message) {
+      ::nla_put_string(message, NFTA_RULE_TABLE, name_.c_str());
+      ::nla_put_string(message, NFTA_RULE_CHAIN, chain.c_str());
+      put_nested(message, NFTA_RULE_EXPRESSIONS, [&] {
+        if (family == NFPROTO_NETDEV) {
+          put_packet_type_rule(message);
+        } else {
+          put_drop_rule(message, hook == NF_BR_LOCAL_IN ? NFT_META_IIFNAME : NFT_META_OIFNAME,
+                        interface);
+        }
+      });
+    };
+    check_netlink_result(run_command(family, NFT_MSG_NEWCHAIN, NLM_F_CREATE, put_chain), operation);
+    chains.push_back({family, chain});
+    check_netlink_result(run_command(family, NFT_MSG_NEWRULE, NLM_F_CREATE, put_rule), operation);
+  }
+
+  /// Older kernels have already removed the chain of a device that is gone.
+  void remove_chain(const Chain& chain) {
+    run_command(chain.family, NFT_MSG_DELCHAIN, 0,
+                [&](nl_msg* message) { put_chain_name(message, chain.name); });
+  }
+
+ private:
+  void create_table(uint8_t family) {
+    check_netlink_result(run_command(family, NFT_MSG_NEWTABLE, NLM_F_CREATE | NLM_F_EXCL,
                                      [&](nl_msg* message) {
                                        ::nla_put_string(message, NFTA_TABLE_NAME, name_.c_str());
                                        put_number(message, NFTA_TABLE_FLAGS, NFT_TABLE_F_OWNER);
@@ -110,48 +222,17 @@ class StackIsolation::Table {
                          "create the nftables table that isolates TAP devices from the host");
   }
 
-  /// Returns the name of the chain.
-  std::string add_chain(const std::string& interface) {
-    const std::string operation = "isolate " + interface + " from the host with nftables";
-    std::string chain = fmt::format("port-{}", chain_count_++);
-    const auto put_chain = [&](nl_msg* message) {
-      put_chain_name(message, chain);
-      ::nla_put_string(message, NFTA_CHAIN_TYPE, "filter");
-      put_nested(message, NFTA_CHAIN_HOOK, [&] {
-        put_number(message, NFTA_HOOK_HOOKNUM, NF_NETDEV_INGRESS);
-        put_number(message, NFTA_HOOK_PRIORITY, 0);
-        ::nla_put_string(message, NFTA_HOOK_DEV, interface.c_str());
-      });
-    };
-    const auto put_rule = [&](nl_msg* message) {
-      ::nla_put_string(message, NFTA_RULE_TABLE, name_.c_str());
-      ::nla_put_string(message, NFTA_RULE_CHAIN, chain.c_str());
-      put_nested(message, NFTA_RULE_EXPRESSIONS, [&] { put_rule_expressions(message); });
-    };
-    check_netlink_result(run_command(NFT_MSG_NEWCHAIN, NLM_F_CREATE, put_chain), operation);
-    if (const int result = run_command(NFT_MSG_NEWRULE, NLM_F_CREATE, put_rule); result < 0) {
-      remove_chain(chain);
-      check_netlink_result(result, operation);
-    }
-    return chain;
-  }
-
-  /// Older kernels have already removed the chain of a device that is gone.
-  void remove_chain(const std::string& chain) {
-    run_command(NFT_MSG_DELCHAIN, 0, [&](nl_msg* message) { put_chain_name(message, chain); });
-  }
-
- private:
   void put_chain_name(nl_msg* message, const std::string& chain) const {
     ::nla_put_string(message, NFTA_CHAIN_TABLE, name_.c_str());
     ::nla_put_string(message, NFTA_CHAIN_NAME, chain.c_str());
   }
 
   /// Runs a transaction of one command, and returns a libnl error code.
-  int run_command(int command, int flags, const std::function<void(nl_msg*)>& put_attributes) {
+  int run_command(uint8_t family, int command, int flags,
+                  const std::function<void(nl_msg*)>& put_attributes) {
     const std::array messages = {
         make_message(NFNL_MSG_BATCH_BEGIN, 0, AF_UNSPEC, NFNL_SUBSYS_NFTABLES),
-        make_message(NFNL_SUBSYS_NFTABLES << 8 | command, NLM_F_ACK | flags, NFPROTO_NETDEV, 0),
+        make_message(NFNL_SUBSYS_NFTABLES << 8 | command, NLM_F_ACK | flags, family, 0),
         make_message(NFNL_MSG_BATCH_END, 0, AF_UNSPEC, NFNL_SUBSYS_NFTABLES)};
     put_attributes(messages[1].get());
     std::string batch;
@@ -164,6 +245,8 @@ class StackIsolation::Table {
     return result < 0 ? result : ::nl_wait_for_ack(socket_.get());
   }
 
+  /// One for each family. Only a host with a bridged device needs the second.
+  std::array<std::once_flag, 2> creation_flags_;
   std::mutex mutex_;
   NetlinkSocket socket_ = open_netlink_socket(NETLINK_NETFILTER);
   /// Two processes have a table each during a handover.
@@ -173,21 +256,37 @@ class StackIsolation::Table {
 
 void StackIsolation::isolate_device(int device) {
   const std::string interface = find_local_name(device);
-  if (interface == interface_) {
+  const NetlinkLink bridge =
+      interface.empty() ? NetlinkLink(nullptr, ::rtnl_link_put) : find_bridge(interface);
+  const bool is_guest_bridge = bridge && !is_used_by_host(::rtnl_link_get_ifindex(bridge.get()));
+  const Placement placement = {interface, bridge != nullptr,
+                               is_guest_bridge ? ::rtnl_link_get_name(bridge.get()) : ""};
+  if (placement == placement_) {
     return;
   }
   if (!table_) {
     table_ = Table::get_shared_table();
   }
-  std::string chain = interface.empty() ? "" : table_->add_chain(interface);
-  remove_chain();
-  chain_ = std::move(chain);
-  interface_ = interface;
+  // Its destructor removes the previous chains, or the new ones after a failure.
+  StackIsolation other;
+  other.table_ = table_;
+  if (!interface.empty()) {
+    table_->add_chain(NFPROTO_NETDEV, NF_NETDEV_INGRESS, interface, other.chains_);
+  }
+  if (bridge) {
+    table_->add_chain(NFPROTO_BRIDGE, NF_BR_LOCAL_IN, interface, other.chains_);
+    table_->add_chain(NFPROTO_BRIDGE, NF_BR_LOCAL_OUT, interface, other.chains_);
+  }
+  if (is_guest_bridge) {
+    table_->add_chain(NFPROTO_NETDEV, NF_NETDEV_INGRESS, placement.guest_bridge, other.chains_);
+  }
+  std::swap(chains_, other.chains_);
+  placement_ = placement;
 }
 
-void StackIsolation::remove_chain() {
-  if (!chain_.empty()) {
-    table_->remove_chain(chain_);
+void StackIsolation::remove_chains() {
+  for (const Chain& chain : chains_) {
+    table_->remove_chain(chain);
   }
 }
 

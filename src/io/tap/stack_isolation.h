@@ -4,10 +4,15 @@
 // and ARP discard. Macvlan devices, bridges, tc redirects and packet sockets still pass it on to a
 // guest. The rules are in a table that belongs to this process, so `nft flush ruleset` leaves them,
 // and they last exactly as long as the process can write. See journal/host-stack-isolation.md.
+//
+// A bridge sets the packet type again, so two more rules drop what would pass between the device
+// and a bridge's own interface. If the host has no address on that bridge, it exists only for the
+// guest, and gets the first rule too: the guest's frames enter it through another port.
 #pragma once
 
 #include <memory>
 #include <string>
+#include <vector>
 
 namespace overlay::io::tap {
 
@@ -16,20 +21,33 @@ class StackIsolation {
   StackIsolation() = default;
   StackIsolation(const StackIsolation&) = delete;
   StackIsolation& operator=(const StackIsolation&) = delete;
-  ~StackIsolation() { remove_chain(); }
+  ~StackIsolation() { remove_chains(); }
 
-  /// Follows the TAP descriptor `device` through renames and namespace moves. In another namespace
-  /// the stack is the guest's, and no rule applies. Throws std::runtime_error.
+  /// Follows the TAP descriptor `device` through renames, bridges and namespace moves. In another
+  /// namespace the stack is the guest's, and no rule applies. Throws std::runtime_error.
   void isolate_device(int device);
 
  private:
   class Table;
 
-  void remove_chain();
+  struct Chain {
+    uint8_t family;
+    std::string name;
+  };
+
+  struct Placement {
+    std::string interface;
+    bool is_bridged = false;
+    std::string guest_bridge;
+
+    bool operator==(const Placement&) const = default;
+  };
+
+  void remove_chains();
 
   std::shared_ptr<Table> table_;
-  std::string chain_;
-  std::string interface_;
+  std::vector<Chain> chains_;
+  Placement placement_;
 };
 
 }  // namespace overlay::io::tap

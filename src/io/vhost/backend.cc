@@ -73,6 +73,9 @@ void Backend::export_state(state::VhostBackend& state, ExportWriter& writer) con
 void Backend::start(Poller& poller, DeviceCallbacks callbacks) {
   poller_ = &poller;
   callbacks_ = std::move(callbacks);
+  if (session_) {
+    admit_connection(session_->get_connection());
+  }
   watch_socket();
   reconfigure_queues([] {});
 }
@@ -90,9 +93,13 @@ void Backend::watch_socket() {
       [this] { session_ ? serve_message() : accept_connection(); });
 }
 
+bool Backend::admit_connection(int connection) const {
+  return !admit_peer_ || admit_peer_(common::get_peer_credentials(connection).pid);
+}
+
 void Backend::accept_connection() {
   common::FileDescriptor connection(::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
-  if (connection) {
+  if (connection && admit_connection(connection.get())) {
     const std::lock_guard lock(mutex_);
     ++generation_;
     ++connection_count_;

@@ -6,6 +6,7 @@
 
 #include "io/copy.h"
 #include "io/link.h"
+#include "io/peer_filter.h"
 #include "io/vhost/receive_queue.h"
 #include "io/vhost/session.h"
 #include "io/vhost/transmit_queue.h"
@@ -21,6 +22,7 @@ class Backend final : public Link {
  public:
   Backend(const std::filesystem::path& socket_path, size_t max_frame_size);
   Backend(const state::VhostBackend& state, ExportReader& reader, size_t max_frame_size);
+  void set_peer_filter(PeerFilter admit_peer) { admit_peer_ = std::move(admit_peer); }
   void export_state(state::VhostBackend& state, ExportWriter& writer) const;
 
   void start(Poller& poller, DeviceCallbacks callbacks) override;
@@ -56,6 +58,7 @@ class Backend final : public Link {
 
  private:
   void watch_socket();
+  bool admit_connection(int connection) const;
   void accept_connection();
   void serve_message();
   /// Runs `change` without the queues and rebuilds them. If either throws, the session ends.
@@ -72,6 +75,7 @@ class Backend final : public Link {
   std::filesystem::path socket_path_;
   size_t max_frame_size_;
   common::FileDescriptor listener_;
+  PeerFilter admit_peer_;
   std::optional<Session> session_;
   std::atomic<uint64_t> generation_ = 0;
   std::atomic<bool> is_attached_ = false;

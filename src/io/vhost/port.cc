@@ -21,11 +21,16 @@ Announcement make_announcement(wire::MacAddress mac) {
 
 class VhostUserPort final : public Port {
  public:
-  VhostUserPort(const std::filesystem::path& socket_path, wire::MacAddress mac)
-      : backend_(socket_path, datapath::kMaxGuestFrameSize), mac_(mac) {}
+  VhostUserPort(const std::filesystem::path& socket_path, wire::MacAddress mac,
+                PeerFilter admit_peer)
+      : backend_(socket_path, datapath::kMaxGuestFrameSize), mac_(mac) {
+    backend_.set_peer_filter(std::move(admit_peer));
+  }
 
-  VhostUserPort(const state::VhostUserPort& state, ExportReader& reader)
-      : backend_(state.backend(), reader, datapath::kMaxGuestFrameSize), mac_(state.mac()) {}
+  VhostUserPort(const state::VhostUserPort& state, ExportReader& reader, PeerFilter admit_peer)
+      : backend_(state.backend(), reader, datapath::kMaxGuestFrameSize), mac_(state.mac()) {
+    backend_.set_peer_filter(std::move(admit_peer));
+  }
 
   void start(Poller& poller, DeviceCallbacks callbacks) override {
     backend_.start(poller, std::move(callbacks));
@@ -88,13 +93,14 @@ class VhostUserPort final : public Port {
 }  // namespace
 
 std::unique_ptr<Port> create_vhost_user_port(const std::filesystem::path& socket_path,
-                                             wire::MacAddress mac) {
-  return std::make_unique<VhostUserPort>(socket_path, mac);
+                                             wire::MacAddress mac, PeerFilter admit_peer) {
+  return std::make_unique<VhostUserPort>(socket_path, mac, std::move(admit_peer));
 }
 
-std::unique_ptr<Port> import_vhost_user_port(ExportedDevice exported) {
+std::unique_ptr<Port> import_vhost_user_port(ExportedDevice exported, PeerFilter admit_peer) {
   ExportReader reader(std::move(exported), state::Device::kVhostUserPort);
-  return std::make_unique<VhostUserPort>(reader.get_state().vhost_user_port(), reader);
+  return std::make_unique<VhostUserPort>(reader.get_state().vhost_user_port(), reader,
+                                         std::move(admit_peer));
 }
 
 }  // namespace overlay::io

@@ -1,0 +1,164 @@
+#include "daemon/port_sockets.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+#include <set>
+
+#include "daemon/record_entries.h"
+#include "daemon/state.pb.h"
+
+namespace overlay::daemon {
+namespace {
+
+using protocol::RecordKind;
+
+SocketGuest parse_guest(const std::string& value) {
+  SocketGuest guest;
+  guest.ParseFromString(value);
+  return guest;
+}
+
+/// The service's unit hides other users' processes in /proc.
+bool has_ended(pid_t pid) { return ::kill(pid, 0) != 0 && errno == ESRCH; }
+
+/// A failure leaves one VM without its socket, and must not stop the others.
+void log_failure(const std::filesystem::path& path, const std::error_code& error) {
+  if (error) {
+    spdlog::error("cannot update {}: {}", path.string(), error.message());
+  }
+}
+
+}  // namespace
+
+std::filesystem::path PortSockets::get_path(const std::string& vm_name) const {
+  if (vm_name.find_first_of(std::string_view("/\0", 2)) != std::string::npos) {
+    throw std::runtime_error("its name is not a file name");
+  }
+  return directory_ / (vm_name + ".sock");
+}
+
+void PortSockets::add_socket(datapath::VmKey vm, Owner owner) {
+  const std::scoped_lock lock(mutex_);
+  owners_[vm] = std::move(owner);
+  is_directory_current_ = false;
+}
+
+void PortSockets::remove_socket(datapath::VmKey vm) {
+  const std::scoped_lock lock(mutex_);
+  ::unlink(get_path(owners_.extract(vm).mapped().vm_name).c_str());
+  std::erase_if(refusals_, [&](const auto& refusal) { return refusal.second.first == vm; });
+  is_directory_current_ = false;
+}
+
+void PortSockets::rename_sockets(const std::map<datapath::VmKey, std::string>& new_names) {
+  const auto get_temporary_path = [this](datapath::VmKey vm) {
+    return directory_ / fmt::format(".{}-{:012x}", vm.vni, vm.mac);
+  };
+  const std::scoped_lock lock(mutex_);
+  std::error_code error;
+  for (const auto& [vm, name] : new_names) {
+    std::filesystem::rename(get_path(owners_.at(vm).vm_name), get_temporary_path(vm), error);
+  }
+  for (const auto& [vm, name] : new_names) {
+    std::filesystem::rename(get_temporary_path(vm), get_path(name), error);
+    log_failure(get_path(name), error);
+    owners_.at(vm).vm_name = name;
+    is_directory_current_ = false;
+  }
+}
+
+bool PortSockets::is_reserved_for_other_process(datapath::VmKey vm, pid_t pid) const {
+  bool has_earlier_name = false;
+  for (const auto& [key, value] : record_.list_entries(RecordKind::kSocketGuest)) {
+    if (const SocketGuest guest = parse_guest(value);
+        guest.vni() == vm.vni && guest.mac() == vm.mac) {
+      if (std::cmp_equal(key.third, pid)) {
+        return false;
+      }
+      has_earlier_name |= guest.vm_name() != owners_.at(vm).vm_name;
+    }
+  }
+  return has_earlier_name;
+}
+
+bool PortSockets::admit_process(datapath::VmKey vm, pid_t pid) {
+  // A process outside this PID namespace has no ID here.
+  if (pid == 0) {
+    return true;
+  }
+  const std::scoped_lock lock(mutex_);
+  const Owner& owner = owners_.at(vm);
+  const protocol::RecordKey key = make_name_key(RecordKind::kSocketGuest, owner.vm_name, pid);
+  if (const auto value = record_.find_entry(key)) {
+    const SocketGuest earlier = parse_guest(*value);
+    if (earlier.vni() != vm.vni || earlier.network_name() != owner.network_name ||
+        (earlier.mac() != vm.mac && owners_.contains({earlier.vni(), earlier.mac()}))) {
+      refusals_[key] = {vm, fmt::format("the port of VM '{}' refuses process {}, which used that "
+                                        "name for another VM in network '{}'; restart that guest",
+                                        owner.vm_name, pid, earlier.network_name())};
+      return false;
+    }
+  } else if (is_reserved_for_other_process(vm, pid)) {
+    return false;
+  }
+  SocketGuest guest;
+  guest.set_vm_name(owner.vm_name);
+  guest.set_network_name(owner.network_name);
+  guest.set_vni(vm.vni);
+  guest.set_mac(vm.mac);
+  std::ignore = record_.put_entry(key, guest.SerializeAsString());
+  return true;
+}
+
+std::string PortSockets::check_processes() {
+  for (const auto& [key, value] : record_.list_entries(RecordKind::kSocketGuest)) {
+    if (has_ended(static_cast<pid_t>(key.third))) {
+      const std::scoped_lock lock(mutex_);
+      record_.erase_entry(key);
+      refusals_.erase(key);
+      is_directory_current_ = false;
+    }
+  }
+  const std::scoped_lock lock(mutex_);
+  return refusals_.empty() ? "" : refusals_.begin()->second.second;
+}
+
+void PortSockets::update_directory() {
+  if (std::exchange(is_directory_current_, true)) {
+    return;
+  }
+  std::set<std::filesystem::path> socket_paths;
+  for (const auto& [vm, owner] : owners_) {
+    socket_paths.insert(get_path(owner.vm_name));
+  }
+  std::map<std::filesystem::path, std::filesystem::path> link_targets;
+  for (const auto& [key, value] : record_.list_entries(RecordKind::kSocketGuest)) {
+    const SocketGuest guest = parse_guest(value);
+    const auto owner = owners_.find({guest.vni(), guest.mac()});
+    if (owner == owners_.end() || owner->second.network_name != guest.network_name()) {
+      continue;
+    }
+    const std::filesystem::path target = get_path(owner->second.vm_name).filename();
+    const auto [link, is_new] = link_targets.emplace(get_path(guest.vm_name()), target);
+    // One link cannot lead the guests of two VMs to their own ports.
+    if (!is_new && link->second != target) {
+      link->second.clear();
+    }
+  }
+  std::error_code error;
+  for (const auto& file : std::filesystem::directory_iterator(directory_, error)) {
+    if (file.is_symlink(error) || (file.is_socket(error) && !socket_paths.contains(file.path()))) {
+      std::filesystem::remove(file.path(), error);
+    }
+  }
+  for (const auto& [path, target] : link_targets) {
+    if (!target.empty() && !socket_paths.contains(path)) {
+      std::filesystem::create_symlink(target, path, error);
+      log_failure(path, error);
+    }
+  }
+}
+
+}  // namespace overlay::daemon

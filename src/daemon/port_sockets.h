@@ -1,0 +1,60 @@
+// The files in RUNTIME_DIRECTORY/ports, and the guest processes that use them.
+//
+// A guest knows only its socket's path, which is its VM's name, and reconnects to it for as long as
+// it runs. So the runtime record keeps the VM that each process has reached through each name.
+// While that process lives, the name leads it to no other network, and it follows a renamed VM as a
+// link.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <map>
+#include <mutex>
+
+#include "datapath/vm_key.h"
+#include "protocol/runtime_record.h"
+
+namespace overlay::daemon {
+
+/// Workers call admit_process(). All other methods belong to the control thread.
+class PortSockets {
+ public:
+  struct Owner {
+    std::string vm_name;
+    std::string network_name;
+  };
+
+  PortSockets(std::filesystem::path directory, protocol::RuntimeRecord& record)
+      : directory_(std::move(directory)), record_(record) {}
+
+  std::filesystem::path get_path(const std::string& vm_name) const;
+  /// Call it once the port listens on get_path().
+  void add_socket(datapath::VmKey vm, Owner owner);
+  void remove_socket(datapath::VmKey vm);
+  /// Moves listening sockets to their VMs' new names, which may be each other's old ones.
+  void rename_sockets(const std::map<datapath::VmKey, std::string>& new_names);
+
+  /// False if `pid` is the guest of another VM that had the name of `vm`.
+  bool admit_process(datapath::VmKey vm, pid_t pid);
+  /// Forgets the processes that have ended. Returns why a process is being refused, or nothing.
+  std::string check_processes();
+  /// Creates the links of renamed VMs, and removes every other socket and link.
+  void update_directory();
+
+ private:
+  /// While a guest runs under an earlier name of `vm`, any other process may have come through that
+  /// name and mean its next VM. Refused, it connects again by its path.
+  bool is_reserved_for_other_process(datapath::VmKey vm, pid_t pid) const;
+
+  const std::filesystem::path directory_;
+  protocol::RuntimeRecord& record_;
+  bool is_directory_current_ = false;
+  /// Guards the members below, against workers.
+  std::mutex mutex_;
+  std::map<datapath::VmKey, Owner> owners_;
+  /// By the entry that refuses the process.
+  std::map<protocol::RecordKey, std::pair<datapath::VmKey, std::string>> refusals_;
+};
+
+}  // namespace overlay::daemon

@@ -1,0 +1,135 @@
+#include "daemon/tap_devices.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <net/if.h>
+#include <sched.h>
+#include <systemd/sd-daemon.h>
+
+#include <future>
+
+#include "common/system_error.h"
+#include "io/factory.h"
+
+namespace overlay::daemon {
+namespace {
+
+std::string get_descriptor_name(const bridge::TapOwner& owner) {
+  return fmt::format("tap-{}-{:012x}", owner.vni, owner.mac);
+}
+
+void notify_removal(const std::string& name) {
+  ::sd_notifyf(0, "FDSTOREREMOVE=1\nFDNAME=%s", name.c_str());
+}
+
+/// A namespace is reachable through its `ip netns` name or through one of its processes.
+common::FileDescriptor open_namespace(int namespace_id) {
+  bridge::Netlink netlink;
+  std::error_code error;
+  for (const auto& [directory, suffix] : {std::pair("/run/netns", ""), {"/proc", "/ns/net"}}) {
+    for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
+      common::FileDescriptor file(
+          ::open((entry.path().string() + suffix).c_str(), O_RDONLY | O_CLOEXEC));
+      if (file && netlink.find_namespace_id(file.get()) == namespace_id) {
+        return file;
+      }
+    }
+  }
+  throw std::runtime_error("no file of that namespace can be opened");
+}
+
+io::tap::OpenDevice open_in_namespace(int namespace_id, const std::string& interface) {
+  const common::FileDescriptor file = open_namespace(namespace_id);
+  return std::async(std::launch::async,
+                    [&] {
+                      common::check_system_call(::setns(file.get(), CLONE_NEWNET), "setns");
+                      return io::tap::open_device(interface);
+                    })
+      .get();
+}
+
+}  // namespace
+
+TapDevices::TapDevices() {
+  char** names = nullptr;
+  const int count = ::sd_listen_fds_with_names(1, &names);
+  for (int index = 0; index < count; ++index) {
+    inherited_descriptors_[names[index]].reset(SD_LISTEN_FDS_START + index);
+    stored_names_.insert(names[index]);
+    std::free(names[index]);
+  }
+  std::free(static_cast<void*>(names));
+}
+
+const bridge::MarkedDevice* TapDevices::find_device(const bridge::TapOwner& owner) {
+  if (!is_starting_ || ::if_nametoindex(owner.interface.c_str()) != 0) {
+    return nullptr;
+  }
+  if (!marked_devices_) {
+    marked_devices_ = bridge::list_marked_devices();
+  }
+  const auto device = std::ranges::find_if(
+      *marked_devices_, [&](const auto& item) { return bridge::is_device_of(item, owner); });
+  return device == marked_devices_->end() ? nullptr : &*device;
+}
+
+std::unique_ptr<io::Port> TapDevices::open_port(const bridge::TapOwner& owner) {
+  const bridge::MarkedDevice* device = find_device(owner);
+  if (device == nullptr) {
+    remove_stored_descriptor(owner);
+    // A device of another VM is not even opened. A new one can be marked only afterwards.
+    bridge::claim_tap_device(owner);
+    std::unique_ptr<io::Port> port = io::create_tap_port(owner.interface);
+    bridge::claim_tap_device(owner);
+    return port;
+  }
+  if (auto inherited = inherited_descriptors_.extract(get_descriptor_name(owner))) {
+    return io::create_tap_port(owner.interface, {std::move(inherited.mapped()),
+                                                 io::tap::is_own_alias(device->link.alias)});
+  }
+  const std::string& name = device->link.name;
+  if (!device->namespace_id) {
+    return io::create_tap_port(owner.interface, io::tap::open_device(name));
+  }
+  try {
+    return io::create_tap_port(owner.interface, open_in_namespace(*device->namespace_id, name));
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(fmt::format(
+        "its device {} is in the network namespace with ID {} ({}); move it to that of overlayd, "
+        "and back once the port is open",
+        name, *device->namespace_id, error.what()));
+  }
+}
+
+void TapDevices::finish_round(bool has_failed) {
+  marked_devices_.reset();
+  is_starting_ &= has_failed;
+  for (const auto& [name, descriptor] : std::exchange(inherited_descriptors_, {})) {
+    stored_names_.erase(name);
+    notify_removal(name);
+  }
+}
+
+void TapDevices::update_descriptor_store(const bridge::TapOwner& owner, const io::Port& port) {
+  const std::string name = get_descriptor_name(owner);
+  // An earlier release could not attach to a local device while systemd holds it.
+  if (::if_nametoindex(owner.interface.c_str()) != 0) {
+    remove_stored_descriptor(owner);
+  } else if (stored_names_.insert(name).second) {
+    // After a handover systemd has it already, and ignores the duplicate.
+    const io::ExportedDevice exported = port.export_device();
+    const int descriptor = exported.descriptors.at(0).get();
+    const std::string message = "FDSTORE=1\nFDPOLL=0\nFDNAME=" + name;
+    ::sd_pid_notify_with_fds(0, 0, message.c_str(), &descriptor, 1);
+  }
+}
+
+void TapDevices::remove_stored_descriptor(const bridge::TapOwner& owner) {
+  const std::string name = get_descriptor_name(owner);
+  inherited_descriptors_.erase(name);
+  if (stored_names_.erase(name) != 0) {
+    notify_removal(name);
+  }
+}
+
+}  // namespace overlay::daemon
