@@ -2,6 +2,9 @@
 
 #include <unistd.h>
 
+#include <csignal>
+#include <thread>
+
 #include "common/file.h"
 #include "common/program.h"
 #include "wire/pcap.h"
@@ -13,6 +16,16 @@ using namespace std::chrono_literals;
 
 constexpr std::chrono::milliseconds kReadInterval = 20ms;
 constexpr std::chrono::milliseconds kReadTimeout = 5s;
+
+volatile std::sig_atomic_t is_interrupted = 0;
+
+/// A second signal ends the process, also while its output is blocked.
+void catch_first_interrupt() {
+  struct sigaction action = {};
+  action.sa_handler = [](int) { is_interrupted = 1; };
+  action.sa_flags = SA_RESETHAND | SA_RESTART;
+  ::sigaction(SIGINT, &action, nullptr);
+}
 
 template <typename Header>
 std::string_view view_bytes(const Header& header) {
@@ -110,23 +123,37 @@ void write_capture(const std::filesystem::path& runtime_directory,
     }
     return std::move(*response.mutable_captured_frames());
   };
+  catch_first_interrupt();
   admin::CapturedFrames frames = read_frames();
   common::write_all(STDOUT_FILENO,
                     view_bytes(wire::PcapFileHeader{.snapshot_length = request.snapshot_length()}),
                     "standard output");
   uint64_t frame_count = 0;
   uint64_t missed_count = 0;
-  for (const auto end_time = std::chrono::steady_clock::now() + duration;; frames = read_frames()) {
+  const auto print_summary = [&] {
+    fmt::print(stderr, "{} frames captured, {} missed because the buffer was full\n", frame_count,
+               missed_count);
+  };
+  const auto end_time = std::chrono::steady_clock::now() + duration;
+  for (bool is_last_read = false;;) {
     common::write_all(STDOUT_FILENO, frames.records(), "standard output");
     frame_count += frames.frame_count();
     missed_count += frames.missed_count();
-    if (frame_count >= request.max_frame_count() || std::chrono::steady_clock::now() >= end_time) {
+    if (frame_count >= request.max_frame_count() || is_last_read) {
       break;
     }
     std::this_thread::sleep_for(kReadInterval);
+    // The write may have blocked, so a read must follow the end.
+    is_last_read = is_interrupted != 0 || std::chrono::steady_clock::now() >= end_time;
+    try {
+      frames = read_frames();
+    } catch (const std::runtime_error& error) {
+      print_summary();
+      throw std::runtime_error(
+          fmt::format("the capture ended early, without its latest frames: {}", error.what()));
+    }
   }
-  fmt::print(stderr, "{} frames captured, {} missed because the buffer was full\n", frame_count,
-             missed_count);
+  print_summary();
 }
 
 }  // namespace overlay::daemon

@@ -8,8 +8,31 @@
 #include <memory>
 
 #include "common/system_error.h"
+#include "io/netlink.h"
 
 namespace overlay::io {
+namespace {
+
+/// Routes are no evidence, because a routing daemon may install them after the start.
+void add_unnumbered_interfaces(std::set<std::string>& names) {
+  static const std::set<std::string_view> tenant_types = {"bridge", "geneve", "tun", "vxlan"};
+  nl_cache* cache = nullptr;
+  check_netlink_result(
+      ::rtnl_link_alloc_cache(open_netlink_socket(NETLINK_ROUTE).get(), AF_UNSPEC, &cache),
+      "list the interfaces");
+  const std::unique_ptr<nl_cache, decltype(&::nl_cache_free)> owner(cache, ::nl_cache_free);
+  for (nl_object* entry = ::nl_cache_get_first(cache); entry != nullptr;
+       entry = ::nl_cache_get_next(entry)) {
+    auto* link = reinterpret_cast<rtnl_link*>(entry);
+    const char* type = ::rtnl_link_get_type(link);
+    if ((::rtnl_link_get_flags(link) & (IFF_UP | IFF_LOOPBACK | IFF_NOARP)) == IFF_UP &&
+        ::rtnl_link_get_master(link) == 0 && (type == nullptr || !tenant_types.contains(type))) {
+      names.insert(::rtnl_link_get_name(link));
+    }
+  }
+}
+
+}  // namespace
 
 SendingInterfaces find_sending_interfaces(wire::Ipv4Address address) {
   ifaddrs* first = nullptr;
@@ -32,6 +55,11 @@ SendingInterfaces find_sending_interfaces(wire::Ipv4Address address) {
       return {true, {name}};
     }
     interfaces.names.insert(name);
+  }
+  // A loopback address is for tests on one machine, and no interface sends from it.
+  if (interfaces.has_address && address >> IN_CLASSA_NSHIFT != IN_LOOPBACKNET) {
+    interfaces.is_routed = true;
+    add_unnumbered_interfaces(interfaces.names);
   }
   return interfaces;
 }

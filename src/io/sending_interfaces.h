@@ -10,10 +10,13 @@ namespace overlay::io {
 struct SendingInterfaces {
   bool has_address = false;
   std::set<std::string> names;
+  /// None of `names` has the address, so their routes may have IPv6 next hops (RFC 8950).
+  bool is_routed = false;
 };
 
 /// The interface that has `address`. If that one has no ARP, as when a routed host keeps its
-/// address on lo, every other interface with an IPv4 address.
+/// address on lo, every other interface with an IPv4 address, and those that may be unnumbered
+/// uplinks.
 SendingInterfaces find_sending_interfaces(wire::Ipv4Address address);
 
 }  // namespace overlay::io

@@ -17,10 +17,11 @@ constexpr MacAddress kReplyMac = 0x024F00000000;
 constexpr Ipv6Address kReplyAddress = {0xFE, 0x80, 0, 0, 0, 0, 0, 0, 0, 0x4F, 0, 0xFF, 0xFE};
 constexpr uint8_t kIpv6MulticastPrefix = 0xFF;
 
-/// Excludes 0/8, loopback, multicast, class E and the limited broadcast address.
+/// Excludes 0.0.0.0, loopback, multicast and the limited broadcast address. Linux treats the rest
+/// of 0.0.0.0/8 and 240.0.0.0/4 as unicast.
 bool is_unicast_host(Ipv4Address address) {
   const uint32_t first_octet = address >> 24;
-  return first_octet != 0 && first_octet != 127 && first_octet < 224;
+  return address != 0 && address != UINT32_MAX && first_octet != 127 && first_octet >> 4 != 0xE;
 }
 
 bool is_unicast_host(const Ipv6Address& address) {

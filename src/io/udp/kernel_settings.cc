@@ -48,14 +48,25 @@ void turn_off_setting(const std::filesystem::path& path) {
   }
 }
 
-void configure_arp(const std::string& interface) {
-  const auto directory = std::filesystem::path("/proc/sys/net/ipv4/neigh") / interface;
+void configure_neighbors(const std::filesystem::path& directory) {
   const int request_count =
       read_setting(directory / "mcast_solicit") + read_setting(directory / "app_solicit");
   const int interval_ms = clamp_setting(directory / "retrans_time_ms", 0,
                                         kMaxResolutionTimeMs / std::max(request_count, 1));
   clamp_setting(directory / "mcast_resolicit", kRefreshTimeMs / std::max(interval_ms, 1), INT_MAX);
+}
+
+void configure_arp(const std::string& interface) {
+  configure_neighbors("/proc/sys/net/ipv4/neigh/" + interface);
   turn_off_setting(fmt::format("/proc/sys/net/ipv4/conf/{}/arp_evict_nocarrier", interface));
+}
+
+void configure_neighbor_discovery(const std::string& interface) {
+  const std::filesystem::path directory = "/proc/sys/net/ipv6/neigh/" + interface;
+  if (std::filesystem::exists(directory)) {
+    configure_neighbors(directory);
+    turn_off_setting(fmt::format("/proc/sys/net/ipv6/conf/{}/ndisc_evict_nocarrier", interface));
+  }
 }
 
 }  // namespace
@@ -67,10 +78,11 @@ KernelSettings::KernelSettings(wire::Ipv4Address address) : address_(address) {
   monitor_ = common::check_descriptor(
       ::socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE),
       "create netlink socket");
-  const sockaddr_nl groups = {.nl_family = AF_NETLINK, .nl_groups = RTMGRP_IPV4_IFADDR};
+  const sockaddr_nl groups = {.nl_family = AF_NETLINK,
+                              .nl_groups = RTMGRP_IPV4_IFADDR | RTMGRP_LINK};
   common::check_system_call(
       ::bind(monitor_.get(), reinterpret_cast<const sockaddr*>(&groups), sizeof(groups)),
-      "subscribe to address changes");
+      "subscribe to address and link changes");
   turn_off_setting("/proc/sys/net/core/txq_reselection_ms");
   apply_settings();
 }
@@ -94,8 +106,11 @@ void KernelSettings::apply_settings() {
       return;
     }
     std::ranges::for_each(interfaces.names, configure_arp);
+    if (interfaces.is_routed) {
+      std::ranges::for_each(interfaces.names, configure_neighbor_discovery);
+    }
     error_.clear();
-  } catch (const std::system_error& error) {
+  } catch (const std::runtime_error& error) {
     error_ = error.what();  // An interface has just been deleted, and a notification follows.
   }
 }

@@ -20,7 +20,7 @@ class KernelSettings {
  public:
   explicit KernelSettings(wire::Ipv4Address address);
 
-  /// Applies the settings again if an address was added or removed. Returns an error while no
+  /// Applies the settings again if an address or a link has changed. Returns an error while no
   /// interface has the host's address.
   const std::string& refresh_settings();
 
@@ -28,7 +28,7 @@ class KernelSettings {
   void apply_settings();
 
   wire::Ipv4Address address_;
-  /// Receives the kernel's notifications about IPv4 addresses.
+  /// Receives the kernel's notifications about IPv4 addresses and links.
   common::FileDescriptor monitor_;
   std::string error_;
 };

@@ -156,7 +156,6 @@ bool Virtqueue::append_chain(uint16_t head, uint16_t direction, size_t& descript
   const uint8_t* indirect_table = nullptr;
   size_t table_size = index_mask_ + 1;
   for (size_t index = head; index < table_size && descriptor_budget > 0;) {
-    --descriptor_budget;
     Descriptor descriptor;
     if (indirect_table == nullptr) {
       descriptor = load_descriptor(descriptors_[index]);
@@ -175,6 +174,7 @@ bool Virtqueue::append_chain(uint16_t head, uint16_t direction, size_t& descript
       index = 0;
       continue;
     }
+    --descriptor_budget;
     if ((descriptor.flags & kDescriptorWrite) != direction ||
         !append_buffer(descriptor.address, descriptor.size)) {
       return false;
