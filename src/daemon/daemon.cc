@@ -205,6 +205,10 @@ schema::HostStatus Daemon::get_host_status() const {
     const std::vector<std::string>& names = host_.data_plane->get_ports().get_failed_vms();
     status.mutable_failed_vms()->Assign(names.begin(), names.end());
   }
+  for (const std::string& name : adopted_ports_.get_failed_vms()) {
+    status.add_failed_vms(name);
+  }
+  status.set_error(replace_invalid_utf8(status.error()));
   return status;
 }
 
@@ -607,7 +611,7 @@ void Daemon::handle_admin_request(const admin::Request& request,
       break;
     case admin::Request::kBindPorts:
       for (const std::string& problem : adopted_ports_.reload_classifier()) {
-        response.add_problems(problem);
+        response.add_problems(replace_invalid_utf8(problem));
       }
       break;
     case admin::Request::kCapture:
