@@ -1,6 +1,6 @@
 # The worker frees a dead guest's memory, and all other tenants wait for it
 
-Status: open. Severity 2. Found by an independent model tester of ports and uplinks.
+Status: fixed. Severity 2. Found by an independent model tester of ports and uplinks.
 
 **Trigger:** a vhost-user front end ends without closing its socket first: SIGKILL, the OOM killer, or a crash of QEMU. Its
 memory is a memfd, as in docs/qemu.md.
@@ -13,4 +13,9 @@ peers hold frames.
 `mutex_`. `~SharedFile` unmaps and closes the memory file. QEMU has exited, so this is the last reference, and the kernel frees
 every page of the guest inside that system call. Other workers that send to the port block on `mutex_` meanwhile.
 
-**Test:** `tests/regression/devices/guest-exit-stall.py`, an expected failure.
+**Fix:** `~SharedFile` passes its mapping and descriptor to a thread that unmaps 8 MiB at a time and then closes the file. That covers regions and logs, and
+a message's unused descriptors go the same way.
+
+**Cost:** a dead guest's memory is freed a little later. With 2,048 files or 32 TiB pending, the caller frees further ones itself.
+
+**Tests:** `tests/regression/devices/guest-exit-stall.py`, and `VhostFaultTest.FreesTheMemoryOfAFrontEndOnAnotherThread`.

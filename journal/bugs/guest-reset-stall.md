@@ -1,6 +1,6 @@
 # A guest's device reset unmaps its memory on the worker, and all other tenants wait for it
 
-Status: open. Severity 2. Found by an independent model tester of ports and uplinks.
+Status: fixed. Severity 2. Found by an independent model tester of ports and uplinks.
 
 **Trigger:** a vhost-user guest whose network buffers have, over time, been spread over its memory. Its front end then sends
 `SET_MEM_TABLE` again, as QEMU does at every driver reload, reboot and resume, so a tenant can repeat this at will. The script uses
@@ -13,4 +13,8 @@ its buffers was not measured.
 even if the table is unchanged. `munmap` then removes a page table entry for every page that the worker has mapped, and each read
 fault had mapped 16.
 
-**Test:** `tests/regression/devices/guest-reset-stall.py`, an expected failure.
+**Fix:** that of [guest-exit-stall](guest-exit-stall.md). In one run the other tenant's longest delay was 7.1 ms.
+
+**Not chosen:** keeping an unchanged region. After a SIGBUS its mapping is no longer the file's.
+
+**Tests:** `tests/regression/devices/guest-reset-stall.py`, and `VhostFaultTest.FreesTheMemoryOfAFrontEndOnAnotherThread`.

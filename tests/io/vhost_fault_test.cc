@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <sys/eventfd.h>
 
+#include "io/vhost/guest_memory.h"
 #include "tests/io/vhost_port_fixture.h"
 #include "wire/inner_frame.h"
 
@@ -72,6 +73,44 @@ TEST_F(VhostFaultTest, DropsAnOversizeFrameAndAHeadBeyondTheTable) {
   EXPECT_THAT(receive_batch(*port_), IsEmpty());
   EXPECT_EQ(get_counter(*port_, "drop_oversize_frame"), 1);
   EXPECT_EQ(get_counter(*port_, "drop_invalid_buffer"), 1);
+}
+
+TEST_F(VhostFaultTest, EndsATransmitBatchAfterAFewHundredDescriptors) {
+  for (int index = 0; index < 20; ++index) {
+    guest_.transmit_frame(frame_, std::vector<uint32_t>(102, 2), /*is_indirect=*/true);
+  }
+  for (int batch = 0; batch < 4; ++batch) {
+    EXPECT_EQ(receive_batch(*port_), std::vector(5, frame_));
+  }
+}
+
+TEST_F(VhostFaultTest, FreesTheMemoryOfAFrontEndOnAnotherThread) {
+  constexpr size_t kSize = size_t{256} << 20;
+  const auto get_thread_time = [] {
+    timespec time = {};
+    ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+  };
+  const auto create_resident_file = [&] {
+    common::FileDescriptor file = create_memory_file(kSize);
+    EXPECT_EQ(::fallocate(file.get(), 0, 0, kSize), 0);
+    return file;
+  };
+  const auto count_descriptors = [] {
+    return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
+  };
+  common::FileDescriptor reference = create_resident_file();
+  auto start_time = get_thread_time();
+  reference.reset();
+  const auto free_duration = get_thread_time() - start_time;
+
+  const auto initial_count = count_descriptors();
+  vhost::GuestMemory memory;
+  memory.add_region({0, kSize, 0, 0}, create_resident_file());
+  start_time = get_thread_time();
+  memory.clear_regions();
+  EXPECT_LT(get_thread_time() - start_time, free_duration / 2);
+  EXPECT_TRUE(wait_until(poller_, [&] { return count_descriptors() <= initial_count; }));
 }
 
 TEST_F(VhostFaultTest, IgnoresARingWhoseIndexJumpsAndLetsTheWorkerSleep) {

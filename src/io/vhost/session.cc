@@ -7,6 +7,7 @@
 
 #include "common/system_error.h"
 #include "common/unix_socket.h"
+#include "io/vhost/reclaimer.h"
 
 namespace overlay::io::vhost {
 namespace {
@@ -164,7 +165,9 @@ void Session::handle_message() {
     send_reply(header.request, reply.value_or(0));
   }
   message_.clear();
-  message_descriptors_.clear();
+  for (common::FileDescriptor& unused : std::exchange(message_descriptors_, {})) {
+    reclaim_file(std::move(unused));
+  }
 }
 
 std::optional<uint64_t> Session::apply_request(Request request) {

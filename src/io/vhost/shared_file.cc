@@ -13,6 +13,7 @@
 
 #include "common/system_error.h"
 #include "io/vhost/protocol.h"
+#include "io/vhost/reclaimer.h"
 
 namespace overlay::io::vhost {
 namespace {
@@ -79,9 +80,9 @@ SharedFile::SharedFile(common::FileDescriptor file, uint64_t offset, uint64_t si
     throw ProtocolError(fmt::format("cannot map {} bytes at offset {} of a {}-byte memory file",
                                     size, offset, file_size));
   }
-  const uint64_t page_size = file_system.f_bsize;
-  const uint64_t padding = offset % page_size;
-  const uint64_t mapped_size = (padding + size + page_size - 1) / page_size * page_size;
+  page_size_ = file_system.f_bsize;
+  const uint64_t padding = offset % page_size_;
+  const uint64_t mapped_size = (padding + size + page_size_ - 1) / page_size_ * page_size_;
   mapping_ = map_shared_file(file_.get(), mapped_size, offset - padding);
   ::madvise(mapping_.get(), mapped_size, MADV_DONTDUMP);
   bytes_ = {mapping_.get() + padding, size};
@@ -91,6 +92,7 @@ SharedFile::SharedFile(common::FileDescriptor file, uint64_t offset, uint64_t si
 SharedFile::~SharedFile() {
   guarded_ranges[guard_index_].size = 0;
   guarded_ranges[guard_index_].start = 0;
+  reclaim_file(std::move(file_), std::move(mapping_), page_size_);
 }
 
 }  // namespace overlay::io::vhost

@@ -17,6 +17,7 @@ class SharedFile {
   SharedFile(common::FileDescriptor file, uint64_t offset, uint64_t size);
   SharedFile(const SharedFile&) = delete;
   SharedFile& operator=(const SharedFile&) = delete;
+  /// Leaves the mapping and the file to reclaim_file().
   ~SharedFile();
 
   wire::MutableBytes get_bytes() const { return bytes_; }
@@ -26,6 +27,7 @@ class SharedFile {
  private:
   common::FileDescriptor file_;
   uint64_t offset_;
+  size_t page_size_;
   Mapping mapping_;
   wire::MutableBytes bytes_;
   size_t guard_index_;

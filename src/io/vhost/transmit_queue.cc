@@ -33,6 +33,7 @@ size_t TransmitQueue::read_frames(std::span<wire::Bytes> frames) {
     return 0;
   }
   arena_.clear();
+  batch_descriptor_count_ = 0;
   const uint32_t min_buffer_size = net_header_size_ + wire::kEthernetHeaderSize;
   const uint32_t size_range = max_frame_size_ - wire::kEthernetHeaderSize;
   const uint16_t end_index = next_index_ + buffer_count;
@@ -49,7 +50,7 @@ size_t TransmitQueue::read_frames(std::span<wire::Bytes> frames) {
       const wire::Bytes frame(data + net_header_size_, descriptor.size - net_header_size_);
       prefetch_frame_head<Access::kRead>(frame.data(), frame.size());
       frames[frame_count++] = frame;
-    } else if (arena_.is_full()) {
+    } else if (arena_.is_full() || batch_descriptor_count_ >= kMaxDescriptorsPerBatch) {
       break;
     } else if (const wire::Bytes frame = read_chain(head); !frame.empty()) {
       frames[frame_count++] = frame;
@@ -68,7 +69,9 @@ size_t TransmitQueue::read_frames(std::span<wire::Bytes> frames) {
 wire::Bytes TransmitQueue::read_chain(uint16_t head) {
   segments_.clear();
   size_t descriptor_budget = kMaxDescriptorsPerFrame;
-  if (!append_chain(head, 0, descriptor_budget)) {
+  const bool is_valid = append_chain(head, 0, descriptor_budget);
+  batch_descriptor_count_ += segments_.size();
+  if (!is_valid) {
     ++counters_.invalid_buffers;
     return {};
   }

@@ -29,6 +29,9 @@ class TransmitQueue : public Virtqueue {
   bool is_drained() const { return next_index_ == available_index_; }
 
  private:
+  /// A batch ends once its chains have used this many, since each can cost a page fault.
+  static constexpr size_t kMaxDescriptorsPerBatch = 512;
+
   uint16_t& get_consumed_index() { return *reinterpret_cast<uint16_t*>(used_ + index_mask_ + 1); }
   void complete_interrupted_batch();
   /// Empty if the chain is dropped.
@@ -36,6 +39,8 @@ class TransmitQueue : public Virtqueue {
 
   size_t max_frame_size_;
   FrameArena arena_;
+  /// Those that read_chain() has followed in this batch.
+  size_t batch_descriptor_count_ = 0;
 };
 
 }  // namespace overlay::io::vhost
