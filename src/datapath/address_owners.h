@@ -21,15 +21,20 @@ class AddressOwners {
     if (Owner owner = owners_[address].lock()) {
       return owner;
     }
-    std::erase_if(owners_, [](const auto& entry) { return entry.second.expired(); });
     Owner owner = std::make_shared<std::atomic<wire::MacAddress>>(0);
     owners_[address] = owner;
+    if (owners_.size() > 2 * swept_size_) {
+      std::erase_if(owners_, [](const auto& entry) { return entry.second.expired(); });
+      swept_size_ = owners_.size();
+    }
     return owner;
   }
 
  private:
   std::mutex mutex_;
   std::map<VmKey, Owner::weak_type> owners_;
+  /// Expired entries are erased only once the map has doubled from this size.
+  size_t swept_size_ = 0;
 };
 
 }  // namespace overlay::datapath

@@ -15,6 +15,12 @@ wire::MacAddress get_alias(const Vm& vm, wire::MacAddress mac) {
 }  // namespace
 
 void ExtraAddresses::set_vm(Vm& vm, const schema::Vm& entry, AddressOwners& owners) {
+  if (entry.is_gateway() || gateway_ == &vm) {
+    gateway_ = entry.is_gateway() ? &vm : nullptr;
+  }
+  if (std::ranges::equal(vm.extra_macs, entry.extra_macs())) {
+    return;
+  }
   // An address that stays listed keeps its owner.
   const std::vector<wire::MacAddress> old_macs =
       std::exchange(vm.extra_macs, {entry.extra_macs().begin(), entry.extra_macs().end()});
@@ -31,9 +37,6 @@ void ExtraAddresses::set_vm(Vm& vm, const schema::Vm& entry, AddressOwners& owne
       address.vms.insert(std::ranges::lower_bound(address.vms, vm.key.mac, {}, get_primary_mac),
                          &vm);
     }
-  }
-  if (entry.is_gateway() || gateway_ == &vm) {
-    gateway_ = entry.is_gateway() ? &vm : nullptr;
   }
 }
 
