@@ -1,6 +1,6 @@
 # Broadcasts that tag rules deny bypass overload shedding, and delay every tenant by seconds
 
-Status: open. Severity 1. Found by an independent model tester of resource exhaustion.
+Status: fixed. Severity 1. Found by an independent model tester of resource exhaustion.
 
 **Trigger:** one guest, no fault. A network with `default = "deny"` and 256 rules has 30 VMs on h2 and one on h1, with
 15 tags each. The VM on h1 sends 40,000 broadcasts/s of 64 bytes (20 Mbit/s) that no rule allows, for 8 s. Another
@@ -16,4 +16,13 @@ shed only once its deferred frames exceed the burst limit (`DeliveryScheduler::o
 copy is never queued, so the network is never shed (line 507), and the backlog grows in the socket that all tenants and the
 lease requests share.
 
-**Test:** `tests/regression/stress/denied-broadcast-flood.py`, an expected failure.
+**Fix:** `Policy` matches each side to a bit set of rules, so a broadcast matches its source once and costs a few instructions for each receiver.
+What fan-out still costs while the uplink has a backlog is the network's debt in `DeliveryScheduler`, and a network is shed by it. A shed broadcast
+reaches its receivers' counters once per batch. In one run on a loaded machine the other tenant's longest delay was 4.9 ms.
+
+**Not chosen:** charging the copies that join a queue. The queue limits already bound them, and the backlog of a pause would have been shed.
+
+**Cost:** a network whose fan-out takes over a quarter of a backlogged worker's time loses frames as `drop_overload`. Unicast under rules costs a hash
+lookup for each tag of the sender, even with one rule.
+
+**Tests:** `tests/regression/stress/denied-broadcast-flood.py`, `Overload.DeniedBroadcasts*`, and `tests/datapath/policy_test.cc`.

@@ -1,6 +1,6 @@
 # Broadcasts to stopped or hung guests bypass overload shedding, and cost other tenants seconds and frames
 
-Status: open. Severity 1. Found by an independent model tester of resource exhaustion.
+Status: fixed. Severity 1. Found by an independent model tester of resource exhaustion.
 
 **Trigger:** one tenant, no fault. It has 200 stopped VMs on h2 (vhost-user ports without a front end). Its VM on h1 sends 100,000 broadcasts/s of
 64 bytes for 8 s. Another tenant sends 500 frames/s from h1 to h2.
@@ -13,4 +13,11 @@ and is never shed. Each batch is then copied into every port's queue, and each c
 `std::map`: the cost grows with the square of the ports. The 10 ms shortcut (lines 111 and 287) covers only the queue that was just evicted from. All
 of it runs in the loop that reads the uplink.
 
-**Test:** `tests/regression/stress/stopped-guests-broadcast-flood.py`, an expected failure.
+**Fix:** a flush evicts once, not once for each port. The eviction cuts all the largest queues of the network to one size, so each of them takes the 10 ms
+shortcut. Its time and that of the fan-out are charged to the network, as in [denied-broadcast-flood](denied-broadcast-flood.md).
+
+**Not chosen:** dropping broadcasts for every stalled port of the network. A guest whose ring is full for a moment would lose frames because of a stopped sibling.
+
+**Cost:** none known.
+
+**Tests:** `tests/regression/stress/stopped-guests-broadcast-flood.py`, and `Overload.BroadcastsToStalledGuestsCostAnotherNetworkNoFrame`.

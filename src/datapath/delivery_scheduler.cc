@@ -10,6 +10,10 @@ using protocol::Duration;
 
 /// A longer send was preempted, which is not its network's cost.
 constexpr Duration kMaxCharge = 1ms;
+/// The same for one fan-out.
+constexpr Duration kMaxFanOutCharge = 250us;
+/// The inverse of the share of a backlogged worker's time that fan-out may take.
+constexpr int kRepaymentDivisor = 4;
 constexpr Duration kMinFrameCost = 20ns;
 constexpr size_t kMinSendLimit = 8;
 constexpr int kBacklogBurstFactor = 3;
@@ -30,6 +34,8 @@ void DeliveryScheduler::remove_port(uint32_t vni, PortLoad& port) {
   unschedule_port(port);
   if (--port.network->port_count == 0) {
     set_shed(*port.network, false);
+    total_debt_ -= port.network->debt;
+    std::erase(indebted_networks_, port.network);
     networks_.erase(vni);
   }
 }
@@ -43,6 +49,40 @@ void DeliveryScheduler::begin_uplink_batch(size_t packet_count) {
   if (has_scheduled_ports()) {
     update_burst_factor();
   }
+  repay_debts();
+}
+
+void DeliveryScheduler::repay_debts() {
+  const Duration elapsed = context_.now - std::exchange(last_repayment_time_, context_.now);
+  if (indebted_networks_.empty()) {
+    return;
+  }
+  const Duration share = elapsed / (kRepaymentDivisor * std::ssize(indebted_networks_));
+  std::erase_if(indebted_networks_, [&](NetworkLoad* network) {
+    const Duration repaid = std::min(share, network->debt);
+    network->debt -= repaid;
+    total_debt_ -= repaid;
+    return network->debt == Duration{};
+  });
+}
+
+void DeliveryScheduler::charge_fan_out(NetworkLoad& network, Duration duration) {
+  if (!is_metering_fan_out() || duration <= Duration{}) {
+    return;
+  }
+  if (network.debt == Duration{}) {
+    indebted_networks_.push_back(&network);
+  }
+  duration = std::min(duration, kMaxFanOutCharge);
+  network.debt += duration;
+  total_debt_ += duration;
+  if (exceeds_debt(network, kMaxDebt)) {
+    set_shed(network, true);
+  }
+}
+
+bool DeliveryScheduler::exceeds_debt(const NetworkLoad& network, Duration limit) const {
+  return total_debt_ > limit && network.debt * std::ssize(indebted_networks_) >= total_debt_;
 }
 
 // What piled up in the uplink while the worker did not run need not be a flood, so it gets larger
@@ -195,7 +235,9 @@ bool DeliveryScheduler::should_shed(NetworkLoad& network, wire::MacAddress sourc
   // Many light sources can overload the worker together.
   const bool is_full = work > (burst_factor_ + 1) * kMaxBurstWork ||
                        deferred_bytes_ > burst_factor_ * kMaxBurstBytes + kMaxBurstBytes / 4;
-  if (work <= kShedQueueWork || (!is_heavy && !is_full)) {
+  const bool is_over_debt =
+      is_metering_fan_out() && exceeds_debt(network, is_heavy ? kMaxDebt : 2 * kMaxDebt);
+  if (!is_over_debt && (work <= kShedQueueWork || (!is_heavy && !is_full))) {
     return false;
   }
   network.last_drop_time = context_.now;

@@ -10,6 +10,10 @@
 // A network may queue a large burst without loss, such as the backlog that follows a pause or a
 // partition. Only if that overflows is it shed: its queue is kept short by dropping the frames of
 // its heaviest sources before they are copied.
+//
+// Fan-out cannot be deferred: finding a frame's receivers, applying the rules, and making room in
+// the queues of stalled guests. While the uplink has a backlog, that time becomes the network's
+// debt, which a quarter of the worker's time repays. A network with too much debt is shed too.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -52,6 +56,9 @@ struct NetworkLoad {
   size_t deferred_count = 0;
   size_t deferred_bytes = 0;
 
+  /// Fan-out time that has not been repaid.
+  protocol::Duration debt{};
+
   bool is_shed = false;
   protocol::Time last_drop_time;
   /// While it is shed: the copies that each source has offered, halved at intervals.
@@ -71,6 +78,8 @@ class DeliveryScheduler {
   static constexpr size_t kMaxBurstBytes = size_t{128} << 20;
   /// The queue of a network that is shed.
   static constexpr protocol::Duration kShedQueueWork = std::chrono::milliseconds(10);
+  /// The debt that all networks together may have.
+  static constexpr protocol::Duration kMaxDebt = std::chrono::milliseconds(5);
 
   DeliveryScheduler(Context& context, Uplink& uplink) : context_(context), uplink_(uplink) {}
 
@@ -96,6 +105,10 @@ class DeliveryScheduler {
   /// The port's queue is empty, or its guest accepts no more.
   void unschedule_port(PortLoad& port);
 
+  /// True if other packets wait for the current batch, so that its fan-out is charged.
+  bool is_metering_fan_out() const { return may_defer_ && is_uplink_backlogged_; }
+  void charge_fan_out(NetworkLoad& network, protocol::Duration duration);
+
   bool has_scheduled_ports() const { return !scheduled_networks_.empty(); }
   /// Returns how long the turn may take.
   protocol::Duration begin_turn();
@@ -109,12 +122,18 @@ class DeliveryScheduler {
  private:
   protocol::Duration get_deferred_work() const;
   void update_burst_factor();
+  void repay_debts();
+  /// True if the total debt is over `limit`, and `network` has at least the mean.
+  bool exceeds_debt(const NetworkLoad& network, protocol::Duration limit) const;
   void set_shed(NetworkLoad& network, bool is_shed);
 
   Context& context_;
   Uplink& uplink_;
   std::map<uint32_t, NetworkLoad> networks_;
   std::vector<NetworkLoad*> scheduled_networks_;
+  std::vector<NetworkLoad*> indebted_networks_;
+  protocol::Duration total_debt_{};
+  protocol::Time last_repayment_time_;
   size_t shed_network_count_ = 0;
   size_t deferred_bytes_ = 0;
   protocol::Duration virtual_time_{};

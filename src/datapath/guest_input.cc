@@ -5,6 +5,9 @@
 namespace overlay::datapath {
 namespace {
 
+/// The largest virtio ring.
+constexpr size_t kMaxRingSize = 32768;
+
 /// Returns `frame` as the guest has sent it.
 OwnedFrame copy_without_annotation(wire::Bytes frame, BridgePort& bridge) {
   OwnedFrame copy(frame.begin(), frame.end());
@@ -17,6 +20,9 @@ OwnedFrame copy_without_annotation(wire::Bytes frame, BridgePort& bridge) {
 }  // namespace
 
 void GuestInput::set_limits(uint64_t max_bits_per_second, uint32_t max_broadcasts_per_second) {
+  if (!has_limits() && counters_[kVmSentFrames] != 0) {
+    empty_at_ = context_.now;
+  }
   // The segments of two TCP packets with segmentation offload fit the bucket at any rate.
   byte_limiter_.set_rate(static_cast<double>(max_bits_per_second) / 8, 2 * kMaxGuestFrameSize);
   constexpr double kMinBroadcastBurst = 16;
@@ -33,8 +39,14 @@ GuestInput::Batch GuestInput::read_batch(Port& device, std::span<wire::Bytes> bu
   }
   const size_t read_count = device.receive(buffer);
   if (read_count == 0) {
+    // A guest that reconnects brings its ring.
+    if (is_empty_ || device.get_guest_state() != GuestState::kDetached) {
+      is_empty_ = true;
+      empty_at_ = context_.now;
+    }
     return {};
   }
+  is_empty_ = false;
   context_.update_time();
   std::span<wire::Bytes> frames = buffer.first(read_count);
   size_t byte_count = 0;
@@ -52,7 +64,7 @@ GuestInput::Batch GuestInput::read_batch(Port& device, std::span<wire::Bytes> bu
   } else if (observer != nullptr) [[unlikely]] {
     observer->on_frames(frames);
   }
-  if (byte_limiter_.is_enabled() || broadcast_limiter_.is_enabled()) [[unlikely]] {
+  if (has_limits()) [[unlikely]] {
     frames = apply_limits(frames);
   }
   if (max_size <= wire::kMaxFrameSize) [[likely]] {
@@ -94,11 +106,19 @@ std::span<const wire::Bytes> GuestInput::peek_unsent_frames(std::span<wire::Byte
 }
 
 std::span<wire::Bytes> GuestInput::apply_limits(std::span<wire::Bytes> frames) {
+  checkpoint_frame_count_ += frames.size();
+  if (checkpoint_frame_count_ > kMaxRingSize) {
+    checkpoint_frame_count_ = 0;
+    empty_at_ = std::max(empty_at_, std::exchange(checkpoint_time_, context_.now));
+  }
+  const protocol::Duration age = context_.now - empty_at_;
+  const protocol::Duration max_delay =
+      age > RateLimiter::kBurstDuration ? age : protocol::Duration{};
   const auto exceeds_limit = [&](wire::Bytes frame) {
     const bool is_broadcast = frame.size() >= wire::kEthernetHeaderSize &&
                               wire::is_multicast(wire::load_mac(frame.data()));
-    return (is_broadcast && !broadcast_limiter_.try_consume(1, context_.now)) ||
-           !byte_limiter_.try_consume(static_cast<double>(frame.size()), context_.now);
+    return (is_broadcast && !broadcast_limiter_.try_consume(1, context_.now, max_delay)) ||
+           !byte_limiter_.try_consume(static_cast<double>(frame.size()), context_.now, max_delay);
   };
   const size_t drop_count =
       frames.end() - std::remove_if(frames.begin(), frames.end(), exceeds_limit);

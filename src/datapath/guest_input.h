@@ -15,13 +15,25 @@ namespace overlay::datapath {
 ///
 /// The caller may consume only a prefix of a batch. The rest is copied, and the next read returns
 /// it, as if it had stayed in the guest's ring.
+///
+/// The limits apply to when the guest sent a frame, which is any time since its ring was last known
+/// to be empty. A worker that reads late therefore does not turn a steady stream into a burst.
 class GuestInput {
  public:
   GuestInput(Context& context, VmKey vm, VmCounters& counters)
-      : context_(context), vm_(vm), counters_(counters) {}
+      : context_(context),
+        vm_(vm),
+        counters_(counters),
+        empty_at_(context.now - kMaxHoldTime),
+        checkpoint_time_(empty_at_) {}
 
   /// Limits of 0 mean none.
   void set_limits(uint64_t max_bits_per_second, uint32_t max_broadcasts_per_second);
+  bool has_limits() const { return byte_limiter_.is_enabled() || broadcast_limiter_.is_enabled(); }
+  /// The worker does not poll an idle port. By now it would have read a frame from before `time`.
+  void confirm_idle(protocol::Time time) {
+    empty_at_ = is_empty_ ? std::max(empty_at_, time) : empty_at_;
+  }
 
   struct Batch {
     /// 0 if the guest has sent nothing. It includes dropped frames, which `frames` does not.
@@ -52,6 +64,13 @@ class GuestInput {
   VmCounters& counters_;
   bool is_batch_in_device_ = false;
   std::deque<std::vector<uint8_t>> unsent_frames_;
+  /// The last read found the ring of a guest empty.
+  bool is_empty_ = false;
+  /// No unread frame is older. The first ones may have waited for a restart.
+  protocol::Time empty_at_;
+  /// The frames that have been read since `checkpoint_time_`.
+  size_t checkpoint_frame_count_ = 0;
+  protocol::Time checkpoint_time_;
   RateLimiter byte_limiter_;
   RateLimiter broadcast_limiter_;
 };

@@ -1,5 +1,7 @@
 #include "datapath/local_ports.h"
 
+#include <absl/container/inlined_vector.h>
+
 namespace overlay::datapath {
 namespace {
 
@@ -14,6 +16,12 @@ constexpr size_t kCopiesCapacity = size_t{128} << 10;
 // A guest does not signal free buffers, so a backlog is offered again with exponential backoff.
 constexpr protocol::Duration kMinRetryInterval = 50us;
 constexpr protocol::Duration kMaxRetryInterval = 10ms;
+/// A quarter of RateLimiter::kBurstDuration, so that an idle guest earns no more than its burst.
+constexpr protocol::Duration kIdleCheckInterval = 25ms;
+
+size_t get_stalled_size(const LocalPort& port) {
+  return port.queue->is_stalled ? port.queue->get_memory_size() : 0;
+}
 
 size_t get_memory_size(std::span<const wire::Bytes> frames) {
   size_t size = frames.size() * sizeof(ReceiveQueue::Frame);
@@ -25,14 +33,9 @@ size_t get_memory_size(std::span<const wire::Bytes> frames) {
 
 }  // namespace
 
-void LocalPort::configure(const schema::Vm& entry) {
-  load.has_costly_send = entry.port_type() != schema::PORT_TYPE_VHOST_USER;
-  is_adopted = entry.port_type() == schema::PORT_TYPE_ADOPTED;
-  input.set_limits(uint64_t{entry.rate_limit_mbit()} * 1'000'000, entry.broadcast_limit_fps());
-}
-
 LocalPorts::LocalPorts(Context& context, Uplink& uplink, EngineObserver& observer)
     : context_(context),
+      uplink_(uplink),
       observer_(observer),
       scheduler_(context, uplink),
       copies_(std::make_unique_for_overwrite<uint8_t[]>(kCopiesCapacity)) {
@@ -59,6 +62,29 @@ LocalPort& LocalPorts::get_or_create(VmKey key) {
 LocalPort* LocalPorts::find(VmKey key) const {
   const auto entry = ports_.find(key);
   return entry == ports_.end() ? nullptr : entry->second.get();
+}
+
+void LocalPorts::configure_port(LocalPort& port, const schema::Vm& entry) {
+  port.load.has_costly_send = entry.port_type() != schema::PORT_TYPE_VHOST_USER;
+  port.is_adopted = entry.port_type() == schema::PORT_TYPE_ADOPTED;
+  port.input.set_limits(uint64_t{entry.rate_limit_mbit()} * 1'000'000, entry.broadcast_limit_fps());
+  if (port.input.has_limits()) {
+    idle_check_at_ = std::min(idle_check_at_, context_.now + kIdleCheckInterval);
+  }
+}
+
+void LocalPorts::check_idle_ports() {
+  const bool is_congested = uplink_.is_congested();
+  const protocol::Time previous_time =
+      std::exchange(last_idle_check_time_, is_congested ? protocol::kDistantPast : context_.now);
+  const bool is_on_time = !is_congested && previous_time >= context_.now - 2 * kIdleCheckInterval;
+  idle_check_at_ = protocol::kNever;
+  for (const auto& [key, port] : ports_) {
+    if (port->input.has_limits()) {
+      idle_check_at_ = context_.now + kIdleCheckInterval;
+      port->input.confirm_idle(is_on_time ? previous_time : protocol::kDistantPast);
+    }
+  }
 }
 
 void LocalPorts::release(LocalPort& port) {
@@ -90,9 +116,9 @@ void LocalPorts::deliver_too_big_reply(LocalPort& port, const ValidatedFrame& re
   const std::array frames = {reply.bytes};
   flush();
   if (!port.queue->empty() || send_frames(port, frames) == 0) {
-    port.queue->append_frames(frames, context_.now,
-                              std::make_shared<TooBigEvent>(std::move(event)));
+    enqueue_frames(port, frames, std::make_shared<TooBigEvent>(std::move(event)));
     schedule_retry();
+    needs_eviction_ = true;
     evict_frames();
   }
 }
@@ -100,6 +126,7 @@ void LocalPorts::deliver_too_big_reply(LocalPort& port, const ValidatedFrame& re
 void LocalPorts::queue_for_transfer(LocalPort& port, wire::Bytes frame, wire::MacAddress sender) {
   flush();
   hold_frames(port, {&frame, 1}, sender);
+  evict_frames();
 }
 
 void LocalPorts::reset_copies() {
@@ -108,18 +135,24 @@ void LocalPorts::reset_copies() {
 }
 
 void LocalPorts::flush() {
+  if (staged_ports_.empty()) {
+    evict_frames();
+    return;
+  }
+  ++flush_count_;
   std::vector<std::pair<LocalPort*, size_t>> bridged_counts;
   for (LocalPort* port : staged_ports_) {
     const auto frames = std::span(port->staged).first(std::exchange(port->staged_count, 0));
     // Copying unicast to a guest's ring costs no more than deferring it would.
     const bool has_broadcast = std::exchange(port->has_staged_broadcast, false);
+    is_sharing_frames_ = has_broadcast;
     const bool is_metered = has_broadcast || port->load.has_costly_send;
     if (has_broadcast && context_.now < port->overflow_end_time && port->queue->is_stalled) {
       count_drops(*port, kDropPortOverflow, frames.size());
     } else if (has_broadcast && port->has_bridge() &&
                (port->queue->empty() || port->load.is_scheduled)) {
       // All copies must be in their queues before the first is sent.
-      port->queue->append_frames(frames, context_.now);
+      enqueue_frames(*port, frames);
       scheduler_.on_frames_deferred(*port, port->load, frames.size(), get_memory_size(frames));
       bridged_counts.emplace_back(port, frames.size());
     } else if (is_metered || !port->queue->empty()) {
@@ -129,11 +162,14 @@ void LocalPorts::flush() {
     }
   }
   staged_ports_.clear();
+  is_sharing_frames_ = false;
+  shared_frames_.clear();
   for (const auto& [port, frame_count] : bridged_counts) {
     if (!scheduler_.should_defer(port->load)) {
       send_backlog(*port, frame_count, /*may_wait=*/true);
     }
   }
+  evict_frames();
 }
 
 void LocalPorts::send_or_enqueue(LocalPort& port, std::span<const wire::Bytes> frames,
@@ -184,8 +220,24 @@ size_t LocalPorts::send_metered_frames(LocalPort& port, std::span<const wire::By
   return sent_count;
 }
 
+void LocalPorts::enqueue_frames(LocalPort& port, std::span<const wire::Bytes> frames,
+                                const std::shared_ptr<const TooBigEvent>& too_big_event,
+                                wire::MacAddress sender) {
+  absl::InlinedVector<SharedBytes, kBatchSize> copies;
+  for (const wire::Bytes frame : frames) {
+    if (is_sharing_frames_) {
+      copies.push_back(
+          shared_frames_.try_emplace({frame.data(), frame.size()}, frame.begin(), frame.end())
+              .first->second);
+    } else {
+      copies.emplace_back(frame.begin(), frame.end());
+    }
+  }
+  port.queue->append_frames(copies, context_.now, too_big_event, sender);
+}
+
 void LocalPorts::defer_frames(LocalPort& port, std::span<const wire::Bytes> frames) {
-  port.queue->append_frames(frames, context_.now);
+  enqueue_frames(port, frames);
   context_.counters[kDeferred] += frames.size();
   scheduler_.on_frames_deferred(port, port.load, frames.size(), get_memory_size(frames));
 }
@@ -199,10 +251,10 @@ void LocalPorts::hold_frames(LocalPort& port, std::span<const wire::Bytes> frame
     schedule_retry();
   }
   scheduler_.unschedule_port(port.load);
-  port.queue->append_frames(frames, context_.now, nullptr, sender);
+  enqueue_frames(port, frames, nullptr, sender);
   port.queue->is_stalled = true;
   context_.counters[kHeld] += frames.size();
-  evict_frames();
+  needs_eviction_ = true;
 }
 
 std::optional<size_t> LocalPorts::send_backlog(LocalPort& port, size_t max_count, bool may_wait) {
@@ -232,7 +284,7 @@ std::optional<size_t> LocalPorts::send_backlog(LocalPort& port, size_t max_count
   } else if (port.load.is_scheduled) {
     scheduler_.unschedule_port(port.load);
     schedule_retry();
-    evict_frames();
+    needs_eviction_ = true;
   }
   return result;
 }
@@ -254,8 +306,8 @@ ReceiveQueue::Frames LocalPorts::take_queued_frames(LocalPort& port) {
     if (port.device->bridge) {
       port.device->bridge->leave_bridge();
     }
-    for (OwnedFrame& frame : port.device->take_unread_frames()) {
-      frames.push_back({context_.now, std::move(frame)});
+    for (const OwnedFrame& frame : port.device->take_unread_frames()) {
+      frames.push_back({context_.now, {frame.begin(), frame.end()}});
     }
   }
   std::ranges::move(take_frames(port, [](const ReceiveQueue::Frame&) { return true; }),
@@ -278,40 +330,63 @@ bool LocalPorts::has_queued_frames() const {
 }
 
 void LocalPorts::evict_frames() {
+  if (!std::exchange(needs_eviction_, false)) {
+    return;
+  }
   const size_t capacity =
       context_.hold_pool.get_capacity(context_.now) * context_.config.worker_count;
-  const auto get_size = [](const auto& entry) {
-    const ReceiveQueue& queue = *entry.second->queue;
-    return queue.is_stalled ? queue.get_memory_size() : 0;
-  };
   for (;;) {
     size_t total_size = 0;
-    std::map<uint32_t, size_t> sizes_by_vni;
-    for (const auto& entry : ports_) {
-      if (const size_t size = get_size(entry)) {
-        total_size += size;
-        sizes_by_vni[entry.first.vni] += size;
-      }
+    // Each is a size and a VNI. The ports of a network are adjacent.
+    std::pair<size_t, uint32_t> current;
+    std::pair<size_t, uint32_t> largest;
+    for (const auto& [key, port] : ports_) {
+      const size_t size = get_stalled_size(*port);
+      total_size += size;
+      current = {size + (current.second == key.vni ? current.first : 0), key.vni};
+      largest = current.first > largest.first ? current : largest;
     }
     if (total_size <= capacity) {
       return;
     }
-    const auto largest = std::ranges::max_element(ports_, {}, [&](const auto& entry) {
-      return std::pair(sizes_by_vni[entry.first.vni], get_size(entry));
-    });
-    const size_t evicted_size =
-        std::min(total_size - capacity + kEvictionBytes, (get_size(*largest) + 1) / 2);
-    size_t taken_size = 0;
-    const ReceiveQueue::Frames frames =
-        take_frames(*largest->second, [&](const ReceiveQueue::Frame& frame) {
-          return std::exchange(taken_size, taken_size + frame.get_memory_size()) < evicted_size;
-        });
-    count_drops(*largest->second, kDropPortOverflow, frames.size());
-    largest->second->overflow_end_time = context_.now + kOverflowDuration;
+    evict_network_frames(largest.second,
+                         std::min(total_size - capacity + kEvictionBytes, (largest.first + 1) / 2));
   }
 }
 
+void LocalPorts::evict_network_frames(uint32_t vni, size_t byte_count) {
+  const protocol::Time start_time = context_.clock.now();
+  std::vector<std::pair<size_t, LocalPort*>> queues;
+  for (auto entry = ports_.lower_bound({vni, 0}); entry != ports_.end() && entry->first.vni == vni;
+       ++entry) {
+    queues.emplace_back(get_stalled_size(*entry->second), entry->second.get());
+  }
+  std::ranges::stable_sort(queues, std::greater(), [](const auto& queue) { return queue.first; });
+  // The first `count` queues are cut to `kept_size`, which no other exceeds.
+  size_t count = 0;
+  size_t kept_size = 0;
+  size_t total_size = 0;
+  do {
+    total_size += queues[count++].first;
+    kept_size = (total_size - std::min(total_size, byte_count)) / count;
+  } while (count < queues.size() && queues[count].first > kept_size);
+  for (const auto& [size, port] : std::span(queues).first(count)) {
+    const size_t evicted_size = size - std::min(size, kept_size);
+    size_t taken_size = 0;
+    const ReceiveQueue::Frames frames = take_frames(*port, [&](const ReceiveQueue::Frame& frame) {
+      return std::exchange(taken_size, taken_size + frame.get_memory_size()) < evicted_size;
+    });
+    count_drops(*port, kDropPortOverflow, frames.size());
+    port->overflow_end_time = context_.now + kOverflowDuration;
+  }
+  scheduler_.charge_fan_out(*queues.front().second->load.network,
+                            context_.clock.now() - start_time);
+}
+
 void LocalPorts::send_waiting_frames() {
+  if (context_.now >= idle_check_at_) {
+    check_idle_ports();
+  }
   if (context_.now >= retry_at_) {
     retry_backlogs();
   }

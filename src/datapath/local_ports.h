@@ -22,8 +22,6 @@ struct PartialBroadcast {
 struct LocalPort {
   LocalPort(Context& context, VmKey key) : key(key), input(context, key, counters) {}
 
-  /// Applies the VM's entry in the tables.
-  void configure(const schema::Vm& entry);
   bool has_bridge() const { return device != nullptr && device->bridge; }
   bool can_send() const {
     return device != nullptr && !is_departed && (!device->bridge || device->bridge->is_ready());
@@ -69,10 +67,14 @@ class LocalPorts {
 
   LocalPort& get_or_create(VmKey key);
   LocalPort* find(VmKey key) const;
+  /// Applies the VM's entry in the tables.
+  void configure_port(LocalPort& port, const schema::Vm& entry);
   /// Destroys the port if it has neither a VM nor a device. Nothing may be staged.
   void release(LocalPort& port);
   const auto& get_all() const { return ports_; }
   DeliveryScheduler& get_scheduler() { return scheduler_; }
+  /// How often flush() has had staged frames.
+  uint64_t get_flush_count() const { return flush_count_; }
 
   /// `frame` must stay unchanged until flush().
   [[gnu::always_inline]] void deliver(LocalPort& port, wire::Bytes frame) {
@@ -110,7 +112,9 @@ class LocalPorts {
   void schedule_retry();
   /// When send_waiting_frames() has work.
   protocol::Time get_deadline() const {
-    return scheduler_.has_scheduled_ports() ? std::max(context_.now, next_turn_at_) : retry_at_;
+    return std::min(idle_check_at_, scheduler_.has_scheduled_ports()
+                                        ? std::max(context_.now, next_turn_at_)
+                                        : retry_at_);
   }
   /// Gives the deferred frames one turn, and offers guests their queues again if that is due.
   void send_waiting_frames();
@@ -128,8 +132,12 @@ class LocalPorts {
                              size_t& other_count);
   size_t send_group_frame(LocalPort& port, wire::Bytes frame, size_t& other_count);
   void count_deliveries(LocalPort& port, std::span<const wire::Bytes> frames);
+  /// Appends at most kBatchSize frames to the port's queue.
+  void enqueue_frames(LocalPort& port, std::span<const wire::Bytes> frames,
+                      const std::shared_ptr<const TooBigEvent>& too_big_event = nullptr,
+                      wire::MacAddress sender = 0);
   void defer_frames(LocalPort& port, std::span<const wire::Bytes> frames);
-  /// For frames that the guest has not accepted.
+  /// For frames that the guest has not accepted. The next flush() evicts what does not fit.
   void hold_frames(LocalPort& port, std::span<const wire::Bytes> frames,
                    wire::MacAddress sender = 0);
   /// Sends up to `max_count` frames and returns their count. Afterward the port is scheduled if it
@@ -138,23 +146,39 @@ class LocalPorts {
   /// result is empty while another worker sends.
   std::optional<size_t> send_backlog(LocalPort& port, size_t max_count, bool may_wait = false);
   void retry_backlogs();
-  /// Until the stalled queues fit the hold capacity, drops the oldest frames of the largest one in
+  /// Calls GuestInput::confirm_idle() if the worker was free to read since the previous check.
+  void check_idle_ports();
+  /// Until the stalled queues fit the hold capacity, drops the oldest frames of the largest ones in
   /// the network that has the most.
   void evict_frames();
+  /// Drops about `byte_count` bytes from the largest stalled queues of one network.
+  void evict_network_frames(uint32_t vni, size_t byte_count);
   ReceiveQueue::Frames take_frames(
       LocalPort& port, const std::function<bool(const ReceiveQueue::Frame&)>& predicate);
   void count_drops(LocalPort& port, Counter reason, size_t frame_count);
 
   Context& context_;
+  Uplink& uplink_;
   EngineObserver& observer_;
   DeliveryScheduler scheduler_;
   absl::btree_map<VmKey, std::unique_ptr<LocalPort>> ports_;
   std::vector<LocalPort*> staged_ports_;
+  uint64_t flush_count_ = 0;
+  /// Set during flush() while the port's frames may be staged for other ports too.
+  bool is_sharing_frames_ = false;
+  /// Those frames that are in a queue by now, by their staged address and size.
+  absl::flat_hash_map<std::pair<const uint8_t*, size_t>, SharedBytes> shared_frames_;
+  /// A stalled queue has grown since the last evict_frames().
+  bool needs_eviction_ = false;
   std::unique_ptr<uint8_t[]> copies_;
   size_t copies_size_ = 0;
   protocol::Time retry_at_ = protocol::kNever;
   protocol::Duration retry_interval_{};
   protocol::Time next_turn_at_ = protocol::kDistantPast;
+  /// Pending while a port has limits.
+  protocol::Time idle_check_at_ = protocol::kNever;
+  /// The previous check, unless the uplink was congested then.
+  protocol::Time last_idle_check_time_ = protocol::kDistantPast;
 };
 
 }  // namespace overlay::datapath

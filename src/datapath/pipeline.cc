@@ -62,6 +62,45 @@ size_t get_broadcast_cost(const Vm& source) {
   }
 }
 
+/// `tags` is the tag option, or empty to use the inventory's tags.
+Policy::RuleSet match_source_rules(const Vm& source, wire::Bytes tags) {
+  std::array<uint32_t, wire::kMaxTagCount> option_tags;
+  const size_t tag_count = std::min(tags.size() / sizeof(uint32_t), option_tags.size());
+  for (size_t index = 0; index < tag_count; ++index) {
+    option_tags[index] = wire::load_big_endian<uint32_t>(&tags[index * sizeof(uint32_t)]);
+  }
+  return source.network->policy.match_source(
+      tags.empty() ? Policy::Tags(source.tags) : Policy::Tags(option_tags.data(), tag_count));
+}
+
+/// Charges its lifetime to the network of `receivers`, if there are several and one is local. A
+/// lifetime with a flush is left out, because that serves other networks and has its own charges.
+class FanOutMeter {
+ public:
+  FanOutMeter(Context& context, LocalPorts& ports, std::span<Vm* const> receivers)
+      : clock_(context.clock), ports_(ports), flush_count_(ports.get_flush_count()) {
+    if (receivers.size() > 1 && ports.get_scheduler().is_metering_fan_out()) {
+      start_time_ = clock_.now();
+      const auto local = std::ranges::find_if(receivers, &Vm::port);
+      network_ = local != receivers.end() ? (*local)->port->load.network : nullptr;
+    }
+  }
+  FanOutMeter(const FanOutMeter&) = delete;
+  FanOutMeter& operator=(const FanOutMeter&) = delete;
+  ~FanOutMeter() {
+    if (network_ != nullptr && ports_.get_flush_count() == flush_count_) {
+      ports_.get_scheduler().charge_fan_out(*network_, clock_.now() - start_time_);
+    }
+  }
+
+ private:
+  Clock& clock_;
+  LocalPorts& ports_;
+  uint64_t flush_count_;
+  NetworkLoad* network_ = nullptr;
+  protocol::Time start_time_;
+};
+
 }  // namespace
 
 Pipeline::Pipeline(EngineConfig config, Clock& clock, Uplink& uplink, EngineObserver& observer)
@@ -359,20 +398,25 @@ void Pipeline::forward_broadcast(Vm& source, const ValidatedFrame& frame) {
 [[gnu::always_inline]] inline void Pipeline::deliver(const Vm& source, wire::Bytes tags,
                                                      const Vm& destination, wire::Bytes frame) {
   const Policy& policy = destination.network->policy;
-  if (!policy.allows_all()) {
-    std::array<uint32_t, wire::kMaxTagCount> option_tags;
-    const size_t tag_count = std::min(tags.size() / sizeof(uint32_t), option_tags.size());
-    for (size_t index = 0; index < tag_count; ++index) {
-      option_tags[index] = wire::load_big_endian<uint32_t>(&tags[index * sizeof(uint32_t)]);
-    }
-    if (!policy.allows(
-            tags.empty() ? Policy::Tags(source.tags) : Policy::Tags(option_tags.data(), tag_count),
-            destination.tags)) {
-      ++context.counters[kDropPolicy];
-      ++destination.port->counters[kVmReceivedDrops];
-      return;
-    }
+  if (policy.allows_all() || check_policy(match_source_rules(source, tags), destination))
+      [[likely]] {
+    deliver_allowed_frame(source, destination, frame);
   }
+}
+
+[[gnu::always_inline]] inline bool Pipeline::check_policy(const Policy::RuleSet& source_rules,
+                                                          const Vm& destination) {
+  if (destination.network->policy.allows_match(source_rules, destination.destination_rules)) {
+    return true;
+  }
+  ++context.counters[kDropPolicy];
+  ++destination.port->counters[kVmReceivedDrops];
+  return false;
+}
+
+[[gnu::always_inline]] inline void Pipeline::deliver_allowed_frame(const Vm& source,
+                                                                   const Vm& destination,
+                                                                   wire::Bytes frame) {
   // The guest's new host tells a late frame by the grant of its VM.
   if (destination.is_moving && destination.port->is_departed &&
       wire::load_mac(&frame[6]) != source.key.mac) [[unlikely]] {
@@ -385,14 +429,18 @@ void Pipeline::forward_broadcast(Vm& source, const ValidatedFrame& frame) {
 void Pipeline::deliver_broadcast(wire::Ipv4Address sender, const Vm& source, wire::Bytes tags,
                                  wire::Bytes frame) {
   tables.update_members(*source.network);
+  const FanOutMeter meter(context, ports, source.network->local_vms);
+  const bool allows_all = source.network->policy.allows_all();
+  const Policy::RuleSet source_rules = match_source_rules(source, tags);
   for (const Vm* destination : source.network->local_vms) {
     if (destination != &source && !has_bridge_copy(source, *destination) &&
         !(sender == context.config.address && annotation_ == 0 &&
           is_bridged(source, *destination, wire::load_mac(&frame[6]))) &&
         (!(source.is_moving || destination->is_moving) ||
-         moves.admit_frame(sender, source, *destination, frame, /*is_shared=*/true))) {
+         moves.admit_frame(sender, source, *destination, frame, /*is_shared=*/true)) &&
+        (allows_all || check_policy(source_rules, *destination))) {
       destination->port->has_staged_broadcast = true;
-      deliver(source, tags, *destination, frame);
+      deliver_allowed_frame(source, *destination, frame);
     }
   }
 }
@@ -505,6 +553,9 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
     } else {
       receive_frame(*packet, header, source, destination);
     }
+  }
+  if (!shed_broadcast_counts_.empty()) [[unlikely]] {
+    count_shed_broadcasts();
   }
 }
 
@@ -634,6 +685,7 @@ bool Pipeline::accept_for_extra_address(const InboundPacket& packet, wire::Bytes
   // The sender has chosen this host, so an owner elsewhere does not count.
   for (const std::span<Vm* const> receivers :
        {addresses.get_receivers(frame.destination), addresses.get_candidates(frame.destination)}) {
+    const FanOutMeter meter(context, ports, receivers);
     bool is_accepted = false;
     for (const Vm* receiver : receivers) {
       if (receiver->port != nullptr && receiver != &source) {
@@ -658,10 +710,22 @@ bool Pipeline::shed_frame(const Vm& source, const Vm* destination) {
     return false;
   }
   ++context.counters[kDropOverload];
-  for (const Vm* receiver : receivers) {
-    ++receiver->port->counters[kVmReceivedDrops];
+  if (destination != nullptr) {
+    ++destination->port->counters[kVmReceivedDrops];
+  } else {
+    ++shed_broadcast_counts_[source.network];
   }
   return true;
+}
+
+void Pipeline::count_shed_broadcasts() {
+  for (const auto& [network, count] : shed_broadcast_counts_) {
+    tables.update_members(*network);
+    for (const Vm* receiver : network->local_vms) {
+      receiver->port->counters[kVmReceivedDrops] += count;
+    }
+  }
+  shed_broadcast_counts_.clear();
 }
 
 wire::Bytes Pipeline::clamp_mss(const Vm& destination, const ValidatedFrame& frame) {

@@ -110,11 +110,15 @@ class Pipeline final : private MoveForwarder {
   /// Returns true, after counting the drop, if the frame is shed. `destination` is null for a
   /// broadcast.
   bool shed_frame(const Vm& source, const Vm* destination);
+  void count_shed_broadcasts();
   /// Returns a copy of the SYN `frame` that keeps the segments of `destination` small enough for
   /// every format.
   wire::Bytes clamp_mss(const Vm& destination, const ValidatedFrame& frame);
   /// Applies the policy. `tags` is the tag option, or empty to use the inventory's tags.
   void deliver(const Vm& source, wire::Bytes tags, const Vm& destination, wire::Bytes frame);
+  /// Returns false, after counting the drop, if the policy denies a frame for `destination`.
+  bool check_policy(const Policy::RuleSet& source_rules, const Vm& destination);
+  void deliver_allowed_frame(const Vm& source, const Vm& destination, wire::Bytes frame);
   /// Delivers a broadcast that is addressed to this whole host.
   void deliver_broadcast(wire::Ipv4Address sender, const Vm& source, wire::Bytes tags,
                          wire::Bytes frame);
@@ -130,6 +134,8 @@ class Pipeline final : private MoveForwarder {
   std::vector<LocalPort*> broadcasting_ports_;
   /// Of the broadcast that is being forwarded, or 0.
   Annotation annotation_ = 0;
+  /// The receivers' counters get these once per batch, so that shedding costs no fan-out.
+  absl::flat_hash_map<Network*, uint32_t> shed_broadcast_counts_;
   // Batches live here because constructing them would cost every empty poll.
   std::array<wire::Bytes, kBatchSize> port_frames_;
   std::array<ValidatedFrame, kBatchSize> valid_frames_;

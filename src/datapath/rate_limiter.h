@@ -22,13 +22,14 @@ class RateLimiter {
   }
   bool is_enabled() const { return rate_ != 0; }
 
-  /// Returns false, and takes nothing, if the bucket holds less than `amount`.
-  bool try_consume(double amount, protocol::Time now) {
+  /// Returns false, and takes nothing, if the bucket holds less than `amount`. The caller may be
+  /// `max_delay` late, so the bucket also keeps what the rate has yielded in that time.
+  bool try_consume(double amount, protocol::Time now, std::chrono::duration<double> max_delay) {
     if (!is_enabled()) {
       return true;
     }
     const std::chrono::duration<double> elapsed = now - std::exchange(updated_at_, now);
-    tokens_ = std::min(capacity_, tokens_ + rate_ * elapsed.count());
+    tokens_ = std::min(capacity_ + rate_ * max_delay.count(), tokens_ + rate_ * elapsed.count());
     if (tokens_ < amount) {
       return false;
     }

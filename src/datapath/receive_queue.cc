@@ -7,13 +7,13 @@
 
 namespace overlay::datapath {
 
-void ReceiveQueue::append_frames(std::span<const wire::Bytes> frames, protocol::Time now,
+void ReceiveQueue::append_frames(std::span<SharedBytes> frames, protocol::Time now,
                                  const std::shared_ptr<const TooBigEvent>& too_big_event,
                                  wire::MacAddress sender) {
   const std::lock_guard lock(mutex_);
   size_t memory_size = 0;
-  for (const wire::Bytes bytes : frames) {
-    frames_.push_back({now, {bytes.begin(), bytes.end()}, too_big_event, sender});
+  for (SharedBytes& bytes : frames) {
+    frames_.push_back({now, std::move(bytes), too_big_event, sender});
     memory_size += frames_.back().get_memory_size();
   }
   memory_size_ += memory_size;
@@ -30,7 +30,8 @@ ReceiveQueue::Frame ReceiveQueue::pop_frame() {
 
 wire::Bytes ReceiveQueue::Reader::get_oldest_frame() const {
   const std::lock_guard lock(queue_->mutex_);
-  return removal_lock_ && !queue_->frames_.empty() ? queue_->frames_.front().bytes : wire::Bytes();
+  return removal_lock_ && !queue_->frames_.empty() ? wire::Bytes(queue_->frames_.front().bytes)
+                                                   : wire::Bytes();
 }
 
 void ReceiveQueue::Reader::remove_oldest_frame() {

@@ -9,6 +9,7 @@
 #include <optional>
 #include <vector>
 
+#include "datapath/shared_bytes.h"
 #include "datapath/vm_key.h"
 #include "protocol/time.h"
 
@@ -25,10 +26,11 @@ struct TooBigEvent {
 class ReceiveQueue {
  public:
   struct Frame {
+    /// Each copy of a broadcast counts in full, although they share `bytes`.
     size_t get_memory_size() const { return sizeof(Frame) + bytes.size(); }
 
     protocol::Time enqueued_at;
-    std::vector<uint8_t> bytes;
+    SharedBytes bytes;
     /// Set for a too-big reply. It is raised if the reply leaves the queue for anything but the
     /// guest.
     std::shared_ptr<const TooBigEvent> too_big_event = nullptr;
@@ -58,7 +60,8 @@ class ReceiveQueue {
   size_t get_frame_count() const { return frame_count_.load(); }
   size_t get_memory_size() const { return memory_size_.load(); }
 
-  void append_frames(std::span<const wire::Bytes> frames, protocol::Time now,
+  /// Moves from `frames`.
+  void append_frames(std::span<SharedBytes> frames, protocol::Time now,
                      const std::shared_ptr<const TooBigEvent>& too_big_event = nullptr,
                      wire::MacAddress sender = 0);
   /// Offers up to `max_count` frames, at most kBatchSize, and returns how many were accepted.

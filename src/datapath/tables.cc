@@ -174,11 +174,13 @@ void Tables::set_network(const schema::Network& entry, VmListener& listener) {
   }
   network->name = entry.name();
   network->policy = Policy(entry);
-  if (std::exchange(network->may_omit_tags, entry.omit_tags_to_fit()) != entry.omit_tags_to_fit()) {
-    for (const auto& [mac, vm] : network->vms) {
+  const bool has_new_headers =
+      std::exchange(network->may_omit_tags, entry.omit_tags_to_fit()) != entry.omit_tags_to_fit();
+  for (const auto& [mac, vm] : network->vms) {
+    if (has_new_headers) {
       vm->encapsulation = nullptr;
-      set_local(*vm, vm->port != nullptr);
     }
+    set_local(*vm, vm->port != nullptr);
   }
 }
 
@@ -219,7 +221,7 @@ void Tables::set_vm(const schema::Vm& entry, VmListener& listener) {
   set_placement(*vm, protocol::Placement(entry), listener);
   network.extra_addresses.set_vm(*vm, entry, context_.config.shared_state->address_owners);
   if (vm->port != nullptr) {
-    vm->port->configure(entry);
+    ports_.configure_port(*vm->port, entry);
   }
 }
 
@@ -271,6 +273,7 @@ void Tables::set_local(Vm& vm, bool is_local) {
   if (is_local) {
     vm.port = &ports_.get_or_create(vm.key);
     vm.port->vm = &vm;
+    vm.destination_rules = vm.network->policy.match_destination(vm.tags);
     get_encapsulation(vm);
   } else if (vm.port != nullptr) {
     vm.port->vm = nullptr;

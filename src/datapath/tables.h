@@ -31,6 +31,8 @@ struct alignas(64) Vm {
   bool needs_grants = false;
   VmKey key;
   std::vector<uint32_t> tags;
+  /// Only for local VMs: Policy::match_destination() of `tags`.
+  Policy::RuleSet destination_rules;
   std::vector<wire::MacAddress> extra_macs;
   protocol::Placement placement;
 };

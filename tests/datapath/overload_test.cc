@@ -1,5 +1,7 @@
 // One receiving engine in virtual time, in which reading and delivering take as long as they do
 // with a UDP uplink and TAP ports.
+#include <set>
+
 #include "datapath/delivery_scheduler.h"
 #include "tests/datapath/pair_test.h"
 
@@ -10,14 +12,25 @@ using datapath::DeliveryScheduler;
 
 constexpr Duration kReadCost = 800ns;
 constexpr Duration kWriteCost = 3us;
+constexpr Duration kCopyCost = 100ns;
 constexpr size_t kSocketCapacity = 80'000;
 constexpr uint32_t kQuietVni = 1;
 constexpr uint32_t kNoisyVni = 2;
+constexpr uint32_t kFirstDenyingVni = 100;
 constexpr size_t kStampOffset = 34;
 
 struct VirtualClock final : datapath::Clock {
-  Time now() override { return time; }
+  Time now() override {
+    if (counters != nullptr) {
+      const uint64_t count = (*counters)[datapath::kDropPolicy] + (*counters)[datapath::kHeld];
+      time += kCopyCost * static_cast<int64_t>(count - std::exchange(copy_count, count));
+    }
+    return time;
+  }
   Time time = Time(1h);
+  /// If set, each copy that the engine denies or holds takes kCopyCost.
+  const datapath::Counters* counters = nullptr;
+  uint64_t copy_count = 0;
 };
 
 struct Flow {
@@ -73,6 +86,7 @@ class Overload : public ::testing::Test, datapath::Uplink, datapath::EngineObser
   wire::MacAddress add_vm(uint32_t vni, int host) {
     schema::TableUpdate update;
     update.add_networks()->set_vni(vni);
+    update.mutable_networks(0)->set_default_deny(vni >= kFirstDenyingVni);
     schema::Vm& vm = *update.add_vms();
     vm.set_vni(vni);
     vm.set_mac(++last_mac_);
@@ -284,6 +298,66 @@ TEST_F(Overload, DeferredFramesAreNotEvictedForAStalledGuest) {
   drain();
   EXPECT_GT(engine.get_counters()[datapath::kDropPortOverflow], 0);
   expect_complete(port, burst, 1s);
+}
+
+TEST_F(Overload, DeniedBroadcastsAreShed) {
+  CostlyPort& quiet_port = add_port(kQuietVni);
+  const auto quiet = start_flow(kQuietVni, quiet_port.mac, 1000);
+  // Together they need four times the worker's time.
+  for (uint32_t vni = kFirstDenyingVni; vni < kFirstDenyingVni + 8; ++vni) {
+    for (int index = 0; index < 100; ++index) {
+      add_port(vni);
+    }
+    start_flow(vni, wire::kBroadcastMac, 50'000);
+  }
+  clock.counters = &engine.get_counters();
+  run_for(300ms);
+  drain();
+  expect_complete(quiet_port, quiet, 10ms);
+  EXPECT_GT(get_shed_count(), 0);
+}
+
+TEST_F(Overload, DeniedBroadcastsThatTheWorkerKeepsUpWithAreNotShed) {
+  for (int index = 0; index < 100; ++index) {
+    add_port(kFirstDenyingVni);
+  }
+  start_flow(kFirstDenyingVni, wire::kBroadcastMac, 50'000);
+  clock.counters = &engine.get_counters();
+  run_for(300ms);
+  EXPECT_EQ(get_shed_count(), 0);
+}
+
+TEST_F(Overload, BroadcastsToStalledGuestsCostAnotherNetworkNoFrame) {
+  CostlyPort& quiet_port = add_port(kQuietVni);
+  for (int index = 0; index < 200; ++index) {
+    add_port(kNoisyVni).is_stalled = true;
+  }
+  clock.time += 10s;
+  const auto quiet = start_flow(kQuietVni, quiet_port.mac, 1000);
+  start_flow(kNoisyVni, wire::kBroadcastMac, 200'000);
+  clock.counters = &engine.get_counters();
+  run_for(200ms);
+  EXPECT_LT(quiet_port.results[quiet].last_delay, 2ms);
+  drain();
+  // Filling the queues once takes 14 ms.
+  expect_complete(quiet_port, quiet, 20ms);
+}
+
+TEST_F(Overload, TheQueuedCopiesOfABroadcastShareTheirBytes) {
+  for (int index = 0; index < 30; ++index) {
+    add_port(kNoisyVni);
+  }
+  start_flow(kNoisyVni, wire::kBroadcastMac, 200'000, 1400);
+  run_for(10ms);
+  std::set<const uint8_t*> buffers;
+  size_t copy_count = 0;
+  for (const auto& [vm, queue] : config.shared_state->receive_queues.list_queues()) {
+    queue->visit_uncopied_frames([&](const datapath::ReceiveQueue::Frame& frame) {
+      buffers.insert(frame.bytes.data());
+      ++copy_count;
+    });
+  }
+  EXPECT_GT(copy_count, 20 * buffers.size());
 }
 
 TEST_F(Overload, AFloodOccupiesOnlyTheWorkerThatReceivesIt) {

@@ -16,7 +16,8 @@ class QueueCopy : public ::testing::Test {
   void append_frames(size_t count) {
     for (std::array<uint8_t, 64> frame = {}; count > 0; --count) {
       wire::store_big_endian(frame.data(), next_number_++);
-      old_queue->append_frames(std::array{wire::Bytes(frame)}, protocol::Time{});
+      std::array copies = {SharedBytes(frame.begin(), frame.end())};
+      old_queue->append_frames(copies, protocol::Time{});
     }
   }
 
