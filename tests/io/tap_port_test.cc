@@ -7,6 +7,7 @@
 #include <random>
 
 #include "io/arp.h"
+#include "io/tap/fragment_buffer.h"
 #include "tests/io/network_namespace.h"
 #include "tests/io/support.h"
 
@@ -232,6 +233,153 @@ TEST_F(StackIsolationTest, FollowsARenameAndCoversABridge) {
       "ip link set renamed master bridge\n"
       "until bridge link | grep -q forwarding; do sleep 0.01; done");
   expect_isolation("bridge");
+}
+
+/// Two ports of one host, whose guests have the same address.
+class FragmentIsolationTest : public ::testing::Test {
+ protected:
+  static constexpr size_t kFragmentSize = 1000;
+  static constexpr uint16_t kPort = 9000;
+
+  struct Tenant {
+    NetworkNamespace guest;
+    std::unique_ptr<io::Port> port;
+    common::FileDescriptor receiver;
+  };
+
+  /// `script` gives the namespace {1} an eth0 that is connected to port{0}.
+  void attach_guests(const std::string& script) {
+    for (size_t index = 0; index < tenants_.size(); ++index) {
+      Tenant& tenant = tenants_[index];
+      host_.enter();
+      tenant.port = io::create_tap_port(fmt::format("port{}", index));
+      tenant.port->start(poller_, {});
+      host_.run_shell(fmt::format(fmt::runtime(script), index, tenant.guest.get_path()));
+      tenant.guest.run_shell(
+          "ip link set eth0 address 02:00:00:00:00:02 up; ip address add 10.0.0.2/24 dev eth0\n"
+          "ip address add fd00::2/64 dev eth0 nodad");
+      tenant.receiver.reset(::socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK, 0));
+      const sockaddr_in6 address = {.sin6_family = AF_INET6, .sin6_port = htons(kPort)};
+      ASSERT_EQ(::bind(tenant.receiver.get(), reinterpret_cast<const sockaddr*>(&address),
+                       sizeof(address)),
+                0);
+      host_.enter();
+      ASSERT_EQ(tenant.port->check_health().error, "");
+    }
+  }
+
+  void attach_macvlan_guests() {
+    attach_guests("ip link add link port{0} name eth0 netns {1} type macvlan");
+  }
+
+  /// One of the two fragments of a UDP broadcast whose payload consists of `fill_byte`.
+  static Buffer make_fragment(size_t index, uint8_t fill_byte, uint16_t identification = 1) {
+    Buffer frame(wire::kEthernetHeaderSize + wire::kIpv4HeaderSize + kFragmentSize, fill_byte);
+    uint8_t* payload = wire::write_ipv4_header(
+        wire::write_ethernet_header(frame.data(), wire::kBroadcastMac, kSourceMac,
+                                    wire::kEtherTypeIpv4),
+        {.source = 0x0A000001,
+         .destination = 0x0A0000FF,
+         .total_size = wire::kIpv4HeaderSize + kFragmentSize,
+         .identification = identification,
+         .fragment_field = index == 0 ? wire::kMoreFragments : uint16_t{kFragmentSize / 8}});
+    if (index == 0) {
+      wire::write_udp_header(payload, kPort, kPort, 2 * kFragmentSize - wire::kUdpHeaderSize);
+    }
+    return frame;
+  }
+
+  void send_frame(size_t tenant, const Buffer& frame) {
+    ASSERT_EQ(send_batch(*tenants_[tenant].port, {frame}), 1);
+  }
+
+  void expect_datagram(size_t tenant, uint8_t fill_byte) {
+    Buffer payload(4 * kFragmentSize);
+    ssize_t size = 0;
+    ASSERT_TRUE(wait_until(poller_, [&] {
+      return (size = ::recv(tenants_[tenant].receiver.get(), payload.data(), payload.size(), 0)) >
+             0;
+    }));
+    payload.resize(size);
+    EXPECT_EQ(payload, Buffer(2 * kFragmentSize - wire::kUdpHeaderSize, fill_byte));
+  }
+
+  NetworkNamespace host_;
+  io::Poller poller_;
+  std::array<Tenant, 2> tenants_;
+};
+
+TEST_F(FragmentIsolationTest, MacvlanGuestsGetTheirOwnFragmentsInAnyOrderAndAcrossAHandover) {
+  attach_macvlan_guests();
+  std::unique_ptr<io::Port>& port = tenants_[0].port;
+  const uint64_t generation = port->get_generation();
+  send_frame(0, make_fragment(1, 'a'));
+  send_frame(0, make_fragment(1, 'a'));
+  send_frame(1, make_fragment(0, 'b'));
+  EXPECT_NE(port->get_generation(), generation);
+  port->stop();
+  port = io::import_tap_port(port->export_device());
+  port->start(poller_, {});
+  send_frame(1, make_fragment(1, 'b'));
+  host_.run_shell("ip link set port0 down");
+  EXPECT_EQ(send_batch(*port, {make_fragment(0, 'a')}), 0);
+  host_.run_shell("ip link set port0 up");
+  send_frame(0, make_fragment(0, 'a'));
+  expect_datagram(0, 'a');
+  expect_datagram(1, 'b');
+}
+
+TEST_F(FragmentIsolationTest, IncompleteDatagramsTakeNoMemoryOfTheHost) {
+  attach_macvlan_guests();
+  for (uint16_t identification = 0; identification < 5000; ++identification) {
+    send_frame(1, make_fragment(0, 'b', identification));
+  }
+  host_.run_shell("grep -q 'FRAG: inuse 0 memory 0' /proc/net/sockstat");
+  EXPECT_EQ(get_counter(*tenants_[1].port, "drop_incomplete_datagram"),
+            5000 - io::tap::FragmentBuffer::kMaxDatagramCount);
+  send_frame(0, make_fragment(0, 'a'));
+  send_frame(0, make_fragment(1, 'a'));
+  expect_datagram(0, 'a');
+}
+
+TEST_F(FragmentIsolationTest, BridgesWithConnectionTrackingReassembleNothing) {
+  host_.run_shell(
+      "echo 1 | tee /proc/sys/net/bridge/bridge-nf-call-ip*tables >/dev/null\n"
+      "nft 'add table inet firewall; add chain inet firewall forward "
+      "{ type filter hook forward priority 0; }; add rule inet firewall forward ct state new "
+      "accept'");
+  attach_guests(
+      "ip link add bridge{0} up type bridge mcast_snooping 0; ip link set port{0} master "
+      "bridge{0}\n"
+      "ip link add veth{0} up master bridge{0} type veth peer name eth0 netns {1}");
+  host_.run_shell("until [ $(bridge link | grep -c forwarding) = 4 ]; do sleep 0.01; done");
+  // The guests' fragments pass the bridges first, and the ports then send them back.
+  for (Tenant& tenant : tenants_) {
+    tenant.guest.run_shell(R"sh(
+      for address in 10.0.0.1 fd00::1; do
+        ip neighbor add $address lladdr 02:00:00:00:00:01 dev eth0
+        ping -q -c 1 -W 0.01 -s 2000 $address >/dev/null || true
+      done)sh");
+    std::vector<Buffer> fragments;
+    ASSERT_TRUE(wait_until(poller_, [&] {
+      std::ranges::copy_if(receive_batch(*tenant.port), std::back_inserter(fragments),
+                           [](const Buffer& frame) { return frame.size() > 500; });
+      return fragments.size() == 4;
+    }));
+    for (Buffer& frame : fragments) {
+      std::swap_ranges(frame.begin(), frame.begin() + 6, frame.begin() + 6);
+    }
+    ASSERT_EQ(send_batch(*tenant.port, fragments), fragments.size());
+    tenant.guest.run_shell(R"sh(
+      for attempt in $(seq 1000); do
+        test "$(awk '$1 == "eth0:" { print $2 }' /proc/net/dev)" -gt 4000 && exit
+        sleep 0.01
+      done
+      false)sh");
+  }
+  host_.run_shell(
+      "test \"$(nstat -asz IpReasmReqds Ip6ReasmReqds | awk 'NR > 1 { n += $2 } END { print n "
+      "}')\" = 0");
 }
 
 TEST(TapDeviceTest, RefusesInvalidNames) {

@@ -11,6 +11,7 @@
 #include "io/interface_request.h"
 #include "io/mapping.h"
 #include "io/tap/coalescer.h"
+#include "io/tap/fragment_buffer.h"
 #include "io/tap/guest_queues.h"
 #include "io/tap/interface.h"
 #include "io/tap/segmenter.h"
@@ -58,10 +59,16 @@ class TapPort final : public Port {
   }
 
   ExportedDevice export_device() const override;
+  uint64_t get_generation() const override { return fragments_.get_generation(); }
+  void import_fragments(const state::TapPort& state) {
+    fragments_.import_fragments(state, std::chrono::steady_clock::now());
+  }
   std::string export_position() const override;
   void import_position(const std::string& position) override;
   std::vector<DeviceCounter> get_counters() const override {
-    return {{"drop_invalid_frame", invalid_count_}, {"drop_write_failed", write_failure_count_}};
+    return {{"drop_invalid_frame", invalid_count_},
+            {"drop_write_failed", write_failure_count_},
+            {"drop_incomplete_datagram", fragments_.get_drop_count()}};
   }
   DeviceHealth check_health() override;
 
@@ -95,11 +102,16 @@ class TapPort final : public Port {
   }
   /// Returns the frame, or nothing if the packet is invalid or has become `segmenter_`'s.
   wire::Bytes accept_packet(wire::MutableBytes packet);
+  /// Each returns the number of frames that it has consumed, which is 0 if the device takes none
+  /// now.
+  size_t write_packet(std::span<const wire::Bytes> frames);
+  size_t send_multicast_fragment(wire::Bytes frame);
 
   std::string interface_;
   common::FileDescriptor device_;
   bool is_created_;
   tap::StackIsolation isolation_;
+  tap::FragmentBuffer fragments_;
   std::atomic<bool> is_started_ = false;
   InputWatch watch_;
   Mapping buffer_ = map_private_memory(kBufferSize);
@@ -172,27 +184,47 @@ size_t TapPort::send(std::span<const wire::Bytes> frames) {
   while (is_started_ && sent_count < frames.size()) {
     const auto batch =
         frames.subspan(sent_count, std::min(frames.size() - sent_count, datapath::kBatchSize));
-    tap::CoalescedPacket packet;
-    const size_t count = tap::coalesce_frames(batch, packet);
-    if (count == 1) {
-      packet.offload = {};
-    }
-    std::array<iovec, 2 + datapath::kBatchSize> vectors;
-    vectors[0] = {&packet.offload, sizeof(packet.offload)};
-    vectors[1] = {packet.headers.data(), packet.offload.header_size};
-    for (size_t index = 0; index < count; ++index) {
-      const wire::Bytes payload = batch[index].subspan(packet.offload.header_size);
-      vectors[2 + index] = {const_cast<uint8_t*>(payload.data()), payload.size()};
-    }
-    if (::writev(device_.get(), vectors.data(), 2 + count) < 0) {
-      if (errno == EAGAIN || errno == EIO) {
-        break;  // EIO means that the interface is down.
-      }
-      write_failure_count_ += count;
+    const size_t count = tap::FragmentBuffer::is_multicast_fragment(batch[0])
+                             ? send_multicast_fragment(batch[0])
+                             : write_packet(batch);
+    if (count == 0) {
+      break;
     }
     sent_count += count;
   }
   return sent_count;
+}
+
+size_t TapPort::send_multicast_fragment(wire::Bytes frame) {
+  const auto write_frame = [this](wire::Bytes bytes) { return write_packet({&bytes, 1}) != 0; };
+  // A relay has no macvlan device, and another namespace's queues are the guest's own.
+  if (bridge == nullptr && isolation_.is_in_host_namespace()) {
+    return fragments_.add_fragment(frame, std::chrono::steady_clock::now(), write_frame) ? 1 : 0;
+  }
+  fragments_.flush_fragments(write_frame);
+  return write_packet({&frame, 1});
+}
+
+size_t TapPort::write_packet(std::span<const wire::Bytes> frames) {
+  tap::CoalescedPacket packet;
+  const size_t count = tap::coalesce_frames(frames, packet);
+  if (count == 1) {
+    packet.offload = {};
+  }
+  std::array<iovec, 2 + datapath::kBatchSize> vectors;
+  vectors[0] = {&packet.offload, sizeof(packet.offload)};
+  vectors[1] = {packet.headers.data(), packet.offload.header_size};
+  for (size_t index = 0; index < count; ++index) {
+    const wire::Bytes payload = frames[index].subspan(packet.offload.header_size);
+    vectors[2 + index] = {const_cast<uint8_t*>(payload.data()), payload.size()};
+  }
+  if (::writev(device_.get(), vectors.data(), 2 + count) < 0) {
+    if (errno == EAGAIN || errno == EIO) {
+      return 0;  // EIO means that the interface is down.
+    }
+    write_failure_count_ += count;
+  }
+  return count;
 }
 
 DeviceHealth TapPort::check_health() {
@@ -215,6 +247,7 @@ ExportedDevice TapPort::export_device() const {
   state.set_interface(interface_);
   state.set_device(writer.add_descriptor(device_));
   state.set_created(is_created_);
+  fragments_.export_fragments(state);
   return writer.finish_export();
 }
 
@@ -257,8 +290,10 @@ std::unique_ptr<Port> create_tap_port(const std::string& interface, tap::OpenDev
 std::unique_ptr<Port> import_tap_port(ExportedDevice exported) {
   ExportReader reader(std::move(exported), state::Device::kTapPort);
   const state::TapPort& state = reader.get_state().tap_port();
-  return std::make_unique<TapPort>(state.interface(), reader.take_descriptor(state.device()),
-                                   state.created());
+  auto port = std::make_unique<TapPort>(state.interface(), reader.take_descriptor(state.device()),
+                                        state.created());
+  port->import_fragments(state);
+  return port;
 }
 
 }  // namespace overlay::io

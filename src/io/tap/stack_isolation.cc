@@ -17,15 +17,19 @@
 #include <set>
 
 #include "common/system_error.h"
+#include "io/interface_request.h"
 #include "io/netlink.h"
+#include "wire/headers.h"
 
 // These conflict with the C library's headers unless they come after them.
+#include <linux/if_bridge.h>
 #include <linux/if_packet.h>
 #include <linux/if_tun.h>
 #include <linux/netfilter.h>
 #include <linux/netfilter/nf_tables.h>
 #include <linux/netfilter/nfnetlink.h>
 #include <linux/netfilter_bridge.h>
+#include <linux/sockios.h>
 
 namespace overlay::io::tap {
 namespace {
@@ -88,6 +92,74 @@ void put_drop_rule(nl_msg* message, uint32_t meta_key, const std::string& interf
                  [&] { put_number(message, NFTA_VERDICT_CODE, NF_DROP); });
     });
   });
+}
+
+void put_value(nl_msg* message, int type, const auto& value) {
+  put_nested(message, type, [&] { ::nla_put(message, NFTA_DATA_VALUE, sizeof(value), &value); });
+}
+
+void put_comparison(nl_msg* message, uint32_t operation, const auto& value) {
+  put_expression(message, "cmp", [&] {
+    put_number(message, NFTA_CMP_SREG, NFT_REG_1);
+    put_number(message, NFTA_CMP_OP, operation);
+    put_value(message, NFTA_CMP_DATA, value);
+  });
+}
+
+/// `ip frag-off & 0x3fff != 0 notrack` or `exthdr frag exists notrack`, by `ether_type`.
+void put_untracked_fragment_rule(nl_msg* message, uint16_t ether_type) {
+  put_expression(message, "meta", [&] {
+    put_number(message, NFTA_META_KEY, NFT_META_PROTOCOL);
+    put_number(message, NFTA_META_DREG, NFT_REG_1);
+  });
+  put_comparison(message, NFT_CMP_EQ, htons(ether_type));
+  if (ether_type == wire::kEtherTypeIpv4) {
+    put_expression(message, "payload", [&] {
+      put_number(message, NFTA_PAYLOAD_DREG, NFT_REG_1);
+      put_number(message, NFTA_PAYLOAD_BASE, NFT_PAYLOAD_NETWORK_HEADER);
+      put_number(message, NFTA_PAYLOAD_OFFSET, 6);
+      put_number(message, NFTA_PAYLOAD_LEN, sizeof(uint16_t));
+    });
+    put_expression(message, "bitwise", [&] {
+      put_number(message, NFTA_BITWISE_SREG, NFT_REG_1);
+      put_number(message, NFTA_BITWISE_DREG, NFT_REG_1);
+      put_number(message, NFTA_BITWISE_LEN, sizeof(uint16_t));
+      put_value(message, NFTA_BITWISE_MASK,
+                htons(wire::kMoreFragments | wire::kFragmentOffsetMask));
+      put_value(message, NFTA_BITWISE_XOR, uint16_t{0});
+    });
+    put_comparison(message, NFT_CMP_NEQ, uint16_t{0});
+  } else {
+    put_expression(message, "exthdr", [&] {
+      put_number(message, NFTA_EXTHDR_DREG, NFT_REG_1);
+      ::nla_put_u8(message, NFTA_EXTHDR_TYPE, IPPROTO_FRAGMENT);
+      put_number(message, NFTA_EXTHDR_OFFSET, 0);
+      put_number(message, NFTA_EXTHDR_LEN, 1);
+      put_number(message, NFTA_EXTHDR_FLAGS, NFT_EXTHDR_F_PRESENT);
+    });
+    put_comparison(message, NFT_CMP_EQ, uint8_t{1});
+  }
+  put_nested(message, NFTA_LIST_ELEM,
+             [&] { ::nla_put_string(message, NFTA_EXPR_NAME, "notrack"); });
+}
+
+/// Names by ifindex.
+std::map<int, std::string> list_bridge_ports(const std::string& bridge) {
+  constexpr size_t kMaxPortCount = 1024;
+  std::array<int, kMaxPortCount> ifindexes = {};
+  std::array<unsigned long, 4> arguments = {
+      BRCTL_GET_PORT_LIST, reinterpret_cast<uintptr_t>(ifindexes.data()), ifindexes.size(), 0};
+  ifreq request = make_interface_request(bridge);
+  request.ifr_data = reinterpret_cast<char*>(arguments.data());
+  run_interface_request(SIOCDEVPRIVATE, request);
+  std::map<int, std::string> ports;
+  for (const int ifindex : ifindexes) {
+    std::array<char, IFNAMSIZ> name = {};
+    if (ifindex != 0 && ::if_indextoname(ifindex, name.data()) != nullptr) {
+      ports[ifindex] = name.data();
+    }
+  }
+  return ports;
 }
 
 /// The devices that have an address other than an IPv6 link-local one.
@@ -175,7 +247,45 @@ class StackIsolation::Table {
   /// Adds a chain with one rule to `chains`.
   void add_chain(uint8_t family, uint32_t hook, const std::string& interface,
                  std::vector<Chain>& chains) {
-    const std::string operation = "isolate " + interface + " from the host with nftables";
+    add_empty_chain(family, hook, interface, chains);
+    const auto put_rule = [&](nl_msg* message) {
+      if (family == NFPROTO_NETDEV) {
+        put_packet_type_rule(message);
+      } else {
+        put_drop_rule(message, hook == NF_BR_LOCAL_IN ? NFT_META_IIFNAME : NFT_META_OIFNAME,
+                      interface);
+      }
+    };
+    check_netlink_result(add_rule(chains.back(), put_rule), describe_operation(interface));
+  }
+
+  /// Adds a chain that exempts the fragments from `interface` from connection tracking.
+  void add_fragment_chain(const std::string& interface, std::vector<Chain>& chains) {
+    add_empty_chain(NFPROTO_NETDEV, NF_NETDEV_INGRESS, interface, chains);
+    for (const uint16_t ether_type : {wire::kEtherTypeIpv4, wire::kEtherTypeIpv6}) {
+      const int result = add_rule(chains.back(), [&](nl_msg* message) {
+        put_untracked_fragment_rule(message, ether_type);
+      });
+      // A kernel without connection tracking lacks `notrack`.
+      if (result != -NLE_OBJ_NOTFOUND) {
+        check_netlink_result(result, describe_operation(interface));
+      }
+    }
+  }
+
+  /// Older kernels have already removed the chain of a device that is gone.
+  void remove_chain(const Chain& chain) {
+    run_command(chain.family, NFT_MSG_DELCHAIN, 0,
+                [&](nl_msg* message) { put_chain_name(message, chain.name); });
+  }
+
+ private:
+  static std::string describe_operation(const std::string& interface) {
+    return "isolate " + interface + " from the host with nftables";
+  }
+
+  void add_empty_chain(uint8_t family, uint32_t hook, const std::string& interface,
+                       std::vector<Chain>& chains) {
     const std::string chain = fmt::format("port-{}", chain_count_++);
     std::call_once(creation_flags_[family == NFPROTO_BRIDGE], [&] { create_table(family); });
     const auto put_chain = [&](nl_msg* message) {
@@ -189,30 +299,20 @@ class StackIsolation::Table {
         }
       });
     };
-    const auto put_rule = [&](nl_msg* message) {
-      ::nla_put_string(message, NFTA_RULE_TABLE, name_.c_str());
-      ::nla_put_string(message, NFTA_RULE_CHAIN, chain.c_str());
-      put_nested(message, NFTA_RULE_EXPRESSIONS, [&] {
-        if (family == NFPROTO_NETDEV) {
-          put_packet_type_rule(message);
-        } else {
-          put_drop_rule(message, hook == NF_BR_LOCAL_IN ? NFT_META_IIFNAME : NFT_META_OIFNAME,
-                        interface);
-        }
-      });
-    };
-    check_netlink_result(run_command(family, NFT_MSG_NEWCHAIN, NLM_F_CREATE, put_chain), operation);
+    check_netlink_result(run_command(family, NFT_MSG_NEWCHAIN, NLM_F_CREATE, put_chain),
+                         describe_operation(interface));
     chains.push_back({family, chain});
-    check_netlink_result(run_command(family, NFT_MSG_NEWRULE, NLM_F_CREATE, put_rule), operation);
   }
 
-  /// Older kernels have already removed the chain of a device that is gone.
-  void remove_chain(const Chain& chain) {
-    run_command(chain.family, NFT_MSG_DELCHAIN, 0,
-                [&](nl_msg* message) { put_chain_name(message, chain.name); });
+  /// Returns a libnl error code.
+  int add_rule(const Chain& chain, const std::function<void(nl_msg*)>& put_expressions) {
+    return run_command(chain.family, NFT_MSG_NEWRULE, NLM_F_CREATE, [&](nl_msg* message) {
+      ::nla_put_string(message, NFTA_RULE_TABLE, name_.c_str());
+      ::nla_put_string(message, NFTA_RULE_CHAIN, chain.name.c_str());
+      put_nested(message, NFTA_RULE_EXPRESSIONS, [&] { put_expressions(message); });
+    });
   }
 
- private:
   void create_table(uint8_t family) {
     check_netlink_result(run_command(family, NFT_MSG_NEWTABLE, NLM_F_CREATE | NLM_F_EXCL,
                                      [&](nl_msg* message) {
@@ -259,8 +359,14 @@ void StackIsolation::isolate_device(int device) {
   const NetlinkLink bridge =
       interface.empty() ? NetlinkLink(nullptr, ::rtnl_link_put) : find_bridge(interface);
   const bool is_guest_bridge = bridge && !is_used_by_host(::rtnl_link_get_ifindex(bridge.get()));
-  const Placement placement = {interface, bridge != nullptr,
-                               is_guest_bridge ? ::rtnl_link_get_name(bridge.get()) : ""};
+  Placement placement = {interface, bridge != nullptr,
+                         is_guest_bridge ? ::rtnl_link_get_name(bridge.get()) : ""};
+  if (is_guest_bridge) {
+    placement.untracked_ports = list_bridge_ports(placement.guest_bridge);
+  } else if (bridge) {
+    placement.untracked_ports[static_cast<int>(::if_nametoindex(interface.c_str()))] = interface;
+  }
+  is_in_host_namespace_ = !interface.empty();
   if (placement == placement_) {
     return;
   }
@@ -279,6 +385,9 @@ void StackIsolation::isolate_device(int device) {
   }
   if (is_guest_bridge) {
     table_->add_chain(NFPROTO_NETDEV, NF_NETDEV_INGRESS, placement.guest_bridge, other.chains_);
+  }
+  for (const auto& [ifindex, name] : placement.untracked_ports) {
+    table_->add_fragment_chain(name, other.chains_);
   }
   std::swap(chains_, other.chains_);
   placement_ = placement;

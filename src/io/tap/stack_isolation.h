@@ -8,8 +8,14 @@
 // A bridge sets the packet type again, so two more rules drop what would pass between the device
 // and a bridge's own interface. If the host has no address on that bridge, it exists only for the
 // guest, and gets the first rule too: the guest's frames enter it through another port.
+//
+// With connection tracking, a bridge reassembles IP datagrams in queues that all of the host's
+// bridges share. So the fragments from the device, and from every port of a bridge that exists only
+// for the guest, are exempt from tracking.
 #pragma once
 
+#include <atomic>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -26,6 +32,8 @@ class StackIsolation {
   /// Follows the TAP descriptor `device` through renames, bridges and namespace moves. In another
   /// namespace the stack is the guest's, and no rule applies. Throws std::runtime_error.
   void isolate_device(int device);
+  /// As of the last isolate_device(). Any thread may call it.
+  bool is_in_host_namespace() const { return is_in_host_namespace_; }
 
  private:
   class Table;
@@ -39,6 +47,8 @@ class StackIsolation {
     std::string interface;
     bool is_bridged = false;
     std::string guest_bridge;
+    /// By ifindex, so that a port that is created again gets a new chain.
+    std::map<int, std::string> untracked_ports = {};
 
     bool operator==(const Placement&) const = default;
   };
@@ -48,6 +58,7 @@ class StackIsolation {
   std::shared_ptr<Table> table_;
   std::vector<Chain> chains_;
   Placement placement_;
+  std::atomic<bool> is_in_host_namespace_ = true;
 };
 
 }  // namespace overlay::io::tap

@@ -1,0 +1,169 @@
+#include "io/tap/fragment_buffer.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "wire/headers.h"
+
+namespace overlay::io::tap {
+namespace {
+
+using wire::load_big_endian;
+
+constexpr uint32_t kOffsetUnitSize = 8;
+
+struct Fragment {
+  size_t link_header_size;
+  /// The range of the datagram's payload.
+  uint32_t start;
+  uint32_t end;
+  bool is_last;
+};
+
+/// Accepts what the kernel's ip_check_defrag() does: any number of VLAN tags, and any checksum.
+std::optional<Fragment> parse_fragment(wire::Bytes frame) {
+  if (frame.empty() || (frame[0] & 1) == 0) [[likely]] {
+    return std::nullopt;
+  }
+  for (size_t offset = wire::kEthernetHeaderSize; offset + wire::kIpv4HeaderSize <= frame.size();
+       offset += wire::kVlanTagSize) {
+    const auto ether_type = load_big_endian<uint16_t>(&frame[offset - 2]);
+    if (ether_type == wire::kEtherTypeVlan || ether_type == wire::kEtherTypeServiceVlan) {
+      continue;
+    }
+    const wire::Bytes packet = frame.subspan(offset);
+    const uint32_t header_size = (packet[0] & 0x0F) * 4;
+    const uint32_t total_size = load_big_endian<uint16_t>(&packet[2]);
+    const auto field = load_big_endian<uint16_t>(&packet[6]);
+    if (ether_type != wire::kEtherTypeIpv4 || packet[0] >> 4 != 4 ||
+        header_size < wire::kIpv4HeaderSize || total_size < header_size ||
+        total_size > packet.size() ||
+        (field & (wire::kMoreFragments | wire::kFragmentOffsetMask)) == 0) {
+      break;
+    }
+    const uint32_t start = (field & wire::kFragmentOffsetMask) * kOffsetUnitSize;
+    const uint32_t end = start + total_size - header_size;
+    const bool is_last = (field & wire::kMoreFragments) == 0;
+    return Fragment{offset, start, is_last ? end : end - end % kOffsetUnitSize, is_last};
+  }
+  return std::nullopt;
+}
+
+std::vector<uint8_t> make_key(wire::Bytes frame, size_t link_header_size) {
+  std::vector<uint8_t> key(frame.begin(), frame.begin() + link_header_size);
+  const wire::Bytes packet = frame.subspan(link_header_size);
+  for (const wire::Bytes field :
+       {packet.subspan(4, 2), packet.subspan(9, 1), packet.subspan(12, 8)}) {
+    key.insert(key.end(), field.begin(), field.end());
+  }
+  return key;
+}
+
+}  // namespace
+
+bool FragmentBuffer::is_multicast_fragment(wire::Bytes frame) {
+  return parse_fragment(frame).has_value();
+}
+
+bool FragmentBuffer::add_fragment(wire::Bytes frame, protocol::Time now,
+                                  const WriteFunction& write_frame) {
+  // A frame from a local guest is in memory that the guest can change.
+  datapath::OwnedFrame copy(frame.begin(), frame.end());
+  const std::optional<Fragment> fragment = parse_fragment(copy);
+  if (!fragment || fragment->start == fragment->end) {
+    ++drop_count_;
+    return true;
+  }
+  const std::vector<uint8_t> key = make_key(copy, fragment->link_header_size);
+  const std::lock_guard lock(mutex_);
+  ++change_count_;
+  auto datagram = find_or_add_datagram(key, now);
+  const auto next_range = datagram->ranges.lower_bound(fragment->start);
+  const bool has_next = next_range != datagram->ranges.end();
+  if (has_next && next_range->first == fragment->start && next_range->second == fragment->end &&
+      std::ranges::find(datagram->frames, copy) != datagram->frames.end()) {
+    ++drop_count_;
+    return true;
+  }
+  // A fragment that contradicts the held ones belongs to a later datagram with the same key.
+  if ((has_next && (fragment->is_last || next_range->first < fragment->end)) ||
+      (next_range != datagram->ranges.begin() && std::prev(next_range)->second > fragment->start) ||
+      (datagram->total_size != 0 && fragment->end > datagram->total_size) ||
+      datagram->frames.size() == kMaxFragmentCount) {
+    remove_datagram(datagram);
+    datagram = find_or_add_datagram(key, now);
+  }
+  const uint32_t received_size = datagram->received_size + fragment->end - fragment->start;
+  const uint32_t total_size = fragment->is_last ? fragment->end : datagram->total_size;
+  if (received_size == total_size) {
+    static std::mutex kernel_queue_mutex;
+    const std::lock_guard kernel_queue_lock(kernel_queue_mutex);
+    const size_t written_count =
+        std::ranges::find_if_not(datagram->frames, write_frame) - datagram->frames.begin();
+    if (written_count == 0) {
+      return false;
+    }
+    drop_count_ += written_count == datagram->frames.size() && write_frame(copy) ? 0 : 1;
+    remove_datagram(datagram, written_count);
+    return true;
+  }
+  datagram->received_size = received_size;
+  datagram->total_size = total_size;
+  datagram->ranges.emplace(fragment->start, fragment->end);
+  byte_count_ += copy.size();
+  datagram->frames.push_back(std::move(copy));
+  while (byte_count_ > kMaxByteCount || datagrams_.size() > kMaxDatagramCount) {
+    remove_datagram(datagrams_.begin());
+  }
+  return true;
+}
+
+FragmentBuffer::Iterator FragmentBuffer::find_or_add_datagram(const std::vector<uint8_t>& key,
+                                                              protocol::Time now) {
+  while (!datagrams_.empty() && datagrams_.front().deadline < now) {
+    remove_datagram(datagrams_.begin());
+  }
+  const auto datagram = std::ranges::find(datagrams_, key, &Datagram::key);
+  return datagram != datagrams_.end() ? datagram
+                                      : datagrams_.insert(datagram, {key, now + kTimeout});
+}
+
+void FragmentBuffer::remove_datagram(Iterator datagram, size_t first_dropped_index) {
+  drop_count_ += datagram->frames.size() - first_dropped_index;
+  for (const datapath::OwnedFrame& frame : datagram->frames) {
+    byte_count_ -= frame.size();
+  }
+  datagrams_.erase(datagram);
+}
+
+void FragmentBuffer::flush_fragments(const WriteFunction& write_frame) {
+  const std::lock_guard lock(mutex_);
+  while (!datagrams_.empty()) {
+    const auto& frames = datagrams_.front().frames;
+    remove_datagram(datagrams_.begin(),
+                    std::ranges::find_if_not(frames, write_frame) - frames.begin());
+  }
+}
+
+void FragmentBuffer::export_fragments(state::TapPort& state) const {
+  const std::lock_guard lock(mutex_);
+  for (const Datagram& datagram : datagrams_) {
+    for (const datapath::OwnedFrame& frame : datagram.frames) {
+      state.add_held_fragments(frame.data(), frame.size());
+    }
+  }
+}
+
+void FragmentBuffer::import_fragments(const state::TapPort& state, protocol::Time now) {
+  for (const std::string& frame : state.held_fragments()) {
+    add_fragment({reinterpret_cast<const uint8_t*>(frame.data()), frame.size()}, now,
+                 [](wire::Bytes) { return false; });
+  }
+}
+
+uint64_t FragmentBuffer::get_generation() const {
+  const std::lock_guard lock(mutex_);
+  return datagrams_.empty() ? 0 : change_count_;
+}
+
+}  // namespace overlay::io::tap

@@ -1,0 +1,79 @@
+// Keeps the IPv4 fragments of different ports apart in the host's kernel.
+//
+// A macvlan device makes the kernel reassemble multicast and broadcast IPv4 in the namespace of its
+// lower device. All TAP devices share that namespace's queues, which are found by addresses,
+// protocol and identification alone, and its memory limit. So a port holds such fragments until
+// their datagram is complete, and then writes them unchanged while no other port does. The kernel
+// reassembles within the write, and keeps nothing.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <list>
+#include <map>
+#include <mutex>
+
+#include "datapath/port.h"
+#include "io/state.pb.h"
+#include "protocol/time.h"
+
+namespace overlay::io::tap {
+
+/// Any thread may call it.
+class FragmentBuffer {
+ public:
+  /// As net.ipv4.ipfrag_time.
+  static constexpr protocol::Duration kTimeout = std::chrono::seconds(30);
+  /// Beyond either limit, the oldest datagram is dropped.
+  static constexpr size_t kMaxDatagramCount = 256;
+  static constexpr size_t kMaxByteCount = size_t{1} << 20;
+  /// Of one datagram. All of them must fit into net.ipv4.ipfrag_high_thresh.
+  static constexpr size_t kMaxFragmentCount = 512;
+
+  /// Returns false if the device cannot take a frame now.
+  using WriteFunction = std::function<bool(wire::Bytes)>;
+
+  /// True for every frame that a macvlan device would put into a reassembly queue.
+  static bool is_multicast_fragment(wire::Bytes frame);
+
+  /// Holds, drops or writes `frame`, which is_multicast_fragment(). Returns false, and does not
+  /// keep `frame`, if the device has refused the first fragment of its complete datagram.
+  bool add_fragment(wire::Bytes frame, protocol::Time now, const WriteFunction& write_frame);
+  /// Writes all held fragments, for a device that no longer needs the buffer.
+  void flush_fragments(const WriteFunction& write_frame);
+
+  void export_fragments(state::TapPort& state) const;
+  void import_fragments(const state::TapPort& state, protocol::Time now);
+  /// As in Device.
+  uint64_t get_generation() const;
+  uint64_t get_drop_count() const { return drop_count_; }
+
+ private:
+  struct Datagram {
+    /// The link header and the fields by which the kernel finds a queue.
+    std::vector<uint8_t> key;
+    protocol::Time deadline;
+    /// In the order of their arrival.
+    std::vector<datapath::OwnedFrame> frames = {};
+    /// Maps the start of each fragment's payload to its end. The ranges are disjoint.
+    std::map<uint32_t, uint32_t> ranges = {};
+    uint32_t received_size = 0;
+    /// 0 until the last fragment has arrived.
+    uint32_t total_size = 0;
+  };
+  using Iterator = std::list<Datagram>::iterator;
+
+  Iterator find_or_add_datagram(const std::vector<uint8_t>& key, protocol::Time now);
+  /// Counts the frames from `first_dropped_index` on as dropped.
+  void remove_datagram(Iterator datagram, size_t first_dropped_index = 0);
+
+  std::atomic<uint64_t> drop_count_ = 0;
+  /// Guards the members below.
+  mutable std::mutex mutex_;
+  /// Oldest first.
+  std::list<Datagram> datagrams_;
+  size_t byte_count_ = 0;
+  uint64_t change_count_ = 0;
+};
+
+}  // namespace overlay::io::tap
