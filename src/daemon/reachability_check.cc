@@ -6,7 +6,8 @@ namespace overlay::daemon {
 namespace {
 
 /// Replies clock the requests, so that an overloaded host or underlay gets fewer.
-constexpr size_t kMinWindowSize = 48;
+constexpr size_t kMinWindowSize = 16;
+constexpr size_t kInitialWindowSize = 48;
 constexpr size_t kMaxWindowSize = 192;
 constexpr protocol::Duration kMinTimeout = std::chrono::milliseconds(60);
 constexpr protocol::Duration kMaxTimeout = std::chrono::milliseconds(500);
@@ -68,9 +69,39 @@ ReachabilityCheck::ReachabilityCheck(const schema::ReachabilityCommand& command,
       is_urgent_(command.is_urgent()),
       start_time_(start_time),
       timeout_(kMinTimeout),
-      window_size_(kMinWindowSize) {
+      replied_at_(start_time),
+      window_size_(kInitialWindowSize) {
   for (const wire::Ipv4Address address : peers) {
     pending_peers_.push_back({address});
+  }
+}
+
+void ReachabilityCheck::on_reply(protocol::Time request_time, protocol::Time now) {
+  const protocol::Duration round_trip = now - request_time;
+  timeout_ = std::clamp(3 * round_trip, timeout_, kMaxTimeout);
+  smoothed_round_trip_ += (round_trip - smoothed_round_trip_) / 4;
+  window_size_ = std::clamp(round_trip < kMinTimeout ? window_size_ + 1 : window_size_ - 1,
+                            kMinWindowSize, kMaxWindowSize);
+  protocol::advance_time(answered_until_, request_time);
+  replied_at_ = now;
+}
+
+void ReachabilityCheck::expire_requests(protocol::Time now) {
+  const protocol::Duration timeout = std::max(timeout_, 3 * smoothed_round_trip_);
+  // Every host checks at once, so repeating all late requests would multiply the queue that delays
+  // them. One is enough to find out whether later ones are answered.
+  const bool may_expire_all = pending_peers_.size() <= kMinWindowSize ||
+                              now - replied_at_ > timeout + protocol::kMaxPacketLifetime;
+  for (PendingPeer& peer : pending_peers_) {
+    if (!peer.is_awaited || now < peer.asked_at + timeout) {
+      continue;
+    }
+    if (may_expire_all || answered_until_ >= peer.asked_at || peer.answering_formats != 0) {
+      peer.is_awaited = false;
+    } else if (peer.attempt_count == kCrossCheckAttempt && now >= expired_blindly_at_ + timeout) {
+      expired_blindly_at_ = now;
+      peer.is_awaited = false;
+    }
   }
 }
 
@@ -81,18 +112,15 @@ void ReachabilityCheck::run_step(const datapath::EchoHandler::Replies& replies, 
       const auto reply = replies.find({peer.address, format});
       if (reply != replies.end() && reply->second >= start_time_) {
         peer.answering_formats |= wire::to_set(format);
-        timeout_ = std::clamp(3 * (now - reply->second), timeout_, kMaxTimeout);
-        window_size_ =
-            std::clamp(now - reply->second < kMinTimeout ? window_size_ + 1 : window_size_ - 1,
-                       kMinWindowSize, kMaxWindowSize);
+        on_reply(reply->second, now);
       }
     }
     return wire::has_format(peer.answering_formats, format_);
   });
-  const auto is_awaited = [&](const PendingPeer& peer) { return now < peer.asked_at + timeout_; };
-  size_t awaited_count = std::ranges::count_if(pending_peers_, is_awaited);
+  expire_requests(now);
+  size_t awaited_count = std::ranges::count(pending_peers_, true, &PendingPeer::is_awaited);
   std::erase_if(pending_peers_, [&](PendingPeer& peer) {
-    if (is_awaited(peer)) {
+    if (peer.is_awaited) {
       return false;
     }
     if (peer.attempt_count + 1 == kPortBounds.size() ||
@@ -104,6 +132,7 @@ void ReachabilityCheck::run_step(const datapath::EchoHandler::Replies& replies, 
       ++awaited_count;
       send_attempt(peer, send_request);
       peer.asked_at = now;
+      peer.is_awaited = true;
       ++peer.attempt_count;
     }
     return false;

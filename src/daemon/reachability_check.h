@@ -33,16 +33,27 @@ class ReachabilityCheck {
     wire::Ipv4Address address;
     protocol::Time asked_at = protocol::kDistantPast;
     unsigned attempt_count = 0;
+    bool is_awaited = false;
     wire::FormatSet answering_formats = 0;
   };
 
+  void on_reply(protocol::Time request_time, protocol::Time now);
+  /// Marks the requests that are lost, and not only late.
+  void expire_requests(protocol::Time now);
   void send_attempt(const PendingPeer& peer, const SendRequest& send_request) const;
 
   wire::Format format_;
   bool is_urgent_;
   protocol::Time start_time_;
-  /// Three times the slowest reply so far.
+  /// Three times the slowest reply so far, up to a limit.
   protocol::Duration timeout_;
+  /// A long queue exceeds that limit, and delays all replies.
+  protocol::Duration smoothed_round_trip_{};
+  /// When the newest request that was answered was sent, and when the last reply arrived.
+  protocol::Time answered_until_ = protocol::kDistantPast;
+  protocol::Time replied_at_;
+  /// When a request last expired although no later one had been answered.
+  protocol::Time expired_blindly_at_ = protocol::kDistantPast;
   /// How many peers may be awaited. A prompt reply raises it, and a late one lowers it.
   size_t window_size_;
   std::vector<PendingPeer> pending_peers_;

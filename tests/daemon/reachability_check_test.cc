@@ -113,5 +113,40 @@ TEST(ReachabilityCheck, SlowRepliesCauseFewRepeats) {
   EXPECT_LT(outcome.request_count, 1400);
 }
 
+TEST(ReachabilityCheck, AHostThatFiltersTheFormatOrIsCutOffFinishes) {
+  const Outcome filtered = run_urgent_check(
+      500, 1ms, [](wire::Format format, uint8_t) { return format == wire::kNewFormat; });
+  EXPECT_EQ(filtered.result.answering_formats().size(), 500);
+  EXPECT_LT(filtered.duration / 1ms, 4000);
+  const Outcome dead = run_urgent_check(500, 1ms, [](wire::Format, uint8_t) { return false; });
+  EXPECT_EQ(dead.result.answering_formats().size(), 500);
+  EXPECT_LT(dead.duration / 1ms, 4000);
+}
+
+TEST(ReachabilityCheck, ACongestedUnderlayGetsFewRepeatsAndNoPeerIsReported) {
+  // This host's share of a queue that all hosts fill alike, and that first stalls.
+  constexpr protocol::Duration kRequestCost = 5ms;
+  std::vector<Ipv4Address> peers(500);
+  std::iota(peers.begin(), peers.end(), 1);
+  protocol::Time now(1h);
+  protocol::Time queue_empty_at = now + 500ms;
+  ReachabilityCheck check(schema::ReachabilityCommand(), peers, now);
+  std::multimap<protocol::Time, datapath::EchoHandler::Replies::value_type> queue;
+  size_t request_count = 0;
+  for (; !check.is_finished(); now += ReachabilityCheck::kStepInterval) {
+    datapath::EchoHandler::Replies replies;
+    for (; !queue.empty() && queue.begin()->first <= now; queue.erase(queue.begin())) {
+      replies.insert(queue.begin()->second);
+    }
+    check.run_step(replies, now, [&](Ipv4Address peer, wire::Format format, uint8_t) {
+      ++request_count;
+      queue_empty_at = std::max(queue_empty_at, now) + kRequestCost;
+      queue.emplace(queue_empty_at, std::pair(std::pair(peer, format), now));
+    });
+  }
+  EXPECT_TRUE(check.get_result().answering_formats().empty());
+  EXPECT_LT(request_count, 650);
+}
+
 }  // namespace
 }  // namespace overlay::daemon
