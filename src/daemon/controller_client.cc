@@ -9,9 +9,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A replica that does not finish the handshake is left after the link timeout. That doubles, so
-/// that a slow link or an overloaded replica gets to finish one, and is then twice the handshake's
-/// duration. The maximum covers the four round trips of a handshake at 10 s each.
+/// A replica that does not finish the handshake is left after the link timeout. That is twice the
+/// duration of its last handshake, so that a slow link or an overloaded replica gets to finish one.
+/// The maximum covers the four round trips of a handshake at 10 s each.
 constexpr std::chrono::milliseconds kMinLinkTimeout = 2s;
 constexpr std::chrono::milliseconds kMaxLinkTimeout = 64s;
 /// Added for the first answer. Pings find a hung replica, and leaving a busy one would only add to
@@ -30,13 +30,31 @@ constexpr std::chrono::milliseconds kMaxBackoff = 2s;
 constexpr std::chrono::milliseconds kStableStreamDuration = 1s;
 constexpr int kMaxMessageSize = 256 << 20;
 
+std::chrono::milliseconds compute_link_timeout(std::chrono::steady_clock::time_point start_time) {
+  const auto duration = std::chrono::steady_clock::now() - start_time;
+  return std::clamp(2 * std::chrono::ceil<std::chrono::milliseconds>(duration), kMinLinkTimeout,
+                    kMaxLinkTimeout);
+}
+
 }  // namespace
+
+void ControllerClient::Link::collect_slow_channel() {
+  if (slow_channel == nullptr) {
+    return;
+  }
+  const grpc_connectivity_state state = slow_channel->GetState(false);
+  if (state == GRPC_CHANNEL_READY) {
+    timeout = compute_link_timeout(slow_start_time);
+  }
+  if (state != GRPC_CHANNEL_CONNECTING) {
+    slow_channel.reset();
+  }
+}
 
 ControllerClient::ControllerClient(const ControllerConfig& config, schema::Hello hello,
                                    Callbacks callbacks)
     : config_(config),
       callbacks_(std::move(callbacks)),
-      link_timeout_(kMinLinkTimeout),
       hello_(std::move(hello)),
       thread_([this] { run_attempts(); }) {}
 
@@ -114,7 +132,8 @@ std::shared_ptr<grpc::Channel> ControllerClient::create_channel(const std::strin
   arguments.SetSslTargetNameOverride(config_.server_name);
   arguments.SetMaxReceiveMessageSize(kMaxMessageSize);
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kPingInterval.count());
-  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, (link_timeout_ + kPingMargin).count());
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS,
+                   (links_.at(endpoint).timeout + kPingMargin).count());
   // Despite its name, this is the timeout for connecting.
   arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, kMaxLinkTimeout.count());
   arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
@@ -127,6 +146,8 @@ std::shared_ptr<grpc::Channel> ControllerClient::create_channel(const std::strin
 }
 
 grpc::Status ControllerClient::run_stream(const std::string& endpoint) {
+  Link& link = links_.try_emplace(endpoint, Link{kMinLinkTimeout}).first->second;
+  link.collect_slow_channel();
   std::shared_ptr<grpc::Channel> channel;
   try {
     channel = create_channel(endpoint);
@@ -142,7 +163,7 @@ grpc::Status ControllerClient::run_stream(const std::string& endpoint) {
   context_ = &context;
   has_timed_out_ = false;
   is_connected_ = false;
-  const std::chrono::milliseconds timeout = link_timeout_;
+  const std::chrono::milliseconds timeout = link.timeout;
   std::thread writer([this, timeout] { run_writer(timeout); });
   lock.unlock();
 
@@ -150,16 +171,14 @@ grpc::Status ControllerClient::run_stream(const std::string& endpoint) {
   const std::unique_ptr<Stream> stream = stub->Join(&context);
   const bool is_ready = channel->GetState(false) == GRPC_CHANNEL_READY;
   if (is_ready) {
-    const auto duration = std::chrono::steady_clock::now() - start_time;
-    link_timeout_ = std::clamp(2 * std::chrono::ceil<std::chrono::milliseconds>(duration),
-                               kMinLinkTimeout, kMaxLinkTimeout);
+    link = {compute_link_timeout(start_time)};
   }
   // A channel's ping timeout is fixed, and this one would be slow to notice a hung replica.
-  const bool needs_new_channel = timeout > 4 * link_timeout_;
+  const bool needs_new_channel = timeout > 4 * link.timeout;
   schema::HostMessage hello;
   lock.lock();
   *hello.mutable_hello() = hello_;
-  hello.mutable_hello()->set_max_silence_ms((link_timeout_ + kSilenceMargin).count());
+  hello.mutable_hello()->set_max_silence_ms((link.timeout + kSilenceMargin).count());
   is_connected_ = is_ready;
   lock.unlock();
   if (needs_new_channel) {
@@ -189,9 +208,12 @@ grpc::Status ControllerClient::run_stream(const std::string& endpoint) {
   }
   if (has_timed_out_) {
     status = {grpc::StatusCode::DEADLINE_EXCEEDED, "no answer in time"};
-    // Starting over keeps a dead replica from hiding one that has recovered.
-    link_timeout_ =
-        timeout < kMaxLinkTimeout ? std::min(2 * timeout, kMaxLinkTimeout) : kMinLinkTimeout;
+    // A long attempt at a hung replica would hide one that has recovered.
+    link.timeout = is_ready ? std::min(2 * timeout, kMaxLinkTimeout) : kMinLinkTimeout;
+    if (!is_ready && link.slow_channel == nullptr) {
+      link.slow_channel = channel;
+      link.slow_start_time = start_time;
+    }
   }
   return status;
 }

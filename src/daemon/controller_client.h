@@ -7,6 +7,7 @@
 #include <condition_variable>
 #include <deque>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <thread>
 
@@ -40,6 +41,17 @@ class ControllerClient {
  private:
   using Stream = grpc::ClientReaderWriter<schema::HostMessage, schema::ControllerMessage>;
 
+  /// What the client's thread knows of the link to one replica.
+  struct Link {
+    std::chrono::milliseconds timeout;
+    /// A channel whose handshake outlasted an attempt. It goes on beside the following attempts.
+    std::shared_ptr<grpc::Channel> slow_channel;
+    std::chrono::steady_clock::time_point slow_start_time;
+
+    /// Takes `timeout` from `slow_channel` if its handshake has finished.
+    void collect_slow_channel();
+  };
+
   void run_attempts();
   grpc::Status run_stream(const std::string& endpoint);
   void run_writer(std::chrono::milliseconds link_timeout);
@@ -47,8 +59,8 @@ class ControllerClient {
 
   const ControllerConfig& config_;
   const Callbacks callbacks_;
-  /// Belongs to the client's thread.
-  std::chrono::milliseconds link_timeout_;
+  /// By endpoint. Belongs to the client's thread.
+  std::map<std::string, Link> links_;
 
   std::mutex mutex_;
   std::condition_variable condition_;
