@@ -1,5 +1,5 @@
-# Example Prometheus alert rules. Every replica reports the whole fleet, so the rules aggregate
-# over the replicas.
+# Example Prometheus alert rules. Every replica that has etcd reports the whole fleet, so the rules
+# aggregate over the replicas.
 groups:
   - name: overlay
     rules:
@@ -74,3 +74,9 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: etcd has no quorum or is full; hosts forward from their saved tables
+      - alert: OverlayReplicaWithoutStore
+        expr: overlay_store_available == 0 and on () max(overlay_store_available) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use etcd, although another replica can"

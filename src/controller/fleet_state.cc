@@ -141,7 +141,8 @@ void Decision::record_event(std::string action, std::string detail) {
 }
 
 void Decision::finish_rollout() {
-  rollout.edit().advance([&](const std::string& name) { return checked_hosts.contains(name); });
+  rollout.edit().advance([&](const std::string& name) { return checked_hosts.contains(name); },
+                         may_commit);
   std::map<schema::Stage, std::vector<std::string>> assigned_hosts;
   for (const auto& [name, host] : rollout->hosts) {
     const auto previous = state.rollout.hosts.find(name);
@@ -166,7 +167,7 @@ void Decision::finish_rollout() {
 
 bool Decision::finish() {
   actor = "controller";
-  if (rollout.is_edited() || !checked_hosts.empty()) {
+  if (rollout.is_edited() || !checked_hosts.empty() || may_commit) {
     finish_rollout();
   }
   const schema::FleetRecord fleet = encode_fleet(*rollout, lost_revision);

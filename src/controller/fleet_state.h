@@ -73,6 +73,8 @@ struct Decision {
   uint64_t lost_revision;
   /// The hosts whose paths have just passed the check that their next stage needs.
   std::set<std::string> checked_hosts;
+  /// Every managed host is connected, which the step to `committed` needs.
+  bool may_commit = false;
   /// Callers write the inventory, the processes and the requests. finish() writes the rest.
   schema::StateChange change;
   std::string actor = "controller";

@@ -15,6 +15,8 @@ constexpr auto kLostHostTimeout = 10s;
 constexpr auto kTooBigWindow = 10s;
 /// A longer gap between updates is a pause of this process, during which hosts may have returned.
 constexpr Clock::duration kMaxUpdateGap = 500ms;
+/// After a longer gap, the hosts' next reports cover too much time to be charged to one moment.
+constexpr Clock::duration kMaxCounterGap = 2s;
 
 uint64_t get_counter(const schema::HostCounters& counters, datapath::Counter counter) {
   const auto entry = counters.counters().find(std::string(datapath::kCounterInfo[counter].name));
@@ -85,6 +87,12 @@ std::string locate_pairs(const FleetState& state, const HostDirectory& directory
 
 void HealthMonitor::update_health(const FleetState& state, const HostDirectory& directory,
                                   Clock::time_point now) {
+  if (now - update_time_ > kMaxCounterGap) {
+    too_big_samples_.clear();
+    for (auto& [name, totals] : host_totals_) {
+      totals.is_interrupted = true;
+    }
+  }
   const Clock::duration elapsed = std::min(now - std::exchange(update_time_, now), kMaxUpdateGap);
   const std::shared_ptr<const Presence> presence = directory.get_presence();
   std::map<std::string, Clock::duration> absences;
@@ -99,7 +107,7 @@ void HealthMonitor::update_health(const FleetState& state, const HostDirectory& 
     mismatch_counts_.clear();
   }
   const HostMessages<schema::HostCounters> counters = directory.get_counters();
-  update_counters(counters);
+  update_counters(counters, *presence);
   // The pairs are counted in the reports that locate them, which can arrive after the counters.
   const bool has_failures = std::ranges::any_of(counters, [](const auto& entry) {
     return entry.second->fallback_count() + entry.second->unreachable_count() != 0;
@@ -116,18 +124,36 @@ void HealthMonitor::update_health(const FleetState& state, const HostDirectory& 
   }
 }
 
-void HealthMonitor::update_counters(const HostMessages<schema::HostCounters>& counters) {
+void HealthMonitor::update_counters(const HostMessages<schema::HostCounters>& counters,
+                                    const Presence& presence) {
   for (const auto& [name, report] : counters) {
-    const HostTotals reported = {
-        report->incarnation(), get_counter(*report, datapath::kDropFormatMismatch),
-        get_counter(*report, datapath::kTooBig) + get_counter(*report, datapath::kTooBigLate)};
-    // A process's first report is its baseline: the totals may be weeks old.
-    HostTotals& totals = host_totals_.try_emplace(name, reported).first->second;
-    if (totals.incarnation != reported.incarnation) {
-      totals = reported;
+    const auto member = presence.get_members().find(name);
+    if (member == presence.get_members().end()) {
+      continue;
     }
-    too_big_count_ += raise_total(totals.too_big_count, reported.too_big_count);
-    if (const uint64_t increase = raise_total(totals.mismatch_count, reported.mismatch_count)) {
+    HostTotals& totals = host_totals_[name];
+    const int64_t join_order = member->second.host.join_order();
+    totals.is_interrupted |= std::exchange(totals.join_order, join_order) != join_order;
+    if (std::exchange(totals.report, report) == report) {
+      totals.period = totals.is_interrupted ? totals.period : period_;
+      continue;
+    }
+    const uint64_t mismatch_count = get_counter(*report, datapath::kDropFormatMismatch);
+    const uint64_t too_big_count =
+        get_counter(*report, datapath::kTooBig) + get_counter(*report, datapath::kTooBigLate);
+    // A process's first report is its baseline: the totals may be weeks old.
+    const bool is_first =
+        std::exchange(totals.incarnation, report->incarnation()) != report->incarnation();
+    const bool is_interrupted = std::exchange(totals.is_interrupted, false);
+    const bool spans_periods = std::exchange(totals.period, period_) != period_;
+    if (is_first || is_interrupted) {
+      totals.too_big_count = too_big_count;
+    }
+    if (is_first || (is_interrupted && spans_periods)) {
+      totals.mismatch_count = mismatch_count;
+    }
+    too_big_count_ += raise_total(totals.too_big_count, too_big_count);
+    if (const uint64_t increase = raise_total(totals.mismatch_count, mismatch_count)) {
       mismatch_counts_[name] += increase;
     }
   }
@@ -138,13 +164,17 @@ Clock::duration HealthMonitor::get_absence(const std::string& host_name) const {
   return absence != absences_.end() ? absence->second : 0s;
 }
 
-double HealthMonitor::get_too_big_rate() const {
+double HealthMonitor::get_too_big_rate() const { return compute_too_big_rate(kTooBigWindow); }
+
+double HealthMonitor::get_baseline_too_big_rate() const { return compute_too_big_rate(1s); }
+
+double HealthMonitor::compute_too_big_rate(Clock::duration min_window) const {
   if (too_big_samples_.empty()) {
     return 0;
   }
   const auto& [start_time, start_count] = too_big_samples_.front();
   const std::chrono::duration<double> window =
-      std::max<Clock::duration>(update_time_ - start_time, kTooBigWindow);
+      std::max<Clock::duration>(update_time_ - start_time, min_window);
   return static_cast<double>(too_big_count_ - start_count) / window.count();
 }
 

@@ -18,18 +18,28 @@ class HealthMonitor {
   Clock::duration get_absence(const std::string& host_name) const;
   /// Per second, over the whole fleet.
   double get_too_big_rate() const;
+  /// The same over however short a time the replica has watched, so that it is not too low.
+  double get_baseline_too_big_rate() const;
   /// Describes the first of the plan's gates that fails.
   std::optional<std::string> find_failed_gate(const FleetState& state,
                                               const HostDirectory& directory) const;
 
  private:
   struct HostTotals {
-    uint64_t incarnation = 0;
+    std::optional<uint64_t> incarnation;
     uint64_t mismatch_count = 0;
     uint64_t too_big_count = 0;
+    /// Of the last report.
+    std::shared_ptr<const schema::HostCounters> report;
+    int64_t join_order = 0;
+    uint64_t period = 0;
+    /// The next report covers a time in which the host was not watched.
+    bool is_interrupted = false;
   };
 
-  void update_counters(const HostMessages<schema::HostCounters>& counters);
+  void update_counters(const HostMessages<schema::HostCounters>& counters,
+                       const Presence& presence);
+  double compute_too_big_rate(Clock::duration min_window) const;
 
   Clock::time_point update_time_;
   std::map<std::string, Clock::duration> absences_;

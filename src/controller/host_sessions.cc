@@ -23,7 +23,9 @@ constexpr size_t kMaxErrorLength = 300;
 /// There can be four for each affected host, and no change waits for them.
 constexpr auto kWitnessPausePerHost = std::chrono::microseconds(500);
 constexpr Clock::duration kMaxWitnessPause = std::chrono::milliseconds(500);
+/// Each host may list this many, and a shard lists kMaxFurtherFailedVmCount more.
 constexpr int kMaxFailedVmCount = 64;
+constexpr size_t kMaxFurtherFailedVmCount = 2048;
 constexpr size_t kMaxUrgentTelemetryKeyCount = 16;
 
 size_t select_shard(const std::string& host_name) {
@@ -321,6 +323,7 @@ void HostSessions::send_update(const FleetState& state, const inventory::DirtyKe
 
 void HostSessions::publish_presence(store::EphemeralStore& ephemeral_store) {
   std::map<size_t, schema::PresenceShard> shards;
+  std::array<size_t, kShardCount> further_counts = {};
   for (const size_t index : std::exchange(dirty_shards_, {})) {
     shards[index];
   }
@@ -333,7 +336,12 @@ void HostSessions::publish_presence(store::EphemeralStore& ephemeral_store) {
       host.set_session_number(session.number);
       host.set_error(truncate_text(session.status.error(), kMaxErrorLength));
       for (const std::string& vm_name : session.status.failed_vms()) {
-        if (inventory::is_valid_name(vm_name) && host.failed_vms_size() < kMaxFailedVmCount) {
+        if (host.failed_vms_size() >= kMaxFailedVmCount &&
+            ++further_counts[shard->first] > kMaxFurtherFailedVmCount) {
+          host.set_omits_failed_vms(true);
+          break;
+        }
+        if (inventory::is_valid_name(vm_name)) {
           host.add_failed_vms(vm_name);
         }
       }

@@ -1,5 +1,6 @@
 #include <absl/synchronization/mutex.h>
 #include <grpcpp/server_builder.h>
+#include <spdlog/async.h>
 #include <spdlog/spdlog.h>
 #include <systemd/sd-daemon.h>
 
@@ -65,12 +66,25 @@ std::unique_ptr<grpc::Server> start_server(
   return server;
 }
 
+/// A stalled reader of the log then costs the oldest lines, and does not stop the decision thread.
+void start_log_thread() {
+  constexpr size_t kMaxQueuedLineCount = 8192;
+  spdlog::init_thread_pool(kMaxQueuedLineCount, 1);
+  const std::shared_ptr<spdlog::logger> current = spdlog::default_logger();
+  const auto logger = std::make_shared<spdlog::async_logger>(
+      current->name(), current->sinks().front(), spdlog::thread_pool(),
+      spdlog::async_overflow_policy::overrun_oldest);
+  logger->set_level(current->level());
+  spdlog::set_default_logger(logger);
+}
+
 int run_controller(const Options& options) {
   sigset_t stop_signals;
   sigemptyset(&stop_signals);
   sigaddset(&stop_signals, SIGTERM);
   sigaddset(&stop_signals, SIGINT);
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+  start_log_thread();
   common::raise_descriptor_limit();
   // Debian builds Abseil with deadlock detection, which puts every gRPC lock under one spin lock.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);

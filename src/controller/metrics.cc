@@ -36,8 +36,6 @@ class MetricSet {
 };
 
 void add_fleet_metrics(const api::FleetStatus& status, MetricSet& metrics) {
-  metrics.add_sample("store_available", "1 if etcd accepts the reads and writes of this replica",
-                     status.is_store_available());
   metrics.add_sample("inventory_revision", "Revision of the inventory", status.revision());
   metrics.add_sample("inventory_stale", "1 if tables are withheld after a restore",
                      status.is_inventory_stale());
@@ -137,6 +135,12 @@ std::string format_metrics(const Replica& replica) {
   metrics.add_sample("controller_conflicts_total",
                      "Decisions that this replica made again because another one committed first",
                      replica.get_conflict_count());
+  metrics.add_sample("store_available", "1 if etcd accepts the reads and writes of this replica",
+                     status.is_store_available());
+  // The last known state would mask what the other replicas report.
+  if (!status.is_store_available()) {
+    return metrics.format();
+  }
   add_fleet_metrics(status, metrics);
   add_path_metrics(status, metrics);
   const auto counters = replica.get_directory().get_counters();

@@ -124,7 +124,7 @@ class CommandHandler {
             "finalize", fmt::format("{} is retired; no rollback is possible", kOldFormatTitle));
       case api::ChangeRequest::kStartRollout:
         require_readback();
-        start_waves(decision_, request_.start_rollout(), health.get_too_big_rate());
+        start_waves(decision_, request_.start_rollout(), health.get_baseline_too_big_rate());
         return check_switch(get_all_hosts(), request_.start_rollout().target());
       case api::ChangeRequest::kPauseRollout:
         return pause_waves(decision_, "paused by " + decision_.actor);

@@ -35,7 +35,8 @@ std::optional<Presence::Entry> Presence::find(const std::string& name) const {
   HostProgress progress = {.replica_id = replica_id,
                            .join_order = host.join_order(),
                            .error = host.error(),
-                           .failed_vms = {host.failed_vms().begin(), host.failed_vms().end()}};
+                           .failed_vms = {host.failed_vms().begin(), host.failed_vms().end()},
+                           .omits_failed_vms = host.omits_failed_vms()};
   const auto entry = replicas_.find(replica_id);
   if (entry == replicas_.end() || host.session_number() > entry->second->last_session_number) {
     return Entry(member->first, std::move(progress));

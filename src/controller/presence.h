@@ -23,6 +23,7 @@ struct HostProgress {
   uint64_t settled_revision = 0;
   std::string error;
   std::vector<std::string> failed_vms;
+  bool omits_failed_vms = false;
 };
 
 /// A schema::ReplicaProgress, indexed.

@@ -6,6 +6,7 @@
 #include "controller/host_admission.h"
 #include "controller/memory_budget.h"
 #include "controller/operator_commands.h"
+#include "controller/status.h"
 #include "inventory/request_error.h"
 #include "protocol/generation.h"
 
@@ -156,6 +157,8 @@ void Replica::process_inbox(Inbox& inbox) {
         sessions_.decide_reports(decision);
         wave_driver_.decide(decision, health_, directory_, Clock::now());
         decision.checked_hosts = path_gate_.get_passed_hosts(state_);
+        decision.may_commit = decision.rollout->is_commit_pending() &&
+                              find_absent_hosts(state_, *directory_.get_presence()).empty();
       }
       if (advances_rollout) {
         decision.rollout.edit();

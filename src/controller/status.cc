@@ -56,6 +56,13 @@ std::vector<api::Blocker> find_rollout_blockers(const FleetState& state, const P
   for (const protocol::Blocker& blocker : state.rollout.find_blockers()) {
     blockers.push_back(explain_blocker(state, presence, blocker));
   }
+  if (state.rollout.is_commit_pending()) {
+    for (const std::string& name : find_absent_hosts(state, presence)) {
+      if (state.rollout.hosts.at(name).is_confirmed()) {
+        blockers.push_back(explain_delay(name, presence, "blocks stage committed"));
+      }
+    }
+  }
   const protocol::GatedHosts gated = state.rollout.find_gated_hosts();
   if (!gated.names.empty() && !path_check.blockers().empty()) {
     blockers.insert(blockers.end(), path_check.blockers().begin(), path_check.blockers().end());
@@ -262,6 +269,9 @@ class WaitChecker {
             explain_delay(name, presence_, fmt::format("has no port for vm '{}'", vm_name)));
       }
     }
+    if (progress.omits_failed_vms && !request_.port_vms().empty()) {
+      add_blocker(explain_delay(name, presence_, "has too many failed ports to list them all"));
+    }
   }
 
   void check_moves() {
@@ -383,6 +393,16 @@ void add_bad_paths(const HostDirectory& directory,
 }
 
 }  // namespace
+
+std::vector<std::string> find_absent_hosts(const FleetState& state, const Presence& presence) {
+  std::vector<std::string> names;
+  for (const auto& [name, host] : state.rollout.hosts) {
+    if (host.is_managed && !presence.contains(name)) {
+      names.push_back(name);
+    }
+  }
+  return names;
+}
 
 api::FleetStatus make_status(const Replica& replica,
                              const std::function<void(const FleetState&)>& on_state) {

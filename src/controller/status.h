@@ -5,6 +5,9 @@
 
 namespace overlay::controller {
 
+/// The managed hosts that no replica hears from.
+std::vector<std::string> find_absent_hosts(const FleetState& state, const Presence& presence);
+
 /// `on_state`, if given, is called with the state that the status describes.
 api::FleetStatus make_status(const Replica& replica,
                              const std::function<void(const FleetState&)>& on_state = {});

@@ -225,6 +225,7 @@ void WaveDriver::decide(Decision& decision, const HealthMonitor& health,
   }
   WavePlan& plan = decision.plan.edit();
   if (const auto failure = health.find_failed_gate(decision.state, directory)) {
+    plan.set_baked_ms(0);
     const auto react = plan.options().is_rollback_automatic() ? abort_waves : pause_waves;
     return react(decision, "a health gate failed: " + *failure);
   }

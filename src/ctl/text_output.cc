@@ -213,7 +213,7 @@ std::string format_status(const api::FleetStatus& status, bool lists_hosts) {
     return text + format_blockers("Waiting for hosts", status.blockers());
   }
   if (!status.is_settled()) {
-    return text + "Some hosts cannot reach their target while other hosts have a different one.\n";
+    return text + "Some managed hosts have not reached their target.\n";
   }
   return text + "Every managed host has confirmed its target.\n" +
          format_blockers("Hosts that would block stage " + status.next_stage(),

@@ -86,6 +86,8 @@ std::optional<wire::Format> find_gate_format(const Rollout& rollout, Stage stage
   return wire::select_newest_format(after.sent_formats);
 }
 
+bool is_commit_step(Stage stage, Stage next) { return stage == STAGE_SWITCHED && next > stage; }
+
 void assign_stage(HostRollout& host, Stage stage, uint64_t epoch) {
   host.stage = stage;
   host.epoch = epoch;
@@ -454,7 +456,8 @@ void Rollout::confirm(const std::string& name, const schema::Assignment& assignm
   }
 }
 
-bool Rollout::advance(const std::function<bool(const std::string&)>& has_passed_gate) {
+bool Rollout::advance(const std::function<bool(const std::string&)>& has_passed_gate,
+                      bool may_commit) {
   if (is_finalized || is_frozen()) {
     return false;
   }
@@ -462,7 +465,7 @@ bool Rollout::advance(const std::function<bool(const std::string&)>& has_passed_
   const uint64_t next_epoch = epoch + 1;
   for (auto& [name, host] : hosts) {
     const Stage next = select_next_stage(host, bounds);
-    if (next != host.stage &&
+    if (next != host.stage && (may_commit || !is_commit_step(host.stage, next)) &&
         (!has_passed_gate || !find_gate_format(*this, host.stage, next) || has_passed_gate(name))) {
       epoch = next_epoch;
       assign_stage(host, next, epoch);
@@ -472,6 +475,13 @@ bool Rollout::advance(const std::function<bool(const std::string&)>& has_passed_
                          return entry.second.stage > entry.second.target;
                        });
   return epoch == next_epoch;
+}
+
+bool Rollout::is_commit_pending() const {
+  const FleetBounds bounds = compute_bounds(*this);
+  return !is_finalized && !is_frozen() && std::ranges::any_of(hosts, [&](const auto& entry) {
+    return is_commit_step(entry.second.stage, select_next_stage(entry.second, bounds));
+  });
 }
 
 GatedHosts Rollout::find_gated_hosts() const {

@@ -157,7 +157,11 @@ struct Rollout {
   /// Moves every host one step toward its target where the barriers permit. Call after any command
   /// or event. Returns whether an assignment changed.
   /// `has_passed_gate`, if given, is a further barrier for the hosts of find_gated_hosts().
-  bool advance(const std::function<bool(const std::string& name)>& has_passed_gate = {});
+  /// Without `may_commit`, no host steps up to `committed`.
+  bool advance(const std::function<bool(const std::string& name)>& has_passed_gate = {},
+               bool may_commit = true);
+  /// Whether the barriers permit a host that step.
+  bool is_commit_pending() const;
   /// The barriers never let two hosts need different formats.
   GatedHosts find_gated_hosts() const;
 

@@ -31,6 +31,8 @@ def end_connections(fleet):
         for number in numbers:
             fleet.hosts[f"h{number}"].kill()
         time.sleep(0.1)
+    for process in fleet.hosts.values():
+        process.wait()
     fleet.disconnect_hosts(*(f"h{number}" for number in SECOND_NUMBERS))
     start_hosts(fleet, SECOND_NUMBERS)
 
