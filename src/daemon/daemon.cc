@@ -337,6 +337,11 @@ void Daemon::become_live_if_allowed() {
     }
   });
   adopted_ports_.update_ports();
+  // Restored tables may be in only one of the two files, and a crash must not look like a reboot.
+  if (table_source_ != TableSource::kController) {
+    host_.state.mark_unsaved();
+    start_save();
+  }
   on_ready_();
   on_live();
 }

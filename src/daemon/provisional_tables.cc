@@ -14,7 +14,7 @@ ProvisionalTables::ProvisionalTables(protocol::RuntimeRecord& record, wire::Ipv4
 
 void ProvisionalTables::set_required_revision(uint64_t revision) {
   required_revision_ = revision;
-  // Without the entry and the state's copy, the next process asks the witnesses as after a reboot.
+  // A full runtime directory has no copy of the state either, so the next process asks again.
   std::ignore = record_.put_entry(kKey, protocol::encode_number(static_cast<int64_t>(revision)));
 }
 
