@@ -4,6 +4,7 @@
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 #include <google/protobuf/util/delimited_message_util.h>
 #include <spdlog/spdlog.h>
+#include <xxhash.h>
 
 #include "common/file.h"
 #include "common/system_error.h"
@@ -30,6 +31,17 @@ const std::string& get_boot_id() {
   return boot_id;
 }
 
+uint32_t compute_checksum(RecordChange change) {
+  change.clear_checksum();
+  const std::string content = change.SerializeAsString();
+  return XXH32(content.data(), content.size(), 0);
+}
+
+bool is_intact(const RecordChange& change) {
+  return change.has_checksum() ? change.checksum() == compute_checksum(change)
+                               : RecordChange::GetReflection()->GetUnknownFields(change).empty();
+}
+
 void encode_change(const RecordKey& key, std::optional<std::string_view> value, std::string& log) {
   RecordChange change;
   change.set_kind(static_cast<uint32_t>(key.kind));
@@ -39,6 +51,7 @@ void encode_change(const RecordKey& key, std::optional<std::string_view> value, 
   if (value) {
     change.set_value(value->data(), value->size());
   }
+  change.set_checksum(compute_checksum(change));
   google::protobuf::io::StringOutputStream output(&log);
   google::protobuf::util::SerializeDelimitedToZeroCopyStream(change, &output);
 }
@@ -51,14 +64,18 @@ std::string encode_entries(const std::map<RecordKey, std::string>& entries) {
   return log;
 }
 
-/// Returns the size of the complete changes at the start of `log`.
-size_t replay_changes(std::string_view log, std::map<RecordKey, std::string>& entries) {
+/// Returns the size of the complete changes at the start of `log`, or nothing if one is damaged.
+std::optional<size_t> replay_changes(std::string_view log,
+                                     std::map<RecordKey, std::string>& entries) {
   google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(log.data()),
                                                static_cast<int>(log.size()));
   size_t complete_size = 0;
-  for (RecordChange change;
-       google::protobuf::util::ParseDelimitedFromCodedStream(&change, &input, nullptr);
-       change.Clear()) {
+  std::string content;
+  for (int size = 0; input.ReadVarintSizeAsInt(&size) && input.ReadString(&content, size);) {
+    RecordChange change;
+    if (!change.ParseFromString(content) || !is_intact(change)) {
+      return std::nullopt;
+    }
     const RecordKey key = {static_cast<RecordKind>(change.kind()), change.first(), change.second(),
                            change.third()};
     if (change.has_value()) {
@@ -69,6 +86,11 @@ size_t replay_changes(std::string_view log, std::map<RecordKey, std::string>& en
     complete_size = input.CurrentPosition();
   }
   return complete_size;
+}
+
+std::map<RecordKey, std::string> make_entries_of_lost_record() {
+  const protocol::Time expiry = get_monotonic_time() + protocol::kFenceDuration;
+  return {{{RecordKind::kFencedUntil}, protocol::encode_number(expiry.time_since_epoch().count())}};
 }
 
 }  // namespace
@@ -90,16 +112,20 @@ void RecordFile::load_entries() {
   file_.reset(::open((directory_ / "record").c_str(), O_RDWR | O_CLOEXEC));
   const std::string log = read_log(0);
   const size_t header_size = header_prefix_.size() + 2;
-  if (file_ && log.empty()) {
-    const protocol::Time expiry = get_monotonic_time() + protocol::kFenceDuration;
-    entries_[{RecordKind::kFencedUntil}] =
-        protocol::encode_number(expiry.time_since_epoch().count());
-  }
   if (log.size() < header_size || !log.starts_with(header_prefix_)) {
     is_from_earlier_boot_ = log.size() >= header_size && log.starts_with(kMagic);
+    if (file_ && log.empty()) {
+      entries_ = make_entries_of_lost_record();
+    }
     return;
   }
-  log_size_ = header_size + replay_changes(std::string_view(log).substr(header_size), entries_);
+  const auto size = replay_changes(std::string_view(log).substr(header_size), entries_);
+  if (!size) {
+    spdlog::warn("ignoring {}, which is damaged", (directory_ / "record").string());
+    entries_ = make_entries_of_lost_record();
+    return;
+  }
+  log_size_ = header_size + *size;
   has_log_ = log[header_prefix_.size()] == '0';
   if (!has_log_) {
     entries_.erase({RecordKind::kOpenFormats});
@@ -130,10 +156,14 @@ void RecordFile::catch_up(const std::optional<std::string>& unsaved_entries) {
     has_log_ = false;
     entries_.clear();
     replay_changes(*unsaved_entries, entries_);
-  } else if (has_log_ && !has_changes &&
-             ::pread(file_.get(), &flag, 1, static_cast<off_t>(header_prefix_.size())) == 1 &&
-             flag == '0') {
-    log_size_ += replay_changes(read_log(log_size_), entries_);
+    return;
+  }
+  const bool is_same_log =
+      has_log_ && !has_changes &&
+      ::pread(file_.get(), &flag, 1, static_cast<off_t>(header_prefix_.size())) == 1 && flag == '0';
+  if (const auto size =
+          is_same_log ? replay_changes(read_log(log_size_), entries_) : std::nullopt) {
+    log_size_ += *size;
   } else {
     load_entries();
   }
@@ -208,8 +238,12 @@ void RecordFile::compact_log() {
     lock.unlock();
     const size_t header_size = header_prefix_.size() + 2;
     EntryMap entries;
-    replay_changes(read_log(header_size).substr(0, log_size - header_size), entries);
-    replace_log(entries, log_size);
+    if (replay_changes(read_log(header_size).substr(0, log_size - header_size), entries)) {
+      replace_log(entries, log_size);
+    } else {
+      lock.lock();
+      discard_log("it is damaged");
+    }
   }
 }
 

@@ -63,6 +63,21 @@ TEST_F(RecordFileTest, WriteThatWasInterruptedAtAnyByteHasNoEffect) {
   }
 }
 
+TEST_F(RecordFileTest, InvertedBitYieldsNoEntryThatWasNotWritten) {
+  const size_t start_size = std::filesystem::file_size(get_log_path());
+  ASSERT_TRUE(record_.put_entry(kFirstKey, "value"));
+  const std::string log = common::read_file(get_log_path());
+  for (size_t bit = start_size * 8; bit < log.size() * 8; ++bit) {
+    std::string damaged_log = log;
+    damaged_log[bit / 8] ^= 1 << bit % 8;
+    common::write_file_atomically(get_log_path(), damaged_log, 0600,
+                                  common::Durability::kPageCache);
+    EXPECT_THAT(open_record().list_entries(RecordKind::kMove),
+                ::testing::Each(std::pair(kFirstKey, "value")))
+        << bit;
+  }
+}
+
 TEST_F(RecordFileTest, HandoverKeepsOnlyTheChangesMadeAfterTheFreeze) {
   RecordFile next = open_record();
   ASSERT_TRUE(next.put_entry(kFirstKey, "while preparing"));
