@@ -1,6 +1,6 @@
 # The runbook's certificate rotation issues no host or operator certificate
 
-Status: open. Severity 2. Found by an independent model tester of the operator's tools.
+Status: fixed. Severity 2. Found by an independent model tester of the operator's tools.
 
 **Trigger:** delete `hosts/NAME/certificate.pem` or `operators/NAME/certificate.pem`, and run `overlayctl credentials DIRECTORY`.
 
@@ -11,4 +11,9 @@ original command with the same `--controller-name` exits 2, although "running th
 **Cause:** `generate_credentials` (src/ctl/credentials.cc:222) issues only for the names on the command line, although it visits every
 existing directory just below. Line 158 refuses `--controller-name` without comparing it with the certificate.
 
-**Test:** `tests/regression/operator/deleted-certificate-not-reissued.sh`, an expected failure.
+**Fix:** The command issues a certificate for every directory below `hosts/` and `operators/` that lacks one, and accepts a
+`--controller-name` that the certificate already has.
+
+**Cost:** A deleted controller certificate needs its `--controller-name` options again, because nothing else records them.
+
+**Tests:** `tests/regression/operator/deleted-certificate-not-reissued.sh`.

@@ -1,5 +1,6 @@
 #include "common/program.h"
 
+#include <absl/strings/ascii.h>
 #include <fcntl.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -45,6 +46,32 @@ complete -o default -F _complete_{0} {0})script",
                      app.get_name(), entries);
 }
 
+/// CLI11 reads an empty argument as 0 or false, and a number with a leading zero as octal.
+void add_value_checks(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    const std::string type = option->get_type_name();
+    const bool is_integer = type.starts_with("INT") || type.starts_with("UINT");
+    if (option->get_expected_min() > 0 &&
+        (is_integer || type.starts_with("FLOAT") || type.starts_with("BOOLEAN"))) {
+      option->transform([is_integer](std::string text) {
+        absl::StripAsciiWhitespace(&text);
+        if (text.empty()) {
+          throw CLI::ValidationError("the value is empty");
+        }
+        const size_t start = text.find_first_not_of("+-");
+        while (is_integer && start < text.size() - 1 && text[start] == '0' &&
+               absl::ascii_isdigit(text[start + 1])) {
+          text.erase(start, 1);
+        }
+        return text;
+      });
+    }
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) {
+    add_value_checks(*subcommand);
+  }
+}
+
 }  // namespace
 
 int run_program(CLI::App& app, int argc, char** argv, const std::function<int()>& body) {
@@ -60,6 +87,7 @@ int run_program(CLI::App& app, int argc, char** argv, const std::function<int()>
          [](const std::string& level) { spdlog::set_level(spdlog::level::from_str(level)); },
          "Least severe level to log (default: info)")
       ->check(CLI::IsMember({"debug", "info", "warning", "error"}));
+  add_value_checks(app);
   try {
     app.parse(argc, argv);
     return body();

@@ -62,7 +62,10 @@ CLI::Option* add_stage_option(CLI::App& command, const std::string& name,
 template <typename Value>
 CLI::Option* add_list_option(CLI::App& command, const std::string& name, std::vector<Value>& values,
                              const std::string& description) {
-  return command.add_option(name, values, description)->delimiter(',')->allow_extra_args(false);
+  return command.add_option(name, values, description)
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->check([](const std::string& text) { return text.empty() ? "the value is empty" : ""; });
 }
 
 void add_inventory_commands(CLI::App& app, CommandContext& context);

@@ -155,11 +155,52 @@ void validate_names(const CredentialsRequest& request) {
   for (const std::string& name : request.controller_names) {
     inventory::validate_name("controller", name);
   }
-  if (!request.controller_names.empty() &&
-      fs::exists(request.directory / "controller" / controller::kCertificateFileName)) {
-    throw common::InputError(fmt::format(
-        "--controller-name cannot change the existing certificate; remove {} first",
-        (request.directory / "controller" / controller::kCertificateFileName).string()));
+}
+
+/// The names of the directories in `root / group`.
+std::vector<std::string> list_members(const fs::path& root, std::string_view group) {
+  std::vector<std::string> names;
+  if (fs::exists(root / group)) {
+    for (const fs::directory_entry& entry : fs::directory_iterator(root / group)) {
+      if (entry.is_directory()) {
+        names.push_back(entry.path().filename());
+      }
+    }
+  }
+  return names;
+}
+
+/// Refuses a request that would replace a secret, or that the existing files contradict.
+void check_existing_files(const CredentialsRequest& request) {
+  const fs::path& root = request.directory;
+  const auto require_shared_file = [&](std::string_view name, const fs::path& related_path) {
+    if (!fs::exists(root / name) && fs::exists(related_path)) {
+      throw common::InputError(
+          fmt::format("{} is missing, but {} exists; put it back, or use a new directory",
+                      (root / name).string(), related_path.string()));
+    }
+  };
+  const fs::path certificate_path = root / "controller" / controller::kCertificateFileName;
+  require_shared_file(kCaFileName, root / kCaKeyFileName);
+  require_shared_file(kCaFileName, certificate_path);
+  for (const std::string& name : list_members(root, "hosts")) {
+    inventory::validate_name("directory in hosts/", name);
+    require_shared_file(kControlKeyFileName, root / "hosts" / name / kControlKeyFileName);
+  }
+  for (const std::string& name : list_members(root, "operators")) {
+    inventory::validate_name("directory in operators/", name);
+  }
+  if (request.controller_names.empty() || !fs::exists(certificate_path)) {
+    return;
+  }
+  const Certificate certificate(read_pem(certificate_path, PEM_read_bio_X509));
+  for (const std::string& name : request.controller_names) {
+    if (X509_check_ip_asc(certificate.get(), name.c_str(), 0) != 1 &&
+        X509_check_host(certificate.get(), name.c_str(), 0, 0, nullptr) != 1) {
+      throw common::InputError(fmt::format(
+          "--controller-name {} cannot change the existing certificate; remove {} first", name,
+          certificate_path.string()));
+    }
   }
 }
 
@@ -181,6 +222,7 @@ std::vector<std::string> generate_credentials(const CredentialsRequest& request)
   const common::FileDescriptor root_descriptor = common::check_descriptor(
       ::open(root.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), "open " + root.string());
   common::check_system_call(::flock(root_descriptor.get(), LOCK_EX), "lock " + root.string());
+  check_existing_files(request);
   const Identity authority = load_or_create_authority(root);
   create_secret(root / kControlKeyFileName);
 
@@ -216,25 +258,22 @@ std::vector<std::string> generate_credentials(const CredentialsRequest& request)
   issue_credential("controller", "controller", "serverAuth", server_names);
   create_secret(root / "controller" / controller::kDashboardTokenFileName);
   issue_client("operator", "operator", controller::kOperatorUriPrefix, "admin");
-  for (const std::string& name : request.operator_names) {
-    issue_client(fs::path("operators") / name, "operator", controller::kOperatorUriPrefix, name);
-  }
-  for (const std::string& name : request.host_names) {
-    issue_client(fs::path("hosts") / name, "host", controller::kHostUriPrefix, name);
-  }
-
   copy_shared_file(root, kCaFileName, root / "controller", kPublicMode);
   copy_shared_file(root, kCaFileName, root / "operator", kPublicMode);
-  for (const std::string group : {"operators", "hosts"}) {
+  const auto update_group = [&](const std::string& role, std::string_view uri_prefix,
+                                std::vector<std::string> names) {
+    const fs::path group = role + "s";
     fs::create_directories(root / group);
-    for (const fs::directory_entry& entry : fs::directory_iterator(root / group)) {
-      if (entry.is_directory()) {
-        copy_shared_file(root, kCaFileName, entry.path(), kPublicMode);
-      }
-      if (entry.is_directory() && group == "hosts") {
-        copy_shared_file(root, kControlKeyFileName, entry.path(), kSecretMode);
-      }
+    std::ranges::move(list_members(root, group.string()), std::back_inserter(names));
+    for (const std::string& name : names) {
+      issue_client(group / name, role, uri_prefix, name);
+      copy_shared_file(root, kCaFileName, root / group / name, kPublicMode);
     }
+  };
+  update_group("operator", controller::kOperatorUriPrefix, request.operator_names);
+  update_group("host", controller::kHostUriPrefix, request.host_names);
+  for (const std::string& name : list_members(root, "hosts")) {
+    copy_shared_file(root, kControlKeyFileName, root / "hosts" / name, kSecretMode);
   }
   common::check_system_call(::syncfs(root_descriptor.get()), "sync " + root.string());
   return created_directories;

@@ -25,10 +25,12 @@ constexpr int kMaxListedBlockerCount = 20;
 
 std::shared_ptr<grpc::ChannelCredentials> load_credentials(const std::filesystem::path& directory) {
   try {
-    return common::load_channel_credentials({directory / controller::kCaFileName,
-                                             directory / controller::kCertificateFileName,
-                                             directory / controller::kKeyFileName});
-  } catch (const std::system_error& error) {
+    const common::TlsFiles files = {directory / controller::kCaFileName,
+                                    directory / controller::kCertificateFileName,
+                                    directory / controller::kKeyFileName};
+    common::validate_tls_files(files);
+    return common::load_channel_credentials(files);
+  } catch (const std::runtime_error& error) {
     throw common::InputError(
         fmt::format("{}; set --credentials to an operator's directory", error.what()));
   }
