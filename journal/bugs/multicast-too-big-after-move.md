@@ -1,18 +1,19 @@
 # Full-size multicast frames are refused during and after any VM's move
 
-Status: open. Severity 2. Found by an independent model tester of tenants and moves.
+Status: fixed. Severity 2. Found by an independent model tester of tenants' features.
 
-**Trigger:** `underlay_mtu = 1550`, the usual value for 1,500-byte guests in VXLAN. A VM sends 1,514-byte frames to a group
-MAC that the IP destination does not imply (an NLB or CLUSTERIP address; padded IS-IS hellos are of this kind too). A third
-VM moves to the receiver's host. Another host of the network is down or cut off from the controller, so the move finishes
-but does not settle.
+**Observed.** 1,514-byte frames for a group that the IP destination does not imply were refused as too big until the move had
+settled.
 
-**Observed:** From the move on, none arrives: 2,025 of 2,063 lost between two VMs that did not move, each counted as `too_big`
-(3 of 3 runs, and 1 of 1 with a dead bystander, where `status` said `moving: 0`). Frames of 1,508 bytes all arrive. With
-every host connected, the window should be the 100 ms or so from arrival to settlement.
+**Cause.** Their directed copies carried the group address in a trailer of 6 bytes.
 
-**Cause:** `make_directed_copy` (src/wire/directed_copy.h:44) appends 6 bytes, and `Peer::release_first_frame`
-(src/datapath/peer_frames.cc:133) checks the longer copy against the path. `update_members` (src/datapath/tables.cc:341)
-uses directed copies for every VM on the hosts of an unsettled VM.
+**Fix.** On the wire, the copy now keeps the group as its destination, and both addresses are masked with a hash of the receiver's
+MAC. The receiver tries its local VMs. Such copies are fragmented like any frame, their signals count no trailer that is not sent,
+and a transfer and a handover accept the largest ones.
 
-**Test:** `tests/regression/tenants/multicast-too-big-after-move.py`, an expected failure.
+The trailer remains toward release 0.3.0, and for a gateway's frames from another address than its own, which the receiver could
+not verify. Those still get a too-big signal, now with an MTU that fits.
+
+**Cost.** One table lookup for each local VM of the network, for each such copy.
+
+**Tests.** `tests/regression/tenants/multicast-too-big-after-move.py`, and `MoveTest.ADirectedCopy*`.

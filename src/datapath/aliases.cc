@@ -48,6 +48,36 @@ std::optional<ValidatedFrame> decode_destination(const Tables& tables, const Vm&
   return std::nullopt;
 }
 
+ValidatedFrame toggle_receiver_mask(const ValidatedFrame& frame, MacAddress receiver) {
+  return {frame.bytes,
+          wire::apply_alias_mask(frame.destination, receiver, AliasKind::kCopyReceiver),
+          wire::apply_alias_mask(frame.source, receiver, AliasKind::kCopyReceiver)};
+}
+
+/// Undoes encode_sender() if `frame` is a directed copy without its trailer.
+DecodedFrame decode_receiver(const Tables& tables, Network& network, const ValidatedFrame& frame,
+                             bool is_outbound) {
+  DecodedFrame decoded = {nullptr, frame};
+  const auto decode_for = [&](Vm* receiver) {
+    const ValidatedFrame unmasked = toggle_receiver_mask(frame, receiver->key.mac);
+    MacAddress source = unmasked.source & ~kGroupBit;
+    Vm* sender = find_vm_or_alias(tables, {receiver->key.vni, source});
+    if (sender != nullptr) {
+      source = source == sender->key.mac ? source : toggle_listed_alias(source, sender->key.mac);
+      decoded = {sender, {frame.bytes, unmasked.destination | kGroupBit, source}, receiver};
+    }
+  };
+  if (is_outbound) {
+    for (const auto& [mac, vm] : network.vms) {
+      decode_for(vm.get());
+    }
+  } else {
+    tables.update_members(network);
+    std::ranges::for_each(network.local_vms, decode_for);
+  }
+  return decoded;
+}
+
 }  // namespace
 
 ValidatedFrame direct_shared_frame(const Vm& destination, const ValidatedFrame& frame) {
@@ -92,7 +122,18 @@ std::optional<ValidatedFrame> remove_destination_alias(const Tables& tables, uin
   return ValidatedFrame{frame.bytes, address, frame.source & ~kGroupBit};
 }
 
+bool can_omit_trailer(const Tables& tables, VmKey sender, const ValidatedFrame& frame) {
+  if (!wire::is_multicast(frame.source) || !wire::is_multicast(frame.destination)) {
+    return false;
+  }
+  // The receiver could not tell a gateway's source address from one with the wrong mask.
+  const Vm* vm = tables.find_vm(sender);
+  return (frame.source & ~kGroupBit) == sender.mac ||
+         (vm != nullptr && vm->network->extra_addresses.get_gateway() != vm);
+}
+
 ValidatedFrame encode_sender(const Tables& tables, VmKey sender, ValidatedFrame frame) {
+  const bool omits_trailer = can_omit_trailer(tables, sender, frame);
   const auto mask_destination = [&](MacAddress address, AliasKind kind) {
     return ValidatedFrame{frame.bytes, wire::apply_alias_mask(address, sender.mac, kind),
                           frame.source | kGroupBit};
@@ -105,6 +146,12 @@ ValidatedFrame encode_sender(const Tables& tables, VmKey sender, ValidatedFrame 
   const bool is_gateway = vm != nullptr && vm->network->extra_addresses.get_gateway() == vm;
   if (!is_primary && !is_gateway) {
     frame.source = toggle_listed_alias(frame.source, sender.mac);
+  }
+  if (omits_trailer) {
+    const MacAddress group = wire::load_mac(frame.bytes.last(wire::kDirectedTrailerSize).data());
+    return toggle_receiver_mask({frame.bytes.first(frame.bytes.size() - wire::kDirectedTrailerSize),
+                                 group & ~kGroupBit, frame.source},
+                                frame.destination & ~kGroupBit);
   }
   if (is_directed && has_group_bit) {
     // This leaves the group bit in both addresses to the last case below.
@@ -124,9 +171,9 @@ ValidatedFrame encode_sender(const Tables& tables, VmKey sender, ValidatedFrame 
   return {frame.bytes, frame.destination, frame.source | kGroupBit};
 }
 
-AttributedFrame decode_sender(const Tables& tables, uint32_t vni, wire::Ipv4Address host,
-                              ValidatedFrame frame, bool is_encoded) {
-  const Network* network = tables.find_network(vni);
+DecodedFrame decode_sender(const Tables& tables, uint32_t vni, wire::Ipv4Address host,
+                           ValidatedFrame frame, bool is_encoded, bool is_outbound) {
+  Network* network = tables.find_network(vni);
   if (network == nullptr) {
     return {nullptr, frame};
   }
@@ -147,8 +194,8 @@ AttributedFrame decode_sender(const Tables& tables, uint32_t vni, wire::Ipv4Addr
   if (has_group_bit) {
     Vm* gateway = network->extra_addresses.get_gateway();
     return sender == nullptr && std::ranges::count(candidates, gateway) != 0
-               ? AttributedFrame{gateway, {frame.bytes, frame.destination, source}}
-               : AttributedFrame{sender, frame};
+               ? DecodedFrame{gateway, {frame.bytes, frame.destination, source}}
+               : DecodedFrame{sender, frame};
   }
   for (Vm* candidate : candidates) {
     if (candidates.size() == 1 || candidate->placement.may_send_from(host)) {
@@ -157,7 +204,8 @@ AttributedFrame decode_sender(const Tables& tables, uint32_t vni, wire::Ipv4Addr
       }
     }
   }
-  return {sender, frame};
+  return sender != nullptr ? DecodedFrame{sender, frame}
+                           : decode_receiver(tables, *network, frame, is_outbound);
 }
 
 }  // namespace overlay::datapath

@@ -21,6 +21,14 @@ struct AttributedFrame {
   ValidatedFrame frame;
 };
 
+struct DecodedFrame {
+  /// May be null.
+  Vm* sender;
+  ValidatedFrame frame;
+  /// Not null for a directed copy without its trailer. `frame` is then the original.
+  Vm* receiver = nullptr;
+};
+
 /// A directed copy for `destination` if it shares the frame's destination address, else `frame`.
 ValidatedFrame direct_shared_frame(const Vm& destination, const ValidatedFrame& frame);
 /// The VM that the unicast frame or directed copy `frame` is for, or null.
@@ -34,11 +42,14 @@ AttributedFrame restore_directed_frame(const Tables& tables, uint32_t vni, wire:
 std::optional<ValidatedFrame> remove_destination_alias(const Tables& tables, uint32_t vni,
                                                        const ValidatedFrame& frame);
 
+/// True if `frame` is a directed copy with a trailer that encode_sender() removes.
+bool can_omit_trailer(const Tables& tables, VmKey sender, const ValidatedFrame& frame);
 /// Replaces the addresses of `frame` with ones that identify `sender`.
 ValidatedFrame encode_sender(const Tables& tables, VmKey sender, ValidatedFrame frame);
-/// Undoes encode_sender() for a frame from `host`. `vm` is null unless the frame identifies a VM
-/// that may use its source address. Without `is_encoded`, the frame may or may not be encoded.
-AttributedFrame decode_sender(const Tables& tables, uint32_t vni, wire::Ipv4Address host,
-                              ValidatedFrame frame, bool is_encoded);
+/// Undoes encode_sender() for a frame from `host`. `sender` is null unless the frame identifies a
+/// VM that may use its source address. Without `is_encoded`, the frame may or may not be encoded.
+/// `is_outbound` is true if `host` is this one.
+DecodedFrame decode_sender(const Tables& tables, uint32_t vni, wire::Ipv4Address host,
+                           ValidatedFrame frame, bool is_encoded, bool is_outbound = false);
 
 }  // namespace overlay::datapath

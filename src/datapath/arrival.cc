@@ -1,10 +1,12 @@
 #include "datapath/arrival.h"
 
+#include "wire/directed_copy.h"
+
 namespace overlay::datapath {
 namespace {
 
-std::optional<ValidatedFrame> parse_frame(const std::string& bytes) {
-  if (bytes.size() < wire::kEthernetHeaderSize || bytes.size() > wire::kMaxFrameSize) {
+std::optional<ValidatedFrame> parse_frame(const std::string& bytes, size_t max_size) {
+  if (bytes.size() < wire::kEthernetHeaderSize || bytes.size() > max_size) {
     return std::nullopt;
   }
   return ValidatedFrame::from_bytes({reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()});
@@ -59,7 +61,7 @@ void Arrival::apply_batch(const wire::TransferBatch& batch) {
     }
   }
   for (const wire::TransferBatch::ReceivedFrame& received : batch.received_frames()) {
-    const std::optional<ValidatedFrame> frame = parse_frame(received.data());
+    const std::optional<ValidatedFrame> frame = parse_frame(received.data(), wire::kMaxFrameSize);
     if (frame && (received.is_signal() || !is_late(*frame, received.sender_mac()))) {
       moves_.ports.deliver(*vm_.port, moves_.ports.copy_frame(*frame));
     } else {
@@ -67,11 +69,20 @@ void Arrival::apply_batch(const wire::TransferBatch& batch) {
     }
   }
   HoldPool& pool = moves_.engine.hold_pool;
-  for (const std::string& bytes : batch.unsent_frames()) {
-    if (const std::optional<ValidatedFrame> frame = parse_frame(bytes)) {
-      pool.push(moves_.released,
-                pool.allocate(*frame, vm_.encapsulation, vm_.key, moves_.engine.now));
+  for (int index = 0; index < batch.unsent_frames_size(); ++index) {
+    const auto frame = parse_frame(batch.unsent_frames(index), wire::kMaxDirectedCopySize);
+    if (frame && wire::get_original_size(frame->bytes) <= wire::kMaxFrameSize) {
+      // Release 0.3.0 sends no ages.
+      const std::chrono::milliseconds age(
+          index < batch.unsent_ages_ms_size() ? batch.unsent_ages_ms(index) : 0);
+      HeldFrame* held = pool.allocate(*frame, vm_.encapsulation, vm_.key, moves_.engine.now);
+      held->first_held_at = arrived_at_ - age;
+      pool.push(moves_.released, held);
     }
+  }
+  for (const wire::TransferBatch::Datagram& datagram : batch.datagrams()) {
+    moves_.engine.fragments.add_datagram(vm_.key, {datagram.key(), datagram.flow_hash()},
+                                         moves_.engine.now);
   }
   // The guest's newer frames follow those.
   if (!batch.unsent_frames().empty()) {

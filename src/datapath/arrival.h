@@ -36,6 +36,8 @@ class Arrival {
   MoveGrants& grants_;
   OutgoingRoutes& outgoing_;
   protocol::TransferReader reader_;
+  /// The guest's frames on this host are newer.
+  protocol::Time arrived_at_ = moves_.engine.now;
   /// Grants wait for the events with the locations that the old host has passed on.
   uint64_t event_count_ = 0;
 };

@@ -41,8 +41,15 @@ void Departure::take_unsent_frames(wire::TransferBatch& batch) {
             accepts_aliases ? held : remove_destination_alias(moves_.tables, vm_.key.vni, held)) {
       unsent->copy_addresses(frame->data());
       batch.add_unsent_frames(frame->data(), frame->size);
+      batch.add_unsent_ages_ms((moves_.engine.now - frame->first_held_at) /
+                               std::chrono::milliseconds(1));
     }
     moves_.engine.hold_pool.free(frame);
+  }
+  for (const auto& [key, flow_hash] : moves_.engine.fragments.get_datagrams(vm_.key)) {
+    wire::TransferBatch::Datagram& datagram = *batch.add_datagrams();
+    datagram.set_key(key);
+    datagram.set_flow_hash(flow_hash);
   }
 }
 

@@ -32,6 +32,19 @@ uint32_t FragmentCache::get_flow_hash(VmKey source_key, const wire::FlowInfo& fr
   return fragment.hash;
 }
 
+std::span<const FragmentCache::Datagram> FragmentCache::get_datagrams(VmKey source) const {
+  const auto entry = sources_.find(source);
+  return entry != sources_.end() ? entry->second.datagrams : std::span<const Datagram>();
+}
+
+void FragmentCache::add_datagram(VmKey source, Datagram datagram, protocol::Time now) {
+  get_flow_hash(source,
+                {.hash = datagram.flow_hash,
+                 .part = wire::FlowInfo::Part::kFirstFragment,
+                 .datagram_key = datagram.key},
+                now);
+}
+
 void FragmentCache::save(state::Engine& saved, protocol::Time now) const {
   for (const auto& [key, source] : sources_) {
     if (now - source.used_at > kLifetime) {
@@ -51,11 +64,8 @@ void FragmentCache::restore(const state::Engine& saved, protocol::Time now) {
   for (const state::FragmentSource& source : saved.fragment_sources()) {
     protocol::check_state(source.datagram_keys_size() == source.flow_hashes_size(), "fragment");
     for (int index = 0; index < source.datagram_keys_size(); ++index) {
-      get_flow_hash({source.key().vni(), source.key().mac()},
-                    {.hash = source.flow_hashes(index),
-                     .part = wire::FlowInfo::Part::kFirstFragment,
-                     .datagram_key = source.datagram_keys(index)},
-                    now);
+      add_datagram({source.key().vni(), source.key().mac()},
+                   {source.datagram_keys(index), source.flow_hashes(index)}, now);
     }
   }
 }

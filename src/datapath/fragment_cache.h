@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <span>
 #include <vector>
 
 #include "datapath/vm_key.h"
@@ -17,6 +18,15 @@ class FragmentCache {
   /// A guest sends a datagram's fragments back to back, on each of its CPUs.
   static constexpr size_t kDatagramCount = 64;
 
+  struct Datagram {
+    uint64_t key;
+    uint32_t flow_hash;
+  };
+
+  /// Oldest first.
+  std::span<const Datagram> get_datagrams(VmKey source) const;
+  /// For a datagram whose first fragment another host or process has sent.
+  void add_datagram(VmKey source, Datagram datagram, protocol::Time now);
   /// The flow hash of a fragment from `source`. One whose first fragment is unknown keeps its own.
   uint32_t get_flow_hash(VmKey source, const wire::FlowInfo& fragment, protocol::Time now);
 
@@ -24,11 +34,6 @@ class FragmentCache {
   void restore(const state::Engine& saved, protocol::Time now);
 
  private:
-  struct Datagram {
-    uint64_t key;
-    uint32_t flow_hash;
-  };
-
   struct Source {
     /// The newest comes last.
     std::vector<Datagram> datagrams;

@@ -1,6 +1,6 @@
 #include "datapath/held_frame_codec.h"
 
-#include "wire/inner_frame.h"
+#include "wire/directed_copy.h"
 
 namespace overlay::datapath {
 
@@ -43,7 +43,8 @@ std::pair<ValidatedFrame, std::shared_ptr<const Encapsulation>> HeldFrameCodec::
     const state::HeldFrame& saved) const {
   const wire::Bytes bytes(reinterpret_cast<const uint8_t*>(saved.data().data()),
                           saved.data().size());
-  check_state(bytes.size() >= wire::kEthernetHeaderSize && bytes.size() <= wire::kMaxFrameSize &&
+  check_state(bytes.size() >= wire::kEthernetHeaderSize &&
+                  wire::get_original_size(bytes) <= wire::kMaxFrameSize &&
                   saved.source() < sources_.size(),
               "held frame");
   return {ValidatedFrame::from_bytes(bytes), sources_[saved.source()]};

@@ -18,6 +18,10 @@ constexpr size_t kRetainedBytes = size_t{256} << 10;
 
 size_t get_allocation_size(const HeldFrame& frame) { return sizeof(HeldFrame) + frame.size; }
 
+std::pair<protocol::Time, uint64_t> get_share_key(const HeldFrame& frame) {
+  return {frame.first_held_at, frame.serial_number};
+}
+
 }  // namespace
 
 HoldPool::HoldPool(size_t capacity_bytes, Counters& counters, protocol::Time now)
@@ -37,7 +41,9 @@ HeldFrame* HoldPool::allocate(const ValidatedFrame& frame,
       HeldFrame{.enqueued_at = now,
                 .encapsulation = std::move(encapsulation),
                 .owner = owner,
-                .size = static_cast<uint32_t>(size)};
+                .size = static_cast<uint32_t>(size),
+                .first_held_at = std::min(now, original_held_at),
+                .serial_number = ++allocation_count_};
   frame.copy_to(held->data(), size);
   used_bytes_ += get_allocation_size(*held);
   peak_bytes_ = std::max(peak_bytes_, used_bytes_);
@@ -50,7 +56,7 @@ HeldFrame* HoldPool::allocate_for(wire::MacAddress destination, const ValidatedF
   if (!wire::is_multicast(frame.destination)) {
     return allocate(frame, encapsulation, encapsulation->source, now);
   }
-  std::array<uint8_t, wire::kMaxFrameSize + wire::kDirectedTrailerSize> buffer;
+  std::array<uint8_t, wire::kMaxDirectedCopySize> buffer;
   frame.copy_to(buffer.data(), frame.bytes.size());
   const wire::Bytes copy = wire::make_directed_copy(buffer, frame.bytes.size(), destination);
   return allocate(ValidatedFrame::from_bytes(copy), encapsulation, encapsulation->source, now);
@@ -100,9 +106,7 @@ void HoldPool::link_to_share(HeldFrame* frame) {
   HoldShare& share = shares_[frame->owner];
   share.byte_count += get_allocation_size(*frame);
   frame->share = &share;
-  frame->newer = nullptr;
-  frame->older = std::exchange(share.newest, frame);
-  (frame->older != nullptr ? frame->older->newer : share.oldest) = frame;
+  share.frames.emplace_hint(share.frames.end(), get_share_key(*frame), frame);
 }
 
 HeldFrame* HoldPool::pop(HoldQueue& queue) { return unlink(queue.head_); }
@@ -110,8 +114,7 @@ HeldFrame* HoldPool::pop(HoldQueue& queue) { return unlink(queue.head_); }
 HeldFrame* HoldPool::unlink(HeldFrame* frame) {
   HoldShare& share = *frame->share;
   share.byte_count -= get_allocation_size(*frame);
-  (frame->older != nullptr ? frame->older->newer : share.oldest) = frame->newer;
-  (frame->newer != nullptr ? frame->newer->older : share.newest) = frame->older;
+  share.frames.erase(get_share_key(*frame));
 
   HoldQueue& queue = *frame->queue;
   (frame->previous != nullptr ? frame->previous->next : queue.head_) = frame->next;
@@ -179,7 +182,7 @@ void HoldPool::evict_frames() {
   const size_t initial_bytes = victim.byte_count;
   const size_t remaining_bytes = initial_bytes - std::min(kEvictionBytes, (initial_bytes + 1) / 2);
   while (victim.byte_count > remaining_bytes) {
-    drop(unlink(victim.oldest), kDropHoldOverflow);
+    drop(unlink(victim.frames.begin()->second), kDropHoldOverflow);
   }
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <functional>
 #include <map>
 #include <memory>
@@ -29,10 +31,12 @@ struct HeldFrame {
   /// Equal for all copies of one broadcast frame, and 0 for a unicast frame.
   uint32_t broadcast_id = 0;
   uint32_t size = 0;
-  /// While queued, a frame is also in the list of its share, so that eviction needs no search.
+  /// Unlike `enqueued_at`, this survives a move, so that an overflow takes the frames for a silent
+  /// host first. It must not change while the frame is queued.
+  protocol::Time first_held_at;
+  /// Orders the frames with the same `first_held_at`.
+  uint64_t serial_number = 0;
   HeldFrame* previous = nullptr;
-  HeldFrame* older = nullptr;
-  HeldFrame* newer = nullptr;
   HoldQueue* queue = nullptr;
   HoldShare* share = nullptr;
 
@@ -64,8 +68,8 @@ class HoldQueue {
 /// The queued frames that one VM sends.
 struct HoldShare {
   size_t byte_count = 0;
-  HeldFrame* oldest = nullptr;
-  HeldFrame* newest = nullptr;
+  /// By `first_held_at` and `serial_number`.
+  absl::btree_map<std::pair<protocol::Time, uint64_t>, HeldFrame*> frames;
 };
 
 /// Bounds the memory of all held frames. When it is full, the largest holder in the network that
@@ -114,6 +118,8 @@ class HoldPool {
 
   /// Sees every frame that the pool drops.
   std::function<void(const HeldFrame&)> on_drop;
+  /// While a held frame is forwarded again: its `first_held_at`, which its copies inherit.
+  protocol::Time original_held_at = protocol::kNever;
 
  private:
   void link_to_queue(HoldQueue& queue, HeldFrame* frame);
@@ -129,6 +135,7 @@ class HoldPool {
   Counters& counters_;
   size_t used_bytes_ = 0;
   size_t peak_bytes_ = 0;
+  uint64_t allocation_count_ = 0;
   std::pmr::unsynchronized_pool_resource memory_;
   std::vector<HoldQueue*> queues_;
   /// By owner.

@@ -1,5 +1,7 @@
 #include "datapath/moves.h"
 
+#include "wire/directed_copy.h"
+
 namespace overlay::datapath {
 namespace {
 
@@ -36,7 +38,20 @@ void Moves::on_placement_changing(Vm& vm, const protocol::Placement& placement) 
   // The VM may also have returned to its host, which then needs a grant as well.
   const bool has_new_route =
       placement.get_current().epoch != vm.placement.get_current().epoch && !placement.is_settled();
-  if (vm.host != 0 && (vm.host != new_host || has_new_route)) {
+  // After a cold move, the VM may have got the broadcasts for the other VMs of its new host. Those
+  // that wait for its old host would repeat them.
+  const bool has_shared_copies =
+      vm.host != 0 && vm.host != new_host && placement.get_current().is_settled &&
+      std::ranges::any_of(vm.network->vms,
+                          [&](const auto& entry) { return entry.second->host == new_host; });
+  if (has_shared_copies) {
+    moves_.release_frames_for(vm);
+    const auto is_broadcast_for_vm = [&](const HeldFrame& frame) {
+      return wire::is_directed_copy(frame.get_bytes()) &&
+             VmKey{frame.owner.vni, wire::get_addressed_vm(frame.get_bytes())} == vm.key;
+    };
+    moves_.engine.hold_pool.drop_if(moves_.released, is_broadcast_for_vm, kDropLateAfterMove);
+  } else if (vm.host != 0 && (vm.host != new_host || has_new_route)) {
     // A shared broadcast could otherwise reach the VM on both hosts or on neither.
     moves_.direct_held_broadcasts(vm, vm.host);
     moves_.direct_held_broadcasts(vm, new_host);
@@ -48,7 +63,7 @@ void Moves::on_placement_changing(Vm& vm, const protocol::Placement& placement) 
   if (old_role == PortRole::kCurrent && role != old_role &&
       vm.placement.get_unordered_host() == 0 &&
       (placement.get_current().previous_host != moves_.get_address() || !vm.port->has_had_guest)) {
-    reclaim_frames(vm);
+    reclaim_frames(vm, /*includes_broadcasts=*/!has_shared_copies);
   }
   const bool is_new_port =
       role != old_role &&
@@ -78,13 +93,14 @@ void Moves::on_placement_changing(Vm& vm, const protocol::Placement& placement) 
   }
 }
 
-void Moves::reclaim_frames(const Vm& vm) {
+void Moves::reclaim_frames(const Vm& vm, bool includes_broadcasts) {
   HoldPool& pool = moves_.engine.hold_pool;
   vm.port->queue->remove_frames([&](const ReceiveQueue::Frame& queued) {
     const ValidatedFrame frame = ValidatedFrame::from_bytes(queued.bytes);
     const Vm* source = moves_.tables.find_sender({vm.key.vni, frame.source}, moves_.get_address());
     // Unless the source runs here with a grant, more of its frames may follow from another host.
     if (source == nullptr || !ports_.contains(source->key) || queued.too_big_event ||
+        (!includes_broadcasts && wire::is_multicast(frame.destination)) ||
         source->host != moves_.get_address() ||
         (source->is_routed && !grants_.is_granted(vm, *source))) {
       return false;
@@ -164,8 +180,11 @@ void Moves::follow_tables() {
 
 void Moves::forward_released_frames() {
   for (size_t count = 1; !moves_.released.empty(); ++count) {
-    HeldFrame* frame = moves_.engine.hold_pool.pop(moves_.released);
+    HoldPool& pool = moves_.engine.hold_pool;
+    HeldFrame* frame = pool.pop(moves_.released);
+    pool.original_held_at = frame->first_held_at;
     moves_.forwarder.forward_held_frame(*frame);
+    pool.original_held_at = protocol::kNever;
     transmitter_.free_after_flush(frame);
     // Forwarding copies the frame, and both count against the pool until the flush.
     if (count % kBatchSize == 0) {

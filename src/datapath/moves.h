@@ -78,7 +78,7 @@ class Moves final : public VmListener, public MessageHandler {
   void answer_location(wire::Ipv4Address sender, const wire::MoveMessage& message,
                        const wire::VmLocation& location);
   /// Forwards again what this worker's ports have put into the queue of `vm`.
-  void reclaim_frames(const Vm& vm);
+  void reclaim_frames(const Vm& vm, bool includes_broadcasts);
   void forward_released_frames();
 
   MoveContext moves_;

@@ -218,6 +218,8 @@ class alignas(64) Peer final : private protocol::RequestSink {
 
   /// Gives `frame` the addresses that the peer can decode. Returns false if it needs no such frame.
   bool encode_addresses(VmKey source, ValidatedFrame& frame) const;
+  /// The size of `frame` after encode_addresses().
+  size_t get_wire_size(const HeldFrame& frame) const;
 
   [[gnu::always_inline]] void transmit_frame(
       uint8_t lane, const std::shared_ptr<const Encapsulation>& encapsulation,

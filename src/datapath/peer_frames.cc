@@ -1,5 +1,6 @@
 // Peer's slow path: the frames that wait.
 #include "datapath/peer.h"
+#include "datapath/tables.h"
 #include "wire/directed_copy.h"
 
 namespace overlay::datapath {
@@ -42,6 +43,14 @@ bool Peer::encode_addresses(VmKey source, ValidatedFrame& frame) const {
           : remove_destination_alias(tables_, source.vni, frame);
   frame = encoded.value_or(frame);
   return encoded.has_value();
+}
+
+size_t Peer::get_wire_size(const HeldFrame& frame) const {
+  const bool omits_trailer = wire::has_directed_trailer(frame.get_bytes()) && accepts_aliases_ &&
+                             !session_.is_unleased() &&
+                             can_omit_trailer(tables_, frame.encapsulation->source,
+                                              ValidatedFrame::from_bytes(frame.get_bytes()));
+  return frame.size - (omits_trailer ? wire::kDirectedTrailerSize : 0);
 }
 
 void Peer::send_slowly(const std::shared_ptr<const Encapsulation>& encapsulation,
@@ -167,7 +176,8 @@ bool Peer::release_first_frame(uint8_t lane) {
     return false;
   }
   const auto check_header = [&](const PrebuiltHeader& header) {
-    return check_size(lane, wire::kOuterHeaderSize + header.size + head.size, head.enqueued_at);
+    return check_size(lane, wire::kOuterHeaderSize + header.size + get_wire_size(head),
+                      head.enqueued_at);
   };
   const bool accepts_tags = encapsulation.tags.size() <= session_.get_max_tag_count();
   const PrebuiltHeader* header =
@@ -196,14 +206,19 @@ bool Peer::release_first_frame(uint8_t lane) {
 
 void Peer::handle_oversize_frame(uint8_t lane, const HeldFrame& frame,
                                  const PrebuiltHeader& header) {
-  const wire::Bytes bytes = frame.get_bytes();
-  const uint32_t max_frame_size = get_size_limit(lane) - wire::kOuterHeaderSize - header.size;
-  if (wire::is_fragmentable(bytes) && !wire::has_directed_trailer(bytes)) {
+  const wire::Bytes bytes = frame.get_bytes().first(wire::get_original_size(frame.get_bytes()));
+  const wire::Bytes trailer = frame.get_bytes().subspan(bytes.size());
+  const uint32_t max_frame_size = get_size_limit(lane) - wire::kOuterHeaderSize - header.size -
+                                  (get_wire_size(frame) - bytes.size());
+  if (wire::is_fragmentable(bytes)) {
     ++context_.counters[kFragmented];
     const uint8_t ecn = wire::classify_flow(bytes).ecn;
     wire::fragment_ipv4(bytes, max_frame_size, [&](wire::Bytes fragment) {
-      HeldFrame* copy = context_.hold_pool.allocate(ValidatedFrame::from_bytes(fragment), nullptr,
-                                                    frame.owner, context_.now);
+      std::array<uint8_t, wire::kMaxDirectedCopySize> buffer;
+      const auto end =
+          std::ranges::copy(trailer, std::ranges::copy(fragment, buffer.begin()).out).out;
+      HeldFrame* copy = context_.hold_pool.allocate(
+          ValidatedFrame::from_bytes({buffer.begin(), end}), nullptr, frame.owner, context_.now);
       transmit_frame(lane, frame.encapsulation, header,
                      ValidatedFrame::from_bytes(copy->get_bytes()), ecn);
       transmitter_.free_after_flush(copy);
@@ -222,7 +237,7 @@ void Peer::handle_oversize_frame(uint8_t lane, const HeldFrame& frame,
   const wire::Bytes quoted = bytes.first(std::min(bytes.size(), kMaxQuoteSize));
   context_.too_big_signals.push_back({.vni = frame.encapsulation->source.vni,
                                       .headers = {quoted.begin(), quoted.end()},
-                                      .frame_size = frame.size,
+                                      .frame_size = static_cast<uint32_t>(bytes.size()),
                                       .max_frame_size = max_frame_size,
                                       .is_suspected = is_suspected,
                                       .sender = frame.encapsulation->source.mac});
@@ -265,11 +280,14 @@ size_t Peer::resend_frames(protocol::PathId path,
     max_size = std::max<size_t>(max_size, copy.outer_size);
     if (!context_.sent_frames.is_forgotten(source.vni, copy.sent_at)) {
       ++context_.counters[kResent];
-      const AttributedFrame lost =
-          decode_sender(tables_, source.vni, context_.config.address,
-                        ValidatedFrame::from_bytes(copy.get_bytes()), accepts_aliases_);
+      const DecodedFrame lost = decode_sender(tables_, source.vni, context_.config.address,
+                                              ValidatedFrame::from_bytes(copy.get_bytes()),
+                                              accepts_aliases_, /*is_outbound=*/true);
       pool.push(lost_frames[copy.lane],
-                pool.allocate(lost.frame, copy.encapsulation, source, copy.sent_at));
+                lost.receiver != nullptr
+                    ? pool.allocate_for(lost.receiver->key.mac, lost.frame, copy.encapsulation,
+                                        copy.sent_at)
+                    : pool.allocate(lost.frame, copy.encapsulation, source, copy.sent_at));
     }
   });
   if (large_count != 0) {

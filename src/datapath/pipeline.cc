@@ -600,13 +600,18 @@ Pipeline::ResolvedFrame Pipeline::resolve_frame(const InboundPacket& packet, uin
       peer != nullptr && peer->get_inbound_aliases().are_required(context.now) &&
       wire::is_lane_port(packet.source_port) && !context.is_unmanaged &&
       context.now >= context.aliases_suspended_until + protocol::kFormatCloseDelay;
-  const auto [source, decoded] = decode_sender(tables, vni, packet.source, frame, is_encoded);
+  const auto [source, decoded, receiver] =
+      decode_sender(tables, vni, packet.source, frame, is_encoded);
   ResolvedFrame resolved = {.frame = frame,
                             .source = source,
                             .destination = nullptr,
                             .is_directed = wire::is_multicast(decoded.source),
                             .is_source_inferred = source == nullptr};
-  if (resolved.is_directed) {
+  if (receiver != nullptr) {
+    resolved.is_directed = true;
+    resolved.destination = receiver;
+    resolved.frame = ValidatedFrame::from_bytes(ports.copy_frame(decoded));
+  } else if (resolved.is_directed) {
     const AttributedFrame restored = restore_directed_frame(tables, vni, ports.copy_frame(decoded));
     resolved.destination = restored.vm;
     resolved.frame = restored.frame;
@@ -742,11 +747,11 @@ wire::Bytes Pipeline::clamp_mss(const Vm& destination, const ValidatedFrame& fra
 void Pipeline::route_too_big_signal(TooBigSignal& signal) {
   Vm* source = tables.find_vm({signal.vni, signal.sender});
   if (signal.sender == 0) {
-    const AttributedFrame decoded =
-        decode_sender(tables, signal.vni, context.config.address,
-                      ValidatedFrame::from_bytes(signal.headers), /*is_encoded=*/false);
+    const DecodedFrame decoded = decode_sender(tables, signal.vni, context.config.address,
+                                               ValidatedFrame::from_bytes(signal.headers),
+                                               /*is_encoded=*/false, /*is_outbound=*/true);
     decoded.frame.copy_addresses(signal.headers.data());
-    source = decoded.vm;
+    source = decoded.sender;
   }
   if (wire::is_directed_copy(signal.headers)) {
     restore_directed_frame(tables, signal.vni, signal.headers, /*is_complete=*/false);

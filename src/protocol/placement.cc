@@ -7,7 +7,8 @@
 namespace overlay::protocol {
 
 Location Location::from_message(const wire::VmLocation& message) {
-  return {message.epoch(), message.host(), message.previous_host(), message.is_return()};
+  return {message.epoch(), message.host(), message.previous_host(), message.is_return(),
+          message.is_settled()};
 }
 
 wire::VmLocation Location::to_message(wire::MacAddress mac) const {
@@ -17,6 +18,7 @@ wire::VmLocation Location::to_message(wire::MacAddress mac) const {
   message.set_host(host);
   message.set_previous_host(previous_host);
   message.set_is_return(is_return);
+  message.set_is_settled(is_settled);
   return message;
 }
 
@@ -31,6 +33,7 @@ Placement::Placement(const schema::Vm& entry)
   }
   listed_.is_return = has_returned(listed_.host);
   next_.is_return = has_returned(next_.host);
+  listed_.is_settled = former_hosts_.empty() && unordered_host_ == 0;
   current_ = listed_;
 }
 

@@ -30,6 +30,9 @@ struct Location {
   wire::Ipv4Address previous_host = 0;
   /// The VM has been on `host` before. A host that missed both moves could not tell that otherwise.
   bool is_return = false;
+  /// Some host's tables list the VM as settled here, so `host` gives it shared broadcasts without a
+  /// grant. A host that learns of a move this way knows that it was a cold one.
+  bool is_settled = false;
 };
 
 enum class PortRole : uint8_t {

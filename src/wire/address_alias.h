@@ -19,6 +19,9 @@ enum class AliasKind : uint8_t {
   /// The address is get_addressed_vm() of a directed copy.
   kDirectedCopy = 3,
   kDirectedCopyWithTrailer = 4,
+  /// Both addresses of a directed copy that does without its trailer, masked for its receiver. The
+  /// destination is the group address without its group bit.
+  kCopyReceiver = 5,
 };
 
 /// Converts the unicast `address` to its alias, which is unicast too, or an alias to its address.

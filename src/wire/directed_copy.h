@@ -12,6 +12,7 @@ namespace overlay::wire {
 
 inline constexpr MacAddress kGroupBit = MacAddress{1} << 40;
 inline constexpr size_t kDirectedTrailerSize = 6;
+inline constexpr size_t kMaxDirectedCopySize = kMaxFrameSize + kDirectedTrailerSize;
 
 /// The group address that RFC 1112 or RFC 2464 maps the IP destination to, or else broadcast.
 inline MacAddress get_implied_group(Bytes frame) {
@@ -31,6 +32,11 @@ inline bool is_directed_copy(Bytes frame) { return is_multicast(load_mac(&frame[
 
 inline bool has_directed_trailer(Bytes frame) {
   return is_directed_copy(frame) && is_multicast(load_mac(frame.data()));
+}
+
+/// The size of `frame` without its trailer, if it has one.
+inline size_t get_original_size(Bytes frame) {
+  return frame.size() - (has_directed_trailer(frame) ? kDirectedTrailerSize : 0);
 }
 
 /// The VM that a unicast frame or a directed copy is for. A group address for any other frame.

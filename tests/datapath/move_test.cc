@@ -1007,6 +1007,97 @@ TEST_F(MoveTest, EveryFrameOfALongQueueInTheOldPortIsSent) {
   expect_all_delivered();
 }
 
+TEST_F(MoveTest, AColdMoveRepeatsNoBroadcastOfALaggingOldHost) {
+  TestVm& sender = fleet.add_vm(kOldHost);
+  TestVm& neighbor = fleet.add_vm(kNewHost);
+  protocol::relocate_vm(entry, get_address(kOldHost), revision + 1);
+  fleet.apply_tables(make_update());
+  set_guest_running(old_port, false);
+  const auto send_broadcasts = [&] {
+    for (int count = 0; count < 10; ++count, fleet.advance(1ms)) {
+      fleet.send_frame(sender, sender.make_frame(kBroadcast, 100, neighbor.received_frames.size()));
+    }
+  };
+  send_broadcasts();
+  protocol::relocate_vm(entry, get_address(kNewHost), revision + 1);
+  const schema::TableUpdate relocation = make_update();
+  fleet.get_engine(kNewHost).apply_tables(relocation);
+  set_guest_running(new_port, true);
+  send_broadcasts();
+  // The old host learns of the move from the new one.
+  fleet.send_frame(new_port, new_port.make_frame(sender.mac));
+  fleet.advance(20ms);
+  send_broadcasts();
+  fleet.apply_tables(relocation);
+  fleet.advance(20ms);
+  ASSERT_EQ(neighbor.received_frames.size(), 30);
+  EXPECT_TRUE(std::ranges::equal(new_port.received_frames,
+                                 std::span(neighbor.received_frames).subspan(10)));
+}
+
+TEST_F(MoveTest, FramesForADeadBystanderAreEvictedFirst) {
+  const TestVm& bystander = fleet.add_vm(kOtherHost);
+  isolate_host(kOtherHost);
+  const auto send_frames = [&](TestVm& port, int count) {
+    for (; count > 0; --count, fleet.advance(1ms)) {
+      for (int copy = 0; copy < 5; ++copy) {
+        fleet.send_frame(port, port.make_frame(bystander.mac, 1400));
+      }
+      send_from_vm(port);
+    }
+  };
+  send_frames(old_port, 5000);
+  ASSERT_GT(fleet.get_counter(kOldHost, datapath::kDropHoldOverflow), 0);
+  migrate_guest();
+  send_frames(new_port, 500);
+  fleet.advance(500ms);
+  expect_all_delivered();
+}
+
+TEST_F(MoveTest, ADirectedCopyIsNoLargerThanItsOriginal) {
+  constexpr wire::MacAddress kGroup = 0x03BFC0A80002;
+  constexpr size_t kMaxPacketSize = 1600 - wire::kOuterHeaderSize - 8 - wire::kEthernetHeaderSize;
+  const TestVm& neighbor = fleet.add_vm(kNewHost);
+  migrate_guest();
+  fleet.advance(50ms);
+  const Buffer frame = peer.make_frame(kGroup, kMaxPacketSize);
+  fleet.send_frame(peer, frame);
+  fleet.advance(500ms);
+  EXPECT_EQ(fleet.get_counter(kPeerHost, datapath::kTooBig), 0);
+  EXPECT_EQ(new_port.received_frames, std::vector<Buffer>{frame});
+  EXPECT_EQ(neighbor.received_frames, std::vector<Buffer>{frame});
+}
+
+TEST_F(MoveTest, ADirectedCopyForAnyGroupIsSentAgainAfterAFence) {
+  migrate_guest();
+  exchange_frames(new_port, 50);
+  new_port.received_frames.clear();
+  std::optional<uint16_t> dead_port;
+  fleet.get_link(kPeerHost, kNewHost).filter = [&](Datagram& datagram) {
+    dead_port = !dead_port && datagram.is_tenant_frame() ? datagram.source_port : dead_port;
+    return dead_port != datagram.source_port;
+  };
+  const Buffer frame = peer.make_frame(0x03BFC0A80002);
+  fleet.send_frame(peer, frame);
+  fleet.advance(3s);
+  EXPECT_EQ(fleet.get_counter(kPeerHost, datapath::kResent), 1);
+  EXPECT_EQ(new_port.received_frames, std::vector<Buffer>{frame});
+}
+
+TEST_F(MoveTest, ADirectedCopyForAnyGroupIsFragmented) {
+  constexpr wire::MacAddress kGroup = 0x03BFC0A80002;
+  migrate_guest();
+  fleet.advance(50ms);
+  fleet.send_frame(peer, peer.make_frame(kGroup, 2000, 0, {.fragment_field = 0}));
+  fleet.advance(500ms);
+  ASSERT_EQ(new_port.received_frames.size(), 2);
+  for (const Buffer& fragment : new_port.received_frames) {
+    EXPECT_EQ(wire::load_mac(fragment.data()), kGroup);
+  }
+  EXPECT_EQ(new_port.received_frames[0].size() + new_port.received_frames[1].size(),
+            2000 + wire::kIpv4HeaderSize + 2 * wire::kEthernetHeaderSize);
+}
+
 TEST_F(MoveTest, ALocationThatTheTablesContradictIsIgnored) {
   wire::MoveBatch batch;
   wire::MoveMessage& message = *batch.add_messages();
