@@ -320,9 +320,12 @@ TEST_P(KernelUplinkTest, FollowsAChangeOfTheMacAddress) {
   start_hosts();
   host_namespace_.run_shell("ip link set wire address 02:00:00:00:00:77");
   reopen_if_needed();
-  peer_namespace_.run_shell("ip neighbor flush dev wire");
+  peer_namespace_.run_shell(R"sh(
+    ip neighbor flush dev wire
+    nft 'add table netdev filter
+      add chain netdev filter ingress { type filter hook ingress device wire priority 0; }
+      add rule netdev filter ingress ether saddr != 02:00:00:00:00:77 drop')sh");
   exchange_first_packets();
-  peer_namespace_.run_shell("ip neighbor show 10.0.0.2 | grep -q 02:00:00:00:00:77");
 }
 
 TEST_P(KernelUplinkTest, FragmentedPacketsSurviveAHandoverAndAreCoveredByAToken) {
