@@ -88,7 +88,9 @@ class GuestDirectory::Port final : public datapath::BridgePort {
     const auto snapshot = directory_.get_snapshot();
     SteeringSlot* own_slot = snapshot->find_slot(vm_);
     // The classifier decides for each receiver whether the bridge has delivered a guest's frame.
+    // That of release 0.2.0 would pass a shared copy to one guest as it is.
     if (!snapshot->receiver_sets || own_slot == nullptr ||
+        load_shared(snapshot->state->owner) != kOwnerDaemon ||
         snapshot->exclusive_macs.contains({vm_.vni, wire::load_mac(&frame[6])})) {
       return {};
     }
@@ -129,6 +131,12 @@ class GuestDirectory::Port final : public datapath::BridgePort {
     const auto snapshot = directory_.get_snapshot();
     const auto entry = snapshot->further_macs.find({snapshot->find_slot(vm_), index});
     return entry != snapshot->further_macs.end() ? entry->second : 0;
+  }
+
+  uint32_t get_exceeded_mtu(datapath::Annotation annotation) override {
+    return (annotation & kDivertedFlag) != 0 && get_annotated_slot(annotation) == kOversizeSlot
+               ? annotation & 0xffffff
+               : 0;
   }
 
   std::optional<wire::MacAddress> read_annotation(datapath::Annotation annotation) override {

@@ -366,12 +366,16 @@ void PortBinder::write_addresses(uint32_t vni, const AdoptedNetwork& network,
   AddressMap expected;
   if (std::ranges::any_of(network.vms_by_mac,
                           [](const auto& vm) { return vm.second.is_gateway; })) {
+    expected[{kGatewayKeyMac, vni, 0}] = 0;
     for (const uint64_t mac : network.listed_macs) {
       expected[{mac, vni, 0}] = 0;
     }
   }
   for (const auto& [mac, vm] : network.vms_by_mac) {
     expected[{mac, vni, 0}] = 0;
+    for (const uint64_t extra_mac : vm.extra_macs) {
+      expected[{extra_mac, vni, 0}] = 0;
+    }
   }
   for (const auto& [mac, slot_index] : slots) {
     for (const uint64_t exclusive_mac : list_exclusive_macs(network, mac)) {
@@ -503,6 +507,7 @@ void PortBinder::attach_tunnel(const VxlanNetwork& network, std::span<const Link
   if (tunnel.mtu < max_mtu && (raised_from_mtu == 0 || max_mtu == tunnel.max_mtu)) {
     device.original_mtu = tunnel.mtu;
   }
+  device.tunnel_ifindex = max_mtu < tunnel.max_mtu ? std::max(tunnel.mtu, max_mtu) : 0;
   attach_device(tunnel, device);
   bridge.tunnel_ifindex = tunnel.ifindex;
   uint32_t tunnel_mtu = tunnel.mtu;

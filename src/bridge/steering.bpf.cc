@@ -313,6 +313,53 @@ bool is_further_address(const SteeringDevice& device, Slot& slot, MacAddress mac
          (slot.is_gateway != 0 && find_value(address_map, {mac, device.vni, 0}) == nullptr);
 }
 
+void annotate_frame(__sk_buff* skb, uint64_t annotation) {
+  alignas(8) uint8_t address[6];
+  store_mac(address, annotation);
+  store_bytes(skb, 6, address, sizeof address, 0);
+}
+
+/// Returns the annotation's bits for the source `mac` of a frame from `origin`, or 0 if other VMs
+/// may use that address. The bridge must then be able to learn it on the VXLAN device, so the frame
+/// cannot return from overlayd to this bridge.
+uint64_t find_annotation(const SteeringDevice& origin, Slot& source, MacAddress mac) {
+  if (mac == source.mac) {
+    return make_annotation(0);
+  }
+  const uint32_t* owner = find_value(address_map, {mac, origin.vni, 0});
+  if (owner == nullptr || *owner != origin.slot) {
+    return 0;
+  }
+  const uint32_t* index = find_value(address_map, {mac, origin.vni, origin.slot});
+  return index != nullptr ? make_annotation(*index) : 0;
+}
+
+/// A bridge silently drops a frame that exceeds the MTU of its VXLAN device, and Linux limits that
+/// of a device with `dev`. overlayd gets such a frame only to signal it. Returns kContinue for any
+/// other, and for one that may be for a local guest.
+int divert_if_oversize(__sk_buff* skb, State& state, const SteeringDevice& device, Slot& source,
+                       const Addresses& addresses) {
+  // The bridge allows for one VLAN tag.
+  constexpr uint32_t kLinkHeaderSize = kEthernetHeaderSize + 4;
+  constexpr uint32_t kMinMtu = 1280;
+  if (skb->len <= kMinMtu + kLinkHeaderSize || skb->gso_size != 0) {
+    return kContinue;
+  }
+  const SteeringDevice* tunnel = find_value(device_map, source.tunnel_ifindex);
+  const uint32_t mtu = tunnel != nullptr ? tunnel->tunnel_ifindex : 0;
+  if (mtu == 0 || skb->len <= mtu + kLinkHeaderSize || is_group_address(addresses.destination) ||
+      find_value(address_map, {addresses.destination, device.vni, 0}) != nullptr ||
+      find_value(address_map, {kGatewayKeyMac, device.vni, 0}) != nullptr) {
+    return kContinue;
+  }
+  const uint64_t annotation = find_annotation(device, source, addresses.source);
+  if (annotation == 0) {
+    return kContinue;
+  }
+  annotate_frame(skb, annotation | kDivertedFlag | kOversizeSlot << 24 | mtu);
+  return send_to_relay(state, source);
+}
+
 /// The source address is checked before the bridge learns it.
 int receive_from_guest(__sk_buff* skb, State& state, const SteeringDevice& device) {
   // The previous classifier takes frames here. Later frames wait behind those that it has held.
@@ -355,7 +402,9 @@ int receive_from_guest(__sk_buff* skb, State& state, const SteeringDevice& devic
   if (!is_own_address) {
     return count_drop(state, mac == 0 ? kNoPort : kSpoofedSource);
   }
-  return is_link_local_group(addresses.destination) ? kDrop : kContinue;
+  return is_link_local_group(addresses.destination)
+             ? kDrop
+             : divert_if_oversize(skb, state, device, *slot, addresses);
 }
 
 bool is_bridged_to(const SteeringDevice& device, MacAddress source_mac) {
@@ -414,27 +463,6 @@ CurrentFrame* get_current_frame(const __sk_buff* skb, State& state) {
   }
   frame->last_ifindex = ifindex;
   return frame;
-}
-
-void annotate_frame(__sk_buff* skb, uint64_t annotation) {
-  alignas(8) uint8_t address[6];
-  store_mac(address, annotation);
-  store_bytes(skb, 6, address, sizeof address, 0);
-}
-
-/// Returns the annotation's bits for the source `mac` of a frame from `origin`, or 0 if other VMs
-/// may use that address. The bridge must then be able to learn it on the VXLAN device, so the frame
-/// cannot return from overlayd to this bridge.
-uint64_t find_annotation(const SteeringDevice& origin, Slot& source, MacAddress mac) {
-  if (mac == source.mac) {
-    return make_annotation(0);
-  }
-  const uint32_t* owner = find_value(address_map, {mac, origin.vni, 0});
-  if (owner == nullptr || *owner != origin.slot) {
-    return 0;
-  }
-  const uint32_t* index = find_value(address_map, {mac, origin.vni, origin.slot});
-  return index != nullptr ? make_annotation(*index) : 0;
 }
 
 /// The hold is here, after any shaper that has delayed the frame.

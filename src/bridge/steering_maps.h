@@ -53,6 +53,7 @@ struct SteeringDevice {
   uint32_t slot;
   uint32_t vni;
   /// Of a relay or a bridge: the VXLAN device of its network, or 0. Of kRolePortHold: the port.
+  /// Of a VXLAN device: its MTU if a lower device limits that, or 0.
   uint32_t tunnel_ifindex;
   /// Of a VXLAN device whose MTU was raised.
   uint32_t original_mtu;
@@ -126,6 +127,9 @@ inline constexpr uint64_t kAnnotationFlag = uint64_t{1} << 40;
 /// slot.
 inline constexpr uint64_t kDivertedFlag = uint64_t{1} << 41;
 
+/// In place of that slot, if the frame exceeds the VXLAN device's MTU, which is in bits 0-23.
+inline constexpr uint64_t kOversizeSlot = kSlotCount;
+
 /// Bits 36-39 and 42-47 have the index of the replaced address, which is 0 for the primary one.
 inline constexpr uint32_t kAddressIndexCount = 1024;
 
@@ -151,6 +155,9 @@ struct AddressKey {
   // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads a defaulted comparison.
   auto operator<=>(const AddressKey&) const = default;
 };
+
+/// The address of a key with slot 0 that exists if a local guest is a gateway of the network.
+inline constexpr uint64_t kGatewayKeyMac = 0xffffffffffff;
 
 /// A bridge floods a group-addressed frame, so overlayd writes one copy for several guests. That
 /// copy has the group bit in its source address, and the index of their set in a VLAN tag.

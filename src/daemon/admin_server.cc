@@ -4,6 +4,7 @@
 
 #include "common/unix_socket.h"
 #include "daemon/exit_status.h"
+#include "daemon/status_report.h"
 
 namespace overlay::daemon {
 namespace {
@@ -27,7 +28,7 @@ bool send_response(const AdminConnection& connection, const admin::Response& res
 
 void send_error(const AdminConnection& connection, const std::string& error, bool is_retryable) {
   admin::Response response;
-  response.set_error(error);
+  response.set_error(replace_invalid_utf8(error));
   response.set_is_retryable(is_retryable);
   send_response(connection, response);
 }

@@ -72,12 +72,14 @@ void AdoptedPorts::open_classifier() {
   load_record();
   const auto* uplink = std::get_if<io::UdpUplinkConfig>(&config_.uplink.device);
   std::optional<bridge::Steering> steering;
+  bool is_new = false;
   // With the standard port, no kernel VXLAN device can be up.
   if (uplink != nullptr && uplink->vxlan_receive_port != bridge::kVxlanUdpPort) {
     steering = bridge::Steering::find_classifier();
     has_previous_classifier_ =
         !steering && static_cast<bool>(bridge::find_program_on_any_device(bridge::kPreviousSite));
-    if (!steering && (record_ || should_adopt())) {
+    is_new = !steering && (record_ || should_adopt());
+    if (is_new) {
       spdlog::info("adopting the host again");
       bridge::Netlink netlink;
       steering = bridge::Steering::install_classifier(
@@ -90,6 +92,7 @@ void AdoptedPorts::open_classifier() {
     steering->get_state().host_address = config_.uplink.address;
     steering->get_state().receive_port = uplink->vxlan_receive_port;
     classifier_ = std::make_unique<Classifier>(*std::move(steering), *this);
+    classifier_->is_new = is_new;
   }
   needs_classifier_ = false;
   needs_links_ = true;
@@ -251,6 +254,10 @@ void AdoptedPorts::bind_ports(Classifier& classifier,
     std::ranges::move(
         classifier.leaving_guests.follow_tables(classifier.steering, classifier.links),
         std::back_inserter(problems));
+  } else if (classifier.is_new) {
+    // After a reboot, no guest may send before its rules are known.
+    std::ranges::move(classifier.binder.bind_ports(classifier.links, {}),
+                      std::back_inserter(problems));
   }
   set_problems(std::move(problems));
 }

@@ -48,6 +48,8 @@ class AdoptedPorts {
     std::vector<std::string> host_problems;
     /// `overlay-adopt sync` writes sticky ones while the kernel is the owner.
     bool has_movable_entries = false;
+    /// This process has installed it, so no port has an identity from an earlier one.
+    bool is_new = false;
   };
 
   void open_classifier();

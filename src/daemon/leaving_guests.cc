@@ -190,13 +190,19 @@ void LeavingGuests::release_exited_guests() {
 }
 
 void LeavingGuests::check_shapers(bool is_poll) {
-  for (const auto& [ifindex, guest] : guests_) {
+  for (auto& [ifindex, guest] : guests_) {
     if (!guest.queues || (guest.has_left ? !guest.queues->has_frames_in_shaper() : is_poll)) {
+      guest.shaper_override.reset();
       continue;
     }
     try {
       const std::optional<uint64_t> packet_count = netlink_.get_shaper_backlog(ifindex);
       guest.queues->set_shaper_backlogged(packet_count && (*packet_count != 0 || !guest.has_left));
+      if (!guest.has_left || !guest.queues->has_frames_in_shaper()) {
+        guest.shaper_override.reset();
+      } else if (!guest.shaper_override) {
+        guest.shaper_override = std::make_unique<io::ShaperOverride>(ifindex);
+      }
     } catch (const std::runtime_error& error) {
       spdlog::debug("cannot read the shaper of device {}: {}", ifindex, error.what());
     }

@@ -8,6 +8,7 @@
 #include "bridge/steering.h"
 #include "daemon/event_loop.h"
 #include "daemon/host_resources.h"
+#include "io/shaper_override.h"
 #include "io/tap/guest_queues.h"
 
 namespace overlay::daemon {
@@ -33,6 +34,8 @@ class LeavingGuests {
     bool has_exited = false;
     /// The bridge gives the port no further frame.
     bool has_left = false;
+    /// While the shaper of a guest that has left is being emptied.
+    std::unique_ptr<io::ShaperOverride> shaper_override;
   };
 
   struct RaisedQueue {

@@ -34,8 +34,11 @@ class BridgePort {
 
   /// The source address that `annotation` has replaced, or 0 if the VM no longer has it.
   virtual wire::MacAddress get_source(Annotation annotation) = 0;
-  /// Call once for each annotated frame, in order. Returns the only VM that a diverted frame is
-  /// for, which is 0 if its port has gone, and nothing for the tunnel's copy of a broadcast.
+  /// The MTU of the VXLAN device if the frame exceeds it, or 0. Such a frame has not passed the
+  /// bridge's filters, so it gets only its signal.
+  virtual uint32_t get_exceeded_mtu(Annotation annotation) = 0;
+  /// Call once for each other annotated frame, in order. Returns the only VM that a diverted frame
+  /// is for, which is 0 if its port has gone, and nothing for the tunnel's copy of a broadcast.
   virtual std::optional<wire::MacAddress> read_annotation(Annotation annotation) = 0;
   /// True if the bridge has made its own copy of that broadcast for `destination`.
   virtual bool has_copy(Annotation annotation, wire::MacAddress destination) = 0;

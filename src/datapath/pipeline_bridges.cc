@@ -1,5 +1,6 @@
 // Pipeline's part in the frames between the guests of one Linux bridge. See BridgePort.
 #include "datapath/pipeline.h"
+#include "wire/inner_frame.h"
 
 namespace overlay::datapath {
 namespace {
@@ -21,8 +22,20 @@ ValidatedFrame Pipeline::remove_annotation(const Vm& source, wire::Bytes bytes, 
 void Pipeline::forward_annotated_frame(Vm& source, size_t index) {
   const Annotation annotation = annotated_frames_[index].first;
   BridgePort& bridge = *source.port->device->bridge;
-  const std::optional<wire::MacAddress> mac = bridge.read_annotation(annotation);
   const ValidatedFrame& frame = valid_frames_[index];
+  if (const uint32_t mtu = bridge.get_exceeded_mtu(annotation)) {
+    ++context.counters[kTooBig];
+    const wire::Bytes quoted =
+        frame.bytes.first(std::min(frame.bytes.size(), wire::kMaxTooBigReplySize));
+    context.too_big_signals.push_back(
+        {.vni = source.key.vni,
+         .headers = {quoted.begin(), quoted.end()},
+         .frame_size = static_cast<uint32_t>(frame.bytes.size()),
+         .max_frame_size = static_cast<uint32_t>(mtu + wire::kEthernetHeaderSize),
+         .sender = source.key.mac});
+    return;
+  }
+  const std::optional<wire::MacAddress> mac = bridge.read_annotation(annotation);
   // The destination's port loses its identity after a move, while frames for it are in the relay.
   const wire::MacAddress vm_mac = mac && *mac != 0 ? *mac : frame.destination;
   if (!mac && wire::is_multicast(frame.destination)) {
