@@ -225,6 +225,17 @@ def test_pending_move_can_be_cancelled_or_overridden(cluster, arguments, expecte
     assert cluster.get_status()["moving_vms"] == []
 
 
+def test_move_is_cancelled_after_the_arrival_only_if_the_new_host_is_absent(cluster):
+    cluster.run_ctl("vm", "move", "p1", "h3", "--wait")
+    cluster.hosts["h3"].report_move("p1", "arrived")
+    wait_until(lambda: get_locations(cluster, "h2", "p1") == (3, 0, 1))
+    cancellation = ["vm", "move", "p1", "h1", "--force"]
+    assert "1 host (h3), which is connected" in cluster.run_ctl(*cancellation, status=3)
+    cluster.hosts["h3"].stop()
+    cluster.run_ctl(*cancellation, "--wait", "--skip-absent")
+    assert get_locations(cluster, "h2", "p1") == (1, 0, 0)
+
+
 def test_vni_is_quarantined_until_a_former_member_has_saved_the_removal(cluster):
     cluster.hosts["h2"].update(saves=False)
     cluster.run_ctl("vm", "remove", "p2", "--wait")
