@@ -23,8 +23,10 @@ constexpr int kMaxRequestSize = 320 << 20;
 
 std::shared_ptr<grpc::ChannelCredentials> load_etcd_credentials(const Options& options) {
   if (!options.etcd_ca_file.empty()) {
-    return common::load_channel_credentials(
-        {options.etcd_ca_file, options.etcd_certificate_file, options.etcd_key_file});
+    const common::TlsFiles files = {options.etcd_ca_file, options.etcd_certificate_file,
+                                    options.etcd_key_file};
+    common::validate_tls_files(files);
+    return common::load_channel_credentials(files);
   }
   for (const std::string& text : options.etcd_endpoints) {
     const auto endpoint = common::parse_endpoint(text);
@@ -90,8 +92,10 @@ int run_controller(const Options& options) {
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
 
   const std::filesystem::path directory = options.credentials_directory;
-  const auto server_credentials = common::load_server_credentials(
-      {directory / kCaFileName, directory / kCertificateFileName, directory / kKeyFileName});
+  const common::TlsFiles files = {directory / kCaFileName, directory / kCertificateFileName,
+                                  directory / kKeyFileName};
+  common::validate_tls_files(files);
+  const auto server_credentials = common::load_server_credentials(files);
   store::EtcdClient client(options.etcd_endpoints, load_etcd_credentials(options));
   Replica replica(client, {options.etcd_prefix, !options.skips_etcd_compaction});
   std::optional<HttpServer> http_server;

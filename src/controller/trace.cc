@@ -96,12 +96,23 @@ void add_report(const schema::TraceReport& report, size_t tag_count, api::TraceR
   }
 }
 
+/// The source host knows nothing about an idle peer, or about a peer's ports.
+std::string find_destination_fault(const Presence& presence, const std::string& host_name,
+                                   const std::string& vm_name) {
+  const auto host = presence.find(host_name);
+  if (!host) {
+    return "destination_host_absent";
+  }
+  return std::ranges::count(host->second.failed_vms, vm_name) != 0 ? "destination_port_failed" : "";
+}
+
 }  // namespace
 
 api::TraceResponse run_trace(Replica& replica, const api::TraceRequest& request) {
   api::TraceResponse response;
   schema::Command command;
   size_t tag_count = 0;
+  bool is_destination_managed = false;
   replica.read_state([&](const FleetState& state) {
     const schema::Vm& source = inventory::get_vm(state.inventory, request.source_vm());
     const schema::Vm& destination = inventory::get_vm(state.inventory, request.destination_vm());
@@ -111,6 +122,8 @@ api::TraceResponse run_trace(Replica& replica, const api::TraceRequest& request)
     response.set_source_host(state.inventory.find_host(source.host_address())->host.name());
     response.set_destination_host(
         state.inventory.find_host(destination.host_address())->host.name());
+    is_destination_managed =
+        !state.inventory.find_host(destination.host_address())->host.unmanaged();
     if (source.vni() != destination.vni()) {
       return response.set_verdict("different_networks");
     }
@@ -137,6 +150,12 @@ api::TraceResponse run_trace(Replica& replica, const api::TraceRequest& request)
                        fmt::format("host '{}': {}", host_name, result.error()));
   }
   add_report(result.trace(), tag_count, response);
+  if (response.verdict() == "forwarded" && is_destination_managed) {
+    const std::string fault =
+        find_destination_fault(*replica.get_directory().get_presence(), response.destination_host(),
+                               request.destination_vm());
+    response.set_verdict(fault.empty() ? response.verdict() : fault);
+  }
   return response;
 }
 

@@ -69,7 +69,10 @@ void validate_options(const FleetState& state, const schema::WaveOptions& option
     }
   }
   for (const std::string& name : options.canary_hosts()) {
-    inventory::get_host(state.inventory, name);
+    if (inventory::get_host(state.inventory, name).host.unmanaged()) {
+      throw RequestError(RequestError::kRefused,
+                         fmt::format("the canary host '{}' is unmanaged", name));
+    }
   }
 }
 
