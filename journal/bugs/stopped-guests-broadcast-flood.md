@@ -18,6 +18,12 @@ shortcut. Its time and that of the fan-out are charged to the network, as in [de
 
 **Not chosen:** dropping broadcasts for every stalled port of the network. A guest whose ring is full for a moment would lose frames because of a stopped sibling.
 
-**Cost:** none known.
+**Failed attempt:** that alone left delays of up to 1 s on a loaded machine. A batch could outlast the 10 ms, so that every batch was copied, and the sixteenfold
+capacity of a start was filled and evicted uncharged. The shortcut now lasts 0.5 ms for each queue that was cut, an excess is evicted in steps, and holding is
+charged beyond four times the normal capacity.
 
-**Tests:** `tests/regression/stress/stopped-guests-broadcast-flood.py`, and `Overload.BroadcastsToStalledGuestsCostAnotherNetworkNoFrame`.
+**Still open:** the first filling of the queues delays other tenants once. On a loaded machine that was 46 ms in one run, and 156 ms in two runs within 2 s of a start.
+
+**Cost:** after a start, a backlog of broadcasts beyond four times the hold capacity can be shed while the guests have not reconnected.
+
+**Tests:** `tests/regression/stress/stopped-guests-broadcast-flood.py`, and `Overload.BroadcastsToStalledGuests*`.

@@ -148,6 +148,13 @@ void DeliveryScheduler::on_frames_deferred(LocalPort& owner, PortLoad& port, siz
   }
 }
 
+void DeliveryScheduler::block_local_senders(PortLoad& port, size_t frame_count) const {
+  NetworkLoad& network = *port.network;
+  if (!may_defer_ && port.is_scheduled) {
+    network.blocking_count = std::min(network.blocking_count + frame_count, network.deferred_count);
+  }
+}
+
 void DeliveryScheduler::on_frames_sent(PortLoad& port, size_t frame_count, Duration duration) {
   NetworkLoad& network = *port.network;
   duration = std::min(duration, kMaxCharge);
@@ -171,6 +178,7 @@ void DeliveryScheduler::on_frames_dequeued(PortLoad& port, size_t frame_count, s
   port.deferred_count -= frame_count;
   port.deferred_bytes -= byte_count;
   port.network->deferred_count -= frame_count;
+  port.network->blocking_count -= std::min(frame_count, port.network->blocking_count);
   port.network->deferred_bytes -= byte_count;
   deferred_bytes_ -= byte_count;
 }

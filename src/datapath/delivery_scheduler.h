@@ -56,6 +56,8 @@ struct NetworkLoad {
   size_t deferred_count = 0;
   size_t deferred_bytes = 0;
 
+  /// The network's local ports are not read until this many more deferred frames have left.
+  size_t blocking_count = 0;
   /// Fan-out time that has not been repaid.
   protocol::Duration debt{};
 
@@ -87,7 +89,8 @@ class DeliveryScheduler {
   void remove_port(uint32_t vni, PortLoad& port);
 
   /// Brackets the handling of `packet_count` packets from the uplink. Frames from local guests are
-  /// never deferred: their port is charged, and read no faster than they are delivered.
+  /// deferred only by a send's timeout: their port is charged, and read no faster than they are
+  /// delivered.
   void begin_uplink_batch(size_t packet_count);
   void end_uplink_batch() { may_defer_ = false; }
   bool is_in_uplink_batch() const { return may_defer_; }
@@ -100,6 +103,8 @@ class DeliveryScheduler {
   /// How many frames one send to `port` may have, so that it takes about `duration`.
   static size_t get_send_limit(const PortLoad& port, protocol::Duration duration);
   void on_frames_deferred(LocalPort& owner, PortLoad& port, size_t frame_count, size_t byte_count);
+  /// Unless they came from the uplink, `frame_count` deferred frames become backpressure.
+  void block_local_senders(PortLoad& port, size_t frame_count) const;
   void on_frames_sent(PortLoad& port, size_t frame_count, protocol::Duration duration);
   void on_frames_dequeued(PortLoad& port, size_t frame_count, size_t byte_count);
   /// The port's queue is empty, or its guest accepts no more.

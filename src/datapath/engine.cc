@@ -265,8 +265,11 @@ void Engine::update_guest_state(PortId id) {
 }
 
 size_t Engine::poll_port(PortId id) {
-  const size_t frame_count =
-      implementation_->pipeline.poll_port(*implementation_->attached_ports[id]);
+  LocalPort& port = *implementation_->attached_ports[id];
+  if (!port.can_poll()) [[unlikely]] {
+    return kBatchSize;  // The worker polls again after the scheduler's next turn.
+  }
+  const size_t frame_count = implementation_->pipeline.poll_port(port);
   implementation_->schedule_expiry();
   return frame_count;
 }

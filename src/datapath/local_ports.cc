@@ -9,9 +9,18 @@ using namespace std::chrono_literals;
 
 /// An eviction compares all queues, so it frees this much more.
 constexpr size_t kEvictionBytes = size_t{32} << 10;
+/// A far larger excess, as when the extended capacity of a start ends, is evicted in such steps.
+constexpr size_t kEvictionStepSize = size_t{128} << 10;
+/// Stalled queues beyond this multiple of the normal hold capacity are no burst, so that adding
+/// broadcasts to them is charged as fan-out.
+constexpr size_t kUnchargedCapacityFactor = 4;
 /// After an eviction from a port's queue, broadcasts for it are dropped for this long without being
 /// copied. A storm to many stalled guests would otherwise take all of the worker's time.
 constexpr protocol::Duration kOverflowDuration = 10ms;
+/// At least this for each queue that the eviction has cut, since each will get its copies again.
+constexpr protocol::Duration kOverflowDurationPerQueue = 500us;
+/// A write to a TAP device runs the guest's whole network stack, if that is in this kernel.
+constexpr protocol::Duration kSendTimeout = 1ms;
 constexpr size_t kCopiesCapacity = size_t{128} << 10;
 // A guest does not signal free buffers, so a backlog is offered again with exponential backoff.
 constexpr protocol::Duration kMinRetryInterval = 50us;
@@ -149,6 +158,11 @@ void LocalPorts::flush() {
     const bool is_metered = has_broadcast || port->load.has_costly_send;
     if (has_broadcast && context_.now < port->overflow_end_time && port->queue->is_stalled) {
       count_drops(*port, kDropPortOverflow, frames.size());
+    } else if (has_broadcast && is_holding_charged_ && port->queue->is_stalled &&
+               !port->queue->empty()) {
+      const protocol::Time start_time = context_.clock.now();
+      hold_frames(*port, frames);
+      scheduler_.charge_fan_out(*port->load.network, context_.clock.now() - start_time);
     } else if (has_broadcast && port->has_bridge() &&
                (port->queue->empty() || port->load.is_scheduled)) {
       // All copies must be in their queues before the first is sent.
@@ -180,12 +194,21 @@ void LocalPorts::send_or_enqueue(LocalPort& port, std::span<const wire::Bytes> f
   if (port.load.is_scheduled && !port.queue->empty()) {
     defer_frames(port, frames);
     if (!scheduler_.should_defer(port.load)) {
-      send_backlog(port, frames.size(), /*may_wait=*/!scheduler_.is_in_uplink_batch());
+      const size_t sent_count =
+          send_backlog(port, frames.size(), /*may_wait=*/!scheduler_.is_in_uplink_batch())
+              .value_or(0);
+      scheduler_.block_local_senders(port.load, frames.size() - sent_count);
     }
   } else if (is_metered && port.queue->empty() && scheduler_.should_defer(port.load)) {
     defer_frames(port, frames);
+  } else if (!port.queue->empty()) {
+    hold_frames(port, frames);
+  } else if (const auto [sent_count, is_timed_out] = send_metered_frames(port, frames);
+             is_timed_out) {
+    defer_frames(port, frames.subspan(sent_count));
+    scheduler_.block_local_senders(port.load, frames.size() - sent_count);
   } else {
-    hold_frames(port, frames.subspan(port.queue->empty() ? send_metered_frames(port, frames) : 0));
+    hold_frames(port, frames.subspan(sent_count));
   }
 }
 
@@ -211,13 +234,20 @@ void LocalPorts::count_deliveries(LocalPort& port, std::span<const wire::Bytes> 
   }
 }
 
-size_t LocalPorts::send_metered_frames(LocalPort& port, std::span<const wire::Bytes> frames) {
+ReceiveQueue::SendResult LocalPorts::send_metered_frames(LocalPort& port,
+                                                         std::span<const wire::Bytes> frames) {
   const protocol::Time start_time = context_.clock.now();
+  size_t sent_count = 0;
   size_t other_count = 0;
-  const size_t sent_count = port.has_bridge() ? send_bridged_frames(port, frames, other_count)
-                                              : send_frames(port, frames);
-  scheduler_.on_frames_sent(port.load, sent_count + other_count, context_.clock.now() - start_time);
-  return sent_count;
+  if (port.has_bridge()) {
+    sent_count = send_bridged_frames(port, frames, other_count);
+  } else if (port.can_send()) {
+    sent_count = port.device->send_with_timeout(frames, kSendTimeout);
+    count_deliveries(port, frames.first(sent_count));
+  }
+  const protocol::Duration duration = context_.clock.now() - start_time;
+  scheduler_.on_frames_sent(port.load, sent_count + other_count, duration);
+  return {sent_count, sent_count != 0 && sent_count < frames.size() && duration >= kSendTimeout};
 }
 
 void LocalPorts::enqueue_frames(LocalPort& port, std::span<const wire::Bytes> frames,
@@ -254,6 +284,7 @@ void LocalPorts::hold_frames(LocalPort& port, std::span<const wire::Bytes> frame
   enqueue_frames(port, frames, nullptr, sender);
   port.queue->is_stalled = true;
   context_.counters[kHeld] += frames.size();
+  added_size_ += get_memory_size(frames);
   needs_eviction_ = true;
 }
 
@@ -261,9 +292,9 @@ std::optional<size_t> LocalPorts::send_backlog(LocalPort& port, size_t max_count
   ReceiveQueue& queue = *port.queue;
   size_t byte_count = 0;
   const auto send_batch = [&](std::span<const wire::Bytes> frames) {
-    const size_t accepted_count = send_metered_frames(port, frames);
-    byte_count = get_memory_size(frames.first(accepted_count));
-    return accepted_count;
+    const ReceiveQueue::SendResult batch_result = send_metered_frames(port, frames);
+    byte_count = get_memory_size(frames.first(batch_result.sent_count));
+    return batch_result;
   };
   const std::optional<size_t> result = queue.send_frames(max_count, send_batch, may_wait);
   if (!result) {
@@ -335,7 +366,7 @@ void LocalPorts::evict_frames() {
   }
   const size_t capacity =
       context_.hold_pool.get_capacity(context_.now) * context_.config.worker_count;
-  for (;;) {
+  for (size_t budget = kEvictionStepSize + std::exchange(added_size_, 0); budget != 0;) {
     size_t total_size = 0;
     // Each is a size and a VNI. The ports of a network are adjacent.
     std::pair<size_t, uint32_t> current;
@@ -346,16 +377,21 @@ void LocalPorts::evict_frames() {
       current = {size + (current.second == key.vni ? current.first : 0), key.vni};
       largest = current.first > largest.first ? current : largest;
     }
+    is_holding_charged_ = total_size > kUnchargedCapacityFactor *
+                                           context_.config.hold_capacity_bytes *
+                                           context_.config.worker_count;
     if (total_size <= capacity) {
       return;
     }
-    evict_network_frames(largest.second,
-                         std::min(total_size - capacity + kEvictionBytes, (largest.first + 1) / 2));
+    const size_t byte_count =
+        std::min({total_size - capacity + kEvictionBytes, (largest.first + 1) / 2, budget});
+    evict_network_frames(largest.second, byte_count);
+    budget -= byte_count;
   }
+  needs_eviction_ = true;
 }
 
 void LocalPorts::evict_network_frames(uint32_t vni, size_t byte_count) {
-  const protocol::Time start_time = context_.clock.now();
   std::vector<std::pair<size_t, LocalPort*>> queues;
   for (auto entry = ports_.lower_bound({vni, 0}); entry != ports_.end() && entry->first.vni == vni;
        ++entry) {
@@ -370,17 +406,19 @@ void LocalPorts::evict_network_frames(uint32_t vni, size_t byte_count) {
     total_size += queues[count++].first;
     kept_size = (total_size - std::min(total_size, byte_count)) / count;
   } while (count < queues.size() && queues[count].first > kept_size);
+  const protocol::Duration overflow_duration =
+      std::max(kOverflowDuration, kOverflowDurationPerQueue * static_cast<int64_t>(count));
   for (const auto& [size, port] : std::span(queues).first(count)) {
+    const protocol::Time start_time = context_.clock.now();
     const size_t evicted_size = size - std::min(size, kept_size);
     size_t taken_size = 0;
     const ReceiveQueue::Frames frames = take_frames(*port, [&](const ReceiveQueue::Frame& frame) {
       return std::exchange(taken_size, taken_size + frame.get_memory_size()) < evicted_size;
     });
     count_drops(*port, kDropPortOverflow, frames.size());
-    port->overflow_end_time = context_.now + kOverflowDuration;
+    port->overflow_end_time = start_time + overflow_duration;
+    scheduler_.charge_fan_out(*port->load.network, context_.clock.now() - start_time);
   }
-  scheduler_.charge_fan_out(*queues.front().second->load.network,
-                            context_.clock.now() - start_time);
 }
 
 void LocalPorts::send_waiting_frames() {

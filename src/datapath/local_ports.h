@@ -23,6 +23,8 @@ struct LocalPort {
   LocalPort(Context& context, VmKey key) : key(key), input(context, key, counters) {}
 
   bool has_bridge() const { return device != nullptr && device->bridge; }
+  /// False while frames that a local sender had no time to deliver wait in its network.
+  bool can_poll() const { return load.network->blocking_count == 0; }
   bool can_send() const {
     return device != nullptr && !is_departed && (!device->bridge || device->bridge->is_ready());
   }
@@ -124,8 +126,9 @@ class LocalPorts {
   void send_or_enqueue(LocalPort& port, std::span<const wire::Bytes> frames, bool is_metered);
   /// Returns how many of `frames` the guest accepted.
   size_t send_frames(LocalPort& port, std::span<const wire::Bytes> frames);
-  /// The same, and charges the time to the port's network.
-  size_t send_metered_frames(LocalPort& port, std::span<const wire::Bytes> frames);
+  /// The same with a timeout, and charges the time to the port's network.
+  ReceiveQueue::SendResult send_metered_frames(LocalPort& port,
+                                               std::span<const wire::Bytes> frames);
   /// These two are send_frames() for a port with a bridge. They add the frames that they have sent
   /// from the queues of other ports to `other_count`.
   size_t send_bridged_frames(LocalPort& port, std::span<const wire::Bytes> frames,
@@ -168,8 +171,12 @@ class LocalPorts {
   bool is_sharing_frames_ = false;
   /// Those frames that are in a queue by now, by their staged address and size.
   absl::flat_hash_map<std::pair<const uint8_t*, size_t>, SharedBytes> shared_frames_;
-  /// A stalled queue has grown since the last evict_frames().
+  /// The stalled queues may exceed the hold capacity.
   bool needs_eviction_ = false;
+  /// What hold_frames() has added since the last evict_frames().
+  size_t added_size_ = 0;
+  /// The last evict_frames() found far more than the normal hold capacity in use.
+  bool is_holding_charged_ = false;
   std::unique_ptr<uint8_t[]> copies_;
   size_t copies_size_ = 0;
   protocol::Time retry_at_ = protocol::kNever;

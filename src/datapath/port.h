@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <memory>
 #include <span>
 #include <vector>
@@ -34,6 +35,11 @@ class Port {
   /// Copies a prefix of `frames` to the guest without blocking, and returns its length. The caller
   /// offers the rest again later. A frame that can never be delivered is counted and consumed.
   virtual size_t send(std::span<const wire::Bytes> frames) = 0;
+  /// The same, but it may also stop after any frame once `timeout` has passed.
+  virtual size_t send_with_timeout(std::span<const wire::Bytes> frames,
+                                   std::chrono::nanoseconds /*timeout*/) {
+    return send(frames);
+  }
 
   /// Tells a VM move whether the guest runs here. kUnknown if the port type cannot tell.
   virtual GuestState get_guest_state() const = 0;

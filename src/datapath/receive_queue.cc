@@ -56,12 +56,13 @@ std::optional<size_t> ReceiveQueue::send_frames(size_t max_count, const Sender& 
   }
   // A send can take 100 microseconds, in which other workers must be able to read on.
   lock.unlock();
-  const size_t sent_count = frame_count == 0 ? 0 : sender(std::span(batch).first(frame_count));
+  const auto [sent_count, is_timed_out] =
+      frame_count == 0 ? SendResult{} : sender(std::span(batch).first(frame_count));
   lock.lock();
   for (size_t index = 0; index < sent_count; ++index) {
     pop_frame();
   }
-  is_stalled = sent_count < frame_count;
+  is_stalled = sent_count < frame_count && !is_timed_out;
   // Only now may another worker find the queue empty and send directly.
   frame_count_ = frames_.size();
   return sent_count;

@@ -38,8 +38,13 @@ class ReceiveQueue {
     wire::MacAddress sender = 0;
   };
   using Frames = std::deque<Frame>;
-  /// Returns how many of the frames the guest has accepted.
-  using Sender = std::function<size_t(std::span<const wire::Bytes>)>;
+  struct SendResult {
+    /// How many of the frames the guest has accepted.
+    size_t sent_count = 0;
+    /// The others were not offered to the guest.
+    bool is_timed_out = false;
+  };
+  using Sender = std::function<SendResult(std::span<const wire::Bytes>)>;
 
   /// Keeps other workers from sending for as long as it exists. It has no frames if one does so.
   class Reader {

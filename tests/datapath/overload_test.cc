@@ -50,11 +50,19 @@ struct FlowResult {
 struct CostlyPort final : datapath::Port {
   explicit CostlyPort(VirtualClock& clock) : clock(clock) {}
 
-  size_t receive(std::span<wire::Bytes> /*frames*/) override { return 0; }
+  size_t receive(std::span<wire::Bytes> frames) override {
+    const size_t count = std::min(frames.size(), unread_frames.size() - read_count);
+    std::copy_n(unread_frames.begin() + static_cast<ptrdiff_t>(read_count), count, frames.begin());
+    read_count += count;
+    return count;
+  }
+  size_t send_with_timeout(std::span<const wire::Bytes> frames, Duration timeout) override {
+    return send(frames.first(std::min<size_t>(frames.size(), timeout / write_cost + 1)));
+  }
   void release() override {}
   size_t send(std::span<const wire::Bytes> frames) override {
     for (const wire::Bytes frame : is_stalled ? frames.first(0) : frames) {
-      clock.time += kWriteCost;
+      clock.time += write_cost;
       const Time sent_time(Duration(wire::load_big_endian<uint64_t>(&frame[kStampOffset])));
       FlowResult& result = results[wire::load_mac(&frame[6])];
       EXPECT_GT(sent_time, std::exchange(result.last_sent_time, sent_time)) << "out of order";
@@ -68,7 +76,11 @@ struct CostlyPort final : datapath::Port {
 
   VirtualClock& clock;
   wire::MacAddress mac = 0;
+  datapath::Engine::PortId id = 0;
   bool is_stalled = false;
+  Duration write_cost = kWriteCost;
+  std::vector<Buffer> unread_frames;
+  size_t read_count = 0;
   /// By source.
   std::map<wire::MacAddress, FlowResult> results;
 };
@@ -99,7 +111,7 @@ class Overload : public ::testing::Test, datapath::Uplink, datapath::EngineObser
   CostlyPort& add_port(uint32_t vni) {
     CostlyPort& port = ports_.emplace_back(clock);
     port.mac = add_vm(vni, 0);
-    engine.attach_port({vni, port.mac}, port);
+    port.id = engine.attach_port({vni, port.mac}, port);
     return port;
   }
 
@@ -343,6 +355,26 @@ TEST_F(Overload, BroadcastsToStalledGuestsCostAnotherNetworkNoFrame) {
   expect_complete(quiet_port, quiet, 20ms);
 }
 
+TEST_F(Overload, BroadcastsToStalledGuestsAreShedBeforeTheyFillTheCapacityOfAStart) {
+  std::destroy_at(&engine);
+  new (&engine) datapath::Engine(make_engine());
+  schema::TableUpdate update;
+  update.add_hosts()->set_address(get_address(1));
+  engine.apply_tables(update);
+  engine.set_assignment({});
+  CostlyPort& quiet_port = add_port(kQuietVni);
+  for (int index = 0; index < 200; ++index) {
+    add_port(kNoisyVni).is_stalled = true;
+  }
+  const auto quiet = start_flow(kQuietVni, quiet_port.mac, 1000);
+  start_flow(kNoisyVni, wire::kBroadcastMac, 200'000);
+  clock.counters = &engine.get_counters();
+  run_for(300ms);
+  drain();
+  // Filling all of it would take 200 ms.
+  expect_complete(quiet_port, quiet, 70ms);
+}
+
 TEST_F(Overload, TheQueuedCopiesOfABroadcastShareTheirBytes) {
   for (int index = 0; index < 30; ++index) {
     add_port(kNoisyVni);
@@ -358,6 +390,41 @@ TEST_F(Overload, TheQueuedCopiesOfABroadcastShareTheirBytes) {
     });
   }
   EXPECT_GT(copy_count, 20 * buffers.size());
+}
+
+TEST_F(Overload, ABurstForASlowGuestDelaysAnotherNetworkByOneTimeout) {
+  CostlyPort& quiet_port = add_port(kQuietVni);
+  CostlyPort& slow_port = add_port(kNoisyVni);
+  slow_port.write_cost = 400us;
+  const auto quiet = start_flow(kQuietVni, quiet_port.mac, 1000);
+  const auto burst = start_flow(kNoisyVni, slow_port.mac, 500'000);
+  clock.time += 1ms;
+  run_for(1us);
+  flows[burst].next_time = protocol::kNever;
+  run_for(300ms);
+  drain();
+  expect_complete(quiet_port, quiet, 4ms);
+  expect_complete(slow_port, burst, 1s);
+}
+
+TEST_F(Overload, ALocalSenderIsReadNoFasterThanASlowGuestAccepts) {
+  CostlyPort& sender = add_port(kNoisyVni);
+  CostlyPort& slow_port = add_port(kNoisyVni);
+  slow_port.write_cost = 400us;
+  for (uint64_t stamp = 1; stamp <= 500; ++stamp) {
+    Buffer& frame = sender.unread_frames.emplace_back(
+        PacketBuilder(30).add_ipv4().add_ethernet(slow_port.mac, sender.mac).build());
+    wire::store_big_endian(&frame[kStampOffset], stamp);
+  }
+  const uint64_t& received_count = slow_port.results[sender.mac].received_count;
+  for (int round = 0; round < 500; ++round) {
+    const Time start_time = clock.time;
+    engine.poll_port(sender.id);
+    engine.run_timers();
+    ASSERT_LT(clock.time - start_time, 3ms);
+    ASSERT_LE(sender.read_count, received_count + datapath::kBatchSize);
+  }
+  EXPECT_EQ(received_count, 500);
 }
 
 TEST_F(Overload, AFloodOccupiesOnlyTheWorkerThatReceivesIt) {

@@ -74,7 +74,11 @@ class TapPort final : public Port {
 
   size_t receive(std::span<wire::Bytes> frames) override;
   void release() override {}
-  size_t send(std::span<const wire::Bytes> frames) override;
+  size_t send(std::span<const wire::Bytes> frames) override {
+    return send_with_timeout(frames, std::chrono::nanoseconds::max());
+  }
+  size_t send_with_timeout(std::span<const wire::Bytes> frames,
+                           std::chrono::nanoseconds timeout) override;
   datapath::GuestState get_guest_state() const override { return datapath::GuestState::kUnknown; }
   std::string get_interface_name() const override {
     ifreq request = {};
@@ -179,7 +183,9 @@ wire::Bytes TapPort::accept_packet(wire::MutableBytes packet) {
   return {};
 }
 
-size_t TapPort::send(std::span<const wire::Bytes> frames) {
+size_t TapPort::send_with_timeout(std::span<const wire::Bytes> frames,
+                                  std::chrono::nanoseconds timeout) {
+  const auto start_time = std::chrono::steady_clock::now();
   size_t sent_count = 0;
   while (is_started_ && sent_count < frames.size()) {
     const auto batch =
@@ -191,6 +197,9 @@ size_t TapPort::send(std::span<const wire::Bytes> frames) {
       break;
     }
     sent_count += count;
+    if (std::chrono::steady_clock::now() - start_time >= timeout) {
+      break;
+    }
   }
   return sent_count;
 }
