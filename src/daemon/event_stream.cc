@@ -1,6 +1,9 @@
 #include "daemon/event_stream.h"
 
 #include <fmt/format.h>
+#include <linux/sockios.h>
+#include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <nlohmann/json.hpp>
@@ -14,14 +17,22 @@ using namespace std::chrono_literals;
 
 constexpr size_t kMaxSubscriberCount = 16;
 constexpr protocol::Duration kRetryInterval = 10ms;
-/// Every line starts with it, and JSON escaping keeps it from appearing anywhere else.
-constexpr std::string_view kLinePrefix = R"({"version":1,)";
+/// While a subscriber has everything in its socket, but has not read it.
+constexpr protocol::Duration kReadCheckInterval = 50ms;
 
-void append_lost_event(std::string& unsent, uint64_t& lost_count) {
-  if (lost_count > 0) {
-    unsent += fmt::format("{}\"type\":\"lost\",\"count\":{}}}\n", kLinePrefix,
-                          std::exchange(lost_count, 0));
-  }
+/// An upper bound, which includes the kernel's overhead. SIZE_MAX once the connection is closed,
+/// because the kernel has then discarded the unread bytes.
+size_t get_unread_size(int socket) {
+  int size = 0;
+  pollfd entry = {.fd = socket};
+  return ::ioctl(socket, SIOCOUTQ, &size) == 0 && ::poll(&entry, 1, 0) == 0 ? size : SIZE_MAX;
+}
+
+/// True if the peer has closed `socket` without reading everything.
+bool is_reset(int socket) {
+  int error = 0;
+  socklen_t size = sizeof(error);
+  return ::getsockopt(socket, SOL_SOCKET, SO_ERROR, &error, &size) != 0 || error != 0;
 }
 
 }  // namespace
@@ -31,8 +42,8 @@ std::string format_too_big_event(const TooBigEvent& event, const std::string& vm
       R"({}"type":"too_big","vm":{},"vni":{},"mac":"{}","frame_size":{},"ip_mtu":{},)"
       R"("headers":"{:02x}"{}}})"
       "\n",
-      kLinePrefix, nlohmann::json(vm_name).dump(), event.vm.vni, common::format_mac(event.vm.mac),
-      event.frame_size, event.ip_mtu,
+      kEventLinePrefix, nlohmann::json(vm_name).dump(), event.vm.vni,
+      common::format_mac(event.vm.mac), event.frame_size, event.ip_mtu,
       fmt::join(std::span(event.headers).first(event.header_size), ""),
       event.is_suspected ? R"(,"suspected":true)" : "");
 }
@@ -67,61 +78,73 @@ void EventStream::close_queue(Queue& queue) {
     queues_.remove_if([&](const Queue& other) { return &other == &queue; });
     return;
   }
+  queue.events.finish_import();
+  if (!is_reset(queue.socket.get())) {
+    queue.events.forget_read_lines(0);
+  }
+  queue.events.discard_sent_lines();
   queue.watch = {};
   queue.socket.reset();
-  if (!queue.unsent.empty() && !queue.unsent.starts_with(kLinePrefix)) {
-    std::string replacement;
-    uint64_t lost_count = 1;
-    append_lost_event(replacement, lost_count);
-    queue.unsent.replace(0, queue.unsent.find('\n') + 1, replacement);
-  }
 }
 
 void EventStream::queue_event(std::string_view line) {
   for (Queue& queue : queues_) {
-    if (queue.unsent.size() + line.size() > kMaxQueueSize) {
-      ++queue.lost_count;
-    } else {
-      append_lost_event(queue.unsent, queue.lost_count);
-      queue.unsent += line;
-    }
+    queue.events.finish_import();
+    queue.events.add_event(line);
   }
 }
 
 void EventStream::count_lost_events(uint64_t event_count) {
   for (Queue& queue : queues_) {
-    queue.lost_count += event_count;
+    queue.events.count_lost_events(event_count);
   }
 }
 
 void EventStream::write_queues() {
-  for (Queue& queue : queues_) {
-    if (queue.unsent.size() < kMaxQueueSize / 2) {
-      append_lost_event(queue.unsent, queue.lost_count);
+  protocol::Duration delay = protocol::Duration::max();
+  for (auto& [socket, watch, events] : queues_) {
+    events.finish_import();
+    if (socket && events.has_unread_text()) {
+      events.forget_read_lines(get_unread_size(socket.get()));
     }
-    if (!queue.socket || queue.unsent.empty()) {
+    events.report_lost_events();
+    if (!socket) {
       continue;
     }
     // A closed connection is handled by its watch.
-    const ssize_t size = ::send(queue.socket.get(), queue.unsent.data(), queue.unsent.size(),
-                                MSG_DONTWAIT | MSG_NOSIGNAL);
-    queue.unsent.erase(0, std::max<ssize_t>(size, 0));
-    if (queue.unsent.empty() && queue.lost_count == 0) {
-      queue.unsent.shrink_to_fit();
-    } else if (!retry_timer_.is_pending()) {
-      retry_timer_.start(size > 0 ? kRetryInterval / 10 : kRetryInterval);
+    const std::string_view text = events.get_unsent_text();
+    const ssize_t size =
+        text.empty() ? 0
+                     : ::send(socket.get(), text.data(), text.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+    events.mark_sent(std::max<ssize_t>(size, 0));
+    if (!events.get_unsent_text().empty() || events.has_lost_events()) {
+      delay = std::min(delay, size > 0 ? kRetryInterval / 10 : kRetryInterval);
+    } else if (events.has_unread_text()) {
+      delay = std::min(delay, kReadCheckInterval);
     }
+  }
+  if (delay != protocol::Duration::max()) {
+    retry_timer_.start(delay);
+  }
+}
+
+void EventStream::prepare_export(admin::FrozenState& state, DescriptorList& descriptors) {
+  for (Queue& queue : queues_) {
+    queue.events.prepare_export(*state.add_event_queues(), descriptors);
   }
 }
 
 void EventStream::export_queues(admin::FrozenState& state, DescriptorList& descriptors) const {
+  int index = 0;
   for (const Queue& queue : queues_) {
-    admin::EventQueue& exported = *state.add_event_queues();
+    admin::EventQueue& exported = index < state.event_queues_size()
+                                      ? *state.mutable_event_queues(index)
+                                      : *state.add_event_queues();
     if (queue.socket) {
       exported.set_socket_descriptor(descriptors.add_duplicate(queue.socket.get()));
     }
-    exported.set_unsent(queue.unsent);
-    exported.set_lost_count(queue.lost_count);
+    queue.events.export_state(exported);
+    ++index;
   }
 }
 
@@ -132,8 +155,7 @@ void EventStream::import_queues(const admin::FrozenState& state, DescriptorList&
     if (exported.has_socket_descriptor()) {
       subscribe_queue(*queue, descriptors.take(exported.socket_descriptor()));
     }
-    queue->unsent = exported.unsent();
-    queue->lost_count = exported.lost_count();
+    queue->events.import_state(exported, descriptors);
     ++queue;
   }
 }

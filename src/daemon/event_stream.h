@@ -7,6 +7,7 @@
 
 #include "daemon/admin_channel.h"
 #include "daemon/event_loop.h"
+#include "daemon/event_queue.h"
 #include "daemon/worker_notifications.h"
 
 namespace overlay::daemon {
@@ -16,8 +17,6 @@ std::string format_too_big_event(const TooBigEvent& event, const std::string& vm
 
 class EventStream {
  public:
-  static constexpr size_t kMaxQueueSize = size_t{4} << 20;
-
   /// `listener` is non-blocking.
   EventStream(EventLoop& loop, common::FileDescriptor listener);
 
@@ -28,6 +27,8 @@ class EventStream {
   void count_lost_events(uint64_t event_count);
   void write_queues();
 
+  /// Does most of the work of export_queues(), which must follow before the event loop runs.
+  void prepare_export(admin::FrozenState& state, DescriptorList& descriptors);
   void export_queues(admin::FrozenState& state, DescriptorList& descriptors) const;
   /// Writes nothing until write_queues().
   void import_queues(const admin::FrozenState& state, DescriptorList& descriptors);
@@ -37,10 +38,7 @@ class EventStream {
     /// Absent for the one queue that exists while nobody is subscribed.
     common::FileDescriptor socket;
     io::Poller::Watch watch;
-    /// Whole lines, but for the rest of a line that was written in part.
-    std::string unsent;
-    /// Events that followed `unsent`.
-    uint64_t lost_count = 0;
+    EventQueue events;
   };
 
   void accept_subscribers();

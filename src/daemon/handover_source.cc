@@ -12,6 +12,7 @@
 #include "common/unix_socket.h"
 #include "daemon/exit_status.h"
 #include "daemon/format_names.h"
+#include "daemon/memory_file.h"
 #include "daemon/realtime_priority.h"
 #include "protocol/generation.h"
 
@@ -22,6 +23,8 @@ using namespace std::chrono_literals;
 
 /// Controller messages wait while the new process prepares.
 constexpr std::chrono::milliseconds kPrepareTimeout = 2s;
+/// Added to that for each address in the tables of each worker.
+constexpr std::chrono::microseconds kAddressLoadTimeout = 10us;
 constexpr std::chrono::milliseconds kMaxFreezeTimeout = 1s;
 /// From each request to prepare. It outlasts the attempt, including its rounds of queue copies.
 constexpr std::chrono::milliseconds kAliasSuspensionDuration = 10s;
@@ -32,6 +35,18 @@ constexpr std::chrono::milliseconds kKillDelay = 5s;
 /// Queue memory that may be left for the pause, which it prolongs by up to 0.3 ms.
 constexpr size_t kMaxFrozenQueueSize = size_t{64} << 10;
 constexpr size_t kMaxQueueRoundSize = size_t{4} << 20;
+/// A larger state of an engine gets a file, so that the workers copy theirs in parallel.
+constexpr size_t kMaxInlineStateSize = size_t{512} << 10;
+
+std::chrono::milliseconds get_prepare_timeout(const schema::TableUpdate& tables,
+                                              uint32_t worker_count) {
+  int64_t address_count = 0;
+  for (const schema::Vm& vm : tables.vms()) {
+    address_count += 1 + vm.extra_macs_size();
+  }
+  return kPrepareTimeout + std::chrono::floor<std::chrono::seconds>(kAddressLoadTimeout *
+                                                                    address_count * worker_count);
+}
 
 void kill_process(const common::FileDescriptor& pidfd) {
   ::syscall(SYS_pidfd_send_signal, pidfd.get(), SIGKILL, nullptr, 0);
@@ -63,7 +78,7 @@ HandoverSource::HandoverSource(const Config& config, EventLoop& loop, HostResour
                                                  attempt_->freeze_timeout
                                                      ? "a write of the state file did not finish"
                                                      : "it was not ready to freeze",
-                                                 kPrepareTimeout.count()));
+                                                 attempt_->prepare_timeout.count()));
                      }),
       kill_timer_(loop, [this] { kill_hung_processes(); }) {}
 
@@ -165,6 +180,8 @@ void HandoverSource::handle_prepare(const admin::PrepareRequest& request,
   DescriptorList descriptors;
   *preparation.mutable_assignment() = host_.state.get_assignment().value();
   *preparation.mutable_tables() = host_.state.get_tables().make_snapshot();
+  attempt->prepare_timeout = get_prepare_timeout(preparation.tables(), request.worker_count());
+  attempt->accepts_state_files = request.accepts_state_files();
   const std::vector<uint32_t>& dscp_values = config_.dscp_classes.get_values();
   preparation.mutable_dscp_classes()->Assign(dscp_values.begin(), dscp_values.end());
   preparation.set_lock_descriptor(descriptors.add_duplicate(host_.lock.get()));
@@ -179,7 +196,7 @@ void HandoverSource::handle_prepare(const admin::PrepareRequest& request,
   if (send_response(connection, response, descriptors)) {
     spdlog::info("preparing a handover to process {}", pid);
     attempt_ = std::move(attempt);
-    prepare_timer_.start(kPrepareTimeout);
+    prepare_timer_.start(attempt_->prepare_timeout);
     attempt_->heap.prefault_memory(state_size);
     for (uint32_t index = 0; index < config_.uplink.worker_count; ++index) {
       attempt_->heap.prefault_memory(state_sizes[index], [&](const Task& task) {
@@ -229,7 +246,7 @@ void HandoverSource::handle_copy_queues(const AdminConnection& connection) {
   changes.set_changes(std::move(round.changes));
   // After a short round, the queues have had little time to grow.
   changes.set_has_long_queues(round.byte_count > kMaxFrozenQueueSize);
-  prepare_timer_.start(kPrepareTimeout);
+  prepare_timer_.start(attempt_->prepare_timeout);
   send_response(connection, response);
 }
 
@@ -262,15 +279,23 @@ void HandoverSource::freeze() {
   for (uint32_t index = 0; index < config_.uplink.worker_count; ++index) {
     state.add_engine_states();
   }
+  DescriptorList descriptors;
+  if (attempt_->accepts_state_files) {
+    try {
+      callbacks_.collect_notifications();
+      host_.events->prepare_export(state, descriptors);
+    } catch (const std::runtime_error& error) {
+      abort_attempt(error.what());
+      return;
+    }
+  }
   std::optional<RealtimePriority> priority(attempt_->worker_threads);
   const protocol::Time freeze_time = get_monotonic_time();
   state.set_freeze_time_ns(freeze_time.time_since_epoch().count());
   std::string failure;
   try {
-    host_.data_plane->pause_forwarding([&](Worker& worker) {
-      state.set_engine_states(worker.get_index(), worker.get_engine().export_state());
-    });
-    send_frozen_state(response);
+    export_engines(state, descriptors);
+    send_frozen_state(response, descriptors);
     // A large state takes about as long to import as to export.
     const auto timeout = std::min(
         attempt_->freeze_timeout.value() +
@@ -294,6 +319,23 @@ void HandoverSource::freeze() {
   host_.data_plane->resume_forwarding();
   host_.events->write_queues();
   abort_attempt(failure);
+}
+
+void HandoverSource::export_engines(admin::FrozenState& state, DescriptorList& descriptors) const {
+  std::vector<common::FileDescriptor> files(config_.uplink.worker_count);
+  host_.data_plane->pause_forwarding([&](Worker& worker) {
+    std::string engine_state = worker.get_engine().export_state();
+    if (attempt_->accepts_state_files && engine_state.size() > kMaxInlineStateSize) {
+      files[worker.get_index()] = write_memory_file(engine_state);
+    } else {
+      state.set_engine_states(worker.get_index(), std::move(engine_state));
+    }
+  });
+  for (uint32_t index = 0; index < files.size(); ++index) {
+    if (files[index]) {
+      (*state.mutable_engine_state_descriptors())[index] = descriptors.add(std::move(files[index]));
+    }
+  }
 }
 
 void HandoverSource::finish_committed_attempt() const {
@@ -333,9 +375,9 @@ void HandoverSource::restart_after_failed_commit() const {
   throw RestartRequest();
 }
 
-void HandoverSource::send_frozen_state(admin::Response& response) const {
+void HandoverSource::send_frozen_state(admin::Response& response,
+                                       DescriptorList& descriptors) const {
   admin::FrozenState& state = *response.mutable_frozen_state();
-  DescriptorList descriptors;
   for (const auto& worker : host_.data_plane->get_workers()) {
     if (worker->get_uplink().get_generation() !=
         attempt_->uplink_generations[worker->get_index()]) {

@@ -51,6 +51,8 @@ class HandoverSource {
     datapath::QueueCopier queue_copier;
     HeapReserve heap;
     NewProcess process;
+    bool accepts_state_files = false;
+    std::chrono::milliseconds prepare_timeout{};
     std::vector<pthread_t> worker_threads;
     std::vector<uint64_t> uplink_generations;
     std::map<datapath::VmKey, uint64_t> port_generations;
@@ -70,9 +72,11 @@ class HandoverSource {
   void export_devices(Attempt& attempt, admin::Preparation& preparation,
                       DescriptorList& descriptors) const;
   void freeze();
+  /// Stops forwarding, and adds the engines' states to `state`.
+  void export_engines(admin::FrozenState& state, DescriptorList& descriptors) const;
   [[noreturn]] void finish_committed_attempt() const;
   [[noreturn]] void restart_after_failed_commit() const;
-  void send_frozen_state(admin::Response& response) const;
+  void send_frozen_state(admin::Response& response, DescriptorList& descriptors) const;
   void abort_attempt(const std::string& reason);
   void kill_hung_processes();
 

@@ -2,11 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include <future>
 #include <thread>
 
 #include "daemon/exit_status.h"
 #include "daemon/handover.h"
 #include "daemon/heap_reserve.h"
+#include "daemon/memory_file.h"
 #include "daemon/realtime_priority.h"
 #include "daemon/signals.h"
 #include "datapath/queue_copier.h"
@@ -75,6 +77,18 @@ std::vector<std::unique_ptr<io::Uplink>> import_uplinks(const io::UplinkConfig& 
   }
 }
 
+// Not on the workers' threads, which have the priority and the CPUs of those that still forward.
+void load_tables(DataPlane& data_plane, const schema::TableUpdate& tables) {
+  std::vector<std::future<void>> results;
+  for (const auto& worker : data_plane.get_workers()) {
+    results.push_back(std::async(results.empty() ? std::launch::deferred : std::launch::async,
+                                 [&] { worker->get_engine().apply_tables(tables); }));
+  }
+  for (std::future<void>& result : results) {
+    result.get();
+  }
+}
+
 HostResources import_preparation(const DataPlane::Dependencies& dependencies, EventLoop& loop,
                                  const admin::Preparation& preparation,
                                  DescriptorList& descriptors) {
@@ -99,9 +113,7 @@ HostResources import_preparation(const DataPlane::Dependencies& dependencies, Ev
       .data_plane = std::make_unique<DataPlane>(
           dependencies, record, import_uplinks(uplink_config, preparation, descriptors))};
   host.state.mark_unsaved();
-  for (const auto& worker : host.data_plane->get_workers()) {
-    worker->get_engine().apply_tables(preparation.tables());
-  }
+  load_tables(*host.data_plane, preparation.tables());
   for (const admin::Port& port : preparation.ports()) {
     import_port(host, port, descriptors);
   }
@@ -137,9 +149,24 @@ void import_frozen_state(HostResources& host, const admin::FrozenState& state,
       std::cmp_not_equal(state.uplink_positions_size(), workers.size())) {
     throw std::runtime_error("the frozen state is for a different number of workers");
   }
+  std::vector<common::FileDescriptor> files(workers.size());
+  for (const auto& [index, descriptor] : state.engine_state_descriptors()) {
+    files.at(index) = descriptors.take(descriptor);
+  }
   for (const auto& worker : workers) {
     worker->get_uplink().import_position(state.uplink_positions(worker->get_index()));
-    worker->get_engine().import_state(state.engine_states(worker->get_index()));
+    if (!files[worker->get_index()]) {
+      worker->get_engine().import_state(state.engine_states(worker->get_index()));
+    }
+  }
+  if (!state.engine_state_descriptors().empty()) {
+    spdlog::info("handover: importing {} large engine state(s) in parallel",
+                 state.engine_state_descriptors_size());
+    host.data_plane->run_on_workers([&](Worker& worker) {
+      if (const common::FileDescriptor& file = files[worker.get_index()]) {
+        worker.get_engine().import_state(read_memory_file(file));
+      }
+    });
   }
   host.events->import_queues(state, descriptors);
 }
@@ -154,6 +181,7 @@ HostResources attempt_handover(const DataPlane::Dependencies& dependencies, Even
   request.mutable_prepare()->set_address(config.uplink.address);
   request.mutable_prepare()->set_build_formats(config.uplink.formats);
   request.mutable_prepare()->set_worker_count(config.uplink.worker_count);
+  request.mutable_prepare()->set_accepts_state_files(true);
   request.mutable_prepare()->set_generation(wire::kGeneration);
   request.mutable_prepare()->set_capabilities(wire::kLocalCapabilities);
   DescriptorList descriptors;

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <vector>
 
+#include "daemon/network_shares.h"
 #include "daemon/task_queue.h"
 #include "datapath/engine.h"
 
@@ -23,7 +24,7 @@ class WorkerNotifications {
  public:
   struct Batch {
     std::vector<TooBigEvent> too_big_events;
-    /// Events that followed `too_big_events` and did not fit.
+    /// Events that did not fit.
     uint64_t lost_event_count = 0;
     bool has_move_progress = false;
   };
@@ -34,7 +35,8 @@ class WorkerNotifications {
   void add_too_big_event(const TooBigEvent& event) {
     const std::lock_guard lock(mutex_);
     announce_entry();
-    if (batch_.too_big_events.size() < kMaxEventCount) {
+    if (shares_.has_room(event.vm.vni, 1)) {
+      shares_.add_entry(event.vm.vni, 1);
       batch_.too_big_events.push_back(event);
     } else {
       ++batch_.lost_event_count;
@@ -49,11 +51,12 @@ class WorkerNotifications {
 
   Batch take_batch() {
     const std::lock_guard lock(mutex_);
+    shares_ = NetworkShares(kMaxNetworkEventCount);
     return std::exchange(batch_, {});
   }
 
  private:
-  static constexpr size_t kMaxEventCount = 16384;
+  static constexpr size_t kMaxNetworkEventCount = 16384;
 
   void announce_entry() {
     if (batch_.too_big_events.empty() && !batch_.has_move_progress) {
@@ -64,6 +67,7 @@ class WorkerNotifications {
   Task on_pending_;
   std::mutex mutex_;
   Batch batch_;
+  NetworkShares shares_{kMaxNetworkEventCount};
 };
 
 }  // namespace overlay::daemon

@@ -14,10 +14,10 @@ using namespace std::chrono_literals;
 
 class EventStreamTest : public ::testing::Test {
  protected:
-  void publish_events(uint32_t event_count) {
+  void publish_events(uint32_t event_count, uint32_t vni = 1) {
     for (uint32_t index = 0; index < event_count; ++index) {
-      stream_.queue_event(
-          format_too_big_event({.frame_size = next_number_++, .header_size = 128}, "web"));
+      stream_.queue_event(format_too_big_event(
+          {.vm = {vni, 2}, .frame_size = next_number_++, .header_size = 128}, "web"));
     }
     stream_.write_queues();
   }
@@ -87,6 +87,71 @@ TEST_F(EventStreamTest, HalfClosedSubscriberKeepsReceiving) {
   run_loop_once();
   publish_events(1);
   EXPECT_EQ(read_events(socket), 0U);
+}
+
+TEST_F(EventStreamTest, AFloodLeavesRoomForAnotherNetwork) {
+  publish_events(30'000, 2);
+  publish_events(30'000, 3);
+  const common::FileDescriptor socket = common::connect_unix(path_);
+  publish_events(300);
+  std::string text;
+  const protocol::Time deadline = get_monotonic_time() + 60s;
+  while (text.find(R"("frame_size":60299)") == std::string::npos &&
+         get_monotonic_time() < deadline) {
+    run_loop_once();
+    std::array<char, 1 << 18> buffer;
+    const ssize_t size = ::recv(socket.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+    text.append(buffer.data(), std::max<ssize_t>(size, 0));
+  }
+  for (int number = 60'000; number < 60'300; ++number) {
+    text.erase(0, text.find(R"("frame_size":)" + std::to_string(number)));
+    ASSERT_FALSE(text.empty()) << number;
+  }
+}
+
+TEST_F(EventStreamTest, EventsThatASubscriberLeftUnreadCountAsLost) {
+  for (const uint32_t event_count : {3, 2000}) {
+    const uint32_t position = next_number_;
+    common::FileDescriptor first = common::connect_unix(path_);
+    run_loop_once();
+    publish_events(event_count);
+    first.reset();
+    stream_.write_queues();
+    run_loop_once();
+    EXPECT_GT(read_events(common::connect_unix(path_), position), 0U);
+    run_loop_once();
+  }
+}
+
+TEST_F(EventStreamTest, AHandoverPassesOnlyTheLatestEventsInItsPause) {
+  const common::FileDescriptor socket = common::connect_unix(path_);
+  run_loop_once();
+  publish_events(5000);
+  admin::FrozenState state;
+  DescriptorList descriptors;
+  stream_.prepare_export(state, descriptors);
+  stream_.queue_event(format_too_big_event({.frame_size = next_number_++}, "web"));
+  stream_.export_queues(state, descriptors);
+  EXPECT_LT(state.ByteSizeLong(), 500U);
+
+  std::destroy_at(&stream_);
+  std::construct_at(&stream_, loop_,
+                    common::listen_unix(directory_.get_path() / "new.sock", SOCK_STREAM));
+  stream_.import_queues(state, descriptors);
+  stream_.write_queues();
+  EXPECT_EQ(read_events(socket), 0U);
+}
+
+TEST(WorkerNotificationsTest, AFloodLeavesRoomForAnotherNetwork) {
+  WorkerNotifications notifications([] {});
+  for (int index = 0; index < 100'300; ++index) {
+    notifications.add_too_big_event({.vm = {index < 100'000 ? 2U : 1U, 2}});
+  }
+  const WorkerNotifications::Batch batch = notifications.take_batch();
+  EXPECT_EQ(std::ranges::count(batch.too_big_events, 1U,
+                               [](const TooBigEvent& event) { return event.vm.vni; }),
+            300);
+  EXPECT_EQ(batch.too_big_events.size() + batch.lost_event_count, 100'300U);
 }
 
 TEST(EventFormatTest, NameStaysText) {

@@ -271,6 +271,20 @@ def test_long_queue_of_a_stalled_guest_carries_over_in_order(fleet, worker_count
     assert destination.receive_number(0.05) is None
 
 
+def test_frames_held_for_a_paused_peer_carry_over_in_a_file(fleet):
+    first, second = fleet.start_pair(settings="workers = 2")
+    source, destination = first.open_guest(), second.open_guest()
+    second.process.pause()
+    frame_count = 1000
+    for number in range(frame_count):
+        source.send_number(destination, number, frame_size=1000)
+    first.hand_over()
+    assert "importing 1 large engine state(s) in parallel" in first.process.read_log()
+    second.process.handle.send_signal(signal.SIGCONT)
+    assert [destination.receive_number(TIMEOUT) for _ in range(frame_count)] == list(
+        range(frame_count))
+
+
 def test_events_and_subscriber_carry_over(fleet):
     first, second = fleet.start_pair(settings="underlay_mtu = 1300")
     subprocess.run(["ip", "link", "set", first.interface, "mtu", "1500"], check=True)
