@@ -13,7 +13,7 @@ with exempt host 'gateway'". `apply --wait --skip-absent` exits 0, and 0 of 50 f
 was live.
 
 **Fix:** a stale inventory gives no verdict. The check for exempt peers is skipped, and other refusals are
-sent as UNAVAILABLE, on which no release exits or stops trusting its disk. A live `overlayd` never exits on a
+sent as UNAVAILABLE or DATA_LOSS, on which no release exits or stops trusting its disk. A live `overlayd` never exits on a
 refusal, but forwards and shows it as its error.
 
 **Cost:** a live host with a refused build gets no tables until it is handed over to another build.

@@ -89,9 +89,9 @@ std::vector<grpc::Status> decide_joins(const std::vector<std::shared_ptr<HostStr
   for (const auto& stream : candidates) {
     grpc::Status status =
         stream->is_closed() ? grpc::Status::CANCELLED : decide_join(stream->get_hello(), decision);
-    // NOT_FOUND keeps a starting host from forwarding.
+    // NOT_FOUND keeps a starting host from forwarding, and DATA_LOSS withdraws it.
     if (status.error_code() == grpc::NOT_FOUND && decision.lost_revision != 0) {
-      status = {grpc::UNAVAILABLE, "the store was restored, and " + status.error_message()};
+      status = {grpc::DATA_LOSS, "the store was restored, and " + status.error_message()};
     }
     statuses.push_back(std::move(status));
   }

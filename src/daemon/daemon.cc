@@ -409,7 +409,10 @@ void Daemon::on_stream_closed(const std::string& endpoint, const grpc::Status& s
   if (std::exchange(endpoint_errors_[endpoint], error) != error) {
     spdlog::warn("controller {}: {}", endpoint, error);
   }
-  is_absent_from_inventory_ |= status.error_code() == grpc::StatusCode::NOT_FOUND;
+  // DATA_LOSS says that the inventory which lacks this host is that of a backup.
+  is_absent_from_inventory_ =
+      status.error_code() == grpc::StatusCode::NOT_FOUND ||
+      (is_absent_from_inventory_ && status.error_code() != grpc::StatusCode::DATA_LOSS);
   controller_endpoint_.clear();
   // The next stream starts with a snapshot and the assignment.
   controller_messages_.clear();

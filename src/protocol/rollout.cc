@@ -134,13 +134,18 @@ bool is_ahead_of_store(const HostRollout& host, const schema::Assignment& saved)
          (saved.stage() < host.lowest || saved.stage() > host.highest);
 }
 
+/// In a finalized fleet, a host at `legacy` is exempt, whatever a stale host list says.
+bool may_be_exempt(const Rollout& rollout, const HostRollout& host, Stage stage) {
+  return !host.is_managed || (rollout.is_host_list_stale && stage == STAGE_LEGACY);
+}
+
 void mark_finalized(Rollout& rollout) {
   rollout.is_finalized = true;
   rollout.fleet_target = STAGE_CONTRACTED;
   ++rollout.epoch;
   for (auto& [name, host] : rollout.hosts) {
     host.target = STAGE_CONTRACTED;
-    if (host.is_managed) {
+    if (host.needs_readback || !may_be_exempt(rollout, host, host.stage)) {
       assign_stage(host, STAGE_CONTRACTED, rollout.epoch);
     }
   }
@@ -188,6 +193,20 @@ std::pair<Stage, Stage> find_read_back_range(const Rollout& rollout) {
   return {lowest, highest};
 }
 
+/// Among the hosts that were read back or, if there is none, among the other managed ones.
+Stage find_highest_stage(const Rollout& rollout, bool includes_absent_hosts) {
+  auto [lowest, highest] = find_read_back_range(rollout);
+  if (lowest <= highest) {
+    return highest;
+  }
+  for (const auto& [name, host] : rollout.hosts) {
+    if (host.is_managed && (includes_absent_hosts || !host.needs_readback)) {
+      highest = std::max(highest, host.stage);
+    }
+  }
+  return highest;
+}
+
 /// A host that rejoined with an empty or old disk has the backup's stage. If that cannot coexist
 /// with the stages that were read back, it is outdated and must not pull the others toward it.
 void align_outdated_hosts(Rollout& rollout) {
@@ -195,8 +214,9 @@ void align_outdated_hosts(Rollout& rollout) {
   const Stage floor = get_floor(highest);
   const Stage ceiling = get_ceiling(lowest);
   for (auto& [name, host] : rollout.hosts) {
-    if (floor <= ceiling && host.is_managed && !host.needs_readback && !host.is_read_back &&
-        !host.lacks_format(wire::kNewFormat) && (host.stage < floor || host.stage > ceiling)) {
+    if (!rollout.is_finalized && floor <= ceiling && host.is_managed && !host.needs_readback &&
+        !host.is_read_back && !host.lacks_format(wire::kNewFormat) &&
+        (host.stage < floor || host.stage > ceiling)) {
       host.target = std::clamp(host.stage, floor, ceiling);
       assign_stage(host, host.target, ++rollout.epoch);
     }
@@ -210,7 +230,9 @@ void read_back_assignment(Rollout& rollout, HostRollout& host, const schema::Ass
   // Only a managed host is ever assigned more than `legacy`.
   host.is_managed = host.is_managed || saved.stage() > STAGE_LEGACY;
   host.is_exempt = host.is_exempt && !host.is_managed;
-  host.target = rollout.is_finalized ? STAGE_CONTRACTED : saved.stage();
+  host.target = rollout.is_finalized && !may_be_exempt(rollout, host, saved.stage())
+                    ? STAGE_CONTRACTED
+                    : saved.stage();
   host.confirmed_epoch = rollout.epoch;
   assign_stage(host, host.target, ++rollout.epoch);
   // The host may not have confirmed `saved`, and its disk may hold the step before, on either side.
@@ -344,11 +366,8 @@ void Rollout::begin_next_cutover() {
 
 // The backup's targets may have been reversed since, so every host stays in its current stage.
 void Rollout::start_recovery(uint64_t lost_epoch) {
-  if (is_recovering()) {
-    epoch = std::max(epoch, skip_recovery_gap(lost_epoch));
-    return;
-  }
-  epoch = skip_recovery_gap(std::max(epoch, lost_epoch));
+  epoch = is_recovering() ? std::max(epoch, skip_recovery_gap(lost_epoch))
+                          : skip_recovery_gap(std::max(epoch, lost_epoch));
   is_rollback_forced = false;
   for (auto& [name, host] : hosts) {
     host.needs_readback = host.is_managed;
@@ -364,7 +383,11 @@ void Rollout::recover_host(const std::string& name, bool is_managed, bool is_exe
   if (is_managed && host.is_managed && !is_new) {
     return;
   }
-  const Stage stage = is_managed && is_finalized ? STAGE_CONTRACTED : STAGE_LEGACY;
+  // The stage of a new host, unless it turns out to have saved one.
+  const Stage floor = is_finalized
+                          ? STAGE_CONTRACTED
+                          : get_floor(find_highest_stage(*this, /*includes_absent_hosts=*/true));
+  const Stage stage = is_managed ? floor : STAGE_LEGACY;
   ++epoch;
   host = {.is_managed = is_managed,
           .is_exempt = is_exempt,
@@ -379,13 +402,18 @@ void Rollout::recover_host(const std::string& name, bool is_managed, bool is_exe
 }
 
 void Rollout::accept_host_list() {
-  const Stage highest = find_read_back_range(*this).second;
-  for (const auto& [name, host] : hosts) {
+  const Stage highest = find_highest_stage(*this, /*includes_absent_hosts=*/false);
+  for (auto& [name, host] : hosts) {
+    if (is_finalized && host.is_managed && host.stage != STAGE_CONTRACTED) {
+      host.target = STAGE_CONTRACTED;
+      assign_stage(host, STAGE_CONTRACTED, ++epoch);
+    }
     if (!host.is_managed && !host.is_exempt) {
       check_unmanaged_is_allowed(*this, name, highest);
     }
   }
   is_host_list_stale = false;
+  align_outdated_hosts(*this);
   derive_fleet_target(*this);
 }
 
@@ -417,8 +445,12 @@ JoinResult Rollout::join(const std::string& name, wire::FormatSet build_formats,
   bool is_first_rejoin = host.needs_readback;
   if (saved_assignment && (is_assignment_lost(host, *saved_assignment, origin) ||
                            (saved_assignment->finalized() && !is_finalized))) {
-    result.detected_restore = !is_recovering();
-    start_recovery(saved_assignment->epoch());
+    // A recovery that has not replaced this epoch may be one that the backup holds.
+    result.detected_restore =
+        !is_recovering() || skip_recovery_gap(saved_assignment->epoch()) > epoch;
+    if (result.detected_restore) {
+      start_recovery(saved_assignment->epoch());
+    }
     read_back_assignment(*this, host, *saved_assignment);
     host.is_read_back = is_first_rejoin = true;
   } else if (saved_assignment && host.needs_readback && host.has_ever_confirmed &&
