@@ -214,6 +214,14 @@ class Cluster:
             member.data_directory.rename(f"{member.data_directory}-{next(PORTS)}")
             self.run_etcdctl("snapshot", "restore", self.directory / "backup.db", *member.identity)
             member.start()
+        self.wait_for_store()
+
+    def wait_for_store(self):
+        """`status` exits 1 until a running controller has reconnected to a restarted etcd."""
+        for controller in self.controllers:
+            command = self.make_ctl_command("status", controllers=[controller])
+            wait_until(lambda: not controller.process
+                       or subprocess.run(**command, capture_output=True).returncode == 0)
 
     def get_dashboard_token(self):
         return (self.credentials / "controller/dashboard.token").read_text().strip()

@@ -172,6 +172,7 @@ def test_fleet_is_read_back_into_an_empty_store(cluster):
     cluster.members[0].kill()
     shutil.rmtree(cluster.members[0].data_directory)
     cluster.members[0].start()
+    cluster.wait_for_store()
     wait_until(lambda: cluster.get_status()["is_inventory_stale"])
     cluster.run_ctl("apply", cluster.write_inventory(cluster.inventory), "--wait")
     cluster.run_ctl("wait")
