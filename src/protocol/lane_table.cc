@@ -292,7 +292,10 @@ LaneTable::Changes LaneTable::select_paths(const PeerSession& session, const Lan
   load_record();
   collect_send_times();
   is_spread_ |= was_spread_ && now - record_.get_start_time() < kLeaseDuration;
-  is_paused_ = demand.may_pause && !session.is_unleased() &&
+  // A pause keeps frames out of a filtered port as the cross-check does, and would hide its
+  // absence.
+  const bool may_pause = demand.may_pause && is_enabled(Safeguard::kCrossCheck);
+  is_paused_ = may_pause && !session.is_unleased() &&
                session.get_monitor(session.get_target()).needs_reply() &&
                (is_paused_ || session.is_silent(kPathTimeout, now));
   Changes changes;
@@ -300,7 +303,7 @@ LaneTable::Changes LaneTable::select_paths(const PeerSession& session, const Lan
     changes.has_path_failed |= edit_path(path).update_health(session, now);
     edit_path(path).set_repeatable(!has_path(demand.unrepeatable_paths, path), demand.may_hold,
                                    now);
-    edit_path(path).set_pausing(demand.may_pause);
+    edit_path(path).set_pausing(may_pause);
   });
   failed_at_ = changes.has_path_failed ? now : failed_at_;
   if (session.is_unleased() && !earlier_epoch_.is_settled()) {
