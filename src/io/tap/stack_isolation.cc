@@ -19,7 +19,7 @@
 
 #include "common/system_error.h"
 #include "io/interface_request.h"
-#include "io/netlink.h"
+#include "io/nftables.h"
 #include "wire/headers.h"
 
 // These conflict with the C library's headers unless they come after them.
@@ -28,38 +28,13 @@
 #include <linux/if_tun.h>
 #include <linux/netfilter.h>
 #include <linux/netfilter/nf_tables.h>
-#include <linux/netfilter/nfnetlink.h>
 #include <linux/netfilter_bridge.h>
 #include <linux/sockios.h>
 
 namespace overlay::io::tap {
 namespace {
 
-using Message = std::unique_ptr<nl_msg, decltype(&::nlmsg_free)>;
-
-Message make_message(int type, int flags, uint8_t family, uint16_t resource) {
-  Message message(::nlmsg_alloc_simple(type, NLM_F_REQUEST | flags), ::nlmsg_free);
-  nfgenmsg header = {family, NFNETLINK_V0, htons(resource)};
-  ::nlmsg_append(message.get(), &header, sizeof(header), NLMSG_ALIGNTO);
-  return message;
-}
-
-void put_number(nl_msg* message, int type, uint32_t value) {
-  ::nla_put_u32(message, type, htonl(value));
-}
-
-void put_nested(nl_msg* message, int type, const std::function<void()>& put_content) {
-  nlattr* start = ::nla_nest_start(message, type | NLA_F_NESTED);
-  put_content();
-  ::nla_nest_end(message, start);
-}
-
-void put_expression(nl_msg* message, const char* name, const std::function<void()>& put_data) {
-  put_nested(message, NFTA_LIST_ELEM, [&] {
-    ::nla_put_string(message, NFTA_EXPR_NAME, name);
-    put_nested(message, NFTA_EXPR_DATA, put_data);
-  });
-}
+using namespace nftables;
 
 /// `meta pkttype set other`.
 void put_packet_type_rule(nl_msg* message) {
@@ -331,19 +306,10 @@ class StackIsolation::Table {
   /// Runs a transaction of one command, and returns a libnl error code.
   int run_command(uint8_t family, int command, int flags,
                   const std::function<void(nl_msg*)>& put_attributes) {
-    const std::array messages = {
-        make_message(NFNL_MSG_BATCH_BEGIN, 0, AF_UNSPEC, NFNL_SUBSYS_NFTABLES),
-        make_message(NFNL_SUBSYS_NFTABLES << 8 | command, NLM_F_ACK | flags, family, 0),
-        make_message(NFNL_MSG_BATCH_END, 0, AF_UNSPEC, NFNL_SUBSYS_NFTABLES)};
-    put_attributes(messages[1].get());
-    std::string batch;
-    for (const Message& message : messages) {
-      const nlmsghdr* header = ::nlmsg_hdr(message.get());
-      batch.append(reinterpret_cast<const char*>(header), NLMSG_ALIGN(header->nlmsg_len));
-    }
+    std::vector<Message> commands;
+    put_attributes(commands.emplace_back(make_command(command, flags, family)).get());
     const std::lock_guard lock(mutex_);
-    const int result = ::nl_sendto(socket_.get(), batch.data(), batch.size());
-    return result < 0 ? result : ::nl_wait_for_ack(socket_.get());
+    return run_transaction(socket_.get(), commands);
   }
 
   /// One for each family. Only a host with a bridged device needs the second.
