@@ -37,6 +37,9 @@ constexpr size_t kMaxFrozenQueueSize = size_t{64} << 10;
 constexpr size_t kMaxQueueRoundSize = size_t{4} << 20;
 /// A larger state of an engine gets a file, so that the workers copy theirs in parallel.
 constexpr size_t kMaxInlineStateSize = size_t{512} << 10;
+/// Passing more can take so long that other tenants' rings overflow, or that kMaxFreezeTimeout
+/// aborts the attempt. It is above the default hold capacity.
+constexpr size_t kMaxEngineStateSize = size_t{24} << 20;
 
 std::chrono::milliseconds get_prepare_timeout(const schema::TableUpdate& tables,
                                               uint32_t worker_count) {
@@ -160,13 +163,21 @@ void HandoverSource::handle_prepare(const admin::PrepareRequest& request,
     send_error(connection, refusal->reason, refusal->is_retryable);
     return;
   }
+  const std::vector<size_t> state_sizes = host_.data_plane->collect_from_workers(
+      [](Worker& worker) { return worker.get_engine().estimate_state_size(); });
+  if (std::ranges::max(state_sizes) > kMaxEngineStateSize) {
+    send_error(connection,
+               fmt::format("a worker holds over {} MiB of frames for silent peers or moving VMs, "
+                           "and the pause to pass them on would cost other tenants frames",
+                           kMaxEngineStateSize >> 20),
+               true);
+    return;
+  }
   gate_.record_open_formats((config_.uplink.formats |
                              wire::convert_formats(request.build_formats(), request.generation())) &
                             wire::kAllFormats);
 
   common::FileDescriptor memory_file = HandoverMemory::create_file();
-  const std::vector<size_t> state_sizes = host_.data_plane->collect_from_workers(
-      [](Worker& worker) { return worker.get_engine().estimate_state_size(); });
   const size_t state_size = std::reduce(state_sizes.begin(), state_sizes.end());
   auto attempt = std::make_unique<Attempt>(memory_file.get(), state_size,
                                            host_.data_plane->get_receive_queues());
@@ -295,12 +306,13 @@ void HandoverSource::freeze() {
   std::string failure;
   try {
     export_engines(state, descriptors);
+    // A large state takes about as long to import as to export. One in a file takes twice that.
+    const int timeout_factor = state.engine_state_descriptors().empty() ? 2 : 4;
     send_frozen_state(response, descriptors);
-    // A large state takes about as long to import as to export.
-    const auto timeout = std::min(
-        attempt_->freeze_timeout.value() +
-            std::chrono::floor<std::chrono::milliseconds>(2 * (get_monotonic_time() - freeze_time)),
-        kMaxFreezeTimeout);
+    const auto timeout = std::min(attempt_->freeze_timeout.value() +
+                                      std::chrono::floor<std::chrono::milliseconds>(
+                                          timeout_factor * (get_monotonic_time() - freeze_time)),
+                                  kMaxFreezeTimeout);
     failure = attempt_->process.connection.lock()->wait_until_readable(timeout)
                   ? "it gave up"
                   : fmt::format("it did not commit within {} ms", timeout.count());

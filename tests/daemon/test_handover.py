@@ -285,6 +285,20 @@ def test_frames_held_for_a_paused_peer_carry_over_in_a_file(fleet):
         range(frame_count))
 
 
+def test_handover_waits_while_a_worker_holds_too_many_frames(fleet):
+    first, second = fleet.start_pair(settings="hold_capacity_mib = 64")
+    subprocess.run(["ip", "link", "set", first.interface, "mtu", "9000"], check=True)
+    source, destination = first.open_guest(), second.open_guest()
+    second.process.pause()
+    for number in range(3500):
+        source.send_number(destination, number, frame_size=9000)
+    wait_until(lambda: first.get_status()["counters"]["held"] >= 3500)
+    process = first.launch_process("--handover")
+    wait_until(lambda: "retrying: a worker holds over 24 MiB" in process.read_log())
+    second.process.handle.send_signal(signal.SIGCONT)
+    process.wait_until_ready()
+
+
 def test_events_and_subscriber_carry_over(fleet):
     first, second = fleet.start_pair(settings="underlay_mtu = 1300")
     subprocess.run(["ip", "link", "set", first.interface, "mtu", "1500"], check=True)
