@@ -15,6 +15,10 @@ that notice every second for each route without a grant, so that idle senders do
 The same mistake made a receiver with lagging tables refuse a cold-moved source whose lanes an earlier live move had granted to
 its old host. Such a sender has no route to reopen, and now answers the notice with a request.
 
+`MoveConvergenceTest` runs random moves, removals and additions with lagging hosts. 6 of its first 18,000 sequences showed two more
+gaps. An old host that did not list a sender's VM told it nothing about the destination. And a receiver took frames from an armed
+VM's next host after a cold move there, but went on sending to the old one. Both now send a notice.
+
 **Cost.** At most one notice per route and 10 ms while frames are refused. Release 0.3.0 reads it as an ordinary notice.
 
 **Tests.** `tests/regression/record/cold-move-back-blackhole.py`, and `FinishedMoveTest.*`.

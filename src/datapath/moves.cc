@@ -217,6 +217,10 @@ void Moves::on_misdirected_frame(wire::Ipv4Address sender, const Vm* vm) {
 bool Moves::admit_frame(wire::Ipv4Address sender, const Vm& source, const Vm& destination,
                         wire::Bytes frame, bool is_shared) {
   if (grants_.admits_frame(sender, source, destination, frame, is_shared)) {
+    // A live move's routes teach the arrival first. A cold move to the same host has no routes.
+    if (sender == source.placement.get_next().host) {
+      notices_.report_refusal(sender, source, nullptr);
+    }
     return true;
   }
   // A shared broadcast is not meant for a port whose VM is elsewhere.

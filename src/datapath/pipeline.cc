@@ -648,7 +648,10 @@ Pipeline::ResolvedFrame Pipeline::resolve_frame(const InboundPacket& packet, uin
       // The path did carry the frame, so it counts in the lane's digest.
       if (peer != nullptr) {
         peer->on_frame_received(packet, header.frame);
-        moves.on_misdirected_frame(packet.source, source);
+        // A VM that is newer than the tables may not know that its destination has left.
+        const bool has_left = source == nullptr && destination != nullptr &&
+                              destination->host != context.config.address;
+        moves.on_misdirected_frame(packet.source, has_left ? destination : source);
       }
       const bool is_late = source != nullptr && source->placement.has_left(packet.source);
       ++context.counters[is_late ? kDropLateAfterMove : kDropUnknownSource];

@@ -278,13 +278,23 @@ class EditSequence {
   std::string trace_;
 };
 
+void run_sequence(unsigned seed) {
+  EditSequence sequence(seed);
+  sequence.run_steps();
+  EXPECT_FALSE(::testing::Test::HasFailure()) << "seed " << seed << ":\n" << sequence.get_trace();
+}
+
+TEST(MoveConvergenceTest, AnAddedVmLearnsOfAMoveFromAnOldHostThatDoesNotListIt) {
+  run_sequence(17904);
+}
+
+TEST(MoveConvergenceTest, AReceiverLearnsOfAColdMoveToTheArmedHost) { run_sequence(10831); }
+
 TEST(MoveConvergenceTest, NoSequenceOfEditsLeavesTwoVmsUnableToTalk) {
   // --gtest_random_seed selects further sequences.
   const unsigned first_seed = kSeedCount * GTEST_FLAG_GET(random_seed);
-  for (unsigned seed = first_seed; seed < first_seed + kSeedCount; ++seed) {
-    EditSequence sequence(seed);
-    sequence.run_steps();
-    ASSERT_FALSE(HasFailure()) << "seed " << seed << ":\n" << sequence.get_trace();
+  for (unsigned seed = first_seed; seed < first_seed + kSeedCount && !HasFailure(); ++seed) {
+    run_sequence(seed);
   }
 }
 

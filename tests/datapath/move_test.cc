@@ -873,6 +873,8 @@ class FinishedMoveTest : public MoveTest {
     snapshot.set_is_snapshot(true);
     snapshot.add_networks()->set_vni(kVni);
     *snapshot.add_vms() = peer_entry;
+    // This keeps kPeerHost in the network while `peer` is removed.
+    (*snapshot.add_vms() = peer_entry).set_mac(fleet.add_vm(kPeerHost).mac);
     for (int host = 0; host < kHostCount; ++host) {
       snapshot.add_hosts()->set_address(get_address(host));
     }
@@ -928,7 +930,6 @@ TEST_F(FinishedMoveTest, ASenderThatMissedItsRemovalAndAdditionLosesNoFrame) {
   apply_except(kPeerHost, removal);
   schema::TableUpdate addition;
   addition.set_revision(++revision);
-  peer_entry.set_epoch(revision);
   *addition.add_vms() = peer_entry;
   apply_except(kPeerHost, addition);
   exchange_frames(old_port, 20);
