@@ -14,6 +14,7 @@
 #include "bridge/bpf_support.h"
 #include "bridge/steering_maps.h"
 #include "wire/arrival_epoch.h"
+#include "wire/directed_copy.h"
 #include "wire/headers.h"
 
 using namespace overlay::bridge;
@@ -51,6 +52,11 @@ extern "C" {
     port_hold_map;
 /// The slot that has last sent an IPv6 fragment from an address. The keys have slot 0.
 [[gnu::section(".maps")]] Map<BPF_MAP_TYPE_LRU_HASH, AddressKey, uint32_t, 32768, 0> fragment_map;
+/// The slot on whose port a bridge has last learned an address without a static entry, or 0 for its
+/// VXLAN device. The keys have slot 0.
+[[gnu::section(".maps")]] Map<BPF_MAP_TYPE_LRU_HASH, AddressKey, uint32_t, 32768, 0> learned_map;
+/// The destinations that replace_destination() has replaced. A key's `mac` is the address's index.
+[[gnu::section(".maps")]] Map<BPF_MAP_TYPE_LRU_HASH, AddressKey, MacAddress, 32768, 0> replaced_map;
 }
 
 // The kernel rejects the type information of a function with a reference parameter.
@@ -73,6 +79,8 @@ constexpr uint32_t kSlotMask = 0xfff;
 constexpr uint32_t kDeliveryFlag = 0x8000;
 /// Beside kDeliveryFlag, with the index of a receiver set instead of a slot.
 constexpr uint32_t kReceiverSetFlag = 0x1000;
+/// Beside kDeliveryFlag, with the index of a replaced destination address instead of a slot.
+constexpr uint32_t kReplacedDestinationFlag = 0x2000;
 /// skb->tc_index of a frame from a guest, with its port's slot.
 constexpr uint32_t kGuestFlag = 0x4000;
 /// In the VLAN tag of a held frame that has crossed its bridge, beside its guest port's slot.
@@ -313,10 +321,56 @@ bool is_further_address(const SteeringDevice& device, Slot& slot, MacAddress mac
          (slot.is_gateway != 0 && find_value(address_map, {mac, device.vni, 0}) == nullptr);
 }
 
-void annotate_frame(__sk_buff* skb, uint64_t annotation) {
+bool store_address(__sk_buff* skb, uint32_t offset, MacAddress mac) {
   alignas(8) uint8_t address[6];
-  store_mac(address, annotation);
-  store_bytes(skb, 6, address, sizeof address, 0);
+  store_mac(address, mac);
+  return store_bytes(skb, offset, address, sizeof address, 0) == 0;
+}
+
+void annotate_frame(__sk_buff* skb, uint64_t annotation) { store_address(skb, 6, annotation); }
+
+/// Call for a frame from `mac` that enters the bridge through the port of `slot_index`.
+void record_learned_port(uint32_t vni, MacAddress mac, uint32_t slot_index) {
+  const AddressKey key = {mac, vni, 0};
+  if (const uint32_t* owner = find_value(address_map, key); owner == nullptr || *owner != 0) {
+    return;
+  }
+  if (const uint32_t* last = find_value(learned_map, key); last == nullptr || *last != slot_index) {
+    set_value(learned_map, key, slot_index);
+  }
+}
+
+/// The sender has chosen the guest of `relay` for a shared `destination`, but the bridge may have
+/// learned that address on another port. The frame then crosses the bridge with the guest's primary
+/// address. Returns the receiver's bits of tc_index.
+uint32_t replace_destination(__sk_buff* skb, const SteeringDevice& relay, MacAddress destination) {
+  Slot* slot = find_value(slot_map, relay.slot);
+  if (slot == nullptr || destination == slot->mac) {
+    return relay.slot;
+  }
+  const uint32_t* learned = find_value(learned_map, {destination, relay.vni, 0});
+  if (learned == nullptr || *learned == relay.slot) {
+    return relay.slot;
+  }
+  const uint32_t* index = find_value(address_map, {destination, relay.vni, relay.slot});
+  if (index == nullptr) {
+    return relay.slot;
+  }
+  const AddressKey key = {*index, relay.vni, relay.slot};
+  if (const MacAddress* last = find_value(replaced_map, key);
+      last == nullptr || *last != destination) {
+    set_value(replaced_map, key, destination);
+  }
+  return store_address(skb, 0, slot->mac) ? kReplacedDestinationFlag | key.mac : relay.slot;
+}
+
+/// Undoes replace_destination(). Returns false if the frame is not for the guest of `port`.
+bool restore_destination(__sk_buff* skb, const SteeringDevice& port) {
+  Slot* slot = find_value(slot_map, port.slot);
+  const MacAddress* destination =
+      find_value(replaced_map, {skb->tc_index % kAddressIndexCount, port.vni, port.slot});
+  return slot != nullptr && destination != nullptr &&
+         load_addresses(skb).destination == slot->mac && store_address(skb, 0, *destination);
 }
 
 /// Returns the annotation's bits for the source `mac` of a frame from `origin`, or 0 if other VMs
@@ -389,6 +443,9 @@ int receive_from_guest(__sk_buff* skb, State& state, const SteeringDevice& devic
     frame->fingerprint = 0;
   }
   skb->tc_index = kGuestFlag | device.slot;
+  if (is_own_address && addresses.source != mac) {
+    record_learned_port(device.vni, addresses.source, device.slot);
+  }
   if ((is_own_address || state.owner != kOwnerDaemon) && may_be_ipv6_fragment(skb)) {
     const AddressKey key = {addresses.source, device.vni, 0};
     if (const uint32_t* last = find_value(fragment_map, key);
@@ -429,7 +486,8 @@ int receive_from_relay(__sk_buff* skb, State& state, const SteeringDevice& devic
   if (is_bridged_to(device, addresses.source) || is_link_local_group(addresses.destination)) {
     return kDrop;
   }
-  uint32_t receivers = device.slot;
+  record_learned_port(device.vni, addresses.source & ~kGroupBit, 0);
+  uint32_t receivers = 0;
   if (is_group_address(addresses.source)) {
     receivers = kReceiverSetFlag | skb->vlan_tci % kReceiverSetCount;
     const uint8_t first_byte = addresses.source >> 40 & ~1;
@@ -437,6 +495,8 @@ int receive_from_relay(__sk_buff* skb, State& state, const SteeringDevice& devic
         store_bytes(skb, 6, &first_byte, sizeof first_byte, 0) != 0) {
       return kDrop;
     }
+  } else {
+    receivers = replace_destination(skb, device, addresses.destination);
   }
   skb->tc_index = kDeliveryFlag | receivers;
   return redirect_packet(device.tunnel_ifindex, BPF_F_INGRESS);
@@ -577,6 +637,9 @@ int send_to_guest(__sk_buff* skb, State& state, const SteeringDevice& device,
   const bool has_no_ingress = skb->ingress_ifindex == 0;
   if ((skb->tc_index & kDeliveryFlag) != 0 &&
       (has_no_ingress || (origin != nullptr && origin->role == kRoleTunnel))) {
+    if ((skb->tc_index & kReplacedDestinationFlag) != 0) {
+      return restore_destination(skb, device) ? kContinue : kDrop;
+    }
     return is_receiver(skb->tc_index, device.slot) ? kContinue : kDrop;
   }
   // The host's own frames include the replies of `reject` rules.

@@ -160,8 +160,11 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
   peer.set_capabilities(request.capabilities);
   peer.on_agent_message(request);
   if (request.type == MessageType::kLeaseRequest) {
+    // The kernel of an unmanaged host can send from the lanes' ports too.
     peer.get_inbound_aliases().on_lease_request(
-        protocol::parse_payload<paths::SenderEpoch>(request).uses_aliases(), context_.now);
+        !request.is_unmanaged && !peer.is_unmanaged() &&
+            protocol::parse_payload<paths::SenderEpoch>(request).uses_aliases(),
+        context_.now);
   }
   protocol::Responder::on_request(peer.get_inbound(), request, packet.format, context_.now);
   if (context_.now >= context_.kernel_may_receive_at) {

@@ -40,12 +40,16 @@ void FencedFrames::schedule_recorded_expiries() {
   }
 }
 
+bool FencedFrames::do_fences_expire(const Peer& peer) const {
+  return context_.is_unmanaged || peer.is_unmanaged();
+}
+
 bool FencedFrames::admit_frame(Peer& peer, const InboundPacket& packet,
                                const wire::TunnelHeader& header) {
   const uint8_t worker = get_worker_index(packet.source_port);
   protocol::InboundPaths& paths = peer.get_inbound().get_worker(worker, context_.now).paths;
   const bool is_expired = paths.has_expired_fences(context_.uplink_read_until);
-  if (is_expired && context_.is_unmanaged && !held_packets_.contains({packet.source, worker})) {
+  if (is_expired && do_fences_expire(peer) && !held_packets_.contains({packet.source, worker})) {
     paths.expire_fences(context_.uplink_read_until);
     return true;
   }
@@ -115,7 +119,7 @@ void FencedFrames::discard_frame(Peer& peer, uint16_t source_port) {
       peer.get_inbound().get_worker(get_worker_index(source_port), now);
   // The frame may then have no lease, and its sender needs the fence in order to repeat it.
   const bool is_past_expiry = now >= worker.paths.get_expiry();
-  if (!context_.is_unmanaged || is_past_expiry) {
+  if (!do_fences_expire(peer) || is_past_expiry) {
     worker.paths.extend_fences(now);
   }
   worker.paths.on_discard(now);
@@ -163,7 +167,7 @@ bool FencedFrames::admit_lease_request(Peer& peer, const wire::ControlMessage& r
            .paths.has_expired_fences(context_.uplink_read_until)) {
     return true;
   }
-  if (!context_.is_unmanaged) {
+  if (!do_fences_expire(peer)) {
     if (!protocol::parse_payload<paths::SenderEpoch>(request).is_receiver_unmanaged()) {
       discard_held_frames(peer, request.worker);
       return true;
@@ -189,7 +193,7 @@ void FencedFrames::follow_tables() {
         hold_packet(std::move(packet));
       }
     }
-    if (peer != nullptr && context_.is_unmanaged) {
+    if (peer != nullptr && do_fences_expire(*peer)) {
       release_frames(*peer, sender.second);
     }
   }

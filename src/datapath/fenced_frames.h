@@ -46,6 +46,8 @@ class FencedFrames {
     uint64_t backlog_token;
   };
 
+  /// True if either host is unmanaged, so that no marker may come to lift a fence.
+  bool do_fences_expire(const Peer& peer) const;
   void schedule_expiry(protocol::Time expiry);
   void schedule_recorded_expiries();
   void hold_packet(state::FencedPacket packet);

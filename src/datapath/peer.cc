@@ -3,6 +3,8 @@
 
 #include <bit>
 
+#include "datapath/tables.h"
+
 namespace overlay::datapath {
 namespace {
 
@@ -45,6 +47,14 @@ Peer::Peer(Context& context, Transmitter& transmitter, PeerSchedule& schedule, c
 void Peer::configure(const schema::Host& host) {
   if (std::exchange(is_unmanaged_, host.unmanaged()) != host.unmanaged()) {
     kernel_frames_end_ = is_unmanaged_ ? kNever : context_.now + protocol::kSilenceDuration;
+    // The peer's kernel sends no aliases, and no lease request that says so.
+    inbound_aliases_.on_lease_request(/*uses_aliases=*/false, context_.now);
+    // Unleased frames have no aliases, which the peer requires until a lease request says so.
+    if (is_unmanaged_ && accepts_aliases_ && tables_.has_local_further_addresses()) {
+      unleased_gate_.require_reply();
+    } else if (is_unmanaged_ && accepts_aliases_) {
+      send_request(session_.make_routed_request(MessageType::kLeaseRequest, context_.now, 0));
+    }
   }
   if (is_unmanaged_) {
     update_unleased_gate();

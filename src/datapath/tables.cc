@@ -281,6 +281,14 @@ void Tables::set_local(Vm& vm, bool is_local) {
   }
 }
 
+bool Tables::has_local_further_addresses() const {
+  return std::ranges::any_of(ports_.get_all(), [](const auto& entry) {
+    const Vm* vm = entry.second->vm;
+    return vm != nullptr &&
+           (!vm->extra_macs.empty() || vm->network->extra_addresses.get_gateway() == vm);
+  });
+}
+
 void Tables::learn_adoption(Peer& peer, uint64_t revision) {
   if (revision > revision_) {
     peer.configure({});

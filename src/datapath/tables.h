@@ -100,6 +100,9 @@ class Tables {
   /// True if a frame for `address`, which can be an alias, may be meant for `vm`.
   bool has_address(const Vm& vm, VmKey address) const;
 
+  /// True if a VM of this host may send from another address than its primary one.
+  bool has_local_further_addresses() const;
+
   void prefetch_vm(VmKey key) const { vm_index_.prefetch(key); }
 
   Peer* find_peer(wire::Ipv4Address address) const {

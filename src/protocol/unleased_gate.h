@@ -25,6 +25,8 @@ class UnleasedGate {
   bool is_open() const { return is_open_; }
   /// The tables call the peer managed.
   void close_gate();
+  /// The closed gate opens only after a reply to one of its requests, or their timeout.
+  void require_reply() { may_have_fences_ = true; }
   /// The previous process has handed over a session that sends without a lease.
   void forget_fences() { may_have_fences_ = false; }
   /// Call before the request is sent.

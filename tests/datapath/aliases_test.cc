@@ -300,6 +300,21 @@ TEST_P(Aliases, AnUnmanagedHostExchangesPlainFrames) {
   EXPECT_EQ(to_buffer(fleet.sent_datagrams[0].decode_header().frame), frame);
 }
 
+TEST_P(Aliases, AReceiverThatMissesItsHandBackLosesNoFrameOfAGateway) {
+  set_gateway(first);
+  ASSERT_THAT(send_between(first, kUnlistedMac, client.mac), ElementsAre(&client));
+  // No fence of an earlier boot keeps the sender's leases any longer.
+  fleet.advance(6s);
+  std::vector<Buffer> frames;
+  for (int count = 0; count < 200; ++count, fleet.advance(count < 100 ? 100us : 100ms)) {
+    if (count == 50) {
+      fleet.get_engine(kRouterHost).apply_tables(make_host_update(kClientHost, true));
+    }
+    fleet.send_frame(first, frames.emplace_back(make_frame(kUnlistedMac, client.mac)));
+  }
+  EXPECT_TRUE(client.received_frames == frames) << client.received_frames.size();
+}
+
 TEST_P(Aliases, AnUndoneHandBackLosesNoFrameOfAGateway) {
   set_gateway(first);
   std::vector<Buffer> frames;

@@ -33,6 +33,28 @@ TEST_F(FenceExpiry, AHandBackIsPendingWhileAFencedFrameIsWithinItsLease) {
   expect_all_delivered();
 }
 
+TEST_F(FenceExpiry, TheKernelOfAHandedBackSenderMayUseTheFencedPorts) {
+  fence_earlier_epoch();
+  fleet.apply_tables(make_host_update(0, /*is_unmanaged=*/true));
+  fleet.get_host(0).is_paused = true;
+  const auto send_from_all_lane_ports = [&] {
+    receiver.received_frames.clear();
+    Datagram datagram = encapsulate_frame(0, 1, kVxlan, kVni, sender.make_frame(receiver.mac));
+    for (size_t lane = 0; lane < wire::kLaneCount; ++lane) {
+      datagram.source_port = wire::kFirstLanePort + lane;
+      fleet.inject_datagram(datagram);
+    }
+    fleet.advance(100ms);
+    return receiver.received_frames.size();
+  };
+  ASSERT_LT(send_from_all_lane_ports(), wire::kLaneCount);
+  // The discarded frames must not extend the fences.
+  for (const Time end = fleet.now() + protocol::kFormatCloseDelay; fleet.now() < end;) {
+    send_from_all_lane_ports();
+  }
+  EXPECT_EQ(send_from_all_lane_ports(), wire::kLaneCount);
+}
+
 TEST_F(FenceExpiry, AnUndoneHandBackRepeatsNoFencedFrame) {
   fence_slow_path(kSlowPathDelay);
   send_stream(2100ms, 10ms);
