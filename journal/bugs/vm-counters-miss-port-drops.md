@@ -1,13 +1,17 @@
-# Frames that a vhost-user port discards count as received by the VM
+# Frames that a port discarded counted as received by the VM
 
-Status: open. Severity 2. Found by an independent model tester of ports and uplinks.
+Status: fixed. Severity 2. Found by an independent model tester of ports and uplinks.
 
-**Trigger:** a guest without `MRG_RXBUF` offers 1,530-byte buffers, as Linux does at MTU 1500, and a peer sends 1,550-byte frames.
+**Symptom:** a guest with small buffers got 0 of 100 frames, and `status` showed `received_frames=100` and `received_drops=0`.
 
-**Observed** in 3 of 3 runs: the guest gets 0 of 100 frames, and `status` shows `received_frames=100`, `received_drops=0` and
-`delivered=100`. Only the host-wide `drop_buffer_too_small` has them, and it names no VM. The sender gets no too-big signal.
+**Cause:** `Port::send` consumes a frame that it can never deliver, and had no way to say so. `Port::receive` had none either.
 
-**Cause:** `ReceiveQueue::reserve_chains` (src/io/vhost/receive_queue.cc:93) returns a scratch buffer for a frame that it discards,
-so `Port::send` reports it as sent, and `LocalPorts::send_frames` counts it and passes it to `overlayd capture`.
+**Fix:** the engine takes a port's discards after each call. Those toward the guest move from `received_frames`, `received_bytes` and `delivered` to
+`received_drops`. Those from the guest count in `sent_frames` and `sent_drops`.
 
-**Test:** `tests/regression/devices/vm-counters-miss-port-drops.py`, an expected failure.
+**Cost:** one more virtual call per batch.
+
+**Not changed:** `overlayd capture` still shows a frame that the port then discards. `drop_uplink` still repeats the uplink's own counters, because
+the example alerts use it; the manual now says so.
+
+**Tests:** `tests/regression/devices/vm-counters-miss-port-drops.py`, `LegacyVhostPortTest.DropsAFrameThatExceedsTheBufferAndKeepsTheBuffer`.

@@ -38,6 +38,10 @@ GuestInput::Batch GuestInput::read_batch(Port& device, std::span<wire::Bytes> bu
     return {frames.size(), frames};
   }
   const size_t read_count = device.receive(buffer);
+  if (const uint64_t discard_count = device.take_input_discard_count()) [[unlikely]] {
+    counters_[kVmSentFrames] += discard_count;
+    counters_[kVmSentDrops] += discard_count;
+  }
   if (read_count == 0) {
     // A guest that reconnects brings its ring.
     if (is_empty_ || device.get_guest_state() != GuestState::kDetached) {

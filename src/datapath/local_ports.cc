@@ -226,9 +226,12 @@ void LocalPorts::count_deliveries(LocalPort& port, std::span<const wire::Bytes> 
   for (const wire::Bytes frame : frames) {
     byte_count += frame.size();
   }
-  context_.counters[kDelivered] += frames.size();
-  port.counters[kVmReceivedFrames] += frames.size();
-  port.counters[kVmReceivedBytes] += byte_count;
+  // They may be another worker's, so that only the sums over all workers are exact.
+  const Discards discards = port.device->take_output_discards();
+  context_.counters[kDelivered] += frames.size() - discards.frame_count;
+  port.counters[kVmReceivedFrames] += frames.size() - discards.frame_count;
+  port.counters[kVmReceivedBytes] += byte_count - discards.byte_count;
+  port.counters[kVmReceivedDrops] += discards.frame_count;
   if (port.observer) [[unlikely]] {
     port.observer->on_frames(frames);
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "datapath/bridge_port.h"
+#include "datapath/discard_counter.h"
 #include "wire/bytes.h"
 
 namespace overlay::datapath {
@@ -35,6 +36,10 @@ class Port {
   /// Copies a prefix of `frames` to the guest without blocking, and returns its length. The caller
   /// offers the rest again later. A frame that can never be delivered is counted and consumed.
   virtual size_t send(std::span<const wire::Bytes> frames) = 0;
+  /// Those frames, since the previous call. Call it after send().
+  virtual Discards take_output_discards() { return {}; }
+  /// The number of the guest's frames that receive() has discarded since the previous call.
+  virtual uint64_t take_input_discard_count() { return 0; }
   /// The same, but it may also stop after any frame once `timeout` has passed.
   virtual size_t send_with_timeout(std::span<const wire::Bytes> frames,
                                    std::chrono::nanoseconds /*timeout*/) {

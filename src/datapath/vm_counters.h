@@ -27,7 +27,7 @@ inline constexpr std::array<CounterInfo, kVmCounterCount> kVmCounterInfo = {{
     {"received_frames", "Frames given to the guest"},
     {"received_bytes", "Bytes of the frames given to the guest"},
     {"received_drops",
-     "Frames for the guest that were dropped by a rule, overload or a full queue"},
+     "Frames for the guest that were dropped by a rule, overload, a full queue or the port"},
 }};
 
 using VmCounters = std::array<uint64_t, kVmCounterCount>;

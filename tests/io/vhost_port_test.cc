@@ -61,6 +61,13 @@ TEST_F(VhostPortTest, MergesBuffersAndWaitsUntilAFrameFits) {
   EXPECT_THAT(guest_.take_received_frames(), ElementsAre(jumbo, frame_));
 }
 
+TEST_F(VhostPortTest, FrameThatNeedsTooManyDescriptorsDoesNotStopTheRing) {
+  guest_.post_buffers(2, std::vector<uint32_t>(100, 10), true);
+  EXPECT_EQ(send_batch(*port_, {make_frame(1500), frame_}), 2);
+  EXPECT_THAT(guest_.take_received_frames(), ElementsAre(frame_));
+  EXPECT_EQ(get_counter(*port_, "corrupt_rings"), 0);
+}
+
 class LegacyVhostPortTest : public VhostPortTest {
  protected:
   LegacyVhostPortTest() : VhostPortTest(0) {}
@@ -73,6 +80,10 @@ TEST_F(LegacyVhostPortTest, DropsAFrameThatExceedsTheBufferAndKeepsTheBuffer) {
   EXPECT_EQ(send_batch(*port_, {make_frame(1519), frame_}), 2);
   EXPECT_THAT(guest_.take_received_frames(), ElementsAre(frame_));
   EXPECT_EQ(get_counter(*port_, "drop_buffer_too_small"), 1);
+  const datapath::Discards discards = port_->take_output_discards();
+  EXPECT_EQ(discards.frame_count, 1);
+  EXPECT_EQ(discards.byte_count, 1519);
+  EXPECT_EQ(port_->take_output_discards().frame_count, 0);
 }
 
 TEST_F(VhostPortTest, DisabledTransmitQueueIsDrainedWithoutForwarding) {

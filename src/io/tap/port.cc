@@ -79,6 +79,8 @@ class TapPort final : public Port {
   }
   size_t send_with_timeout(std::span<const wire::Bytes> frames,
                            std::chrono::nanoseconds timeout) override;
+  datapath::Discards take_output_discards() override { return discards_.take_discards(); }
+  uint64_t take_input_discard_count() override { return std::exchange(untaken_invalid_count_, 0); }
   datapath::GuestState get_guest_state() const override { return datapath::GuestState::kUnknown; }
   std::string get_interface_name() const override {
     ifreq request = {};
@@ -130,6 +132,8 @@ class TapPort final : public Port {
 
   uint64_t invalid_count_ = 0;
   std::atomic<uint64_t> write_failure_count_ = 0;
+  uint64_t untaken_invalid_count_ = 0;
+  datapath::DiscardCounter discards_;
 };
 
 size_t TapPort::receive(std::span<wire::Bytes> frames) {
@@ -179,7 +183,10 @@ wire::Bytes TapPort::accept_packet(wire::MutableBytes packet) {
       return frame;
     }
   }
-  invalid_count_ += segmenter_ ? 0 : 1;
+  if (!segmenter_) {
+    ++invalid_count_;
+    ++untaken_invalid_count_;
+  }
   return {};
 }
 
@@ -232,6 +239,9 @@ size_t TapPort::write_packet(std::span<const wire::Bytes> frames) {
       return 0;  // EIO means that the interface is down.
     }
     write_failure_count_ += count;
+    for (const wire::Bytes frame : frames.first(count)) {
+      discards_.add_frame(frame.size());
+    }
   }
   return count;
 }

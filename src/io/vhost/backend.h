@@ -51,6 +51,13 @@ class Backend final : public Link {
   void commit_frames() override;
   bool request_space_notification() override;
 
+  datapath::Discards take_output_discards() { return receive_counters_.discards.take_discards(); }
+  /// The frames that receive() has not returned.
+  uint64_t get_input_discard_count() const {
+    return transmit_counters_.invalid_buffers + transmit_counters_.oversize_frames +
+           discarded_frame_count_;
+  }
+
   /// True while both queues run. Any thread may call it.
   bool is_attached() const { return is_attached_; }
   bool take_announcement_request() { return session_ && session_->take_announcement_request(); }

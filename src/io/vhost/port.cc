@@ -78,6 +78,12 @@ class VhostUserPort final : public Port {
     return sent_count;
   }
 
+  datapath::Discards take_output_discards() override { return backend_.take_output_discards(); }
+  uint64_t take_input_discard_count() override {
+    const uint64_t count = backend_.get_input_discard_count();
+    return count - std::exchange(taken_discard_count_, count);
+  }
+
   datapath::GuestState get_guest_state() const override {
     return backend_.is_attached() ? datapath::GuestState::kAttached
                                   : datapath::GuestState::kDetached;
@@ -88,6 +94,7 @@ class VhostUserPort final : public Port {
   wire::MacAddress mac_;
   Announcement announcement_ = make_announcement(mac_);
   bool is_announcing_ = false;
+  uint64_t taken_discard_count_ = 0;
 };
 
 }  // namespace

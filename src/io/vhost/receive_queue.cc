@@ -78,6 +78,9 @@ uint8_t* ReceiveQueue::reserve_chains(uint32_t frame_size) {
     const uint16_t head = load_head(index);
     size_t segment_index = segments_.size();
     if (!append_chain(head, kDescriptorWrite, descriptor_budget)) {
+      if (buffer_count > 1 && descriptor_budget == 0) {
+        break;  // The chain may be valid, and usable for the next frame.
+      }
       mark_corrupt();
       return nullptr;
     }
@@ -91,6 +94,7 @@ uint8_t* ReceiveQueue::reserve_chains(uint32_t frame_size) {
   uint8_t* frame = arena_.allocate_frame(frame_size);
   if (remaining_size > 0) {
     ++counters_.oversize_frames;
+    counters_.discards.add_frame(frame_size);
   } else {
     scattered_frames_.push_back({{frame, frame_size}, first_segment, buffer_count});
     next_index_ += buffer_count;

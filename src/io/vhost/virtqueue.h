@@ -9,6 +9,7 @@
 #include <optional>
 #include <vector>
 
+#include "datapath/discard_counter.h"
 #include "io/copy.h"
 #include "io/vhost/guest_memory.h"
 
@@ -46,6 +47,8 @@ struct QueueCounters {
   uint64_t oversize_frames = 0;
   uint64_t corrupt_rings = 0;
   uint64_t interrupts = 0;
+  /// Of a receive queue.
+  datapath::DiscardCounter discards;
 };
 
 class Virtqueue {
