@@ -17,7 +17,7 @@ before its pause, and retried for 12 s. The script's handover is now refused, an
 
 **Failed attempt:** the parallel import alone left the script's pause at 1.3 to 1.4 s on a loaded machine. Much of that is allocation and page faults.
 
-**Still open:** held frames are not copied ahead, so they still lengthen the pause beyond P7's 10 ms. With 8 full pools of the default 16 MiB it was 217 ms in one run
+**Still open:** held frames are not copied ahead, so they still lengthen the pause beyond P7's 10 ms. With 8 full pools of the default 16 MiB it was 217 and 372 ms in two runs
 on a loaded machine, without loss.
 
 **Cost:** with `hold_capacity_mib` above 24, a guest that keeps sending to a dead host blocks the handover until it stops or is limited.
