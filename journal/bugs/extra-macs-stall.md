@@ -14,7 +14,7 @@ for each new address. `ExtraAddresses::set_vm` calls it inside `Engine::apply_ta
 
 **Fix:** `AddressOwners` sweeps only when it has doubled, and a VM whose list is unchanged is skipped. The handover succeeds.
 
-**Still open:** the update is applied in one piece, so in one run on a loaded machine the 32,768 addresses stopped the other tenant for 45 ms. See
+**Still open:** the update is applied in one piece, so in two runs on a loaded machine the 32,768 addresses stopped the other tenant for 45 and 86 ms. See
 [large-tables-block-handover](large-tables-block-handover.md).
 
 **Tests:** `tests/regression/stress/extra-macs-stall.py`, and `tests/datapath/address_owners_test.cc`.

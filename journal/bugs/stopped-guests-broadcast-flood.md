@@ -22,8 +22,10 @@ shortcut. Its time and that of the fan-out are charged to the network, as in [de
 capacity of a start was filled and evicted uncharged. The shortcut now lasts 0.5 ms for each queue that was cut, an excess is evicted in steps, and holding is
 charged beyond four times the normal capacity.
 
-**Still open:** the first filling of the queues delays other tenants once. On a loaded machine that was 46 ms in one run, and 156 ms in two runs within 2 s of a start.
+**Still open:** the first filling of the queues delays other tenants once. On a loaded machine that was 46 ms in one run, and 68 to 163 ms in six runs within 2 s of a start.
+A seventh, on CPUs that builds were using, lost nothing but failed the script's 500 ms with 671 ms.
 
 **Cost:** after a start, a backlog of broadcasts beyond four times the hold capacity can be shed while the guests have not reconnected.
 
-**Tests:** `tests/regression/stress/stopped-guests-broadcast-flood.py`, and `Overload.BroadcastsToStalledGuests*`.
+**Tests:** `tests/regression/stress/stopped-guests-broadcast-flood.py`, and `Overload.BroadcastsToStalledGuests*`. Of those two, only the one about a start fails without the fix, because
+the virtual clock does not see the cost of a scan.
