@@ -1,6 +1,6 @@
 # A move never finishes if its new host returns to 0.2.0, and that host can then not be upgraded by a handover
 
-Status: open. Severity 2. Found by an independent model tester of the operator's tools.
+Status: fixed. Severity 2. Found by an independent model tester of the operator's tools.
 
 **Trigger:** `vm move vm1 h2 --wait`; restart h2 as 0.2.0 while the migration copies memory; the guest arrives.
 
@@ -11,4 +11,11 @@ because a VM is moving. 3 of 3 runs. **Control** (h2 restarts as 0.3.0): the mov
 **Cause:** the move was armed as ordered. `advance_move` (src/protocol/move_steps.cc) then waits for `MOVE_PROGRESS_RETIRED`, but 0.2.0
 reports only arrivals (`HostSessions::get_move_progress`). Capabilities are checked only when a move starts (src/controller/move_admission.cc).
 
-**Test:** `tests/regression/operator/return-during-move-never-finishes.py`, an expected failure.
+**Fix:** If the new host runs 0.2.0 after the arrival, the move finishes once every host of the network has saved it.
+
+**Not chosen, or wrong at first:** Waiting for each host's `settled_revision`, as an unordered move does. The script still failed: 0.2.0
+settles only after a drain that the old host of an ordered move never sends.
+
+**Cost:** The VM's frames still wait until the old host's 4 s timeout or the end of the move.
+
+**Tests:** `tests/regression/operator/return-during-move-never-finishes.py`.

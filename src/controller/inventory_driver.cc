@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "controller/move_admission.h"
 #include "inventory/edit.h"
 #include "protocol/move_steps.h"
 
@@ -20,9 +21,10 @@ bool has_reached(const inventory::Inventory& inventory, const Presence& presence
 }
 
 /// `move` is null for a VM whose move is finished.
-protocol::MoveEvidence collect_evidence(const inventory::Inventory& inventory,
-                                        const HostSessions& sessions, const Presence& presence,
-                                        const schema::Vm& vm, const schema::Move* move) {
+protocol::MoveEvidence collect_evidence(const FleetState& state, const HostSessions& sessions,
+                                        const Presence& presence, const schema::Vm& vm,
+                                        const schema::Move* move) {
+  const inventory::Inventory& inventory = state.inventory;
   const inventory::HostEntry& host = *inventory.find_host(inventory::get_final_location(vm));
   // A route to a VM that the new host does not know yet would lack its grant.
   const uint64_t revision = move != nullptr ? move->revision() : host.required_revision;
@@ -30,7 +32,10 @@ protocol::MoveEvidence collect_evidence(const inventory::Inventory& inventory,
   if (host.host.unmanaged() && vm.next_host_address() == 0) {
     evidence.progress = schema::MOVE_PROGRESS_GRANTED;
   }
-  if (evidence.progress != schema::MOVE_PROGRESS_GRANTED && !protocol::is_unordered_move(vm)) {
+  // A new host that has returned to release 0.2.0 reports nothing after the arrival.
+  const bool has_last_report = vm.next_host_address() == 0 && lacks_routes(state, host.host.name());
+  if (evidence.progress != schema::MOVE_PROGRESS_GRANTED && !protocol::is_unordered_move(vm) &&
+      !has_last_report) {
     return evidence;
   }
   const auto has_saved = [&](uint32_t address) {
@@ -39,13 +44,20 @@ protocol::MoveEvidence collect_evidence(const inventory::Inventory& inventory,
       return has_reached(inventory, presence, address, &HostProgress::saved_revision,
                          member.required_revision);
     }
-    return has_reached(inventory, presence, address, &HostProgress::settled_revision, revision) ||
+    // That release waits for a drain that the old host of an ordered move never sends.
+    const auto field = has_last_report && !protocol::is_unordered_move(vm)
+                           ? &HostProgress::saved_revision
+                           : &HostProgress::settled_revision;
+    return has_reached(inventory, presence, address, field, revision) ||
            (move->is_forced() && !presence.contains(member.host.name()));
   };
   evidence.is_saved_everywhere =
       std::ranges::all_of(inventory.find_network(vm.vni())->vms_by_mac, [&](const auto& entry) {
         return std::ranges::all_of(inventory::get_locations(*entry.second), has_saved);
       });
+  if (has_last_report && evidence.is_saved_everywhere) {
+    evidence.progress = schema::MOVE_PROGRESS_GRANTED;
+  }
   return evidence;
 }
 
@@ -55,7 +67,7 @@ void decide_moves(Decision& decision, const HostSessions& sessions, const Presen
   const auto advance_vm = [&](const std::string& name, const schema::Move* move) {
     schema::Vm vm = *inventory.find_vm(name);
     const std::optional<std::string_view> step =
-        protocol::advance_move(vm, collect_evidence(inventory, sessions, presence, vm, move));
+        protocol::advance_move(vm, collect_evidence(decision.state, sessions, presence, vm, move));
     if (!step) {
       return;
     }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <functional>
+
 #include "inventory/edit.h"
 #include "inventory/validation.h"
 #include "protocol/move_steps.h"
@@ -35,8 +37,9 @@ std::set<std::string> list_managed_hosts(const inventory::Inventory& inventory,
     }
   };
   add_hosts(vm);
-  if (includes_members) {
-    for (const auto& [mac, member] : inventory.find_network(vm.vni())->vms_by_mac) {
+  if (const auto* network = inventory.find_network(vm.vni());
+      includes_members && network != nullptr) {
+    for (const auto& [mac, member] : network->vms_by_mac) {
       add_hosts(*member);
     }
   }
@@ -101,6 +104,44 @@ void check_unmanaged_hosts(const inventory::Inventory& inventory, const Presence
 
 }  // namespace
 
+bool lacks_routes(const FleetState& state, const std::string& host_name) {
+  const auto process = state.processes.find(host_name);
+  return process != state.processes.end() &&
+         !wire::has_capability(process->second.capabilities(), wire::Capability::kRoutes);
+}
+
+// These settings came with the same release as routes.
+void check_new_settings(const FleetState& state, const schema::InventoryChange& change) {
+  const auto is_outdated = std::bind_front(lacks_routes, std::cref(state));
+  if (std::ranges::none_of(state.processes,
+                           [&](const auto& entry) { return is_outdated(entry.first); })) {
+    return;
+  }
+  for (const schema::Vm& vm : change.vms()) {
+    const schema::Vm* found = state.inventory.find_vm(vm.vni(), vm.mac());
+    const schema::Vm& current = found != nullptr ? *found : schema::Vm::default_instance();
+    const bool has_moved = vm.host_address() != current.host_address();
+    const auto is_new_limit = [&](uint32_t (schema::Vm::*get_limit)() const) {
+      return (vm.*get_limit)() != 0 && (has_moved || (vm.*get_limit)() != (current.*get_limit)());
+    };
+    if (is_new_limit(&schema::Vm::rate_limit_mbit) ||
+        is_new_limit(&schema::Vm::broadcast_limit_fps)) {
+      reject_blocking_hosts(change, vm, list_managed_hosts(state.inventory, change, vm, false),
+                            is_outdated, "a limit needs release 0.3.0 or later on {}",
+                            inventory::RequestError::kRefused);
+    }
+    if ((vm.is_gateway() && !current.is_gateway()) ||
+        std::ranges::any_of(vm.extra_macs(), [&](uint64_t mac) {
+          return std::ranges::count(current.extra_macs(), mac) == 0;
+        })) {
+      reject_blocking_hosts(change, vm, list_managed_hosts(state.inventory, change, vm, true),
+                            is_outdated,
+                            "extra_macs and is_gateway need release 0.3.0 or later on {}",
+                            inventory::RequestError::kRefused);
+    }
+  }
+}
+
 void check_new_moves(const FleetState& state, const Presence& presence,
                      const schema::InventoryChange& change) {
   check_unmanaged_hosts(state.inventory, presence, change);
@@ -108,11 +149,6 @@ void check_new_moves(const FleetState& state, const Presence& presence,
   for (const schema::Move& move : change.moves()) {
     moves[move.vm_name()] = &move;
   }
-  const auto lacks_routes = [&](const std::string& name) {
-    const auto process = state.processes.find(name);
-    return process != state.processes.end() &&
-           !wire::has_capability(process->second.capabilities(), wire::Capability::kRoutes);
-  };
   const auto is_absent = [&](const std::string& name) { return !presence.contains(name); };
   for (const schema::Vm& vm : change.vms()) {
     const auto move = moves.find(vm.name());
@@ -120,7 +156,7 @@ void check_new_moves(const FleetState& state, const Presence& presence,
       continue;
     }
     reject_blocking_hosts(change, vm, list_managed_hosts(state.inventory, change, vm, true),
-                          lacks_routes,
+                          std::bind_front(lacks_routes, std::cref(state)),
                           "a live move needs release 0.3.0 or later on {}; upgrade first, or stop "
                           "the VM and move it with --cold",
                           inventory::RequestError::kRefused);

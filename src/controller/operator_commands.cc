@@ -271,6 +271,7 @@ class CommandHandler {
     check_change_memory(state_, change, directory_);
     if (!is_recovery) {
       check_exempt_peers(state_, change);
+      check_new_settings(state_, change);
       check_new_moves(state_, presence_, change);
       if (edit.forces_moves() && !edit.move_vm().is_cold()) {
         check_cancellations(state_.inventory, presence_, change);
