@@ -132,6 +132,12 @@ bool can_omit_trailer(const Tables& tables, VmKey sender, const ValidatedFrame& 
          (vm != nullptr && vm->network->extra_addresses.get_gateway() != vm);
 }
 
+bool is_sender_ambiguous(const Vm& sender, const ValidatedFrame& frame) {
+  return frame.source != sender.key.mac &&
+         sender.network->extra_addresses.get_gateway() == &sender &&
+         frame.destination != wire::get_implied_group(frame.bytes);
+}
+
 ValidatedFrame encode_sender(const Tables& tables, VmKey sender, ValidatedFrame frame) {
   const bool omits_trailer = can_omit_trailer(tables, sender, frame);
   const auto mask_destination = [&](MacAddress address, AliasKind kind) {

@@ -44,6 +44,9 @@ std::optional<ValidatedFrame> remove_destination_alias(const Tables& tables, uin
 
 /// True if `frame` is a directed copy with a trailer that encode_sender() removes.
 bool can_omit_trailer(const Tables& tables, VmKey sender, const ValidatedFrame& frame);
+/// True if the group-addressed `frame` from `sender` has no room for an alias. A receiver then
+/// takes it for a frame of the gateway in its own tables.
+bool is_sender_ambiguous(const Vm& sender, const ValidatedFrame& frame);
 /// Replaces the addresses of `frame` with ones that identify `sender`.
 ValidatedFrame encode_sender(const Tables& tables, VmKey sender, ValidatedFrame frame);
 /// Undoes encode_sender() for a frame from `host`. `sender` is null unless the frame identifies a

@@ -62,7 +62,7 @@ std::string Engine::export_state() const {
 
   pipeline.fenced_frames.save(saved);
   context.fragments.save(saved, context.now);
-  HeldFrameCodec codec(saved);
+  HeldFrameCodec codec(saved, context.are_aliases_suspended() ? &pipeline.tables : nullptr);
   pipeline.moves.save(saved, codec);
   for (const auto& [address, peer] : pipeline.tables.get_peers()) {
     if (peer->needs_handover()) {

@@ -45,9 +45,11 @@ size_t get_broadcast_cost(const Vm& source) {
   if (network.peers.size() > kBroadcastStepSize) {
     return kBatchSize;
   }
-  return source.is_routed
-             ? 2 * network.routed_vms.size()
-             : 2 * (network.peers.size() + network.directed_vms.size()) + network.local_vms.size();
+  const size_t copy_count =
+      network.extra_addresses.get_gateway() == &source ? network.gateway_receiver_count : 0;
+  return source.is_routed ? 2 * network.routed_vms.size()
+                          : 2 * (network.peers.size() + network.directed_vms.size() + copy_count) +
+                                network.local_vms.size();
 }
 
 /// Starts loading what the uplink will copy, so that the transfer overlaps the work on the batch's
@@ -367,6 +369,29 @@ void Pipeline::deliver_locally(const Vm& source, const Vm& destination,
   }
 }
 
+void Pipeline::send_ambiguous_broadcast(const Vm& source, Peer& peer, const ValidatedFrame& frame) {
+  const auto receivers = source.network->gateway_receivers.find(peer.get_address());
+  if (receivers == source.network->gateway_receivers.end()) {
+    peer.send(source.encapsulation, frame, broadcast_count_);
+    return;
+  }
+  if (receivers->second.empty()) {
+    ++context.counters[kDropPolicy];
+    return;
+  }
+  const size_t copy_size =
+      wire::kOuterHeaderSize + frame.bytes.size() + wire::kDirectedTrailerSize +
+      std::ranges::max(source.encapsulation->tagged, {}, &PrebuiltHeader::size).size;
+  if (copy_size > peer.get_size_limit(Peer::select_lane(wire::classify_flow(frame.bytes).hash))) {
+    // A directed copy names its sender, but the allowed VMs would lose this one for its size.
+    peer.send(source.encapsulation, frame, broadcast_count_);
+    return;
+  }
+  for (const wire::MacAddress receiver : receivers->second) {
+    peer.send_to(receiver, source.encapsulation, frame, broadcast_count_);
+  }
+}
+
 void Pipeline::forward_broadcast(Vm& source, const ValidatedFrame& frame) {
   Network& network = *source.network;
   tables.update_members(network);
@@ -375,7 +400,11 @@ void Pipeline::forward_broadcast(Vm& source, const ValidatedFrame& frame) {
     if (network.local_vms.size() > 1) {
       deliver_broadcast(context.config.address, source, {}, ports.copy_frame(frame));
     }
-    if (may_split_broadcast_ && network.peers.size() > kBroadcastStepSize) {
+    if (!network.gateway_receivers.empty() && is_sender_ambiguous(source, frame)) {
+      for (Peer* peer : network.peers) {
+        send_ambiguous_broadcast(source, *peer, frame);
+      }
+    } else if (may_split_broadcast_ && network.peers.size() > kBroadcastStepSize) {
       PartialBroadcast& partial = source.port->broadcast;
       partial.frame.resize(frame.bytes.size());
       frame.copy_to(partial.frame.data(), partial.frame.size());

@@ -85,6 +85,9 @@ class Pipeline final : private MoveForwarder {
   void forward_to_vm(Vm& source, Vm& destination, const ValidatedFrame& frame,
                      uint32_t broadcast_id = 0);
   void forward_broadcast(Vm& source, const ValidatedFrame& frame);
+  /// For is_sender_ambiguous(). The tables of `peer` may have another gateway, whose tags allow
+  /// more.
+  void send_ambiguous_broadcast(const Vm& source, Peer& peer, const ValidatedFrame& frame);
   /// Returns a copy of `bytes` with the source address restored. `index` is that in the batch.
   ValidatedFrame remove_annotation(const Vm& source, wire::Bytes bytes, size_t index);
   void forward_annotated_frame(Vm& source, size_t index);

@@ -174,6 +174,7 @@ void Tables::set_network(const schema::Network& entry, VmListener& listener) {
   }
   network->name = entry.name();
   network->policy = Policy(entry);
+  network->are_members_current = false;
   const bool has_new_headers =
       std::exchange(network->may_omit_tags, entry.omit_tags_to_fit()) != entry.omit_tags_to_fit();
   for (const auto& [mac, vm] : network->vms) {
@@ -220,6 +221,7 @@ void Tables::set_vm(const schema::Vm& entry, VmListener& listener) {
   }
   set_placement(*vm, protocol::Placement(entry), listener);
   network.extra_addresses.set_vm(*vm, entry, context_.config.shared_state->address_owners);
+  network.are_members_current = false;
   if (vm->port != nullptr) {
     ports_.configure_port(*vm->port, entry);
   }
@@ -384,6 +386,36 @@ void Tables::update_members(Network& network) const {
   for (wire::Ipv4Address address : addresses) {
     if (Peer* peer = find_peer(address); peer != nullptr && !directed_addresses.contains(address)) {
       network.peers.push_back(peer);
+    }
+  }
+  update_gateway_receivers(network);
+}
+
+void Tables::update_gateway_receivers(Network& network) const {
+  network.gateway_receivers.clear();
+  network.gateway_receiver_count = 0;
+  const Vm* gateway = network.extra_addresses.get_gateway();
+  if (gateway == nullptr || gateway->port == nullptr || network.policy.allows_all()) {
+    return;
+  }
+  const Policy::RuleSet source_rules = network.policy.match_source(gateway->tags);
+  absl::flat_hash_map<wire::Ipv4Address, std::vector<wire::MacAddress>> allowed_macs;
+  std::set<wire::Ipv4Address> denied_hosts;
+  for (const auto& [mac, vm] : network.vms) {
+    const bool is_allowed =
+        network.policy.allows_match(source_rules, network.policy.match_destination(vm->tags));
+    for (const wire::Ipv4Address host : std::set{vm->host, vm->placement.get_unordered_host()}) {
+      if (is_allowed) {
+        allowed_macs[host].push_back(mac);
+      } else {
+        denied_hosts.insert(host);
+      }
+    }
+  }
+  for (const wire::Ipv4Address host : denied_hosts) {
+    if (const Peer* peer = find_peer(host); peer != nullptr && !peer->is_unmanaged()) {
+      network.gateway_receiver_count += allowed_macs[host].size();
+      network.gateway_receivers[host] = std::move(allowed_macs[host]);
     }
   }
 }

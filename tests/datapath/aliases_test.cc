@@ -214,6 +214,41 @@ TEST_P(Aliases, AGatewayGetsNoTagsOfAVmThatItsHostDoesNotListYet) {
   EXPECT_EQ(count_client_copies(first, kSharedMac), 0);
 }
 
+TEST_P(Aliases, ANewGatewaysMulticastGetsNoTagsOfTheEarlierOne) {
+  set_gateway(first);
+  schema::Vm entry = make_entry(second, {}, {kDeniedTag});
+  apply_entry(entry);
+  ASSERT_THAT(send_between(first, kUnlistedMac, kGroupMac), ElementsAre(&client, &second));
+  entry.set_is_gateway(true);
+  fleet.get_engine(kRouterHost).apply_tables(make_update(make_entry(first)));
+  fleet.get_engine(kRouterHost).apply_tables(make_update(entry));
+  EXPECT_THAT(send_between(second, kUnlistedMac, kGroupMac, 1550), IsEmpty());
+}
+
+TEST_P(Aliases, AGatewaysMulticastNamesItForAHostWithAllowedAndDeniedVms) {
+  TestVm& neighbor = fleet.add_vm(kClientHost);
+  schema::Network network;
+  schema::Rule& rule = *network.add_rules();
+  rule.set_source_tag(kDeniedTag);
+  rule.set_destination_tag(kDeniedTag);
+  fleet.set_network(kVni, network);
+  apply_entry(make_entry(client, {}, {kDeniedTag}));
+  schema::Vm entry = make_entry(second, {}, {kDeniedTag});
+  entry.set_is_gateway(true);
+  apply_entry(entry);
+  // The second size leaves no room for a trailer.
+  const size_t tag_size = GetParam() == STAGE_SWITCHED ? 8 : 0;
+  for (const size_t packet_size : {size_t{100}, 1550 - tag_size}) {
+    EXPECT_THAT(send_between(second, kUnlistedMac, kGroupMac, packet_size), ElementsAre(&first));
+    EXPECT_THAT(std::exchange(neighbor.received_frames, {}), SizeIs(1));
+  }
+  fleet.get_engine(kClientHost).apply_tables(make_update(make_entry(second, {}, {kDeniedTag})));
+  entry = make_entry(first);
+  entry.set_is_gateway(true);
+  fleet.get_engine(kClientHost).apply_tables(make_update(entry));
+  EXPECT_THAT(send_between(second, kUnlistedMac, kGroupMac), ElementsAre(&first));
+}
+
 TEST_P(Aliases, AGatewayCannotSendFromAnAlias) {
   set_gateway(first);
   apply_entry(make_entry(second, {kSharedMac}));
@@ -358,6 +393,21 @@ TEST_P(Aliases, ASuspensionEndsTheirUseInBothDirectionsAndLosesNoFrame) {
   EXPECT_EQ(exchange_frames(), 0);
   EXPECT_TRUE(client.received_frames == inbound_frames);
   EXPECT_TRUE(first.received_frames == outbound_frames);
+}
+
+TEST_P(Aliases, AHandoverInASuspensionExportsHeldFramesWithoutThem) {
+  share_address();
+  while (!fleet.get_engine(kClientHost).suspend_aliases(1s)) {
+    fleet.advance(500ms);
+  }
+  fleet.get_host(kRouterHost).is_paused = true;
+  const Buffer frame = make_frame(client.mac, kSharedMac);
+  fleet.send_frame(client, frame);
+  const std::string state = fleet.get_engine(kClientHost).export_state();
+  EXPECT_THAT(state, ::testing::HasSubstr(std::string(frame.begin(), frame.end())));
+  fleet.hand_over(kClientHost);
+  fleet.get_host(kRouterHost).is_paused = false;
+  EXPECT_THAT(collect_receivers(frame), ElementsAre(&first, &second));
 }
 
 TEST_P(Aliases, TheOwnerKeepsItsFramesWhenTheOtherVmMoves) {
