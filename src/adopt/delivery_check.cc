@@ -22,8 +22,8 @@ using namespace std::chrono_literals;
 constexpr auto kPeerTimeout = 10s;
 constexpr auto kIcmpTimeout = 200ms;
 constexpr int kFirewallTimeoutMs = 1000;
-/// Below the ports from which a kernel or overlayd sends VXLAN.
-constexpr uint16_t kTestSourcePort = 9;
+/// Both Linux and RFC 7348 send VXLAN from this port, so a firewall passes it.
+constexpr uint16_t kTestSourcePort = 49152;
 
 /// An unmanaged peer answers no tunnel packet, so each uplink gets an empty datagram as if from
 /// `peer`. A raw socket receives only what the host's firewall has passed.
@@ -57,7 +57,19 @@ bool is_receive_port_open(uint32_t host_address, uint32_t peer, Netlink& netlink
     }
   }
   pollfd descriptor{.fd = socket.get(), .events = POLLIN};
-  return poll(&descriptor, 1, kFirewallTimeoutMs) == 1;
+  // The kernel's own VXLAN packets can have that source port too.
+  const auto deadline =
+      std::chrono::steady_clock::now() + std::chrono::milliseconds(kFirewallTimeoutMs);
+  for (auto received = packet; poll(&descriptor, 1, kFirewallTimeoutMs) == 1;) {
+    if (recv(socket.get(), &received, sizeof received, 0) == sizeof received &&
+        received.udp.dest == packet.udp.dest) {
+      return true;
+    }
+    if (std::chrono::steady_clock::now() > deadline) {
+      break;
+    }
+  }
+  return false;
 }
 
 }  // namespace

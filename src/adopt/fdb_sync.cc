@@ -81,6 +81,18 @@ bool is_outdated(const HostView& host, const NetworkView& view, const FdbEntry& 
                               : hosts == std::set{host.address};
 }
 
+/// True if the entry is for an address of its port's VM, and the port cannot do without it.
+bool is_needed_by_guest(const NetworkView& view, const VxlanNetwork& network,
+                        const FdbEntry& entry) {
+  if (!bridge::needs_static_entries(*bridge::find_link(network.guest_ports, entry.ifindex))) {
+    return false;
+  }
+  const uint64_t mac = view.identify_ports(network, /*needs_strong_evidence=*/false)[entry.ifindex];
+  const auto vm = std::ranges::find(view.local_vms, mac, &LocalVm::mac);
+  return vm != view.local_vms.end() && !view.departing_macs.contains(mac) &&
+         (entry.mac == mac || vm->extra_macs.contains(entry.mac));
+}
+
 void plan_network(const HostView& host, const NetworkView& view, const VxlanNetwork& network,
                   FdbPlan& plan) {
   const auto make_change = [&](FdbChange::Action action, const FdbEntry& entry) {
@@ -112,7 +124,8 @@ void plan_network(const HostView& host, const NetworkView& view, const VxlanNetw
     }
     const FdbChange removal = make_change(FdbChange::Action::kRemove, entry);
     if (entry.ifindex != network.vxlan_device.ifindex) {
-      if (!entry.is_movable && view.listed_macs.contains(entry.mac)) {
+      if (!entry.is_movable && view.listed_macs.contains(entry.mac) &&
+          !is_needed_by_guest(view, network, entry)) {
         plan.changes.push_back(removal);
       }
     } else if (entry.remote_address && !host.fleet_addresses.contains(*entry.remote_address)) {

@@ -48,7 +48,9 @@ std::map<int, uint64_t> NetworkView::identify_ports(const VxlanNetwork& network,
 bool has_derived_address(const Link& port) {
   int assign_type = NET_ADDR_SET;
   std::ifstream("/sys/class/net/" + port.name + "/addr_assign_type") >> assign_type;
-  return port.mac >> 40 == 0xfe && assign_type != NET_ADDR_RANDOM;
+  // Xen gives every port this address.
+  constexpr uint64_t kConstantAddress = 0xfeffffffffff;
+  return port.mac >> 40 == 0xfe && port.mac != kConstantAddress && assign_type != NET_ADDR_RANDOM;
 }
 
 const Link& get_address_holder(std::span<const Link> links, uint32_t address) {

@@ -82,14 +82,19 @@ void remove_further_entry(Netlink& netlink, const Steering& steering, const Addr
   }
 }
 
-/// True if `bridge` connects only guests, and one has the port address of a VM of `network`.
+/// True if `bridge` leads nowhere else, and a port has the port address or the interface name of
+/// a VM of `network`.
 bool has_guest_of(const VxlanNetwork& bridge, const AdoptedNetwork& network) {
-  const auto is_guest = [](const Link& port) { return port.kind == "tun" || port.kind == "veth"; };
-  return bridge.bridge.address_texts.empty() && std::ranges::all_of(bridge.guest_ports, is_guest) &&
-         std::ranges::any_of(network.vms_by_mac, [&](const auto& vm) {
-           return std::ranges::count(bridge.guest_ports, get_port_address(vm.first), &Link::mac) !=
-                  0;
-         });
+  const auto is_local = [](const Link& port) {
+    return port.kind == "tun" || port.kind == "veth" || port.kind == "dummy";
+  };
+  const auto is_guest = [&](const Link& port) {
+    return std::ranges::any_of(network.vms_by_mac, [&](const auto& vm) {
+      return port.mac == get_port_address(vm.first) || port.name == vm.second.interface;
+    });
+  };
+  return bridge.bridge.address_texts.empty() && std::ranges::all_of(bridge.guest_ports, is_local) &&
+         std::ranges::any_of(bridge.guest_ports, is_guest);
 }
 
 }  // namespace
@@ -163,12 +168,11 @@ void PortBinder::add_bridges_without_tunnel(std::span<const Link> links,
     const bool keeps_vni =
         is_known && std::ranges::count(vxlan_networks, device->second.vni, &VxlanNetwork::vni) == 0;
     VxlanNetwork bridge = read_bridge(link, keeps_vni ? device->second.vni : 0, links);
-    // Tenants reuse addresses, so the ports of a new bridge do not tell its network.
-    if (is_known ? bridge.guest_ports.empty() && !networks.contains(bridge.vni)
-                 : std::ranges::none_of(networks, [&](const auto& network) {
-                     return !tunnel_vnis.contains(network.first) &&
-                            has_guest_of(bridge, network.second);
-                   })) {
+    // Tenants reuse addresses and names, so the ports of a new bridge do not tell its network.
+    if (!networks.contains(bridge.vni) && std::ranges::none_of(networks, [&](const auto& network) {
+          return (is_known || !tunnel_vnis.contains(network.first)) &&
+                 has_guest_of(bridge, network.second);
+        })) {
       continue;
     }
     if (!bridge.guest_ports.empty()) {
@@ -623,8 +627,12 @@ void PortBinder::record_failure(const Link& link, const std::function<void()>& o
 }
 
 void remove_further_entries(Netlink& netlink, Steering& steering) {
+  const std::vector<Link> links = netlink.list_links();
   for (const auto& [key, value] : steering.get_addresses().list_entries()) {
-    remove_further_entry(netlink, steering, key, value);
+    const Link* port = find_link(links, static_cast<int>(steering.get_slots()[value].ifindex));
+    if (port != nullptr && !needs_static_entries(*port)) {
+      remove_further_entry(netlink, steering, key, value);
+    }
   }
 }
 

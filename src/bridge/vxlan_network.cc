@@ -88,6 +88,12 @@ std::vector<std::string> list_layout_problems(std::span<const Link> links) {
   return problems;
 }
 
+bool needs_static_entries(const Link& port) {
+  return port.port_settings.get_integer(IFLA_BRPORT_LEARNING) == 0 ||
+         port.port_settings.get_integer(IFLA_BRPORT_UNICAST_FLOOD) == 0 ||
+         port.port_settings.get_integer(IFLA_BRPORT_LOCKED) != 0;
+}
+
 const Link* find_link(std::span<const Link> links, int ifindex) {
   return find_link_if(links, [&](const Link& link) { return link.ifindex == ifindex; });
 }

@@ -32,6 +32,9 @@ VxlanNetwork read_bridge(const Link& bridge, uint32_t vni, std::span<const Link>
 /// bridge to itself.
 std::vector<std::string> list_layout_problems(std::span<const Link> links);
 
+/// True if the bridge does not learn the addresses of `port`, or does not flood to it.
+bool needs_static_entries(const Link& port);
+
 /// Each returns null if there is no such device.
 const Link* find_link(std::span<const Link> links, int ifindex);
 const Link* find_link(std::span<const Link> links, std::string_view name);

@@ -76,8 +76,9 @@ void AdoptedPorts::open_classifier() {
   // With the standard port, no kernel VXLAN device can be up.
   if (uplink != nullptr && uplink->vxlan_receive_port != bridge::kVxlanUdpPort) {
     steering = bridge::Steering::find_classifier();
+    // It remains if a take-over fails and removes the new one.
     has_previous_classifier_ =
-        !steering && static_cast<bool>(bridge::find_program_on_any_device(bridge::kPreviousSite));
+        static_cast<bool>(bridge::find_program_on_any_device(bridge::kPreviousSite));
     is_new = !steering && (record_ || should_adopt());
     if (is_new) {
       spdlog::info("adopting the host again");
