@@ -7,12 +7,13 @@ Status: fixed. Severity 2. Found by an independent model tester of adoption.
 
 **Cause:** Only the old port's queue was lengthened. The test hid it by creating every port with `txqueuelen 16384`.
 
-**Fix:** The new port's queue is 32,767 for the time of the move. The
-network's other adopted guests get 8,192, for the frames that the moving guest sends while its routes are closed. All ports get their original length back once the move is over
-and the queue is empty. The test's ports have the default length, which revealed
+**Fix:** The new port's queue is 32,767 for the time of the move. Every other adopted TAP port gets 8,192, like overlayd's own,
+for any backlog that overlayd delivers at once. The test's ports have the default length, which revealed
 [queue-change-drops-frames](queue-change-drops-frames.md).
 
-**Cost:** Outside a move the queue is the operator's, so a larger backlog that overlayd delivers at once can still overflow it. A
-permanent long queue was rejected: a stopped guest could be made to hold gigabytes of segmentation packets.
+**Attempts:** Linux rejects a length above 32,767. Returning to the operator's 1,000 after a move lost about 1,050 frames for a
+neighbor in one run on a loaded machine.
 
-**Test:** `tests/regression/adoption/migration-overflows-new-tap.py`. `tests/adopt/test_migration.py`.
+**Cost:** A stopped guest can hold 8,192 packets instead of 1,000, also after a hand-back. A larger backlog can still overflow.
+
+**Test:** `tests/regression/adoption/migration-overflows-new-tap.py`, `tests/adopt/test_migration.py`.

@@ -18,22 +18,16 @@ constexpr uint32_t kQueuePackets = 16384;
 /// The new host writes the old host's queue and the frames that the senders have held at once.
 /// Linux accepts no longer queue.
 constexpr uint32_t kArrivalQueuePackets = 32767;
-/// For the frames that a moving guest has sent while its routes were closed.
-constexpr uint32_t kPeerQueuePackets = 8192;
+/// For a backlog that overlayd delivers at once, as after a stall or a peer's move.
+constexpr uint32_t kMinQueuePackets = 8192;
 /// Each change takes the control thread about a millisecond.
-constexpr int kMaxPeerChangeCount = 32;
+constexpr int kMaxChangeCount = 32;
 /// For the frames that are still on their way when a move ends.
 constexpr protocol::Duration kQueueRestoreDelay = std::chrono::seconds(1);
 constexpr protocol::Duration kShaperPollInterval = std::chrono::milliseconds(2);
 
 bool has_move(const schema::Vm& vm) {
   return vm.previous_host_address() != 0 || vm.next_host_address() != 0;
-}
-
-bool has_move_in_network(const TableSet& tables, uint32_t vni) {
-  const auto& vms = tables.get_vms();
-  return std::any_of(vms.lower_bound({vni, 0}), vms.lower_bound({vni + 1, 0}),
-                     [](const auto& entry) { return has_move(entry.second); });
 }
 
 /// Linux discards the frames beyond a TAP device's new queue length.
@@ -67,8 +61,7 @@ std::vector<std::string> LeavingGuests::follow_tables(bridge::Steering& steering
   std::map<int, Guest> previous_guests = std::exchange(guests_, {});
   const bool is_timer_running = !previous_guests.empty();
   std::vector<std::string> problems;
-  std::map<uint32_t, bool> has_move_by_vni;
-  int peer_change_count = 0;
+  int change_count = 0;
   for (const bridge::Link& link : links) {
     const auto device = devices.find(link.ifindex);
     if (link.kind != "tun" || device == devices.end() ||
@@ -81,9 +74,6 @@ std::vector<std::string> LeavingGuests::follow_tables(bridge::Steering& steering
     auto previous = previous_guests.extract(link.ifindex);
     const bool is_identified = vm != vms.end() && port != ports.end();
     const bool is_moving = is_identified && has_move(vm->second);
-    if (!has_move_by_vni.contains(key.vni)) {
-      has_move_by_vni[key.vni] = has_move_in_network(host_.state.get_tables(), key.vni);
-    }
     const bool is_leaving =
         is_moving &&
         (vm->second.previous_host_address() == address ||
@@ -91,10 +81,11 @@ std::vector<std::string> LeavingGuests::follow_tables(bridge::Steering& steering
     try {
       if (is_moving) {
         raise_queue(steering, link, is_leaving ? kQueuePackets : kArrivalQueuePackets);
-      } else if (is_identified && has_move_by_vni[key.vni] &&
-                 (link.queue_length >= kPeerQueuePackets ||
-                  peer_change_count++ < kMaxPeerChangeCount)) {
-        raise_queue(steering, link, kPeerQueuePackets);
+      } else if (is_identified && link.queue_length < kMinQueuePackets &&
+                 steering.get_owner() == bridge::kOwnerDaemon && change_count < kMaxChangeCount &&
+                 netlink_.get_shaper_backlog(link.ifindex).value_or(0) == 0) {
+        ++change_count;
+        set_queue_length(steering, link.ifindex, kMinQueuePackets);
       }
     } catch (const std::runtime_error& error) {
       problems.push_back(
@@ -128,7 +119,8 @@ std::vector<std::string> LeavingGuests::follow_tables(bridge::Steering& steering
 void LeavingGuests::raise_queue(bridge::Steering& steering, const bridge::Link& link,
                                 uint32_t min_length) {
   if (link.queue_length < min_length) {
-    raised_queues_.try_emplace(link.ifindex, RaisedQueue{.original_length = link.queue_length});
+    raised_queues_.try_emplace(link.ifindex, RaisedQueue{.original_length = std::max(
+                                                             link.queue_length, kMinQueuePackets)});
     set_queue_length(steering, link.ifindex, min_length);
   }
   if (const auto raised = raised_queues_.find(link.ifindex); raised != raised_queues_.end()) {

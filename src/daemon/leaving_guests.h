@@ -1,6 +1,6 @@
 // Gives the port of each adopted VM that is armed to leave this host the queues of its guest's TAP
-// device, from which the move takes the frames that the guest has not read. For the time of a move,
-// it lengthens the queues of all guests in that network, since each can get a backlog. Control
+// device, from which the move takes the frames that the guest has not read. It lengthens the
+// queues of all guests, and more so for the time of a move. Control
 // thread only.
 #pragma once
 
@@ -40,7 +40,7 @@ class LeavingGuests {
 
   struct RaisedQueue {
     uint32_t original_length = 0;
-    /// When its network last had a move, or the queue had frames.
+    /// When its VM last had a move, or the queue had frames.
     std::chrono::steady_clock::time_point last_move_time;
   };
 

@@ -29,7 +29,7 @@ def check_queue_changes(fleet, is_control):
             fleet.run_overlayctl("vm", "move", mover.port, "h2", "--wait")
             wait_until(lambda: get_queue_length() >= 16384, "the queue is long")
             fleet.run_overlayctl("vm", "move", mover.port, "h1", "--force", "--wait")
-            wait_until(lambda: get_queue_length() == 1000, "the queue has its original length")
+            wait_until(lambda: get_queue_length() == 8192, "the queue is short again")
 
     with concurrent.futures.ThreadPoolExecutor() as executor:
         changes = executor.submit(change_queues)
