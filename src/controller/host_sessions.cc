@@ -335,6 +335,7 @@ void HostSessions::publish_presence(store::EphemeralStore& ephemeral_store) {
       host.set_join_order(session.join_order);
       host.set_session_number(session.number);
       host.set_error(truncate_text(session.status.error(), kMaxErrorLength));
+      host.set_is_error_nonblocking(session.status.is_error_nonblocking());
       for (const std::string& vm_name : session.status.failed_vms()) {
         if (host.failed_vms_size() >= kMaxFailedVmCount &&
             ++further_counts[shard->first] > kMaxFurtherFailedVmCount) {

@@ -32,11 +32,13 @@ std::optional<Presence::Entry> Presence::find(const std::string& name) const {
     return std::nullopt;
   }
   const auto& [replica_id, host] = member->second;
-  HostProgress progress = {.replica_id = replica_id,
-                           .join_order = host.join_order(),
-                           .error = host.error(),
-                           .failed_vms = {host.failed_vms().begin(), host.failed_vms().end()},
-                           .omits_failed_vms = host.omits_failed_vms()};
+  HostProgress progress = {
+      .replica_id = replica_id,
+      .join_order = host.join_order(),
+      .error = host.error(),
+      .failed_vms = {host.failed_vms().begin(), host.failed_vms().end()},
+      .omits_failed_vms = host.omits_failed_vms(),
+      .has_blocking_error = !host.error().empty() && !host.is_error_nonblocking()};
   const auto entry = replicas_.find(replica_id);
   if (entry == replicas_.end() || host.session_number() > entry->second->last_session_number) {
     return Entry(member->first, std::move(progress));

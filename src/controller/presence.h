@@ -24,6 +24,7 @@ struct HostProgress {
   std::string error;
   std::vector<std::string> failed_vms;
   bool omits_failed_vms = false;
+  bool has_blocking_error = false;
 };
 
 /// A schema::ReplicaProgress, indexed.

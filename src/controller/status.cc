@@ -23,7 +23,7 @@ api::Blocker explain_delay(const std::string& name, const Presence& presence,
   if (progress == presence.end()) {
     return make_blocker(name, "absent", "is not connected and " + omission);
   }
-  if (!progress->second.error.empty()) {
+  if (progress->second.has_blocking_error) {
     return make_blocker(name, "error", omission + ": " + progress->second.error);
   }
   return make_blocker(name, "unconfirmed", omission);
@@ -137,7 +137,7 @@ void add_next_stage_blockers(const FleetState& state, const Presence& presence,
     } else if (host.lacks_format(wire::kNewFormat)) {
       blocker = explain_blocker(state, presence, {name, BlockReason::kLacksNewFormat});
     } else if (host.lowest < next_stage &&
-               (progress == presence.end() || !progress->second.error.empty())) {
+               (progress == presence.end() || progress->second.has_blocking_error)) {
       blocker = explain_delay(name, presence, "cannot confirm stage " + status.next_stage());
     }
     if (blocker) {

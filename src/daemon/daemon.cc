@@ -196,10 +196,11 @@ schema::HostStatus Daemon::get_host_status() const {
     status.set_error(adopted_ports_.get_error());
   }
   if (status.error().empty()) {
-    status.set_error(host_.record->get_error());
+    status.set_error(build_refusal_);
   }
   if (status.error().empty()) {
-    status.set_error(build_refusal_);
+    status.set_error(host_.record->get_error());
+    status.set_is_error_nonblocking(!status.error().empty());
   }
   if (host_.data_plane) {
     const std::vector<std::string>& names = host_.data_plane->get_ports().get_failed_vms();
