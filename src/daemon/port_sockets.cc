@@ -108,7 +108,7 @@ bool PortSockets::admit_process(datapath::VmKey vm, pid_t pid) {
   guest.set_network_name(owner.network_name);
   guest.set_vni(vm.vni);
   guest.set_mac(vm.mac);
-  std::ignore = record_.put_entry(key, guest.SerializeAsString());
+  record_.put_entry(key, guest.SerializeAsString());
   return true;
 }
 

@@ -100,9 +100,8 @@ void PortTable::remove_port(datapath::VmKey vm) {
 }
 
 void PortTable::record_worker(const Entry& entry) {
-  std::ignore =
-      record_.put_entry(make_port_worker_key(datapath::VmKey{entry.vm.vni(), entry.vm.mac()}),
-                        protocol::encode_number(entry.worker_index));
+  record_.put_entry(make_port_worker_key(datapath::VmKey{entry.vm.vni(), entry.vm.mac()}),
+                    protocol::encode_number(entry.worker_index));
   record_.erase_entry(make_port_worker_key(entry.vm.name()));
 }
 

@@ -14,8 +14,7 @@ ProvisionalTables::ProvisionalTables(protocol::RuntimeRecord& record, wire::Ipv4
 
 void ProvisionalTables::set_required_revision(uint64_t revision) {
   required_revision_ = revision;
-  // A full runtime directory has no copy of the state either, so the next process asks again.
-  std::ignore = record_.put_entry(kKey, protocol::encode_number(static_cast<int64_t>(revision)));
+  record_.put_entry(kKey, protocol::encode_number(static_cast<int64_t>(revision)));
 }
 
 void ProvisionalTables::mark_provisional(const protocol::WitnessCheck& check) {

@@ -195,12 +195,11 @@ void RecordFile::take_ownership() {
   start_recording(get_monotonic_time());
 }
 
-bool RecordFile::persist_change(const RecordKey& key, std::optional<std::string_view> value) {
+void RecordFile::persist_change(const RecordKey& key, std::optional<std::string_view> value) {
   encode_change(key, value, pending_changes_);
   if (is_owner_ && has_log_) {
     append_to_log(std::exchange(pending_changes_, {}));
   }
-  return true;
 }
 
 void RecordFile::append_to_log(std::string_view changes) {

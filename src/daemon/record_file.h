@@ -42,7 +42,7 @@ class RecordFile final : public protocol::RuntimeRecord {
  private:
   using EntryMap = std::map<protocol::RecordKey, std::string>;
 
-  bool persist_change(const protocol::RecordKey& key,
+  void persist_change(const protocol::RecordKey& key,
                       std::optional<std::string_view> value) override;
   void load_entries();
   std::string read_log(size_t offset) const;

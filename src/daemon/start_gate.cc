@@ -51,8 +51,7 @@ protocol::Duration StartGate::compute_lease_delay(wire::FormatSet build_formats)
 }
 
 void StartGate::record_open_formats(wire::FormatSet formats) {
-  // After a failed write, the next process ignores the entry.
-  std::ignore = record_.put_entry(kOpenFormatsKey, protocol::encode_number(formats));
+  record_.put_entry(kOpenFormatsKey, protocol::encode_number(formats));
 }
 
 }  // namespace overlay::daemon

@@ -49,8 +49,10 @@ struct Context {
 
   /// Call before a frame is sent without a lease.
   void record_unleased_sending() {
-    is_unleased_recorded =
-        is_unleased_recorded || config.runtime_record->put_entry(kUnleasedSenderKey, "");
+    if (!is_unleased_recorded) {
+      config.runtime_record->put_entry(kUnleasedSenderKey, "");
+      is_unleased_recorded = true;
+    }
   }
 
   /// Never yields the same time twice, so times also order events.

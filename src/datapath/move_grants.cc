@@ -109,10 +109,8 @@ void MoveGrants::grant_lanes(const Vm& destination, const Vm& source, wire::Lane
   *message.mutable_grant() = get_grant(destination, source.key.mac);
   if ((lanes & ~get_owned_lanes(message.grant(), source.host)) != 0) {
     protocol::assign_lanes(*message.mutable_grant(), lanes, source.host);
-    if (!moves_.engine.config.runtime_record->put_entry(
-            make_record_key(destination.key, source.key.mac), message.SerializeAsString())) {
-      return;
-    }
+    moves_.engine.config.runtime_record->put_entry(make_record_key(destination.key, source.key.mac),
+                                                   message.SerializeAsString());
     apply_grant(message);
     moves_.publish_event(0, message);
   }

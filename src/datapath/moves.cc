@@ -272,9 +272,8 @@ void Moves::apply_event(const MoveEvent& event) {
 
 void Moves::learn_location(VmKey key, const protocol::Location& location) {
   if (moves_.tables.is_new_location(key, location)) {
-    // Each version has its own entry, so a slower worker cannot overwrite a newer one. Without the
-    // entry, a restarted host learns the location with its next lease.
-    std::ignore = moves_.engine.config.runtime_record->put_entry(
+    // Each version has its own entry, so a slower worker cannot overwrite a newer one.
+    moves_.engine.config.runtime_record->put_entry(
         {RecordKind::kMove, key.vni, key.mac, location.get_version()},
         make_location_message(key, location).SerializeAsString());
     moves_.tables.learn_location(key, location, *this);

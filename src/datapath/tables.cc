@@ -52,9 +52,7 @@ void Tables::update_boot_revision() {
   const std::optional<uint64_t> recorded = protocol::decode_number(record.find_entry(kKey));
   boot_revision_ = std::min(recorded.value_or(revision_), revision_);
   if (recorded != boot_revision_ && !context_.config.is_starting) {
-    // Without the entry, the next process takes its own start for the boot.
-    std::ignore =
-        record.put_entry(kKey, protocol::encode_number(static_cast<int64_t>(boot_revision_)));
+    record.put_entry(kKey, protocol::encode_number(static_cast<int64_t>(boot_revision_)));
   }
 }
 

@@ -22,7 +22,6 @@ class HeldLeases {
   RuntimeRecord& record_;
   uint32_t worker_index_;
   std::map<std::pair<wire::Ipv4Address, wire::Format>, Time> recorded_until_;
-  bool has_failed_write_ = false;
 };
 
 }  // namespace overlay::protocol

@@ -45,9 +45,11 @@ class InboundAliases {
     if (std::exchange(is_announced_, is_announced) == is_announced) {
       return;
     }
-    // Without the entry, the next process learns it from the peer's next lease request.
-    std::ignore = is_announced ? record_.put_entry(key_, encode_number(write_time(optional_until_)))
-                               : record_.erase_entry(key_);
+    if (is_announced) {
+      record_.put_entry(key_, encode_number(write_time(optional_until_)));
+    } else {
+      record_.erase_entry(key_);
+    }
   }
 
   RuntimeRecord& record_;

@@ -129,7 +129,8 @@ void InboundPaths::on_lease_request(const paths::SenderEpoch& epoch, Time now) {
   }
   // The reply may let the sender begin, so no request of its epoch may fence these paths later.
   const bool is_known = !may_lack_grants(*record_, epoch, now);
-  if (write_entry(fenced_paths_, fenced_at_, is_known ? epoch.epoch() : 0) && is_known) {
+  write_entry(fenced_paths_, fenced_at_, is_known ? epoch.epoch() : 0);
+  if (is_known) {
     epoch_added_at_ = now;
   }
 }
@@ -226,18 +227,19 @@ bool InboundPaths::fence_earlier_epochs(const paths::SenderEpoch& epoch, Time is
     return false;
   }
   advance_time(last_granted_at_, issued_at);
-  return write_entry(kAllPaths, now, epoch.epoch());
+  write_entry(kAllPaths, now, epoch.epoch());
+  return true;
 }
 
-bool InboundPaths::fence_paths(PathSet paths, Time now) {
-  return write_entry(fenced_paths_ | paths, now, std::nullopt);
+void InboundPaths::fence_paths(PathSet paths, Time now) {
+  write_entry(fenced_paths_ | paths, now, std::nullopt);
 }
 
-bool InboundPaths::lift_fences(PathSet paths) {
+void InboundPaths::lift_fences(PathSet paths) {
   fenced_paths_ &= ~paths;
   std::erase_if(first_fenced_frames_,
                 [&](const auto& entry) { return has_path(paths, entry.first); });
-  return write_entry(fenced_paths_, fenced_at_, std::nullopt);
+  write_entry(fenced_paths_, fenced_at_, std::nullopt);
 }
 
 void InboundPaths::expire_fences(Time read_until) {
@@ -292,7 +294,7 @@ bool InboundPaths::has_epoch(uint64_t epoch) const {
   return std::ranges::find(epochs_, epoch) != epochs_.end();
 }
 
-bool InboundPaths::write_entry(PathSet fenced_paths, Time fenced_at,
+void InboundPaths::write_entry(PathSet fenced_paths, Time fenced_at,
                                std::optional<uint64_t> new_epoch) {
   std::vector<uint64_t> epochs = epochs_;
   if (new_epoch && !has_epoch(*new_epoch)) {
@@ -306,13 +308,10 @@ bool InboundPaths::write_entry(PathSet fenced_paths, Time fenced_at,
   entry.set_fenced_at(write_time(fenced_at));
   entry.set_last_granted_at(write_time(last_granted_at_));
   entry.mutable_epochs()->Assign(epochs.begin(), epochs.end());
-  if (!record_->put_entry(key_, entry.SerializeAsString())) {
-    return false;
-  }
+  record_->put_entry(key_, entry.SerializeAsString());
   fenced_paths_ = fenced_paths;
   fenced_at_ = fenced_at;
   epochs_ = std::move(epochs);
-  return true;
 }
 
 }  // namespace overlay::protocol

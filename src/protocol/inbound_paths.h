@@ -77,12 +77,11 @@ class InboundPaths {
   /// have delivered later ones.
   void hide_last_frames(const paths::FenceRequest& request, Time issued_at,
                         paths::Status& status) const;
-  /// Fences all paths, unless `epoch` has no predecessor. Returns false if that cannot be recorded,
-  /// or if the request's cookie was issued before the last fence or the last new epoch.
+  /// Fences all paths, unless `epoch` has no predecessor. Returns false if the request's cookie was
+  /// issued before the last fence or the last new epoch.
   bool fence_earlier_epochs(const paths::SenderEpoch& epoch, Time issued_at, Time now);
-  /// These two return false if the change cannot be recorded. A fence is then not set.
-  bool fence_paths(PathSet paths, Time now);
-  bool lift_fences(PathSet paths);
+  void fence_paths(PathSet paths, Time now);
+  void lift_fences(PathSet paths);
   /// For a host that is or was unmanaged, whose peers may send without a lease or a marker.
   void expire_fences(Time read_until);
 
@@ -107,7 +106,7 @@ class InboundPaths {
   /// wire::kUnknownFingerprint if no frame has met the path's fence.
   uint32_t find_first_fenced_frame(PathId path) const;
   bool has_epoch(uint64_t epoch) const;
-  bool write_entry(PathSet fenced_paths, Time fenced_at, std::optional<uint64_t> new_epoch);
+  void write_entry(PathSet fenced_paths, Time fenced_at, std::optional<uint64_t> new_epoch);
 
   PathSet fenced_paths_ = 0;
   bool needs_identities_ = true;

@@ -103,7 +103,7 @@ void InboundPeer::restore(const state::Peer& saved, Time now) {
     for (wire::Format format : wire::kFormats) {
       if (wire::has_format(inbound.fenced_formats(), format)) {
         may_have_fences_ = true;
-        check_state(worker.paths.fence_paths(get_format_paths(format), now), "unrecordable fence");
+        worker.paths.fence_paths(get_format_paths(format), now);
       }
     }
   }

@@ -69,9 +69,7 @@ void LaneRecord::load_layout(paths::LayoutEntry::Origin origin) {
   layout.set_origin(has_other_dscp || (recorded && recorded->worker_count() != worker_count_)
                         ? paths::LayoutEntry::ORIGIN_OTHER_WORKERS
                         : origin);
-  if (!record_.put_entry(kLayoutKey, layout.SerializeAsString())) {
-    record_.erase_entry(kLayoutKey);
-  }
+  record_.put_entry(kLayoutKey, layout.SerializeAsString());
 }
 
 std::optional<paths::LanesEntry> LaneRecord::find_lanes(wire::Ipv4Address peer) {
@@ -107,10 +105,7 @@ void LaneRecord::put_unleased_epoch(wire::Ipv4Address peer) {
 
 void LaneRecord::put_entry(const RecordKey& key, paths::LanesEntry entry) {
   entry.set_epoch(get_layout().epoch());
-  if (!record_.put_entry(key, entry.SerializeAsString())) {
-    // Without the layout, the next process begins a new epoch.
-    record_.erase_entry(kLayoutKey);
-  }
+  record_.put_entry(key, entry.SerializeAsString());
 }
 
 }  // namespace overlay::protocol

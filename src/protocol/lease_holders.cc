@@ -38,7 +38,6 @@ void LeaseHolders::on_grant(Holder holder, bool can_release, Time now) {
   }
   Entry& entry = entries_[holder];
   entry.expires_at = now + kFormatCloseDelay;
-  // After a failed write, the record is incomplete for the next process.
   if (is_enabled(Safeguard::kHolderRecord)) {
     extend_recorded_time(record_, make_key(holder), entry.expires_at, entry.recorded_until);
   }

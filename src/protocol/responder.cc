@@ -184,9 +184,10 @@ ControlMessage Responder::answer_format_fence(InboundPeer& peer, const ControlMe
   // this message is older than a lease.
   const Time last_heard =
       std::max(peer.get_worker(request.worker, now).last_heard[request.format], started_at_);
-  reply.is_granted =
-      is_fresh(request.cookie, now, last_heard) &&
-      peer.edit_fences(request.worker, now).fence_paths(get_format_paths(request.format), now);
+  reply.is_granted = is_fresh(request.cookie, now, last_heard);
+  if (reply.is_granted) {
+    peer.edit_fences(request.worker, now).fence_paths(get_format_paths(request.format), now);
+  }
   return reply;
 }
 

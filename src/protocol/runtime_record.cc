@@ -17,34 +17,28 @@ Time decode_time(const std::optional<std::string>& value) {
   return time_ns ? Time(Duration(*time_ns)) : kDistantPast;
 }
 
-bool extend_recorded_time(RuntimeRecord& record, const RecordKey& key, Time time,
+void extend_recorded_time(RuntimeRecord& record, const RecordKey& key, Time time,
                           Time& recorded_time) {
   if (time <= recorded_time) {
-    return true;
+    return;
   }
   recorded_time = time + std::chrono::seconds(1);
-  return record.put_entry(key, encode_number(recorded_time.time_since_epoch().count()));
+  record.put_entry(key, encode_number(recorded_time.time_since_epoch().count()));
 }
 
-bool RuntimeRecord::put_entry(const RecordKey& key, std::string_view value) {
+void RuntimeRecord::put_entry(const RecordKey& key, std::string_view value) {
   const std::scoped_lock lock(mutex_);
-  if (const auto entry = entries_.find(key); entry != entries_.end() && entry->second == value) {
-    return true;
+  if (const auto entry = entries_.find(key); entry == entries_.end() || entry->second != value) {
+    persist_change(key, value);
+    entries_[key] = value;
   }
-  if (!persist_change(key, value)) {
-    return false;
-  }
-  entries_[key] = value;
-  return true;
 }
 
-bool RuntimeRecord::erase_entry(const RecordKey& key) {
+void RuntimeRecord::erase_entry(const RecordKey& key) {
   const std::scoped_lock lock(mutex_);
-  if (entries_.contains(key) && !persist_change(key, std::nullopt)) {
-    return false;
+  if (entries_.erase(key) != 0) {
+    persist_change(key, std::nullopt);
   }
-  entries_.erase(key);
-  return true;
 }
 
 std::optional<std::string> RuntimeRecord::find_entry(const RecordKey& key) const {
@@ -69,8 +63,7 @@ Time RuntimeRecord::get_complete_since() const {
 
 void RuntimeRecord::start_recording(Time now) {
   if (get_complete_since() == kNever) {
-    std::ignore =
-        put_entry({RecordKind::kCompleteSince}, encode_number(now.time_since_epoch().count()));
+    put_entry({RecordKind::kCompleteSince}, encode_number(now.time_since_epoch().count()));
   }
 }
 

@@ -1,8 +1,9 @@
 // What must outlive a crash but not a reboot. All workers of a host share one record.
 //
-// Record first, act second: once put_entry() has returned true, the host's next process on this
-// boot finds the entry, however this one ends. Each call is atomic, and calls take effect in order.
-// After a reboot, or a process of release 0.2.0, entries of the engine are absent.
+// Record first, act second: once put_entry() has returned, the host's next process on this boot
+// finds the entry, however this one ends, or else finds no entry at all. Each call is atomic, and
+// calls take effect in order. After a reboot, or a process of release 0.2.0, entries of the engine
+// are absent.
 //
 // In a handover, the new engine's constructor and apply_tables() may see an outdated record, and
 // their changes are discarded. import_state() sees the final one, and its changes are kept.
@@ -64,26 +65,25 @@ class RuntimeRecord {
 
   virtual ~RuntimeRecord() = default;
 
-  /// These two take a few microseconds. They return false and change nothing if the runtime
-  /// directory is full. A value is usually a serialized Protocol Buffers message, and may be empty.
-  [[nodiscard]] bool put_entry(const RecordKey& key, std::string_view value);
-  bool erase_entry(const RecordKey& key);
+  /// These two take a few microseconds. A value is usually a serialized Protocol Buffers message,
+  /// and may be empty.
+  void put_entry(const RecordKey& key, std::string_view value);
+  void erase_entry(const RecordKey& key);
 
   std::optional<std::string> find_entry(const RecordKey& key) const;
   /// In key order.
   std::vector<Entry> list_entries(RecordKind kind) const;
   std::vector<Entry> list_entries(RecordKind kind, uint64_t first) const;
 
-  /// Every process since this time has kept the record, and none of their changes has failed. Of
-  /// what was done before it, the record says nothing. kNever before start_recording().
+  /// Every process since this time has kept the record. Of what was done before it, the record says
+  /// nothing. kNever before start_recording().
   Time get_complete_since() const;
   /// Each process calls it once, when it becomes the only writer.
   void start_recording(Time now);
 
  protected:
   /// Called under `mutex_` before each change. An empty `value` erases.
-  virtual bool persist_change(const RecordKey& /*key*/, std::optional<std::string_view> /*value*/) {
-    return true;
+  virtual void persist_change(const RecordKey& /*key*/, std::optional<std::string_view> /*value*/) {
   }
 
   mutable std::mutex mutex_;
@@ -96,8 +96,8 @@ class RuntimeRecord {
 /// For entries whose value is a time. Any other value is kDistantPast.
 Time decode_time(const std::optional<std::string>& value);
 /// Makes the entry at least `time`, with at most one write a second. `recorded_time` is the
-/// caller's copy of it. Returns false if a write fails.
-bool extend_recorded_time(RuntimeRecord& record, const RecordKey& key, Time time,
+/// caller's copy of it.
+void extend_recorded_time(RuntimeRecord& record, const RecordKey& key, Time time,
                           Time& recorded_time);
 
 }  // namespace overlay::protocol

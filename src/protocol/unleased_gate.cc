@@ -35,8 +35,7 @@ void UnleasedGate::close_gate() {
 void UnleasedGate::on_fence_request(Time now) {
   may_have_fences_ = true;
   objected_at_ = now;
-  // If the write fails, this worker still waits.
-  std::ignore = record_.put_entry(key_, encode_number(now.time_since_epoch().count()));
+  record_.put_entry(key_, encode_number(now.time_since_epoch().count()));
 }
 
 bool UnleasedGate::proves_no_fence(const paths::Status& status, Time request_time) const {

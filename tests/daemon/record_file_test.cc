@@ -35,10 +35,10 @@ class RecordFileTest : public ::testing::Test {
 };
 
 TEST_F(RecordFileTest, NextProcessFindsTheLastValueOfEachEntry) {
-  ASSERT_TRUE(record_.put_entry(kFirstKey, "old"));
-  ASSERT_TRUE(record_.put_entry(kSecondKey, "erased"));
-  ASSERT_TRUE(record_.put_entry(kFirstKey, ""));
-  ASSERT_TRUE(record_.erase_entry(kSecondKey));
+  record_.put_entry(kFirstKey, "old");
+  record_.put_entry(kSecondKey, "erased");
+  record_.put_entry(kFirstKey, "");
+  record_.erase_entry(kSecondKey);
   RecordFile next = open_record();
   next.take_ownership();
   EXPECT_THAT(next.list_entries(RecordKind::kMove),
@@ -48,16 +48,16 @@ TEST_F(RecordFileTest, NextProcessFindsTheLastValueOfEachEntry) {
 }
 
 TEST_F(RecordFileTest, WriteThatWasInterruptedAtAnyByteHasNoEffect) {
-  ASSERT_TRUE(record_.put_entry(kFirstKey, "old"));
+  record_.put_entry(kFirstKey, "old");
   const size_t complete_size = std::filesystem::file_size(get_log_path());
-  ASSERT_TRUE(record_.put_entry(kFirstKey, std::string(200, '\0')));
+  record_.put_entry(kFirstKey, std::string(200, '\0'));
   const std::string log = common::read_file(get_log_path());
   for (size_t size = complete_size; size < log.size(); ++size) {
     common::write_file_atomically(get_log_path(), log.substr(0, size), 0600,
                                   common::Durability::kPageCache);
     RecordFile next = open_record();
     next.take_ownership();
-    ASSERT_TRUE(next.put_entry(kSecondKey, "new"));
+    next.put_entry(kSecondKey, "new");
     EXPECT_THAT(open_record().list_entries(RecordKind::kMove),
                 ::testing::ElementsAre(std::pair(kFirstKey, "old"), std::pair(kSecondKey, "new")));
   }
@@ -65,7 +65,7 @@ TEST_F(RecordFileTest, WriteThatWasInterruptedAtAnyByteHasNoEffect) {
 
 TEST_F(RecordFileTest, InvertedBitYieldsNoEntryThatWasNotWritten) {
   const size_t start_size = std::filesystem::file_size(get_log_path());
-  ASSERT_TRUE(record_.put_entry(kFirstKey, "value"));
+  record_.put_entry(kFirstKey, "value");
   const std::string log = common::read_file(get_log_path());
   for (size_t bit = start_size * 8; bit < log.size() * 8; ++bit) {
     std::string damaged_log = log;
@@ -80,11 +80,11 @@ TEST_F(RecordFileTest, InvertedBitYieldsNoEntryThatWasNotWritten) {
 
 TEST_F(RecordFileTest, HandoverKeepsOnlyTheChangesMadeAfterTheFreeze) {
   RecordFile next = open_record();
-  ASSERT_TRUE(next.put_entry(kFirstKey, "while preparing"));
-  ASSERT_TRUE(record_.put_entry(kFirstKey, "final"));
+  next.put_entry(kFirstKey, "while preparing");
+  record_.put_entry(kFirstKey, "final");
   next.catch_up();
   EXPECT_EQ(next.find_entry(kFirstKey), "final");
-  ASSERT_TRUE(next.put_entry(kSecondKey, "imported"));
+  next.put_entry(kSecondKey, "imported");
   EXPECT_EQ(open_record().find_entry(kSecondKey), std::nullopt);
   next.take_ownership();
   EXPECT_THAT(
@@ -97,8 +97,8 @@ TEST_F(RecordFileTest, CompactionKeepsTheChangesThatAWorkerMakesMeanwhile) {
   std::atomic<bool> is_finished = false;
   std::thread worker([&] {
     for (uint64_t index = 0; index < kEntryCount; ++index) {
-      EXPECT_TRUE(record_.put_entry(kFirstKey, fmt::format("{:2000}", index)));
-      EXPECT_TRUE(record_.put_entry({RecordKind::kFence, index}, ""));
+      record_.put_entry(kFirstKey, fmt::format("{:2000}", index));
+      record_.put_entry({RecordKind::kFence, index}, "");
     }
     is_finished = true;
   });
@@ -128,11 +128,11 @@ class FileSizeLimit {
 };
 
 TEST_F(RecordFileTest, FailedWriteTakesEffectAndNextProcessTrustsNoEntry) {
-  ASSERT_TRUE(record_.put_entry(kOpenFormatsKey, "1"));
-  ASSERT_TRUE(record_.put_entry(kFirstKey, "old"));
+  record_.put_entry(kOpenFormatsKey, "1");
+  record_.put_entry(kFirstKey, "old");
   {
     const FileSizeLimit limit(std::filesystem::file_size(get_log_path()) + 2);
-    std::ignore = record_.put_entry(kFirstKey, "too long");
+    record_.put_entry(kFirstKey, "too long");
   }
   EXPECT_EQ(record_.find_entry(kFirstKey), "too long");
   EXPECT_THAT(record_.get_error(), ::testing::HasSubstr("File too large"));
@@ -146,10 +146,10 @@ TEST_F(RecordFileTest, FailedWriteTakesEffectAndNextProcessTrustsNoEntry) {
 }
 
 TEST_F(RecordFileTest, RecordIsWrittenAgainOnceThereIsSpace) {
-  ASSERT_TRUE(record_.put_entry(kSecondKey, "erased"));
+  record_.put_entry(kSecondKey, "erased");
   {
     const FileSizeLimit limit(1);
-    std::ignore = record_.put_entry(kFirstKey, "new");
+    record_.put_entry(kFirstKey, "new");
     record_.compact_log();
     record_.erase_entry(kSecondKey);
   }
@@ -166,7 +166,7 @@ TEST_F(RecordFileTest, HandoverPassesOnTheEntriesThatTheFileLacks) {
   RecordFile next = open_record();
   {
     const FileSizeLimit limit(1);
-    std::ignore = record_.put_entry(kFirstKey, "unsaved");
+    record_.put_entry(kFirstKey, "unsaved");
     next.catch_up(record_.export_unsaved_entries());
     next.take_ownership();
   }
@@ -176,8 +176,8 @@ TEST_F(RecordFileTest, HandoverPassesOnTheEntriesThatTheFileLacks) {
 }
 
 TEST_F(RecordFileTest, IncompleteLogOfRelease030KeepsItsEntriesButProvesNothing) {
-  ASSERT_TRUE(record_.put_entry(kOpenFormatsKey, "1"));
-  ASSERT_TRUE(record_.put_entry(kFirstKey, "kept"));
+  record_.put_entry(kOpenFormatsKey, "1");
+  record_.put_entry(kFirstKey, "kept");
   std::string log = common::read_file(get_log_path());
   log[log.find('\n') - 1] = '1';
   common::write_file_atomically(get_log_path(), log);
@@ -188,7 +188,7 @@ TEST_F(RecordFileTest, IncompleteLogOfRelease030KeepsItsEntriesButProvesNothing)
 }
 
 TEST_F(RecordFileTest, FilesOfThePreviousReleaseReplaceAnOlderRecord) {
-  ASSERT_TRUE(record_.put_entry(kFirstKey, "outdated"));
+  record_.put_entry(kFirstKey, "outdated");
   const std::string boot_id = common::read_file("/proc/sys/kernel/random/boot_id");
   for (const auto& [name, content] : std::map<std::string, std::string>{
            {"open-formats", fmt::format("1 {} 3\n", boot_id.substr(0, 36))},
