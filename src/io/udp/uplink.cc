@@ -1,5 +1,7 @@
 #include "io/udp/uplink.h"
 
+#include <fmt/format.h>
+
 #include <ctime>
 // <linux/errqueue.h> needs timespec.
 #include <linux/errqueue.h>
