@@ -108,8 +108,7 @@ bool is_device_of(const MarkedDevice& device, const TapOwner& owner) {
   }
   // Without the second mark, a local device of another name may be one that the VM has given up.
   const std::string mark = find_mark(device.link, kNetworkMarkPrefix);
-  return mark.empty() ? device.namespace_id && !device.link.has_carrier
-                      : mark.starts_with(format_port_mark(owner));
+  return mark.empty() ? device.namespace_id.has_value() : mark.starts_with(format_port_mark(owner));
 }
 
 void remove_abandoned_devices(uint32_t host_address, std::span<const TapOwner> owners) {

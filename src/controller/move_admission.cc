@@ -112,6 +112,8 @@ bool lacks_routes(const FleetState& state, const std::string& host_name) {
 
 // These settings came with the same release as routes.
 void check_new_settings(const FleetState& state, const schema::InventoryChange& change) {
+  constexpr std::string_view kFurtherAddressCause =
+      "extra_macs and is_gateway need release 0.3.0 or later on {}";
   const auto is_outdated = std::bind_front(lacks_routes, std::cref(state));
   if (std::ranges::none_of(state.processes,
                            [&](const auto& entry) { return is_outdated(entry.first); })) {
@@ -130,14 +132,16 @@ void check_new_settings(const FleetState& state, const schema::InventoryChange& 
                             is_outdated, "a limit needs release 0.3.0 or later on {}",
                             inventory::RequestError::kRefused);
     }
+    if (has_moved && (vm.is_gateway() || !vm.extra_macs().empty())) {
+      reject_blocking_hosts(change, vm, list_managed_hosts(state.inventory, change, vm, false),
+                            is_outdated, kFurtherAddressCause, inventory::RequestError::kRefused);
+    }
     if ((vm.is_gateway() && !current.is_gateway()) ||
         std::ranges::any_of(vm.extra_macs(), [&](uint64_t mac) {
           return std::ranges::count(current.extra_macs(), mac) == 0;
         })) {
       reject_blocking_hosts(change, vm, list_managed_hosts(state.inventory, change, vm, true),
-                            is_outdated,
-                            "extra_macs and is_gateway need release 0.3.0 or later on {}",
-                            inventory::RequestError::kRefused);
+                            is_outdated, kFurtherAddressCause, inventory::RequestError::kRefused);
     }
   }
 }

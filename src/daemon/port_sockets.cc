@@ -39,6 +39,19 @@ std::filesystem::path PortSockets::get_path(const std::string& vm_name) const {
   return directory_ / (vm_name + ".sock");
 }
 
+void PortSockets::remove_links() {
+  if (!std::exchange(may_have_links_, false)) {
+    return;
+  }
+  is_directory_current_ = false;
+  std::error_code error;
+  for (const auto& file : std::filesystem::directory_iterator(directory_, error)) {
+    if (file.is_symlink(error)) {
+      std::filesystem::remove(file.path(), error);
+    }
+  }
+}
+
 void PortSockets::add_socket(datapath::VmKey vm, Owner owner) {
   const std::scoped_lock lock(mutex_);
   owners_[vm] = std::move(owner);
@@ -56,6 +69,9 @@ void PortSockets::rename_sockets(const std::map<datapath::VmKey, std::string>& n
   const auto get_temporary_path = [this](datapath::VmKey vm) {
     return directory_ / fmt::format(".{}-{:012x}", vm.vni, vm.mac);
   };
+  if (!new_names.empty()) {
+    remove_links();
+  }
   const std::scoped_lock lock(mutex_);
   std::error_code error;
   for (const auto& [vm, name] : new_names) {
@@ -126,9 +142,11 @@ std::string PortSockets::check_processes() {
 }
 
 void PortSockets::update_directory() {
-  if (std::exchange(is_directory_current_, true)) {
+  if (is_directory_current_) {
     return;
   }
+  remove_links();
+  is_directory_current_ = true;
   std::set<std::filesystem::path> socket_paths;
   for (const auto& [vm, owner] : owners_) {
     socket_paths.insert(get_path(owner.vm_name));
@@ -149,7 +167,7 @@ void PortSockets::update_directory() {
   }
   std::error_code error;
   for (const auto& file : std::filesystem::directory_iterator(directory_, error)) {
-    if (file.is_symlink(error) || (file.is_socket(error) && !socket_paths.contains(file.path()))) {
+    if (file.is_socket(error) && !socket_paths.contains(file.path())) {
       std::filesystem::remove(file.path(), error);
     }
   }
@@ -157,6 +175,7 @@ void PortSockets::update_directory() {
     if (!target.empty() && !socket_paths.contains(path)) {
       std::filesystem::create_symlink(target, path, error);
       log_failure(path, error);
+      may_have_links_ = true;
     }
   }
 }

@@ -29,6 +29,9 @@ class PortSockets {
       : directory_(std::move(directory)), record_(record) {}
 
   std::filesystem::path get_path(const std::string& vm_name) const;
+  /// Call it before a socket is created, which a link might lead to. update_directory() restores
+  /// them.
+  void remove_links();
   /// Call it once the port listens on get_path().
   void add_socket(datapath::VmKey vm, Owner owner);
   void remove_socket(datapath::VmKey vm);
@@ -50,6 +53,7 @@ class PortSockets {
   const std::filesystem::path directory_;
   protocol::RuntimeRecord& record_;
   bool is_directory_current_ = false;
+  bool may_have_links_ = true;
   /// Guards the members below, against workers.
   std::mutex mutex_;
   std::map<datapath::VmKey, Owner> owners_;

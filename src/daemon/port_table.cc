@@ -65,8 +65,7 @@ std::string PortTable::check_ports() {
     } else if (!health.error.empty()) {
       error = fmt::format("the port of VM '{}' is down: {}", entry.vm.name(), health.error);
     } else if (entry.vm.port_type() == schema::PORT_TYPE_TAP) {
-      tap_devices_.update_descriptor_store(get_tap_owner(entry.vm, entry.network_name),
-                                           *entry.port);
+      tap_devices_.follow_device(get_tap_owner(entry.vm, entry.network_name), *entry.port);
     }
   }
   return error;
@@ -94,7 +93,7 @@ void PortTable::remove_port(datapath::VmKey vm) {
   if (entry.vm.port_type() == schema::PORT_TYPE_VHOST_USER) {
     sockets_.remove_socket(vm);
   } else {
-    tap_devices_.remove_stored_descriptor(get_tap_owner(entry.vm, entry.network_name));
+    tap_devices_.forget_device(get_tap_owner(entry.vm, entry.network_name));
     entry.port->remove_endpoint();
   }
 }
@@ -184,13 +183,15 @@ std::unique_ptr<io::Port> PortTable::create_port(const schema::Vm& vm,
   switch (vm.port_type()) {
     case schema::PORT_TYPE_VHOST_USER: {
       const datapath::VmKey key = {vm.vni(), vm.mac()};
+      sockets_.remove_links();
       std::unique_ptr<io::Port> port =
           io::create_vhost_user_port(sockets_.get_path(vm.name()), vm.mac(), make_peer_filter(key));
       sockets_.add_socket(key, {vm.name(), network_name});
       return port;
     }
     case schema::PORT_TYPE_TAP:
-      return tap_devices_.open_port(get_tap_owner(vm, network_name));
+      return tap_devices_.open_port(get_tap_owner(vm, network_name),
+                                    find_recorded_worker(vm).has_value());
     case schema::PORT_TYPE_ADOPTED:
       return attach_bridge(vm, io::create_tap_port(bridge::resolve_relay_name(vm)));
     default:
@@ -222,14 +223,17 @@ void PortTable::import_port(const schema::Vm& vm, const TableSet& tables,
                    worker_index, network_name};
 }
 
+std::optional<int64_t> PortTable::find_recorded_worker(const schema::Vm& vm) const {
+  const auto by_name = protocol::decode_number(record_.find_entry(make_port_worker_key(vm.name())));
+  return by_name ? by_name
+                 : protocol::decode_number(record_.find_entry(
+                       make_port_worker_key(datapath::VmKey{vm.vni(), vm.mac()})));
+}
+
 uint32_t PortTable::select_worker(const schema::Vm& vm) const {
-  for (const protocol::RecordKey& key :
-       {make_port_worker_key(vm.name()),
-        make_port_worker_key(datapath::VmKey{vm.vni(), vm.mac()})}) {
-    const auto recorded = protocol::decode_number(record_.find_entry(key));
-    if (recorded && *recorded >= 0 && *recorded < config_.uplink.worker_count) {
-      return *recorded;
-    }
+  const auto recorded = find_recorded_worker(vm);
+  if (recorded && *recorded >= 0 && *recorded < config_.uplink.worker_count) {
+    return *recorded;
   }
   std::vector<size_t> port_counts(config_.uplink.worker_count);
   for (const auto& [key, entry] : entries_) {

@@ -25,7 +25,10 @@ class PortTable {
   };
 
   PortTable(const Config& config, protocol::RuntimeRecord& record)
-      : config_(config), record_(record), sockets_(config.runtime_directory / "ports", record) {}
+      : config_(config),
+        record_(record),
+        sockets_(config.runtime_directory / "ports", record),
+        tap_devices_(record) {}
 
   const std::map<datapath::VmKey, Entry>& get_entries() const { return entries_; }
   bridge::GuestDirectory& get_guests() const { return *guests_; }
@@ -61,6 +64,7 @@ class PortTable {
   std::unique_ptr<io::Port> create_port(const schema::Vm& vm, const std::string& network_name);
   /// Gives the port of an adopted VM its BridgePort.
   std::unique_ptr<io::Port> attach_bridge(const schema::Vm& vm, std::unique_ptr<io::Port> port);
+  std::optional<int64_t> find_recorded_worker(const schema::Vm& vm) const;
   uint32_t select_worker(const schema::Vm& vm) const;
 
   const Config& config_;

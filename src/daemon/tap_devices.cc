@@ -2,13 +2,17 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/if_tun.h>
 #include <net/if.h>
 #include <sched.h>
+#include <sys/ioctl.h>
 #include <systemd/sd-daemon.h>
 
+#include <algorithm>
 #include <future>
 
 #include "common/system_error.h"
+#include "daemon/record_entries.h"
 #include "io/factory.h"
 
 namespace overlay::daemon {
@@ -16,6 +20,20 @@ namespace {
 
 std::string get_descriptor_name(const bridge::TapOwner& owner) {
   return fmt::format("tap-{}-{:012x}", owner.vni, owner.mac);
+}
+
+protocol::RecordKey make_namespace_key(const bridge::TapOwner& owner) {
+  return make_name_key(
+      protocol::RecordKind::kDeviceNamespace,
+      fmt::format("{} {} {}", get_descriptor_name(owner), owner.network_name, owner.interface));
+}
+
+[[noreturn]] void throw_unreachable_device(const bridge::MarkedDevice& device,
+                                           std::string_view cause) {
+  throw std::runtime_error(fmt::format(
+      "its device {} is in the network namespace with ID {} ({}); move it to that of overlayd, "
+      "and back once the port is open",
+      device.link.name, device.namespace_id.value_or(-1), cause));
 }
 
 void notify_removal(const std::string& name) {
@@ -50,7 +68,7 @@ io::tap::OpenDevice open_in_namespace(int namespace_id, const std::string& inter
 
 }  // namespace
 
-TapDevices::TapDevices() {
+TapDevices::TapDevices(protocol::RuntimeRecord& record) : record_(record) {
   char** names = nullptr;
   const int count = ::sd_listen_fds_with_names(1, &names);
   for (int index = 0; index < count; ++index) {
@@ -61,22 +79,35 @@ TapDevices::TapDevices() {
   std::free(static_cast<void*>(names));
 }
 
-const bridge::MarkedDevice* TapDevices::find_device(const bridge::TapOwner& owner) {
+const bridge::MarkedDevice* TapDevices::find_device(const bridge::TapOwner& owner, bool had_port) {
   if (!is_starting_ || ::if_nametoindex(owner.interface.c_str()) != 0) {
     return nullptr;
   }
   if (!marked_devices_) {
     marked_devices_ = bridge::list_marked_devices();
   }
-  const auto device = std::ranges::find_if(
-      *marked_devices_, [&](const auto& item) { return bridge::is_device_of(item, owner); });
-  return device == marked_devices_->end() ? nullptr : &*device;
+  const auto namespace_id = protocol::decode_number(record_.find_entry(make_namespace_key(owner)));
+  const bridge::MarkedDevice* unrecorded_device = nullptr;
+  for (const bridge::MarkedDevice& device : *marked_devices_) {
+    if (!bridge::is_device_of(device, owner)) {
+      continue;
+    }
+    if (!device.namespace_id || device.namespace_id == namespace_id) {
+      return &device;
+    }
+    // One that is open may be that of another host on this machine.
+    unrecorded_device = device.link.has_carrier ? unrecorded_device : &device;
+  }
+  if (unrecorded_device != nullptr && had_port && !namespace_id) {
+    throw_unreachable_device(*unrecorded_device, "the previous process did not record that");
+  }
+  return nullptr;
 }
 
-std::unique_ptr<io::Port> TapDevices::open_port(const bridge::TapOwner& owner) {
-  const bridge::MarkedDevice* device = find_device(owner);
+std::unique_ptr<io::Port> TapDevices::open_port(const bridge::TapOwner& owner, bool had_port) {
+  const bridge::MarkedDevice* device = find_device(owner, had_port);
   if (device == nullptr) {
-    remove_stored_descriptor(owner);
+    forget_device(owner);
     // A device of another VM is not even opened. A new one can be marked only afterwards.
     bridge::claim_tap_device(owner);
     std::unique_ptr<io::Port> port = io::create_tap_port(owner.interface);
@@ -94,10 +125,7 @@ std::unique_ptr<io::Port> TapDevices::open_port(const bridge::TapOwner& owner) {
   try {
     return io::create_tap_port(owner.interface, open_in_namespace(*device->namespace_id, name));
   } catch (const std::runtime_error& error) {
-    throw std::runtime_error(fmt::format(
-        "its device {} is in the network namespace with ID {} ({}); move it to that of overlayd, "
-        "and back once the port is open",
-        name, *device->namespace_id, error.what()));
+    throw_unreachable_device(*device, error.what());
   }
 }
 
@@ -110,21 +138,25 @@ void TapDevices::finish_round(bool has_failed) {
   }
 }
 
-void TapDevices::update_descriptor_store(const bridge::TapOwner& owner, const io::Port& port) {
-  const std::string name = get_descriptor_name(owner);
+void TapDevices::follow_device(const bridge::TapOwner& owner, const io::Port& port) {
   // An earlier release could not attach to a local device while systemd holds it.
   if (::if_nametoindex(owner.interface.c_str()) != 0) {
-    remove_stored_descriptor(owner);
-  } else if (stored_names_.insert(name).second) {
+    return forget_device(owner);
+  }
+  const io::ExportedDevice exported = port.export_device();
+  const int descriptor = exported.descriptors.at(0).get();
+  const common::FileDescriptor network(::ioctl(descriptor, TUNGETDEVNETNS));
+  record_.put_entry(make_namespace_key(owner),
+                    protocol::encode_number(bridge::Netlink().find_namespace_id(network.get())));
+  if (const std::string name = get_descriptor_name(owner); stored_names_.insert(name).second) {
     // After a handover systemd has it already, and ignores the duplicate.
-    const io::ExportedDevice exported = port.export_device();
-    const int descriptor = exported.descriptors.at(0).get();
     const std::string message = "FDSTORE=1\nFDPOLL=0\nFDNAME=" + name;
     ::sd_pid_notify_with_fds(0, 0, message.c_str(), &descriptor, 1);
   }
 }
 
-void TapDevices::remove_stored_descriptor(const bridge::TapOwner& owner) {
+void TapDevices::forget_device(const bridge::TapOwner& owner) {
+  record_.erase_entry(make_namespace_key(owner));
   const std::string name = get_descriptor_name(owner);
   inherited_descriptors_.erase(name);
   if (stored_names_.erase(name) != 0) {

@@ -42,6 +42,7 @@ enum class RecordKind : uint8_t {
   kUnleasedSender = 21,
   kInboundAliases = 40,
   kSocketGuest = 60,
+  kDeviceNamespace = 61,
 };
 
 struct RecordKey {

@@ -137,6 +137,7 @@ def test_moved_device_is_found_after_a_restart(fleet):
     host = fleet.add_host()
     host.start_daemon()
     with move_device_away(host) as is_open:
+        assert "FDSTORE=1" in host.process.receive_notification()
         restart_daemon(host)
         assert is_open() and not has_interface(host.interface)
 

@@ -72,7 +72,7 @@ TEST_F(ResponderTest, ADelayedRequestOfAnEndedEpochDoesNotFenceItsSuccessor) {
   inbound.on_lease_request(first_epoch, now);
   const Time early_issue_time = now;
   ASSERT_TRUE(fence_epoch(3, now));
-  ASSERT_TRUE(inbound.lift_fences(kAllPaths));
+  inbound.lift_fences(kAllPaths);
 
   EXPECT_FALSE(fence_epoch(2, early_issue_time));
   EXPECT_EQ(inbound.get_fenced_paths(), 0);

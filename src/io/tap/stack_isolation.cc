@@ -1,11 +1,11 @@
 #include "io/tap/stack_isolation.h"
 
 #include <fmt/format.h>
-#include <ifaddrs.h>
 #include <net/if.h>
 #include <netinet/in.h>
 #include <netlink/attr.h>
 #include <netlink/msg.h>
+#include <netlink/route/addr.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 
@@ -138,18 +138,21 @@ std::map<int, std::string> list_bridge_ports(const std::string& bridge) {
   return ports;
 }
 
-/// The devices that have an address other than an IPv6 link-local one.
+/// The devices with a configured address. A guest's router advertisement can add an IPv6 one.
 std::set<unsigned> list_addressed_devices() {
-  ifaddrs* addresses = nullptr;
-  common::check_system_call(::getifaddrs(&addresses), "list the addresses");
-  const std::unique_ptr<ifaddrs, decltype(&::freeifaddrs)> owner(addresses, ::freeifaddrs);
+  nl_cache* addresses = nullptr;
+  check_netlink_result(
+      ::rtnl_addr_alloc_cache(open_netlink_socket(NETLINK_ROUTE).get(), &addresses),
+      "list the addresses");
+  const std::unique_ptr<nl_cache, decltype(&::nl_cache_free)> owner(addresses, ::nl_cache_free);
   std::set<unsigned> ifindexes;
-  for (const ifaddrs* entry = addresses; entry != nullptr; entry = entry->ifa_next) {
-    const int family = entry->ifa_addr == nullptr ? AF_UNSPEC : entry->ifa_addr->sa_family;
-    if (family == AF_INET ||
-        (family == AF_INET6 &&
-         !IN6_IS_ADDR_LINKLOCAL(&reinterpret_cast<sockaddr_in6*>(entry->ifa_addr)->sin6_addr))) {
-      ifindexes.insert(::if_nametoindex(entry->ifa_name));
+  for (nl_object* entry = ::nl_cache_get_first(addresses); entry != nullptr;
+       entry = ::nl_cache_get_next(entry)) {
+    auto* address = reinterpret_cast<rtnl_addr*>(entry);
+    if (::rtnl_addr_get_family(address) == AF_INET ||
+        (::rtnl_addr_get_scope(address) == RT_SCOPE_UNIVERSE &&
+         (::rtnl_addr_get_flags(address) & IFA_F_PERMANENT) != 0)) {
+      ifindexes.insert(::rtnl_addr_get_ifindex(address));
     }
   }
   return ifindexes;

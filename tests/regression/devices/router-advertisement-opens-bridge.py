@@ -1,0 +1,89 @@
+#!/usr/bin/env python3
+"""A guest's IPv6 router advertisement during a restart must not open the host's stack for good.
+
+vm1 is on a bridge without addresses above its TAP device, as docs/datapath.md advises. It sends
+one router advertisement while overlayd restarts. Seconds after the restart it sends datagrams to a
+service of h1, and VXLAN packets with network b's VNI. --control advertises before the restart.
+"""
+
+import contextlib
+import signal
+import socket
+import struct
+import time
+
+from device_fleet import (Fleet, SetupError, count_ping_replies, enter_namespace, format_vm,
+                          get_vm_mac, open_socket, run_command, run_in_private_namespaces)
+
+DATAGRAM_COUNT = 10
+ETHER_TYPE = 0x88B6
+
+
+def send_router_advertisement():
+    with enter_namespace("vm1"):
+        ifindex = socket.if_nametoindex("eth0")
+    sender = open_socket("vm1", socket.AF_INET6, socket.SOCK_RAW, socket.IPPROTO_ICMPV6)
+    sender.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_MULTICAST_HOPS, 255)
+    header = struct.pack("!BBHBBHII", 134, 0, 0, 64, 0, 0, 0, 0)
+    prefix = struct.pack("!BBBBIII", 3, 4, 64, 0xC0, 86400, 14400, 0)
+    sender.sendto(header + prefix + socket.inet_pton(socket.AF_INET6, "fd00:1::"),
+                  ("ff02::1", 0, 0, ifindex))
+    time.sleep(0.1)
+
+
+def count_messages(receiver):
+    message_count = 0
+    with contextlib.suppress(BlockingIOError):
+        while receiver.recv(2048, socket.MSG_DONTWAIT):
+            message_count += 1
+    return message_count
+
+
+def run_test(is_control):
+    fleet = Fleet(2, [format_vm(1, 1, "a"), format_vm(2, 2, "a"), format_vm(3, 1, "b"),
+                      format_vm(4, 2, "b")])
+    fleet.start_hosts()
+    run_command("ip netns add vm1")
+    run_command("ip link add bridge1 up type bridge; ip link set tap1 master bridge1; "
+                "ip link add veth1 up master bridge1 type veth peer name eth0 netns vm1", "h1")
+    run_command(f"ip link set eth0 address {get_vm_mac(1)} up; "
+                "ip address add 10.0.0.1/24 dev eth0; ip address add fe80::1/64 dev eth0 nodad",
+                "vm1")
+    for vm_number, host_number in ((2, 2), (3, 1), (4, 2)):
+        fleet.attach_guest(vm_number, host_number)
+    if count_ping_replies(1, 2) == 0 or count_ping_replies(4, 3) == 0:
+        raise SetupError("a network does not carry pings")
+    time.sleep(1)
+    if is_control:
+        send_router_advertisement()
+    fleet.stop_host(1, signal.SIGTERM)
+    if not is_control:
+        send_router_advertisement()
+    fleet.start_host(1)
+    time.sleep(4)
+    service = open_socket("h1", socket.AF_INET, socket.SOCK_DGRAM)
+    service.bind(("192.0.2.1", 9000))
+    other_guest = open_socket("vm3", socket.AF_PACKET, socket.SOCK_RAW)
+    other_guest.bind(("eth0", ETHER_TYPE))
+    # The first address is only for ARP, because h1 answers no request from its peer's address.
+    run_command("ip address add 192.0.2.99/24 dev eth0; ip address add 192.0.2.2/32 dev eth0; "
+                "sysctl -qw net.ipv4.conf.eth0.arp_announce=2", "vm1")
+    sender = open_socket("vm1", socket.AF_INET, socket.SOCK_DGRAM)
+    sender.bind(("192.0.2.2", 0))
+    macs = bytes.fromhex((get_vm_mac(3) + get_vm_mac(4)).replace(":", ""))
+    packet = struct.pack("!II", 8 << 24, 200 << 8) + macs + struct.pack("!H", ETHER_TYPE)
+    for _ in range(DATAGRAM_COUNT):
+        sender.sendto(b"from vm1", ("192.0.2.1", 9000))
+        sender.sendto(packet + b"from vm1".ljust(60), ("192.0.2.1", 4789))
+        time.sleep(0.1)
+    time.sleep(1.5)
+    service_count, guest_count = count_messages(service), count_messages(other_guest)
+    is_bug = service_count != 0 or guest_count != 0
+    print(run_command("ip -brief address show bridge1", "h1"), end="")
+    print(f"{'BUG' if is_bug else 'OK'}: of {DATAGRAM_COUNT} each, h1's service got "
+          f"{service_count} datagrams, and vm3 on network b got {guest_count} frames; "
+          f"status error {fleet.get_status(1).get('error')!r}")
+    return int(is_bug)
+
+
+run_in_private_namespaces(run_test)
