@@ -12,6 +12,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <cstring>
 #include <functional>
 #include <map>
 #include <mutex>
@@ -24,6 +25,7 @@
 
 // These conflict with the C library's headers unless they come after them.
 #include <linux/if_bridge.h>
+#include <linux/if_ether.h>
 #include <linux/if_packet.h>
 #include <linux/if_tun.h>
 #include <linux/netfilter.h>
@@ -80,6 +82,17 @@ void put_comparison(nl_msg* message, uint32_t operation, const auto& value) {
     put_number(message, NFTA_CMP_OP, operation);
     put_value(message, NFTA_CMP_DATA, value);
   });
+}
+
+/// `ether daddr MAC` or `ether saddr MAC`, by `offset`.
+void put_address_match(nl_msg* message, uint32_t offset, const std::array<uint8_t, ETH_ALEN>& mac) {
+  put_expression(message, "payload", [&] {
+    put_number(message, NFTA_PAYLOAD_DREG, NFT_REG_1);
+    put_number(message, NFTA_PAYLOAD_BASE, NFT_PAYLOAD_LL_HEADER);
+    put_number(message, NFTA_PAYLOAD_OFFSET, offset);
+    put_number(message, NFTA_PAYLOAD_LEN, mac.size());
+  });
+  put_comparison(message, NFT_CMP_EQ, mac);
 }
 
 /// `ip frag-off & 0x3fff != 0 notrack` or `exthdr frag exists notrack`, by `ether_type`.
@@ -223,14 +236,17 @@ class StackIsolation::Table {
 
   Table() { ::nl_socket_disable_seq_check(socket_.get()); }
 
-  /// Adds a chain with one rule to `chains`.
+  /// Adds a chain with one rule to `chains`. With `bridge_mac`, a bridge drops only its own frames.
   void add_chain(uint8_t family, uint32_t hook, const std::string& interface,
-                 std::vector<Chain>& chains) {
+                 std::vector<Chain>& chains, const std::optional<Mac>& bridge_mac = std::nullopt) {
     add_empty_chain(family, hook, interface, chains);
     const auto put_rule = [&](nl_msg* message) {
       if (family == NFPROTO_NETDEV) {
         put_packet_type_rule(message);
       } else {
+        if (bridge_mac) {
+          put_address_match(message, hook == NF_BR_LOCAL_IN ? 0 : ETH_ALEN, *bridge_mac);
+        }
         put_drop_rule(message, hook == NF_BR_LOCAL_IN ? NFT_META_IIFNAME : NFT_META_OIFNAME,
                       interface);
       }
@@ -332,6 +348,8 @@ void StackIsolation::isolate_device(int device) {
   Placement placement = {interface, bridge != nullptr,
                          is_guest_bridge ? ::rtnl_link_get_name(bridge.get()) : ""};
   if (is_guest_bridge) {
+    std::memcpy(placement.guest_bridge_mac.emplace().data(),
+                ::nl_addr_get_binary_addr(::rtnl_link_get_addr(bridge.get())), ETH_ALEN);
     placement.untracked_ports = list_bridge_ports(placement.guest_bridge);
   } else if (bridge) {
     placement.untracked_ports[static_cast<int>(::if_nametoindex(interface.c_str()))] = interface;
@@ -350,8 +368,10 @@ void StackIsolation::isolate_device(int device) {
     table_->add_chain(NFPROTO_NETDEV, NF_NETDEV_INGRESS, interface, other.chains_);
   }
   if (bridge) {
-    table_->add_chain(NFPROTO_BRIDGE, NF_BR_LOCAL_IN, interface, other.chains_);
-    table_->add_chain(NFPROTO_BRIDGE, NF_BR_LOCAL_OUT, interface, other.chains_);
+    table_->add_chain(NFPROTO_BRIDGE, NF_BR_LOCAL_IN, interface, other.chains_,
+                      placement.guest_bridge_mac);
+    table_->add_chain(NFPROTO_BRIDGE, NF_BR_LOCAL_OUT, interface, other.chains_,
+                      placement.guest_bridge_mac);
   }
   if (is_guest_bridge) {
     table_->add_chain(NFPROTO_NETDEV, NF_NETDEV_INGRESS, placement.guest_bridge, other.chains_);

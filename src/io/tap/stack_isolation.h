@@ -7,16 +7,21 @@
 //
 // A bridge sets the packet type again, so two more rules drop what would pass between the device
 // and a bridge's own interface. If the host has no address on that bridge, it exists only for the
-// guest, and gets the first rule too: the guest's frames enter it through another port.
+// guest, and gets the first rule too: the guest's frames enter it through another port. The two
+// rules then drop only frames with the bridge's own address, so that a macvlan device above it
+// works.
 //
 // With connection tracking, a bridge reassembles IP datagrams in queues that all of the host's
 // bridges share. So the fragments from the device, and from every port of a bridge that exists only
 // for the guest, are exempt from tracking.
 #pragma once
 
+#include <array>
 #include <atomic>
+#include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -37,6 +42,7 @@ class StackIsolation {
 
  private:
   class Table;
+  using Mac = std::array<uint8_t, 6>;
 
   struct Chain {
     uint8_t family;
@@ -47,6 +53,7 @@ class StackIsolation {
     std::string interface;
     bool is_bridged = false;
     std::string guest_bridge;
+    std::optional<Mac> guest_bridge_mac = std::nullopt;
     /// By ifindex, so that a port that is created again gets a new chain.
     std::map<int, std::string> untracked_ports = {};
 

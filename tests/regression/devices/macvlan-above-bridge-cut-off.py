@@ -1,0 +1,37 @@
+#!/usr/bin/env python3
+"""A guest on a macvlan device above the bridge of its TAP device must survive the upgrade.
+
+h1 starts with $RELEASE_0_3_0 and hands over to the current release. --control connects the guest
+to the bridge with a veth pair instead.
+"""
+
+import os
+import time
+
+from device_fleet import (Fleet, SetupError, count_ping_replies, format_vm, get_vm_mac,
+                          run_command, run_in_private_namespaces)
+
+
+def run_test(is_control):
+    fleet = Fleet(2, [format_vm(1, 1), format_vm(2, 2)])
+    fleet.start_host(1, program=os.path.abspath(os.environ["RELEASE_0_3_0"]) + "/overlayd")
+    fleet.start_host(2)
+    fleet.attach_guest(2, 2)
+    run_command("ip netns add vm1")
+    run_command("ip link add bridge1 up type bridge; ip link set tap1 master bridge1", "h1")
+    run_command("ip link add veth1 up master bridge1 type veth peer name eth0 netns vm1"
+                if is_control else "ip link add link bridge1 name eth0 netns vm1 type macvlan",
+                "h1")
+    run_command(f"ip link set eth0 address {get_vm_mac(1)} up; "
+                "ip address add 10.0.0.1/24 dev eth0", "vm1")
+    if count_ping_replies(2, 1) == 0:
+        raise SetupError("vm2 does not reach vm1 under release 0.3.0")
+    fleet.hand_over_host(1)
+    time.sleep(2)
+    reply_count = count_ping_replies(2, 1, 10)
+    print(f"{'OK' if reply_count == 10 else 'BUG'}: {reply_count} of 10 pings answered after the "
+          f"handover; status error {fleet.get_status(1).get('error')!r}")
+    return int(reply_count != 10)
+
+
+run_in_private_namespaces(run_test)
