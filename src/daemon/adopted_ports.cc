@@ -73,8 +73,15 @@ void AdoptedPorts::open_classifier() {
   const auto* uplink = std::get_if<io::UdpUplinkConfig>(&config_.uplink.device);
   std::optional<bridge::Steering> steering;
   bool is_new = false;
-  // With the standard port, no kernel VXLAN device can be up.
-  if (uplink != nullptr && uplink->vxlan_receive_port != bridge::kVxlanUdpPort) {
+  // With the standard port, no kernel VXLAN device can be up. A build without VXLAN needs no other,
+  // but must still keep VXLAN packets from those devices.
+  uint16_t receive_port = uplink != nullptr ? uplink->vxlan_receive_port : bridge::kVxlanUdpPort;
+  if (uplink != nullptr && receive_port == bridge::kVxlanUdpPort && record_ &&
+      !wire::has_format(config_.uplink.formats, wire::kOldFormat)) {
+    constexpr uint16_t kDiscardPort = 9;
+    receive_port = kDiscardPort;
+  }
+  if (receive_port != bridge::kVxlanUdpPort) {
     steering = bridge::Steering::find_classifier();
     // It remains if a take-over fails and removes the new one.
     has_previous_classifier_ =
@@ -85,13 +92,13 @@ void AdoptedPorts::open_classifier() {
       bridge::Netlink netlink;
       steering = bridge::Steering::install_classifier(
           netlink, {record_.value_or(bridge::AdoptionRecord()).hook_type, config_.uplink.address,
-                    uplink->vxlan_receive_port, bridge::kOwnerDaemon});
+                    receive_port, bridge::kOwnerDaemon});
     }
   }
   classifier_.reset();
   if (steering) {
     steering->get_state().host_address = config_.uplink.address;
-    steering->get_state().receive_port = uplink->vxlan_receive_port;
+    steering->get_state().receive_port = receive_port;
     classifier_ = std::make_unique<Classifier>(*std::move(steering), *this);
     classifier_->is_new = is_new;
   }

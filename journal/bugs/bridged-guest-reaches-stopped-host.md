@@ -1,0 +1,11 @@
+# A guest on a bridge above its TAP port reaches the host's stack while overlayd is down
+
+Status: open. Severity 1. Found by an independent model tester of ports and uplinks.
+
+**Trigger:** The documented bridge setup, and overlayd stops with SIGTERM. The guest sends UDP to the host's underlay address.
+
+**Observed:** A service on the host gets 10 of 10, in 3 of 3 runs.
+
+**Cause (from the documents and journal, not traced anew):** The nftables table of `StackIsolation` (src/io/tap/stack_isolation.cc) belongs to the process.
+
+**Test:** `tests/regression/devices/bridged-guest-reaches-stopped-host.py`, an expected failure.

@@ -1,0 +1,11 @@
+# K23: after a partition that ended the neighbor entry, frames wait up to 300 ms for ARP
+
+Status: open. Severity 3. Found by an independent model tester of ports and uplinks.
+
+**Trigger:** A partition of 1 s in which the entry is flushed, as a substitute for one of over 60 s. It ends just after an ARP request. Five trials a run.
+
+**Observed:** Medians of 285 to 290 ms, in 3 of 3 runs.
+
+**Cause (from the documents and journal, not traced anew):** The kernel repeats its request every 300 ms (journal/daemon-arp-queue.md, Still open).
+
+**Test:** `tests/regression/devices/k23-arp-delay-after-partition.py`, an expected failure.

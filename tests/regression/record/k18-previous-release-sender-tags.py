@@ -1,0 +1,61 @@
+#!/usr/bin/env -S python3 -B
+"""K18: tag rules must judge a shared or unlisted address by its real sender on a 0.3.0 host.
+
+h0 runs release 0.3.0, from RELEASE_0_3_0. In network red, `denied` sends from an address that it
+shares with `allowed`. In network blue, which allows only the gateway's tag, `worker` is added
+beside the gateway while h1 reaches no controller. With --control, h0 runs the current release.
+"""
+
+import os
+import sys
+import time
+from pathlib import Path
+
+from cluster import Cluster, Guest, SetupError, run_isolated
+
+SHARED_MAC = bytes.fromhex("00005e000101")
+FROM_ALIAS_FLOW = 4
+NETWORKS = {
+    "red": 'vni = 100\nrules = [{ action = "deny", source_tag = 7 }]',
+    "blue": 'vni = 200\ndefault = "deny"\nrules = [{ action = "allow", source_tag = 1 }]',
+}
+
+
+class MixedCluster(Cluster):
+    def start_node(self, name, program="overlayd", **options):
+        if name == "h0" and "--control" not in sys.argv:
+            program = Path(os.environ["RELEASE_0_3_0"]).resolve() / program
+        return super().start_node(name, program, **options)
+
+
+def main():
+    settings = {"alias": SHARED_MAC, "extra_macs": [SHARED_MAC.hex(":")]}
+    guests = [Guest("allowed", "red", 1, "h0", **settings),
+              Guest("denied", "red", 2, "h0", tags=[7], **settings), Guest("web", "red", 3, "h1"),
+              Guest("gateway", "blue", 4, "h0", tags=[1], is_gateway=True),
+              Guest("database", "blue", 5, "h1")]
+    cluster = MixedCluster(2, NETWORKS, guests, replica_count=1).start()
+    traffic = cluster.traffic
+    cluster.add_partition(["h1"], cluster.controllers)
+    worker = cluster.guests["worker"] = Guest("worker", "blue", 6, "h0", tags=[2])
+    cluster.apply_inventory()
+    worker.start()
+    worker.wait_until_running(10)
+    traffic.add_flow("denied", "web", flow=FROM_ALIAS_FLOW)
+    traffic.add_flow("worker", "database")
+    traffic.add_flow("gateway", "database")
+    time.sleep(2)
+    traffic.streams = []
+    time.sleep(0.5)
+    if traffic.count_frames("gateway", "database")[1] == 0:
+        raise SetupError("no allowed frame of the gateway was delivered")
+    shared = traffic.count_frames("denied", "web")
+    unlisted = traffic.count_frames("worker", "database")
+    is_broken = shared[1] + unlisted[1] != 0
+    print(f"{'FAILED' if is_broken else 'PASSED'}: {shared[1]} of {shared[0]} denied frames from "
+          f"the shared address were delivered, and {unlisted[1]} of {unlisted[0]} from the VM "
+          "beside the gateway")
+    return int(is_broken)
+
+
+run_isolated(main)
