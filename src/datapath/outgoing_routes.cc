@@ -148,7 +148,10 @@ void OutgoingRoutes::on_message(wire::Ipv4Address sender, const wire::MoveMessag
 std::optional<wire::LaneSet> OutgoingRoutes::drain_route(Entry& entry, const Vm& destination,
                                                          std::optional<wire::LaneSet> source_lanes,
                                                          size_t closed_count) {
-  const size_t vm_count = entry.is_urgent ? 0 : closed_count;
+  // A moved destination gets a request from every VM of its network, and all take its host's link.
+  const size_t request_count =
+      destination.placement.is_settled() ? closed_count : source_.network->vms.size();
+  const size_t vm_count = entry.is_urgent ? 0 : request_count;
   const std::optional<wire::LaneSet> lanes = entry.route.poll_request(
       {source_lanes,
        moves_.advance_flush(destination.placement.get_current().previous_host,

@@ -1,7 +1,9 @@
 // A fleet whose packets all share one queue.
 #include <random>
 
+#include "protocol/move_steps.h"
 #include "tests/datapath/pair_test.h"
+#include "wire/move_message.h"
 
 namespace overlay::testing {
 namespace {
@@ -102,6 +104,62 @@ TEST_F(CongestionTest, FleetRecoversFromAQueueThatStallsAtTheSwitch) {
         queue_empty_at = fleet.now() + 500ms;
       },
       2s);
+}
+
+TEST(MoveCongestionTest, GrantRequestsOfALargeNetworkHaveABoundedRate) {
+  constexpr int kHostCount = 250;
+  constexpr int kOldHost = 0;
+  constexpr int kNewHost = 1;
+  TestFleet fleet(kHostCount, STAGE_EXPANDED);
+  const Time stall_end_time = fleet.now() + 1s;
+  size_t request_count = 0;
+  for (int host = 0; host < kHostCount; ++host) {
+    fleet.add_vm(host);
+    fleet.get_link(host, kNewHost).filter = [&](const Datagram& datagram) {
+      wire::MoveBatch batch;
+      if (datagram.is_message(wire::kMoveBatch)) {
+        const wire::ControlMessage message = datagram.decode_message().value();
+        EXPECT_TRUE(
+            batch.ParseFromArray(message.payload.data(), static_cast<int>(message.payload.size())));
+      }
+      request_count +=
+          std::ranges::count_if(batch.messages(), &wire::MoveMessage::has_requested_lanes);
+      return fleet.now() >= stall_end_time;
+    };
+  }
+  TestVm& new_port = fleet.add_vm(kNewHost);
+  TestVm& old_port = fleet.add_vm(kOldHost, {}, kVni, new_port.mac);
+  const auto set_guest_state = [&](TestVm& port, datapath::GuestState state) {
+    port.guest_state = state;
+    fleet.get_engine(port.host).update_guest_state(port.port_id);
+  };
+  set_guest_state(new_port, datapath::GuestState::kDetached);
+  schema::TableUpdate update;
+  update.set_revision(1000);
+  schema::Vm& entry = *update.add_vms();
+  entry.set_vni(kVni);
+  entry.set_mac(old_port.mac);
+  entry.set_host_address(get_address(kOldHost));
+  protocol::arm_move(entry, get_address(kNewHost), /*is_ordered=*/true, update.revision());
+  fleet.apply_tables(update);
+  fleet.advance(10ms);
+
+  set_guest_state(old_port, datapath::GuestState::kDetached);
+  set_guest_state(new_port, datapath::GuestState::kAttached);
+  fleet.advance(stall_end_time - fleet.now());
+  // 2,500 requests a second, of which the later ones take two paths.
+  EXPECT_GE(request_count, kHostCount);
+  EXPECT_LT(request_count, 5500);
+  fleet.advance(1s);
+
+  protocol::advance_move(entry, {.progress = schema::MOVE_PROGRESS_ARRIVED});
+  protocol::advance_move(entry, {.progress = schema::MOVE_PROGRESS_RETIRED});
+  update.set_revision(update.revision() + 1);
+  fleet.apply_tables(update);
+  fleet.advance(10ms);
+  const std::vector<schema::MoveReport> reports = fleet.get_engine(kNewHost).get_move_reports();
+  ASSERT_EQ(reports.size(), 1);
+  EXPECT_EQ(reports[0].progress(), schema::MOVE_PROGRESS_GRANTED);
 }
 
 }  // namespace
