@@ -10,6 +10,8 @@ namespace {
 constexpr std::array kEchoTimeouts = {std::chrono::seconds(5), std::chrono::seconds(25)};
 /// Enough to tell a rack from a host, and few enough to repeat on all lanes in one batch.
 constexpr size_t kMaxSuspectCount = 256;
+/// Hosts that ask their peers in the new format at one time. Each awaits up to 192 echoes.
+constexpr size_t kMaxEchoBatchSize = 128;
 
 }  // namespace
 
@@ -21,11 +23,12 @@ PathCheck::Result PathCheck::run_round(const std::function<bool()>& is_cancelled
     return {blockers};
   }
   errors_.clear();
+  has_skipped_commands_ = false;
   if (!untested_hosts_) {
     untested_hosts_ = host_names_;
     add_pairs_without_echo();
     if (format_ == wire::kOldFormat) {
-      echo_untested_hosts(first_timeout_);
+      echo_untested_hosts(first_timeout_, is_cancelled);
       // These hosts need not wait for the doubts about others.
       if (std::set<std::string> names = find_passed_hosts(); !names.empty()) {
         return {blockers, std::move(names)};
@@ -33,9 +36,13 @@ PathCheck::Result PathCheck::run_round(const std::function<bool()>& is_cancelled
       errors_.clear();
     }
   }
-  echo_untested_hosts(kEchoTimeouts[format_]);
-  echo_doubtful_pairs();
-  const std::vector<Failure> failures = probe_doubtful_pairs(is_cancelled);
+  echo_untested_hosts(kEchoTimeouts[format_], is_cancelled);
+  if (!has_skipped_commands_) {
+    echo_doubtful_pairs(is_cancelled);
+  }
+  // Failures are located by comparison with the other pairs, so those must have been tested.
+  const std::vector<Failure> failures =
+      has_skipped_commands_ ? std::vector<Failure>() : probe_doubtful_pairs(is_cancelled);
   for (const auto& [name, error] : errors_) {
     blockers.push_back(make_blocker(name, "error", "did not probe its paths: " + error));
   }
@@ -43,7 +50,7 @@ PathCheck::Result PathCheck::run_round(const std::function<bool()>& is_cancelled
     locate_failures(failures, blockers);
   }
   blockers = blockers.empty() ? find_fallbacks() : blockers;
-  if (format_ == wire::kNewFormat && !blockers.empty()) {
+  if (format_ == wire::kNewFormat && (!blockers.empty() || has_skipped_commands_)) {
     return {blockers};
   }
   return {blockers, find_passed_hosts()};
@@ -130,14 +137,27 @@ bool PathCheck::can_echo(const Pair& pair) const {
 }
 
 std::map<std::string, schema::RemoteResult> PathCheck::run_echo_commands(
-    const std::map<std::string, schema::Command>& commands, Clock::duration timeout) {
+    const std::map<std::string, schema::Command>& commands, Clock::duration timeout,
+    const std::function<bool()>& is_cancelled) {
+  // In a rollback each host asks only a sample of its peers, and must not wait for other hosts.
+  const size_t batch_size = format_ == wire::kNewFormat ? kMaxEchoBatchSize : commands.size();
   std::map<std::string, schema::RemoteResult> results;
-  for (auto& [name, result] : replica_.get_broker().run_commands(commands, timeout)) {
-    if (result.error().empty()) {
-      results[name] = std::move(result);
-    } else {
-      errors_[name] = result.error();
+  for (auto command = commands.begin(); command != commands.end() && !has_skipped_commands_;) {
+    std::map<std::string, schema::Command> batch;
+    while (command != commands.end() && batch.size() < batch_size) {
+      batch.insert(*command++);
     }
+    const size_t error_count = errors_.size();
+    for (auto& [name, result] : replica_.get_broker().run_commands(batch, timeout)) {
+      if (result.error().empty()) {
+        results[name] = std::move(result);
+      } else {
+        errors_[name] = result.error();
+      }
+    }
+    // An error blocks this round anyway, and each further batch could take `timeout`.
+    has_skipped_commands_ =
+        command != commands.end() && (errors_.size() > error_count || is_cancelled());
   }
   return results;
 }
@@ -153,7 +173,8 @@ void PathCheck::add_pairs_without_echo() {
   }
 }
 
-void PathCheck::echo_untested_hosts(Clock::duration timeout) {
+void PathCheck::echo_untested_hosts(Clock::duration timeout,
+                                    const std::function<bool()>& is_cancelled) {
   std::set<std::string>& names = untested_hosts_.value();
   std::erase_if(names, [&](const std::string& name) {
     return !hosts_.contains(name) || (!hosts_.at(name).is_connected && find_peers(name).empty());
@@ -164,13 +185,18 @@ void PathCheck::echo_untested_hosts(Clock::duration timeout) {
       commands[name].mutable_reachability()->set_format(format_);
     }
   }
+  // A host that has answered in an earlier round has tested its share of the pairs.
+  const bool is_shared =
+      format_ == wire::kNewFormat && std::ranges::all_of(hosts_, [&](const auto& entry) {
+        return host_names_.contains(entry.first) && entry.second.is_connected &&
+               entry.second.answers_echo;
+      });
   for (auto& [name, command] : commands) {
     command.mutable_reachability()->set_is_urgent(format_ == wire::kOldFormat);
-    command.mutable_reachability()->set_is_shared(format_ == wire::kNewFormat &&
-                                                  commands.size() == hosts_.size());
+    command.mutable_reachability()->set_is_shared(is_shared);
   }
   // An echo does not tell which direction has failed.
-  for (const auto& [name, result] : run_echo_commands(commands, timeout)) {
+  for (const auto& [name, result] : run_echo_commands(commands, timeout, is_cancelled)) {
     names.erase(name);
     for (const auto& [address, formats] : result.reachability().answering_formats()) {
       if (const auto peer = names_by_address_.find(address);
@@ -181,7 +207,7 @@ void PathCheck::echo_untested_hosts(Clock::duration timeout) {
   }
 }
 
-void PathCheck::echo_doubtful_pairs() {
+void PathCheck::echo_doubtful_pairs(const std::function<bool()>& is_cancelled) {
   std::map<std::string, schema::Command> commands;
   for (const Pair& pair : doubtful_pairs_) {
     if (can_probe(pair.first) && can_echo(pair)) {
@@ -190,7 +216,8 @@ void PathCheck::echo_doubtful_pairs() {
       command.add_peer_addresses(hosts_.at(pair.second).address);
     }
   }
-  for (const auto& [name, result] : run_echo_commands(commands, kEchoTimeouts[format_])) {
+  for (const auto& [name, result] :
+       run_echo_commands(commands, kEchoTimeouts[format_], is_cancelled)) {
     const auto& silent_peers = result.reachability().answering_formats();
     for (const uint32_t address : commands.at(name).reachability().peer_addresses()) {
       if (!silent_peers.contains(address) || !is_failure(silent_peers.at(address))) {

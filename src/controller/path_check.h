@@ -60,10 +60,11 @@ class PathCheck {
   bool can_probe(const std::string& name) const;
   bool can_echo(const Pair& pair) const;
   std::map<std::string, schema::RemoteResult> run_echo_commands(
-      const std::map<std::string, schema::Command>& commands, Clock::duration timeout);
+      const std::map<std::string, schema::Command>& commands, Clock::duration timeout,
+      const std::function<bool()>& is_cancelled);
   void add_pairs_without_echo();
-  void echo_untested_hosts(Clock::duration timeout);
-  void echo_doubtful_pairs();
+  void echo_untested_hosts(Clock::duration timeout, const std::function<bool()>& is_cancelled);
+  void echo_doubtful_pairs(const std::function<bool()>& is_cancelled);
   std::vector<Failure> probe_doubtful_pairs(const std::function<bool()>& is_cancelled);
   void locate_failures(const std::vector<Failure>& failures, std::vector<api::Blocker>& blockers);
   std::set<std::string> find_passed_hosts() const;
@@ -78,12 +79,14 @@ class PathCheck {
   /// The pairs that had passed at the first failure. A large fleet has a million.
   std::optional<PathEvidence> successes_;
 
-  // These three belong to one round.
+  // These four belong to one round.
   /// The managed hosts.
   std::map<std::string, Host> hosts_;
   absl::flat_hash_map<uint32_t, std::string> names_by_address_;
   /// By host name.
   std::map<std::string, std::string> errors_;
+  /// An error or a cancellation has left batches of echo commands for the next round.
+  bool has_skipped_commands_ = false;
 };
 
 }  // namespace overlay::controller

@@ -2,6 +2,7 @@
 import pytest
 from control_cluster import wait_until
 from mock_host import GENEVE, VXLAN
+from schema import host_api_pb2
 
 
 def block_formats(cluster, sources, destinations, formats=GENEVE):
@@ -183,3 +184,25 @@ def test_forced_rollback_skips_the_check_once_and_waits_while_frames_are_lost(cl
     cluster.run_ctl("stage", "legacy", "--all")
     wait_until(lambda: cluster.get_blockers() == {"h1": "blocked_path"})
     assert cluster.hosts["h1"].stage == "expanded"
+
+
+def test_large_fleet_is_checked_in_batches_that_survive_an_error(make_cluster):
+    def record_command(command, host):
+        commands.append((host.name, command.reachability.is_shared))
+        if host.name == "h1" and len([name for name, _ in commands if name == "h1"]) == 1:
+            return host_api_pb2.CommandResult(error="the host is not live yet")
+        return host.answer_probe(command)
+
+    commands = []
+    cluster = make_cluster().start_fleet(132)
+    for host in cluster.hosts.values():
+        host.answer_command = lambda command, host=host: record_command(command, host)
+    cluster.run_ctl("stage", "contracted", "--all", "--wait")
+    names = sorted(cluster.hosts)
+    assert sorted(name for name, _ in commands[:128]) == names[:128]
+    assert sorted(name for name, _ in commands[128:]) == ["h1", *names[128:]]
+    assert all(is_shared for _, is_shared in commands)
+
+    # Only h96 asks h99, and both are in the last batch.
+    block_formats(cluster, ["h96"], ["h99"])
+    assert "is blocked from h96 to h99" in cluster.run_ctl("finalize", status=3)
