@@ -22,9 +22,7 @@ Status: fixed for `stage switched`, open for `thousand-local.toml`. Severity 1. 
 
 On 1,000 hosts the script then lost nothing, with 473,637 requests. That run was void, with 2.3 s of room.
 
-**Still open:** `thousand-local.toml --seed 5150` fails at d4ab888, with both fixes. The fleet stays at `committed`, because about 200 hosts lose their controllers during the check of all pairs.
-The whole run sent 1.7 M echoes and 3.2 M lease requests, and the fabric was up to 1.6 s late. It lost 2,255 frames and one signal. The losses that the summary lists are at h4, which forwarded nothing
-for 11 s from its handover, 1.4 s after a VM had moved to it. Neither was traced.
+**Still open:** `thousand-local.toml --seed 5150` failed at d4ab888, with both fixes. See [thousand-local.md](thousand-local.md).
 
 **Failed attempt:** backing off on late replies alone made the stall worse (185,621 requests). The first 500 ms of polls fill the queue for seconds, and no reply comes through to show it.
 Counting the silent peers was the missing part.
