@@ -1,5 +1,7 @@
 #include "datapath/moves.h"
 
+#include <algorithm>
+
 #include "wire/directed_copy.h"
 
 namespace overlay::datapath {
@@ -18,6 +20,14 @@ constexpr uint64_t kMaxQueuedEventCount = 16384;
 wire::MoveMessage parse_entry(const std::string& value) {
   wire::MoveMessage message;
   return message.ParseFromString(value) ? message : wire::MoveMessage();
+}
+
+/// True if `host` has a VM of `network`, or has had one after `time`.
+bool has_had_member(const Network& network, wire::Ipv4Address host, protocol::Time time) {
+  const auto departure = network.departure_times.find(host);
+  return (departure != network.departure_times.end() && departure->second > time) ||
+         std::ranges::any_of(network.vms,
+                             [&](const auto& entry) { return entry.second->host == host; });
 }
 
 }  // namespace
@@ -39,11 +49,13 @@ void Moves::on_placement_changing(Vm& vm, const protocol::Placement& placement) 
   const bool has_new_route =
       placement.get_current().epoch != vm.placement.get_current().epoch && !placement.is_settled();
   // After a cold move, the VM may have got the broadcasts for the other VMs of its new host. Those
-  // that wait for its old host would repeat them.
+  // that wait for its old host would repeat them, even if those VMs have left since.
   const bool has_shared_copies =
       vm.host != 0 && vm.host != new_host && placement.get_current().is_settled &&
-      std::ranges::any_of(vm.network->vms,
-                          [&](const auto& entry) { return entry.second->host == new_host; });
+      has_had_member(*vm.network, new_host, moves_.engine.now - kMaxHoldTime);
+  if (vm.host != 0 && vm.host != new_host) {
+    vm.network->departure_times[vm.host] = moves_.engine.now;
+  }
   if (has_shared_copies) {
     moves_.release_frames_for(vm);
     const auto is_broadcast_for_vm = [&](const HeldFrame& frame) {
@@ -112,6 +124,7 @@ void Moves::reclaim_frames(const Vm& vm, bool includes_broadcasts) {
 }
 
 void Moves::on_vm_removed(Vm& vm) {
+  vm.network->departure_times[vm.host] = moves_.engine.now;
   if (!empty()) {
     changed_vnis_.insert(vm.key.vni);
   }

@@ -43,6 +43,8 @@ struct Network {
   std::string name;
   absl::btree_map<wire::MacAddress, std::unique_ptr<Vm>> vms;
   ExtraAddresses extra_addresses;
+  /// By host: when a VM last left it, by a move or a removal.
+  absl::flat_hash_map<wire::Ipv4Address, protocol::Time> departure_times;
   /// Receivers of a broadcast, derived from `vms` by Tables::update_members().
   bool are_members_current = false;
   std::vector<Vm*> local_vms;

@@ -1,0 +1,94 @@
+// The broadcasts that a sender holds for a dead host when a VM is restarted on another.
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "protocol/move_steps.h"
+#include "tests/datapath/pair_test.h"
+
+namespace overlay::testing {
+namespace {
+
+constexpr int kSenderHost = 0;
+constexpr int kOldHost = 1;
+constexpr int kNewHost = 2;
+constexpr int kOtherHost = 3;
+constexpr size_t kBroadcastCount = 10;
+
+class ColdMove : public ::testing::Test {
+ protected:
+  ColdMove() {
+    fleet.apply_tables(make_relocation(new_port, kOldHost));
+    fleet.get_link(kSenderHost, kOldHost).blocked_formats = wire::kAllFormats;
+  }
+
+  schema::TableUpdate make_relocation(const TestVm& vm, int host) {
+    schema::TableUpdate update;
+    update.set_revision(++revision);
+    schema::Vm& entry = *update.add_vms();
+    entry.set_vni(kVni);
+    entry.set_mac(vm.mac);
+    protocol::relocate_vm(entry, get_address(host), revision);
+    return update;
+  }
+
+  schema::TableUpdate make_removal(const TestVm& vm) {
+    schema::TableUpdate update;
+    update.set_revision(++revision);
+    auto& key = *update.add_removed_vms();
+    key.set_vni(kVni);
+    key.set_mac(vm.mac);
+    return update;
+  }
+
+  /// Moves the VM, and tells the sender only after some broadcasts and `neighbor_update`.
+  void move_vm(const schema::TableUpdate& neighbor_update) {
+    const schema::TableUpdate relocation = make_relocation(new_port, kNewHost);
+    fleet.get_engine(kNewHost).apply_tables(relocation);
+    send_broadcasts();
+    fleet.apply_tables(neighbor_update);
+    fleet.advance(100ms);
+    fleet.apply_tables(relocation);
+    send_broadcasts();
+    fleet.advance(1s);
+  }
+
+  void expect_all_delivered() const {
+    EXPECT_TRUE(new_port.received_frames == sent_frames)
+        << new_port.received_frames.size() << " of " << sent_frames.size();
+  }
+
+  void send_broadcasts() {
+    for (size_t count = 0; count < kBroadcastCount; ++count, fleet.advance(1ms)) {
+      sent_frames.push_back(sender.make_frame(wire::kBroadcastMac, 100, sent_frames.size()));
+      fleet.send_frame(sender, sent_frames.back());
+    }
+  }
+
+  TestFleet fleet{4, STAGE_SWITCHED};
+  TestVm& sender = fleet.add_vm(kSenderHost);
+  TestVm& neighbor = fleet.add_vm(kNewHost);
+  TestVm& new_port = fleet.add_vm(kNewHost);
+  uint64_t revision = 1;
+  std::vector<Buffer> sent_frames;
+};
+
+TEST_F(ColdMove, RepeatsNoBroadcastIfTheNeighborHasMovedAway) {
+  move_vm(make_relocation(neighbor, kOtherHost));
+  expect_all_delivered();
+}
+
+TEST_F(ColdMove, RepeatsNoBroadcastIfTheNeighborWasRemoved) {
+  move_vm(make_removal(neighbor));
+  expect_all_delivered();
+}
+
+TEST_F(ColdMove, ForwardsTheHeldBroadcastsIfTheNeighborLeftBeforeTheHoldTime) {
+  fleet.apply_tables(make_relocation(neighbor, kOtherHost));
+  fleet.advance(7s);
+  move_vm({});
+  expect_all_delivered();
+}
+
+}  // namespace
+}  // namespace overlay::testing
