@@ -350,7 +350,7 @@ void Worker::arm_idle_devices(Duration idle_duration) {
     arm_if_idle(uplink_source_, idle_duration);
   }
   std::erase_if(polled_ports_, [&](PortSlot* slot) {
-    return slot->flush_polls_left == 0 && !engine_.has_unsent_frames(slot->id) &&
+    return slot->flush_polls_left == 0 && !engine_.needs_poll(slot->id) &&
            arm_if_idle(*slot, idle_duration);
   });
 }

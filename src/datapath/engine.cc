@@ -279,6 +279,10 @@ bool Engine::has_unsent_frames(PortId id) const {
   return !port.input.get_unsent_frames().empty() || !port.broadcast.peers.empty();
 }
 
+bool Engine::needs_poll(PortId id) const {
+  return has_unsent_frames(id) || implementation_->attached_ports[id]->input.needs_read();
+}
+
 void Engine::finish_broadcasts() {
   implementation_->pipeline.finish_broadcasts();
   implementation_->schedule_expiry();

@@ -134,6 +134,8 @@ class Engine {
   size_t poll_port(PortId id);
   /// True if poll_port() has frames to forward even if the device has none.
   bool has_unsent_frames(PortId id) const;
+  /// True if poll_port() must be called again before the worker waits for the device.
+  bool needs_poll(PortId id) const;
   /// A broadcast to many hosts takes several polls. Call this on every worker before export_state()
   /// on any.
   void finish_broadcasts();

@@ -1,5 +1,7 @@
 #include "datapath/guest_input.h"
 
+#include <algorithm>
+
 #include "wire/inner_frame.h"
 
 namespace overlay::datapath {
@@ -21,12 +23,19 @@ OwnedFrame copy_without_annotation(wire::Bytes frame, BridgePort& bridge) {
 
 void GuestInput::set_limits(uint64_t max_bits_per_second, uint32_t max_broadcasts_per_second) {
   if (!has_limits() && counters_[kVmSentFrames] != 0) {
+    ring_state_ = RingState::kEmpty;
     empty_at_ = context_.now;
   }
   // The segments of two TCP packets with segmentation offload fit the bucket at any rate.
   byte_limiter_.set_rate(static_cast<double>(max_bits_per_second) / 8, 2 * kMaxGuestFrameSize);
   constexpr double kMinBroadcastBurst = 16;
   broadcast_limiter_.set_rate(max_broadcasts_per_second, kMinBroadcastBurst);
+}
+
+void GuestInput::confirm_idle(protocol::Time time) {
+  if (ring_state_ != RingState::kNotEmpty) {
+    empty_at_ = std::max(empty_at_, ring_state_ == RingState::kEmpty ? time : time - kMaxHoldTime);
+  }
 }
 
 GuestInput::Batch GuestInput::read_batch(Port& device, std::span<wire::Bytes> buffer,
@@ -44,13 +53,15 @@ GuestInput::Batch GuestInput::read_batch(Port& device, std::span<wire::Bytes> bu
   }
   if (read_count == 0) {
     // A guest that reconnects brings its ring.
-    if (is_empty_ || device.get_guest_state() != GuestState::kDetached) {
-      is_empty_ = true;
+    if (ring_state_ == RingState::kEmpty || device.get_guest_state() != GuestState::kDetached) {
+      ring_state_ = RingState::kEmpty;
       empty_at_ = context_.now;
+    } else {
+      ring_state_ = RingState::kUnknown;
     }
     return {};
   }
-  is_empty_ = false;
+  ring_state_ = RingState::kNotEmpty;
   context_.update_time();
   std::span<wire::Bytes> frames = buffer.first(read_count);
   size_t byte_count = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <deque>
 #include <vector>
 
@@ -31,9 +32,9 @@ class GuestInput {
   void set_limits(uint64_t max_bits_per_second, uint32_t max_broadcasts_per_second);
   bool has_limits() const { return byte_limiter_.is_enabled() || broadcast_limiter_.is_enabled(); }
   /// The worker does not poll an idle port. By now it would have read a frame from before `time`.
-  void confirm_idle(protocol::Time time) {
-    empty_at_ = is_empty_ ? std::max(empty_at_, time) : empty_at_;
-  }
+  void confirm_idle(protocol::Time time);
+  /// True if the limits need another read_batch(), because only an empty one proves the port idle.
+  bool needs_read() const { return has_limits() && ring_state_ == RingState::kNotEmpty; }
 
   struct Batch {
     /// 0 if the guest has sent nothing. It includes dropped frames, which `frames` does not.
@@ -54,6 +55,9 @@ class GuestInput {
   void drop_unsent_frames();
 
  private:
+  /// The result of the last read. It is kUnknown while a detached guest may have unread frames.
+  enum class RingState : uint8_t { kUnknown, kEmpty, kNotEmpty };
+
   std::span<const wire::Bytes> peek_unsent_frames(std::span<wire::Bytes> buffer) const;
   std::span<wire::Bytes> apply_limits(std::span<wire::Bytes> frames);
   /// Makes `frames` the unsent ones, and returns signals for those that are too big instead.
@@ -64,8 +68,7 @@ class GuestInput {
   VmCounters& counters_;
   bool is_batch_in_device_ = false;
   std::deque<std::vector<uint8_t>> unsent_frames_;
-  /// The last read found the ring of a guest empty.
-  bool is_empty_ = false;
+  RingState ring_state_ = RingState::kUnknown;
   /// No unread frame is older. The first ones may have waited for a restart.
   protocol::Time empty_at_;
   /// The frames that have been read since `checkpoint_time_`.

@@ -7,15 +7,19 @@ namespace {
 class BroadcastLimit : public PairTest<STAGE_SWITCHED> {
  protected:
   BroadcastLimit() {
+    set_limit(100);
+    poll_until_empty();
+    fleet.advance(10s);
+  }
+
+  void set_limit(uint32_t frames_per_second) {
     schema::TableUpdate update;
     schema::Vm& entry = *update.add_vms();
     entry.set_vni(kVni);
     entry.set_mac(sender.mac);
     entry.set_host_address(get_address(0));
-    entry.set_broadcast_limit_fps(100);
+    entry.set_broadcast_limit_fps(frames_per_second);
     fleet.apply_tables(update);
-    poll_until_empty();
-    fleet.advance(10s);
   }
 
   void queue_broadcasts(int count, Duration interval = {}) {
@@ -23,6 +27,13 @@ class BroadcastLimit : public PairTest<STAGE_SWITCHED> {
       sender.queued_frames.push_back(sender.make_frame(wire::kBroadcastMac));
       fleet.advance(interval);
     }
+  }
+
+  /// Polls the port as a worker does before it waits for a notification.
+  void poll_while_needed() {
+    do {
+      fleet.get_engine(0).poll_port(sender.port_id);
+    } while (fleet.get_engine(0).needs_poll(sender.port_id));
   }
 
   /// Returns how many frames exceeded the limit.
@@ -37,6 +48,35 @@ class BroadcastLimit : public PairTest<STAGE_SWITCHED> {
 TEST_F(BroadcastLimit, AnIdleGuestEarnsOnlyItsBurst) {
   queue_broadcasts(100);
   EXPECT_EQ(poll_until_empty(), 100 - 16);
+}
+
+TEST_F(BroadcastLimit, AGuestThatIsIdleAfterAShortBatchEarnsOnlyItsBurst) {
+  queue_broadcasts(1);
+  poll_while_needed();
+  fleet.advance(8s);
+  queue_broadcasts(100);
+  EXPECT_EQ(poll_until_empty(), 100 - 16);
+}
+
+TEST_F(BroadcastLimit, AGuestThatIsIdleWhenItsLimitIsSetEarnsOnlyItsBurst) {
+  set_limit(0);
+  queue_broadcasts(1);
+  poll_while_needed();
+  set_limit(100);
+  fleet.advance(8s);
+  queue_broadcasts(100);
+  EXPECT_EQ(poll_until_empty(), 100 - 16);
+}
+
+TEST_F(BroadcastLimit, ADetachedGuestEarnsAtMostTheHoldTime) {
+  fleet.send_frame(sender, sender.make_frame(wire::kBroadcastMac));
+  sender.guest_state = datapath::GuestState::kDetached;
+  poll_while_needed();
+  fleet.advance(60s);
+  sender.guest_state = datapath::GuestState::kAttached;
+  queue_broadcasts(1000);
+  // The burst, 6 s, and at most two intervals of the idle check.
+  EXPECT_THAT(1000 - poll_until_empty(), ::testing::AllOf(::testing::Ge(615), ::testing::Le(621)));
 }
 
 TEST_F(BroadcastLimit, FramesThatWaitedForAPausedWorkerPass) {
