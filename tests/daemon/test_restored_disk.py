@@ -13,19 +13,20 @@ def count_replies(lab):
         return process.stdout.read().count("bytes from")
 
 
-def remove_owner_mark(lab):
-    """overlayd gives the server's TAP device to no other VM while it has this alternative name."""
-    interface = lab.info["vms"]["server"]["interface"]
-    (link,) = json.loads(lab.run_command("h1", "ip", "-json", "link", "show", interface).stdout)
-    (mark,) = link["altnames"]
-    lab.run_command("h1", "ip", "link", "property", "del", "dev", interface, "altname", mark)
+def remove_owner_marks(lab, vm_name, host):
+    """overlayd gives a TAP device to no other VM or network while it has these names."""
+    interface = lab.info["vms"][vm_name]["interface"]
+    (link,) = json.loads(lab.run_command(host, "ip", "-json", "link", "show", interface).stdout)
+    for mark in link["altnames"]:
+        lab.run_command(host, "ip", "link", "property", "del", "dev", interface, "altname", mark)
 
 
 def reuse_vni_and_interface(lab):
     """The client keeps VNI 7 under another network, and the server's TAP device leaves it."""
     client, server = lab.info["vms"]["client"], lab.info["vms"]["server"]
     lab.run_overlayctl("network", "remove", "tenant", "--with-vms", "--wait")
-    remove_owner_mark(lab)
+    remove_owner_marks(lab, "client", "h0")
+    remove_owner_marks(lab, "server", "h1")
     for command in [
         "network add second --vni 7",
         "network add third --vni 300",
@@ -55,7 +56,7 @@ def test_only_a_current_disk_forwards_after_a_reboot(tmp_path, uplink):
         assert count_replies(lab) == 0
         lab.run_step(action="kill", hosts="controllers", name="second")
         # A real reboot removes the mark, so only the witnesses can stop the stale disk.
-        remove_owner_mark(lab)
+        remove_owner_marks(lab, "server", "h1")
         reboot = executor.submit(lab.run_step, action="power_loss", hosts="h1", disk="stale",
                                  duration_s=0.1)
         wait_until(lambda: reboot.done() or any("requires" in path.read_text() for path in
