@@ -115,7 +115,7 @@ def test_unrecorded_outage_is_a_violation(tmp_path):
     with start_lab(tmp_path, FLEET) as (process, run_command):
         run_command("exec", "h1", "tc", "qdisc", "add", "dev", "eth0", "root", "pfifo", "limit",
                     "0").check_returncode()
-        time.sleep(1)
+        time.sleep(8)  # The frames of a shorter outage are held or sent again.
         run_command("exec", "h1", "tc", "qdisc", "del", "dev", "eth0", "root").check_returncode()
         run_command("down")
         assert process.wait(TIMEOUT_S) == 1
@@ -193,6 +193,8 @@ def test_two_machines_merge_into_one_report(tmp_path):
 def test_receive_overflow_of_a_paused_host_is_recorded_and_voids_nothing(tmp_path):
     scenario = write_scenario(tmp_path, """
         timeline = [{ action = "pause", hosts = "h1", duration_s = 3, after_s = 0.5 }]
+        # A managed sender would stop sending to the paused host.
+        hosts = [{ select = "h0", build = "stock" }]
         fleet = { hosts = 2, vms = 2, networks = 1, controllers = 1, uplink = "af-xdp" }
         background = { fps = 4000 }""")
     result = run_lab("run", scenario, "--output-directory", tmp_path / "output")
