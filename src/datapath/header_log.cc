@@ -92,7 +92,7 @@ void HeaderLog::discard_oldest(HeaderRecordPool& pool, size_t count) {
 }
 
 void HeaderLog::confirm(HeaderRecordPool& pool, uint64_t received_digest, protocol::Time now) {
-  if (audit_) {
+  if (audit_ || !digest_index_.contains_key(head_, received_digest - digest_offset_)) {
     return;
   }
   for (const HeaderRecord* record = head_; record != nullptr; record = record->next) {
@@ -262,6 +262,7 @@ void HeaderLog::discard_before(HeaderRecordPool& pool, protocol::Time time) {
 void HeaderLog::remove_newest(HeaderRecordPool& pool, size_t count) {
   std::vector<HeaderRecord*> records;
   record_count_ = 0;
+  digest_index_.clear();
   for (HeaderRecord* record = std::exchange(head_, nullptr); record != nullptr;
        record = record->next) {
     records.push_back(record);

@@ -9,6 +9,7 @@
 
 #include "datapath/counters.h"
 #include "datapath/encapsulation.h"
+#include "datapath/list_index.h"
 #include "protocol/request_sink.h"
 #include "protocol/state_fields.h"
 #include "wire/frame_digest.h"
@@ -33,6 +34,7 @@ struct HeaderRecord {
   std::array<uint8_t, kHeadersSize> headers;
 
   uint64_t get_hash() const { return wire::hash_large_frame(headers.data(), outer_size); }
+  static uint64_t get_digest(const HeaderRecord& record) { return record.digest; }
 };
 
 class HeaderLog;
@@ -188,6 +190,7 @@ class HeaderLog {
   void free_before(HeaderRecordPool& pool, const HeaderRecord* end, uint64_t received_digest);
   void free_records(HeaderRecordPool& pool, const HeaderRecord* end) {
     while (head_ != end) {
+      digest_index_.remove_head(*head_);
       pool.free(std::exchange(head_, head_->next));
       --record_count_;
     }
@@ -203,6 +206,7 @@ class HeaderLog {
   HeaderRecord* head_ = nullptr;
   HeaderRecord* tail_ = nullptr;
   size_t record_count_ = 0;
+  ListIndex<HeaderRecord, HeaderRecord::get_digest> digest_index_;
   uint64_t sent_digest_ = 0;
   /// The receiver's digest less ours, when no frame is in flight.
   uint64_t digest_offset_ = 0;

@@ -67,6 +67,10 @@ bool ResendLog::acknowledge_frames(SentQueue& queue, const paths::LastFrame& las
       is_same_frame(queue.last_acknowledged, last_frame) ||
       (has_marker_reports() && last_frame.fingerprint() == wire::kNoFrameFingerprint &&
        last_frame.digest() == digest_seed_ && queue.base_digest == digest_seed_);
+  if (!(has_digest ? queue.hash_index.contains_key(queue.head, last_frame.hash())
+                   : queue.fingerprint_index.contains_key(queue.head, last_frame.fingerprint()))) {
+    return is_acknowledged;
+  }
   bool is_match = is_acknowledged;
   const SentFrame* last = nullptr;
   uint32_t missing_sum = 0;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "datapath/encapsulation.h"
+#include "datapath/list_index.h"
 #include "protocol/time.h"
 #include "wire/frame_digest.h"
 #include "wire/inner_frame.h"
@@ -25,6 +26,8 @@ struct SentFrame {
   uint8_t lane = 0;
 
   wire::Bytes get_bytes() const { return {reinterpret_cast<const uint8_t*>(this + 1), size}; }
+  static uint64_t get_hash(const SentFrame& copy) { return copy.identity.hash; }
+  static uint64_t get_fingerprint(const SentFrame& copy) { return copy.identity.fingerprint; }
 };
 
 /// The copies of one path's unacknowledged frames, oldest first and without a gap. It must be
@@ -45,6 +48,9 @@ struct SentQueue {
   /// Frames were sent again after a marker, and none has been acknowledged since. One that the path
   /// always drops must not be repeated for ever.
   bool is_repeating = false;
+  ListIndex<SentFrame, SentFrame::get_hash> hash_index = {};
+  /// For the replies of release 0.3.0, which have no hash.
+  ListIndex<SentFrame, SentFrame::get_fingerprint> fingerprint_index = {};
 };
 
 /// The memory for the copies of all peers of one worker. When it is full, the largest queue loses
