@@ -370,15 +370,17 @@ void Peer::on_marker_reply(const wire::ControlMessage& reply, const paths::Statu
   session_.on_reply(reply, status.is_overloaded(), context_.now);
   lanes_.collect_send_times();
   const PathId path = protocol::make_path_id(reply.format, reply.lane);
+  std::optional<protocol::MissingFrame> missing_frame;
   // The kernel of an unmanaged host delivers frames that its overlayd does not see.
   if (status.last_frames_size() == 1 && status.last_frames(0).path() == path &&
       !reply.is_unmanaged && !protocol::has_path(status.fenced_paths(), path)) {
-    resend_overtaken_frames(path, status.last_frames(0), protocol::get_request_time(reply));
+    missing_frame =
+        resend_overtaken_frames(path, status.last_frames(0), protocol::get_request_time(reply));
   }
-  const Path::RoundResult result =
-      lanes_.edit_path(path).on_marker_reply(reply, protocol::has_path(status.fenced_paths(), path),
-                                             session_, context_.get_link_mtu(), context_.now);
-  if (result != Path::RoundResult::kNone) {
+  const Path::RoundResult result = lanes_.edit_path(path).on_marker_reply(
+      reply, protocol::has_path(status.fenced_paths(), path), session_, context_.get_link_mtu(),
+      context_.now, missing_frame);
+  if (result != Path::RoundResult::kNone && !missing_frame) {
     large_frames_.on_round_complete(reply, result == Path::RoundResult::kMeasured);
   }
 }

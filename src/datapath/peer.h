@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <queue>
 
 #include "datapath/aliases.h"
@@ -271,8 +272,10 @@ class alignas(64) Peer final : private protocol::RequestSink {
   void on_lease_reply(wire::ControlMessage reply, const paths::Status& status);
   void on_marker_reply(const wire::ControlMessage& reply, const paths::Status& status);
   void on_path_fence_reply(const wire::ControlMessage& reply, const paths::Status& status);
-  void resend_overtaken_frames(protocol::PathId path, const paths::LastFrame& last_frame,
-                               protocol::Time marker_time);
+  /// Returns the oldest frame that may still arrive behind the marker.
+  std::optional<protocol::MissingFrame> resend_overtaken_frames(protocol::PathId path,
+                                                                const paths::LastFrame& last_frame,
+                                                                protocol::Time marker_time);
   /// Puts the frames that `take_frames` reports lost on `path` back into their lanes. Returns the
   /// largest outer size among them.
   size_t resend_frames(protocol::PathId path,

@@ -256,16 +256,19 @@ void Peer::on_path_fence_reply(const wire::ControlMessage& reply, const paths::S
       });
 }
 
-void Peer::resend_overtaken_frames(protocol::PathId id, const paths::LastFrame& last_frame,
-                                   Time marker_time) {
+std::optional<protocol::MissingFrame> Peer::resend_overtaken_frames(
+    protocol::PathId id, const paths::LastFrame& last_frame, Time marker_time) {
   protocol::Path& path = lanes_.edit_path(id);
+  std::optional<protocol::MissingFrame> missing_frame;
   const size_t max_size = resend_frames(id, [&](const ResendLog::LossHandler& on_loss) {
-    resend_log_.take_overtaken_frames(last_frame, marker_time, path.get_drained_until(session_),
-                                      on_loss);
+    missing_frame =
+        resend_log_.take_overtaken_frames(last_frame, marker_time, path.get_drained_until(session_),
+                                          path.get_mtu().get_limit(), on_loss);
   });
   if (max_size > protocol::kMinPathMtu) {
     path.get_mtu().on_frame_lost();
   }
+  return missing_frame;
 }
 
 size_t Peer::resend_frames(protocol::PathId path,

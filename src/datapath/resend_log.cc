@@ -1,5 +1,7 @@
 #include "datapath/resend_log.h"
 
+#include <optional>
+
 #include "datapath/held_frame_codec.h"
 
 namespace overlay::datapath {
@@ -185,19 +187,31 @@ void ResendLog::take_lost_frames(const paths::LastFrame& last_frame, Time last_d
   queue.base_digest = last_frame.digest() != 0 ? std::optional(last_frame.digest()) : std::nullopt;
 }
 
-void ResendLog::take_overtaken_frames(const paths::LastFrame& last_frame, Time marker_time,
-                                      Time drained_until, const LossHandler& on_loss) {
+std::optional<protocol::MissingFrame> ResendLog::take_overtaken_frames(
+    const paths::LastFrame& last_frame, Time marker_time, Time drained_until, size_t path_mtu,
+    const LossHandler& on_loss) {
   SentQueue& queue = get_queue(last_frame.path());
   if (queue.tail == nullptr || queue.tail->sent_at > marker_time || marker_time <= drained_until) {
-    return;
+    return std::nullopt;
   }
   const bool is_found = acknowledge_frames(queue, last_frame, marker_time, /*is_final=*/true);
+  if (is_found && !queue.is_repeating) {
+    const SentFrame* missing = queue.head;
+    while (missing != nullptr && missing->sent_at <= drained_until) {
+      missing = missing->next;
+    }
+    if (missing != nullptr && missing->outer_size <= path_mtu &&
+        marker_time - missing->sent_at < protocol::kPathTimeout) {
+      return protocol::MissingFrame{.sent_at = missing->sent_at, .outer_size = missing->outer_size};
+    }
+  }
   const bool is_repeated =
       is_found && queue.head != nullptr && !std::exchange(queue.is_repeating, true);
   take_frames(queue, is_repeated ? queue.head : nullptr, drained_until, on_loss);
   // Whatever the path has delivered, the next frame follows it.
   queue.last_acknowledged = {last_frame.fingerprint(), last_frame.hash()};
   queue.base_digest = last_frame.digest();
+  return std::nullopt;
 }
 
 void ResendLog::take_frames(SentQueue& queue, const SentFrame* first, Time drained_until,

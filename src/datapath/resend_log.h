@@ -1,8 +1,10 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "datapath/small_frame_losses.h"
+#include "protocol/path.h"
 
 namespace overlay::datapath {
 
@@ -49,8 +51,15 @@ class ResendLog {
                         protocol::Time drained_until, const LossHandler& on_loss);
   /// The same for a path that has carried the marker of `marker_time`. If it has also carried a
   /// later frame, the lost ones would arrive out of order, and so are given up.
-  void take_overtaken_frames(const paths::LastFrame& last_frame, protocol::Time marker_time,
-                             protocol::Time drained_until, const LossHandler& on_loss);
+  ///
+  /// A marker also overtakes frames when the route gets shorter. Missing frames that fit `path_mtu`
+  /// are therefore kept until a marker follows the oldest by kPathTimeout. Returns that frame,
+  /// or nothing if the frames are settled.
+  std::optional<protocol::MissingFrame> take_overtaken_frames(const paths::LastFrame& last_frame,
+                                                              protocol::Time marker_time,
+                                                              protocol::Time drained_until,
+                                                              size_t path_mtu,
+                                                              const LossHandler& on_loss);
 
   SmallFrameLosses& get_small_losses() { return small_losses_; }
   const SmallFrameLosses& get_small_losses() const { return small_losses_; }

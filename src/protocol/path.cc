@@ -16,6 +16,8 @@ constexpr int kMarkerCopyCount = 4;
 constexpr int kMaxBlindMissCount = 2;
 /// Covers the rounding of a reported idle time.
 constexpr Duration kIdleTimeMargin = 2ms;
+/// The interval between markers while frames may still arrive behind them.
+constexpr Duration kRecheckInterval = 20ms;
 /// A dead path is tested after this long, then at doubling intervals of up to 4 s.
 constexpr Duration kMinRetestInterval = 500ms;
 constexpr int kMaxRetestDoublingCount = 3;
@@ -220,9 +222,10 @@ Time Path::send_markers(const PathDemand& demand, const PathEnvironment& environ
     return std::min(deadline, get_retry_time(demand, session, now));
   } else {
     const Time probes_due_at = needs_probes ? reserve_probes(demand, environment) : kNever;
-    if (now < probes_due_at && !needs_marker) {
+    const Time due_at = std::min(probes_due_at, needs_marker ? recheck_at_ : kNever);
+    if (now < due_at) {
       round_time_ = kNever;
-      return std::min(deadline, probes_due_at);
+      return std::min(deadline, due_at);
     }
     start_round(now >= probes_due_at, demand, environment);
   }
@@ -280,7 +283,8 @@ void Path::send_round(const PathDemand& demand, const PathEnvironment& environme
 }
 
 Path::RoundResult Path::on_marker_reply(const wire::ControlMessage& reply, bool is_fenced,
-                                        PeerSession& session, uint16_t link_mtu, Time now) {
+                                        PeerSession& session, uint16_t link_mtu, Time now,
+                                        std::optional<MissingFrame> missing_frame) {
   const Time request_time = get_request_time(reply);
   replied_at_ = now;
   if (is_fenced) {
@@ -295,10 +299,20 @@ Path::RoundResult Path::on_marker_reply(const wire::ControlMessage& reply, bool 
       fence_ = Fence::kNone;
       fence_time_ = request_time;
     }
-    is_suspect_ &= request_time < std::min(is_pausing() ? kNever : round_time_, last_sent_);
-    is_loss_reported_ &= is_suspect_;
-    drain_replied_at_ = marked_until_ < last_sent_ ? now : drain_replied_at_;
-    advance_time(marked_until_, request_time);
+    if (missing_frame) {
+      // A fault that has silenced the path or the peer explains the loss better than the size.
+      may_be_size_loss_ = missing_frame->outer_size > kMinPathMtu && is_healthy() &&
+                          missing_frame->sent_at > std::max(failed_at_, session.get_resumed_at());
+      is_suspect_ = is_loss_reported_ = true;
+      recheck_at_ = std::min(now + kRecheckInterval, missing_frame->sent_at + kPathTimeout);
+    } else {
+      recheck_at_ = kDistantPast;
+      may_be_size_loss_ = false;
+      is_suspect_ &= request_time < std::min(is_pausing() ? kNever : round_time_, last_sent_);
+      is_loss_reported_ &= is_suspect_;
+      drain_replied_at_ = marked_until_ < last_sent_ ? now : drain_replied_at_;
+      advance_time(marked_until_, request_time);
+    }
   }
   const bool is_current = request_time >= std::min(round_time_, probed_since_);
   if (reply.probe_size != 0) {

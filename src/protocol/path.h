@@ -1,5 +1,8 @@
 #pragma once
 
+#include <cstddef>
+#include <optional>
+
 #include "protocol/control_budget.h"
 #include "protocol/path_id.h"
 #include "protocol/path_mtu.h"
@@ -26,6 +29,12 @@ struct PathDemand {
   /// A move waits for the peer.
   bool is_moving = false;
   PathMtu::Hints hints;
+};
+
+/// The oldest frame that a marker did not find at the receiver, and may only have overtaken.
+struct MissingFrame {
+  Time sent_at;
+  size_t outer_size;
 };
 
 /// What a path needs in order to send.
@@ -120,9 +129,11 @@ class Path {
   Time send_markers(const PathDemand& demand, const PathEnvironment& environment);
 
   enum class RoundResult : uint8_t { kNone, kMarked, kMeasured };
-  /// `is_fenced` is the receiver's state of the path after the marker.
+  /// `is_fenced` is the receiver's state of the path after the marker. With a `missing_frame`,
+  /// the marker drains nothing.
   RoundResult on_marker_reply(const wire::ControlMessage& reply, bool is_fenced,
-                              PeerSession& session, uint16_t link_mtu, Time now);
+                              PeerSession& session, uint16_t link_mtu, Time now,
+                              std::optional<MissingFrame> missing_frame = std::nullopt);
 
   /// When a fence should be requested, or kNever.
   Time get_fence_time(const PathDemand& demand, const PeerSession& session) const;
@@ -144,7 +155,7 @@ class Path {
  private:
   enum class Fence : uint8_t { kNone, kRequested, kReported, kGranted };
 
-  bool is_pausing() const { return is_loss_reported_ && may_pause_; }
+  bool is_pausing() const { return is_loss_reported_ && may_pause_ && !may_be_size_loss_; }
   Time get_loss_time() const { return std::max(failed_at_, replied_at_) + kSilenceDuration; }
   Time get_silence_time(const PeerSession& session, Time now) const;
   /// A paused peer reads its queue when it resumes, so its idle times hide a loss just after that.
@@ -178,6 +189,8 @@ class Path {
   /// The start of the round whose probes `mtu_` is counting, even if that round is abandoned.
   Time probed_since_ = kNever;
   Time probes_due_at_ = kNever;
+  /// When to ask again for the frames that the last marker may have overtaken.
+  Time recheck_at_ = kDistantPast;
   Duration round_trip_{};
   /// The receiver's clock when a marker last found the path open.
   wire::Cookie open_at_;
@@ -192,6 +205,8 @@ class Path {
   bool is_suspect_ = false;
   /// The receiver has reported that.
   bool is_loss_reported_ = false;
+  /// The missing frame may have exceeded the MTU, which must not delay smaller frames.
+  bool may_be_size_loss_ = false;
   bool may_pause_ = false;
   bool has_own_frames_ = false;
   bool is_repeatable_ = true;

@@ -168,5 +168,47 @@ TEST_F(ResendTest, FramesAreSentAgainIfTheFencesReplyTakesSeconds) {
   expect_all_delivered();
 }
 
+TEST_F(ResendTest, FramesThatAMarkerOvertakesOnAShorterRouteArriveOnce) {
+  for (const size_t size : {100, 1400}) {
+    for (const Duration detour_delay : {20ms, 50ms, 80ms, 100ms}) {
+      packet_size = size;
+      send_stream(100ms, 1);
+      advance(1s);
+      link.delays[kVxlan] = detour_delay;
+      send_stream(1ms, 3);
+      link.delays[kVxlan] = 100us;
+      link.last_arrivals = {};
+      expect_all_delivered();
+    }
+  }
+  EXPECT_EQ(fleet.get_counter(0, Counter::kResent), 0);
+}
+
+TEST_F(ResendTest, SmallFrameDoesNotWaitBehindOneThatExceededTheMtu) {
+  packet_size = 1400;
+  send_stream(100ms, 1);
+  advance(1s);
+  link.mtu = 1300;
+  send_stream(1ms, 1);
+  advance(40ms);
+  packet_size = 100;
+  const size_t earlier_count = received_count;
+  send_stream(2ms, 1);
+  EXPECT_EQ(received_count, earlier_count + 2);
+}
+
+TEST_F(ResendTest, LostFramesBeforeAMarkerAreSentAgainWithFewMarkers) {
+  send_stream(100ms, 1);
+  advance(1s);
+  size_t datagram_count = 0;
+  link.filter = [&](const Datagram& /*datagram*/) { return false; };
+  send_stream(1ms, 3);
+  link.filter = [&](const Datagram& /*datagram*/) { return ++datagram_count != 0; };
+  advance(120ms);
+  EXPECT_EQ(received_count, sent_count);
+  EXPECT_LT(datagram_count, 40);
+  expect_all_delivered();
+}
+
 }  // namespace
 }  // namespace overlay::testing
