@@ -366,7 +366,7 @@ int Netlink::find_namespace_id(int descriptor) {
 
 std::vector<Link> Netlink::list_tap_devices(std::optional<int> namespace_id) {
   const RequestWithAttribute<ifinfomsg> request{
-      .attribute_type = namespace_id ? IFLA_TARGET_NETNSID : IFLA_UNSPEC,
+      .attribute_type = static_cast<uint16_t>(namespace_id ? IFLA_TARGET_NETNSID : IFLA_UNSPEC),
       .value = namespace_id.value_or(0)};
   std::vector<Link> links =
       dump_entries<Link>(socket_.get(), RTM_GETLINK, request, append_link, "list the TAP devices");

@@ -82,19 +82,22 @@ void remove_further_entry(Netlink& netlink, const Steering& steering, const Addr
   }
 }
 
-/// True if `bridge` leads nowhere else, and a port has the port address or the interface name of
-/// a VM of `network`.
+/// True if a port of `bridge` has the port address or the interface name of a VM of `network`.
 bool has_guest_of(const VxlanNetwork& bridge, const AdoptedNetwork& network) {
-  const auto is_local = [](const Link& port) {
-    return port.kind == "tun" || port.kind == "veth" || port.kind == "dummy";
-  };
   const auto is_guest = [&](const Link& port) {
     return std::ranges::any_of(network.vms_by_mac, [&](const auto& vm) {
       return port.mac == get_port_address(vm.first) || port.name == vm.second.interface;
     });
   };
-  return bridge.bridge.address_texts.empty() && std::ranges::all_of(bridge.guest_ports, is_local) &&
-         std::ranges::any_of(bridge.guest_ports, is_guest);
+  return std::ranges::any_of(bridge.guest_ports, is_guest);
+}
+
+/// Blocking any other new bridge could cut the host off.
+bool has_only_local_ports(const VxlanNetwork& bridge) {
+  return bridge.bridge.address_texts.empty() &&
+         std::ranges::all_of(bridge.guest_ports, [](const Link& port) {
+           return port.kind == "tun" || port.kind == "veth" || port.kind == "dummy";
+         });
 }
 
 }  // namespace
@@ -170,7 +173,8 @@ void PortBinder::add_bridges_without_tunnel(std::span<const Link> links,
     VxlanNetwork bridge = read_bridge(link, keeps_vni ? device->second.vni : 0, links);
     // Tenants reuse addresses and names, so the ports of a new bridge do not tell its network.
     if (!networks.contains(bridge.vni) && std::ranges::none_of(networks, [&](const auto& network) {
-          return (is_known || !tunnel_vnis.contains(network.first)) &&
+          return (is_known ||
+                  (!tunnel_vnis.contains(network.first) && has_only_local_ports(bridge))) &&
                  has_guest_of(bridge, network.second);
         })) {
       continue;

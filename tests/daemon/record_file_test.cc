@@ -106,6 +106,7 @@ TEST_F(RecordFileTest, CompactionKeepsTheChangesThatAWorkerMakesMeanwhile) {
     record_.compact_log();
   }
   worker.join();
+  EXPECT_EQ(record_.get_error(), "");
   record_.compact_log();
   EXPECT_LT(std::filesystem::file_size(get_log_path()), kEntryCount * 2000 / 2);
   EXPECT_EQ(open_record().list_entries(RecordKind::kFence).size(), kEntryCount);

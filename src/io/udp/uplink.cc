@@ -99,8 +99,8 @@ UdpUplink::UdpUplink(const UplinkConfig& config, uint32_t worker_index, ExportRe
       socket = reader->take_optional_descriptor(state.receive_sockets(format));
     }
     // The classifier, and on another host the peers, would still send to the previous port.
-    if (socket && format_port == wire::kKernelFormatInfo.udp_port &&
-        get_bound_port(socket.get()) != port) {
+    if (socket && state.generation() == wire::kGeneration &&
+        format_port == wire::kKernelFormatInfo.udp_port && get_bound_port(socket.get()) != port) {
       throw std::runtime_error(
           fmt::format("a handover cannot change vxlan_receive_port from {} to {}; restart instead",
                       get_bound_port(socket.get()), port));
@@ -251,6 +251,7 @@ ExportedDevice UdpUplink::export_device() const {
   ExportWriter writer;
   state::UdpUplink& state = *writer.get_state().mutable_udp_uplink();
   *state.mutable_identity() = identity_;
+  state.set_generation(wire::kGeneration);
   for (const LaneSocket& lane : lane_sockets_) {
     state.add_lane_error_receivers(writer.add_descriptor(lane.error_receiver));
     state.add_lane_senders(writer.add_descriptor(lane.sender));
