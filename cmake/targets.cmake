@@ -26,14 +26,26 @@ function(overlay_add_proto name)
   endif()
 endfunction()
 
-# overlay_add_test(NAME SOURCES a.cc ... LIBRARIES ...): one GoogleTest program, labelled "unit".
+# overlay_add_test(NAME [SHARDS N] SOURCES a.cc ... LIBRARIES ...): one GoogleTest program, labelled
+# "unit". With SHARDS, N tests run a part of it each.
 function(overlay_add_test name)
-  cmake_parse_arguments(ARG "" "" "SOURCES;LIBRARIES" ${ARGN})
+  cmake_parse_arguments(ARG "" "SHARDS" "SOURCES;LIBRARIES" ${ARGN})
   add_executable(${name} ${ARG_SOURCES})
   target_link_libraries(${name} PRIVATE ${ARG_LIBRARIES} GTest::gmock GTest::gtest_main)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
-  add_test(NAME ${name} COMMAND ${name})
-  set_tests_properties(${name} PROPERTIES LABELS unit TIMEOUT 600)
+  if(NOT ARG_SHARDS)
+    set(ARG_SHARDS 1)
+  endif()
+  foreach(number RANGE 1 ${ARG_SHARDS})
+    math(EXPR index "${number} - 1")
+    set(test_name ${name})
+    if(ARG_SHARDS GREATER 1)
+      string(APPEND test_name _${number})
+    endif()
+    add_test(NAME ${test_name} COMMAND ${name})
+    set_tests_properties(${test_name} PROPERTIES LABELS unit TIMEOUT 600
+      ENVIRONMENT "GTEST_TOTAL_SHARDS=${ARG_SHARDS};GTEST_SHARD_INDEX=${index}")
+  endforeach()
 endfunction()
 
 # The names in wire::kFormatHistory, and the two that this build speaks.
