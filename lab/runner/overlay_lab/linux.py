@@ -42,3 +42,7 @@ def umount(target: Path) -> None:
 
 def set_parent_death_signal(signal_number: int) -> None:
     _check_result(_libc.prctl(PR_SET_PDEATHSIG, ctypes.c_ulong(signal_number)), "prctl")
+
+
+def signal_thread(process_id: int, thread_id: int, signal_number: int) -> None:
+    _check_result(_libc.tgkill(process_id, thread_id, signal_number), f"tgkill({thread_id})")

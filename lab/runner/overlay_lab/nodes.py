@@ -41,7 +41,7 @@ class Node(abc.ABC):
             await self.disk.discard_unsynced_writes()
 
     def pause(self, cause: str = "pause") -> None:
-        self.get_process().send_signal(signal.SIGSTOP)
+        self.get_process().pause()
 
     def resume(self) -> None:
         self.get_process().send_signal(signal.SIGCONT)

@@ -1,6 +1,7 @@
 """Child processes: start in a namespace, readiness, signals and unexpected exits."""
 
 import asyncio
+import contextlib
 import dataclasses
 import itertools
 import os
@@ -14,7 +15,7 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
-from . import sandbox
+from . import linux, sandbox
 from .errors import LabError
 
 SO_TIMESTAMPNS = 35
@@ -131,6 +132,14 @@ class Process:
     def send_signal(self, number: int) -> None:
         if self.is_running:
             os.kill(self.pid, number)
+
+    def pause(self) -> None:
+        """Signals every thread. The others would run on while the main one waits in the kernel."""
+        self.send_signal(signal.SIGSTOP)
+        if self.is_running:
+            for path in Path(f"/proc/{self.pid}/task").glob("*"):
+                with contextlib.suppress(ProcessLookupError):
+                    linux.signal_thread(self.pid, int(path.name), signal.SIGSTOP)
 
     def mark_ready(self, time_ns: int) -> None:
         if not self.ready_time_ns.done():
