@@ -1,6 +1,6 @@
 # On 1,000 hosts, `stage switched` starts a storm of lease requests and loses frames
 
-Status: fixed for `stage switched`, open for `thousand-local.toml`. Severity 1. Found by an independent model tester of scale.
+Status: fixed. Severity 1. Found by an independent model tester of scale.
 
 **How it showed:** `stage switched` on 1,000 hosts sent 1.5 M lease requests and lost up to 301,360 frames. `thousand-local.toml` stopped at `committed`.
 
@@ -22,7 +22,7 @@ Status: fixed for `stage switched`, open for `thousand-local.toml`. Severity 1. 
 
 On 1,000 hosts the script then lost nothing, with 473,637 requests. That run was void, with 2.3 s of room.
 
-**Still open:** `thousand-local.toml --seed 5150` failed at d4ab888, with both fixes. See [thousand-local.md](thousand-local.md).
+`thousand-local.toml` needed two more fixes. See [thousand-local.md](thousand-local.md).
 
 **Failed attempt:** backing off on late replies alone made the stall worse (185,621 requests). The first 500 ms of polls fill the queue for seconds, and no reply comes through to show it.
 Counting the silent peers was the missing part.

@@ -15,6 +15,7 @@ import sys
 report = json.load(open(sys.argv[1]))
 violations = {name: count for name, count in report["violations"].items() if count}
 has_failed = bool(violations or report["failures"]) or report["final_stage"] != "contracted"
-print(f"{'BUG' if has_failed else 'OK'}: stage {report['final_stage']}, violations {violations}")
+print(f"{'BUG' if has_failed else 'OK'}: stage {report['final_stage']}, violations {violations}, "
+      f"verdict {report['verdict']}")
 sys.exit(has_failed)
 END
