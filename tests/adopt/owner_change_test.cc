@@ -106,6 +106,7 @@ Sequences read_sequences(const FileDescriptor& source) {
 class OwnerChangeTest : public PrivateNetworkTest, public ::testing::WithParamInterface<HookType> {
  protected:
   void SetUp() override {
+    // These TAP queues are the test's recorders: nothing reads them until the traffic has ended.
     run_shell(R"(
       ip link set uplink address 02:00:00:00:00:99 mtu 1600 txqueuelen 32767 up
       ip address add 192.0.2.1/24 dev uplink

@@ -135,6 +135,17 @@ TEST(TapDeviceTest, SurvivesACrashAndIsRemovedOnlyIfThePortCreatedIt) {
   EXPECT_EQ(::if_nametoindex("own"), 0);
 }
 
+TEST(TapDeviceTest, RaisesTheDefaultQueueLengthOfAnExistingDeviceAndKeepsALargerOne) {
+  const NetworkNamespace network;
+  network.run_shell(
+      "ip tuntap add mode tap name short; ip tuntap add mode tap name long\n"
+      "ip link set long txqueuelen 20000");
+  io::create_tap_port("short");
+  io::create_tap_port("long");
+  network.run_shell("ip link show short | grep -qw 'qlen 8192'");
+  network.run_shell("ip link show long | grep -qw 'qlen 20000'");
+}
+
 TEST(TapDeviceTest, HoldsFramesWhileDownAndGoesQuietOnceDeleted) {
   io::Poller poller;
   const Guest guest(1, poller);

@@ -46,7 +46,7 @@ class GuestDevices:
             commands = [f"link add {interface} type veth peer {guest_device}"]
         else:
             commands = [f"tuntap add {interface} mode tap"]
-        commands.append(f"link set {interface} mtu {PORT_MTU} txqueuelen 10000 up")
+        commands.append(f"link set {interface} mtu {PORT_MTU} up")
         if is_unmanaged:
             vni = self._inventory.networks[vm.network].vni
             # The address is the one that libvirt gives a port.

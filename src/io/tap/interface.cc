@@ -18,7 +18,7 @@ namespace {
 
 constexpr std::string_view kAlias = "created by overlayd";
 /// Frames that the kernel queues while the worker is busy or a handover is under way.
-constexpr int kQueueLength = 8192;
+constexpr unsigned kQueueLength = 8192;
 
 /// The host would send its neighbor discovery into the port. A gateway may use any source address,
 /// so those frames would count as its guest's, and as the guest's arrival during a move.
@@ -26,6 +26,17 @@ void disable_ipv6(const std::string& name) {
   const std::filesystem::path path = "/proc/sys/net/ipv6/conf/" + name + "/disable_ipv6";
   if (std::filesystem::exists(path) && !(std::ofstream(path) << 1 << std::flush)) {
     spdlog::warn("cannot set {} to 1, so a gateway's port passes the host's frames", path.string());
+  }
+}
+
+void raise_queue_length(const std::string& name) {
+  const NetlinkLink link = query_link(name);
+  if (::rtnl_link_get_txqlen(link.get()) < kQueueLength) {
+    const NetlinkLink changes(::rtnl_link_alloc(), ::rtnl_link_put);
+    ::rtnl_link_set_txqlen(changes.get(), kQueueLength);
+    check_netlink_result(
+        ::rtnl_link_change(open_netlink_socket(NETLINK_ROUTE).get(), link.get(), changes.get(), 0),
+        "set txqueuelen of interface " + name);
   }
 }
 
@@ -59,6 +70,8 @@ OpenDevice open_device(const std::string& name) {
   if (is_new) {
     configure_new_interface(name);
     control_device(TUNSETPERSIST, 1UL);
+  } else {
+    raise_queue_length(name);
   }
   return {std::move(device), is_own_interface(name)};
 }
