@@ -9,9 +9,18 @@ Status: fixed. Severity 2. Found by an independent model tester of a whole clust
 **Fix:** the sender's copies reveal the loss. A path's last frames wait for a measurement and are judged again. For overtaken ones, the gap in the sum of the hashes
 identifies all frames above some size, which are signalled after the measurement. A search continues from 576 bytes after ten rounds in which no probe of 1,200 passed.
 
+**The first fix was incomplete.** The script lost 1 of 100 frames in CI. In virtual time, a frame every 2 ms left 742 of 750 without a signal. There were three causes:
+
+- A marker with a frame behind it counted the missing frames before it as drained, and they were freed without a signal. Under a steady stream, that was every marker.
+- After one repeat, a path's next losses were freed in the same way until it had delivered a frame. So a second fall gave no signal at all.
+- With spread lanes, the other paths' measurements ended as estimates, which are not enough for a signal.
+
+Now every lost copy that is not sent again is judged by a measurement, which is urgent. A marker that misses a frame of 577 to 1,200 bytes starts it at once.
+That costs frames over 576 bytes one round trip after such a loss. Falls above 1,200 bytes have receipts, and did not have the race.
+
 **Rejected:** receipts from 576 bytes on. Earlier releases sum from 1,200, so the digests would never match.
 
 **Not covered:** an overtaken frame gets no signal if other frames were lost in the same 40 ms, or at a handover during the measurement. Nor does any frame without a copy, or toward release 0.3.0.
 Control messages are not split, and a move's reach 1,200 bytes.
 
-**Tests:** three cases of `MtuFallTest`, `tests/regression/record/k13-path-below-1200.py`.
+**Tests:** `MtuFallTimingTest`, three cases of `MtuFallTest`, `tests/regression/record/k13-path-below-1200.py`.

@@ -406,8 +406,9 @@ void Peer::on_uplink_error(const UplinkError& error,
 protocol::LaneDemand Peer::get_lane_demand() const {
   return {.holding_lanes = backlog_.get_holding_lanes(),
           .large_frame_lanes = backlog_.get_large_frame_lanes(),
-          .unconfirmed_paths = large_frames_.get_unconfirmed_paths(),
-          .probed_paths = probed_paths_ | resend_log_.get_small_losses().get_paths(),
+          .unconfirmed_paths =
+              large_frames_.get_unconfirmed_paths() | resend_log_.get_small_losses().get_paths(),
+          .probed_paths = probed_paths_,
           .unrepeatable_paths = resend_log_.get_unrepeatable_paths(lanes_),
           .flush_time = flush_time_,
           .flushed_formats = flushed_formats_,

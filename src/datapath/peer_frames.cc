@@ -265,7 +265,11 @@ std::optional<protocol::MissingFrame> Peer::resend_overtaken_frames(
         resend_log_.take_overtaken_frames(last_frame, marker_time, path.get_drained_until(session_),
                                           path.get_mtu().get_limit(), on_loss);
   });
-  if (max_size > protocol::kMinPathMtu) {
+  // Under a steady stream, no marker follows the last frame until the lanes hold those of this
+  // size.
+  if (max_size > protocol::kMinPathMtu ||
+      resend_log_.has_missing_small_frame(last_frame, path.get_mtu().get_passed_at(),
+                                          marker_time)) {
     path.get_mtu().on_frame_lost();
   }
   return missing_frame;

@@ -183,7 +183,7 @@ void ResendLog::take_lost_frames(const paths::LastFrame& last_frame, Time last_d
       first_lost = copy;
     }
   }
-  take_frames(queue, first_lost, drained_until, on_loss);
+  take_frames(last_frame.path(), first_lost, drained_until, on_loss);
   queue.base_digest = last_frame.digest() != 0 ? std::optional(last_frame.digest()) : std::nullopt;
 }
 
@@ -207,21 +207,39 @@ std::optional<protocol::MissingFrame> ResendLog::take_overtaken_frames(
   }
   const bool is_repeated =
       is_found && queue.head != nullptr && !std::exchange(queue.is_repeating, true);
-  take_frames(queue, is_repeated ? queue.head : nullptr, drained_until, on_loss);
+  take_frames(last_frame.path(), is_found ? queue.head : nullptr,
+              is_repeated ? drained_until : protocol::kNever, on_loss);
   // Whatever the path has delivered, the next frame follows it.
   queue.last_acknowledged = {last_frame.fingerprint(), last_frame.hash()};
   queue.base_digest = last_frame.digest();
   return std::nullopt;
 }
 
-void ResendLog::take_frames(SentQueue& queue, const SentFrame* first, Time drained_until,
+bool ResendLog::has_missing_small_frame(const paths::LastFrame& last_frame, Time start_time,
+                                        Time marker_time) {
+  const SentQueue& queue = get_queue(last_frame.path());
+  if (queue.base_digest != last_frame.digest()) {
+    return false;
+  }
+  for (const SentFrame* copy = queue.head; copy != nullptr && copy->sent_at <= marker_time;
+       copy = copy->next) {
+    if (copy->sent_at > start_time && SmallFrameLosses::is_in_size_range(*copy)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void ResendLog::take_frames(PathId path, const SentFrame* first, Time drained_until,
                             const LossHandler& on_loss) {
   for (const SentFrame* copy = first; copy != nullptr; copy = copy->next) {
     if (copy->sent_at > drained_until && context_.now - copy->sent_at < kMaxHoldTime) {
       on_loss(*copy);
+    } else {
+      small_losses_.add_loss(path, *copy);
     }
   }
-  context_.sent_frames.free_frames(queue, nullptr);
+  context_.sent_frames.free_frames(get_queue(path), nullptr);
 }
 
 void ResendLog::save(state::Peer& saved, HeldFrameCodec& codec) const {

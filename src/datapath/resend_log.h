@@ -61,6 +61,11 @@ class ResendLog {
                                                               size_t path_mtu,
                                                               const LossHandler& on_loss);
 
+  /// True if the marker of `marker_time` found no new frame on its path, although one without a
+  /// receipt and over protocol::kMinPathMtu was sent between `start_time` and the marker.
+  bool has_missing_small_frame(const paths::LastFrame& last_frame, protocol::Time start_time,
+                               protocol::Time marker_time);
+
   SmallFrameLosses& get_small_losses() { return small_losses_; }
   const SmallFrameLosses& get_small_losses() const { return small_losses_; }
 
@@ -72,8 +77,9 @@ class ResendLog {
   void copy_frame(protocol::PathId path, uint8_t lane,
                   const std::shared_ptr<const Encapsulation>& encapsulation,
                   const ValidatedFrame& frame, size_t outer_size);
-  /// Passes the copies from `first` on to `on_loss`, unless an earlier proof has settled them.
-  void take_frames(SentQueue& queue, const SentFrame* first, protocol::Time drained_until,
+  /// The copies from `first` on are lost. Those after `drained_until` go to `on_loss`. Later frames
+  /// may have overtaken the others, which can only get a too-big signal.
+  void take_frames(protocol::PathId path, const SentFrame* first, protocol::Time drained_until,
                    const LossHandler& on_loss);
   /// Frees the copies up to the last delivered frame. Returns false if that is unknown.
   bool acknowledge_frames(SentQueue& queue, const paths::LastFrame& last_frame,

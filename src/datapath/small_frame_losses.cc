@@ -18,8 +18,8 @@ void SmallFrameLosses::on_gap(protocol::PathId path, const SentFrame& first, con
   for (const SentFrame* frame = &first; frame != &last; frame = frame->next) {
     frames.push_back(frame);
     // The last frame has arrived, so the MTU is at least its size.
-    if (frame->outer_size > std::max(protocol::kMinPathMtu, last.outer_size) &&
-        frame->outer_size <= protocol::kBasePathMtu && sizes.size() < kMaxThresholdCount) {
+    if (frame->outer_size > last.outer_size && is_in_size_range(*frame) &&
+        sizes.size() < kMaxThresholdCount) {
       sizes.insert(frame->outer_size);
     }
   }
@@ -32,7 +32,7 @@ void SmallFrameLosses::on_gap(protocol::PathId path, const SentFrame& first, con
     }
     if (sum == missing_sum) {
       for (const SentFrame* frame : std::span(oldest, frames.end())) {
-        if (frame->outer_size >= min_size && frame->outer_size <= protocol::kBasePathMtu) {
+        if (frame->outer_size >= min_size) {
           add_loss(path, *frame);
         }
       }
@@ -42,6 +42,9 @@ void SmallFrameLosses::on_gap(protocol::PathId path, const SentFrame& first, con
 }
 
 void SmallFrameLosses::add_loss(protocol::PathId path, const SentFrame& frame) {
+  if (!is_in_size_range(frame)) {
+    return;
+  }
   if (losses_.size() == kMaxLossCount) {
     ++context_.counters[kHeaderLogOverflow];
     return;

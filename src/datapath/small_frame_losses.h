@@ -11,6 +11,11 @@ class SmallFrameLosses {
  public:
   explicit SmallFrameLosses(Context& context) : context_(context) {}
 
+  static bool is_in_size_range(const SentFrame& frame) {
+    return frame.outer_size > protocol::kMinPathMtu && frame.outer_size <= protocol::kBasePathMtu;
+  }
+  /// `frame` was lost and is not sent again. It is ignored unless is_in_size_range().
+  void add_loss(protocol::PathId path, const SentFrame& frame);
   /// The receiver lacks some of the copies from `first` to `last`, whose hashes add up to
   /// `missing_sum`. They are kept if they are all frames above some size since some time.
   void on_gap(protocol::PathId path, const SentFrame& first, const SentFrame& last,
@@ -29,8 +34,6 @@ class SmallFrameLosses {
     uint16_t min_overhead;
     protocol::PathId path;
   };
-
-  void add_loss(protocol::PathId path, const SentFrame& frame);
 
   Context& context_;
   std::vector<Loss> losses_;

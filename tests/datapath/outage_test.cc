@@ -108,6 +108,65 @@ TEST_F(MtuFallTest, FallBelowTheBaseMtuSignalsOvertakenFrames) {
   EXPECT_EQ(count_signals(), oversize_count);
 }
 
+/// The parameters are the milliseconds of the one-way delay and between frames. They decide whether
+/// a frame is sent between a marker and its reply.
+class MtuFallTimingTest : public MtuFallTest,
+                          public ::testing::WithParamInterface<std::tuple<int, int>> {
+ protected:
+  MtuFallTimingTest() { forward_link.delays = return_link.delays = {delay, delay}; }
+
+  /// Lowers the MTU under a stream whose packets then exceed it.
+  void expect_signals_after_fall(size_t mtu, size_t packet_size) {
+    sent_frames.clear();
+    sender.received_frames.clear();
+    forward_link.mtu = mtu;
+    send_stream(1500ms, interval, packet_size);
+    fleet.advance(3s);
+    EXPECT_EQ(sender.received_frames.size(), sent_frames.size()) << "MTU " << mtu;
+  }
+
+  const Duration delay = std::get<0>(GetParam()) * 1ms;
+  const Duration interval = std::get<1>(GetParam()) * 1ms;
+};
+
+TEST_P(MtuFallTimingTest, EveryFrameOfANewPairGetsOneSignal) {
+  expect_signals_after_fall(1000, 1000);
+}
+
+TEST_P(MtuFallTimingTest, EveryFrameGetsOneSignalAfterEachFall) {
+  send_stream(500ms, interval, 1400);
+  fleet.advance(1s);
+  expect_signals_after_fall(1300, 1400);
+  expect_signals_after_fall(1100, 1050);
+  expect_signals_after_fall(800, 800);
+}
+
+TEST_P(MtuFallTimingTest, EveryFrameGetsOneSignalIfTheLanesAreSpread) {
+  const auto send_flows = [&] {
+    for (uint16_t flow = 0; flow < 32; ++flow) {
+      send_frame(1000, {.source = kSourceIpv4 + flow});
+    }
+    fleet.advance(interval);
+  };
+  send_stream(2200ms, 500us);
+  send_flows();
+  fleet.advance(1s);
+  sent_frames.clear();
+  forward_link.mtu = 1000;
+  // The fitting frames overtake the others.
+  send_flows();
+  const size_t oversize_frame_count = sent_frames.size();
+  for (uint16_t flow = 0; flow < 32; ++flow) {
+    send_frame(100, {.source = kSourceIpv4 + flow});
+  }
+  fleet.advance(5s);
+  EXPECT_EQ(sender.received_frames.size(), oversize_frame_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Timings, MtuFallTimingTest,
+                         ::testing::Combine(::testing::Values(1, 4, 15),
+                                            ::testing::Values(2, 21, 50)));
+
 TEST_F(MtuFallTest, PathBelowTheBaseMtuCarriesLargerFramesAfterARise) {
   forward_link.mtu = 1000;
   send_stream(1s, 50ms, 1000);
