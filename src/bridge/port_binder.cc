@@ -9,6 +9,7 @@
 
 #include "bridge/device_identity.h"
 #include "bridge/residency.h"
+#include "bridge/tap_marks.h"
 
 namespace overlay::bridge {
 namespace {
@@ -100,6 +101,32 @@ bool has_only_local_ports(const VxlanNetwork& bridge) {
          });
 }
 
+/// The ports of each bridge without the classifier on which an adopted VM's address is no sign of
+/// that VM: tenants reuse addresses, and a firewall bridge lies between a guest and its port.
+std::set<int> list_exempt_ports(std::span<const Link> links,
+                                std::span<const VxlanNetwork> vxlan_networks) {
+  const auto leads_to_other_network = [&](const Link& port) {
+    const Link* peer = port.kind == "veth" ? find_link(links, port.parent_ifindex) : nullptr;
+    return has_tap_mark(port) || (peer != nullptr && peer->master_ifindex != 0);
+  };
+  std::set<int> ifindexes;
+  for (const Link& link : links) {
+    if (link.kind != "bridge" || std::ranges::any_of(vxlan_networks, [&](const auto& network) {
+          return network.bridge.ifindex == link.ifindex;
+        })) {
+      continue;
+    }
+    const VxlanNetwork bridge = read_bridge(link, 0, links);
+    if (!has_only_local_ports(bridge) ||
+        std::ranges::any_of(bridge.guest_ports, leads_to_other_network)) {
+      for (const Link& port : bridge.guest_ports) {
+        ifindexes.insert(port.ifindex);
+      }
+    }
+  }
+  return ifindexes;
+}
+
 }  // namespace
 
 void PortBinder::invalidate_cache() {
@@ -133,7 +160,7 @@ std::vector<std::string> PortBinder::bind_ports(std::span<const Link> links,
     }
   }
 
-  attach_ports(vxlan_networks);
+  attach_ports(vxlan_networks, links, networks);
   const AdoptedNetwork empty_network;
   for (const VxlanNetwork& network : vxlan_networks) {
     const auto found = networks.find(network.vni);
@@ -187,7 +214,8 @@ void PortBinder::add_bridges_without_tunnel(std::span<const Link> links,
   }
 }
 
-void PortBinder::attach_ports(std::span<const VxlanNetwork> vxlan_networks) {
+void PortBinder::attach_ports(std::span<const VxlanNetwork> vxlan_networks,
+                              std::span<const Link> links, const AdoptedNetworks& networks) {
   slot_by_ifindex_.clear();
   new_ifindexes_.clear();
   std::set<int> ifindexes;
@@ -201,9 +229,15 @@ void PortBinder::attach_ports(std::span<const VxlanNetwork> vxlan_networks) {
     }
   }
   ifindexes.erase(0);
+  std::set<uint64_t> guest_macs;
+  for (const auto& [vni, network] : networks) {
+    for (const auto& [mac, vm] : network.vms_by_mac) {
+      guest_macs.insert(mac);
+    }
+  }
   try {
     if (steering_.get_owner() == kOwnerDaemon) {
-      filter_.set_ports(ifindexes);
+      filter_.write_table({ifindexes, list_exempt_ports(links, vxlan_networks), guest_macs});
     } else {
       filter_.remove_table();
     }

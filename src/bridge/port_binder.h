@@ -63,7 +63,8 @@ class PortBinder {
   void add_bridges_without_tunnel(std::span<const Link> links, const AdoptedNetworks& networks,
                                   std::vector<VxlanNetwork>& vxlan_networks);
   /// Attaches the guests' ports, and only then lets their bridges forward to them.
-  void attach_ports(std::span<const VxlanNetwork> vxlan_networks);
+  void attach_ports(std::span<const VxlanNetwork> vxlan_networks, std::span<const Link> links,
+                    const AdoptedNetworks& networks);
   /// A port can have taught its bridge any address before it was attached.
   void remove_unchecked_entries(std::span<const Link> links);
   void bind_network(const VxlanNetwork& vxlan_network, const AdoptedNetwork& network,

@@ -84,6 +84,8 @@ void claim_tap_device(const TapOwner& owner) {
   }
 }
 
+bool has_tap_mark(const Link& link) { return !find_mark(link, kAddressMarkPrefix).empty(); }
+
 std::vector<MarkedDevice> list_marked_devices() {
   Netlink netlink;
   std::vector<std::optional<int>> namespace_ids = {std::nullopt};
@@ -91,7 +93,7 @@ std::vector<MarkedDevice> list_marked_devices() {
   std::vector<MarkedDevice> devices;
   for (const std::optional<int> namespace_id : namespace_ids) {
     for (Link& link : netlink.list_tap_devices(namespace_id)) {
-      if (!find_mark(link, kAddressMarkPrefix).empty()) {
+      if (has_tap_mark(link)) {
         devices.push_back({namespace_id, std::move(link)});
       }
     }

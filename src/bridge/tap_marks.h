@@ -31,6 +31,7 @@ struct MarkedDevice {
 /// VM, or is on the bridge of a kernel VXLAN device.
 void claim_tap_device(const TapOwner& owner);
 
+bool has_tap_mark(const Link& link);
 /// Those of this network namespace, and of each one to which a device has been moved from it.
 std::vector<MarkedDevice> list_marked_devices();
 bool is_device_of(const MarkedDevice& device, const TapOwner& owner);

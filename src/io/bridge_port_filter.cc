@@ -3,7 +3,10 @@
 #include <netlink/attr.h>
 #include <netlink/msg.h>
 
+#include <array>
+
 #include "io/nftables.h"
+#include "wire/bytes.h"
 
 // These conflict with the C library's headers unless they come after them.
 #include <linux/netfilter.h>
@@ -15,12 +18,18 @@ namespace {
 using namespace nftables;
 
 constexpr const char* kTableName = "overlayd";
-constexpr const char* kSetName = "ports";
+constexpr const char* kAttachedSet = "ports";
+constexpr const char* kExemptSet = "exempt_ports";
+/// The rules fill it with the unattached ports of the attached ports' bridges.
+constexpr const char* kNewPortSet = "new_ports";
+constexpr const char* kGuestMacSet = "guest_macs";
 constexpr const char* kChainName = "forward";
 /// NF_BR_FORWARD, whose header conflicts with the C library's.
 constexpr uint32_t kForwardHook = 2;
-/// The type by which the nft program prints a key as an interface.
+/// The types by which the nft program prints a key as an interface or as a MAC address.
 constexpr uint32_t kIfindexType = 20;
+constexpr uint32_t kMacType = 9;
+constexpr uint32_t kMacSize = 6;
 /// A message has one page.
 constexpr size_t kElementsPerMessage = 200;
 constexpr int kSocketBufferSize = 1 << 20;
@@ -32,53 +41,101 @@ nl_msg* add_command(std::vector<Message>& commands, int command, int flags) {
   return message;
 }
 
-void add_set_commands(std::vector<Message>& commands, const std::set<int>& ifindexes) {
+/// Creates the set if it is missing, and replaces its elements.
+template <typename Key>
+void add_set_commands(std::vector<Message>& commands, const char* name, const std::set<Key>& keys,
+                      uint32_t flags = 0) {
+  constexpr bool kIsMac = std::is_same_v<Key, uint64_t>;
   nl_msg* message = add_command(commands, NFT_MSG_NEWSET, NLM_F_CREATE);
-  ::nla_put_string(message, NFTA_SET_NAME, kSetName);
-  put_number(message, NFTA_SET_KEY_TYPE, kIfindexType);
-  put_number(message, NFTA_SET_KEY_LEN, sizeof(uint32_t));
-  put_number(message, NFTA_SET_ID, 1);
-  // The nft program's record that the keys are in host byte order.
+  ::nla_put_string(message, NFTA_SET_NAME, name);
+  put_number(message, NFTA_SET_FLAGS, flags);
+  put_number(message, NFTA_SET_KEY_TYPE, kIsMac ? kMacType : kIfindexType);
+  put_number(message, NFTA_SET_KEY_LEN, kIsMac ? kMacSize : sizeof(Key));
+  put_number(message, NFTA_SET_ID, commands.size());
+  // The nft program's record of the keys' byte order: 1 for the host's, and 2 for big-endian.
   struct [[gnu::packed]] {
     uint8_t type = 0;
     uint8_t size = sizeof(uint32_t);
-    uint32_t byte_order = 1;
+    uint32_t byte_order = kIsMac ? 2 : 1;
   } const user_data;
   ::nla_put(message, NFTA_SET_USERDATA, sizeof user_data, &user_data);
 
-  ::nla_put_string(add_command(commands, NFT_MSG_DELSETELEM, 0), NFTA_SET_ELEM_LIST_SET, kSetName);
-  for (auto ifindex = ifindexes.begin(); ifindex != ifindexes.end();) {
+  const auto put_key = [&](Key key) {
+    if constexpr (kIsMac) {
+      std::array<uint8_t, kMacSize> bytes{};
+      wire::store_mac(bytes.data(), key);
+      ::nla_put(message, NFTA_DATA_VALUE, bytes.size(), bytes.data());
+    } else {
+      ::nla_put_u32(message, NFTA_DATA_VALUE, key);
+    }
+  };
+  ::nla_put_string(add_command(commands, NFT_MSG_DELSETELEM, 0), NFTA_SET_ELEM_LIST_SET, name);
+  for (auto key = keys.begin(); key != keys.end();) {
     message = add_command(commands, NFT_MSG_NEWSETELEM, NLM_F_CREATE);
-    ::nla_put_string(message, NFTA_SET_ELEM_LIST_SET, kSetName);
+    ::nla_put_string(message, NFTA_SET_ELEM_LIST_SET, name);
     put_nested(message, NFTA_SET_ELEM_LIST_ELEMENTS, [&] {
-      for (size_t count = 0; count < kElementsPerMessage && ifindex != ifindexes.end(); ++count) {
-        put_nested(message, NFTA_LIST_ELEM, [&] {
-          put_nested(message, NFTA_SET_ELEM_KEY,
-                     [&] { ::nla_put_u32(message, NFTA_DATA_VALUE, *ifindex++); });
-        });
+      for (size_t count = 0; count < kElementsPerMessage && key != keys.end(); ++count) {
+        put_nested(message, NFTA_LIST_ELEM,
+                   [&] { put_nested(message, NFTA_SET_ELEM_KEY, [&] { put_key(*key++); }); });
       }
     });
   }
 }
 
-/// `oif != @ports iif @ports drop`.
-void put_rule_expressions(nl_msg* message) {
-  for (const uint32_t key : {NFT_META_OIF, NFT_META_IIF}) {
+enum class Field : uint8_t { kInputPort, kOutputPort, kSourceMac };
+enum class Operation : uint8_t { kIsIn, kIsNotIn, kAddTo };
+
+struct SetExpression {
+  Field field;
+  Operation operation;
+  const char* set_name;
+};
+
+void put_set_expression(nl_msg* message, const SetExpression& expression) {
+  if (expression.field == Field::kSourceMac) {
+    put_expression(message, "payload", [&] {
+      put_number(message, NFTA_PAYLOAD_BASE, NFT_PAYLOAD_LL_HEADER);
+      put_number(message, NFTA_PAYLOAD_OFFSET, kMacSize);
+      put_number(message, NFTA_PAYLOAD_LEN, kMacSize);
+      put_number(message, NFTA_PAYLOAD_DREG, NFT_REG_1);
+    });
+  } else {
     put_expression(message, "meta", [&] {
-      put_number(message, NFTA_META_KEY, key);
+      put_number(message, NFTA_META_KEY,
+                 expression.field == Field::kInputPort ? NFT_META_IIF : NFT_META_OIF);
       put_number(message, NFTA_META_DREG, NFT_REG_1);
     });
+  }
+  if (expression.operation == Operation::kAddTo) {
+    put_expression(message, "dynset", [&] {
+      ::nla_put_string(message, NFTA_DYNSET_SET_NAME, expression.set_name);
+      put_number(message, NFTA_DYNSET_OP, NFT_DYNSET_OP_ADD);
+      put_number(message, NFTA_DYNSET_SREG_KEY, NFT_REG_1);
+    });
+  } else {
     put_expression(message, "lookup", [&] {
-      ::nla_put_string(message, NFTA_LOOKUP_SET, kSetName);
+      ::nla_put_string(message, NFTA_LOOKUP_SET, expression.set_name);
       put_number(message, NFTA_LOOKUP_SREG, NFT_REG_1);
-      put_number(message, NFTA_LOOKUP_FLAGS, key == NFT_META_OIF ? NFT_LOOKUP_F_INV : 0);
+      put_number(message, NFTA_LOOKUP_FLAGS,
+                 expression.operation == Operation::kIsNotIn ? NFT_LOOKUP_F_INV : 0);
     });
   }
-  put_expression(message, "immediate", [&] {
-    put_number(message, NFTA_IMMEDIATE_DREG, NFT_REG_VERDICT);
-    put_nested(message, NFTA_IMMEDIATE_DATA, [&] {
-      put_nested(message, NFTA_DATA_VERDICT,
-                 [&] { put_number(message, NFTA_VERDICT_CODE, NF_DROP); });
+}
+
+void add_rule_command(std::vector<Message>& commands,
+                      std::initializer_list<SetExpression> expressions, int verdict) {
+  nl_msg* message = add_command(commands, NFT_MSG_NEWRULE, NLM_F_CREATE | NLM_F_APPEND);
+  ::nla_put_string(message, NFTA_RULE_CHAIN, kChainName);
+  put_nested(message, NFTA_RULE_EXPRESSIONS, [&] {
+    for (const SetExpression& expression : expressions) {
+      put_set_expression(message, expression);
+    }
+    put_expression(message, "immediate", [&] {
+      put_number(message, NFTA_IMMEDIATE_DREG, NFT_REG_VERDICT);
+      put_nested(message, NFTA_IMMEDIATE_DATA, [&] {
+        put_nested(message, NFTA_DATA_VERDICT,
+                   [&] { put_number(message, NFTA_VERDICT_CODE, verdict); });
+      });
     });
   });
 }
@@ -92,9 +149,19 @@ void add_chain_commands(std::vector<Message>& commands) {
     put_number(message, NFTA_HOOK_PRIORITY, 0);
   });
   ::nla_put_string(add_command(commands, NFT_MSG_DELRULE, 0), NFTA_RULE_CHAIN, kChainName);
-  message = add_command(commands, NFT_MSG_NEWRULE, NLM_F_CREATE);
-  ::nla_put_string(message, NFTA_RULE_CHAIN, kChainName);
-  put_nested(message, NFTA_RULE_EXPRESSIONS, [&] { put_rule_expressions(message); });
+  using enum Field;
+  using enum Operation;
+  const SetExpression is_from_attached = {kInputPort, kIsIn, kAttachedSet};
+  const SetExpression is_to_attached = {kOutputPort, kIsIn, kAttachedSet};
+  add_rule_command(commands, {is_to_attached, is_from_attached}, NF_ACCEPT);
+  // The classifier of the attached port drops this frame.
+  add_rule_command(commands, {is_to_attached, {kInputPort, kAddTo, kNewPortSet}}, NF_ACCEPT);
+  add_rule_command(commands, {is_from_attached, {kOutputPort, kAddTo, kNewPortSet}}, NFT_CONTINUE);
+  add_rule_command(commands, {{kOutputPort, kIsNotIn, kAttachedSet}, is_from_attached}, NF_DROP);
+  add_rule_command(commands, {{kInputPort, kIsIn, kNewPortSet}}, NF_DROP);
+  add_rule_command(commands, {{kOutputPort, kIsIn, kNewPortSet}}, NF_DROP);
+  add_rule_command(
+      commands, {{kSourceMac, kIsIn, kGuestMacSet}, {kInputPort, kIsNotIn, kExemptSet}}, NF_DROP);
 }
 
 }  // namespace
@@ -116,24 +183,27 @@ bool BridgePortFilter::has_table() {
   return ::nl_wait_for_ack(get_socket()) >= 0 && ::nl_wait_for_ack(get_socket()) >= 0;
 }
 
-void BridgePortFilter::set_ports(const std::set<int>& ifindexes) {
-  if (ifindexes_ == ifindexes && has_table()) {
+void BridgePortFilter::write_table(const Contents& contents) {
+  if (contents_ == contents && has_table()) {
     return;
   }
   std::vector<Message> commands;
   add_command(commands, NFT_MSG_NEWTABLE, NLM_F_CREATE);
-  add_set_commands(commands, ifindexes);
+  add_set_commands(commands, kAttachedSet, contents.attached_ifindexes);
+  add_set_commands(commands, kExemptSet, contents.exempt_ifindexes);
+  add_set_commands(commands, kNewPortSet, std::set<int>(), NFT_SET_EVAL);
+  add_set_commands(commands, kGuestMacSet, contents.guest_macs);
   add_chain_commands(commands);
   const int result = run_transaction(get_socket(), commands);
   if (result < 0) {
     socket_.reset();
   }
   check_netlink_result(result, "write the nftables table that keeps frames from new bridge ports");
-  ifindexes_ = ifindexes;
+  contents_ = contents;
 }
 
 void BridgePortFilter::remove_table() {
-  ifindexes_.reset();
+  contents_.reset();
   if (has_table()) {
     std::vector<Message> commands;
     add_command(commands, NFT_MSG_DELTABLE, 0);
