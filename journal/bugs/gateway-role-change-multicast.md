@@ -1,6 +1,6 @@
 # A lagging receiver judges a new gateway's multicast by the earlier gateway on its host
 
-Status: fixed, except for [gateway-role-change-full-size](gateway-role-change-full-size.md). Severity 1. Found by the model that fixed
+Status: fixed. The fix of [gateway-role-change-full-size](gateway-role-change-full-size.md) has replaced the one below. Severity 1. Found by the model that fixed
 [gateway-tags-for-unknown-vm](gateway-tags-for-unknown-vm.md), of which it is the rest.
 
 **Trigger:** `is_gateway` passes from one VM to another on the same host, and a receiver's tables lag. The new gateway sends from a further

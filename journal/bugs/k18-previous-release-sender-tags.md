@@ -1,11 +1,22 @@
 # K18: tag rules judge a shared or gateway address by the wrong VM if the sender runs 0.3.0
 
-Status: open. Severity 1. Found by an independent model tester of a whole cluster under load.
+Status: the shared address is fixed, and the new VM is open. Severity 1. Found by an independent model tester of a whole cluster under load.
 
 **Trigger:** The sender's host runs `$RELEASE_0_3_0/overlayd`. A denied VM sends from an address that it shares. In another network, a VM is added beside the gateway while the receiver reaches no controller.
 
 **Observed:** All 199 to 200 from the shared address and all 200 from the new VM arrive, in 3 of 3 runs.
 
-**Cause (from the documents and journal, not traced anew):** 0.3.0 sends no alias, so the receiver still guesses the VM (src/datapath/extra_addresses.cc). It could deliver only what every candidate may send, which would close the first case.
+**Cause (from the documents and journal, not traced anew):** 0.3.0 sends no alias, so the receiver still guesses the VM (src/datapath/extra_addresses.cc).
 
-**Test:** `tests/regression/record/k18-previous-release-sender-tags.py`, an expected failure.
+**Fix of the shared address:** A frame with neither an alias nor a tag option passes only if the rules allow every VM of its host that may use
+its address. In Geneve without `omit_tags_to_fit`, such a frame is from a VM without tags, and is judged so. That also closes the second case in Geneve.
+
+**Cost:** If an allowed and a denied VM share an address on one such host, the allowed one's VXLAN frames from it are dropped too. The two send identical packets.
+
+**Why the new VM stays open in VXLAN:** Take two runs in which the receiver misses one revision that the sender has. In one, the revision adds a VM with
+the address X, which sends a frame. In the other, it changes something else, and the gateway sends the same frame from X. The receiver gets the same packets in both.
+A kernel tells nothing about its VMs, and 0.3.0 only a revision number. So a receiver that drops the frame in the first run drops it in the second, which breaks P7 for a gateway
+whenever any host lags. The controller could keep the VM from its host until all other hosts have it, but then one absent host blocks every new VM, and a kernel
+never waits for that. Upgrading or adopting the gateway's host ends the exposure, and a gateway alone on its host has none.
+
+**Test:** `tests/regression/record/k18-previous-release-sender-tags.py`, an expected failure. `Aliases.AFrameWithoutAnAliasPassesOnlyIfEveryPossibleSenderMay` shows the fixed part.

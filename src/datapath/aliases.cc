@@ -132,12 +132,6 @@ bool can_omit_trailer(const Tables& tables, VmKey sender, const ValidatedFrame& 
          (vm != nullptr && vm->network->extra_addresses.get_gateway() != vm);
 }
 
-bool is_sender_ambiguous(const Vm& sender, const ValidatedFrame& frame) {
-  return frame.source != sender.key.mac &&
-         sender.network->extra_addresses.get_gateway() == &sender &&
-         frame.destination != wire::get_implied_group(frame.bytes);
-}
-
 ValidatedFrame encode_sender(const Tables& tables, VmKey sender, ValidatedFrame frame) {
   const bool omits_trailer = can_omit_trailer(tables, sender, frame);
   const auto mask_destination = [&](MacAddress address, AliasKind kind) {
@@ -173,7 +167,7 @@ ValidatedFrame encode_sender(const Tables& tables, VmKey sender, ValidatedFrame 
   if (frame.destination == wire::get_implied_group(frame.bytes)) {
     return mask_destination(0, AliasKind::kImpliedGroup);
   }
-  // Neither address has room for an alias, so the group bit alone identifies the gateway.
+  // Neither address has room for an alias, so a wire/gateway_notice.h names the gateway.
   return {frame.bytes, frame.destination, frame.source | kGroupBit};
 }
 
@@ -200,7 +194,9 @@ DecodedFrame decode_sender(const Tables& tables, uint32_t vni, wire::Ipv4Address
   if (has_group_bit) {
     Vm* gateway = network->extra_addresses.get_gateway();
     return sender == nullptr && std::ranges::count(candidates, gateway) != 0
-               ? DecodedFrame{gateway, {frame.bytes, frame.destination, source}}
+               ? DecodedFrame{.sender = gateway,
+                              .frame = {frame.bytes, frame.destination, source},
+                              .needs_notice = true}
                : DecodedFrame{sender, frame};
   }
   for (Vm* candidate : candidates) {

@@ -27,6 +27,8 @@ struct DecodedFrame {
   ValidatedFrame frame;
   /// Not null for a directed copy without its trailer. `frame` is then the original.
   Vm* receiver = nullptr;
+  /// The frame has no alias, so only a wire/gateway_notice.h proves that `sender` has sent it.
+  bool needs_notice = false;
 };
 
 /// A directed copy for `destination` if it shares the frame's destination address, else `frame`.
@@ -44,9 +46,6 @@ std::optional<ValidatedFrame> remove_destination_alias(const Tables& tables, uin
 
 /// True if `frame` is a directed copy with a trailer that encode_sender() removes.
 bool can_omit_trailer(const Tables& tables, VmKey sender, const ValidatedFrame& frame);
-/// True if the group-addressed `frame` from `sender` has no room for an alias. A receiver then
-/// takes it for a frame of the gateway in its own tables.
-bool is_sender_ambiguous(const Vm& sender, const ValidatedFrame& frame);
 /// Replaces the addresses of `frame` with ones that identify `sender`.
 ValidatedFrame encode_sender(const Tables& tables, VmKey sender, ValidatedFrame frame);
 /// Undoes encode_sender() for a frame from `host`. `sender` is null unless the frame identifies a

@@ -225,10 +225,20 @@ class alignas(64) Peer final : private protocol::RequestSink {
   [[gnu::always_inline]] void transmit_frame(
       uint8_t lane, const std::shared_ptr<const Encapsulation>& encapsulation,
       const PrebuiltHeader& header, ValidatedFrame frame, uint8_t ecn) {
-    if (frame.source != encapsulation->source.mac &&
-        !encode_addresses(encapsulation->source, frame)) [[unlikely]] {
-      return;
+    if (frame.source == encapsulation->source.mac) [[likely]] {
+      transmit_encoded_frame(lane, encapsulation, header, frame, ecn);
+    } else {
+      transmit_with_aliases(lane, encapsulation, header, frame, ecn);
     }
+  }
+
+  void transmit_with_aliases(uint8_t lane,
+                             const std::shared_ptr<const Encapsulation>& encapsulation,
+                             const PrebuiltHeader& header, ValidatedFrame frame, uint8_t ecn);
+
+  [[gnu::always_inline]] void transmit_encoded_frame(
+      uint8_t lane, const std::shared_ptr<const Encapsulation>& encapsulation,
+      const PrebuiltHeader& header, const ValidatedFrame& frame, uint8_t ecn) {
     const protocol::PathId path = admissions_[lane].path;
     transmitter_.add_frame(address_, protocol::get_port_index(path), protocol::get_format(path),
                            header, frame, ecn);

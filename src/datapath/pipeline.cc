@@ -5,6 +5,7 @@
 
 #include "wire/address_resolution.h"
 #include "wire/directed_copy.h"
+#include "wire/gateway_notice.h"
 #include "wire/tcp_mss.h"
 
 namespace overlay::datapath {
@@ -45,11 +46,9 @@ size_t get_broadcast_cost(const Vm& source) {
   if (network.peers.size() > kBroadcastStepSize) {
     return kBatchSize;
   }
-  const size_t copy_count =
-      network.extra_addresses.get_gateway() == &source ? network.gateway_receiver_count : 0;
-  return source.is_routed ? 2 * network.routed_vms.size()
-                          : 2 * (network.peers.size() + network.directed_vms.size() + copy_count) +
-                                network.local_vms.size();
+  return source.is_routed
+             ? 2 * network.routed_vms.size()
+             : 2 * (network.peers.size() + network.directed_vms.size()) + network.local_vms.size();
 }
 
 /// Starts loading what the uplink will copy, so that the transfer overlaps the work on the batch's
@@ -73,6 +72,29 @@ Policy::RuleSet match_source_rules(const Vm& source, wire::Bytes tags) {
   }
   return source.network->policy.match_source(
       tags.empty() ? Policy::Tags(source.tags) : Policy::Tags(option_tags.data(), tag_count));
+}
+
+/// SourceTags::possible_senders for `packet`, which has neither an alias nor a tag option, and is
+/// from `mac`.
+std::vector<Policy::RuleSet> match_possible_senders(const Network& network,
+                                                    const InboundPacket& packet,
+                                                    wire::MacAddress mac) {
+  std::vector<Policy::RuleSet> rule_sets;
+  bool has_untagged_sender = false;
+  for (const Vm* vm : network.extra_addresses.get_candidates(mac)) {
+    if (vm->placement.may_send_from(packet.source)) {
+      rule_sets.push_back(network.policy.match_source(vm->tags));
+      has_untagged_sender |= vm->tags.empty();
+    }
+  }
+  if (wire::kFormatInfo[packet.format].tag_option_header_size != 0 && !network.may_omit_tags) {
+    // The sender has no tags. If the tables list no such VM, they or the sender's are outdated.
+    if (has_untagged_sender) {
+      rule_sets.clear();
+    }
+    rule_sets.push_back(network.policy.match_source({}));
+  }
+  return rule_sets;
 }
 
 /// Charges its lifetime to the network of `receivers`, if there are several and one is local. A
@@ -369,29 +391,6 @@ void Pipeline::deliver_locally(const Vm& source, const Vm& destination,
   }
 }
 
-void Pipeline::send_ambiguous_broadcast(const Vm& source, Peer& peer, const ValidatedFrame& frame) {
-  const auto receivers = source.network->gateway_receivers.find(peer.get_address());
-  if (receivers == source.network->gateway_receivers.end()) {
-    peer.send(source.encapsulation, frame, broadcast_count_);
-    return;
-  }
-  if (receivers->second.empty()) {
-    ++context.counters[kDropPolicy];
-    return;
-  }
-  const size_t copy_size =
-      wire::kOuterHeaderSize + frame.bytes.size() + wire::kDirectedTrailerSize +
-      std::ranges::max(source.encapsulation->tagged, {}, &PrebuiltHeader::size).size;
-  if (copy_size > peer.get_size_limit(Peer::select_lane(wire::classify_flow(frame.bytes).hash))) {
-    // A directed copy names its sender, but the allowed VMs would lose this one for its size.
-    peer.send(source.encapsulation, frame, broadcast_count_);
-    return;
-  }
-  for (const wire::MacAddress receiver : receivers->second) {
-    peer.send_to(receiver, source.encapsulation, frame, broadcast_count_);
-  }
-}
-
 void Pipeline::forward_broadcast(Vm& source, const ValidatedFrame& frame) {
   Network& network = *source.network;
   tables.update_members(network);
@@ -400,11 +399,7 @@ void Pipeline::forward_broadcast(Vm& source, const ValidatedFrame& frame) {
     if (network.local_vms.size() > 1) {
       deliver_broadcast(context.config.address, source, {}, ports.copy_frame(frame));
     }
-    if (!network.gateway_receivers.empty() && is_sender_ambiguous(source, frame)) {
-      for (Peer* peer : network.peers) {
-        send_ambiguous_broadcast(source, *peer, frame);
-      }
-    } else if (may_split_broadcast_ && network.peers.size() > kBroadcastStepSize) {
+    if (may_split_broadcast_ && network.peers.size() > kBroadcastStepSize) {
       PartialBroadcast& partial = source.port->broadcast;
       partial.frame.resize(frame.bytes.size());
       frame.copy_to(partial.frame.data(), partial.frame.size());
@@ -424,18 +419,23 @@ void Pipeline::forward_broadcast(Vm& source, const ValidatedFrame& frame) {
   }
 }
 
-[[gnu::always_inline]] inline void Pipeline::deliver(const Vm& source, wire::Bytes tags,
+[[gnu::always_inline]] inline void Pipeline::deliver(const Vm& source, const SourceTags& tags,
                                                      const Vm& destination, wire::Bytes frame) {
   const Policy& policy = destination.network->policy;
-  if (policy.allows_all() || check_policy(match_source_rules(source, tags), destination))
-      [[likely]] {
+  if (policy.allows_all() ||
+      check_policy(match_source_rules(source, tags.option), tags, destination)) [[likely]] {
     deliver_allowed_frame(source, destination, frame);
   }
 }
 
 [[gnu::always_inline]] inline bool Pipeline::check_policy(const Policy::RuleSet& source_rules,
+                                                          const SourceTags& tags,
                                                           const Vm& destination) {
-  if (destination.network->policy.allows_match(source_rules, destination.destination_rules)) {
+  const auto is_allowed = [&](const Policy::RuleSet& rules) {
+    return destination.network->policy.allows_match(rules, destination.destination_rules);
+  };
+  if (tags.possible_senders.empty() ? is_allowed(source_rules)
+                                    : std::ranges::all_of(tags.possible_senders, is_allowed)) {
     return true;
   }
   ++context.counters[kDropPolicy];
@@ -455,19 +455,19 @@ void Pipeline::forward_broadcast(Vm& source, const ValidatedFrame& frame) {
   ports.deliver(*destination.port, frame);
 }
 
-void Pipeline::deliver_broadcast(wire::Ipv4Address sender, const Vm& source, wire::Bytes tags,
+void Pipeline::deliver_broadcast(wire::Ipv4Address sender, const Vm& source, const SourceTags& tags,
                                  wire::Bytes frame) {
   tables.update_members(*source.network);
   const FanOutMeter meter(context, ports, source.network->local_vms);
   const bool allows_all = source.network->policy.allows_all();
-  const Policy::RuleSet source_rules = match_source_rules(source, tags);
+  const Policy::RuleSet source_rules = match_source_rules(source, tags.option);
   for (const Vm* destination : source.network->local_vms) {
     if (destination != &source && !has_bridge_copy(source, *destination) &&
         !(sender == context.config.address && annotation_ == 0 &&
           is_bridged(source, *destination, wire::load_mac(&frame[6]))) &&
         (!(source.is_moving || destination->is_moving) ||
          moves.admit_frame(sender, source, *destination, frame, /*is_shared=*/true)) &&
-        (allows_all || check_policy(source_rules, *destination))) {
+        (allows_all || check_policy(source_rules, tags, *destination))) {
       destination->port->has_staged_broadcast = true;
       deliver_allowed_frame(source, *destination, frame);
     }
@@ -589,7 +589,7 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
 }
 
 [[gnu::always_inline]] inline void Pipeline::accept_frame(const InboundPacket& packet,
-                                                          wire::Bytes tags, const Vm& source,
+                                                          const SourceTags& tags, const Vm& source,
                                                           const Vm* destination,
                                                           ValidatedFrame frame) {
   if (destination != nullptr && (source.is_moving || destination->is_moving) &&
@@ -623,19 +623,26 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
 
 Pipeline::ResolvedFrame Pipeline::resolve_frame(const InboundPacket& packet, uint32_t vni,
                                                 ValidatedFrame frame) {
+  if (wire::is_gateway_notice(frame.destination, frame.source)) {
+    const Network* network = tables.find_network(vni);
+    return {.frame = frame,
+            .source = network != nullptr ? network->extra_addresses.get_gateway() : nullptr,
+            .needs_notice = true};
+  }
   Peer* peer = tables.find_peer(packet.source);
   // A kernel sends from other ports, and a host that waits for its take-over is sent no aliases.
   const bool is_encoded =
       peer != nullptr && peer->get_inbound_aliases().are_required(context.now) &&
       wire::is_lane_port(packet.source_port) && !context.is_unmanaged &&
       context.now >= context.aliases_suspended_until + protocol::kFormatCloseDelay;
-  const auto [source, decoded, receiver] =
+  const auto [source, decoded, receiver, needs_notice] =
       decode_sender(tables, vni, packet.source, frame, is_encoded);
   ResolvedFrame resolved = {.frame = frame,
                             .source = source,
                             .destination = nullptr,
                             .is_directed = wire::is_multicast(decoded.source),
-                            .is_source_inferred = source == nullptr};
+                            .is_source_inferred = source == nullptr,
+                            .needs_notice = needs_notice};
   if (receiver != nullptr) {
     resolved.is_directed = true;
     resolved.destination = receiver;
@@ -656,12 +663,29 @@ Pipeline::ResolvedFrame Pipeline::resolve_frame(const InboundPacket& packet, uin
   return resolved;
 }
 
+bool Pipeline::check_gateway_notice(Peer& peer, const InboundPacket& packet, const Vm& gateway,
+                                    const wire::TunnelHeader& header) {
+  protocol::InboundAliases& aliases = peer.get_inbound_aliases();
+  const ValidatedFrame frame = ValidatedFrame::from_bytes(header.frame);
+  if (wire::is_gateway_notice(frame.destination, frame.source)) {
+    aliases.on_gateway_notice(packet.format, packet.source_port, frame.source);
+    return false;
+  }
+  const bool is_valid =
+      gateway.network->policy.allows_all() || !header.tags.empty() ||
+      aliases.has_gateway_notice(packet.format, packet.source_port,
+                                 wire::get_notice_digest(frame.bytes, gateway.key.mac));
+  context.counters[kDropUnknownSource] += is_valid ? 0 : 1;
+  return is_valid;
+}
+
 [[gnu::always_inline]] inline void Pipeline::receive_frame(const InboundPacket& packet,
                                                            const wire::TunnelHeader& header,
                                                            Vm* source, Vm* destination) {
   ValidatedFrame frame = ValidatedFrame::from_bytes(header.frame);
   bool is_broadcast = wire::is_multicast(frame.destination);
   bool is_source_inferred = false;
+  bool needs_notice = false;
   if (source == nullptr) [[unlikely]] {
     const ResolvedFrame resolved = resolve_frame(packet, header.vni, frame);
     frame = resolved.frame;
@@ -669,6 +693,7 @@ Pipeline::ResolvedFrame Pipeline::resolve_frame(const InboundPacket& packet, uin
     destination = resolved.destination;
     is_broadcast = !resolved.is_directed && wire::is_multicast(frame.destination);
     is_source_inferred = resolved.is_source_inferred;
+    needs_notice = resolved.needs_notice;
   }
   Peer* peer = source != nullptr && source->host == packet.source ? source->peer : nullptr;
   if (peer == nullptr) [[unlikely]] {
@@ -698,13 +723,21 @@ Pipeline::ResolvedFrame Pipeline::resolve_frame(const InboundPacket& packet, uin
     peer->on_frame_received(packet, header.frame);
   }
   ++context.counters[get_format_counter(kReceivedVxlan, packet.format)];
+  if (needs_notice && !check_gateway_notice(*peer, packet, *source, header)) [[unlikely]] {
+    return;
+  }
+  SourceTags tags = {.option = header.tags};
   if (is_source_inferred) [[unlikely]] {
     source->network->extra_addresses.claim_address_for_host(packet.source, frame.source);
+    if (header.tags.empty() && !source->network->policy.allows_all()) {
+      possible_senders_ = match_possible_senders(*source->network, packet, frame.source);
+      tags.possible_senders = possible_senders_;
+    }
   } else if (frame.source != source->key.mac) [[unlikely]] {
     tables.claim_address(*source, frame.source);
   }
   if (!is_broadcast && (destination == nullptr || destination->port == nullptr)) [[unlikely]] {
-    if (destination == nullptr && accept_for_extra_address(packet, header.tags, *source, frame)) {
+    if (destination == nullptr && accept_for_extra_address(packet, tags, *source, frame)) {
       return;
     }
     moves.on_misdirected_frame(packet.source, destination);
@@ -713,10 +746,10 @@ Pipeline::ResolvedFrame Pipeline::resolve_frame(const InboundPacket& packet, uin
     ++context.counters[is_late ? kDropLateAfterMove : kDropUnknownDestination];
     return;
   }
-  accept_frame(packet, header.tags, *source, is_broadcast ? nullptr : destination, frame);
+  accept_frame(packet, tags, *source, is_broadcast ? nullptr : destination, frame);
 }
 
-bool Pipeline::accept_for_extra_address(const InboundPacket& packet, wire::Bytes tags,
+bool Pipeline::accept_for_extra_address(const InboundPacket& packet, const SourceTags& tags,
                                         const Vm& source, const ValidatedFrame& frame) {
   const ExtraAddresses& addresses = source.network->extra_addresses;
   // The sender has chosen this host, so an owner elsewhere does not count.

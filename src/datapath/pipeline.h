@@ -12,6 +12,15 @@
 
 namespace overlay::datapath {
 
+/// What the rules judge a frame by. Without either field, that is its VM's tags in the tables.
+struct SourceTags {
+  /// The tag option.
+  wire::Bytes option = {};
+  /// For a frame that does not identify its VM: Policy::match_source() of each possible sender. All
+  /// of them must be allowed.
+  std::span<const Policy::RuleSet> possible_senders = {};
+};
+
 class Pipeline final : private MoveForwarder {
  public:
   Pipeline(EngineConfig config, Clock& clock, Uplink& uplink, EngineObserver& observer);
@@ -61,6 +70,8 @@ class Pipeline final : private MoveForwarder {
     bool is_directed;
     /// The frame has no alias, so `source` is inferred from its host.
     bool is_source_inferred;
+    /// As in DecodedFrame.
+    bool needs_notice = false;
   };
 
   void forward_held_frame(HeldFrame& frame) override;
@@ -85,9 +96,6 @@ class Pipeline final : private MoveForwarder {
   void forward_to_vm(Vm& source, Vm& destination, const ValidatedFrame& frame,
                      uint32_t broadcast_id = 0);
   void forward_broadcast(Vm& source, const ValidatedFrame& frame);
-  /// For is_sender_ambiguous(). The tables of `peer` may have another gateway, whose tags allow
-  /// more.
-  void send_ambiguous_broadcast(const Vm& source, Peer& peer, const ValidatedFrame& frame);
   /// Returns a copy of `bytes` with the source address restored. `index` is that in the batch.
   ValidatedFrame remove_annotation(const Vm& source, wire::Bytes bytes, size_t index);
   void forward_annotated_frame(Vm& source, size_t index);
@@ -104,12 +112,15 @@ class Pipeline final : private MoveForwarder {
                      Vm* destination);
   /// For a frame whose source is no VM's primary address.
   ResolvedFrame resolve_frame(const InboundPacket& packet, uint32_t vni, ValidatedFrame frame);
+  /// Returns false if the frame is a notice, or is dropped because it lacks one.
+  bool check_gateway_notice(Peer& peer, const InboundPacket& packet, const Vm& gateway,
+                            const wire::TunnelHeader& header);
   /// The rest of receive_frame(), for a valid frame. `destination` is null for a broadcast.
-  void accept_frame(const InboundPacket& packet, wire::Bytes tags, const Vm& source,
+  void accept_frame(const InboundPacket& packet, const SourceTags& tags, const Vm& source,
                     const Vm* destination, ValidatedFrame frame);
   /// Returns false if no local VM has the frame's destination as an extra address.
-  bool accept_for_extra_address(const InboundPacket& packet, wire::Bytes tags, const Vm& source,
-                                const ValidatedFrame& frame);
+  bool accept_for_extra_address(const InboundPacket& packet, const SourceTags& tags,
+                                const Vm& source, const ValidatedFrame& frame);
   /// Returns true, after counting the drop, if the frame is shed. `destination` is null for a
   /// broadcast.
   bool shed_frame(const Vm& source, const Vm* destination);
@@ -117,13 +128,14 @@ class Pipeline final : private MoveForwarder {
   /// Returns a copy of the SYN `frame` that keeps the segments of `destination` small enough for
   /// every format.
   wire::Bytes clamp_mss(const Vm& destination, const ValidatedFrame& frame);
-  /// Applies the policy. `tags` is the tag option, or empty to use the inventory's tags.
-  void deliver(const Vm& source, wire::Bytes tags, const Vm& destination, wire::Bytes frame);
+  /// Applies the policy.
+  void deliver(const Vm& source, const SourceTags& tags, const Vm& destination, wire::Bytes frame);
   /// Returns false, after counting the drop, if the policy denies a frame for `destination`.
-  bool check_policy(const Policy::RuleSet& source_rules, const Vm& destination);
+  bool check_policy(const Policy::RuleSet& source_rules, const SourceTags& tags,
+                    const Vm& destination);
   void deliver_allowed_frame(const Vm& source, const Vm& destination, wire::Bytes frame);
   /// Delivers a broadcast that is addressed to this whole host.
-  void deliver_broadcast(wire::Ipv4Address sender, const Vm& source, wire::Bytes tags,
+  void deliver_broadcast(wire::Ipv4Address sender, const Vm& source, const SourceTags& tags,
                          wire::Bytes frame);
 
   void route_too_big_signal(TooBigSignal& signal);
@@ -131,6 +143,8 @@ class Pipeline final : private MoveForwarder {
   Uplink& uplink_;
   EngineObserver& observer_;
   uint32_t broadcast_count_ = 0;
+  /// The storage of SourceTags::possible_senders.
+  std::vector<Policy::RuleSet> possible_senders_;
   /// The current batch has one frame, and its port will be polled again.
   bool may_split_broadcast_ = false;
   /// Those with a PartialBroadcast.

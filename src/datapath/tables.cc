@@ -386,36 +386,6 @@ void Tables::update_members(Network& network) const {
       network.peers.push_back(peer);
     }
   }
-  update_gateway_receivers(network);
-}
-
-void Tables::update_gateway_receivers(Network& network) const {
-  network.gateway_receivers.clear();
-  network.gateway_receiver_count = 0;
-  const Vm* gateway = network.extra_addresses.get_gateway();
-  if (gateway == nullptr || gateway->port == nullptr || network.policy.allows_all()) {
-    return;
-  }
-  const Policy::RuleSet source_rules = network.policy.match_source(gateway->tags);
-  absl::flat_hash_map<wire::Ipv4Address, std::vector<wire::MacAddress>> allowed_macs;
-  std::set<wire::Ipv4Address> denied_hosts;
-  for (const auto& [mac, vm] : network.vms) {
-    const bool is_allowed =
-        network.policy.allows_match(source_rules, network.policy.match_destination(vm->tags));
-    for (const wire::Ipv4Address host : std::set{vm->host, vm->placement.get_unordered_host()}) {
-      if (is_allowed) {
-        allowed_macs[host].push_back(mac);
-      } else {
-        denied_hosts.insert(host);
-      }
-    }
-  }
-  for (const wire::Ipv4Address host : denied_hosts) {
-    if (const Peer* peer = find_peer(host); peer != nullptr && !peer->is_unmanaged()) {
-      network.gateway_receiver_count += allowed_macs[host].size();
-      network.gateway_receivers[host] = std::move(allowed_macs[host]);
-    }
-  }
 }
 
 const std::shared_ptr<const Encapsulation>& Tables::get_encapsulation(Vm& vm) const {

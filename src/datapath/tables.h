@@ -54,10 +54,6 @@ struct Network {
   std::vector<Vm*> directed_vms;
   /// For a source that is routed: every VM, but only one for each unmanaged host.
   std::vector<Vm*> routed_vms;
-  /// Only if the gateway is local: each managed host with a VM that the rules deny its frames, and
-  /// the VMs of that host that they allow.
-  absl::flat_hash_map<wire::Ipv4Address, std::vector<wire::MacAddress>> gateway_receivers;
-  size_t gateway_receiver_count = 0;
 };
 
 /// Lets moves follow the tables.
@@ -152,7 +148,6 @@ class Tables {
   void set_local(Vm& vm, bool is_local);
   void set_unmanaged(bool is_unmanaged);
   void link_peers();
-  void update_gateway_receivers(Network& network) const;
 
   Context& context_;
   Transmitter& transmitter_;

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <map>
+
 #include "protocol/engine_state.pb.h"
 #include "protocol/runtime_record.h"
 #include "protocol/state_fields.h"
-#include "wire/bytes.h"
+#include "wire/format.h"
 
 namespace overlay::protocol {
 
@@ -28,9 +30,19 @@ class InboundAliases {
     set_announced(uses_aliases);
   }
 
+  /// Keeps the latest wire/gateway_notice.h of each path.
+  void on_gateway_notice(wire::Format format, uint16_t port, wire::MacAddress digest) {
+    notice_digests_[make_path_key(format, port)] = digest;
+  }
+  bool has_gateway_notice(wire::Format format, uint16_t port, wire::MacAddress digest) const {
+    const auto entry = notice_digests_.find(make_path_key(format, port));
+    return entry != notice_digests_.end() && entry->second == digest;
+  }
+
   void save(state::Peer& saved) const {
     saved.set_are_aliases_announced(is_announced_);
     saved.set_aliases_optional_until(write_time(optional_until_));
+    saved.mutable_notice_digests()->insert(notice_digests_.begin(), notice_digests_.end());
   }
 
   void restore(const state::Peer& saved, Time now) {
@@ -38,9 +50,14 @@ class InboundAliases {
                                                          : now + kFormatCloseDelay;
     is_announced_ = record_.find_entry(key_).has_value();
     set_announced(saved.are_aliases_announced());
+    notice_digests_ = {saved.notice_digests().begin(), saved.notice_digests().end()};
   }
 
  private:
+  static uint32_t make_path_key(wire::Format format, uint16_t port) {
+    return port % (wire::kMaxWorkerCount * wire::kLaneCount) * wire::kFormatCount + format;
+  }
+
   void set_announced(bool is_announced) {
     if (std::exchange(is_announced_, is_announced) == is_announced) {
       return;
@@ -56,6 +73,7 @@ class InboundAliases {
   RecordKey key_;
   Time optional_until_;
   bool is_announced_;
+  std::map<uint32_t, wire::MacAddress> notice_digests_;
 };
 
 }  // namespace overlay::protocol

@@ -246,7 +246,73 @@ TEST_P(Aliases, AGatewaysMulticastNamesItForAHostWithAllowedAndDeniedVms) {
   entry = make_entry(first);
   entry.set_is_gateway(true);
   fleet.get_engine(kClientHost).apply_tables(make_update(entry));
-  EXPECT_THAT(send_between(second, kUnlistedMac, kGroupMac), ElementsAre(&first));
+  for (const size_t packet_size : {size_t{100}, 1550 - tag_size}) {
+    EXPECT_THAT(send_between(second, kUnlistedMac, kGroupMac, packet_size), ElementsAre(&first));
+  }
+}
+
+TEST_P(Aliases, AnEarlierGatewaysMulticastGetsNoTagsOfTheNewOne) {
+  schema::Network network;
+  network.set_default_deny(true);
+  schema::Rule& rule = *network.add_rules();
+  rule.set_source_tag(1);
+  rule.set_allow(true);
+  set_gateway(first);
+  fleet.set_network(kVni, network);
+  // The sender's tables lack the rules too, so it cannot apply them.
+  schema::TableUpdate update;
+  update.set_revision(revision);
+  network.set_default_deny(false);
+  network.set_vni(kVni);
+  *update.add_networks() = network;
+  fleet.get_engine(kRouterHost).apply_tables(update);
+  schema::Vm entry = make_entry(second, {}, {1});
+  entry.set_is_gateway(true);
+  fleet.get_engine(kClientHost).apply_tables(make_update(make_entry(first)));
+  fleet.get_engine(kClientHost).apply_tables(make_update(entry));
+  EXPECT_THAT(send_between(first, kUnlistedMac, kGroupMac, 1550), ElementsAre(&second));
+}
+
+TEST_P(Aliases, AHandoverAfterAGatewayNoticeLosesNoFrame) {
+  set_gateway(first);
+  ASSERT_THAT(send_between(first, kUnlistedMac, kGroupMac), ElementsAre(&client, &second));
+  std::optional<Datagram> delayed;
+  fleet.get_link(kRouterHost, kClientHost).filter = [&](const Datagram& datagram) {
+    if (delayed || !datagram.is_tenant_frame() ||
+        datagram.decode_header().frame.size() == wire::kEthernetHeaderSize) {
+      return true;
+    }
+    delayed = datagram;
+    return false;
+  };
+  const Buffer frame = make_frame(kUnlistedMac, kGroupMac);
+  fleet.send_frame(first, frame);
+  fleet.advance(1ms);
+  fleet.hand_over(kClientHost);
+  ASSERT_TRUE(delayed);
+  fleet.inject_datagram(delayed.value_or(Datagram()));
+  EXPECT_THAT(collect_receivers(frame), ElementsAre(&client, &second));
+}
+
+TEST_P(Aliases, AFrameWithoutAnAliasPassesOnlyIfEveryPossibleSenderMay) {
+  TestVm& third = fleet.add_vm(kSpareHost);
+  apply_entry(make_entry(third, {kSharedMac}, {kDeniedTag}));
+  share_address();
+  fleet.apply_tables(make_host_update(kRouterHost, /*is_unmanaged=*/true, ++revision));
+  fleet.advance(6s);
+  const auto count_client_frames = [&] {
+    size_t count = 0;
+    for (const MacAddress destination : {client.mac, wire::kBroadcastMac}) {
+      count += send_from_kernel(kRouterHost, kClientHost, kSharedMac, destination).size();
+    }
+    return count;
+  };
+  EXPECT_EQ(count_client_frames(), 2);
+  for (const auto& [denied, allowed] : {std::pair(&first, &second), std::pair(&second, &first)}) {
+    apply_entry(make_entry(*denied, {kSharedMac}, {kDeniedTag}));
+    apply_entry(make_entry(*allowed, {kSharedMac}));
+    EXPECT_EQ(count_client_frames(), 0);
+  }
 }
 
 TEST_P(Aliases, AGatewayCannotSendFromAnAlias) {
@@ -304,6 +370,26 @@ TEST_P(Aliases, TheFramesOfADeadPathAreSentAgain) {
   fleet.advance(1s);
   EXPECT_GT(fleet.get_counter(kRouterHost, datapath::kResent), 0);
   EXPECT_TRUE(client.received_frames == frames);
+}
+
+TEST_P(Aliases, AGatewaysMulticastOnADeadPathIsSentAgainWithItsNotice) {
+  set_gateway(first);
+  std::vector<Buffer> frames;
+  for (int count = 0; count < 100; ++count, fleet.advance(5ms)) {
+    if (count == 20) {
+      const Datagram last = *std::ranges::find_if(
+          fleet.sent_datagrams.rbegin(), fleet.sent_datagrams.rend(), &Datagram::is_tenant_frame);
+      fleet.get_link(kRouterHost, kClientHost).filter = [port = last.source_port](auto& datagram) {
+        return datagram.source_port != port;
+      };
+    }
+    fleet.send_frame(first, frames.emplace_back(make_frame(kUnlistedMac, kGroupMac)));
+  }
+  fleet.advance(1s);
+  EXPECT_GT(fleet.get_counter(kRouterHost, datapath::kResent), 0);
+  EXPECT_TRUE(client.received_frames == frames);
+  EXPECT_EQ(fleet.get_counter(kClientHost, datapath::kDropUnknownSource), 0);
+  EXPECT_EQ(fleet.get_counter(kClientHost, datapath::kDropUnknownDestination), 0);
 }
 
 TEST_P(Aliases, AHostThatHasSeenAnotherOwnerDeliversToItsOwnVm) {
