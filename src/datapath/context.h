@@ -4,6 +4,7 @@
 #include <numeric>
 #include <vector>
 
+#include "datapath/broadcast_signals.h"
 #include "datapath/engine.h"
 #include "datapath/fragment_cache.h"
 #include "datapath/header_log.h"
@@ -100,7 +101,7 @@ struct Context {
   bool is_uplink_stalled = false;
   /// Signals are raised deep inside a peer and routed once the pipeline is between batches.
   std::vector<TooBigSignal> too_big_signals;
-  uint32_t last_signalled_broadcast_id = 0;
+  BroadcastSignals broadcast_signals;
   /// When a tenant frame was last sent in each format, and without a lease.
   std::array<protocol::Time, wire::kFormatCount> last_sent = {protocol::kDistantPast,
                                                               protocol::kDistantPast};

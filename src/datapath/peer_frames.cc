@@ -225,14 +225,13 @@ void Peer::handle_oversize_frame(uint8_t lane, const HeldFrame& frame,
     });
     return;
   }
-  if (frame.broadcast_id != 0 && std::exchange(context_.last_signalled_broadcast_id,
-                                               frame.broadcast_id) == frame.broadcast_id) {
-    return;
-  }
   // The result of an unfinished search may be too low, and the guest would keep it for minutes.
   const bool is_suspected = !session_.is_unleased() &&
                             context_.now - frame.enqueued_at >= get_size_timeout() &&
                             lanes_.get_lane_path(lane).get_mtu().needs_round();
+  if (!context_.broadcast_signals.add_signal(frame.broadcast_id, max_frame_size, is_suspected)) {
+    return;
+  }
   ++context_.counters[is_suspected ? kTooBigSuspected : kTooBig];
   const wire::Bytes quoted = bytes.first(std::min(bytes.size(), kMaxQuoteSize));
   context_.too_big_signals.push_back({.vni = frame.encapsulation->source.vni,

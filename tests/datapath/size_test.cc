@@ -403,6 +403,31 @@ TEST_F(Size, AnOversizeBroadcastGetsOneEventAndNoIcmp) {
   EXPECT_THAT(get_signals(), IsEmpty());
 }
 
+TEST_F(Size, ABurstOfOversizeBroadcastsGetsOneEventForEachFrame) {
+  fleet.add_vm(2);
+  for (uint8_t index = 0; index < 50; ++index) {
+    fleet.send_frame(sender, sender.make_frame(wire::kBroadcastMac, 1500, index));
+  }
+  fleet.advance(100ms);
+  EXPECT_THAT(fleet.get_host(0).too_big_events, SizeIs(50));
+}
+
+TEST_F(Size, TheLastSignalOfABroadcastFitsAllPeers) {
+  fleet.add_vm(2);
+  for (const int narrow_host : {1, 2}) {
+    fleet.get_link(0, narrow_host).mtu = 1400;
+    fleet.get_link(0, 3 - narrow_host).mtu = 1500;
+    // The second frame is refused at once, in the order of the peers.
+    for (const Duration interval : {600ms, 5000ms}) {
+      fleet.get_host(0).too_big_events.clear();
+      fleet.send_frame(sender, sender.make_frame(wire::kBroadcastMac, 1500));
+      fleet.advance(interval);
+      ASSERT_FALSE(fleet.get_host(0).too_big_events.empty());
+      EXPECT_EQ(fleet.get_host(0).too_big_events.back().ip_mtu, 1286);
+    }
+  }
+}
+
 TEST_F(Size, ANetworkMayOmitTagsOnlyFromFramesThatNeedIt) {
   schema::Network network;
   network.set_omit_tags_to_fit(true);
