@@ -188,7 +188,7 @@ class MockHost:
         if message.HasField("tables"):
             self._apply_tables(message.tables)
         if message.HasField("assignment"):
-            self._check_assignment(message.assignment)
+            self._check_assignment(message.assignment, message.HasField("tables"))
             self.assignment = message.assignment
             self.assignments.append(STAGES[message.assignment.stage])
         if message.HasField("command"):
@@ -199,11 +199,14 @@ class MockHost:
             self._outgoing.put(host_api_pb2.HostMessage(result=result))
         self.update()
 
-    def _check_assignment(self, assignment):
+    def _check_assignment(self, assignment, has_tables):
         if self.assignment:
-            is_repeated = all(getattr(assignment, field) == getattr(self.assignment, field)
-                              for field in ["epoch", "stage", "finalized", "generation"])
-            self._require(assignment.epoch > self.assignment.epoch or is_repeated,
+            expected = tables_pb2.Assignment()
+            expected.CopyFrom(self.assignment)
+            # revision_history_id describes the tables, so it may change together with them.
+            if has_tables:
+                expected.revision_history_id = assignment.revision_history_id
+            self._require(assignment.epoch > self.assignment.epoch or assignment == expected,
                           f"epoch {assignment.epoch} follows {self.assignment.epoch}")
         if self.formats == VXLAN or (self.assignment and self.assignment.stage == assignment.stage):
             return
