@@ -16,6 +16,7 @@ using namespace std::chrono_literals;
 
 constexpr auto kRetryInterval = 100ms;
 constexpr auto kConnectTimeout = 2s;
+constexpr auto kShortDnsTimeout = 1s;
 constexpr auto kShortCallTimeout = 5s;
 constexpr auto kLongCallTimeout = 45s;
 constexpr auto kProbingCallTimeout = 1h;
@@ -93,6 +94,11 @@ void OperatorClient::connect() {
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
   // Despite its name, this is the timeout of a connection attempt.
   arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, kConnectTimeout / 1ms);
+  // The resolver returns an IPv4 address from /etc/hosts only once DNS has answered or timed out.
+  // Every second round sets no timeout, for a DNS server that is only slow.
+  if (connection_count_++ / options_.endpoints.size() % 2 == 0) {
+    arguments.SetInt(GRPC_ARG_DNS_ARES_QUERY_TIMEOUT_MS, kShortDnsTimeout / 1ms);
+  }
   channel_ = grpc::CreateCustomChannel(options_.endpoints[replica_index_], credentials_, arguments);
 }
 

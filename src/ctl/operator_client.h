@@ -79,6 +79,7 @@ class OperatorClient {
   const std::shared_ptr<grpc::ChannelCredentials> credentials_;
   Clock::time_point deadline_;
   size_t replica_index_ = 0;
+  size_t connection_count_ = 0;
   std::shared_ptr<grpc::Channel> channel_;
 };
 

@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 /// The maximum covers the four round trips of a handshake at 10 s each.
 constexpr std::chrono::milliseconds kMinLinkTimeout = 2s;
 constexpr std::chrono::milliseconds kMaxLinkTimeout = 64s;
+constexpr std::chrono::milliseconds kShortDnsTimeout = 250ms;
 /// Added for the first answer. Pings find a hung replica, and leaving a busy one would only add to
 /// the load.
 constexpr std::chrono::milliseconds kAnswerMargin = 16s;
@@ -141,6 +142,9 @@ std::shared_ptr<grpc::Channel> ControllerClient::create_channel(const std::strin
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
   arguments.SetInt(GRPC_ARG_ENABLE_CHANNELZ, 0);
   arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
+  if (links_.at(endpoint).has_short_dns_timeout) {
+    arguments.SetInt(GRPC_ARG_DNS_ARES_QUERY_TIMEOUT_MS, kShortDnsTimeout.count());
+  }
   return grpc::CreateCustomChannel("dns:///" + endpoint,
                                    common::load_channel_credentials(config_.tls_files), arguments);
 }
@@ -171,7 +175,10 @@ grpc::Status ControllerClient::run_stream(const std::string& endpoint) {
   const std::unique_ptr<Stream> stream = stub->Join(&context);
   const bool is_ready = channel->GetState(false) == GRPC_CHANNEL_READY;
   if (is_ready) {
-    link = {compute_link_timeout(start_time)};
+    link = {.timeout = compute_link_timeout(start_time),
+            .has_short_dns_timeout = link.has_short_dns_timeout};
+  } else {
+    link.has_short_dns_timeout = !link.has_short_dns_timeout;
   }
   // A channel's ping timeout is fixed, and this one would be slow to notice a hung replica.
   const bool needs_new_channel = timeout > 4 * link.timeout;

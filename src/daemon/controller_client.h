@@ -47,6 +47,10 @@ class ControllerClient {
     /// A channel whose handshake outlasted an attempt. It goes on beside the following attempts.
     std::shared_ptr<grpc::Channel> slow_channel;
     std::chrono::steady_clock::time_point slow_start_time;
+    /// The resolver waits for DNS even if /etc/hosts has an IPv4 address, and returns that address
+    /// only when the query times out. Attempts that fail therefore alternate a short query timeout
+    /// with none, which a slow DNS server needs.
+    bool has_short_dns_timeout = true;
 
     /// Takes `timeout` from `slow_channel` if its handshake has finished.
     void collect_slow_channel();

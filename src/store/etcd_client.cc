@@ -55,6 +55,9 @@ EtcdClient::EtcdClient(const std::vector<std::string>& endpoints,
   arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 500);
   // Despite its name, this is the timeout of a connection attempt.
   arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 2000);
+  // The resolver returns an IPv4 address from /etc/hosts only once DNS has answered or timed out.
+  // This leaves time for a second DNS server, which is asked after 5 s.
+  arguments.SetInt(GRPC_ARG_DNS_ARES_QUERY_TIMEOUT_MS, 8000);
   // Replaces a connection whose retransmissions backed off during a partition. etcd rejects pings
   // that are less than 5 s apart.
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 10'000);
