@@ -16,6 +16,9 @@ constexpr uint64_t kLogRetentionCount = 100;
 /// Fewer entries are kept if they are large: the last one is that which exceeds this size.
 constexpr size_t kLogRetentionSize = 2 * kMaxValueSize;
 
+/// Together, this many inline entries are about as large as one chunk.
+constexpr int kSmallPageEntryCount = 5;
+
 uint64_t generate_token() {
   thread_local absl::BitGen generator;
   return absl::Uniform<uint64_t>(generator);
@@ -24,6 +27,13 @@ uint64_t generate_token() {
 /// Sorts by sequence number.
 std::string format_position(LogPosition position) {
   return fmt::format("{:016x}-{:016x}", position.sequence, position.token);
+}
+
+/// A `page_size` of 0 sets no limit.
+etcd::RequestOp make_page(const std::string& key, const std::string& range_end, int64_t page_size) {
+  etcd::RequestOp operation = make_range(key, range_end);
+  operation.mutable_range()->set_limit(page_size);
+  return operation;
 }
 
 schema::LogEntry parse_entry(const etcd::KeyValue& key_value) {
@@ -58,6 +68,10 @@ std::string ChangeLog::get_chunk_prefix(const schema::LogEntry& entry) const {
   return fmt::format("{}{:016x}/", get_chunk_prefix(entry.sequence()), entry.token());
 }
 
+std::string ChangeLog::get_chunk_key(const schema::LogEntry& entry, uint32_t index) const {
+  return fmt::format("{}{:08x}", get_chunk_prefix(entry), index);
+}
+
 /// Sorts newest first, because etcd applies a limit cheaply only in ascending key order.
 std::string ChangeLog::get_audit_key(uint64_t sequence) const {
   return fmt::format("{}audit/{:016x}", prefix_, std::numeric_limits<uint64_t>::max() - sequence);
@@ -75,12 +89,41 @@ etcd::Compare ChangeLog::compare_head(LogPosition position) const {
   return compare;
 }
 
+std::vector<etcd::KeyValue> ChangeLog::read_remaining_pages(etcd::RequestOp operation,
+                                                            const etcd::ResponseOp& first_page) {
+  const auto& first_key_values = first_page.range().kvs();
+  std::vector<etcd::KeyValue> key_values(first_key_values.begin(), first_key_values.end());
+  for (int count = first_key_values.size(); count != 0 && count == operation.range().limit();) {
+    // The pages overlap by one entry, whose token proves that they belong to one history.
+    operation.mutable_range()->set_key(key_values.back().key());
+    etcd::TxnRequest request;
+    *request.add_success() = operation;
+    const etcd::TxnResponse response = client_.run_transaction(request);
+    const auto& page = response.responses(0).range().kvs();
+    if (page.empty() || page[0].value() != key_values.back().value()) {
+      throw StoreUnavailable(
+          fmt::format("a checkpoint or a restore replaced {}", key_values.back().key()));
+    }
+    key_values.insert(key_values.end(), page.begin() + 1, page.end());
+    count = page.size();
+  }
+  return key_values;
+}
+
 LogUpdate ChangeLog::read_after(LogPosition position) {
+  // The last read may have failed because the entries take longer than one request's timeout.
+  const int page_size = has_read_failed_.exchange(true) ? kSmallPageEntryCount : 0;
+  LogUpdate update = read_pages_after(position, page_size);
+  has_read_failed_ = false;
+  return update;
+}
+
+LogUpdate ChangeLog::read_pages_after(LogPosition position, int page_size) {
   etcd::TxnRequest request;
   *request.add_compare() = compare_head(position);
   if (position.sequence != 0) {
     *request.add_failure() =
-        make_range(get_log_key(position.sequence), get_prefix_end(prefix_ + "log/"));
+        make_page(get_log_key(position.sequence), get_prefix_end(prefix_ + "log/"), page_size);
   }
   const etcd::TxnResponse response = client_.run_transaction(request);
   LogUpdate update = {.position = position, .etcd_revision = response.header().revision()};
@@ -88,28 +131,30 @@ LogUpdate ChangeLog::read_after(LogPosition position) {
     return update;
   }
   if (position.sequence == 0) {
-    return read_from_checkpoint();
+    return read_from_checkpoint(page_size);
   }
-  const auto& key_values = response.responses(0).range().kvs();
-  if (key_values.empty() || parse_entry(key_values[0]).token() != position.token) {
-    return read_from_checkpoint();
+  const auto& first_page = response.responses(0).range().kvs();
+  if (first_page.empty() || parse_entry(first_page[0]).token() != position.token) {
+    return read_from_checkpoint(page_size);
   }
-  for (int index = 1; index < key_values.size(); ++index) {
+  const auto key_values = read_remaining_pages(request.failure(0), response.responses(0));
+  for (size_t index = 1; index < key_values.size(); ++index) {
     read_entry(parse_entry(key_values[index]), update);
   }
   return update;
 }
 
-LogUpdate ChangeLog::read_from_checkpoint() {
+LogUpdate ChangeLog::read_from_checkpoint(int page_size) {
   etcd::TxnRequest request;
   *request.add_success() = make_range(prefix_ + "checkpoint");
-  *request.add_success() = make_range(prefix_ + "log/", get_prefix_end(prefix_ + "log/"));
+  *request.add_success() = make_page(prefix_ + "log/", get_prefix_end(prefix_ + "log/"), page_size);
   const etcd::TxnResponse response = client_.run_transaction(request);
   LogUpdate update = {.is_reset = true, .etcd_revision = response.header().revision()};
   for (const etcd::KeyValue& checkpoint : response.responses(0).range().kvs()) {
     read_entry(parse_entry(checkpoint), update);
   }
-  for (const etcd::KeyValue& key_value : response.responses(1).range().kvs()) {
+  for (const etcd::KeyValue& key_value :
+       read_remaining_pages(request.success(1), response.responses(1))) {
     const schema::LogEntry entry = parse_entry(key_value);
     if (entry.sequence() > update.position.sequence + 1) {
       throw IncompatibleStore(
@@ -127,18 +172,16 @@ LogUpdate ChangeLog::read_from_checkpoint() {
 
 void ChangeLog::read_entry(const schema::LogEntry& entry, LogUpdate& update) {
   std::string payload = entry.payload();
-  if (entry.chunk_count() > 0) {
+  // One request for each chunk, so that its timeout does not limit the entry's size.
+  for (uint32_t index = 0; index < entry.chunk_count(); ++index) {
     etcd::TxnRequest request;
-    const std::string chunk_prefix = get_chunk_prefix(entry);
-    *request.add_success() = make_range(chunk_prefix, get_prefix_end(chunk_prefix));
+    *request.add_success() = make_range(get_chunk_key(entry, index));
     const etcd::TxnResponse response = client_.run_transaction(request);
     const auto& chunks = response.responses(0).range().kvs();
-    if (static_cast<uint32_t>(chunks.size()) != entry.chunk_count()) {
-      throw StoreUnavailable(fmt::format("a newer checkpoint deleted {}", chunk_prefix));
+    if (chunks.empty()) {
+      throw StoreUnavailable(fmt::format("a newer checkpoint deleted {}", get_chunk_prefix(entry)));
     }
-    for (const etcd::KeyValue& chunk : chunks) {
-      payload += chunk.value();
-    }
+    payload += chunks[0].value();
   }
   if (!update.changes.emplace_back().ParseFromString(payload)) {
     throw IncompatibleStore(fmt::format("log entry {} is corrupt", entry.sequence()));
@@ -160,8 +203,7 @@ schema::LogEntry ChangeLog::prepare_entry(LogPosition position, const schema::St
   for (size_t offset = 0; offset < payload.size(); offset += kMaxValueSize) {
     etcd::TxnRequest request;
     *request.add_success() =
-        make_put(fmt::format("{}{:08x}", get_chunk_prefix(entry), entry.chunk_count()),
-                 payload.substr(offset, kMaxValueSize));
+        make_put(get_chunk_key(entry, entry.chunk_count()), payload.substr(offset, kMaxValueSize));
     try {
       client_.run_transaction(request);
     } catch (const StoreUnavailable&) {
@@ -224,10 +266,10 @@ void ChangeLog::write_checkpoint(LogPosition position, const schema::StateChange
   // The entry at `position` must still be in the log: the store may have been restored since.
   etcd::TxnRequest read;
   *read.add_success() =
-      make_range(get_log_key(position.sequence - std::min(position.sequence, kLogRetentionCount)),
-                 get_log_key(position.sequence + 1));
-  const etcd::TxnResponse response = client_.run_transaction(read);
-  const auto& key_values = response.responses(0).range().kvs();
+      make_page(get_log_key(position.sequence - std::min(position.sequence, kLogRetentionCount)),
+                get_log_key(position.sequence + 1), kSmallPageEntryCount);
+  const auto key_values =
+      read_remaining_pages(read.success(0), client_.run_transaction(read).responses(0));
   std::vector<schema::LogEntry> entries;
   std::ranges::transform(key_values, std::back_inserter(entries), parse_entry);
   if (entries.empty() || entries.back().token() != position.token) {
@@ -287,8 +329,7 @@ void ChangeLog::add_deletions(const schema::LogEntry& checkpoint,
 
 schema::v1::AuditLog ChangeLog::read_audit_log(uint32_t limit) {
   etcd::TxnRequest request;
-  *request.add_success() = make_range(prefix_ + "audit/", get_prefix_end(prefix_ + "audit/"));
-  request.mutable_success(0)->mutable_range()->set_limit(limit);
+  *request.add_success() = make_page(prefix_ + "audit/", get_prefix_end(prefix_ + "audit/"), limit);
   const etcd::TxnResponse response = client_.run_transaction(request);
   const auto& key_values = response.responses(0).range().kvs();
   schema::v1::AuditLog audit_log;

@@ -6,6 +6,7 @@
 // is first written as chunks, which nothing refers to until that transaction commits.
 #pragma once
 
+#include <atomic>
 #include <optional>
 
 #include "schema/store.pb.h"
@@ -62,6 +63,7 @@ class ChangeLog {
   std::string get_log_key(uint64_t sequence) const;
   std::string get_chunk_prefix(uint64_t sequence) const;
   std::string get_chunk_prefix(const schema::LogEntry& entry) const;
+  std::string get_chunk_key(const schema::LogEntry& entry, uint32_t index) const;
   std::string get_audit_key(uint64_t sequence) const;
   etcd::Compare compare_head(LogPosition position) const;
   /// Writes chunks if the payload needs them.
@@ -71,10 +73,16 @@ class ChangeLog {
                      const std::vector<schema::LogEntry>& entries, etcd::TxnRequest& request) const;
   etcd::RequestOp make_chunk_deletion(const schema::LogEntry& entry) const;
   void read_entry(const schema::LogEntry& entry, LogUpdate& update);
-  LogUpdate read_from_checkpoint();
+  /// A `page_size` of 0 reads all entries in one request.
+  LogUpdate read_pages_after(LogPosition position, int page_size);
+  LogUpdate read_from_checkpoint(int page_size);
+  /// Returns the log keys of `first_page`, the response to `operation`, and those past its limit.
+  std::vector<etcd::KeyValue> read_remaining_pages(etcd::RequestOp operation,
+                                                   const etcd::ResponseOp& first_page);
 
   EtcdClient& client_;
   const std::string prefix_;
+  std::atomic<bool> has_read_failed_ = false;
 };
 
 }  // namespace overlay::store
