@@ -1,6 +1,6 @@
 # A pair that loses every frame never fails the gate if its frames are 10 s apart
 
-Status: open. Severity 2. Found by an independent model tester of the operator's tools.
+Status: fixed. Severity 2. Found by an independent model tester of the operator's tools.
 
 **Trigger:** during the canary's bake time, both UDP ports are filtered toward a canary host. The pair sends one frame in 10 s, like a health check.
 
@@ -10,4 +10,9 @@ Status: open. Severity 2. Found by an independent model tester of the operator's
 **Cause:** the host drops its unreachable flag once the held frame has timed out, without any answer from the peer, and `HealthMonitor::update_health`
 (src/controller/health_monitor.cc) resets `unreachable_duration_` whenever the count is 0.
 
-**Test:** `tests/regression/operator/gate-misses-sparse-pair.py`, an expected failure.
+**Fix:** the controller keeps each pair's outage until the sender reports frames that it could send, either host is absent, or a new wave or a
+`resume` begins. A pair counts once it is reported as unreachable 10 s after its first report. This also covers hosts of 0.3.0.
+
+**Cost:** two short outages of a pair in one wave count as one if the pair sent nothing between them.
+
+**Test:** `tests/regression/operator/gate-misses-sparse-pair.py`, and `tests/control/test_waves.py`.

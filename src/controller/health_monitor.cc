@@ -48,7 +48,7 @@ std::optional<std::string> check_gate(const std::map<std::string, uint64_t>& cou
 struct PairCounts {
   uint64_t fallback_count = 0;
   /// Without the pairs toward absent hosts, which have a gate of their own.
-  uint64_t unreachable_count = 0;
+  std::vector<std::pair<std::string, uint32_t>> unreachable_pairs;
 };
 
 PairCounts count_failing_pairs(const FleetState& state, const HostDirectory& directory) {
@@ -58,13 +58,24 @@ PairCounts count_failing_pairs(const FleetState& state, const HostDirectory& dir
     for (int index = 0; index < peers->addresses_size(); ++index) {
       if ((peers->formats(index) & kUnreachableFlag) != 0) {
         const inventory::HostEntry* peer = state.inventory.find_host(peers->addresses(index));
-        counts.unreachable_count += peer != nullptr && presence->contains(peer->host.name());
+        if (peer != nullptr && presence->contains(peer->host.name())) {
+          counts.unreachable_pairs.emplace_back(name, peers->addresses(index));
+        }
       } else if ((peers->formats(index) & kFallbackFlag) != 0) {
         ++counts.fallback_count;
       }
     }
   }
   return counts;
+}
+
+bool is_sending_to(const schema::HostPeers& peers, uint32_t address) {
+  const auto entry = std::ranges::lower_bound(peers.addresses(), address);
+  if (entry == peers.addresses().end() || *entry != address) {
+    return false;
+  }
+  const uint32_t formats = peers.formats(static_cast<int>(entry - peers.addresses().begin()));
+  return (formats & kUnreachableFlag) == 0 && (formats & wire::kAllFormats) != 0;
 }
 
 /// "; FINDING; FINDING" for the largest groups of pairs that fell back, or that lose their frames.
@@ -105,6 +116,7 @@ void HealthMonitor::update_health(const FleetState& state, const HostDirectory& 
 
   if (std::exchange(period_, state.plan.period()) != state.plan.period()) {
     mismatch_counts_.clear();
+    pair_outages_.clear();
   }
   const HostMessages<schema::HostCounters> counters = directory.get_counters();
   update_counters(counters, *presence);
@@ -114,13 +126,37 @@ void HealthMonitor::update_health(const FleetState& state, const HostDirectory& 
   });
   const PairCounts counts = has_failures ? count_failing_pairs(state, directory) : PairCounts();
   fallback_count_ = counts.fallback_count;
-  unreachable_count_ = counts.unreachable_count;
+  unreachable_count_ = counts.unreachable_pairs.size();
+  update_pair_outages(state, directory, elapsed);
+  for (const auto& pair : counts.unreachable_pairs) {
+    PairOutage& outage = pair_outages_[pair];
+    outage.confirmed_age = outage.age;
+  }
   unreachable_duration_ = unreachable_count_ > state.plan.options().gates().max_unreachable_pairs()
                               ? unreachable_duration_ + elapsed
                               : 0s;
   too_big_samples_.emplace_back(now, too_big_count_);
   while (too_big_samples_.size() > 2 && now - too_big_samples_[1].first >= kTooBigWindow) {
     too_big_samples_.pop_front();
+  }
+}
+
+void HealthMonitor::update_pair_outages(const FleetState& state, const HostDirectory& directory,
+                                        Clock::duration elapsed) {
+  if (pair_outages_.empty() || state.plan.state() != schema::WavePlan::STATE_RUNNING) {
+    return pair_outages_.clear();
+  }
+  const std::shared_ptr<const Presence> presence = directory.get_presence();
+  const HostMessages<schema::HostPeers> reports = directory.get_peers();
+  std::erase_if(pair_outages_, [&](const auto& entry) {
+    const auto& [name, address] = entry.first;
+    const inventory::HostEntry* peer = state.inventory.find_host(address);
+    const auto report = reports.find(name);
+    return peer == nullptr || !presence->contains(peer->host.name()) || report == reports.end() ||
+           is_sending_to(*report->second, address);
+  });
+  for (auto& [pair, outage] : pair_outages_) {
+    outage.age += elapsed;
   }
 }
 
@@ -191,10 +227,14 @@ std::optional<std::string> HealthMonitor::find_failed_gate(const FleetState& sta
   if (auto failure = check_gate(lost_hosts, gates.max_lost_hosts(), "lost hosts")) {
     return failure;
   }
-  if (unreachable_duration_ >= kLostHostTimeout &&
-      unreachable_count_ > gates.max_unreachable_pairs()) {
-    return fmt::format("pairs that lose every frame: {}, above the limit of {}{}",
-                       unreachable_count_, gates.max_unreachable_pairs(),
+  const uint64_t outage_count = std::ranges::count_if(pair_outages_, [&](const auto& entry) {
+    return period_ == plan.period() && entry.second.confirmed_age >= kLostHostTimeout;
+  });
+  if (const uint64_t count = std::max(
+          outage_count, unreachable_duration_ >= kLostHostTimeout ? unreachable_count_ : 0);
+      count > gates.max_unreachable_pairs()) {
+    return fmt::format("pairs that lose every frame: {}, above the limit of {}{}", count,
+                       gates.max_unreachable_pairs(),
                        locate_pairs(state, directory, /*is_fallback=*/false));
   }
   if (fallback_count_ > gates.max_fallbacks()) {

@@ -37,6 +37,16 @@ class HealthMonitor {
     bool is_interrupted = false;
   };
 
+  /// A host reports a peer as unreachable only while it has frames for it. The outage lasts until
+  /// it reports frames that it could send.
+  struct PairOutage {
+    Clock::duration age = {};
+    /// The age at the latest report of the peer as unreachable.
+    Clock::duration confirmed_age = {};
+  };
+
+  void update_pair_outages(const FleetState& state, const HostDirectory& directory,
+                           Clock::duration elapsed);
   void update_counters(const HostMessages<schema::HostCounters>& counters,
                        const Presence& presence);
   double compute_too_big_rate(Clock::duration min_window) const;
@@ -52,6 +62,8 @@ class HealthMonitor {
   /// many.
   uint64_t unreachable_count_ = 0;
   Clock::duration unreachable_duration_ = {};
+  /// By sender and peer address, for the current period.
+  std::map<std::pair<std::string, uint32_t>, PairOutage> pair_outages_;
   uint64_t too_big_count_ = 0;
   std::deque<std::pair<Clock::time_point, uint64_t>> too_big_samples_;
 };
