@@ -1,6 +1,6 @@
 # An edit during a rollout lowers a VM's usable MTU without `--accept-mtu-reduction`
 
-Status: open. Severity 2. Found by an independent model tester of the operator's tools.
+Status: fixed. Severity 2. Found by an independent model tester of the operator's tools.
 
 **Trigger, with no fault:** `rollout start` passes without any reduction. While the canary bakes (24 h in the runbook), `vm set-tags` gives 15 tags to a VM whose
 host's wave has not started.
@@ -11,4 +11,8 @@ the too-big gate). 3 of 3 runs. **Control** (the same edit after the host's wave
 **Cause:** `get_target_format` (src/controller/mtu_check.cc) reads only the host's present target, not the active plan's, and `start_current_wave` (waves.cc) checks nothing.
 This differs from control/mtu-guard-gaps: the edit lowers nothing in the present format.
 
-**Test:** `tests/regression/operator/rollout-bypasses-mtu-guard.py`, an expected failure.
+**Fix:** while a rollout is running or paused, an edit is checked in the format of the rollout's target.
+
+**Cost:** more edits need `--accept-mtu-reduction`.
+
+**Test:** `tests/regression/operator/rollout-bypasses-mtu-guard.py`.

@@ -1,5 +1,6 @@
 #include "controller/mtu_check.h"
 
+#include "controller/waves.h"
 #include "inventory/validation.h"
 
 namespace overlay::controller {
@@ -10,8 +11,12 @@ constexpr uint32_t kNominalUnderlayMtu = 1600;
 
 wire::Format get_target_format(const FleetState& state, const schema::Vm& vm) {
   const inventory::HostEntry* entry = state.inventory.find_host(inventory::get_final_location(vm));
-  const schema::Stage target = entry != nullptr ? state.rollout.hosts.at(entry->host.name()).target
-                                                : state.rollout.fleet_target;
+  schema::Stage target = entry != nullptr ? state.rollout.hosts.at(entry->host.name()).target
+                                          : state.rollout.fleet_target;
+  // The waves were checked only when the rollout started.
+  if (is_active(state.plan)) {
+    target = std::max(target, state.plan.options().target());
+  }
   return target >= schema::STAGE_SWITCHED ? wire::kNewFormat : wire::kOldFormat;
 }
 
