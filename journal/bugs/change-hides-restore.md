@@ -15,7 +15,7 @@ and after a reload, a failure or a pause. The assignment carries the IDs of the 
 Hosts of 0.2.0 and 0.3.0 keep unknown fields of the assignment, so they return the IDs too. A running replica
 makes the same comparison with what it had read, and also notices a shorter log.
 
-**Wrong guesses and remaining gaps:** a loss that reached no host, such as a `rollout pause` or an empty
+**Wrong guesses and remaining gaps:** a loss that reached no host, such as an empty
 network, is noticed only by a replica that kept running. Tables from a 0.3.0 controller have no ID until their
 first change, and are compared by number.
 

@@ -1,6 +1,6 @@
 # A host that returns as kernel VXLAN above `switched` stays cut off, and no rollback or `unmanage` reconnects it
 
-Status: open. Severity 2. Found by an independent model tester of the operator's tools.
+Status: fixed. Severity 2. Found by an independent model tester of the operator's tools.
 
 **Trigger:** at `committed` or `contracted`, before `finalize`, an adopted host reboots without `overlayd` and passes `overlayd gate`, as `overlay-gate.service` is meant for.
 The operator runs `rollback switched --force` and `host unmanage NAME --force`.
@@ -11,4 +11,9 @@ The operator runs `rollback switched --force` and `host unmanage NAME --force`.
 
 **Cause:** the absent host's `highest` never falls, and `check_unmanaged_is_allowed` (src/protocol/rollout.cc) counts it although `--force` states that no `overlayd` runs there.
 
-**Test:** `tests/regression/operator/kernel-host-blocks-rollback.py`, an expected failure.
+**Fix:** `host unmanage --force` of an absent host discards that host's range of stages. It is permitted once no other host is above `switched`
+or has a target above it, so it also ends a rollback that the host blocks, with any number of such hosts.
+
+**Cost:** none.
+
+**Test:** `tests/regression/operator/kernel-host-blocks-rollback.py`, and `tests/control/test_waves.py`.

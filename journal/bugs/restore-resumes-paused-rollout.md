@@ -1,11 +1,19 @@
 # A rollout that was paused after the backup runs again after a restore, if the controllers restart too
 
-Status: open. Severity 1. Found by an independent model tester of the control plane.
+Status: fixed. Severity 1. Found by an independent model tester of the control plane.
 
 **Trigger:** The backup is saved while the canary bakes. `rollout pause` succeeds. The controllers are killed, and etcd is restored.
 
 **Observed:** Wave 2 takes h2 to `switched` with no command, in 3 of 3 runs.
 
-**Cause (from the documents and journal, not traced anew):** A pause reaches no host, so no history ID reveals the restore (journal/bugs/change-hides-restore.md). Sending the pause to the hosts with a new epoch should reveal it.
+**Cause:** A pause reaches no host, so no history ID reveals the restore (journal/bugs/change-hides-restore.md). The same held for an abort, a rollback, new gate limits and a withdrawn target that changed no stage.
 
-**Test:** `tests/regression/control/restore-resumes-paused-rollout.py`, an expected failure.
+**Fix:** such a decision repeats the assignment under a new epoch: for every managed host if it restricts a running plan, and otherwise
+for the hosts whose pending step it withdraws. Each host's own Hello then reveals the restore, before the host is sent a stage. A host
+keeps its confirmation, because otherwise an absent canary would stall the resumed wave.
+
+**Remaining gap:** a host that has been absent since before the pause cannot reveal it. If it rejoins before all others, it may take a step.
+
+**Cost:** each host saves its state once more for a pause, and the epochs in `status` rise without an `assign` event.
+
+**Test:** `tests/regression/control/restore-resumes-paused-rollout.py`, and `tests/control/test_restore.py`.

@@ -112,6 +112,7 @@ bool sync_entries(const Arguments& arguments) {
 void return_to_legacy(ctl::OperatorClient& client, const std::string& host_name) {
   ctl::api::ChangeRequest request;
   request.mutable_set_stage()->set_stage(schema::STAGE_LEGACY);
+  request.mutable_set_stage()->set_is_for_hand_back(true);
   request.mutable_set_stage()->mutable_selector()->add_hosts(host_name);
   client.make_change(request, /*retries_refusal=*/true);
   ctl::api::WaitRequest wait;

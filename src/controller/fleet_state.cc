@@ -55,6 +55,14 @@ schema::FleetRecord encode_fleet(const protocol::Rollout& rollout, uint64_t lost
   return record;
 }
 
+/// Whether a backup with plan `before` could start a wave that `after` does not permit.
+bool is_plan_restricted(const schema::WavePlan& before, const schema::WavePlan& after) {
+  return before.state() == schema::WavePlan::STATE_RUNNING &&
+         (after.state() == schema::WavePlan::STATE_PAUSED ||
+          after.state() == schema::WavePlan::STATE_ABORTED ||
+          !MessageDifferencer::Equals(before.options().gates(), after.options().gates()));
+}
+
 }  // namespace
 
 std::string get_format_name(uint32_t format) {
@@ -140,18 +148,46 @@ void Decision::record_event(std::string action, std::string detail) {
   event.set_detail(std::move(detail));
 }
 
+void Decision::renew_epochs_of_withdrawn_steps() {
+  if (rollout->is_frozen()) {
+    return;
+  }
+  const bool affects_all_hosts = is_plan_restricted(state.plan, *plan);
+  std::vector<std::string> names;
+  for (const auto& [name, host] : rollout->hosts) {
+    const auto entry = state.rollout.hosts.find(name);
+    if (entry == state.rollout.hosts.end() || entry->second.epoch != host.epoch) {
+      continue;
+    }
+    const schema::Stage old_target = entry->second.target;
+    const bool is_step_withdrawn = (old_target > host.stage && host.target < old_target) ||
+                                   (old_target < host.stage && host.target > old_target);
+    if (host.is_managed && (affects_all_hosts || is_step_withdrawn)) {
+      names.push_back(name);
+    }
+  }
+  rollout.edit().renew_epochs(names);
+}
+
 void Decision::finish_rollout() {
   rollout.edit().advance([&](const std::string& name) { return checked_hosts.contains(name); },
                          may_commit);
   std::map<schema::Stage, std::vector<std::string>> assigned_hosts;
   for (const auto& [name, host] : rollout->hosts) {
     const auto previous = state.rollout.hosts.find(name);
-    const bool is_new = previous == state.rollout.hosts.end();
-    if (is_new || previous->second != host) {
-      *change.add_hosts() = encode_host(name, host);
-    }
-    if (is_new || previous->second.epoch != host.epoch) {
+    if (previous == state.rollout.hosts.end() || previous->second.epoch != host.epoch) {
       assigned_hosts[host.stage].push_back(name);
+    }
+  }
+  for (const auto& [stage, names] : assigned_hosts) {
+    record_event("assign", fmt::format("stage {} to {} in epoch {}", get_stage_name(stage),
+                                       inventory::describe_names("host", names), rollout->epoch));
+  }
+  renew_epochs_of_withdrawn_steps();
+  for (const auto& [name, host] : rollout->hosts) {
+    const auto previous = state.rollout.hosts.find(name);
+    if (previous == state.rollout.hosts.end() || previous->second != host) {
+      *change.add_hosts() = encode_host(name, host);
     }
   }
   for (const auto& [name, host] : state.rollout.hosts) {
@@ -159,15 +195,12 @@ void Decision::finish_rollout() {
       change.add_removed_hosts(name);
     }
   }
-  for (const auto& [stage, names] : assigned_hosts) {
-    record_event("assign", fmt::format("stage {} to {} in epoch {}", get_stage_name(stage),
-                                       inventory::describe_names("host", names), rollout->epoch));
-  }
 }
 
 bool Decision::finish() {
   actor = "controller";
-  if (rollout.is_edited() || !checked_hosts.empty() || may_commit) {
+  if (rollout.is_edited() || !checked_hosts.empty() || may_commit ||
+      (plan.is_edited() && is_plan_restricted(state.plan, *plan))) {
     finish_rollout();
   }
   const schema::FleetRecord fleet = encode_fleet(*rollout, lost_revision);

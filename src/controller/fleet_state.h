@@ -81,6 +81,9 @@ struct Decision {
   api::AuditLog audit_log;
 
  private:
+  /// A pause or a withdrawn target changes no stage, so without a new epoch no host could reveal
+  /// that a restore has lost it.
+  void renew_epochs_of_withdrawn_steps();
   void finish_rollout();
 };
 

@@ -179,7 +179,7 @@ class CommandHandler {
 
   /// Call after a command that may have changed the targets.
   void forget_ended_waves() {
-    if (is_rollout_changed()) {
+    if (is_rollout_changed() && !is_active(state_.plan)) {
       stop_waves(decision_, {});
     }
   }
@@ -341,9 +341,16 @@ class CommandHandler {
     try {
       if (decision_.rollout->hosts.contains(host.name())) {
         decision_.rollout.edit().set_exempt(host.name(), host.exempt());
-        decision_.rollout.edit().set_managed(host.name(), !host.unmanaged());
+        if (host.unmanaged() && request_.is_daemon_stopped() && !presence_.contains(host.name())) {
+          decision_.rollout.edit().unmanage_stopped_host(host.name());
+        } else {
+          decision_.rollout.edit().set_managed(host.name(), !host.unmanaged());
+        }
       } else {
         decision_.rollout.edit().add_host(host.name(), !host.unmanaged(), host.exempt());
+      }
+      if (host.unmanaged()) {
+        restore_wave_target(decision_, host.name());
       }
     } catch (const protocol::RolloutError& error) {
       throw RequestError(RequestError::kRefused, error.what(), "host " + host.name());
@@ -376,7 +383,10 @@ class CommandHandler {
     const schema::Stage target = validate_stage(command.stage());
     const std::vector<std::string> names = select_hosts(state_.inventory, command.selector());
     require_readback();
-    require_no_waves();
+    if (!command.is_for_hand_back() || target != schema::STAGE_LEGACY ||
+        command.selector().is_all()) {
+      require_no_waves();
+    }
     if (command.selector().is_all()) {
       decision_.rollout.edit().set_fleet_target(target);
     } else {

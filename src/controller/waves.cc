@@ -147,6 +147,17 @@ std::string get_state_name(const WavePlan& plan) {
   return absl::AsciiStrToLower(WavePlan::State_Name(plan.state()).substr(sizeof("STATE")));
 }
 
+void restore_wave_target(Decision& decision, const std::string& host_name) {
+  const WavePlan& plan = *decision.plan;
+  for (int index = 0; is_active(plan) && index <= static_cast<int>(plan.wave_index()); ++index) {
+    const schema::Wave& wave = plan.waves(index);
+    if (decision.rollout->hosts.at(host_name).target < wave.stage() &&
+        (wave.hosts().empty() || std::ranges::count(wave.hosts(), host_name) > 0)) {
+      decision.rollout.edit().hosts.at(host_name).target = wave.stage();
+    }
+  }
+}
+
 void start_waves(Decision& decision, const schema::WaveOptions& options, double too_big_rate) {
   require_state(*decision.plan, !is_active(*decision.plan), "start");
   if (decision.rollout->is_finalized) {
@@ -186,6 +197,9 @@ void resume_waves(Decision& decision, const schema::HealthGates& changed_gates) 
   plan.set_state(WavePlan::STATE_RUNNING);
   plan.clear_reason();
   plan.set_period(plan.period() + 1);
+  for (const auto& [name, host] : decision.state.rollout.hosts) {
+    restore_wave_target(decision, name);
+  }
   schema::HealthGates& gates = *plan.mutable_options()->mutable_gates();
   gates.MergeFrom(changed_gates);
   decision.record_event(

@@ -20,6 +20,10 @@ void resume_waves(Decision& decision, const schema::HealthGates& changed_gates);
 /// Also returns every host to its target from before the rollout.
 void abort_waves(Decision& decision, const std::string& reason);
 
+/// Gives a host the target of the waves that an active plan has started. A hand-back lowers it, and
+/// the current wave would wait for ever if the host stayed or became managed.
+void restore_wave_target(Decision& decision, const std::string& host_name);
+
 /// Aborts an active plan and leaves the targets as they are. Forgets one that has ended, because
 /// its outcome no longer describes the fleet.
 void stop_waves(Decision& decision, const std::string& reason);

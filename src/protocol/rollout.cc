@@ -180,6 +180,14 @@ void derive_fleet_target(Rollout& rollout) {
   }
 }
 
+void change_managed_flag(Rollout& rollout, HostRollout& host, bool is_managed) {
+  host.is_managed = is_managed;
+  assign_stage(host, STAGE_LEGACY, ++rollout.epoch);
+  if (std::exchange(host.needs_readback, false)) {
+    derive_fleet_target(rollout);
+  }
+}
+
 /// The lowest and the highest stage of the hosts with is_read_back. Inverted if there is none.
 std::pair<Stage, Stage> find_read_back_range(const Rollout& rollout) {
   Stage lowest = STAGE_CONTRACTED;
@@ -281,11 +289,21 @@ void Rollout::set_managed(const std::string& name, bool is_managed) {
   if (!is_managed) {
     check_unmanaged_is_allowed(*this, name, compute_bounds(*this).highest_possible);
   }
-  host.is_managed = is_managed;
-  assign_stage(host, STAGE_LEGACY, ++epoch);
-  if (std::exchange(host.needs_readback, false)) {
-    derive_fleet_target(*this);
+  change_managed_flag(*this, host, is_managed);
+}
+
+void Rollout::unmanage_stopped_host(const std::string& name) {
+  if (!get_host(*this, name).is_managed) {
+    return;
   }
+  Rollout others = *this;
+  others.hosts.erase(name);
+  const FleetBounds bounds = compute_bounds(others);
+  check_unmanaged_is_allowed(*this, name, std::min(bounds.highest_possible, bounds.highest_target));
+  HostRollout& host = get_host(*this, name);
+  host.confirmed_epoch = host.epoch;
+  host.highest = STAGE_LEGACY;
+  change_managed_flag(*this, host, false);
 }
 
 void Rollout::set_exempt(const std::string& name, bool is_exempt) {
@@ -362,6 +380,15 @@ void Rollout::begin_next_cutover() {
   generation = wire::kGeneration;
   fleet_target = STAGE_LEGACY;
   is_finalized = false;
+}
+
+void Rollout::renew_epochs(std::span<const std::string> names) {
+  epoch += names.empty() ? 0 : 1;
+  for (const std::string& name : names) {
+    HostRollout& host = get_host(*this, name);
+    host.confirmed_epoch = host.is_confirmed() ? epoch : host.confirmed_epoch;
+    host.epoch = epoch;
+  }
 }
 
 // The backup's targets may have been reversed since, so every host stays in its current stage.

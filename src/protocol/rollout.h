@@ -118,6 +118,9 @@ struct Rollout {
   /// Removes or evicts a host. It no longer blocks any barrier.
   void remove_host(const std::string& name);
   void set_managed(const std::string& name, bool is_managed);
+  /// Makes an absent host unmanaged, given that no overlayd runs on it. It is then in no stage, so
+  /// the others may still be above `switched` if they are rolling back.
+  void unmanage_stopped_host(const std::string& name);
   /// Only for an unmanaged host.
   void set_exempt(const std::string& name, bool is_exempt);
   void set_fleet_target(schema::Stage target);
@@ -129,6 +132,9 @@ struct Rollout {
 
   // After a restore.
 
+  /// Repeats a managed host's assignment under a new epoch, and keeps its confirmation. The host's
+  /// Hello then reveals a restore to a backup from before this call.
+  void renew_epochs(std::span<const std::string> names);
   /// Makes each host's stage its target, and waits for every managed host to join. Later epochs
   /// are above `lost_epoch`.
   void start_recovery(uint64_t lost_epoch = 0);

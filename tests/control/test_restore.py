@@ -58,14 +58,39 @@ def test_restarts_and_a_checkpoint_are_not_taken_for_a_restore(cluster):
     assert all(host.assignment.epoch_history_id for host in cluster.hosts.values())
 
 
-def apply_large_inventory(cluster, tag):
-    """Rewrites about 1 MB of rules, which reach no host."""
+def apply_large_inventory(cluster, tag, network_count=260):
+    """Rewrites about 4 kB of rules for each network. They reach no host."""
     path = cluster.write_inventory(cluster.inventory)
     rules = f'{{source_tag={2**31 + tag},destination_tag={2**31},action="allow"}},' * 250
     path.write_text(path.read_text() + "".join(
         f'[[network]]\nname = "n{vni}"\nvni = {vni}\nrules = [{rules}]\n'
-        for vni in range(10, 270)))
+        for vni in range(10, 10 + network_count)))
     cluster.run_ctl("apply", path)
+
+
+def test_replica_reads_the_log_in_pages_after_a_failed_read(make_cluster):
+    cluster = make_cluster(controller_count=1).start_fleet(2)
+    with TcpRelay(cluster.members[0].endpoint) as relay:
+        controller = cluster.add_controller([relay.endpoint])
+        relay.pause()
+        for index in range(12):
+            cluster.run_ctl("network", "add", f"n{index}", "--vni", 100 + index,
+                            controllers=cluster.controllers[:1])
+        wait_until(lambda: "the store is unavailable" in controller.log_path.read_text())
+        relay.resume()
+        exports = {cluster.run_ctl("export", controllers=[each]) for each in cluster.controllers}
+        assert len(exports) == 1 and "n11" in exports.pop()
+
+
+def test_chunks_are_read_in_separate_requests(cluster):
+    for tag in range(2):
+        apply_large_inventory(cluster, tag, network_count=400)
+    keys = cluster.run_etcdctl("get", "/overlay/chunk/", "--prefix", "--keys-only").split()
+    assert len(keys) >= 4
+    with TcpRelay(cluster.members[0].endpoint) as relay:
+        cluster.add_controller([relay.endpoint])
+        requests = b"".join(relay.request_streams)
+    assert all(key.encode() in requests for key in keys)
 
 
 def test_checkpoint_deletes_the_chunks_that_it_replaces(cluster):
@@ -141,6 +166,39 @@ def test_restore_does_not_revive_a_paused_rollout(cluster):
         cluster.get_status(controllers=[controller])
     cluster.restore_backup()
     wait_until(lambda: cluster.get_status()["rollout"]["state"] == "aborted")
+
+
+@pytest.mark.parametrize("command", [
+    ["rollout", "pause"], ["rollout", "resume", "--max-too-big-rate", 1], ["rollback", "switched"]])
+def test_each_host_reveals_a_lost_command_that_changed_no_stage(cluster, command):
+    cluster.run_ctl("rollout", "start", "--to", "committed", "--bake", "1h", "--skip-preflight")
+    cluster.run_ctl("wait")
+    cluster.save_backup()
+    epoch = cluster.hosts["h4"].assignment.epoch
+    cluster.run_ctl(*command)
+    wait_until(lambda: cluster.hosts["h4"].assignment.epoch > epoch)
+    stop_hosts_and_controllers(cluster)
+    cluster.restore_backup()
+    start_controllers(cluster)
+    start_hosts(cluster, "h4")
+    assert cluster.get_status()["rollout"]["state"] == "aborted"
+
+
+def test_restore_does_not_revive_a_withdrawn_target(cluster):
+    cluster.run_ctl("stage", "switched", "--all", "--wait")
+    cluster.hosts["h4"].stop()
+    wait_until(lambda: cluster.get_status()["absent_hosts"])
+    cluster.run_ctl("stage", "committed", "--all")
+    cluster.save_backup()
+    epoch = cluster.hosts["h1"].assignment.epoch
+    cluster.run_ctl("stage", "switched", "--all")
+    wait_until(lambda: cluster.hosts["h1"].assignment.epoch > epoch)
+    stop_hosts_and_controllers(cluster)
+    cluster.restore_backup()
+    start_controllers(cluster)
+    start_hosts(cluster)
+    cluster.run_ctl("wait")
+    assert set(cluster.get_stages().values()) == {"switched"}
 
 
 @pytest.mark.parametrize("backup_stage, stage, expected_stage", [

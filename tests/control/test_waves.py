@@ -3,6 +3,8 @@ import time
 
 import pytest
 from control_cluster import wait_until
+from mock_host import VXLAN, open_channel
+from schema import operator_api_pb2 as api
 
 START = ["rollout", "start", "--skip-preflight"]
 
@@ -90,6 +92,84 @@ def test_lost_host_rolls_back_when_asked(cluster):
     cluster.hosts["h4"].stop()
     assert "lost hosts: 1" in wait_for_state(cluster, "aborted")["reason"]
     wait_until(lambda: cluster.hosts["h1"].stage == "legacy")
+
+
+def test_pause_keeps_the_confirmation_of_an_absent_host(cluster):
+    cluster.run_ctl(*START, "--canary-hosts", "h1", "--bake", "1h", "--max-lost-hosts", 1)
+    cluster.run_ctl("wait")
+    cluster.hosts["h1"].stop()
+    cluster.run_ctl("rollout", "pause")
+    assert cluster.get_blockers().get("h1") != "unconfirmed"
+    cluster.run_ctl("rollout", "resume")
+    cluster.hosts["h1"].start()
+    wait_until(lambda: cluster.hosts["h1"].endpoint)
+    cluster.run_ctl("wait")
+    assert get_rollout(cluster)["state"] == "running"
+
+
+@pytest.mark.parametrize("active_formats, expected_state", [(0, "paused"), (VXLAN, "running")])
+def test_outage_of_a_pair_lasts_until_it_sends_frames(make_cluster, active_formats,
+                                                      expected_state):
+    def report_peer(**fields):
+        cluster.hosts["h1"].send_telemetry(peers=[{"address": cluster.hosts["h2"].address,
+                                                   **fields}])
+        is_unreachable = fields.get("is_unreachable", False)
+        wait_until(lambda: bool(cluster.get_status()["path_findings"]) == is_unreachable)
+        time.sleep(1)
+
+    cluster = make_cluster(controller_count=1).start_fleet(2)
+    cluster.run_ctl(*START, "--bake", "1h")
+    wait_until(lambda: cluster.hosts["h1"].stage == "switched")
+    report_peer(is_unreachable=True)
+    report_peer(active_formats=active_formats)
+    time.sleep(10)
+    assert get_rollout(cluster)["state"] == "running"
+    report_peer(is_unreachable=True)
+    wait_for_state(cluster, expected_state)
+
+
+@pytest.mark.parametrize("stage", ["committed", "contracted"])
+def test_stopped_hosts_become_unmanaged_during_a_rollback(cluster, stage):
+    cluster.run_ctl("stage", stage, "--all", "--wait")
+    for name in ("h3", "h4"):
+        cluster.hosts[name].stop()
+        # The mock would otherwise count as still in its stage.
+        cluster.hosts[name].status.ClearField("confirmed_assignment")
+    wait_until(lambda: len(cluster.get_status()["absent_hosts"]) == 2)
+    assert "above stage switched" in cluster.run_ctl("host", "unmanage", "h4", "--force", status=3)
+    cluster.run_ctl("rollback", "switched", "--force")
+    cluster.run_ctl("host", "unmanage", "h4", status=3)
+    for name in ("h3", "h4"):
+        cluster.run_ctl("host", "unmanage", name, "--force")
+    cluster.run_ctl("wait")
+    assert cluster.hosts["h1"].stage == cluster.hosts["h2"].stage == "switched"
+    host = cluster.hosts["h4"].start()
+    wait_until(lambda: host.stage == "legacy")
+    assert "detect-restore" not in cluster.get_audit_actions()
+
+
+def lower_target_for_hand_back(cluster, name):
+    """Sends the request of `overlay-adopt hand-back`."""
+    request = api.ChangeRequest(request_id=time.monotonic_ns(), set_stage={
+        "selector": {"hosts": [name]}, "is_for_hand_back": True})
+    with open_channel(cluster.controllers[0].endpoint, cluster.credentials / "operator") as channel:
+        channel.unary_unary("/overlay.schema.v1.OperatorApi/MakeChange")(
+            request.SerializeToString(), wait_for_ready=True, timeout=60)
+    cluster.run_ctl("wait")
+    assert cluster.hosts[name].stage == "legacy"
+
+
+@pytest.mark.parametrize("commands", [["host unmanage h1", "host manage h1"], ["rollout resume"]])
+def test_host_rejoins_its_wave_after_a_hand_back(make_cluster, commands):
+    cluster = make_cluster().start_fleet(2)
+    cluster.run_ctl(*START, "--canary-hosts", "h1", "--bake", "1h")
+    cluster.run_ctl("wait")
+    lower_target_for_hand_back(cluster, "h1")
+    for command in commands:
+        cluster.run_ctl(*command.split())
+    cluster.run_ctl("wait")
+    assert cluster.get_stages() == {"h1": "switched", "h2": "legacy"}
+    assert get_rollout(cluster)["state"] == "running"
 
 
 def test_invalid_options_start_nothing(cluster):
