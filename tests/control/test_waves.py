@@ -125,6 +125,7 @@ def test_outage_of_a_pair_lasts_until_it_sends_frames(make_cluster, active_forma
     time.sleep(10)
     assert get_rollout(cluster)["state"] == "running"
     report_peer(is_unreachable=True)
+    report_peer(active_formats=active_formats)
     wait_for_state(cluster, expected_state)
 
 
