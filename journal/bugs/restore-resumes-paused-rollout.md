@@ -10,10 +10,11 @@ Status: fixed. Severity 1. Found by an independent model tester of the control p
 
 **Fix:** such a decision repeats the assignment under a new epoch: for every managed host if it restricts a running plan, and otherwise
 for the hosts whose pending step it withdraws. Each host's own Hello then reveals the restore, before the host is sent a stage. A host
-keeps its confirmation, because otherwise an absent canary would stall the resumed wave.
+keeps its confirmation, because otherwise an absent canary would stall the resumed wave and `rollout abort --wait`.
+The first version showed the renewed epoch as confirmed in `status`, although the host's disk might lack it.
 
 **Remaining gap:** a host that has been absent since before the pause cannot reveal it. If it rejoins before all others, it may take a step.
 
-**Cost:** each host saves its state once more for a pause, and the epochs in `status` rise without an `assign` event.
+**Cost:** each host saves its state once more for a pause, and the fleet's epoch rises without an `assign` event.
 
 **Test:** `tests/regression/control/restore-resumes-paused-rollout.py`, and `tests/control/test_restore.py`.

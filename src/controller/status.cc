@@ -92,8 +92,11 @@ api::HostState make_host_state(const FleetState& state, const Presence& presence
   }
   result.set_target(get_stage_name(host.target));
   result.set_assigned_stage(get_stage_name(host.stage));
-  result.set_epoch(host.epoch);
-  result.set_confirmed_epoch(host.has_ever_confirmed ? host.confirmed_epoch : 0);
+  // A renewed epoch need not be on the host's disk, so it is not shown as confirmed.
+  const uint64_t saved_epoch =
+      host.reported_epoch != 0 ? host.reported_epoch : host.confirmed_epoch;
+  result.set_epoch(host.is_confirmed() ? saved_epoch : host.epoch);
+  result.set_confirmed_epoch(host.has_ever_confirmed ? saved_epoch : 0);
   result.set_is_confirmed(host.is_confirmed());
   result.set_confirmed_stage(host.is_confirmed() ? get_stage_name(host.stage) : "");
   result.set_lowest_stage(get_stage_name(host.lowest));

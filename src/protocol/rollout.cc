@@ -95,6 +95,12 @@ void assign_stage(HostRollout& host, Stage stage, uint64_t epoch) {
   host.highest = std::max(host.highest, stage);
 }
 
+/// Counts the latest assignment as confirmed, although the host has not reported it.
+void assume_confirmation(HostRollout& host) {
+  host.reported_epoch = host.reported_epoch != 0 ? host.reported_epoch : host.confirmed_epoch;
+  host.confirmed_epoch = host.epoch;
+}
+
 template <typename RolloutType>
 auto& get_host(RolloutType& rollout, const std::string& name) {
   const auto entry = rollout.hosts.find(name);
@@ -301,7 +307,7 @@ void Rollout::unmanage_stopped_host(const std::string& name) {
   const FleetBounds bounds = compute_bounds(others);
   check_unmanaged_is_allowed(*this, name, std::min(bounds.highest_possible, bounds.highest_target));
   HostRollout& host = get_host(*this, name);
-  host.confirmed_epoch = host.epoch;
+  assume_confirmation(host);
   host.highest = STAGE_LEGACY;
   change_managed_flag(*this, host, false);
 }
@@ -386,8 +392,9 @@ void Rollout::renew_epochs(std::span<const std::string> names) {
   epoch += names.empty() ? 0 : 1;
   for (const std::string& name : names) {
     HostRollout& host = get_host(*this, name);
-    host.confirmed_epoch = host.is_confirmed() ? epoch : host.confirmed_epoch;
-    host.epoch = epoch;
+    if (std::exchange(host.epoch, epoch) == host.confirmed_epoch) {
+      assume_confirmation(host);
+    }
   }
 }
 
@@ -512,6 +519,7 @@ void Rollout::confirm(const std::string& name, const schema::Assignment& assignm
     host.confirmed_epoch = host.epoch;
     host.lowest = host.highest = host.stage;
     host.has_ever_confirmed = true;
+    host.reported_epoch = 0;
   }
 }
 

@@ -99,7 +99,9 @@ def test_pause_keeps_the_confirmation_of_an_absent_host(cluster):
     cluster.run_ctl("wait")
     cluster.hosts["h1"].stop()
     cluster.run_ctl("rollout", "pause")
-    assert cluster.get_blockers().get("h1") != "unconfirmed"
+    status = cluster.get_status()["hosts"][0]
+    assert status["is_confirmed"]
+    assert status["epoch"] == status["confirmed_epoch"] == cluster.hosts["h1"].assignment.epoch
     cluster.run_ctl("rollout", "resume")
     cluster.hosts["h1"].start()
     wait_until(lambda: cluster.hosts["h1"].endpoint)
