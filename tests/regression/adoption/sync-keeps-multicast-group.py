@@ -4,6 +4,7 @@
 With --control, the devices have no group.
 """
 
+import json
 
 from adoption_fleet import (BROADCAST_MAC, TapGuest, count_delivered, format_network, format_vm,
                             run_scenario, wait_for_delivery)
@@ -19,6 +20,10 @@ def check_forced_sync(fleet, is_control):
     receiver = TapGuest(second, 100, "52:54:00:00:00:02", "vnet0")
     fleet.apply_inventory(format_network(100), format_vm("sender", sender),
                           format_vm("receiver", receiver), runs_sync=False)
+    # Through the group, the first host may learn the addresses that `sync` is about to replace.
+    ignore_options = [f"--ignore-mac={link['address']}"
+                      for link in json.loads(second.run_shell("ip -json link show"))
+                      if link["ifname"] in ("br100", "vxlan100")]
     for host in fleet.hosts * 2:
         result = host.run_adopt("sync", "--force", check=False)
         print(f"sync --force on {host.name} exited {result.returncode}: {result.stderr.strip()}")
@@ -28,7 +33,7 @@ def check_forced_sync(fleet, is_control):
     has_group = GROUP_ADDRESS in first.run_shell("bridge fdb show dev vxlan100")
     copy_count = count_delivered(sender, receiver, 100, BROADCAST_MAC)
     first.start_daemon()
-    result = first.run_adopt("take-over", check=False)
+    result = first.run_adopt("take-over", *ignore_options, check=False)
     print(result.stderr.strip())
     return copy_count != 100 or result.returncode != 0, (
         f"after two successful runs of sync --force on every host, the group's entry is "
