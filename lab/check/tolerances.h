@@ -23,7 +23,7 @@ inline constexpr Nanoseconds kSettleTime = 2 * kSecond;
 /// A host retries its controller connection within this time.
 inline constexpr Nanoseconds kRejoinTime = 5 * kSecond;
 /// The product holds a frame for a peer or a guest at most this long.
-inline constexpr Nanoseconds kMaxHoldTime = 6 * kSecond;
+inline constexpr Nanoseconds kMaxHoldTime = 6500 * kMillisecond;
 /// A queue for frames that wait holds at least this many frames or this many bytes.
 inline constexpr double kMinQueueFrameCount = 8000;
 inline constexpr double kMinQueueSize = 8 << 20;

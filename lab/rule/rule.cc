@@ -14,6 +14,9 @@ constexpr Nanoseconds kRepeatHistory = 3 * kSecond;
 /// A path with this round trip can outlast the copies, and a repair takes up to this long.
 constexpr Nanoseconds kRepairTime = kSecond;
 
+/// By then, every host has given up a silent old host.
+constexpr Nanoseconds kMaxMoveWait = 4900 * kMillisecond;
+
 bool is_blocking(const Fault& fault) { return fault.effect <= Effect::kInterruption; }
 
 bool has_host(const HostList& hosts, uint32_t host) {
@@ -49,12 +52,12 @@ void cut_timed_out_outages(FaultList& old_host_faults, const FaultList& waiting_
   for (Fault& fault : old_host_faults) {
     // Nobody waits for the old host before the guest has left it.
     const Nanoseconds start = std::max(fault.interval.start, departure_time);
-    if (!is_blocking(fault) || fault.interval.end - start < kHoldTimeout) {
+    if (!is_blocking(fault) || fault.interval.end - start < kMaxMoveWait) {
       continue;
     }
     const auto crash = std::ranges::find_if(waiting_faults, [&](const Fault& other) {
       return other.effect == Effect::kCrash && start <= other.interval.start &&
-             other.interval.start < start + kHoldTimeout;
+             other.interval.start < start + kMaxMoveWait;
     });
     if (crash == waiting_faults.end()) {
       fault.can_time_out = false;

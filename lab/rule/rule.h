@@ -33,11 +33,11 @@ inline constexpr size_t kMinPathMtu = 1200;
 /// The least allowance of a too-big signal for a frame that a path dropped.
 inline constexpr Nanoseconds kMaxSignalDelay = 2 * kSecond;
 
-/// The shortest timeouts: of the outage of a held frame, a silent host of a move, and a
+/// The documented timeouts: of the outage of a held frame, a silent host of a move, and a
 /// silent path.
-inline constexpr Nanoseconds kHoldTimeout = 4900 * kMillisecond;
-inline constexpr Nanoseconds kMoveTimeout = 3400 * kMillisecond;
-inline constexpr Nanoseconds kPathTimeout = 100 * kMillisecond;
+inline constexpr Nanoseconds kHoldTimeout = 6 * kSecond;
+inline constexpr Nanoseconds kMoveTimeout = 4 * kSecond;
+inline constexpr Nanoseconds kPathTimeout = 110 * kMillisecond;
 /// An old host stays on the way for this long after the move, or after a fault that delayed it.
 inline constexpr Nanoseconds kMoveDuration = 6 * kSecond;
 

@@ -15,8 +15,8 @@
 namespace overlay::datapath {
 
 /// No frame waits longer than this. It covers a round trip at the maximum packet lifetime.
-/// A frame survives an outage of 5 s, and the second in which its pair then recovers.
-inline constexpr protocol::Duration kMaxHoldTime = std::chrono::seconds(6);
+/// A frame survives an outage of 6 s, and the half second in which its pair then recovers.
+inline constexpr protocol::Duration kMaxHoldTime = std::chrono::milliseconds(6500);
 
 class HoldQueue;
 struct HoldShare;

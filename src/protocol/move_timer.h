@@ -5,7 +5,8 @@
 namespace overlay::protocol {
 
 /// The only timeout of a move. After this much silence, what the silent host still has is given up.
-inline constexpr Duration kMoveTimeout = std::chrono::seconds(4);
+/// It covers an outage of 4 s, and the half second in which the hosts then hear each other again.
+inline constexpr Duration kMoveTimeout = std::chrono::milliseconds(4500);
 
 /// Paces the retransmissions of one request. It counts only the intervals that it has scheduled, so
 /// a pause of this host is not taken for another's silence.
@@ -46,7 +47,7 @@ class MoveTimer {
         waited_ > 2 * kMoveTimeout
             ? kIdleInterval
             : kMinInterval * (1 << std::min(get_attempt(), kMaxDoublingCount));
-    return polled_at_ + std::clamp<Duration>(vm_count * kIntervalPerVm, interval, kMoveTimeout / 8);
+    return polled_at_ + std::clamp<Duration>(vm_count * kIntervalPerVm, interval, kMaxInterval);
   }
   Duration get_waited() const { return waited_; }
   /// The number of retransmissions since the last answer.
@@ -55,6 +56,7 @@ class MoveTimer {
  private:
   static constexpr Duration kIntervalPerVm = std::chrono::microseconds(400);
   static constexpr Duration kMinInterval = std::chrono::milliseconds(10);
+  static constexpr Duration kMaxInterval = std::chrono::milliseconds(500);
   static constexpr unsigned kMaxDoublingCount = 2;
   static constexpr Duration kIdleInterval = std::chrono::milliseconds(200);
 

@@ -674,36 +674,36 @@ class RelayPromise : public SimulatedRun {
 
 TEST_F(RelayPromise, MoveGivesUpFramesInAnOldHostThatIsPausedForTooLong) {
   add_move();
-  EXPECT_EQ(judge_pause(2.155, 5.61), Counts());
+  EXPECT_EQ(judge_pause(2.155, 6.21), Counts());
   EXPECT_EQ(report_["excused_loss_by_fault"], (Json{{"pause", 10}}));
 }
 
 TEST_F(RelayPromise, MoveMustWaitForAShorterPause) {
   add_move();
-  EXPECT_EQ(judge_pause(2.155, 5.59), all_lost_);
+  EXPECT_EQ(judge_pause(2.155, 6.19), all_lost_);
 }
 
 TEST_F(RelayPromise, SwapGivesUpBroadcastsInAnOldHostThatIsPausedForTooLong) {
   add_swap();
-  EXPECT_EQ(judge_pause(2.155, 5.61), Counts());
+  EXPECT_EQ(judge_pause(2.155, 6.21), Counts());
   EXPECT_EQ(report_["excused_loss_by_fault"], (Json{{"pause", 10}}));
 }
 
 TEST_F(RelayPromise, SwapMustWaitForBroadcastsDuringAShorterPause) {
   add_swap();
-  EXPECT_EQ(judge_pause(2.155, 5.59), all_lost_);
+  EXPECT_EQ(judge_pause(2.155, 6.19), all_lost_);
 }
 
 TEST_F(RelayPromise, LongPauseDoesNotExcuseFramesSentAfterIt) {
   add_move();
-  EXPECT_EQ(judge_pause(5.615, 5.61), all_lost_);
+  EXPECT_EQ(judge_pause(6.215, 6.21), all_lost_);
 }
 
 TEST_F(RelayPromise, LongPartitionExcusesFramesThatCrossedOnlyToAnOldHost) {
-  add_interval("partition", 1, 4.5, {{"sources", {"h0"}}, {"destinations", {"h1"}}});
+  add_interval("partition", 1, 5.1, {{"sources", {"h0"}}, {"destinations", {"h1"}}});
   const auto drop_after_heal = [](Frame& frame) {
     if (frame.is_sent_between(1, 1.1)) {
-      frame.wire_delay = to_time(4.6) - frame.send_time;
+      frame.wire_delay = to_time(5.2) - frame.send_time;
       frame.drop({kDelivered});
     }
   };
@@ -779,8 +779,8 @@ TEST_F(DeliveryPromise, VmRemovalExplainsOnlyFramesThatAFaultHeldUntilThen) {
 TEST_F(DeliveryPromise, PartitionExcusesOnlyFramesThatItBlockedForAWholeTimeout) {
   add_interval("partition", 1, 2, {{"sources", {"h1"}}, {"destinations", {"h0"}}});
   EXPECT_EQ(judge(drop_between(1, 2, {})), (Counts{{"unexplained_loss", 100}}));
-  add_interval("partition", 4, 9, {{"sources", {"h1"}}, {"destinations", {"h0"}}});
-  EXPECT_EQ(judge(drop_between(4, 9, {})), (Counts{{"unexplained_loss", 478}}));
+  add_interval("partition", 3, 9.1, {{"sources", {"h1"}}, {"destinations", {"h0"}}});
+  EXPECT_EQ(judge(drop_between(3, 9.1, {})), (Counts{{"unexplained_loss", 588}}));
   EXPECT_EQ(report_["excused_loss_by_fault"], (Json{{"partition", 22}}));
 }
 
@@ -791,7 +791,7 @@ TEST_F(DeliveryPromise, StallExcusesOnlyFramesThatTimedOutOrFoundTheQueueFull) {
   EXPECT_EQ(judge(drop_between(1, 2, {kDelivered})), Counts());
   EXPECT_EQ(report_["excused_loss_by_fault"], (Json{{"guest_stall", 3000}}));
   get_stream()["fps"] = 100;
-  add_interval("guest_stall", 4, 7, {{"vm", "b"}});
+  add_interval("guest_stall", 4, 8.1, {{"vm", "b"}});
   EXPECT_EQ(judge(drop_between(1, 2, {kDelivered})), Counts());
 }
 

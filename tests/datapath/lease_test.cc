@@ -183,10 +183,10 @@ TEST_F(Lease, ASilentHoldersFormatClosesOnlyAfterItsLastGrantAndThePacketLifetim
   EXPECT_EQ(fleet.get_counter(1, Counter::kDropFormatMismatch), 1);
 }
 
-TEST_F(Lease, AFrameForASilentPeerIsDroppedAndCountedAfterSixSeconds) {
+TEST_F(Lease, AFrameForASilentPeerIsDroppedAndCountedAfterTheHoldTime) {
   forward_link.blocked_formats = wire::kAllFormats;
   send_frame();
-  fleet.advance(5900ms);
+  fleet.advance(6400ms);
   EXPECT_TRUE(fleet.get_engine(0).has_held_frames());
   fleet.advance(400ms);
   EXPECT_FALSE(fleet.get_engine(0).has_held_frames());

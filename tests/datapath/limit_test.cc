@@ -75,8 +75,8 @@ TEST_F(BroadcastLimit, ADetachedGuestEarnsAtMostTheHoldTime) {
   fleet.advance(60s);
   sender.guest_state = datapath::GuestState::kAttached;
   queue_broadcasts(1000);
-  // The burst, 6 s, and at most two intervals of the idle check.
-  EXPECT_THAT(1000 - poll_until_empty(), ::testing::AllOf(::testing::Ge(615), ::testing::Le(621)));
+  // The burst, 6.5 s, and at most two intervals of the idle check.
+  EXPECT_THAT(1000 - poll_until_empty(), ::testing::AllOf(::testing::Ge(665), ::testing::Le(671)));
 }
 
 TEST_F(BroadcastLimit, FramesThatWaitedForAPausedWorkerPass) {

@@ -177,7 +177,7 @@ TEST_F(MoveTest, ADeadOldHostCostsOneTimeoutAndNoFrameThatItDidNotHave) {
   isolate_host(kOldHost);
   migrate_guest();
   fleet.advance(1ms);
-  exchange_frames(new_port, 41, 100ms);
+  exchange_frames(new_port, 46, 100ms);
   expect_all_delivered();
 
   const Buffer late_frame = old_port.make_frame(peer.mac, 100, 0);
@@ -195,7 +195,7 @@ TEST_F(MoveTest, FramesThatWaitForADeadOldHostGoToTheNewOne) {
   send_to_vm();
   fleet.advance(500ms);
   set_guest_running(new_port, true);
-  fleet.advance(4100ms);
+  fleet.advance(4600ms);
   expect_all_delivered();
 }
 
@@ -281,7 +281,7 @@ TEST_F(MoveTest, FramesThatReachTheOldHostAfterTheCutAreDiscardedAlsoAfterACrash
   fleet.send_frame(peer, late_frame);
   migrate_guest();
   fleet.advance(1ms);
-  for (int count = 0; count < 41; ++count, fleet.advance(100ms)) {
+  for (int count = 0; count < 46; ++count, fleet.advance(100ms)) {
     send_to_vm();
   }
   fleet.restart_host(kNewHost);
@@ -315,7 +315,7 @@ TEST_F(MoveTest, AFrameFromAFurtherAddressThatFollowsTheCutIsDiscardedToo) {
   const Buffer late_frame = send_from_further_address(50);
   migrate_guest();
   fleet.advance(1ms);
-  for (size_t size = 51; size <= 91; ++size, fleet.advance(100ms)) {
+  for (size_t size = 51; size <= 96; ++size, fleet.advance(100ms)) {
     inbound_frames.push_back(send_from_further_address(size));
   }
   fleet.restart_host(kNewHost);
@@ -352,7 +352,7 @@ TEST_F(MoveTest, AFrameFromASharedAddressThatFollowsTheCutIsDiscardedToo) {
       fleet.sent_datagrams.rbegin(), fleet.sent_datagrams.rend(), &Datagram::is_tenant_frame);
   migrate_guest();
   fleet.advance(1ms);
-  for (size_t size = 51; size <= 91; ++size, fleet.advance(100ms)) {
+  for (size_t size = 51; size <= 96; ++size, fleet.advance(100ms)) {
     inbound_frames.push_back(send_from_shared_address(peer, size));
   }
   fleet.inject_datagram(late_datagram);
@@ -441,7 +441,7 @@ TEST_F(MoveTest, ATooBigReplyThatNobodyWillPullBecomesAnEventAtOnce) {
   set_connected(kOldHost, kNewHost, false);
   set_connected(kPeerHost, kNewHost, false);
   migrate_guest();
-  fleet.advance(4100ms);
+  fleet.advance(4600ms);
   fleet.send_frame(old_port, old_port.make_frame(peer.mac, 1500));
   fleet.advance(100ms);
   set_connected(kOldHost, kNewHost, true);

@@ -11,7 +11,7 @@ GUEST_RECOVERY_NS = SECOND_NS // 10
 # A sender must have left a dead path or a filtered port after this time.
 DETECTION_NS = 2 * SECOND_NS
 # The shortest documented timeout that discards frames is 4 s, for a move's old host.
-MIN_TIMEOUT_NS = int(3.4 * SECOND_NS)
+MIN_TIMEOUT_NS = 4 * SECOND_NS
 RETIREMENT_NS = SECOND_NS
 SLOW_RETIREMENT_NS = 6 * SECOND_NS
 MTU_RISE_NS = 3 * SECOND_NS

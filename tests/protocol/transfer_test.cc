@@ -162,7 +162,7 @@ TEST(MoveTimerTest, RepeatsFewRequestsInALargeNetworkAndStillTimesOut) {
   for (timer.poll(now, kVmCount); timer.get_waited() < kMoveTimeout; timer.poll(now, kVmCount)) {
     now = timer.get_deadline(kVmCount);
   }
-  EXPECT_LE(timer.get_attempt(), 10);
+  EXPECT_LE(timer.get_attempt(), 12);
   EXPECT_LE(now - start_time, kMoveTimeout + 1s);
 }
 
