@@ -36,13 +36,38 @@ std::map<uint64_t, FdbEntry> find_departing_entries(const NetworkView& view,
   return entries;
 }
 
+bool is_learning(const VxlanNetwork& network) {
+  return network.vxlan_device.settings.get_integer(IFLA_VXLAN_LEARNING) != 0;
+}
+
+/// The VXLAN device's entry for a VM on the host `address`. A learning device discards the frames
+/// that contradict a permanent entry, so it gets one that follows the VM's frames.
+FdbEntry make_vm_entry(const NetworkView& view, const VxlanNetwork& network, uint64_t mac,
+                       uint32_t address) {
+  FdbEntry entry = {network.vxlan_device.ifindex, mac, address};
+  if (!is_learning(network)) {
+    return entry;
+  }
+  entry.kind = FdbEntry::Kind::kLearned;
+  entry.is_movable = true;
+  // The kernel can learn of an arrival before the inventory has it.
+  if (const auto next = view.next_address_by_mac.find(mac);
+      next != view.next_address_by_mac.end() &&
+      std::ranges::any_of(network.fdb_entries, [&](const FdbEntry& present) {
+        return present.mac == mac && present.remote_address == next->second && present.is_movable;
+      })) {
+    entry.remote_address = next->second;
+  }
+  return entry;
+}
+
 std::vector<FdbEntry> list_expected_entries(const NetworkView& view, const VxlanNetwork& network) {
   const int tunnel_ifindex = network.vxlan_device.ifindex;
   const std::map<uint64_t, FdbEntry> departing_entries = find_departing_entries(view, network);
   std::vector<FdbEntry> entries;
   std::set<uint32_t> flood_addresses;
   for (const auto& [mac, address] : view.remote_address_by_mac) {
-    entries.push_back({tunnel_ifindex, mac, address});
+    entries.push_back(make_vm_entry(view, network, mac, address));
     if (departing_entries.contains(mac)) {
       entries.push_back(departing_entries.at(mac));
     } else if (!view.departing_macs.contains(mac)) {
@@ -99,7 +124,11 @@ void plan_network(const HostView& host, const NetworkView& view, const VxlanNetw
     const Link* port = bridge::find_link(network.guest_ports, entry.ifindex);
     return FdbChange{action, entry, port != nullptr ? port->name : network.vxlan_device.name};
   };
-  std::set<FdbEntry> surplus_entries(network.fdb_entries.begin(), network.fdb_entries.end());
+  std::set<FdbEntry> surplus_entries;
+  for (FdbEntry entry : network.fdb_entries) {
+    entry.is_unanswered = false;
+    surplus_entries.insert(std::move(entry));
+  }
   // The unicast MAC addresses whose entry an addition replaces, in the VXLAN device or the bridge.
   std::set<std::pair<uint64_t, bool>> replaced_keys;
   for (const FdbEntry& entry : list_expected_entries(view, network)) {
@@ -114,9 +143,18 @@ void plan_network(const HostView& host, const NetworkView& view, const VxlanNetw
     };
     if (present != surplus_entries.end() && ignore_device(*present) == entry) {
       surplus_entries.erase(present);
-    } else {
-      plan.changes.push_back(make_change(FdbChange::Action::kAdd, entry));
+      continue;
     }
+    // Linux does not let `extern_learn` replace the state of an entry that was added without it.
+    for (auto other = surplus_entries.lower_bound({entry.ifindex, entry.mac, 0});
+         entry.remote_address && entry.is_movable && other != surplus_entries.end() &&
+         other->ifindex == entry.ifindex && other->mac == entry.mac;
+         ++other) {
+      if (!other->is_movable) {
+        plan.changes.push_back(make_change(FdbChange::Action::kRemove, *other));
+      }
+    }
+    plan.changes.push_back(make_change(FdbChange::Action::kAdd, entry));
   }
   for (const FdbEntry& entry : surplus_entries) {
     if (replaced_keys.contains({entry.mac, entry.remote_address.has_value()})) {
@@ -130,7 +168,9 @@ void plan_network(const HostView& host, const NetworkView& view, const VxlanNetw
       }
     } else if (entry.remote_address && !host.fleet_addresses.contains(*entry.remote_address)) {
       plan.foreign_removals.push_back(removal);
-    } else if (entry.kind != FdbEntry::Kind::kLearned || is_outdated(host, view, entry)) {
+    } else if (entry.kind != FdbEntry::Kind::kLearned ||
+               (entry.remote_address && entry.is_movable && is_learning(network)) ||
+               is_outdated(host, view, entry)) {
       plan.changes.push_back(removal);
     }
   }
@@ -237,10 +277,13 @@ void set_host_macs(Netlink& netlink, const HostView& view, std::span<const Vxlan
 std::string format_fdb_change(const FdbChange& change) {
   const FdbEntry& entry = change.entry;
   const char* addition_verb = entry.mac == 0 ? "append" : "replace";
+  const char* tunnel_state = entry.kind == FdbEntry::Kind::kLearned && entry.is_movable
+                                 ? "self dynamic extern_learn dst "
+                                 : "self permanent dst ";
   return fmt::format("fdb {} {} dev {} {}",
                      change.action == FdbChange::Action::kAdd ? addition_verb : "del",
                      common::format_mac(entry.mac), change.device_name,
-                     entry.remote_address ? "self permanent dst " + format_destination(entry)
+                     entry.remote_address ? tunnel_state + format_destination(entry)
                      : entry.is_movable   ? "master static"
                                           : "master static sticky");
 }

@@ -106,6 +106,9 @@ HostView build_host_view(const schema::InventorySpec& inventory, const std::stri
     }
     if (address != view.address) {
       network.remote_address_by_mac[vm.mac()] = address;
+      if (vm.next_host_address() != 0 && vm.next_host_address() != view.address) {
+        network.next_address_by_mac[vm.mac()] = vm.next_host_address();
+      }
       if (!managed_addresses.contains(vm.host_address())) {
         network.unconfirmed_vms[vm.mac()] = vm.interface();
       }

@@ -28,6 +28,8 @@ struct NetworkView {
   std::vector<LocalVm> local_vms;
   /// A VM whose move is armed is at its old host, unless that is this one.
   std::map<uint64_t, uint32_t> remote_address_by_mac;
+  /// The new hosts of the armed moves between two other hosts.
+  std::map<uint64_t, uint32_t> next_address_by_mac;
   /// The VMs whose move from this host is armed. They are both local and remote.
   std::set<uint64_t> departing_macs;
   /// The interface names of the remote VMs whose arrival no host has reported: those of an

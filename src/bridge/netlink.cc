@@ -183,6 +183,8 @@ int append_fdb_entry(nl_msg* message, void* entries) {
   if (attributes[NDA_DST] != nullptr || attributes[NDA_NH_ID] != nullptr) {
     const bool is_ipv4 = attributes[NDA_DST] != nullptr && nla_len(attributes[NDA_DST]) == 4;
     entry.remote_address = is_ipv4 ? ntohl(nla_get_u32(attributes[NDA_DST])) : 0;
+    entry.is_movable = (neighbor->ndm_flags & NTF_EXT_LEARNED) != 0 &&
+                       (neighbor->ndm_state & (NUD_PERMANENT | NUD_NOARP)) == 0;
     entry.has_overrides =
         !is_ipv4 || attributes[NDA_PORT] != nullptr || attributes[NDA_VNI] != nullptr;
     for (const uint16_t type : {NDA_DST, NDA_PORT, NDA_VNI, NDA_IFINDEX}) {
@@ -216,6 +218,10 @@ int send_fdb_request(nl_sock* socket, int type, int flags, const FdbEntry& entry
   neighbor.ndm_state = entry.remote_address ? NUD_PERMANENT : NUD_NOARP;
   neighbor.ndm_flags =
       entry.remote_address ? NTF_SELF : NTF_MASTER | (entry.is_movable ? 0 : NTF_STICKY);
+  if (entry.remote_address && entry.kind == FdbEntry::Kind::kLearned) {
+    neighbor.ndm_state = NUD_REACHABLE;
+    neighbor.ndm_flags |= NTF_EXT_LEARNED;
+  }
   const uint64_t mac = htobe64(entry.mac << 16);
   nl_msg* message = nlmsg_alloc_simple(type, flags);
   nlmsg_append(message, &neighbor, sizeof neighbor, NLMSG_ALIGNTO);

@@ -68,6 +68,7 @@ struct FdbEntry {
   /// Of a learned entry: the address has sent frames since a frame last went to it.
   bool is_unanswered = false;
   /// Of a bridge's entry: it is not sticky, so a frame from `mac` on another port moves it there.
+  /// Of a VXLAN device's learned entry: it has `extern_learn`, so it moves but does not expire.
   bool is_movable = false;
   /// The attributes beside an IPv4 address by which Linux tells two destinations apart.
   std::map<uint16_t, std::string> destination_attributes;

@@ -62,10 +62,12 @@ void Arrival::apply_batch(const wire::TransferBatch& batch) {
   }
   for (const wire::TransferBatch::ReceivedFrame& received : batch.received_frames()) {
     const std::optional<ValidatedFrame> frame = parse_frame(received.data(), wire::kMaxFrameSize);
-    if (frame && (received.is_signal() || !is_late(*frame, received.sender_mac()))) {
-      moves_.ports.deliver(*vm_.port, moves_.ports.copy_frame(*frame));
-    } else {
+    if (!frame || (!received.is_signal() && is_late(*frame, received.sender_mac()))) {
       ++moves_.engine.counters[kDropLateAfterMove];
+    } else if (!moves_.is_unmanaged_broadcast(vm_, frame->bytes, received.sender_mac()) ||
+               moves_.shared.broadcast_copies.admit_copy(vm_.key, frame->bytes, /*is_pulled=*/true,
+                                                         moves_.engine.now)) {
+      moves_.ports.deliver(*vm_.port, moves_.ports.copy_frame(*frame));
     }
   }
   HoldPool& pool = moves_.engine.hold_pool;
@@ -102,6 +104,7 @@ void Arrival::update_transfer() {
   protocol::Location location = vm_.placement.get_current();
   if (auto request = reader_.poll_request(moves_.engine.now)) {
     wire::MoveMessage message = make_move_message(vm_, nullptr, reader_.get_timer().get_attempt());
+    request->set_pairs_broadcasts(true);
     *message.mutable_pull_request() = std::move(*request);
     moves_.send_message(location.previous_host, std::move(message));
   }

@@ -104,9 +104,13 @@ void ControlHandler::handle_packet(const InboundPacket& packet, wire::Bytes fram
     if (message->type == MessageType::kLeaseReply && message->is_granted) {
       lease_releases_.record_held_lease(packet.source, message->format);
     }
-    if (message->type == MessageType::kLeaseReply && peer->is_unmanaged()) {
-      tables_.learn_adoption(*peer,
-                             protocol::parse_payload<paths::Status>(*message).managed_revision());
+    if (message->type == MessageType::kLeaseReply &&
+        peer->is_unmanaged() != message->is_unmanaged &&
+        protocol::get_request_time(*message) >= peer->get_session().get_answered_until()) {
+      const auto status = protocol::parse_payload<paths::Status>(*message);
+      tables_.learn_owner(
+          *peer, message->is_unmanaged,
+          message->is_unmanaged ? status.unmanaged_revision() : status.managed_revision());
     }
     peer->on_agent_message(*message);
     peer->on_reply(*message);
@@ -330,7 +334,7 @@ void ControlHandler::run_deferred() {
       ControlMessage reply =
           request.type == MessageType::kLeaseRequest
               ? responder_.answer_lease(inbound, request, arrived_at, context_.now,
-                                        context_.is_unmanaged ? 0 : tables_.get_revision())
+                                        tables_.get_revision(), context_.is_unmanaged)
               : responder_.answer_format_fence(inbound, request, context_.now);
       if (request.type == MessageType::kLeaseRequest) {
         lease_releases_.complete_lease_reply(source, request, reply);

@@ -7,6 +7,8 @@ namespace {
 
 /// The guest's new host has to get the first batch before it gives up on this one.
 constexpr protocol::Duration kPortTimeout = protocol::kMoveTimeout / 4;
+/// The documented interval of `overlay-adopt sync`, and a second for it to run.
+constexpr protocol::Duration kSyncTimeout = std::chrono::seconds(6);
 constexpr protocol::Duration kShaperPollInterval = std::chrono::milliseconds(1);
 
 }  // namespace
@@ -72,12 +74,19 @@ bool Departure::may_send(wire::Ipv4Address host) const {
   if (host == 0 || host == moves_.get_address()) {
     return false;
   }
+  const Peer* peer = moves_.tables.find_peer(host);
+  if (uses_routes(peer)) {
+    return has_lease(host) || has_lease(0);
+  }
   // A host without routes follows the tables.
-  return uses_routes(moves_.tables.find_peer(host)) ? has_lease(host) || has_lease(0)
-                                                    : vm_.placement.get_listed().host != vm_.host;
+  return peer->is_unmanaged() ? moves_.engine.now < sync_deadline_
+                              : sync_deadline_ == protocol::kNever;
 }
 
 void Departure::write_status(wire::TransferStatus& status) {
+  if (vm_.placement.get_listed().host == vm_.host) {
+    sync_deadline_ = std::min(sync_deadline_, moves_.engine.now + kSyncTimeout);
+  }
   outgoing_.report_drains(status);
   for (const auto& [mac, member] : vm_.network->vms) {
     if (!member->placement.is_settled()) {
@@ -122,6 +131,11 @@ void Departure::update_transfer() {
     // A drain can queue a too-big reply, which must be in the batch that reports the drain.
     write_status(*batch.mutable_status());
     for (const ReceiveQueue::Frame& frame : moves_.ports.take_queued_frames(*vm_.port)) {
+      // Release 0.3.0 would deliver it beside its own copy.
+      if (has_started() && !writer_.get_state().request().pairs_broadcasts() &&
+          moves_.is_unmanaged_broadcast(vm_, frame.bytes, frame.sender)) {
+        continue;
+      }
       wire::TransferBatch::ReceivedFrame& received = *batch.add_received_frames();
       received.set_data(frame.bytes.data(), frame.bytes.size());
       received.set_sender_mac(frame.sender);

@@ -40,6 +40,7 @@ bool uses_routes(const Peer* peer) {
 
 wire::LaneSet MoveContext::advance_flush(wire::Ipv4Address host, Flush& flush) {
   Peer* peer = flush.flushed_lanes == wire::kAllLanes ? nullptr : tables.find_peer(host);
+  flush.needs_probe = true;
   // A proof from a peer that this boot has never sent to would cost a lease for nothing.
   const protocol::RuntimeRecord& record = *engine.config.runtime_record;
   if (peer == nullptr || (flush.sent_at == protocol::kNever && !peer->has_state() &&
@@ -77,6 +78,15 @@ void MoveContext::release_frames_for(const Vm& vm) {
   if (vm.peer != nullptr) {
     vm.peer->take_frames(is_for_vm, released);
   }
+}
+
+bool MoveContext::is_unmanaged_broadcast(const Vm& vm, wire::Bytes frame,
+                                         wire::MacAddress sender) const {
+  if (!wire::is_multicast(wire::load_mac(frame.data()))) {
+    return false;
+  }
+  const Vm* source = tables.find_vm({vm.key.vni, sender != 0 ? sender : wire::load_mac(&frame[6])});
+  return source != nullptr && source->peer != nullptr && source->peer->is_unmanaged();
 }
 
 void MoveContext::publish_event(wire::Ipv4Address sender, wire::MoveMessage message) {

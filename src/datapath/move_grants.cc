@@ -60,8 +60,10 @@ bool MoveGrants::admits_frame(wire::Ipv4Address sender, const Vm& source, const 
     // Every other VM gets a copy of its own.
     return role == PortRole::kCurrent && placement.is_settled();
   }
-  if (!uses_routes(moves_.tables.find_peer(sender))) {
-    return !is_shared || role == PortRole::kCurrent;
+  if (const Peer* peer = moves_.tables.find_peer(sender); !uses_routes(peer)) {
+    // An unmanaged host may not flood to the VM's new host yet.
+    return !is_shared || role == PortRole::kCurrent ||
+           (role == PortRole::kDeparted && peer->is_unmanaged());
   }
   const wire::Grant& grant = get_grant(destination, source.key.mac);
   // The VM was on this port when it last settled.

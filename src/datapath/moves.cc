@@ -184,6 +184,7 @@ void Moves::follow_tables() {
       }
     }
   }
+  unmanaged_senders_.follow_tables();
   if (!std::exchange(changed_vnis_, {}).empty()) {
     notices_.follow_tables(moving_vms_);
     request_update();
@@ -327,6 +328,11 @@ void Moves::answer_location(wire::Ipv4Address sender, const wire::MoveMessage& m
 }
 
 void Moves::dispatch_message(wire::Ipv4Address sender, const wire::MoveMessage& message) {
+  if (message.has_pulled_until() && sender == moves_.get_address()) {
+    unmanaged_senders_.on_pulled({message.vni(), message.vm().mac()},
+                                 protocol::read_time(message.pulled_until()));
+    return;
+  }
   if (message.has_location_reply()) {
     notices_.on_reply(sender, message);
     // The guest has not arrived on its next host, so it has not run elsewhere since it ran here.
@@ -373,6 +379,7 @@ void Moves::update_moves() {
   if (engine.config.worker_index == 0) {
     notices_.send_notices();
   }
+  unmanaged_senders_.send_requests();
   for (auto& [key, port] : ports_) {
     port.update_moves();
   }
@@ -400,6 +407,14 @@ void Moves::save(state::Engine& saved, HeldFrameCodec& codec) {
   apply_events();
   backlog_token_.reset();
   request_update();
+  unmanaged_senders_.save(saved);
+  for (const auto& [vni, network] : moves_.tables.get_networks()) {
+    for (const auto& [host, time] : network->departure_times) {
+      if (time > moves_.engine.now - kMaxHoldTime) {
+        (*saved.mutable_departure_times())[uint64_t{vni} << 32 | host] = protocol::write_time(time);
+      }
+    }
+  }
   for (auto& [key, port] : ports_) {
     if (!empty()) {
       state::MovingPort& saved_port = *saved.add_moving_ports();
@@ -417,6 +432,12 @@ void Moves::restore(const state::Engine& saved, HeldFrameCodec& codec) {
         "'overlayctl wait --moves'");
   }
   load_record();
+  unmanaged_senders_.restore(saved);
+  for (const auto& [key, time] : saved.departure_times()) {
+    if (Network* network = moves_.tables.find_network(key >> 32)) {
+      network->departure_times[static_cast<wire::Ipv4Address>(key)] = protocol::read_time(time);
+    }
+  }
   // A guest that has just stopped did run under the previous process.
   for (const auto& [key, port] : moves_.ports.get_all()) {
     port->has_had_guest = true;

@@ -7,6 +7,7 @@
 #include "datapath/message_handler.h"
 #include "datapath/move_notices.h"
 #include "datapath/moving_port.h"
+#include "datapath/unmanaged_senders.h"
 
 namespace overlay::datapath {
 
@@ -36,6 +37,12 @@ class Moves final : public VmListener, public MessageHandler {
   /// Returns MoveGrants::admits_frame(), and tells `sender` of a refusal.
   bool admit_frame(wire::Ipv4Address sender, const Vm& source, const Vm& destination,
                    wire::Bytes frame, bool is_shared);
+  /// For a frame that the rules allow to the moving `destination`. Returns false if it is to be
+  /// delivered now.
+  bool take_inbound_frame(const Vm& source, const Vm& destination, wire::Bytes frame) {
+    return source.peer != nullptr && source.peer->is_unmanaged() &&
+           unmanaged_senders_.take_frame(source.host, destination, frame);
+  }
   /// `sender` takes `vm` to be elsewhere than this host does. Whichever knows less is told.
   /// `vm` may be null.
   void on_misdirected_frame(wire::Ipv4Address sender, const Vm* vm);
@@ -85,6 +92,7 @@ class Moves final : public VmListener, public MessageHandler {
   Transmitter& transmitter_;
   MoveGrants grants_{moves_};
   MoveNotices notices_{moves_, grants_};
+  UnmanagedSenders unmanaged_senders_{moves_};
   std::set<VmKey> moving_vms_;
   std::map<VmKey, MovingPort> ports_;
   /// The networks of which a VM has changed since follow_tables().

@@ -67,6 +67,10 @@ void MovingPort::on_message(wire::Ipv4Address sender, const wire::MoveMessage& m
   }
   if (message.has_requested_lanes() && get_role() == PortRole::kCurrent && may_have_guest(vm_)) {
     on_request(message);
+  } else if (message.has_pull_until() && arrival_ && sender == moves_.get_address()) {
+    if (!pending_pulls_.contains(message.pull_until())) {
+      pending_pulls_[message.pull_until()] = arrival_->get_reader().request_sync();
+    }
   } else if (message.has_chunk() && arrival_) {
     arrival_->on_chunk(message.chunk());
   } else if (message.has_pull_request() && departure_) {
@@ -149,6 +153,19 @@ void MovingPort::answer_request(const wire::MoveMessage& request, wire::LaneSet 
   }
 }
 
+void MovingPort::answer_pulls() {
+  std::erase_if(pending_pulls_, [&](const auto& entry) {
+    const auto& [time, sync_token] = entry;
+    const bool is_synced = !arrival_ || arrival_->is_synced(sync_token);
+    if (is_synced) {
+      wire::MoveMessage reply = make_move_message(vm_, nullptr, 0);
+      reply.set_pulled_until(time);
+      moves_.send_message(moves_.get_address(), std::move(reply));
+    }
+    return is_synced;
+  });
+}
+
 void MovingPort::update_moves() {
   locate_guest();
   if (get_role() == PortRole::kCurrent && may_have_guest(vm_)) {
@@ -163,6 +180,7 @@ void MovingPort::update_moves() {
     }
     return is_synced;
   });
+  answer_pulls();
   if (arrival_) {
     arrival_->update_transfer();
   }

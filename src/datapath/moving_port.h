@@ -41,6 +41,7 @@ class MovingPort {
   /// True if the sender may have rebooted since `request`, and got a lease from the old host before
   /// that knew of the move. A grant would cut off the frames under that lease.
   bool may_be_of_earlier_boot(const wire::MoveMessage& request) const;
+  void answer_pulls();
   void on_request(const wire::MoveMessage& request);
   /// Grants `lanes`, unless the source may have moved or rebooted since `request`.
   void answer_request(const wire::MoveMessage& request, wire::LaneSet lanes);
@@ -53,6 +54,8 @@ class MovingPort {
   std::optional<Departure> departure_;
   /// By source: the requests that wait for the old host's frames.
   std::map<wire::MacAddress, PendingRequest> pending_requests_;
+  /// By `pull_until`: the sync tokens of the workers' requests.
+  std::map<int64_t, uint64_t> pending_pulls_;
   /// The last time at which the guest is known not to have arrived on another host.
   protocol::Time confirmed_at_ = protocol::kDistantPast;
   /// Every frame that the guest had written before this time has been read.

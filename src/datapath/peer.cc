@@ -44,6 +44,13 @@ Peer::Peer(Context& context, Transmitter& transmitter, PeerSchedule& schedule, c
       large_frames_(context, session_, lanes_),
       resend_log_(context, session_) {}
 
+void Peer::set_unmanaged(bool is_unmanaged) {
+  schema::Host host;
+  host.set_unmanaged(is_unmanaged);
+  host.set_underlay_mtu(unmanaged_mtu_);
+  configure(host);
+}
+
 void Peer::configure(const schema::Host& host) {
   if (std::exchange(is_unmanaged_, host.unmanaged()) != host.unmanaged()) {
     kernel_frames_end_ = is_unmanaged_ ? kNever : context_.now + protocol::kSilenceDuration;
@@ -396,7 +403,7 @@ void Peer::on_uplink_error(const UplinkError& error,
     }
   } else if (request && (request->type == MessageType::kLeaseRequest || session_.is_unleased())) {
     session_.on_port_unreachable(*request, context_.now);
-    unleased_gate_.on_probe_answer(protocol::get_request_time(*request));
+    unleased_gate_.on_probe_reply(protocol::get_request_time(*request), context_.now);
     schedule_now();
   } else if (session_.request_heartbeat(error.format, context_.now)) {
     schedule_now();
@@ -550,6 +557,15 @@ protocol::LaneSet Peer::get_flushed_lanes(Flush& flush) {
     transmitter_.flush();
     context_.update_time();
     flush.sent_at = context_.now;
+  }
+  if (const Time sent_at = std::min(flush.sent_at, session_.get_last_sent());
+      flush.needs_probe && session_.is_unleased() &&
+      !unleased_gate_.are_frames_drained(sent_at, context_.now)) {
+    context_.update_time();
+    if (unleased_gate_.poll_drain_probe(sent_at, context_.now)) {
+      send_unleased_probe();
+    }
+    return context_.config.dscp_classes.get_covered_buckets(flush.flushed_lanes);
   }
   for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
     if (protocol::has_lane(flush.holding_lanes | flush.flushed_lanes, lane)) {

@@ -34,6 +34,8 @@ struct Flush {
   /// The lanes that still hold some of them, and those that are proven.
   protocol::LaneSet holding_lanes = 0;
   protocol::LaneSet flushed_lanes = 0;
+  /// Toward an unmanaged host, UnleasedGate::are_frames_drained() stands in for the proof.
+  bool needs_probe = false;
 };
 
 /// The frames to and from one host. send() is the fast path: two comparisons admit a frame. Any
@@ -45,6 +47,8 @@ class alignas(64) Peer final : private protocol::RequestSink {
 
   /// Call when the host's entry or the context's policy changes.
   void configure(const schema::Host& host);
+  /// Overrides that field of the host's entry.
+  void set_unmanaged(bool is_unmanaged);
   void apply_policy();
 
   wire::Ipv4Address get_address() const { return address_; }

@@ -446,6 +446,9 @@ void Pipeline::forward_broadcast(Vm& source, const ValidatedFrame& frame) {
 [[gnu::always_inline]] inline void Pipeline::deliver_allowed_frame(const Vm& source,
                                                                    const Vm& destination,
                                                                    wire::Bytes frame) {
+  if (destination.is_moving && moves.take_inbound_frame(source, destination, frame)) [[unlikely]] {
+    return;
+  }
   // The guest's new host tells a late frame by the grant of its VM.
   if (destination.is_moving && destination.port->is_departed &&
       wire::load_mac(&frame[6]) != source.key.mac) [[unlikely]] {

@@ -10,6 +10,7 @@
 #include <memory>
 #include <mutex>
 
+#include "datapath/broadcast_copies.h"
 #include "wire/move_message.h"
 
 namespace overlay::datapath {
@@ -37,6 +38,8 @@ class SharedMoveState {
   uint64_t get_published_count() const { return published_count_; }
   /// True if every worker has applied `count` events. Each gets work when that may have changed.
   bool is_applied(uint64_t count) const;
+
+  BroadcastCopies broadcast_copies;
 
  private:
   struct Worker {

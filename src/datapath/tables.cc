@@ -20,7 +20,7 @@ void Tables::apply(const schema::TableUpdate& update, VmListener& listener) {
   }
 
   bool have_peers_changed = !removals.removed_hosts().empty();
-  for (const schema::Host& host : update.hosts()) {
+  for (schema::Host host : update.hosts()) {
     if (host.address() == context_.config.address) {
       set_unmanaged(host.unmanaged());
       continue;
@@ -30,6 +30,7 @@ void Tables::apply(const schema::TableUpdate& update, VmListener& listener) {
       peer = std::make_unique<Peer>(context_, transmitter_, schedule_, *this, host.address());
       have_peers_changed = true;
     }
+    host.set_unmanaged(has_missed_hand_back(host.address()) || host.unmanaged());
     have_peers_changed |= peer->is_unmanaged() != host.unmanaged();
     peer->configure(host);
   }
@@ -289,11 +290,30 @@ bool Tables::has_local_further_addresses() const {
   });
 }
 
-void Tables::learn_adoption(Peer& peer, uint64_t revision) {
-  if (revision > revision_) {
-    peer.configure({});
-    link_peers();
+bool Tables::has_missed_hand_back(wire::Ipv4Address address) const {
+  const protocol::RecordKey key = {protocol::RecordKind::kHandBack, address};
+  const std::optional<uint64_t> revision =
+      protocol::decode_number(context_.config.runtime_record->find_entry(key));
+  if (revision && *revision <= revision_) {
+    context_.config.runtime_record->erase_entry(key);
   }
+  return revision > revision_;
+}
+
+void Tables::learn_owner(Peer& peer, bool is_unmanaged, uint64_t revision) {
+  if (revision <= revision_ || peer.is_unmanaged() == is_unmanaged) {
+    return;
+  }
+  // After a hand-back the peer's overlayd may stop, so the next process could not ask it.
+  const protocol::RecordKey key = {protocol::RecordKind::kHandBack, peer.get_address()};
+  if (is_unmanaged) {
+    context_.config.runtime_record->put_entry(
+        key, protocol::encode_number(static_cast<int64_t>(revision)));
+  } else {
+    context_.config.runtime_record->erase_entry(key);
+  }
+  peer.set_unmanaged(is_unmanaged);
+  link_peers();
 }
 
 void Tables::link_peers() {
@@ -318,6 +338,12 @@ void Tables::set_unmanaged(bool is_unmanaged) {
     // The kernel decodes no aliases, and a notice makes a sender stop using them.
     for (const auto& [address, peer] : peers_) {
       peer->send_stage_notices();
+      // A cookie makes idle workers ask too, so that they need no controller to learn of this.
+      for (uint8_t worker = 0; worker < wire::kMaxWorkerCount && context_.policy.is_joined;
+           ++worker) {
+        peer->send_stage_notice(worker, protocol::make_path_id(wire::kOldFormat, 0),
+                                {context_.config.incarnation, protocol::write_time(context_.now)});
+      }
     }
     return;
   }

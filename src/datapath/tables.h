@@ -83,8 +83,8 @@ class Tables {
   }
   /// Keeps a new location, which a host has announced, until the tables supersede it.
   void learn_location(VmKey key, const protocol::Location& location, VmListener& listener);
-  /// `peer` is managed at `revision`. If the tables are older, that counts until they next list it.
-  void learn_adoption(Peer& peer, uint64_t revision);
+  /// The tables of `peer` say so at `revision`. If this host's are older, that overrides them.
+  void learn_owner(Peer& peer, bool is_unmanaged, uint64_t revision);
 
   [[gnu::always_inline]] Vm* find_vm(VmKey key) const {
     const auto entry = vm_index_.find(key, KeyHash()(key));
@@ -121,6 +121,7 @@ class Tables {
   }
 
   uint64_t get_revision() const { return revision_; }
+  const auto& get_networks() const { return networks_; }
   const auto& get_peers() const { return peers_; }
   const schema::WitnessList& get_witness_list() const { return witness_list_; }
   void update_members(Network& network) const;
@@ -137,6 +138,8 @@ class Tables {
   };
 
   void update_boot_revision();
+  /// True if the host `address` has reported a hand-back that is newer than the tables.
+  bool has_missed_hand_back(wire::Ipv4Address address) const;
   /// Lists what a snapshot removes.
   schema::TableUpdate get_removals(const schema::TableUpdate& snapshot) const;
   void remove_entries(const schema::TableUpdate& update, VmListener& listener);

@@ -142,7 +142,8 @@ bool Responder::expire_fences(InboundPaths& inbound, const ControlMessage& reque
 }
 
 ControlMessage Responder::answer_lease(InboundPeer& peer, const ControlMessage& request,
-                                       Time arrived_at, Time now, uint64_t managed_revision) {
+                                       Time arrived_at, Time now, uint64_t revision,
+                                       bool is_unmanaged) {
   const Format format = request.format;
   InboundPaths& inbound = peer.get_worker(request.worker, now).paths;
   bool is_granted = false;
@@ -162,7 +163,8 @@ ControlMessage Responder::answer_lease(InboundPeer& peer, const ControlMessage& 
   paths::Status status;
   inbound.add_last_deliveries(status, now);
   status.set_has_earlier_epoch(epoch.is_unsettled() && peer.has_earlier_epoch(epoch, now));
-  status.set_managed_revision(epoch.is_receiver_unmanaged() ? managed_revision : 0);
+  status.set_managed_revision(epoch.is_receiver_unmanaged() && !is_unmanaged ? revision : 0);
+  status.set_unmanaged_revision(is_unmanaged ? revision : 0);
   ControlMessage reply = make_reply(peer, request, now, std::move(status));
   reply.is_granted = is_granted;
   return reply;

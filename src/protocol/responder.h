@@ -49,9 +49,10 @@ class Responder {
   void on_overload(Time now) { overloaded_at_ = now; }
   /// Call these once every packet that arrived before `arrived_at` has been processed, in every
   /// format. A fence then discards nothing that had arrived, and an idle time is true.
-  /// `managed_revision` is the revision of this host's tables, or 0 if they call it unmanaged.
+  /// `revision` is that of this host's tables, and `is_unmanaged` what they say of it.
   wire::ControlMessage answer_lease(InboundPeer& peer, const wire::ControlMessage& request,
-                                    Time arrived_at, Time now, uint64_t managed_revision = 0);
+                                    Time arrived_at, Time now, uint64_t revision = 0,
+                                    bool is_unmanaged = false);
   wire::ControlMessage answer_path_fence(InboundPeer& peer, const wire::ControlMessage& request,
                                          Time now) const;
   /// Release 0.2.0 asks for a fence of all paths of a format.

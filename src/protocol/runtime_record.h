@@ -40,6 +40,7 @@ enum class RecordKind : uint8_t {
   kProvisionalTables = 17,
   kFenceRequest = 20,
   kUnleasedSender = 21,
+  kHandBack = 27,
   kInboundAliases = 40,
   kSocketGuest = 60,
   kDeviceNamespace = 61,

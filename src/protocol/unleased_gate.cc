@@ -14,6 +14,8 @@ constexpr Duration kReplyTimeout = 200ms;
 constexpr Duration kProbeInterval = 2s;
 /// An unmanaged host behind a firewall answers no probe, and P7 allows a frame 10 ms.
 constexpr Duration kProbeTimeout = 5ms;
+/// Bounds what one slow answer adds to the timeouts of the next probe.
+constexpr Duration kMaxRoundTrip = 400ms;
 /// The monotonic clock starts at the boot. What the previous boot requested is not recorded.
 constexpr Time kBootTime = {};
 
@@ -44,7 +46,7 @@ bool UnleasedGate::proves_no_fence(const paths::Status& status, Time request_tim
 }
 
 void UnleasedGate::on_lease_reply(const paths::Status& status, Time request_time, Time now) {
-  on_probe_answer(request_time);
+  on_probe_reply(request_time, now);
   if (request_time < opened_at_) {
     return;
   }
@@ -70,7 +72,30 @@ bool UnleasedGate::poll_probe(bool has_held_frames, Time now) {
     return false;
   }
   probed_at_ = now;
-  probe_timeout_at_ = now + kProbeTimeout;
+  probe_timeout_at_ = now + kProbeTimeout + 2 * round_trip_;
+  return true;
+}
+
+void UnleasedGate::on_probe_reply(Time request_time, Time now) {
+  if (request_time > replied_until_) {
+    replied_until_ = request_time;
+    round_trip_ = std::min(now - request_time, kMaxRoundTrip);
+  }
+  on_probe_answer(request_time);
+}
+
+bool UnleasedGate::are_frames_drained(Time sent_at, Time now) const {
+  // The probe takes another path than the frames, so they get kProbeTimeout more than it needed.
+  return now >= sent_at + (replied_until_ > sent_at ? kProbeTimeout + round_trip_
+                                                    : kReplyTimeout + 2 * round_trip_);
+}
+
+bool UnleasedGate::poll_drain_probe(Time sent_at, Time now) {
+  // It is not repeated, because Linux limits the rate of its ICMP errors.
+  if (std::max(drain_probed_at_, replied_until_) > sent_at) {
+    return false;
+  }
+  drain_probed_at_ = now;
   return true;
 }
 

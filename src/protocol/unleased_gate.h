@@ -45,7 +45,15 @@ class UnleasedGate {
   Time get_probe_time() const;
   /// Call while the gate is open. Returns true if a lease request is due.
   bool poll_probe(bool has_held_frames, Time now);
+  /// The peer's kernel or overlayd has answered the request of `request_time`.
+  void on_probe_reply(Time request_time, Time now);
+  /// The same for a timeout, or an answer that the previous process has got.
   void on_probe_answer(Time request_time);
+  /// True if the unleased frames up to `sent_at` are taken to have arrived: a later probe has been
+  /// answered, or has timed out.
+  bool are_frames_drained(Time sent_at, Time now) const;
+  /// Call while are_frames_drained() is false. Returns true if a lease request is due.
+  bool poll_drain_probe(Time sent_at, Time now);
   Time get_answered_at() const { return answered_at_; }
   /// True if frames must wait for the answer to a probe.
   bool is_awaiting_probe(Time now) const {
@@ -72,6 +80,10 @@ class UnleasedGate {
   Time probed_at_ = kDistantPast;
   Time answered_at_ = kDistantPast;
   Time probe_timeout_at_ = kNever;
+  Time drain_probed_at_ = kDistantPast;
+  /// The last request that the peer has answered, and how long that took.
+  Time replied_until_ = kDistantPast;
+  Duration round_trip_{};
   bool may_have_fences_;
   bool has_reply_ = false;
   bool is_open_ = false;

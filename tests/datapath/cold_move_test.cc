@@ -42,12 +42,15 @@ class ColdMove : public ::testing::Test {
   }
 
   /// Moves the VM, and tells the sender only after some broadcasts and `neighbor_update`.
-  void move_vm(const schema::TableUpdate& neighbor_update) {
+  void move_vm(const schema::TableUpdate& neighbor_update, bool hands_over = false) {
     const schema::TableUpdate relocation = make_relocation(new_port, kNewHost);
     fleet.get_engine(kNewHost).apply_tables(relocation);
     send_broadcasts();
     fleet.apply_tables(neighbor_update);
     fleet.advance(100ms);
+    if (hands_over) {
+      fleet.hand_over(kSenderHost);
+    }
     fleet.apply_tables(relocation);
     send_broadcasts();
     fleet.advance(1s);
@@ -80,6 +83,11 @@ TEST_F(ColdMove, RepeatsNoBroadcastIfTheNeighborHasMovedAway) {
 
 TEST_F(ColdMove, RepeatsNoBroadcastIfTheNeighborWasRemoved) {
   move_vm(make_removal(neighbor));
+  expect_all_delivered();
+}
+
+TEST_F(ColdMove, RepeatsNoBroadcastIfTheSenderHandsOverBetweenTheTwoChanges) {
+  move_vm(make_relocation(neighbor, kOtherHost), /*hands_over=*/true);
   expect_all_delivered();
 }
 

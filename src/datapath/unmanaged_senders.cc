@@ -1,0 +1,122 @@
+#include "datapath/unmanaged_senders.h"
+
+namespace overlay::datapath {
+
+UnmanagedSenders::~UnmanagedSenders() {
+  for (auto& [key, stream] : streams_) {
+    moves_.engine.hold_pool.clear(stream.queue, kDropUnknownDestination);
+  }
+}
+
+bool UnmanagedSenders::has_old_host(const Vm* vm) const {
+  return vm != nullptr && vm->port != nullptr && vm->host == moves_.get_address() &&
+         vm->placement.get_current().previous_host != 0;
+}
+
+bool UnmanagedSenders::take_frame(wire::Ipv4Address sender, const Vm& destination,
+                                  wire::Bytes frame) {
+  if (!has_old_host(&destination)) {
+    return false;
+  }
+  Context& engine = moves_.engine;
+  const ValidatedFrame validated = ValidatedFrame::from_bytes(frame);
+  const bool is_broadcast = wire::is_multicast(validated.destination);
+  const auto [entry, is_new] = streams_.try_emplace({destination.key, sender, is_broadcast});
+  Stream& stream = entry->second;
+  if (stream.is_open) {
+    return is_broadcast && !moves_.shared.broadcast_copies.admit_copy(
+                               destination.key, frame, /*is_pulled=*/false, engine.now);
+  }
+  if (is_new) {
+    stream.started_at = engine.now;
+    moves_.schedule_update(engine.now);
+  }
+  ++engine.counters[kHeld];
+  engine.hold_pool.push(
+      stream.queue,
+      engine.hold_pool.allocate(validated, destination.encapsulation, destination.key, engine.now));
+  return true;
+}
+
+void UnmanagedSenders::release_frames(const Vm* vm, Stream& stream) {
+  HoldPool& pool = moves_.engine.hold_pool;
+  stream.is_open = true;
+  if (vm == nullptr || vm->port == nullptr) {
+    pool.clear(stream.queue, kDropUnknownDestination);
+    return;
+  }
+  while (!stream.queue.empty()) {
+    HeldFrame* held = pool.pop(stream.queue);
+    const ValidatedFrame frame = ValidatedFrame::from_bytes(held->get_bytes());
+    if (!wire::is_multicast(frame.destination) ||
+        moves_.shared.broadcast_copies.admit_copy(vm->key, frame.bytes, /*is_pulled=*/false,
+                                                  held->enqueued_at)) {
+      moves_.ports.deliver(*vm->port, moves_.ports.copy_frame(frame));
+    }
+    pool.free(held);
+  }
+  moves_.ports.flush();
+}
+
+void UnmanagedSenders::on_pulled(VmKey vm, protocol::Time time) {
+  for (auto entry = streams_.lower_bound({vm, 0, false});
+       entry != streams_.end() && std::get<VmKey>(entry->first) == vm; ++entry) {
+    if (!entry->second.is_open && entry->second.started_at <= time) {
+      release_frames(moves_.tables.find_vm(vm), entry->second);
+    }
+  }
+}
+
+void UnmanagedSenders::follow_tables() {
+  for (auto entry = streams_.begin(); entry != streams_.end();) {
+    if (const Vm* vm = moves_.tables.find_vm(std::get<VmKey>(entry->first)); has_old_host(vm)) {
+      ++entry;
+    } else {
+      release_frames(vm, entry->second);
+      entry = streams_.erase(entry);
+    }
+  }
+}
+
+void UnmanagedSenders::send_requests() {
+  for (auto& [key, stream] : streams_) {
+    if (stream.is_open) {
+      continue;
+    }
+    if (stream.timer.poll(moves_.engine.now)) {
+      wire::MoveMessage request =
+          make_move_message(*moves_.tables.find_vm(std::get<VmKey>(key)), nullptr, 0);
+      request.set_pull_until(protocol::write_time(stream.started_at));
+      moves_.send_message(moves_.get_address(), std::move(request));
+    }
+    moves_.schedule_update(stream.timer.get_deadline());
+  }
+}
+
+void UnmanagedSenders::save(state::Engine& saved) const {
+  for (const auto& [key, stream] : streams_) {
+    for (const HeldFrame* frame = stream.queue.front(); frame != nullptr; frame = frame->next) {
+      state::UnmanagedFrame& saved_frame = *saved.add_unmanaged_frames();
+      saved_frame.mutable_destination()->set_vni(frame->owner.vni);
+      saved_frame.mutable_destination()->set_mac(frame->owner.mac);
+      saved_frame.set_sender(std::get<wire::Ipv4Address>(key));
+      saved_frame.set_data(frame->get_bytes().data(), frame->size);
+    }
+  }
+}
+
+void UnmanagedSenders::restore(const state::Engine& saved) {
+  for (const state::UnmanagedFrame& saved_frame : saved.unmanaged_frames()) {
+    const wire::Bytes frame(reinterpret_cast<const uint8_t*>(saved_frame.data().data()),
+                            saved_frame.data().size());
+    protocol::check_state(
+        frame.size() >= wire::kEthernetHeaderSize && frame.size() <= wire::kMaxFrameSize,
+        "unmanaged host's frame");
+    const VmKey key = {saved_frame.destination().vni(), saved_frame.destination().mac()};
+    if (const Vm* vm = moves_.tables.find_vm(key)) {
+      take_frame(saved_frame.sender(), *vm, frame);
+    }
+  }
+}
+
+}  // namespace overlay::datapath

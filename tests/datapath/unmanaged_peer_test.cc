@@ -1,0 +1,314 @@
+// A kernel VXLAN host beside a move, and senders whose tables miss a change of the owner.
+#include <vector>
+
+#include "protocol/move_steps.h"
+#include "tests/datapath/pair_test.h"
+
+namespace overlay::testing {
+namespace {
+
+using datapath::GuestState;
+using ::testing::IsEmpty;
+
+constexpr int kPeerHost = 0;
+constexpr int kOldHost = 1;
+constexpr int kNewHost = 2;
+constexpr uint16_t kKernelPort = 49152;
+
+/// Makes `destination` a kernel for `source`: it answers a Geneve packet with an ICMP error, which
+/// deliver_errors() injects after `delay`.
+class KernelLink {
+ public:
+  KernelLink(TestFleet& fleet, int source, int destination) : fleet_(fleet) {
+    fleet.get_link(source, destination).filter = [this](Datagram& datagram) {
+      if (datagram.format == kGeneve) {
+        errors_.emplace(fleet_.now() + delay, datagram);
+      } else if (datagram.is_tenant_frame()) {
+        const wire::Bytes frame = datagram.decode_header().frame;
+        frames.emplace(fleet_.now() + delay, Buffer(frame.begin(), frame.end()));
+      }
+      return false;
+    };
+  }
+
+  void deliver_errors() {
+    while (!errors_.empty() && errors_.begin()->first <= fleet_.now()) {
+      const auto error = errors_.extract(errors_.begin());
+      if (sends_errors) {
+        fleet_.inject_error(datapath::UplinkError::Kind::kPortUnreachable, error.mapped());
+      }
+    }
+  }
+
+  Duration delay = 100us;
+  bool sends_errors = true;
+  /// By arrival time.
+  std::multimap<Time, Buffer> frames;
+
+ private:
+  TestFleet& fleet_;
+  std::multimap<Time, Datagram> errors_;
+};
+
+/// A VM is armed to move from kOldHost to kNewHost.
+class ArmedMove : public ::testing::Test {
+ protected:
+  ArmedMove() {
+    set_guest_running(new_port, false);
+    entry.set_vni(kVni);
+    entry.set_mac(old_port.mac);
+    entry.set_host_address(get_address(kOldHost));
+    protocol::arm_move(entry, get_address(kNewHost), /*is_ordered=*/true, revision + 1);
+    fleet.apply_tables(make_update());
+  }
+
+  schema::TableUpdate make_update() {
+    schema::TableUpdate update;
+    update.set_revision(++revision);
+    *update.add_vms() = entry;
+    return update;
+  }
+
+  void set_guest_running(TestVm& port, bool is_running) {
+    port.guest_state = is_running ? GuestState::kAttached : GuestState::kDetached;
+    port.is_stalled = !is_running;
+    fleet.get_engine(port.host).update_guest_state(port.port_id);
+  }
+
+  void migrate_guest() {
+    set_guest_running(old_port, false);
+    set_guest_running(new_port, true);
+  }
+
+  schema::MoveProgress get_progress() {
+    return fleet.get_engine(kNewHost).get_move_reports().at(0).progress();
+  }
+
+  void expect_all_delivered() const {
+    EXPECT_TRUE(new_port.received_frames == sent_frames)
+        << new_port.received_frames.size() << " of " << sent_frames.size();
+  }
+
+  TestFleet fleet{3, STAGE_LEGACY};
+  TestVm& peer = fleet.add_vm(kPeerHost);
+  TestVm& new_port = fleet.add_vm(kNewHost);
+  TestVm& old_port = fleet.add_vm(kOldHost, {}, kVni, new_port.mac);
+  schema::Vm entry;
+  uint64_t revision = 1;
+  std::vector<Buffer> sent_frames;
+};
+
+class UnmanagedPeer : public ArmedMove {
+ protected:
+  UnmanagedPeer() {
+    fleet.apply_tables(make_host_update(kPeerHost, /*is_unmanaged=*/true, revision));
+    fleet.get_host(kPeerHost).is_paused = true;
+    advance_time(1s);
+  }
+
+  void advance_time(Duration duration) {
+    for (const Time end = fleet.now() + duration; fleet.now() < end; fleet.advance(500us)) {
+      old_link.deliver_errors();
+      new_link.deliver_errors();
+    }
+  }
+
+  void record_arrival() {
+    migrate_guest();
+    advance_time(50ms);
+    ASSERT_TRUE(protocol::advance_move(entry, {get_progress()}));
+    fleet.apply_tables(make_update());
+  }
+
+  /// The kernel of kPeerHost sends one frame to each of `hosts`.
+  void send_from_kernel(wire::MacAddress destination, const std::vector<int>& hosts) {
+    sent_frames.push_back(peer.make_frame(destination, 100, sent_frames.size()));
+    for (const int host : hosts) {
+      Datagram datagram = encapsulate_frame(kPeerHost, host, kVxlan, kVni, sent_frames.back());
+      datagram.source_port = kKernelPort;
+      fleet.inject_datagram(datagram);
+    }
+  }
+
+  void send_stream(wire::MacAddress destination, const std::vector<int>& hosts) {
+    for (int count = 0; count < 25; ++count, advance_time(1ms)) {
+      send_from_kernel(destination, hosts);
+    }
+  }
+
+  /// Returns the time from the arrival until the first frame from kNewHost reaches the kernel.
+  Duration send_across_move() {
+    for (TestVm* port : {&old_port, &new_port}) {
+      for (int count = 0; count < 20; ++count, advance_time(1ms)) {
+        sent_frames.push_back(port->make_frame(peer.mac, 100, sent_frames.size()));
+        fleet.send_frame(*port, sent_frames.back());
+      }
+      migrate_guest();
+    }
+    const Time arrived_at = fleet.now() - 20ms;
+    advance_time(1s);
+    std::multimap<Time, Buffer> arrivals = old_link.frames;
+    arrivals.insert(new_link.frames.begin(), new_link.frames.end());
+    std::vector<Buffer> frames;
+    for (const auto& [time, frame] : arrivals) {
+      frames.push_back(frame);
+    }
+    EXPECT_TRUE(frames == sent_frames) << frames.size() << " of " << sent_frames.size();
+    return new_link.frames.empty() ? Duration::max() : new_link.frames.begin()->first - arrived_at;
+  }
+
+  KernelLink old_link{fleet, kOldHost, kPeerHost};
+  KernelLink new_link{fleet, kNewHost, kPeerHost};
+};
+
+TEST_F(UnmanagedPeer, TheOldHostPassesOnItsFramesForOneSyncInterval) {
+  record_arrival();
+  advance_time(5500ms);
+  send_stream(new_port.mac, {kOldHost});
+  send_stream(wire::kBroadcastMac, {kOldHost});
+  advance_time(1s);
+  expect_all_delivered();
+  EXPECT_GE(get_progress(), schema::MOVE_PROGRESS_RETIRED);
+}
+
+TEST_F(UnmanagedPeer, DirectFramesFollowThoseThroughTheOldHost) {
+  record_arrival();
+  send_stream(new_port.mac, {kOldHost});
+  send_from_kernel(new_port.mac, {kOldHost});
+  send_stream(new_port.mac, {kNewHost});
+  expect_all_delivered();
+}
+
+TEST_F(UnmanagedPeer, WaitingDirectFramesSurviveAHandover) {
+  record_arrival();
+  send_from_kernel(new_port.mac, {kOldHost});
+  fleet.get_host(kOldHost).is_paused = true;
+  send_stream(new_port.mac, {kNewHost});
+  ASSERT_THAT(new_port.received_frames, IsEmpty());
+  fleet.hand_over(kNewHost);
+  fleet.get_host(kOldHost).is_paused = false;
+  advance_time(200ms);
+  expect_all_delivered();
+}
+
+TEST_F(UnmanagedPeer, ADeadOldHostCostsNoDirectFrame) {
+  record_arrival();
+  fleet.get_host(kOldHost).is_paused = true;
+  send_stream(new_port.mac, {kNewHost});
+  advance_time(4200ms);
+  expect_all_delivered();
+}
+
+TEST_F(UnmanagedPeer, ABroadcastArrivesOnceWhicheverHostsItIsFloodedTo) {
+  record_arrival();
+  send_stream(wire::kBroadcastMac, {kOldHost});
+  send_stream(wire::kBroadcastMac, {kOldHost, kNewHost});
+  send_stream(wire::kBroadcastMac, {kNewHost});
+  advance_time(100ms);
+  expect_all_delivered();
+}
+
+TEST_F(UnmanagedPeer, TheNewHostsFramesFollowThoseOnASlowPath) {
+  old_link.delay = 80ms;
+  EXPECT_LT(send_across_move(), 110ms);
+}
+
+TEST_F(UnmanagedPeer, TheDrainOfAFastPathIsShort) { EXPECT_LT(send_across_move(), 25ms); }
+
+TEST_F(UnmanagedPeer, TheDrainOfAHostWithoutIcmpErrorsTimesOut) {
+  old_link.delay = 80ms;
+  old_link.sends_errors = false;
+  EXPECT_LT(send_across_move(), 250ms);
+}
+
+TEST_F(ArmedMove, ASenderThatMissedTheAdoptionWaitsForTheRoundTripOfASlowPath) {
+  fleet.get_engine(kPeerHost).apply_tables(make_host_update(kOldHost, /*is_unmanaged=*/true, 1));
+  {
+    KernelLink link(fleet, kPeerHost, kOldHost);
+    link.delay = 50ms;
+    fleet.advance(4s);
+    fleet.send_frame(peer, peer.make_frame(old_port.mac));
+    fleet.advance(50ms);
+    link.deliver_errors();
+    fleet.get_link(kPeerHost, kOldHost).filter = nullptr;
+  }
+  for (const int host : {kOldHost, kNewHost}) {
+    fleet.get_link(host, kPeerHost).blocked_formats = wire::kAllFormats;
+  }
+  migrate_guest();
+  fleet.advance(10s);
+  ASSERT_EQ(get_progress(), schema::MOVE_PROGRESS_RETIRED);
+  fleet.get_link(kOldHost, kPeerHost) = {.delays = {50ms, 50ms}};
+  for (int count = 0; count < 100; ++count, fleet.advance(1ms)) {
+    sent_frames.push_back(peer.make_frame(old_port.mac, 100, sent_frames.size()));
+    fleet.send_frame(peer, sent_frames.back());
+  }
+  fleet.get_link(kNewHost, kPeerHost).blocked_formats = 0;
+  fleet.advance(1s);
+  expect_all_delivered();
+}
+
+/// Host 0 has tables of revision 1, and misses the hand-back of host 1 in revision 2.
+class UnknownHandBack : public ::testing::Test {
+ protected:
+  UnknownHandBack() { fleet.apply_tables(make_host_update(1, /*is_unmanaged=*/false, 1)); }
+
+  void send_frames(int count) {
+    for (; count > 0; --count, fleet.advance(10ms)) {
+      fleet.send_frame(sender, sender.make_frame(receiver.mac));
+    }
+  }
+
+  void hand_back_host() {
+    fleet.get_engine(1).apply_tables(make_host_update(1, /*is_unmanaged=*/true, 2));
+    fleet.advance(500ms);
+  }
+
+  /// overlayd on host 1 stops, and its kernel has to get the next frames at once.
+  void expect_kernel_gets_frames() {
+    fleet.get_host(1).is_paused = true;
+    KernelLink link(fleet, 0, 1);
+    send_frames(500);
+    EXPECT_EQ(link.frames.size(), 500);
+  }
+
+  TestFleet fleet{2, STAGE_LEGACY};
+  TestVm& sender = fleet.add_vm(0);
+  TestVm& receiver = fleet.add_vm(1);
+};
+
+TEST_F(UnknownHandBack, AnActiveSenderNeedsNoLeaseAfterwards) {
+  send_frames(10);
+  hand_back_host();
+  expect_kernel_gets_frames();
+}
+
+TEST_F(UnknownHandBack, AnIdleSenderNeedsNoLeaseAfterwards) {
+  hand_back_host();
+  expect_kernel_gets_frames();
+}
+
+TEST_F(UnknownHandBack, TheSenderRemembersItAcrossAHandover) {
+  send_frames(10);
+  hand_back_host();
+  fleet.hand_over(0);
+  expect_kernel_gets_frames();
+}
+
+TEST_F(UnknownHandBack, TheSenderUsesLeasesAgainAfterTheNextAdoption) {
+  send_frames(10);
+  hand_back_host();
+  fleet.get_engine(1).apply_tables(make_host_update(1, /*is_unmanaged=*/false, 3));
+  send_frames(10);
+  fleet.hand_over(0);
+  receiver.received_frames.clear();
+  // Only frames under a lease are sent again.
+  fleet.get_link(0, 1).blocked_formats = wire::kAllFormats;
+  send_frames(30);
+  fleet.get_link(0, 1).blocked_formats = 0;
+  fleet.advance(2s);
+  EXPECT_EQ(receiver.received_frames.size(), 30);
+}
+
+}  // namespace
+}  // namespace overlay::testing
