@@ -1,6 +1,6 @@
 # A QEMU 7.2 guest loses its network for good if the new host's overlayd restarts at the switchover
 
-Status: open. Severity 2. Found by an independent model tester of tenants and moves.
+Status: fixed. Severity 2. Found by an independent model tester of tenants and moves.
 
 **Trigger:** overlayd on the new host crashes and restarts at once. The migration completes before the incoming QEMU's 1 s
 reconnection timer expires.
@@ -14,4 +14,10 @@ delivered and the guest's as `drop_spoofed_source`. A further migration repaired
 src/io/vhost/virtqueue.cc:59 selects the 10-byte header, and every frame is shifted by 2 bytes. The QEMU patch "vhost-user: Fix
 the virtio features negotiation flaw" (December 2022) appears to address this; no newer QEMU was tried.
 
-**Test:** `tests/regression/tenants/qemu-switchover-without-backend.py`, an expected failure.
+**Fix:** If a front end sets no driver feature at all, the backend infers the header size and mergeable buffers from the receive queue: the
+alignment of its used ring, and the size of the latest buffer. That also covers a guest that negotiates while `overlayd` is down.
+Passing the features on with the move would not.
+
+**Cost:** It is an inference. A driver with a page-aligned used ring that has posted no buffer yet is still taken for a legacy one without features.
+
+**Tests:** `tests/regression/tenants/qemu-switchover-without-backend.py`, `VhostPortTest.Infers*`, `FeaturelessVhostPortTest`.

@@ -30,7 +30,7 @@ void TestGuest::open_connection(const std::filesystem::path& socket_path) {
 void TestGuest::attach_device(const std::filesystem::path& socket_path) {
   open_connection(socket_path);
   send_request(Request::kSetOwner);
-  send_request(Request::kSetFeatures, get_object_bytes(features_));
+  send_request(Request::kSetFeatures, get_object_bytes(reported_features_));
   const auto base = reinterpret_cast<uint64_t>(memory_.get());
   const struct {
     uint64_t count;

@@ -40,6 +40,8 @@ class TestGuest {
   /// `poller` runs the backend.
   explicit TestGuest(io::Poller& poller, uint64_t features = kModernFeatures);
 
+  /// The next attach_device() reports none of the driver's features.
+  void forget_features() { reported_features_ = vhost::kFeatureProtocolFeatures; }
   void open_connection(const std::filesystem::path& socket_path);
   /// Connects, and sets up both queues with whatever the rings hold.
   void attach_device(const std::filesystem::path& socket_path);
@@ -84,6 +86,7 @@ class TestGuest {
 
   io::Poller& poller_;
   uint64_t features_;
+  uint64_t reported_features_ = features_;
   common::FileDescriptor memory_file_ = create_memory_file(kMemorySize);
   io::Mapping memory_ = io::map_shared_file(memory_file_.get(), kMemorySize);
   std::array<common::FileDescriptor, vhost::kQueueCount> kicks_;

@@ -86,6 +86,37 @@ TEST_F(LegacyVhostPortTest, DropsAFrameThatExceedsTheBufferAndKeepsTheBuffer) {
   EXPECT_EQ(port_->take_output_discards().frame_count, 0);
 }
 
+TEST_F(VhostPortTest, InfersMergeableBuffersIfTheFrontEndHasLostTheFeatures) {
+  guest_.post_buffers(8, {1536});
+  guest_.forget_features();
+  restart_port();
+  expect_forwarding();
+  const Buffer jumbo = make_frame(9000);
+  EXPECT_EQ(send_batch(*port_, {jumbo}), 1);
+  EXPECT_THAT(guest_.take_received_frames(), ElementsAre(jumbo));
+}
+
+TEST_F(VhostPortTest, InfersUnmergeableBuffersIfTheFrontEndHasLostTheFeatures) {
+  guest_.post_buffers(8, {1530});
+  guest_.forget_features();
+  restart_port();
+  expect_forwarding();
+  EXPECT_EQ(send_batch(*port_, {make_frame(2000)}), 1);
+  EXPECT_EQ(get_counter(*port_, "drop_buffer_too_small"), 1);
+}
+
+class FeaturelessVhostPortTest : public VhostPortTest {
+ protected:
+  FeaturelessVhostPortTest() : VhostPortTest(vhost::kFeatureProtocolFeatures) {}
+};
+
+TEST_F(FeaturelessVhostPortTest, KeepsTheShortHeader) {
+  expect_forwarding();
+  guest_.post_buffers(1, {10, 1518});
+  restart_port();
+  expect_forwarding();
+}
+
 TEST_F(VhostPortTest, DisabledTransmitQueueIsDrainedWithoutForwarding) {
   const auto set_enabled = [&](uint32_t is_enabled) {
     guest_.send_request(Request::kSetRingEnable,

@@ -149,6 +149,7 @@ void Backend::create_queues() {
     return;
   }
   if (session_->is_queue_running(kReceiveQueue)) {
+    session_->restore_lost_features();
     receive_queue_.emplace(session_->get_memory(), session_->get_queue(kReceiveQueue),
                            session_->get_features(), receive_counters_);
     watch_kicks(kReceiveQueue, callbacks_.on_state_changed);

@@ -101,6 +101,12 @@ bool Session::is_queue_running(uint32_t queue_index) const {
   return queue.kick && (queue.enabled || (features_ & kFeatureProtocolFeatures) == 0);
 }
 
+void Session::restore_lost_features() {
+  if ((features_ & ~kFeatureLogAll) == kFeatureProtocolFeatures) {
+    features_ |= Virtqueue::infer_features(memory_, queues_[kReceiveQueue]);
+  }
+}
+
 MessageHeader Session::get_header() const {
   MessageHeader header;
   std::memcpy(&header, message_.data(), sizeof(header));

@@ -8,7 +8,7 @@
 
 namespace overlay::io::vhost {
 
-/// One front end's connection, and the configuration that it has sent. It accesses no ring.
+/// One front end's connection, and the configuration that it has sent. It writes to no ring.
 class Session {
  public:
   explicit Session(common::FileDescriptor connection) : connection_(std::move(connection)) {}
@@ -21,6 +21,11 @@ class Session {
   /// Applies and answers a complete message. No Virtqueue may refer to the session meanwhile.
   /// Throws if the message is invalid.
   void handle_message();
+
+  /// QEMU 7.2 forgets the features that its guest negotiates, or brings from a migration, while no
+  /// backend is connected, and later sets none. This replaces them with what the receive queue
+  /// shows. That queue must be started.
+  void restore_lost_features();
 
   int get_connection() const { return connection_.get(); }
   uint64_t get_features() const { return features_; }

@@ -80,6 +80,39 @@ void Virtqueue::prefault_rings(const GuestMemory& memory, const QueueConfig& con
   }
 }
 
+uint64_t Virtqueue::infer_features(const GuestMemory& memory, const QueueConfig& receive_config) {
+  constexpr uint64_t kLegacyRingAlignment = 4096;
+  constexpr uint32_t kUntaggedFrameSize = 1514;
+  constexpr uint32_t kTaggedFrameSize = 1518;
+  const Rings rings = locate_rings(memory, receive_config);
+  // A legacy driver must use this alignment, and a modern one may.
+  const bool may_be_legacy = receive_config.used_address % kLegacyRingAlignment == 0;
+  const size_t mask = receive_config.size - 1;
+  const auto* header = reinterpret_cast<const RingHeader*>(rings.available.data());
+  const uint16_t head = load_once(
+      reinterpret_cast<const uint16_t*>(header + 1)[(load_once(header->index) - 1) & mask]);
+  const Descriptor latest_buffer =
+      load_descriptor(reinterpret_cast<const Descriptor*>(rings.descriptors.data())[head & mask]);
+  uint32_t size = latest_buffer.size;
+  const bool is_indirect = (latest_buffer.flags & kDescriptorIndirect) != 0;
+  if (const uint8_t* table = memory.find_range(latest_buffer.address)
+                                 .translate_buffer(latest_buffer.address, sizeof(Descriptor));
+      is_indirect && table != nullptr) {
+    std::memcpy(&size, table + offsetof(Descriptor, size), sizeof(size));
+  }
+  const auto is_for_one_frame = [size](uint32_t header_size) {
+    return size == header_size || size == header_size + kUntaggedFrameSize ||
+           size == header_size + kTaggedFrameSize;
+  };
+  // A driver without features must give the short header a descriptor of its own.
+  if (may_be_legacy && (size == 0 || is_for_one_frame(kLegacyNetHeaderSize))) {
+    return 0;
+  }
+  const bool can_merge = !is_indirect && (latest_buffer.flags & kDescriptorNext) == 0 &&
+                         !is_for_one_frame(kNetHeaderSize);
+  return kFeatureVersion1 | (can_merge ? kFeatureMergeableBuffers : 0);
+}
+
 bool Virtqueue::enable_kicks() {
   set_used_flags(0);
   order_store_before_load();

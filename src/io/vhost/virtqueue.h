@@ -63,6 +63,10 @@ class Virtqueue {
   /// Creates the page table entries of the rings without accessing them.
   static void prefault_rings(const GuestMemory& memory, const QueueConfig& config);
 
+  /// The features that decide the frame format, as far as the driver's receive queue shows them.
+  /// 0 if it is consistent with a legacy driver that has negotiated none.
+  static uint64_t infer_features(const GuestMemory& memory, const QueueConfig& receive_config);
+
   uint16_t get_position() const { return used_index_; }
   /// Requests kicks. Returns false if buffers have become available since the last look.
   bool enable_kicks();
