@@ -28,5 +28,5 @@ Debian's `nftables.conf`. An owned one lasts as long as the process, which is as
 
 ## Limits
 
-A rename of the device, or its return from another namespace, is followed within a second. The host's
+A rename of the device, or its return from another namespace, is followed on the kernel's notification. The host's
 own packet sockets, such as tcpdump's, still see the frames.

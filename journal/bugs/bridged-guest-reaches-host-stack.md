@@ -17,6 +17,6 @@ devices/gateway-bridge-host-stack is the remote case, and its direction (drop at
 **Not chosen, or wrong at first:** Isolating every such bridge. A gateway's device may be on the bridge that carries the host's own address,
 and the host would lose its network.
 
-**Cost:** The rule belongs to the process, so a local guest can still reach the host's stack through its bridge while `overlayd` is down.
+**Cost:** The rule belongs to the process, which left [bridged-guest-reaches-stopped-host](bridged-guest-reaches-stopped-host.md).
 
 **Tests:** `tests/regression/devices/bridged-guest-reaches-host-stack.py`.

@@ -1,6 +1,6 @@
 # A guest on a bridge above its TAP port reaches the host's stack while overlayd is down
 
-Status: open. Severity 1. Found by an independent model tester of ports and uplinks.
+Status: fixed. Severity 1. Found by an independent model tester of ports and uplinks.
 
 **Trigger:** The documented bridge setup, and overlayd stops with SIGTERM. The guest sends UDP to the host's underlay address.
 
@@ -8,4 +8,10 @@ Status: open. Severity 1. Found by an independent model tester of ports and upli
 
 **Cause (from the documents and journal, not traced anew):** The nftables table of `StackIsolation` (src/io/tap/stack_isolation.cc) belongs to the process.
 
-**Test:** `tests/regression/devices/bridged-guest-reaches-stopped-host.py`, an expected failure.
+**Fix:** `PersistentIsolation` repeats the rule for the guest's bridge in the table `overlayd-guests`, which no process owns. Its content follows
+from the devices alone, so a handover needs no state. The owned table stays, because `nft flush ruleset` leaves only that one.
+
+**Cost:** While `overlayd` is down, a flush of the ruleset opens the bridge, and an address that the operator gives the bridge does not work.
+An earlier release does not maintain the table.
+
+**Test:** `tests/regression/devices/bridged-guest-reaches-stopped-host.py`.

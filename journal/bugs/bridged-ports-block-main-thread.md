@@ -14,6 +14,8 @@ each bridged port. The cost is quadratic. One dump a round would do.
 **Fix:** The check lists only the addresses, and no longer all links. With 300 bridged ports the main thread took 27% of a CPU, and `vm set
 --wait` 0.5 to 1 s, in one run on a loaded machine.
 
-**Cost:** That is still more than the 1% of 0.3.0, because each bridged port lists the addresses by itself.
+All ports now share a `LinkTable`, which follows the kernel's notifications. One run then showed 3%, and 0.2 s.
+
+**Cost:** 0.3.0 took 1%.
 
 **Tests:** `tests/regression/devices/bridged-ports-block-main-thread.py`.

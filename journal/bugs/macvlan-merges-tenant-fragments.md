@@ -16,7 +16,7 @@ TAP device, and from all ports of a bridge on which the host has no address.
 **Cost:** a guest on a device in the host's namespace no longer sees the fragments of a multicast datagram that never completes or has over 512. A port holds
 at most 1 MiB and 256 datagrams for 30 s, and loses them in a crash. A stateful firewall on a guest's bridge sees fragments as `untracked`.
 
-**Not covered:** the rules follow a new bridge or bridge port within a second. On a bridge that the host uses, what the guest sends is still tracked.
+**Not covered:** On a bridge that the host uses, what the guest sends is still tracked.
 Adopted bridges keep the tracking that they had under kernel VXLAN, because their firewalls depend on it. Receive packet steering on a TAP device
 makes the reassembly asynchronous, so that two complete datagrams can meet.
 

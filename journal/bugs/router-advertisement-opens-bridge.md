@@ -14,6 +14,6 @@ link-local as the operator's. Ignore autoconfigured addresses, or remember the v
 
 **Fix:** Only an IPv4 address or a permanent global IPv6 address makes a bridge the host's.
 
-**Cost:** A host whose only address on such a bridge is from autoconfiguration loses it.
+**Cost:** That caused [dynamic-address-host-cut-off](dynamic-address-host-cut-off.md), whose fix refines the rule.
 
 **Tests:** `tests/regression/devices/router-advertisement-opens-bridge.py`.

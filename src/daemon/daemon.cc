@@ -556,8 +556,15 @@ void Daemon::send_telemetry() {
   }
 }
 
+void Daemon::follow_devices() {
+  if (host_.data_plane && !handover_.is_active()) {
+    host_.data_plane->follow_devices();
+  }
+}
+
 void Daemon::run_periodic_work() {
   periodic_timer_.start(kPeriodicInterval);
+  link_watch_.update_isolation();
   if (!host_.state.is_saving() && state_file_.can_repair_copy()) {
     host_.state.mark_unsaved();
   }

@@ -8,6 +8,7 @@
 #include "daemon/command_runner.h"
 #include "daemon/controller_client.h"
 #include "daemon/handover_source.h"
+#include "daemon/link_watch.h"
 #include "daemon/metrics_server.h"
 #include "daemon/port_capture.h"
 #include "daemon/provisional_tables.h"
@@ -61,6 +62,7 @@ class Daemon {
   void send_status();
   void send_telemetry();
   void run_periodic_work();
+  void follow_devices();
 
   void collect_notifications();
   void handle_admin_request(const admin::Request& request, const AdminConnection& connection);
@@ -80,6 +82,7 @@ class Daemon {
   io::Poller::Watch signal_watch_;
   WorkerNotifications notifications_;
   std::unique_ptr<MetricsServer> metrics_server_;
+  LinkWatch link_watch_{loop_, [this] { follow_devices(); }};
   // Nothing below may fail for a reason that could have been found before a handover commits.
   HostResources host_;
   StartGate gate_{*host_.record};

@@ -71,6 +71,14 @@ std::string PortTable::check_ports() {
   return error;
 }
 
+void PortTable::follow_devices() {
+  for (const auto& [key, entry] : entries_) {
+    if (entry.vm.port_type() == schema::PORT_TYPE_TAP && entry.port->check_health().error.empty()) {
+      tap_devices_.follow_device(get_tap_owner(entry.vm, entry.network_name), *entry.port);
+    }
+  }
+}
+
 std::vector<datapath::VmKey> PortTable::find_obsolete_ports(const TableSet& tables) const {
   std::vector<datapath::VmKey> obsolete_ports;
   for (const auto& [key, entry] : entries_) {

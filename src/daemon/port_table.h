@@ -43,6 +43,8 @@ class PortTable {
   /// Returns why a port's device carries no traffic, or nothing. A port that can be opened again
   /// becomes obsolete.
   std::string check_ports();
+  /// Follows the devices that still exist to their present names, bridges and namespaces.
+  void follow_devices();
   /// Ports whose VM has left this host or needs a different device.
   std::vector<datapath::VmKey> find_obsolete_ports(const TableSet& tables) const;
   /// The port must be detached. Also removes its socket file or interface.

@@ -1,6 +1,7 @@
 #include "io/netlink.h"
 
 #include <fmt/format.h>
+#include <netlink/msg.h>
 
 #include <stdexcept>
 
@@ -16,6 +17,17 @@ NetlinkSocket open_netlink_socket(int protocol) {
   NetlinkSocket socket(::nl_socket_alloc(), ::nl_socket_free);
   check_netlink_result(::nl_connect(socket.get(), protocol), "create netlink socket");
   return socket;
+}
+
+int receive_messages(nl_sock* socket, std::function<void(nlmsghdr*)> handle_message) {
+  const auto callback = [](nl_msg* message, void* handler) -> int {
+    (*static_cast<decltype(handle_message)*>(handler))(::nlmsg_hdr(message));
+    return NL_OK;
+  };
+  ::nl_socket_modify_cb(socket, NL_CB_VALID, NL_CB_CUSTOM, callback, &handle_message);
+  const int result = ::nl_recvmsgs_default(socket);
+  ::nl_socket_modify_cb(socket, NL_CB_VALID, NL_CB_DEFAULT, nullptr, nullptr);
+  return result;
 }
 
 NetlinkLink query_link(const std::string& interface) {

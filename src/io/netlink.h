@@ -2,6 +2,7 @@
 
 #include <netlink/route/link.h>
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -14,6 +15,8 @@ using NetlinkLink = std::unique_ptr<rtnl_link, decltype(&::rtnl_link_put)>;
 /// Throws std::runtime_error if `result` is a libnl error code.
 void check_netlink_result(int result, std::string_view operation);
 NetlinkSocket open_netlink_socket(int protocol);
+/// Reads one datagram or a whole dump, and returns a libnl error code.
+int receive_messages(nl_sock* socket, std::function<void(nlmsghdr*)> handle_message);
 /// Throws std::runtime_error if the interface does not exist.
 NetlinkLink query_link(const std::string& interface);
 

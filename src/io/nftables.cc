@@ -41,6 +41,15 @@ void put_expression(nl_msg* message, const char* name, const std::function<void(
   });
 }
 
+void put_host_byte_order(nl_msg* message) {
+  struct [[gnu::packed]] {
+    uint8_t type = 0;
+    uint8_t size = sizeof(uint32_t);
+    uint32_t byte_order = 1;
+  } const user_data;
+  ::nla_put(message, NFTA_SET_USERDATA, sizeof user_data, &user_data);
+}
+
 int run_transaction(nl_sock* socket, const std::vector<Message>& commands) {
   std::string batch;
   const auto append_message = [&](const Message& message) {

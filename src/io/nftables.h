@@ -16,6 +16,8 @@ Message make_command(int command, int flags, uint8_t family);
 void put_number(nl_msg* message, int type, uint32_t value);
 void put_nested(nl_msg* message, int type, const std::function<void()>& put_content);
 void put_expression(nl_msg* message, const char* name, const std::function<void()>& put_data);
+/// Tells the nft program that the keys of a new set are in host byte order.
+void put_host_byte_order(nl_msg* message);
 
 /// Runs `commands` atomically, and returns a libnl error code. `socket` must have no sequence
 /// check. After a failure, it may have further errors to read if there are several commands.

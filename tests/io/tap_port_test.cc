@@ -246,6 +246,18 @@ TEST_F(StackIsolationTest, FollowsARenameAndCoversABridge) {
   expect_isolation("bridge");
 }
 
+TEST_F(StackIsolationTest, CoversABridgeBeforeTheNextCheck) {
+  host_.run_shell(
+      "ip link add bridge up address 02:00:00:00:00:99 type bridge; ip link set port master "
+      "bridge\n"
+      "until bridge link | grep -q forwarding; do sleep 0.01; done");
+  ASSERT_EQ(
+      send_batch(*port_,
+                 {PacketBuilder(40).add_udp().add_ipv4().add_ethernet(0x020000000099).build()}),
+      1);
+  host_.run_shell("test $(nstat -asz IpInReceives | awk 'NR == 2 { print $2 }') = 0");
+}
+
 /// Two ports of one host, whose guests have the same address.
 class FragmentIsolationTest : public ::testing::Test {
  protected:
@@ -391,6 +403,19 @@ TEST_F(FragmentIsolationTest, BridgesWithConnectionTrackingReassembleNothing) {
   host_.run_shell(
       "test \"$(nstat -asz IpReasmReqds Ip6ReasmReqds | awk 'NR > 1 { n += $2 } END { print n "
       "}')\" = 0");
+}
+
+TEST_F(FragmentIsolationTest, BridgeReassemblesNothingBeforeTheNextCheck) {
+  attach_guests("ip link add veth{0} up type veth peer name eth0 netns {1}");
+  host_.run_shell(
+      "nft 'add table inet firewall; add chain inet firewall forward "
+      "{ type filter hook forward priority 0; }; add rule inet firewall forward ct state new'\n"
+      "ip link add bridge up type bridge nf_call_iptables 1; ip link set port0 master bridge\n"
+      "until bridge link | grep -q forwarding; do sleep 0.01; done");
+  Buffer fragment = make_fragment(0, 'a');
+  wire::store_mac(fragment.data(), 0x020000000002);
+  send_frame(0, fragment);
+  host_.run_shell("grep -q 'FRAG: inuse 0 memory 0' /proc/net/sockstat");
 }
 
 TEST(TapDeviceTest, RefusesInvalidNames) {

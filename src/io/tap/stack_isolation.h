@@ -2,28 +2,21 @@
 //
 // An nftables rule on the device's ingress marks every frame as PACKET_OTHERHOST, which IPv4, IPv6
 // and ARP discard. Macvlan devices, bridges, tc redirects and packet sockets still pass it on to a
-// guest. The rules are in a table that belongs to this process, so `nft flush ruleset` leaves them,
+// guest. The rules are in tables that belong to this process, so `nft flush ruleset` leaves them,
 // and they last exactly as long as the process can write. See journal/host-stack-isolation.md.
 //
-// A bridge sets the packet type again, so two more rules drop what would pass between the device
-// and a bridge's own interface. If the host has no address on that bridge, it exists only for the
-// guest, and gets the first rule too: the guest's frames enter it through another port. The two
-// rules then drop only frames with the bridge's own address, so that a macvlan device above it
-// works.
+// A bridge sets the packet type again, so further rules drop what would pass between the device and
+// a bridge's own interface. With connection tracking, a bridge also reassembles IP datagrams in
+// queues that all of the host's bridges share, so the device's fragments are exempt from tracking.
+// Both apply from the moment at which the device joins a bridge.
 //
-// With connection tracking, a bridge reassembles IP datagrams in queues that all of the host's
-// bridges share. So the fragments from the device, and from every port of a bridge that exists only
-// for the guest, are exempt from tracking.
+// The guest's own frames enter that bridge through another port. bridge_policy.h decides on those.
 #pragma once
 
-#include <array>
 #include <atomic>
-#include <cstdint>
-#include <map>
 #include <memory>
-#include <optional>
-#include <string>
-#include <vector>
+
+#include "io/tap/isolation_rules.h"
 
 namespace overlay::io::tap {
 
@@ -32,7 +25,7 @@ class StackIsolation {
   StackIsolation() = default;
   StackIsolation(const StackIsolation&) = delete;
   StackIsolation& operator=(const StackIsolation&) = delete;
-  ~StackIsolation() { remove_chains(); }
+  ~StackIsolation();
 
   /// Follows the TAP descriptor `device` through renames, bridges and namespace moves. In another
   /// namespace the stack is the guest's, and no rule applies. Throws std::runtime_error.
@@ -42,29 +35,14 @@ class StackIsolation {
 
  private:
   class Table;
-  using Mac = std::array<uint8_t, 6>;
 
-  struct Chain {
-    uint8_t family;
-    std::string name;
+  struct Rules {
+    std::vector<MarkedInput> inputs;
+    std::set<PortSetElement> elements;
   };
-
-  struct Placement {
-    std::string interface;
-    bool is_bridged = false;
-    std::string guest_bridge;
-    std::optional<Mac> guest_bridge_mac = std::nullopt;
-    /// By ifindex, so that a port that is created again gets a new chain.
-    std::map<int, std::string> untracked_ports = {};
-
-    bool operator==(const Placement&) const = default;
-  };
-
-  void remove_chains();
 
   std::shared_ptr<Table> table_;
-  std::vector<Chain> chains_;
-  Placement placement_;
+  Rules rules_;
   std::atomic<bool> is_in_host_namespace_ = true;
 };
 

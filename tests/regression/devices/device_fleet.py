@@ -377,3 +377,15 @@ def count_ping_replies(source_number, destination_number, request_count=5):
         check=False,
     )
     return output.count("bytes from")
+
+
+def send_router_advertisement(namespace, prefix_address):
+    with enter_namespace(namespace):
+        ifindex = socket.if_nametoindex("eth0")
+    sender = open_socket(namespace, socket.AF_INET6, socket.SOCK_RAW, socket.IPPROTO_ICMPV6)
+    sender.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_MULTICAST_HOPS, 255)
+    header = struct.pack("!BBHBBHII", 134, 0, 0, 64, 0, 0, 0, 0)
+    prefix = struct.pack("!BBBBIII", 3, 4, 64, 0xC0, 86400, 14400, 0)
+    sender.sendto(header + prefix + socket.inet_pton(socket.AF_INET6, prefix_address),
+                  ("ff02::1", 0, 0, ifindex))
+    time.sleep(0.1)

@@ -12,23 +12,11 @@ import socket
 import struct
 import time
 
-from device_fleet import (Fleet, SetupError, count_ping_replies, enter_namespace, format_vm,
-                          get_vm_mac, open_socket, run_command, run_in_private_namespaces)
+from device_fleet import (Fleet, SetupError, count_ping_replies, format_vm, get_vm_mac, open_socket,
+                          run_command, run_in_private_namespaces, send_router_advertisement)
 
 DATAGRAM_COUNT = 10
 ETHER_TYPE = 0x88B6
-
-
-def send_router_advertisement():
-    with enter_namespace("vm1"):
-        ifindex = socket.if_nametoindex("eth0")
-    sender = open_socket("vm1", socket.AF_INET6, socket.SOCK_RAW, socket.IPPROTO_ICMPV6)
-    sender.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_MULTICAST_HOPS, 255)
-    header = struct.pack("!BBHBBHII", 134, 0, 0, 64, 0, 0, 0, 0)
-    prefix = struct.pack("!BBBBIII", 3, 4, 64, 0xC0, 86400, 14400, 0)
-    sender.sendto(header + prefix + socket.inet_pton(socket.AF_INET6, "fd00:1::"),
-                  ("ff02::1", 0, 0, ifindex))
-    time.sleep(0.1)
 
 
 def count_messages(receiver):
@@ -55,10 +43,10 @@ def run_test(is_control):
         raise SetupError("a network does not carry pings")
     time.sleep(1)
     if is_control:
-        send_router_advertisement()
+        send_router_advertisement("vm1", "fd00:1::")
     fleet.stop_host(1, signal.SIGTERM)
     if not is_control:
-        send_router_advertisement()
+        send_router_advertisement("vm1", "fd00:1::")
     fleet.start_host(1)
     time.sleep(4)
     service = open_socket("h1", socket.AF_INET, socket.SOCK_DGRAM)
