@@ -6,6 +6,8 @@
 #include <systemd/sd-daemon.h>
 
 #include <csignal>
+#include <filesystem>
+#include <fstream>
 #include <numeric>
 
 #include "common/program.h"
@@ -25,6 +27,8 @@ using namespace std::chrono_literals;
 constexpr std::chrono::milliseconds kPrepareTimeout = 2s;
 /// Added to that for each address in the tables of each worker.
 constexpr std::chrono::microseconds kAddressLoadTimeout = 10us;
+/// For a process that only waits for a CPU.
+constexpr std::chrono::milliseconds kMaxPrepareDuration = 60s;
 constexpr std::chrono::milliseconds kMaxFreezeTimeout = 1s;
 /// From each request to prepare. It outlasts the attempt, including its rounds of queue copies.
 constexpr std::chrono::milliseconds kAliasSuspensionDuration = 10s;
@@ -51,6 +55,21 @@ std::chrono::milliseconds get_prepare_timeout(const schema::TableUpdate& tables,
                                                                     address_count * worker_count);
 }
 
+/// True if a thread of `pid` runs or waits for a CPU.
+bool is_runnable(pid_t pid) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", pid), error), end;
+       thread != end; thread.increment(error)) {
+    std::ifstream status(thread->path() / "status");
+    for (std::string line; std::getline(status, line);) {
+      if (line.starts_with("State:\tR")) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 void kill_process(const common::FileDescriptor& pidfd) {
   ::syscall(SYS_pidfd_send_signal, pidfd.get(), SIGKILL, nullptr, 0);
 }
@@ -75,15 +94,21 @@ HandoverSource::HandoverSource(const Config& config, EventLoop& loop, HostResour
       host_(host),
       gate_(gate),
       callbacks_(std::move(callbacks)),
-      prepare_timer_(loop,
-                     [this] {
-                       abort_attempt(fmt::format("{} within {} ms",
-                                                 attempt_->freeze_timeout
-                                                     ? "a write of the state file did not finish"
-                                                     : "it was not ready to freeze",
-                                                 attempt_->prepare_timeout.count()));
-                     }),
+      prepare_timer_(loop, [this] { on_prepare_timeout(); }),
       kill_timer_(loop, [this] { kill_hung_processes(); }) {}
+
+void HandoverSource::on_prepare_timeout() {
+  const protocol::Time now = get_monotonic_time();
+  if (!attempt_->freeze_timeout && now < attempt_->extension_deadline &&
+      is_runnable(attempt_->process.pid)) {
+    prepare_timer_.start(attempt_->prepare_timeout);
+    return;
+  }
+  abort_attempt(fmt::format("{} within {} ms",
+                            attempt_->freeze_timeout ? "a write of the state file did not finish"
+                                                     : "it was not ready to freeze",
+                            attempt_->prepare_timeout.count()));
+}
 
 std::optional<HandoverSource::Refusal> HandoverSource::find_refusal(
     const admin::PrepareRequest& request) const {
@@ -192,6 +217,10 @@ void HandoverSource::handle_prepare(const admin::PrepareRequest& request,
   *preparation.mutable_assignment() = host_.state.get_assignment().value();
   *preparation.mutable_tables() = host_.state.get_tables().make_snapshot();
   attempt->prepare_timeout = get_prepare_timeout(preparation.tables(), request.worker_count());
+  // For an earlier release, the attempt must end within kAliasSuspensionDuration.
+  if (wire::has_capability(request.capabilities(), wire::Capability::kAliases)) {
+    attempt->extension_deadline = get_monotonic_time() + kMaxPrepareDuration;
+  }
   attempt->accepts_state_files = request.accepts_state_files();
   const std::vector<uint32_t>& dscp_values = config_.dscp_classes.get_values();
   preparation.mutable_dscp_classes()->Assign(dscp_values.begin(), dscp_values.end());

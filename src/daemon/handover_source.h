@@ -53,6 +53,8 @@ class HandoverSource {
     NewProcess process;
     bool accepts_state_files = false;
     std::chrono::milliseconds prepare_timeout{};
+    /// Until then, `prepare_timeout` begins again if the new process is runnable.
+    protocol::Time extension_deadline;
     std::vector<pthread_t> worker_threads;
     std::vector<uint64_t> uplink_generations;
     std::map<datapath::VmKey, uint64_t> port_generations;
@@ -71,6 +73,7 @@ class HandoverSource {
   bool has_long_queues() const;
   void export_devices(Attempt& attempt, admin::Preparation& preparation,
                       DescriptorList& descriptors) const;
+  void on_prepare_timeout();
   void freeze();
   /// Stops forwarding, and adds the engines' states to `state`.
   void export_engines(admin::FrozenState& state, DescriptorList& descriptors) const;

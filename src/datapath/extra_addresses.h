@@ -33,6 +33,7 @@ class ExtraAddresses {
     return entry != entries_.end() && entry->second.vms.size() == 1;
   }
   bool is_listed(wire::MacAddress mac) const { return entries_.contains(mac); }
+  bool has_listed_addresses() const { return !entries_.empty(); }
   /// True if `vm` and another VM list `mac`.
   bool is_shared_by(const Vm& vm, wire::MacAddress mac) const;
   /// The VM that lists the address with this wire::AliasKind::kListedAddress alias, or null.

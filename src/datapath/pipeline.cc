@@ -236,6 +236,8 @@ size_t Pipeline::forward_frames(Vm& source, std::span<const wire::Bytes> frames,
   size_t valid_count = 0;
   uint64_t annotated_mask = 0;
   size_t consumed_count = 0;
+  const ExtraAddresses& extra_addresses = source.network->extra_addresses;
+  const bool has_listed_addresses = extra_addresses.has_listed_addresses();
   for (size_t copy_count = 0; consumed_count < frames.size(); ++consumed_count) {
     const wire::Bytes bytes = frames[consumed_count];
     if (!has_valid_size(bytes)) [[unlikely]] {
@@ -246,6 +248,9 @@ size_t Pipeline::forward_frames(Vm& source, std::span<const wire::Bytes> frames,
     if (wire::is_multicast(frame.destination)) [[unlikely]] {
       tables.update_members(*source.network);
       copy_count += get_broadcast_cost(source) - 1;
+    } else if (has_listed_addresses) [[unlikely]] {
+      copy_count +=
+          std::max<size_t>(extra_addresses.get_receivers(frame.destination).size(), 1) - 1;
     }
     if (++copy_count > max_copy_count && valid_count != 0) [[unlikely]] {
       break;

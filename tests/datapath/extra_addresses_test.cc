@@ -83,6 +83,14 @@ TEST_F(ExtraAddresses, ASharedAddressFollowsTheVmThatLastSentFromIt) {
   }
 }
 
+TEST_F(ExtraAddresses, EachCopyForASharedAddressCountsTowardAPortsBatch) {
+  for (const TestVm* vm : {&receiver, &neighbor}) {
+    apply_entry(make_entry(*vm, {kVirtualMac}));
+  }
+  sender.queued_frames.assign(datapath::kBatchSize, sender.make_frame(kVirtualMac));
+  EXPECT_EQ(fleet.get_engine(0).poll_port(sender.port_id), datapath::kBatchSize / 2);
+}
+
 TEST_F(ExtraAddresses, AGatewayStandsForUnlistedAddressesOnly) {
   schema::Vm entry = make_entry(backup, {});
   entry.set_is_gateway(true);
