@@ -1,6 +1,6 @@
 # A hung state disk shows no error, stops `state-copy` from following the tables, and blocks handover and exit
 
-Status: open. Severity 3. Found by an independent model tester of the core.
+Status: fixed. Severity 3. Found by an independent model tester of the core.
 
 **Trigger:** the file system of `STATE` stops answering (`fsfreeze` on a loop device), and the tables then change twice.
 
@@ -12,4 +12,12 @@ and 3 s after SIGTERM the process still forwarded while `overlayd status` failed
 **Cause:** `StateFile::save_state` writes the copy and then the disk in one task, and `HostState::start_save` starts none while one is pending.
 A pending save has no timeout, so `save_error_` stays empty. `~StateFile` waits for the `std::async` future after the admin server has gone.
 
-**Test:** `tests/regression/core/hung-disk-goes-unreported.py`, an expected failure.
+**Fix:** once a save has taken 250 ms, the control thread writes each change to the copy itself, and after 5 s the host has an error.
+At the exit, forwarding ends before the wait for the save, which keeps the lock.
+
+**Remaining gap:** a handover is still refused, because the old process's write could replace a newer one, and the kernel lets no process
+end while it waits for a frozen file system.
+
+**Cost:** a disk whose saves take over 5 s shows an error meanwhile.
+
+**Test:** `tests/regression/core/hung-disk-goes-unreported.py`, and `tests/daemon/test_controller_stream.py`.

@@ -1,5 +1,6 @@
 #include "daemon/daemon.h"
 
+#include <fcntl.h>
 #include <malloc.h>
 #include <spdlog/spdlog.h>
 
@@ -31,6 +32,9 @@ constexpr protocol::Duration kMinReportInterval = 2ms;
 constexpr protocol::Duration kMaxReportInterval = 100ms;
 /// Freed memory is returned once no save has followed for this long.
 constexpr protocol::Duration kTrimDelay = 2s;
+/// Once a save has taken this long, state-copy follows the changes without it.
+constexpr protocol::Duration kSlowSaveDuration = 250ms;
+constexpr protocol::Duration kSaveTimeout = 5s;
 constexpr protocol::Duration kFlushTimeout = 6s;
 /// Only queued frames make the heap larger than this.
 constexpr size_t kMaxBusyTrimBytes = size_t{48} << 20;
@@ -63,7 +67,6 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
       metrics_server_(start_metrics_server()),
       host_(mode == StartMode::kHandover ? take_over_host(get_dependencies(), loop_, on_ready_)
                                          : open_host()),
-      state_file_(config),
       handover_(
           config, loop_, host_, gate_,
           {.collect_notifications = [this] { collect_notifications(); },
@@ -82,19 +85,17 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
                   *message.mutable_result() = std::move(result);
                   controller_.send_message(std::move(message));
                 }),
-      // An unmanaged host has no witnesses, and its kernel carries its frames.
-      table_source_(host_.data_plane || state_file_.has_copy() ||
-                            host_.state.get_tables().is_unmanaged(config.uplink.address)
-                        ? TableSource::kThisBoot
-                        : TableSource::kEarlierBoot),
       fence_timer_(loop_, [this] { become_live_if_allowed(); }),
       gate_timer_(loop_, [this] { become_live_if_allowed(); }),
       rejoin_timer_(loop_, [this] { become_live_if_allowed(); }),
       objection_timer_(loop_, [this] { abandon_outdated_tables(); }),
+      slow_save_timer_(loop_, [this] { start_save(); }),
+      save_timeout_timer_(loop_, [this] { report_save_timeout(); }),
       report_timer_(loop_, [this] { refresh_engine_report(); }),
       periodic_timer_(loop_, [this] { run_periodic_work(); }),
       trim_timer_(loop_, [this] { trim_heap(); }),
       controller_(config.controller, make_hello(), make_controller_callbacks()) {
+  save_lock_.reset(::fcntl(host_.lock.get(), F_DUPFD_CLOEXEC, 0));
   periodic_timer_.start(kPeriodicInterval);
   if (host_.data_plane) {
     // The old process may have acknowledged a reload since this one read the file.
@@ -105,6 +106,15 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
     complete_handover(host_);
     trim_timer_.start(kTrimDelay);
     return;
+  }
+  const StateFile::CopyStatus copy_status = state_file_.read_copy_status();
+  if (copy_status == StateFile::CopyStatus::kProvisional) {
+    provisional_tables_.restore_mark();
+  }
+  // An unmanaged host has no witnesses, and its kernel carries its frames.
+  if (copy_status == StateFile::CopyStatus::kMissing &&
+      !host_.state.get_tables().is_unmanaged(config.uplink.address)) {
+    table_source_ = TableSource::kEarlierBoot;
   }
   if (const auto delay = gate_.compute_fence_delay(); delay > 0s) {
     spdlog::info("waiting {} ms, until the previous process's fence has expired", delay / 1ms);
@@ -178,10 +188,7 @@ schema::Hello Daemon::make_hello() const {
   hello.set_build_formats(config_.uplink.formats);
   hello.set_software_version(OVERLAY_VERSION);
   hello.set_underlay_mtu(config_.underlay_mtu);
-  hello.set_table_revision(host_.state.get_tables().get_revision());
-  if (const auto& assignment = host_.state.get_assignment()) {
-    *hello.mutable_saved_assignment() = *assignment;
-  }
+  host_.state.fill_hello(hello);
   return hello;
 }
 
@@ -479,16 +486,31 @@ void Daemon::start_save() {
     return;
   }
   if (std::optional<SavedState> state = host_.state.start_save()) {
-    state_file_.start_save(*std::move(state), [this](const std::string& error) {
-      loop_.post_task([this, error] { on_save_finished(error); });
-    });
+    state_file_.start_save(*std::move(state), provisional_tables_.is_provisional(),
+                           [this](const std::string& error) {
+                             loop_.post_task([this, error] { on_save_finished(error); });
+                           });
+    slow_save_timer_.start(kSlowSaveDuration);
+    save_timeout_timer_.start(kSaveTimeout);
+  } else if (!slow_save_timer_.is_pending() && (state = host_.state.take_unsaved_state())) {
+    state_file_.save_copy(*std::move(state), provisional_tables_.is_provisional());
   }
+}
+
+void Daemon::report_save_timeout() {
+  const std::string error = fmt::format("cannot save the state: {} has not answered for {} s",
+                                        config_.state_directory.string(), kSaveTimeout / 1s);
+  spdlog::error("{}", error);
+  host_.state.on_save_timeout(error);
+  send_status();
 }
 
 void Daemon::on_save_finished(const std::string& error) {
   if (!error.empty() && error != host_.state.get_status().error()) {
     spdlog::error("{}", error);
   }
+  slow_save_timer_.cancel();
+  save_timeout_timer_.cancel();
   host_.state.on_save_finished(error);
   send_status();
   handover_.on_save_finished();

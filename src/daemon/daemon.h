@@ -56,6 +56,7 @@ class Daemon {
   void handle_controller_messages();
   void handle_controller_message(const schema::ControllerMessage& message);
   void start_save();
+  void report_save_timeout();
   void on_save_finished(const std::string& error);
   void trim_heap();
   void refresh_engine_report();
@@ -83,16 +84,19 @@ class Daemon {
   WorkerNotifications notifications_;
   std::unique_ptr<MetricsServer> metrics_server_;
   LinkWatch link_watch_{loop_, [this] { follow_devices(); }};
+  /// A duplicate of the runtime directory's lock. With `state_file_` it outlives `host_`, so that
+  /// at the exit a save on a hung disk delays the next process, but not the end of forwarding.
+  common::FileDescriptor save_lock_;
+  StateFile state_file_{config_};
   // Nothing below may fail for a reason that could have been found before a handover commits.
   HostResources host_;
   StartGate gate_{*host_.record};
-  StateFile state_file_;
   HandoverSource handover_;
   AdoptedPorts adopted_ports_;
   PortCaptures captures_;
   AdminServer admin_server_;
   CommandRunner commands_;
-  datapath::TableSource table_source_;
+  datapath::TableSource table_source_ = datapath::TableSource::kThisBoot;
   ProvisionalTables provisional_tables_{*host_.record, config_.uplink.address};
   /// From the latest objection to provisional tables.
   uint64_t required_revision_ = 0;
@@ -120,6 +124,9 @@ class Daemon {
   EventLoop::Timer rejoin_timer_;
   /// The controllers' time to replace tables that a witness has found outdated.
   EventLoop::Timer objection_timer_;
+  /// Pending for the first kSlowSaveDuration of a save.
+  EventLoop::Timer slow_save_timer_;
+  EventLoop::Timer save_timeout_timer_;
   EventLoop::Timer report_timer_;
   EventLoop::Timer periodic_timer_;
   EventLoop::Timer trim_timer_;

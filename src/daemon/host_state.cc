@@ -84,7 +84,15 @@ std::optional<SavedState> HostState::start_save() {
     return std::nullopt;
   }
   pending_save_ = Save{version_, tables_.get_revision()};
+  taken_version_ = version_;
   return SavedState{*assignment_, tables_.make_snapshot()};
+}
+
+std::optional<SavedState> HostState::take_unsaved_state() {
+  if (!pending_save_ || std::exchange(taken_version_, version_) == version_) {
+    return std::nullopt;
+  }
+  return SavedState{assignment_.value(), tables_.make_snapshot()};
 }
 
 void HostState::on_save_finished(const std::string& error) {
@@ -97,6 +105,13 @@ void HostState::on_save_finished(const std::string& error) {
 
 bool HostState::is_waiting_for_engine() const {
   return report_.is_hand_back_pending || (has_rejoined() && !report_.is_assignment_in_effect);
+}
+
+void HostState::fill_hello(schema::Hello& hello) const {
+  hello.set_table_revision(tables_.get_revision());
+  if (assignment_) {
+    *hello.mutable_saved_assignment() = *assignment_;
+  }
 }
 
 schema::HostStatus HostState::get_status() const {

@@ -69,6 +69,10 @@ class HostState {
   std::optional<SavedState> start_save();
   /// `error` is empty on success. After a failure, start_save() returns the state again.
   void on_save_finished(const std::string& error);
+  /// While a save is in progress: returns the state if it is newer than that and the last result.
+  std::optional<SavedState> take_unsaved_state();
+  /// `error` is reported until the save in progress finishes.
+  void on_save_timeout(const std::string& error) { save_error_ = error; }
   bool is_saving() const { return pending_save_.has_value(); }
 
   /// True once a controller has given this process an assignment.
@@ -79,6 +83,8 @@ class HostState {
   const std::optional<schema::Assignment>& get_assignment() const { return assignment_; }
   const TableSet& get_tables() const { return tables_; }
   schema::HostStatus get_status() const;
+  /// Sets the fields that describe the tables and the assignment.
+  void fill_hello(schema::Hello& hello) const;
 
  private:
   struct Save {
@@ -96,6 +102,8 @@ class HostState {
   uint64_t version_ = 0;
   /// The version at which a controller set `assignment_`, or 0.
   uint64_t assignment_version_ = 0;
+  /// The version that start_save() or take_unsaved_state() last returned.
+  uint64_t taken_version_ = 0;
   Save finished_save_;
   std::optional<Save> pending_save_;
   std::string save_error_;

@@ -22,6 +22,12 @@ void ProvisionalTables::mark_provisional(const protocol::WitnessCheck& check) {
   set_required_revision(protocol::kUnknownRevision);
 }
 
+void ProvisionalTables::restore_mark() {
+  if (!required_revision_) {
+    set_required_revision(protocol::kUnknownRevision);
+  }
+}
+
 void ProvisionalTables::start_watch(
     Worker& worker, const TableSet& tables,
     const datapath::Witnesses::ObjectionHandler& on_objection) const {

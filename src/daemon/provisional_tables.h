@@ -14,6 +14,8 @@ class ProvisionalTables {
 
   /// Call before the host goes live on the word of `check`.
   void mark_provisional(const protocol::WitnessCheck& check);
+  /// Call if state-copy is provisional. The record loses the mark if its file system fills up.
+  void restore_mark();
   /// Does nothing unless the tables are provisional. `on_objection` runs on the worker's thread.
   void start_watch(Worker& worker, const TableSet& tables,
                    const datapath::Witnesses::ObjectionHandler& on_objection) const;

@@ -20,6 +20,16 @@ uint64_t compute_checksum(std::string_view content) {
   return XXH3_64bits(content.data() + kHeaderSize, content.size() - kHeaderSize);
 }
 
+std::string encode_record(const StateRecord& record) {
+  std::string content(kMagic);
+  content.resize(kHeaderSize);
+  record.AppendToString(&content);
+  auto* header = reinterpret_cast<uint8_t*>(content.data());
+  wire::store_big_endian(header + kVersionOffset, kVersion);
+  wire::store_big_endian(header + kChecksumOffset, compute_checksum(content));
+  return content;
+}
+
 /// Makes the entries of new directories durable as well.
 void create_directories_durably(const std::filesystem::path& directory) {
   if (!std::filesystem::exists(directory)) {
@@ -31,7 +41,7 @@ void create_directories_durably(const std::filesystem::path& directory) {
 
 }  // namespace
 
-SavedState StateFile::decode_state(std::string_view content) const {
+StateRecord StateFile::decode_record(std::string_view content) const {
   if (content.size() < kHeaderSize || !content.starts_with(kMagic)) {
     throw std::runtime_error("it has no valid header");
   }
@@ -49,19 +59,35 @@ SavedState StateFile::decode_state(std::string_view content) const {
     throw std::runtime_error(fmt::format("it belongs to host '{}' at {}", record.host_name(),
                                          common::format_ipv4(record.address())));
   }
-  return {protocol::require_own_generation(record.assignment()),
-          std::move(*record.mutable_tables())};
+  *record.mutable_assignment() = protocol::require_own_generation(record.assignment());
+  return record;
 }
 
-std::optional<SavedState> StateFile::load_file(const std::filesystem::path& path) const {
+std::optional<StateRecord> StateFile::load_record(const std::filesystem::path& path) const {
   try {
     if (std::filesystem::exists(path)) {
-      return decode_state(common::read_file(path));
+      return decode_record(common::read_file(path));
     }
   } catch (const std::runtime_error& error) {
     spdlog::warn("ignoring {}: {}", path.string(), error.what());
   }
   return std::nullopt;
+}
+
+std::optional<SavedState> StateFile::load_file(const std::filesystem::path& path) const {
+  std::optional<StateRecord> record = load_record(path);
+  if (!record) {
+    return std::nullopt;
+  }
+  return SavedState{record->assignment(), std::move(*record->mutable_tables())};
+}
+
+StateFile::CopyStatus StateFile::read_copy_status() const {
+  const std::optional<StateRecord> record = load_record(get_copy_path());
+  if (!record) {
+    return CopyStatus::kMissing;
+  }
+  return record->is_provisional() ? CopyStatus::kProvisional : CopyStatus::kTrusted;
 }
 
 std::optional<SavedState> StateFile::load_state() const { return load_file(get_path()); }
@@ -83,26 +109,27 @@ bool StateFile::can_repair_copy() const {
 }
 
 void StateFile::remove_copy() {
-  if (pending_save_.valid()) {
-    pending_save_.wait();
-  }
+  const std::scoped_lock lock(copy_mutex_);
+  copy_sequence_ = ++sequence_;
   std::filesystem::remove(get_copy_path());
 }
 
-void StateFile::save_state(SavedState state) const {
+StateRecord StateFile::make_record(SavedState state, bool is_provisional) const {
   StateRecord record;
   record.set_host_name(config_.name);
   record.set_address(config_.uplink.address);
   *record.mutable_assignment() = std::move(state.assignment);
   *record.mutable_tables() = std::move(state.tables);
+  record.set_is_provisional(is_provisional);
+  return record;
+}
 
-  std::string content(kMagic);
-  content.resize(kHeaderSize);
-  record.AppendToString(&content);
-  auto* header = reinterpret_cast<uint8_t*>(content.data());
-  wire::store_big_endian(header + kVersionOffset, kVersion);
-  wire::store_big_endian(header + kChecksumOffset, compute_checksum(content));
-
+void StateFile::write_copy(std::string_view content, uint64_t sequence) {
+  const std::scoped_lock lock(copy_mutex_);
+  if (sequence < copy_sequence_) {
+    return;
+  }
+  copy_sequence_ = sequence;
   try {
     common::write_file_atomically(get_copy_path(), content, 0600, common::Durability::kPageCache);
     missing_copy_size_ = 0;
@@ -111,21 +138,40 @@ void StateFile::save_state(SavedState state) const {
     ::unlink(get_copy_path().c_str());
     missing_copy_size_ = content.size();
   }
+}
+
+void StateFile::write_files(StateRecord record, uint64_t sequence) {
+  std::string content = encode_record(record);
+  write_copy(content, sequence);
+  if (record.is_provisional()) {
+    record.clear_is_provisional();
+    content = encode_record(record);
+  }
   create_directories_durably(config_.state_directory);
   common::write_file_atomically(get_path(), content, 0600);
 }
 
-void StateFile::start_save(SavedState state, std::function<void(const std::string&)> on_finished) {
-  pending_save_ = std::async(std::launch::async, [this, state = std::move(state),
-                                                  on_finished = std::move(on_finished)]() mutable {
-    std::string error;
-    try {
-      save_state(std::move(state));
-    } catch (const std::system_error& cause) {
-      error = fmt::format("cannot save the state: {}", cause.what());
-    }
-    on_finished(error);
-  });
+void StateFile::save_copy(SavedState state, bool is_provisional) {
+  write_copy(encode_record(make_record(std::move(state), is_provisional)), ++sequence_);
+}
+
+void StateFile::save_state(SavedState state) {
+  write_files(make_record(std::move(state), /*is_provisional=*/false), ++sequence_);
+}
+
+void StateFile::start_save(SavedState state, bool is_provisional,
+                           std::function<void(const std::string&)> on_finished) {
+  pending_save_ = std::async(
+      std::launch::async, [this, record = make_record(std::move(state), is_provisional),
+                           sequence = ++sequence_, on_finished = std::move(on_finished)]() mutable {
+        std::string error;
+        try {
+          write_files(std::move(record), sequence);
+        } catch (const std::system_error& cause) {
+          error = fmt::format("cannot save the state: {}", cause.what());
+        }
+        on_finished(error);
+      });
 }
 
 }  // namespace overlay::daemon

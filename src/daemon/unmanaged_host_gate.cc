@@ -21,7 +21,7 @@ void ask_lease_holders(const Config& config, const wire::CodecTable& codecs,
                        const std::shared_ptr<RecordFile>& record, protocol::Time deadline) {
   const StateFile state_file(config);
   const std::optional<SavedState> state = state_file.load_newest_state();
-  if (!state || !state_file.has_copy()) {
+  if (!state || state_file.read_copy_status() == StateFile::CopyStatus::kMissing) {
     throw std::runtime_error("no process of this boot has saved tables");
   }
   const std::vector<wire::ControlKey> keys = load_control_keys(config.control_key_file);

@@ -83,6 +83,32 @@ def test_full_disk_withholds_confirmation_until_space_returns(fleet):
         subprocess.run(["umount", "--lazy", disk], check=True)
 
 
+def test_hung_disk_is_reported_and_the_copy_follows_the_tables(fleet):
+    host = fleet.add_host()
+    host.start_daemon()
+    fleet.wait_until_confirmed()
+    tracer = subprocess.Popen(
+        ["strace", "-f", "-o", "/dev/null", "-e", "trace=fsync", "-e",
+         "inject=fsync:delay_enter=100s", "-p", str(host.process.handle.pid)],
+        stderr=subprocess.PIPE, text=True)
+    try:
+        assert "attached" in tracer.stderr.readline()
+        for name in ("first-name", "second-name"):
+            fleet.controller.tables.networks[0].name = name
+            fleet.controller.publish_tables()
+            wait_until(
+                lambda: name.encode() in (host.runtime_directory / "state-copy").read_bytes())
+        wait_until(lambda: "has not answered" in fleet.controller.get_status(host.name).error)
+        assert b"-name" not in host.state_path.read_bytes()
+    finally:
+        tracer.kill()
+        tracer.communicate()
+    revision = fleet.controller.tables.revision
+    wait_until(lambda: fleet.controller.get_status(host.name).saved_revision == revision)
+    assert b"second-name" in host.state_path.read_bytes()
+    assert not fleet.controller.get_status(host.name).error
+
+
 def test_ports_follow_tables_and_failed_port_spares_the_others(fleet):
     host = fleet.add_host()
     host.start_daemon()
