@@ -370,6 +370,19 @@ int Netlink::find_namespace_id(int descriptor) {
   return ids.at(0);
 }
 
+int Netlink::assign_namespace_id(int descriptor) {
+  if (const int namespace_id = find_namespace_id(descriptor); namespace_id >= 0) {
+    return namespace_id;
+  }
+  rtgenmsg header{};
+  nl_msg* message = nlmsg_alloc_simple(RTM_NEWNSID, 0);
+  nlmsg_append(message, &header, sizeof header, NLMSG_ALIGNTO);
+  nla_put_s32(message, NETNSA_FD, descriptor);
+  nla_put_s32(message, NETNSA_NSID, NETNSA_NSID_NOT_ASSIGNED);
+  nl_send_sync(socket_.get(), message);
+  return find_namespace_id(descriptor);
+}
+
 std::vector<Link> Netlink::list_tap_devices(std::optional<int> namespace_id) {
   const RequestWithAttribute<ifinfomsg> request{
       .attribute_type = static_cast<uint16_t>(namespace_id ? IFLA_TARGET_NETNSID : IFLA_UNSPEC),

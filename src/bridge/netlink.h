@@ -97,6 +97,8 @@ class Netlink {
   std::vector<int> list_namespace_ids();
   /// The ID of the namespace that `descriptor` refers to, or -1.
   int find_namespace_id(int descriptor);
+  /// The same, but gives the namespace an ID if it has none.
+  int assign_namespace_id(int descriptor);
   /// Those of another namespace, if `namespace_id` is set. Leaves the addresses empty.
   std::vector<Link> list_tap_devices(std::optional<int> namespace_id);
   /// Leaves the addresses empty.

@@ -123,8 +123,10 @@ void remove_abandoned_devices(uint32_t host_address, std::span<const TapOwner> o
                                               : mark.find(fmt::format("-{:08x}-", host_address)) ==
                                                     mark.find('-', kNetworkMarkPrefix.size());
     if (is_of_this_host && !link.has_carrier && io::tap::is_own_interface(link.name) &&
-        std::ranges::none_of(owners,
-                             [&](const TapOwner& owner) { return is_device_of(device, owner); })) {
+        std::ranges::none_of(owners, [&](const TapOwner& owner) {
+          // Without the second mark, it may also be the VM's device under a new name.
+          return mark.empty() ? is_marked_for(link, owner) : is_device_of(device, owner);
+        })) {
       spdlog::info("deleting {}, whose VM has left this host", link.name);
       netlink.delete_link(link.ifindex);
     }

@@ -9,7 +9,7 @@ target_link_libraries(overlay_admin PUBLIC overlay_common overlay_daemon_schema)
 
 add_library(overlay_daemon STATIC
   admin_server.cc adopted_ports.cc command_runner.cc config.cc controller_client.cc daemon.cc
-  data_plane.cc event_loop.cc event_queue.cc event_stream.cc handover.cc handover_source.cc
+  data_plane.cc device_keeper.cc event_loop.cc event_queue.cc event_stream.cc handover.cc handover_source.cc
   handover_target.cc heap_reserve.cc leaving_guests.cc link_watch.cc
   legacy_runtime_files.cc realtime_priority.cc record_file.cc
   metrics_server.cc port_sockets.cc port_table.cc service_user.cc signals.cc start_gate.cc state_file.cc status_report.cc

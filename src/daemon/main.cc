@@ -9,6 +9,7 @@
 #include "common/system_error.h"
 #include "daemon/build_codecs.h"
 #include "daemon/daemon.h"
+#include "daemon/device_keeper.h"
 #include "daemon/exit_status.h"
 #include "daemon/format_names.h"
 #include "daemon/service_user.h"
@@ -183,10 +184,16 @@ int run_command_line(int argc, char** argv) {
   std::string runtime_directory;
   gate->add_option("--runtime-directory", runtime_directory,
                    "The one that overlayd last used (default: the configuration's)");
+  CLI::App* keep_devices = app.add_subcommand(
+      "keep-devices", "Keep moved TAP devices open; overlayd or systemd starts this");
 
   return common::run_program(app, argc, argv, [&] {
     if (is_handover && !app.get_subcommands().empty()) {
       throw common::InputError("--handover cannot be combined with a subcommand");
+    }
+    if (*keep_devices) {
+      run_device_keeper();
+      return 0;
     }
     if (*gate) {
       run_gate(config_file, runtime_directory);

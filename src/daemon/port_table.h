@@ -28,7 +28,7 @@ class PortTable {
       : config_(config),
         record_(record),
         sockets_(config.runtime_directory / "ports", record),
-        tap_devices_(record) {}
+        tap_devices_(record, config.runtime_directory) {}
 
   const std::map<datapath::VmKey, Entry>& get_entries() const { return entries_; }
   bridge::GuestDirectory& get_guests() const { return *guests_; }

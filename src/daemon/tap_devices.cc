@@ -36,8 +36,13 @@ protocol::RecordKey make_namespace_key(const bridge::TapOwner& owner) {
       device.link.name, device.namespace_id.value_or(-1), cause));
 }
 
-void notify_removal(const std::string& name) {
-  ::sd_notifyf(0, "FDSTOREREMOVE=1\nFDNAME=%s", name.c_str());
+/// -1 if the device is in this namespace or has been deleted.
+int get_namespace_id(int device) {
+  const common::FileDescriptor network(::ioctl(device, TUNGETDEVNETNS));
+  // A device that has moved on from its first guest namespace can be in one without an ID.
+  return io::tap::is_in_other_namespace(device)
+             ? bridge::Netlink().assign_namespace_id(network.get())
+             : -1;
 }
 
 /// A namespace is reachable through its `ip netns` name or through one of its processes.
@@ -68,25 +73,41 @@ io::tap::OpenDevice open_in_namespace(int namespace_id, const std::string& inter
 
 }  // namespace
 
-TapDevices::TapDevices(protocol::RuntimeRecord& record) : record_(record) {
+TapDevices::TapDevices(protocol::RuntimeRecord& record,
+                       const std::filesystem::path& runtime_directory)
+    : record_(record),
+      keeper_(runtime_directory),
+      has_recorded_ports_(!record.list_entries(protocol::RecordKind::kPortWorker).empty()) {
   char** names = nullptr;
   const int count = ::sd_listen_fds_with_names(1, &names);
   for (int index = 0; index < count; ++index) {
     inherited_descriptors_[names[index]].reset(SD_LISTEN_FDS_START + index);
-    stored_names_.insert(names[index]);
     std::free(names[index]);
   }
   std::free(static_cast<void*>(names));
 }
 
+std::optional<int64_t> TapDevices::find_trusted_namespace(const bridge::TapOwner& owner) {
+  const auto inherited = inherited_descriptors_.find(get_descriptor_name(owner));
+  return inherited == inherited_descriptors_.end()
+             ? protocol::decode_number(record_.find_entry(make_namespace_key(owner)))
+             : get_namespace_id(inherited->second.get());
+}
+
 const bridge::MarkedDevice* TapDevices::find_device(const bridge::TapOwner& owner, bool had_port) {
-  if (!is_starting_ || ::if_nametoindex(owner.interface.c_str()) != 0) {
+  if (::if_nametoindex(owner.interface.c_str()) != 0) {
+    return nullptr;
+  }
+  if (!std::exchange(has_fetched_descriptors_, true)) {
+    inherited_descriptors_.merge(keeper_.fetch_descriptors());
+  }
+  const auto namespace_id = find_trusted_namespace(owner);
+  if (!is_starting_ && namespace_id.value_or(-1) < 0) {
     return nullptr;
   }
   if (!marked_devices_) {
     marked_devices_ = bridge::list_marked_devices();
   }
-  const auto namespace_id = protocol::decode_number(record_.find_entry(make_namespace_key(owner)));
   const bridge::MarkedDevice* unrecorded_device = nullptr;
   for (const bridge::MarkedDevice& device : *marked_devices_) {
     if (!bridge::is_device_of(device, owner)) {
@@ -98,7 +119,7 @@ const bridge::MarkedDevice* TapDevices::find_device(const bridge::TapOwner& owne
     // One that is open may be that of another host on this machine.
     unrecorded_device = device.link.has_carrier ? unrecorded_device : &device;
   }
-  if (unrecorded_device != nullptr && had_port && !namespace_id) {
+  if (unrecorded_device != nullptr && (had_port || !has_recorded_ports_) && !namespace_id) {
     throw_unreachable_device(*unrecorded_device, "the previous process did not record that");
   }
   return nullptr;
@@ -132,10 +153,20 @@ std::unique_ptr<io::Port> TapDevices::open_port(const bridge::TapOwner& owner, b
 void TapDevices::finish_round(bool has_failed) {
   marked_devices_.reset();
   is_starting_ &= has_failed;
-  for (const auto& [name, descriptor] : std::exchange(inherited_descriptors_, {})) {
-    stored_names_.erase(name);
-    notify_removal(name);
-  }
+  // A keeper that has not answered gets another request.
+  has_fetched_descriptors_ &= !has_failed;
+  std::erase_if(inherited_descriptors_, [this](const auto& entry) {
+    const bool is_obsolete = !io::tap::is_in_other_namespace(entry.second.get());
+    if (is_obsolete) {
+      release_descriptor(entry.first);
+    }
+    return is_obsolete;
+  });
+}
+
+void TapDevices::release_descriptor(const std::string& name) {
+  ::sd_notifyf(0, "FDSTOREREMOVE=1\nFDNAME=%s", name.c_str());
+  keeper_.remove_descriptor(name);
 }
 
 void TapDevices::follow_device(const bridge::TapOwner& owner, const io::Port& port) {
@@ -145,22 +176,27 @@ void TapDevices::follow_device(const bridge::TapOwner& owner, const io::Port& po
   }
   const io::ExportedDevice exported = port.export_device();
   const int descriptor = exported.descriptors.at(0).get();
-  const common::FileDescriptor network(::ioctl(descriptor, TUNGETDEVNETNS));
-  record_.put_entry(make_namespace_key(owner),
-                    protocol::encode_number(bridge::Netlink().find_namespace_id(network.get())));
+  const int namespace_id = get_namespace_id(descriptor);
+  record_.put_entry(make_namespace_key(owner), protocol::encode_number(namespace_id));
+  if (namespace_id < 0) {
+    return forget_descriptor(get_descriptor_name(owner));
+  }
   if (const std::string name = get_descriptor_name(owner); stored_names_.insert(name).second) {
     // After a handover systemd has it already, and ignores the duplicate.
     const std::string message = "FDSTORE=1\nFDPOLL=0\nFDNAME=" + name;
     ::sd_pid_notify_with_fds(0, 0, message.c_str(), &descriptor, 1);
+    keeper_.store_descriptor(name, descriptor);
   }
 }
 
 void TapDevices::forget_device(const bridge::TapOwner& owner) {
   record_.erase_entry(make_namespace_key(owner));
-  const std::string name = get_descriptor_name(owner);
-  inherited_descriptors_.erase(name);
-  if (stored_names_.erase(name) != 0) {
-    notify_removal(name);
+  forget_descriptor(get_descriptor_name(owner));
+}
+
+void TapDevices::forget_descriptor(const std::string& name) {
+  if (inherited_descriptors_.erase(name) + stored_names_.erase(name) != 0) {
+    release_descriptor(name);
   }
 }
 

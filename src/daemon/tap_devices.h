@@ -3,7 +3,7 @@
 // An operator may rename a device or move it into its guest's network namespace. After a restart it
 // is found by its marks, but only in the namespace that the runtime record names: a guest can put
 // any mark on a device of its own. Entering that namespace needs CAP_SYS_ADMIN, which the service
-// lacks, so systemd keeps a descriptor of each such device.
+// lacks, so systemd and the device keeper hold a descriptor of each such device.
 #pragma once
 
 #include <map>
@@ -11,6 +11,7 @@
 #include <set>
 
 #include "bridge/tap_marks.h"
+#include "daemon/device_keeper.h"
 #include "io/device.h"
 #include "io/tap/interface.h"
 #include "protocol/runtime_record.h"
@@ -19,12 +20,13 @@ namespace overlay::daemon {
 
 class TapDevices {
  public:
-  explicit TapDevices(protocol::RuntimeRecord& record);
+  TapDevices(protocol::RuntimeRecord& record, const std::filesystem::path& runtime_directory);
 
   /// `had_port` is true if an earlier process of this boot served the VM. Throws
   /// std::runtime_error.
   std::unique_ptr<io::Port> open_port(const bridge::TapOwner& owner, bool had_port);
-  /// Call it after each round of open_port(). Once one has had no failure, no device is searched.
+  /// Call it after each round of open_port(). Once one has had no failure, only a device that
+  /// an earlier process has left behind is searched.
   void finish_round(bool has_failed);
   /// Call it about once a second.
   void follow_device(const bridge::TapOwner& owner, const io::Port& port);
@@ -32,14 +34,22 @@ class TapDevices {
 
  private:
   const bridge::MarkedDevice* find_device(const bridge::TapOwner& owner, bool had_port);
+  std::optional<int64_t> find_trusted_namespace(const bridge::TapOwner& owner);
+  void forget_descriptor(const std::string& name);
+  /// Tells systemd and the keeper to close theirs.
+  void release_descriptor(const std::string& name);
 
   protocol::RuntimeRecord& record_;
+  DeviceKeeperClient keeper_;
+  /// False if the record may have been lost.
+  bool has_recorded_ports_;
+  bool has_fetched_descriptors_ = false;
   bool is_starting_ = true;
   /// Listed once in a round.
   std::optional<std::vector<bridge::MarkedDevice>> marked_devices_;
-  /// What systemd has passed to this process, by name.
-  std::map<std::string, common::FileDescriptor> inherited_descriptors_;
-  /// The names of the descriptors that systemd has.
+  /// From systemd or the keeper. One without a port stays, because the tables may be outdated.
+  NamedDescriptors inherited_descriptors_;
+  /// The names of the descriptors that this process has stored.
   std::set<std::string> stored_names_;
 };
 

@@ -1,6 +1,7 @@
 """Ports whose VM, device or socket changes its name or namespace, across restarts of overlayd."""
 import contextlib
 import os
+import signal
 import socket
 import subprocess
 import sys
@@ -168,3 +169,52 @@ def test_service_manager_keeps_a_moved_device_for_an_unprivileged_restart(fleet)
         os.close(descriptor)
         assert is_open() and not has_interface(host.interface)
         assert not host.get_status()["error"]
+
+
+def wait_for_stored_descriptor(host):
+    """Returns once the device keeper has been told too."""
+    assert "FDSTORE=1" in host.process.receive_notification()
+    host.get_status()
+
+
+@pytest.mark.parametrize("is_record_lost", [False, True])
+def test_keeper_holds_a_moved_device_across_unprivileged_restarts(fleet, is_record_lost):
+    host = fleet.add_host()
+    host.process = host.launch_process(wrapper=WITHOUT_SYS_ADMIN).wait_until_ready()
+    with move_device_away(host) as is_open:
+        for _ in range(2):
+            wait_for_stored_descriptor(host)
+            host.process.kill()
+            if is_record_lost:
+                (host.runtime_directory / "record").write_bytes(b"")
+            host.process = host.launch_process(wrapper=WITHOUT_SYS_ADMIN).wait_until_ready()
+            assert is_open() and not has_interface(host.interface)
+            assert not host.get_status()["error"]
+
+
+def test_moved_device_is_reported_after_the_record_is_lost(fleet):
+    host = fleet.add_host()
+    host.start_daemon()
+    with move_device_away(host):
+        wait_for_stored_descriptor(host)
+        host.process.kill()
+        (host.runtime_directory / "record").write_bytes(b"")
+        host.start_daemon()
+        assert "did not record" in host.get_status()["error"]
+        assert not has_interface(host.interface)
+
+
+def test_device_that_moves_on_to_a_second_namespace_is_found(fleet):
+    host = fleet.add_host()
+    host.start_daemon()
+    with subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; read line"],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as second_guest:
+        second_guest.stdout.readline()
+        host.process.handle.send_signal(signal.SIGSTOP)
+        subprocess.run(["unshare", "--net", "sh", "-ec",
+                        f"nsenter --target={os.getpid()} --net ip link set $0 netns $$; "
+                        f"ip link set $0 netns {second_guest.pid}", host.interface], check=True)
+        host.process.handle.send_signal(signal.SIGCONT)
+        wait_for_stored_descriptor(host)
+        restart_daemon(host)
+        assert not has_interface(host.interface) and not host.get_status()["error"]

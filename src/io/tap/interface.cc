@@ -4,6 +4,7 @@
 #include <linux/if_tun.h>
 #include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
+#include <sys/stat.h>
 
 #include <filesystem>
 #include <fstream>
@@ -74,6 +75,30 @@ OpenDevice open_device(const std::string& name) {
     raise_queue_length(name);
   }
   return {std::move(device), is_own_interface(name)};
+}
+
+ino_t get_own_namespace() {
+  struct stat status = {};
+  common::check_system_call(::stat("/proc/thread-self/ns/net", &status), "find the namespace");
+  return status.st_ino;
+}
+
+std::string find_local_name(int device) {
+  const common::FileDescriptor network =
+      common::check_descriptor(::ioctl(device, TUNGETDEVNETNS), "query the TAP device");
+  struct stat status = {};
+  ifreq request = {};
+  common::check_system_call(::fstat(network.get(), &status), "query the TAP device");
+  common::check_system_call(::ioctl(device, TUNGETIFF, &request), "query the TAP device");
+  return status.st_ino == get_own_namespace() ? request.ifr_name : "";
+}
+
+bool is_in_other_namespace(int device) {
+  try {
+    return find_local_name(device).empty();
+  } catch (const std::runtime_error&) {
+    return false;  // It has been deleted.
+  }
 }
 
 bool is_own_alias(std::string_view alias) { return alias == kAlias; }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <string>
 
 #include "common/file_descriptor.h"
@@ -17,6 +19,12 @@ void configure_new_interface(const std::string& name);
 /// Attaches to the device in the calling thread's network namespace. A missing one is created
 /// persistent and up, with a long queue. Throws std::runtime_error.
 OpenDevice open_device(const std::string& name);
+/// The inode of the calling thread's network namespace.
+ino_t get_own_namespace();
+/// Empty if the TAP descriptor's device is in another namespace. Throws std::runtime_error.
+std::string find_local_name(int device);
+/// False also if the device has been deleted.
+bool is_in_other_namespace(int device);
 /// True if a port created the interface, also in an earlier process.
 bool is_own_interface(const std::string& name);
 bool is_own_alias(std::string_view alias);

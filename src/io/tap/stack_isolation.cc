@@ -2,40 +2,17 @@
 
 #include <fmt/format.h>
 #include <net/if.h>
-#include <sys/ioctl.h>
-#include <sys/stat.h>
 
 #include <map>
 #include <mutex>
 
-#include "common/system_error.h"
+#include "io/tap/interface.h"
 
 // These conflict with the C library's headers unless they come after them.
-#include <linux/if_tun.h>
 #include <linux/netfilter.h>
 #include <linux/netfilter/nf_tables.h>
 
 namespace overlay::io::tap {
-namespace {
-
-ino_t get_own_namespace() {
-  struct stat status = {};
-  common::check_system_call(::stat("/proc/thread-self/ns/net", &status), "find the namespace");
-  return status.st_ino;
-}
-
-/// Empty if the device is in another network namespace.
-std::string find_local_name(int device) {
-  const common::FileDescriptor network =
-      common::check_descriptor(::ioctl(device, TUNGETDEVNETNS), "query the TAP device");
-  struct stat status = {};
-  ifreq request = {};
-  common::check_system_call(::fstat(network.get(), &status), "query the TAP device");
-  common::check_system_call(::ioctl(device, TUNGETIFF, &request), "query the TAP device");
-  return status.st_ino == get_own_namespace() ? request.ifr_name : "";
-}
-
-}  // namespace
 
 /// All ports of a namespace share one table, because closing its socket waits for an RCU grace
 /// period, also when the process crashes.
