@@ -46,5 +46,5 @@ After a partition of over 60 s, or a flush, the first frame waits for the next A
 | Option | Assessment |
 |---|---|
 | An interval of 25 ms | One dead host among 1,000 on a segment could draw 40,000 broadcasts a second. |
-| Reinstall the last MAC address as a stale entry | Defeats an operator's flush after an address change. |
-| After netlink reports a failed neighbor, send a unicast request to its last MAC address every 20 ms | Preferred: no broadcast, and the reply completes the kernel's entry. The unit must allow `AF_PACKET`. |
+| Reinstall the last MAC address as a stale entry | Defeats an operator's flush after an address change, and `fib_multipath_use_neigh` would keep using a dead gateway. |
+| After netlink reports a failed neighbor, send a unicast request to its last MAC address every 20 ms | A switch forgets a dead host's MAC address and floods these requests, so they cost as much as the first option. |

@@ -8,4 +8,7 @@ Status: open. Severity 3. Found by an independent model tester of ports and upli
 
 **Cause (from the documents and journal, not traced anew):** The kernel repeats its request every 300 ms (journal/daemon-arp-queue.md, Still open).
 
+**Not fixed:** A partition in the fabric ends without a signal, so only more requests shorten the wait. That journal lists three ways, none built: two flood the
+segment while a host is dead, and one keeps dead gateways in use.
+
 **Test:** `tests/regression/devices/k23-arp-delay-after-partition.py`, an expected failure.

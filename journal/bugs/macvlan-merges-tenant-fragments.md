@@ -17,7 +17,7 @@ TAP device, and from all ports of a bridge on which the host has no address.
 at most 1 MiB and 256 datagrams for 30 s, and loses them in a crash. A stateful firewall on a guest's bridge sees fragments as `untracked`.
 
 **Not covered:** On a bridge that the host uses, what the guest sends is still tracked.
-Adopted bridges keep the tracking that they had under kernel VXLAN, because their firewalls depend on it. Receive packet steering on a TAP device
-makes the reassembly asynchronous, so that two complete datagrams can meet.
+Adopted bridges keep the tracking that they had under kernel VXLAN, because their firewalls depend on it. For receive packet steering, see
+[steering-merges-tenant-fragments](steering-merges-tenant-fragments.md).
 
 **Tests:** `tests/regression/devices/macvlan-merges-tenant-fragments.py`, `FragmentIsolationTest`.

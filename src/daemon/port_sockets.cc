@@ -117,8 +117,12 @@ bool PortSockets::admit_process(datapath::VmKey vm, pid_t pid) {
       return false;
     }
   } else if (is_reserved_for_other_process(vm, pid)) {
+    refusals_[key] = {vm, fmt::format("the port of VM '{}' refuses process {}, because a guest "
+                                      "that connected under the VM's previous name still runs",
+                                      owner.vm_name, pid)};
     return false;
   }
+  refusals_.erase(key);
   SocketGuest guest;
   guest.set_vm_name(owner.vm_name);
   guest.set_network_name(owner.network_name);
@@ -133,11 +137,13 @@ std::string PortSockets::check_processes() {
     if (has_ended(static_cast<pid_t>(key.third))) {
       const std::scoped_lock lock(mutex_);
       record_.erase_entry(key);
-      refusals_.erase(key);
       is_directory_current_ = false;
     }
   }
   const std::scoped_lock lock(mutex_);
+  std::erase_if(refusals_, [](const auto& refusal) {
+    return has_ended(static_cast<pid_t>(refusal.first.third));
+  });
   return refusals_.empty() ? "" : refusals_.begin()->second.second;
 }
 

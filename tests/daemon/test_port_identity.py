@@ -79,6 +79,8 @@ def test_guest_of_renamed_vm_stays_connected_and_can_reconnect(fleet, vhost_host
         restart_daemon(vhost_host)
         with GuestProcess() as other_guest:
             assert not other_guest.is_served(old_path)
+            wait_until(lambda: f"process {other_guest.pid}," in vhost_host.get_status()["error"])
+        wait_until(lambda: not vhost_host.get_status()["error"])
         assert guest.is_served(old_path)
     wait_until(lambda: not old_path.is_symlink())
     with GuestProcess() as next_guest:

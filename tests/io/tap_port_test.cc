@@ -365,6 +365,24 @@ TEST_F(FragmentIsolationTest, IncompleteDatagramsTakeNoMemoryOfTheHost) {
   expect_datagram(0, 'a');
 }
 
+TEST_F(FragmentIsolationTest, ExportOmitsAbandonedDatagrams) {
+  const auto count_exported_fragments = [](protocol::Duration interval) {
+    io::tap::FragmentBuffer buffer;
+    for (uint16_t identification = 0; identification < 256; ++identification) {
+      Buffer fragment = make_fragment(0, 'a', identification);
+      // The first datagram is the only one of its sender.
+      fragment[wire::kEthernetHeaderSize + 15] = identification == 0 ? 9 : 1;
+      buffer.add_fragment(fragment, protocol::Time() + identification * interval,
+                          [](wire::Bytes) { return false; });
+    }
+    io::state::TapPort state;
+    buffer.export_fragments(state);
+    return state.held_fragments_size();
+  };
+  EXPECT_EQ(count_exported_fragments(std::chrono::milliseconds(15)), 3);
+  EXPECT_EQ(count_exported_fragments({}), 256);
+}
+
 TEST_F(FragmentIsolationTest, BridgesWithConnectionTrackingReassembleNothing) {
   host_.run_shell(
       "echo 1 | tee /proc/sys/net/bridge/bridge-nf-call-ip*tables >/dev/null\n"

@@ -11,6 +11,7 @@ namespace {
 using wire::load_big_endian;
 
 constexpr uint32_t kOffsetUnitSize = 8;
+constexpr size_t kIdentificationSize = 2;
 
 struct Fragment {
   size_t link_header_size;
@@ -49,14 +50,50 @@ std::optional<Fragment> parse_fragment(wire::Bytes frame) {
   return std::nullopt;
 }
 
+/// The identification comes last.
 std::vector<uint8_t> make_key(wire::Bytes frame, size_t link_header_size) {
   std::vector<uint8_t> key(frame.begin(), frame.begin() + link_header_size);
   const wire::Bytes packet = frame.subspan(link_header_size);
   for (const wire::Bytes field :
-       {packet.subspan(4, 2), packet.subspan(9, 1), packet.subspan(12, 8)}) {
+       {packet.subspan(9, 1), packet.subspan(12, 8), packet.subspan(4, kIdentificationSize)}) {
     key.insert(key.end(), field.begin(), field.end());
   }
   return key;
+}
+
+/// `frames` cover a payload of `payload_size` bytes. Empty if the packet would exceed 65,535 bytes.
+datapath::OwnedFrame reassemble_datagram(const std::vector<wire::Bytes>& frames,
+                                         uint32_t payload_size) {
+  const wire::Bytes first = *std::ranges::find(
+      frames, 0U, [](wire::Bytes frame) { return parse_fragment(frame)->start; });
+  const size_t link_header_size = parse_fragment(first)->link_header_size;
+  const auto get_header_size = [&](wire::Bytes frame) -> size_t {
+    return size_t{frame[link_header_size] & 0x0FU} * 4;
+  };
+  const size_t header_size = get_header_size(first);
+  if (header_size + payload_size > UINT16_MAX) {
+    return {};
+  }
+  datapath::OwnedFrame result(first.begin(), first.begin() + link_header_size + header_size);
+  result.resize(result.size() + payload_size);
+  uint8_t* header = &result[link_header_size];
+  for (const wire::Bytes frame : frames) {
+    const Fragment fragment = *parse_fragment(frame);
+    std::copy_n(&frame[link_header_size + get_header_size(frame)], fragment.end - fragment.start,
+                header + header_size + fragment.start);
+  }
+  const uint16_t total_size = header_size + payload_size;
+  const auto field = load_big_endian<uint16_t>(header + 6);
+  const uint16_t new_field = field & wire::kDontFragment;
+  // An update leaves a wrong checksum wrong.
+  const uint16_t checksum =
+      wire::update_checksum(load_big_endian<uint16_t>(header + 10), field, new_field);
+  wire::store_big_endian(
+      header + 10,
+      wire::update_checksum(checksum, load_big_endian<uint16_t>(header + 2), total_size));
+  wire::store_big_endian(header + 2, total_size);
+  wire::store_big_endian(header + 6, new_field);
+  return result;
 }
 
 }  // namespace
@@ -75,6 +112,7 @@ bool FragmentBuffer::add_fragment(wire::Bytes frame, protocol::Time now,
     return true;
   }
   const std::vector<uint8_t> key = make_key(copy, fragment->link_header_size);
+  remove_expired_datagrams(now);
   const std::lock_guard lock(mutex_);
   ++change_count_;
   auto datagram = find_or_add_datagram(key, now);
@@ -95,6 +133,17 @@ bool FragmentBuffer::add_fragment(wire::Bytes frame, protocol::Time now,
   }
   const uint32_t received_size = datagram->received_size + fragment->end - fragment->start;
   const uint32_t total_size = fragment->is_last ? fragment->end : datagram->total_size;
+  if (received_size == total_size && is_reassembling_) {
+    std::vector<wire::Bytes> frames(datagram->frames.begin(), datagram->frames.end());
+    frames.emplace_back(copy);
+    const datapath::OwnedFrame frame = reassemble_datagram(frames, total_size);
+    if (!frame.empty() && !write_frame(frame)) {
+      return false;
+    }
+    drop_count_ += frame.empty() ? 1 : 0;
+    remove_datagram(datagram, frame.empty() ? 0 : datagram->frames.size());
+    return true;
+  }
   if (received_size == total_size) {
     static std::mutex kernel_queue_mutex;
     const std::lock_guard kernel_queue_lock(kernel_queue_mutex);
@@ -107,6 +156,7 @@ bool FragmentBuffer::add_fragment(wire::Bytes frame, protocol::Time now,
     remove_datagram(datagram, written_count);
     return true;
   }
+  datagram->latest_arrival_time = now;
   datagram->received_size = received_size;
   datagram->total_size = total_size;
   datagram->ranges.emplace(fragment->start, fragment->end);
@@ -118,11 +168,15 @@ bool FragmentBuffer::add_fragment(wire::Bytes frame, protocol::Time now,
   return true;
 }
 
-FragmentBuffer::Iterator FragmentBuffer::find_or_add_datagram(const std::vector<uint8_t>& key,
-                                                              protocol::Time now) {
+void FragmentBuffer::remove_expired_datagrams(protocol::Time now) {
+  const std::lock_guard lock(mutex_);
   while (!datagrams_.empty() && datagrams_.front().deadline < now) {
     remove_datagram(datagrams_.begin());
   }
+}
+
+FragmentBuffer::Iterator FragmentBuffer::find_or_add_datagram(const std::vector<uint8_t>& key,
+                                                              protocol::Time now) {
   const auto datagram = std::ranges::find(datagrams_, key, &Datagram::key);
   return datagram != datagrams_.end() ? datagram
                                       : datagrams_.insert(datagram, {key, now + kTimeout});
@@ -147,8 +201,21 @@ void FragmentBuffer::flush_fragments(const WriteFunction& write_frame) {
 
 void FragmentBuffer::export_fragments(state::TapPort& state) const {
   const std::lock_guard lock(mutex_);
-  for (const Datagram& datagram : datagrams_) {
-    for (const datapath::OwnedFrame& frame : datagram.frames) {
+  std::map<std::vector<uint8_t>, protocol::Time> latest_time_by_sender;
+  std::list<const Datagram*> selection;
+  size_t size = 0;
+  for (auto datagram = datagrams_.rbegin(); datagram != datagrams_.rend() && size < kMaxExportSize;
+       ++datagram) {
+    const std::vector sender(datagram->key.begin(), datagram->key.end() - kIdentificationSize);
+    const protocol::Time latest_time =
+        latest_time_by_sender.emplace(sender, datagram->latest_arrival_time).first->second;
+    if (latest_time - datagram->latest_arrival_time <= kMaxInterleaveTime) {
+      selection.push_front(&*datagram);
+      size += datagram->received_size + datagram->frames.size() * datagram->key.size();
+    }
+  }
+  for (const Datagram* datagram : selection) {
+    for (const datapath::OwnedFrame& frame : datagram->frames) {
       state.add_held_fragments(frame.data(), frame.size());
     }
   }

@@ -4,7 +4,8 @@
 // lower device. All TAP devices share that namespace's queues, which are found by addresses,
 // protocol and identification alone, and its memory limit. So a port holds such fragments until
 // their datagram is complete, and then writes them unchanged while no other port does. The kernel
-// reassembles within the write, and keeps nothing.
+// reassembles within the write, and keeps nothing. With receive packet steering it would do so
+// later and on another CPU, so the port then writes the reassembled datagram instead.
 #pragma once
 
 #include <atomic>
@@ -29,6 +30,12 @@ class FragmentBuffer {
   static constexpr size_t kMaxByteCount = size_t{1} << 20;
   /// Of one datagram. All of them must fit into net.ipv4.ipfrag_high_thresh.
   static constexpr size_t kMaxFragmentCount = 512;
+  /// An export is copied in the pause of a handover, so it has only the newest datagrams that
+  /// start within this size.
+  static constexpr size_t kMaxExportSize = size_t{256} << 10;
+  /// A sender emits a datagram's fragments in one burst. So an export also omits a datagram whose
+  /// latest fragment is this much older than that of its sender's newest datagram.
+  static constexpr protocol::Duration kMaxInterleaveTime = std::chrono::milliseconds(20);
 
   /// Returns false if the device cannot take a frame now.
   using WriteFunction = std::function<bool(wire::Bytes)>;
@@ -42,6 +49,9 @@ class FragmentBuffer {
   /// Writes all held fragments, for a device that no longer needs the buffer.
   void flush_fragments(const WriteFunction& write_frame);
 
+  void set_reassembly(bool is_enabled) { is_reassembling_ = is_enabled; }
+  void remove_expired_datagrams(protocol::Time now);
+
   void export_fragments(state::TapPort& state) const;
   void import_fragments(const state::TapPort& state, protocol::Time now);
   /// As in Device.
@@ -53,6 +63,7 @@ class FragmentBuffer {
     /// The link header and the fields by which the kernel finds a queue.
     std::vector<uint8_t> key;
     protocol::Time deadline;
+    protocol::Time latest_arrival_time = {};
     /// In the order of their arrival.
     std::vector<datapath::OwnedFrame> frames = {};
     /// Maps the start of each fragment's payload to its end. The ranges are disjoint.
@@ -67,6 +78,7 @@ class FragmentBuffer {
   /// Counts the frames from `first_dropped_index` on as dropped.
   void remove_datagram(Iterator datagram, size_t first_dropped_index = 0);
 
+  std::atomic<bool> is_reassembling_ = false;
   std::atomic<uint64_t> drop_count_ = 0;
   /// Guards the members below.
   mutable std::mutex mutex_;

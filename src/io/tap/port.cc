@@ -3,6 +3,7 @@
 #include <sys/uio.h>
 
 #include <atomic>
+#include <fstream>
 #include <mutex>
 
 #include "common/system_error.h"
@@ -30,12 +31,18 @@ constexpr size_t kReadLimit = 2 * kMaxPacketSize;
 /// Leaves room for segments behind a packet that was read just below the limit.
 constexpr size_t kBufferSize = kReadLimit + 3 * kMaxPacketSize;
 
+bool has_packet_steering(const std::string& interface) {
+  std::string cpu_mask;
+  std::ifstream("/sys/class/net/" + interface + "/queues/rx-0/rps_cpus") >> cpu_mask;
+  return cpu_mask.find_first_not_of("0,") != std::string::npos;
+}
+
 class TapPort final : public Port {
  public:
   TapPort(std::string interface, common::FileDescriptor device, bool is_created)
       : interface_(std::move(interface)), device_(std::move(device)), is_created_(is_created) {
     if (!is_deleted()) {
-      isolation_.isolate_device(device_.get());
+      follow_device();
     }
   }
 
@@ -105,6 +112,12 @@ class TapPort final : public Port {
   bool is_deleted() const {
     ifreq request = {};
     return ::ioctl(device_.get(), TUNGETIFF, &request) < 0 && errno == EBADFD;
+  }
+  void follow_device() {
+    isolation_.isolate_device(device_.get());
+    // A bridge would drop a frame above its MTU.
+    fragments_.set_reassembly(isolation_.is_in_host_namespace() && !isolation_.is_bridged() &&
+                              has_packet_steering(get_interface_name()));
   }
   /// Returns the frame, or nothing if the packet is invalid or has become `segmenter_`'s.
   wire::Bytes accept_packet(wire::MutableBytes packet);
@@ -253,7 +266,8 @@ DeviceHealth TapPort::check_health() {
             is_created_ || ::if_nametoindex(interface_.c_str()) != 0};
   }
   try {
-    isolation_.isolate_device(device_.get());
+    follow_device();
+    fragments_.remove_expired_datagrams(std::chrono::steady_clock::now());
     return {};
   } catch (const std::runtime_error& error) {
     return {error.what()};

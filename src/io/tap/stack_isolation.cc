@@ -94,7 +94,7 @@ class StackIsolation::Table {
       check_netlink_result(bridge_table_result_, kCreationOperation);
     }
     const BridgePolicy policy = bridge.value_or(BridgePolicy());
-    Rules rules = {policy.marked_inputs, {}};
+    Rules rules = {policy.marked_inputs, {}, bridge.has_value()};
     rules.inputs.push_back({ifindex, interface});
     if (bridge_table_result_ == 0) {
       const PortSet set = policy.own_mac ? PortSet::kClosedForMac : PortSet::kClosed;

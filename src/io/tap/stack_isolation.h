@@ -32,6 +32,8 @@ class StackIsolation {
   void isolate_device(int device);
   /// As of the last isolate_device(). Any thread may call it.
   bool is_in_host_namespace() const { return is_in_host_namespace_; }
+  /// As of the last isolate_device(), for its caller.
+  bool is_bridged() const { return rules_.is_bridged; }
 
  private:
   class Table;
@@ -39,6 +41,7 @@ class StackIsolation {
   struct Rules {
     std::vector<MarkedInput> inputs;
     std::set<PortSetElement> elements;
+    bool is_bridged = false;
   };
 
   std::shared_ptr<Table> table_;
