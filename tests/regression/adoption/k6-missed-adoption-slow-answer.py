@@ -3,9 +3,10 @@
 
 h3 is partitioned while h1 is adopted and its VM moves to h2. Then h3 reaches h1 again, its guest
 sends, and it reaches h2 too. Packets from h1 to h3 take 50 ms. With --control, h3 has rejoined the
-controller before its guest sends.
+controller before its guest sends. With --new-delay, the path is fast before the partition.
 """
 
+import sys
 import time
 
 from adoption_fleet import BROADCAST_MAC, TapGuest, run_scenario, wait_for_delivery
@@ -25,7 +26,8 @@ def check_delivery(fleet, is_control):
     old_host, new_host, sender_host = fleet.hosts
     fleet.apply_guests(mover, client)
     fleet.adopt_hosts(new_host, sender_host)
-    delay_line = DelayLine(old_host, sender_host, lambda packet: 0.05)
+    first_delay_s = 0 if "--new-delay" in sys.argv else 0.05
+    delay_line = DelayLine(old_host, sender_host, lambda packet: first_delay_s)
     wait_for_delivery(client, mover)
     drop_packets(sender_host, "192.0.2.0/24")
     delay_line.get_delay_s = lambda packet: None
