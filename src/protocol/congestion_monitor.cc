@@ -18,6 +18,8 @@ constexpr Duration kSilentPeerInterval = 40ms;
 constexpr Duration kMaxSilentPeerBackoff = 1s;
 /// Their backoffs can end together, and the end of an outage must not go unnoticed in between.
 constexpr Duration kMaxRetransmissionGap = 25ms;
+/// For all peers together. Each waits twice as long, so that a dead one cannot take every turn.
+constexpr Duration kCongestedPollInterval = 100ms;
 
 }  // namespace
 
@@ -79,6 +81,15 @@ bool PeerCongestion::try_retransmission(Time sent_at, Time now) {
     return false;
   }
   host_.retransmitted_at_ = now;
+  return true;
+}
+
+bool PeerCongestion::try_poll(Time sent_at, Time now) {
+  if (get_queue_delay(now) == Duration{} ||
+      now - kCongestedPollInterval < std::max(host_.polled_at_, sent_at + kCongestedPollInterval)) {
+    return false;
+  }
+  host_.polled_at_ = now;
   return true;
 }
 

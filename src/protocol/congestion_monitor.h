@@ -29,6 +29,7 @@ class HostCongestion {
   /// The peers that were first asked after that, and have not replied in time.
   uint32_t silent_peer_count_ = 0;
   Time retransmitted_at_ = kDistantPast;
+  Time polled_at_ = kDistantPast;
 };
 
 /// One peer's part of that evidence, and the pace of its retransmissions.
@@ -51,6 +52,9 @@ class PeerCongestion {
   Duration get_backoff(Time now) const;
   /// Returns true if the request that was last sent at `sent_at` may be repeated now.
   bool try_retransmission(Time sent_at, Time now);
+  /// Returns true if a request for which frames wait may be repeated in spite of the backoff, whose
+  /// evidence may be a pause or a delay that has ended. All peers share a low rate of those.
+  bool try_poll(Time sent_at, Time now);
 
  private:
   HostCongestion& host_;

@@ -110,13 +110,18 @@ bool PeerSession::run_timers(Time now, bool has_held_frames, ControlBudget& budg
   if (congestion.get_backoff(now) == Duration{} && now >= get_poll_time(has_held_frames, now)) {
     poll_peer(budget, now);
   }
+  const bool ignores_backoff = has_held_frames && now >= get_poll_time(has_held_frames, now) &&
+                               congestion.try_poll(monitors_[target_].get_requested_at(), now);
   bool became_unreachable = false;
   for (Format format : kFormats) {
+    if (ignores_backoff && monitors_[format].is_outstanding()) {
+      monitors_[format].set_retry_time(now);
+    }
     if (monitors_[format].has_timed_out(now)) {
       congestion.on_timeout(monitors_[format].get_unanswered_since());
-      became_unreachable |=
-          congestion.try_retransmission(monitors_[format].get_requested_at(), now) &&
-          handle_timeout(format);
+      became_unreachable |= (ignores_backoff || congestion.try_retransmission(
+                                                    monitors_[format].get_requested_at(), now)) &&
+                            handle_timeout(format);
     }
     if (now >= get_cross_check_time(format, now)) {
       request_cross_check(format, now);
