@@ -19,6 +19,16 @@ bool Arrival::is_sending(wire::MacAddress source) const {
   return status != nullptr && std::ranges::binary_search(status->sending_macs(), source);
 }
 
+bool Arrival::is_finished() const {
+  const protocol::Location& location = vm_.placement.get_current();
+  if (!is_repeated()) {
+    return location.previous_host == 0;
+  }
+  return location.epoch != epoch_ || vm_.placement.is_settled() ||
+         reader_.get_timer().get_waited() >= kMissedHostTimeout ||
+         moves_.engine.now >= arrived_at_ + protocol::kMoveTimeout;
+}
+
 void Arrival::on_chunk(const wire::TransferChunk& chunk) {
   const bool had_status = reader_.get_status() != nullptr;
   for (const wire::TransferBatch& batch : reader_.on_chunk(chunk, moves_.engine.now)) {
@@ -39,6 +49,11 @@ void Arrival::on_chunk(const wire::TransferChunk& chunk) {
 
 bool Arrival::is_late(const ValidatedFrame& frame, wire::MacAddress sender) const {
   const auto is_granted = [&](wire::MacAddress source) {
+    // Since the retirement, a host without routes may have sent newer frames without a grant.
+    if (const Vm* vm = is_repeated() ? moves_.tables.find_vm({vm_.key.vni, source}) : nullptr;
+        is_repeated() && (vm == nullptr || !uses_routes(vm->peer))) {
+      return true;
+    }
     return (Peer::get_possible_lanes(frame.bytes) & grants_.get_lanes(vm_, source, 0)) == 0;
   };
   if (sender != 0) {
@@ -106,10 +121,11 @@ void Arrival::update_transfer() {
     wire::MoveMessage message = make_move_message(vm_, nullptr, reader_.get_timer().get_attempt());
     request->set_pairs_broadcasts(true);
     *message.mutable_pull_request() = std::move(*request);
-    moves_.send_message(location.previous_host, std::move(message));
+    moves_.send_message(is_repeated() ? missed_host_ : location.previous_host, std::move(message));
   }
   moves_.schedule_update(reader_.get_timer().get_deadline());
-  if (reader_.get_timer().get_waited() >= protocol::kMoveTimeout || is_complete()) {
+  if (!is_repeated() &&
+      (reader_.get_timer().get_waited() >= protocol::kMoveTimeout || is_complete())) {
     location.previous_host = 0;
     moves_.publish_location(vm_.key, location);
   }

@@ -9,8 +9,20 @@ namespace overlay::datapath {
 /// The new host's side of a move, from the guest's arrival until the old host is retired.
 class Arrival {
  public:
-  Arrival(MoveContext& moves, Vm& vm, MoveGrants& grants, OutgoingRoutes& outgoing)
-      : moves_(moves), vm_(vm), grants_(grants), outgoing_(outgoing), reader_(moves.make_id()) {}
+  /// With a `missed_host`, it pulls once more from that retired host, and only the frames for the
+  /// VM.
+  Arrival(MoveContext& moves, Vm& vm, MoveGrants& grants, OutgoingRoutes& outgoing,
+          wire::Ipv4Address missed_host = 0)
+      : moves_(moves),
+        vm_(vm),
+        grants_(grants),
+        outgoing_(outgoing),
+        reader_(moves.make_id()),
+        missed_host_(missed_host) {}
+
+  bool is_repeated() const { return missed_host_ != 0; }
+  /// True if the old host is retired, or a repeated pull has ended.
+  bool is_finished() const;
 
   /// True if the frames that the old host had at the reader's request_sync() are in the port's
   /// queue.
@@ -36,6 +48,8 @@ class Arrival {
   MoveGrants& grants_;
   OutgoingRoutes& outgoing_;
   protocol::TransferReader reader_;
+  wire::Ipv4Address missed_host_;
+  uint64_t epoch_ = vm_.placement.get_current().epoch;
   /// The guest's frames on this host are newer.
   protocol::Time arrived_at_ = moves_.engine.now;
   /// Grants wait for the events with the locations that the old host has passed on.

@@ -119,10 +119,21 @@ bool Departure::is_waiting_for_port() {
 
 void Departure::update_transfer() {
   Context& engine = moves_.engine;
+  if (vm_.placement.get_current().previous_host == 0) {
+    // No pull may come after the retirement, and a too-big signal cannot wait for one.
+    vm_.port->queue->remove_frames([&](const ReceiveQueue::Frame& frame) {
+      const TooBigEvent* event = frame.too_big_event.get();
+      if (event != nullptr) {
+        moves_.observer.on_too_big(vm_.key, event->headers, event->frame_size, event->ip_mtu);
+      }
+      return event != nullptr;
+    });
+  }
   if (event_count_ && !writer_.has_batch() && moves_.shared.is_applied(*event_count_) &&
       !is_waiting_for_port()) {
     wire::TransferBatch batch;
-    if (!has_started()) {
+    // After the retirement, the guest's newer frames have left its new host.
+    if (!has_started() && vm_.placement.get_current().previous_host != 0) {
       take_unsent_frames(batch);
     }
     if (lease_end_times_.empty()) {

@@ -38,6 +38,15 @@ bool uses_routes(const Peer* peer) {
                                wire::Capability::kRoutes));
 }
 
+wire::Ipv4Address MoveContext::get_old_host(const Vm& vm) const {
+  const protocol::Location& location = vm.placement.get_current();
+  const auto missed = missed_moves.find(vm.key);
+  return missed != missed_moves.end() && missed->second.epoch == location.epoch &&
+                 engine.now < missed->second.expires_at
+             ? missed->second.old_host
+             : location.previous_host;
+}
+
 wire::LaneSet MoveContext::advance_flush(wire::Ipv4Address host, Flush& flush) {
   Peer* peer = flush.flushed_lanes == wire::kAllLanes ? nullptr : tables.find_peer(host);
   flush.needs_probe = true;

@@ -27,6 +27,9 @@ class MoveForwarder {
 /// From this attempt on, a message also takes a random path.
 inline constexpr unsigned kRandomPathAttempt = 3;
 
+/// How long a sender or a new host waits for an old host that has been retired once already.
+inline constexpr protocol::Duration kMissedHostTimeout = std::chrono::seconds(1);
+
 /// A message about `vm`, and about the route to it from `source` if that is not null.
 wire::MoveMessage make_move_message(const Vm& vm, const Vm* source, unsigned attempt);
 wire::MoveMessage make_location_message(VmKey vm, const protocol::Location& location);
@@ -44,7 +47,16 @@ struct MoveContext {
     wire::MoveMessage message;
   };
 
+  /// A move of which this worker has learned only after the retirement of its old host.
+  struct MissedMove {
+    wire::Ipv4Address old_host;
+    uint64_t epoch;
+    protocol::Time expires_at;
+  };
+
   wire::Ipv4Address get_address() const { return engine.config.address; }
+  /// The previous host of `vm`, or else the old host of a MissedMove, or 0.
+  wire::Ipv4Address get_old_host(const Vm& vm) const;
   /// Random, and different for each call.
   uint64_t make_id() const {
     return engine.config.incarnation + engine.now.time_since_epoch().count();
@@ -95,6 +107,7 @@ struct MoveContext {
   bool is_draining = false;
   std::map<wire::Ipv4Address, wire::MoveBatch> batches = {};
   std::deque<DeferredReply> deferred_replies = {};
+  std::map<VmKey, MissedMove> missed_moves = {};
   protocol::Time paced_until = protocol::kDistantPast;
   std::minstd_rand path_generator{engine.config.incarnation};
 };

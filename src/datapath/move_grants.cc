@@ -52,7 +52,7 @@ bool MoveGrants::admits_frame(wire::Ipv4Address sender, const Vm& source, const 
   const Port* device = destination.port->device;
   const GuestState guest_state =
       device != nullptr ? device->get_guest_state() : GuestState::kUnknown;
-  if ((role == PortRole::kDeparted && placement.get_current().previous_host != address) ||
+  if ((role == PortRole::kDeparted && moves_.get_old_host(destination) != address) ||
       (is_shared && placement.get_unordered_host() != 0 && guest_state == GuestState::kDetached)) {
     return false;
   }

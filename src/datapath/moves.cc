@@ -30,6 +30,23 @@ bool has_had_member(const Network& network, wire::Ipv4Address host, protocol::Ti
                              [&](const auto& entry) { return entry.second->host == host; });
 }
 
+/// Call before the live move of `vm` to `location` is applied. If its old host has been retired in
+/// its silence, that host may have gone on to queue frames for the guest.
+void record_missed_move(MoveContext& moves, const Vm& vm, const protocol::Location& location) {
+  const protocol::Time now = moves.engine.now;
+  std::erase_if(moves.missed_moves,
+                [&](const auto& entry) { return entry.second.expires_at <= now; });
+  if (location.previous_host != 0 || location.is_settled || !vm.placement.is_settled()) {
+    return;
+  }
+  if (vm.host == moves.get_address() && vm.port != nullptr) {
+    moves.missed_moves[vm.key] = {vm.host, location.epoch, now + kMaxHoldTime};
+  } else if (vm.peer != nullptr && uses_routes(vm.peer) && vm.peer->has_recent_frames() &&
+             vm.peer->get_session().get_answered_until() > now - kMissedHostTimeout) {
+    moves.missed_moves[vm.key] = {vm.host, location.epoch, now + kMissedHostTimeout};
+  }
+}
+
 }  // namespace
 
 Moves::Moves(Context& context, Transmitter& transmitter, LocalPorts& ports, Tables& tables,
@@ -55,6 +72,9 @@ void Moves::on_placement_changing(Vm& vm, const protocol::Placement& placement) 
       has_had_member(*vm.network, new_host, moves_.engine.now - kMaxHoldTime);
   if (vm.host != 0 && vm.host != new_host) {
     vm.network->departure_times[vm.host] = moves_.engine.now;
+    if (has_new_route) {
+      record_missed_move(moves_, vm, placement.get_current());
+    }
   }
   if (has_shared_copies) {
     moves_.release_frames_for(vm);

@@ -21,18 +21,23 @@ bool may_have_guest(const Vm& vm) {
 
 }  // namespace
 
-void MovingPort::follow_tables() {
-  const wire::Ipv4Address previous_host = vm_.placement.get_current().previous_host;
-  if (get_role() != PortRole::kCurrent || previous_host == 0) {
+void MovingPort::update_transfers() {
+  if (arrival_ && (get_role() != PortRole::kCurrent || arrival_->is_finished())) {
     arrival_.reset();
-  } else if (!arrival_) {
+  }
+  if (!arrival_ && get_role() == PortRole::kCurrent &&
+      vm_.placement.get_current().previous_host != 0) {
     arrival_.emplace(moves_, vm_, grants_, outgoing_);
   }
-  if (get_role() != PortRole::kDeparted || previous_host != moves_.get_address()) {
+  if (get_role() != PortRole::kDeparted || moves_.get_old_host(vm_) != moves_.get_address()) {
     departure_.reset();
   } else if (!departure_) {
     departure_.emplace(moves_, vm_, outgoing_);
   }
+}
+
+void MovingPort::follow_tables() {
+  update_transfers();
   has_unordered_arrival_ &= vm_.placement.get_unordered_host() != 0;
   outgoing_.follow_tables();
 }
@@ -52,7 +57,8 @@ void MovingPort::on_guest_seen() {
 }
 
 bool MovingPort::hold_frame(const Vm& destination, const ValidatedFrame& frame) {
-  if (get_role() == PortRole::kDeparted && (!departure_ || departure_->has_started())) {
+  if (get_role() == PortRole::kDeparted && (!departure_ || departure_->has_started() ||
+                                            vm_.placement.get_current().previous_host == 0)) {
     ++moves_.engine.counters[kDropLateAfterMove];
     return true;
   }
@@ -126,8 +132,20 @@ bool MovingPort::may_be_of_earlier_boot(const wire::MoveMessage& request) const 
          (request.requested_lanes() & grants_.get_lanes(vm_, source, 0)) != 0;
 }
 
+bool MovingPort::can_pull_again(wire::Ipv4Address host) const {
+  const protocol::Placement& placement = vm_.placement;
+  // The VM has been on no third host since it settled, and no reboot has erased a grant.
+  return host != moves_.get_address() && !moves_.tables.predates_boot(placement.get_current()) &&
+         (placement.get_former_hosts().empty() ? placement.get_listed().host == host
+                                               : placement.get_former_hosts() == std::vector{host});
+}
+
 void MovingPort::on_request(const wire::MoveMessage& request) {
   const wire::MacAddress source = request.source().mac();
+  if (!arrival_ && (request.requested_lanes() & grants_.get_lanes(vm_, source, 0)) != 0 &&
+      can_pull_again(request.missed_host())) {
+    arrival_.emplace(moves_, vm_, grants_, outgoing_, request.missed_host());
+  }
   if (!arrival_ || (request.requested_lanes() & grants_.get_lanes(vm_, source, 0)) == 0 ||
       may_be_of_earlier_boot(request) || !is_enabled(protocol::Safeguard::kPullBeforeGrant)) {
     answer_request(request, request.requested_lanes());
@@ -167,6 +185,7 @@ void MovingPort::answer_pulls() {
 }
 
 void MovingPort::update_moves() {
+  update_transfers();
   locate_guest();
   if (get_role() == PortRole::kCurrent && may_have_guest(vm_)) {
     outgoing_.update_routes(arrival_ ? arrival_->get_reader().get_status() : nullptr,
@@ -199,7 +218,7 @@ void MovingPort::update_moves() {
 
 schema::MoveProgress MovingPort::get_progress() const {
   const protocol::Placement& placement = vm_.placement;
-  if (has_unordered_arrival_ || arrival_) {
+  if (has_unordered_arrival_ || (arrival_ && !arrival_->is_repeated())) {
     return schema::MOVE_PROGRESS_ARRIVED;
   }
   if (get_role() != PortRole::kCurrent || placement.is_settled()) {

@@ -41,6 +41,10 @@ class MovingPort {
   /// True if the sender may have rebooted since `request`, and got a lease from the old host before
   /// that knew of the move. A grant would cut off the frames under that lease.
   bool may_be_of_earlier_boot(const wire::MoveMessage& request) const;
+  /// Starts or ends `arrival_` and `departure_`.
+  void update_transfers();
+  /// True if the grants show which frames on the retired `host` newer ones have overtaken.
+  bool can_pull_again(wire::Ipv4Address host) const;
   void answer_pulls();
   void on_request(const wire::MoveMessage& request);
   /// Grants `lanes`, unless the source may have moved or rebooted since `request`.

@@ -44,6 +44,11 @@ void OutgoingRoutes::renew_entry(std::unique_ptr<Entry>& entry, const Vm& destin
              !earlier->route.is_source_drained()) {
     entry->route.continue_source_wait(earlier->route);
   }
+  if (const wire::Ipv4Address old_host = moves_.get_old_host(destination);
+      old_host != destination.placement.get_current().previous_host &&
+      old_host != moves_.get_address()) {
+    entry->missed_host = old_host;
+  }
   entry->queue.can_expire = false;
   // Otherwise the receiver can tell this host's earlier frames from those under the new grant.
   if (destination.placement.is_settled() && !source_.placement.has_left(moves_.get_address())) {
@@ -153,9 +158,7 @@ std::optional<wire::LaneSet> OutgoingRoutes::drain_route(Entry& entry, const Vm&
       destination.placement.is_settled() ? closed_count : source_.network->vms.size();
   const size_t vm_count = entry.is_urgent ? 0 : request_count;
   const std::optional<wire::LaneSet> lanes = entry.route.poll_request(
-      {source_lanes,
-       moves_.advance_flush(destination.placement.get_current().previous_host,
-                            entry.previous_flush),
+      {source_lanes, moves_.advance_flush(moves_.get_old_host(destination), entry.previous_flush),
        moves_.advance_flush(destination.host, entry.target_flush)},
       moves_.engine.now, vm_count);
   moves_.schedule_update(entry.route.get_timer().get_deadline(vm_count));
@@ -198,6 +201,7 @@ void OutgoingRoutes::update_routes(const wire::TransferStatus* status,
       wire::MoveMessage request =
           make_move_message(destination, &source_, route.get_timer().get_attempt());
       request.set_requested_lanes(*lanes);
+      request.set_missed_host(entry->missed_host);
       request.set_is_previous_informed(route.is_previous_informed());
       moves_.send_message(destination.host, std::move(request));
       moves_.on_paced_request();

@@ -57,6 +57,8 @@ class OutgoingRoutes {
     wire::LaneSet held_lanes = 0;
     /// A unicast frame has waited, so requests are repeated at the full rate.
     bool is_urgent = false;
+    /// See MoveMessage.missed_host.
+    wire::Ipv4Address missed_host = 0;
     HoldQueue queue = {};
   };
 

@@ -1,4 +1,5 @@
 #include "protocol/move_steps.h"
+#include "protocol/move_timer.h"
 #include "protocol/placement.h"
 #include "tests/datapath/pair_test.h"
 #include "wire/move_message.h"
@@ -490,6 +491,51 @@ TEST_F(MoveTest, ASenderThatMissedTheOldHostsAdoptionAndTheWholeMoveLosesNoFrame
   fleet.advance(100ms);
   set_connected(kPeerHost, kNewHost, true);
   fleet.advance(1s);
+  expect_all_delivered();
+}
+
+class MissedMoveTest : public MoveTest {
+ protected:
+  /// kOldHost and kPeerHost reach each other, but learn of the move only after the retirement.
+  MissedMoveTest() {
+    set_connected(kNewHost, kOldHost, false);
+    set_connected(kNewHost, kPeerHost, false);
+    migrate_guest();
+    fleet.advance(protocol::kMoveTimeout + 1s);
+    send_frames(100);
+  }
+
+  void send_frames(int count) {
+    for (; count > 0; --count, fleet.advance(10ms)) {
+      send_to_vm();
+    }
+  }
+};
+
+TEST_F(MissedMoveTest, TheNewHostPullsAgainIfTheOldHostLearnsFirst) {
+  set_connected(kNewHost, kOldHost, true);
+  send_frames(50);
+  set_connected(kNewHost, kPeerHost, true);
+  send_frames(50);
+  expect_all_delivered();
+}
+
+TEST_F(MissedMoveTest, TheNewHostPullsAgainIfTheSenderLearnsFirst) {
+  set_connected(kNewHost, kPeerHost, true);
+  send_frames(50);
+  set_connected(kNewHost, kOldHost, true);
+  send_frames(50);
+  expect_all_delivered();
+}
+
+TEST_F(MissedMoveTest, AnOldHostThatStaysSilentCostsASecondAndReordersNothing) {
+  inbound_frames = old_port.received_frames;
+  set_connected(kNewHost, kPeerHost, true);
+  fleet.advance(300ms);
+  send_frames(110);
+  expect_all_delivered();
+  set_connected(kNewHost, kOldHost, true);
+  send_frames(50);
   expect_all_delivered();
 }
 

@@ -2,6 +2,7 @@
 #include <vector>
 
 #include "protocol/move_steps.h"
+#include "protocol/move_timer.h"
 #include "tests/datapath/pair_test.h"
 
 namespace overlay::testing {
@@ -195,7 +196,7 @@ TEST_F(UnmanagedPeer, ADeadOldHostCostsNoDirectFrame) {
   record_arrival();
   fleet.get_host(kOldHost).is_paused = true;
   send_stream(new_port.mac, {kNewHost});
-  advance_time(4200ms);
+  advance_time(protocol::kMoveTimeout + 200ms);
   expect_all_delivered();
 }
 
