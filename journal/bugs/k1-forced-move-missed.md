@@ -1,12 +1,17 @@
 # Frames are lost if the old host and a sender both miss a forced move
 
-Status: open. Severity 2. Found by an independent model tester of a whole cluster under load.
+Status: fixed for a sender that is still sending. Severity 2. Found by an independent model tester of a whole cluster under load.
 
 **Cause.** The old host takes the guest for a stopped one, and queues the sender's frames. The new host retires it after 4 s. When the
 partition ends, the sender gets its grant at once, so the queue would follow newer frames, and the old host discards it.
 
-**Not tried.** A sender that learns of a retired move, and whose old host still answers, could drain that host and say so in its
-request. The new host would pull once more before it grants the route. That needs a transfer from a retired host, a queue that
-outlives the old host's port in its tables, and a new rule in the model.
+**Fix.** A host that learns of a move only after the retirement remembers the old host. The old host keeps its queue for the hold time. A sender to
+which it has answered in the last second drains it, and names it in its request. The new host then pulls once more before it grants the route.
+The grants tell which pulled frames are late, so it does that only for the VM's first move since it settled, and not after its own reboot.
 
-**Test:** `tests/regression/record/k1-forced-move-missed.py`, an expected failure.
+**Cost.** The sender and the new host each wait up to 1 s for an old host that is silent again, or runs release 0.3.0.
+
+**What remains.** The queue is lost if the sender has been idle for a second, or if the old host gets its new tables or is replaced before the pull.
+`tests/regression/record/k1-forced-move-idle-sender.py` is the expected failure. model/moves has no rule for the second pull.
+
+**Tests.** `tests/regression/record/k1-forced-move-missed.py`, and `MissedMoveTest` in `tests/datapath/move_test.cc`.

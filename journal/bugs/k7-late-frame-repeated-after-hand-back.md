@@ -8,4 +8,8 @@ Status: open. Severity 2. Found by an independent model tester of adoption.
 
 **Cause (from the documents and journal, not traced anew):** A hand-back waits only for the lease, and the kernel honors no fence (journal/fences.md).
 
+**Considered, not built.** A longer wait in `hand-back` only moves the bound. A filter that outlives the hand-back could drop the fenced source
+ports, but the sender's unleased frames use the same ports, and a rebooted sender does not know which to avoid. It needs source ports of their own for
+unleased frames first.
+
 **Test:** `tests/regression/adoption/k7-late-frame-repeated-after-hand-back.py`, an expected failure.

@@ -292,9 +292,7 @@ LaneTable::Changes LaneTable::select_paths(const PeerSession& session, const Lan
   load_record();
   collect_send_times();
   is_spread_ |= was_spread_ && now - record_.get_start_time() < kLeaseDuration;
-  // A pause keeps frames out of a filtered port as the cross-check does, and would hide its
-  // absence.
-  const bool may_pause = demand.may_pause && is_enabled(Safeguard::kCrossCheck);
+  const bool may_pause = demand.may_pause && is_enabled(Safeguard::kLanePause);
   is_paused_ = may_pause && !session.is_unleased() &&
                session.get_monitor(session.get_target()).needs_reply() &&
                (is_paused_ || session.is_silent(kPathTimeout, now));

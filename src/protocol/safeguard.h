@@ -1,4 +1,4 @@
-// The simulation disables one safeguard at a time to prove that its checkers notice. In the
+// The simulation disables safeguards to prove that its checkers notice. In the
 // product, is_enabled() is a constant.
 #pragma once
 
@@ -7,7 +7,6 @@
 namespace overlay::protocol {
 
 enum class Safeguard : uint8_t {
-  kNone,
   kDrain,
   kRestartDrain,
   kArrivalOrder,
@@ -17,6 +16,7 @@ enum class Safeguard : uint8_t {
   kRollbackBarrier,
   kLeaseFromRequest,
   kCrossCheck,
+  kLanePause,
   kEpochFence,
   kFenceRecord,
   kTakeOverOrder,
@@ -29,8 +29,11 @@ enum class Safeguard : uint8_t {
 };
 
 #ifdef OVERLAY_SIMULATION
-inline thread_local Safeguard disabled_safeguard = Safeguard::kNone;
-inline bool is_enabled(Safeguard safeguard) { return safeguard != disabled_safeguard; }
+/// One bit for each Safeguard.
+inline thread_local uint32_t disabled_safeguards = 0;
+inline bool is_enabled(Safeguard safeguard) {
+  return (disabled_safeguards >> static_cast<int>(safeguard) & 1) == 0;
+}
 #else
 constexpr bool is_enabled(Safeguard /*safeguard*/) { return true; }
 #endif

@@ -25,6 +25,8 @@ add_simulation_test(paths --count 400
   --faults stage,black-hole,slow-port,mtu,delay,worker-change,handover)
 # A peer's pause marks a path as slow, and that path is then filtered.
 add_simulation_test(slow_path_fence --seed 95591)
+# Late replies start a congestion backoff, during which a partition ends.
+add_simulation_test(stale_congestion --seed 300453 --faults partition,pause,stage)
 add_simulation_test(adopted_hosts --count 300 --share-kernel-port
   --faults stage,adopt,unmanage,filter,busy-filter,delay)
 add_simulation_test(epochs --count 300 --faults worker-change,mtu)
@@ -44,7 +46,10 @@ add_safeguard_test(disk-distrust "P4 trusted disk")
 add_safeguard_test(close-delay "P1 format mismatch")
 add_safeguard_test(rollback-barrier "P4 rollback barrier")
 add_safeguard_test(lease-from-request "P1 format mismatch" --faults stage,unread-grant)
-add_safeguard_test(cross-check "P1 late fallback" --faults stage,busy-filter,delay,pause)
+add_safeguard_test(cross-check "P7 uncontained delay" --faults stage,busy-filter,delay,pause)
+# Either of these two keeps frames out of a filtered port.
+add_safeguard_test(lane-pause "P1 late fallback" --disable cross-check
+  --faults stage,busy-filter,delay,pause)
 add_safeguard_test(epoch-fence "P3 reordered" --faults stage,worker-change)
 add_safeguard_test(fence-record "P6 duplicated" --faults stage,forgotten-fence)
 add_safeguard_test(take-over-order "P3 reordered" --faults adopt-beside-pause)

@@ -77,6 +77,7 @@ int run_program(int argument_count, char** argument_values) {
       {"rollback-barrier", Safeguard::kRollbackBarrier},
       {"lease-from-request", Safeguard::kLeaseFromRequest},
       {"cross-check", Safeguard::kCrossCheck},
+      {"lane-pause", Safeguard::kLanePause},
       {"epoch-fence", Safeguard::kEpochFence},
       {"fence-record", Safeguard::kFenceRecord},
       {"holder-record", Safeguard::kHolderRecord},
@@ -92,7 +93,7 @@ int run_program(int argument_count, char** argument_values) {
     fault_names.emplace_back(fault.name);
   }
   Arguments arguments;
-  std::string disabled_safeguard;
+  std::vector<std::string> disabled_safeguards;
   CLI::App app(
       "Runs the engine, the host state and the rollout against a virtual clock, network and disk.");
   app.add_option("--seed", arguments.first_seed, "First seed")->capture_default_str();
@@ -105,7 +106,7 @@ int run_program(int argument_count, char** argument_values) {
   app.add_option("--faults", arguments.options.fault_names, "Draw only from these faults")
       ->delimiter(',')
       ->check(CLI::IsMember(fault_names));
-  app.add_option("--disable", disabled_safeguard, "Safeguard to disable")
+  app.add_option("--disable", disabled_safeguards, "Safeguards to disable")
       ->check(CLI::IsMember(safeguards));
   app.add_option("--expect", arguments.expected_violation,
                  "Succeed at the first violation whose kind starts with this text");
@@ -115,8 +116,8 @@ int run_program(int argument_count, char** argument_values) {
   app.add_flag("--check-determinism", arguments.checks_determinism,
                "Run each seed twice and compare the runs");
   CLI11_PARSE(app, argument_count, argument_values);
-  if (!disabled_safeguard.empty()) {
-    arguments.options.disabled_safeguard = safeguards.at(disabled_safeguard);
+  for (const std::string& name : disabled_safeguards) {
+    arguments.options.disabled_safeguards |= 1U << static_cast<int>(safeguards.at(name));
   }
 
   // Each engine reserves megabytes that it rarely touches. Mapping them anew would dominate a run.

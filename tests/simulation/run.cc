@@ -130,7 +130,7 @@ void stop_traffic(World& world) {
 }  // namespace
 
 RunResult run_seed(uint64_t seed, const RunOptions& options) {
-  protocol::disabled_safeguard = options.disabled_safeguard;
+  protocol::disabled_safeguards = options.disabled_safeguards;
   World world(seed, options.is_tracing);
   world.shares_kernel_port = options.shares_kernel_port;
   RunResult result = {};

@@ -10,7 +10,8 @@
 namespace overlay::simulation {
 
 struct RunOptions {
-  protocol::Safeguard disabled_safeguard = protocol::Safeguard::kNone;
+  /// See protocol::disabled_safeguards.
+  uint32_t disabled_safeguards = 0;
   /// The faults to draw from. Empty: all.
   std::vector<std::string> fault_names;
   bool is_tracing = false;
