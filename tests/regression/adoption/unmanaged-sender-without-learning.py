@@ -37,8 +37,8 @@ def check_migration(fleet, is_control):
     wait_for_delivery(client, arrived)
     is_ordered = all([number for number in numbers if number % 2 == parity]
                      == list(range(parity, FRAME_COUNT, 2)) for parity in (0, 1))
-    return not is_ordered, (f"{len(set(numbers))} of {FRAME_COUNT} frames arrived as {len(numbers)} "
-                            f"copies; complete and in order: {is_ordered}")
+    return not is_ordered, (f"{len(set(numbers))} of {FRAME_COUNT} frames arrived as "
+                            f"{len(numbers)} copies; complete and in order: {is_ordered}")
 
 
 run_scenario(check_migration)
