@@ -3,11 +3,14 @@
 #include <netinet/ip.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <random>
 
+#include "adopt/echo_prober.h"
 #include "adopt/probe_socket.h"
 #include "bridge/steering_maps.h"
 #include "wire/checksum.h"
@@ -25,6 +28,9 @@ constexpr uint16_t kFirstSourcePort = 32768;
 constexpr auto kReplyTimeout = 512ms;
 /// A busy CPU delays single probes, so each port counts with its shortest round trip.
 constexpr int kMaxRoundCount = 3;
+/// For a path that drops the probes. overlayd takes a path that is 110 ms slower for a dead one,
+/// and the gate can hold 250,000 packets a second for this long.
+constexpr auto kUnmeasuredSpread = 128ms;
 
 class PathProber {
  public:
@@ -49,6 +55,8 @@ class PathProber {
       receive_replies();
     }
   }
+
+  size_t get_answered_port_count(uint32_t peer) { return round_trips_[peer].size(); }
 
   Clock::duration get_spread(uint32_t peer) {
     const auto& round_trips = round_trips_[peer];
@@ -114,15 +122,34 @@ std::chrono::microseconds measure_path_delay_spread(uint32_t host_address,
                                                     const std::set<uint32_t>& peers,
                                                     std::chrono::microseconds minimum) {
   PathProber prober(host_address);
+  const auto is_measured = [&](uint32_t peer) {
+    return prober.get_answered_port_count(peer) == kProbesPerPeer;
+  };
   std::set<uint32_t> uneven_peers = peers;
+  std::set<uint32_t> silent_peers;
   for (int round = 0; round < kMaxRoundCount && !uneven_peers.empty(); ++round) {
     prober.run_round(uneven_peers);
-    std::erase_if(uneven_peers, [&](uint32_t peer) { return prober.get_spread(peer) <= minimum; });
+    std::erase_if(uneven_peers, [&](uint32_t peer) {
+      if (prober.get_answered_port_count(peer) == 0) {
+        silent_peers.insert(peer);
+        return true;
+      }
+      return is_measured(peer) && prober.get_spread(peer) <= minimum;
+    });
   }
+  // A dead peer must not lengthen the hold, but one behind a firewall has unmeasured paths.
+  uneven_peers.merge(EchoProber(host_address).probe_peers(silent_peers, kReplyTimeout));
   std::chrono::microseconds spread = minimum;
   for (const uint32_t peer : uneven_peers) {
     spread =
         std::max(spread, std::chrono::ceil<std::chrono::microseconds>(prober.get_spread(peer)));
+  }
+  if (const auto count = std::ranges::count_if(uneven_peers, std::not_fn(is_measured))) {
+    spdlog::warn(
+        "paths to {} of {} peers drop TCP probes; assuming a delay spread of {} ms, which "
+        "--path-delay-spread-us replaces",
+        count, peers.size(), kUnmeasuredSpread.count());
+    spread = std::max<std::chrono::microseconds>(spread, kUnmeasuredSpread);
   }
   return spread;
 }
