@@ -149,6 +149,9 @@ class Adoption {
       bridge::remove_adoption_record(*state_directory);
     }
     remove_classifier();
+    if (was_adopted) {
+      remove_unlisted_entries();
+    }
     synchronize_entries(netlink_, view_, /*removes_foreign_entries=*/was_adopted);
     // An overlayd that started before the record was removed has installed a new classifier.
     if (is_daemon_owner(netlink_.list_links())) {
@@ -271,6 +274,27 @@ class Adoption {
       change.entry.is_movable |= bridge::find_link(links_, change.entry.ifindex)->vxlan.has_value();
     }
     apply_fdb_changes(netlink_, changes);
+  }
+
+  /// The bridges have learned the sources of overlayd's own frames and of removed VMs, for which a
+  /// take-over would refuse the host.
+  void remove_unlisted_entries() {
+    for (const VxlanNetwork& network : read_usable_networks(netlink_, links_)) {
+      const NetworkView& addresses = view_.get_network(network.vni);
+      for (const FdbEntry& entry : network.fdb_entries) {
+        if (entry.ifindex != network.vxlan_device.ifindex || entry.remote_address ||
+            entry.kind != FdbEntry::Kind::kLearned || !addresses.gateway_hosts.empty() ||
+            addresses.listed_macs.contains(entry.mac)) {
+          continue;
+        }
+        try {
+          netlink_.remove_fdb_entry(entry);
+        } catch (const std::runtime_error& error) {
+          // The entry can expire or move meanwhile.
+          spdlog::debug("{}", error.what());
+        }
+      }
+    }
   }
 
   std::vector<int> find_uplinks(const AdoptionRecord& record) const {

@@ -42,6 +42,10 @@ inline int redirect_packet(uint32_t ifindex, uint64_t flags) {
   return call_helper<BPF_FUNC_redirect, int>(ifindex, flags);
 }
 
+inline long send_clone(__sk_buff* skb, uint32_t ifindex) {
+  return call_helper<BPF_FUNC_clone_redirect>(skb, ifindex, uint64_t{0});
+}
+
 /// Fills `output` with zeros if the packet is too short.
 inline long load_bytes(const __sk_buff* skb, uint32_t offset, void* output, uint32_t size) {
   return call_helper<BPF_FUNC_skb_load_bytes>(skb, offset, output, size);

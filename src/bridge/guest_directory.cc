@@ -123,10 +123,13 @@ class GuestDirectory::Port final : public datapath::BridgePort {
     }
   }
 
-  wire::MacAddress get_source(datapath::Annotation annotation) override {
-    const uint32_t index = get_address_index(annotation);
+  wire::MacAddress get_source(wire::Bytes frame) override {
+    const uint32_t index = get_address_index(wire::load_mac(&frame[6]));
     if (index == 0) {
       return vm_.mac;
+    }
+    if (index == kUnlistedAddressIndex && frame.size() >= kUnlistedAddressOffset + 6) {
+      return wire::load_mac(&frame[kUnlistedAddressOffset]);
     }
     const auto snapshot = directory_.get_snapshot();
     const auto entry = snapshot->further_macs.find({snapshot->find_slot(vm_), index});
@@ -161,6 +164,14 @@ class GuestDirectory::Port final : public datapath::BridgePort {
       const SteeringSlot* slot = snapshot->find_slot({vm_.vni, mac});
       return slot != nullptr && was_resident(*slot, static_cast<uint32_t>(annotation));
     });
+  }
+
+  bool is_diverted(wire::MacAddress destination) override {
+    const auto snapshot = directory_.get_snapshot();
+    SteeringSlot* source = snapshot->find_slot(vm_);
+    const SteeringSlot* slot = snapshot->find_slot({vm_.vni, destination});
+    return source == nullptr || slot == nullptr ||
+           !is_bridged(*source, *slot, load_shared(source->diversion));
   }
 
   protocol::Time get_resume_time(protocol::Time now) override {

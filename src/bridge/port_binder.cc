@@ -175,6 +175,7 @@ std::vector<std::string> PortBinder::bind_ports(std::span<const Link> links,
     return std::ranges::count(vxlan_networks, key.vni, &VxlanNetwork::vni) == 0;
   });
   remove_unchecked_entries(links);
+  remove_outdated_entries(vxlan_networks, networks);
   detach_unused_devices(links);
   remove_unused_relays(links, networks);
   return std::move(problems_);
@@ -257,6 +258,51 @@ void PortBinder::remove_unchecked_entries(std::span<const Link> links) {
       remove_entry_if_present(netlink_, entry.ifindex, entry.mac);
     }
   }
+}
+
+void PortBinder::remove_outdated_entries(std::span<const VxlanNetwork> vxlan_networks,
+                                         const AdoptedNetworks& networks) {
+  if (steering_.get_owner() != kOwnerDaemon) {
+    checked_vnis_.clear();
+    return;
+  }
+  std::optional<std::vector<FdbEntry>> entries;
+  for (const VxlanNetwork& bridge : vxlan_networks) {
+    const auto network = networks.find(bridge.vni);
+    if (network == networks.end() || checked_vnis_.contains(bridge.vni)) {
+      continue;
+    }
+    if (!entries) {
+      entries = netlink_.list_fdb_entries();
+    }
+    for (const FdbEntry& entry : *entries) {
+      if (is_outdated(entry, bridge, network->second)) {
+        remove_entry_if_present(netlink_, entry.ifindex, entry.mac);
+      }
+    }
+    checked_vnis_.insert(bridge.vni);
+  }
+}
+
+bool PortBinder::is_outdated(const FdbEntry& entry, const VxlanNetwork& bridge,
+                             const AdoptedNetwork& network) {
+  if (!entry.is_movable || entry.kind == FdbEntry::Kind::kBridgeAddress) {
+    return false;
+  }
+  const bool is_listed = network.listed_macs.contains(entry.mac);
+  if (entry.ifindex == bridge.vxlan_device.ifindex) {
+    const auto gateway = addresses_.find({kGatewayKeyMac, bridge.vni, 0});
+    return !is_listed && gateway != addresses_.end() &&
+           load_shared(steering_.get_slots()[gateway->second].location) >= kArrived;
+  }
+  if (entry.kind != FdbEntry::Kind::kLearned || !find_link(bridge.guest_ports, entry.ifindex)) {
+    return false;
+  }
+  const auto vm =
+      network.vms_by_mac.find(steering_.get_slots()[slot_by_ifindex_[entry.ifindex]].mac);
+  return vm != network.vms_by_mac.end() && entry.mac != vm->first &&
+         std::ranges::count(vm->second.extra_macs, entry.mac) == 0 &&
+         (is_listed || !vm->second.is_gateway);
 }
 
 void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNetwork& network,
@@ -426,6 +472,9 @@ void PortBinder::write_addresses(uint32_t vni, const AdoptedNetwork& network,
     for (const uint64_t extra_mac : network.vms_by_mac.at(mac).extra_macs) {
       expected[{extra_mac, vni, slot_index}] = 0;
     }
+    if (network.vms_by_mac.at(mac).is_gateway) {
+      expected[{kGatewayKeyMac, vni, 0}] = slot_index;
+    }
   }
   assign_address_indexes(addresses_, expected);
   remove_addresses(
@@ -440,6 +489,7 @@ void PortBinder::write_addresses(uint32_t vni, const AdoptedNetwork& network,
     }
     steering_.get_addresses().set_entry(key, value);
     addresses_[key] = value;
+    checked_vnis_.erase(vni);
   }
 }
 
@@ -448,6 +498,7 @@ void PortBinder::remove_addresses(const std::function<bool(const AddressKey&)>& 
     if (is_stale(entry->first)) {
       remove_further_entry(netlink_, steering_, entry->first, entry->second);
       steering_.get_addresses().remove_entry(entry->first);
+      checked_vnis_.erase(entry->first.vni);
       entry = addresses_.erase(entry);
     } else {
       ++entry;
@@ -474,6 +525,7 @@ void PortBinder::set_location(SteeringSlot& slot, const std::vector<uint64_t>& e
     }
     if (observed == kArriving || observed == kArrived) {
       remove_learned_entries(slot.tunnel_ifindex, vm, exclusive_macs.size());
+      on_arrival_(static_cast<int>(slot.ifindex));
     }
     if (observed != kResident) {
       begin_residency(state, slot);

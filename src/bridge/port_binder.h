@@ -43,7 +43,11 @@ using AdoptedNetworks = std::map<uint32_t, AdoptedNetwork>;
 
 class PortBinder {
  public:
-  PortBinder(Netlink& netlink, Steering& steering) : netlink_(netlink), steering_(steering) {}
+  /// Calls `on_arrival` with the ifindex of a migrated guest's port, just before the workers may
+  /// write the frames of its downtime.
+  PortBinder(
+      Netlink& netlink, Steering& steering, std::function<void(int)> on_arrival = [](int) {})
+      : netlink_(netlink), steering_(steering), on_arrival_(std::move(on_arrival)) {}
 
   /// Returns one sentence for each device that carries no traffic. With `fdb_entries`, the
   /// addresses that the bridges have seen count as evidence.
@@ -67,6 +71,11 @@ class PortBinder {
                     const AdoptedNetworks& networks);
   /// A port can have taught its bridge any address before it was attached.
   void remove_unchecked_entries(std::span<const Link> links);
+  /// Removes the bridges' entries that contradict the VMs' addresses, after those have changed.
+  void remove_outdated_entries(std::span<const VxlanNetwork> vxlan_networks,
+                               const AdoptedNetworks& networks);
+  bool is_outdated(const FdbEntry& entry, const VxlanNetwork& bridge,
+                   const AdoptedNetwork& network);
   void bind_network(const VxlanNetwork& vxlan_network, const AdoptedNetwork& network,
                     std::span<const Link> links);
   uint32_t assign_slot(const Link& port, uint32_t vni);
@@ -95,6 +104,7 @@ class PortBinder {
 
   Netlink& netlink_;
   Steering& steering_;
+  std::function<void(int)> on_arrival_;
   io::BridgePortFilter filter_;
   /// The devices that this process has attached.
   std::set<int> attached_ifindexes_;
@@ -104,6 +114,8 @@ class PortBinder {
   std::set<const SteeringSlot*> written_slots_;
   /// A copy of the classifier's map.
   AddressMap addresses_ = steering_.get_addresses().list_entries();
+  /// The networks whose addresses have not changed since remove_outdated_entries().
+  std::set<uint32_t> checked_vnis_;
   /// By slot.
   std::map<uint32_t, uint64_t> awaited_claims_;
 

@@ -16,6 +16,7 @@
 #include "wire/arrival_epoch.h"
 #include "wire/directed_copy.h"
 #include "wire/headers.h"
+#include "wire/owner_change_frame.h"
 
 using namespace overlay::bridge;
 using namespace overlay::bridge::bpf;
@@ -81,6 +82,10 @@ constexpr uint32_t kDeliveryFlag = 0x8000;
 constexpr uint32_t kReceiverSetFlag = 0x1000;
 /// Beside kDeliveryFlag, with the index of a replaced destination address instead of a slot.
 constexpr uint32_t kReplacedDestinationFlag = 0x2000;
+/// Beside kDeliveryFlag, if the source address is XOR kSourceMask.
+constexpr uint32_t kMaskedSourceFlag = 0x4000;
+/// Keeps the address unicast.
+constexpr MacAddress kSourceMask = 0x024f564c0000;
 /// skb->tc_index of a frame from a guest, with its port's slot.
 constexpr uint32_t kGuestFlag = 0x4000;
 /// In the VLAN tag of a held frame that has crossed its bridge, beside its guest port's slot.
@@ -373,45 +378,50 @@ bool restore_destination(__sk_buff* skb, const SteeringDevice& port) {
          load_addresses(skb).destination == slot->mac && store_address(skb, 0, *destination);
 }
 
-/// Returns the annotation's bits for the source `mac` of a frame from `origin`, or 0 if other VMs
-/// may use that address. The bridge must then be able to learn it on the VXLAN device, so the frame
-/// cannot return from overlayd to this bridge.
+/// Returns the annotation's bits for the source `mac` of a frame from `origin`, or 0 for a
+/// gateway's unlisted address.
 uint64_t find_annotation(const SteeringDevice& origin, Slot& source, MacAddress mac) {
   if (mac == source.mac) {
     return make_annotation(0);
-  }
-  const uint32_t* owner = find_value(address_map, {mac, origin.vni, 0});
-  if (owner == nullptr || *owner != origin.slot) {
-    return 0;
   }
   const uint32_t* index = find_value(address_map, {mac, origin.vni, origin.slot});
   return index != nullptr ? make_annotation(*index) : 0;
 }
 
 /// A bridge silently drops a frame that exceeds the MTU of its VXLAN device, and Linux limits that
-/// of a device with `dev`. overlayd gets such a frame only to signal it. Returns kContinue for any
-/// other, and for one that may be for a local guest.
-int divert_if_oversize(__sk_buff* skb, State& state, const SteeringDevice& device, Slot& source,
-                       const Addresses& addresses) {
+/// of a device with `dev`. overlayd gets a copy of such a frame only to signal it, unless it is for
+/// one local guest. The frame itself goes on to the local guests.
+void copy_if_oversize(__sk_buff* skb, const SteeringDevice& device, Slot& source,
+                      const Addresses& addresses) {
   // The bridge allows for one VLAN tag.
   constexpr uint32_t kLinkHeaderSize = kEthernetHeaderSize + 4;
   constexpr uint32_t kMinMtu = 1280;
   if (skb->len <= kMinMtu + kLinkHeaderSize || skb->gso_size != 0) {
-    return kContinue;
+    return;
   }
   const SteeringDevice* tunnel = find_value(device_map, source.tunnel_ifindex);
   const uint32_t mtu = tunnel != nullptr ? tunnel->tunnel_ifindex : 0;
-  if (mtu == 0 || skb->len <= mtu + kLinkHeaderSize || is_group_address(addresses.destination) ||
-      find_value(address_map, {addresses.destination, device.vni, 0}) != nullptr ||
-      find_value(address_map, {kGatewayKeyMac, device.vni, 0}) != nullptr) {
-    return kContinue;
+  if (mtu == 0 || skb->len <= mtu + kLinkHeaderSize) {
+    return;
+  }
+  if (!is_group_address(addresses.destination)) {
+    const uint32_t* owner = find_value(address_map, {addresses.destination, device.vni, 0});
+    if (owner != nullptr ? *owner != 0
+                         : find_value(address_map, {kGatewayKeyMac, device.vni, 0}) != nullptr) {
+      return;
+    }
   }
   const uint64_t annotation = find_annotation(device, source, addresses.source);
-  if (annotation == 0) {
-    return kContinue;
+  alignas(8) uint8_t payload[6];
+  if (load_bytes(skb, kUnlistedAddressOffset, payload, sizeof payload) != 0 ||
+      !store_address(skb, kUnlistedAddressOffset, addresses.source)) {
+    return;
   }
-  annotate_frame(skb, annotation | kDivertedFlag | kOversizeSlot << 24 | mtu);
-  return send_to_relay(state, source);
+  annotate_frame(skb, (annotation != 0 ? annotation : make_annotation(kUnlistedAddressIndex)) |
+                          kDivertedFlag | kOversizeSlot << 24 | mtu);
+  send_clone(skb, source.relay_ifindex);
+  store_address(skb, 6, addresses.source);
+  store_bytes(skb, kUnlistedAddressOffset, payload, sizeof payload, 0);
 }
 
 /// The source address is checked before the bridge learns it.
@@ -459,9 +469,11 @@ int receive_from_guest(__sk_buff* skb, State& state, const SteeringDevice& devic
   if (!is_own_address) {
     return count_drop(state, mac == 0 ? kNoPort : kSpoofedSource);
   }
-  return is_link_local_group(addresses.destination)
-             ? kDrop
-             : divert_if_oversize(skb, state, device, *slot, addresses);
+  if (is_link_local_group(addresses.destination)) {
+    return kDrop;
+  }
+  copy_if_oversize(skb, device, *slot, addresses);
+  return kContinue;
 }
 
 bool is_bridged_to(const SteeringDevice& device, MacAddress source_mac) {
@@ -472,6 +484,32 @@ bool is_bridged_to(const SteeringDevice& device, MacAddress source_mac) {
   }
   Slot* destination = find_value(slot_map, device.slot);
   return destination != nullptr && is_bridged(*source, *destination, source->diversion);
+}
+
+/// True if the bridge has learned the shared address `mac` on the port of a guest whose frames for
+/// the guest of `relay` pass through overlayd. Those must not move it to the VXLAN device.
+bool is_diverted_shared_source(const SteeringDevice& relay, MacAddress mac) {
+  const uint32_t* learned = find_value(learned_map, {mac, relay.vni, 0});
+  const uint32_t slot_index = learned != nullptr ? *learned : 0;
+  if (slot_index == 0 || slot_index == relay.slot ||
+      find_value(address_map, {mac, relay.vni, slot_index}) == nullptr) {
+    return false;
+  }
+  Slot* source = find_value(slot_map, slot_index);
+  if (source == nullptr || source->location < kArrived) {
+    return false;
+  }
+  Slot* destination = find_value(slot_map, relay.slot);
+  return destination != nullptr && !is_bridged(*source, *destination, source->diversion);
+}
+
+/// True if `mac` is an unlisted address of a gateway that runs on this host. Its earlier frames can
+/// return with a guest that moves here.
+bool is_local_gateway_source(uint32_t vni, MacAddress mac) {
+  const uint32_t* slot_index = find_value(address_map, {kGatewayKeyMac, vni, 0});
+  Slot* gateway = slot_index != nullptr ? find_value(slot_map, *slot_index) : nullptr;
+  return gateway != nullptr && gateway->location >= kArrived &&
+         find_value(address_map, {mac, vni, 0}) == nullptr;
 }
 
 int receive_from_relay(__sk_buff* skb, State& state, const SteeringDevice& device) {
@@ -486,7 +524,12 @@ int receive_from_relay(__sk_buff* skb, State& state, const SteeringDevice& devic
   if (is_bridged_to(device, addresses.source) || is_link_local_group(addresses.destination)) {
     return kDrop;
   }
-  record_learned_port(device.vni, addresses.source & ~kGroupBit, 0);
+  if (addresses.destination == kOwnerChangeDestination) {
+    // No guest has slot 0, so only the bridge sees this frame.
+    record_learned_port(device.vni, addresses.source, 0);
+    skb->tc_index = kDeliveryFlag;
+    return redirect_packet(device.tunnel_ifindex, BPF_F_INGRESS);
+  }
   uint32_t receivers = 0;
   if (is_group_address(addresses.source)) {
     receivers = kReceiverSetFlag | skb->vlan_tci % kReceiverSetCount;
@@ -497,6 +540,13 @@ int receive_from_relay(__sk_buff* skb, State& state, const SteeringDevice& devic
     }
   } else {
     receivers = replace_destination(skb, device, addresses.destination);
+  }
+  if (const MacAddress source = addresses.source & ~kGroupBit;
+      (is_diverted_shared_source(device, source) || is_local_gateway_source(device.vni, source)) &&
+      store_address(skb, 6, source ^ kSourceMask)) {
+    receivers |= kMaskedSourceFlag;
+  } else {
+    record_learned_port(device.vni, source, 0);
   }
   skb->tc_index = kDeliveryFlag | receivers;
   return redirect_packet(device.tunnel_ifindex, BPF_F_INGRESS);
@@ -637,6 +687,10 @@ int send_to_guest(__sk_buff* skb, State& state, const SteeringDevice& device,
   const bool has_no_ingress = skb->ingress_ifindex == 0;
   if ((skb->tc_index & kDeliveryFlag) != 0 &&
       (has_no_ingress || (origin != nullptr && origin->role == kRoleTunnel))) {
+    if ((skb->tc_index & kMaskedSourceFlag) != 0) {
+      skb->tc_index &= ~kMaskedSourceFlag;
+      store_address(skb, 6, load_addresses(skb).source ^ kSourceMask);
+    }
     if ((skb->tc_index & kReplacedDestinationFlag) != 0) {
       return restore_destination(skb, device) ? kContinue : kDrop;
     }

@@ -119,9 +119,9 @@ struct SteeringSlot {
          generation >= source.first_generation && generation >= destination.first_generation;
 }
 
-/// An annotation replaces the source of a frame in a relay, if no other VM may use that address.
-/// That of the tunnel's copy of a broadcast has the generation whose residents got a copy from the
-/// bridge.
+/// An annotation replaces the source of a frame in a relay, unless a gateway has sent it from an
+/// unlisted address. That of the tunnel's copy of a broadcast has the generation whose residents
+/// got a copy from the bridge.
 inline constexpr uint64_t kAnnotationFlag = uint64_t{1} << 40;
 /// That of a diverted frame has the round in bits 0-7, the count in 8-23 and the destination's
 /// slot.
@@ -132,6 +132,10 @@ inline constexpr uint64_t kOversizeSlot = kSlotCount;
 
 /// Bits 36-39 and 42-47 have the index of the replaced address, which is 0 for the primary one.
 inline constexpr uint32_t kAddressIndexCount = 1024;
+/// The index of a gateway's unlisted address in an oversize frame. The address is then at
+/// kUnlistedAddressOffset, behind the bytes that a signal quotes.
+inline constexpr uint32_t kUnlistedAddressIndex = kAddressIndexCount - 1;
+inline constexpr uint32_t kUnlistedAddressOffset = 1290;
 
 [[gnu::always_inline]] inline uint64_t make_annotation(uint64_t address_index) {
   return kAnnotationFlag | (address_index & 0xf) << 36 | address_index >> 4 << 42;
@@ -156,7 +160,8 @@ struct AddressKey {
   auto operator<=>(const AddressKey&) const = default;
 };
 
-/// The address of a key with slot 0 that exists if a local guest is a gateway of the network.
+/// The address of a key with slot 0 that exists if a local guest is a gateway of the network. Its
+/// value is the slot of that guest's port, or 0.
 inline constexpr uint64_t kGatewayKeyMac = 0xffffffffffff;
 
 /// A bridge floods a group-addressed frame, so overlayd writes one copy for several guests. That

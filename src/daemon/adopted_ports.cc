@@ -47,7 +47,7 @@ std::multiset<uint64_t> list_macs(const TableSet& tables, uint32_t vni) {
 
 AdoptedPorts::Classifier::Classifier(bridge::Steering steering, AdoptedPorts& owner)
     : steering(std::move(steering)),
-      leaving_guests(owner.loop_, owner.host_, netlink),
+      leaving_guests(owner.loop_, owner.host_, netlink, owner.config_.runtime_directory),
       watch(owner.loop_.watch_descriptor(monitor.get_descriptor(), [this, &owner] {
         owner.needs_links_ |= monitor.consume_changes();
         owner.needs_update_ = true;
@@ -344,6 +344,9 @@ std::vector<std::string> AdoptedPorts::reload_classifier() {
   refresh_links(*classifier_);
   // Afterwards the bridges' entries are no evidence: they follow from the ports' identities.
   const bool is_adopted = classifier_->steering.get_owner() == bridge::kOwnerDaemon;
+  if (classifier_->steering.get_owner() == bridge::kOwnerKernel) {
+    host_.data_plane->get_address_owners().clear_owners();
+  }
   bind_ports(*classifier_, is_adopted ? std::vector<bridge::FdbEntry>()
                                       : classifier_->netlink.list_fdb_entries());
   // take-over waits for the others to end before it changes the owner.

@@ -39,8 +39,9 @@ class AdoptedPorts {
 
     bridge::Steering steering;
     bridge::Netlink netlink;
-    bridge::PortBinder binder{netlink, steering};
     LeavingGuests leaving_guests;
+    bridge::PortBinder binder{netlink, steering,
+                              [this](int ifindex) { leaving_guests.on_guest_arrival(ifindex); }};
     bridge::LinkMonitor monitor;
     io::Poller::Watch watch;
     std::vector<bridge::Link> links;

@@ -50,6 +50,7 @@ class DataPlane {
   const Worker::Group& get_workers() const { return workers_; }
   const PortTable& get_ports() const { return ports_; }
   datapath::ReceiveQueues& get_receive_queues() const { return shared_state_->receive_queues; }
+  datapath::AddressOwners& get_address_owners() const { return shared_state_->address_owners; }
 
   /// Gives the engines `changes`, and makes the ports match `tables`, which includes the changes.
   /// Without changes, it retries ports that could not be created.

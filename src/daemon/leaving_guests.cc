@@ -6,6 +6,8 @@
 
 #include "bridge/residency.h"
 #include "bridge/vxlan_network.h"
+#include "io/filter_redirects.h"
+#include "protocol/move_timer.h"
 
 namespace overlay::daemon {
 namespace {
@@ -60,7 +62,9 @@ std::vector<std::string> LeavingGuests::follow_tables(bridge::Steering& steering
   const std::map<int, bridge::SteeringDevice> devices = steering.list_devices();
   std::map<int, Guest> previous_guests = std::exchange(guests_, {});
   const bool is_timer_running = !previous_guests.empty();
+  restore_saved_shapers();
   std::vector<std::string> problems;
+  std::set<int> moving_ifindexes;
   int change_count = 0;
   for (const bridge::Link& link : links) {
     const auto device = devices.find(link.ifindex);
@@ -80,6 +84,7 @@ std::vector<std::string> LeavingGuests::follow_tables(bridge::Steering& steering
          (vm->second.host_address() == address && vm->second.next_host_address() != 0));
     try {
       if (is_moving) {
+        moving_ifindexes.insert(link.ifindex);
         raise_queue(steering, link, is_leaving ? kQueuePackets : kArrivalQueuePackets);
       } else if (is_identified && link.queue_length < kMinQueuePackets &&
                  steering.get_owner() == bridge::kOwnerDaemon && change_count < kMaxChangeCount &&
@@ -94,6 +99,9 @@ std::vector<std::string> LeavingGuests::follow_tables(bridge::Steering& steering
     if (is_leaving && link.has_carrier) {
       Guest& guest = guests_[link.ifindex] =
           previous ? std::move(previous.mapped()) : open_guest(link);
+      if (!guest.has_left) {
+        read_shapers(link, links, guest);
+      }
       guest.has_left = bridge::load_shared(steering.get_slots()[device->second.slot].location) !=
                        bridge::kResident;
       port->second.port->set_guest_queues(guest.queues);
@@ -105,6 +113,7 @@ std::vector<std::string> LeavingGuests::follow_tables(bridge::Steering& steering
   }
   std::erase_if(raised_queues_,
                 [&](const auto& entry) { return find_link(links, entry.first) == nullptr; });
+  end_arrivals(moving_ifindexes);
   restore_oldest_queue(steering, links);
   if (raised_queues_.empty()) {
     port_queues_.reset();
@@ -114,6 +123,41 @@ std::vector<std::string> LeavingGuests::follow_tables(bridge::Steering& steering
     timer_.start(kExitCheckInterval);
   }
   return problems;
+}
+
+void LeavingGuests::restore_saved_shapers() {
+  if (!std::exchange(has_restored_shapers_, true)) {
+    io::ShaperOverride::restore_saved_shapers(runtime_directory_);
+  }
+}
+
+std::shared_ptr<io::ShaperOverride> LeavingGuests::override_shaper(int ifindex) {
+  restore_saved_shapers();
+  std::erase_if(shaper_overrides_, [](const auto& entry) { return entry.second.expired(); });
+  std::shared_ptr<io::ShaperOverride> shaper_override = shaper_overrides_[ifindex].lock();
+  if (!shaper_override) {
+    shaper_overrides_[ifindex] = shaper_override =
+        std::make_shared<io::ShaperOverride>(ifindex, runtime_directory_);
+  }
+  return shaper_override;
+}
+
+void LeavingGuests::on_guest_arrival(int ifindex) {
+  try {
+    if (netlink_.get_shaper_backlog(ifindex)) {
+      arrivals_[ifindex] = {std::chrono::steady_clock::now(), override_shaper(ifindex)};
+    }
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("cannot lift the shaper of device {}: {}", ifindex, error.what());
+  }
+}
+
+void LeavingGuests::end_arrivals(const std::set<int>& moving_ifindexes) {
+  std::erase_if(arrivals_, [&](const auto& entry) {
+    return std::chrono::steady_clock::now() - entry.second.time >
+           kQueueRestoreDelay + (moving_ifindexes.contains(entry.first) ? protocol::kMoveTimeout
+                                                                        : protocol::Duration{});
+  });
 }
 
 void LeavingGuests::raise_queue(bridge::Steering& steering, const bridge::Link& link,
@@ -159,11 +203,34 @@ LeavingGuests::Guest LeavingGuests::open_guest(const bridge::Link& link) {
   Guest guest;
   try {
     guest.queues = std::make_shared<io::tap::GuestQueues>(link.name);
-    guest.queues->set_shaper_backlogged(netlink_.get_shaper_backlog(link.ifindex).has_value());
   } catch (const std::runtime_error& error) {
     guest.error = error.what();
   }
   return guest;
+}
+
+void LeavingGuests::read_shapers(const bridge::Link& link, std::span<const bridge::Link> links,
+                                 Guest& guest) {
+  try {
+    guest.ifb_ifindexes = io::list_redirect_targets(link.ifindex);
+    std::erase_if(guest.ifb_ifindexes, [&](int ifindex) {
+      const bridge::Link* target = find_link(links, ifindex);
+      return target == nullptr || target->kind != "ifb";
+    });
+    if (guest.queues) {
+      guest.queues->set_shaper_backlogged(get_shaper_backlog(link.ifindex, guest).has_value());
+    }
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("cannot read the shapers of {}: {}", link.name, error.what());
+  }
+}
+
+std::optional<uint64_t> LeavingGuests::get_shaper_backlog(int ifindex, const Guest& guest) {
+  std::optional<uint64_t> packet_count = netlink_.get_shaper_backlog(ifindex);
+  for (const int ifb_ifindex : guest.ifb_ifindexes) {
+    packet_count = std::max(packet_count, netlink_.get_shaper_backlog(ifb_ifindex));
+  }
+  return packet_count;
 }
 
 void LeavingGuests::release_exited_guests() {
@@ -184,16 +251,24 @@ void LeavingGuests::release_exited_guests() {
 void LeavingGuests::check_shapers(bool is_poll) {
   for (auto& [ifindex, guest] : guests_) {
     if (!guest.queues || (guest.has_left ? !guest.queues->has_frames_in_shaper() : is_poll)) {
-      guest.shaper_override.reset();
+      guest.shaper_overrides.clear();
       continue;
     }
     try {
-      const std::optional<uint64_t> packet_count = netlink_.get_shaper_backlog(ifindex);
-      guest.queues->set_shaper_backlogged(packet_count && (*packet_count != 0 || !guest.has_left));
+      const std::optional<uint64_t> packet_count = get_shaper_backlog(ifindex, guest);
+      const bool is_empty = guest.has_left && packet_count == 0;
+      // A frame that has left an ifb device's qdisc is still on its way to the relay.
+      const bool is_drained =
+          (std::exchange(guest.were_shapers_empty, is_empty) || guest.ifb_ifindexes.empty()) &&
+          is_empty;
+      guest.queues->set_shaper_backlogged(packet_count && !is_drained);
       if (!guest.has_left || !guest.queues->has_frames_in_shaper()) {
-        guest.shaper_override.reset();
-      } else if (!guest.shaper_override) {
-        guest.shaper_override = std::make_unique<io::ShaperOverride>(ifindex);
+        guest.shaper_overrides.clear();
+      } else if (guest.shaper_overrides.empty()) {
+        guest.shaper_overrides.push_back(override_shaper(ifindex));
+        for (const int ifb_ifindex : guest.ifb_ifindexes) {
+          guest.shaper_overrides.push_back(override_shaper(ifb_ifindex));
+        }
       }
     } catch (const std::runtime_error& error) {
       spdlog::debug("cannot read the shaper of device {}: {}", ifindex, error.what());

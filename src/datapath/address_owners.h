@@ -30,6 +30,16 @@ class AddressOwners {
     return owner;
   }
 
+  /// For a time in which no worker has seen the frames.
+  void clear_owners() {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [address, weak_owner] : owners_) {
+      if (const Owner owner = weak_owner.lock()) {
+        owner->store(0);
+      }
+    }
+  }
+
  private:
   std::mutex mutex_;
   std::map<VmKey, Owner::weak_type> owners_;

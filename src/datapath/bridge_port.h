@@ -32,8 +32,9 @@ class BridgePort {
   /// The guest has arrived on another host, so the bridge must give it no further frame.
   virtual void leave_bridge() = 0;
 
-  /// The source address that `annotation` has replaced, or 0 if the VM no longer has it.
-  virtual wire::MacAddress get_source(Annotation annotation) = 0;
+  /// The source address that the annotation of `frame` has replaced, or 0 if the VM no longer has
+  /// it.
+  virtual wire::MacAddress get_source(wire::Bytes frame) = 0;
   /// The MTU of the VXLAN device if the frame exceeds it, or 0. Such a frame has not passed the
   /// bridge's filters, so it gets only its signal.
   virtual uint32_t get_exceeded_mtu(Annotation annotation) = 0;
@@ -43,6 +44,8 @@ class BridgePort {
   /// True if the bridge has made its own copy of that broadcast for `destination`.
   virtual bool has_copy(Annotation annotation, wire::MacAddress destination) = 0;
 
+  /// True while the bridge diverts this guest's frames for `destination`.
+  virtual bool is_diverted(wire::MacAddress destination) = 0;
   /// When to call resume_bridging(). kNever if no frames of this guest are diverted.
   virtual protocol::Time get_resume_time(protocol::Time now) = 0;
   /// Call after the port was found empty. Ends the diversion unless a frame has been diverted

@@ -2,6 +2,7 @@
 
 #include "datapath/tables.h"
 #include "wire/address_alias.h"
+#include "wire/owner_change_frame.h"
 
 namespace overlay::datapath {
 namespace {
@@ -10,6 +11,25 @@ wire::MacAddress get_primary_mac(const Vm* vm) { return vm->key.mac; }
 
 wire::MacAddress get_alias(const Vm& vm, wire::MacAddress mac) {
   return wire::apply_alias_mask(mac, vm.key.mac, wire::AliasKind::kListedAddress);
+}
+
+/// Moves the bridge's entry for `mac` away from the local guests among `vms`, which list it, unless
+/// the VM with the primary address `owner` is one of them.
+void notify_bridge(std::span<Vm* const> vms, wire::MacAddress mac, wire::MacAddress owner) {
+  Port* relay = nullptr;
+  for (const Vm* vm : vms) {
+    if (vm->port == nullptr || !vm->port->has_bridge()) {
+      continue;
+    }
+    if (vm->key.mac == owner) {
+      return;
+    }
+    relay = vm->port->can_send() ? vm->port->device : relay;
+  }
+  if (relay != nullptr) {
+    const auto frame = wire::make_owner_change_frame(mac);
+    relay->send(std::array{wire::Bytes(frame)});
+  }
 }
 
 }  // namespace
@@ -117,6 +137,7 @@ void ExtraAddresses::set_owner(wire::MacAddress mac, wire::MacAddress owner) con
   if (const auto entry = entries_.find(mac);
       entry != entries_.end() && entry->second.owner->load() != owner) {
     entry->second.owner->store(owner);
+    notify_bridge(entry->second.vms, mac, owner);
   }
 }
 

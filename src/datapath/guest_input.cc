@@ -13,8 +13,8 @@ constexpr size_t kMaxRingSize = 32768;
 /// Returns `frame` as the guest has sent it.
 OwnedFrame copy_without_annotation(wire::Bytes frame, BridgePort& bridge) {
   OwnedFrame copy(frame.begin(), frame.end());
-  if (const wire::MacAddress source = wire::load_mac(&copy[6]); wire::is_multicast(source)) {
-    wire::store_mac(&copy[6], bridge.get_source(source));
+  if (wire::is_multicast(wire::load_mac(&copy[6]))) {
+    wire::store_mac(&copy[6], bridge.get_source(copy));
   }
   return copy;
 }

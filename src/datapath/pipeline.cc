@@ -390,8 +390,11 @@ void Pipeline::forward_to_extra_address(Vm& source, const ValidatedFrame& frame)
 
 void Pipeline::deliver_locally(const Vm& source, const Vm& destination,
                                const ValidatedFrame& frame) {
-  if (!is_bridged(source, destination, frame.source) ||
-      source.network->extra_addresses.is_exclusive(frame.source)) {
+  const ExtraAddresses& addresses = source.network->extra_addresses;
+  // The classifier cannot tell a second copy from a shared address from another host's frame.
+  if (!is_bridged(source, destination, frame.source) || addresses.is_exclusive(frame.source) ||
+      (addresses.is_listed(frame.source) && source.port->has_bridge() &&
+       source.port->device->bridge->is_diverted(destination.key.mac))) {
     deliver(source, {}, destination, ports.copy_frame(frame));
   }
 }

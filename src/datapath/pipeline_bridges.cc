@@ -9,13 +9,28 @@ constexpr protocol::Duration kResumeRetryInterval = std::chrono::milliseconds(5)
 /// Polls of a busy port in one attempt to find it empty.
 constexpr int kMaxResumePollCount = 4;
 
+/// True if a frame from `source` for `destination` reaches only VMs of this host.
+bool is_for_local_vms(const Tables& tables, const Vm& source, wire::MacAddress destination) {
+  const auto is_local = [](const Vm* vm) { return vm->peer == nullptr; };
+  Network& network = *source.network;
+  if (wire::is_multicast(destination)) {
+    tables.update_members(network);
+    return std::ranges::all_of(network.routed_vms, is_local);
+  }
+  if (const Vm* vm = tables.find_vm({source.key.vni, destination})) {
+    return is_local(vm);
+  }
+  const std::span<Vm* const> receivers = network.extra_addresses.get_receivers(destination);
+  return !receivers.empty() && std::ranges::all_of(receivers, is_local);
+}
+
 }  // namespace
 
 ValidatedFrame Pipeline::remove_annotation(const Vm& source, wire::Bytes bytes, size_t index) {
   auto& [annotation, frame] = annotated_frames_[index];
   annotation = wire::load_mac(&bytes[6]);
   frame.assign(bytes.begin(), bytes.end());
-  wire::store_mac(&frame[6], source.port->device->bridge->get_source(annotation));
+  wire::store_mac(&frame[6], source.port->device->bridge->get_source(frame));
   return ValidatedFrame::from_bytes(frame);
 }
 
@@ -24,6 +39,9 @@ void Pipeline::forward_annotated_frame(Vm& source, size_t index) {
   BridgePort& bridge = *source.port->device->bridge;
   const ValidatedFrame& frame = valid_frames_[index];
   if (const uint32_t mtu = bridge.get_exceeded_mtu(annotation)) {
+    if (is_for_local_vms(tables, source, frame.destination)) {
+      return;
+    }
     ++context.counters[kTooBig];
     const wire::Bytes quoted =
         frame.bytes.first(std::min(frame.bytes.size(), wire::kMaxTooBigReplySize));
@@ -43,7 +61,16 @@ void Pipeline::forward_annotated_frame(Vm& source, size_t index) {
     forward_broadcast(source, frame);
     annotation_ = 0;
   } else if (Vm* destination = tables.find_vm({source.key.vni, vm_mac})) {
-    forward_to_vm(source, *destination, frame);
+    const ExtraAddresses& addresses = source.network->extra_addresses;
+    // This is the only relayed copy of a frame that the bridge may have flooded.
+    const bool is_shared = addresses.is_shared_by(*destination, frame.destination);
+    if (is_shared) {
+      forward_to_extra_address(source, frame);
+    }
+    if (!is_shared ||
+        std::ranges::count(addresses.get_receivers(frame.destination), destination) == 0) {
+      forward_to_vm(source, *destination, frame);
+    }
     schedule_resume(bridge);
   } else if (!wire::is_multicast(frame.destination)) {
     forward_to_extra_address(source, frame);

@@ -1,5 +1,6 @@
 #include "io/shaper_override.h"
 
+#include <absl/strings/numbers.h>
 #include <linux/pkt_sched.h>
 #include <linux/rtnetlink.h>
 #include <netlink/attr.h>
@@ -7,11 +8,17 @@
 #include <spdlog/spdlog.h>
 
 #include <cstring>
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "common/file.h"
 
 namespace overlay::io {
 namespace {
 
 constexpr uint32_t kMaxBytesPerSecond = UINT32_MAX;
+/// Follows the ifindex in the name of a file.
+constexpr std::string_view kFileExtension = ".shapers";
 
 /// Changes the attribute `type` of `options`, if it is a `Parameters`.
 template <typename Parameters, typename Change>
@@ -31,12 +38,17 @@ struct ShaperOverride::Shaper {
   tcmsg header;
   std::string kind;
   /// The payload of TCA_OPTIONS.
-  std::string options;
+  std::vector<uint8_t> options;
 };
 
-ShaperOverride::ShaperOverride(int ifindex) : ifindex_(ifindex) {
-  read_shapers(RTM_GETQDISC);
-  read_shapers(RTM_GETTCLASS);
+ShaperOverride::ShaperOverride(int ifindex, const std::filesystem::path& directory)
+    : ifindex_(ifindex), path_(directory / fmt::format("{}{}", ifindex, kFileExtension)) {
+  load_shapers();
+  if (shapers_.empty()) {
+    read_shapers(RTM_GETQDISC);
+    read_shapers(RTM_GETTCLASS);
+    save_shapers();
+  }
   for (const Shaper& shaper : shapers_) {
     write_shaper(shaper, /*is_unlimited=*/true);
   }
@@ -45,6 +57,44 @@ ShaperOverride::ShaperOverride(int ifindex) : ifindex_(ifindex) {
 ShaperOverride::~ShaperOverride() {
   for (const Shaper& shaper : shapers_) {
     write_shaper(shaper, /*is_unlimited=*/false);
+  }
+  std::error_code ignored_error;
+  std::filesystem::remove(path_, ignored_error);
+}
+
+void ShaperOverride::restore_saved_shapers(const std::filesystem::path& directory) {
+  for (const std::filesystem::path& path : std::filesystem::directory_iterator(directory)) {
+    if (int ifindex = 0;
+        path.extension() == kFileExtension && absl::SimpleAtoi(path.stem().string(), &ifindex)) {
+      const ShaperOverride restored(ifindex, directory);
+    }
+  }
+}
+
+void ShaperOverride::save_shapers() const {
+  nlohmann::json entries;
+  for (const auto& [message_type, header, kind, options] : shapers_) {
+    entries.push_back(std::tie(message_type, header.tcm_handle, header.tcm_parent, kind, options));
+  }
+  try {
+    common::write_file_atomically(path_, entries.dump(), 0644, common::Durability::kPageCache);
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot save the shapers of network device {}: {}", ifindex_, error.what());
+  }
+}
+
+void ShaperOverride::load_shapers() {
+  std::ifstream file(path_);
+  try {
+    for (const nlohmann::json& entry : file ? nlohmann::json::parse(file) : nullptr) {
+      shapers_.push_back(
+          {entry.at(0),
+           {.tcm_ifindex = ifindex_, .tcm_handle = entry.at(1), .tcm_parent = entry.at(2)},
+           entry.at(3),
+           entry.at(4)});
+    }
+  } catch (const nlohmann::json::exception& error) {
+    spdlog::warn("cannot read {}: {}", path_.string(), error.what());
   }
 }
 
@@ -58,13 +108,14 @@ void ShaperOverride::read_shapers(int request_type) {
     const char* expected_kind = header->nlmsg_type == RTM_NEWQDISC ? "tbf" : "htb";
     if (object.tcm_ifindex == self.ifindex_ && kind != nullptr && options != nullptr &&
         ::nla_strcmp(kind, expected_kind) == 0) {
-      self.shapers_.push_back({header->nlmsg_type,
-                               {.tcm_ifindex = object.tcm_ifindex,
-                                .tcm_handle = object.tcm_handle,
-                                .tcm_parent = object.tcm_parent},
-                               expected_kind,
-                               {static_cast<const char*>(::nla_data(options)),
-                                static_cast<size_t>(::nla_len(options))}});
+      self.shapers_.push_back(
+          {header->nlmsg_type,
+           {.tcm_ifindex = object.tcm_ifindex,
+            .tcm_handle = object.tcm_handle,
+            .tcm_parent = object.tcm_parent},
+           expected_kind,
+           {static_cast<const uint8_t*>(::nla_data(options)),
+            static_cast<const uint8_t*>(::nla_data(options)) + ::nla_len(options)}});
     }
     return NL_OK;
   };
