@@ -15,6 +15,7 @@ each bridged port. The cost is quadratic. One dump a round would do.
 --wait` 0.5 to 1 s, in one run on a loaded machine.
 
 All ports now share a `LinkTable`, which follows the kernel's notifications. One run then showed 3%, and 0.2 s.
+Opening or importing a bridged port also listed all links, so that a handover with 300 of them missed its 2 s. It now lists only the bridge's ports.
 
 **Cost:** 0.3.0 took 1%.
 

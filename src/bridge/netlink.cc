@@ -294,6 +294,12 @@ std::vector<Link> Netlink::list_links() {
   return links;
 }
 
+std::vector<Link> Netlink::list_ports(int master_ifindex) {
+  const RequestWithAttribute<ifinfomsg> request{.attribute_type = IFLA_MASTER,
+                                                .value = master_ifindex};
+  return dump_entries<Link>(socket_.get(), RTM_GETLINK, request, append_link, "list bridge ports");
+}
+
 Link Netlink::get_link(const std::string& name) {
   const std::string operation = "query network device " + name;
   nl_msg* request = nullptr;

@@ -93,6 +93,8 @@ class LinkMonitor {
 class Netlink {
  public:
   std::vector<Link> list_links();
+  /// Leaves the addresses empty.
+  std::vector<Link> list_ports(int master_ifindex);
   /// The IDs that this network namespace has for others.
   std::vector<int> list_namespace_ids();
   /// The ID of the namespace that `descriptor` refers to, or -1.

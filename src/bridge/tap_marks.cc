@@ -55,8 +55,8 @@ void claim_tap_device(const TapOwner& owner) {
     return;
   }
   if (device.master_ifindex != 0) {
-    for (const Link& link : netlink.list_links()) {
-      if (link.vxlan && link.master_ifindex == device.master_ifindex) {
+    for (const Link& link : netlink.list_ports(device.master_ifindex)) {
+      if (link.vxlan) {
         throw std::runtime_error(
             fmt::format("{} is on the bridge of VXLAN device {}; expected port type adopted",
                         device.name, link.name));

@@ -44,6 +44,8 @@ void PortSockets::remove_links() {
     return;
   }
   is_directory_current_ = false;
+  // A starting process gets here before any socket listens.
+  guest_files_.synchronize_files(record_);
   std::error_code error;
   for (const auto& file : std::filesystem::directory_iterator(directory_, error)) {
     if (file.is_symlink(error)) {
@@ -148,6 +150,7 @@ std::string PortSockets::check_processes() {
 }
 
 void PortSockets::update_directory() {
+  guest_files_.synchronize_files(record_);
   if (is_directory_current_) {
     return;
   }

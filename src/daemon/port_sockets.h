@@ -12,6 +12,7 @@
 #include <map>
 #include <mutex>
 
+#include "daemon/socket_guest_files.h"
 #include "datapath/vm_key.h"
 #include "protocol/runtime_record.h"
 
@@ -52,6 +53,7 @@ class PortSockets {
 
   const std::filesystem::path directory_;
   protocol::RuntimeRecord& record_;
+  SocketGuestFiles guest_files_{directory_.parent_path() / "guests"};
   bool is_directory_current_ = false;
   bool may_have_links_ = true;
   /// Guards the members below, against workers.

@@ -22,15 +22,6 @@ using protocol::RecordKind;
 constexpr std::string_view kMagic = "overlayd-record 1 ";
 constexpr size_t kMinCompactionSize = size_t{256} << 10;
 
-const std::string& get_boot_id() {
-  static const std::string boot_id = [] {
-    std::string text = common::read_file("/proc/sys/kernel/random/boot_id");
-    std::erase(text, '\n');
-    return text;
-  }();
-  return boot_id;
-}
-
 uint32_t compute_checksum(RecordChange change) {
   change.clear_checksum();
   const std::string content = change.SerializeAsString();
@@ -94,6 +85,15 @@ std::map<RecordKey, std::string> make_entries_of_lost_record() {
 }
 
 }  // namespace
+
+const std::string& get_boot_id() {
+  static const std::string boot_id = [] {
+    std::string text = common::read_file("/proc/sys/kernel/random/boot_id");
+    std::erase(text, '\n');
+    return text;
+  }();
+  return boot_id;
+}
 
 RecordFile::RecordFile(std::filesystem::path runtime_directory)
     : directory_(std::move(runtime_directory)),

@@ -17,6 +17,8 @@
 
 namespace overlay::daemon {
 
+const std::string& get_boot_id();
+
 /// The methods that this class adds belong to the control thread.
 class RecordFile final : public protocol::RuntimeRecord {
  public:
