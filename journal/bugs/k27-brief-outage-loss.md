@@ -8,4 +8,10 @@ Status: open. Severity 2. Found by an independent model tester of a whole cluste
 
 **Cause (from the documents and journal, not traced anew):** The lanes pause only after 110 ms, and a frame that a later one has overtaken is not repeated (journal/bugs/k27-short-partition-loss.md, Still lost).
 
+**Why no fix was made:** the first frame after the outage can reach the receiver before the sender can know of the outage. Once it is delivered, the lost
+frames of its flow could only be reordered. So the receiver would have to hold it, and needs a sequence number in every frame to see the gap. RFC 7348 requires VXLAN's
+reserved bits to be zero, and a full-size frame cannot grow. A sender that waits for an acknowledgement before each frame would carry one frame per lane and round trip.
+
+**Not tried:** a sequence number hidden in a MAC address, as aliases are, with a receive window. That is a reliable transport, in which any random loss delays all tenants of a lane.
+
 **Test:** `tests/regression/record/k27-brief-outage-loss.py`, an expected failure.

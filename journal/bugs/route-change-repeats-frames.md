@@ -16,6 +16,6 @@ The lanes now continue if the frame is over 576 bytes and neither the path nor t
 
 **Cost:** if a path's last frames are really lost, their repeat and the frames behind them wait until the oldest is 110 ms old. So does a switch or move that drains that path.
 
-**Not covered:** a frame that a marker overtakes by more than 110 ms can still arrive twice.
+**Not covered:** [long-route-change-repeats-frames](long-route-change-repeats-frames.md).
 
 **Tests:** `ResendTest.FramesThatAMarkerOvertakesOnAShorterRouteArriveOnce`, `tests/regression/core/route-change-repeats-frames.py`.

@@ -1,5 +1,6 @@
 #include "daemon/data_plane.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/random.h>
 
@@ -8,6 +9,8 @@
 
 #include "common/system_error.h"
 #include "daemon/event_loop.h"
+#include "datapath/crash_log.h"
+#include "io/mapping.h"
 
 namespace overlay::daemon {
 namespace {
@@ -17,6 +20,26 @@ std::future<void> post_function(Worker& worker, const DataPlane::WorkerFunction&
   std::future<void> result = task->get_future();
   worker.post_task([task] { (*task)(); });
   return result;
+}
+
+/// Null after an error, such as a full directory, which must not keep the host from forwarding.
+std::shared_ptr<datapath::CrashLog> map_crash_log(const Config& config, uint32_t worker_index) {
+  using datapath::CrashLog;
+  const std::filesystem::path path =
+      config.runtime_directory / fmt::format("crash-log-v{}-{}", CrashLog::kVersion, worker_index);
+  try {
+    const common::FileDescriptor file = common::check_descriptor(
+        ::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), "open " + path.string());
+    // A write to a page that cannot be allocated would raise SIGBUS.
+    if (const int error = ::posix_fallocate(file.get(), 0, sizeof(CrashLog))) {
+      common::throw_system_error("allocate " + path.string(), error);
+    }
+    const std::shared_ptr<uint8_t> memory = io::map_shared_file(file.get(), sizeof(CrashLog));
+    return std::reinterpret_pointer_cast<CrashLog>(memory);
+  } catch (const std::system_error& error) {
+    spdlog::warn("a restart may lose too-big signals or reorder fragments: {}", error.what());
+    return nullptr;
+  }
 }
 
 }  // namespace
@@ -67,6 +90,7 @@ DataPlane::DataPlane(const Dependencies& dependencies,
   for (uint32_t index = 0; index < uplinks.size(); ++index) {
     engine_config.incarnation = generate_incarnation();
     engine_config.worker_index = index;
+    engine_config.crash_log = map_crash_log(config, index);
     workers_.push_back(std::make_unique<Worker>(config, engine_config, std::move(uplinks[index]),
                                                 dependencies.notifications, workers_));
   }

@@ -38,6 +38,7 @@ struct Context {
       : config(std::move(config)),
         clock(clock),
         hold_pool(this->config.hold_capacity_bytes, counters, clock.now()),
+        fragments(this->config.crash_log.get()),
         budget(this->config.worker_count),
         lane_record(*this->config.runtime_record, this->config.worker_index,
                     this->config.worker_count, this->config.dscp_classes, this->config.incarnation,

@@ -29,6 +29,7 @@
 
 namespace overlay::datapath {
 
+struct CrashLog;
 class EchoHandler;
 class LeaseReleases;
 class Witnesses;
@@ -77,6 +78,8 @@ struct EngineConfig {
   /// All workers of a host, and of its next process, must get the same content.
   std::shared_ptr<protocol::RuntimeRecord> runtime_record =
       std::make_shared<protocol::RuntimeRecord>();
+  /// This worker's, which its next process must get too. May be null.
+  std::shared_ptr<CrashLog> crash_log = nullptr;
   /// The engine belongs to a StartCheck, and grants no lease.
   bool is_starting = false;
   /// A kernel VXLAN device can receive this host's old-format packets while the engine runs.
@@ -154,6 +157,9 @@ class Engine {
   /// Call after apply_tables() and attach_port(), before any poll. The state includes the
   /// assignment. Throws std::runtime_error if it is invalid or needs a format that is not linked.
   void import_state(const std::string& state);
+
+  /// Takes the place of import_state() after a start without a handover.
+  void replay_crash_log();
 
   const Counters& get_counters() const;
   /// This worker's part of the port's counters.

@@ -1,34 +1,33 @@
 #include "datapath/fragment_cache.h"
 
 namespace overlay::datapath {
-namespace {
 
-/// Linux gives up the reassembly of a datagram after 30 s for IPv4, and after 60 s for IPv6.
-constexpr protocol::Duration kLifetime = std::chrono::seconds(60);
-
-}  // namespace
-
-uint32_t FragmentCache::get_flow_hash(VmKey source_key, const wire::FlowInfo& fragment,
-                                      protocol::Time now) {
+FragmentCache::Source& FragmentCache::get_source(VmKey key, protocol::Time now) {
   if (now >= expiry_at_) {
     absl::erase_if(sources_,
                    [&](const auto& item) { return now - item.second.used_at > kLifetime; });
     expiry_at_ = now + kLifetime;
   }
-  Source& source = sources_[source_key];
+  Source& source = sources_[key];
   source.used_at = now;
-  std::vector<Datagram>& datagrams = source.datagrams;
+  return source;
+}
+
+uint32_t FragmentCache::get_flow_hash(VmKey source, const wire::FlowInfo& fragment,
+                                      protocol::Time now) {
+  const std::vector<Datagram>& datagrams = get_source(source, now).datagrams;
   const auto known = std::ranges::find(datagrams.rbegin(), datagrams.rend(), fragment.datagram_key,
                                        &Datagram::key);
   if (fragment.part == wire::FlowInfo::Part::kLaterFragment) {
     return known != datagrams.rend() ? known->flow_hash : fragment.hash;
   }
-  if (known != datagrams.rend()) {
-    datagrams.erase(std::prev(known.base()));
-  } else if (datagrams.size() == kDatagramCount) {
-    datagrams.erase(datagrams.begin());
+  // A broadcast comes here once for each peer.
+  const bool is_newest =
+      !datagrams.empty() && known == datagrams.rbegin() && known->flow_hash == fragment.hash;
+  if (crash_log_ != nullptr && !is_newest) {
+    crash_log_->first_fragments.append({now, source, fragment.datagram_key, fragment.hash});
   }
-  datagrams.push_back({fragment.datagram_key, fragment.hash});
+  add_datagram(source, {fragment.datagram_key, fragment.hash}, now);
   return fragment.hash;
 }
 
@@ -38,11 +37,12 @@ std::span<const FragmentCache::Datagram> FragmentCache::get_datagrams(VmKey sour
 }
 
 void FragmentCache::add_datagram(VmKey source, Datagram datagram, protocol::Time now) {
-  get_flow_hash(source,
-                {.hash = datagram.flow_hash,
-                 .part = wire::FlowInfo::Part::kFirstFragment,
-                 .datagram_key = datagram.key},
-                now);
+  std::vector<Datagram>& datagrams = get_source(source, now).datagrams;
+  std::erase_if(datagrams, [&](const Datagram& known) { return known.key == datagram.key; });
+  if (datagrams.size() == kDatagramCount) {
+    datagrams.erase(datagrams.begin());
+  }
+  datagrams.push_back(datagram);
 }
 
 void FragmentCache::save(state::Engine& saved, protocol::Time now) const {

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "datapath/crash_log.h"
 #include "datapath/vm_key.h"
 #include "protocol/state_fields.h"
 #include "wire/flow_hash.h"
@@ -17,6 +18,11 @@ class FragmentCache {
  public:
   /// A guest sends a datagram's fragments back to back, on each of its CPUs.
   static constexpr size_t kDatagramCount = 64;
+  /// Linux gives up the reassembly of a datagram after 30 s for IPv4, and after 60 s for IPv6.
+  static constexpr protocol::Duration kLifetime = std::chrono::seconds(60);
+
+  /// `crash_log` may be null.
+  explicit FragmentCache(CrashLog* crash_log) : crash_log_(crash_log) {}
 
   struct Datagram {
     uint64_t key;
@@ -40,6 +46,10 @@ class FragmentCache {
     protocol::Time used_at;
   };
 
+  /// Also marks it as used.
+  Source& get_source(VmKey key, protocol::Time now);
+
+  CrashLog* crash_log_;
   absl::btree_map<VmKey, Source> sources_;
   protocol::Time expiry_at_ = protocol::kDistantPast;
 };

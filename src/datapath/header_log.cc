@@ -169,13 +169,15 @@ void HeaderLog::on_receipt_reply(HeaderRecordPool& pool, const wire::ControlMess
   if (std::exchange(audit_->digest, reply.receipt_digest) != reply.receipt_digest) {
     audit_->unknown_until = protocol::kNever;
   }
+  // The earliest possible time of the start counts, because a needless event is harmless and a
+  // missing signal is not.
+  const protocol::Duration uptime(
+      std::clamp<int64_t>(reply.uptime_ns, 0, protocol::Duration(kMaxUptime).count()));
+  audit_->receiver_started_at =
+      protocol::get_request_time(reply) - protocol::add_drift_margin(uptime);
   if (reply.receipt_digest == 0) {
-    // These are all receipts since the receiver's start. The earliest possible time of that start
-    // counts, because a needless event is harmless and a missing signal is not.
-    const protocol::Duration uptime(
-        std::clamp<int64_t>(reply.uptime_ns, 0, protocol::Duration(kMaxUptime).count()));
-    audit_->unknown_until = std::min(audit_->unknown_until, protocol::get_request_time(reply) -
-                                                                protocol::add_drift_margin(uptime));
+    // These are all receipts since the receiver's start.
+    audit_->unknown_until = std::min(audit_->unknown_until, audit_->receiver_started_at);
   }
   if (mark_received(reply.receipts) || reply.receipts.size() < wire::kMaxReceiptCount) {
     finish_audit(pool, now, on_loss);
@@ -232,7 +234,8 @@ void HeaderLog::finish_audit(HeaderRecordPool& pool, protocol::Time now,
   }
   for (const HeaderRecord* record = head_; record != end; record = record->next) {
     if (!record->is_received &&
-        (record->sent_at > audit->unknown_until || audit->measurement.is_exceeded_by(*record))) {
+        (record->sent_at > std::max(audit->unknown_until, audit->receiver_started_at) ||
+         audit->measurement.is_exceeded_by(*record))) {
       on_loss(*record, audit->measurement);
     }
   }
@@ -279,10 +282,17 @@ void HeaderLog::remove_newest(HeaderRecordPool& pool, size_t count) {
   }
 }
 
+void HeaderLog::detach_crash_entries() {
+  for (HeaderRecord* record = head_; record != nullptr; record = record->next) {
+    record->crash_entry = nullptr;
+  }
+}
+
 void HeaderLog::forget_network(uint32_t vni) {
   for (HeaderRecord* record = head_; record != nullptr; record = record->next) {
     if (record->vni == vni) {
       record->vni = wire::kManagementVni;
+      record->clear_crash_entry();
     }
   }
 }
@@ -315,6 +325,7 @@ void HeaderLog::restore(HeaderRecordPool& pool, const state::HeaderLog& saved) {
     const protocol::Time sent_at = protocol::read_time(saved_record.sent_at());
     HeaderRecord* record = pool.allocate();
     protocol::check_state(record != nullptr, "header record count");
+    record->crash_entry = nullptr;
     record->sent_at = sent_at;
     record->digest = saved_record.digest();
     record->vni = saved_record.vni();

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "datapath/counters.h"
+#include "datapath/crash_log.h"
 #include "datapath/encapsulation.h"
 #include "datapath/list_index.h"
 #include "protocol/request_sink.h"
@@ -21,6 +22,8 @@ struct HeaderRecord {
   static constexpr size_t kHeadersSize = wire::kDigestedSize;
 
   HeaderRecord* next;
+  /// Null, or the frame's entry, unless a newer frame has replaced that.
+  CrashLog::LargeFrame* crash_entry;
   protocol::Time sent_at;
   /// The path's digest after this frame.
   uint64_t digest;
@@ -34,6 +37,12 @@ struct HeaderRecord {
   std::array<uint8_t, kHeadersSize> headers;
 
   uint64_t get_hash() const { return wire::hash_large_frame(headers.data(), outer_size); }
+  /// Keeps the next process from judging the frame again.
+  void clear_crash_entry() const {
+    if (crash_entry != nullptr && crash_entry->sent_at == sent_at) {
+      crash_entry->sent_at = protocol::kDistantPast;
+    }
+  }
   static uint64_t get_digest(const HeaderRecord& record) { return record.digest; }
 };
 
@@ -67,7 +76,10 @@ class HeaderRecordPool {
     return record;
   }
 
-  void free(HeaderRecord* record) { free_records_.push_back(record); }
+  void free(HeaderRecord* record) {
+    record->clear_crash_entry();
+    free_records_.push_back(record);
+  }
 
   /// Frees the oldest records of the largest log, without a signal, and returns their number. The
   /// frames for a dead peer therefore cost no other peer its records.
@@ -119,6 +131,8 @@ class HeaderLog {
     protocol::Time advanced_at;
     /// Receipts are missing for frames sent up to this time.
     protocol::Time unknown_until;
+    /// An earlier frame without a receipt may have been lost to the receiver's crash.
+    protocol::Time receiver_started_at = protocol::kDistantPast;
     protocol::Time retry_at = protocol::kDistantPast;
     unsigned attempt_count = 0;
   };
@@ -133,21 +147,21 @@ class HeaderLog {
   Audit* get_audit() const { return audit_.get(); }
 
   /// Returns the number of records that had to be evicted from any log.
-  size_t append(HeaderRecordPool& pool, const ValidatedFrame& frame, uint32_t vni,
-                size_t outer_size, size_t min_overhead, protocol::Time now) {
+  size_t append(HeaderRecordPool& pool, const CrashLog::LargeFrame& frame, CrashLog* crash_log) {
     HeaderRecord* record = pool.allocate();
     size_t evicted_count = 0;
     if (record == nullptr) [[unlikely]] {
       evicted_count = pool.evict_records();
       record = pool.allocate();
     }
-    record->sent_at = now;
-    record->vni = vni;
-    record->outer_size = outer_size;
-    record->frame_size = frame.bytes.size();
-    record->min_overhead = min_overhead;
+    record->crash_entry = crash_log != nullptr ? &crash_log->large_frames.append(frame) : nullptr;
+    record->sent_at = frame.sent_at;
+    record->vni = frame.vni;
+    record->outer_size = frame.outer_size;
+    record->frame_size = frame.frame_size;
+    record->min_overhead = frame.min_overhead;
     record->is_received = false;
-    frame.copy_to(record->headers.data(), HeaderRecord::kHeadersSize);
+    record->headers = frame.headers;
     sent_digest_ += record->get_hash();
     record->digest = sent_digest_;
     link(record);
@@ -172,6 +186,8 @@ class HeaderLog {
   /// Frees the records sent before `time`, without a signal.
   void discard_before(HeaderRecordPool& pool, protocol::Time time);
 
+  /// Leaves the frames in the CrashLog, even when their records are freed.
+  void detach_crash_entries();
   /// Moves the records of `vni` to the management VNI, where no VM can get their signals.
   void forget_network(uint32_t vni);
 

@@ -35,6 +35,8 @@ Time get_measurement_progress(const Path& path) {
 
 LargeFrames::~LargeFrames() {
   for (HeaderLog& log : logs_) {
+    // After an orderly stop, the next process settles the frames too.
+    log.detach_crash_entries();
     log.discard_before(context_.header_records, kNever);
   }
   context_.header_records.remove_logs(logs_);
@@ -50,11 +52,16 @@ bool LargeFrames::add_frame(PathId path, uint8_t lane, const Encapsulation& enca
       (encapsulation.may_omit_tags ? encapsulation.untagged : encapsulation.tagged)[format];
   const bool needs_timer =
       get_log(path).empty() && next_service > context_.now + kConfirmationDelay;
-  unconfirmed_paths_ |= protocol::to_path_set(path);
-  logged_lanes_[path] |= 1U << lane;
-  context_.counters[kHeaderLogOverflow] +=
-      get_log(path).append(context_.header_records, frame, encapsulation.source.vni, outer_size,
-                           wire::kOuterHeaderSize + smallest.size, context_.now);
+  CrashLog::LargeFrame record = {
+      .sent_at = context_.now,
+      .peer = peer_,
+      .vni = encapsulation.source.vni,
+      .outer_size = static_cast<uint16_t>(outer_size),
+      .frame_size = static_cast<uint16_t>(frame.bytes.size()),
+      .min_overhead = static_cast<uint16_t>(wire::kOuterHeaderSize + smallest.size),
+      .path = path};
+  frame.copy_to(record.headers.data(), record.headers.size());
+  append_record(record, 1U << lane);
   if (++count_since_request_ < (context_.header_records.is_filling() ? kEarlyConfirmationFrameCount
                                                                      : kConfirmationFrameCount)) {
     return needs_timer;
@@ -62,6 +69,21 @@ bool LargeFrames::add_frame(PathId path, uint8_t lane, const Encapsulation& enca
   count_since_request_ = 0;
   session_.request_lease(format);
   return true;
+}
+
+void LargeFrames::append_record(const CrashLog::LargeFrame& frame, protocol::LaneSet lanes) {
+  unconfirmed_paths_ |= protocol::to_path_set(frame.path);
+  logged_lanes_[frame.path] |= lanes;
+  context_.counters[kHeaderLogOverflow] +=
+      get_log(frame.path).append(context_.header_records, frame, context_.config.crash_log.get());
+}
+
+void LargeFrames::restore_frame(const CrashLog::LargeFrame& frame) {
+  if (frame.path < protocol::kPathCount && frame.min_overhead < protocol::kMinPathMtu &&
+      wire::has_format(context_.policy.build_formats, get_format(frame.path))) {
+    append_record(frame, UINT16_MAX);
+    lanes_.edit_path(frame.path).get_mtu().start_check();
+  }
 }
 
 void LargeFrames::remove_newest_frames(PathId path, size_t count) {

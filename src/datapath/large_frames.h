@@ -12,8 +12,9 @@ namespace overlay::datapath {
 /// digest matches neither path's log, and receipts settle them.
 class LargeFrames {
  public:
-  LargeFrames(Context& context, protocol::PeerSession& session, protocol::LaneTable& lanes)
-      : context_(context), session_(session), lanes_(lanes) {}
+  LargeFrames(Context& context, protocol::PeerSession& session, protocol::LaneTable& lanes,
+              wire::Ipv4Address peer)
+      : context_(context), session_(session), lanes_(lanes), peer_(peer) {}
   ~LargeFrames();
 
   protocol::PathSet get_unconfirmed_paths() const { return unconfirmed_paths_; }
@@ -44,6 +45,8 @@ class LargeFrames {
 
   void save(state::Peer& saved) const;
   void restore_log(protocol::PathId path, const state::HeaderLog& saved);
+  /// Takes a frame that the previous process had not settled, unless it is invalid.
+  void restore_frame(const CrashLog::LargeFrame& frame);
 
  private:
   HeaderLog& get_log(protocol::PathId path) {
@@ -53,6 +56,7 @@ class LargeFrames {
     }
     return logs_[path];
   }
+  void append_record(const CrashLog::LargeFrame& frame, protocol::LaneSet lanes);
   bool is_measurable(protocol::PathId path) const;
   /// True if `path` had delivered all that it ever will when `request_time` was sent.
   bool is_closed(protocol::PathId path, protocol::Time request_time) const;
@@ -67,6 +71,7 @@ class LargeFrames {
   Context& context_;
   protocol::PeerSession& session_;
   protocol::LaneTable& lanes_;
+  wire::Ipv4Address peer_;
   protocol::PathSet unconfirmed_paths_ = 0;
   uint32_t count_since_request_ = 0;
   /// By path: the lanes whose frames its log may have.

@@ -41,7 +41,7 @@ Peer::Peer(Context& context, Transmitter& transmitter, PeerSchedule& schedule, c
       session_(context.round_trip),
       lanes_(context.lane_record, address),
       backlog_(context),
-      large_frames_(context, session_, lanes_),
+      large_frames_(context, session_, lanes_, address),
       resend_log_(context, session_) {}
 
 void Peer::set_unmanaged(bool is_unmanaged) {
@@ -243,7 +243,6 @@ void Peer::send_request(const wire::ControlMessage& request) {
     epoch.set_uses_aliases(!context_.are_aliases_suspended() && !is_unmanaged_ &&
                            !session_.is_unleased() &&
                            (accepts_aliases_ || !session_.has_any_lease(context_.now)));
-    epoch.set_lacks_copies(!resend_log_.is_copying());
     epoch.set_is_unanswered(session_.is_silent(protocol::kShortSilence, context_.now));
     protocol::set_payload(message, epoch);
     // A request in another format says nothing about the port that the frames take.
@@ -430,7 +429,6 @@ void Peer::select_paths() {
     transmitter_.flush();
   }
   const bool is_bulk = frame_rate_.is_exceeded(context_.now);
-  resend_log_.set_bulk(is_bulk);
   update_pausing();
   // Nothing drains the paths to an unmanaged host, so its lanes need the same ports in every epoch.
   lanes_.set_spread(is_unmanaged_ || is_bulk);

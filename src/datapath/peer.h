@@ -132,8 +132,11 @@ class alignas(64) Peer final : private protocol::RequestSink {
         context_.now);
     const size_t outer_size = wire::kOuterHeaderSize + packet.payload.size();
     if (outer_size > protocol::kBasePathMtu && frame.size() >= wire::kDigestedSize) {
-      worker.receipts.add(protocol::get_port_index(path),
-                          wire::hash_large_frame(frame.data(), outer_size));
+      const uint64_t hash = wire::hash_large_frame(frame.data(), outer_size);
+      worker.receipts.add(protocol::get_port_index(path), hash);
+      if (CrashLog* log = context_.config.crash_log.get()) {
+        log->receipts.append({context_.now, hash, address_, port_offset});
+      }
     }
     return true;
   }
@@ -203,6 +206,10 @@ class alignas(64) Peer final : private protocol::RequestSink {
   void save(state::Peer& saved, HeldFrameCodec& codec) const;
   /// `has_other_flow_hash` is true for the state of release 0.2.0.
   void restore(const state::Peer& saved, HeldFrameCodec& codec, bool has_other_flow_hash);
+  void restore_large_frame(const CrashLog::LargeFrame& frame) {
+    large_frames_.restore_frame(frame);
+    schedule_now();
+  }
 
  private:
   /// What send() may do on a lane without run_protocol().
@@ -245,7 +252,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
       const PrebuiltHeader& header, const ValidatedFrame& frame, uint8_t ecn) {
     const protocol::PathId path = admissions_[lane].path;
     transmitter_.add_frame(address_, protocol::get_port_index(path), protocol::get_format(path),
-                           header, frame, ecn);
+                           header, frame, ecn, session_.is_unleased());
     if (unstamped_lanes_ == 0) {
       transmitter_.notify_after_flush(*this);
       session_.prefetch_for_sent();

@@ -121,8 +121,8 @@ void Peer::update_pausing() {
     // The backlog leaves in windows, and grows between them.
     context_.hold_pool.extend_capacity(now + std::chrono::seconds(1));
   }
-  may_pause_ = resend_log_.has_marker_reports() && resend_log_.is_copying() &&
-               !is_pool_half_full() && now - pause_abandoned_at_ > protocol::kLeaseDuration;
+  may_pause_ = resend_log_.has_marker_reports() && !is_pool_half_full() &&
+               now - pause_abandoned_at_ > protocol::kLeaseDuration;
 }
 
 Fit Peer::check_size(uint8_t lane, size_t outer_size, Time enqueued_at) {

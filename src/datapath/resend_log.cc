@@ -50,9 +50,9 @@ SentQueue& ResendLog::get_queue(PathId path) {
   return queue;
 }
 
-void ResendLog::copy_frame(PathId path, uint8_t lane,
-                           const std::shared_ptr<const Encapsulation>& encapsulation,
-                           const ValidatedFrame& frame, size_t outer_size) {
+void ResendLog::add_frame(PathId path, uint8_t lane,
+                          const std::shared_ptr<const Encapsulation>& encapsulation,
+                          const ValidatedFrame& frame, size_t outer_size) {
   SentFrames& sent_frames = context_.sent_frames;
   SentQueue& queue = get_queue(path);
   sent_frames.add_frame(queue, encapsulation, frame, lane, outer_size, context_.now);
@@ -200,9 +200,15 @@ std::optional<protocol::MissingFrame> ResendLog::take_overtaken_frames(
     while (missing != nullptr && missing->sent_at <= drained_until) {
       missing = missing->next;
     }
+    const protocol::Duration decrease =
+        session_.get_round_trip().get_peak(context_.now) - (context_.now - marker_time);
+    const protocol::Duration timeout = std::clamp(
+        decrease + protocol::kPathTimeout / 2, protocol::kPathTimeout, protocol::kSilenceDuration);
     if (missing != nullptr && missing->outer_size <= path_mtu &&
-        marker_time - missing->sent_at < protocol::kPathTimeout) {
-      return protocol::MissingFrame{.sent_at = missing->sent_at, .outer_size = missing->outer_size};
+        marker_time - missing->sent_at < timeout) {
+      return protocol::MissingFrame{.sent_at = missing->sent_at,
+                                    .lost_at = missing->sent_at + timeout,
+                                    .outer_size = missing->outer_size};
     }
   }
   const bool is_repeated =

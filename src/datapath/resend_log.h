@@ -26,18 +26,10 @@ class ResendLog {
 
   /// True if the peer's marker replies name the last frame, which release 0.3.0's do not.
   bool has_marker_reports() const { return digest_seed_ != 0; }
-  bool is_copying() const { return !is_bulk_ || !context_.sent_frames.is_overloaded(); }
-  void set_bulk(bool is_bulk) { is_bulk_ = is_bulk; }
 
   void add_frame(protocol::PathId path, uint8_t lane,
                  const std::shared_ptr<const Encapsulation>& encapsulation,
-                 const ValidatedFrame& frame, size_t outer_size) {
-    if (is_copying()) {
-      copy_frame(path, lane, encapsulation, frame, outer_size);
-    } else {
-      uncopied_paths_ |= protocol::to_path_set(path);
-    }
-  }
+                 const ValidatedFrame& frame, size_t outer_size);
 
   /// Frees the copies that `status` acknowledges. Returns the paths whose last frame it lacks.
   protocol::PathSet on_lease_reply(const paths::Status& status);
@@ -53,8 +45,8 @@ class ResendLog {
   /// later frame, the lost ones would arrive out of order, and so are given up.
   ///
   /// A marker also overtakes frames when the route gets shorter. Missing frames that fit `path_mtu`
-  /// are therefore kept until a marker follows the oldest by kPathTimeout. Returns that frame,
-  /// or nothing if the frames are settled.
+  /// are therefore kept until a marker follows the oldest by kPathTimeout, or by more if the round
+  /// trip has just fallen. Returns that frame, or nothing if the frames are settled.
   std::optional<protocol::MissingFrame> take_overtaken_frames(const paths::LastFrame& last_frame,
                                                               protocol::Time marker_time,
                                                               protocol::Time drained_until,
@@ -74,9 +66,6 @@ class ResendLog {
 
  private:
   SentQueue& get_queue(protocol::PathId path);
-  void copy_frame(protocol::PathId path, uint8_t lane,
-                  const std::shared_ptr<const Encapsulation>& encapsulation,
-                  const ValidatedFrame& frame, size_t outer_size);
   /// The copies from `first` on are lost. Those after `drained_until` go to `on_loss`. Later frames
   /// may have overtaken the others, which can only get a too-big signal.
   void take_frames(protocol::PathId path, const SentFrame* first, protocol::Time drained_until,
@@ -86,9 +75,8 @@ class ResendLog {
                           protocol::Time last_delivery, bool is_final);
 
   Context& context_;
-  /// Paths whose newest frame has no copy. get_queue() applies this to their queues.
+  /// Paths whose copies a handover left out. get_queue() applies this to their queues.
   protocol::PathSet uncopied_paths_ = 0;
-  bool is_bulk_ = false;
   /// Identifies the receiver's digests, which all begin at this value.
   uint32_t digest_seed_ = 0;
   /// The receiver cannot name their last frames.

@@ -12,15 +12,13 @@ namespace {
 constexpr size_t kCapacityBytes = size_t{32} << 20;
 /// An eviction compares all queues, so it frees this much at once.
 constexpr size_t kEvictionBytes = size_t{64} << 10;
+constexpr protocol::Duration kExpiryInterval = std::chrono::milliseconds(100);
 constexpr size_t kPrefaultedBytesPerSize = size_t{512} << 10;
 
 }  // namespace
 
-void SentFrames::finish_load_window(uint64_t frame_count, protocol::Time now) {
-  const bool is_window_late = now >= load_window_end_ + kLoadWindow;
-  is_overloaded_ = frame_count - window_frame_count_ > kMaxWindowFrameCount && !is_window_late;
-  window_frame_count_ = frame_count;
-  load_window_end_ = now + kLoadWindow;
+void SentFrames::evict_old_frames(protocol::Time now) {
+  expiry_at_ = now + kExpiryInterval;
   // Backward, because an emptied queue is replaced by the last one.
   for (size_t index = queues_.size(); index-- > 0;) {
     SentQueue& queue = *queues_[index];

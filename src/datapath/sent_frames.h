@@ -61,13 +61,10 @@ class SentFrames {
   /// otherwise take hundreds of page faults, and they can be slow in a virtual machine.
   void prefault_memory(uint32_t worker_count);
 
-  /// A worker that sends over 250,000 frames a second has no time to copy bulk traffic.
-  bool is_overloaded() const { return is_overloaded_; }
-  /// `frame_count` is the total of the frames that the worker has sent.
-  void update_load(uint64_t frame_count, protocol::Time now) {
-    if (now >= load_window_end_ || (!is_overloaded_ && frame_count - window_frame_count_ >
-                                                           kMaxWindowFrameCount)) [[unlikely]] {
-      finish_load_window(frame_count, now);
+  /// Evicts the copies that are too old to be sent again.
+  void expire_frames(protocol::Time now) {
+    if (now >= expiry_at_) [[unlikely]] {
+      evict_old_frames(now);
     }
   }
   size_t get_used_bytes() const { return used_bytes_; }
@@ -86,15 +83,10 @@ class SentFrames {
   bool is_forgotten(uint32_t vni, protocol::Time time) const;
 
  private:
-  static constexpr protocol::Duration kLoadWindow = std::chrono::milliseconds(100);
-  static constexpr uint64_t kMaxWindowFrameCount = 25'000;
-
-  void finish_load_window(uint64_t frame_count, protocol::Time now);
+  void evict_old_frames(protocol::Time now);
   void shrink_largest_queue();
 
-  bool is_overloaded_ = false;
-  protocol::Time load_window_end_ = protocol::kDistantPast;
-  uint64_t window_frame_count_ = 0;
+  protocol::Time expiry_at_ = protocol::kDistantPast;
   size_t used_bytes_ = 0;
   std::pmr::unsynchronized_pool_resource memory_{
       {.max_blocks_per_chunk = 256,

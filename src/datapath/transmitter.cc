@@ -29,6 +29,7 @@ void Transmitter::add_control_message(wire::Ipv4Address destination, uint8_t lan
   packet.destination = destination;
   packet.lane = lane;
   packet.format = format;
+  packet.is_unleased = false;
   packet.traffic_class = config.dscp_classes.get_port_dscp(lane) << 2;
   packet.header_size =
       get_control_codec(format)->encode_header(wire::kManagementVni, {}, packet.header.data());
@@ -68,7 +69,7 @@ void Transmitter::flush() {
     context_.hold_pool.free(frame);
   }
   sent_frames_.clear();
-  context_.sent_frames.update_load(context_.sum_format_counters(kSentVxlan), context_.now);
+  context_.sent_frames.expire_frames(context_.now);
 }
 
 }  // namespace overlay::datapath

@@ -16,12 +16,14 @@ class Transmitter {
 
   /// `frame.bytes` must stay readable until flush(). Call flush_if_full() next.
   void add_frame(wire::Ipv4Address destination, uint8_t lane, wire::Format format,
-                 const PrebuiltHeader& header, const ValidatedFrame& frame, uint8_t ecn) {
+                 const PrebuiltHeader& header, const ValidatedFrame& frame, uint8_t ecn,
+                 bool is_unleased) {
     OutboundPacket& packet = batch_[batch_size_++];
     packet.body = frame.bytes.subspan(ValidatedFrame::kAddressesSize);
     packet.destination = destination;
     packet.lane = lane;
     packet.format = format;
+    packet.is_unleased = is_unleased;
     packet.traffic_class = context_.config.dscp_classes.get_port_dscp(lane) << 2 | ecn;
     packet.header_size = header.size + ValidatedFrame::kAddressesSize;
     std::memcpy(packet.header.data(), header.bytes.data(), header.bytes.size());

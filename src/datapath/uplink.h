@@ -19,7 +19,9 @@ struct OutboundPacket {
   uint8_t traffic_class;
   uint8_t header_size;
   /// The tunnel header and the validated inner MAC addresses.
-  std::array<uint8_t, 104> header;
+  std::array<uint8_t, 103> header;
+  /// A tenant frame for an unmanaged host. It outlives no lease, and nothing would send it again.
+  bool is_unleased = false;
 };
 
 /// A UDP datagram for a tunnel port. A checksum other than zero has been verified.

@@ -104,8 +104,7 @@ PathSet InboundPaths::get_fingerprinted_paths() const {
 
 void InboundPaths::on_request(const wire::ControlMessage& request, Time now) {
   if (request.type == wire::MessageType::kLeaseRequest) {
-    needs_identities_ = wire::has_capability(request.capabilities, wire::Capability::kPathFences) &&
-                        !parse_payload<paths::SenderEpoch>(request).lacks_copies();
+    needs_identities_ = wire::has_capability(request.capabilities, wire::Capability::kPathFences);
   }
   // A process knows nothing of the fence requests that its predecessor has in flight.
   if (std::exchange(incarnation_, request.incarnation) != request.incarnation) {

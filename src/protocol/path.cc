@@ -304,7 +304,7 @@ Path::RoundResult Path::on_marker_reply(const wire::ControlMessage& reply, bool 
       may_be_size_loss_ = missing_frame->outer_size > kMinPathMtu && is_healthy() &&
                           missing_frame->sent_at > std::max(failed_at_, session.get_resumed_at());
       is_suspect_ = is_loss_reported_ = true;
-      recheck_at_ = std::min(now + kRecheckInterval, missing_frame->sent_at + kPathTimeout);
+      recheck_at_ = std::min(now + kRecheckInterval, missing_frame->lost_at);
     } else {
       recheck_at_ = kDistantPast;
       may_be_size_loss_ = false;

@@ -34,6 +34,8 @@ struct PathDemand {
 /// The oldest frame that a marker did not find at the receiver, and may only have overtaken.
 struct MissingFrame {
   Time sent_at;
+  /// A marker from this time on proves its loss.
+  Time lost_at;
   size_t outer_size;
 };
 

@@ -87,6 +87,7 @@ class RoundTripEstimator {
     round_minimum_ = std::min(round_minimum_, sample);
     sample = std::min(sample, sample_limit_);
     host_.add_sample(sample, slow_at_, now);
+    update_peak(sample, now);
     latest_ = sample;
     sampled_at_ = now;
     sample = std::min(sample, kMaxTimeout);
@@ -109,6 +110,8 @@ class RoundTripEstimator {
                     2 * congestion_.get_queue_delay(now));
   }
   Duration get_latest() const { return latest_; }
+  /// The round trip of the slowest route that may still hold packets.
+  Duration get_peak(Time now) const { return now - peak_ > peak_ended_at_ ? latest_ : peak_; }
   /// False if an exchange that took `round_trip` was on a much slower path than the latest one.
   bool is_prompt(Duration round_trip) const { return round_trip <= 2 * latest_ + kPathTimeout / 2; }
   /// For a reply that is no sample, because an earlier one has answered the same request.
@@ -150,11 +153,23 @@ class RoundTripEstimator {
     return std::min(smoothed_ + 4 * variation_, 3 * latest_ + kMaxJitter);
   }
 
+  void update_peak(Duration sample, Time now) {
+    if (now - peak_ > peak_ended_at_) {
+      peak_ = latest_;
+      peak_ended_at_ = kNever;
+    }
+    peak_ = std::max(peak_, sample);
+    peak_ended_at_ = sample + kPathTimeout / 2 >= peak_ ? kNever : std::min(peak_ended_at_, now);
+  }
+
   HostRoundTrip& host_;
   PeerCongestion congestion_;
   Duration smoothed_{};
   Duration variation_{};
   Duration latest_{};
+  Duration peak_{};
+  /// Since when all samples have been much shorter than `peak_`.
+  Time peak_ended_at_ = kNever;
   Duration sample_limit_{};
   /// A round ends after one round trip or kMaxRoundDuration.
   Duration round_minimum_{};

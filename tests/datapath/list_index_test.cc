@@ -79,10 +79,10 @@ TEST_F(ListIndexTest, ResultEqualsThatOfALinearSearchWithRepeatedKeys) {
 TEST(HeaderLogCost, UnknownDigestsDoNotWalkAFullLog) {
   HeaderRecordPool pool;
   HeaderLog log;
-  const std::vector<uint8_t> bytes(1400, 1);
-  const ValidatedFrame frame = ValidatedFrame::from_bytes(bytes);
+  CrashLog::LargeFrame frame = {};
+  frame.outer_size = 1450;
   for (size_t count = 0; count < HeaderRecordPool::kCapacity; ++count) {
-    log.append(pool, frame, 1, 1450, 50, {});
+    log.append(pool, frame, nullptr);
   }
   // Without the index, this visits 2 billion records.
   const std::clock_t start = std::clock();
@@ -92,7 +92,7 @@ TEST(HeaderLogCost, UnknownDigestsDoNotWalkAFullLog) {
   EXPECT_LT(std::clock() - start, CLOCKS_PER_SEC);
   EXPECT_EQ(log.size(), HeaderRecordPool::kCapacity);
 
-  const uint64_t hash = wire::hash_large_frame(bytes.data(), 1450);
+  const uint64_t hash = wire::hash_large_frame(frame.headers.data(), 1450);
   log.remove_newest(pool, 100);
   log.confirm(pool, hash * HeaderRecordPool::kCapacity, {});
   log.confirm(pool, hash * 200, {});

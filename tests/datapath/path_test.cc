@@ -282,6 +282,20 @@ TEST_F(Paths, LaterFragmentsFollowTheirFirstAlsoAfterAHandover) {
   expect_all_delivered();
 }
 
+TEST_F(Paths, LaterFragmentsFollowTheirFirstAlsoAfterACrash) {
+  for (uint16_t flow = 0; flow < 16; ++flow) {
+    send_buffer(make_flow_frame(flow, 100, {.fragment_field = wire::kMoreFragments}));
+    fleet.advance(100ms);
+    fleet.restart_host(0);
+    fleet.set_stage(0, STAGE_SWITCHED);
+    fleet.get_engine(0).replay_crash_log();
+    send_buffer(make_flow_frame(9999, 100, {.fragment_field = 10}));
+    send_buffer(make_flow_frame(flow, 100));
+    fleet.advance(100ms);
+  }
+  expect_all_delivered();
+}
+
 TEST_F(Paths, RandomLossIsTakenNeitherForAFilterNorForASmallMtu) {
   send_flows(100ms, 1ms, 1486);
   forward_link.filter = [random = std::mt19937(1)](const Datagram& datagram) mutable {

@@ -6,6 +6,9 @@ namespace {
 
 class ResendTest : public ::testing::Test {
  protected:
+  explicit ResendTest(size_t hold_capacity_bytes = 1 << 20)
+      : fleet(3, STAGE_LEGACY, hold_capacity_bytes) {}
+
   /// Frames differ only in their last bytes, and not at all if `are_frames_equal`.
   Buffer make_frame(const TestVm& destination, size_t index) const {
     Buffer frame = sender.make_frame(destination.mac, packet_size);
@@ -50,7 +53,7 @@ class ResendTest : public ::testing::Test {
     EXPECT_EQ(unexpected_count, 0);
   }
 
-  TestFleet fleet{3, STAGE_LEGACY};
+  TestFleet fleet;
   TestVm& sender = fleet.add_vm(0);
   TestVm& receiver = fleet.add_vm(1);
   TestLink& link = fleet.get_link(0, 1);
@@ -71,17 +74,16 @@ TEST_F(ResendTest, SlowPathLosesNoFrameOfABulkStream) {
   expect_all_delivered();
 }
 
-TEST_F(ResendTest, SlowPathLosesNoFrameOfAWorkerThatKeepsNoCopies) {
+TEST_F(ResendTest, SlowPathLosesNoFrameAtAHighRate) {
   send_stream(2200ms, 2);
   send_stream(250ms, 400);
   delay_path(350ms);
-  // This fills the hold memory, so that the lane has to continue on the slow path.
   send_stream(500ms, 400);
   expect_all_delivered();
-  EXPECT_EQ(fleet.get_counter(1, Counter::kDropFenced), 0);
+  EXPECT_LE(fleet.get_counter(1, Counter::kDropFenced), fleet.get_counter(0, Counter::kResent));
 }
 
-TEST_F(ResendTest, WorkerThatKeepsNoCopiesLeavesADeadPath) {
+TEST_F(ResendTest, DeadPathIsLeftAtAHighRateWithLittleHoldMemory) {
   send_stream(2200ms, 2);
   send_stream(250ms, 400);
   drop_path();
@@ -92,6 +94,19 @@ TEST_F(ResendTest, WorkerThatKeepsNoCopiesLeavesADeadPath) {
   send_stream(10ms, 1);
   EXPECT_EQ(received_count, sent_count);
   EXPECT_EQ(unexpected_count, 0);
+}
+
+class ResendWithDefaultMemory : public ResendTest {
+ protected:
+  ResendWithDefaultMemory() : ResendTest(datapath::EngineConfig().hold_capacity_bytes) {}
+};
+
+TEST_F(ResendWithDefaultMemory, DeadPathLosesNoFrameAtAHighRate) {
+  send_stream(2200ms, 2);
+  send_stream(250ms, 400);
+  drop_path();
+  send_stream(300ms, 400);
+  expect_all_delivered();
 }
 
 TEST_F(ResendTest, BulkStreamToADeadHostDisplacesNoCopyOfAnotherPair) {
@@ -182,6 +197,20 @@ TEST_F(ResendTest, FramesThatAMarkerOvertakesOnAShorterRouteArriveOnce) {
     }
   }
   EXPECT_EQ(fleet.get_counter(0, Counter::kResent), 0);
+}
+
+TEST_F(ResendTest, FramesOnAMuchLongerRouteThatWasInUseArriveOnce) {
+  for (const size_t size : {100, 1000, 1400}) {
+    for (const Duration detour_delay : {150ms, 300ms, 900ms}) {
+      packet_size = size;
+      link.delays = {detour_delay, detour_delay};
+      send_stream(10s, 1);
+      link.delays = {100us, 100us};
+      link.last_arrivals = {};
+      expect_all_delivered();
+      ASSERT_FALSE(HasFailure()) << "size " << size << ", delay " << detour_delay / 1ms << " ms";
+    }
+  }
 }
 
 TEST_F(ResendTest, SmallFrameDoesNotWaitBehindOneThatExceededTheMtu) {

@@ -58,6 +58,8 @@ size_t TestVm::send(std::span<const wire::Bytes> frames) {
   if (is_stalled) {
     return 0;
   }
+  frames = frames.first(std::min(frames.size(), free_buffer_count));
+  free_buffer_count -= frames.size();
   std::ranges::transform(frames, std::back_inserter(received_frames), to_buffer);
   return frames.size();
 }
@@ -188,6 +190,7 @@ void TestFleet::restart_host(int host, wire::CodecTable codecs) {
                              .dscp_classes = state.dscp_classes,
                              .hold_capacity_bytes = hold_capacity_bytes_,
                              .runtime_record = state.runtime_record,
+                             .crash_log = state.crash_log,
                              .shares_kernel_port = state.shares_kernel_port},
       *this, state, state);
   // As in a snapshot, each VM appears only with its last entry.

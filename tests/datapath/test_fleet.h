@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 
+#include "datapath/crash_log.h"
 #include "datapath/engine.h"
 #include "tests/wire/packet_builder.h"
 
@@ -71,6 +72,8 @@ struct TestVm final : datapath::Port {
   wire::MacAddress mac = 0;
   datapath::Engine::PortId port_id = 0;
   bool is_stalled = false;
+  /// How many more frames the guest accepts.
+  size_t free_buffer_count = SIZE_MAX;
   datapath::GuestState guest_state = datapath::GuestState::kAttached;
   std::deque<Buffer> queued_frames;
   std::vector<Buffer> taken_frames;
@@ -129,6 +132,7 @@ class TestFleet final : public datapath::Clock {
     std::vector<TooBigEvent> too_big_events;
     std::shared_ptr<protocol::RuntimeRecord> runtime_record =
         std::make_shared<protocol::RuntimeRecord>();
+    std::shared_ptr<datapath::CrashLog> crash_log = std::make_shared<datapath::CrashLog>();
     /// For the next restart_host().
     wire::DscpClasses dscp_classes;
     bool shares_kernel_port = true;

@@ -58,6 +58,23 @@ TEST_F(EthernetTransmitter, ASlowLinkKeepsItsBackpressureWhenAPacketExpires) {
   EXPECT_TRUE(transmitter_.is_congested());
 }
 
+TEST_F(EthernetTransmitter, OnlyUnleasedPacketsSurviveALinkThatStopsForSeconds) {
+  std::vector<datapath::OutboundPacket> packets(5);
+  packets[1].is_unleased = packets[3].is_unleased = true;
+  transmitter_.send_packets(packets);
+  free_buffers_after(1100ms, 0);
+  EXPECT_FALSE(transmitter_.is_congested());
+  EXPECT_TRUE(transmitter_.is_stalled());
+  free_buffers_after(4s, 10);
+  EXPECT_EQ(link_.free_count, 8);
+  EXPECT_FALSE(transmitter_.has_queued_frames());
+
+  link_.free_count = 0;
+  transmitter_.send_packets(packets);
+  free_buffers_after(6100ms, 10);
+  EXPECT_EQ(link_.free_count, 10);
+}
+
 TEST_F(EthernetTransmitter, ALongQueueIsAStall) {
   send_packets(datapath::kBatchSize);
   EXPECT_FALSE(transmitter_.is_stalled());

@@ -138,13 +138,14 @@ size_t Transmitter::send_packets(std::span<const OutboundPacket> packets) {
       });
   is_link_down_ = is_link_down_ && sent_count == 0;
   for (size_t index = sent_count; index < batch.count; ++index) {
-    if (uint8_t* output = append_to_backlog(batch.sizes[index], read_clock_())) {
+    if (uint8_t* output = append_to_backlog(batch.sizes[index], read_clock_(),
+                                            batch.packets[index]->is_unleased)) {
       write_frame(*batch.packets[index], batch.macs[index], output);
     }
   }
 }
 
-uint8_t* Transmitter::append_to_backlog(size_t size, Time time) {
+uint8_t* Transmitter::append_to_backlog(size_t size, Time time, bool is_unleased) {
   if (backlog_.get_byte_count() + size > kMaxBacklogBytes) {
     ++link_drop_count_;
     return nullptr;
@@ -152,21 +153,22 @@ uint8_t* Transmitter::append_to_backlog(size_t size, Time time) {
   if (backlog_.is_empty()) {
     protocol::advance_time(blocked_since_, time);
   }
-  return backlog_.append_frame(size, time);
+  return backlog_.append_frame(size,
+                               is_unleased ? time + kMaxUnleasedQueueTime - kMaxQueueTime : time);
 }
 
 void Transmitter::send_backlog() {
   const Time now = read_clock_();
   const Time limit = now - kMaxQueueTime;
+  is_link_down_ |= !backlog_.is_empty() && blocked_since_ < limit;
   while (true) {
-    if (const size_t expired_count = backlog_.remove_older_than(limit)) {
-      link_timeout_count_ += expired_count;
-      is_link_down_ |= blocked_since_ <= limit;
-    }
+    link_timeout_count_ += backlog_.remove_older_than(limit);
     std::array<wire::Bytes, datapath::kBatchSize> frames;
-    const size_t count = std::min(frames.size(), backlog_.get_frame_count());
-    for (size_t index = 0; index < count; ++index) {
-      frames[index] = backlog_.get_frame(index);
+    const size_t max_count = std::min(frames.size(), backlog_.get_frame_count());
+    size_t count = 0;
+    // An expired frame can follow an unleased one.
+    for (; count < max_count && backlog_.get_queue_time(count) >= limit; ++count) {
+      frames[count] = backlog_.get_frame(count);
     }
     const size_t sent_count = link_->send_frames(std::span(frames).first(count));
     if (sent_count == 0) {

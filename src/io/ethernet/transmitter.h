@@ -25,6 +25,9 @@ class Transmitter {
  public:
   /// Shorter than protocol::kMaxPacketLifetime, on which the order of frames depends.
   static constexpr protocol::Duration kMaxQueueTime = std::chrono::seconds(1);
+  /// How long an OutboundPacket::is_unleased waits for the link: as long as the engine holds a
+  /// frame.
+  static constexpr protocol::Duration kMaxUnleasedQueueTime = std::chrono::seconds(6);
   /// Call run_timers() at this interval while has_queued_frames().
   static constexpr protocol::Duration kTimerInterval = std::chrono::milliseconds(100);
 
@@ -92,7 +95,7 @@ class Transmitter {
   void send_arp(wire::MacAddress destination, const ArpPacket& packet);
   void send_arp_request(wire::Ipv4Address address);
   /// Null if the backlog is full, which counts as a drop.
-  uint8_t* append_to_backlog(size_t size, protocol::Time time);
+  uint8_t* append_to_backlog(size_t size, protocol::Time time, bool is_unleased = false);
   void send_backlog();
 
   EthernetConfig config_;
@@ -106,6 +109,7 @@ class Transmitter {
   /// Frames without a destination MAC address, by next hop.
   absl::flat_hash_map<wire::Ipv4Address, FrameQueue> unresolved_;
   size_t unresolved_byte_count_ = 0;
+  /// A frame expires kMaxQueueTime after its time in the queue, which may be in the future.
   FrameQueue backlog_;
   /// The link has taken no frame of `backlog_` since this time.
   protocol::Time blocked_since_ = protocol::kDistantPast;

@@ -2,18 +2,20 @@
 """A change to a shorter underlay route must not make the overlay deliver a frame twice.
 
 The route from h1 to h2 alternates between a detour of DETOUR_DELAY seconds and the direct link.
-Neither drops or repeats a packet. With --control the route stays on the detour."""
+Neither drops or repeats a packet. With --control the route stays on the detour.
+With --long-detour the delay is 0.3 s."""
 import fcntl
 import os
 import queue
 import struct
+import sys
 import threading
 import time
 from pathlib import Path
 
 from fleet import SetupError, Stream, run_command, run_test
 
-DETOUR_DELAY = 0.08
+DETOUR_DELAY = 0.3 if "--long-detour" in sys.argv else 0.08
 CHANGE_COUNT = 40
 FRAME_RATE = 10
 TUNSETIFF = 0x400454CA
