@@ -116,6 +116,7 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
       !host_.state.get_tables().is_unmanaged(config.uplink.address)) {
     table_source_ = TableSource::kEarlierBoot;
   }
+  host_.events->load_events();
   if (const auto delay = gate_.compute_fence_delay(); delay > 0s) {
     spdlog::info("waiting {} ms, until the previous process's fence has expired", delay / 1ms);
     fence_timer_.start(delay);
@@ -128,6 +129,19 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
   }
   rejoin_timer_.start(kRejoinTimeout);
   become_live_if_allowed();
+}
+
+void Daemon::run_forever() {
+  try {
+    loop_.run_forever();
+  } catch (const std::exception&) {
+    if (host_.data_plane) {
+      host_.data_plane->stop_forwarding();
+    }
+    queue_events(notifications_.take_batch());
+    host_.events->save_events();
+    throw;
+  }
 }
 
 HostResources Daemon::open_host() const {
@@ -145,8 +159,10 @@ HostResources Daemon::open_host() const {
           .admin_listener = common::listen_unix(config_.runtime_directory / "admin.sock",
                                                 SOCK_SEQPACKET | SOCK_NONBLOCK),
           .events = std::make_unique<EventStream>(
-              loop_, common::listen_unix(config_.runtime_directory / "events.sock",
-                                         SOCK_STREAM | SOCK_NONBLOCK)),
+              loop_,
+              common::listen_unix(config_.runtime_directory / "events.sock",
+                                  SOCK_STREAM | SOCK_NONBLOCK),
+              config_.runtime_directory),
           .state = {config_.uplink.address, saved},
           .record = std::move(record)};
 }
@@ -343,6 +359,7 @@ void Daemon::become_live_if_allowed() {
     if (state.has_rejoined()) {
       worker.get_engine().set_assignment(assignment);
     }
+    worker.get_engine().replay_crash_log();
   });
   adopted_ports_.update_ports();
   // Restored tables may be in only one of the two files, and a crash must not look like a reboot.
@@ -614,8 +631,7 @@ void Daemon::run_periodic_work() {
   }
 }
 
-void Daemon::collect_notifications() {
-  const WorkerNotifications::Batch batch = notifications_.take_batch();
+void Daemon::queue_events(const WorkerNotifications::Batch& batch) {
   const auto& vms = host_.state.get_tables().get_vms();
   for (const TooBigEvent& event : batch.too_big_events) {
     const auto vm = vms.find({event.vm.vni, event.vm.mac});
@@ -623,6 +639,11 @@ void Daemon::collect_notifications() {
         format_too_big_event(event, vm != vms.end() ? vm->second.name() : ""));
   }
   host_.events->count_lost_events(batch.lost_event_count);
+}
+
+void Daemon::collect_notifications() {
+  const WorkerNotifications::Batch batch = notifications_.take_batch();
+  queue_events(batch);
   if (batch.has_move_progress) {
     refresh_engine_report();
     start_save();

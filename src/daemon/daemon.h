@@ -26,7 +26,7 @@ class Daemon {
   Daemon(const Config& config, const wire::CodecTable& codecs, StartMode mode, Task on_ready);
 
   /// Ends by throwing ExitError, RestartRequest, or another exception on a failure.
-  [[noreturn]] void run_forever() { loop_.run_forever(); }
+  [[noreturn]] void run_forever();
 
  private:
   HostResources open_host() const;
@@ -66,6 +66,7 @@ class Daemon {
   void follow_devices();
 
   void collect_notifications();
+  void queue_events(const WorkerNotifications::Batch& batch);
   void handle_admin_request(const admin::Request& request, const AdminConnection& connection);
   void start_flush(const AdminConnection& connection);
   void reload_control_keys();

@@ -23,10 +23,6 @@ std::optional<uint64_t> find_number(std::string_view line, std::string_view key)
 
 uint32_t get_vni(std::string_view line) { return find_number(line, R"(,"vni":)").value_or(0); }
 
-std::string format_lost_event(uint64_t lost_count) {
-  return fmt::format("{}\"type\":\"lost\",\"count\":{}}}\n", kEventLinePrefix, lost_count);
-}
-
 template <typename Visitor>
 void visit_lines(std::string_view text, Visitor visit) {
   for (size_t end = 0; (end = text.find('\n')) != std::string_view::npos;
@@ -35,7 +31,22 @@ void visit_lines(std::string_view text, Visitor visit) {
   }
 }
 
+std::optional<uint64_t> find_lost_count(std::string_view line) {
+  return find_number(line, R"(,"count":)");
+}
+
+uint64_t count_events(std::string_view text) {
+  uint64_t event_count = 0;
+  visit_lines(text,
+              [&](std::string_view line) { event_count += find_lost_count(line).value_or(1); });
+  return event_count;
+}
+
 }  // namespace
+
+std::string format_lost_event(uint64_t lost_count) {
+  return fmt::format("{}\"type\":\"lost\",\"count\":{}}}\n", kEventLinePrefix, lost_count);
+}
 
 void EventQueue::add_event(std::string_view line) {
   if (!shares_.has_room(get_vni(line), line.size())) {
@@ -57,6 +68,34 @@ void EventQueue::report_lost_events() {
 void EventQueue::append_line(std::string_view line) {
   shares_.add_entry(get_vni(line), line.size());
   text_ += line;
+  unsent_count_ += count_events(line);
+}
+
+std::string_view EventQueue::get_unsent_lines() const {
+  // Without a complete line, npos + 1 is 0.
+  return std::string_view(text_).substr(std::string_view(text_).substr(0, sent_size_).rfind('\n') +
+                                        1);
+}
+
+void EventQueue::mark_sent(size_t size) {
+  const std::string_view lines = get_unsent_lines();
+  sent_size_ += size;
+  unsent_count_ -= count_events(lines.substr(0, lines.size() - get_unsent_text().size()));
+}
+
+std::string EventQueue::format_unsent_events() const {
+  return std::string(get_unsent_lines()) +
+         (has_lost_events() ? format_lost_event(lost_count_) : "");
+}
+
+void EventQueue::add_events(std::string_view text) {
+  visit_lines(text, [&](std::string_view line) {
+    if (const std::optional<uint64_t> lost_count = find_lost_count(line)) {
+      count_lost_events(*lost_count);
+    } else if (line.starts_with(kEventLinePrefix)) {
+      add_event(line);
+    }
+  });
 }
 
 void EventQueue::erase_lines(size_t size) {
@@ -81,14 +120,12 @@ void EventQueue::discard_sent_lines() {
     return;
   }
   const size_t size = text_.find('\n', std::max<size_t>(sent_size_, 1) - 1) + 1;
-  uint64_t lost_count = 0;
-  visit_lines(std::string_view(text_).substr(0, size), [&](std::string_view line) {
-    lost_count += find_number(line, R"(,"count":)").value_or(1);
-  });
+  const uint64_t lost_count = count_events(std::string_view(text_).substr(0, size));
   erase_lines(size);
   const std::string line = format_lost_event(lost_count);
   shares_.add_entry(get_vni(line), line.size());
   text_.insert(0, line);
+  unsent_count_ = count_events(text_);
 }
 
 void EventQueue::prepare_export(admin::EventQueue& exported, DescriptorList& descriptors) {
@@ -122,6 +159,7 @@ void EventQueue::finish_import() {
     text_ = read_memory_file(file) + text_;
   }
   sent_size_ = std::min(sent_size_, text_.size());
+  unsent_count_ = count_events(get_unsent_lines());
   visit_lines(text_, [&](std::string_view line) { shares_.add_entry(get_vni(line), line.size()); });
 }
 

@@ -3,12 +3,14 @@
 #include <fmt/format.h>
 #include <linux/sockios.h>
 #include <poll.h>
+#include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <nlohmann/json.hpp>
 
 #include "common/address.h"
+#include "common/file.h"
 
 namespace overlay::daemon {
 namespace {
@@ -48,13 +50,15 @@ std::string format_too_big_event(const TooBigEvent& event, const std::string& vm
       event.is_suspected ? R"(,"suspected":true)" : "");
 }
 
-EventStream::EventStream(EventLoop& loop, common::FileDescriptor listener)
+EventStream::EventStream(EventLoop& loop, common::FileDescriptor listener,
+                         const std::filesystem::path& runtime_directory)
     : loop_(loop),
       listener_(std::move(listener)),
       listener_watch_(loop.watch_descriptor(
           listener_.get(), [this] { accept_subscribers(); }, io::Poller::Trigger::kEdge)),
       queues_(1),
-      retry_timer_(loop, [this] { write_queues(); }) {}
+      retry_timer_(loop, [this] { write_queues(); }),
+      event_file_path_(runtime_directory / "unsent-events") {}
 
 void EventStream::accept_subscribers() {
   while (common::FileDescriptor socket{
@@ -85,6 +89,7 @@ void EventStream::close_queue(Queue& queue) {
   queue.events.discard_sent_lines();
   queue.watch = {};
   queue.socket.reset();
+  write_queues();
 }
 
 void EventStream::queue_event(std::string_view line) {
@@ -125,6 +130,46 @@ void EventStream::write_queues() {
   }
   if (delay != protocol::Duration::max()) {
     retry_timer_.start(delay);
+  }
+  if (const uint64_t count = find_shortest_queue().get_unsent_count();
+      std::exchange(saved_count_, count) != count) {
+    write_event_file(count == 0 ? "" : format_lost_event(count));
+  }
+}
+
+const EventQueue& EventStream::find_shortest_queue() const {
+  return std::ranges::min_element(
+             queues_, {}, [](const Queue& queue) { return queue.events.get_unsent_count(); })
+      ->events;
+}
+
+void EventStream::write_event_file(std::string_view text) {
+  try {
+    if (text.empty()) {
+      std::filesystem::remove(event_file_path_);
+    } else {
+      common::write_file_atomically(event_file_path_, text, 0600, common::Durability::kPageCache);
+    }
+    has_write_failed_ = false;
+  } catch (const std::system_error& error) {
+    if (!std::exchange(has_write_failed_, true)) {
+      spdlog::warn("a restart would lose the queued events: {}", error.what());
+    }
+  }
+}
+
+void EventStream::save_events() {
+  write_queues();
+  write_event_file(find_shortest_queue().format_unsent_events());
+}
+
+void EventStream::load_events() {
+  try {
+    queues_.front().events.add_events(common::read_file(event_file_path_));
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::no_such_file_or_directory) {
+      spdlog::warn("cannot load the previous process's events: {}", error.what());
+    }
   }
 }
 

@@ -105,7 +105,8 @@ HostResources import_preparation(const DataPlane::Dependencies& dependencies, Ev
       .lock = descriptors.take(preparation.lock_descriptor()),
       .admin_listener = descriptors.take(preparation.admin_listener_descriptor()),
       .events = std::make_unique<EventStream>(
-          loop, descriptors.take(preparation.event_listener_descriptor())),
+          loop, descriptors.take(preparation.event_listener_descriptor()),
+          dependencies.config.runtime_directory),
       .state = {uplink_config.address,
                 SavedState{protocol::require_own_generation(preparation.assignment()),
                            preparation.tables()}},

@@ -56,7 +56,8 @@ class EventStreamTest : public ::testing::Test {
   common::TemporaryDirectory directory_;
   std::filesystem::path path_ = directory_.get_path() / "events.sock";
   EventLoop loop_;
-  EventStream stream_{loop_, common::listen_unix(path_, SOCK_STREAM | SOCK_NONBLOCK)};
+  EventStream stream_{loop_, common::listen_unix(path_, SOCK_STREAM | SOCK_NONBLOCK),
+                      directory_.get_path()};
   uint32_t next_number_ = 0;
 };
 
@@ -78,6 +79,44 @@ TEST_F(EventStreamTest, StalledSubscriberIsToldItsLossAndDelaysNoOther) {
     EXPECT_EQ(read_events(reading, position), 0U);
   }
   EXPECT_GT(read_events(stalled), 0U);
+}
+
+class EventStreamRestartTest : public EventStreamTest {
+ protected:
+  /// Returns a subscriber of a stream that has only the file in common with `stream_`.
+  common::FileDescriptor subscribe_after_restart() {
+    const std::filesystem::path path = directory_.get_path() / "next.sock";
+    next_stream_.emplace(loop_, common::listen_unix(path, SOCK_STREAM | SOCK_NONBLOCK),
+                         directory_.get_path());
+    next_stream_->load_events();
+    return common::connect_unix(path);
+  }
+
+  std::optional<EventStream> next_stream_;
+};
+
+TEST_F(EventStreamRestartTest, QueuedEventsAndTheirOverflowSurviveAStop) {
+  publish_events(20'000);
+  stream_.save_events();
+  EXPECT_LT(read_events(subscribe_after_restart()), 15'000U);
+}
+
+TEST_F(EventStreamRestartTest, ACrashCountsOnlyTheUnsentEventsAsLost) {
+  publish_events(3);
+  read_events(common::connect_unix(path_));
+  run_loop_once();
+  publish_events(5);
+  EXPECT_EQ(read_events(subscribe_after_restart(), 3), 5U);
+}
+
+TEST_F(EventStreamRestartTest, ALineThatAStopCutsOffIsSentAgainWhole) {
+  const common::FileDescriptor stalled = common::connect_unix(path_);
+  run_loop_once();
+  publish_events(5000);
+  stream_.save_events();
+  std::string text(size_t{4} << 20, '\0');
+  text.resize(::recv(stalled.get(), text.data(), text.size(), MSG_DONTWAIT | MSG_PEEK));
+  EXPECT_EQ(read_events(subscribe_after_restart(), std::ranges::count(text, '\n')), 0U);
 }
 
 TEST_F(EventStreamTest, HalfClosedSubscriberKeepsReceiving) {
@@ -136,7 +175,8 @@ TEST_F(EventStreamTest, AHandoverPassesOnlyTheLatestEventsInItsPause) {
 
   std::destroy_at(&stream_);
   std::construct_at(&stream_, loop_,
-                    common::listen_unix(directory_.get_path() / "new.sock", SOCK_STREAM));
+                    common::listen_unix(directory_.get_path() / "new.sock", SOCK_STREAM),
+                    directory_.get_path());
   stream_.import_queues(state, descriptors);
   stream_.write_queues();
   EXPECT_EQ(read_events(socket), 0U);
