@@ -14,6 +14,6 @@ The other tenant's delay is now 15 ms beyond the scheduling delay.
 
 **Cost:** a successful search walks its nodes twice. A hash table exists while an indexed frame is retained. The effect on throughput was not measured.
 
-**Not covered:** when the script's delay ends, a second's frames arrive at once, and about 13,000 are lost behind the underlay. Release 0.3.0 loses as many.
+The loss at the end of the script's delay is [delay-spike-overflows-port](delay-spike-overflows-port.md).
 
 **Tests:** `tests/datapath/list_index_test.cc`, `tests/regression/core/delay-spike-stalls-worker.py`.

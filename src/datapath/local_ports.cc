@@ -28,8 +28,15 @@ constexpr protocol::Duration kMaxRetryInterval = 10ms;
 /// A quarter of RateLimiter::kBurstDuration, so that an idle guest earns no more than its burst.
 constexpr protocol::Duration kIdleCheckInterval = 25ms;
 
-size_t get_stalled_size(const LocalPort& port) {
-  return port.queue->is_stalled ? port.queue->get_memory_size() : 0;
+/// When a delay in the underlay ends, its frames arrive faster than a guest reads. Guests that are
+/// at most this far behind share this multiple of the hold capacity.
+constexpr protocol::Duration kMaxBurstDelay = 500ms;
+constexpr size_t kBurstCapacityFactor = 8;
+
+size_t get_stalled_size(const LocalPort& port, protocol::Time exemption_time) {
+  return port.queue->is_stalled && port.queue->accepted_until.load() <= exemption_time
+             ? port.queue->get_memory_size()
+             : 0;
 }
 
 size_t get_memory_size(std::span<const wire::Bytes> frames) {
@@ -363,6 +370,17 @@ bool LocalPorts::has_queued_frames() const {
                              [](const auto& entry) { return !entry.second->queue->empty(); });
 }
 
+protocol::Time LocalPorts::get_exemption_time() const {
+  const protocol::Time time = context_.now - kMaxBurstDelay;
+  size_t exempt_size = 0;
+  for (const auto& [key, port] : ports_) {
+    exempt_size +=
+        port->queue->accepted_until.load() > time ? get_stalled_size(*port, protocol::kNever) : 0;
+  }
+  const size_t capacity = context_.config.hold_capacity_bytes * context_.config.worker_count;
+  return exempt_size <= kBurstCapacityFactor * capacity ? time : protocol::kNever;
+}
+
 void LocalPorts::evict_frames() {
   if (!std::exchange(needs_eviction_, false)) {
     return;
@@ -370,35 +388,39 @@ void LocalPorts::evict_frames() {
   const size_t capacity =
       context_.hold_pool.get_capacity(context_.now) * context_.config.worker_count;
   for (size_t budget = kEvictionStepSize + std::exchange(added_size_, 0); budget != 0;) {
+    const protocol::Time exemption_time = get_exemption_time();
+    size_t stalled_size = 0;
     size_t total_size = 0;
     // Each is a size and a VNI. The ports of a network are adjacent.
     std::pair<size_t, uint32_t> current;
     std::pair<size_t, uint32_t> largest;
     for (const auto& [key, port] : ports_) {
-      const size_t size = get_stalled_size(*port);
+      stalled_size += get_stalled_size(*port, protocol::kNever);
+      const size_t size = get_stalled_size(*port, exemption_time);
       total_size += size;
       current = {size + (current.second == key.vni ? current.first : 0), key.vni};
       largest = current.first > largest.first ? current : largest;
     }
-    is_holding_charged_ = total_size > kUnchargedCapacityFactor *
-                                           context_.config.hold_capacity_bytes *
-                                           context_.config.worker_count;
+    is_holding_charged_ = stalled_size > kUnchargedCapacityFactor *
+                                             context_.config.hold_capacity_bytes *
+                                             context_.config.worker_count;
     if (total_size <= capacity) {
       return;
     }
     const size_t byte_count =
         std::min({total_size - capacity + kEvictionBytes, (largest.first + 1) / 2, budget});
-    evict_network_frames(largest.second, byte_count);
+    evict_network_frames(largest.second, byte_count, exemption_time);
     budget -= byte_count;
   }
   needs_eviction_ = true;
 }
 
-void LocalPorts::evict_network_frames(uint32_t vni, size_t byte_count) {
+void LocalPorts::evict_network_frames(uint32_t vni, size_t byte_count,
+                                      protocol::Time exemption_time) {
   std::vector<std::pair<size_t, LocalPort*>> queues;
   for (auto entry = ports_.lower_bound({vni, 0}); entry != ports_.end() && entry->first.vni == vni;
        ++entry) {
-    queues.emplace_back(get_stalled_size(*entry->second), entry->second.get());
+    queues.emplace_back(get_stalled_size(*entry->second, exemption_time), entry->second.get());
   }
   std::ranges::stable_sort(queues, std::greater(), [](const auto& queue) { return queue.first; });
   // The first `count` queues are cut to `kept_size`, which no other exceeds.

@@ -154,8 +154,11 @@ class LocalPorts {
   /// Until the stalled queues fit the hold capacity, drops the oldest frames of the largest ones in
   /// the network that has the most.
   void evict_frames();
+  /// A stalled queue does not count against the hold capacity if its guest has accepted a frame
+  /// that was queued after the returned time.
+  protocol::Time get_exemption_time() const;
   /// Drops about `byte_count` bytes from the largest stalled queues of one network.
-  void evict_network_frames(uint32_t vni, size_t byte_count);
+  void evict_network_frames(uint32_t vni, size_t byte_count, protocol::Time exemption_time);
   ReceiveQueue::Frames take_frames(
       LocalPort& port, const std::function<bool(const ReceiveQueue::Frame&)>& predicate);
   void count_drops(LocalPort& port, Counter reason, size_t frame_count);

@@ -59,6 +59,9 @@ std::optional<size_t> ReceiveQueue::send_frames(size_t max_count, const Sender& 
   const auto [sent_count, is_timed_out] =
       frame_count == 0 ? SendResult{} : sender(std::span(batch).first(frame_count));
   lock.lock();
+  if (sent_count != 0) {
+    accepted_until = frames_[sent_count - 1].enqueued_at;
+  }
   for (size_t index = 0; index < sent_count; ++index) {
     pop_frame();
   }

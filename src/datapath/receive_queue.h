@@ -91,6 +91,8 @@ class ReceiveQueue {
   /// The guest accepts no more. Otherwise the frames wait for a worker's time, and that worker's
   /// DeliveryScheduler bounds them.
   std::atomic<bool> is_stalled = false;
+  /// When the frame that the guest last accepted from the queue had joined it.
+  std::atomic<protocol::Time> accepted_until = protocol::kDistantPast;
   /// The workers whose DeliveryScheduler has the port. Each serves it until it is empty or stalled.
   std::atomic<int> scheduled_worker_count = 0;
 

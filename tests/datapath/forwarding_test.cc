@@ -241,5 +241,34 @@ TEST_F(HoldFairness, AStalledGuestDelaysNoOtherPortAndKeepsItsNewestFrames) {
   EXPECT_EQ(stalled.received_frames.back(), last_frame);
 }
 
+class SlowGuest : public HoldFairness {
+ protected:
+  /// Each millisecond, `sent_count` frames of 1,000 bytes are sent, and the guest accepts 10.
+  void send_to_slow_guest(Duration duration, int sent_count) {
+    for (const Time end = fleet.now() + duration; fleet.now() < end; fleet.advance(1ms)) {
+      receiver.free_buffer_count = 10;
+      for (int index = 0; index < sent_count; ++index) {
+        send_frame(1000);
+      }
+    }
+  }
+};
+
+TEST_F(SlowGuest, LosesNoFrameOfABurstBeyondTheHoldCapacity) {
+  send_to_slow_guest(3s, 1);
+  send_to_slow_guest(30ms, 100);
+  send_to_slow_guest(400ms, 0);
+  expect_all_delivered();
+}
+
+TEST_F(SlowGuest, HasABoundedQueueUnderALastingFlood) {
+  send_to_slow_guest(3s, 1);
+  send_to_slow_guest(2s, 12);
+  send_to_slow_guest(1s, 50);
+  send_to_slow_guest(900ms, 0);
+  EXPECT_EQ(receiver.received_frames.back(), sent_frames.back());
+  EXPECT_GT(fleet.get_counter(1, Counter::kDropPortOverflow), 0);
+}
+
 }  // namespace
 }  // namespace overlay::testing

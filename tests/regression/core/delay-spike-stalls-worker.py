@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """A delay between two hosts under a bulk stream must not stall the sender's other tenants.
 
-The underlay drops nothing. With --control the extra delay is 30 ms instead of 1,000 ms."""
+The underlay drops nothing. With --control the extra delay is 30 ms instead of 1,000 ms.
+With --check-loss, the script instead requires that every frame is delivered."""
 import json
 import os
 import subprocess
@@ -52,6 +53,10 @@ def run_scenario(directory):
     if not report.get("frames_delivered"):
         print("SETUP FAILED: overlay-lab reported no delivered frame")
         return 2
+    if "--check-loss" in sys.argv:
+        lost_count = report["frames_expected"] - report["frames_delivered"]
+        print(f"{'BUG' if lost_count else 'OK'}: {lost_count} frames were lost")
+        return int(lost_count != 0)
     delay_ms = report["fault_free_delay_ms"] - report["scheduling_room_ms"]
     has_bug = delay_ms > MAX_BYSTANDER_DELAY_MS
     print(
