@@ -21,6 +21,9 @@ constexpr protocol::Duration kOverflowDuration = 10ms;
 constexpr protocol::Duration kOverflowDurationPerQueue = 500us;
 /// A write to a TAP device runs the guest's whole network stack, if that is in this kernel.
 constexpr protocol::Duration kSendTimeout = 1ms;
+/// One frame can take hundreds of writes on each TAP port, when it completes a fragmented datagram.
+/// After this time, a flush leaves the remaining copies of its broadcasts to the scheduler.
+constexpr protocol::Duration kBroadcastTimeout = 3ms;
 constexpr size_t kCopiesCapacity = size_t{128} << 10;
 // A guest does not signal free buffers, so a backlog is offered again with exponential backoff.
 constexpr protocol::Duration kMinRetryInterval = 50us;
@@ -157,6 +160,12 @@ void LocalPorts::flush() {
   }
   ++flush_count_;
   std::vector<std::pair<LocalPort*, size_t>> bridged_counts;
+  protocol::Time broadcast_start_time = protocol::kNever;
+  const auto is_broadcast_overdue = [&] {
+    const protocol::Time now = context_.clock.now();
+    broadcast_start_time = std::min(broadcast_start_time, now);
+    return now - broadcast_start_time > kBroadcastTimeout;
+  };
   for (LocalPort* port : staged_ports_) {
     const auto frames = std::span(port->staged).first(std::exchange(port->staged_count, 0));
     // Copying unicast to a guest's ring costs no more than deferring it would.
@@ -176,6 +185,10 @@ void LocalPorts::flush() {
       enqueue_frames(*port, frames);
       scheduler_.on_frames_deferred(*port, port->load, frames.size(), get_memory_size(frames));
       bridged_counts.emplace_back(port, frames.size());
+    } else if (has_broadcast && port->load.has_costly_send &&
+               (port->queue->empty() || port->load.is_scheduled) && is_broadcast_overdue()) {
+      defer_frames(*port, frames);
+      scheduler_.block_local_senders(port->load, frames.size());
     } else if (is_metered || !port->queue->empty()) {
       send_or_enqueue(*port, frames, is_metered);
     } else if (const size_t sent_count = send_frames(*port, frames); sent_count < frames.size()) {

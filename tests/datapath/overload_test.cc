@@ -427,6 +427,29 @@ TEST_F(Overload, ALocalSenderIsReadNoFasterThanASlowGuestAccepts) {
   EXPECT_EQ(received_count, 500);
 }
 
+TEST_F(Overload, ALocalBroadcastToManySlowGuestsIsSpreadOverTurns) {
+  CostlyPort& sender = add_port(kNoisyVni);
+  std::vector<CostlyPort*> receivers;
+  for (int index = 0; index < 100; ++index) {
+    receivers.emplace_back(&add_port(kNoisyVni))->write_cost = 1500us;
+  }
+  constexpr uint64_t kFrameCount = 3;
+  for (uint64_t stamp = 1; stamp <= kFrameCount; ++stamp) {
+    Buffer& frame = sender.unread_frames.emplace_back(
+        PacketBuilder(30).add_ipv4().add_ethernet(wire::kBroadcastMac, sender.mac).build());
+    wire::store_big_endian(&frame[kStampOffset], stamp);
+  }
+  for (int round = 0; round < 400; ++round) {
+    const Time start_time = clock.time;
+    engine.poll_port(sender.id);
+    engine.run_timers();
+    ASSERT_LT(clock.time - start_time, 10ms);
+  }
+  for (CostlyPort* receiver : receivers) {
+    EXPECT_EQ(receiver->results[sender.mac].received_count, kFrameCount);
+  }
+}
+
 TEST_F(Overload, AFloodOccupiesOnlyTheWorkerThatReceivesIt) {
   CostlyPort& port = add_port(kNoisyVni);
   datapath::Engine other_worker = make_engine();
