@@ -132,6 +132,20 @@ bool can_omit_trailer(const Tables& tables, VmKey sender, const ValidatedFrame& 
          (vm != nullptr && vm->network->extra_addresses.get_gateway() != vm);
 }
 
+Vm* find_notice_sender(const Tables& tables, uint32_t vni, wire::Ipv4Address host) {
+  const Network* network = tables.find_network(vni);
+  if (network == nullptr) {
+    return nullptr;
+  }
+  Vm* gateway = network->extra_addresses.get_gateway();
+  if (gateway != nullptr && gateway->placement.may_send_from(host)) {
+    return gateway;
+  }
+  const auto entry = std::ranges::find_if(
+      network->vms, [&](const auto& vm) { return vm.second->placement.may_send_from(host); });
+  return entry != network->vms.end() ? entry->second.get() : nullptr;
+}
+
 ValidatedFrame encode_sender(const Tables& tables, VmKey sender, ValidatedFrame frame) {
   const bool omits_trailer = can_omit_trailer(tables, sender, frame);
   const auto mask_destination = [&](MacAddress address, AliasKind kind) {
@@ -192,12 +206,13 @@ DecodedFrame decode_sender(const Tables& tables, uint32_t vni, wire::Ipv4Address
   const std::span<Vm* const> candidates =
       sender != nullptr ? std::span(&sender, 1) : network->extra_addresses.get_candidates(source);
   if (has_group_bit) {
-    Vm* gateway = network->extra_addresses.get_gateway();
-    return sender == nullptr && std::ranges::count(candidates, gateway) != 0
-               ? DecodedFrame{.sender = gateway,
-                              .frame = {frame.bytes, frame.destination, source},
-                              .needs_notice = true}
-               : DecodedFrame{sender, frame};
+    // The tables of `host` may have a gateway that these lack, so any candidate can have sent it.
+    Vm* candidate =
+        sender == nullptr ? network->extra_addresses.find_sender(source, host) : nullptr;
+    return candidate != nullptr ? DecodedFrame{.sender = candidate,
+                                               .frame = {frame.bytes, frame.destination, source},
+                                               .needs_notice = true}
+                                : DecodedFrame{sender, frame};
   }
   for (Vm* candidate : candidates) {
     if (candidates.size() == 1 || candidate->placement.may_send_from(host)) {

@@ -27,7 +27,7 @@ struct DecodedFrame {
   ValidatedFrame frame;
   /// Not null for a directed copy without its trailer. `frame` is then the original.
   Vm* receiver = nullptr;
-  /// The frame has no alias, so only a wire/gateway_notice.h proves that `sender` has sent it.
+  /// The frame has no alias, so `sender` is only a guess until a wire/gateway_notice.h names it.
   bool needs_notice = false;
 };
 
@@ -46,6 +46,9 @@ std::optional<ValidatedFrame> remove_destination_alias(const Tables& tables, uin
 
 /// True if `frame` is a directed copy with a trailer that encode_sender() removes.
 bool can_omit_trailer(const Tables& tables, VmKey sender, const ValidatedFrame& frame);
+/// Any VM of the network that may send from `host`, or null. A wire/gateway_notice.h counts as its
+/// frame.
+Vm* find_notice_sender(const Tables& tables, uint32_t vni, wire::Ipv4Address host);
 /// Replaces the addresses of `frame` with ones that identify `sender`.
 ValidatedFrame encode_sender(const Tables& tables, VmKey sender, ValidatedFrame frame);
 /// Undoes encode_sender() for a frame from `host`. `sender` is null unless the frame identifies a

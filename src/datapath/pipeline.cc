@@ -635,9 +635,8 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
 Pipeline::ResolvedFrame Pipeline::resolve_frame(const InboundPacket& packet, uint32_t vni,
                                                 ValidatedFrame frame) {
   if (wire::is_gateway_notice(frame.destination, frame.source)) {
-    const Network* network = tables.find_network(vni);
     return {.frame = frame,
-            .source = network != nullptr ? network->extra_addresses.get_gateway() : nullptr,
+            .source = find_notice_sender(tables, vni, packet.source),
             .needs_notice = true};
   }
   Peer* peer = tables.find_peer(packet.source);
@@ -674,20 +673,32 @@ Pipeline::ResolvedFrame Pipeline::resolve_frame(const InboundPacket& packet, uin
   return resolved;
 }
 
-bool Pipeline::check_gateway_notice(Peer& peer, const InboundPacket& packet, const Vm& gateway,
-                                    const wire::TunnelHeader& header) {
+Vm* Pipeline::check_gateway_notice(Peer& peer, const InboundPacket& packet, const Vm& guess,
+                                   const wire::TunnelHeader& header) {
   protocol::InboundAliases& aliases = peer.get_inbound_aliases();
   const ValidatedFrame frame = ValidatedFrame::from_bytes(header.frame);
   if (wire::is_gateway_notice(frame.destination, frame.source)) {
     aliases.on_gateway_notice(packet.format, packet.source_port, frame.source);
-    return false;
+    return nullptr;
   }
-  const bool is_valid =
-      gateway.network->policy.allows_all() || !header.tags.empty() ||
-      aliases.has_gateway_notice(packet.format, packet.source_port,
-                                 wire::get_notice_digest(frame.bytes, gateway.key.mac));
-  context.counters[kDropUnknownSource] += is_valid ? 0 : 1;
-  return is_valid;
+  const Network& network = *guess.network;
+  Vm* sender = nullptr;
+  for (Vm* vm : network.extra_addresses.get_candidates(frame.source & ~wire::kGroupBit)) {
+    if (!vm->placement.may_send_from(packet.source)) {
+      continue;
+    }
+    if (aliases.has_gateway_notice(packet.format, packet.source_port,
+                                   wire::get_notice_digest(frame.bytes, vm->key.mac))) {
+      return vm;
+    }
+    // The rules do not depend on the VM then, so a lost notice need not cost the frame.
+    if (vm == network.extra_addresses.get_gateway() &&
+        (network.policy.allows_all() || !header.tags.empty())) {
+      sender = vm;
+    }
+  }
+  context.counters[kDropUnknownSource] += sender == nullptr ? 1 : 0;
+  return sender;
 }
 
 [[gnu::always_inline]] inline void Pipeline::receive_frame(const InboundPacket& packet,
@@ -734,8 +745,11 @@ bool Pipeline::check_gateway_notice(Peer& peer, const InboundPacket& packet, con
     peer->on_frame_received(packet, header.frame);
   }
   ++context.counters[get_format_counter(kReceivedVxlan, packet.format)];
-  if (needs_notice && !check_gateway_notice(*peer, packet, *source, header)) [[unlikely]] {
-    return;
+  if (needs_notice) [[unlikely]] {
+    source = check_gateway_notice(*peer, packet, *source, header);
+    if (source == nullptr) {
+      return;
+    }
   }
   SourceTags tags = {.option = header.tags};
   if (is_source_inferred) [[unlikely]] {

@@ -112,9 +112,10 @@ class Pipeline final : private MoveForwarder {
                      Vm* destination);
   /// For a frame whose source is no VM's primary address.
   ResolvedFrame resolve_frame(const InboundPacket& packet, uint32_t vni, ValidatedFrame frame);
-  /// Returns false if the frame is a notice, or is dropped because it lacks one.
-  bool check_gateway_notice(Peer& peer, const InboundPacket& packet, const Vm& gateway,
-                            const wire::TunnelHeader& header);
+  /// Returns the VM that the path's latest notice names for the frame, or null if the frame is a
+  /// notice or is dropped. `guess` is DecodedFrame::sender.
+  Vm* check_gateway_notice(Peer& peer, const InboundPacket& packet, const Vm& guess,
+                           const wire::TunnelHeader& header);
   /// The rest of receive_frame(), for a valid frame. `destination` is null for a broadcast.
   void accept_frame(const InboundPacket& packet, const SourceTags& tags, const Vm& source,
                     const Vm* destination, ValidatedFrame frame);

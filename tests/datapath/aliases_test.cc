@@ -273,6 +273,20 @@ TEST_P(Aliases, AnEarlierGatewaysMulticastGetsNoTagsOfTheNewOne) {
   EXPECT_THAT(send_between(first, kUnlistedMac, kGroupMac, 1550), ElementsAre(&second));
 }
 
+TEST_P(Aliases, AGatewayThatTheReceiverLacksIsNamedAmongTheVmsThatListItsAddress) {
+  for (const auto& [denied, allowed] : {std::pair(&first, &second), std::pair(&second, &first)}) {
+    for (TestVm* gateway : {denied, allowed}) {
+      apply_entry(make_entry(*denied, {kSharedMac}, {kDeniedTag}));
+      apply_entry(make_entry(*allowed, {kSharedMac}));
+      schema::Vm entry = gateway == denied ? make_entry(*denied, {kSharedMac}, {kDeniedTag})
+                                           : make_entry(*allowed, {kSharedMac});
+      entry.set_is_gateway(true);
+      fleet.get_engine(kRouterHost).apply_tables(make_update(entry));
+      EXPECT_EQ(count_client_copies(*gateway, kSharedMac), gateway == denied ? 0 : 3);
+    }
+  }
+}
+
 TEST_P(Aliases, AHandoverAfterAGatewayNoticeLosesNoFrame) {
   set_gateway(first);
   ASSERT_THAT(send_between(first, kUnlistedMac, kGroupMac), ElementsAre(&client, &second));
