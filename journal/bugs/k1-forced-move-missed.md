@@ -6,8 +6,10 @@ Status: fixed for a sender that is still sending. Severity 2. Found by an indepe
 partition ends, the sender gets its grant at once, so the queue would follow newer frames, and the old host discards it.
 
 **Fix.** A host that learns of a move only after the retirement remembers the old host. The old host keeps its queue for the hold time. A sender to
-which it has answered in the last second drains it, and names it in its request. The new host then pulls once more before it grants the route.
+which it has given a lease in the last second drains it, and names it in its request. The new host then pulls once more before it grants the route.
 The grants tell which pulled frames are late, so it does that only for the VM's first move since it settled, and not after its own reboot.
+
+At first any reply counted. A restarted sender then waited 1 s for an old host that knew of the move and had only answered a marker (seed 704203 at 17b33f2).
 
 **Cost.** The sender and the new host each wait up to 1 s for an old host that is silent again, or runs release 0.3.0.
 

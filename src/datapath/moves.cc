@@ -42,7 +42,8 @@ void record_missed_move(MoveContext& moves, const Vm& vm, const protocol::Locati
   if (vm.host == moves.get_address() && vm.port != nullptr) {
     moves.missed_moves[vm.key] = {vm.host, location.epoch, now + kMaxHoldTime};
   } else if (vm.peer != nullptr && uses_routes(vm.peer) && vm.peer->has_recent_frames() &&
-             vm.peer->get_session().get_answered_until() > now - kMissedHostTimeout) {
+             vm.peer->get_session().get_newest_lease_reply() > now - kMissedHostTimeout) {
+    // An old host that knows of the move answers no lease request before it has told the sender.
     moves.missed_moves[vm.key] = {vm.host, location.epoch, now + kMissedHostTimeout};
   }
 }

@@ -27,6 +27,9 @@ add_simulation_test(paths --count 400
 add_simulation_test(slow_path_fence --seed 95591)
 # Late replies start a congestion backoff, during which a partition ends.
 add_simulation_test(stale_congestion --seed 300453 --faults partition,pause,stage)
+# A restarted sender learns of a finished move from the old host, which has nothing to pull.
+add_simulation_test(informed_old_host --seed 704203 --faults
+  move,partition,controller-loss,controller-lag,pause,handover,power-loss,kill,delay,adopt,unmanage)
 add_simulation_test(adopted_hosts --count 300 --share-kernel-port
   --faults stage,adopt,unmanage,filter,busy-filter,delay)
 add_simulation_test(epochs --count 300 --faults worker-change,mtu)
