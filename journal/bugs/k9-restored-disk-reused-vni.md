@@ -12,10 +12,16 @@ their answer as provisional. It ignores all other messages from one that has not
 lease. After an objection the controllers get 500 ms, and then the host stops forwarding and waits. The
 runtime record carries both states across crashes and handovers.
 
-**Wrong guesses and remaining gaps:** a peer that is no witness cannot judge the host's tables. Frames can
-reach it until 600 ms after a current witness is in reach.
+The first fix left two gaps, which a model tester found by reading. A peer that is no witness got frames until 600 ms
+after a current witness was in reach. Now each peer is asked at first contact, with the host's revision and a digest of its VMs in
+their shared networks, and objects if its own tables are newer and give another digest. And a full `/run` emptied the record, so
+that a crash made the tables trusted. Now `state-copy`, which grants that trust, carries the mark too.
+
+**Remaining gaps:** only the witnesses protect a peer of 0.3.0, an unmanaged one, and one that was outdated too at first contact. The digest
+covers names of networks, addresses and tags, but no rules.
 
 **Cost:** a rebooted host that reaches no controller also stops if a returning witness knows of a harmless
-later change. Its first exchange with a witness that was silent takes one more round trip.
+later change. Its first exchange with a witness that was silent, or with any other peer, takes one more
+round trip and a retransmission.
 
 **Test:** `tests/regression/record/k9-restored-disk-reused-vni.py`, and `tests/daemon/test_reboot.py`.

@@ -22,8 +22,8 @@ class Witnesses final : private MessageHandler {
   /// Goes on asking on a live host. `on_objection` may be called repeatedly.
   void start_watch(const protocol::WitnessWatch& watch, ObjectionHandler on_objection);
   void stop_watch() { watch_.reset(); }
-  /// False if `message` must be ignored, because its sender is a witness that has not confirmed.
-  bool admit_message(const Peer& peer, const wire::ControlMessage& message);
+  /// False if `message` must be ignored, because its sender has not confirmed the tables.
+  bool admit_message(Peer& peer, const wire::ControlMessage& message);
 
   protocol::Time get_deadline() const {
     return std::min(check_ != nullptr ? check_->get_deadline() : protocol::kNever,
@@ -34,6 +34,7 @@ class Witnesses final : private MessageHandler {
 
  private:
   void ask_witnesses(const std::set<wire::Ipv4Address>& addresses, std::optional<unsigned> attempt);
+  uint64_t find_required_revision(wire::Ipv4Address requester, wire::Bytes request_payload) const;
   void on_message(Peer& peer, const InboundPacket& packet,
                   const wire::ControlMessage& message) override;
 

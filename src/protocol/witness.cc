@@ -24,6 +24,21 @@ std::set<wire::Ipv4Address> list_other_witnesses(const schema::WitnessList& list
 
 }  // namespace
 
+std::vector<uint8_t> encode_table_summary(const TableSummary& summary) {
+  std::vector<uint8_t> payload(2 * sizeof(uint64_t));
+  wire::store_big_endian(payload.data(), summary.revision);
+  wire::store_big_endian(payload.data() + sizeof(uint64_t), summary.digest);
+  return payload;
+}
+
+std::optional<TableSummary> decode_table_summary(wire::Bytes payload) {
+  if (payload.size() < 2 * sizeof(uint64_t)) {
+    return std::nullopt;
+  }
+  return TableSummary{wire::load_big_endian<uint64_t>(payload.data()),
+                      wire::load_big_endian<uint64_t>(payload.data() + sizeof(uint64_t))};
+}
+
 uint64_t find_required_revision(const schema::WitnessList& list, wire::Ipv4Address requester) {
   const auto entry = std::ranges::find(list.witnesses(), requester, &schema::Witness::address);
   return entry != list.witnesses().end() ? entry->required_revision() : kUnknownRevision;
@@ -85,7 +100,8 @@ WitnessWatch::WitnessWatch(const schema::WitnessList& list, wire::Ipv4Address ow
                            uint64_t revision,
                            const std::optional<std::set<wire::Ipv4Address>>& silent_witnesses)
     : revision_(revision),
-      pending_witnesses_(list_other_witnesses(list, own_address)),
+      witnesses_(list_other_witnesses(list, own_address)),
+      pending_witnesses_(witnesses_),
       blocked_witnesses_(silent_witnesses.value_or(pending_witnesses_)) {}
 
 std::optional<unsigned> WitnessWatch::advance_time(Time now) {
@@ -97,20 +113,41 @@ std::optional<unsigned> WitnessWatch::advance_time(Time now) {
   return attempt_count_++;
 }
 
-bool WitnessWatch::on_answer(wire::Ipv4Address witness, uint64_t required_revision,
+bool WitnessWatch::on_answer(wire::Ipv4Address peer, uint64_t required_revision,
                              bool is_provisional) {
-  if (!pending_witnesses_.contains(witness)) {
+  if (const auto check = peer_checks_.find(peer); check != peer_checks_.end()) {
+    check->second.is_confirmed = required_revision <= revision_;
+    return !check->second.is_confirmed;
+  }
+  if (!pending_witnesses_.contains(peer)) {
     return false;
   }
   if (required_revision > revision_) {
-    blocked_witnesses_.insert(witness);
+    blocked_witnesses_.insert(peer);
     return true;
   }
-  blocked_witnesses_.erase(witness);
+  blocked_witnesses_.erase(peer);
   if (!is_provisional) {
-    pending_witnesses_.erase(witness);
+    pending_witnesses_.erase(peer);
   }
   return false;
+}
+
+bool WitnessWatch::is_blocked(wire::Ipv4Address peer) const {
+  if (is_witness(peer)) {
+    return blocked_witnesses_.contains(peer);
+  }
+  const auto check = peer_checks_.find(peer);
+  return check == peer_checks_.end() || !check->second.is_confirmed;
+}
+
+std::optional<unsigned> WitnessWatch::start_peer_attempt(wire::Ipv4Address peer, Time now) {
+  PeerCheck& check = peer_checks_[peer];
+  if (now < check.asked_at + kRetryStep) {
+    return std::nullopt;
+  }
+  check.asked_at = now;
+  return check.attempt_count++;
 }
 
 void WitnessWatch::hasten_attempt(Time now) {

@@ -2,6 +2,7 @@
 // revision that it must have, and answer without a controller.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 
@@ -11,6 +12,7 @@
 
 namespace overlay::protocol {
 
+/// The payload is empty or, toward a peer that is no witness, a TableSummary.
 inline constexpr wire::MessageType kWitnessRequest{16};
 /// The payload is the required revision, in 8 bytes. A further byte marks it as provisional: the
 /// witness's own tables may be outdated.
@@ -19,6 +21,16 @@ inline constexpr wire::MessageType kWitnessReply{17};
 /// The answer of a host that is not a witness of the requester.
 inline constexpr uint64_t kUnknownRevision = 0;
 
+/// Lets any peer judge the requester's tables: if its own are newer and give another digest, the
+/// requester has missed a change.
+struct TableSummary {
+  uint64_t revision = 0;
+  /// Of the requester's VMs in the networks that the two hosts share.
+  uint64_t digest = 0;
+};
+
+std::vector<uint8_t> encode_table_summary(const TableSummary& summary);
+std::optional<TableSummary> decode_table_summary(wire::Bytes payload);
 uint64_t find_required_revision(const schema::WitnessList& list, wire::Ipv4Address requester);
 std::vector<uint8_t> encode_witness_reply(uint64_t required_revision, bool is_provisional = false);
 uint64_t decode_witness_reply(wire::Bytes payload);
@@ -60,7 +72,8 @@ class WitnessCheck {
 };
 
 /// Continues the check on a host that went live without a controller, because the witnesses that
-/// confirmed its tables may have been outdated too.
+/// confirmed its tables may have been outdated too. Each other peer is asked once, at first
+/// contact.
 class WitnessWatch {
  public:
   /// `silent_witnesses` are those of `list` that have not answered yet. Absent: all of them.
@@ -70,21 +83,31 @@ class WitnessWatch {
   /// Returns the attempt's number if get_pending_witnesses() must be asked now.
   std::optional<unsigned> advance_time(Time now);
   /// Returns true for an objection.
-  bool on_answer(wire::Ipv4Address witness, uint64_t required_revision, bool is_provisional);
-  /// Nothing else may be exchanged with such a witness, whose tables may give a VNI to another
-  /// tenant.
-  bool is_blocked(wire::Ipv4Address witness) const { return blocked_witnesses_.contains(witness); }
+  bool on_answer(wire::Ipv4Address peer, uint64_t required_revision, bool is_provisional);
+  bool is_witness(wire::Ipv4Address peer) const { return witnesses_.contains(peer); }
+  /// Nothing else may be exchanged with such a peer, whose tables may give a VNI to another tenant.
+  bool is_blocked(wire::Ipv4Address peer) const;
   /// Call for a message from a blocked witness, which can therefore answer now.
   void hasten_attempt(Time now);
+  /// The same for a peer that is no witness. Returns the attempt's number if it must be asked now.
+  std::optional<unsigned> start_peer_attempt(wire::Ipv4Address peer, Time now);
 
   Time get_deadline() const { return pending_witnesses_.empty() ? kNever : retry_at_; }
   /// Those that have given no final confirmation.
   const std::set<wire::Ipv4Address>& get_pending_witnesses() const { return pending_witnesses_; }
 
  private:
+  struct PeerCheck {
+    bool is_confirmed = false;
+    unsigned attempt_count = 0;
+    Time asked_at = kDistantPast;
+  };
+
   uint64_t revision_;
+  std::set<wire::Ipv4Address> witnesses_;
   std::set<wire::Ipv4Address> pending_witnesses_;
   std::set<wire::Ipv4Address> blocked_witnesses_;
+  std::map<wire::Ipv4Address, PeerCheck> peer_checks_;
   unsigned attempt_count_ = 0;
   Time asked_at_ = kDistantPast;
   Time retry_at_ = kDistantPast;

@@ -1,4 +1,7 @@
 """Reboots without a controller, on a current disk and on one restored from a backup."""
+import contextlib
+import subprocess
+
 import pytest
 from daemon_fleet import ENDPOINTS, VNI, open_hung_replicas, wait_until
 from schema.tables_pb2 import MOVE_PROGRESS_RETIRED
@@ -145,6 +148,61 @@ def test_live_host_stops_when_a_current_witness_returns(fleet, worker_count, han
     fleet.controller.start_replica(ENDPOINTS[0])
     first.process.wait_until_ready()
     assert [port["vni"] for port in first.get_status()["ports"]] == [VNI + 1]
+
+
+def test_provisional_mark_survives_a_lost_record_and_a_crash(fleet):
+    first, _, third = start_on_outdated_confirmation(fleet)
+    wait_until((first.runtime_directory / "state-copy").exists)
+    first.process.kill()
+    # overlayd empties the record if its file system is full.
+    (first.runtime_directory / "record").write_bytes(b"")
+    first.start_daemon()
+    third.start_daemon()
+    wait_until(lambda: "forwarding stops" in first.process.read_log())
+
+
+def reboot_beside_current_peer(fleet, change_tables, worker_count):
+    """The first host misses a change. Its only witness confirms it, and the third is no witness."""
+    first, _, third = start_witnesses(fleet, 3, f"workers = {worker_count}")
+    del fleet.controller.tables.witness_list.witnesses[2]
+    publish_change(fleet, [])
+    disk = first.state_path.read_bytes()
+    change_tables(fleet.controller.tables)
+    publish_change(fleet, [])
+    fleet.controller.stop_replicas()
+    first.process.kill()
+    subprocess.run(["ip", "link", "delete", first.interface], check=True)
+    reboot_host(first, disk)
+    first.process.wait_until_ready()
+    return first, third
+
+
+@pytest.mark.parametrize("worker_count, is_outbound, change_tables", [
+    (1, True, lambda tables: setattr(tables.networks[0], "name", "other")),
+    (3, False, lambda tables: setattr(tables.networks[0], "name", "other")),
+    (1, True, lambda tables: tables.vms[0].tags.append(5))])
+def test_peer_that_is_no_witness_exchanges_no_frame_with_outdated_tables(
+        fleet, worker_count, is_outbound, change_tables):
+    first, third = reboot_beside_current_peer(fleet, change_tables, worker_count)
+    source, destination = (host.open_guest() for host in
+                           ((first, third) if is_outbound else (third, first)))
+    source.send_number(destination, 0)
+    # The host's port goes down when it stops forwarding.
+    with contextlib.suppress(OSError):
+        assert destination.receive_number(1) is None
+    wait_until(lambda: "forwarding stops" in first.process.read_log())
+    assert "witness 127.0.1.3 requires" in first.process.read_log()
+
+
+@pytest.mark.parametrize("worker_count", [1, 3])
+def test_peer_with_newer_tables_accepts_a_host_that_missed_nothing(fleet, worker_count):
+    first, third = reboot_beside_current_peer(
+        fleet, lambda tables: tables.networks.add(name="other", vni=VNI + 1), worker_count)
+    with FrameStream(first.open_guest(), third.open_guest()):
+        pass
+    with FrameStream(third.open_guest(), first.open_guest()):
+        pass
+    assert "requires" not in first.process.read_log()
 
 
 def test_live_host_stops_when_a_witness_that_confirmed_it_becomes_current(fleet):
