@@ -64,18 +64,26 @@ void check_layout(const HostView& view, std::vector<Link> links) {
   }
 }
 
+/// `held` has the version of the last call's result, and gets that of this one's.
+schema::InventorySpec read_inventory(const Arguments& arguments, ctl::api::HeldInventory& held) {
+  if (!arguments.inventory_path.empty()) {
+    return inventory::parse_inventory_file(arguments.inventory_path).spec;
+  }
+  schema::InventorySpec spec = ctl::OperatorClient(arguments.client).get_newer_inventory(held);
+  held.set_host_name(arguments.host_name);
+  *held.mutable_version() = spec.version();
+  return spec;
+}
+
 /// Returns false, and changes nothing, if overlayd has the traffic.
-bool sync_entries(const Arguments& arguments) {
+bool sync_entries(const Arguments& arguments, ctl::api::HeldInventory& held_inventory) {
   Netlink netlink;
   // An adopted host need not have the credentials or the file any more.
   if (is_daemon_owner(netlink.list_links())) {
     return false;
   }
   const HostView view =
-      build_host_view(arguments.inventory_path.empty()
-                          ? ctl::OperatorClient(arguments.client).get_inventory()
-                          : inventory::parse_inventory_file(arguments.inventory_path).spec,
-                      arguments.host_name);
+      build_host_view(read_inventory(arguments, held_inventory), arguments.host_name);
   const common::FileDescriptor lock = acquire_host_lock();
   const std::vector<Link> links = netlink.list_links();
   if (is_daemon_owner(links)) {
@@ -238,9 +246,10 @@ void run_import(const Arguments& arguments) {
 }
 
 void run_sync(const Arguments& arguments) {
+  ctl::api::HeldInventory held_inventory;
   for (bool was_active = true;;) {
     try {
-      const bool is_active = sync_entries(arguments);
+      const bool is_active = sync_entries(arguments, held_inventory);
       if (was_active && !is_active) {
         spdlog::info("overlayd forwards for {}, so sync changes nothing", arguments.host_name);
       }

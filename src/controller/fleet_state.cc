@@ -26,6 +26,7 @@ schema::HostRecord encode_host(const std::string& name, const protocol::HostRoll
   record.set_has_ever_confirmed(host.has_ever_confirmed);
   record.set_needs_readback(host.needs_readback);
   record.set_is_read_back(host.is_read_back);
+  record.set_lost_epoch(host.lost_epoch);
   record.set_reported_epoch(host.reported_epoch);
   return record;
 }
@@ -43,6 +44,7 @@ protocol::HostRollout decode_host(const schema::HostRecord& record) {
           .has_ever_confirmed = record.has_ever_confirmed(),
           .needs_readback = record.needs_readback(),
           .is_read_back = record.is_read_back(),
+          .lost_epoch = record.lost_epoch(),
           .reported_epoch = record.reported_epoch()};
 }
 

@@ -10,6 +10,9 @@
 
 namespace overlay::controller {
 
+/// Far above any real epoch or revision, and far enough below 2^64 that neither can overflow.
+inline constexpr uint64_t kMaxReportedCounter = uint64_t{1} << 53;
+
 class HistoryList {
  public:
   /// A history that begins after `revision` and `epoch`.

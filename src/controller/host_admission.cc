@@ -70,6 +70,13 @@ grpc::Status decide_join(const schema::Hello& hello, Decision& decision) {
   process.set_software_version(hello.software_version());
   process.set_underlay_mtu(hello.underlay_mtu());
   process.set_capabilities(hello.capabilities());
+  if (decision.lost_revision != 0) {
+    process.set_table_revision(hello.table_revision());
+    // A host without tables knows nothing of moves.
+    if (hello.has_armed_moves() && hello.table_revision() != 0) {
+      *process.mutable_armed_moves() = hello.armed_moves();
+    }
+  }
   const auto current = state.processes.find(hello.host_name());
   if (current == state.processes.end() ||
       current->second.SerializeAsString() != process.SerializeAsString()) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "controller/authentication.h"
+#include "controller/history.h"
 #include "controller/identity.h"
 #include "protocol/generation.h"
 #include "wire/format.h"
@@ -13,8 +14,6 @@ namespace {
 constexpr uint32_t kApiVersion = 1;
 constexpr size_t kMaxQueuedMessageCount = 4096;
 constexpr size_t kMaxVersionLength = 100;
-/// Far above any real epoch or revision, and far enough below 2^64 that neither can overflow.
-constexpr uint64_t kMaxReportedCounter = uint64_t{1} << 53;
 
 }  // namespace
 

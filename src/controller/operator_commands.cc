@@ -6,6 +6,8 @@
 #include "controller/memory_budget.h"
 #include "controller/move_admission.h"
 #include "controller/mtu_check.h"
+#include "controller/recovery_evidence.h"
+#include "controller/restore.h"
 #include "controller/waves.h"
 #include "inventory/edit.h"
 #include "inventory/validation.h"
@@ -133,6 +135,13 @@ class CommandHandler {
         return resume_waves(decision_, request_.resume_rollout());
       case api::ChangeRequest::kAbortRollout:
         return abort_waves(decision_, "aborted by " + decision_.actor);
+      case api::ChangeRequest::kReportInventory:
+        if (const api::HeldInventory& held = request_.report_inventory();
+            reveals_restore(state_, held)) {
+          mark_inventory_stale(decision_, held.version().revision(),
+                               fmt::format("host '{}'", held.host_name()));
+        }
+        return;
       case api::ChangeRequest::KIND_NOT_SET:
         break;
     }
@@ -260,7 +269,8 @@ class CommandHandler {
     }
     schema::InventoryChange change = inventory::plan_change(
         state_.inventory, edit, decision_.get_next_revision(),
-        is_recovery ? inventory::ReplaceMode::kRecovery : inventory::ReplaceMode::kNormal);
+        is_recovery ? inventory::ReplaceMode::kRecovery : inventory::ReplaceMode::kNormal,
+        is_recovery ? find_armed_vms(state_, presence_) : std::vector<schema::Vm>());
     decision_.record_event(is_eviction ? "evict" : "change-inventory",
                            inventory::describe_change(state_.inventory, change));
     if (change.revision() == 0) {
@@ -269,7 +279,12 @@ class CommandHandler {
       return set_required_hosts(edit, change);
     }
     check_change_memory(state_, change, directory_);
-    if (!is_recovery) {
+    if (is_recovery) {
+      check_recovered_vnis(state_, presence_, change);
+      if (!edit.forces_moves()) {
+        check_recovered_moves(state_, presence_, change);
+      }
+    } else {
       check_exempt_peers(state_, change);
       check_new_settings(state_, change);
       check_new_moves(state_, presence_, change);

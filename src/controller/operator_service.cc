@@ -6,6 +6,7 @@
 #include "controller/identity.h"
 #include "controller/memory_budget.h"
 #include "controller/preflight.h"
+#include "controller/restore.h"
 #include "controller/status.h"
 #include "controller/trace.h"
 #include "inventory/inventory_size.h"
@@ -214,8 +215,15 @@ grpc::Status OperatorService::GetStatus(grpc::ServerContext* context, const api:
 grpc::Status OperatorService::GetInventory(grpc::ServerContext* context,
                                            const api::InventoryRequest* request,
                                            schema::InventorySpec* response) {
-  return serve_call(*context, [&](const std::string&) {
+  return serve_call(*context, [&](const std::string& operator_name) {
     replica_.synchronize();
+    if (replica_.read_state([&](const FleetState& state) {
+          return reveals_restore(state, request->held_inventory());
+        })) {
+      api::ChangeRequest report;
+      *report.mutable_report_inventory() = request->held_inventory();
+      replica_.make_change(report, operator_name, get_change_deadline(*context));
+    }
     *response = replica_.read_state([&](const FleetState& state) {
       if (state.lost_revision != 0 && !request->allows_stale()) {
         throw RequestError(RequestError::kRefused,
@@ -223,6 +231,11 @@ grpc::Status OperatorService::GetInventory(grpc::ServerContext* context,
                            "tables; overlayctl export --stale prints it");
       }
       schema::InventorySpec spec = state.inventory.make_spec();
+      if (request->has_held_inventory()) {
+        const uint64_t revision = state.inventory.get_revision();
+        spec.mutable_version()->set_revision(revision);
+        spec.mutable_version()->set_history_id(state.histories.find_revision_id(revision));
+      }
       // After a restore, a host's stage shows that it was adopted since the backup.
       for (schema::Host& host : *spec.mutable_hosts()) {
         if (state.rollout.hosts.at(host.name()).is_managed) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "controller/waves.h"
+#include "inventory/validation.h"
 
 namespace overlay::controller {
 
@@ -21,6 +22,15 @@ void mark_inventory_stale(Decision& decision, uint64_t revision, const std::stri
                                holder, revision, decision.state.inventory.get_revision()));
   }
   decision.lost_revision = std::max(decision.lost_revision, revision);
+}
+
+bool reveals_restore(const FleetState& state, const api::HeldInventory& held) {
+  const uint64_t revision = held.version().revision();
+  return revision > state.lost_revision && revision <= kMaxReportedCounter &&
+         inventory::is_valid_name(held.host_name()) &&
+         !state.inventory.is_former_host(held.host_name()) &&
+         state.histories.is_revision_lost(revision, held.version().history_id(),
+                                          state.inventory.get_revision());
 }
 
 ReplacedState::ReplacedState(const FleetState& state)

@@ -12,6 +12,9 @@ void record_restore(Decision& decision, const std::string& cause);
 /// sent and no stage changes.
 void mark_inventory_stale(Decision& decision, uint64_t revision, const std::string& holder);
 
+/// Whether `held` has changes that the store lacks, and that it has not recorded as lost.
+bool reveals_restore(const FleetState& state, const api::HeldInventory& held);
+
 /// What a replica had read before it reloaded the store.
 class ReplacedState {
  public:

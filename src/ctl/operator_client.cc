@@ -201,8 +201,9 @@ void OperatorClient::wait_until(api::WaitRequest request) {
   constexpr auto kAnswerMargin = 200ms;
   std::optional<api::WaitResponse> response;
   do {
-    request.set_timeout_ms(
-        std::clamp<int64_t>((deadline_ - kAnswerMargin - Clock::now()) / 1ms, 0, kWaitSlice / 1ms));
+    // The first request returns at once, so the blockers are known even if a later answer is late.
+    request.set_timeout_ms(std::clamp<int64_t>((deadline_ - kAnswerMargin - Clock::now()) / 1ms, 0,
+                                               response ? kWaitSlice / 1ms : 0));
     try {
       response = call(&Stub::Wait, request, kShortCallTimeout);
     } catch (const CallError& error) {
@@ -238,6 +239,12 @@ api::FleetStatus OperatorClient::get_status() {
 schema::InventorySpec OperatorClient::get_inventory(bool allows_stale) {
   api::InventoryRequest request;
   request.set_allows_stale(allows_stale);
+  return call(&Stub::GetInventory, request, kLongCallTimeout);
+}
+
+schema::InventorySpec OperatorClient::get_newer_inventory(const api::HeldInventory& held) {
+  api::InventoryRequest request;
+  *request.mutable_held_inventory() = held;
   return call(&Stub::GetInventory, request, kLongCallTimeout);
 }
 

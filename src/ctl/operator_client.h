@@ -51,6 +51,8 @@ class OperatorClient {
   /// Returns a replica's last known state if none reaches etcd within 5 s.
   api::FleetStatus get_status();
   schema::InventorySpec get_inventory(bool allows_stale = false);
+  /// Refused if the store has lost `held`, which the controller then records.
+  schema::InventorySpec get_newer_inventory(const api::HeldInventory& held);
   api::AuditLog get_audit_log(uint32_t limit);
   api::PreflightReport run_preflight(const api::PreflightRequest& request);
   api::TraceResponse trace(const api::TraceRequest& request);

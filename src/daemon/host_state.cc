@@ -109,6 +109,13 @@ bool HostState::is_waiting_for_engine() const {
 
 void HostState::fill_hello(schema::Hello& hello) const {
   hello.set_table_revision(tables_.get_revision());
+  schema::ArmedMoves& armed_moves = *hello.mutable_armed_moves();
+  for (const auto& [key, vm] : tables_.get_vms()) {
+    if (vm.next_host_address() != 0 &&
+        (vm.host_address() == address_ || vm.next_host_address() == address_)) {
+      *armed_moves.add_vms() = vm;
+    }
+  }
   if (assignment_) {
     *hello.mutable_saved_assignment() = *assignment_;
   }

@@ -87,8 +87,13 @@ std::string select_interface(const schema::Vm& vm, const HostEntry& host) {
 
 class ChangePlanner {
  public:
-  ChangePlanner(const Inventory& inventory, uint64_t revision, ReplaceMode mode)
-      : inventory_(inventory), revision_(revision), is_recovery_(mode == ReplaceMode::kRecovery) {}
+  ChangePlanner(const Inventory& inventory, uint64_t revision, ReplaceMode mode,
+                std::span<const schema::Vm> armed_vms)
+      : inventory_(inventory), revision_(revision), is_recovery_(mode == ReplaceMode::kRecovery) {
+    for (const schema::Vm& vm : armed_vms) {
+      armed_vms_[{vm.vni(), vm.mac()}] = &vm;
+    }
+  }
 
   schema::InventoryChange plan(const InventoryEdit& edit) && {
     forces_moves_ = edit.forces_moves();
@@ -204,7 +209,7 @@ class ChangePlanner {
 
   void write_vm(schema::Vm vm) {
     const schema::Vm* current = inventory_.find_vm(vm.name());
-    if (current == nullptr || !is_equal(*current, vm)) {
+    if (is_recovery_ || current == nullptr || !is_equal(*current, vm)) {
       *change_.add_vms() = std::move(vm);
     }
   }
@@ -225,6 +230,7 @@ class ChangePlanner {
       validate_host(host);
       check_is_new("host", host.name(), listed_hosts_.emplace(host.name(), &host).second,
                    inventory_.find_host(host.name()) != nullptr);
+      listed_addresses_.insert(host.address());
       write_host(host);
     }
     for (const schema::Network& network : spec.networks()) {
@@ -286,11 +292,37 @@ class ChangePlanner {
       copy_placement(*current, vm);
       erase_former_hosts(vm, std::not_fn(is_host_kept));
       relocate_vm(*current, vm, host, /*is_cold=*/false);
-    } else {
+    } else if (!recover_move(vm, host)) {
       // A lagging host may have an earlier location of this VNI and MAC, which must be superseded.
       vm.set_epoch(revision_);
     }
     return vm;
+  }
+
+  /// Returns false unless the hosts still have a move of `vm` to `destination` armed.
+  bool recover_move(schema::Vm& vm, const schema::Host& destination) {
+    const auto entry = armed_vms_.find(std::pair(vm.vni(), vm.mac()));
+    if (entry == armed_vms_.end()) {
+      return false;
+    }
+    const schema::Vm& armed = *entry->second;
+    if (armed.next_host_address() != destination.address() || destination.unmanaged() ||
+        armed.host_address() == destination.address() || armed.previous_host_address() != 0 ||
+        !listed_addresses_.contains(armed.host_address())) {
+      return false;
+    }
+    copy_placement(armed, vm);
+    erase_former_hosts(vm, [&](uint32_t address) { return !listed_addresses_.contains(address); });
+    keep_old_device(armed, vm);
+    add_move(vm);
+    return true;
+  }
+
+  void add_move(const schema::Vm& vm) {
+    schema::Move& move = *change_.add_moves();
+    move.set_vm_name(vm.name());
+    move.set_revision(revision_);
+    move.set_is_forced(forces_moves_);
   }
 
   void set_vm_options(const InventoryEdit::SetVmOptions& options) {
@@ -363,10 +395,7 @@ class ChangePlanner {
         !resolve_name(listed_hosts_, &source, "host", source.name(), vm).unmanaged();
     protocol::arm_move(vm, destination.address(), is_ordered, revision_);
     keep_old_device(current, vm);
-    schema::Move& move = *change_.add_moves();
-    move.set_vm_name(vm.name());
-    move.set_revision(revision_);
-    move.set_is_forced(forces_moves_);
+    add_move(vm);
   }
 
   void continue_move(const schema::Vm& current, schema::Vm& vm) {
@@ -452,14 +481,18 @@ class ChangePlanner {
   absl::flat_hash_map<std::string, const schema::Network*> listed_networks_;
   absl::flat_hash_map<uint32_t, const schema::Network*> listed_vnis_;
   absl::flat_hash_set<std::string> listed_vms_;
+  AddressSet listed_addresses_;
+  /// By VNI and MAC.
+  absl::flat_hash_map<std::pair<uint32_t, uint64_t>, const schema::Vm*> armed_vms_;
   schema::InventoryChange change_;
 };
 
 }  // namespace
 
 schema::InventoryChange plan_change(const Inventory& inventory, const InventoryEdit& edit,
-                                    uint64_t revision, ReplaceMode mode) {
-  return ChangePlanner(inventory, revision, mode).plan(edit);
+                                    uint64_t revision, ReplaceMode mode,
+                                    std::span<const schema::Vm> armed_vms) {
+  return ChangePlanner(inventory, revision, mode, armed_vms).plan(edit);
 }
 
 std::string describe_names(std::string_view noun, const std::vector<std::string>& names) {

@@ -1,6 +1,8 @@
 // Turns an operator's edit into a validated change.
 #pragma once
 
+#include <span>
+
 #include "inventory/inventory.h"
 
 namespace overlay::inventory {
@@ -13,8 +15,10 @@ enum class ReplaceMode : bool {
 };
 
 /// The result has revision 0 if the edit changes nothing, and else `revision`. Throws RequestError.
+/// A recovery keeps the moves of `armed_vms` whose destination is the host that the edit lists.
 schema::InventoryChange plan_change(const Inventory& inventory, const schema::InventoryEdit& edit,
-                                    uint64_t revision, ReplaceMode mode = ReplaceMode::kNormal);
+                                    uint64_t revision, ReplaceMode mode = ReplaceMode::kNormal,
+                                    std::span<const schema::Vm> armed_vms = {});
 
 /// Such as "added 2 hosts (a, b); removed 1 VM (c)".
 std::string describe_change(const Inventory& inventory, const schema::InventoryChange& change);

@@ -221,9 +221,31 @@ Stage find_highest_stage(const Rollout& rollout, bool includes_absent_hosts) {
   return highest;
 }
 
+/// The barriers kept every host compatible with the newest assignment of the lost history, so an
+/// older one that is not comes from a restored disk.
+void discard_outdated_readbacks(Rollout& rollout) {
+  const auto is_comparable = [](const HostRollout& host) {
+    return host.is_managed && host.is_read_back && host.lost_epoch != 0 &&
+           !host.lacks_format(wire::kNewFormat);
+  };
+  HostRollout newest;
+  for (const auto& [name, host] : rollout.hosts) {
+    if (is_comparable(host) && host.lost_epoch > newest.lost_epoch) {
+      newest = host;
+    }
+  }
+  for (auto& [name, host] : rollout.hosts) {
+    if (!rollout.is_finalized && is_comparable(host) && host.lost_epoch < newest.lost_epoch &&
+        (host.stage < get_floor(newest.stage) || host.stage > get_ceiling(newest.stage))) {
+      host.is_read_back = false;
+    }
+  }
+}
+
 /// A host that rejoined with an empty or old disk has the backup's stage. If that cannot coexist
 /// with the stages that were read back, it is outdated and must not pull the others toward it.
 void align_outdated_hosts(Rollout& rollout) {
+  discard_outdated_readbacks(rollout);
   const auto [lowest, highest] = find_read_back_range(rollout);
   const Stage floor = get_floor(highest);
   const Stage ceiling = get_ceiling(lowest);
@@ -487,6 +509,7 @@ JoinResult Rollout::join(const std::string& name, wire::FormatSet build_formats,
     }
     read_back_assignment(*this, host, *saved_assignment);
     host.is_read_back = is_first_rejoin = true;
+    host.lost_epoch = saved_assignment->epoch();
   } else if (saved_assignment && host.needs_readback && host.has_ever_confirmed &&
              saved_assignment->epoch() >= host.confirmed_epoch &&
              saved_assignment->stage() != host.stage) {

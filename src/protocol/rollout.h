@@ -54,6 +54,8 @@ struct HostRollout {
   bool needs_readback = false;
   /// In the latest recovery, the host held an assignment that the store had lost.
   bool is_read_back = false;
+  /// With is_read_back: the epoch of that assignment.
+  uint64_t lost_epoch = 0;
   /// The epoch that the host last confirmed, if `confirmed_epoch` was raised without it. Else 0.
   uint64_t reported_epoch = 0;
 

@@ -15,6 +15,9 @@
 namespace overlay::store {
 
 inline constexpr uint32_t kSchemaVersion = 1;
+/// For an entry that marks the inventory as stale. It ends the replicas of release 0.3.0, whose
+/// `apply` would reset the hosts' stages.
+inline constexpr uint32_t kRecoverySchemaVersion = 2;
 
 /// The store holds data that this program cannot read. Continuing could overwrite it.
 class IncompatibleStore : public std::runtime_error {

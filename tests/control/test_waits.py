@@ -1,8 +1,13 @@
 """--wait succeeds only once the change is in effect, also when a command is repeated."""
 import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
+import grpc
 import pytest
-from control_cluster import wait_until
+from control_cluster import allocate_endpoint, wait_until
+from schema import operator_api_pb2 as api
 
 WAIT = ["--wait", "--timeout", 1.5]
 
@@ -57,3 +62,27 @@ def test_wait_for_a_lower_stage_fails_when_the_target_is_raised(cluster, command
         cluster.hosts["h1"].update(confirms=True)
         assert "was changed to expanded" in waiter.stderr.read()
     assert waiter.returncode == 4
+
+
+def test_timeout_names_the_blockers_although_every_long_poll_is_late(make_cluster):
+    def answer_wait(request, _):
+        if request.timeout_ms > 0:
+            is_finished.wait()
+        return api.WaitResponse(blockers=[{"host": "h2", "reason": "absent"}])
+
+    cluster = make_cluster(controller_count=0)
+    is_finished = threading.Event()
+    server = grpc.server(ThreadPoolExecutor(8), [grpc.method_handlers_generic_handler(
+        "overlay.schema.v1.OperatorApi", {"Wait": grpc.unary_unary_rpc_method_handler(
+            answer_wait, api.WaitRequest.FromString, api.WaitResponse.SerializeToString)})])
+    controller = SimpleNamespace(endpoint=allocate_endpoint())
+    server.add_secure_port(controller.endpoint, grpc.ssl_server_credentials([tuple(
+        (cluster.credentials / "controller" / name).read_bytes()
+        for name in ["key.pem", "certificate.pem"])]))
+    server.start()
+    try:
+        assert "h2 (absent)" in cluster.run_ctl("wait", "--timeout", 6, status=4,
+                                                controllers=[controller])
+    finally:
+        is_finished.set()
+        server.stop(None)

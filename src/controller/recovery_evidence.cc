@@ -1,0 +1,125 @@
+#include "controller/recovery_evidence.h"
+
+#include <fmt/format.h>
+
+#include "inventory/request_error.h"
+#include "inventory/validation.h"
+
+namespace overlay::controller {
+namespace {
+
+using inventory::RequestError;
+using ReportsByAddress = std::map<uint32_t, const schema::ArmedMoves*>;
+
+ReportsByAddress collect_reports(const FleetState& state, const Presence& presence) {
+  ReportsByAddress reports;
+  for (const auto& [name, process] : state.processes) {
+    if (process.has_armed_moves() && presence.contains(name)) {
+      reports[state.inventory.find_host(name)->host.address()] = &process.armed_moves();
+    }
+  }
+  return reports;
+}
+
+/// The host has held the tables of at least this revision.
+uint64_t find_table_revision(const FleetState& state, const Presence& presence,
+                             const std::string& name) {
+  const auto process = state.processes.find(name);
+  const auto progress = presence.find(name);
+  return std::max(process != state.processes.end() ? process->second.table_revision() : 0,
+                  progress != presence.end() ? progress->second.saved_revision : 0);
+}
+
+/// By host address, the revision below which the host's tables have another network with the VNI.
+std::map<uint32_t, uint64_t> find_required_revisions(const inventory::Inventory& inventory,
+                                                     const schema::Network& network) {
+  std::map<uint32_t, uint64_t> revisions;
+  const auto quarantine = inventory.get_quarantines().find(network.vni());
+  if (quarantine != inventory.get_quarantines().end()) {
+    for (const uint32_t address : quarantine->second.host_addresses()) {
+      if (const inventory::HostEntry* host = inventory.find_host(address)) {
+        revisions[address] =
+            std::min(host->required_revision, quarantine->second.removal_revision());
+      }
+    }
+  }
+  const inventory::NetworkEntry* current = inventory.find_network(network.vni());
+  if (current != nullptr && current->network.name() != network.name()) {
+    for (const uint32_t address : current->all_time_members) {
+      if (const inventory::HostEntry* host = inventory.find_host(address)) {
+        // The removal, which the backup lacks, changed the tables of each host with a port.
+        revisions[address] =
+            host->required_revision + (current->port_counts.contains(address) ? 1 : 0);
+      }
+    }
+  }
+  return revisions;
+}
+
+}  // namespace
+
+std::vector<schema::Vm> find_armed_vms(const FleetState& state, const Presence& presence) {
+  const ReportsByAddress reports = collect_reports(state, presence);
+  const auto is_contradicted = [&](const schema::Vm& vm, uint32_t address) {
+    const auto report = reports.find(address);
+    return report != reports.end() &&
+           std::ranges::none_of(report->second->vms(), [&](const schema::Vm& other) {
+             return other.vni() == vm.vni() && other.mac() == vm.mac() &&
+                    other.next_epoch() == vm.next_epoch();
+           });
+  };
+  std::vector<schema::Vm> vms;
+  for (const auto& [address, report] : reports) {
+    for (const schema::Vm& vm : report->vms()) {
+      if ((vm.host_address() == address || vm.next_host_address() == address) &&
+          !is_contradicted(vm, vm.host_address()) && !is_contradicted(vm, vm.next_host_address())) {
+        vms.push_back(vm);
+      }
+    }
+  }
+  return vms;
+}
+
+void check_recovered_vnis(const FleetState& state, const Presence& presence,
+                          const schema::InventoryChange& change) {
+  inventory::AddressSet managed_addresses;
+  for (const schema::Host& host : change.hosts()) {
+    if (!host.unmanaged()) {
+      managed_addresses.insert(host.address());
+    }
+  }
+  for (const schema::Network& network : change.networks()) {
+    for (const auto& [address, revision] : find_required_revisions(state.inventory, network)) {
+      const schema::Host& host = state.inventory.find_host(address)->host;
+      if (managed_addresses.contains(address) && !host.unmanaged() &&
+          find_table_revision(state, presence, host.name()) < revision) {
+        inventory::reject_entry(
+            "network", network.name(),
+            fmt::format("VNI {} is quarantined, because host '{}' may still have its previous "
+                        "network; let that host rejoin, or first apply the file without this "
+                        "network or, if it is dead, without that host",
+                        network.vni(), host.name()),
+            RequestError::kRetryLater);
+      }
+    }
+  }
+}
+
+void check_recovered_moves(const FleetState& state, const Presence& presence,
+                           const schema::InventoryChange& change) {
+  const ReportsByAddress reports = collect_reports(state, presence);
+  for (const schema::Vm& vm : change.vms()) {
+    const schema::Vm* backup = state.inventory.find_vm(vm.vni(), vm.mac());
+    if (backup != nullptr && backup->next_host_address() == vm.host_address() &&
+        !reports.contains(backup->host_address()) && !reports.contains(vm.host_address())) {
+      inventory::reject_entry(
+          "vm", vm.name(),
+          fmt::format("at the backup it was moving from host '{}', and neither host has reported "
+                      "whether it still is; list the host where its guest runs, and pass --force",
+                      state.inventory.find_host(backup->host_address())->host.name()),
+          RequestError::kRetryLater);
+    }
+  }
+}
+
+}  // namespace overlay::controller
