@@ -9,4 +9,4 @@ Status: fixed. Severity 1. Found by an independent model tester of restores.
 
 **Cost:** after a recovery, controllers of 0.3.0 cannot start until checkpoints have replaced that entry.
 
-**Test:** `tests/regression/control/mixed-recovery-resets-stage.py`, and `tests/control/test_restore.py`.
+**Test:** `tests/regression/control/mixed-recovery-resets-stage.py`, and `tests/control/test_recovery.py`.

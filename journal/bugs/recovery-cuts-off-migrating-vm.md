@@ -14,4 +14,4 @@ cannot serve, because the lost history has usually finished that move. If the ba
 
 **Cost:** that refusal needs `--force`.
 
-**Test:** `tests/regression/control/recovery-cuts-off-migrating-vm.py`, and `tests/control/test_restore.py`.
+**Test:** `tests/regression/control/recovery-cuts-off-migrating-vm.py`, and `tests/control/test_recovery.py`.

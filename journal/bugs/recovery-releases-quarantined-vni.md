@@ -16,4 +16,4 @@ that the backup lacks, a later revision is evidence but no proof.
 
 **Cost:** such a recovery waits for an absent member, until the file omits it or the network.
 
-**Test:** `tests/regression/control/recovery-releases-quarantined-vni.py`, and `tests/control/test_restore.py`.
+**Test:** `tests/regression/control/recovery-releases-quarantined-vni.py`, and `tests/control/test_recovery.py`.

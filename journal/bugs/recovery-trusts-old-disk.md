@@ -9,4 +9,4 @@ like one with an empty disk.
 
 **Cost:** none.
 
-**Test:** `tests/regression/control/recovery-trusts-old-disk.py`, and `tests/control/test_restore.py`.
+**Test:** `tests/regression/control/recovery-trusts-old-disk.py`, and `tests/control/test_recovery.py`.

@@ -17,4 +17,4 @@ The first version showed the renewed epoch as confirmed in `status`, although th
 
 **Cost:** each host saves its state once more for a pause, and the fleet's epoch rises without an `assign` event.
 
-**Test:** `tests/regression/control/restore-resumes-paused-rollout.py`, and `tests/control/test_restore.py`.
+**Test:** `tests/regression/control/restore-resumes-paused-rollout.py`, and `tests/control/test_recovery.py`.

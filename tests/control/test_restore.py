@@ -1,6 +1,4 @@
 """Restores of etcd, recoveries without a backup, and the store's own writes."""
-import base64
-import json
 import shutil
 import time
 
@@ -170,39 +168,6 @@ def test_restore_does_not_revive_a_paused_rollout(cluster):
     wait_until(lambda: cluster.get_status()["rollout"]["state"] == "aborted")
 
 
-@pytest.mark.parametrize("command", [
-    ["rollout", "pause"], ["rollout", "resume", "--max-too-big-rate", 1], ["rollback", "switched"]])
-def test_each_host_reveals_a_lost_command_that_changed_no_stage(cluster, command):
-    cluster.run_ctl("rollout", "start", "--to", "committed", "--bake", "1h", "--skip-preflight")
-    cluster.run_ctl("wait")
-    cluster.save_backup()
-    epoch = cluster.hosts["h4"].assignment.epoch
-    cluster.run_ctl(*command)
-    wait_until(lambda: cluster.hosts["h4"].assignment.epoch > epoch)
-    stop_hosts_and_controllers(cluster)
-    cluster.restore_backup()
-    start_controllers(cluster)
-    start_hosts(cluster, "h4")
-    assert cluster.get_status()["rollout"]["state"] == "aborted"
-
-
-def test_restore_does_not_revive_a_withdrawn_target(cluster):
-    cluster.run_ctl("stage", "switched", "--all", "--wait")
-    cluster.hosts["h4"].stop()
-    wait_until(lambda: cluster.get_status()["absent_hosts"])
-    cluster.run_ctl("stage", "committed", "--all")
-    cluster.save_backup()
-    epoch = cluster.hosts["h1"].assignment.epoch
-    cluster.run_ctl("stage", "switched", "--all")
-    wait_until(lambda: cluster.hosts["h1"].assignment.epoch > epoch)
-    stop_hosts_and_controllers(cluster)
-    cluster.restore_backup()
-    start_controllers(cluster)
-    start_hosts(cluster)
-    cluster.run_ctl("wait")
-    assert set(cluster.get_stages().values()) == {"switched"}
-
-
 @pytest.mark.parametrize("backup_stage, stage, expected_stage", [
     ("legacy", "contracted", "committed"), ("contracted", "legacy", "switched")])
 def test_host_with_an_empty_disk_does_not_move_the_others(cluster, backup_stage, stage,
@@ -217,74 +182,6 @@ def test_host_with_an_empty_disk_does_not_move_the_others(cluster, backup_stage,
     start_hosts(cluster)
     cluster.run_ctl("wait")
     assert cluster.get_stages() == {"h1": stage, "h2": stage, "h3": stage, "h4": expected_stage}
-
-
-@pytest.mark.parametrize("disk_stage, stage, expected_stage, join_order", [
-    ("expanded", "contracted", "committed", ["h4", "h1", "h2", "h3"]),
-    ("contracted", "legacy", "switched", ["h1", "h2", "h3", "h4"])])
-def test_host_with_a_disk_from_after_the_backup_does_not_move_the_others(
-        cluster, disk_stage, stage, expected_stage, join_order):
-    cluster.save_backup()
-    cluster.run_ctl("stage", disk_stage, "--all", "--wait")
-    old_assignment = cluster.hosts["h4"].assignment
-    cluster.run_ctl("stage", stage, "--all", "--wait")
-    stop_hosts_and_controllers(cluster)
-    cluster.restore_backup()
-    start_controllers(cluster)
-    # It confirms nothing at first, because the mocks check each other's confirmed stages.
-    cluster.hosts["h4"].status.Clear()
-    cluster.hosts["h4"].update(assignment=old_assignment, confirms=False)
-    start_hosts(cluster, *join_order)
-    wait_until(lambda: cluster.hosts["h4"].assignments[-1] == expected_stage)
-    cluster.hosts["h4"].update(confirms=True)
-    cluster.run_ctl("wait")
-    assert cluster.get_stages() == {"h1": stage, "h2": stage, "h3": stage, "h4": expected_stage}
-
-
-def restore_until_stale(cluster):
-    cluster.restore_backup()
-    wait_until(lambda: (status := cluster.get_status())["is_inventory_stale"]
-               and not status["is_recovering"])
-
-
-def test_recovery_ends_replicas_that_read_only_schema_version_1(cluster):
-    def list_versions():
-        entries = json.loads(cluster.run_etcdctl("get", "/overlay/log/", "--prefix", "-w", "json"))
-        # schema_version is the first field of a LogEntry.
-        return {base64.b64decode(entry["value"])[1] for entry in entries["kvs"]}
-
-    cluster.save_backup()
-    cluster.run_ctl("vm", "set-tags", "v1", 66, "--wait")
-    assert list_versions() == {1}
-    restore_until_stale(cluster)
-    assert list_versions() == {1, 2}
-
-
-def test_move_of_the_backup_that_no_host_reports_on_needs_force(cluster):
-    cluster.run_ctl("vm", "move", "v1", "h3", "--wait")
-    cluster.save_backup()
-    cluster.run_ctl("vm", "set-tags", "v2", 66, "--wait")
-    current_inventory = save_export(cluster)
-    restore_until_stale(cluster)
-    assert "vm 'v1': at the backup it was moving from host 'h1'" in cluster.run_ctl(
-        "apply", current_inventory, "--timeout", 3, status=3)
-    cluster.run_ctl("apply", current_inventory, "--force", "--wait")
-
-
-def test_recovery_reuses_a_vni_once_its_hosts_have_shown_newer_tables(cluster):
-    cluster.save_backup()
-    cluster.run_ctl("network", "remove", "pair", "--with-vms", "--wait")
-    cluster.run_ctl("network", "add", "blue", "--vni", 2, "--wait")
-    current_inventory = save_export(cluster)
-    cluster.hosts["h2"].stop()
-    cluster.restore_backup()
-    wait_until(lambda: (status := cluster.get_status())["is_inventory_stale"]
-               and status["absent_hosts"] == ["h2"]
-               and cluster.get_blockers() == {"h2": "needs_readback"})
-    assert "host 'h2' may still have" in cluster.run_ctl(
-        "apply", current_inventory, "--timeout", 3, status=3)
-    start_hosts(cluster, "h2")
-    cluster.run_ctl("apply", current_inventory, "--wait")
 
 
 def test_export_ends_a_restore_across_an_exemption_and_finalize(cluster):
