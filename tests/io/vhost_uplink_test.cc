@@ -3,6 +3,7 @@
 
 #include "io/arp.h"
 #include "tests/io/test_guest.h"
+#include "wire/inner_frame.h"
 
 namespace overlay::testing {
 namespace {
@@ -29,6 +30,18 @@ Buffer make_datagram(const Buffer& payload, uint16_t source_port = wire::kFirstL
       .add_ipv4({.source = kPeer, .destination = kHost, .traffic_class = 0xFE})
       .add_ethernet(kHostMac, kPeerMac)
       .build();
+}
+
+std::vector<Buffer> make_fragments(const Buffer& payload, uint16_t identification) {
+  Buffer frame = make_datagram(payload);
+  wire::Ipv4Header header = wire::parse_ipv4_header(get_ip_packet(frame)).value();
+  header.identification = identification;
+  header.fragment_field = 0;
+  wire::write_ipv4_header(&frame[wire::kEthernetHeaderSize], header);
+  std::vector<Buffer> fragments;
+  wire::fragment_ipv4(frame, 1514,
+                      [&](wire::Bytes bytes) { fragments.push_back(to_buffer(bytes)); });
+  return fragments;
 }
 
 Buffer make_arp(const io::ArpPacket& packet, wire::MacAddress destination) {
@@ -120,6 +133,40 @@ TEST_F(VhostUplinkTest, ReceivesValidDatagramsAndCountsCorruptOnes) {
   EXPECT_THAT(poll_workers(),
               ElementsAre(ReceivedPacket{payload_, kPeer, 1234, wire::kGeneve, wire::kEct0}));
   EXPECT_EQ(get_counter(*uplinks_[0], "drop_invalid_packet"), 3);
+}
+
+TEST_F(VhostUplinkTest, ReassemblesOuterFragmentsInTheOrderOfCompletion) {
+  start_host();
+  const std::array payloads = {make_frame(1500, 1), make_frame(4000, 2), payload_};
+  const std::vector<Buffer> first = make_fragments(payloads[0], 1);
+  const std::vector<Buffer> second = make_fragments(payloads[1], 2);
+  std::vector<Buffer> corrupt = make_fragments(payloads[0], 3);
+  corrupt.at(0)[40] ^= 1;  // UDP checksum.
+  for (const Buffer& frame :
+       {second.at(2), first.at(0), first.at(0), second.at(0), first.at(1), corrupt.at(0),
+        corrupt.at(1), second.at(1), make_datagram(payload_)}) {
+    network_.transmit_frame(frame);
+  }
+  const std::vector<ReceivedPacket>& packets = poll_workers();
+  ASSERT_THAT(packets, SizeIs(payloads.size()));
+  for (size_t index = 0; index < payloads.size(); ++index) {
+    EXPECT_EQ(packets[index].payload, payloads[index]);
+  }
+  EXPECT_EQ(get_counter(*uplinks_[0], "drop_invalid_packet"), 1);
+  EXPECT_EQ(get_counter(*uplinks_[0], "drop_incomplete_datagram"), 1);
+}
+
+TEST_F(VhostUplinkTest, HandoverKeepsOuterFragmentsForAnotherWorker) {
+  config_.worker_count = 2;
+  start_host();
+  const Buffer payload = make_frame(1500);
+  const std::vector<Buffer> fragments = make_fragments(payload, 1);
+  network_.transmit_frame(fragments.at(0));
+  poll_workers();
+  hand_over(uplinks_, config_, poller_);
+  network_.transmit_frame(fragments.at(1));
+  EXPECT_THAT(poll_workers(1), ElementsAre(ReceivedPacket{payload, kPeer, wire::kFirstLanePort,
+                                                          wire::kVxlan, wire::kEct0}));
 }
 
 TEST_F(VhostUplinkTest, QueuesInOrderWhileTheRingIsFull) {

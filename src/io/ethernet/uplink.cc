@@ -16,6 +16,7 @@
 #include "io/ethernet/adapter.h"
 #include "io/ethernet/mailbox.h"
 #include "io/ethernet/transmitter.h"
+#include "io/tap/fragment_buffer.h"
 
 namespace overlay::io::ethernet {
 namespace {
@@ -31,6 +32,8 @@ struct SharedState {
   std::atomic<uint64_t> latest_token = 0;
   /// By worker: no less than the latest token that it has taken.
   std::array<std::atomic<uint64_t>, wire::kMaxWorkerCount> awaited_tokens = {};
+  /// An unmanaged host's kernel fragments the packets that exceed its uplink's MTU.
+  tap::FragmentBuffer fragments;
 };
 
 const EthernetConfig& get_ethernet_config(const UplinkConfig& config) {
@@ -124,6 +127,8 @@ class EthernetUplink final : public Uplink {
   /// By worker: frames that await a post to its mailbox.
   std::vector<FrameQueue> staged_frames_;
   FrameQueue taken_frames_;
+  /// Those that the latest batch from a link has completed.
+  std::vector<datapath::OwnedFrame> reassembled_frames_;
 
   /// The token to which `link_marks_` belong, and the latest one whose marks have been read.
   uint64_t marked_token_ = 0;
@@ -314,8 +319,14 @@ size_t EthernetUplink::receive_from_link(Link& link, std::span<InboundPacket> pa
     backlogged_links_.push_back(&link);
   }
   size_t count = 0;
+  reassembled_frames_.clear();
   for (const wire::Bytes frame : std::span(frames).first(frame_count)) {
-    count += parse_frame(frame, Origin::kLink, packets[count]) ? 1 : 0;
+    const size_t reassembled_count = reassembled_frames_.size();
+    if (parse_frame(frame, Origin::kLink, packets[count]) ||
+        (reassembled_frames_.size() != reassembled_count &&
+         parse_frame(reassembled_frames_.back(), Origin::kLink, packets[count]))) {
+      ++count;
+    }
   }
   post_to_workers([this](uint32_t index) { return !staged_frames_[index].is_empty(); });
   unreleased_link_ = &link;
@@ -358,9 +369,16 @@ void EthernetUplink::release() {
   if (ip && ip->destination != host_.address) {
     return;
   }
-  // parse_frame() has refused any UDP datagram that arrives here.
-  if (!ip || ip->total_size > packet.size() || ip->protocol == wire::kProtocolUdp) {
-    ++invalid_count_;
+  const bool is_valid = ip && ip->total_size <= packet.size();
+  if (is_valid && ip->protocol == wire::kProtocolUdp &&
+      (ip->fragment_field & (wire::kMoreFragments | wire::kFragmentOffsetMask)) != 0) {
+    shared_->fragments.add_fragment(
+        frame, std::chrono::steady_clock::now(), [this](wire::Bytes datagram) {
+          reassembled_frames_.emplace_back(datagram.begin(), datagram.end());
+          return true;
+        });
+  } else if (!is_valid || ip->protocol == wire::kProtocolUdp) {
+    ++invalid_count_;  // parse_frame() has refused any whole UDP datagram that arrives here.
   } else if (ip->protocol == wire::kProtocolIcmp) {
     handle_icmp(frame, packet.first(ip->total_size).subspan(ip->header_size));
   }
@@ -483,6 +501,11 @@ std::string EthernetUplink::export_position() const {
       position.add_inbound(queue.get_frame(0).data(), queue.get_frame(0).size());
     }
   }
+  if (worker_index_ == 0) {
+    state::TapPort fragments;
+    shared_->fragments.export_fragments(fragments);
+    position.mutable_held_fragments()->Swap(fragments.mutable_held_fragments());
+  }
   return position.SerializeAsString();
 }
 
@@ -492,6 +515,9 @@ void EthernetUplink::import_position(const std::string& position) {
     throw std::runtime_error("the exported position of the Ethernet uplink is malformed");
   }
   transmitter_.import_position(state);
+  state::TapPort fragments;
+  fragments.mutable_held_fragments()->Swap(state.mutable_held_fragments());
+  shared_->fragments.import_fragments(fragments, std::chrono::steady_clock::now());
   for (const std::string& frame : state.inbound()) {
     if (frame.size() < wire::kEthernetHeaderSize || worker_count_ == 1) {
       throw std::runtime_error("the exported position of the uplink has an invalid inbound frame");
@@ -502,6 +528,9 @@ void EthernetUplink::import_position(const std::string& position) {
 
 std::vector<DeviceCounter> EthernetUplink::get_counters() const {
   std::vector<DeviceCounter> counters = {{"drop_invalid_packet", invalid_count_}};
+  if (worker_index_ == 0) {
+    counters.push_back({"drop_incomplete_datagram", shared_->fragments.get_drop_count()});
+  }
   transmitter_.append_counters(counters);
   for (const Link* link : links_) {
     link->append_counters(counters);
@@ -520,6 +549,7 @@ std::vector<std::unique_ptr<Uplink>> make_uplinks(const UplinkConfig& config,
   }
   auto shared = std::make_shared<SharedState>();
   shared->config = config;
+  shared->fragments.set_reassembly(true);
   shared->adapter = make_adapter(config, reader ? &*reader : nullptr);
   shared->mailboxes = std::vector<Mailbox>(config.worker_count);
   std::vector<std::unique_ptr<Uplink>> uplinks;

@@ -23,9 +23,6 @@ struct Fragment {
 
 /// Accepts what the kernel's ip_check_defrag() does: any number of VLAN tags, and any checksum.
 std::optional<Fragment> parse_fragment(wire::Bytes frame) {
-  if (frame.empty() || (frame[0] & 1) == 0) [[likely]] {
-    return std::nullopt;
-  }
   for (size_t offset = wire::kEthernetHeaderSize; offset + wire::kIpv4HeaderSize <= frame.size();
        offset += wire::kVlanTagSize) {
     const auto ether_type = load_big_endian<uint16_t>(&frame[offset - 2]);
@@ -99,7 +96,7 @@ datapath::OwnedFrame reassemble_datagram(const std::vector<wire::Bytes>& frames,
 }  // namespace
 
 bool FragmentBuffer::is_multicast_fragment(wire::Bytes frame) {
-  return parse_fragment(frame).has_value();
+  return !frame.empty() && (frame[0] & 1) != 0 && parse_fragment(frame).has_value();
 }
 
 bool FragmentBuffer::add_fragment(wire::Bytes frame, protocol::Time now,

@@ -6,6 +6,8 @@
 // their datagram is complete, and then writes them unchanged while no other port does. The kernel
 // reassembles within the write, and keeps nothing. With receive packet steering it would do so
 // later and on another CPU, so the port then writes the reassembled datagram instead.
+//
+// An Ethernet uplink has no kernel in front of it, and reassembles outer fragments with this class.
 #pragma once
 
 #include <atomic>
@@ -43,7 +45,7 @@ class FragmentBuffer {
   /// True for every frame that a macvlan device would put into a reassembly queue.
   static bool is_multicast_fragment(wire::Bytes frame);
 
-  /// Holds, drops or writes `frame`, which is_multicast_fragment(). Returns false, and does not
+  /// Holds, drops or writes `frame`, which is an IPv4 fragment. Returns false, and does not
   /// keep `frame`, if the device has refused the first fragment of its complete datagram.
   bool add_fragment(wire::Bytes frame, protocol::Time now, const WriteFunction& write_frame);
   /// Writes all held fragments, for a device that no longer needs the buffer.
