@@ -34,7 +34,12 @@ class HashMap {
     }
     return entries;
   }
+  /// Writes only a changed value. Linux replaces the element, and can reuse the old one for another
+  /// key while a program on another CPU still reads it.
   void set_entry(const Key& key, const Value& value) {
+    if (Value current{}; bpf_map_lookup_elem(map_.get(), &key, &current) == 0 && current == value) {
+      return;
+    }
     common::check_system_call(bpf_map_update_elem(map_.get(), &key, &value, BPF_ANY),
                               "configure the classifier");
   }

@@ -431,6 +431,16 @@ TEST_P(OwnerChangeTest, LaterProcessFindsTheStateThroughTheAttachments) {
   EXPECT_FALSE(Steering::find_classifier());
 }
 
+TEST_P(OwnerChangeTest, AttachingAnUnchangedDeviceDoesNotReplaceItsMapElement) {
+  const int ifindex = static_cast<int>(if_nametoindex("guest"));
+  SteeringDevice device = steering_.list_devices().at(ifindex);
+  const FileDescriptor map = open_map(find_program(ifindex, kIngressSite).get(), "device_map");
+  ASSERT_EQ(bpf_map_freeze(map.get()), 0);
+  EXPECT_NO_THROW(steering_.attach_device(ifindex, device));
+  ++device.vni;
+  EXPECT_THROW(steering_.attach_device(ifindex, device), std::runtime_error);
+}
+
 // SetUp() has added the clsact qdiscs, so this holds for both hooks.
 TEST_P(OwnerChangeTest, DetachingAndAttachingUnderTrafficLosesNothing) {
   const Sequences sent = run_under_traffic([&] {
