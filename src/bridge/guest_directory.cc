@@ -125,13 +125,13 @@ class GuestDirectory::Port final : public datapath::BridgePort {
 
   wire::MacAddress get_source(wire::Bytes frame) override {
     const uint32_t index = get_address_index(wire::load_mac(&frame[6]));
+    const auto snapshot = get_snapshot_with_address(index);
     if (index == 0) {
       return vm_.mac;
     }
     if (index == kUnlistedAddressIndex && frame.size() >= kUnlistedAddressOffset + 6) {
       return wire::load_mac(&frame[kUnlistedAddressOffset]);
     }
-    const auto snapshot = directory_.get_snapshot();
     const auto entry = snapshot->further_macs.find({snapshot->find_slot(vm_), index});
     return entry != snapshot->further_macs.end() ? entry->second : 0;
   }
@@ -202,6 +202,18 @@ class GuestDirectory::Port final : public datapath::BridgePort {
   }
 
  private:
+  /// The classifier uses a new slot or address `index` before load_slots() has published it.
+  std::shared_ptr<const Snapshot> get_snapshot_with_address(uint32_t index) {
+    auto snapshot = directory_.get_snapshot();
+    if (const SteeringSlot* slot = snapshot->find_slot(vm_);
+        slot != nullptr && (index == 0 || index == kUnlistedAddressIndex ||
+                            snapshot->further_macs.contains({slot, index}))) {
+      return snapshot;
+    }
+    const std::scoped_lock lock(directory_.update_mutex_);
+    return directory_.get_snapshot();
+  }
+
   std::vector<wire::MacAddress> list_diverted_destinations(const Snapshot& snapshot,
                                                            SteeringSlot& source) const {
     const auto is_here = [&](SteeringSlot& slot) {

@@ -19,6 +19,11 @@ class GuestDirectory {
   /// has to follow an arrival or a departure.
   void load_slots(const Steering* steering, const AddressMap& addresses,
                   std::function<void()> on_location_changed);
+  /// Hold the result from before a change of the classifier's slots or addresses until
+  /// load_slots() has returned. A worker that reads a frame of a new slot or address waits for it.
+  [[nodiscard]] std::unique_lock<std::mutex> begin_update() {
+    return std::unique_lock(update_mutex_);
+  }
   bool is_loaded() const { return snapshot_ != nullptr; }
 
  private:
@@ -27,6 +32,7 @@ class GuestDirectory {
 
   std::shared_ptr<const Snapshot> get_snapshot();
 
+  std::mutex update_mutex_;
   std::mutex mutex_;
   std::shared_ptr<const Snapshot> snapshot_;
 };

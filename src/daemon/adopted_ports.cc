@@ -255,10 +255,12 @@ void AdoptedPorts::bind_ports(Classifier& classifier,
   std::vector<std::string> problems = classifier.host_problems;
   // A restarted process leaves the ports as they are until it knows its VMs.
   if (host_.data_plane) {
+    std::unique_lock update_lock = host_.data_plane->get_ports().get_guests().begin_update();
     std::ranges::move(
         classifier.binder.bind_ports(classifier.links, collect_networks(), fdb_entries),
         std::back_inserter(problems));
     publish_slots();
+    update_lock.unlock();
     std::ranges::move(
         classifier.leaving_guests.follow_tables(classifier.steering, classifier.links),
         std::back_inserter(problems));
