@@ -14,7 +14,7 @@ of a multicast frame for all guests of a bridge ([broadcast-cost-quadratic](broa
 the attached programs atomically and keeps their maps, so a handover from a748316 installs the fix; none of 2,400 rounds of five
 flows was lost in handovers both ways, with tcx and with clsact.
 
-**Cost:** Copies that cannot be shared, as for a guest in mid-move, can still meet in conntrack, which then gives the datagram to
-only one of those guests.
+**Cost:** Copies that could not be shared still met in conntrack: see
+[conntrack-move-drops-broadcast-fragments](conntrack-move-drops-broadcast-fragments.md).
 
 **Test:** `tests/regression/adoption/conntrack-fragments.py`.

@@ -11,6 +11,7 @@
 #include <linux/bpf.h>
 #include <linux/pkt_cls.h>
 
+#include "bridge/bpf_fragments.h"
 #include "bridge/bpf_support.h"
 #include "bridge/steering_maps.h"
 #include "wire/arrival_epoch.h"
@@ -24,12 +25,14 @@ using namespace overlay::wire;
 
 /// The frame whose copies the bridge is passing to its ports on this CPU.
 struct CurrentFrame {
+  /// Bits 32-63 cover the ingress device and the addresses, and bits 0-31 the first fragment.
   uint64_t fingerprint;
   uint32_t first_ifindex;
   uint32_t last_ifindex;
   /// Read once, so that all copies are judged by the same residents.
   uint32_t generation;
-  uint32_t relayed_count;
+  /// The port whose copy of a unicast frame counts, or 0.
+  uint32_t claiming_ifindex;
 };
 
 extern "C" {
@@ -82,6 +85,8 @@ constexpr uint32_t kDeliveryFlag = 0x8000;
 constexpr uint32_t kReceiverSetFlag = 0x1000;
 /// Beside kDeliveryFlag, with the index of a replaced destination address instead of a slot.
 constexpr uint32_t kReplacedDestinationFlag = 0x2000;
+/// Both of those, with a slot, for a fragment whose identification is masked.
+constexpr uint32_t kMaskedFragmentFlags = kReceiverSetFlag | kReplacedDestinationFlag;
 /// Beside kDeliveryFlag, if the source address is XOR kSourceMask.
 constexpr uint32_t kMaskedSourceFlag = 0x4000;
 /// Keeps the address unicast.
@@ -538,6 +543,10 @@ int receive_from_relay(__sk_buff* skb, State& state, const SteeringDevice& devic
         store_bytes(skb, 6, &first_byte, sizeof first_byte, 0) != 0) {
       return kDrop;
     }
+  } else if (is_group_address(addresses.destination) &&
+             toggle_identification_mask(skb, device.slot)) {
+    // Conntrack would put the copies for different guests into one reassembly queue.
+    receivers = kMaskedFragmentFlags | device.slot;
   } else {
     receivers = replace_destination(skb, device, addresses.destination);
   }
@@ -554,6 +563,9 @@ int receive_from_relay(__sk_buff* skb, State& state, const SteeringDevice& devic
 
 /// The bridge passes a frame's copies to their ports in one run on one CPU. The ingress hook marks
 /// the start of the next frame, unless a shaper lies between it and the bridge.
+///
+/// After conntrack has reassembled a datagram, each port gets all its fragments before the next
+/// port gets any. They count as one frame.
 CurrentFrame* get_current_frame(const __sk_buff* skb, State& state) {
   CurrentFrame* frame = find_value(frame_map, 0);
   if (frame == nullptr) {
@@ -562,17 +574,36 @@ CurrentFrame* get_current_frame(const __sk_buff* skb, State& state) {
   uint64_t words[6];
   load_bytes(skb, 0, words, sizeof words - 8);
   load_bytes(skb, skb->len - 8, &words[5], 8);
-  uint64_t fingerprint = uint64_t{skb->ingress_ifindex} << 32 | skb->len;
-  for (const uint64_t word : words) {
-    fingerprint = fingerprint * 0x9e3779b97f4a7c15 + word;
+  constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
+  const Addresses addresses = load_addresses(skb);
+  uint64_t flow_hash = skb->ingress_ifindex;
+  for (const MacAddress mac : {addresses.destination, addresses.source}) {
+    flow_hash = (flow_hash + mac) * kMultiplier;
   }
   const uint32_t ifindex = skb->ifindex;
+  if (ifindex == frame->last_ifindex && flow_hash >> 32 == frame->fingerprint >> 32 &&
+      parse_fragment(skb).is_later) {
+    return frame;
+  }
+  uint64_t frame_hash = skb->len;
+  for (const uint64_t word : words) {
+    frame_hash = (frame_hash ^ frame_hash >> 32 ^ word) * kMultiplier;
+  }
+  const uint64_t fingerprint = flow_hash >> 32 << 32 | frame_hash >> 32;
   if (fingerprint != frame->fingerprint || ifindex == frame->first_ifindex ||
       ifindex == frame->last_ifindex) {
     *frame = {.fingerprint = fingerprint, .first_ifindex = ifindex, .generation = state.generation};
   }
   frame->last_ifindex = ifindex;
   return frame;
+}
+
+/// Returns false if another port has claimed the frame.
+bool claim_frame(const __sk_buff* skb, CurrentFrame& frame) {
+  if (frame.claiming_ifindex == 0) {
+    frame.claiming_ifindex = skb->ifindex;
+  }
+  return frame.claiming_ifindex == skb->ifindex;
 }
 
 /// The hold is here, after any shaper that has delayed the frame.
@@ -595,7 +626,7 @@ int send_to_tunnel(__sk_buff* skb, State& state, const SteeringDevice* origin) {
   }
   const Addresses addresses = load_addresses(skb);
   if (!is_group_address(addresses.destination)) {
-    if (frame->relayed_count++ != 0) {
+    if (!claim_frame(skb, *frame)) {
       return kDrop;
     }
   } else if (const uint64_t annotation = find_annotation(*origin, *source, addresses.source)) {
@@ -621,7 +652,7 @@ int divert_if_moving(__sk_buff* skb, State& state, const SteeringDevice& device,
     // If the bridge floods this frame, the tunnel's copy could follow the gateway to its next host.
     if (!is_broadcast && destination.is_gateway != 0 &&
         find_value(address_map, {addresses.destination, device.vni, 0}) == nullptr) {
-      ++frame->relayed_count;
+      claim_frame(skb, *frame);
     }
     return kContinue;
   }
@@ -634,7 +665,7 @@ int divert_if_moving(__sk_buff* skb, State& state, const SteeringDevice& device,
   if (is_broadcast ? !is_annotated
                    : (addresses.destination != destination.mac &&
                       !is_further_address(device, destination, addresses.destination)) ||
-                         frame->relayed_count++ != 0) {
+                         !claim_frame(skb, *frame)) {
     return kDrop;
   }
   if (is_annotated) {
@@ -690,6 +721,13 @@ int send_to_guest(__sk_buff* skb, State& state, const SteeringDevice& device,
     if ((skb->tc_index & kMaskedSourceFlag) != 0) {
       skb->tc_index &= ~kMaskedSourceFlag;
       store_address(skb, 6, load_addresses(skb).source ^ kSourceMask);
+    }
+    if ((skb->tc_index & kMaskedFragmentFlags) == kMaskedFragmentFlags) {
+      if ((skb->tc_index & kSlotMask) != device.slot) {
+        return kDrop;
+      }
+      skb->tc_index &= ~kMaskedFragmentFlags;
+      toggle_identification_mask(skb, device.slot);
     }
     if ((skb->tc_index & kReplacedDestinationFlag) != 0) {
       return restore_destination(skb, device) ? kContinue : kDrop;

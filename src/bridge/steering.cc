@@ -161,9 +161,11 @@ void Steering::update_programs(Netlink& netlink) {
   ingress_program_ = std::move(programs.ingress);
   egress_program_ = std::move(programs.egress);
   const auto hook_type = static_cast<HookType>(state_->hook_type);
-  for (const Link& link : netlink.list_links()) {
-    for (const auto& [program, site] : {std::pair(egress_program_.get(), kEgressSite),
-                                        std::pair(ingress_program_.get(), kIngressSite)}) {
+  const std::vector<Link> links = netlink.list_links();
+  // An old egress program may not understand what a new ingress program does to a frame.
+  for (const auto& [program, site] : {std::pair(egress_program_.get(), kEgressSite),
+                                      std::pair(ingress_program_.get(), kIngressSite)}) {
+    for (const Link& link : links) {
       if (find_program(link.ifindex, site)) {
         attach_program(program, link.ifindex, site, hook_type);
       }

@@ -1,14 +1,20 @@
 // LocalPorts' part in the frames for the guests of one Linux bridge. A bridge floods each write of
-// a group-addressed frame to all its ports, and conntrack merges equal fragments. So each port
-// queues its own copy, and the first port to send it does so for all that have it next.
+// a group-addressed frame to all its ports. So each port queues its own copy, and the first port
+// to send it does so for all that have it next.
 #include <algorithm>
 
 #include "datapath/local_ports.h"
+#include "wire/flow_hash.h"
 
 namespace overlay::datapath {
 namespace {
 
-bool is_group_frame(wire::Bytes frame) { return wire::is_multicast(wire::load_mac(frame.data())); }
+/// Fragments are not shared: conntrack gives a reassembled datagram to the receivers of its first
+/// fragment, and the others may have the later ones next at different times.
+bool is_shareable(wire::Bytes frame) {
+  return wire::is_multicast(wire::load_mac(frame.data())) &&
+         wire::classify_flow(frame).part == wire::FlowInfo::Part::kWhole;
+}
 
 }  // namespace
 
@@ -17,11 +23,11 @@ size_t LocalPorts::send_bridged_frames(LocalPort& port, std::span<const wire::By
   size_t sent_count = 0;
   while (sent_count < frames.size()) {
     const auto rest = frames.subspan(sent_count);
-    const size_t unicast_count = std::ranges::find_if(rest, is_group_frame) - rest.begin();
-    const size_t count = unicast_count != 0 ? send_frames(port, rest.first(unicast_count))
-                                            : send_group_frame(port, rest.front(), other_count);
+    const size_t unshared_count = std::ranges::find_if(rest, is_shareable) - rest.begin();
+    const size_t count = unshared_count != 0 ? send_frames(port, rest.first(unshared_count))
+                                             : send_group_frame(port, rest.front(), other_count);
     sent_count += count;
-    if (count < std::max<size_t>(unicast_count, 1)) {
+    if (count < std::max<size_t>(unshared_count, 1)) {
       break;
     }
   }
@@ -42,7 +48,7 @@ size_t LocalPorts::send_group_frame(LocalPort& port, wire::Bytes frame, size_t& 
     }
     ReceiveQueue::Reader reader(*other.queue);
     wire::Bytes oldest = reader.get_oldest_frame();
-    for (size_t count = 0; count < kBatchSize && !oldest.empty() && !is_group_frame(oldest) &&
+    for (size_t count = 0; count < kBatchSize && !oldest.empty() && !is_shareable(oldest) &&
                            send_frames(other, {&oldest, 1}) != 0;
          ++count, ++other_count) {
       reader.remove_oldest_frame();
