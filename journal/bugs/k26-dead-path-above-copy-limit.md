@@ -10,6 +10,8 @@ Status: fixed. Severity 2. Found by an independent model tester of the core.
 
 **Fix:** a worker copies at every rate.
 
+The stall was the lab's: for each late frame, its receiver walked all later ones. It now indexes them by flow, and the script's run passes.
+
 **Cost:** every sent frame is copied, and hashed at both ends. The effect on the highest forwarding rate was not measured.
 
 **Not covered:** a path that takes over 32 MiB before its failure is noticed.

@@ -55,20 +55,6 @@ std::optional<TooBigMessage> parse_ipv6_too_big(wire::Bytes packet) {
                            std::ranges::equal(ip->destination, quoted.subspan(8, 16))};
 }
 
-/// A frame's flow follows from its sequence number, so no state per flow is needed: only a frame
-/// that is late within its channel costs a search for a later frame of its flow.
-bool has_later_frame_of_flow(const Channel& channel, const SequenceSet& received,
-                             uint32_t sequence) {
-  const uint32_t flow = channel.get_shape(sequence).flow;
-  for (auto later = received.find_first(sequence + 1); later;
-       later = received.find_first(*later + 1)) {
-    if (channel.get_shape(*later).flow == flow) {
-      return true;
-    }
-  }
-  return false;
-}
-
 void add_arrival(records::Arrivals& arrivals, const TestHeader& header, Nanoseconds now) {
   if (const int last = arrivals.sequences_size() - 1;
       last >= 0 && header.sequence == arrivals.sequences(last) + arrivals.counts(last) &&
@@ -212,6 +198,30 @@ std::optional<TestHeader> Receiver::read_header(wire::Bytes payload, Nanoseconds
              : std::nullopt;
 }
 
+// A frame's flow follows from its sequence number, so only late frames need state per flow. Each
+// frame is indexed once, because a burst of repeats is late behind the same frames.
+bool Receiver::Reception::has_later_frame_of_flow(const Channel& channel, uint32_t sequence) {
+  constexpr uint32_t kMaxIndexedGap = 65536;
+  const auto index_frame = [&](uint32_t member) {
+    uint32_t& maximum = flow_maxima[channel.get_shape(member).flow];
+    return maximum = std::max(maximum, member);
+  };
+  const auto index_range = [&](uint32_t begin, uint32_t end) {
+    for (uint32_t member = begin; member < end; ++member) {
+      if (received.contains(member)) {
+        index_frame(member);
+      }
+    }
+  };
+  if (sequence > indexed_end && sequence - indexed_end > kMaxIndexedGap) {
+    indexed_begin = indexed_end = sequence;
+  }
+  index_range(sequence, indexed_begin);
+  indexed_begin = std::min(indexed_begin, sequence);
+  index_range(std::exchange(indexed_end, sequence_end), sequence_end);
+  return index_frame(sequence) > sequence;
+}
+
 void Receiver::handle_test_frame(uint32_t vm, const TestHeader& header, wire::Bytes frame,
                                  Nanoseconds now) {
   const Channel& channel = plan_.channels[header.channel];
@@ -234,7 +244,7 @@ void Receiver::handle_test_frame(uint32_t vm, const TestHeader& header, wire::By
   ++received_count_;
   if (sequence >= reception.sequence_end) [[likely]] {
     reception.sequence_end = sequence + 1;
-  } else if (has_later_frame_of_flow(channel, reception.received, sequence)) {
+  } else if (reception.has_later_frame_of_flow(channel, sequence)) {
     reception.reordered.insert(sequence);
     ++violation_count_;
   }

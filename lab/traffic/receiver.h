@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
 #include "lab/traffic/plan.h"
@@ -38,6 +39,13 @@ class Receiver {
     SequenceSet reordered;
     SequenceSet corrupted;
     std::unique_ptr<records::Arrivals> slow_arrivals;
+    /// By flow: the highest sequence number. It covers the frames in [indexed_begin, indexed_end).
+    absl::flat_hash_map<uint32_t, uint32_t> flow_maxima;
+    uint32_t indexed_begin = 0;
+    uint32_t indexed_end = 0;
+
+    /// Call for each frame that is late within its channel, after it is in `received`.
+    bool has_later_frame_of_flow(const Channel& channel, uint32_t sequence);
   };
   struct Signals {
     SequenceSet signalled;

@@ -1,6 +1,10 @@
 // Test frames against the receiver, and against the product's fragmentation and ICMP.
 #include <gtest/gtest.h>
 
+#include <map>
+#include <random>
+#include <set>
+
 #include "lab/traffic/frame_builder.h"
 #include "lab/traffic/receiver.h"
 #include "tests/traffic/two_vm_plan.h"
@@ -80,6 +84,28 @@ TEST(TestFrame, ReorderedFragmentsAreNotDelivered) {
   receiver.handle_frame(1, fragments[1], 2);
   receiver.handle_frame(1, fragments[0], 2);
   EXPECT_EQ(receiver.get_received_count(), 0);
+}
+
+TEST(TestFrame, ExactlyTheFramesBehindALaterOneOfTheirFlowAreReordered) {
+  const Plan plan = make_plan("ipv4", 100);
+  Receiver receiver(plan);
+  std::mt19937 random(1);
+  std::set<uint32_t> sequences;
+  std::map<uint32_t, uint32_t> flow_maxima;
+  size_t reordered_count = 0;
+  for (uint32_t position = 200'000; sequences.size() < 20'000; position += 3) {
+    position += random() % 500 == 0 ? 100'000 : 0;
+    const uint32_t max_lag = random() % 50 == 0 ? 150'000 : 300;
+    const uint32_t sequence = position - random() % max_lag;
+    if (sequences.insert(sequence).second) {
+      uint32_t& maximum = flow_maxima[plan.channels[0].get_shape(sequence).flow];
+      reordered_count += maximum > sequence ? 1 : 0;
+      maximum = std::max(maximum, sequence);
+      receiver.handle_frame(1, make_frame(plan, sequence), 2);
+      ASSERT_EQ(receiver.get_violation_count(), reordered_count);
+    }
+  }
+  EXPECT_GT(reordered_count, 1000);
 }
 
 TEST(TestFrame, IcmpIsASignalOnlyWithACorrectChecksum) {
