@@ -112,11 +112,33 @@ class FateChecker {
     return std::ranges::find(hosts, host) != hosts.end();
   }
 
+  bool may_be_unmanaged(int host) const { return world_.fleet.hosts[host].starts_unmanaged; }
+
+  /// A managed pair sends again what the underlay has dropped. The frame is therefore still in its
+  /// sender, and the record of what has arrived is in its receiver.
+  Cause find_drop_cause(const rule::Copy& copy, const FrameRecord::Drop& drop) const {
+    if (!world_.requires_resend ||
+        (drop.cause != kBlockedPathCause && drop.cause != kBlackHoleCause) ||
+        may_be_unmanaged(drop.source) || may_be_unmanaged(drop.destination)) {
+      return drop.cause;
+    }
+    for (const int host : {drop.source, drop.destination}) {
+      const rule::Location location = {static_cast<uint32_t>(host),
+                                       {copy.send_time.start, drop.time.count()}};
+      if (const Cause cause = rule::find_loss_cause(log_, copy, location)) {
+        return cause;
+      }
+    }
+    return std::nullopt;
+  }
+
   Cause find_loss_cause(const FrameRecord& frame, int vm) const {
     const rule::Copy copy = make_copy(frame, vm);
     for (const FrameRecord::Drop& drop : frame.drops) {
       if (is_on_way(copy, drop.destination, drop.time.count())) {
-        return drop.cause;
+        if (const Cause cause = find_drop_cause(copy, drop)) {
+          return cause;
+        }
       }
     }
     const bool is_broadcast = world_.fleet.flows[frame.flow].destination_vm == kBroadcast;

@@ -17,6 +17,8 @@ struct RunOptions {
   bool is_tracing = false;
   /// Each engine assumes that a kernel receives its VXLAN while its host is unmanaged.
   bool shares_kernel_port = false;
+  /// Between managed hosts, a drop by a partition, a filter or a dead path excuses no loss.
+  bool requires_resend = false;
 };
 
 struct RunResult {

@@ -197,7 +197,7 @@ void Underlay::forward_packet(Packet packet) {
   const Route& route = link.routes[path.route];
   if (link.block_counts[packet.format] > 0) {
     scheduler.trace("lost: blocked");
-    world_.delivery_checker.excuse_packet(packet, "excused: blocked path");
+    world_.delivery_checker.excuse_packet(packet, kBlockedPathCause);
     return;
   }
   if (link.dead_route == path.route) {

@@ -15,6 +15,7 @@ struct World;
 inline constexpr Duration kTriggerTimeout = 2s;
 inline constexpr int kRouteCount = 3;
 inline constexpr const char* kBlackHoleCause = "excused: black hole";
+inline constexpr const char* kBlockedPathCause = "excused: blocked path";
 
 struct Route {
   Duration delay;
