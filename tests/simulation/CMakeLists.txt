@@ -34,6 +34,8 @@ add_simulation_test(adopted_hosts --count 300 --share-kernel-port
   --faults stage,adopt,unmanage,filter,busy-filter,delay)
 add_simulation_test(epochs --count 300 --faults worker-change,mtu)
 add_simulation_test(determinism --count 40 --check-determinism)
+# An expected failure: journal/bugs/k27-brief-outage-loss.md.
+add_simulation_test(open_outage_loss --require-resend --expect "P6 lost" --count 1000)
 
 # Each test stops at the first seed that breaks the promise, and fails if none does.
 function(add_safeguard_test safeguard violation)
