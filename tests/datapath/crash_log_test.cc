@@ -10,6 +10,9 @@ class CrashLogTest : public PairTest<STAGE_SWITCHED> {
     forward_link.delays = return_link.delays = {5ms, 5ms};
     send_stream(200ms, 10ms, 1400);
     fleet.advance(2s);
+    // A lease renewal would confirm the test's first frames.
+    send_frame();
+    fleet.advance(100ms);
   }
 
   void restart_host(int host) {
