@@ -8,7 +8,7 @@ Status: fixed for paths that are up to 128 ms slower. Severity 2. Found by an in
 
 **Cause:** The spread comes only from the probes that are answered (journal/bugs/known-k15-path-delay-spread.md). About half get no reply here, which the command could take as a reason to refuse or to hold longer.
 
-**Test:** `tests/regression/adoption/k15-slow-path-drops-probes.py`.
+**Test:** `tests/regression/adoption/k15-slow-path-drops-probes.py`, `tests/regression/adoption/unmeasured-path-hold.py`.
 
 **Fix:** If a peer answers some probes or an ICMP echo, but leaves a source port unanswered, the spread is at least 128 ms. That exceeds the 110 ms after which
 overlayd takes a path for dead. The probes' timeout of 512 ms was rejected, because the gate would then overflow above 64,000 packets a second.

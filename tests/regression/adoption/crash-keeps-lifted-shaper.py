@@ -13,6 +13,11 @@ def check_rate(fleet, is_control):
     def get_qdisc():
         return arrived.host.run_shell(f"tc qdisc show dev {arrived.port} root")
 
+    def announce_arrival():
+        """A new port drops frames for up to 1 s. Returns whether its rate has changed."""
+        arrived.send_frame(BROADCAST_MAC, 0)
+        return get_qdisc() != original
+
     mover, neighbor = fleet.create_guests(1, 2)
     fleet.apply_guests(mover, neighbor)
     fleet.adopt_hosts(*fleet.hosts)
@@ -23,8 +28,7 @@ def check_rate(fleet, is_control):
     original = get_qdisc()
     # A silent old host keeps the move, and so the lifted rate, for several seconds.
     mover.host.daemon.send_signal(signal.SIGSTOP)
-    arrived.send_frame(BROADCAST_MAC, 0)
-    wait_until(lambda: get_qdisc() != original, "the rate is lifted")
+    wait_until(announce_arrival, "the rate is lifted")
     if not is_control:
         arrived.host.stop_daemon(signal.SIGKILL)
         arrived.host.start_daemon()
