@@ -769,8 +769,9 @@ int send_or_hold_for_guest(__sk_buff* skb, State& state, const SteeringDevice& d
     return kContinue;
   }
   const int action = send_to_guest(skb, state, device, origin);
+  // The port is read again after the gate, which may have closed for another port since.
   return action == kContinue && (hold->gate & kGateClosed) != 0 &&
-                 get_time_ns() < hold->deadline_ns &&
+                 hold->port_ifindex == skb->ifindex && get_time_ns() < hold->deadline_ns &&
                  (__sync_fetch_and_add(&hold->gate, kGateIncrement) & kGateClosed) != 0
              ? redirect_packet(hold->queue_ifindex, 0)
              : action;
