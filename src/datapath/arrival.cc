@@ -79,11 +79,17 @@ void Arrival::apply_batch(const wire::TransferBatch& batch) {
     const std::optional<ValidatedFrame> frame = parse_frame(received.data(), wire::kMaxFrameSize);
     if (!frame || (!received.is_signal() && is_late(*frame, received.sender_mac()))) {
       ++moves_.engine.counters[kDropLateAfterMove];
-    } else if (!moves_.is_unmanaged_broadcast(vm_, frame->bytes, received.sender_mac()) ||
-               moves_.shared.broadcast_copies.admit_copy(vm_.key, frame->bytes, /*is_pulled=*/true,
-                                                         moves_.engine.now)) {
-      moves_.ports.deliver(*vm_.port, moves_.ports.copy_frame(*frame));
+      continue;
     }
+    if (const wire::Ipv4Address host =
+            moves_.find_flooding_host(vm_, frame->bytes, received.sender_mac())) {
+      if (moves_.engine.config.runtime_record->find_entry(
+              make_direct_flood_key(vm_.key, epoch_, host))) {
+        continue;
+      }
+      moves_.shared.broadcast_copies.add_pulled_copy(vm_.key, frame->bytes, moves_.engine.now);
+    }
+    moves_.ports.deliver(*vm_.port, moves_.ports.copy_frame(*frame));
   }
   HoldPool& pool = moves_.engine.hold_pool;
   for (int index = 0; index < batch.unsent_frames_size(); ++index) {

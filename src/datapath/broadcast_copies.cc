@@ -7,32 +7,41 @@
 namespace overlay::datapath {
 namespace {
 
-/// A direct copy that follows a pulled one by more than this is a retransmission of the guest's.
+/// A direct copy that follows a pulled one by more than this is another frame of the guest's.
 constexpr protocol::Duration kMaxDirectCopyLag = std::chrono::milliseconds(500);
+/// The same for contents that the guest is known to repeat.
+constexpr protocol::Duration kMaxRepeatedCopyLag = std::chrono::milliseconds(5);
 /// About 20 MiB. Beyond this, a broadcast may be delivered twice.
 constexpr size_t kMaxCopyCount = size_t{1} << 18;
 
+size_t hash_frame(wire::Bytes frame) {
+  return std::hash<std::string_view>()({reinterpret_cast<const char*>(frame.data()), frame.size()});
+}
+
 }  // namespace
 
-bool BroadcastCopies::admit_copy(VmKey vm, wire::Bytes frame, bool is_pulled,
-                                 protocol::Time arrived_at) {
-  const size_t hash =
-      std::hash<std::string_view>()({reinterpret_cast<const char*>(frame.data()), frame.size()});
+void BroadcastCopies::add_pulled_copy(VmKey vm, wire::Bytes frame, protocol::Time now) {
   const std::scoped_lock lock(mutex_);
-  if (arrived_at - protocol::kMoveTimeout > pruned_at_) {
+  if (now - protocol::kMoveTimeout > pruned_at_) {
     std::erase_if(copies_, [&](const auto& entry) { return entry.second < pruned_at_; });
-    pruned_at_ = arrived_at;
+    pruned_at_ = now;
   }
-  const protocol::Duration max_lag = is_pulled ? protocol::kMoveTimeout : kMaxDirectCopyLag;
-  for (auto [other, end] = copies_.equal_range({vm, hash, !is_pulled}); other != end;) {
-    const bool is_pair = arrived_at - other->second <= max_lag;
-    other = copies_.erase(other);
+  if (copies_.size() < kMaxCopyCount) {
+    copies_.emplace(std::pair(vm, hash_frame(frame)), now);
+  }
+}
+
+bool BroadcastCopies::admit_direct_copy(VmKey vm, wire::Bytes frame, protocol::Time arrived_at) {
+  const std::scoped_lock lock(mutex_);
+  auto [copy, end] = copies_.equal_range({vm, hash_frame(frame)});
+  const bool is_repeated = copy != end && std::next(copy) != end;
+  while (copy != end) {
+    const bool is_pair =
+        arrived_at - copy->second <= (is_repeated ? kMaxRepeatedCopyLag : kMaxDirectCopyLag);
+    copy = copies_.erase(copy);
     if (is_pair) {
       return false;
     }
-  }
-  if (copies_.size() < kMaxCopyCount) {
-    copies_.emplace(std::tuple(vm, hash, is_pulled), arrived_at);
   }
   return true;
 }

@@ -4,22 +4,29 @@
 #include <mutex>
 
 #include "datapath/vm_key.h"
-#include "protocol/time.h"
+#include "protocol/runtime_record.h"
 
 namespace overlay::datapath {
 
-/// An unmanaged host floods to a moved VM's old host, to its new host or to both. The new host
-/// pairs the two copies of a broadcast by their contents. All workers share one instance.
+/// The entry exists once the VM, in its stay of `epoch`, takes the broadcasts of the unmanaged host
+/// `sender` directly. The copies from its old host are then discarded.
+inline protocol::RecordKey make_direct_flood_key(VmKey vm, uint64_t epoch,
+                                                 wire::Ipv4Address sender) {
+  return {protocol::RecordKind::kDirectFlood, uint64_t{vm.vni} << 32 | sender, vm.mac, epoch};
+}
+
+/// The broadcasts of unmanaged hosts that a moved VM has recently got from its old host. The first
+/// direct ones may be second copies of those. All workers share one instance.
 class BroadcastCopies {
  public:
-  /// Returns false if `vm` has got the other copy of `frame`. `is_pulled` is true for the copy from
-  /// the old host.
-  bool admit_copy(VmKey vm, wire::Bytes frame, bool is_pulled, protocol::Time arrived_at);
+  void add_pulled_copy(VmKey vm, wire::Bytes frame, protocol::Time now);
+  /// Returns false if `vm` has got `frame` from its old host.
+  bool admit_direct_copy(VmKey vm, wire::Bytes frame, protocol::Time arrived_at);
 
  private:
   std::mutex mutex_;
-  /// The arrival times of the unpaired copies, by VM, hash and `is_pulled`.
-  std::multimap<std::tuple<VmKey, size_t, bool>, protocol::Time> copies_;
+  /// The times of the unpaired copies, by VM and hash.
+  std::multimap<std::pair<VmKey, size_t>, protocol::Time> copies_;
   protocol::Time pruned_at_ = protocol::kDistantPast;
 };
 

@@ -144,7 +144,7 @@ void Departure::update_transfer() {
     for (const ReceiveQueue::Frame& frame : moves_.ports.take_queued_frames(*vm_.port)) {
       // Release 0.3.0 would deliver it beside its own copy.
       if (has_started() && !writer_.get_state().request().pairs_broadcasts() &&
-          moves_.is_unmanaged_broadcast(vm_, frame.bytes, frame.sender)) {
+          moves_.find_flooding_host(vm_, frame.bytes, frame.sender) != 0) {
         continue;
       }
       wire::TransferBatch::ReceivedFrame& received = *batch.add_received_frames();

@@ -89,13 +89,14 @@ void MoveContext::release_frames_for(const Vm& vm) {
   }
 }
 
-bool MoveContext::is_unmanaged_broadcast(const Vm& vm, wire::Bytes frame,
-                                         wire::MacAddress sender) const {
+wire::Ipv4Address MoveContext::find_flooding_host(const Vm& vm, wire::Bytes frame,
+                                                  wire::MacAddress sender) const {
   if (!wire::is_multicast(wire::load_mac(frame.data()))) {
-    return false;
+    return 0;
   }
   const Vm* source = tables.find_vm({vm.key.vni, sender != 0 ? sender : wire::load_mac(&frame[6])});
-  return source != nullptr && source->peer != nullptr && source->peer->is_unmanaged();
+  return source != nullptr && source->peer != nullptr && source->peer->is_unmanaged() ? source->host
+                                                                                      : 0;
 }
 
 void MoveContext::publish_event(wire::Ipv4Address sender, wire::MoveMessage message) {

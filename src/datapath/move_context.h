@@ -67,9 +67,10 @@ struct MoveContext {
   void direct_held_broadcasts(const Vm& member, wire::Ipv4Address host);
   /// Moves the frames for `vm` from its host's hold queues to `released`.
   void release_frames_for(const Vm& vm);
-  /// True if the queued `frame` for `vm` is a broadcast from an unmanaged host. `sender` is its VM,
-  /// or 0 if it is from a primary address.
-  bool is_unmanaged_broadcast(const Vm& vm, wire::Bytes frame, wire::MacAddress sender) const;
+  /// The unmanaged host that has sent the queued `frame` for `vm`, if that is a broadcast, or else
+  /// 0. `sender` is its VM, or 0 if it is from a primary address.
+  wire::Ipv4Address find_flooding_host(const Vm& vm, wire::Bytes frame,
+                                       wire::MacAddress sender) const;
   void schedule_update(protocol::Time time) { deadline = std::min(deadline, time); }
 
   void publish_event(wire::Ipv4Address sender, wire::MoveMessage message);

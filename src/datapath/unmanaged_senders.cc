@@ -24,8 +24,8 @@ bool UnmanagedSenders::take_frame(wire::Ipv4Address sender, const Vm& destinatio
   const auto [entry, is_new] = streams_.try_emplace({destination.key, sender, is_broadcast});
   Stream& stream = entry->second;
   if (stream.is_open) {
-    return is_broadcast && !moves_.shared.broadcast_copies.admit_copy(
-                               destination.key, frame, /*is_pulled=*/false, engine.now);
+    return is_broadcast &&
+           !moves_.shared.broadcast_copies.admit_direct_copy(destination.key, frame, engine.now);
   }
   if (is_new) {
     stream.started_at = engine.now;
@@ -49,8 +49,7 @@ void UnmanagedSenders::release_frames(const Vm* vm, Stream& stream) {
     HeldFrame* held = pool.pop(stream.queue);
     const ValidatedFrame frame = ValidatedFrame::from_bytes(held->get_bytes());
     if (!wire::is_multicast(frame.destination) ||
-        moves_.shared.broadcast_copies.admit_copy(vm->key, frame.bytes, /*is_pulled=*/false,
-                                                  held->enqueued_at)) {
+        moves_.shared.broadcast_copies.admit_direct_copy(vm->key, frame.bytes, held->enqueued_at)) {
       moves_.ports.deliver(*vm->port, moves_.ports.copy_frame(frame));
     }
     pool.free(held);
@@ -62,12 +61,27 @@ void UnmanagedSenders::on_pulled(VmKey vm, protocol::Time time) {
   for (auto entry = streams_.lower_bound({vm, 0, false});
        entry != streams_.end() && std::get<VmKey>(entry->first) == vm; ++entry) {
     if (!entry->second.is_open && entry->second.started_at <= time) {
-      release_frames(moves_.tables.find_vm(vm), entry->second);
+      const Vm* destination = moves_.tables.find_vm(vm);
+      if (const auto& [key, sender, is_broadcast] = entry->first;
+          is_broadcast && destination != nullptr) {
+        moves_.engine.config.runtime_record->put_entry(
+            make_direct_flood_key(key, destination->placement.get_current().epoch, sender), "");
+      }
+      release_frames(destination, entry->second);
     }
   }
 }
 
 void UnmanagedSenders::follow_tables() {
+  protocol::RuntimeRecord& record = *moves_.engine.config.runtime_record;
+  for (const auto& [key, value] : record.list_entries(protocol::RecordKind::kDirectFlood)) {
+    // A starting process has no tables yet, and another worker's may be newer.
+    if (protocol::to_epoch(moves_.tables.get_revision()) >= key.third &&
+        !has_old_host(
+            moves_.tables.find_vm({static_cast<uint32_t>(key.first >> 32), key.second}))) {
+      record.erase_entry(key);
+    }
+  }
   for (auto entry = streams_.begin(); entry != streams_.end();) {
     if (const Vm* vm = moves_.tables.find_vm(std::get<VmKey>(entry->first)); has_old_host(vm)) {
       ++entry;

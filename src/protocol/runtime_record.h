@@ -41,6 +41,7 @@ enum class RecordKind : uint8_t {
   kFenceRequest = 20,
   kUnleasedSender = 21,
   kHandBack = 27,
+  kDirectFlood = 28,
   kInboundAliases = 40,
   kSocketGuest = 60,
   kDeviceNamespace = 61,

@@ -209,6 +209,30 @@ TEST_F(UnmanagedPeer, ABroadcastArrivesOnceWhicheverHostsItIsFloodedTo) {
   expect_all_delivered();
 }
 
+TEST_F(UnmanagedPeer, AHandoverOrRestartOfTheNewHostRepeatsNoBroadcast) {
+  record_arrival();
+  send_stream(wire::kBroadcastMac, {kOldHost, kNewHost});
+  send_from_kernel(wire::kBroadcastMac, {kOldHost, kNewHost});
+  fleet.hand_over(kNewHost);
+  send_stream(wire::kBroadcastMac, {kOldHost, kNewHost});
+  send_from_kernel(wire::kBroadcastMac, {kOldHost, kNewHost});
+  fleet.restart_host(kNewHost);
+  fleet.set_stage(kNewHost, STAGE_LEGACY);
+  advance_time(500ms);
+  expect_all_delivered();
+}
+
+TEST_F(UnmanagedPeer, IdenticalBroadcastsAllArriveWhenTheFloodListChanges) {
+  record_arrival();
+  for (const int host : {kOldHost, kNewHost}) {
+    for (int count = 0; count < 20; ++count, advance_time(50ms)) {
+      sent_frames.clear();
+      send_from_kernel(wire::kBroadcastMac, {host});
+    }
+  }
+  EXPECT_EQ(new_port.received_frames.size(), 40);
+}
+
 TEST_F(UnmanagedPeer, TheNewHostsFramesFollowThoseOnASlowPath) {
   old_link.delay = 80ms;
   EXPECT_LT(send_across_move(), 110ms);
