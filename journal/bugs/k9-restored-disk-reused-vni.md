@@ -17,6 +17,9 @@ after a current witness was in reach. Now each peer is asked at first contact, w
 their shared networks, and objects if its own tables are newer and give another digest. And a full `/run` emptied the record, so
 that a crash made the tables trusted. Now `state-copy`, which grants that trust, carries the mark too.
 
+A test that failed by chance under load showed a third. A witness also answered the request in 0.2.0's format, which has no
+provisional mark, so after 100 ms its confirmation counted as final. That answer is now provisional unless it comes from 0.2.0.
+
 **Remaining gaps:** only the witnesses protect a peer of 0.3.0, an unmanaged one, and one that was outdated too at first contact. The digest
 covers names of networks, addresses and tags, but no rules.
 

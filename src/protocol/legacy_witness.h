@@ -38,8 +38,10 @@ inline wire::ControlMessage make_legacy_witness_reply(wire::ControlMessage reque
 inline void translate_legacy_witness_reply(wire::ControlMessage& message) {
   if (message.type == wire::MessageType::kMarkerReply && message.nonce == kLegacyWitnessNonce) {
     message.type = kWitnessReply;
-    message.payload = encode_witness_reply(message.is_granted ? message.lane_digests[message.lane]
-                                                              : kUnknownRevision);
+    // This reply cannot say that it is provisional, so a later release must confirm in its own.
+    message.payload = encode_witness_reply(
+        message.is_granted ? message.lane_digests[message.lane] : kUnknownRevision,
+        wire::has_capability(message.capabilities, wire::Capability::kPayloads));
   }
 }
 

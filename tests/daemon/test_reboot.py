@@ -1,6 +1,7 @@
 """Reboots without a controller, on a current disk and on one restored from a backup."""
 import contextlib
 import subprocess
+import time
 
 import pytest
 from daemon_fleet import ENDPOINTS, VNI, open_hung_replicas, wait_until
@@ -207,6 +208,8 @@ def test_peer_with_newer_tables_accepts_a_host_that_missed_nothing(fleet, worker
 
 def test_live_host_stops_when_a_witness_that_confirmed_it_becomes_current(fleet):
     first, second, _ = start_on_outdated_confirmation(fleet)
+    # From its second attempt on, the first host also asks in the format of release 0.2.0.
+    time.sleep(0.5)
     second.process.kill()
     second.state_path.write_bytes(second.current_disk)
     (second.runtime_directory / "state-copy").write_bytes(second.current_disk)
