@@ -306,6 +306,7 @@ class CommandHandler {
       for (const schema::Host& host : change.hosts()) {
         update_rollout_host(host);
       }
+      pause_emptied_wave(decision_);
       set_affected_addresses(state_.inventory.find_affected_hosts(change), change);
       set_required_hosts(edit, change);
     }

@@ -158,6 +158,24 @@ void restore_wave_target(Decision& decision, const std::string& host_name) {
   }
 }
 
+void pause_emptied_wave(Decision& decision) {
+  const WavePlan& plan = *decision.plan;
+  if (plan.state() != WavePlan::STATE_RUNNING) {
+    return;
+  }
+  const schema::Wave& wave = plan.waves(static_cast<int>(plan.wave_index()));
+  const auto has_managed_host = [&](const protocol::Rollout& rollout) {
+    return std::ranges::any_of(wave.hosts(), [&](const std::string& name) {
+      const auto host = rollout.hosts.find(name);
+      return host != rollout.hosts.end() && host->second.is_managed;
+    });
+  };
+  if (has_managed_host(decision.state.rollout) && !has_managed_host(*decision.rollout)) {
+    pause_waves(decision, fmt::format("no managed host remains in wave {} ({})",
+                                      plan.wave_index() + 1, wave.name()));
+  }
+}
+
 void start_waves(Decision& decision, const schema::WaveOptions& options, double too_big_rate) {
   require_state(*decision.plan, !is_active(*decision.plan), "start");
   if (decision.rollout->is_finalized) {

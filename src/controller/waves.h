@@ -24,6 +24,10 @@ void abort_waves(Decision& decision, const std::string& reason);
 /// the current wave would wait for ever if the host stayed or became managed.
 void restore_wave_target(Decision& decision, const std::string& host_name);
 
+/// Pauses a running plan if `decision` takes the last managed host out of the current wave, whose
+/// bake time would then test nothing.
+void pause_emptied_wave(Decision& decision);
+
 /// Aborts an active plan and leaves the targets as they are. Forgets one that has ended, because
 /// its outcome no longer describes the fleet.
 void stop_waves(Decision& decision, const std::string& reason);

@@ -164,15 +164,25 @@ def lower_target_for_hand_back(cluster, name):
 
 @pytest.mark.parametrize("commands", [["host unmanage h1", "host manage h1"], ["rollout resume"]])
 def test_host_rejoins_its_wave_after_a_hand_back(make_cluster, commands):
-    cluster = make_cluster().start_fleet(2)
-    cluster.run_ctl(*START, "--canary-hosts", "h1", "--bake", "1h")
+    cluster = make_cluster().start_fleet(3)
+    cluster.run_ctl(*START, "--canary-hosts", "h1,h2", "--bake", "1h")
     cluster.run_ctl("wait")
     lower_target_for_hand_back(cluster, "h1")
     for command in commands:
         cluster.run_ctl(*command.split())
     cluster.run_ctl("wait")
-    assert cluster.get_stages() == {"h1": "switched", "h2": "legacy"}
+    assert cluster.get_stages() == {"h1": "switched", "h2": "switched", "h3": "legacy"}
     assert get_rollout(cluster)["state"] == "running"
+
+
+def test_eviction_of_the_last_canary_pauses(cluster):
+    cluster.run_ctl(*START, "--canary-hosts", "h3,h4", "--bake", "1h", "--max-lost-hosts", 2)
+    for name, state in [("h3", "running"), ("h4", "paused")]:
+        cluster.hosts[name].stop()
+        wait_until(lambda: name in cluster.get_status()["absent_hosts"])
+        cluster.run_ctl("evict", name)
+        assert get_rollout(cluster)["state"] == state
+    assert "no managed host remains in wave 1" in get_rollout(cluster)["reason"]
 
 
 def test_invalid_options_start_nothing(cluster):
