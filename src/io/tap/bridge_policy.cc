@@ -14,19 +14,18 @@ std::optional<BridgePolicy> find_bridge_policy(const LinkTable& links, int ifind
   }
   policy.own_mac = bridge->mac;
   const std::set<int> ports = links.get_ports(ifindex);
-  bool has_lan_port = false;
-  std::vector<MarkedInput> guest_ports;
+  std::vector<MarkedInput> lan_ports;
   for (const int port_ifindex : ports) {
     const LinkTable::Link& port = *links.find_link(port_ifindex);
-    if (port.kind != "veth" && port.kind != "tun") {
-      has_lan_port |= port.kind != "dummy";
-    } else if (!port.is_vm_port) {
-      guest_ports.push_back({port_ifindex, port.name, true});
+    if (port.kind != "veth" && port.kind != "tun" && port.kind != "dummy") {
+      lan_ports.push_back({port_ifindex, port.name, MarkedInput::Kind::kLanPort});
     }
   }
-  if (!has_lan_port || addressing == LinkTable::Addressing::kNone) {
-    policy.marked_inputs =
-        has_lan_port ? guest_ports : std::vector<MarkedInput>{{ifindex, bridge->name}};
+  if (lan_ports.empty() || addressing == LinkTable::Addressing::kNone) {
+    policy.marked_inputs = std::move(lan_ports);
+    policy.marked_inputs.push_back({ifindex, bridge->name});
+    policy.marked_inputs.push_back({0, "", MarkedInput::Kind::kLinkLocalIp});
+    policy.marked_inputs.push_back({0, "", MarkedInput::Kind::kLinkLocalArp});
     policy.untracked_ports = ports;
   }
   return policy;

@@ -8,12 +8,22 @@
 
 namespace overlay::io::tap {
 
-/// A device whose received frames are marked as being for another host.
+/// Received frames that one nftables chain marks or drops.
 struct MarkedInput {
+  enum class Kind : uint8_t {
+    /// The device's frames are marked as being for another host, except those from a kLanPort.
+    kDevice,
+    /// A port whose frames stay open to the host although its bridge is a kDevice.
+    kLanPort,
+    /// IP and ARP for 01:80:c2:00:00:0X, which a bridge delivers on the port and, for some groups,
+    /// without a hook. They are dropped on all devices, so that new ports are covered too.
+    kLinkLocalIp,
+    kLinkLocalArp,
+  };
+
   int ifindex = 0;
   std::string name;
-  /// A bridge sets the packet type after a port's ingress hook, so this needs the bridge's hook.
-  bool is_bridge_port = false;
+  Kind kind = Kind::kDevice;
 
   // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads a defaulted comparison.
   auto operator<=>(const MarkedInput&) const = default;

@@ -21,11 +21,18 @@ using namespace nftables;
 
 /// Precedes a bridge's connection tracking.
 constexpr int kBridgePriority = -300;
+/// Precedes the reassembly for connection tracking.
+constexpr int kInetPriority = -450;
+/// NF_ARP_IN.
+constexpr uint32_t kArpInputHook = 0;
 constexpr int kSocketBufferSize = 1 << 20;
 /// The types by which the nft program prints keys, and the width of one in a concatenation.
 constexpr uint32_t kIfindexType = 20;
 constexpr uint32_t kMacType = 9;
 constexpr uint32_t kTypeBitCount = 6;
+/// The packet priority that tells a bridge's ingress hook, which cannot see the port, that a frame
+/// is from a LAN port. A frame from a veth or TAP device always arrives with priority 0.
+constexpr uint32_t kLanPriority = 0x4f56'0000;
 
 /// Each field fills whole 32-bit registers.
 struct SetKey {
@@ -68,6 +75,16 @@ void put_lookup(nl_msg* message, PortSet set) {
   });
 }
 
+void put_drop_verdict(nl_msg* message) {
+  put_expression(message, "immediate", [&] {
+    put_number(message, NFTA_IMMEDIATE_DREG, NFT_REG_VERDICT);
+    put_nested(message, NFTA_IMMEDIATE_DATA, [&] {
+      put_nested(message, NFTA_DATA_VERDICT,
+                 [&] { put_number(message, NFTA_VERDICT_CODE, NF_DROP); });
+    });
+  });
+}
+
 /// `meta pkttype set other`.
 void put_packet_type_rule(nl_msg* message) {
   put_expression(message, "immediate", [&] {
@@ -79,6 +96,31 @@ void put_packet_type_rule(nl_msg* message) {
     put_number(message, NFTA_META_KEY, NFT_META_PKTTYPE);
     put_number(message, NFTA_META_SREG, NFT_REG_1);
   });
+}
+
+/// `meta priority set kLanPriority`.
+void put_lan_priority_rule(nl_msg* message) {
+  put_expression(message, "immediate", [&] {
+    put_number(message, NFTA_IMMEDIATE_DREG, NFT_REG_1);
+    put_value(message, NFTA_IMMEDIATE_DATA, kLanPriority);
+  });
+  put_expression(message, "meta", [&] {
+    put_number(message, NFTA_META_KEY, NFT_META_PRIORITY);
+    put_number(message, NFTA_META_SREG, NFT_REG_1);
+  });
+}
+
+/// `ether daddr 01:80:c2:00:00:00-01:80:c2:00:00:0f drop`.
+void put_link_local_rule(nl_msg* message) {
+  put_expression(message, "payload", [&] {
+    put_number(message, NFTA_PAYLOAD_DREG, NFT_REG_1);
+    put_number(message, NFTA_PAYLOAD_BASE, NFT_PAYLOAD_LL_HEADER);
+    put_number(message, NFTA_PAYLOAD_OFFSET, 0);
+    put_number(message, NFTA_PAYLOAD_LEN, ETH_ALEN);
+  });
+  put_comparison(message, NFT_CMP_GTE, LinkTable::Mac{0x01, 0x80, 0xc2, 0, 0, 0x00});
+  put_comparison(message, NFT_CMP_LTE, LinkTable::Mac{0x01, 0x80, 0xc2, 0, 0, 0x0f});
+  put_drop_verdict(message);
 }
 
 /// `iif @closed drop` or `iif . ether daddr @closed-for-mac drop`, and their reverses for output.
@@ -97,13 +139,7 @@ void put_drop_rule(nl_msg* message, PortSet set, bool is_input) {
     });
   }
   put_lookup(message, set);
-  put_expression(message, "immediate", [&] {
-    put_number(message, NFTA_IMMEDIATE_DREG, NFT_REG_VERDICT);
-    put_nested(message, NFTA_IMMEDIATE_DATA, [&] {
-      put_nested(message, NFTA_DATA_VERDICT,
-                 [&] { put_number(message, NFTA_VERDICT_CODE, NF_DROP); });
-    });
-  });
+  put_drop_verdict(message);
 }
 
 /// `ip frag-off & 0x3fff != 0` or `exthdr frag exists`, and then `iif @untracked notrack`.
@@ -142,15 +178,25 @@ void put_untracked_fragment_rule(nl_msg* message, uint16_t ether_type) {
              [&] { ::nla_put_string(message, NFTA_EXPR_NAME, "notrack"); });
 }
 
-}  // namespace
-
-uint8_t get_family(const MarkedInput& input) {
-  return input.is_bridge_port ? NFPROTO_BRIDGE : NFPROTO_NETDEV;
+bool is_link_local(const MarkedInput& input) {
+  return input.kind == MarkedInput::Kind::kLinkLocalIp ||
+         input.kind == MarkedInput::Kind::kLinkLocalArp;
 }
 
+}  // namespace
+
+const std::array<uint8_t, 4> kFamilies = {NFPROTO_NETDEV, NFPROTO_BRIDGE, NFPROTO_INET,
+                                          NFPROTO_ARP};
+
+uint8_t get_family(const MarkedInput& input) { return kFamilies[static_cast<size_t>(input.kind)]; }
+
 std::string get_chain_name(const MarkedInput& input) {
+  if (is_link_local(input)) {
+    return "link-local-groups";
+  }
   // An interface name can have characters that the nft program could not read back.
-  return fmt::format("device-{}-{:02x}", input.ifindex,
+  return fmt::format("{}-{}-{:02x}", input.kind == MarkedInput::Kind::kLanPort ? "lan" : "device",
+                     input.ifindex,
                      fmt::join(std::vector<uint8_t>(input.name.begin(), input.name.end()), ""));
 }
 
@@ -172,7 +218,9 @@ void RuleBatch::add_chain(uint8_t family, const std::string& name, uint32_t hook
   ::nla_put_string(message, NFTA_CHAIN_TYPE, "filter");
   put_nested(message, NFTA_CHAIN_HOOK, [&] {
     put_number(message, NFTA_HOOK_HOOKNUM, hook);
-    put_number(message, NFTA_HOOK_PRIORITY, family == NFPROTO_BRIDGE ? kBridgePriority : 0);
+    const int other_priority = family == NFPROTO_INET ? kInetPriority : 0;
+    put_number(message, NFTA_HOOK_PRIORITY,
+               family == NFPROTO_BRIDGE ? kBridgePriority : other_priority);
     if (family == NFPROTO_NETDEV) {
       ::nla_put_string(message, NFTA_HOOK_DEV, device.c_str());
     }
@@ -239,12 +287,22 @@ void RuleBatch::remove_element(const PortSetElement& element) {
 
 void RuleBatch::add_marking_chain(const MarkedInput& input) {
   const std::string name = get_chain_name(input);
-  add_chain(get_family(input), name, input.is_bridge_port ? NF_BR_PRE_ROUTING : NF_NETDEV_INGRESS,
+  const uint8_t family = get_family(input);
+  if (is_link_local(input)) {
+    add_chain(family, name, family == NFPROTO_ARP ? kArpInputHook : uint32_t{NF_INET_PRE_ROUTING});
+    return add_rule(family, name, put_link_local_rule);
+  }
+  add_chain(family, name, family == NFPROTO_BRIDGE ? NF_BR_LOCAL_IN : NF_NETDEV_INGRESS,
             input.name);
-  add_rule(get_family(input), name, [&](nl_msg* message) {
+  add_rule(family, name, [&](nl_msg* message) {
     // Since Linux 6.16 a netdev chain also attaches to a later device with the same name.
     put_meta_load(message, NFT_META_IIF);
     put_comparison(message, NFT_CMP_EQ, input.ifindex);
+    if (input.kind == MarkedInput::Kind::kLanPort) {
+      return put_lan_priority_rule(message);
+    }
+    put_meta_load(message, NFT_META_PRIORITY);
+    put_comparison(message, NFT_CMP_NEQ, kLanPriority);
     put_packet_type_rule(message);
   });
 }

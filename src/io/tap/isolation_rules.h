@@ -28,11 +28,13 @@ struct PortSetElement {
   auto operator<=>(const PortSetElement&) const = default;
 };
 
-/// The NFPROTO_* family of the table that marks the input.
+/// The NFPROTO_* family of the table for each MarkedInput::Kind.
+extern const std::array<uint8_t, 4> kFamilies;
+
 uint8_t get_family(const MarkedInput& input);
 std::string get_chain_name(const MarkedInput& input);
 
-/// One transaction on the netdev and bridge tables with one name.
+/// One transaction on the tables with one name.
 class RuleBatch {
  public:
   explicit RuleBatch(std::string table_name) : table_name_(std::move(table_name)) {}

@@ -72,19 +72,19 @@ void PersistentIsolation::update_tables(const LinkTable& links) {
       masters.insert(link.master_ifindex);
     }
   }
-  std::map<uint8_t, std::set<MarkedInput>> inputs = {{NFPROTO_NETDEV, {}}, {NFPROTO_BRIDGE, {}}};
+  std::map<uint8_t, std::set<MarkedInput>> inputs;
   for (const int master : masters) {
     const BridgePolicy policy = find_bridge_policy(links, master).value_or(BridgePolicy());
     for (const MarkedInput& input : policy.marked_inputs) {
       inputs[get_family(input)].insert(input);
     }
   }
-  const bool needs_rules = !inputs[NFPROTO_NETDEV].empty() || !inputs[NFPROTO_BRIDGE].empty();
+  const bool needs_rules = !inputs.empty();
   if (!std::exchange(may_have_rules_, needs_rules) && !needs_rules) {
     return;
   }
-  for (const auto& [family, family_inputs] : inputs) {
-    may_have_rules_ |= update_table(family, family_inputs);
+  for (const uint8_t family : kFamilies) {
+    may_have_rules_ |= update_table(family, inputs[family]);
   }
 }
 

@@ -57,6 +57,7 @@ class StackIsolation::Table {
     RuleBatch additions(name_);
     for (const MarkedInput& input : new_rules.inputs) {
       if (!input_use_counts_.contains(input)) {
+        additions.add_table(get_family(input), NFT_TABLE_F_OWNER);
         additions.add_marking_chain(input);
       }
     }

@@ -32,7 +32,7 @@ def run_test(is_control):
     wait_until(lambda: run_command("bridge link", "h1").count("forwarding") == 2, "br0 forwards")
     if not is_control:
         run_command("ip link set tap1 master br0", "h1")
-        wait_until(lambda: "pkttype" in run_command("nft list table bridge overlayd-guests", "h1",
+        wait_until(lambda: "pkttype" in run_command("nft list table netdev overlayd-guests", "h1",
                                                     check=False), "the guest's port is closed")
         send_router_advertisement("vm1", "fd66::")
         fleet.stop_host(1, signal.SIGTERM)
