@@ -49,6 +49,7 @@ class DataPlane {
   /// For use while the workers are stopped.
   const Worker::Group& get_workers() const { return workers_; }
   const PortTable& get_ports() const { return ports_; }
+  PortTable& get_ports() { return ports_; }
   datapath::ReceiveQueues& get_receive_queues() const { return shared_state_->receive_queues; }
   datapath::AddressOwners& get_address_owners() const { return shared_state_->address_owners; }
 

@@ -250,13 +250,14 @@ uint32_t PortTable::select_worker(const schema::Vm& vm) const {
   return std::ranges::min_element(port_counts) - port_counts.begin();
 }
 
-void PortTable::remove_abandoned_devices(const TableSet& tables) const {
+void PortTable::remove_abandoned_devices(const TableSet& tables) {
   std::vector<bridge::TapOwner> owners;
   for (const auto& [identifier, vm] : tables.get_vms()) {
     if (is_local(vm) && vm.port_type() == schema::PORT_TYPE_TAP) {
       owners.push_back(get_tap_owner(vm, get_network_name(tables, vm)));
     }
   }
+  tap_devices_.forget_other_devices(owners);
   try {
     bridge::remove_abandoned_devices(config_.uplink.address, owners);
   } catch (const std::runtime_error& error) {

@@ -55,7 +55,7 @@ class PortTable {
   void import_port(const schema::Vm& vm, const TableSet& tables, io::ExportedDevice exported,
                    uint32_t worker_index);
   /// Deletes the TAP devices of VMs that left while no process ran. `tables` must be current.
-  void remove_abandoned_devices(const TableSet& tables) const;
+  void remove_abandoned_devices(const TableSet& tables);
 
  private:
   bool is_local(const schema::Vm& vm) const;

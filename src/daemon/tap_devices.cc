@@ -94,13 +94,17 @@ std::optional<int64_t> TapDevices::find_trusted_namespace(const bridge::TapOwner
              : get_namespace_id(inherited->second.get());
 }
 
+void TapDevices::fetch_descriptors() {
+  if (!std::exchange(has_fetched_descriptors_, true)) {
+    inherited_descriptors_.merge(keeper_.fetch_descriptors());
+  }
+}
+
 const bridge::MarkedDevice* TapDevices::find_device(const bridge::TapOwner& owner, bool had_port) {
   if (::if_nametoindex(owner.interface.c_str()) != 0) {
     return nullptr;
   }
-  if (!std::exchange(has_fetched_descriptors_, true)) {
-    inherited_descriptors_.merge(keeper_.fetch_descriptors());
-  }
+  fetch_descriptors();
   const auto namespace_id = find_trusted_namespace(owner);
   if (!is_starting_ && namespace_id.value_or(-1) < 0) {
     return nullptr;
@@ -192,6 +196,28 @@ void TapDevices::follow_device(const bridge::TapOwner& owner, const io::Port& po
 void TapDevices::forget_device(const bridge::TapOwner& owner) {
   record_.erase_entry(make_namespace_key(owner));
   forget_descriptor(get_descriptor_name(owner));
+}
+
+void TapDevices::forget_other_devices(const std::vector<bridge::TapOwner>& owners) {
+  std::set<protocol::RecordKey> keys;
+  std::set<std::string> names;
+  for (const bridge::TapOwner& owner : owners) {
+    keys.insert(make_namespace_key(owner));
+    names.insert(get_descriptor_name(owner));
+  }
+  for (const auto& [key, value] : record_.list_entries(protocol::RecordKind::kDeviceNamespace)) {
+    if (!keys.contains(key)) {
+      record_.erase_entry(key);
+    }
+  }
+  fetch_descriptors();
+  std::erase_if(inherited_descriptors_, [&](const auto& entry) {
+    const bool is_abandoned = !names.contains(entry.first);
+    if (is_abandoned) {
+      release_descriptor(entry.first);
+    }
+    return is_abandoned;
+  });
 }
 
 void TapDevices::forget_descriptor(const std::string& name) {

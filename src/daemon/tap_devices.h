@@ -31,10 +31,14 @@ class TapDevices {
   /// Call it about once a second.
   void follow_device(const bridge::TapOwner& owner, const io::Port& port);
   void forget_device(const bridge::TapOwner& owner);
+  /// Forgets the devices of all VMs but `owners`, so that no later VM gets one of them. Call it
+  /// before the first open_port(), and only with a controller's tables.
+  void forget_other_devices(const std::vector<bridge::TapOwner>& owners);
 
  private:
   const bridge::MarkedDevice* find_device(const bridge::TapOwner& owner, bool had_port);
   std::optional<int64_t> find_trusted_namespace(const bridge::TapOwner& owner);
+  void fetch_descriptors();
   void forget_descriptor(const std::string& name);
   /// Tells systemd and the keeper to close theirs.
   void release_descriptor(const std::string& name);
@@ -47,7 +51,7 @@ class TapDevices {
   bool is_starting_ = true;
   /// Listed once in a round.
   std::optional<std::vector<bridge::MarkedDevice>> marked_devices_;
-  /// From systemd or the keeper. One without a port stays, because the tables may be outdated.
+  /// From systemd or the keeper. One without a port stays, unless the tables are current.
   NamedDescriptors inherited_descriptors_;
   /// The names of the descriptors that this process has stored.
   std::set<std::string> stored_names_;
