@@ -37,6 +37,8 @@ set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-standalone-sysusers")
+# prerm deletes overlayd's persistent tables with nft.
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS nftables)
 # Only overlay-lab and controllers need these, and installing etcd-server starts a service.
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS
   "e2fsprogs, etcd-client, etcd-server, ethtool, iproute2, iputils-ping, libfaketime, python3, strace")
