@@ -74,6 +74,12 @@ std::optional<size_t> replay_changes(std::string_view log,
     } else {
       entries.erase(key);
     }
+    if (!change.has_checksum()) {
+      // Release 0.3.0 wrote the change. Its leases end the peers' aliases, but it keeps the
+      // entries.
+      entries.erase(entries.lower_bound({RecordKind::kInboundAliases}),
+                    entries.upper_bound({RecordKind::kInboundAliases, UINT64_MAX, UINT64_MAX}));
+    }
     complete_size = input.CurrentPosition();
   }
   return complete_size;

@@ -6,6 +6,7 @@
 
 #include "common/system_error.h"
 #include "daemon/event_loop.h"
+#include "protocol/alias_leases.h"
 #include "protocol/stage.h"
 
 namespace overlay::daemon {
@@ -28,9 +29,7 @@ common::FileDescriptor lock_runtime_directory(const std::filesystem::path& runti
 }
 
 protocol::Duration StartGate::compute_fence_delay() const {
-  const protocol::Time time =
-      protocol::decode_time(record_.find_entry({protocol::RecordKind::kFencedUntil}));
-  return std::max(time - get_monotonic_time(), protocol::Duration{});
+  return std::max(protocol::get_fence_expiry(record_) - get_monotonic_time(), protocol::Duration{});
 }
 
 wire::FormatSet StartGate::get_leaving_formats(wire::FormatSet build_formats) const {

@@ -11,6 +11,9 @@
 #include "common/file.h"
 #include "daemon/event_loop.h"
 #include "daemon/record_entries.h"
+#include "daemon/start_gate.h"
+#include "daemon/state.pb.h"
+#include "protocol/alias_leases.h"
 #include "tests/common/temporary_directory.h"
 
 namespace overlay::daemon {
@@ -186,6 +189,35 @@ TEST_F(RecordFileTest, IncompleteLogOfRelease030KeepsItsEntriesButProvesNothing)
   EXPECT_EQ(next.find_entry(kFirstKey), "kept");
   EXPECT_EQ(next.find_entry(kOpenFormatsKey), std::nullopt);
   EXPECT_EQ(next.get_complete_since(), protocol::kNever);
+}
+
+TEST_F(RecordFileTest, ChangeByRelease030DiscardsEarlierAliasEntries) {
+  constexpr RecordKey kAliasKey = {RecordKind::kInboundAliases, 1, 2};
+  record_.put_entry(kAliasKey, "1");
+  record_.put_entry(kFirstKey, "kept");
+  EXPECT_EQ(open_record().find_entry(kAliasKey), "1");
+  RecordChange change;
+  change.set_kind(static_cast<uint32_t>(RecordKind::kLeaseHolder));
+  change.set_value("1");
+  common::write_file_atomically(get_log_path(), common::read_file(get_log_path()) +
+                                                    static_cast<char>(change.ByteSizeLong()) +
+                                                    change.SerializeAsString());
+  RecordFile next = open_record();
+  EXPECT_EQ(next.find_entry(kAliasKey), std::nullopt);
+  EXPECT_EQ(next.find_entry(kFirstKey), "kept");
+  next.take_ownership();
+  next.put_entry(kAliasKey, "2");
+  EXPECT_EQ(open_record().find_entry(kAliasKey), "2");
+}
+
+TEST_F(RecordFileTest, AliasLeaseDelaysOnlyTheStartOfRelease030) {
+  const protocol::Time now = get_monotonic_time();
+  protocol::record_alias_lease(record_, now);
+  RecordFile next = open_record();
+  // The start gate of release 0.3.0 reads the entry in this way.
+  EXPECT_GE(protocol::decode_time(next.find_entry(protocol::kFencedUntilKey)),
+            now + protocol::kFormatCloseDelay);
+  EXPECT_EQ(StartGate(next).compute_fence_delay(), protocol::Duration{});
 }
 
 TEST_F(RecordFileTest, FilesOfThePreviousReleaseReplaceAnOlderRecord) {
