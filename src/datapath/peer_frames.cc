@@ -240,6 +240,12 @@ void Peer::handle_oversize_frame(uint8_t lane, const HeldFrame& frame,
                                       .max_frame_size = max_frame_size,
                                       .is_suspected = is_suspected,
                                       .sender = frame.encapsulation->source.mac});
+  if (!trailer.empty()) {
+    // The signal lacks the trailer, so it gets the original addresses.
+    ValidatedFrame{bytes, wire::load_mac(trailer.data()),
+                   wire::load_mac(&bytes[6]) & ~wire::kGroupBit}
+        .copy_addresses(context_.too_big_signals.back().headers.data());
+  }
 }
 
 void Peer::on_path_fence_reply(const wire::ControlMessage& reply, const paths::Status& status) {
