@@ -85,6 +85,10 @@ class Worker final : private datapath::Clock, private datapath::EngineObserver {
     datapath::Engine::PortId id = 0;
     bool is_owner = false;
     uint32_t flush_polls_left = 0;
+    /// The last batch was full, and had frames for other hosts.
+    bool is_bulk_sender = false;
+    /// Its frames for other hosts since the uplink last had no queue.
+    uint64_t queued_frame_count = 0;
     PortScheduler::Account account;
   };
 
@@ -108,6 +112,8 @@ class Worker final : private datapath::Clock, private datapath::EngineObserver {
   void run_loop();
   void run_iteration();
   size_t poll_ports();
+  /// The frames that the engine has sent or held so far.
+  uint64_t count_outbound_frames() const;
   /// Reads one batch or, if the worker has other work that the uplink's queue has waited behind,
   /// as much as it can in kMaxReadDuration.
   size_t read_uplink();

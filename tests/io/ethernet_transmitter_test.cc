@@ -84,6 +84,17 @@ TEST_F(EthernetTransmitter, ALongQueueIsAStall) {
   EXPECT_FALSE(transmitter_.is_stalled());
 }
 
+TEST_F(EthernetTransmitter, AShortQueueStallsBeforeItDelaysPortsFor10Ms) {
+  send_packets(10);
+  free_buffers_after(4ms, 1);
+  EXPECT_FALSE(transmitter_.is_stalled());
+  free_buffers_after(4ms, 1);
+  EXPECT_TRUE(transmitter_.is_stalled());
+  EXPECT_TRUE(transmitter_.is_congested());
+  free_buffers_after(1ms, 8);
+  EXPECT_FALSE(transmitter_.is_stalled());
+}
+
 TEST_F(EthernetTransmitter, ADeadLinkIsStalledWhileAPacketTestsIt) {
   send_packets(1);
   free_buffers_after(1100ms, 0);

@@ -61,7 +61,9 @@ class Transmitter {
   bool is_congested() const { return !backlog_.is_empty() && !is_link_down_; }
   /// As in datapath::Uplink. While the backlog is empty, only a packet can test the link.
   bool is_stalled() const {
-    return backlog_.get_frame_count() > (is_link_down_ ? 0 : kMaxPromptFrameCount);
+    return !backlog_.is_empty() &&
+           (is_link_down_ || backlog_.get_frame_count() > kMaxPromptFrameCount ||
+            read_clock_() - std::min(blocked_since_, backlog_.get_queue_time(0)) >= kMaxPromptTime);
   }
   bool has_queued_frames() const { return !backlog_.is_empty() || !unresolved_.empty(); }
   void run_timers();
@@ -73,6 +75,8 @@ class Transmitter {
  private:
   /// More than the batch of a port that congested the link, with its control packets.
   static constexpr size_t kMaxPromptFrameCount = 2 * datapath::kBatchSize;
+  /// More than one tick of the coarse clock, and less than P7's 10 ms.
+  static constexpr protocol::Duration kMaxPromptTime = std::chrono::milliseconds(5);
 
   struct Neighbor {
     wire::MacAddress mac;
