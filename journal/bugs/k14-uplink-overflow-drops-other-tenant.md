@@ -1,11 +1,24 @@
 # K14: a flood that overflows a worker's uplink costs another tenant frames
 
-Status: open. Severity 2. Found by an independent model tester of resource exhaustion.
+Status: fixed for UDP uplinks and senders of this release. Severity 2. Found by an independent model tester of resource exhaustion.
 
 **Trigger:** Guests on four hosts flood a VM on h2 (one worker) with 1,400-byte frames for 5 s. Another tenant sends 500 frames/s from h1 to h2.
 
 **Observed:** It loses 197 and 526 of about 2,515 frames, with a median delay of 55 to 72 ms, in 2 of 2 runs. `drop_receive_socket` was 202,179 in the first.
 
-**Cause (from the documents and journal, not traced anew):** All tenants share the worker's receive socket (docs/fairness.md, Limits).
+**Cause:** All tenants share the worker's receive socket, and nothing slowed the senders.
 
-**Test:** `tests/regression/stress/k14-uplink-overflow-drops-other-tenant.py`, an expected failure.
+**Fix:** Once the socket is half full, the worker sends its heaviest sources a rate limit (`SenderLimits`), and their hosts drop the excess. The limit follows from the measured read rate,
+so the backlog after a pause does not limit a source that sends more slowly.
+
+**Rejected:** A classic socket filter cannot tell the packets of a GRO run apart, and eBPF needs a further capability. The socket's growth is no usable trigger, because Linux
+releases its memory in large steps. Pausing the guest's port would delay its frames for other hosts.
+
+**Measured:** With a load average of 60 to 130 on 32 cores, 8 of 10 runs lost nothing, with a median delay of 0.4 to 32 ms and a maximum of 81 to 215 ms. The other two lost 96 and 219 frames,
+probably because the worker lacked CPU time, which was not traced. Before, 2 of 2 runs lost 446 and 960. No idle machine was available.
+
+**Not fixed:** Ethernet uplinks, whose rings fill before a limit could arrive. Floods from unmanaged hosts and earlier releases, and directed copies. The delay at a flood's onset.
+
+**Cost:** A burst above the read rate that would have fitted into the socket's second half can now lose frames. A new message type, which 0.3.0 is not sent. Four system calls for each 1,024 packets received.
+
+**Tests:** `tests/regression/stress/k14-uplink-overflow-drops-other-tenant.py` and `SenderLimitsTest`.

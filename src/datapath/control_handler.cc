@@ -164,6 +164,7 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
   peer.set_capabilities(request.capabilities);
   peer.on_agent_message(request);
   if (request.type == MessageType::kLeaseRequest) {
+    sender_limits_.on_lease_request(packet.source, request);
     // The kernel of an unmanaged host can send from the lanes' ports too.
     peer.get_inbound_aliases().on_lease_request(
         !request.is_unmanaged && !peer.is_unmanaged() &&

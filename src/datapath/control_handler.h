@@ -9,6 +9,7 @@
 #include "datapath/lease_releases.h"
 #include "datapath/message_handler.h"
 #include "datapath/moves.h"
+#include "datapath/sender_limits.h"
 #include "datapath/witnesses.h"
 
 namespace overlay::datapath {
@@ -27,6 +28,7 @@ class ControlHandler {
   EchoHandler& get_echo_handler() { return echo_handler_; }
   Witnesses& get_witnesses() { return witnesses_; }
   LeaseReleases& get_lease_releases() { return lease_releases_; }
+  SenderLimits& get_sender_limits() { return sender_limits_; }
 
   /// Call once every frame that arrived before `packet` has been delivered.
   void handle_packet(const InboundPacket& packet, wire::Bytes frame);
@@ -101,6 +103,7 @@ class ControlHandler {
   EchoHandler echo_handler_{context_, transmitter_, *this};
   Witnesses witnesses_{context_, transmitter_, tables_, *this};
   LeaseReleases lease_releases_{context_, tables_, responder_, *this};
+  SenderLimits sender_limits_{context_, transmitter_, uplink_, *this};
   FenceHandler fences_{context_,   transmitter_,   uplink_,  tables_,
                        responder_, fenced_frames_, observer_};
   std::deque<DeferredRequest> deferred_requests_;

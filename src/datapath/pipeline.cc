@@ -177,7 +177,10 @@ void Pipeline::continue_broadcast(LocalPort& port, size_t max_peer_count) {
   context.update_time();
   auto& [frame, broadcast_id, peers] = port.broadcast;
   for (; max_peer_count != 0 && !peers.empty(); --max_peer_count, peers.pop_back()) {
-    peers.back()->send(port.vm->encapsulation, ValidatedFrame::from_bytes(frame), broadcast_id);
+    const ValidatedFrame copy = ValidatedFrame::from_bytes(frame);
+    if (control.get_sender_limits().admit_frame(*peers.back(), *port.vm, copy.source)) {
+      peers.back()->send(port.vm->encapsulation, copy, broadcast_id);
+    }
   }
   transmitter.flush();
   if (peers.empty()) {
@@ -345,7 +348,10 @@ void Pipeline::forward_held_frame(HeldFrame& frame) {
     return;
   }
   if (destination->peer != nullptr) {
-    destination->peer->send(source.encapsulation, frame);
+    if (control.get_sender_limits().admit_frame(*destination->peer, source, frame.source))
+        [[likely]] {
+      destination->peer->send(source.encapsulation, frame);
+    }
   } else if (destination->port != nullptr) {
     deliver_locally(source, *destination, frame);
   } else {
@@ -416,7 +422,9 @@ void Pipeline::forward_broadcast(Vm& source, const ValidatedFrame& frame) {
       broadcasting_ports_.push_back(source.port);
     } else {
       for (Peer* peer : network.peers) {
-        peer->send(source.encapsulation, frame, broadcast_count_);
+        if (control.get_sender_limits().admit_frame(*peer, source, frame.source)) {
+          peer->send(source.encapsulation, frame, broadcast_count_);
+        }
       }
     }
   }
@@ -584,6 +592,15 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
       decoded.source->peer->prefetch_for_receive();
     }
   }
+  SenderLimits& limits = control.get_sender_limits();
+  if (limits.is_measuring()) [[unlikely]] {
+    for (const DecodedPacket& decoded : batch) {
+      if (!decoded.header.is_control) {
+        limits.count_frame(*decoded.packet, decoded.header.vni, decoded.source);
+      }
+    }
+  }
+  limits.finish_batch(packets.size());
   for (const auto& [packet, header, source, destination] : batch) {
     if (header.is_control) [[unlikely]] {
       // A marker's reply promises that the frames before it are with their guests.

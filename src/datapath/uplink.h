@@ -64,8 +64,8 @@ class Uplink {
   virtual size_t send(std::span<const OutboundPacket> packets) = 0;
 
   /// True while send() is queueing packets because the link is full. To apply backpressure to the
-  /// guests, do not poll ports meanwhile. Keep treating the uplink as usual: receive() transmits
-  /// the queue, and on_readable announces free space.
+  /// guests, do not poll ports meanwhile, except quiet ones while is_stalled(). Keep treating the
+  /// uplink as usual: receive() transmits the queue, and on_readable announces free space.
   virtual bool is_congested() const { return false; }
   /// True while a further packet would join a long queue, or that of a link that is down. It could
   /// expire there, so the engine holds tenant frames, and sends only control messages.
@@ -85,6 +85,8 @@ class Uplink {
   /// Changes whenever the device may have dropped packets because its receive queue was full. It
   /// can take a system call.
   virtual uint64_t get_overflow_count() const { return 0; }
+  /// The used fraction of the fullest receive queue, or 0 if unknown. It can take a system call.
+  virtual double get_receive_queue_usage() const { return 0; }
 };
 
 }  // namespace overlay::datapath

@@ -104,6 +104,7 @@ class TestFleet final : public datapath::Clock {
       return read_count >= token && !is_other_worker_stopped;
     }
     uint64_t get_overflow_count() const override { return overflow_count; }
+    double get_receive_queue_usage() const override { return receive_queue_usage; }
     void on_too_big(datapath::VmKey vm, wire::Bytes headers, uint32_t frame_size,
                     uint32_t ip_mtu) override;
     void on_suspected_too_big(datapath::VmKey vm, wire::Bytes headers, uint32_t frame_size,
@@ -119,6 +120,7 @@ class TestFleet final : public datapath::Clock {
     std::vector<Datagram> taken_datagrams;
     uint64_t read_count = 0;
     uint64_t overflow_count = 0;
+    double receive_queue_usage = 0;
     /// The uplink is congested while the fleet has sent more datagrams than this.
     size_t congestion_threshold = SIZE_MAX;
     /// The same for a stall.

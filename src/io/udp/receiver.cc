@@ -152,6 +152,11 @@ uint32_t Receiver::mark_backlog() {
 
 uint64_t Receiver::get_overflow_count() const { return get_memory_statistic(SK_MEMINFO_DROPS); }
 
+double Receiver::get_queue_usage() const {
+  return static_cast<double>(get_memory_statistic(SK_MEMINFO_RMEM_ALLOC)) /
+         get_memory_statistic(SK_MEMINFO_RCVBUF);
+}
+
 void Receiver::export_buffered_packets(state::UdpPosition& position) const {
   for (size_t index = next_message_; index < messages_.size(); ++index) {
     const auto& [packet, segment_size] = messages_[index];

@@ -47,6 +47,7 @@ class Receiver {
 
   const common::FileDescriptor& get_socket() const { return socket_; }
   uint64_t get_overflow_count() const;
+  double get_queue_usage() const;
 
  private:
   /// A full batch tells the worker that more is waiting, so that it reads again between ports.

@@ -55,6 +55,7 @@ class UdpUplink final : public Uplink {
   uint64_t mark_backlog() override;
   bool is_backlog_read(uint64_t token) const override;
   uint64_t get_overflow_count() const override;
+  double get_receive_queue_usage() const override;
 
  private:
   void open_lanes(wire::Ipv4Address address, uint32_t worker_index, ExportReader* reader);
@@ -289,6 +290,14 @@ uint64_t UdpUplink::get_overflow_count() const {
     overflow_count += receiver ? receiver->get_overflow_count() : 0;
   }
   return overflow_count;
+}
+
+double UdpUplink::get_receive_queue_usage() const {
+  double usage = 0;
+  for (const auto& receiver : receivers_) {
+    usage = std::max(usage, receiver ? receiver->get_queue_usage() : 0);
+  }
+  return usage;
 }
 
 std::vector<DeviceCounter> UdpUplink::get_counters() const {
