@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include <csignal>
 #include <set>
 
 #include "daemon/record_entries.h"
@@ -19,9 +18,6 @@ SocketGuest parse_guest(const std::string& value) {
   guest.ParseFromString(value);
   return guest;
 }
-
-/// The service's unit hides other users' processes in /proc.
-bool has_ended(pid_t pid) { return ::kill(pid, 0) != 0 && errno == ESRCH; }
 
 /// A failure leaves one VM without its socket, and must not stop the others.
 void log_failure(const std::filesystem::path& path, const std::error_code& error) {
@@ -87,41 +83,44 @@ void PortSockets::rename_sockets(const std::map<datapath::VmKey, std::string>& n
   }
 }
 
-bool PortSockets::is_reserved_for_other_process(datapath::VmKey vm, pid_t pid) const {
+bool PortSockets::is_reserved_for_other_process(datapath::VmKey vm, uint64_t process_id) const {
   bool has_earlier_name = false;
   for (const auto& [key, value] : record_.list_entries(RecordKind::kSocketGuest)) {
     if (const SocketGuest guest = parse_guest(value);
         guest.vni() == vm.vni && guest.mac() == vm.mac) {
-      if (std::cmp_equal(key.third, pid)) {
+      if (key.third == process_id) {
         return false;
       }
-      has_earlier_name |= guest.vm_name() != owners_.at(vm).vm_name;
+      has_earlier_name |=
+          !GuestProcesses::is_foreign(key.third) && guest.vm_name() != owners_.at(vm).vm_name;
     }
   }
   return has_earlier_name;
 }
 
-bool PortSockets::admit_process(datapath::VmKey vm, pid_t pid) {
-  // A process outside this PID namespace has no ID here.
-  if (pid == 0) {
+bool PortSockets::admit_process(datapath::VmKey vm, int connection) {
+  const uint64_t process_id = processes_.identify_peer(connection);
+  if (process_id == 0) {
     return true;
   }
   const std::scoped_lock lock(mutex_);
   const Owner& owner = owners_.at(vm);
-  const protocol::RecordKey key = make_name_key(RecordKind::kSocketGuest, owner.vm_name, pid);
+  const protocol::RecordKey key =
+      make_name_key(RecordKind::kSocketGuest, owner.vm_name, process_id);
   if (const auto value = record_.find_entry(key)) {
     const SocketGuest earlier = parse_guest(*value);
     if (earlier.vni() != vm.vni || earlier.network_name() != owner.network_name ||
         (earlier.mac() != vm.mac && owners_.contains({earlier.vni(), earlier.mac()}))) {
-      refusals_[key] = {vm, fmt::format("the port of VM '{}' refuses process {}, which used that "
+      refusals_[key] = {vm, fmt::format("the port of VM '{}' refuses {}, which used that "
                                         "name for another VM in network '{}'; restart that guest",
-                                        owner.vm_name, pid, earlier.network_name())};
+                                        owner.vm_name, GuestProcesses::format_process(process_id),
+                                        earlier.network_name())};
       return false;
     }
-  } else if (is_reserved_for_other_process(vm, pid)) {
-    refusals_[key] = {vm, fmt::format("the port of VM '{}' refuses process {}, because a guest "
+  } else if (is_reserved_for_other_process(vm, process_id)) {
+    refusals_[key] = {vm, fmt::format("the port of VM '{}' refuses {}, because a guest "
                                       "that connected under the VM's previous name still runs",
-                                      owner.vm_name, pid)};
+                                      owner.vm_name, GuestProcesses::format_process(process_id))};
     return false;
   }
   refusals_.erase(key);
@@ -135,17 +134,19 @@ bool PortSockets::admit_process(datapath::VmKey vm, pid_t pid) {
 }
 
 std::string PortSockets::check_processes() {
+  const std::set<uint64_t> ended_ids = processes_.take_ended_foreign_ids();
+  const auto has_ended = [&](uint64_t process_id) {
+    return ended_ids.contains(process_id) || GuestProcesses::has_local_process_ended(process_id);
+  };
   for (const auto& [key, value] : record_.list_entries(RecordKind::kSocketGuest)) {
-    if (has_ended(static_cast<pid_t>(key.third))) {
+    if (has_ended(key.third)) {
       const std::scoped_lock lock(mutex_);
       record_.erase_entry(key);
       is_directory_current_ = false;
     }
   }
   const std::scoped_lock lock(mutex_);
-  std::erase_if(refusals_, [](const auto& refusal) {
-    return has_ended(static_cast<pid_t>(refusal.first.third));
-  });
+  std::erase_if(refusals_, [&](const auto& refusal) { return has_ended(refusal.first.third); });
   return refusals_.empty() ? "" : refusals_.begin()->second.second;
 }
 
@@ -164,7 +165,8 @@ void PortSockets::update_directory() {
   for (const auto& [key, value] : record_.list_entries(RecordKind::kSocketGuest)) {
     const SocketGuest guest = parse_guest(value);
     const auto owner = owners_.find({guest.vni(), guest.mac()});
-    if (owner == owners_.end() || owner->second.network_name != guest.network_name()) {
+    if (GuestProcesses::is_foreign(key.third) || owner == owners_.end() ||
+        owner->second.network_name != guest.network_name()) {
       continue;
     }
     const std::filesystem::path target = get_path(owner->second.vm_name).filename();

@@ -3,15 +3,14 @@
 // A guest knows only its socket's path, which is its VM's name, and reconnects to it for as long as
 // it runs. So the runtime record keeps the VM that each process has reached through each name.
 // While that process lives, the name leads it to no other network, and it follows a renamed VM as a
-// link.
+// link. A process outside this PID namespace gets no link, because its end may go unnoticed.
 #pragma once
-
-#include <sys/types.h>
 
 #include <filesystem>
 #include <map>
 #include <mutex>
 
+#include "daemon/guest_processes.h"
 #include "daemon/socket_guest_files.h"
 #include "datapath/vm_key.h"
 #include "protocol/runtime_record.h"
@@ -39,8 +38,8 @@ class PortSockets {
   /// Moves listening sockets to their VMs' new names, which may be each other's old ones.
   void rename_sockets(const std::map<datapath::VmKey, std::string>& new_names);
 
-  /// False if `pid` is the guest of another VM that had the name of `vm`.
-  bool admit_process(datapath::VmKey vm, pid_t pid);
+  /// False if the peer of `connection` is the guest of another VM that had the name of `vm`.
+  bool admit_process(datapath::VmKey vm, int connection);
   /// Forgets the processes that have ended. Returns why a process is being refused, or nothing.
   std::string check_processes();
   /// Creates the links of renamed VMs, and removes every other socket and link.
@@ -49,11 +48,12 @@ class PortSockets {
  private:
   /// While a guest runs under an earlier name of `vm`, any other process may have come through that
   /// name and mean its next VM. Refused, it connects again by its path.
-  bool is_reserved_for_other_process(datapath::VmKey vm, pid_t pid) const;
+  bool is_reserved_for_other_process(datapath::VmKey vm, uint64_t process_id) const;
 
   const std::filesystem::path directory_;
   protocol::RuntimeRecord& record_;
   SocketGuestFiles guest_files_{directory_.parent_path() / "guests"};
+  GuestProcesses processes_;
   bool is_directory_current_ = false;
   bool may_have_links_ = true;
   /// Guards the members below, against workers.

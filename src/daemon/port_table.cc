@@ -44,7 +44,7 @@ bridge::TapOwner PortTable::get_tap_owner(const schema::Vm& vm,
 }
 
 io::PeerFilter PortTable::make_peer_filter(datapath::VmKey vm) {
-  return [this, vm](pid_t pid) { return sockets_.admit_process(vm, pid); };
+  return [this, vm](int connection) { return sockets_.admit_process(vm, connection); };
 }
 
 bool PortTable::is_local(const schema::Vm& vm) const {

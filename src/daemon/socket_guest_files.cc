@@ -27,7 +27,7 @@ void SocketGuestFiles::restore_entries(protocol::RuntimeRecord& record) {
   for (const auto& file : std::filesystem::directory_iterator(directory_, error)) {
     const std::string& name = *file_names_.insert(file.path().filename()).first;
     const std::vector<std::string> fields = absl::StrSplit(name, '.');
-    pid_t pid = 0;
+    uint64_t pid = 0;
     std::string value;
     SocketGuest guest;
     if (fields.size() != 3 || fields[0] != get_boot_prefix() ||

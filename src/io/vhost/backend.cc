@@ -94,7 +94,7 @@ void Backend::watch_socket() {
 }
 
 bool Backend::admit_connection(int connection) const {
-  return !admit_peer_ || admit_peer_(common::get_peer_credentials(connection).pid);
+  return !admit_peer_ || admit_peer_(connection);
 }
 
 void Backend::accept_connection() {
