@@ -392,6 +392,9 @@ void HandoverSource::finish_committed_attempt() const {
     ::poll(&entry, 1, kKillDelay.count());
     restart_after_failed_commit();
   }
+  if (!attempt_->accepts_state_files) {
+    host_.events->remove_event_file();
+  }
   ::sd_notifyf(0, "MAINPID=%d", process.pid);
   spdlog::info("handed over to process {}", process.pid);
   // The destructors would only take CPU time from the new process.
