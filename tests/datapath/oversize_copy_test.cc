@@ -1,4 +1,3 @@
-#include "protocol/move_steps.h"
 #include "tests/datapath/pair_test.h"
 
 namespace overlay::testing {
@@ -14,7 +13,8 @@ TEST_F(OversizeCopyTest, EventQuotesTheGroupAddressOfTheTrailer) {
   vm.set_vni(kVni);
   vm.set_mac(receiver.mac);
   vm.set_host_address(get_address(1));
-  protocol::arm_move(vm, get_address(2), /*is_ordered=*/true, 1);
+  // A VM that has not settled gets directed copies.
+  vm.add_former_host_addresses(get_address(2));
   fleet.apply_tables(update);
   Buffer frame = sender.make_frame(kGroupMac, 1900);
   wire::store_big_endian<uint16_t>(&frame[12], 0x88B5);
