@@ -14,7 +14,8 @@ bool Peer::has_state() const {
 }
 
 bool Peer::needs_handover() const {
-  return has_state() ||
+  // The peer can ask for a frame's receipt for kMaxHoldTime, and takes a missing one for a loss.
+  return has_state() || inbound_.has_recent_request(context_.now - kMaxHoldTime) ||
          (unleased_gate_.is_open() ? protocol::UnleasedGate::is_boot_recent(context_.now)
                                    : is_unmanaged_);
 }

@@ -30,12 +30,17 @@ add_simulation_test(stale_congestion --seed 300453 --faults partition,pause,stag
 # A restarted sender learns of a finished move from the old host, which has nothing to pull.
 add_simulation_test(informed_old_host --seed 704203 --faults
   move,partition,controller-loss,controller-lag,pause,handover,power-loss,kill,delay,adopt,unmanage)
+# A receiver hands over during an outage, and is then asked for its receipts from before it.
+add_simulation_test(receipts_after_handover --seed 197 --faults filter)
 add_simulation_test(adopted_hosts --count 300 --share-kernel-port
   --faults stage,adopt,unmanage,filter,busy-filter,delay)
 add_simulation_test(epochs --count 300 --faults worker-change,mtu)
 add_simulation_test(determinism --count 40 --check-determinism)
 # An expected failure: journal/bugs/k27-brief-outage-loss.md.
 add_simulation_test(open_outage_loss --require-resend --expect "P6 lost" --count 1000)
+# An expected failure: journal/bugs/adoption-behind-filter-holds-frames.md.
+add_simulation_test(open_adoption_delay --seed 25 --faults filter --expect "P7 uncontained delay"
+  --count 5000)
 
 # Each test stops at the first seed that breaks the promise, and fails if none does.
 function(add_safeguard_test safeguard violation)

@@ -1,0 +1,15 @@
+# Frames wait 2 s if their receiver is adopted while VXLAN is filtered
+
+Status: open. Found by the simulation, as "P7 uncontained delay". The held frames arrive, in order.
+
+**Trigger:** The underlay drops VXLAN to an unmanaged host, a managed host sends to it, and the host is then adopted. Geneve works from
+then on, but the lanes that have just sent VXLAN hold their frames until 2 s after their last one.
+
+**Cause:** Frames to an unmanaged host have no copies, because its kernel reports no deliveries. A path that may hold a frame without a copy gets
+2 s to answer before it is fenced (`Path::get_fence_time`), and the sender cannot tell a filtered path from a slow one.
+
+**Considered, not built:** An earlier fence discards the frames of a path that is only slow, which turns this delay into loss. Copies do not help: the new
+overlayd does not know which frames its kernel delivered, so sending them again would repeat some.
+
+**Test:** `simulation_open_adoption_delay`, an expected failure (seed 25 with `--faults filter`). Seed 368 with
+`--faults partition,black-hole,filter` shows it too.
