@@ -23,5 +23,9 @@ address, as before the first `sync`; `nolearning` prevents it.
 **What remains.** A `nolearning` host that runs no `sync` for 6 s loses its frames for the VM until the next one. Only that host can change its entry,
 and it reports to nobody. A frame that takes longer to the old host than a later one needs to the new host, plus a pull, is reordered.
 
+**A race in the script.** Under load it lost the VM's first 23 to 157 frames. The new TAP device had existed for a fixed 1.5 s, overlayd had not identified it yet, and
+such a port is blocked (`drop_no_adopted_port`). The migration scripts now also wait for the port's `txqueuelen` of 32,767, which overlayd sets
+after identifying it. The libvirt hook waits only for the VM's entry, so a real guest that resumes before that point loses those frames too.
+
 **Tests.** `tests/regression/adoption/k8-unmanaged-sender-move-loss.py` and `unmanaged-sender-without-learning.py`, and `UnmanagedPeer` in
 `tests/datapath/unmanaged_peer_test.cc`.

@@ -23,6 +23,7 @@ BIN_DIRECTORY = Path(os.environ.get("OVERLAY_BIN_DIRECTORY", "build/bin")).resol
 CONTROLLER_ENDPOINT = "192.0.2.250:7400"
 ETHER_TYPE = b"\x88\xb6"
 BROADCAST_MAC = "ff:ff:ff:ff:ff:ff"
+ARRIVAL_QUEUE_LENGTH = 32767
 TUNSETIFF = 0x400454CA
 IFF_TAP_NO_PI = 0x1002
 LIBC = ctypes.CDLL(None, use_errno=True)
@@ -248,6 +249,18 @@ class TapGuest:
         # overlayd looks for the descriptor among the processes of its own network namespace.
         self._hypervisor = host.start_process(
             "cat", stdin=subprocess.PIPE, pass_fds=[self.descriptor]
+        )
+
+    def wait_for_arrival_port(self):
+        """Waits until overlayd has identified this port as the destination of an armed move.
+
+        Until then the port is blocked. overlayd raises its txqueuelen after identifying it.
+        """
+        wait_until(
+            lambda: f"qlen {ARRIVAL_QUEUE_LENGTH}"
+            in self.host.run_shell(f"ip link show dev {self.port}"),
+            f"overlayd on {self.host.name} has identified port {self.port}",
+            60,
         )
 
     def stop_guest(self):
