@@ -5,7 +5,7 @@ Status: open. Found by the simulation, as "P7 uncontained delay". The held frame
 **Trigger:** The underlay drops VXLAN to an unmanaged host, a managed host sends to it, and the host is then adopted. Geneve works from
 then on, but the lanes that have just sent VXLAN hold their frames until 2 s after their last one.
 
-**Cause:** Frames to an unmanaged host have no copies, because its kernel reports no deliveries. A path that may hold a frame without a copy gets
+**Cause:** Frames to an unmanaged host cannot be sent again, because its kernel reports no deliveries. A path that may hold such a frame gets
 2 s to answer before it is fenced (`Path::get_fence_time`), and the sender cannot tell a filtered path from a slow one.
 
 **Considered, not built:** An earlier fence discards the frames of a path that is only slow, which turns this delay into loss. Copies do not help: the new
