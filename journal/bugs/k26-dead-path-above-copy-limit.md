@@ -12,7 +12,7 @@ Status: fixed. Severity 2. Found by an independent model tester of the core.
 
 The stall was the lab's: for each late frame, its receiver walked all later ones. It now indexes them by flow, and the script's run passes.
 
-**Cost:** every sent frame is copied, and hashed at both ends. The effect on the highest forwarding rate was not measured.
+**Cost:** every sent frame is copied, and hashed at both ends. A vhost-user host's peak rate fell to 0.18 to 0.37 of 0.3.0's, with all other fixes; see [performance](../../docs/performance.md#forwarding-rate).
 
 **Not covered:** a path that takes over 32 MiB before its failure is noticed.
 
