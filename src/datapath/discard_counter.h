@@ -8,6 +8,9 @@ namespace overlay::datapath {
 struct Discards {
   uint32_t frame_count = 0;
   uint32_t byte_count = 0;
+  /// The growth of what the port has consumed, but neither delivered nor discarded yet.
+  int32_t held_frame_change = 0;
+  int32_t held_byte_change = 0;
 };
 
 /// Frames that a port has consumed without delivering them. Any thread may call it.

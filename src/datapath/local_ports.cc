@@ -248,9 +248,10 @@ void LocalPorts::count_deliveries(LocalPort& port, std::span<const wire::Bytes> 
   }
   // They may be another worker's, so that only the sums over all workers are exact.
   const Discards discards = port.device->take_output_discards();
-  context_.counters[kDelivered] += frames.size() - discards.frame_count;
-  port.counters[kVmReceivedFrames] += frames.size() - discards.frame_count;
-  port.counters[kVmReceivedBytes] += byte_count - discards.byte_count;
+  const uint64_t frame_count = frames.size() - discards.frame_count - discards.held_frame_change;
+  context_.counters[kDelivered] += frame_count;
+  port.counters[kVmReceivedFrames] += frame_count;
+  port.counters[kVmReceivedBytes] += byte_count - discards.byte_count - discards.held_byte_change;
   port.counters[kVmReceivedDrops] += discards.frame_count;
   if (port.observer) [[unlikely]] {
     port.observer->on_frames(frames);

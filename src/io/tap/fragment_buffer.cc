@@ -105,7 +105,8 @@ bool FragmentBuffer::add_fragment(wire::Bytes frame, protocol::Time now,
   datapath::OwnedFrame copy(frame.begin(), frame.end());
   const std::optional<Fragment> fragment = parse_fragment(copy);
   if (!fragment || fragment->start == fragment->end) {
-    ++drop_count_;
+    const std::lock_guard lock(mutex_);
+    count_drop(copy);
     return true;
   }
   const std::vector<uint8_t> key = make_key(copy, fragment->link_header_size);
@@ -117,7 +118,7 @@ bool FragmentBuffer::add_fragment(wire::Bytes frame, protocol::Time now,
   const bool has_next = next_range != datagram->ranges.end();
   if (has_next && next_range->first == fragment->start && next_range->second == fragment->end &&
       std::ranges::find(datagram->frames, copy) != datagram->frames.end()) {
-    ++drop_count_;
+    count_drop(copy);
     return true;
   }
   // A fragment that contradicts the held ones belongs to a later datagram with the same key.
@@ -137,7 +138,9 @@ bool FragmentBuffer::add_fragment(wire::Bytes frame, protocol::Time now,
     if (!frame.empty() && !write_frame(frame)) {
       return false;
     }
-    drop_count_ += frame.empty() ? 1 : 0;
+    if (frame.empty()) {
+      count_drop(copy);
+    }
     remove_datagram(datagram, frame.empty() ? 0 : datagram->frames.size());
     return true;
   }
@@ -149,7 +152,9 @@ bool FragmentBuffer::add_fragment(wire::Bytes frame, protocol::Time now,
     if (written_count == 0) {
       return false;
     }
-    drop_count_ += written_count == datagram->frames.size() && write_frame(copy) ? 0 : 1;
+    if (written_count != datagram->frames.size() || !write_frame(copy)) {
+      count_drop(copy);
+    }
     remove_datagram(datagram, written_count);
     return true;
   }
@@ -157,7 +162,7 @@ bool FragmentBuffer::add_fragment(wire::Bytes frame, protocol::Time now,
   datagram->received_size = received_size;
   datagram->total_size = total_size;
   datagram->ranges.emplace(fragment->start, fragment->end);
-  byte_count_ += copy.size();
+  count_held_frame(copy, 1);
   datagram->frames.push_back(std::move(copy));
   while (byte_count_ > kMaxByteCount || datagrams_.size() > kMaxDatagramCount) {
     remove_datagram(datagrams_.begin());
@@ -180,11 +185,41 @@ FragmentBuffer::Iterator FragmentBuffer::find_or_add_datagram(const std::vector<
 }
 
 void FragmentBuffer::remove_datagram(Iterator datagram, size_t first_dropped_index) {
-  drop_count_ += datagram->frames.size() - first_dropped_index;
-  for (const datapath::OwnedFrame& frame : datagram->frames) {
-    byte_count_ -= frame.size();
+  for (size_t index = 0; index < datagram->frames.size(); ++index) {
+    count_held_frame(datagram->frames[index], -1);
+    if (index >= first_dropped_index) {
+      count_drop(datagram->frames[index]);
+    }
   }
   datagrams_.erase(datagram);
+}
+
+void FragmentBuffer::count_drop(wire::Bytes frame) {
+  ++drop_count_;
+  ++untaken_changes_.frame_count;
+  untaken_changes_.byte_count += frame.size();
+  has_changes_ = true;
+}
+
+void FragmentBuffer::count_held_frame(wire::Bytes frame, int32_t sign) {
+  const int32_t byte_change = sign * static_cast<int32_t>(frame.size());
+  byte_count_ += byte_change;
+  untaken_changes_.held_frame_change += sign;
+  untaken_changes_.held_byte_change += byte_change;
+  has_changes_ = true;
+}
+
+void FragmentBuffer::take_discards(datapath::Discards& discards) {
+  if (!has_changes_) {
+    return;
+  }
+  const std::lock_guard lock(mutex_);
+  has_changes_ = false;
+  discards.frame_count += untaken_changes_.frame_count;
+  discards.byte_count += untaken_changes_.byte_count;
+  discards.held_frame_change += untaken_changes_.held_frame_change;
+  discards.held_byte_change += untaken_changes_.held_byte_change;
+  untaken_changes_ = {};
 }
 
 void FragmentBuffer::flush_fragments(const WriteFunction& write_frame) {
@@ -223,6 +258,8 @@ void FragmentBuffer::import_fragments(const state::TapPort& state, protocol::Tim
     add_fragment({reinterpret_cast<const uint8_t*>(frame.data()), frame.size()}, now,
                  [](wire::Bytes) { return false; });
   }
+  const std::lock_guard lock(mutex_);
+  untaken_changes_ = {};
 }
 
 uint64_t FragmentBuffer::get_generation() const {

@@ -59,6 +59,8 @@ class FragmentBuffer {
   /// As in Device.
   uint64_t get_generation() const;
   uint64_t get_drop_count() const { return drop_count_; }
+  /// Adds the changes since the previous call to `discards`. Imported fragments are no change.
+  void take_discards(datapath::Discards& discards);
 
  private:
   struct Datagram {
@@ -79,15 +81,20 @@ class FragmentBuffer {
   Iterator find_or_add_datagram(const std::vector<uint8_t>& key, protocol::Time now);
   /// Counts the frames from `first_dropped_index` on as dropped.
   void remove_datagram(Iterator datagram, size_t first_dropped_index = 0);
+  void count_drop(wire::Bytes frame);
+  void count_held_frame(wire::Bytes frame, int32_t sign);
 
   std::atomic<bool> is_reassembling_ = false;
   std::atomic<uint64_t> drop_count_ = 0;
+  /// Lets take_discards() skip the lock.
+  std::atomic<bool> has_changes_ = false;
   /// Guards the members below.
   mutable std::mutex mutex_;
   /// Oldest first.
   std::list<Datagram> datagrams_;
   size_t byte_count_ = 0;
   uint64_t change_count_ = 0;
+  datapath::Discards untaken_changes_;
 };
 
 }  // namespace overlay::io::tap

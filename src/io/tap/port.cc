@@ -86,7 +86,11 @@ class TapPort final : public Port {
   }
   size_t send_with_timeout(std::span<const wire::Bytes> frames,
                            std::chrono::nanoseconds timeout) override;
-  datapath::Discards take_output_discards() override { return discards_.take_discards(); }
+  datapath::Discards take_output_discards() override {
+    datapath::Discards discards = discards_.take_discards();
+    fragments_.take_discards(discards);
+    return discards;
+  }
   uint64_t take_input_discard_count() override { return std::exchange(untaken_invalid_count_, 0); }
   datapath::GuestState get_guest_state() const override { return datapath::GuestState::kUnknown; }
   std::string get_interface_name() const override {
