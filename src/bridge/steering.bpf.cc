@@ -517,6 +517,30 @@ bool is_local_gateway_source(uint32_t vni, MacAddress mac) {
          find_value(address_map, {mac, vni, 0}) == nullptr;
 }
 
+/// overlayd sends a too-big reply from the oversize frame's destination `mac`, which a local guest
+/// may share. Returns true if such a reply would teach the bridge that `mac` is remote.
+bool would_too_big_reply_move_address(const __sk_buff* skb, uint32_t vni, MacAddress mac) {
+  alignas(8) uint8_t ip[kIpv6HeaderSize + kIcmpHeaderSize];
+  if (load_bytes(skb, kEthernetHeaderSize, ip, sizeof ip) != 0) {
+    return false;
+  }
+  const bool is_reply = skb->protocol == swap_big_endian(kEtherTypeIpv4)
+                            ? ip[9] == kProtocolIcmp && ip[kIpv4HeaderSize] == kIcmpUnreachable &&
+                                  ip[kIpv4HeaderSize + 1] == kIcmpCodeFragmentationNeeded
+                            : skb->protocol == swap_big_endian(kEtherTypeIpv6) &&
+                                  ip[6] == kProtocolIcmpv6 &&
+                                  ip[kIpv6HeaderSize] == kIcmpv6PacketTooBig;
+  if (!is_reply) {
+    return false;
+  }
+  const AddressKey key = {mac, vni, 0};
+  if (const uint32_t* owner = find_value(address_map, key); owner == nullptr || *owner != 0) {
+    return false;
+  }
+  const uint32_t* learned = find_value(learned_map, key);
+  return learned == nullptr || *learned != 0;
+}
+
 int receive_from_relay(__sk_buff* skb, State& state, const SteeringDevice& device) {
   if (state.owner == kOwnerPreviousClassifier) {
     return kContinue;
@@ -551,7 +575,8 @@ int receive_from_relay(__sk_buff* skb, State& state, const SteeringDevice& devic
     receivers = replace_destination(skb, device, addresses.destination);
   }
   if (const MacAddress source = addresses.source & ~kGroupBit;
-      (is_diverted_shared_source(device, source) || is_local_gateway_source(device.vni, source)) &&
+      (is_diverted_shared_source(device, source) || is_local_gateway_source(device.vni, source) ||
+       would_too_big_reply_move_address(skb, device.vni, source)) &&
       store_address(skb, 6, source ^ kSourceMask)) {
     receivers |= kMaskedSourceFlag;
   } else {
