@@ -17,7 +17,8 @@ SCENARIO = format_fleet(3).replace("[fleet]", '[fleet]\nbuild = "stock"') + "".j
 
 
 def check_migrations(tmp_path: Path, further_macs: dict[str, str] | None = None,
-                     is_gateway: bool = False, has_shaper: bool = False) -> None:
+                     is_gateway: bool = False, has_shaper: bool = False,
+                     is_shared: bool = False) -> None:
     """With `is_gateway`, the inventory does not list the mover's entry of `further_macs`."""
     with start_lab(tmp_path, SCENARIO) as lab:
         lab.run_step(action="adopt", hosts="all")
@@ -47,6 +48,9 @@ def check_migrations(tmp_path: Path, further_macs: dict[str, str] | None = None,
                                "--mac", MACS[name], "--port", "adopted", "--wait")
             wait_until(lambda: MACS[name] in list_entries(host) and is_forwarding(host),
                        f"the port of {name} is identified")
+        if is_shared:
+            shared_macs = ",".join((further_macs or {}).values())
+            lab.run_overlayctl("vm", "set", "idle0", "--extra-macs", shared_macs, "--wait")
         for name, mac in (further_macs or {}).items():
             options = ["--gateway", "true"] if is_gateway else ["--extra-macs", mac]
             lab.run_overlayctl("vm", "set", name, *options, "--wait")
@@ -90,6 +94,11 @@ def test_migration_delivers_every_frame_once_and_in_order(tmp_path: Path) -> Non
 
 def test_migration_delivers_the_frames_of_further_addresses(tmp_path: Path) -> None:
     check_migrations(tmp_path, {name: "02" + mac[2:] for name, mac in MACS.items()})
+
+
+def test_migration_delivers_the_frames_of_shared_addresses(tmp_path: Path) -> None:
+    check_migrations(tmp_path, {name: "02" + mac[2:] for name, mac in MACS.items()},
+                     is_shared=True)
 
 
 def test_migration_delivers_the_frames_for_a_silent_address_of_a_gateway(tmp_path: Path) -> None:

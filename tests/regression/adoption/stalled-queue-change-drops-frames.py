@@ -1,0 +1,32 @@
+#!/usr/bin/env python3
+"""A neighbor sends 12,000 frames while overlayd is stalled in the change of a port's queue length.
+
+The port's new queue has room for them all. With --control, the stall has ended before.
+"""
+
+import select
+
+from adoption_fleet import run_scenario, wait_for_delivery
+from stalled_queue_change import stall_queue_change
+
+FRAME_COUNT = 12000
+FRAME_TIMEOUT_S = 10
+
+
+def check_delivery(fleet, is_control):
+    mover, neighbor, _ = guests = fleet.create_guests(1, 1, 2)
+    fleet.apply_guests(*guests)
+    fleet.adopt_hosts(*fleet.hosts)
+    wait_for_delivery(neighbor, mover)
+    mover.read_frames()
+    with stall_queue_change(fleet, mover, is_control):
+        for number in range(FRAME_COUNT):
+            neighbor.send_frame(mover.mac, number)
+    numbers = set()
+    while (len(numbers) < FRAME_COUNT
+           and select.select([mover.descriptor], [], [], FRAME_TIMEOUT_S)[0]):
+        numbers.update(mover.read_sequence_numbers())
+    return numbers != set(range(FRAME_COUNT)), f"{len(numbers)} of {FRAME_COUNT} frames arrived"
+
+
+run_scenario(check_delivery)
