@@ -160,8 +160,11 @@ void add_chain_commands(std::vector<Message>& commands) {
   add_rule_command(commands, {{kOutputPort, kIsNotIn, kAttachedSet}, is_from_attached}, NF_DROP);
   add_rule_command(commands, {{kInputPort, kIsIn, kNewPortSet}}, NF_DROP);
   add_rule_command(commands, {{kOutputPort, kIsIn, kNewPortSet}}, NF_DROP);
-  add_rule_command(
-      commands, {{kSourceMac, kIsIn, kGuestMacSet}, {kInputPort, kIsNotIn, kExemptSet}}, NF_DROP);
+  add_rule_command(commands,
+                   {{kSourceMac, kIsIn, kGuestMacSet},
+                    {kInputPort, kIsNotIn, kExemptSet},
+                    {kOutputPort, kIsNotIn, kExemptSet}},
+                   NF_DROP);
 }
 
 }  // namespace
