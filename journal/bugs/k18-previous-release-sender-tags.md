@@ -19,4 +19,7 @@ A kernel tells nothing about its VMs, and 0.3.0 only a revision number. So a rec
 whenever any host lags. The controller could keep the VM from its host until all other hosts have it, but then one absent host blocks every new VM, and a kernel
 never waits for that. Upgrading or adopting the gateway's host ends the exposure, and a gateway alone on its host has none.
 
+**Review:** an independent model reviewer found that this does not show that no fix exists, since a fix may cost availability. Two are untried. The controller could defer only a VM that is placed
+beside a gateway on such a host, in a network with rules. Or the receiver could drop ambiguous frames while a 0.3.0 sender's revision is ahead of its own.
+
 **Test:** `tests/regression/record/k18-previous-release-sender-tags.py`, an expected failure. `Aliases.AFrameWithoutAnAliasPassesOnlyIfEveryPossibleSenderMay` shows the fixed part.

@@ -21,4 +21,6 @@ reserved bits to be zero, and a full-size frame cannot grow. A sender that waits
 
 **Not tried:** a sequence number hidden in a MAC address, as aliases are, with a receive window. That is a reliable transport, in which any random loss delays all tenants of a lane.
 
+**Review:** an independent model reviewer found that this shows a cost, not that no fix exists. Geneve could also carry the number in an option.
+
 **Test:** `tests/regression/record/k27-brief-outage-loss.py`, an expected failure.

@@ -175,6 +175,20 @@ def test_host_rejoins_its_wave_after_a_hand_back(make_cluster, commands):
     assert get_rollout(cluster)["state"] == "running"
 
 
+def test_only_canary_rejoins_its_paused_wave_after_a_hand_back(make_cluster):
+    cluster = make_cluster().start_fleet(2)
+    cluster.run_ctl(*START, "--canary-hosts", "h1", "--bake", "1h")
+    cluster.run_ctl("wait")
+    lower_target_for_hand_back(cluster, "h1")
+    cluster.run_ctl("host", "unmanage", "h1")
+    assert get_rollout(cluster)["state"] == "paused"
+    cluster.run_ctl("host", "manage", "h1")
+    cluster.run_ctl("rollout", "resume")
+    cluster.run_ctl("wait")
+    assert cluster.get_stages() == {"h1": "switched", "h2": "legacy"}
+    assert get_rollout(cluster)["state"] == "running"
+
+
 def test_eviction_of_the_last_canary_pauses(cluster):
     cluster.run_ctl(*START, "--canary-hosts", "h3,h4", "--bake", "1h", "--max-lost-hosts", 2)
     for name, state in [("h3", "running"), ("h4", "paused")]:
