@@ -71,7 +71,9 @@ grpc::Status decide_join(const schema::Hello& hello, Decision& decision) {
   process.set_underlay_mtu(hello.underlay_mtu());
   process.set_capabilities(hello.capabilities());
   if (decision.lost_revision != 0) {
-    process.set_table_revision(hello.table_revision());
+    // A host without tables receives none before the next revision, so it has no removed network.
+    process.set_table_revision(hello.table_revision() != 0 ? hello.table_revision()
+                                                           : state.inventory.get_revision() + 1);
     // A host without tables knows nothing of moves.
     if (hello.has_armed_moves() && hello.table_revision() != 0) {
       *process.mutable_armed_moves() = hello.armed_moves();

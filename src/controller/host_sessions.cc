@@ -61,6 +61,28 @@ inventory::AddressSet find_witnesses(const inventory::Inventory& inventory,
   return witnesses;
 }
 
+/// For a host that joined before the recovery began. This store has replaced its tables since its
+/// Hello, so its armed moves are the store's.
+void record_armed_moves(const schema::Hello& hello, Decision& decision) {
+  const FleetState& state = decision.state;
+  if (!hello.has_armed_moves() || hello.table_revision() == 0 ||
+      !is_current_process(state, hello) ||
+      state.processes.at(hello.host_name()).has_armed_moves()) {
+    return;
+  }
+  schema::HostProcess process = state.processes.at(hello.host_name());
+  for (const auto& [name, move] : state.inventory.get_moves()) {
+    const schema::Vm& vm = *state.inventory.find_vm(name);
+    if (vm.next_host_address() != 0 &&
+        (vm.host_address() == hello.address() || vm.next_host_address() == hello.address())) {
+      *process.mutable_armed_moves()->add_vms() = vm;
+    }
+  }
+  if (process.has_armed_moves()) {
+    *decision.change.add_processes() = std::move(process);
+  }
+}
+
 }  // namespace
 
 bool HostSessions::collect_reports(const FleetState& state,
@@ -160,6 +182,9 @@ void HostSessions::admit(std::shared_ptr<HostStream> stream, int64_t join_order)
 
 void HostSessions::decide_reports(Decision& decision) const {
   for (const auto& [name, session] : sessions_) {
+    if (decision.lost_revision != 0 && session.sent_revision != 0) {
+      record_armed_moves(session.stream->get_hello(), decision);
+    }
     const auto host = decision.rollout->hosts.find(name);
     if (host == decision.rollout->hosts.end() ||
         (host->second.is_confirmed() && !host->second.needs_readback) ||

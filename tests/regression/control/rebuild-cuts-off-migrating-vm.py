@@ -1,0 +1,47 @@
+#!/usr/bin/env python3
+"""The `apply` that refills an empty etcd must not cut off a guest whose live move is armed (BK4).
+
+vm1 is to move from h1 to h3, and its guest still runs on h1. etcd is lost without a backup, and the
+current export is applied. With --control, etcd is restored from a backup that has the hosts.
+"""
+import time
+
+from control_fleet import (Guest, SetupError, count_delivered_frames, format_host, format_network,
+                           format_vm, run_test, wait_until)
+
+
+def test_recovery(fleet, is_control):
+    fleet.start_control_plane()
+    fleet.apply_inventory(
+        "".join(format_host(f"h{number}", number) for number in (1, 2, 3))
+        + format_network("red", 100) + format_vm("vm1", "red", "h1", 1)
+        + format_vm("vm2", "red", "h2", 2))
+    for number in (1, 2, 3):
+        fleet.start_host(f"h{number}", number)
+    fleet.run_ctl("wait")
+    fleet.save_backup()
+    guest, peer = Guest("vm1", 1), Guest("vm2", 2)
+    # All hosts share one network namespace, so the new device needs another name.
+    fleet.run_ctl("vm", "move", "vm1", "h3", "--interface", "vm1-new", "--wait")
+    current_inventory = fleet.export_inventory()
+
+    fleet.destroy_etcd()
+    if is_control:
+        fleet.restore_backup()
+    else:
+        fleet.start_etcd()
+    wait_until(lambda: fleet.get_status().get("is_inventory_stale"),
+               description="status reports the restore")
+    time.sleep(6)  # Exceeds the 5 s lease of the backup's presence keys.
+    if count_delivered_frames(peer, guest) != 50:
+        raise SetupError("vm1 is unreachable before the apply")
+    result = fleet.apply_inventory(current_inventory, "--wait", "--skip-absent", check=False)
+    if result.returncode == 0:
+        fleet.run_ctl("wait", "--connected", check=False, timeout=5)
+    time.sleep(2)
+    delivered_count = count_delivered_frames(peer, guest)
+    return delivered_count != 50, (
+        f"apply exited {result.returncode}; {delivered_count} of 50 frames reached the guest on h1")
+
+
+run_test(test_recovery)
