@@ -22,3 +22,5 @@ probably because the worker lacked CPU time, which was not traced. Before, 2 of 
 **Cost:** A burst above the read rate that would have fitted into the socket's second half can now lose frames. A new message type, which 0.3.0 is not sent. Four system calls for each 1,024 packets received.
 
 **Tests:** `tests/regression/stress/k14-uplink-overflow-drops-other-tenant.py` and `SenderLimitsTest`.
+
+**Remains:** on a lightly loaded machine, 3 of 7 runs still lost 5 to 20 of the other tenant's 2,510 frames, with up to 9,613 socket drops. The flood's onset probably outruns the first limits.

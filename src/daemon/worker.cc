@@ -26,8 +26,6 @@ constexpr int kIdleIntervalCount = 8;
 /// This many batches cover the largest ring, so a guest that never pauses cannot delay a flush.
 constexpr uint32_t kFlushPollCount = 32768 / datapath::kBatchSize;
 constexpr Duration kFlushCheckInterval = 100us;
-/// How many frames for other hosts all ports together may add behind a stalled link.
-constexpr size_t kMaxQueuedFrameCount = 8192;
 /// While ports wait for a full link: how often to check whether it has stalled.
 constexpr Duration kStallCheckInterval = 1ms;
 /// Under overload: how long the uplink is read between two rounds of ports.
@@ -295,21 +293,14 @@ size_t Worker::poll_ports() {
   size_t frame_count = 0;
   protocol::Time start_time = polled_ports_.empty() ? round_time_ : now();
   port_scheduler_.run_round(polled_ports_, [&](PortSlot& slot) -> PortScheduler::Turn {
-    // A full link is backpressure for all ports. Once it stalls, only those that would fill the
-    // hold queues wait, so that local traffic continues.
-    if (!uplink_->is_congested()) {
-      slot.queued_frame_count = 0;
-    } else if (!uplink_->is_stalled()) {
-      return {.is_backlogged = slot.account.is_backlogged, .ends_round = true};
-    } else if (slot.is_bulk_sender ||
-               slot.queued_frame_count * ports_.size() >= kMaxQueuedFrameCount) {
-      return {.is_backlogged = slot.account.is_backlogged};
+    // A full link is backpressure for all ports. Once it stalls, only those that send to other
+    // hosts wait, so that local traffic continues.
+    if (uplink_->is_congested() && (!uplink_->is_stalled() || slot.has_sent_outbound_frames)) {
+      return {.is_backlogged = slot.account.is_backlogged, .ends_round = !uplink_->is_stalled()};
     }
     const uint64_t earlier_count = count_outbound_frames();
     const size_t port_count = engine_.poll_port(slot.id);
-    const uint64_t outbound_count = port_count == 0 ? 0 : count_outbound_frames() - earlier_count;
-    slot.is_bulk_sender = port_count >= datapath::kBatchSize && outbound_count != 0;
-    slot.queued_frame_count += outbound_count;
+    slot.has_sent_outbound_frames = port_count != 0 && count_outbound_frames() != earlier_count;
     if (port_count == 0) {
       slot.flush_polls_left = 0;
       return {};

@@ -85,10 +85,8 @@ class Worker final : private datapath::Clock, private datapath::EngineObserver {
     datapath::Engine::PortId id = 0;
     bool is_owner = false;
     uint32_t flush_polls_left = 0;
-    /// The last batch was full, and had frames for other hosts.
-    bool is_bulk_sender = false;
-    /// Its frames for other hosts since the uplink last had no queue.
-    uint64_t queued_frame_count = 0;
+    /// The last batch had frames for other hosts.
+    bool has_sent_outbound_frames = false;
     PortScheduler::Account account;
   };
 

@@ -21,6 +21,8 @@ constexpr double kReadRateShare = 0.75;
 constexpr double kDecayFactor = 0.875;
 /// A longer interval between two batches was a pause, which says nothing about the read rate.
 constexpr Duration kMaxBatchInterval = 4ms;
+/// A pause that can fill half of the queue at a rate that the worker keeps up with.
+constexpr Duration kMinPauseDuration = 50ms;
 constexpr size_t kMaxLimitsPerWindow = 64;
 constexpr Duration kLimitDuration = 1s;
 /// A limit grows by its initial rate in this time, so that a flood returns gradually.
@@ -89,12 +91,19 @@ void SenderLimits::count_frame(const InboundPacket& packet, uint32_t vni, const 
 void SenderLimits::finish_batch(size_t packet_count) {
   const Duration interval = context_.now - std::exchange(last_batch_time_, context_.now);
   measured_time_ += is_measuring_ ? std::min(interval, kMaxBatchInterval) : Duration{};
+  has_paused_in_window_ |= interval >= kMinPauseDuration;
   if ((window_packet_count_ += packet_count) < kWindowPacketCount) {
     return;
   }
   window_packet_count_ = 0;
   const double usage = uplink_.get_receive_queue_usage();
-  is_measuring_ = usage >= kLowWatermark;
+  if (std::exchange(has_paused_in_window_, false) && usage >= kHighWatermark) {
+    pause_backlog_token_ = uplink_.mark_backlog();
+  }
+  if (pause_backlog_token_ && uplink_.is_backlog_read(*pause_backlog_token_)) {
+    pause_backlog_token_.reset();
+  }
+  is_measuring_ = usage >= kLowWatermark && !pause_backlog_token_;
   if (!is_measuring_) {
     frame_counts_.clear();
     measured_time_ = {};

@@ -3,12 +3,14 @@
 // senders.
 //
 // It divides three quarters of its read rate among networks, and each network's share among its
-// sources (max-min fairness), and sends each source above its share a limit. A queue that shrinks,
-// as after a pause, is read faster than its sources send, so their limits cost them nothing.
+// sources (max-min fairness), and sends each source above its share a limit. The backlog of a
+// pause says nothing about the read rate, so nobody is limited until it has been read.
 #pragma once
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+
+#include <optional>
 
 #include "datapath/message_handler.h"
 #include "datapath/transmitter.h"
@@ -70,6 +72,8 @@ class SenderLimits final : private MessageHandler {
   absl::btree_map<uint32_t, absl::btree_map<SourceKey, double>> frame_counts_;
   protocol::Duration measured_time_{};
   protocol::Time last_batch_time_;
+  bool has_paused_in_window_ = false;
+  std::optional<uint64_t> pause_backlog_token_;
   protocol::Time last_sent_time_ = protocol::kDistantPast;
   /// Those that this worker obeys, by peer, VNI and MAC address.
   absl::flat_hash_map<std::tuple<wire::Ipv4Address, uint32_t, wire::MacAddress>, Limit> limits_;

@@ -78,6 +78,17 @@ TEST_F(SenderLimitsTest, AQueueBelowHalfLimitsNobody) {
   EXPECT_EQ(send_traffic(20, 4 * kFloodFramesPerMs), 1);
 }
 
+TEST_F(SenderLimitsTest, TheBacklogOfAPauseLimitsNobody) {
+  fleet.advance(100ms);
+  // No backlog counts as read meanwhile.
+  fleet.get_host(1).is_other_worker_stopped = true;
+  fill_receive_queue(0.6);
+  fleet.get_host(1).is_other_worker_stopped = false;
+  EXPECT_EQ(send_traffic(20, 4 * kFloodFramesPerMs), 1);
+  fill_receive_queue(0.6);
+  EXPECT_LT(send_traffic(20, 4 * kFloodFramesPerMs), 0.5);
+}
+
 TEST_F(SenderLimitsTest, ASourceBelowTheReadRateLosesNothing) {
   fill_receive_queue(0.9);
   EXPECT_EQ(send_traffic(100, kFloodFramesPerMs / 2), 1);

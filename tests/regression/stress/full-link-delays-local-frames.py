@@ -2,8 +2,9 @@
 """Frames between two VMs of one host must not wait for its full Ethernet link.
 
 The driver of h1's vhost-user uplink returns no buffers, while v1 sends to a VM on h2 and to the
-local v2. With --control, the driver keeps returning them.
+local v2. With --control, the driver keeps returning them. With --other-port, v4 sends to h2 instead.
 """
+import sys
 import time
 
 from stress_fleet import (IS_CONTROL, FrameStream, TapGuest, VhostGuest, make_mac, make_vm,
@@ -15,7 +16,8 @@ MAX_DELAY_MS = 250
 
 def test_full_link(fleet):
     fleet.start_control_plane()
-    vms = [make_vm(1, 1, "tenant"), make_vm(2, 1, "tenant"), make_vm(3, 2, "tenant")]
+    vms = [make_vm(1, 1, "tenant"), make_vm(2, 1, "tenant"), make_vm(3, 2, "tenant"),
+           make_vm(4, 1, "tenant")]
     fleet.apply_inventory(2, [{"name": "tenant", "vni": 1}], vms)
     path = fleet.directory / "uplink.sock"
     fleet.add_host(1, f'[uplink]\ntype = "vhost-user"\nsocket_paths = ["{path}"]\n'
@@ -26,9 +28,10 @@ def test_full_link(fleet):
         driver.receive_frames()
         time.sleep(0.005)
     sender = TapGuest(1)
+    remote_sender = TapGuest(4) if "--other-port" in sys.argv else sender
     with FrameStream(sender, TapGuest(2), 500) as stream:
         for sequence in range(200):
-            sender.send_frame(make_mac(3), sequence)
+            remote_sender.send_frame(make_mac(3), sequence)
             if IS_CONTROL:
                 driver.receive_frames()
             time.sleep(0.01)
