@@ -2,7 +2,8 @@
 """Frames between two VMs of one host must not wait for its full Ethernet link.
 
 The driver of h1's vhost-user uplink returns no buffers, while v1 sends to a VM on h2 and to the
-local v2. With --control, the driver keeps returning them. With --other-port, v4 sends to h2 instead.
+local v2. With --control, the driver keeps returning them.
+With --other-port, v4 sends to h2 instead.
 """
 import sys
 import time
