@@ -16,4 +16,6 @@ and the next round asks only for the halves that are missing. Every pair must st
 All four runs were **void** for P7: the four fabric threads ran up to 0.4 s late in the stage changes, and a frame needed 1.4 to 1.8 s of room. Release 0.2.0 is void on this
 machine too. The loss of 3 did not recur, so it is taken for an effect of 2, which is not proven.
 
+At 752646d, seeds 7201 to 7203 also reached `contracted` with no violation, and were void. They took longer, and needed 2.3 to 3.5 s of room. The cause of that rise is not traced.
+
 **Tests:** `test_large_fleet_is_checked_in_batches_that_survive_an_error` in `tests/control/test_contract.py`; `tests/regression/scale/thousand-local.sh` (Extended).

@@ -34,6 +34,7 @@ add_simulation_test(informed_old_host --seed 704203 --faults
 add_simulation_test(receipts_after_handover --seed 197 --faults filter)
 add_simulation_test(adopted_hosts --count 300 --share-kernel-port
   --faults stage,adopt,unmanage,filter,busy-filter,delay)
+add_simulation_test(open_stacked_faults --seed 7116177 --expect "P7 uncontained delay")
 add_simulation_test(epochs --count 300 --faults worker-change,mtu)
 add_simulation_test(determinism --count 40 --check-determinism)
 # An expected failure: journal/bugs/k27-brief-outage-loss.md.
