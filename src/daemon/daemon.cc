@@ -11,6 +11,7 @@
 #include "daemon/exit_status.h"
 #include "daemon/format_names.h"
 #include "daemon/handover_target.h"
+#include "daemon/released_names.h"
 #include "daemon/signals.h"
 
 namespace overlay::daemon {
@@ -155,6 +156,8 @@ HostResources Daemon::open_host() const {
   }
   auto record = std::make_shared<RecordFile>(config_.runtime_directory);
   record->take_ownership();
+  HostState state(config_.uplink.address, saved);
+  release_local_names(*record, state.get_tables(), config_.uplink.address);
   return {.lock = std::move(lock),
           .admin_listener = common::listen_unix(config_.runtime_directory / "admin.sock",
                                                 SOCK_SEQPACKET | SOCK_NONBLOCK),
@@ -163,7 +166,7 @@ HostResources Daemon::open_host() const {
               common::listen_unix(config_.runtime_directory / "events.sock",
                                   SOCK_STREAM | SOCK_NONBLOCK),
               config_.runtime_directory),
-          .state = {config_.uplink.address, saved},
+          .state = std::move(state),
           .record = std::move(record)};
 }
 

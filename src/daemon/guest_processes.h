@@ -16,6 +16,8 @@ namespace overlay::daemon {
 /// Any thread may call it.
 class GuestProcesses {
  public:
+  static constexpr uint64_t kForeignFlag = uint64_t{1} << 62;
+
   static bool is_foreign(uint64_t process_id) { return (process_id & kForeignFlag) != 0; }
   /// False for a foreign process.
   static bool has_local_process_ended(uint64_t process_id);
@@ -27,8 +29,6 @@ class GuestProcesses {
   std::set<uint64_t> take_ended_foreign_ids();
 
  private:
-  static constexpr uint64_t kForeignFlag = uint64_t{1} << 62;
-
   std::mutex mutex_;
   std::map<uint64_t, common::FileDescriptor> foreign_pidfds_;
 };

@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <set>
 
 #include "daemon/record_entries.h"
+#include "daemon/released_names.h"
 #include "daemon/state.pb.h"
 
 namespace overlay::daemon {
@@ -58,7 +60,9 @@ void PortSockets::add_socket(datapath::VmKey vm, Owner owner) {
 
 void PortSockets::remove_socket(datapath::VmKey vm) {
   const std::scoped_lock lock(mutex_);
-  ::unlink(get_path(owners_.extract(vm).mapped().vm_name).c_str());
+  const Owner owner = owners_.extract(vm).mapped();
+  ::unlink(get_path(owner.vm_name).c_str());
+  release_name(record_, {owner.vm_name, owner.network_name});
   std::erase_if(refusals_, [&](const auto& refusal) { return refusal.second.first == vm; });
   is_directory_current_ = false;
 }
@@ -78,9 +82,20 @@ void PortSockets::rename_sockets(const std::map<datapath::VmKey, std::string>& n
   for (const auto& [vm, name] : new_names) {
     std::filesystem::rename(get_temporary_path(vm), get_path(name), error);
     log_failure(get_path(name), error);
-    owners_.at(vm).vm_name = name;
+    Owner& owner = owners_.at(vm);
+    release_name(record_, {std::exchange(owner.vm_name, name), owner.network_name});
     is_directory_current_ = false;
   }
+}
+
+bool PortSockets::has_reached_vm(datapath::VmKey vm, uint64_t process_id) const {
+  return std::ranges::any_of(
+      record_.list_entries(RecordKind::kSocketGuest), [&](const auto& entry) {
+        const SocketGuest guest =
+            entry.first.third == process_id ? parse_guest(entry.second) : SocketGuest();
+        return guest.vni() == vm.vni && guest.mac() == vm.mac &&
+               guest.network_name() == owners_.at(vm).network_name;
+      });
 }
 
 bool PortSockets::is_reserved_for_other_process(datapath::VmKey vm, uint64_t process_id) const {
@@ -98,12 +113,14 @@ bool PortSockets::is_reserved_for_other_process(datapath::VmKey vm, uint64_t pro
   return has_earlier_name;
 }
 
-bool PortSockets::admit_process(datapath::VmKey vm, int connection) {
+bool PortSockets::admit_process(datapath::VmKey vm, int connection, int memory_file) {
   const uint64_t process_id = processes_.identify_peer(connection);
-  if (process_id == 0) {
-    return true;
-  }
   const std::scoped_lock lock(mutex_);
+  return memory_file >= 0 ? admit_memory(vm, process_id, memory_file)
+                          : process_id == 0 || admit_connection(vm, process_id);
+}
+
+bool PortSockets::admit_connection(datapath::VmKey vm, uint64_t process_id) {
   const Owner& owner = owners_.at(vm);
   const protocol::RecordKey key =
       make_name_key(RecordKind::kSocketGuest, owner.vm_name, process_id);
@@ -124,13 +141,47 @@ bool PortSockets::admit_process(datapath::VmKey vm, int connection) {
     return false;
   }
   refusals_.erase(key);
+  if (find_releases(record_, {owner.vm_name, owner.network_name}).empty() ||
+      has_reached_vm(vm, process_id)) {
+    record_guest(vm, owner, process_id);
+  }
+  return true;
+}
+
+bool PortSockets::admit_memory(datapath::VmKey vm, uint64_t process_id, int memory_file) {
+  const Owner& owner = owners_.at(vm);
+  const protocol::RecordKey key =
+      make_name_key(RecordKind::kSocketGuest, owner.vm_name, process_id);
+  if (has_reached_vm(vm, process_id)) {
+    return true;
+  }
+  for (const SocketGuest& release : find_releases(record_, {owner.vm_name, owner.network_name})) {
+    if (is_file_older_than_release(memory_file, release)) {
+      refusals_[key] = {vm, fmt::format("the port of VM '{}' refuses a guest whose memory file "
+                                        "dates from when that name belonged to network '{}'; "
+                                        "restart that guest with a new file",
+                                        owner.vm_name, release.network_name())};
+      // Its next connection is refused before the first request.
+      record_guest({}, {owner.vm_name, release.network_name()}, process_id);
+      return false;
+    }
+  }
+  refusals_.erase(key);
+  record_guest(vm, owner, process_id);
+  return true;
+}
+
+void PortSockets::record_guest(datapath::VmKey vm, const Owner& owner, uint64_t process_id) {
+  if (process_id == 0) {
+    return;
+  }
   SocketGuest guest;
   guest.set_vm_name(owner.vm_name);
   guest.set_network_name(owner.network_name);
   guest.set_vni(vm.vni);
   guest.set_mac(vm.mac);
-  record_.put_entry(key, guest.SerializeAsString());
-  return true;
+  record_.put_entry(make_name_key(RecordKind::kSocketGuest, owner.vm_name, process_id),
+                    guest.SerializeAsString());
 }
 
 std::string PortSockets::check_processes() {
@@ -158,9 +209,12 @@ void PortSockets::update_directory() {
   remove_links();
   is_directory_current_ = true;
   std::set<std::filesystem::path> socket_paths;
+  std::set<SocketName> current_names;
   for (const auto& [vm, owner] : owners_) {
     socket_paths.insert(get_path(owner.vm_name));
+    current_names.emplace(owner.vm_name, owner.network_name);
   }
+  update_released_names(record_, current_names);
   std::map<std::filesystem::path, std::filesystem::path> link_targets;
   for (const auto& [key, value] : record_.list_entries(RecordKind::kSocketGuest)) {
     const SocketGuest guest = parse_guest(value);

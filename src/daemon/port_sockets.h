@@ -4,6 +4,7 @@
 // it runs. So the runtime record keeps the VM that each process has reached through each name.
 // While that process lives, the name leads it to no other network, and it follows a renamed VM as a
 // link. A process outside this PID namespace gets no link, because its end may go unnoticed.
+// released_names.h covers the guests that the record does not know.
 #pragma once
 
 #include <filesystem>
@@ -39,7 +40,8 @@ class PortSockets {
   void rename_sockets(const std::map<datapath::VmKey, std::string>& new_names);
 
   /// False if the peer of `connection` is the guest of another VM that had the name of `vm`.
-  bool admit_process(datapath::VmKey vm, int connection);
+  /// The other arguments are those of io::PeerFilter.
+  bool admit_process(datapath::VmKey vm, int connection, int memory_file);
   /// Forgets the processes that have ended. Returns why a process is being refused, or nothing.
   std::string check_processes();
   /// Creates the links of renamed VMs, and removes every other socket and link.
@@ -49,6 +51,11 @@ class PortSockets {
   /// While a guest runs under an earlier name of `vm`, any other process may have come through that
   /// name and mean its next VM. Refused, it connects again by its path.
   bool is_reserved_for_other_process(datapath::VmKey vm, uint64_t process_id) const;
+  /// These need `mutex_`.
+  bool admit_connection(datapath::VmKey vm, uint64_t process_id);
+  bool admit_memory(datapath::VmKey vm, uint64_t process_id, int memory_file);
+  bool has_reached_vm(datapath::VmKey vm, uint64_t process_id) const;
+  void record_guest(datapath::VmKey vm, const Owner& owner, uint64_t process_id);
 
   const std::filesystem::path directory_;
   protocol::RuntimeRecord& record_;

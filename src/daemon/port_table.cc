@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "bridge/device_identity.h"
+#include "daemon/local_vms.h"
 #include "daemon/record_entries.h"
 
 namespace overlay::daemon {
@@ -24,11 +25,6 @@ bool has_same_device(const schema::Vm& left, const schema::Vm& right) {
   }
 }
 
-std::string get_network_name(const TableSet& tables, const schema::Vm& vm) {
-  const auto network = tables.get_networks().find(vm.vni());
-  return network == tables.get_networks().end() ? "" : network->second.name();
-}
-
 /// A vhost-user port keeps its connection when its VM is renamed.
 bool can_keep_port(const PortTable::Entry& entry, const schema::Vm& vm, const TableSet& tables) {
   return entry.network_name == get_network_name(tables, vm) &&
@@ -44,13 +40,13 @@ bridge::TapOwner PortTable::get_tap_owner(const schema::Vm& vm,
 }
 
 io::PeerFilter PortTable::make_peer_filter(datapath::VmKey vm) {
-  return [this, vm](int connection) { return sockets_.admit_process(vm, connection); };
+  return [this, vm](int connection, int memory_file) {
+    return sockets_.admit_process(vm, connection, memory_file);
+  };
 }
 
 bool PortTable::is_local(const schema::Vm& vm) const {
-  const wire::Ipv4Address address = config_.uplink.address;
-  return vm.host_address() == address || vm.next_host_address() == address ||
-         vm.previous_host_address() == address;
+  return has_port_on_host(vm, config_.uplink.address);
 }
 
 std::string PortTable::check_ports() {

@@ -93,8 +93,8 @@ void Backend::watch_socket() {
       [this] { session_ ? serve_message() : accept_connection(); });
 }
 
-bool Backend::admit_connection(int connection) const {
-  return !admit_peer_ || admit_peer_(connection);
+bool Backend::admit_connection(int connection, int memory_file) const {
+  return !admit_peer_ || admit_peer_(connection, memory_file);
 }
 
 void Backend::accept_connection() {
@@ -116,7 +116,12 @@ void Backend::serve_message() {
     if (result == Session::ReadResult::kClosed) {
       end_session();
     } else if (result == Session::ReadResult::kComplete) {
+      const bool had_memory = session_->get_memory().get_first_file() >= 0;
       session_->handle_message();
+      if (const int file = session_->get_memory().get_first_file();
+          !had_memory && file >= 0 && !admit_connection(session_->get_connection(), file)) {
+        end_session();
+      }
     }
   });
   if (transmit_queue_) {

@@ -65,7 +65,7 @@ class Backend final : public Link {
 
  private:
   void watch_socket();
-  bool admit_connection(int connection) const;
+  bool admit_connection(int connection, int memory_file = -1) const;
   void accept_connection();
   void serve_message();
   /// Runs `change` without the queues and rebuilds them. If either throws, the session ends.

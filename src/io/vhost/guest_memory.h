@@ -29,6 +29,8 @@ class GuestMemory {
   void clear_regions() { regions_.clear(); }
   void set_log(const LogDescription& description, common::FileDescriptor file);
 
+  /// The descriptor of the first region, or -1.
+  int get_first_file() const { return regions_.empty() ? -1 : regions_[0].file->get_file().get(); }
   /// The region that contains `guest_address`, or an empty range.
   AddressRange find_range(uint64_t guest_address) const;
   /// Null unless one region contains the whole buffer.

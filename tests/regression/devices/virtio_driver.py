@@ -25,8 +25,9 @@ RECEIVE_QUEUE, TRANSMIT_QUEUE = 0, 1
 
 
 class VirtioDriver:
-    def __init__(self, socket_path, receive_buffer_size=BUFFER_SIZE, memory_size=2 * QUEUE_SIZE):
-        self.memory_descriptor = os.memfd_create("guest")
+    def __init__(self, socket_path, receive_buffer_size=BUFFER_SIZE, memory_size=2 * QUEUE_SIZE,
+                 memory_descriptor=None):
+        self.memory_descriptor = memory_descriptor or os.memfd_create("guest")
         os.ftruncate(self.memory_descriptor, memory_size)
         self.memory = mmap.mmap(self.memory_descriptor, memory_size)
         self._words = memoryview(self.memory).cast("H")
