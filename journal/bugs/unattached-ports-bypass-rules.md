@@ -1,6 +1,6 @@
 # Guests on two ports without the classifier reach each other without rules
 
-Status: fixed, except for one frame. Severity 1. The rest of [known-k11-new-port-hears-floods](known-k11-new-port-hears-floods.md) and
+Status: fixed. Severity 1. The rest of [known-k11-new-port-hears-floods](known-k11-new-port-hears-floods.md) and
 [recreated-bridge-drops-rules](recreated-bridge-drops-rules.md), found by the models that fixed those.
 
 **Trigger:** Two ports join an adopted bridge while overlayd is down. Or two guests with neither libvirt's port address nor their `interface` name are on a new bridge without a VXLAN device.
@@ -14,8 +14,7 @@ attached port, which any flood on an adopted bridge shows.
 **Rejected:** `meta ibrname` matches the bridge itself, but needs `CONFIG_NFT_BRIDGE_META`, which the test machines' kernel lacks. Blocking every unknown port would
 cut off the new containers of unrelated bridges while overlayd is down.
 
-**What remains:** A bridge floods to its newest ports first. So one flood from an address that overlayd did not know can reach another new port, if neither has sent or been sent
-a flood before. On a bridge that nothing ties to a network, frames from other addresses than a VM's `mac` pass.
+**What remained:** [first-flood-between-new-ports](first-flood-between-new-ports.md) and [untied-bridge-passes-other-sources](untied-bridge-passes-other-sources.md).
 
 **Cost:** Two set lookups for each frame of an adopted bridge instead of one, and six on other bridges; not measured. A guest of another owner is cut off on a host-only bridge if it has an adopted VM's `mac`.
 

@@ -101,15 +101,15 @@ bool has_only_local_ports(const VxlanNetwork& bridge) {
          });
 }
 
-/// The ports of each bridge without the classifier on which an adopted VM's address is no sign of
-/// that VM: tenants reuse addresses, and a firewall bridge lies between a guest and its port.
-std::set<int> list_exempt_ports(std::span<const Link> links,
-                                std::span<const VxlanNetwork> vxlan_networks) {
+/// Adds the ports of each bridge without the classifier. They are exempt if an adopted VM's address
+/// is no sign of that VM there: tenants reuse addresses, and a firewall bridge lies between a guest
+/// and its port.
+void add_other_ports(std::span<const Link> links, std::span<const VxlanNetwork> vxlan_networks,
+                     io::BridgePortFilter::Contents& contents) {
   const auto leads_to_other_network = [&](const Link& port) {
     const Link* peer = port.kind == "veth" ? find_link(links, port.parent_ifindex) : nullptr;
     return has_tap_mark(port) || (peer != nullptr && peer->master_ifindex != 0);
   };
-  std::set<int> ifindexes;
   for (const Link& link : links) {
     if (link.kind != "bridge" || std::ranges::any_of(vxlan_networks, [&](const auto& network) {
           return network.bridge.ifindex == link.ifindex;
@@ -117,14 +117,19 @@ std::set<int> list_exempt_ports(std::span<const Link> links,
       continue;
     }
     const VxlanNetwork bridge = read_bridge(link, 0, links);
-    if (!has_only_local_ports(bridge) ||
-        std::ranges::any_of(bridge.guest_ports, leads_to_other_network)) {
-      for (const Link& port : bridge.guest_ports) {
-        ifindexes.insert(port.ifindex);
+    const bool is_exempt = !has_only_local_ports(bridge) ||
+                           std::ranges::any_of(bridge.guest_ports, leads_to_other_network);
+    for (const Link& port : bridge.guest_ports) {
+      if (is_exempt) {
+        contents.exempt_ifindexes.insert(port.ifindex);
+      }
+    }
+    for (const Link& port : links) {
+      if (port.master_ifindex == link.ifindex) {
+        contents.other_ifindexes.insert(port.ifindex);
       }
     }
   }
-  return ifindexes;
 }
 
 }  // namespace
@@ -230,15 +235,20 @@ void PortBinder::attach_ports(std::span<const VxlanNetwork> vxlan_networks,
     }
   }
   ifindexes.erase(0);
-  std::set<uint64_t> guest_macs;
+  io::BridgePortFilter::Contents contents = {.attached_ifindexes = std::move(ifindexes)};
+  add_other_ports(links, vxlan_networks, contents);
   for (const auto& [vni, network] : networks) {
+    const bool has_bridge = std::ranges::count(vxlan_networks, vni, &VxlanNetwork::vni) != 0;
     for (const auto& [mac, vm] : network.vms_by_mac) {
-      guest_macs.insert(mac);
+      contents.guest_macs.insert(mac);
+      if (!has_bridge) {
+        contents.further_macs.insert(vm.extra_macs.begin(), vm.extra_macs.end());
+      }
     }
   }
   try {
     if (steering_.get_owner() == kOwnerDaemon) {
-      filter_.write_table({ifindexes, list_exempt_ports(links, vxlan_networks), guest_macs});
+      filter_.write_table(contents);
     } else {
       filter_.remove_table();
     }

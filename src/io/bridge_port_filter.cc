@@ -22,10 +22,25 @@ constexpr const char* kAttachedSet = "ports";
 constexpr const char* kExemptSet = "exempt_ports";
 /// The rules fill it with the unattached ports of the attached ports' bridges.
 constexpr const char* kNewPortSet = "new_ports";
+/// The rules add the new ports of other bridges to it.
+constexpr const char* kOtherPortSet = "other_ports";
+/// The rules fill it with the unattached ports that have sent from an address in kGuestMacSet.
+constexpr const char* kGuestPortSet = "guest_ports";
 constexpr const char* kGuestMacSet = "guest_macs";
-constexpr const char* kChainName = "forward";
-/// NF_BR_FORWARD, whose header conflicts with the C library's.
-constexpr uint32_t kForwardHook = 2;
+constexpr const char* kFurtherMacSet = "further_macs";
+/// The destinations of the frames with which every IP stack announces itself.
+constexpr const char* kFloodMacSet = "flood_macs";
+constexpr uint64_t kBroadcastMac = 0xffffffffffff;
+constexpr uint64_t kMldReportMac = 0x333300000016;
+
+struct Chain {
+  const char* name;
+  uint32_t hook;
+};
+
+/// NF_BR_LOCAL_IN and NF_BR_FORWARD, whose header conflicts with the C library's.
+constexpr Chain kInputChain = {"input", 1};
+constexpr Chain kForwardChain = {"forward", 2};
 /// The types by which the nft program prints a key as an interface or as a MAC address.
 constexpr uint32_t kIfindexType = 20;
 constexpr uint32_t kMacType = 9;
@@ -82,7 +97,7 @@ void add_set_commands(std::vector<Message>& commands, const char* name, const st
   }
 }
 
-enum class Field : uint8_t { kInputPort, kOutputPort, kSourceMac };
+enum class Field : uint8_t { kInputPort, kOutputPort, kSourceMac, kDestinationMac };
 enum class Operation : uint8_t { kIsIn, kIsNotIn, kAddTo };
 
 struct SetExpression {
@@ -92,10 +107,11 @@ struct SetExpression {
 };
 
 void put_set_expression(nl_msg* message, const SetExpression& expression) {
-  if (expression.field == Field::kSourceMac) {
+  if (expression.field == Field::kSourceMac || expression.field == Field::kDestinationMac) {
     put_expression(message, "payload", [&] {
       put_number(message, NFTA_PAYLOAD_BASE, NFT_PAYLOAD_LL_HEADER);
-      put_number(message, NFTA_PAYLOAD_OFFSET, kMacSize);
+      put_number(message, NFTA_PAYLOAD_OFFSET,
+                 expression.field == Field::kSourceMac ? kMacSize : 0);
       put_number(message, NFTA_PAYLOAD_LEN, kMacSize);
       put_number(message, NFTA_PAYLOAD_DREG, NFT_REG_1);
     });
@@ -122,10 +138,10 @@ void put_set_expression(nl_msg* message, const SetExpression& expression) {
   }
 }
 
-void add_rule_command(std::vector<Message>& commands,
+void add_rule_command(std::vector<Message>& commands, const Chain& chain,
                       std::initializer_list<SetExpression> expressions, int verdict) {
   nl_msg* message = add_command(commands, NFT_MSG_NEWRULE, NLM_F_CREATE | NLM_F_APPEND);
-  ::nla_put_string(message, NFTA_RULE_CHAIN, kChainName);
+  ::nla_put_string(message, NFTA_RULE_CHAIN, chain.name);
   put_nested(message, NFTA_RULE_EXPRESSIONS, [&] {
     for (const SetExpression& expression : expressions) {
       put_set_expression(message, expression);
@@ -140,31 +156,65 @@ void add_rule_command(std::vector<Message>& commands,
   });
 }
 
-void add_chain_commands(std::vector<Message>& commands) {
+/// Creates the chain if it is missing, and removes its rules.
+void add_chain_commands(std::vector<Message>& commands, const Chain& chain) {
   nl_msg* message = add_command(commands, NFT_MSG_NEWCHAIN, NLM_F_CREATE);
-  ::nla_put_string(message, NFTA_CHAIN_NAME, kChainName);
+  ::nla_put_string(message, NFTA_CHAIN_NAME, chain.name);
   ::nla_put_string(message, NFTA_CHAIN_TYPE, "filter");
   put_nested(message, NFTA_CHAIN_HOOK, [&] {
-    put_number(message, NFTA_HOOK_HOOKNUM, kForwardHook);
+    put_number(message, NFTA_HOOK_HOOKNUM, chain.hook);
     put_number(message, NFTA_HOOK_PRIORITY, 0);
   });
-  ::nla_put_string(add_command(commands, NFT_MSG_DELRULE, 0), NFTA_RULE_CHAIN, kChainName);
+  ::nla_put_string(add_command(commands, NFT_MSG_DELRULE, 0), NFTA_RULE_CHAIN, chain.name);
+}
+
+void add_forward_chain_commands(std::vector<Message>& commands) {
+  add_chain_commands(commands, kForwardChain);
+  const auto add_rule = [&](std::initializer_list<SetExpression> expressions, int verdict) {
+    add_rule_command(commands, kForwardChain, expressions, verdict);
+  };
   using enum Field;
   using enum Operation;
   const SetExpression is_from_attached = {kInputPort, kIsIn, kAttachedSet};
   const SetExpression is_to_attached = {kOutputPort, kIsIn, kAttachedSet};
-  add_rule_command(commands, {is_to_attached, is_from_attached}, NF_ACCEPT);
-  // The classifier of the attached port drops this frame.
-  add_rule_command(commands, {is_to_attached, {kInputPort, kAddTo, kNewPortSet}}, NF_ACCEPT);
-  add_rule_command(commands, {is_from_attached, {kOutputPort, kAddTo, kNewPortSet}}, NFT_CONTINUE);
-  add_rule_command(commands, {{kOutputPort, kIsNotIn, kAttachedSet}, is_from_attached}, NF_DROP);
-  add_rule_command(commands, {{kInputPort, kIsIn, kNewPortSet}}, NF_DROP);
-  add_rule_command(commands, {{kOutputPort, kIsIn, kNewPortSet}}, NF_DROP);
-  add_rule_command(commands,
-                   {{kSourceMac, kIsIn, kGuestMacSet},
-                    {kInputPort, kIsNotIn, kExemptSet},
-                    {kOutputPort, kIsNotIn, kExemptSet}},
-                   NF_DROP);
+  add_rule({is_to_attached, is_from_attached}, NF_ACCEPT);
+  // The classifier of the attached port gives this frame to no guest.
+  add_rule({is_to_attached, {kInputPort, kAddTo, kNewPortSet}}, NF_ACCEPT);
+  add_rule({is_from_attached, {kOutputPort, kAddTo, kNewPortSet}}, NFT_CONTINUE);
+  add_rule({{kOutputPort, kIsNotIn, kAttachedSet}, is_from_attached}, NF_DROP);
+  add_rule({{kInputPort, kIsIn, kNewPortSet}}, NF_DROP);
+  add_rule({{kOutputPort, kIsIn, kNewPortSet}}, NF_DROP);
+
+  const SetExpression is_from_unexempt = {kInputPort, kIsNotIn, kExemptSet};
+  const SetExpression is_to_unexempt = {kOutputPort, kIsNotIn, kExemptSet};
+  const SetExpression is_from_guest_mac = {kSourceMac, kIsIn, kGuestMacSet};
+  add_rule({is_from_guest_mac, is_from_unexempt, {kInputPort, kAddTo, kGuestPortSet}},
+           NFT_CONTINUE);
+  for (const SetExpression& is_guest_frame : {is_from_guest_mac,
+                                              {kSourceMac, kIsIn, kFurtherMacSet},
+                                              {kInputPort, kIsIn, kGuestPortSet},
+                                              {kOutputPort, kIsIn, kGuestPortSet}}) {
+    add_rule({is_guest_frame, is_from_unexempt, is_to_unexempt}, NF_DROP);
+  }
+
+  add_rule({{kOutputPort, kIsIn, kOtherPortSet}, {kInputPort, kAddTo, kOtherPortSet}}, NF_ACCEPT);
+  add_rule({{kInputPort, kIsIn, kOtherPortSet}, {kOutputPort, kAddTo, kOtherPortSet}}, NF_ACCEPT);
+  add_rule({{kInputPort, kIsNotIn, kOtherPortSet}, {kOutputPort, kIsNotIn, kOtherPortSet}},
+           NF_DROP);
+}
+
+/// A bridge gives a frame to the host after it has flooded it. An attached port's copy has then put
+/// the sender into kNewPortSet.
+void add_input_chain_commands(std::vector<Message>& commands) {
+  add_chain_commands(commands, kInputChain);
+  using enum Field;
+  using enum Operation;
+  add_rule_command(commands, kInputChain,
+                   {{kDestinationMac, kIsIn, kFloodMacSet},
+                    {kInputPort, kIsNotIn, kAttachedSet},
+                    {kInputPort, kIsNotIn, kNewPortSet},
+                    {kInputPort, kAddTo, kOtherPortSet}},
+                   NFT_CONTINUE);
 }
 
 }  // namespace
@@ -187,7 +237,8 @@ bool BridgePortFilter::has_table() {
 }
 
 void BridgePortFilter::write_table(const Contents& contents) {
-  if (contents_ == contents && has_table()) {
+  const bool is_present = has_table();
+  if (contents_ == contents && is_present) {
     return;
   }
   std::vector<Message> commands;
@@ -195,8 +246,15 @@ void BridgePortFilter::write_table(const Contents& contents) {
   add_set_commands(commands, kAttachedSet, contents.attached_ifindexes);
   add_set_commands(commands, kExemptSet, contents.exempt_ifindexes);
   add_set_commands(commands, kNewPortSet, std::set<int>(), NFT_SET_EVAL);
+  add_set_commands(commands, kOtherPortSet, contents.other_ifindexes, NFT_SET_EVAL);
+  if (!contents_ || contents_->guest_macs != contents.guest_macs || !is_present) {
+    add_set_commands(commands, kGuestPortSet, std::set<int>(), NFT_SET_EVAL);
+  }
   add_set_commands(commands, kGuestMacSet, contents.guest_macs);
-  add_chain_commands(commands);
+  add_set_commands(commands, kFurtherMacSet, contents.further_macs);
+  add_set_commands(commands, kFloodMacSet, std::set{kBroadcastMac, kMldReportMac});
+  add_forward_chain_commands(commands);
+  add_input_chain_commands(commands);
   const int result = run_transaction(get_socket(), commands);
   if (result < 0) {
     socket_.reset();

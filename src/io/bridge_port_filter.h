@@ -1,9 +1,9 @@
 // The nftables table `bridge overlayd`. It stays without a process, so a port gets no tenant frame
 // before overlayd has attached its classifier.
 //
-// A rule cannot match a port's bridge without CONFIG_NFT_BRIDGE_META. So the table drops a frame
-// for an unattached port if it is from a VM's address, or if a bridge has forwarded between either
-// of its ports and an attached one.
+// A rule cannot match a port's bridge without CONFIG_NFT_BRIDGE_META. So two unattached ports
+// exchange frames only if one is known to be on another bridge: overlayd has listed it, it has
+// exchanged a frame with such a port, or a complete flood from it has reached no attached port.
 #pragma once
 
 #include <cstdint>
@@ -19,9 +19,14 @@ class BridgePortFilter {
  public:
   struct Contents {
     std::set<int> attached_ifindexes;
-    /// Ports of other bridges that may forward frames from `guest_macs`.
+    /// The ports of the bridges without the classifier.
+    std::set<int> other_ifindexes;
+    /// Those of them that may forward frames from `guest_macs` and `further_macs`.
     std::set<int> exempt_ifindexes;
+    /// A frame from one of these blocks its port.
     std::set<uint64_t> guest_macs;
+    /// Only the frames from these are dropped, because other owners' guests use them too.
+    std::set<uint64_t> further_macs;
 
     bool operator==(const Contents&) const = default;
   };
