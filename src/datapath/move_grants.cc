@@ -1,6 +1,7 @@
 #include "datapath/move_grants.h"
 
 #include "protocol/route.h"
+#include "protocol/safeguard.h"
 
 namespace overlay::datapath {
 namespace {
@@ -23,7 +24,7 @@ bool is_obsolete(const wire::Grant& grant, const Vm* destination, const Vm* sour
     return destination->placement.is_settled();
   }
   // A stopped VM changes hosts without a grant.
-  return source->placement.is_settled() &&
+  return source->placement.is_settled() && is_enabled(protocol::Safeguard::kGrantPruning) &&
          (get_owned_lanes(grant, source->host) | get_owned_lanes(grant, 0)) != wire::kAllLanes;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/safeguard.h"
 #include "wire/directed_copy.h"
 
 namespace overlay::datapath {
@@ -70,7 +71,8 @@ void Moves::on_placement_changing(Vm& vm, const protocol::Placement& placement) 
   // that wait for its old host would repeat them, even if those VMs have left since.
   const bool has_shared_copies =
       vm.host != 0 && vm.host != new_host && placement.get_current().is_settled &&
-      has_had_member(*vm.network, new_host, moves_.engine.now - kMaxHoldTime);
+      has_had_member(*vm.network, new_host, moves_.engine.now - kMaxHoldTime) &&
+      is_enabled(protocol::Safeguard::kColdBroadcastDiscard);
   if (vm.host != 0 && vm.host != new_host) {
     vm.network->departure_times[vm.host] = moves_.engine.now;
     if (has_new_route) {

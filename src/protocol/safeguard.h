@@ -26,6 +26,10 @@ enum class Safeguard : uint8_t {
   kRouteDrain,
   kSourceDrain,
   kPullBeforeGrant,
+  kColdBroadcastDiscard,
+  kGrantPruning,
+  kAdditionEpoch,
+  kRenameKeepsPlacement,
 };
 
 #ifdef OVERLAY_SIMULATION

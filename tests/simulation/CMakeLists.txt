@@ -20,6 +20,8 @@ endfunction()
 
 add_simulation_test(seeds --count 800)
 add_simulation_test(moves --count 600 --faults stage,move,stall,delay,mtu)
+add_simulation_test(edits --count 300
+  --faults move,cold-move,remove,re-add,rename,controller-lag,controller-loss,delay,kill,handover)
 add_simulation_test(filters --count 400 --faults stage,filter,busy-filter,delay,kill,pause,partition)
 add_simulation_test(paths --count 400
   --faults stage,black-hole,slow-port,mtu,delay,worker-change,handover)
@@ -70,3 +72,6 @@ add_safeguard_test(witness-check "P6" --faults move,stale-disk)
 foreach(safeguard route-drain source-drain pull-before-grant)
   add_safeguard_test(${safeguard} "P6 lost in a move" --faults move,delay)
 endforeach()
+add_safeguard_test(cold-broadcast-discard "P6 duplicated" --faults cold-move,controller-lag)
+add_safeguard_test(grant-pruning "P6 lost" --faults move,cold-move)
+add_safeguard_test(rename-keeps-placement "P6 lost" --faults move,rename,delay)

@@ -103,7 +103,14 @@ schema::Vm Controller::get_vm(int vm) const {
   return tables_.get_vms().at({world_.fleet.get_vni(vm), world_.fleet.vms[vm].mac});
 }
 
+bool Controller::is_listed(int vm) const {
+  return tables_.get_vms().contains({world_.fleet.get_vni(vm), world_.fleet.vms[vm].mac});
+}
+
 void Controller::publish_tags(int vm) {
+  if (!is_listed(vm)) {
+    return;
+  }
   schema::Vm entry = get_vm(vm);
   set_tags(entry, world_.fleet.vms[vm]);
   publish_vm(entry);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <set>
 
 #include "daemon/table_set.h"
 #include "protocol/rollout.h"
@@ -12,6 +13,15 @@
 namespace overlay::simulation {
 
 struct World;
+
+enum class VmEdit : uint8_t {
+  kColdMove,
+  /// The guest stops, and the VM is later added on another host or the same one.
+  kRemoval,
+  /// The VM is removed and added again while its guest runs.
+  kReaddition,
+  kRename,
+};
 
 class Controller {
  public:
@@ -29,8 +39,11 @@ class Controller {
   /// Refused while the VM is moving, or while its new host or, unless `is_forced`, its old one is
   /// absent. If `is_cancelled`, the guest stays.
   void start_move(int vm, int new_host, bool is_forced, bool is_cancelled);
-  /// True until every VM has settled.
-  bool is_moving() const { return !moves_.empty(); }
+  /// Does nothing while the guest is stopped or migrates, or the VM is removed. A stopped guest
+  /// starts on `new_host` once that has saved the edit, as with `--wait --skip-absent`.
+  void edit_vm(VmEdit edit, int vm, int new_host);
+  /// True until every VM has settled and its guest runs.
+  bool is_moving() const { return !moves_.empty() || !edited_vms_.empty(); }
 
   // Faults.
 
@@ -73,9 +86,15 @@ class Controller {
   schema::WitnessList make_witness_list(uint64_t revision) const;
   schema::Host describe_host(int host) const;
   schema::Vm get_vm(int vm) const;
+  bool is_listed(int vm) const;
   void publish_vm(const schema::Vm& vm);
   void publish_update(schema::TableUpdate update);
   void poll_move(int vm);
+  void remove_vm(int vm);
+  /// Publishes `entry`, which has its only port on `host`, and ends any live move of `vm`.
+  void publish_relocation(int vm, const schema::Vm& entry, int host);
+  /// Ends the edit of `vm` once `host` has saved `revision`.
+  void poll_edit(int vm, int host, uint64_t revision);
   /// Returns true once the hosts that `vm move --wait` waits for have applied the move.
   bool is_armed(const Move& move) const;
 
@@ -85,6 +104,8 @@ class Controller {
   std::array<Stream, kMaxHostCount> streams_;
   /// By VM.
   std::map<int, Move> moves_;
+  /// The VMs with an unfinished edit.
+  std::set<int> edited_vms_;
 };
 
 }  // namespace overlay::simulation

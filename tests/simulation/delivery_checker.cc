@@ -177,11 +177,18 @@ void DeliveryChecker::on_guest_received(int vm, wire::Bytes bytes) {
   if (!part) {
     scheduler.fail("P6 corrupted", "frame {} reached vm{} with other contents", id, vm);
   }
+  const ptrdiff_t run = world_.history.get_run(vm, scheduler.now());
+  if (copy->run != run) {
+    *copy = {.vm = vm, .run = run};
+  }
   if (copy->delivered_at) {
     scheduler.fail("P6 duplicated", "frame {} of flow {} reached vm{} twice", id, frame.flow, vm);
   }
   const std::pair position(id, part->offset);
-  const auto [last, is_first] = last_received_.try_emplace({frame.flow, vm}, position);
+  const ptrdiff_t source_run =
+      world_.history.get_run(world_.fleet.flows[frame.flow].source_vm, frame.sent_at);
+  const auto [last, is_first] =
+      last_received_.try_emplace({frame.flow, vm, source_run, run}, position);
   if (!is_first && position <= last->second &&
       (id == last->second.first || !is_older_than_guest(id, vm))) {
     scheduler.fail("P3 reordered", "frame {} of flow {} reached vm{} after frame {}", id,

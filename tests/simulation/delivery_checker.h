@@ -44,8 +44,8 @@ class DeliveryChecker {
 
   World& world_;
   std::vector<FrameRecord> frames_;
-  /// The last (frame ID, fragment offset), by (flow, receiving VM).
-  std::map<std::pair<int, int>, std::pair<FrameId, size_t>> last_received_;
+  /// The last (frame ID, fragment offset), by (flow, receiving VM, source's run, receiver's run).
+  std::map<std::tuple<int, int, ptrdiff_t, ptrdiff_t>, std::pair<FrameId, size_t>> last_received_;
   /// When each host last read a frame that had outlived protocol::kMaxPacketLifetime in transit.
   std::array<std::optional<Instant>, kMaxHostCount> expired_frame_times_;
 };

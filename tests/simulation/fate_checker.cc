@@ -1,5 +1,7 @@
 #include "tests/simulation/fate_checker.h"
 
+#include <ranges>
+
 #include "tests/simulation/fault_log.h"
 #include "tests/simulation/world.h"
 
@@ -15,7 +17,7 @@ class FateChecker {
 
   void check_loss(size_t id) const {
     const FrameRecord& frame = frames_[id];
-    if (frame.visits.empty()) {
+    if (frame.visits.empty() && !overlaps_edit(frame, world_.fleet.flows[frame.flow].source_vm)) {
       world_.scheduler.fail("P6 lost", "no host took frame {} of flow {}", id, frame.flow);
     }
     auto& statistics = world_.scheduler.statistics;
@@ -24,6 +26,8 @@ class FateChecker {
       is_missing |= !copy.delivered_at;
       if (copy.delivered_at || frame.signalled_at) {
         ++statistics[copy.delivered_at ? "frames delivered" : "frames refused as too big"];
+      } else if (overlaps_edit(frame, copy.vm)) {
+        ++statistics["excused: edit of its VM"];
       } else if (const Cause cause = find_loss_cause(frame, copy.vm)) {
         ++statistics[*cause];
       } else if (frame.size_loss) {
@@ -40,7 +44,7 @@ class FateChecker {
     }
     // Only a crash of the receiver can destroy the proof that a frame arrived.
     const auto has_lost_proof = [&](int vm) {
-      return find_signal_loss_cause(frame, vm).has_value();
+      return overlaps_edit(frame, vm) || find_signal_loss_cause(frame, vm).has_value();
     };
     const auto may_be_lost = [&](int vm) {
       return find_loss_cause(frame, vm).has_value() || has_lost_proof(vm);
@@ -55,6 +59,9 @@ class FateChecker {
   void check_delay(size_t id) {
     const FrameRecord& frame = frames_[id];
     for (const FrameRecord::Copy& copy : frame.copies) {
+      if (overlaps_edit(frame, copy.vm)) {
+        continue;
+      }
       if (copy.delivered_at && !is_delivered_instead_of_signal(frame, copy)) {
         rule::Copy delivered = make_copy(frame, copy.vm);
         delivered.has_working_path = has_working_path(frame);
@@ -65,8 +72,8 @@ class FateChecker {
     previous_frames_[frame.flow] = &frame;
     // Any one receiver's way may have caused the signal.
     const auto is_on_time = [&](const FrameRecord::Copy& copy) {
-      return rule::get_lateness(log_, make_signal(frame, copy.vm), frame.signalled_at->count()) <=
-             0;
+      return overlaps_edit(frame, copy.vm) || rule::get_lateness(log_, make_signal(frame, copy.vm),
+                                                                 frame.signalled_at->count()) <= 0;
     };
     if (frame.signalled_at && !frame.copies.empty() &&
         std::ranges::none_of(frame.copies, is_on_time)) {
@@ -80,6 +87,35 @@ class FateChecker {
     return {static_cast<uint32_t>(world_.fleet.flows[frame.flow].source_vm),
             static_cast<uint32_t>(vm),
             {frame.sent_at.count(), frame.sent_at.count()}};
+  }
+
+  /// True if an edit of the source or of `vm` began before the copy was due, and had not finished
+  /// on the two VMs' hosts when it was sent. Other hosts and other VMs' edits excuse nothing.
+  bool overlaps_edit(const FrameRecord& frame, int vm) const {
+    const History& history = world_.history;
+    const int source_vm = world_.fleet.flows[frame.flow].source_vm;
+    const auto is_outdated = [&](int host, uint64_t revision) {
+      const auto is_located = [&](int end_vm) {
+        return history.placements[end_vm][host].is_located.has_value(frame.sent_at, frame.sent_at,
+                                                                     true);
+      };
+      return (is_located(source_vm) || is_located(vm)) &&
+             history.hosts[host].table_revision.has_period(
+                 frame.sent_at, frame.sent_at + Duration(rule::kHoldTimeout),
+                 [&](uint64_t applied, Duration) { return applied < revision; });
+    };
+    const auto overlaps = [&](const EditHistory& edit) {
+      if (frame.sent_at < edit.started_at) {
+        return rule::get_lateness(log_,
+                                  frame.size_loss ? make_signal(frame, vm) : make_copy(frame, vm),
+                                  edit.started_at.count()) <= 0;
+      }
+      return frame.sent_at <= edit.finished_at ||
+             std::ranges::any_of(std::views::iota(0, world_.fleet.get_host_count()),
+                                 [&](int host) { return is_outdated(host, edit.revision); });
+    };
+    return std::ranges::any_of(history.edits[source_vm], overlaps) ||
+           std::ranges::any_of(history.edits[vm], overlaps);
   }
 
   /// The clock of a signal starts when a path drops the frame.

@@ -464,6 +464,16 @@ void move_vm(World& world) {
   }
 }
 
+template <VmEdit kEdit>
+void edit_vm(World& world) {
+  const FlowSpec& flow = draw_flow(world);
+  const int vm = world.scheduler.random.draw_choice({flow.source_vm, flow.destination_vm});
+  if (!has_unmanaged_host(world)) {
+    const int edited_vm = vm == kBroadcast ? draw_vm(world) : vm;
+    world.controller.edit_vm(kEdit, edited_vm, draw_host(world));
+  }
+}
+
 void change_tags(World& world) {
   const int vm = draw_vm(world);
   auto& tag_history = world.fleet.vms[vm].tag_history;
@@ -553,6 +563,10 @@ constexpr Fault kFaults[] = {
     {"stall", stall_guest},
     {"move", move_vm},
     {"tags", change_tags},
+    {"cold-move", edit_vm<VmEdit::kColdMove>, false},
+    {"remove", edit_vm<VmEdit::kRemoval>, false},
+    {"re-add", edit_vm<VmEdit::kReaddition>, false},
+    {"rename", edit_vm<VmEdit::kRename>, false},
 };
 
 }  // namespace

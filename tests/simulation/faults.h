@@ -14,6 +14,8 @@ inline constexpr Duration kMaxFaultDuration = 12s;
 struct Fault {
   std::string_view name;
   void (*inject)(World& world);
+  /// If false, only --faults selects it, so it does not change the schedules of other seeds.
+  bool is_default = true;
 };
 
 std::span<const Fault> get_faults();

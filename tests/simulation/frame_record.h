@@ -16,6 +16,8 @@ struct FrameRecord {
     int vm;
     size_t received_size = 0;
     std::optional<Instant> delivered_at = std::nullopt;
+    /// The run of the guest that has received `received_size` bytes.
+    ptrdiff_t run = 0;
   };
   /// A path dropped the frame for its size.
   struct SizeLoss {

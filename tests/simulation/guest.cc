@@ -31,11 +31,18 @@ void Guest::set_host(int host) {
 void Guest::migrate(int host) {
   Scheduler& scheduler = world_.scheduler;
   const Duration delay = scheduler.random.draw_duration(100us, 20ms);
+  is_migrating_ = true;
   scheduler.run_after(delay, [this] { set_host(kNoHost); });
   scheduler.run_after(delay + scheduler.random.draw_duration(10us, 300ms), [this, host] {
+    is_migrating_ = false;
     set_host(host);
     world_.start_bursts(host);
   });
+}
+
+void Guest::stop_run() {
+  transmit_queue.clear();
+  set_host(kNoHost);
 }
 
 bool Guest::is_stalled() const { return world_.history.is_guest_stalled[vm_].get_value(); }

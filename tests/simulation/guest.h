@@ -18,6 +18,10 @@ class Guest {
   int get_host() const;
   /// Stops the guest shortly, and starts it on `host` after some downtime.
   void migrate(int host);
+  bool is_migrating() const { return is_migrating_; }
+  /// Shuts the guest down, which discards `transmit_queue`.
+  void stop_run();
+  void set_host(int host);
   bool is_stalled() const;
   /// Stops accepting frames for `duration`.
   void stall(Duration duration);
@@ -32,11 +36,11 @@ class Guest {
   std::deque<Buffer> transmit_queue;
 
  private:
-  void set_host(int host);
   size_t draw_packet_size(int flow);
 
   World& world_;
   int vm_;
+  bool is_migrating_ = false;
 };
 
 /// One host's port for a VM.

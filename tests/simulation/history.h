@@ -68,6 +68,8 @@ struct HostHistory {
   Timeline<bool> is_paused;
   /// The controller has marked it unmanaged again.
   Timeline<bool> is_handed_back;
+  /// Of its process's tables.
+  Timeline<uint64_t> table_revision;
   std::vector<Instant> handover_times;
   Instant last_reboot_time = kLongAgo;
 };
@@ -95,15 +97,35 @@ struct PlacementHistory {
   Timeline<bool> is_located;
 };
 
+/// A cold move, or a removal with the following addition.
+struct EditHistory {
+  Instant started_at;
+  /// Order holds within one run of a guest. An edit begins another if it stops the guest or ends
+  /// a live move.
+  bool starts_run;
+  /// The first whose tables have the VM's new location.
+  uint64_t revision = 0;
+  /// The VM's host has saved `revision`, and the guest runs.
+  Instant finished_at = kEndOfTime;
+};
+
 struct History {
   explicit History(const Fleet& fleet)
       : guest_host(fleet.vms.size()),
         is_guest_stalled(fleet.vms.size()),
         has_moved(fleet.vms.size()),
-        placements(fleet.vms.size()) {
+        placements(fleet.vms.size()),
+        edits(fleet.vms.size()) {
     for (size_t vm = 0; vm < fleet.vms.size(); ++vm) {
       placements[vm][fleet.vms[vm].initial_host].is_located = Timeline<bool>(true);
     }
+  }
+
+  /// The index of the run of `vm` at `time`.
+  ptrdiff_t get_run(int vm, Instant time) const {
+    return std::ranges::count_if(edits[vm], [&](const EditHistory& edit) {
+      return edit.starts_run && edit.started_at < time;
+    });
   }
 
   std::array<HostHistory, kMaxHostCount> hosts;
@@ -116,6 +138,8 @@ struct History {
   std::vector<bool> has_moved;
   /// By VM and host.
   std::vector<std::array<PlacementHistory, kMaxHostCount>> placements;
+  /// By VM.
+  std::vector<std::vector<EditHistory>> edits;
 };
 
 }  // namespace overlay::simulation

@@ -87,6 +87,10 @@ int run_program(int argument_count, char** argument_values) {
       {"route-drain", Safeguard::kRouteDrain},
       {"source-drain", Safeguard::kSourceDrain},
       {"pull-before-grant", Safeguard::kPullBeforeGrant},
+      {"cold-broadcast-discard", Safeguard::kColdBroadcastDiscard},
+      {"grant-pruning", Safeguard::kGrantPruning},
+      {"addition-epoch", Safeguard::kAdditionEpoch},
+      {"rename-keeps-placement", Safeguard::kRenameKeepsPlacement},
   };
   std::vector<std::string> fault_names;
   for (const Fault& fault : get_faults()) {

@@ -21,6 +21,9 @@ std::vector<Fault> select_faults(Random& random, const std::vector<std::string>&
   for (const Fault& fault : get_faults()) {
     const bool is_allowed =
         allowed_names.empty() || std::ranges::count(allowed_names, fault.name) != 0;
+    if (!fault.is_default && (allowed_names.empty() || !is_allowed)) {
+      continue;
+    }
     if (random.draw_chance(fault.name == "stage" ? 0.7 : share) && is_allowed) {
       faults.push_back(fault);
     }

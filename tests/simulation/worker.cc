@@ -37,6 +37,15 @@ Worker::Worker(World& world, Host& host, uint32_t index, wire::FormatSet build_f
 
 void Worker::update_ports(const daemon::TableSet& tables) {
   const wire::Ipv4Address address = get_host_address(host_.get_index());
+  std::erase_if(attachments_, [&](const auto& entry) {
+    const auto& [vm, attachment] = entry;
+    const bool is_removed =
+        !tables.get_vms().contains({world_.fleet.get_vni(vm), world_.fleet.vms[vm].mac});
+    if (is_removed) {
+      engine_.detach_port(attachment.id);
+    }
+    return is_removed;
+  });
   for (const auto& [key, entry] : tables.get_vms()) {
     const int vm = world_.fleet.find_vm(entry.vni(), entry.mac());
     const bool is_local = entry.host_address() == address || entry.next_host_address() == address ||

@@ -77,6 +77,9 @@ void World::record_connectivity() {
     HostHistory& host = history.hosts[source];
     host.is_down.set_value(scheduler.now(), hosts[source]->get_bound_formats() == 0);
     host.is_paused.set_value(scheduler.now(), hosts[source]->is_suspended());
+    if (hosts[source]->has_process()) {
+      host.table_revision.set_value(scheduler.now(), hosts[source]->get_table_revision());
+    }
     for (int destination = 0; destination < fleet.get_host_count(); ++destination) {
       record_pair(*this, source, destination);
       filter_checker.on_connectivity_changed(source, destination);
