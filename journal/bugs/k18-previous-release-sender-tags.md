@@ -1,25 +1,34 @@
 # K18: tag rules judge a shared or gateway address by the wrong VM if the sender runs 0.3.0
 
-Status: the shared address is fixed, and the new VM is open. Severity 1. Found by an independent model tester of a whole cluster under load.
+Status: fixed. Severity 1. Found by an independent model tester of a whole cluster under load.
 
 **Trigger:** The sender's host runs `$RELEASE_0_3_0/overlayd`. A denied VM sends from an address that it shares. In another network, a VM is added beside the gateway while the receiver reaches no controller.
 
 **Observed:** All 199 to 200 from the shared address and all 200 from the new VM arrive, in 3 of 3 runs.
 
-**Cause (from the documents and journal, not traced anew):** 0.3.0 sends no alias, so the receiver still guesses the VM (src/datapath/extra_addresses.cc).
+**Cause:** 0.3.0 and a kernel send no alias, so the receiver guesses the VM (src/datapath/extra_addresses.cc).
 
 **Fix of the shared address:** A frame with neither an alias nor a tag option passes only if the rules allow every VM of its host that may use
-its address. In Geneve without `omit_tags_to_fit`, such a frame is from a VM without tags, and is judged so. That also closes the second case in Geneve.
+its address. In Geneve without `omit_tags_to_fit`, such a frame is from a VM without tags, and is judged so.
 
-**Cost:** If an allowed and a denied VM share an address on one such host, the allowed one's VXLAN frames from it are dropped too. The two send identical packets.
+**Fix of the new VM:** An earlier entry argued that the receiver gets the same packets from the gateway and from a VM that it lacks. It overlooked
+that the receiver can ask. It now holds the first frames of each unlisted address (src/datapath/gateway_sources.h) until
+- its witnesses confirm that it has missed no change, which also covers a kernel sender and a new VM's further addresses, and
+- a managed sender answers a move's location request with "no such VM". 0.3.0 answers that from its tables, so there is no race with the witnesses' updates.
 
-**Why the new VM stays open in VXLAN:** Take two runs in which the receiver misses one revision that the sender has. In one, the revision adds a VM with
-the address X, which sends a frame. In the other, it changes something else, and the gateway sends the same frame from X. The receiver gets the same packets in both.
-A kernel tells nothing about its VMs, and 0.3.0 only a revision number. So a receiver that drops the frame in the first run drops it in the second, which breaks P7 for a gateway
-whenever any host lags. The controller could keep the VM from its host until all other hosts have it, but then one absent host blocks every new VM, and a kernel
-never waits for that. Upgrading or adopting the gateway's host ends the exposure, and a gateway alone on its host has none.
+Held frames are judged by the tables of their release. The addresses of a removed VM are dropped for 5.1 s, because its host may still send from them.
 
-**Review:** an independent model reviewer found that this does not show that no fix exists, since a fix may cost availability. Two are untried. The controller could defer only a VM that is placed
-beside a gateway on such a host, in a network with rules. Or the receiver could drop ambiguous frames while a 0.3.0 sender's revision is ahead of its own.
+**Rejected:** Deferring the VM in the controller lets one absent host block it, and a kernel does not wait. The sender's revision is
+often ahead of a current receiver's, because a host gets only the changes that concern it.
 
-**Test:** `tests/regression/record/k18-previous-release-sender-tags.py`, an expected failure. `Aliases.AFrameWithoutAnAliasPassesOnlyIfEveryPossibleSenderMay` shows the fixed part.
+**Cost**, only in a network with rules whose gateway is on such a host:
+- The first frames of an address wait a round trip. They wait 5 ms more if a witness is silent, and 300 ms if all are.
+- A receiver that lags, or reaches neither a witness nor a controller, loses the frames of new addresses after 6 s. Known ones go on.
+- A network's addresses beyond 4,096 that were active within a second are dropped.
+- If an allowed and a denied VM share an address on one such host, the allowed one's VXLAN frames from it are dropped too.
+
+**What a receiver cannot know**, like any change of tags or rules that it has missed: a kernel host's VM is new and no witness that answers
+has heard of it yet, or it takes an address that the gateway used in the last 5 minutes (1 s on 0.3.0). With silent witnesses, a dead connection to a controller counts for up to 5 s.
+
+**Tests:** `tests/regression/record/k18-previous-release-sender-tags.py`, and `GatewayWithoutAliases` and
+`Aliases.AFrameWithoutAnAliasPassesOnlyIfEveryPossibleSenderMay` in `tests/datapath/aliases_test.cc`.

@@ -48,6 +48,10 @@ size_t read_anonymous_memory_size() {
   return (resident_page_count - shared_page_count) * ::getpagesize();
 }
 
+void set_has_controller(Worker& worker, bool has_controller) {
+  worker.get_engine().get_witnesses().get_revision_check().set_has_controller(has_controller);
+}
+
 }  // namespace
 
 Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode mode, Task on_ready)
@@ -384,6 +388,7 @@ void Daemon::on_live() {
 }
 
 void Daemon::start_witness_watch(Worker& worker) {
+  set_has_controller(worker, !controller_endpoint_.empty() && host_.state.has_rejoined());
   provisional_tables_.start_watch(worker, host_.state.get_tables(), [this](const auto& objection) {
     loop_.post_task([this, objection] { on_witness_objection(objection); });
   });
@@ -441,6 +446,9 @@ void Daemon::on_stream_closed(const std::string& endpoint, const grpc::Status& s
   is_absent_from_inventory_ =
       status.error_code() == grpc::StatusCode::NOT_FOUND ||
       (is_absent_from_inventory_ && status.error_code() != grpc::StatusCode::DATA_LOSS);
+  if (host_.data_plane) {
+    host_.data_plane->run_on_workers([](Worker& worker) { set_has_controller(worker, false); });
+  }
   controller_endpoint_.clear();
   // The next stream starts with a snapshot and the assignment.
   controller_messages_.clear();
@@ -494,6 +502,10 @@ void Daemon::handle_controller_message(const schema::ControllerMessage& message)
   }
   if (message.has_tables()) {
     provisional_tables_.mark_current(host_.data_plane.get());
+  }
+  // Every stream starts with an assignment.
+  if (host_.data_plane && message.has_assignment()) {
+    host_.data_plane->run_on_workers([](Worker& worker) { set_has_controller(worker, true); });
   }
   if (message.has_command()) {
     commands_.start_command(message.command());

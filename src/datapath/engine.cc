@@ -132,6 +132,7 @@ void Engine::apply_tables(const schema::TableUpdate& update) {
   pipeline.finish_broadcasts();
   pipeline.moves.apply_tables(update);
   pipeline.fenced_frames.follow_tables();
+  pipeline.gateway_sources.follow_tables();
   implementation_->complete_operation();
 }
 
@@ -312,7 +313,8 @@ Time Engine::get_next_deadline() const {
   const auto& timers = pipeline.schedule.timers;
   return std::min({timers.empty() ? kNever : timers.top().first, pipeline.ports.get_deadline(),
                    pipeline.moves.get_deadline(), pipeline.control.get_deadline(),
-                   implementation_->expiry_at, implementation_->assignment_check_at});
+                   pipeline.gateway_sources.get_deadline(), implementation_->expiry_at,
+                   implementation_->assignment_check_at});
 }
 
 void Engine::run_timers() {
@@ -334,6 +336,9 @@ void Engine::run_timers() {
     }
   }
   pipeline.ports.send_waiting_frames();
+  if (now >= pipeline.gateway_sources.get_deadline()) {
+    pipeline.gateway_sources.run_timers();
+  }
   if (now >= pipeline.moves.get_deadline()) {
     pipeline.finish_broadcasts();
     pipeline.moves.update_moves();

@@ -22,6 +22,7 @@ class MoveForwarder {
   /// Handles the packets that had arrived at the first of consecutive calls with `token`. Returns
   /// false if the rest is up to another worker, which may have stopped for a handover.
   virtual bool read_uplink_backlog(std::optional<uint64_t>& token) = 0;
+  virtual void on_location_reply(wire::Ipv4Address sender, const wire::MoveMessage& reply) = 0;
 };
 
 /// From this attempt on, a message also takes a random path.

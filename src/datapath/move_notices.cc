@@ -64,6 +64,7 @@ void MoveNotices::inform_peer(wire::Ipv4Address peer, uint64_t incarnation,
 }
 
 void MoveNotices::on_reply(wire::Ipv4Address sender, const wire::MoveMessage& reply) {
+  moves_.forwarder.on_location_reply(sender, reply);
   const auto entry = moved_vms_.find({reply.vni(), reply.vm().mac()});
   if (entry != moved_vms_.end() && is_same_location(reply.vm(), *entry->second.vm)) {
     const auto& incarnations = reply.location_reply().incarnations();

@@ -46,6 +46,13 @@ class Moves final : public VmListener, public MessageHandler {
   /// `sender` takes `vm` to be elsewhere than this host does. Whichever knows less is told.
   /// `vm` may be null.
   void on_misdirected_frame(wire::Ipv4Address sender, const Vm* vm);
+  /// Asks `host` where its tables have `vm`. The reply's location is empty if they lack it.
+  void request_location(wire::Ipv4Address host, VmKey vm, unsigned attempt) {
+    wire::MoveMessage request = make_location_message(vm, {});
+    request.set_attempt(attempt);
+    request.set_location_nonce(moves_.engine.now.time_since_epoch().count());
+    moves_.send_message(host, std::move(request));
+  }
   MoveNotices& get_notices() { return notices_; }
 
   void on_message(Peer& peer, const InboundPacket& packet,

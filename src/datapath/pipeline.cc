@@ -74,6 +74,11 @@ Policy::RuleSet match_source_rules(const Vm& source, wire::Bytes tags) {
       tags.empty() ? Policy::Tags(source.tags) : Policy::Tags(option_tags.data(), tag_count));
 }
 
+/// True if a frame in `format` has a tag option whenever its VM has tags.
+bool always_carries_tags(const Network& network, wire::Format format) {
+  return wire::kFormatInfo[format].tag_option_header_size != 0 && !network.may_omit_tags;
+}
+
 /// SourceTags::possible_senders for `packet`, which has neither an alias nor a tag option, and is
 /// from `mac`.
 std::vector<Policy::RuleSet> match_possible_senders(const Network& network,
@@ -87,7 +92,7 @@ std::vector<Policy::RuleSet> match_possible_senders(const Network& network,
       has_untagged_sender |= vm->tags.empty();
     }
   }
-  if (wire::kFormatInfo[packet.format].tag_option_header_size != 0 && !network.may_omit_tags) {
+  if (always_carries_tags(network, packet.format)) {
     // The sender has no tags. If the tables list no such VM, they or the sender's are outdated.
     if (has_untagged_sender) {
       rule_sets.clear();
@@ -140,8 +145,11 @@ Pipeline::Pipeline(EngineConfig config, Clock& clock, Uplink& uplink, EngineObse
                       ports.flush();
                     }),
       control(context, transmitter, uplink, tables, moves, responder, fenced_frames, observer),
+      gateway_sources(context, tables, moves, control.get_witnesses().get_revision_check(),
+                      std::bind_front(&Pipeline::deliver_released_frame, this)),
       uplink_(uplink),
       observer_(observer) {
+  tables.on_addresses_changing = std::bind_front(&GatewaySources::on_vm_changing, &gateway_sources);
   control.register_handler(wire::kMoveBatch, MessageRole::kRequest, moves);
 }
 
@@ -440,7 +448,30 @@ void Pipeline::forward_broadcast(Vm& source, const ValidatedFrame& frame) {
   const Policy& policy = destination.network->policy;
   if (policy.allows_all() ||
       check_policy(match_source_rules(source, tags.option), tags, destination)) [[likely]] {
-    deliver_allowed_frame(source, destination, frame);
+    deliver_allowed_frame(source, tags, destination, frame);
+  }
+}
+
+void Pipeline::deliver_released_frame(wire::Ipv4Address sender, VmKey destination_key,
+                                      wire::Bytes frame) {
+  const ValidatedFrame validated = ValidatedFrame::from_bytes(frame);
+  const Vm* source = tables.find_sender({destination_key.vni, validated.source}, sender);
+  const Vm* destination = tables.find_vm(destination_key);
+  if (source == nullptr || !source->placement.may_send_from(sender)) {
+    ++context.counters[kDropUnknownSource];
+  } else if (destination == nullptr || destination->port == nullptr) {
+    ++context.counters[kDropUnknownDestination];
+  } else {
+    std::vector<Policy::RuleSet> possible_senders;
+    if (source->key.mac != validated.source) {
+      InboundPacket packet = {};
+      packet.source = sender;
+      packet.format = wire::kOldFormat;
+      possible_senders = match_possible_senders(*source->network, packet, validated.source);
+    }
+    deliver(*source, {.possible_senders = possible_senders}, *destination,
+            ports.copy_frame(validated));
+    ports.flush();
   }
 }
 
@@ -460,8 +491,13 @@ void Pipeline::forward_broadcast(Vm& source, const ValidatedFrame& frame) {
 }
 
 [[gnu::always_inline]] inline void Pipeline::deliver_allowed_frame(const Vm& source,
+                                                                   const SourceTags& tags,
                                                                    const Vm& destination,
                                                                    wire::Bytes frame) {
+  if (tags.hold_queue != nullptr) [[unlikely]] {
+    gateway_sources.hold_frame(*tags.hold_queue, destination, frame);
+    return;
+  }
   if (destination.is_moving && moves.take_inbound_frame(source, destination, frame)) [[unlikely]] {
     return;
   }
@@ -488,7 +524,7 @@ void Pipeline::deliver_broadcast(wire::Ipv4Address sender, const Vm& source, con
          moves.admit_frame(sender, source, *destination, frame, /*is_shared=*/true)) &&
         (allows_all || check_policy(source_rules, tags, *destination))) {
       destination->port->has_staged_broadcast = true;
-      deliver_allowed_frame(source, *destination, frame);
+      deliver_allowed_frame(source, tags, *destination, frame);
     }
   }
 }
@@ -774,6 +810,16 @@ Vm* Pipeline::check_gateway_notice(Peer& peer, const InboundPacket& packet, cons
     if (header.tags.empty() && !source->network->policy.allows_all()) {
       possible_senders_ = match_possible_senders(*source->network, packet, frame.source);
       tags.possible_senders = possible_senders_;
+      if (!source->network->extra_addresses.is_listed(frame.source) &&
+          frame.source != source->key.mac && !context.is_unmanaged &&
+          !always_carries_tags(*source->network, packet.format)) {
+        const auto verdict = gateway_sources.check_source(*peer, {header.vni, frame.source});
+        if (verdict.is_dropped) {
+          ++context.counters[kDropUnknownSource];
+          return;
+        }
+        tags.hold_queue = verdict.queue;
+      }
     }
   } else if (frame.source != source->key.mac) [[unlikely]] {
     tables.claim_address(*source, frame.source);

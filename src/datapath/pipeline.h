@@ -9,6 +9,7 @@
 #pragma once
 
 #include "datapath/control_handler.h"
+#include "datapath/gateway_sources.h"
 
 namespace overlay::datapath {
 
@@ -19,6 +20,8 @@ struct SourceTags {
   /// For a frame that does not identify its VM: Policy::match_source() of each possible sender. All
   /// of them must be allowed.
   std::span<const Policy::RuleSet> possible_senders = {};
+  /// See GatewaySources::Verdict.
+  HoldQueue* hold_queue = nullptr;
 };
 
 class Pipeline final : private MoveForwarder {
@@ -51,6 +54,7 @@ class Pipeline final : private MoveForwarder {
   Moves moves;
   FencedFrames fenced_frames;
   ControlHandler control;
+  GatewaySources gateway_sources;
 
  private:
   /// Notices the end of a stall.
@@ -76,6 +80,11 @@ class Pipeline final : private MoveForwarder {
 
   void forward_held_frame(HeldFrame& frame) override;
   bool read_port_empty(LocalPort& port) override;
+  void on_location_reply(wire::Ipv4Address sender, const wire::MoveMessage& reply) override {
+    gateway_sources.on_location_reply(sender, reply);
+  }
+  /// A GatewaySources::ReleaseHandler.
+  void deliver_released_frame(wire::Ipv4Address sender, VmKey destination_key, wire::Bytes frame);
 
   /// Forwards one batch from a port, and leaves peers that need service scheduled. The batch ends
   /// before the frame that would raise its cost above that of `max_copy_count` unicast frames.
@@ -134,7 +143,8 @@ class Pipeline final : private MoveForwarder {
   /// Returns false, after counting the drop, if the policy denies a frame for `destination`.
   bool check_policy(const Policy::RuleSet& source_rules, const SourceTags& tags,
                     const Vm& destination);
-  void deliver_allowed_frame(const Vm& source, const Vm& destination, wire::Bytes frame);
+  void deliver_allowed_frame(const Vm& source, const SourceTags& tags, const Vm& destination,
+                             wire::Bytes frame);
   /// Delivers a broadcast that is addressed to this whole host.
   void deliver_broadcast(wire::Ipv4Address sender, const Vm& source, const SourceTags& tags,
                          wire::Bytes frame);

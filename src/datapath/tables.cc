@@ -213,6 +213,8 @@ void Tables::set_vm(const schema::Vm& entry, VmListener& listener) {
     vm->key = {entry.vni(), entry.mac()};
     vm->network = &network;
     vm_index_[vm->key] = vm.get();
+  } else if (!std::ranges::equal(vm->extra_macs, entry.extra_macs())) {
+    on_addresses_changing(*vm);
   }
   if (!std::ranges::equal(vm->tags, entry.tags())) {
     vm->tags.assign(entry.tags().begin(), entry.tags().end());
@@ -262,6 +264,7 @@ void Tables::set_placement(Vm& vm, protocol::Placement placement, VmListener& li
 }
 
 void Tables::remove_vm(Vm& vm, VmListener& listener) {
+  on_addresses_changing(vm);
   listener.on_vm_removed(vm);
   set_local(vm, false);
   vm_index_.erase(vm.key);

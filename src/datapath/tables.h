@@ -127,6 +127,9 @@ class Tables {
   void update_members(Network& network) const;
   const std::shared_ptr<const Encapsulation>& get_encapsulation(Vm& vm) const;
 
+  /// Called before a VM is removed, or its further addresses change.
+  std::function<void(const Vm&)> on_addresses_changing = [](const Vm&) {};
+
  private:
   /// One multiplication. Only the inventory inserts keys, so a guest cannot force collisions.
   struct KeyHash {

@@ -87,6 +87,8 @@ void Witnesses::send_requests() {
   } else if (watch_) {
     ask_witnesses(watch_->get_pending_witnesses(), watch_->advance_time(context_.now));
   }
+  ask_witnesses(revision_check_.get_pending_witnesses(),
+                revision_check_.advance_time(context_.now));
 }
 
 void Witnesses::ask_witnesses(const std::set<wire::Ipv4Address>& addresses,
@@ -140,6 +142,7 @@ void Witnesses::on_message(Peer& peer, const InboundPacket& /*packet*/,
     return;
   }
   const uint64_t revision = protocol::decode_witness_reply(message.payload);
+  revision_check_.on_answer(address, revision, context_.now);
   if (check_ != nullptr) {
     check_->on_answer(address, revision, context_.now);
   } else if (watch_ && watch_->on_answer(address, revision,

@@ -4,7 +4,7 @@
 
 #include "datapath/message_handler.h"
 #include "datapath/tables.h"
-#include "protocol/witness.h"
+#include "protocol/revision_check.h"
 
 namespace overlay::datapath {
 
@@ -26,9 +26,11 @@ class Witnesses final : private MessageHandler {
   bool admit_message(Peer& peer, const wire::ControlMessage& message);
 
   protocol::Time get_deadline() const {
-    return std::min(check_ != nullptr ? check_->get_deadline() : protocol::kNever,
-                    watch_ ? watch_->get_deadline() : protocol::kNever);
+    return std::min({check_ != nullptr ? check_->get_deadline() : protocol::kNever,
+                     watch_ ? watch_->get_deadline() : protocol::kNever,
+                     revision_check_.get_deadline()});
   }
+  protocol::RevisionCheck& get_revision_check() { return revision_check_; }
   void send_requests();
   void answer_legacy_request(const Peer& peer, const wire::ControlMessage& request);
 
@@ -44,6 +46,7 @@ class Witnesses final : private MessageHandler {
   protocol::WitnessCheck* check_ = nullptr;
   std::optional<protocol::WitnessWatch> watch_;
   ObjectionHandler on_objection_;
+  protocol::RevisionCheck revision_check_;
 };
 
 }  // namespace overlay::datapath

@@ -12,6 +12,8 @@ constexpr Duration kRetryStep = 2ms;
 constexpr Duration kMaxRetryInterval = 25ms;
 constexpr Duration kWatchInterval = 100ms;
 
+}  // namespace
+
 std::set<wire::Ipv4Address> list_other_witnesses(const schema::WitnessList& list,
                                                  wire::Ipv4Address own_address) {
   std::set<wire::Ipv4Address> addresses;
@@ -21,8 +23,6 @@ std::set<wire::Ipv4Address> list_other_witnesses(const schema::WitnessList& list
   addresses.erase(own_address);
   return addresses;
 }
-
-}  // namespace
 
 std::vector<uint8_t> encode_table_summary(const TableSummary& summary) {
   std::vector<uint8_t> payload(2 * sizeof(uint64_t));

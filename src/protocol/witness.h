@@ -29,6 +29,8 @@ struct TableSummary {
   uint64_t digest = 0;
 };
 
+std::set<wire::Ipv4Address> list_other_witnesses(const schema::WitnessList& list,
+                                                 wire::Ipv4Address own_address);
 std::vector<uint8_t> encode_table_summary(const TableSummary& summary);
 std::optional<TableSummary> decode_table_summary(wire::Bytes payload);
 uint64_t find_required_revision(const schema::WitnessList& list, wire::Ipv4Address requester);

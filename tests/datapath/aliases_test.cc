@@ -1,4 +1,5 @@
 // The VM that sent a frame from a further address, and the one that a frame for it is meant for.
+#include "datapath/witnesses.h"
 #include "protocol/move_steps.h"
 #include "tests/datapath/pair_test.h"
 #include "wire/address_alias.h"
@@ -327,6 +328,129 @@ TEST_P(Aliases, AFrameWithoutAnAliasPassesOnlyIfEveryPossibleSenderMay) {
     apply_entry(make_entry(*allowed, {kSharedMac}));
     EXPECT_EQ(count_client_frames(), 0);
   }
+}
+
+/// kRouterHost has the gateway `first` and sends no aliases. kSpareHost is a witness of
+/// kClientHost.
+class GatewayWithoutAliases : public Aliases {
+ protected:
+  GatewayWithoutAliases() {
+    set_gateway(first);
+    fleet.apply_tables(make_witness_update());
+  }
+
+  schema::TableUpdate make_witness_update() {
+    schema::TableUpdate update;
+    update.set_revision(++revision);
+    for (const int host : {kClientHost, kSpareHost}) {
+      schema::Witness& witness = *update.mutable_witness_list()->add_witnesses();
+      witness.set_address(get_address(host));
+      witness.set_required_revision(revision);
+    }
+    return update;
+  }
+
+  schema::TableUpdate make_new_vm_update(const std::vector<uint32_t>& tags) {
+    schema::TableUpdate update = make_witness_update();
+    (*update.add_vms() = make_entry(first, {}, tags)).set_mac(kNewVmMac);
+    return update;
+  }
+
+  void unmanage_router() {
+    fleet.apply_tables(make_host_update(kRouterHost, /*is_unmanaged=*/true, ++revision));
+    fleet.advance(6s);
+  }
+
+  size_t count_frames_from(MacAddress source) {
+    size_t count = 0;
+    for (const MacAddress destination : {client.mac, wire::kBroadcastMac}) {
+      count += send_from_kernel(kRouterHost, kClientHost, source, destination).size();
+    }
+    return count;
+  }
+
+  Buffer inject_frame(MacAddress source) {
+    Buffer frame = make_frame(source, client.mac);
+    Datagram datagram = encapsulate_frame(kRouterHost, kClientHost, kVxlan, kVni, frame);
+    datagram.source_port = 40000;
+    fleet.inject_datagram(datagram);
+    return frame;
+  }
+
+  static constexpr MacAddress kNewVmMac = 0x02BBBBBBBBBB;
+};
+
+INSTANTIATE_TEST_SUITE_P(Formats, GatewayWithoutAliases, ::testing::Values(STAGE_LEGACY));
+
+TEST_P(GatewayWithoutAliases, ASenderThatHasTheVmSaysSo) {
+  fleet.get_engine(kRouterHost).apply_tables(make_new_vm_update({kDeniedTag}));
+  EXPECT_EQ(count_frames_from(kNewVmMac), 0);
+  EXPECT_EQ(count_frames_from(kUnlistedMac), 2);
+}
+
+TEST_P(GatewayWithoutAliases, AnAddressThatBecomesAVmsIsAskedForAgain) {
+  EXPECT_EQ(count_frames_from(kNewVmMac), 2);
+  fleet.advance(1s);
+  fleet.get_engine(kRouterHost).apply_tables(make_new_vm_update({kDeniedTag}));
+  EXPECT_EQ(count_frames_from(kNewVmMac), 0);
+}
+
+TEST_P(GatewayWithoutAliases, ALaggingReceiverHoldsOnlyNewAddressesUntilItsTablesArrive) {
+  unmanage_router();
+  EXPECT_EQ(count_frames_from(kUnlistedMac), 2);
+  const schema::TableUpdate update = make_new_vm_update({kDeniedTag});
+  fleet.get_engine(kSpareHost).apply_tables(update);
+  EXPECT_EQ(count_frames_from(kNewVmMac), 0);
+  EXPECT_EQ(count_frames_from(kUnlistedMac), 2);
+  const Buffer frame = inject_frame(kUnlistedMac + 1);
+  EXPECT_THAT(collect_receivers(frame), IsEmpty());
+  fleet.get_engine(kClientHost).apply_tables(update);
+  EXPECT_THAT(collect_receivers(frame), ElementsAre(&client));
+}
+
+TEST_P(GatewayWithoutAliases, TheHeldFramesOfAnAllowedVmAreDelivered) {
+  unmanage_router();
+  const schema::TableUpdate update = make_new_vm_update({});
+  fleet.get_engine(kSpareHost).apply_tables(update);
+  const Buffer frame = inject_frame(kNewVmMac);
+  EXPECT_THAT(collect_receivers(frame), IsEmpty());
+  fleet.get_engine(kClientHost).apply_tables(update);
+  EXPECT_THAT(collect_receivers(frame), ElementsAre(&client));
+}
+
+TEST_P(GatewayWithoutAliases, ARemovedVmIsNotTakenForTheGateway) {
+  unmanage_router();
+  apply_entry(make_entry(second, {kSharedMac}, {kDeniedTag}));
+  remove_from_client_tables(second);
+  EXPECT_EQ(count_frames_from(second.mac) + count_frames_from(kSharedMac), 0);
+  fleet.advance(5s);
+  EXPECT_EQ(count_frames_from(second.mac), 2);
+}
+
+TEST_P(GatewayWithoutAliases, HeldFramesKeepTheirOrderAcrossAHandover) {
+  std::vector<Buffer> frames;
+  for (int index = 0; index < 300; ++index) {
+    frames.push_back(inject_frame(kUnlistedMac));
+    fleet.advance(index < 100 ? 20us : 10ms);
+    if (index == 2) {
+      ASSERT_THAT(client.received_frames, IsEmpty());
+      fleet.hand_over(kClientHost);
+    }
+  }
+  EXPECT_EQ(client.received_frames, frames);
+}
+
+TEST_P(GatewayWithoutAliases, WithSilentWitnessesAControllerIsNeeded) {
+  unmanage_router();
+  fleet.get_host(kSpareHost).is_paused = true;
+  protocol::RevisionCheck& check =
+      fleet.get_engine(kClientHost).get_witnesses().get_revision_check();
+  check.set_has_controller(false);
+  const Buffer frame = inject_frame(kUnlistedMac);
+  fleet.advance(1s);
+  EXPECT_THAT(client.received_frames, IsEmpty());
+  check.set_has_controller(true);
+  EXPECT_THAT(collect_receivers(frame), ElementsAre(&client));
 }
 
 TEST_P(Aliases, AGatewayCannotSendFromAnAlias) {

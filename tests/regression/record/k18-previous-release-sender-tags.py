@@ -3,7 +3,8 @@
 
 h0 runs release 0.3.0, from RELEASE_0_3_0. In network red, `denied` sends from an address that it
 shares with `allowed`. In network blue, which allows only the gateway's tag, `worker` is added
-beside the gateway while h1 reaches no controller. With --control, h0 runs the current release.
+beside the gateway while h1 reaches no controller. The gateway's own frames from an unlisted address
+must all arrive. With --control, h0 runs the current release.
 """
 
 import os
@@ -14,6 +15,7 @@ from pathlib import Path
 from cluster import Cluster, Guest, SetupError, run_isolated
 
 SHARED_MAC = bytes.fromhex("00005e000101")
+UNLISTED_MAC = bytes.fromhex("02aaaaaaaaaa")
 FROM_ALIAS_FLOW = 4
 NETWORKS = {
     "red": 'vni = 100\nrules = [{ action = "deny", source_tag = 7 }]',
@@ -32,10 +34,12 @@ def main():
     settings = {"alias": SHARED_MAC, "extra_macs": [SHARED_MAC.hex(":")]}
     guests = [Guest("allowed", "red", 1, "h0", **settings),
               Guest("denied", "red", 2, "h0", tags=[7], **settings), Guest("web", "red", 3, "h1"),
-              Guest("gateway", "blue", 4, "h0", tags=[1], is_gateway=True),
+              Guest("gateway", "blue", 4, "h0", tags=[1], is_gateway=True, alias=UNLISTED_MAC),
               Guest("database", "blue", 5, "h1")]
     cluster = MixedCluster(2, NETWORKS, guests, replica_count=1).start()
     traffic = cluster.traffic
+    traffic.add_flow("gateway", "database", flow=FROM_ALIAS_FLOW)
+    time.sleep(1)
     cluster.add_partition(["h1"], cluster.controllers)
     worker = cluster.guests["worker"] = Guest("worker", "blue", 6, "h0", tags=[2])
     cluster.apply_inventory()
@@ -51,10 +55,11 @@ def main():
         raise SetupError("no allowed frame of the gateway was delivered")
     shared = traffic.count_frames("denied", "web")
     unlisted = traffic.count_frames("worker", "database")
-    is_broken = shared[1] + unlisted[1] != 0
+    allowed = traffic.count_frames("gateway", "database", flow=FROM_ALIAS_FLOW)
+    is_broken = shared[1] + unlisted[1] != 0 or allowed[1] != allowed[0]
     print(f"{'FAILED' if is_broken else 'PASSED'}: {shared[1]} of {shared[0]} denied frames from "
           f"the shared address were delivered, and {unlisted[1]} of {unlisted[0]} from the VM "
-          "beside the gateway")
+          f"beside the gateway; {allowed[1]} of the gateway's {allowed[0]} arrived")
     return int(is_broken)
 
 

@@ -1,0 +1,90 @@
+// A host without aliases does not say which VM has sent a frame. One from an unlisted address is
+// the gateway's, unless it is from a VM that this host's tables do not list yet, or no longer list.
+//
+// Where the rules could tell the two apart, the first frames of each address wait. The witnesses
+// must confirm this host's tables, and a managed sender that it has no VM with that address.
+#pragma once
+
+#include "datapath/moves.h"
+#include "datapath/witnesses.h"
+
+namespace overlay::datapath {
+
+class GatewaySources {
+ public:
+  /// Judges a released `frame` from the host `sender` by the current tables, and delivers it.
+  using ReleaseHandler =
+      std::function<void(wire::Ipv4Address sender, VmKey destination, wire::Bytes frame)>;
+
+  struct Verdict {
+    bool is_dropped = false;
+    /// If not null, each copy of the frame that the rules allow goes to hold_frame().
+    HoldQueue* queue = nullptr;
+  };
+
+  GatewaySources(Context& context, Tables& tables, Moves& moves, protocol::RevisionCheck& check,
+                 ReleaseHandler on_release);
+  ~GatewaySources();
+
+  /// For a frame from the unlisted `address`, which `sender` has sent without an alias or tags.
+  Verdict check_source(const Peer& sender, VmKey address);
+  void hold_frame(HoldQueue& queue, const Vm& destination, wire::Bytes frame);
+
+  /// Call before `vm` is removed, or loses a further address.
+  void on_vm_changing(const Vm& vm);
+  void follow_tables();
+  void on_location_reply(wire::Ipv4Address sender, const wire::MoveMessage& reply);
+
+  protocol::Time get_deadline() const {
+    return check_.get_confirmed_at() != seen_confirmed_at_ ? next_pass_at_
+                                                           : std::max(deadline_, next_pass_at_);
+  }
+  /// Sends the requests that are due, and releases frames.
+  void run_timers();
+
+  void save(state::Engine& saved) const;
+  void restore(const state::Engine& saved);
+
+ private:
+  struct Source {
+    wire::Ipv4Address host = 0;
+    protocol::Time used_at;
+    /// The witnesses must confirm the tables as of this time. kDistantPast once they have.
+    protocol::Time unwitnessed_since = protocol::kNever;
+    /// The time of the latest request that `host` has answered.
+    protocol::Time answered_at = protocol::kDistantPast;
+    /// Until then, frames from the address may be those of a VM.
+    protocol::Time blocked_until = protocol::kDistantPast;
+    protocol::MoveTimer timer;
+    HoldQueue queue;
+  };
+  using Sources = std::map<wire::MacAddress, Source>;
+
+  Source* find_source(VmKey address);
+  void erase_idle_sources(Sources& sources);
+  void block_source(Source& source);
+  /// The host's answer covers the frames up to this time. kNever if the host cannot be asked.
+  protocol::Time get_answer_expiry(const Source& source) const;
+  bool needs_answer(const Source& source) const;
+  /// Returns false once the source waits for nothing.
+  bool advance_source(VmKey address, Source& source);
+  /// Those that arrived up to `end_time`.
+  void release_frames(Source& source, protocol::Time end_time);
+  void schedule_pass();
+
+  Context& context_;
+  Tables& tables_;
+  Moves& moves_;
+  protocol::RevisionCheck& check_;
+  ReleaseHandler on_release_;
+  /// By VNI.
+  std::map<uint32_t, Sources> networks_;
+  /// The sources that hold frames or need an answer.
+  std::set<VmKey> pending_addresses_;
+  protocol::Time deadline_ = protocol::kNever;
+  protocol::Time next_pass_at_ = protocol::kDistantPast;
+  protocol::Time seen_confirmed_at_ = protocol::kDistantPast;
+  protocol::Time erased_at_ = protocol::kDistantPast;
+};
+
+}  // namespace overlay::datapath

@@ -1,0 +1,81 @@
+#include "protocol/revision_check.h"
+
+#include <algorithm>
+
+namespace overlay::protocol {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// After the first confirmation, the other witnesses get its round trip again and this margin.
+constexpr Duration kObjectionMargin = 5ms;
+constexpr Duration kSilenceTimeout = 300ms;
+
+}  // namespace
+
+void RevisionCheck::set_tables(const schema::WitnessList& list, wire::Ipv4Address own_address,
+                               uint64_t revision) {
+  revision_ = revision;
+  witnesses_ = list_other_witnesses(list, own_address);
+  if (std::exchange(has_objection_, false)) {
+    started_at_ = kNever;
+  }
+}
+
+void RevisionCheck::request_confirmation(Time now, Time expires_at) {
+  requested_at_ = now;
+  expires_at_ = expires_at;
+}
+
+Time RevisionCheck::get_round_end() const {
+  if (first_confirmation_at_ == kNever && !has_controller_) {
+    return kNever;
+  }
+  if (pending_witnesses_.empty()) {
+    return started_at_;
+  }
+  return first_confirmation_at_ == kNever
+             ? started_at_ + kSilenceTimeout
+             : first_confirmation_at_ + (first_confirmation_at_ - started_at_) + kObjectionMargin;
+}
+
+Time RevisionCheck::get_deadline() const {
+  if (!is_active()) {
+    return kNever;
+  }
+  return started_at_ == kNever ? requested_at_ : std::min(get_round_end(), timer_.get_deadline());
+}
+
+std::optional<unsigned> RevisionCheck::advance_time(Time now) {
+  if (!is_active()) {
+    return std::nullopt;
+  }
+  if (now >= expires_at_) {
+    requested_at_ = kDistantPast;
+    started_at_ = kNever;
+    return std::nullopt;
+  }
+  if (started_at_ == kNever) {
+    started_at_ = now;
+    first_confirmation_at_ = kNever;
+    pending_witnesses_ = witnesses_;
+    timer_ = MoveTimer();
+  }
+  if (now >= get_round_end()) {
+    confirmed_at_ = std::exchange(started_at_, kNever);
+    return std::nullopt;
+  }
+  return timer_.poll(now) ? std::optional(timer_.get_attempt()) : std::nullopt;
+}
+
+void RevisionCheck::on_answer(wire::Ipv4Address witness, uint64_t required_revision, Time now) {
+  if (started_at_ == kNever || !pending_witnesses_.contains(witness) ||
+      required_revision == kUnknownRevision) {
+    return;
+  }
+  pending_witnesses_.erase(witness);
+  has_objection_ |= required_revision > revision_;
+  first_confirmation_at_ = std::min(first_confirmation_at_, now);
+}
+
+}  // namespace overlay::protocol

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "protocol/move_timer.h"
+#include "protocol/witness.h"
+
+namespace overlay::protocol {
+
+/// Asks the witnesses of a live host, on demand, whether it has missed a change to its tables.
+class RevisionCheck {
+ public:
+  /// Call after every table update.
+  void set_tables(const schema::WitnessList& list, wire::Ipv4Address own_address,
+                  uint64_t revision);
+  /// If no witness answers, the tables count as current only while this is true.
+  void set_has_controller(bool has_controller) { has_controller_ = has_controller; }
+  /// Keeps asking until get_confirmed_at() reaches `now`, but not after `expires_at`.
+  void request_confirmation(Time now, Time expires_at);
+
+  /// Returns the attempt's number if get_pending_witnesses() must be asked now.
+  std::optional<unsigned> advance_time(Time now);
+  void on_answer(wire::Ipv4Address witness, uint64_t required_revision, Time now);
+
+  Time get_deadline() const;
+  const std::set<wire::Ipv4Address>& get_pending_witnesses() const { return pending_witnesses_; }
+  /// The tables have every change that the witnesses knew of at this time.
+  Time get_confirmed_at() const { return confirmed_at_; }
+
+ private:
+  bool is_active() const { return requested_at_ > confirmed_at_ && !has_objection_; }
+  /// When the current round succeeds, unless a witness objects before.
+  Time get_round_end() const;
+
+  uint64_t revision_ = 0;
+  std::set<wire::Ipv4Address> witnesses_;
+  bool has_controller_ = true;
+  bool has_objection_ = false;
+  Time requested_at_ = kDistantPast;
+  Time expires_at_ = kDistantPast;
+  Time confirmed_at_ = kDistantPast;
+
+  // The current round, unless `started_at_` is kNever.
+  Time started_at_ = kNever;
+  Time first_confirmation_at_ = kNever;
+  std::set<wire::Ipv4Address> pending_witnesses_;
+  MoveTimer timer_;
+};
+
+}  // namespace overlay::protocol
