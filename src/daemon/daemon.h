@@ -84,7 +84,9 @@ class Daemon {
   io::Poller::Watch signal_watch_;
   WorkerNotifications notifications_;
   std::unique_ptr<MetricsServer> metrics_server_;
-  LinkWatch link_watch_{loop_, [this] { follow_devices(); }};
+  DeviceKeeperClient keeper_{config_.runtime_directory};
+  LinkWatch link_watch_{loop_, io::tap::PersistentIsolation(/*has_owned_copy=*/false),
+                        [this] { follow_devices(); }, [this] { keeper_.request_isolation(); }};
   /// A duplicate of the runtime directory's lock. With `state_file_` it outlives `host_`, so that
   /// at the exit a save on a hung disk delays the next process, but not the end of forwarding.
   common::FileDescriptor save_lock_;

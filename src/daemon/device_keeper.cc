@@ -2,10 +2,10 @@
 
 #include <fcntl.h>
 #include <linux/capability.h>
-#include <poll.h>
 #include <spawn.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
+#include <sys/un.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -14,13 +14,19 @@
 #include "common/program.h"
 #include "common/system_error.h"
 #include "common/unix_socket.h"
+#include "daemon/link_watch.h"
 #include "io/tap/interface.h"
+#include "io/vhost/checkpoint.h"
 
 namespace overlay::daemon {
 namespace {
 
 constexpr std::string_view kFetchRequest = "?";
-constexpr int kCheckIntervalMs = 1000;
+constexpr std::string_view kTakeRequest = "!";
+constexpr char kCheckpointPrefix = '+';
+constexpr protocol::Duration kCheckInterval = std::chrono::seconds(1);
+/// The next check closes a checkpoint that has been orphaned for this long.
+constexpr protocol::Duration kCheckpointTimeout = std::chrono::seconds(2);
 constexpr timeval kSocketTimeout = {.tv_sec = 2};
 
 void set_timeouts(int connection) {
@@ -29,20 +35,26 @@ void set_timeouts(int connection) {
   }
 }
 
-bool send_name(int connection, std::string_view name, std::span<const int> descriptors = {}) {
-  return common::send_with_descriptors(connection,
-                                       {reinterpret_cast<const uint8_t*>(name.data()), name.size()},
-                                       descriptors) > 0;
+/// A message has the same parts as an exported device.
+using Message = io::ExportedDevice;
+
+bool send_message(int connection, std::string_view text,
+                  std::span<const common::FileDescriptor> descriptors = {}) {
+  std::vector<int> numbers;
+  for (const common::FileDescriptor& descriptor : descriptors) {
+    numbers.push_back(descriptor.get());
+  }
+  return common::send_with_descriptors(
+             connection, {reinterpret_cast<const uint8_t*>(text.data()), text.size()}, numbers) > 0;
 }
 
-/// The name is empty after an error or at the end of the connection.
-std::pair<std::string, common::FileDescriptor> receive_name(int connection) {
-  std::array<uint8_t, 256> name;
+/// It is empty after an error or at the end of the connection.
+Message receive_message(int connection) {
+  std::array<uint8_t, 8192> text;
   std::vector<common::FileDescriptor> descriptors;
-  const ssize_t size = common::receive_with_descriptors(connection, name, descriptors);
-  descriptors.resize(1);
-  return {std::string(name.begin(), name.begin() + std::max<ssize_t>(size, 0)),
-          std::move(descriptors[0])};
+  const ssize_t size = common::receive_with_descriptors(connection, text, descriptors);
+  return size <= 0 ? Message()
+                   : Message{{text.begin(), text.begin() + size}, std::move(descriptors)};
 }
 
 bool has_sys_admin() {
@@ -79,25 +91,104 @@ void start_keeper(int listener) {
   std::thread([pid] { ::waitpid(pid, nullptr, 0); }).detach();
 }
 
-void serve_request(int connection, NamedDescriptors& descriptors) {
-  if (const uid_t user = common::get_peer_credentials(connection).uid;
-      user != ::geteuid() && user != 0) {
-    return;
-  }
-  set_timeouts(connection);
-  auto [name, descriptor] = receive_name(connection);
-  if (name == kFetchRequest) {
-    for (const auto& [kept_name, kept] : descriptors) {
-      if (!send_name(connection, kept_name, std::array{kept.get()})) {
-        return;
-      }
-    }
-  } else if (descriptor) {
-    descriptors[name] = std::move(descriptor);
-  } else {
-    descriptors.erase(name);
-  }
+bool has_socket_file() {
+  sockaddr_un address = {};
+  socklen_t size = sizeof(address);
+  ::getsockname(STDIN_FILENO, reinterpret_cast<sockaddr*>(&address), &size);
+  return ::access(address.sun_path, F_OK) == 0 || errno != ENOENT;
 }
+
+class DeviceKeeper {
+ public:
+  void serve_requests() {
+    release_resources();
+    while (!is_finished_) {
+      loop_.run_once();
+    }
+  }
+
+ private:
+  struct Checkpoint {
+    Message message;
+    io::Poller::Watch watch;
+    protocol::Time expiry = protocol::kNever;
+  };
+
+  void accept_request() {
+    const common::FileDescriptor connection(::accept(STDIN_FILENO, nullptr, nullptr));
+    if (connection) {
+      has_recent_request_ = true;
+      serve_request(connection.get());
+    } else if (descriptors_.empty()) {
+      common::throw_system_error("accept a connection on standard input", errno);
+    }
+  }
+
+  void serve_request(int connection) {
+    if (const uid_t user = common::get_peer_credentials(connection).uid;
+        user != ::geteuid() && user != 0) {
+      return;
+    }
+    set_timeouts(connection);
+    Message request = receive_message(connection);
+    if (request.state == kFetchRequest) {
+      for (const auto& [name, descriptor] : descriptors_) {
+        if (!send_message(connection, name, {&descriptor, 1})) {
+          return;
+        }
+      }
+    } else if (request.state == kTakeRequest) {
+      for (const Checkpoint& checkpoint : std::exchange(checkpoints_, {})) {
+        if (!send_message(connection, checkpoint.message.state, checkpoint.message.descriptors)) {
+          return;
+        }
+      }
+    } else if (request.descriptors.empty()) {
+      descriptors_.erase(request.state);
+    } else if (request.state.starts_with(kCheckpointPrefix)) {
+      add_checkpoint(std::move(request));
+    } else {
+      descriptors_[request.state] = std::move(request.descriptors[0]);
+    }
+  }
+
+  void add_checkpoint(Message message) {
+    const auto checkpoint = checkpoints_.insert(checkpoints_.end(), {std::move(message)});
+    checkpoint->watch =
+        loop_.watch_descriptor(checkpoint->message.descriptors.back().get(), [this, checkpoint] {
+          if (io::vhost::get_checkpoint_state(checkpoint->message) ==
+              io::vhost::CheckpointState::kOrphaned) {
+            checkpoint->expiry = get_monotonic_time() + kCheckpointTimeout;
+            checkpoint->watch = {};
+          } else {
+            checkpoints_.erase(checkpoint);
+          }
+        });
+  }
+
+  void release_resources() {
+    timer_.start(kCheckInterval);
+    link_watch_.update_isolation();
+    std::erase_if(descriptors_, [](const auto& entry) {
+      return !io::tap::is_in_other_namespace(entry.second.get());
+    });
+    std::erase_if(checkpoints_, [now = get_monotonic_time()](const Checkpoint& checkpoint) {
+      return checkpoint.expiry <= now;
+    });
+    // Without its runtime directory, the tables alone must not keep the network namespace alive.
+    is_finished_ = !std::exchange(has_recent_request_, false) && descriptors_.empty() &&
+                   checkpoints_.empty() && !(link_watch_.may_have_rules() && has_socket_file());
+  }
+
+  EventLoop loop_;
+  LinkWatch link_watch_{loop_, io::tap::PersistentIsolation(/*has_owned_copy=*/true), [] {}, [] {}};
+  EventLoop::Timer timer_{loop_, [this] { release_resources(); }};
+  io::Poller::Watch watch_ = loop_.watch_descriptor(STDIN_FILENO, [this] { accept_request(); });
+  NamedDescriptors descriptors_;
+  std::list<Checkpoint> checkpoints_;
+  bool has_recent_request_ = true;
+  bool is_finished_ = false;
+};
 
 }  // namespace
 
@@ -114,10 +205,7 @@ common::FileDescriptor DeviceKeeperClient::connect_to_keeper() const {
   }
 }
 
-void DeviceKeeperClient::store_descriptor(const std::string& name, int descriptor) const {
-  if (has_sys_admin()) {
-    return;
-  }
+void DeviceKeeperClient::send_request(const Message& request, std::string_view consequence) {
   try {
     common::FileDescriptor connection = connect_to_keeper();
     if (!connection) {
@@ -126,52 +214,78 @@ void DeviceKeeperClient::store_descriptor(const std::string& name, int descripto
       connection = connect_to_keeper();
       start_keeper(listener.get());
     }
-    if (!send_name(connection.get(), name, std::array{descriptor})) {
+    if (!request.state.empty() &&
+        !send_message(connection.get(), request.state, request.descriptors)) {
       common::throw_system_error("send to " + socket_path_.string(), errno);
     }
+    has_failed_ = false;
   } catch (const std::system_error& error) {
-    spdlog::warn("{} will need CAP_SYS_ADMIN after a stop: {}", name, error.what());
+    if (!std::exchange(has_failed_, true)) {
+      spdlog::warn("{}: {}", consequence, error.what());
+    }
   }
+}
+
+void DeviceKeeperClient::store_descriptor(const std::string& name, int descriptor) {
+  if (has_sys_admin()) {
+    return;
+  }
+  Message request = {name};
+  request.descriptors.push_back(common::duplicate_descriptor(descriptor));
+  send_request(request, name + " will need CAP_SYS_ADMIN after a stop");
 }
 
 void DeviceKeeperClient::remove_descriptor(const std::string& name) const {
   if (const common::FileDescriptor connection = connect_to_keeper()) {
-    send_name(connection.get(), name);
+    send_message(connection.get(), name);
   }
+}
+
+std::vector<Message> DeviceKeeperClient::fetch_messages(std::string_view request) const {
+  std::vector<Message> messages;
+  const common::FileDescriptor connection = connect_to_keeper();
+  if (connection && send_message(connection.get(), request)) {
+    for (Message message = receive_message(connection.get()); !message.descriptors.empty();
+         message = receive_message(connection.get())) {
+      messages.push_back(std::move(message));
+    }
+  }
+  return messages;
 }
 
 NamedDescriptors DeviceKeeperClient::fetch_descriptors() const {
   NamedDescriptors descriptors;
-  const common::FileDescriptor connection = connect_to_keeper();
-  if (connection && send_name(connection.get(), kFetchRequest)) {
-    for (auto entry = receive_name(connection.get()); entry.second;
-         entry = receive_name(connection.get())) {
-      descriptors.insert(std::move(entry));
-    }
+  for (Message& message : fetch_messages(kFetchRequest)) {
+    descriptors[message.state] = std::move(message.descriptors[0]);
   }
   return descriptors;
+}
+
+void DeviceKeeperClient::store_checkpoint(const std::string& name, io::ExportedDevice checkpoint) {
+  checkpoint.state = kCheckpointPrefix + name + '\n' + checkpoint.state;
+  send_request(checkpoint, "a crash will disconnect the vhost-user guests");
+}
+
+NamedCheckpoints DeviceKeeperClient::take_checkpoints() const {
+  NamedCheckpoints checkpoints;
+  for (Message& message : fetch_messages(kTakeRequest)) {
+    if (io::vhost::get_checkpoint_state(message) != io::vhost::CheckpointState::kObsolete) {
+      const size_t name_end = message.state.find('\n');
+      checkpoints[message.state.substr(1, name_end - 1)] = {message.state.substr(name_end + 1),
+                                                            std::move(message.descriptors)};
+    }
+  }
+  return checkpoints;
+}
+
+void DeviceKeeperClient::request_isolation() {
+  send_request({}, "`nft flush ruleset` after a stop will open the guests' bridges");
 }
 
 void run_device_keeper() {
   ::prctl(PR_SET_NAME, "overlay-devices");
   common::raise_descriptor_limit();
-  NamedDescriptors descriptors;
-  while (true) {
-    pollfd listener = {STDIN_FILENO, POLLIN, 0};
-    if (::poll(&listener, 1, kCheckIntervalMs) == 0) {
-      std::erase_if(descriptors, [](const auto& entry) {
-        return !io::tap::is_in_other_namespace(entry.second.get());
-      });
-      if (descriptors.empty()) {
-        return;
-      }
-    } else if (const common::FileDescriptor connection(::accept(STDIN_FILENO, nullptr, nullptr));
-               connection) {
-      serve_request(connection.get(), descriptors);
-    } else if (descriptors.empty()) {
-      common::throw_system_error("accept a connection on standard input", errno);
-    }
-  }
+  DeviceKeeper().serve_requests();
 }
 
 }  // namespace overlay::daemon

@@ -1,20 +1,31 @@
-// A process that keeps the descriptors of moved TAP devices while no overlayd runs. Without
-// CAP_SYS_ADMIN such a device cannot be opened again, and systemd's descriptor store is emptied
-// when the service stops.
+// A process that keeps what must outlast overlayd:
+//
+// - The descriptors of moved TAP devices. Without CAP_SYS_ADMIN such a device cannot be opened
+//   again, and systemd's descriptor store is emptied when the service stops.
+// - nftables tables that close guests' bridges, and that `nft flush ruleset` leaves.
+// - The checkpoints of vhost-user sessions, until 2 to 3 s after a crash. A front end's next
+// request
+//   blocks for as long.
 //
 // It listens on RUNTIME_DIRECTORY/devices.sock. Under systemd that is overlay-devices.socket, and
-// otherwise overlayd starts it. Each connection has one request: a name with a descriptor to keep,
-// a name alone to close, or "?" to get all of them.
+// otherwise overlayd starts it. Each connection has at most one request:
+//
+//   NAME with a descriptor            keep a TAP device
+//   NAME                              close it
+//   "?"                               get all TAP devices
+//   "+" NAME "\n" STATE, descriptors  keep a checkpoint
+//   "!"                               take all checkpoints, in that format
 #pragma once
 
 #include <filesystem>
 #include <map>
 
-#include "common/file_descriptor.h"
+#include "io/device.h"
 
 namespace overlay::daemon {
 
 using NamedDescriptors = std::map<std::string, common::FileDescriptor>;
+using NamedCheckpoints = std::map<std::string, io::ExportedDevice>;
 
 /// Its functions log their failures.
 class DeviceKeeperClient {
@@ -23,20 +34,31 @@ class DeviceKeeperClient {
       : socket_path_(runtime_directory / "devices.sock") {}
 
   /// Does nothing in a process with CAP_SYS_ADMIN.
-  void store_descriptor(const std::string& name, int descriptor) const;
+  void store_descriptor(const std::string& name, int descriptor);
   void remove_descriptor(const std::string& name) const;
   /// The keeper retains its copies.
   NamedDescriptors fetch_descriptors() const;
 
+  void store_checkpoint(const std::string& name, io::ExportedDevice checkpoint);
+  /// Call it before the first store_checkpoint(). The keeper closes its copies.
+  NamedCheckpoints take_checkpoints() const;
+
+  /// Starts the keeper unless it runs. It finds the guests' bridges itself.
+  void request_isolation();
+
  private:
   /// Invalid if no keeper listens.
   common::FileDescriptor connect_to_keeper() const;
+  /// Starts the keeper if necessary. `consequence` is for the warning after a failure.
+  void send_request(const io::ExportedDevice& request, std::string_view consequence);
+  std::vector<io::ExportedDevice> fetch_messages(std::string_view request) const;
 
   std::filesystem::path socket_path_;
+  bool has_failed_ = false;
 };
 
 /// Serves the listening socket on standard input. It closes the descriptor of a device that is
-/// deleted or back in this network namespace, and returns once it has none.
+/// deleted or back in this network namespace, and returns once it has nothing to keep.
 void run_device_keeper();
 
 }  // namespace overlay::daemon

@@ -10,8 +10,11 @@ constexpr int kPauseFactor = 4;
 
 }  // namespace
 
-LinkWatch::LinkWatch(EventLoop& loop, Task follow_devices)
+LinkWatch::LinkWatch(EventLoop& loop, io::tap::PersistentIsolation isolation, Task follow_devices,
+                     Task on_rules_written)
     : follow_devices_(std::move(follow_devices)),
+      on_rules_written_(std::move(on_rules_written)),
+      isolation_(std::move(isolation)),
       timer_(loop, [this] { check_links(); }),
       watch_(loop.watch_descriptor(
           links_.get_descriptor(), [this] { schedule_check(); }, io::Poller::Trigger::kEdge)) {}
@@ -35,7 +38,9 @@ void LinkWatch::update_isolation() {
     if (links_.refresh_links()) {
       follow_devices_();
     }
-    isolation_.update_tables(links_);
+    if (isolation_.update_tables(links_)) {
+      on_rules_written_();
+    }
     error_.clear();
   } catch (const std::runtime_error& error) {
     if (std::exchange(error_, error.what()) != error.what()) {

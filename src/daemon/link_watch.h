@@ -8,17 +8,21 @@ namespace overlay::daemon {
 
 class LinkWatch {
  public:
-  /// `follow_devices` runs after each change.
-  LinkWatch(EventLoop& loop, Task follow_devices);
+  /// `follow_devices` runs after each change, and `on_rules_written` after each update that leaves
+  /// rules.
+  LinkWatch(EventLoop& loop, io::tap::PersistentIsolation isolation, Task follow_devices,
+            Task on_rules_written);
 
   /// Call it about once a second.
   void update_isolation();
+  bool may_have_rules() const { return isolation_.may_have_rules(); }
 
  private:
   void schedule_check();
   void check_links();
 
   Task follow_devices_;
+  Task on_rules_written_;
   io::LinkTable links_;
   io::tap::PersistentIsolation isolation_;
   std::string error_;

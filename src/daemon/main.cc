@@ -185,7 +185,8 @@ int run_command_line(int argc, char** argv) {
   gate->add_option("--runtime-directory", runtime_directory,
                    "The one that overlayd last used (default: the configuration's)");
   CLI::App* keep_devices = app.add_subcommand(
-      "keep-devices", "Keep moved TAP devices open; overlayd or systemd starts this");
+      "keep-devices",
+      "Keep guests' devices while overlayd is down; overlayd or systemd starts this");
 
   return common::run_program(app, argc, argv, [&] {
     if (is_handover && !app.get_subcommands().empty()) {

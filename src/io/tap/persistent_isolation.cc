@@ -1,5 +1,6 @@
 #include "io/tap/persistent_isolation.h"
 
+#include <fmt/format.h>
 #include <netlink/attr.h>
 #include <netlink/msg.h>
 
@@ -18,14 +19,15 @@ namespace {
 constexpr const char* kTableName = "overlayd-guests";
 
 /// Returns a libnl error code.
-int list_chains(nl_sock* socket, uint8_t family, std::set<std::string>& names) {
+int list_chains(nl_sock* socket, const std::string& table_name, uint8_t family,
+                std::set<std::string>& names) {
   const auto request = nftables::make_command(NFT_MSG_GETCHAIN, NLM_F_DUMP, family);
   const auto add_chain = [&](nlmsghdr* header) {
     const auto get_name = [&](int type) {
       const nlattr* attribute = ::nlmsg_find_attr(header, sizeof(nfgenmsg), type);
       return std::string(attribute == nullptr ? "" : ::nla_get_string(attribute));
     };
-    if (get_name(NFTA_CHAIN_TABLE) == kTableName) {
+    if (get_name(NFTA_CHAIN_TABLE) == table_name) {
       names.insert(get_name(NFTA_CHAIN_NAME));
     }
   };
@@ -34,38 +36,45 @@ int list_chains(nl_sock* socket, uint8_t family, std::set<std::string>& names) {
 }
 
 /// Returns true if the table may have had an obsolete chain.
-bool update_table(uint8_t family, const std::set<MarkedInput>& inputs) {
-  const NetlinkSocket owner = open_rule_socket();
-  nl_sock* socket = owner.get();
+bool update_table(nl_sock* socket, bool is_owned, uint8_t family,
+                  const std::set<MarkedInput>& inputs) {
+  const std::string table_name =
+      is_owned ? fmt::format("{}-{}", kTableName, ::nl_socket_get_local_port(socket)) : kTableName;
   std::set<std::string> obsolete_chains;
   // A host without such guests needs neither nftables nor CAP_NET_ADMIN. A concurrent transaction
   // can make the list incomplete, which the next update repairs.
-  const int list_result = list_chains(socket, family, obsolete_chains);
+  const int list_result = list_chains(socket, table_name, family, obsolete_chains);
   if (!inputs.empty() && list_result != -NLE_DUMP_INTR) {
     check_netlink_result(list_result, "list the nftables chains");
   }
   int first_error = 0;
   for (const MarkedInput& input : inputs) {
     if (obsolete_chains.erase(get_chain_name(input)) == 0) {
-      RuleBatch batch(kTableName);
-      batch.add_table(family, 0);
+      RuleBatch batch(table_name);
+      batch.add_table(family, is_owned ? NFT_TABLE_F_OWNER : 0);
       batch.add_marking_chain(input);
       const int result = batch.run_commands(socket);
       first_error = first_error == 0 && result != -NLE_EXIST ? result : first_error;
     }
   }
   for (const std::string& name : obsolete_chains) {
-    RuleBatch batch(kTableName);
+    RuleBatch batch(table_name);
     batch.remove_chain(family, name);
     batch.run_commands(socket);
   }
-  check_netlink_result(first_error, "write the nftables table overlayd-guests");
+  check_netlink_result(first_error, "write the nftables table " + table_name);
   return !obsolete_chains.empty() || list_result == -NLE_DUMP_INTR;
 }
 
 }  // namespace
 
-void PersistentIsolation::update_tables(const LinkTable& links) {
+PersistentIsolation::PersistentIsolation(bool has_owned_copy) {
+  if (has_owned_copy) {
+    owner_socket_ = open_rule_socket();
+  }
+}
+
+bool PersistentIsolation::update_tables(const LinkTable& links) {
   std::set<int> masters;
   for (const auto& [ifindex, link] : links.get_links()) {
     if (link.is_vm_port) {
@@ -81,11 +90,15 @@ void PersistentIsolation::update_tables(const LinkTable& links) {
   }
   const bool needs_rules = !inputs.empty();
   if (!std::exchange(may_have_rules_, needs_rules) && !needs_rules) {
-    return;
+    return false;
   }
   for (const uint8_t family : kFamilies) {
-    may_have_rules_ |= update_table(family, inputs[family]);
+    if (owner_socket_) {
+      may_have_rules_ |= update_table(owner_socket_->get(), true, family, inputs[family]);
+    }
+    may_have_rules_ |= update_table(open_rule_socket().get(), false, family, inputs[family]);
   }
+  return needs_rules;
 }
 
 }  // namespace overlay::io::tap

@@ -3,16 +3,24 @@
 // They are a function of the namespace's devices alone, so all processes in it agree on them.
 #pragma once
 
+#include <optional>
+
 #include "io/link_table.h"
 
 namespace overlay::io::tap {
 
 class PersistentIsolation {
  public:
-  /// Also restores the tables after `nft flush ruleset`. Throws std::runtime_error.
-  void update_tables(const LinkTable& links);
+  /// An owned copy of the tables lasts as long as this object, and `nft flush ruleset` leaves it.
+  explicit PersistentIsolation(bool has_owned_copy);
+
+  /// Also restores the tables after `nft flush ruleset`. Returns true if a guest needs them. Throws
+  /// std::runtime_error.
+  bool update_tables(const LinkTable& links);
+  bool may_have_rules() const { return may_have_rules_; }
 
  private:
+  std::optional<NetlinkSocket> owner_socket_;
   bool may_have_rules_ = true;
 };
 
