@@ -15,8 +15,7 @@ A pending save has no timeout, so `save_error_` stays empty. `~StateFile` waits 
 **Fix:** once a save has taken 250 ms, the control thread writes each change to the copy itself, and after 5 s the host has an error.
 At the exit, forwarding ends before the wait for the save, which keeps the lock.
 
-**Remaining gap:** a handover is still refused, because the old process's write could replace a newer one, and the kernel lets no process
-end while it waits for a frozen file system.
+The handover has [its own entry](hung-disk-blocks-handover.md).
 
 **Cost:** a disk whose saves take over 5 s shows an error meanwhile.
 

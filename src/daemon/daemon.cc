@@ -94,7 +94,11 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
       gate_timer_(loop_, [this] { become_live_if_allowed(); }),
       rejoin_timer_(loop_, [this] { become_live_if_allowed(); }),
       objection_timer_(loop_, [this] { abandon_outdated_tables(); }),
-      slow_save_timer_(loop_, [this] { start_save(); }),
+      slow_save_timer_(loop_,
+                       [this] {
+                         start_save();
+                         handover_.on_save_delayed();
+                       }),
       save_timeout_timer_(loop_, [this] { report_save_timeout(); }),
       report_timer_(loop_, [this] { refresh_engine_report(); }),
       periodic_timer_(loop_, [this] { run_periodic_work(); }),

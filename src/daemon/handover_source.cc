@@ -220,6 +220,7 @@ void HandoverSource::handle_prepare(const admin::PrepareRequest& request,
   // For an earlier release, the attempt must end within kAliasSuspensionDuration.
   if (wire::has_capability(request.capabilities(), wire::Capability::kAliases)) {
     attempt->extension_deadline = get_monotonic_time() + kMaxPrepareDuration;
+    attempt->serializes_saves = true;
   }
   attempt->accepts_state_files = request.accepts_state_files();
   const std::vector<uint32_t>& dscp_values = config_.dscp_classes.get_values();
@@ -297,12 +298,23 @@ void HandoverSource::handle_freeze(const admin::FreezeRequest& request,
   }
   attempt_->freeze_timeout =
       std::min(std::chrono::milliseconds(request.timeout_ms()), kMaxFreezeTimeout);
-  on_save_finished();
+  freeze_if_ready();
+}
+
+void HandoverSource::on_save_finished() {
+  is_save_delayed_ = false;
+  freeze_if_ready();
+}
+
+void HandoverSource::on_save_delayed() {
+  is_save_delayed_ = true;
+  freeze_if_ready();
 }
 
 // A save that finished after the commit could replace a newer one that the new process confirmed.
-void HandoverSource::on_save_finished() {
-  if (is_active() && attempt_->freeze_timeout && !host_.state.is_saving()) {
+void HandoverSource::freeze_if_ready() {
+  if (is_active() && attempt_->freeze_timeout &&
+      (!host_.state.is_saving() || (is_save_delayed_ && attempt_->serializes_saves))) {
     freeze();
   }
 }

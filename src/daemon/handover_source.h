@@ -30,10 +30,12 @@ class HandoverSource {
 
   void handle_prepare(const admin::PrepareRequest& request, const AdminConnection& connection);
   void handle_copy_queues(const AdminConnection& connection);
-  /// Once the new process has committed, these two end this process, or throw RestartRequest or
+  /// Once the new process has committed, these three end this process, or throw RestartRequest or
   /// ExitError.
   void handle_freeze(const admin::FreezeRequest& request, const AdminConnection& connection);
   void on_save_finished();
+  /// The pending save waits for the disk, or for an earlier process's save.
+  void on_save_delayed();
   void on_connection_closed();
 
  private:
@@ -52,6 +54,8 @@ class HandoverSource {
     HeapReserve heap;
     NewProcess process;
     bool accepts_state_files = false;
+    /// The new process saves only after this one's save has ended.
+    bool serializes_saves = false;
     std::chrono::milliseconds prepare_timeout{};
     /// Until then, `prepare_timeout` begins again if the new process is runnable.
     protocol::Time extension_deadline;
@@ -74,6 +78,7 @@ class HandoverSource {
   void export_devices(Attempt& attempt, admin::Preparation& preparation,
                       DescriptorList& descriptors) const;
   void on_prepare_timeout();
+  void freeze_if_ready();
   void freeze();
   /// Stops forwarding, and adds the engines' states to `state`.
   void export_engines(admin::FrozenState& state, DescriptorList& descriptors) const;
@@ -88,6 +93,7 @@ class HandoverSource {
   StartGate& gate_;
   Callbacks callbacks_;
   std::unique_ptr<Attempt> attempt_;
+  bool is_save_delayed_ = false;
   /// Processes of aborted attempts. Until they close the connection, they hold this host's sockets.
   std::list<NewProcess> aborted_processes_;
   EventLoop::Timer prepare_timer_;

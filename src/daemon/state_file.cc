@@ -1,9 +1,12 @@
 #include "daemon/state_file.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/file.h>
 #include <xxhash.h>
 
 #include "common/file.h"
+#include "common/system_error.h"
 #include "daemon/state.pb.h"
 #include "protocol/generation.h"
 
@@ -147,8 +150,19 @@ void StateFile::write_files(StateRecord record, uint64_t sequence) {
     record.clear_is_provisional();
     content = encode_record(record);
   }
-  create_directories_durably(config_.state_directory);
-  common::write_file_atomically(get_path(), content, 0600);
+  // A thread that waits for a hung disk outlives its process. This one therefore has a descriptor
+  // table of its own, so that it keeps no socket open, and a lock that delays later processes'
+  // saves.
+  std::async(std::launch::async, [&] {
+    ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE);
+    const std::string operation = "lock " + config_.runtime_directory.string();
+    const common::FileDescriptor lock = common::check_descriptor(
+        ::open(config_.runtime_directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), operation);
+    common::check_system_call(
+        common::retry_on_interrupt([&] { return ::flock(lock.get(), LOCK_EX); }), operation);
+    create_directories_durably(config_.state_directory);
+    common::write_file_atomically(get_path(), content, 0600);
+  }).get();
 }
 
 void StateFile::save_copy(SavedState state, bool is_provisional) {

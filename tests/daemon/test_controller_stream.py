@@ -1,4 +1,6 @@
 """What a host does with a controller's answers, and without them."""
+import fcntl
+import os
 import socket
 import subprocess
 
@@ -107,6 +109,26 @@ def test_hung_disk_is_reported_and_the_copy_follows_the_tables(fleet):
     wait_until(lambda: fleet.controller.get_status(host.name).saved_revision == revision)
     assert b"second-name" in host.state_path.read_bytes()
     assert not fleet.controller.get_status(host.name).error
+
+
+def test_handover_does_not_wait_for_a_hung_save(fleet):
+    host = fleet.add_host()
+    host.start_daemon()
+    fleet.wait_until_confirmed()
+    # The save of an earlier process holds this lock for as long as its disk hangs.
+    lock = os.open(host.runtime_directory, os.O_RDONLY)
+    try:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        for name in ("first-name", "second-name"):
+            fleet.controller.tables.networks[0].name = name
+            fleet.controller.publish_tables()
+            wait_until(
+                lambda: name.encode() in (host.runtime_directory / "state-copy").read_bytes())
+            host.hand_over()
+        assert b"-name" not in host.state_path.read_bytes()
+    finally:
+        os.close(lock)
+    wait_until(lambda: b"second-name" in host.state_path.read_bytes())
 
 
 def test_ports_follow_tables_and_failed_port_spares_the_others(fleet):
