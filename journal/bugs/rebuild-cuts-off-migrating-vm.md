@@ -1,15 +1,17 @@
 # The `apply` that refills an empty etcd cuts off a guest whose live move is armed
 
-Status: open. Severity 2. Found by an independent model tester of restores.
+Status: fixed. Severity 2. Found by an independent model tester of restores.
 
 **Trigger:** a move is armed, etcd is lost without a backup, and the current export, which lists the VM on its new host, is applied.
 
 **Observed:** exit status 0, and 0 of 50 frames reach the guest, which still runs on its old host.
 
-**Cause:** `decide_join` refuses a host that the store lacks before it records the armed moves of its Hello, so the placement becomes
-a cold one. By the code, the same holds for a move between two hosts that were added after the backup.
+**Cause:** `decide_join` refused a host that the store lacks before it recorded the armed moves of its Hello, so the placement became
+a cold one. The same held for hosts that were added after a backup. An `apply` could also overtake the hosts' Hellos.
 
-**Not attempted:** the store would have to keep reports of hosts that it refuses, and to expire them without a presence key.
-Until then, list each VM on the host where its guest runs, and arm the move again after the `apply`.
+**Fix:** the store keeps the reports of such hosts until the recovery ends. They need no expiry, because no tables change meanwhile.
+The `apply` waits until each host of the file has reported, or 3 s after the replica has loaded the store.
 
-**Test:** `tests/regression/control/rebuild-cuts-off-migrating-vm.py`, an expected failure.
+**Cost:** that wait. A move whose hosts cannot report [stays open](rebuild-cuts-off-move-of-absent-hosts.md).
+
+**Tests:** `rebuild-cuts-off-migrating-vm.py` and `early-rebuild-cuts-off-migrating-vm.py` in `tests/regression/control`.

@@ -104,6 +104,12 @@ void FleetState::apply_change(const schema::StateChange& change, inventory::Dirt
   for (const schema::HostProcess& process : change.processes()) {
     processes[process.name()] = process;
   }
+  for (const auto& [address, process] : change.unlisted_processes()) {
+    unlisted_processes[address] = process;
+  }
+  if (lost_revision == 0) {
+    unlisted_processes.clear();
+  }
   if (change.has_plan()) {
     plan = change.plan();
   }
@@ -125,6 +131,8 @@ schema::StateChange FleetState::make_snapshot() const {
   for (const auto& [name, process] : processes) {
     *snapshot.add_processes() = process;
   }
+  snapshot.mutable_unlisted_processes()->insert(unlisted_processes.begin(),
+                                                unlisted_processes.end());
   *snapshot.mutable_plan() = plan;
   snapshot.mutable_requests()->Add(requests.get_records().begin(), requests.get_records().end());
   snapshot.mutable_histories()->Add(histories.get_records().begin(), histories.get_records().end());
@@ -174,8 +182,10 @@ void Decision::renew_epochs_of_withdrawn_steps() {
 }
 
 void Decision::finish_rollout() {
-  rollout.edit().advance([&](const std::string& name) { return checked_hosts.contains(name); },
-                         may_commit);
+  if (may_advance || !change.requests().empty()) {
+    rollout.edit().advance([&](const std::string& name) { return checked_hosts.contains(name); },
+                           may_commit);
+  }
   std::map<schema::Stage, std::vector<std::string>> assigned_hosts;
   for (const auto& [name, host] : rollout->hosts) {
     const auto previous = state.rollout.hosts.find(name);

@@ -29,6 +29,8 @@ struct FleetState {
   inventory::Inventory inventory;
   protocol::Rollout rollout;
   std::map<std::string, schema::HostProcess> processes;
+  /// See StateChange.unlisted_processes.
+  std::map<uint32_t, schema::HostProcess> unlisted_processes;
   schema::WavePlan plan;
   /// See FleetRecord.lost_revision. While it is set, no tables are sent.
   uint64_t lost_revision = 0;
@@ -75,6 +77,8 @@ struct Decision {
   std::set<std::string> checked_hosts;
   /// Every managed host is connected, which the step to `committed` needs.
   bool may_commit = false;
+  /// If false, only an operator's request assigns stages.
+  bool may_advance = true;
   /// Callers write the inventory, the processes and the requests. finish() writes the rest.
   schema::StateChange change;
   std::string actor = "controller";

@@ -40,6 +40,38 @@ void compare_tables(const schema::Hello& hello, Decision& decision) {
   }
 }
 
+schema::HostProcess make_process(const schema::Hello& hello, const Decision& decision) {
+  schema::HostProcess process;
+  process.set_name(hello.host_name());
+  process.set_incarnation(hello.incarnation());
+  process.set_software_version(hello.software_version());
+  process.set_underlay_mtu(hello.underlay_mtu());
+  process.set_capabilities(hello.capabilities());
+  if (decision.lost_revision != 0) {
+    // A host without tables receives none before the next revision, so it has no removed network.
+    process.set_table_revision(hello.table_revision() != 0
+                                   ? hello.table_revision()
+                                   : decision.state.inventory.get_revision() + 1);
+    // A host without tables knows nothing of moves.
+    if (hello.has_armed_moves() && hello.table_revision() != 0) {
+      *process.mutable_armed_moves() = hello.armed_moves();
+      *process.mutable_networks() = hello.networks();
+    }
+  }
+  return process;
+}
+
+/// The file that ends the recovery may list a host that the restored store lacks.
+void record_unlisted_host(const schema::Hello& hello, Decision& decision) {
+  schema::HostProcess process = make_process(hello, decision);
+  const auto& processes = decision.state.unlisted_processes;
+  const auto current = processes.find(hello.address());
+  if (current == processes.end() ||
+      current->second.SerializeAsString() != process.SerializeAsString()) {
+    (*decision.change.mutable_unlisted_processes())[hello.address()] = std::move(process);
+  }
+}
+
 grpc::Status decide_join(const schema::Hello& hello, Decision& decision) {
   const FleetState& state = decision.state;
   const inventory::HostEntry* entry = state.inventory.find_host(hello.host_name());
@@ -64,21 +96,7 @@ grpc::Status decide_join(const schema::Hello& hello, Decision& decision) {
     const bool is_uncertain = !decision.rollout->is_finalized && decision.rollout->is_frozen();
     return {is_uncertain ? grpc::UNAVAILABLE : grpc::FAILED_PRECONDITION, error.what()};
   }
-  schema::HostProcess process;
-  process.set_name(hello.host_name());
-  process.set_incarnation(hello.incarnation());
-  process.set_software_version(hello.software_version());
-  process.set_underlay_mtu(hello.underlay_mtu());
-  process.set_capabilities(hello.capabilities());
-  if (decision.lost_revision != 0) {
-    // A host without tables receives none before the next revision, so it has no removed network.
-    process.set_table_revision(hello.table_revision() != 0 ? hello.table_revision()
-                                                           : state.inventory.get_revision() + 1);
-    // A host without tables knows nothing of moves.
-    if (hello.has_armed_moves() && hello.table_revision() != 0) {
-      *process.mutable_armed_moves() = hello.armed_moves();
-    }
-  }
+  schema::HostProcess process = make_process(hello, decision);
   const auto current = state.processes.find(hello.host_name());
   if (current == state.processes.end() ||
       current->second.SerializeAsString() != process.SerializeAsString()) {
@@ -100,6 +118,9 @@ std::vector<grpc::Status> decide_joins(const std::vector<std::shared_ptr<HostStr
         stream->is_closed() ? grpc::Status::CANCELLED : decide_join(stream->get_hello(), decision);
     // NOT_FOUND keeps a starting host from forwarding, and DATA_LOSS withdraws it.
     if (status.error_code() == grpc::NOT_FOUND && decision.lost_revision != 0) {
+      if (may_reveal_restore(decision.state, stream->get_hello())) {
+        record_unlisted_host(stream->get_hello(), decision);
+      }
       status = {grpc::DATA_LOSS, "the store was restored, and " + status.error_message()};
     }
     statuses.push_back(std::move(status));

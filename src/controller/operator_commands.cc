@@ -281,6 +281,7 @@ class CommandHandler {
     check_change_memory(state_, change, directory_);
     if (is_recovery) {
       check_recovered_vnis(state_, presence_, change);
+      check_unknown_networks(state_, presence_, change);
       if (!edit.forces_moves()) {
         check_recovered_moves(state_, presence_, change);
       }

@@ -6,6 +6,7 @@
 #include "controller/identity.h"
 #include "controller/memory_budget.h"
 #include "controller/preflight.h"
+#include "controller/recovery_evidence.h"
 #include "controller/restore.h"
 #include "controller/status.h"
 #include "controller/trace.h"
@@ -108,6 +109,15 @@ bool wait_for_tables(const Replica& replica, const api::WaitRequest& request,
   return true;
 }
 
+/// Returns once `is_settled` holds for the current state, or every running host has had the time
+/// to rejoin.
+void wait_for_rejoins(Replica& replica, const std::function<bool(const FleetState&)>& is_settled) {
+  replica.synchronize();
+  while (Clock::now() < replica.get_rejoin_deadline() && !replica.read_state(is_settled)) {
+    std::this_thread::sleep_for(kWaitPollInterval);
+  }
+}
+
 /// The gate tests a format before hosts depend on it, but its port can be closed afterwards.
 void require_open_formats(const Replica& replica, api::WaitResponse& response) {
   const PathEvidence evidence = replica.read_path_telemetry();
@@ -139,6 +149,10 @@ grpc::Status OperatorService::MakeChange(grpc::ServerContext* context,
       check_finalize(replica_, *context, operator_name);
     } else if (request->edit().has_replace()) {
       check_request_memory(inventory::measure_inventory(request->edit().replace()));
+      wait_for_rejoins(replica_, [&](const FleetState& state) {
+        return state.lost_revision == 0 ||
+               have_all_hosts_reported(state, request->edit().replace());
+      });
     }
     *response = replica_.make_change(*request, operator_name, get_change_deadline(*context));
     if (!request->has_edit()) {
@@ -216,7 +230,11 @@ grpc::Status OperatorService::GetInventory(grpc::ServerContext* context,
                                            const api::InventoryRequest* request,
                                            schema::InventorySpec* response) {
   return serve_call(*context, [&](const std::string& operator_name) {
-    replica_.synchronize();
+    // Any host may hold a change that a restored store lacks.
+    wait_for_rejoins(replica_, [&](const FleetState& state) {
+      return request->allows_stale() || state.lost_revision != 0 ||
+             (replica_.was_store_empty() && state.inventory.get_revision() != 0);
+    });
     if (replica_.read_state([&](const FleetState& state) {
           return reveals_restore(state, request->held_inventory());
         })) {

@@ -9,13 +9,19 @@ namespace overlay::controller {
 namespace {
 
 using inventory::RequestError;
-using ReportsByAddress = std::map<uint32_t, const schema::ArmedMoves*>;
+using ReportsByAddress = std::map<uint32_t, const schema::HostProcess*>;
 
 ReportsByAddress collect_reports(const FleetState& state, const Presence& presence) {
   ReportsByAddress reports;
+  // These need no presence, because no tables change during a recovery.
+  for (const auto& [address, process] : state.unlisted_processes) {
+    if (process.has_armed_moves()) {
+      reports[address] = &process;
+    }
+  }
   for (const auto& [name, process] : state.processes) {
     if (process.has_armed_moves() && presence.contains(name)) {
-      reports[state.inventory.find_host(name)->host.address()] = &process.armed_moves();
+      reports[state.inventory.find_host(name)->host.address()] = &process;
     }
   }
   return reports;
@@ -63,14 +69,14 @@ std::vector<schema::Vm> find_armed_vms(const FleetState& state, const Presence& 
   const auto is_contradicted = [&](const schema::Vm& vm, uint32_t address) {
     const auto report = reports.find(address);
     return report != reports.end() &&
-           std::ranges::none_of(report->second->vms(), [&](const schema::Vm& other) {
+           std::ranges::none_of(report->second->armed_moves().vms(), [&](const schema::Vm& other) {
              return other.vni() == vm.vni() && other.mac() == vm.mac() &&
                     other.next_epoch() == vm.next_epoch();
            });
   };
   std::vector<schema::Vm> vms;
   for (const auto& [address, report] : reports) {
-    for (const schema::Vm& vm : report->vms()) {
+    for (const schema::Vm& vm : report->armed_moves().vms()) {
       if ((vm.host_address() == address || vm.next_host_address() == address) &&
           !is_contradicted(vm, vm.host_address()) && !is_contradicted(vm, vm.next_host_address())) {
         vms.push_back(vm);
@@ -103,6 +109,56 @@ void check_recovered_vnis(const FleetState& state, const Presence& presence,
       }
     }
   }
+}
+
+void check_unknown_networks(const FleetState& state, const Presence& presence,
+                            const schema::InventoryChange& change) {
+  const ReportsByAddress reports = collect_reports(state, presence);
+  std::set<std::pair<uint32_t, std::string>> held_networks;
+  for (const auto& [address, report] : reports) {
+    for (const schema::Network& network : report->networks()) {
+      held_networks.emplace(network.vni(), network.name());
+    }
+  }
+  std::map<uint32_t, std::string> absent_names;
+  for (const schema::Host& host : change.hosts()) {
+    if (!host.unmanaged() && !presence.contains(host.name()) &&
+        !state.unlisted_processes.contains(host.address())) {
+      absent_names[host.address()] = host.name();
+    }
+  }
+  std::set<uint32_t> reported_vnis;
+  std::map<uint32_t, std::string> absent_members;
+  for (const schema::Vm& vm : change.vms()) {
+    if (reports.contains(vm.host_address())) {
+      reported_vnis.insert(vm.vni());
+    } else if (absent_names.contains(vm.host_address())) {
+      absent_members[vm.vni()] = absent_names.at(vm.host_address());
+    }
+  }
+  for (const schema::Network& network : change.networks()) {
+    const inventory::NetworkEntry* backup = state.inventory.find_network(network.vni());
+    if (absent_members.contains(network.vni()) && reported_vnis.contains(network.vni()) &&
+        (backup == nullptr || backup->network.name() != network.name()) &&
+        !held_networks.contains({network.vni(), network.name()})) {
+      inventory::reject_entry(
+          "network", network.name(),
+          fmt::format("neither the backup nor its connected hosts have it, and the absent host "
+                      "'{}' may have another network with VNI {}; let that host rejoin, or first "
+                      "apply the file without this network or, if it is dead, without that host",
+                      absent_members.at(network.vni()), network.vni()),
+          RequestError::kRetryLater);
+    }
+  }
+}
+
+bool have_all_hosts_reported(const FleetState& state, const schema::InventorySpec& spec) {
+  return std::ranges::all_of(spec.hosts(), [&](const schema::Host& host) {
+    const auto process = state.processes.find(host.name());
+    return host.unmanaged() || state.unlisted_processes.contains(host.address()) ||
+           (process != state.processes.end() &&
+            (process->second.table_revision() != 0 || process->second.has_armed_moves()));
+  });
 }
 
 void check_recovered_moves(const FleetState& state, const Presence& presence,

@@ -14,6 +14,11 @@ std::vector<schema::Vm> find_armed_vms(const FleetState& state, const Presence& 
 /// one.
 void check_recovered_vnis(const FleetState& state, const Presence& presence,
                           const schema::InventoryChange& change);
+/// The same for a network that is newer than the lost history, whose quarantines are unknown.
+void check_unknown_networks(const FleetState& state, const Presence& presence,
+                            const schema::InventoryChange& change);
+/// True if each managed host of `spec` has sent its Hello since the recovery began.
+bool have_all_hosts_reported(const FleetState& state, const schema::InventorySpec& spec);
 /// Throws RequestError if `change` finishes a move of the backup that no host can report on.
 void check_recovered_moves(const FleetState& state, const Presence& presence,
                            const schema::InventoryChange& change);

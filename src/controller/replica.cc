@@ -26,6 +26,8 @@ constexpr auto kPollInterval = 500ms;
 constexpr auto kStoreLossTimeout = 3s;
 /// A replica that has not read for this long, as in a pause, may have missed a restore.
 constexpr auto kMaxReadInterval = 2 * kPollInterval;
+/// A host's longest backoff, and a second for its handshake.
+constexpr auto kRejoinTimeout = 3s;
 constexpr auto kHeartbeatInterval = 1s;
 constexpr auto kCompactionInterval = 60s;
 constexpr size_t kMaxAttemptCount = 100;
@@ -135,6 +137,7 @@ void Replica::process_inbox(Inbox& inbox) {
   const bool has_new_confirmation = sessions_.collect_reports(state_, inbox.reporting_hosts);
   admit_candidates(inbox.candidates);
   inbox.candidates.clear();
+  update_rejoin_wait();
   for (std::promise<void>& read : std::exchange(inbox.reads, {})) {
     read.set_value();
   }
@@ -223,6 +226,16 @@ void Replica::admit_candidates(const HostSessions::Streams& candidates) {
   }
 }
 
+void Replica::update_rejoin_wait() {
+  if (is_waiting_for_rejoins_ && (Clock::now() >= rejoin_deadline_.load() ||
+                                  std::ranges::all_of(state_.processes, [&](const auto& entry) {
+                                    return sessions_.find_stream(entry.first) != nullptr;
+                                  }))) {
+    is_waiting_for_rejoins_ = false;
+    may_advance_rollout_ = true;
+  }
+}
+
 void Replica::fail_inbox(Inbox& inbox, const std::string& cause) {
   for (std::promise<void>& read : std::exchange(inbox.reads, {})) {
     read.set_exception(std::make_exception_ptr(StoreUnavailable(cause)));
@@ -277,6 +290,11 @@ bool Replica::read_log() {
       dirty_keys_ = {};
     }
   }
+  if (update.is_reset || rejoin_deadline_.load() == Clock::time_point()) {
+    was_store_empty_ = state_.inventory.get_revision() == 0;
+    rejoin_deadline_ = Clock::now() + kRejoinTimeout;
+    is_waiting_for_rejoins_ = true;
+  }
   if (state_.rollout.generation > wire::kGeneration) {
     throw store::IncompatibleStore("a newer controller has begun the next cutover");
   }
@@ -314,6 +332,7 @@ void Replica::commit_decision(const std::function<void(Decision&)>& decide) {
   for (size_t attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     const Clock::time_point start_time = Clock::now();
     Decision decision(state_);
+    decision.may_advance = !is_waiting_for_rejoins_;
     decide(decision);
     if (!decision.finish()) {
       return;

@@ -42,6 +42,12 @@ class Replica : public HostStreamListener {
     return read(state_);
   }
 
+  /// Every running host has tried to join by this time, and has revealed a restore if it can. It
+  /// follows the replica's last load of the whole store.
+  Clock::time_point get_rejoin_deadline() const { return rejoin_deadline_; }
+  /// True if the store had no inventory at that load.
+  bool was_store_empty() const { return was_store_empty_; }
+
   /// What the hosts report about their paths now.
   PathEvidence read_path_telemetry() const;
 
@@ -87,6 +93,7 @@ class Replica : public HostStreamListener {
   void commit_decision(const std::function<void(Decision&)>& decide);
   void wait_for_priority_holder() const;
   void admit_candidates(const HostSessions::Streams& candidates);
+  void update_rejoin_wait();
   /// Returns whether a tick was due.
   bool run_periodic_work(Clock::time_point now);
   void publish_heartbeat(Clock::time_point now);
@@ -108,11 +115,15 @@ class Replica : public HostStreamListener {
   std::atomic<bool> is_store_available_ = false;
   std::atomic<uint64_t> commit_count_ = 0;
   std::atomic<uint64_t> conflict_count_ = 0;
+  std::atomic<Clock::time_point> rejoin_deadline_ = Clock::time_point();
+  std::atomic<bool> was_store_empty_ = false;
 
   // Used by the decision thread only.
   inventory::DirtyKeys dirty_keys_;
   /// The rollout has changed since a tick last found that it can take no further step.
   bool may_advance_rollout_ = true;
+  /// A host that has not rejoined may yet reveal that the rollout is that of a backup.
+  bool is_waiting_for_rejoins_ = false;
   /// The rollout has changed since the path gate last saw it.
   bool is_path_gate_stale_ = true;
   /// Set from the reload that found a restore until the store has recorded it.

@@ -116,6 +116,11 @@ void HostState::fill_hello(schema::Hello& hello) const {
       *armed_moves.add_vms() = vm;
     }
   }
+  for (const auto& [vni, network] : tables_.get_networks()) {
+    schema::Network& listed = *hello.add_networks();
+    listed.set_vni(vni);
+    listed.set_name(network.name());
+  }
   if (assignment_) {
     *hello.mutable_saved_assignment() = *assignment_;
   }

@@ -1,6 +1,7 @@
 """What the hosts reveal of a lost history, and what the recovery makes of it."""
 import base64
 import json
+import time
 
 import pytest
 from control_cluster import wait_until
@@ -60,6 +61,27 @@ def test_host_with_a_disk_from_after_the_backup_does_not_move_the_others(
     cluster.hosts["h4"].update(confirms=True)
     cluster.run_ctl("wait")
     assert cluster.get_stages() == {"h1": stage, "h2": stage, "h3": stage, "h4": expected_stage}
+
+
+REJOIN_TIMEOUT_S = 3
+
+
+def test_new_replica_gives_the_hosts_time_to_reveal_a_restore(cluster):
+    cluster.hosts["h4"].stop()
+    cluster.run_ctl("stage", "switched", "--all")
+    wait_until(lambda: cluster.hosts["h1"].stage == "switched")
+    stop_hosts_and_controllers(cluster)
+    start_time = time.monotonic()
+    start_controllers(cluster)
+    start_hosts(cluster, "h4")
+    wait_until(lambda: cluster.hosts["h4"].stage == "switched")
+    assert time.monotonic() - start_time >= REJOIN_TIMEOUT_S
+
+    stop_hosts_and_controllers(cluster)
+    start_time = time.monotonic()
+    start_controllers(cluster)
+    cluster.run_ctl("export")
+    assert time.monotonic() - start_time >= REJOIN_TIMEOUT_S
 
 
 def restore_until_stale(cluster):

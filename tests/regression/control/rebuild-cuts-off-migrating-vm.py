@@ -3,7 +3,9 @@
 
 vm1 is to move from h1 to h3, and its guest still runs on h1. etcd is lost without a backup, and the
 current export is applied. With --control, etcd is restored from a backup that has the hosts.
+With --early, the apply follows at once. With --absent, h1 and h3 reach no controller before it.
 """
+import sys
 import time
 
 from control_fleet import (Guest, SetupError, count_delivered_frames, format_host, format_network,
@@ -25,6 +27,8 @@ def test_recovery(fleet, is_control):
     fleet.run_ctl("vm", "move", "vm1", "h3", "--interface", "vm1-new", "--wait")
     current_inventory = fleet.export_inventory()
 
+    if "--absent" in sys.argv:
+        fleet.disconnect_hosts("h1", "h3")
     fleet.destroy_etcd()
     if is_control:
         fleet.restore_backup()
@@ -32,10 +36,14 @@ def test_recovery(fleet, is_control):
         fleet.start_etcd()
     wait_until(lambda: fleet.get_status().get("is_inventory_stale"),
                description="status reports the restore")
-    time.sleep(6)  # Exceeds the 5 s lease of the backup's presence keys.
-    if count_delivered_frames(peer, guest) != 50:
-        raise SetupError("vm1 is unreachable before the apply")
+    if "--early" not in sys.argv:
+        time.sleep(6)  # Exceeds the 5 s lease of the backup's presence keys.
+        if count_delivered_frames(peer, guest) != 50:
+            raise SetupError("vm1 is unreachable before the apply")
     result = fleet.apply_inventory(current_inventory, "--wait", "--skip-absent", check=False)
+    if "--absent" in sys.argv:
+        fleet.disconnect_hosts()
+        fleet.run_ctl("wait", check=False, timeout=10)
     if result.returncode == 0:
         fleet.run_ctl("wait", "--connected", check=False, timeout=5)
     time.sleep(2)

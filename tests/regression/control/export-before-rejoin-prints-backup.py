@@ -1,0 +1,41 @@
+#!/usr/bin/env python3
+"""An `export` right after a restore must not print the backup as if it were current.
+
+`overlay-adopt sync` makes the same request. The controllers restart with etcd, and the host that
+has the lost change joins 0.5 s after the request. With --absent it does not join, and with
+--control it joins before.
+"""
+import subprocess
+import sys
+import time
+
+from control_fleet import format_host, format_network, run_test, wait_until
+
+
+def test_export(fleet, is_control):
+    fleet.start_control_plane()
+    fleet.apply_inventory(format_host("h1", 1) + format_network("red", 100))
+    fleet.start_host("h1", 1)
+    fleet.run_ctl("wait")
+    fleet.save_backup()
+    fleet.add_vm("vm1", "red", "h1", 1, "--wait")
+    fleet.kill_controllers()
+    fleet.kill_host("h1")
+    fleet.destroy_etcd()
+    fleet.restore_backup()
+    fleet.start_controllers()
+    wait_until(fleet.get_status, description="a controller answers")
+    if is_control:
+        fleet.start_host("h1", 1)
+        wait_until(lambda: fleet.get_status().get("is_inventory_stale"),
+                   description="status reports the restore")
+    export = subprocess.Popen(fleet.get_ctl_command("export"), stdout=subprocess.PIPE, text=True)
+    if not is_control and "--absent" not in sys.argv:
+        time.sleep(0.5)
+        fleet.start_host("h1", 1)
+    has_vm = "vm1" in export.communicate(timeout=30)[0]
+    return export.returncode == 0 and not has_vm, (
+        f"export exited {export.returncode}, and lists vm1: {has_vm}")
+
+
+run_test(test_export)
