@@ -21,7 +21,8 @@ std::optional<std::string_view> find_flow_violation(const State& state, int sour
     return state.silent_hosts != 0 && !may_stall ? "dependence on a bystander" : "no convergence";
   }
   const bool has_lost = std::ranges::any_of(state.frames, [&](const Frame& frame) {
-    return frame.source == source && !has_bit(frame.receivers, destination) &&
+    return frame.source == source &&
+           !has_bit(frame.receivers | frame.excused_receivers, destination) &&
            (frame.destination == destination || frame.destination == kBroadcast);
   });
   if (has_lost && !(may_stall && state.silent_hosts != 0) &&

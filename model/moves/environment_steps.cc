@@ -17,10 +17,12 @@ void add_send_step(Expansion& expansion, int vm, Byte destination) {
   }
   State& next = expansion.add_step(StepKind::kEnvironment,
                                    {"guest sends (vm, destination)", {vm, destination, 0}});
-  next.frames.push_back({static_cast<Byte>(vm), destination, 0, 0});
+  next.frames.push_back({static_cast<Byte>(vm), destination, 0, 0, 0, state.get_run_epoch(vm)});
   for (Byte other = 0; other < expansion.bounds.vm_count; ++other) {
     if (other != vm && (other == destination || destination == kBroadcast)) {
       next.hosts[state.get_guest_host(vm)].ports[vm].unsent.push_back({state.frames.size, other});
+      next.frames.items[state.frames.size].excused_receivers |=
+          has_missed_edit(state, vm, other) ? 1 << other : 0;
     }
   }
 }
@@ -35,7 +37,8 @@ void add_read_step(Expansion& expansion, int host, int vm) {
        ++later) {
     const Frame& other = next.frames.items[later];
     if (other.source == frame.source && other.destination == frame.destination &&
-        has_bit(other.receivers, vm) && next.violation == Violation::kNone) {
+        other.run_epoch == frame.run_epoch && has_bit(other.receivers, vm) &&
+        next.violation == Violation::kNone) {
       next.violation = later == index ? Violation::kDuplicate : Violation::kReordering;
     }
   }
@@ -54,7 +57,7 @@ void add_arming_step(Expansion& expansion, int vm, Byte new_host) {
   ++next.move_count;
   next.vms[vm].is_armed = 1;
   next.vms[vm].locations[epoch + 1] = {new_host, static_cast<Byte>(state.get_guest_host(vm)),
-                                       is_return, 1};
+                                       is_return, 1, state.get_run_epoch(vm)};
   Port fresh = {.exists = 1};
   if (!expansion.bounds.has_rule(Rule::kResetPort)) {
     fresh.received = port.received;
@@ -258,6 +261,7 @@ void add_environment_steps(Expansion& expansion) {
   const State& state = expansion.state;
   for (int vm = 0; vm < expansion.bounds.vm_count; ++vm) {
     add_vm_steps(expansion, vm);
+    add_edit_steps(expansion, vm);
   }
   for (int host = 0; host < expansion.bounds.host_count; ++host) {
     if (state.is_silent(host) || std::ranges::none_of(state.hosts[host].ports, &Port::exists)) {

@@ -21,6 +21,8 @@ int main(int argc, char** argv) {
   app.add_option("--vms", bounds.vm_count)->check(CLI::Range(2, kMaxVmCount));
   app.add_option("--senders", bounds.sender_count)->check(CLI::Range(1, kMaxVmCount));
   app.add_option("--moves", bounds.move_count)->check(CLI::Range(0, 100));
+  app.add_option("--edits", bounds.edit_count, "Cold moves, removals with additions, and renames")
+      ->check(CLI::Range(0, 100));
   app.add_option("--frames", bounds.frame_count)->check(CLI::Range(1, kMaxFrameCount));
   app.add_option("--faults", bounds.fault_count, "Crashes, reboots, overflows and false timeouts")
       ->check(CLI::Range(0, 100));

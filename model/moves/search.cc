@@ -22,7 +22,7 @@ void add_initial_states(const Bounds& bounds, const State& state, int vm, int us
   for (Byte host = bounds.has_distinct_hosts ? used_host_count : 0;
        host < std::min(used_host_count + 1, bounds.host_count); ++host) {
     State next = state;
-    next.vms[vm] = {.locations = {{{host, kNoHost, 0, 0}}}, .listed_version = 1};
+    next.vms[vm] = {.locations = {{{host, kNoHost, 0, 0, 0}}}, .listed_version = 1};
     next.hosts[host].ports[vm].exists = 1;
     for (Host& other : next.hosts) {
       other.versions[vm] = 1;
@@ -76,7 +76,8 @@ double get_weight(const Step& step, uint64_t salt) {
                                              XXH3_64bits_withSeed(name.data(), name.size(), salt));
   constexpr std::array<double, 8> kSpeeds = {1e-6, 1e-3, 0.05, 1, 1, 1, 1, 1};
   const bool is_host_fault = name.ends_with(" (host)") || name.starts_with("OVERFLOW");
-  const double rarity = is_host_fault ? 0.003 : name.starts_with("cancel") ? 0.02 : 1;
+  const bool is_edit = name.starts_with("cancel") || name.starts_with("edit");
+  const double rarity = is_host_fault ? 0.003 : is_edit ? 0.02 : 1;
   return kSpeeds[hash % kSpeeds.size()] * rarity;
 }
 

@@ -119,11 +119,16 @@ void add_transmission(Expansion& expansion, int host, int target, Copy copy, int
       last, last + 1);
 }
 
-/// True if the broadcasts of `source` for the VMs on `target` take one packet.
-bool shares_copies(const Expansion& expansion, int host, int source, int target) {
+/// True if the copies of the broadcast `frame` for the VMs on `target` take one packet. Once one
+/// of them has left by itself, so do the others.
+bool shares_copies(const Expansion& expansion, int host, int frame, int target) {
   const State& state = expansion.state;
+  const int source = state.frames.items[frame].source;
   for (int vm = 0; vm < expansion.bounds.vm_count; ++vm) {
-    if (vm != source && state.needs_route(host, source, vm) &&
+    const bool has_left = std::ranges::none_of(
+        state.hosts[host].ports[source].unsent,
+        [&](const Copy& copy) { return copy.frame == frame && copy.destination == vm; });
+    if (vm != source && (has_left || state.needs_route(host, source, vm)) &&
         (state.get_location(host, vm).host == target ||
          state.get_previous_host(host, vm) == target) &&
         expansion.bounds.has_rule(Rule::kDirectedCopies)) {
@@ -149,7 +154,7 @@ void add_transmit_steps(Expansion& expansion, int host, int source) {
     }
     const int target = state.get_location(host, copy.destination).host;
     if (state.frames.items[copy.frame].destination == kBroadcast &&
-        shares_copies(expansion, host, source, target)) {
+        shares_copies(expansion, host, copy.frame, target)) {
       shared_recipients[copy.frame][target] |= 1 << copy.destination;
     } else {
       add_transmission(expansion, host, target, copy, 1 << copy.destination);

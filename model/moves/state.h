@@ -59,8 +59,12 @@ struct Location {
   Byte previous_host;
   /// The VM has been on this host before it last left it.
   Byte is_return;
-  /// The VM has moved in this epoch or an earlier one.
+  /// The VM has moved live in this epoch or an earlier one, since it was last added.
   Byte is_unsettled;
+  /// The epoch of the last cold move or addition, which began the guest's run.
+  Byte run_epoch;
+  /// An edit has ended the live move before its retirement.
+  Byte is_aborted = 0;
 };
 
 struct Copy {
@@ -100,6 +104,8 @@ struct Record {
   Byte first;
   /// The unsent frame's destination, or the source's epoch.
   Byte second;
+  /// The epoch of an unsent frame's destination, as the old host knows it.
+  Byte destination_epoch = 0;
 };
 
 struct Port {
@@ -150,6 +156,10 @@ struct Frame {
   /// rebooted since.
   Byte receivers;
   Byte rebooted_receivers;
+  /// A mask of the VMs that may miss it because of an edit.
+  Byte excused_receivers;
+  /// Location::run_epoch of the source.
+  Byte run_epoch;
 };
 
 enum class Violation : Byte { kNone, kDuplicate, kReordering };
@@ -163,6 +173,7 @@ struct State {
     return is_retired(get_version(host, vm)) ? kNoHost : get_location(host, vm).previous_host;
   }
   int get_guest_host(int vm) const { return vms[vm].locations[vms[vm].guest_epoch].host; }
+  Byte get_run_epoch(int vm) const { return vms[vm].locations[vms[vm].guest_epoch].run_epoch; }
   bool is_silent(int host) const { return has_bit(silent_hosts, host); }
   bool is_current(int host, int vm) const {
     return hosts[host].ports[vm].exists != 0 && get_location(host, vm).host == host;
@@ -183,6 +194,7 @@ struct State {
   Byte informed_requests[kMaxVmCount][kMaxVmCount][kMaxEpochCount];
   Byte silent_hosts;
   Byte move_count;
+  Byte edit_count;
   Byte fault_count;
   Byte has_timed_out;
 

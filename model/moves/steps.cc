@@ -19,8 +19,8 @@ void add_learning_steps(Expansion& expansion, int host, int vm) {
     }
   }
   for (int version = state.get_version(host, vm) + 1; version <= possible; ++version) {
-    if (is_retired(version) ||
-        state.vms[vm].locations[get_epoch(version)].previous_host != kNoHost) {
+    const Location& location = state.vms[vm].locations[get_epoch(version)];
+    if (is_retired(version) ? location.is_aborted == 0 : location.previous_host != kNoHost) {
       learn_version(
           expansion.add_step(version == promised ? StepKind::kProtocol : StepKind::kEnvironment,
                              {"learn (host, vm, version)", {host, vm, version}}),
@@ -94,6 +94,11 @@ void expand_state(const Bounds& bounds, const State& state, std::vector<Step>& s
   }
   add_packet_steps(expansion);
   add_environment_steps(expansion);
+  if (bounds.edit_count != 0) {
+    for (Step& step : steps) {
+      apply_learned_edits(bounds, state, step.state);
+    }
+  }
 }
 
 }  // namespace overlay::model

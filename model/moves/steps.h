@@ -9,27 +9,31 @@
 namespace overlay::model {
 
 /// The rules of README.md. The model must fail without any one of them.
-#define OVERLAY_MOVE_RULES(X)                    \
-  X(kDrainPreviousHost, "drain-previous-host")   \
-  X(kAwaitSource, "await-source")                \
-  X(kConfirmSource, "confirm-source")            \
-  X(kDrainTarget, "drain-target")                \
-  X(kDirectedCopies, "directed-copies")          \
-  X(kSyncBeforeGrant, "sync-before-grant")       \
-  X(kRefuseOldEpoch, "refuse-old-epoch")         \
-  X(kOneOwner, "one-owner")                      \
-  X(kCutPulledFrames, "cut-pulled-frames")       \
-  X(kRefuseSharedCopies, "refuse-shared-copies") \
-  X(kGrantAfterReturn, "grant-after-return")     \
-  X(kDoubtAfterReboot, "doubt-after-reboot")     \
-  X(kRefuseEarlierBoot, "refuse-earlier-boot")   \
-  X(kLogLocations, "log-locations")              \
-  X(kUnsentFirst, "unsent-first")                \
-  X(kDiscardRetiredLog, "discard-retired-log")   \
-  X(kWithholdLease, "withhold-lease")            \
-  X(kResetPort, "reset-port")                    \
-  X(kAwaitRetirement, "await-retirement")        \
-  X(kRecordGrants, "record-grants")
+#define OVERLAY_MOVE_RULES(X)                              \
+  X(kDrainPreviousHost, "drain-previous-host")             \
+  X(kAwaitSource, "await-source")                          \
+  X(kConfirmSource, "confirm-source")                      \
+  X(kDrainTarget, "drain-target")                          \
+  X(kDirectedCopies, "directed-copies")                    \
+  X(kSyncBeforeGrant, "sync-before-grant")                 \
+  X(kRefuseOldEpoch, "refuse-old-epoch")                   \
+  X(kOneOwner, "one-owner")                                \
+  X(kCutPulledFrames, "cut-pulled-frames")                 \
+  X(kRefuseSharedCopies, "refuse-shared-copies")           \
+  X(kGrantAfterReturn, "grant-after-return")               \
+  X(kDoubtAfterReboot, "doubt-after-reboot")               \
+  X(kRefuseEarlierBoot, "refuse-earlier-boot")             \
+  X(kLogLocations, "log-locations")                        \
+  X(kUnsentFirst, "unsent-first")                          \
+  X(kDiscardRetiredLog, "discard-retired-log")             \
+  X(kWithholdLease, "withhold-lease")                      \
+  X(kResetPort, "reset-port")                              \
+  X(kAwaitRetirement, "await-retirement")                  \
+  X(kRecordGrants, "record-grants")                        \
+  X(kPruneGrants, "prune-grants")                          \
+  X(kDiscardColdBroadcasts, "discard-cold-broadcasts")     \
+  X(kDiscardPulledBroadcasts, "discard-pulled-broadcasts") \
+  X(kRenameKeepsPlacement, "rename-keeps-placement")
 
 enum class Rule : uint8_t {
 #define OVERLAY_ENUMERATOR(enumerator, name) enumerator,
@@ -45,6 +49,8 @@ struct Bounds {
   int sender_count = 1;
   /// Moves, cancelled ones included.
   int move_count = 1;
+  /// Cold moves, removals with additions, and renames.
+  int edit_count = 0;
   int frame_count = 2;
   /// Crashes, reboots, overflows, and timeouts against hosts that are not silent.
   int fault_count = 0;
@@ -125,6 +131,13 @@ void add_packet_steps(Expansion& expansion);
 void add_old_host_steps(Expansion& expansion, int host, int vm);
 void add_new_host_steps(Expansion& expansion, int host, int vm);
 void add_environment_steps(Expansion& expansion);
+void add_edit_steps(Expansion& expansion, int vm);
+/// True if a host on the way from `source` to `destination` has yet to learn of an edit of either.
+bool has_missed_edit(const State& state, int source, int destination);
+/// Mirrors protocol::Location::has_restarted_since().
+bool has_restarted(const Vm& vm, int earlier_epoch, int epoch);
+/// Applies to `after` what each host does on learning of an edit that it lacks in `before`.
+void apply_learned_edits(const Bounds& bounds, const State& before, State& after);
 
 /// Replaces `steps` with all that `state` permits.
 void expand_state(const Bounds& bounds, const State& state, std::vector<Step>& steps);

@@ -99,6 +99,12 @@ void apply_record(const Bounds& bounds, State& state, int host, int vm, const Re
       }
       break;
     case Record::kUnsent:
+      if (state.frames.items[record.first].destination == kBroadcast &&
+          has_restarted(state.vms[record.second], record.destination_epoch,
+                        get_epoch(state.get_version(host, record.second))) &&
+          bounds.has_rule(Rule::kDiscardPulledBroadcasts)) {
+        break;
+      }
       port.unsent.push_back({record.first, record.second});
       if (const auto end = port.unsent.items.begin() + port.unsent.size;
           bounds.has_rule(Rule::kUnsentFirst)) {
@@ -145,7 +151,9 @@ void add_old_host_steps(Expansion& expansion, int host, int vm) {
       logging.logged_locations = state.hosts[host].versions;
     }
     for (const Copy& copy : port.unsent) {
-      logging.log.push_back({Record::kUnsent, copy.frame, copy.destination});
+      logging.log.push_back(
+          {Record::kUnsent, copy.frame, copy.destination,
+           static_cast<Byte>(get_epoch(state.get_version(host, copy.destination)))});
     }
     logging.unsent = {};
     logging.inherited_count = 0;
@@ -178,7 +186,11 @@ void add_new_host_steps(Expansion& expansion, int host, int vm) {
   }
   const Port& old_port = state.hosts[old_host].ports[vm];
   const bool has_locations = std::ranges::any_of(old_port.logged_locations, std::identity());
-  if (!state.is_silent(old_host) && (has_locations || old_port.log.size != 0)) {
+  // A pull names its epoch, so it takes nothing from the log of a later departure.
+  const bool has_later_log =
+      get_epoch(state.get_version(old_host, vm)) > get_epoch(state.get_version(host, vm)) &&
+      state.is_departed(old_host, vm);
+  if (!state.is_silent(old_host) && !has_later_log && (has_locations || old_port.log.size != 0)) {
     State& next = expansion.add_step(StepKind::kProtocol, {"pull (host, vm)", {host, vm, 0}});
     Port& source = next.hosts[old_host].ports[vm];
     if (has_locations) {

@@ -1,5 +1,7 @@
 #include "datapath/arrival.h"
 
+#include <set>
+
 #include "wire/directed_copy.h"
 
 namespace overlay::datapath {
@@ -91,10 +93,22 @@ void Arrival::apply_batch(const wire::TransferBatch& batch) {
     }
     moves_.ports.deliver(*vm_.port, moves_.ports.copy_frame(*frame));
   }
+  // These VMs may have got the broadcasts as shared copies, which the old host could not know.
+  std::set<wire::MacAddress> restarted_macs;
+  for (const wire::VmLocation& earlier : batch.copy_locations()) {
+    const Vm* vm = moves_.tables.find_vm({vm_.key.vni, earlier.mac()});
+    if (vm != nullptr && vm->placement.get_current().has_restarted_since(
+                             protocol::Location::from_message(earlier))) {
+      restarted_macs.insert(earlier.mac());
+    }
+  }
   HoldPool& pool = moves_.engine.hold_pool;
   for (int index = 0; index < batch.unsent_frames_size(); ++index) {
     const auto frame = parse_frame(batch.unsent_frames(index), wire::kMaxDirectedCopySize);
-    if (frame && wire::get_original_size(frame->bytes) <= wire::kMaxFrameSize) {
+    if (frame && wire::is_directed_copy(frame->bytes) &&
+        restarted_macs.contains(wire::get_addressed_vm(frame->bytes))) {
+      ++moves_.engine.counters[kDropLateAfterMove];
+    } else if (frame && wire::get_original_size(frame->bytes) <= wire::kMaxFrameSize) {
       // Release 0.3.0 sends no ages.
       const std::chrono::milliseconds age(
           index < batch.unsent_ages_ms_size() ? batch.unsent_ages_ms(index) : 0);

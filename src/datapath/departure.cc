@@ -1,6 +1,9 @@
 #include "datapath/departure.h"
 
+#include <set>
+
 #include "protocol/move_timer.h"
+#include "wire/directed_copy.h"
 
 namespace overlay::datapath {
 namespace {
@@ -36,8 +39,17 @@ void Departure::take_unsent_frames(wire::TransferBatch& batch) {
   const bool accepts_aliases =
       wire::has_capability(moves_.tables.get_or_add_peer(vm_.host).get_capabilities().value_or(0),
                            wire::Capability::kAliases);
+  std::set<wire::MacAddress> copy_macs;
   while (!frames.empty()) {
     HeldFrame* frame = moves_.engine.hold_pool.pop(frames);
+    if (const Vm* addressed =
+            wire::is_directed_copy(frame->get_bytes())
+                ? find_addressed_vm(moves_.tables, vm_.key.vni, frame->get_bytes())
+                : nullptr;
+        addressed != nullptr && copy_macs.insert(addressed->key.mac).second) {
+      *batch.add_copy_locations() =
+          addressed->placement.get_current().to_message(addressed->key.mac);
+    }
     const ValidatedFrame held = ValidatedFrame::from_bytes(frame->get_bytes());
     if (const std::optional<ValidatedFrame> unsent =
             accepts_aliases ? held : remove_destination_alias(moves_.tables, vm_.key.vni, held)) {

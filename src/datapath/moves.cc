@@ -79,18 +79,27 @@ void Moves::on_placement_changing(Vm& vm, const protocol::Placement& placement) 
       record_missed_move(moves_, vm, placement.get_current());
     }
   }
-  if (has_shared_copies) {
+  // With a live move before or after the cold one, that host is unknown.
+  const protocol::Location& earlier = vm.placement.get_current();
+  const bool discards_broadcasts =
+      has_shared_copies || (vm.host != 0 && placement.get_current().has_restarted_since(earlier) &&
+                            !(earlier.is_settled && placement.get_current().is_settled) &&
+                            is_enabled(protocol::Safeguard::kColdBroadcastDiscard));
+  if (!has_shared_copies && vm.host != 0 &&
+      (vm.host != new_host || has_new_route || discards_broadcasts)) {
+    // A shared broadcast could otherwise reach the VM on both hosts or on neither.
+    moves_.direct_held_broadcasts(vm, vm.host);
+    moves_.direct_held_broadcasts(vm, new_host);
+    moves_.release_frames_for(vm);
+  }
+  if (discards_broadcasts) {
     moves_.release_frames_for(vm);
     const auto is_broadcast_for_vm = [&](const HeldFrame& frame) {
       return wire::is_directed_copy(frame.get_bytes()) &&
              VmKey{frame.owner.vni, wire::get_addressed_vm(frame.get_bytes())} == vm.key;
     };
-    moves_.engine.hold_pool.drop_if(moves_.released, is_broadcast_for_vm, kDropLateAfterMove);
-  } else if (vm.host != 0 && (vm.host != new_host || has_new_route)) {
-    // A shared broadcast could otherwise reach the VM on both hosts or on neither.
-    moves_.direct_held_broadcasts(vm, vm.host);
-    moves_.direct_held_broadcasts(vm, new_host);
-    moves_.release_frames_for(vm);
+    // That includes the copies that wait for a route.
+    moves_.engine.hold_pool.drop_if(is_broadcast_for_vm, kDropLateAfterMove);
   }
   const PortRole old_role = vm.placement.get_role(moves_.get_address());
   const PortRole role = placement.get_role(moves_.get_address());
@@ -98,7 +107,7 @@ void Moves::on_placement_changing(Vm& vm, const protocol::Placement& placement) 
   if (old_role == PortRole::kCurrent && role != old_role &&
       vm.placement.get_unordered_host() == 0 &&
       (placement.get_current().previous_host != moves_.get_address() || !vm.port->has_had_guest)) {
-    reclaim_frames(vm, /*includes_broadcasts=*/!has_shared_copies);
+    reclaim_frames(vm, /*includes_broadcasts=*/!discards_broadcasts);
   }
   const bool is_new_port =
       role != old_role &&
@@ -147,6 +156,11 @@ void Moves::reclaim_frames(const Vm& vm, bool includes_broadcasts) {
 }
 
 void Moves::on_vm_removed(Vm& vm) {
+  // If the VM is added again, nothing orders the frames that wait for this host before newer ones.
+  if (vm.peer != nullptr && vm.peer->has_held_frames() &&
+      is_enabled(protocol::Safeguard::kRemovalRelease)) {
+    moves_.release_frames_for(vm);
+  }
   vm.network->departure_times[vm.host] = moves_.engine.now;
   if (!empty()) {
     changed_vnis_.insert(vm.key.vni);

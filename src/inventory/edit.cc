@@ -36,6 +36,7 @@ void copy_placement(const schema::Vm& source, schema::Vm& vm) {
   vm.set_previous_host_address(source.previous_host_address());
   vm.set_epoch(source.epoch());
   vm.set_next_epoch(source.next_epoch());
+  vm.set_run_epoch(source.run_epoch());
   *vm.mutable_former_host_addresses() = source.former_host_addresses();
   vm.clear_old_interface();
   vm.clear_old_port_type();
@@ -295,6 +296,7 @@ class ChangePlanner {
     } else if (!recover_move(vm, host)) {
       // A lagging host may have an earlier location of this VNI and MAC, which must be superseded.
       vm.set_epoch(revision_);
+      vm.set_run_epoch(is_recovery_ ? 0 : revision_);
     }
     return vm;
   }
@@ -379,6 +381,9 @@ class ChangePlanner {
     const bool is_cancellation = forces_moves_ && get_initial_location(vm) == destination.address();
     if (is_cancellation && !is_cold) {
       check_device_kept(current, vm, destination);
+    }
+    if (is_cold) {
+      vm.set_run_epoch(revision_);
     }
     // An unmanaged host cannot report the guest's arrival.
     if (is_cold || is_cancellation || destination.unmanaged()) {

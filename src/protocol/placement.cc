@@ -7,8 +7,8 @@
 namespace overlay::protocol {
 
 Location Location::from_message(const wire::VmLocation& message) {
-  return {message.epoch(), message.host(), message.previous_host(), message.is_return(),
-          message.is_settled()};
+  return {message.epoch(),     message.host(),       message.previous_host(),
+          message.is_return(), message.is_settled(), message.run_epoch()};
 }
 
 wire::VmLocation Location::to_message(wire::MacAddress mac) const {
@@ -19,6 +19,7 @@ wire::VmLocation Location::to_message(wire::MacAddress mac) const {
   message.set_previous_host(previous_host);
   message.set_is_return(is_return);
   message.set_is_settled(is_settled);
+  message.set_run_epoch(run_epoch);
   return message;
 }
 
@@ -34,6 +35,7 @@ Placement::Placement(const schema::Vm& entry)
   listed_.is_return = has_returned(listed_.host);
   next_.is_return = has_returned(next_.host);
   listed_.is_settled = former_hosts_.empty() && unordered_host_ == 0;
+  listed_.run_epoch = next_.run_epoch = to_epoch(entry.run_epoch());
   current_ = listed_;
 }
 

@@ -22,6 +22,12 @@ struct Location {
   /// `host` has rebooted during the VM's next move, and so cannot know whether that has happened.
   /// The epoch is the one just before that move's.
   bool is_in_doubt() const { return epoch % 2 != 0; }
+  /// True if the VM has been relocated or added since `earlier`, before or after a live move. It
+  /// may then have got shared broadcasts on a host for which `earlier` does not account.
+  bool has_restarted_since(const Location& earlier) const {
+    return run_epoch > earlier.epoch &&
+           (host != earlier.host || !is_settled || !earlier.is_settled);
+  }
   bool operator==(const Location&) const = default;
 
   uint64_t epoch = 0;
@@ -33,6 +39,8 @@ struct Location {
   /// Some host's tables list the VM as settled here, so `host` gives it shared broadcasts without a
   /// grant. A host that learns of a move this way knows that it was a cold one.
   bool is_settled = false;
+  /// The epoch of the VM's last cold move or addition. Release 0.3.0 sends 0.
+  uint64_t run_epoch = 0;
 };
 
 enum class PortRole : uint8_t {
@@ -62,7 +70,9 @@ class Placement {
   /// The location for which the VM is armed. Its host is 0 if there is none.
   Location get_next() const { return next_.epoch > current_.epoch ? next_ : Location(); }
   /// What the old host of an armed VM announces after a reboot.
-  Location get_in_doubt() const { return {next_.epoch - 1, listed_.host, 0, listed_.is_return}; }
+  Location get_in_doubt() const {
+    return {next_.epoch - 1, listed_.host, 0, listed_.is_return, false, listed_.run_epoch};
+  }
   /// The other host of a move from an unmanaged host or of release 0.2.0, or 0. Such a move follows
   /// the tables alone, and keeps no order.
   wire::Ipv4Address get_unordered_host() const { return unordered_host_; }

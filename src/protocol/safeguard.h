@@ -28,7 +28,7 @@ enum class Safeguard : uint8_t {
   kPullBeforeGrant,
   kColdBroadcastDiscard,
   kGrantPruning,
-  kAdditionEpoch,
+  kRemovalRelease,
   kRenameKeepsPlacement,
 };
 

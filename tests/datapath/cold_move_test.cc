@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "protocol/move_steps.h"
+#include "protocol/move_timer.h"
 #include "tests/datapath/pair_test.h"
 
 namespace overlay::testing {
@@ -29,6 +30,7 @@ class ColdMove : public ::testing::Test {
     entry.set_vni(kVni);
     entry.set_mac(vm.mac);
     protocol::relocate_vm(entry, get_address(host), revision);
+    entry.set_run_epoch(revision);
     return update;
   }
 
@@ -54,6 +56,22 @@ class ColdMove : public ::testing::Test {
     fleet.apply_tables(relocation);
     send_broadcasts();
     fleet.advance(1s);
+  }
+
+  /// Arms a live move of `vm`, whose entry is in `update`, on every host but kSenderHost.
+  void arm_live_move(const TestVm& vm, schema::TableUpdate update, TestVm& next_port) {
+    set_running(next_port, false);
+    update.set_revision(++revision);
+    protocol::arm_move(*update.mutable_vms(0), get_address(next_port.host), true, revision);
+    fleet.get_engine(vm.host).apply_tables(update);
+    fleet.get_engine(next_port.host).apply_tables(update);
+  }
+
+  void set_running(TestVm& port, bool is_running) {
+    port.guest_state =
+        is_running ? datapath::GuestState::kAttached : datapath::GuestState::kDetached;
+    port.is_stalled = !is_running;
+    fleet.get_engine(port.host).update_guest_state(port.port_id);
   }
 
   void expect_all_delivered() const {
@@ -96,6 +114,59 @@ TEST_F(ColdMove, ForwardsTheHeldBroadcastsIfTheNeighborLeftBeforeTheHoldTime) {
   fleet.advance(7s);
   move_vm({});
   expect_all_delivered();
+}
+
+TEST_F(ColdMove, RepeatsNoBroadcastIfTheSenderLearnsOnlyOfTheNextLiveMove) {
+  TestVm& next_port = fleet.add_vm(kOtherHost, {}, kVni, new_port.mac);
+  fleet.apply_tables(make_relocation(new_port, kOldHost));
+  const schema::TableUpdate relocation = make_relocation(new_port, kNewHost);
+  fleet.get_engine(kNewHost).apply_tables(relocation);
+  send_broadcasts();
+  arm_live_move(new_port, relocation, next_port);
+  set_running(new_port, false);
+  set_running(next_port, true);
+  fleet.advance(1s);
+  expect_all_delivered();
+  EXPECT_EQ(next_port.received_frames.size(), 0);
+}
+
+TEST_F(ColdMove, RepeatsNoBroadcastIfTheSenderThenMovesFromALaggingHost) {
+  TestVm& next_port = fleet.add_vm(kOtherHost, {}, kVni, sender.mac);
+  const schema::TableUpdate origin = make_relocation(sender, kSenderHost);
+  fleet.apply_tables(origin);
+  const schema::TableUpdate relocation = make_relocation(new_port, kNewHost);
+  fleet.get_engine(kNewHost).apply_tables(relocation);
+  fleet.get_engine(kOtherHost).apply_tables(relocation);
+  send_broadcasts();
+  schema::TableUpdate arming = origin;
+  arming.set_revision(++revision);
+  protocol::arm_move(*arming.mutable_vms(0), get_address(kOtherHost), true, revision);
+  set_running(sender, false);
+  fleet.get_engine(kOtherHost).apply_tables(arming);
+  set_running(next_port, true);
+  fleet.advance(protocol::kMoveTimeout + 1s);
+  expect_all_delivered();
+}
+
+TEST_F(ColdMove, AFrameHeldForARemovedVmDoesNotFollowNewerOnesAfterItsAddition) {
+  TestVm& old_port = fleet.add_vm(kOldHost, {}, kVni, new_port.mac);
+  fleet.apply_tables(make_relocation(new_port, kOldHost));
+  fleet.send_frame(sender, sender.make_frame(new_port.mac));
+  fleet.advance(10ms);
+  fleet.apply_tables(make_removal(new_port));
+  schema::TableUpdate addition = make_relocation(new_port, kNewHost);
+  fleet.apply_tables(addition);
+  sent_frames.push_back(sender.make_frame(new_port.mac, 100, 1));
+  fleet.send_frame(sender, sent_frames.back());
+  fleet.advance(10ms);
+  arm_live_move(new_port, addition, old_port);
+  fleet.get_link(kSenderHost, kOldHost).blocked_formats = 0;
+  fleet.advance(1s);
+  set_running(new_port, false);
+  set_running(old_port, true);
+  fleet.advance(1s);
+  expect_all_delivered();
+  EXPECT_EQ(old_port.received_frames.size(), 0);
 }
 
 }  // namespace

@@ -92,7 +92,7 @@ class Controller {
   void poll_move(int vm);
   void remove_vm(int vm);
   /// Publishes `entry`, which has its only port on `host`, and ends any live move of `vm`.
-  void publish_relocation(int vm, const schema::Vm& entry, int host);
+  void publish_relocation(int vm, schema::Vm entry, int host);
   /// Ends the edit of `vm` once `host` has saved `revision`.
   void poll_edit(int vm, int host, uint64_t revision);
   /// Returns true once the hosts that `vm move --wait` waits for have applied the move.

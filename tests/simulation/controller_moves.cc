@@ -80,6 +80,10 @@ void Controller::edit_vm(VmEdit edit, int vm, int new_host) {
   if (edit != VmEdit::kReaddition) {
     guest.stop_run();
   }
+  if (new_host != old_host) {
+    // A residence there may have ended with the guest's departure, and another begins.
+    world_.history.placements[vm][new_host].is_located.set_value(scheduler.now(), false);
+  }
   if (edit == VmEdit::kColdMove) {
     ++scheduler.statistics["cold moves"];
     protocol::relocate_vm(entry, get_host_address(new_host), tables_.get_revision() + 1);
@@ -90,9 +94,7 @@ void Controller::edit_vm(VmEdit edit, int vm, int new_host) {
   remove_vm(vm);
   scheduler.run_after(scheduler.random.draw_duration(100us, 8s), [=, this]() mutable {
     entry.clear_former_host_addresses();
-    protocol::relocate_vm(
-        entry, get_host_address(new_host),
-        is_enabled(protocol::Safeguard::kAdditionEpoch) ? tables_.get_revision() + 1 : 0);
+    protocol::relocate_vm(entry, get_host_address(new_host), tables_.get_revision() + 1);
     publish_relocation(vm, entry, new_host);
   });
 }
@@ -105,7 +107,8 @@ void Controller::remove_vm(int vm) {
   publish_update(update);
 }
 
-void Controller::publish_relocation(int vm, const schema::Vm& entry, int host) {
+void Controller::publish_relocation(int vm, schema::Vm entry, int host) {
+  entry.set_run_epoch(tables_.get_revision() + 1);
   publish_vm(entry);
   const uint64_t revision = tables_.get_revision();
   world_.scheduler.trace("vm{} is on h{} in revision {}", vm, host, revision);

@@ -89,7 +89,7 @@ int run_program(int argument_count, char** argument_values) {
       {"pull-before-grant", Safeguard::kPullBeforeGrant},
       {"cold-broadcast-discard", Safeguard::kColdBroadcastDiscard},
       {"grant-pruning", Safeguard::kGrantPruning},
-      {"addition-epoch", Safeguard::kAdditionEpoch},
+      {"removal-release", Safeguard::kRemovalRelease},
       {"rename-keeps-placement", Safeguard::kRenameKeepsPlacement},
   };
   std::vector<std::string> fault_names;
