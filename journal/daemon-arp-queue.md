@@ -39,9 +39,10 @@ has the window. The price is that the kernel takes 60 s longer to declare a neig
 
 libnl cannot set these, so all settings now go through `/proc/sys/net`, which the unit makes writable.
 
-## Still open: a neighbor whose entry is gone
+## A neighbor whose entry is gone
 
-After a partition of over 60 s, or a flush, the first frame waits for the next ARP request, up to 300 ms. None of these options is built or measured.
+After a partition of over 60 s, or a flush, the first frame waits for the next ARP request, which a small subnet now sends every 100 ms
+([K23](bugs/k23-arp-delay-after-partition.md)). None of these options for a large one is built or measured.
 
 | Option | Assessment |
 |---|---|

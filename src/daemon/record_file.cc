@@ -55,6 +55,18 @@ std::string encode_entries(const std::map<RecordKey, std::string>& entries) {
   return log;
 }
 
+/// Tells a damaged size, which points beyond the log's end, from an interrupted last write.
+bool ends_with_complete_change(std::string_view tail) {
+  RecordChange change;
+  for (size_t size = 1; size < tail.size(); ++size) {
+    if (change.ParseFromArray(tail.data() + tail.size() - size, static_cast<int>(size)) &&
+        change.has_checksum() && is_intact(change)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 /// Returns the size of the complete changes at the start of `log`, or nothing if one is damaged.
 std::optional<size_t> replay_changes(std::string_view log,
                                      std::map<RecordKey, std::string>& entries) {
@@ -82,7 +94,8 @@ std::optional<size_t> replay_changes(std::string_view log,
     }
     complete_size = input.CurrentPosition();
   }
-  return complete_size;
+  return ends_with_complete_change(log.substr(complete_size)) ? std::nullopt
+                                                              : std::optional(complete_size);
 }
 
 std::map<RecordKey, std::string> make_entries_of_lost_record() {

@@ -39,6 +39,7 @@ SendingInterfaces find_sending_interfaces(wire::Ipv4Address address) {
   common::check_system_call(::getifaddrs(&first), "list the interface addresses");
   const std::unique_ptr<ifaddrs, decltype(&::freeifaddrs)> list(first, ::freeifaddrs);
   SendingInterfaces interfaces;
+  std::string own_name;
   for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
     if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET) {
       continue;
@@ -51,10 +52,18 @@ SendingInterfaces find_sending_interfaces(wire::Ipv4Address address) {
     }
     // An address label has the form INTERFACE:SUFFIX.
     const std::string name(entry->ifa_name, std::strcspn(entry->ifa_name, ":"));
-    if (has_address) {
-      return {true, {name}};
+    const uint32_t host_mask =
+        ~ntohl(reinterpret_cast<const sockaddr_in*>(entry->ifa_netmask)->sin_addr.s_addr);
+    uint64_t& subnet_size = interfaces.subnet_sizes[name];
+    subnet_size = std::max(subnet_size, uint64_t{host_mask} + 1);
+    if (has_address && own_name.empty()) {
+      own_name = name;
     }
     interfaces.names.insert(name);
+  }
+  if (!own_name.empty()) {
+    interfaces.names = {own_name};
+    return interfaces;
   }
   // A loopback address is for tests on one machine, and no interface sends from it.
   if (interfaces.has_address && address >> IN_CLASSA_NSHIFT != IN_LOOPBACKNET) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 
@@ -12,6 +13,8 @@ struct SendingInterfaces {
   std::set<std::string> names;
   /// None of `names` has the address, so their routes may have IPv6 next hops (RFC 8950).
   bool is_routed = false;
+  /// The address count of each interface's largest IPv4 subnet, if it has one.
+  std::map<std::string, uint64_t> subnet_sizes;
 };
 
 /// The interface that has `address`. If that one has no ARP, as when a routed host keeps its

@@ -81,6 +81,24 @@ TEST_F(RecordFileTest, InvertedBitYieldsNoEntryThatWasNotWritten) {
   }
 }
 
+TEST_F(RecordFileTest, DamagedSizeCountsAsALostRecord) {
+  const size_t first_offset = std::filesystem::file_size(get_log_path());
+  record_.put_entry(kFirstKey, "value");
+  const size_t second_offset = std::filesystem::file_size(get_log_path());
+  record_.put_entry(kSecondKey, "value");
+  const std::string log = common::read_file(get_log_path());
+  for (const size_t offset : {first_offset, second_offset}) {
+    for (int bit = 0; bit < 8; ++bit) {
+      std::string damaged_log = log;
+      damaged_log[offset] ^= 1 << bit;
+      common::write_file_atomically(get_log_path(), damaged_log, 0600,
+                                    common::Durability::kPageCache);
+      EXPECT_GT(protocol::get_fence_expiry(open_record()), get_monotonic_time())
+          << "offset " << offset << ", bit " << bit;
+    }
+  }
+}
+
 TEST_F(RecordFileTest, HandoverKeepsOnlyTheChangesMadeAfterTheFreeze) {
   RecordFile next = open_record();
   next.put_entry(kFirstKey, "while preparing");

@@ -216,7 +216,7 @@ TEST(ArpQueueTest, IsLimitedOnlyOnTheInterfacesThatCanSend) {
   const NetworkNamespace host_namespace;
   host_namespace.run_shell(
       "ip link add first type veth peer name second; ip link set lo up\n"
-      "ip address add 10.0.0.1/24 dev first; ip address add 10.0.1.1/24 dev second\n"
+      "ip address add 10.0.0.1/22 dev first; ip address add 10.1.0.1/22 dev second\n"
       "ip address add 10.0.2.1/32 dev lo; echo 9 >/proc/sys/net/ipv4/neigh/second/mcast_solicit");
   const auto read_intervals = [](wire::Ipv4Address address) {
     io::create_uplinks({.address = address});
@@ -226,6 +226,21 @@ TEST(ArpQueueTest, IsLimitedOnlyOnTheInterfacesThatCanSend) {
   EXPECT_EQ(read_intervals(0x7F000001), "1000\n1000\n");
   EXPECT_EQ(read_intervals(0x0A000001), "300\n1000\n");
   EXPECT_EQ(read_intervals(0x0A000201), "300\n100\n");
+}
+
+TEST(ArpQueueTest, SmallSubnetGetsMoreRequestsWithinTheSameTime) {
+  const NetworkNamespace host_namespace;
+  host_namespace.run_shell(
+      "ip link add first type veth peer name second\n"
+      "ip address add 10.0.0.1/24 dev first; ip address add 10.1.0.1/16 dev second");
+  const auto read_settings = [](wire::Ipv4Address address, const std::string& interface) {
+    io::create_uplinks({.address = address});
+    const std::string directory = "/proc/sys/net/ipv4/neigh/" + interface;
+    return common::read_file(directory + "/mcast_solicit") +
+           common::read_file(directory + "/retrans_time_ms");
+  };
+  EXPECT_EQ(read_settings(0x0A000001, "first"), "9\n100\n");
+  EXPECT_EQ(read_settings(0x0A010001, "second"), "3\n300\n");
 }
 
 }  // namespace

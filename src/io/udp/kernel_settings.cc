@@ -21,6 +21,11 @@ constexpr int kMaxResolutionTimeMs = 900;
 /// for a new one. It far exceeds a lease, after which frames wait in the hold queue.
 constexpr int kRefreshTimeMs = 60'000;
 
+/// Only the next request ends a resolution that a partition has blocked, so more of them shorten
+/// the wait. But every host of a subnet may be asking for the same dead neighbor.
+constexpr uint64_t kSubnetRequestCount = 3 * uint64_t{1024};
+constexpr uint64_t kMaxRequestCount = 9;
+
 int read_setting(const std::filesystem::path& path) { return std::stoi(common::read_file(path)); }
 
 /// Moves the setting into the range from `minimum` to `maximum`, and returns its value there.
@@ -56,8 +61,17 @@ void configure_neighbors(const std::filesystem::path& directory) {
   clamp_setting(directory / "mcast_resolicit", kRefreshTimeMs / std::max(interval_ms, 1), INT_MAX);
 }
 
-void configure_arp(const std::string& interface) {
-  configure_neighbors("/proc/sys/net/ipv4/neigh/" + interface);
+void configure_arp(const std::string& interface, const SendingInterfaces& interfaces) {
+  const std::filesystem::path directory = "/proc/sys/net/ipv4/neigh/" + interface;
+  const auto subnet = interfaces.subnet_sizes.find(interface);
+  // An operator who has turned broadcast requests off resolves by other means.
+  if (subnet != interfaces.subnet_sizes.end() && read_setting(directory / "mcast_solicit") != 0) {
+    clamp_setting(
+        directory / "mcast_solicit",
+        static_cast<int>(std::min(kSubnetRequestCount / subnet->second, kMaxRequestCount)),
+        INT_MAX);
+  }
+  configure_neighbors(directory);
   turn_off_setting(fmt::format("/proc/sys/net/ipv4/conf/{}/arp_evict_nocarrier", interface));
 }
 
@@ -105,7 +119,9 @@ void KernelSettings::apply_settings() {
       error_ = "no interface has the host's address " + common::format_ipv4(address_);
       return;
     }
-    std::ranges::for_each(interfaces.names, configure_arp);
+    for (const std::string& name : interfaces.names) {
+      configure_arp(name, interfaces);
+    }
     if (interfaces.is_routed) {
       std::ranges::for_each(interfaces.names, configure_neighbor_discovery);
     }

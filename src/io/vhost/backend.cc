@@ -64,6 +64,15 @@ void Backend::import_session(const state::VhostSession& state, ExportReader& rea
   is_attached_ = are_queues_running();
 }
 
+void Backend::set_oversize_handler(ReceiveQueue::OversizeHandler handler) {
+  on_oversize_ = [this, handler = std::move(handler)](wire::Bytes frame, uint32_t max_frame_size) {
+    handler(frame, max_frame_size);
+    if (transmit_queue_) {
+      signal_interrupt(session_->get_queue(kTransmitQueue).kick.get());
+    }
+  };
+}
+
 void Backend::export_state(state::VhostBackend& state, ExportWriter& writer) const {
   const std::lock_guard lock(mutex_);
   state.set_socket_path(socket_path_);
@@ -189,7 +198,7 @@ void Backend::create_queues() {
   if (session_->is_queue_running(kReceiveQueue)) {
     session_->restore_lost_features();
     receive_queue_.emplace(session_->get_memory(), session_->get_queue(kReceiveQueue),
-                           session_->get_features(), receive_counters_);
+                           session_->get_features(), receive_counters_, on_oversize_);
     watch_kicks(kReceiveQueue, callbacks_.on_state_changed);
   }
   if (is_discarding_ || session_->is_queue_running(kTransmitQueue)) {

@@ -24,6 +24,8 @@ class Backend final : public Link {
   Backend(const std::filesystem::path& socket_path, size_t max_frame_size);
   Backend(const state::VhostBackend& state, ExportReader& reader, size_t max_frame_size);
   void set_peer_filter(PeerFilter admit_peer) { admit_peer_ = std::move(admit_peer); }
+  /// `handler` runs on any worker, and on_readable follows it.
+  void set_oversize_handler(ReceiveQueue::OversizeHandler handler);
   void export_state(state::VhostBackend& state, ExportWriter& writer) const;
   /// As in io::Port.
   std::optional<ExportedDevice> create_checkpoint();
@@ -89,6 +91,7 @@ class Backend final : public Link {
   size_t max_frame_size_;
   common::FileDescriptor listener_;
   PeerFilter admit_peer_;
+  ReceiveQueue::OversizeHandler on_oversize_;
   std::optional<Session> session_;
   std::optional<CheckpointGuard> checkpoint_guard_;
   /// The session is from a process that may have died between publishing and announcing buffers.

@@ -1,6 +1,7 @@
 #include "io/arp.h"
 #include "io/factory.h"
 #include "io/vhost/backend.h"
+#include "io/vhost/too_big_replies.h"
 #include "wire/headers.h"
 
 namespace overlay::io {
@@ -24,19 +25,21 @@ class VhostUserPort final : public Port {
   VhostUserPort(const std::filesystem::path& socket_path, wire::MacAddress mac,
                 PeerFilter admit_peer)
       : backend_(socket_path, datapath::kMaxGuestFrameSize), mac_(mac) {
-    backend_.set_peer_filter(std::move(admit_peer));
+    set_callbacks(std::move(admit_peer));
   }
 
   VhostUserPort(const state::VhostUserPort& state, ExportReader& reader, PeerFilter admit_peer)
       : backend_(state.backend(), reader, datapath::kMaxGuestFrameSize), mac_(state.mac()) {
-    backend_.set_peer_filter(std::move(admit_peer));
+    set_callbacks(std::move(admit_peer));
   }
 
   void start(Poller& poller, DeviceCallbacks callbacks) override {
     backend_.start(poller, std::move(callbacks));
   }
   void stop() override { backend_.stop(); }
-  bool enable_notifications() override { return backend_.enable_notifications(); }
+  bool enable_notifications() override {
+    return backend_.enable_notifications() && !too_big_replies_.has_replies();
+  }
   void disable_notifications() override { backend_.disable_notifications(); }
   uint64_t get_generation() const override { return backend_.get_generation(); }
   void remove_endpoint() override { ::unlink(backend_.get_socket_path().c_str()); }
@@ -63,16 +66,20 @@ class VhostUserPort final : public Port {
   }
 
   size_t receive(std::span<wire::Bytes> frames) override {
-    is_announcing_ = backend_.take_announcement_request();
-    if (is_announcing_) [[unlikely]] {
+    is_own_frame_ = true;
+    if (backend_.take_announcement_request()) [[unlikely]] {
       frames[0] = announcement_;
       return 1;
     }
+    if (const size_t count = too_big_replies_.take_replies(frames); count != 0) [[unlikely]] {
+      return count;
+    }
+    is_own_frame_ = false;
     return backend_.receive(frames);
   }
 
   void release() override {
-    if (!is_announcing_) {
+    if (!is_own_frame_) {
       backend_.release();
     }
   }
@@ -97,10 +104,18 @@ class VhostUserPort final : public Port {
   }
 
  private:
+  void set_callbacks(PeerFilter admit_peer) {
+    backend_.set_peer_filter(std::move(admit_peer));
+    backend_.set_oversize_handler(
+        std::bind_front(&vhost::TooBigReplies::add_reply, &too_big_replies_));
+  }
+
   vhost::Backend backend_;
   wire::MacAddress mac_;
   Announcement announcement_ = make_announcement(mac_);
-  bool is_announcing_ = false;
+  vhost::TooBigReplies too_big_replies_;
+  /// The last receive() returned no frame of the guest.
+  bool is_own_frame_ = false;
   uint64_t taken_discard_count_ = 0;
 };
 

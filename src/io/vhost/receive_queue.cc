@@ -1,6 +1,7 @@
 #include "io/vhost/receive_queue.h"
 
 #include "io/copy.h"
+#include "wire/inner_frame.h"
 
 namespace overlay::io::vhost {
 namespace {
@@ -17,14 +18,16 @@ constexpr NetHeader make_net_header(uint16_t buffer_count) {
 }  // namespace
 
 ReceiveQueue::ReceiveQueue(const GuestMemory& memory, const QueueConfig& config, uint64_t features,
-                           QueueCounters& counters)
+                           QueueCounters& counters, OversizeHandler on_oversize)
     : Virtqueue(memory, config, features, counters),
-      can_merge_buffers_((features & kFeatureMergeableBuffers) != 0) {}
+      can_merge_buffers_((features & kFeatureMergeableBuffers) != 0),
+      on_oversize_(std::move(on_oversize)) {}
 
 size_t ReceiveQueue::reserve_frames(std::span<const uint32_t> frame_sizes, uint8_t** buffers) {
   size_t count = reserve_in_place(frame_sizes, buffers);
   // Once a frame has needed the slow path, the rest of its batch takes it too.
-  for (; count < frame_sizes.size() && next_index_ != available_index_; ++count) {
+  for (; count < frame_sizes.size() && next_index_ != available_index_ && !oversize_frame_;
+       ++count) {
     if (buffers[count] = reserve_chains(frame_sizes[count]); buffers[count] == nullptr) {
       break;
     }
@@ -93,8 +96,7 @@ uint8_t* ReceiveQueue::reserve_chains(uint32_t frame_size) {
   }
   uint8_t* frame = arena_.allocate_frame(frame_size);
   if (remaining_size > 0) {
-    ++counters_.oversize_frames;
-    counters_.discards.add_frame(frame_size);
+    oversize_frame_ = {{frame, frame_size}, frame_size - std::min(remaining_size, frame_size)};
   } else {
     scattered_frames_.push_back({{frame, frame_size}, first_segment, buffer_count});
     next_index_ += buffer_count;
@@ -123,7 +125,32 @@ void ReceiveQueue::scatter_frame(const ScatteredFrame& scattered) {
   }
 }
 
+bool ReceiveQueue::reserve_fragments(OversizeFrame oversize) {
+  // The limit keeps a guest with tiny buffers from demanding a fragment for every 8 bytes.
+  constexpr uint32_t kMinFragmentFrameSize = 576;
+  if (oversize.max_frame_size < kMinFragmentFrameSize || !wire::is_fragmentable(oversize.frame)) {
+    return false;
+  }
+  bool is_complete = true;
+  wire::fragment_ipv4(oversize.frame, oversize.max_frame_size, [&](wire::Bytes fragment) {
+    uint8_t* buffer = is_complete ? reserve_chains(fragment.size()) : nullptr;
+    is_complete = buffer != nullptr && !std::exchange(oversize_frame_, std::nullopt);
+    if (is_complete) {
+      copy_bytes(buffer, fragment);
+    }
+  });
+  return is_complete;
+}
+
 void ReceiveQueue::commit_frames() {
+  if (const auto oversize = std::exchange(oversize_frame_, std::nullopt);
+      oversize && !(on_oversize_ && reserve_fragments(*oversize))) [[unlikely]] {
+    ++counters_.oversize_frames;
+    counters_.discards.add_frame(oversize->frame.size());
+    if (on_oversize_) {
+      on_oversize_(oversize->frame, oversize->max_frame_size);
+    }
+  }
   // A header can have a cache line to itself, which stays shared with the guest if not written.
   static constexpr NetHeader kHeader = make_net_header(1);
   for (uint8_t* header : std::span(headers_).first(header_count_)) {

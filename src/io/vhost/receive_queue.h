@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <span>
 
 #include "datapath/port.h"
@@ -12,8 +13,12 @@ namespace overlay::io::vhost {
 /// Writes the frames that a guest receives.
 class ReceiveQueue : public Virtqueue {
  public:
+  /// Gets a discarded frame, and the largest size that the guest's buffers had room for. With
+  /// a handler, IPv4 without DF is fragmented instead.
+  using OversizeHandler = std::function<void(wire::Bytes frame, uint32_t max_frame_size)>;
+
   ReceiveQueue(const GuestMemory& memory, const QueueConfig& config, uint64_t features,
-               QueueCounters& counters);
+               QueueCounters& counters, OversizeHandler on_oversize = {});
 
   /// Finds room for a prefix of the frames whose sizes are `frame_sizes`, at most
   /// datapath::kBatchSize, and returns its length. The caller writes each frame to its entry of
@@ -30,17 +35,27 @@ class ReceiveQueue : public Virtqueue {
     uint16_t buffer_count;
   };
 
+  struct OversizeFrame {
+    wire::Bytes frame;
+    uint32_t max_frame_size;
+  };
+
   /// Stops at the first frame that does not fit into one descriptor.
   size_t reserve_in_place(std::span<const uint32_t> frame_sizes, uint8_t** buffers);
   /// Null if the frame must wait for buffers.
   uint8_t* reserve_chains(uint32_t frame_size);
   void scatter_frame(const ScatteredFrame& scattered);
+  /// Returns false unless the guest gets all fragments.
+  bool reserve_fragments(OversizeFrame oversize);
 
   bool can_merge_buffers_;
   /// The virtio-net headers of the frames that are written in place.
   std::array<uint8_t*, datapath::kBatchSize> headers_;
   size_t header_count_ = 0;
   std::vector<ScatteredFrame> scattered_frames_;
+  OversizeHandler on_oversize_;
+  /// It ends its batch, so that its fragments keep their order with the later frames.
+  std::optional<OversizeFrame> oversize_frame_;
   FrameArena arena_;
 };
 

@@ -17,8 +17,9 @@ MAX_DELAY_MS = 200
 ETHER_TYPE_ARP = 0x0806
 
 
-def run_test(is_control):
+def run_test(is_control, prefix_length=24):
     fleet = Fleet(2, [format_vm(1, 1), format_vm(2, 2)])
+    run_command(f"ip address replace 192.0.2.1/{prefix_length} dev eth0", "h1")
     fleet.start_hosts()
     fleet.attach_guest(1, 1)
     fleet.attach_guest(2, 2)
@@ -49,4 +50,5 @@ def run_test(is_control):
     return int(is_bug)
 
 
-run_in_private_namespaces(run_test)
+if __name__ == "__main__":
+    run_in_private_namespaces(run_test)
