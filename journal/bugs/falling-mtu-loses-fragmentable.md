@@ -1,10 +1,10 @@
-# IPv4 without DF that is lost to a falling MTU is not fragmented and sent again
+# IPv4 without DF that is lost to a falling MTU and overtaken is not fragmented and sent again
 
-Status: open. Severity 2. Found by an independent model tester of tenants and guests. The frame gets a too-big event, and later ones are fragmented.
+Status: open, and no fix keeps the other promises. Severity 2. Found by an independent model tester of tenants and guests. The frame gets a too-big event.
 
-**Cause:** the path's new MTU is known only after the frame is lost, and the resend log gives up a frame that exceeds it.
+**Measured:** a lost frame that nothing has overtaken is fragmented and sent again. The script's first version had only that frame, and passed.
 
-**What no fix can cover:** once a later, smaller frame of the flow has arrived, sending the lost one again would reorder the flow. Holding each frame until the previous large one is
-confirmed would cost a round trip for each. A lost frame that nothing has overtaken, as in the script, could be sent again; that was not attempted in code.
+**Argument:** the MTU falls without a signal, so the sender learns of the loss a round trip later at best. By then a later, smaller frame of the flow has arrived, and sending
+the lost one again would reorder the flow. Preventing that means holding every frame for a round trip behind each large one, or a sequence number for the receiver, for which VXLAN has no field.
 
 **Test:** `tests/regression/devices/falling-mtu-loses-fragmentable.py`, an expected failure.

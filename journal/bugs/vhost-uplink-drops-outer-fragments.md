@@ -8,6 +8,6 @@ Status: fixed. Severity 2. Found by an independent model tester of mixed fleets.
 
 **Fix:** The uplink reassembles with the TAP ports' `FragmentBuffer`, which all workers share. A handover carries the held fragments.
 
-**Cost:** Up to 1 MiB. The datagram has the ECN field of its first fragment. A handover to 0.3.0 drops incomplete datagrams.
+**Cost:** Up to 1 MiB. A handover to 0.3.0 drops incomplete datagrams.
 
 **Test:** `VhostUplinkTest.ReassemblesOuterFragmentsInTheOrderOfCompletion` and `HandoverKeepsOuterFragmentsForAnotherWorker`.

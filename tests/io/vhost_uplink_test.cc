@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "io/arp.h"
+#include "io/tap/fragment_buffer.h"
 #include "tests/io/test_guest.h"
 #include "wire/inner_frame.h"
 
@@ -153,6 +154,23 @@ TEST_F(VhostUplinkTest, ReassemblesOuterFragmentsInTheOrderOfCompletion) {
     EXPECT_EQ(packets[index].payload, payloads[index]);
   }
   EXPECT_EQ(get_counter(*uplinks_[0], "drop_invalid_packet"), 1);
+  EXPECT_EQ(get_counter(*uplinks_[0], "drop_incomplete_datagram"), 1);
+}
+
+TEST_F(VhostUplinkTest, StaleOuterFragmentCompletesNoLaterDatagramWithItsIdentification) {
+  start_host();
+  network_.transmit_frame(make_fragments(make_frame(1500, 1), 1).at(1));
+  for (uint64_t count = 0; count <= io::tap::FragmentBuffer::kMaxFrameDistance; count += 64) {
+    for (int index = 0; index < 64; ++index) {
+      network_.transmit_frame(make_datagram(payload_));
+    }
+    poll_workers();
+  }
+  const Buffer payload = make_frame(1500, 2);
+  for (const Buffer& frame : make_fragments(payload, 1)) {
+    network_.transmit_frame(frame);
+  }
+  EXPECT_EQ(poll_workers().back().payload, payload);
   EXPECT_EQ(get_counter(*uplinks_[0], "drop_incomplete_datagram"), 1);
 }
 

@@ -33,7 +33,7 @@ struct SharedState {
   /// By worker: no less than the latest token that it has taken.
   std::array<std::atomic<uint64_t>, wire::kMaxWorkerCount> awaited_tokens = {};
   /// An unmanaged host's kernel fragments the packets that exceed its uplink's MTU.
-  tap::FragmentBuffer fragments;
+  tap::FragmentBuffer fragments{tap::FragmentBuffer::Role::kUplink};
 };
 
 const EthernetConfig& get_ethernet_config(const UplinkConfig& config) {
@@ -320,6 +320,7 @@ size_t EthernetUplink::receive_from_link(Link& link, std::span<InboundPacket> pa
   }
   size_t count = 0;
   reassembled_frames_.clear();
+  shared_->fragments.count_frames(frame_count);
   for (const wire::Bytes frame : std::span(frames).first(frame_count)) {
     const size_t reassembled_count = reassembled_frames_.size();
     if (parse_frame(frame, Origin::kLink, packets[count]) ||
@@ -503,6 +504,7 @@ std::string EthernetUplink::export_position() const {
   }
   if (worker_index_ == 0) {
     state::TapPort fragments;
+    shared_->fragments.remove_expired_datagrams(std::chrono::steady_clock::now());
     shared_->fragments.export_fragments(fragments);
     position.mutable_held_fragments()->Swap(fragments.mutable_held_fragments());
   }
@@ -549,7 +551,6 @@ std::vector<std::unique_ptr<Uplink>> make_uplinks(const UplinkConfig& config,
   }
   auto shared = std::make_shared<SharedState>();
   shared->config = config;
-  shared->fragments.set_reassembly(true);
   shared->adapter = make_adapter(config, reader ? &*reader : nullptr);
   shared->mailboxes = std::vector<Mailbox>(config.worker_count);
   std::vector<std::unique_ptr<Uplink>> uplinks;

@@ -48,8 +48,10 @@ std::optional<Fragment> parse_fragment(wire::Bytes frame) {
 }
 
 /// The identification comes last.
-std::vector<uint8_t> make_key(wire::Bytes frame, size_t link_header_size) {
-  std::vector<uint8_t> key(frame.begin(), frame.begin() + link_header_size);
+std::vector<uint8_t> make_key(wire::Bytes frame, size_t link_header_size,
+                              bool includes_link_header) {
+  std::vector<uint8_t> key(frame.begin(),
+                           frame.begin() + (includes_link_header ? link_header_size : 0));
   const wire::Bytes packet = frame.subspan(link_header_size);
   for (const wire::Bytes field :
        {packet.subspan(9, 1), packet.subspan(12, 8), packet.subspan(4, kIdentificationSize)}) {
@@ -78,6 +80,15 @@ datapath::OwnedFrame reassemble_datagram(const std::vector<wire::Bytes>& frames,
     const Fragment fragment = *parse_fragment(frame);
     std::copy_n(&frame[link_header_size + get_header_size(frame)], fragment.end - fragment.start,
                 header + header_size + fragment.start);
+    // RFC 3168, section 5.3: a congestion mark on any fragment is the datagram's.
+    if ((frame[link_header_size + 1] & wire::kEcnMask) == wire::kEcnMask &&
+        (header[1] & wire::kEcnMask) != 0) {
+      const auto word = load_big_endian<uint16_t>(header);
+      header[1] |= wire::kEcnMask;
+      wire::store_big_endian(header + 10,
+                             wire::update_checksum(load_big_endian<uint16_t>(header + 10), word,
+                                                   load_big_endian<uint16_t>(header)));
+    }
   }
   const uint16_t total_size = header_size + payload_size;
   const auto field = load_big_endian<uint16_t>(header + 6);
@@ -109,7 +120,8 @@ bool FragmentBuffer::add_fragment(wire::Bytes frame, protocol::Time now,
     count_drop(copy);
     return true;
   }
-  const std::vector<uint8_t> key = make_key(copy, fragment->link_header_size);
+  const std::vector<uint8_t> key = make_key(copy, fragment->link_header_size, role_ == Role::kPort);
+  frame_count_ += role_ == Role::kPort ? 1 : 0;
   remove_expired_datagrams(now);
   const std::lock_guard lock(mutex_);
   ++change_count_;
@@ -170,9 +182,17 @@ bool FragmentBuffer::add_fragment(wire::Bytes frame, protocol::Time now,
   return true;
 }
 
+bool FragmentBuffer::is_expired(const Datagram& datagram, protocol::Time now) const {
+  const uint64_t distance = frame_count_ - datagram.start_frame_count;
+  const protocol::Duration outer_timeout =
+      distance > 2 * datapath::kBatchSize ? kOuterTimeout : protocol::kMaxPacketLifetime;
+  return distance > kMaxFrameDistance ||
+         now - datagram.start_time > (role_ == Role::kPort ? kTimeout : outer_timeout);
+}
+
 void FragmentBuffer::remove_expired_datagrams(protocol::Time now) {
   const std::lock_guard lock(mutex_);
-  while (!datagrams_.empty() && datagrams_.front().deadline < now) {
+  while (!datagrams_.empty() && is_expired(datagrams_.front(), now)) {
     remove_datagram(datagrams_.begin());
   }
 }
@@ -180,8 +200,9 @@ void FragmentBuffer::remove_expired_datagrams(protocol::Time now) {
 FragmentBuffer::Iterator FragmentBuffer::find_or_add_datagram(const std::vector<uint8_t>& key,
                                                               protocol::Time now) {
   const auto datagram = std::ranges::find(datagrams_, key, &Datagram::key);
+  has_datagrams_ = true;
   return datagram != datagrams_.end() ? datagram
-                                      : datagrams_.insert(datagram, {key, now + kTimeout});
+                                      : datagrams_.insert(datagram, {key, now, frame_count_});
 }
 
 void FragmentBuffer::remove_datagram(Iterator datagram, size_t first_dropped_index) {
@@ -192,6 +213,7 @@ void FragmentBuffer::remove_datagram(Iterator datagram, size_t first_dropped_ind
     }
   }
   datagrams_.erase(datagram);
+  has_datagrams_ = !datagrams_.empty();
 }
 
 void FragmentBuffer::count_drop(wire::Bytes frame) {

@@ -27,6 +27,14 @@ class FragmentBuffer {
  public:
   /// As net.ipv4.ipfrag_time.
   static constexpr protocol::Duration kTimeout = std::chrono::seconds(30);
+  /// A sender's 16-bit identification wraps, and a stale fragment would then complete another
+  /// datagram (RFC 4963). So a datagram is dropped once this many frames have followed its start.
+  static constexpr uint64_t kMaxFrameDistance = 16384;
+  /// Outer fragments of different tenants can have no checksum, and their sender's other packets
+  /// also use identifications. A pause of the reader must not drop the datagram that it was
+  /// reading, so one that no more than two batches of frames have followed lasts for a packet's
+  /// lifetime.
+  static constexpr protocol::Duration kOuterTimeout = std::chrono::milliseconds(100);
   /// Beyond either limit, the oldest datagram is dropped.
   static constexpr size_t kMaxDatagramCount = 256;
   static constexpr size_t kMaxByteCount = size_t{1} << 20;
@@ -38,6 +46,11 @@ class FragmentBuffer {
   /// A sender emits a datagram's fragments in one burst. So an export also omits a datagram whose
   /// latest fragment is this much older than that of its sender's newest datagram.
   static constexpr protocol::Duration kMaxInterleaveTime = std::chrono::milliseconds(20);
+
+  /// kUplink always reassembles, and ignores the Ethernet header, which depends on the route.
+  enum class Role : uint8_t { kPort, kUplink };
+  explicit FragmentBuffer(Role role = Role::kPort)
+      : role_(role), is_reassembling_(role == Role::kUplink) {}
 
   /// Returns false if the device cannot take a frame now.
   using WriteFunction = std::function<bool(wire::Bytes)>;
@@ -51,6 +64,12 @@ class FragmentBuffer {
   /// Writes all held fragments, for a device that no longer needs the buffer.
   void flush_fragments(const WriteFunction& write_frame);
 
+  /// An uplink counts all frames that it receives.
+  void count_frames(size_t count) {
+    if (has_datagrams_.load(std::memory_order_relaxed)) [[unlikely]] {
+      frame_count_ += count;
+    }
+  }
   void set_reassembly(bool is_enabled) { is_reassembling_ = is_enabled; }
   void remove_expired_datagrams(protocol::Time now);
 
@@ -66,7 +85,8 @@ class FragmentBuffer {
   struct Datagram {
     /// The link header and the fields by which the kernel finds a queue.
     std::vector<uint8_t> key;
-    protocol::Time deadline;
+    protocol::Time start_time;
+    uint64_t start_frame_count;
     protocol::Time latest_arrival_time = {};
     /// In the order of their arrival.
     std::vector<datapath::OwnedFrame> frames = {};
@@ -78,13 +98,17 @@ class FragmentBuffer {
   };
   using Iterator = std::list<Datagram>::iterator;
 
+  bool is_expired(const Datagram& datagram, protocol::Time now) const;
   Iterator find_or_add_datagram(const std::vector<uint8_t>& key, protocol::Time now);
   /// Counts the frames from `first_dropped_index` on as dropped.
   void remove_datagram(Iterator datagram, size_t first_dropped_index = 0);
   void count_drop(wire::Bytes frame);
   void count_held_frame(wire::Bytes frame, int32_t sign);
 
-  std::atomic<bool> is_reassembling_ = false;
+  const Role role_;
+  std::atomic<bool> is_reassembling_;
+  std::atomic<bool> has_datagrams_ = false;
+  std::atomic<uint64_t> frame_count_ = 0;
   std::atomic<uint64_t> drop_count_ = 0;
   /// Lets take_discards() skip the lock.
   std::atomic<bool> has_changes_ = false;

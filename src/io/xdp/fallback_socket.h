@@ -7,8 +7,8 @@
 namespace overlay::io::xdp {
 
 /// A UDP socket on a tunnel port, for the packets that the XDP program passes to the kernel:
-/// fragments, packets with IP options, and those of a queue without an AF_XDP socket. It returns
-/// each datagram as an Ethernet frame, and cannot send.
+/// reordered fragments, packets with IP options, and those of a queue without an AF_XDP socket. It
+/// returns each datagram as an Ethernet frame, and cannot send.
 class FallbackSocket final : public Link {
  public:
   /// Continues with `socket` if that is valid. Throws std::system_error if the port is in use.

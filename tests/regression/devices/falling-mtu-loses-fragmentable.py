@@ -2,7 +2,8 @@
 """SZ4: IPv4 without DF that meets a falling MTU must arrive in fragments.
 
 The underlay's MTU toward h2 falls to 1,300 bytes without any signal. vm1 then sends one datagram of
-1,400 bytes. --control lets the MTU fall before the hosts start.
+1,400 bytes, and a small one that overtakes it.
+--control lets the MTU fall before the hosts start.
 """
 
 import select
@@ -30,7 +31,9 @@ def run_test(is_control):
 
     def is_delivered():
         sender.sendto(bytes(1400), ("10.0.0.2", 9000))
-        return bool(select.select([receiver], [], [], 5)[0] and receiver.recv(2048))
+        sender.sendto(bytes(100), ("10.0.0.2", 9000))
+        return all(select.select([receiver], [], [], 5)[0] and len(receiver.recv(2048)) == size
+                   for size in (1400, 100))
 
     if not is_delivered():
         raise SetupError("vm1 does not reach vm2")

@@ -2,13 +2,16 @@
 """An AF_XDP host must deliver tunnel packets that arrive as IP fragments.
 
 vm2 is behind kernel VXLAN, which does not set DF by default. A router on the way to h1 has an MTU
-of 1,500 and fragments the outer packets. --control uses the UDP uplink on h1.
+of 1,500 and fragments the outer packets. The host's own UDP fragments must still reach its kernel.
+--control uses the UDP uplink on h1.
 """
 
+import select
+import socket
 import time
 
 from device_fleet import (DatagramStream, Fleet, SetupError, count_ping_replies, format_vm,
-                          get_vm_mac, run_command, run_in_private_namespaces)
+                          get_vm_mac, open_socket, run_command, run_in_private_namespaces)
 
 
 def create_unmanaged_host(fleet):
@@ -25,6 +28,13 @@ def create_unmanaged_host(fleet):
                 "ip address add 10.0.0.2/24 dev vxlan0", "vm2")
 
 
+def is_host_datagram_delivered():
+    receiver = open_socket("h1", socket.AF_INET, socket.SOCK_DGRAM)
+    receiver.bind(("192.0.2.1", 9000))
+    open_socket("h254", socket.AF_INET, socket.SOCK_DGRAM).sendto(bytes(4000), ("192.0.2.1", 9000))
+    return bool(select.select([receiver], [], [], 5)[0])
+
+
 def run_test(is_control):
     fleet = Fleet(1, [format_vm(1, 1), format_vm(2, 9),
                       '[[host]]\nname = "h9"\naddress = "198.51.100.9"\nmanaged = false\n'])
@@ -39,6 +49,7 @@ def run_test(is_control):
     stream = DatagramStream(2, 1, interval_s=0.01, size=1472)
     time.sleep(2)
     result = stream.finish_stream()
+    result["lost"] += not is_host_datagram_delivered()
     drops = {name: value for name, value in fleet.get_nonzero_counters(1).items() if "drop" in name}
     is_bug = result["lost"] != 0
     print(f"{'BUG' if is_bug else 'OK'}: {result}; h1's drop counters: {drops}")
