@@ -237,10 +237,11 @@ bool BridgePortFilter::has_table() {
 }
 
 void BridgePortFilter::write_table(const Contents& contents) {
-  const bool is_present = has_table();
-  if (contents_ == contents && is_present) {
+  const uint32_t generation = get_generation(get_socket());
+  if (contents_ == contents && generation == generation_) {
     return;
   }
+  const bool is_present = has_table();
   std::vector<Message> commands;
   add_command(commands, NFT_MSG_NEWTABLE, NLM_F_CREATE);
   add_set_commands(commands, kAttachedSet, contents.attached_ifindexes);
@@ -258,9 +259,11 @@ void BridgePortFilter::write_table(const Contents& contents) {
   const int result = run_transaction(get_socket(), commands);
   if (result < 0) {
     socket_.reset();
+    contents_.reset();
   }
   check_netlink_result(result, "write the nftables table that keeps frames from new bridge ports");
   contents_ = contents;
+  generation_ = generation + 1;
 }
 
 void BridgePortFilter::remove_table() {

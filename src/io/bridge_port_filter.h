@@ -31,7 +31,7 @@ class BridgePortFilter {
     bool operator==(const Contents&) const = default;
   };
 
-  /// Creates the table if it is missing.
+  /// Also repairs the table if any other transaction has run since the last call.
   void write_table(const Contents& contents);
   void remove_table();
 
@@ -42,6 +42,8 @@ class BridgePortFilter {
   NetlinkSocket socket_{nullptr, ::nl_socket_free};
   /// What this object has last written.
   std::optional<Contents> contents_;
+  /// The ruleset's generation after that write, unless another transaction was concurrent.
+  uint32_t generation_ = 0;
 };
 
 }  // namespace overlay::io

@@ -50,6 +50,21 @@ void put_host_byte_order(nl_msg* message) {
   ::nla_put(message, NFTA_SET_USERDATA, sizeof user_data, &user_data);
 }
 
+uint32_t get_generation(nl_sock* socket) {
+  constexpr std::string_view kOperation = "query the nftables generation";
+  check_netlink_result(::nl_send_auto(socket, make_command(NFT_MSG_GETGEN, 0, AF_UNSPEC).get()),
+                       kOperation);
+  uint32_t generation = 0;
+  const auto read_reply = [&](nlmsghdr* header) {
+    if (const nlattr* attribute = ::nlmsg_find_attr(header, sizeof(nfgenmsg), NFTA_GEN_ID)) {
+      generation = ntohl(::nla_get_u32(attribute));
+    }
+  };
+  check_netlink_result(receive_messages(socket, read_reply), kOperation);
+  check_netlink_result(::nl_wait_for_ack(socket), kOperation);
+  return generation;
+}
+
 int run_transaction(nl_sock* socket, const std::vector<Message>& commands) {
   std::string batch;
   const auto append_message = [&](const Message& message) {

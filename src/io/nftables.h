@@ -19,6 +19,10 @@ void put_expression(nl_msg* message, const char* name, const std::function<void(
 /// Tells the nft program that the keys of a new set are in host byte order.
 void put_host_byte_order(nl_msg* message);
 
+/// Returns the number that every transaction in the network namespace increments. `socket` must
+/// have no sequence check. Throws std::runtime_error.
+uint32_t get_generation(nl_sock* socket);
+
 /// Runs `commands` atomically, and returns a libnl error code. `socket` must have no sequence
 /// check. After a failure, it may have further errors to read if there are several commands.
 int run_transaction(nl_sock* socket, const std::vector<Message>& commands);

@@ -327,4 +327,10 @@ NetlinkSocket open_rule_socket() {
   return socket;
 }
 
+std::string make_owned_table_name(std::string_view prefix, nl_sock* socket) {
+  // Linux refuses a whole transaction that names another owner's table. The nft program drops the
+  // trailing space when it loads a saved ruleset, so it creates a copy that ends with its process.
+  return fmt::format("{}-{} ", prefix, ::nl_socket_get_local_port(socket));
+}
+
 }  // namespace overlay::io::tap

@@ -67,4 +67,7 @@ class RuleBatch {
 /// A socket for RuleBatch.
 NetlinkSocket open_rule_socket();
 
+/// Returns the name for a table that `socket` owns.
+std::string make_owned_table_name(std::string_view prefix, nl_sock* socket);
+
 }  // namespace overlay::io::tap

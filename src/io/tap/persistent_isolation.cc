@@ -1,6 +1,5 @@
 #include "io/tap/persistent_isolation.h"
 
-#include <fmt/format.h>
 #include <netlink/attr.h>
 #include <netlink/msg.h>
 
@@ -38,8 +37,7 @@ int list_chains(nl_sock* socket, const std::string& table_name, uint8_t family,
 /// Returns true if the table may have had an obsolete chain.
 bool update_table(nl_sock* socket, bool is_owned, uint8_t family,
                   const std::set<MarkedInput>& inputs) {
-  const std::string table_name =
-      is_owned ? fmt::format("{}-{}", kTableName, ::nl_socket_get_local_port(socket)) : kTableName;
+  const std::string table_name = is_owned ? make_owned_table_name(kTableName, socket) : kTableName;
   std::set<std::string> obsolete_chains;
   // A host without such guests needs neither nftables nor CAP_NET_ADMIN. A concurrent transaction
   // can make the list incomplete, which the next update repairs.

@@ -1,6 +1,5 @@
 #include "io/tap/stack_isolation.h"
 
-#include <fmt/format.h>
 #include <net/if.h>
 
 #include <map>
@@ -133,7 +132,7 @@ class StackIsolation::Table {
   LinkTable links_;
   NetlinkSocket socket_ = open_rule_socket();
   /// Two processes have a table each during a handover.
-  std::string name_ = fmt::format("overlayd-{}", ::nl_socket_get_local_port(socket_.get()));
+  std::string name_ = make_owned_table_name("overlayd", socket_.get());
   /// A libnl error code. Only a host with a bridged device needs that table.
   int bridge_table_result_ = 0;
   /// The ports of one bridge share rules.
