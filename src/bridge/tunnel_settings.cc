@@ -29,12 +29,15 @@ uint32_t fix_bridge_mtu(Netlink& netlink, const VxlanNetwork& network, uint32_t 
   return tunnel_mtu;
 }
 
-void flood_multicast_to_tunnel(Netlink& netlink, const VxlanNetwork& network) {
-  const Link& tunnel = network.vxlan_device;
-  if (network.bridge.settings.get_integer(IFLA_BR_MCAST_QUERIER) != 0 &&
-      tunnel.port_settings.get_integer(IFLA_BRPORT_MULTICAST_ROUTER) != MDB_RTR_TYPE_PERM) {
-    netlink.set_multicast_router(tunnel.ifindex);
+void flood_multicast_to_port(Netlink& netlink, const Link& bridge, const Link& port) {
+  if (bridge.settings.get_integer(IFLA_BR_MCAST_SNOOPING) != 0 &&
+      port.port_settings.get_integer(IFLA_BRPORT_MULTICAST_ROUTER) != MDB_RTR_TYPE_PERM) {
+    netlink.set_multicast_router(port.ifindex);
   }
+}
+
+void flood_multicast_to_tunnel(Netlink& netlink, const VxlanNetwork& network) {
+  flood_multicast_to_port(netlink, network.bridge, network.vxlan_device);
 }
 
 void make_tunnel_entries_movable(Netlink& netlink, std::span<const Link> links) {

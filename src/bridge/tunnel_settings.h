@@ -14,8 +14,11 @@ uint32_t get_max_tunnel_mtu(const Link& tunnel, std::span<const Link> links);
 /// MTU has not been raised. Returns the VXLAN device's MTU afterwards.
 uint32_t fix_bridge_mtu(Netlink& netlink, const VxlanNetwork& network, uint32_t original_mtu);
 
-/// A bridge with a querier gives multicast only to members and to ports on which it hears queries,
-/// and the queries of a bridge do not pass overlayd. This makes its VXLAN device a router port.
+/// Once it knows of a querier, a snooping bridge gives multicast only to the ports on which it has
+/// heard a report or a query. This makes `port` a router port, which gets all multicast.
+void flood_multicast_to_port(Netlink& netlink, const Link& bridge, const Link& port);
+
+/// The bridge hears neither the queries of other bridges nor the reports that the tag rules deny.
 void flood_multicast_to_tunnel(Netlink& netlink, const VxlanNetwork& network);
 
 /// Lets the bridges learn the addresses of their VXLAN ports' static entries on a guest port.
