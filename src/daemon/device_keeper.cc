@@ -1,7 +1,7 @@
 #include "daemon/device_keeper.h"
 
 #include <fcntl.h>
-#include <linux/capability.h>
+#include <sched.h>
 #include <spawn.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
@@ -57,11 +57,10 @@ Message receive_message(int connection) {
                    : Message{{text.begin(), text.begin() + size}, std::move(descriptors)};
 }
 
-bool has_sys_admin() {
-  __user_cap_header_struct header = {_LINUX_CAPABILITY_VERSION_3, 0};
-  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets = {};
-  ::syscall(SYS_capget, &header, sets.data());
-  return (sets[0].effective & CAP_TO_MASK(CAP_SYS_ADMIN)) != 0;
+/// CAP_SYS_ADMIN is not enough, because the unit's RestrictNamespaces= forbids the call.
+bool can_enter_namespaces() {
+  const common::FileDescriptor own(::open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC));
+  return ::setns(own.get(), CLONE_NEWNET) == 0;
 }
 
 void start_keeper(int listener) {
@@ -227,7 +226,7 @@ void DeviceKeeperClient::send_request(const Message& request, std::string_view c
 }
 
 void DeviceKeeperClient::store_descriptor(const std::string& name, int descriptor) {
-  if (has_sys_admin()) {
+  if (can_enter_namespaces()) {
     return;
   }
   Message request = {name};

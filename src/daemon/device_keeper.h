@@ -33,7 +33,7 @@ class DeviceKeeperClient {
   explicit DeviceKeeperClient(const std::filesystem::path& runtime_directory)
       : socket_path_(runtime_directory / "devices.sock") {}
 
-  /// Does nothing in a process with CAP_SYS_ADMIN.
+  /// Does nothing in a process that may enter other network namespaces.
   void store_descriptor(const std::string& name, int descriptor);
   void remove_descriptor(const std::string& name) const;
   /// The keeper retains its copies.

@@ -33,12 +33,12 @@ def send_warm_up_frames(fleet, sender, receiver):
     fleet.stop_streams(drain_time_s=0.1)
 
 
-def test_restart(fleet):
+def test_restart(fleet, release_variable="RELEASE_0_3_0"):
     vms = [make_vm("sender", "h1", 1, extra_macs=[FURTHER_MAC]), make_vm("receiver", "h2", 2)]
     fleet.apply_inventory([{"name": "blue", "vni": 100}], vms, "--wait")
     sender, receiver = map(fleet.attach_guest, vms)
     send_warm_up_frames(fleet, sender, receiver)
-    directory = BIN_DIRECTORY if IS_CONTROL else Path(os.environ["RELEASE_0_3_0"])
+    directory = BIN_DIRECTORY if IS_CONTROL else Path(os.environ[release_variable])
     restart_receiver(fleet, directory / "overlayd")
     stream = fleet.start_stream(sender, receiver.mac, FURTHER_MAC, rate_fps=5000)
     wait_until(lambda: stream.sent_count >= FRAME_COUNT, "the frames are sent")
@@ -47,4 +47,5 @@ def test_restart(fleet):
     return faults["lost"], f"{faults}; h2 has {fleet.get_drops('h2')}"
 
 
-run_test(test_restart, host_count=2)
+if __name__ == "__main__":
+    run_test(test_restart, host_count=2)
