@@ -11,8 +11,8 @@ at its start. A suffix exempts this release. Withdrawing the aliases at a stop w
 
 **Cost.** Such a host that restarts as 0.3.0 becomes live up to 5.4 s after its last grant. A handover has no outage. The record gets up to four writes a second.
 
-**Not covered.** A first further address that is added after the last grant, a move's copies of non-IP multicast for a host without further addresses,
-and a restart straight to 0.2.0.
+**Not covered.** A first further address that is added while the host is down, a move's copies of non-IP multicast for a host without further addresses,
+and a restart straight to 0.2.0 ([restart-as-0-2-0-gets-aliases](restart-as-0-2-0-gets-aliases.md)).
 
 **Tests.** `tests/regression/tenants/restart-as-previous-release-gets-aliases.py`, `RecordFileTest.AliasLeaseDelaysOnlyTheStartOfRelease030`
 and `AliasLeases.AreRecordedOnlyWithFurtherAddresses`.

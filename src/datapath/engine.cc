@@ -4,6 +4,7 @@
 #include <sodium.h>
 
 #include "datapath/engine_implementation.h"
+#include "protocol/alias_leases.h"
 
 namespace overlay::datapath {
 namespace {
@@ -131,6 +132,14 @@ void Engine::apply_tables(const schema::TableUpdate& update) {
   Pipeline& pipeline = implementation_->begin_operation();
   pipeline.finish_broadcasts();
   pipeline.moves.apply_tables(update);
+  // The leases that this host has already granted also permit the aliases of new addresses.
+  if (const Context& context = pipeline.context;
+      !context.config.is_starting && !context.is_unmanaged && !context.are_aliases_suspended() &&
+      std::ranges::any_of(update.vms(), [](const schema::Vm& vm) {
+        return vm.is_gateway() || vm.extra_macs_size() != 0;
+      })) {
+    protocol::record_alias_lease(*context.config.runtime_record, context.now);
+  }
   pipeline.fenced_frames.follow_tables();
   pipeline.gateway_sources.follow_tables();
   implementation_->complete_operation();

@@ -18,6 +18,7 @@ TEST_F(AliasLeases, AreRecordedOnlyWithFurtherAddresses) {
   vm.set_host_address(get_address(0));
   vm.add_extra_macs(0x02EE00000001);
   fleet.apply_tables(update);
+  EXPECT_GT(protocol::decode_time(record.find_entry(protocol::kFencedUntilKey)), fleet.now());
   send_stream(5s, 100ms);
   EXPECT_GT(protocol::decode_time(record.find_entry(protocol::kFencedUntilKey)),
             fleet.now() + protocol::kMaxPacketLifetime);
