@@ -1,13 +1,14 @@
 # A shared address does not return to a remote VM after an adopted guest has used it only for local unicast
 
-Status: open. Severity 2. Found by an independent model tester of adoption. The rest of [denied-failover-not-learned](denied-failover-not-learned.md).
+Status: fixed. Severity 2. Found by an independent model tester of adoption. The rest of [denied-failover-not-learned](denied-failover-not-learned.md).
 
-**Trigger:** A remote server owns the address. A local one sends from it only to a client on its bridge. The remote server announces it again, and the rules deny its frames to every guest of that bridge.
+**How it showed:** A local server sent from a remote one's address only to a client on its bridge. The remote server announced it again, and the rules denied its frames to every
+guest of that bridge. It got 0 of the client's 20 frames.
 
-**Observed:** The remote server gets 0 of the client's 20 frames.
+**Cause:** overlayd corrected the bridge only if its own record of the owner changed, and it never saw the bridged unicast.
 
-**Cause:** `ExtraAddresses::set_owner` calls `notify_bridge` only if overlayd's owner changes, and overlayd never saw the bridged unicast.
+**Fix:** It also does so for each multicast frame from a shared address on another host.
 
-**Not tried:** Call `notify_bridge` for each multicast frame from a remote owner, or compare the owner with the classifier's `learned_map`.
+**Cost:** One more write for such a frame, on a host where an adopted guest lists the address.
 
-**Test:** `tests/regression/adoption/denied-failback-not-learned.py`, an expected failure.
+**Test:** `tests/regression/adoption/denied-failback-not-learned.py`.

@@ -132,6 +132,13 @@ void ExtraAddresses::claim_address_for_host(wire::Ipv4Address host, wire::MacAdd
                      : 0);
 }
 
+void ExtraAddresses::announce_owner(wire::MacAddress mac) const {
+  if (const auto entry = entries_.find(mac);
+      entry != entries_.end() && entry->second.vms.size() > 1) {
+    notify_bridge(entry->second.vms, mac, entry->second.owner->load());
+  }
+}
+
 void ExtraAddresses::set_owner(wire::MacAddress mac, wire::MacAddress owner) const {
   // A store for every frame would move the cache line between the workers.
   if (const auto entry = entries_.find(mac);

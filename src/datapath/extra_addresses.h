@@ -50,6 +50,9 @@ class ExtraAddresses {
   /// For a frame without an alias from `mac` on `host`. Unless only one candidate can have sent it,
   /// the address has no owner afterward.
   void claim_address_for_host(wire::Ipv4Address host, wire::MacAddress mac) const;
+  /// Call for a multicast frame from `mac` on another host, after it has claimed the address. A
+  /// bridge may have learned `mac` from a local frame that overlayd has not seen.
+  void announce_owner(wire::MacAddress mac) const;
 
  private:
   struct Entry {

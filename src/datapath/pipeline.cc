@@ -824,6 +824,9 @@ Vm* Pipeline::check_gateway_notice(Peer& peer, const InboundPacket& packet, cons
   } else if (frame.source != source->key.mac) [[unlikely]] {
     tables.claim_address(*source, frame.source);
   }
+  if (frame.source != source->key.mac && wire::is_multicast(frame.destination)) [[unlikely]] {
+    source->network->extra_addresses.announce_owner(frame.source);
+  }
   if (!is_broadcast && (destination == nullptr || destination->port == nullptr)) [[unlikely]] {
     if (destination == nullptr && accept_for_extra_address(packet, tags, *source, frame)) {
       return;
