@@ -1,11 +1,13 @@
 # A migration on an overloaded machine loses the frames in the old port's shaper
 
-Status: open. Found by repeating the migration scripts at a load average of about 150.
+Status: fixed for a delay of up to 3 s; [a longer one](stopped-control-thread-loses-shaped-frames.md) is open. Found by repeating the migration scripts at a load average of about 150.
 
-**Observed:** 13 of 300 frames followed the guest in two runs of `migration-htb-shaper.py`, and 124 of 300 in one of `known-k2-migration-shaper.py`.
+**How it showed:** 13 of 300 frames followed the guest. Stopping only the old host's control thread for 2 s gave the same 13.
 
-**Likely cause, not traced:** Both counts are about 1 s at the shaper's own rate. The old host waits 1 s for the shaper (`kPortTimeout`), and the control
-thread lifts the rate with netlink calls that wait for the machine's RTNL lock. No fix was tried.
+**Cause:** The worker waited 1 s for the shaper from the guest's departure, whether or not the control thread had lifted its rate yet.
 
-**Tests:** Those scripts and `k2-migration-ifb-shaper.py` depend on that second, so they are in `extended.txt`. There is no deterministic test yet, for
-the lifted rate or for this loss.
+**Fix:** That second starts once the rate is lifted. The worker waits for 3 s at most, because the new host gives up after 4.5 s.
+
+**Cost:** The guest's traffic resumes later by the control thread's delay.
+
+**Test:** `tests/regression/adoption/slow-control-thread-loses-shaped-frames.py` (Extended).

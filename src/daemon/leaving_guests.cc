@@ -274,6 +274,7 @@ void LeavingGuests::check_shapers(bool is_poll) {
       spdlog::debug("cannot read the shaper of device {}: {}", ifindex, error.what());
     }
     if (guest.has_left && guest.queues->has_frames_in_shaper()) {
+      guest.queues->start_shaper_timeout();
       shaper_timer_.start(kShaperPollInterval);
     }
   }

@@ -10,6 +10,8 @@ namespace {
 
 /// The guest's new host has to get the first batch before it gives up on this one.
 constexpr protocol::Duration kPortTimeout = protocol::kMoveTimeout / 4;
+/// Applies if the control thread is late in lifting a shaper. The port has a shorter one from then.
+constexpr protocol::Duration kShaperTimeout = protocol::kMoveTimeout * 2 / 3;
 /// The documented interval of `overlay-adopt sync`, and a second for it to run.
 constexpr protocol::Duration kSyncTimeout = std::chrono::seconds(6);
 constexpr protocol::Duration kShaperPollInterval = std::chrono::milliseconds(1);
@@ -122,7 +124,8 @@ bool Departure::is_waiting_for_port() {
   const protocol::Time now = moves_.engine.now;
   port_deadline_ = std::min(port_deadline_, now + kPortTimeout);
   const bool is_empty = moves_.forwarder.read_port_empty(*vm_.port);
-  if (now >= port_deadline_ || (is_empty && !device->has_frames_in_shaper())) {
+  if (device->has_frames_in_shaper() ? now >= port_deadline_ - kPortTimeout + kShaperTimeout
+                                     : is_empty || now >= port_deadline_) {
     return false;
   }
   moves_.schedule_update(is_empty ? now + kShaperPollInterval : now);

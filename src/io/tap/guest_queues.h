@@ -2,7 +2,9 @@
 // Nothing announces that stop, so they are read back through the hypervisor's own descriptors.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
+#include <chrono>
 #include <string>
 #include <vector>
 
@@ -25,16 +27,27 @@ class GuestQueues {
   bool has_frames() const;
   /// Whether the device's qdisc has frames now, or may have some when the guest leaves.
   void set_shaper_backlogged(bool is_backlogged) const { is_shaper_backlogged_ = is_backlogged; }
-  bool has_frames_in_shaper() const { return is_shaper_backlogged_ && !is_abandoned_; }
+  /// Call once the guest has left and the shaper's rate is lifted, if that is possible. Later calls
+  /// change nothing.
+  void start_shaper_timeout() const {
+    shaper_deadline_ = std::min(shaper_deadline_.load(), Clock::now() + std::chrono::seconds(1));
+  }
+  /// False also after that timeout.
+  bool has_frames_in_shaper() const {
+    return is_shaper_backlogged_ && !is_abandoned_ && Clock::now() < shaper_deadline_.load();
+  }
   /// Call only once the guest has stopped for good. After a call during which the shaper has had
   /// frames, it returns none. Adds the packets that it cannot parse to `invalid_count`.
   std::vector<datapath::OwnedFrame> read_frames(uint64_t& invalid_count) const;
 
  private:
+  using Clock = std::chrono::steady_clock;
+
   common::FileDescriptor process_;
   std::vector<common::FileDescriptor> queues_;
   mutable std::atomic<size_t> header_size_ = 0;
   mutable std::atomic<bool> is_shaper_backlogged_ = false;
+  mutable std::atomic<Clock::time_point> shaper_deadline_ = Clock::time_point::max();
   mutable std::atomic<bool> is_abandoned_ = false;
 };
 
