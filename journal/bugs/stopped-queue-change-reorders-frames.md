@@ -1,11 +1,14 @@
 # Frames are reordered if overlayd is stopped while it changes a port's queue length
 
-Status: open. Severity 3. Found by a developer. The rest of [stalled-queue-change-drops-frames](stalled-queue-change-drops-frames.md).
+Status: fixed. Severity 3. Found by a developer. The rest of [stalled-queue-change-drops-frames](stalled-queue-change-drops-frames.md).
 
-**Trigger:** overlayd is stopped for over 2 s while it holds the port's frames. By reading, a change that stalls for 2 s beyond 16,383 held frames does the same.
+**How it showed:** overlayd was stopped for over 2 s while it held the port's frames, and later frames overtook the held ones.
 
-**Cause:** The classifier ignores a hold whose deadline has passed, so later frames overtake the held ones.
+**Cause:** The classifier took a hold whose deadline had passed for that of a dead process.
 
-**Rejected:** Without that deadline, a crash at this step would cut the guest off from its bridge until overlayd restarts.
+**Fix:** The hold has no deadline. The classifier finds the hold's TAP device in a BPF device map, from which Linux removes it when the process ends.
 
-**Test:** `tests/regression/adoption/stopped-queue-change-reorders-frames.py`, an expected failure (Extended).
+**Cost:** A guest gets no frame for as long as overlayd is stopped in this step, which takes about a millisecond, and loses those beyond 32,767. After a crash it gets them again at once
+instead of after 2 s.
+
+**Test:** `tests/regression/adoption/stopped-queue-change-reorders-frames.py` (Extended), and `OwnerChangeTest.AHoldDeviceEndsWithItsDescriptor`.

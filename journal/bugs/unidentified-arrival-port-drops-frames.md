@@ -1,11 +1,15 @@
 # A migrating guest loses the frames that it sends before overlayd has identified its new port
 
-Status: open. Severity 3. Found by an independent model tester of adoption.
+Status: fixed. Severity 3. Found by an independent model tester of adoption.
 
-**Trigger:** a move between adopted hosts is armed. The new host's overlayd is stopped for 1 s, during which the TAP device appears and the guest resumes. The journal saw the same from load alone.
-**Expected:** 200 of 200, late. **Observed:** 51 of 200 lost, 2 of 2 runs (and 1 of 1 on 3967c97).
-**Control:** the same pause after the port was identified: 0 lost.
-**Cause (from the journal, not traced):** an unidentified port is blocked (`drop_no_adopted_port`), not held, and the libvirt hook waits only for the VM's entry.
-**Elsewhere:** a newly started guest's first frames.
+**How it showed:** The new host's overlayd was stopped for 1 s, during which the TAP device appeared and the guest resumed. 51 of 200 frames were lost. Load alone did the same.
 
-**Test:** `tests/regression/adoption/unidentified-arrival-port-drops-frames.py`, an expected failure.
+**Cause:** The classifier dropped the frames of a port that was not attached or not identified.
+
+**Fix:** It diverts them to overlayd's TAP device `ovnew0`, tagged with the port's ifindex. Once the port is identified and its queue is long, they return to its ingress, where they
+pass every check. Later frames wait behind them. This covers a newly started guest too. A port that is still unidentified a second after its first frame is blocked as before.
+
+**Cost:** One more device, and one array lookup for each frame from a guest; not measured. The bridge's filters and the port's policer see a frame from before the attachment twice.
+The held frames are lost if overlayd exits.
+
+**Test:** `tests/regression/adoption/unidentified-arrival-port-drops-frames.py`.

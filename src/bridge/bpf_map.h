@@ -5,6 +5,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "common/system_error.h"
@@ -34,10 +35,14 @@ class HashMap {
     }
     return entries;
   }
+  std::optional<Value> find_entry(const Key& key) const {
+    Value value{};
+    return bpf_map_lookup_elem(map_.get(), &key, &value) == 0 ? std::optional(value) : std::nullopt;
+  }
   /// Writes only a changed value. Linux replaces the element, and can reuse the old one for another
   /// key while a program on another CPU still reads it.
   void set_entry(const Key& key, const Value& value) {
-    if (Value current{}; bpf_map_lookup_elem(map_.get(), &key, &current) == 0 && current == value) {
+    if (find_entry(key) == value) {
       return;
     }
     common::check_system_call(bpf_map_update_elem(map_.get(), &key, &value, BPF_ANY),

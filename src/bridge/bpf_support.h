@@ -36,6 +36,13 @@ void set_value(Map<kType, Key, Value, kCapacity, kFlags>& map, std::type_identit
   call_helper<BPF_FUNC_map_update_elem>(&map, &key, &value, uint64_t{BPF_ANY});
 }
 
+/// Returns false if `key` has a value already.
+template <int kType, typename Key, typename Value, int kCapacity, int kFlags>
+bool insert_value(Map<kType, Key, Value, kCapacity, kFlags>& map, std::type_identity_t<Key> key,
+                  std::type_identity_t<Value> value) {
+  return call_helper<BPF_FUNC_map_update_elem>(&map, &key, &value, uint64_t{BPF_NOEXIST}) == 0;
+}
+
 inline uint64_t get_time_ns() { return call_helper<BPF_FUNC_ktime_get_ns, uint64_t>(); }
 
 inline int redirect_packet(uint32_t ifindex, uint64_t flags) {

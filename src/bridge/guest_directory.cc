@@ -54,6 +54,7 @@ struct GuestDirectory::Snapshot {
   /// The addresses that only one local guest may use.
   std::set<datapath::VmKey> exclusive_macs;
   std::shared_ptr<ReceiverSets> receiver_sets;
+  std::shared_ptr<UnlistedAddresses> unlisted_addresses;
   mutable std::mutex set_mutex;
   mutable std::map<SlotBits, uint64_t> set_numbers;
   std::function<void()> on_location_changed;
@@ -132,7 +133,13 @@ class GuestDirectory::Port final : public datapath::BridgePort {
     if (index == kUnlistedAddressIndex && frame.size() >= kUnlistedAddressOffset + 6) {
       return wire::load_mac(&frame[kUnlistedAddressOffset]);
     }
-    const auto entry = snapshot->further_macs.find({snapshot->find_slot(vm_), index});
+    const SteeringSlot* slot = snapshot->find_slot(vm_);
+    if (index >= kFirstDynamicAddressIndex && slot != nullptr && snapshot->unlisted_addresses) {
+      const auto slot_index = static_cast<uint32_t>(slot - snapshot->slots.get());
+      return snapshot->unlisted_addresses->find_entry({index, vm_.vni, slot_index}).value_or(0) &
+             kMacMask;
+    }
+    const auto entry = snapshot->further_macs.find({slot, index});
     return entry != snapshot->further_macs.end() ? entry->second : 0;
   }
 
@@ -206,7 +213,7 @@ class GuestDirectory::Port final : public datapath::BridgePort {
   std::shared_ptr<const Snapshot> get_snapshot_with_address(uint32_t index) {
     auto snapshot = directory_.get_snapshot();
     if (const SteeringSlot* slot = snapshot->find_slot(vm_);
-        slot != nullptr && (index == 0 || index == kUnlistedAddressIndex ||
+        slot != nullptr && (index == 0 || index >= kFirstDynamicAddressIndex ||
                             snapshot->further_macs.contains({slot, index}))) {
       return snapshot;
     }
@@ -255,6 +262,7 @@ void GuestDirectory::load_slots(const Steering* steering, const AddressMap& addr
   if (steering != nullptr) {
     std::tie(snapshot->state, snapshot->slots) = steering->share_memory();
     snapshot->receiver_sets = steering->get_receiver_sets();
+    snapshot->unlisted_addresses = steering->get_unlisted_addresses();
     for (const auto& [ifindex, device] : steering->list_devices()) {
       SteeringSlot& slot = steering->get_slots()[device.slot];
       if (device.role == kRoleGuest && slot.mac != 0) {

@@ -218,9 +218,9 @@ int send_fdb_request(nl_sock* socket, int type, int flags, const FdbEntry& entry
   neighbor.ndm_state = entry.remote_address ? NUD_PERMANENT : NUD_NOARP;
   neighbor.ndm_flags =
       entry.remote_address ? NTF_SELF : NTF_MASTER | (entry.is_movable ? 0 : NTF_STICKY);
-  if (entry.remote_address && entry.kind == FdbEntry::Kind::kLearned) {
+  if (entry.kind == FdbEntry::Kind::kLearned) {
     neighbor.ndm_state = NUD_REACHABLE;
-    neighbor.ndm_flags |= NTF_EXT_LEARNED;
+    neighbor.ndm_flags |= entry.remote_address ? NTF_EXT_LEARNED : 0;
   }
   const uint64_t mac = htobe64(entry.mac << 16);
   nl_msg* message = nlmsg_alloc_simple(type, flags);

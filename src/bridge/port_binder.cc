@@ -368,13 +368,17 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
   }
   write_addresses(vni, network, slot_by_mac);
   apply_tag_rules(network, slot_by_mac);
+  if (const Link& tunnel = vxlan_network.vxlan_device;
+      tunnel_ifindex != 0 && steering_.get_owner() == kOwnerDaemon) {
+    record_failure(tunnel, [&] { pin_awaited_addresses(tunnel, network, slot_by_mac); });
+  }
   attach_relays(network, links, {.role = kRoleRelay, .vni = vni, .tunnel_ifindex = tunnel_ifindex},
                 slot_by_mac);
   for (const PortEvidence& port : ports) {
     const uint32_t slot_index = slot_by_ifindex_[port.link->ifindex];
     SteeringSlot& slot = steering_.get_slots()[slot_index];
     if (const uint64_t mac = mac_by_ifindex[port.link->ifindex]) {
-      record_failure(*port.link, [&] { set_identity(slot, port, network, mac); });
+      record_failure(*port.link, [&] { set_identity(slot, port, network, vni, mac); });
       if (slot.is_confirmed != 0 || get_port_address(mac) == port.link->mac) {
         awaited_claims_.erase(slot_index);
       }
@@ -417,7 +421,7 @@ uint32_t PortBinder::assign_slot(const Link& port, uint32_t vni) {
 }
 
 void PortBinder::set_identity(SteeringSlot& slot, const PortEvidence& port,
-                              const AdoptedNetwork& network, uint64_t mac) {
+                              const AdoptedNetwork& network, uint32_t vni, uint64_t mac) {
   const AdoptedVm& vm = network.vms_by_mac.at(mac);
   const std::vector<uint64_t> exclusive_macs = list_exclusive_macs(network, mac);
   store_shared(slot.is_gateway, vm.is_gateway);
@@ -430,15 +434,30 @@ void PortBinder::set_identity(SteeringSlot& slot, const PortEvidence& port,
   if (port.source_macs.contains(mac)) {
     store_shared(slot.is_confirmed, 1);
   }
-  if (is_new_arrival && has_sent_early(slot, mac)) {
+  if (is_new_arrival && has_sent_early(slot, vni, mac) && !has_held_frames_(port.link->ifindex)) {
     store_shared(slot.location, kArrived);
     set_location(slot, exclusive_macs, vm);
   }
 }
 
-bool PortBinder::has_sent_early(SteeringSlot& slot, uint64_t mac) {
-  // Before the classifier was attached, only the bridge has seen the frames.
-  return load_shared(slot.claimed_mac) == mac ||
+void PortBinder::pin_awaited_addresses(const Link& tunnel, const AdoptedNetwork& network,
+                                       const std::map<uint64_t, uint32_t>& slots) {
+  for (const auto& [mac, vm] : network.vms_by_mac) {
+    if (vm.location != kArriving || slots.contains(mac)) {
+      continue;
+    }
+    // The entries expire if the move is canceled.
+    for (const uint64_t exclusive_mac : list_exclusive_macs(network, mac)) {
+      netlink_.add_fdb_entry(
+          {.ifindex = tunnel.ifindex, .mac = exclusive_mac, .kind = FdbEntry::Kind::kLearned});
+    }
+  }
+}
+
+bool PortBinder::has_sent_early(SteeringSlot& slot, uint32_t vni, uint64_t mac) {
+  // Before the port was attached, only the bridge and its other ports have seen the frames.
+  return std::cmp_equal(steering_.take_early_sender(vni, mac), slot.ifindex) ||
+         load_shared(slot.claimed_mac) == mac ||
          std::ranges::any_of(netlink_.list_fdb_entries(), [&](const FdbEntry& entry) {
            return std::cmp_equal(entry.ifindex, slot.ifindex) && entry.mac == mac &&
                   entry.kind == FdbEntry::Kind::kLearned;

@@ -44,10 +44,15 @@ using AdoptedNetworks = std::map<uint32_t, AdoptedNetwork>;
 class PortBinder {
  public:
   /// Calls `on_arrival` with the ifindex of a migrated guest's port, just before the workers may
-  /// write the frames of its downtime.
+  /// write the frames of its downtime. `has_held_frames` tells whether frames from a port will
+  /// return to it, and so show the arrival themselves.
   PortBinder(
-      Netlink& netlink, Steering& steering, std::function<void(int)> on_arrival = [](int) {})
-      : netlink_(netlink), steering_(steering), on_arrival_(std::move(on_arrival)) {}
+      Netlink& netlink, Steering& steering, std::function<void(int)> on_arrival = [](int) {},
+      std::function<bool(int)> has_held_frames = [](int) { return false; })
+      : netlink_(netlink),
+        steering_(steering),
+        on_arrival_(std::move(on_arrival)),
+        has_held_frames_(std::move(has_held_frames)) {}
 
   /// Returns one sentence for each device that carries no traffic. With `fdb_entries`, the
   /// addresses that the bridges have seen count as evidence.
@@ -80,9 +85,13 @@ class PortBinder {
                     std::span<const Link> links);
   uint32_t assign_slot(const Link& port, uint32_t vni);
   void set_identity(SteeringSlot& slot, const PortEvidence& port, const AdoptedNetwork& network,
-                    uint64_t mac);
+                    uint32_t vni, uint64_t mac);
+  /// Keeps the bridge from learning an arriving guest's addresses on its unattached port, to which
+  /// it forwards nothing.
+  void pin_awaited_addresses(const Link& tunnel, const AdoptedNetwork& network,
+                             const std::map<uint64_t, uint32_t>& slots);
   /// True if the guest has sent from `mac` before its port was identified.
-  bool has_sent_early(SteeringSlot& slot, uint64_t mac);
+  bool has_sent_early(SteeringSlot& slot, uint32_t vni, uint64_t mac);
   void clear_identity(SteeringSlot& slot);
   void write_addresses(uint32_t vni, const AdoptedNetwork& network,
                        const std::map<uint64_t, uint32_t>& slots);
@@ -105,6 +114,7 @@ class PortBinder {
   Netlink& netlink_;
   Steering& steering_;
   std::function<void(int)> on_arrival_;
+  std::function<bool(int)> has_held_frames_;
   io::BridgePortFilter filter_;
   /// The devices that this process has attached.
   std::set<int> attached_ifindexes_;

@@ -2,7 +2,7 @@
 // classifier diverts those of a guest's port to a TAP device meanwhile, from which they return.
 #pragma once
 
-#include "bridge/steering.h"
+#include "bridge/hold_device.h"
 
 namespace overlay::bridge {
 
@@ -11,7 +11,6 @@ class PortQueues {
  public:
   /// Creates the TAP device, which exists for as long as this object does.
   PortQueues(Netlink& netlink, Steering& steering);
-  ~PortQueues();
 
   /// Returns false and changes nothing if the port's shaper still has frames after a short wait,
   /// because Linux would discard them.
@@ -24,8 +23,7 @@ class PortQueues {
   Netlink& netlink_;
   Steering& steering_;
   std::shared_ptr<PortHold> hold_;
-  common::FileDescriptor device_;
-  int ifindex_ = 0;
+  HoldDevice device_;
 };
 
 }  // namespace overlay::bridge

@@ -53,12 +53,22 @@ extern "C" {
 [[gnu::section(".maps")]] Map<BPF_MAP_TYPE_ARRAY, uint32_t, ReceiverSets, 1, BPF_F_MMAPABLE>
     receiver_map;
 [[gnu::section(".maps")]] Map<BPF_MAP_TYPE_ARRAY, uint32_t, PortHold, 1, BPF_F_MMAPABLE>
-    port_hold_map;
+    port_gate_map;
+[[gnu::section(".maps")]] Map<BPF_MAP_TYPE_ARRAY, uint32_t, NewPortGates, 1, BPF_F_MMAPABLE>
+    new_port_map;
+/// Linux removes an entry with its device, which vanishes with overlayd's process.
+[[gnu::section(".maps")]] Map<BPF_MAP_TYPE_DEVMAP, HoldDeviceIndex, uint32_t, kHoldDeviceCount, 0>
+    hold_device_map;
 /// The slot that has last sent an IPv6 fragment from an address. The keys have slot 0.
 [[gnu::section(".maps")]] Map<BPF_MAP_TYPE_LRU_HASH, AddressKey, uint32_t, 32768, 0> fragment_map;
 /// The slot on whose port a bridge has last learned an address without a static entry, or 0 for its
 /// VXLAN device. The keys have slot 0.
 [[gnu::section(".maps")]] Map<BPF_MAP_TYPE_LRU_HASH, AddressKey, uint32_t, 32768, 0> learned_map;
+/// The gateways' unlisted addresses. A key's `mac` is the address's index.
+[[gnu::section(".maps")]] Map<BPF_MAP_TYPE_LRU_HASH, AddressKey, uint64_t, 32768, 0> unlisted_map;
+/// The unattached port that has last sent from the address of a VM without a port. The keys have
+/// slot 0.
+[[gnu::section(".maps")]] Map<BPF_MAP_TYPE_LRU_HASH, AddressKey, uint32_t, 4096, 0> early_map;
 /// The destinations that replace_destination() has replaced. A key's `mac` is the address's index.
 [[gnu::section(".maps")]] Map<BPF_MAP_TYPE_LRU_HASH, AddressKey, MacAddress, 32768, 0> replaced_map;
 }
@@ -73,6 +83,8 @@ constexpr int kDrop = TC_ACT_SHOT;
 
 /// skb->mark of a packet that comes back from the hold queue.
 constexpr uint32_t kReleasedMark = 0x4f564c5a;
+/// skb->mark of a frame that returns to a new port.
+constexpr uint32_t kNewPortMark = 0x4f564c4e;
 /// skb->mark on the way through the segmenter, with the uplink's slot and these two flags.
 constexpr uint32_t kSegmenterMark = 0x4f560000;
 constexpr uint32_t kCountedFlag = 0x1000;
@@ -189,6 +201,55 @@ int release_packet(__sk_buff* skb, State& state) {
   }
   __sync_fetch_and_add(&state.gate, kGateBacklogIncrement);
   return redirect_packet(slot->ifindex, BPF_F_INGRESS);
+}
+
+/// Returns 0 if no process has the device.
+uint32_t find_hold_device(HoldDeviceIndex index) {
+  const uint32_t* ifindex = find_value(hold_device_map, index);
+  return ifindex != nullptr ? *ifindex : 0;
+}
+
+volatile uint64_t* find_new_port_gate(uint32_t slot_index) {
+  NewPortGates* gates = find_value(new_port_map, 0);
+  return gates != nullptr ? &gates->gates[slot_index & kSlotMask] : nullptr;
+}
+
+int hold_new_port_frame(__sk_buff* skb, uint32_t port_ifindex, uint16_t tag_protocol) {
+  const uint32_t hold_ifindex = find_hold_device(kNewPortHoldDevice);
+  return hold_ifindex != 0 &&
+                 push_vlan(skb, swap_big_endian(kEtherTypeVlan), port_ifindex & 0xffff) == 0 &&
+                 push_vlan(skb, swap_big_endian(tag_protocol), port_ifindex >> 16) == 0
+             ? redirect_packet(hold_ifindex, 0)
+             : kDrop;
+}
+
+/// Returns true if the frame has to wait for the identification of its port, or behind those that
+/// do.
+bool claim_new_port_hold(__sk_buff* skb, uint32_t slot_index) {
+  volatile uint64_t* gate = find_new_port_gate(slot_index);
+  if (gate == nullptr) {
+    return false;
+  }
+  if (skb->mark == kNewPortMark) {
+    skb->mark = 0;
+    if (*gate >= kGateBacklogIncrement) {
+      __sync_fetch_and_add(gate, -kGateBacklogIncrement);
+    }
+    return false;
+  }
+  return (*gate & kGateClosed) != 0 && find_hold_device(kNewPortHoldDevice) != 0 &&
+         (__sync_fetch_and_add(gate, kGateIncrement) & kGateClosed) != 0;
+}
+
+int return_to_new_port(__sk_buff* skb) {
+  const uint32_t slot_index = skb->vlan_tci & kSlotMask;
+  volatile uint64_t* gate = find_new_port_gate(slot_index);
+  if (gate == nullptr || skb->vlan_present == 0 || pop_vlan(skb) != 0) {
+    return kDrop;
+  }
+  skb->mark = kNewPortMark;
+  __sync_fetch_and_add(gate, kGateBacklogIncrement);
+  return return_to_device(slot_index);
 }
 
 bool has_segmenter_mark(const __sk_buff* skb) {
@@ -383,14 +444,52 @@ bool restore_destination(__sk_buff* skb, const SteeringDevice& port) {
          load_addresses(skb).destination == slot->mac && store_address(skb, 0, *destination);
 }
 
-/// Returns the annotation's bits for the source `mac` of a frame from `origin`, or 0 for a
-/// gateway's unlisted address.
+/// False if overlayd is down, or of release 0.3.0, which has no such device.
+bool reads_dynamic_indexes() { return find_hold_device(kNewPortHoldDevice) != 0; }
+
+/// Returns an index for the unlisted address `mac` of the gateway on `port`, or 0 if none is free.
+/// An index gets another address only when no relay can have a frame with it any more.
+uint64_t assign_dynamic_index(const SteeringDevice& port, MacAddress mac) {
+  constexpr uint64_t kIndexCount = kUnlistedAddressIndex - kFirstDynamicAddressIndex;
+  constexpr uint64_t kProbeCount = 8;
+  // In units of 2^30 ns.
+  constexpr uint16_t kMinIdleTime = 60;
+  const auto now = static_cast<uint16_t>(get_time_ns() >> 30);
+  const uint64_t new_value = uint64_t{now} << 48 | mac;
+  const uint64_t hash = mac * 0x9e3779b97f4a7c15 >> 32;
+  for (uint64_t probe = 0; probe < kProbeCount; ++probe) {
+    const AddressKey key = {kFirstDynamicAddressIndex + (hash + probe) % kIndexCount, port.vni,
+                            port.slot};
+    uint64_t* entry = find_value(unlisted_map, key);
+    if (entry == nullptr) {
+      if (insert_value(unlisted_map, key, new_value)) {
+        return key.mac;
+      }
+      continue;
+    }
+    // Another CPU can have written a time that is one unit later than `now`.
+    if (const uint64_t value = *entry;
+        value == new_value || (((value & kMacMask) == mac ||
+                                static_cast<uint16_t>(now + 1 - (value >> 48)) > kMinIdleTime) &&
+                               __sync_val_compare_and_swap(entry, value, new_value) == value)) {
+      return key.mac;
+    }
+  }
+  return 0;
+}
+
+/// Returns the annotation's bits for the source `mac` of a frame from `origin`, or 0 if the address
+/// has no index.
 uint64_t find_annotation(const SteeringDevice& origin, Slot& source, MacAddress mac) {
   if (mac == source.mac) {
     return make_annotation(0);
   }
-  const uint32_t* index = find_value(address_map, {mac, origin.vni, origin.slot});
-  return index != nullptr ? make_annotation(*index) : 0;
+  if (const uint32_t* index = find_value(address_map, {mac, origin.vni, origin.slot})) {
+    return make_annotation(*index);
+  }
+  const uint64_t index =
+      source.is_gateway != 0 && reads_dynamic_indexes() ? assign_dynamic_index(origin, mac) : 0;
+  return index != 0 ? make_annotation(index) : 0;
 }
 
 /// A bridge silently drops a frame that exceeds the MTU of its VXLAN device, and Linux limits that
@@ -449,7 +548,11 @@ int receive_from_guest(__sk_buff* skb, State& state, const SteeringDevice& devic
         find_value(address_map, {slot->claimed_mac, device.vni, 0}) == nullptr) {
       slot->claimed_mac = addresses.source;
     }
-  } else if (slot->is_confirmed == 0 || slot->location == kArriving) {
+  }
+  if (state.owner == kOwnerDaemon && claim_new_port_hold(skb, device.slot)) {
+    return hold_new_port_frame(skb, skb->ifindex, kEtherTypeVlan);
+  }
+  if (is_own_address && (slot->is_confirmed == 0 || slot->location == kArriving)) {
     slot->is_confirmed = 1;
     __sync_val_compare_and_swap(reinterpret_cast<volatile uint32_t*>(&slot->location), kArriving,
                                 kArrived);
@@ -683,7 +786,8 @@ int divert_if_moving(__sk_buff* skb, State& state, const SteeringDevice& device,
   }
   const uint64_t annotation = find_annotation(origin, source, addresses.source);
   const bool is_annotated = annotation != 0;
-  if (!is_annotated && source.location >= kArrived && destination.location >= kArrived) {
+  if (!is_annotated && source.location >= kArrived && destination.location >= kArrived &&
+      !reads_dynamic_indexes()) {
     return kContinue;
   }
   // overlayd needs only one copy of a unicast frame that the bridge floods.
@@ -785,7 +889,7 @@ int send_to_guest(__sk_buff* skb, State& state, const SteeringDevice& device,
 /// The hold follows the rules, so a released frame passes without them.
 int send_or_hold_for_guest(__sk_buff* skb, State& state, const SteeringDevice& device,
                            const SteeringDevice* origin) {
-  volatile PortHold* hold = find_value(port_hold_map, 0);
+  volatile PortHold* hold = find_value(port_gate_map, 0);
   if (hold == nullptr || hold->port_ifindex != skb->ifindex) {
     return send_to_guest(skb, state, device, origin);
   }
@@ -794,12 +898,48 @@ int send_or_hold_for_guest(__sk_buff* skb, State& state, const SteeringDevice& d
     return kContinue;
   }
   const int action = send_to_guest(skb, state, device, origin);
+  if (action != kContinue || (hold->gate & kGateClosed) == 0) {
+    return action;
+  }
   // The port is read again after the gate, which may have closed for another port since.
-  return action == kContinue && (hold->gate & kGateClosed) != 0 &&
-                 hold->port_ifindex == skb->ifindex && get_time_ns() < hold->deadline_ns &&
+  const uint32_t hold_ifindex = find_hold_device(kPortHoldDevice);
+  return hold_ifindex != 0 && hold->port_ifindex == skb->ifindex &&
                  (__sync_fetch_and_add(&hold->gate, kGateIncrement) & kGateClosed) != 0
-             ? redirect_packet(hold->queue_ifindex, 0)
+             ? redirect_packet(hold_ifindex, 0)
              : action;
+}
+
+/// True if the frame has entered the bridge through a port without the ingress program.
+bool is_from_unattached_port(const __sk_buff* skb, State& state, const SteeringDevice* origin) {
+  if (state.owner != kOwnerDaemon) {
+    return false;
+  }
+  if (origin == nullptr) {
+    return skb->ingress_ifindex != 0 && skb->mark != kReleasedMark &&
+           find_value(device_map, skb->ingress_ifindex) == nullptr;
+  }
+  // A port gets its entry in device_map before its programs.
+  Slot* source = origin->role == kRoleGuest ? find_value(slot_map, origin->slot) : nullptr;
+  if (source == nullptr || source->mac != 0) {
+    return false;
+  }
+  volatile uint64_t* gate = find_new_port_gate(origin->slot);
+  return gate != nullptr && (*gate & kGateClosed) != 0;
+}
+
+/// Holds one of the bridge's copies.
+int hold_unattached_port_frame(__sk_buff* skb, State& state, uint32_t vni) {
+  const AddressKey key = {load_addresses(skb).source, vni, 0};
+  if (const uint32_t* owner = find_value(address_map, key); owner != nullptr && *owner == 0) {
+    if (const uint32_t* last = find_value(early_map, key);
+        last == nullptr || *last != skb->ingress_ifindex) {
+      set_value(early_map, key, skb->ingress_ifindex);
+    }
+  }
+  CurrentFrame* frame = get_current_frame(skb, state);
+  return frame != nullptr && claim_frame(skb, *frame)
+             ? hold_new_port_frame(skb, skb->ingress_ifindex, kUncountedTagProtocol)
+             : kDrop;
 }
 
 }  // namespace
@@ -824,6 +964,8 @@ extern "C" [[gnu::section("tc")]] int overlay_ingress(__sk_buff* skb) {
       return release_packet(skb, *state);
     case kRolePortHold:
       return redirect_packet(device->tunnel_ifindex, 0);
+    case kRoleNewPortHold:
+      return return_to_new_port(skb);
     case kRoleSegmenter:
       return has_segmenter_mark(skb) ? return_to_device(skb->mark & kSlotMask) : kDrop;
     default:
@@ -838,6 +980,9 @@ extern "C" [[gnu::section("tc")]] int overlay_egress(__sk_buff* skb) {
     return kContinue;
   }
   const SteeringDevice* origin = find_origin(skb, *device);
+  if (device->role != kRoleSegmenter && is_from_unattached_port(skb, *state, origin)) {
+    return hold_unattached_port_frame(skb, *state, device->vni);
+  }
   switch (device->role) {
     case kRoleTunnel:
       return send_to_tunnel(skb, *state, origin);

@@ -110,6 +110,8 @@ void Steering::map_receiver_sets() {
   if (state_->program_checksum == get_program_checksum()) {
     receiver_sets_ = std::static_pointer_cast<ReceiverSets>(
         map_array(egress_program_.get(), "receiver_map", sizeof(ReceiverSets)));
+    unlisted_addresses_ =
+        std::make_shared<UnlistedAddresses>(egress_program_.get(), "unlisted_map");
   }
 }
 
@@ -256,7 +258,29 @@ void Steering::detach_device(int ifindex) {
 
 std::shared_ptr<PortHold> Steering::map_port_hold() const {
   return std::static_pointer_cast<PortHold>(
-      map_array(egress_program_.get(), "port_hold_map", sizeof(PortHold)));
+      map_array(egress_program_.get(), "port_gate_map", sizeof(PortHold)));
+}
+
+std::shared_ptr<NewPortGates> Steering::map_new_port_gates() const {
+  return std::static_pointer_cast<NewPortGates>(
+      map_array(egress_program_.get(), "new_port_map", sizeof(NewPortGates)));
+}
+
+int Steering::get_hold_device(HoldDeviceIndex index) const {
+  return HashMap<HoldDeviceIndex, int>(egress_program_.get(), "hold_device_map")
+      .find_entry(index)
+      .value_or(0);
+}
+
+int Steering::take_early_sender(uint32_t vni, uint64_t mac) {
+  HashMap<AddressKey, int> senders(egress_program_.get(), "early_map");
+  const int ifindex = senders.find_entry({mac, vni, 0}).value_or(0);
+  senders.remove_entry({mac, vni, 0});
+  return ifindex;
+}
+
+void Steering::set_hold_device(HoldDeviceIndex index, int ifindex) {
+  HashMap<HoldDeviceIndex, int>(egress_program_.get(), "hold_device_map").set_entry(index, ifindex);
 }
 
 SteeringOwner Steering::get_owner() const { return std::atomic_ref(state_->owner).load(); }

@@ -14,6 +14,7 @@
 namespace overlay::bridge {
 
 using AddressMap = std::map<AddressKey, uint32_t>;
+using UnlistedAddresses = HashMap<AddressKey, uint64_t>;
 
 class Steering {
  public:
@@ -55,7 +56,17 @@ class Steering {
   auto share_memory() const { return std::pair(state_, slots_); }
   /// Null while a device may have the programs of another build.
   const std::shared_ptr<ReceiverSets>& get_receiver_sets() const { return receiver_sets_; }
+  /// Null like get_receiver_sets().
+  const std::shared_ptr<UnlistedAddresses>& get_unlisted_addresses() const {
+    return unlisted_addresses_;
+  }
+  /// Returns the port that has last sent from `mac` while it was unattached, or 0, and forgets it.
+  int take_early_sender(uint32_t vni, uint64_t mac);
   std::shared_ptr<PortHold> map_port_hold() const;
+  std::shared_ptr<NewPortGates> map_new_port_gates() const;
+  /// Returns its ifindex, or 0 if it no longer exists.
+  int get_hold_device(HoldDeviceIndex index) const;
+  void set_hold_device(HoldDeviceIndex index, int ifindex);
   HashMap<AddressKey, uint32_t>& get_addresses() { return addresses_; }
   SteeringOwner get_owner() const;
   void set_owner(SteeringOwner owner);
@@ -69,6 +80,7 @@ class Steering {
   std::shared_ptr<SteeringState> state_;
   std::shared_ptr<SteeringSlot> slots_;
   std::shared_ptr<ReceiverSets> receiver_sets_;
+  std::shared_ptr<UnlistedAddresses> unlisted_addresses_;
   HashMap<int, SteeringDevice> devices_;
   HashMap<AddressKey, uint32_t> addresses_;
 };

@@ -45,7 +45,12 @@ enum SteeringRole : uint32_t {
   kRoleSegmenter,
   /// See port_queues.h.
   kRolePortHold,
+  /// See new_port_hold.h.
+  kRoleNewPortHold,
 };
+
+/// The keys of hold_device_map.
+enum HoldDeviceIndex : uint32_t { kPortHoldDevice, kNewPortHoldDevice, kHoldDeviceCount };
 
 struct SteeringDevice {
   SteeringRole role;
@@ -119,9 +124,9 @@ struct SteeringSlot {
          generation >= source.first_generation && generation >= destination.first_generation;
 }
 
-/// An annotation replaces the source of a frame in a relay, unless a gateway has sent it from an
-/// unlisted address. That of the tunnel's copy of a broadcast has the generation whose residents
-/// got a copy from the bridge.
+/// An annotation replaces the source of a frame in a relay, unless its address has no index. That
+/// of the tunnel's copy of a broadcast has the generation whose residents got a copy from the
+/// bridge.
 inline constexpr uint64_t kAnnotationFlag = uint64_t{1} << 40;
 /// That of a diverted frame has the round in bits 0-7, the count in 8-23 and the destination's
 /// slot.
@@ -132,10 +137,15 @@ inline constexpr uint64_t kOversizeSlot = kSlotCount;
 
 /// Bits 36-39 and 42-47 have the index of the replaced address, which is 0 for the primary one.
 inline constexpr uint32_t kAddressIndexCount = 1024;
-/// The index of a gateway's unlisted address in an oversize frame. The address is then at
+/// In an oversize frame, for an address without an index. The address is then at
 /// kUnlistedAddressOffset, behind the bytes that a signal quotes.
 inline constexpr uint32_t kUnlistedAddressIndex = kAddressIndexCount - 1;
 inline constexpr uint32_t kUnlistedAddressOffset = 1290;
+/// The classifier gives a gateway's unlisted addresses the indexes from here to
+/// kUnlistedAddressIndex. A VM's old and new `extra_macs` together take at most 512.
+inline constexpr uint32_t kFirstDynamicAddressIndex = 576;
+/// A value of unlisted_map has an address in bits 0-47, and above them the time of its last use.
+inline constexpr uint64_t kMacMask = 0xffffffffffff;
 
 [[gnu::always_inline]] inline uint64_t make_annotation(uint64_t address_index) {
   return kAnnotationFlag | (address_index & 0xf) << 36 | address_index >> 4 << 42;
@@ -176,12 +186,19 @@ struct ReceiverSets {
 
 /// The guest port whose frames go to a device with kRolePortHold.
 struct PortHold {
-  /// As SteeringState::gate and gate_deadline_ns.
+  /// As SteeringState::gate.
   uint64_t gate;
-  uint64_t deadline_ns;
   uint32_t port_ifindex;
-  uint32_t queue_ifindex;
 };
+
+/// By slot, as SteeringState::gate. A closed one holds the frames from the port.
+struct NewPortGates {
+  uint64_t gates[kSlotCount + 1];
+};
+
+/// A held frame of a new port has that port's ifindex in two VLAN tags. The outer one has this
+/// protocol, that of 802.1ad, if no gate has counted the frame.
+inline constexpr uint16_t kUncountedTagProtocol = 0x88a8;
 
 enum SteeringCounter : uint32_t { kSpoofedSource, kDeniedByRules, kNoPort, kSteeringCounterCount };
 

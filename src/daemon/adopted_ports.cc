@@ -1,5 +1,6 @@
 #include "daemon/adopted_ports.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
@@ -250,11 +251,38 @@ bridge::AdoptedNetworks AdoptedPorts::collect_networks() const {
   return networks;
 }
 
+std::optional<std::string> AdoptedPorts::prepare_new_port_hold(Classifier& classifier) {
+  if (classifier.steering.get_owner() != bridge::kOwnerDaemon) {
+    classifier.new_port_hold.reset();
+    return std::nullopt;
+  }
+  try {
+    if (!classifier.new_port_hold) {
+      classifier.new_port_hold.emplace(classifier.netlink, classifier.steering);
+    }
+    classifier.new_port_hold->prepare_slots();
+    return std::nullopt;
+  } catch (const std::runtime_error& error) {
+    // If the device was deleted, the next call creates another.
+    classifier.new_port_hold.reset();
+    return fmt::format("cannot hold the frames of new ports: {}", error.what());
+  }
+}
+
 void AdoptedPorts::bind_ports(Classifier& classifier,
                               std::span<const bridge::FdbEntry> fdb_entries) {
   std::vector<std::string> problems = classifier.host_problems;
   // A restarted process leaves the ports as they are until it knows its VMs.
   if (host_.data_plane) {
+    if (std::optional<std::string> problem = prepare_new_port_hold(classifier)) {
+      problems.push_back(*std::move(problem));
+    }
+    // Last, because these frames can show a guest's arrival, for which its port needs a long queue.
+    const absl::Cleanup release = [&] {
+      if (classifier.new_port_hold) {
+        classifier.new_port_hold->release_frames();
+      }
+    };
     std::unique_lock update_lock = host_.data_plane->get_ports().get_guests().begin_update();
     std::ranges::move(
         classifier.binder.bind_ports(classifier.links, collect_networks(), fdb_entries),

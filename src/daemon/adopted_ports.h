@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "bridge/adoption_record.h"
+#include "bridge/new_port_hold.h"
 #include "bridge/port_binder.h"
 #include "daemon/config.h"
 #include "daemon/event_loop.h"
@@ -40,8 +41,11 @@ class AdoptedPorts {
     bridge::Steering steering;
     bridge::Netlink netlink;
     LeavingGuests leaving_guests;
-    bridge::PortBinder binder{netlink, steering,
-                              [this](int ifindex) { leaving_guests.on_guest_arrival(ifindex); }};
+    /// While overlayd is the owner.
+    std::optional<bridge::NewPortHold> new_port_hold;
+    bridge::PortBinder binder{
+        netlink, steering, [this](int ifindex) { leaving_guests.on_guest_arrival(ifindex); },
+        [this](int ifindex) { return new_port_hold && new_port_hold->has_frames(ifindex); }};
     bridge::LinkMonitor monitor;
     io::Poller::Watch watch;
     std::vector<bridge::Link> links;
@@ -62,6 +66,8 @@ class AdoptedPorts {
   void restore_record(Classifier& classifier);
   void refresh_links(Classifier& classifier);
   void attach_uplinks(Classifier& classifier);
+  /// Returns the problem if the frames of new ports cannot be held.
+  static std::optional<std::string> prepare_new_port_hold(Classifier& classifier);
   void bind_ports(Classifier& classifier, std::span<const bridge::FdbEntry> fdb_entries);
   bridge::AdoptedNetworks collect_networks() const;
   void publish_slots();

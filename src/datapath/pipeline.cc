@@ -407,7 +407,7 @@ void Pipeline::deliver_locally(const Vm& source, const Vm& destination,
   const ExtraAddresses& addresses = source.network->extra_addresses;
   // The classifier cannot tell a second copy from a shared address from another host's frame.
   if (!is_bridged(source, destination, frame.source) || addresses.is_exclusive(frame.source) ||
-      (addresses.is_listed(frame.source) && source.port->has_bridge() &&
+      (source.port->has_bridge() &&
        source.port->device->bridge->is_diverted(destination.key.mac))) {
     deliver(source, {}, destination, ports.copy_frame(frame));
   }

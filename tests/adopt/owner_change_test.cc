@@ -17,6 +17,7 @@
 
 #include "adopt/gate.h"
 #include "bridge/device_identity.h"
+#include "bridge/hold_device.h"
 #include "bridge/port_binder.h"
 #include "io/factory.h"
 #include "tests/adopt/private_network.h"
@@ -439,6 +440,19 @@ TEST_P(OwnerChangeTest, AttachingAnUnchangedDeviceDoesNotReplaceItsMapElement) {
   EXPECT_NO_THROW(steering_.attach_device(ifindex, device));
   ++device.vni;
   EXPECT_THROW(steering_.attach_device(ifindex, device), std::runtime_error);
+}
+
+TEST_P(OwnerChangeTest, AHoldDeviceEndsWithItsDescriptor) {
+  const std::shared_ptr<PortHold> hold = steering_.map_port_hold();
+  *hold = {.gate = kGateClosed, .port_ifindex = if_nametoindex("guest")};
+  {
+    HoldDevice device(netlink_, steering_, "hold", /*has_offloads=*/false);
+    steering_.set_hold_device(kPortHoldDevice, device.get_ifindex());
+    write_frame(uplink_, make_vxlan_packet(0));
+    EXPECT_THAT(read_sequences(guest_), IsEmpty());
+  }
+  write_frame(uplink_, make_vxlan_packet(1));
+  EXPECT_EQ(read_sequences(guest_), Sequences{1});
 }
 
 // SetUp() has added the clsact qdiscs, so this holds for both hooks.

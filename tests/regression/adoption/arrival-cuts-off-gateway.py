@@ -34,7 +34,6 @@ def check_migration(fleet, is_control):
     wait_for_delivery(gateway, mover)
     fleet.run_overlayctl("vm", "move", "mover", gateway.host.name, "--wait")
     arrived = TapGuest(gateway.host, 100, mover.mac, "vnet9")
-    arrived.wait_for_arrival_port()
     time.sleep(1.5)
     gateway.send_frame(BROADCAST_MAC, 1, source_mac=FOREIGN_MAC)
     if count_delivered(client, gateway, destination_mac=FOREIGN_MAC) != 20:

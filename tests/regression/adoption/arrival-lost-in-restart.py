@@ -28,7 +28,6 @@ def check_arrival(fleet, is_control):
     fleet.adopt_hosts(*fleet.hosts)
     fleet.run_overlayctl("vm", "move", mover.port, new_host.name, "--wait")
     arrived = TapGuest(new_host, 100, mover.mac, "vnet9")
-    arrived.wait_for_arrival_port()
     time.sleep(1.5)
     wait_for_delivery(client, mover)
 

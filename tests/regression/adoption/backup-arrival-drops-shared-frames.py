@@ -36,7 +36,6 @@ def check_migration(fleet, is_control):
         wait_for_delivery(client, guest)
     fleet.run_overlayctl("vm", "move", "backup", client.host.name, "--wait")
     arrived = TapGuest(client.host, 100, backup.mac, "vnet9")
-    arrived.wait_for_arrival_port()
     time.sleep(1.5)
     master.read_frames()
     for number in range(FRAME_COUNT):

@@ -47,7 +47,6 @@ def check_migration(fleet, is_control):
     wait_for_delivery(sender, remote_peer)
     fleet.run_overlayctl("vm", "move", mover.port, remote_peer.host.name, "--wait")
     arrived = TapGuest(remote_peer.host, 100, mover.mac, "vnet9")
-    arrived.wait_for_arrival_port()
     time.sleep(1.5)
     frames = []
     for number in range(1, DATAGRAM_COUNT + 1):

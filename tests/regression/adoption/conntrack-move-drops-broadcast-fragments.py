@@ -56,7 +56,6 @@ def check_migration(fleet, is_control):
     wait_for_delivery(mover, receivers[0])
     fleet.run_overlayctl("vm", "move", mover.port, remote_peer.host.name, "--wait")
     arrived = TapGuest(remote_peer.host, 100, mover.mac, "vnet9")
-    arrived.wait_for_arrival_port()
     time.sleep(1.5)
     for number in range(1, DATAGRAM_COUNT + 1):
         send_datagram(mover if number < ARRIVAL_DATAGRAM_NUMBER else arrived, BROADCAST_MAC, number)

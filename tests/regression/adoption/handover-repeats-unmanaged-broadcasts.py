@@ -21,7 +21,6 @@ def check_broadcasts(fleet, is_control):
     fleet.run_overlayctl("vm", "move", mover.port, new_host.name, "--wait")
     unmanaged_host.run_adopt("sync")
     arrived = TapGuest(new_host, 100, mover.mac, "vnet9")
-    arrived.wait_for_arrival_port()
     time.sleep(1.5)
     wait_for_delivery(client, mover)
     mover.read_frames()

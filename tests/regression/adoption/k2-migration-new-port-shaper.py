@@ -21,7 +21,6 @@ def check_migration(fleet, is_control):
     for guest in (mover, arrived):
         guest.host.run_shell(
             f"tc qdisc replace dev {guest.port} root tbf burst 10k latency 50ms rate 8mbit")
-    arrived.wait_for_arrival_port()
     time.sleep(1.5)
     wait_for_delivery(client, mover)
     for number in range(FRAME_COUNT):

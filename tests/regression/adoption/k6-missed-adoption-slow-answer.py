@@ -35,7 +35,6 @@ def check_delivery(fleet, is_control):
     fleet.adopt_hosts(old_host)
     fleet.run_overlayctl("vm", "move", mover.port, new_host.name, "--wait", "--skip-absent")
     arrived = TapGuest(new_host, 100, mover.mac, "vnet9")
-    arrived.wait_for_arrival_port()
     time.sleep(1.5)
     arrived.send_frame(BROADCAST_MAC, 0)
     time.sleep(8)

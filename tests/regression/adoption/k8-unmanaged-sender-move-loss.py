@@ -19,7 +19,6 @@ def check_migration(fleet, is_control):
     fleet.run_overlayctl("vm", "move", mover.port, "h2", "--wait")
     client.host.run_adopt("sync")
     arrived = TapGuest(fleet.hosts[1], 100, mover.mac, "vnet9")
-    arrived.wait_for_arrival_port()
     time.sleep(1.5)
     wait_for_delivery(client, mover)
     arrived.send_frame(BROADCAST_MAC, FRAME_COUNT)

@@ -18,7 +18,6 @@ def check_migration(fleet, is_control):
                        f"rate {'8mbit' if is_control else '800kbit'}")
     fleet.run_overlayctl("vm", "move", mover.port, new_host.name, "--wait")
     arrived = TapGuest(new_host, 100, mover.mac, "vnet9")
-    arrived.wait_for_arrival_port()
     time.sleep(1.5)
     wait_for_delivery(client, mover)
     for number in range(FRAME_COUNT):

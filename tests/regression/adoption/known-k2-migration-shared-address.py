@@ -19,7 +19,6 @@ def check_migration(fleet, is_control):
         fleet.run_overlayctl("vm", "set", guest.port, "--extra-macs", FURTHER_MAC, "--wait")
     fleet.run_overlayctl("vm", "move", mover.port, master.host.name, "--wait")
     arrived = TapGuest(master.host, 100, mover.mac, "vnet9")
-    arrived.wait_for_arrival_port()
     time.sleep(1.5)
     wait_for_delivery(master, mover)
     for number in range(200):

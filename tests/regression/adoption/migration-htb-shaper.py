@@ -27,7 +27,6 @@ def check_migration(fleet, is_control):
     classes = old_host.run_shell("tc class show dev vnet1")
     fleet.run_overlayctl("vm", "move", mover.port, new_host.name, "--wait")
     arrived = TapGuest(new_host, 100, mover.mac, "vnet9")
-    arrived.wait_for_arrival_port()
     time.sleep(1.5)
     wait_for_delivery(neighbor, mover)
     for number in range(FRAME_COUNT):

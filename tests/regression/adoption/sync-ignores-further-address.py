@@ -33,7 +33,6 @@ def check_sync(fleet, is_control):
 
     fleet.run_overlayctl("vm", "move", "mover", new_host.name, "--wait")
     arrived = TapGuest(new_host, 100, mover.mac, "vnet9")
-    arrived.wait_for_arrival_port()
     time.sleep(1.5)
     arrived.send_frame(BROADCAST_MAC, 0)
     fleet.run_overlayctl("wait", "--moves")

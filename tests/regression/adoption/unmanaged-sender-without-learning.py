@@ -21,7 +21,6 @@ def check_migration(fleet, is_control):
     fleet.adopt_hosts(*fleet.hosts[:3 if is_control else 2])
     fleet.run_overlayctl("vm", "move", mover.port, "h2", "--wait")
     arrived = TapGuest(fleet.hosts[1], 100, mover.mac, "vnet9")
-    arrived.wait_for_arrival_port()
     time.sleep(1.5)
     wait_for_delivery(client, mover)
     wait_for_delivery(arrived, client)

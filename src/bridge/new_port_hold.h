@@ -1,0 +1,48 @@
+// A guest can send before overlayd has attached and identified its port. The classifier diverts
+// those frames to a TAP device, from which they return to the port's ingress and all its checks.
+#pragma once
+
+#include <chrono>
+#include <deque>
+
+#include "bridge/hold_device.h"
+
+namespace overlay::bridge {
+
+/// Every function throws std::runtime_error.
+class NewPortHold {
+ public:
+  NewPortHold(Netlink& netlink, Steering& steering);
+
+  /// Call before slots are assigned to ports.
+  void prepare_slots();
+  bool has_frames(int ifindex);
+  /// Call after the ports are bound. Drops the frames of a port that has stayed unidentified for a
+  /// second after its first one, and holds no further frame of it.
+  void release_frames();
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  struct Backlog {
+    Clock::time_point start_time = Clock::now();
+    std::deque<std::vector<uint8_t>> frames;
+    /// The frames read so far that the port's gate has counted.
+    uint64_t read_count = 0;
+  };
+
+  void read_frames();
+  void release_port(uint32_t slot_index, int ifindex);
+  void drop_backlog(int ifindex);
+  void count_drops(size_t frame_count);
+
+  Steering& steering_;
+  std::shared_ptr<NewPortGates> gates_;
+  HoldDevice device_;
+  std::vector<uint8_t> buffer_;
+  /// By the port's ifindex.
+  std::map<int, Backlog> backlogs_;
+  size_t stored_byte_count_ = 0;
+};
+
+}  // namespace overlay::bridge
