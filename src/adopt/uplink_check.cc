@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "adopt/echo_prober.h"
+#include "bridge/adoption_record.h"
 
 namespace overlay::adopt {
 namespace {
@@ -31,8 +32,7 @@ std::vector<std::string> list_uplink_problems(const HostView& view, std::span<co
   std::vector<std::string> problems;
   for (const int ifindex : uplinks) {
     const Link& link = *bridge::find_link(links, ifindex);
-    if (link.kind == "dummy" || link.kind == "vrf" ||
-        (link.kind == "bridge" && std::ranges::count(links, ifindex, &Link::master_ifindex) == 0)) {
+    if (!bridge::can_receive_packets(link, links)) {
       problems.push_back(fmt::format(
           "uplink {} receives no packets; name each device that receives VXLAN with --uplink",
           link.name));

@@ -1,7 +1,10 @@
 #include "bridge/adoption_record.h"
 
+#include <arpa/inet.h>
 #include <fmt/format.h>
+#include <netlink/route/route.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "bridge/vxlan_network.h"
@@ -14,6 +17,18 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kFileName = "adoption.json";
+
+bool leads_to_peer(rtnl_route* route, const std::set<uint32_t>& peers) {
+  const nl_addr* destination = rtnl_route_get_dst(route);
+  const unsigned prefix_length = nl_addr_get_prefixlen(destination);
+  const uint64_t first_address =
+      prefix_length != 0
+          ? ntohl(*static_cast<const uint32_t*>(nl_addr_get_binary_addr(destination)))
+          : 0;
+  const auto peer = peers.lower_bound(first_address);
+  return rtnl_route_get_type(route) == RTN_UNICAST && peer != peers.end() &&
+         (*peer - first_address) >> (32 - prefix_length) == 0;
+}
 
 }  // namespace
 
@@ -38,6 +53,34 @@ std::vector<int> AdoptionRecord::find_uplinks(std::span<const Link> links, uint3
     }
   }
   return ifindexes;
+}
+
+bool can_receive_packets(const Link& link, std::span<const Link> links) {
+  return link.name != "lo" && link.kind != "dummy" && link.kind != "vrf" &&
+         (link.kind != "bridge" ||
+          std::ranges::count(links, link.ifindex, &Link::master_ifindex) != 0);
+}
+
+std::vector<int> list_routed_uplinks(std::span<const Link> links, const std::set<uint32_t>& peers) {
+  nl_cache* routes = nullptr;
+  io::check_netlink_result(
+      rtnl_route_alloc_cache(io::open_netlink_socket(NETLINK_ROUTE).get(), AF_INET, 0, &routes),
+      "list the routes");
+  const std::unique_ptr<nl_cache, decltype(&nl_cache_free)> owner(routes, nl_cache_free);
+  std::set<int> ifindexes;
+  for (nl_object* object = nl_cache_get_first(routes); object != nullptr;
+       object = nl_cache_get_next(object)) {
+    auto* route = reinterpret_cast<rtnl_route*>(object);
+    const int next_hop_count = leads_to_peer(route, peers) ? rtnl_route_get_nnexthops(route) : 0;
+    for (int index = 0; index < next_hop_count; ++index) {
+      const Link* link =
+          find_link(links, rtnl_route_nh_get_ifindex(rtnl_route_nexthop_n(route, index)));
+      if (link != nullptr && link->mac != 0 && can_receive_packets(*link, links)) {
+        ifindexes.insert(link->ifindex);
+      }
+    }
+  }
+  return {ifindexes.begin(), ifindexes.end()};
 }
 
 void link_adoption_record(const fs::path& runtime_directory, const fs::path& state_directory) {

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -22,6 +23,12 @@ struct AdoptionRecord {
   std::vector<int> find_uplinks(std::span<const Link> links, uint32_t host_address,
                                 std::vector<std::string>& problems) const;
 };
+
+/// False for a device that only holds an address, such as `lo`.
+bool can_receive_packets(const Link& link, std::span<const Link> links);
+/// Returns the Ethernet devices that can receive packets and have a route to one of `peers`. Throws
+/// std::runtime_error.
+std::vector<int> list_routed_uplinks(std::span<const Link> links, const std::set<uint32_t>& peers);
 
 void link_adoption_record(const std::filesystem::path& runtime_directory,
                           const std::filesystem::path& state_directory);

@@ -378,6 +378,13 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
     const uint32_t slot_index = slot_by_ifindex_[port.link->ifindex];
     SteeringSlot& slot = steering_.get_slots()[slot_index];
     if (const uint64_t mac = mac_by_ifindex[port.link->ifindex]) {
+      // The bridge has no report of an arriving guest, nor of one that the rules deny the queries.
+      if (steering_.get_owner() == kOwnerDaemon &&
+          (network.vms_by_mac.at(mac).location == kArriving || !network.policy.allows_all())) {
+        record_failure(*port.link, [&] {
+          flood_multicast_to_port(netlink_, vxlan_network.bridge, *port.link);
+        });
+      }
       record_failure(*port.link, [&] { set_identity(slot, port, network, vni, mac); });
       if (slot.is_confirmed != 0 || get_port_address(mac) == port.link->mac) {
         awaited_claims_.erase(slot_index);

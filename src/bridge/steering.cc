@@ -110,6 +110,7 @@ void Steering::map_receiver_sets() {
   if (state_->program_checksum == get_program_checksum()) {
     receiver_sets_ = std::static_pointer_cast<ReceiverSets>(
         map_array(egress_program_.get(), "receiver_map", sizeof(ReceiverSets)));
+    learned_slots_.emplace(ingress_program_.get(), "learned_map");
     unlisted_addresses_ =
         std::make_shared<UnlistedAddresses>(egress_program_.get(), "unlisted_map");
   }
@@ -221,9 +222,7 @@ bool Steering::attach_device(int ifindex, const SteeringDevice& device) {
   if (device.role == kRoleGuest || device.role == kRoleTunnel || device.role == kRoleSegmenter) {
     is_new |= attach_program(egress_program_.get(), ifindex, kEgressSite, hook_type);
   }
-  if (device.role != kRoleTunnel) {
-    is_new |= attach_program(ingress_program_.get(), ifindex, kIngressSite, hook_type);
-  }
+  is_new |= attach_program(ingress_program_.get(), ifindex, kIngressSite, hook_type);
   return is_new;
 }
 

@@ -68,6 +68,11 @@ class Steering {
   int get_hold_device(HoldDeviceIndex index) const;
   void set_hold_device(HoldDeviceIndex index, int ifindex);
   HashMap<AddressKey, uint32_t>& get_addresses() { return addresses_; }
+  /// True if the last frame from the shared address `mac` that the bridge could learn was
+  /// overlayd's.
+  bool is_learned_on_tunnel(uint32_t vni, uint64_t mac) const {
+    return learned_slots_ && learned_slots_->find_entry({mac, vni, 0}) == 0U;
+  }
   SteeringOwner get_owner() const;
   void set_owner(SteeringOwner owner);
 
@@ -81,6 +86,7 @@ class Steering {
   std::shared_ptr<SteeringSlot> slots_;
   std::shared_ptr<ReceiverSets> receiver_sets_;
   std::shared_ptr<UnlistedAddresses> unlisted_addresses_;
+  std::optional<HashMap<AddressKey, uint32_t>> learned_slots_;
   HashMap<int, SteeringDevice> devices_;
   HashMap<AddressKey, uint32_t> addresses_;
 };

@@ -44,11 +44,38 @@ std::multiset<uint64_t> list_macs(const TableSet& tables, uint32_t vni) {
   return macs;
 }
 
+/// The names of `take-over --uplink` are lost with the state directory. If the device with the
+/// host's `address` receives nothing, the routes to the other hosts replace them.
+std::vector<int> select_uplinks(const bridge::AdoptionRecord& record,
+                                std::span<const bridge::Link> links, wire::Ipv4Address address,
+                                const TableSet& tables, std::vector<std::string>& problems) {
+  const bridge::Link* holder = bridge::find_address_holder(links, address);
+  if (!record.uplink_names.empty() || holder == nullptr ||
+      bridge::can_receive_packets(*holder, links)) {
+    return record.find_uplinks(links, address, problems);
+  }
+  std::set<uint32_t> peers;
+  for (const auto& [key, vm] : tables.get_vms()) {
+    peers.insert({vm.host_address(), vm.next_host_address()});
+  }
+  peers.erase(0);
+  peers.erase(address);
+  std::vector<int> ifindexes = bridge::list_routed_uplinks(links, peers);
+  if (ifindexes.empty() && !peers.empty()) {
+    problems.push_back(fmt::format(
+        "{} receives no packets, and no Ethernet device has a route to another host; name each "
+        "device that receives VXLAN with `overlay-adopt take-over --uplink`",
+        holder->name));
+  }
+  return ifindexes;
+}
+
 }  // namespace
 
 AdoptedPorts::Classifier::Classifier(bridge::Steering steering, AdoptedPorts& owner)
     : steering(std::move(steering)),
       leaving_guests(owner.loop_, owner.host_, netlink, owner.config_.runtime_directory),
+      shared_addresses(owner.loop_, netlink, this->steering),
       watch(owner.loop_.watch_descriptor(monitor.get_descriptor(), [this, &owner] {
         owner.needs_links_ |= monitor.consume_changes();
         owner.needs_update_ = true;
@@ -77,7 +104,7 @@ void AdoptedPorts::open_classifier() {
   // With the standard port, no kernel VXLAN device can be up. A build without VXLAN needs no other,
   // but must still keep VXLAN packets from those devices.
   uint16_t receive_port = uplink != nullptr ? uplink->vxlan_receive_port : bridge::kVxlanUdpPort;
-  if (uplink != nullptr && receive_port == bridge::kVxlanUdpPort && record_ &&
+  if (uplink != nullptr && receive_port == bridge::kVxlanUdpPort && (record_ || should_adopt()) &&
       !wire::has_format(config_.uplink.formats, wire::kOldFormat)) {
     constexpr uint16_t kDiscardPort = 9;
     receive_port = kDiscardPort;
@@ -163,7 +190,8 @@ void AdoptedPorts::restore_record(Classifier& classifier) {
       has_other_uplink |= link != holder;
     }
   }
-  if (!has_other_uplink) {
+  // A new classifier has only the uplinks whose routes exist so far.
+  if (!has_other_uplink || classifier.is_new) {
     record.uplink_names.clear();
   }
   record_ = previous_record.value_or(record);
@@ -212,8 +240,8 @@ void AdoptedPorts::attach_uplinks(Classifier& classifier) {
   // Without a record, take-over has chosen the uplinks, or a new classifier has none yet.
   if (record_ || (ifindexes.empty() && steering.get_owner() == bridge::kOwnerDaemon)) {
     const std::vector<int> current =
-        record_.value_or(bridge::AdoptionRecord())
-            .find_uplinks(classifier.links, config_.uplink.address, classifier.host_problems);
+        select_uplinks(record_.value_or(bridge::AdoptionRecord()), classifier.links,
+                       config_.uplink.address, host_.state.get_tables(), classifier.host_problems);
     ifindexes.insert(current.begin(), current.end());
   }
   for (const int ifindex : ifindexes) {
@@ -289,6 +317,8 @@ void AdoptedPorts::bind_ports(Classifier& classifier,
         std::back_inserter(problems));
     publish_slots();
     update_lock.unlock();
+    classifier.shared_addresses.set_addresses(classifier.binder.get_addresses(),
+                                              host_.data_plane->get_address_owners());
     std::ranges::move(
         classifier.leaving_guests.follow_tables(classifier.steering, classifier.links),
         std::back_inserter(problems));

@@ -12,6 +12,7 @@
 #include "daemon/event_loop.h"
 #include "daemon/host_resources.h"
 #include "daemon/leaving_guests.h"
+#include "daemon/shared_address_monitor.h"
 
 namespace overlay::daemon {
 
@@ -41,6 +42,7 @@ class AdoptedPorts {
     bridge::Steering steering;
     bridge::Netlink netlink;
     LeavingGuests leaving_guests;
+    SharedAddressMonitor shared_addresses;
     /// While overlayd is the owner.
     std::optional<bridge::NewPortHold> new_port_hold;
     bridge::PortBinder binder{

@@ -1,0 +1,11 @@
+# A VRRP backup that takes over right after its migration is unreachable from its new host's guests
+
+Status: fixed. Severity 2. Found by an independent tester of the kernel connectors.
+
+**How it showed:** 3 s after the move, a guest of the new host reached neither the new master nor the former one.
+
+**Cause:** An advertisement from the downtime followed the guest, and crossed the new bridge after the guest's own announcement.
+
+**Fix:** That of [late-advertisement-cuts-off-master](late-advertisement-cuts-off-master.md).
+
+**Test:** `tests/regression/adoption/replayed-advertisement-cuts-off-master.py`.
