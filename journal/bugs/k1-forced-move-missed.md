@@ -1,6 +1,6 @@
 # Frames are lost if the old host and a sender both miss a forced move
 
-Status: fixed for a sender that is still sending. Severity 2. Found by an independent model tester of a whole cluster under load.
+Status: fixed. Severity 2. Found by an independent model tester of a whole cluster under load.
 
 **Cause.** The old host takes the guest for a stopped one, and queues the sender's frames. The new host retires it after 4 s. When the
 partition ends, the sender gets its grant at once, so the queue would follow newer frames, and the old host discards it.
@@ -13,7 +13,9 @@ At first any reply counted. A restarted sender then waited 1 s for an old host t
 
 **Cost.** The sender and the new host each wait up to 1 s for an old host that is silent again, or runs release 0.3.0.
 
-**What remains.** The queue is lost if the sender has been idle for a second, or if the old host gets its new tables or is replaced before the pull.
-`tests/regression/record/k1-forced-move-idle-sender.py` is the expected failure. model/moves has no rule for the second pull.
+That left two gaps. An idle sender now measures that second from its last frame. An old host whose tables remove the port keeps the queue, and the
+frames that still arrive, in `RemovedPorts`, which answers the pull. It keeps them for 6 s, up to 8 MiB for a VM and 32 MiB in all.
 
-**Tests.** `tests/regression/record/k1-forced-move-missed.py`, and `MissedMoveTest` in `tests/datapath/move_test.cc`.
+**What remains.** A handover or crash of the old host loses what it keeps without a port. model/moves has no rule for the second pull.
+
+**Tests.** `tests/regression/record/k1-forced-move-missed.py` and `k1-forced-move-idle-sender.py`, and `MissedMoveTest` in `tests/datapath/move_test.cc`.

@@ -1,6 +1,6 @@
 # K6: a sender that missed an adoption and a move loses its frames until the old host's answer arrives
 
-Status: fixed for a path whose delay the sender has measured. Severity 2. Found by an independent model tester of adoption.
+Status: fixed. Severity 2. Found by an independent model tester of adoption.
 
 **Trigger:** h3 is partitioned while h1 is adopted and its VM moves to h2. h3 then reaches h1 again, over a 50 ms path from h1, but no controller, and its guest sends. No firewall is needed: the delay suffices.
 
@@ -15,7 +15,9 @@ a plain kernel host would stall its senders.
 
 **Cost.** After 3 s without traffic, frames for an unmanaged host that has stopped answering wait that much longer.
 
-**Still open.** If the answer is lost, or slower than that, the frames until it arrives are lost. A silent host looks like one behind a firewall,
-for which P7 allows 10 ms. `tests/regression/adoption/k6-missed-adoption-new-delay.py` is the expected failure.
+**A slower answer.** No wait can cover it: a silent host looks like one behind a firewall, for which P7 allows 10 ms. The old host therefore
+keeps the frames [as after a missed forced move](k1-forced-move-missed.md). A sender that lists it as unmanaged names it in its request, and the new host pulls them.
 
-**Tests.** `tests/regression/adoption/k6-missed-adoption-slow-answer.py`, and `ArmedMove` in `tests/datapath/unmanaged_peer_test.cc`.
+**What remains.** The old host does not keep shared broadcasts, or frames from or to a further address.
+
+**Tests.** `tests/regression/adoption/k6-missed-adoption-slow-answer.py` and `k6-missed-adoption-new-delay.py`, and `ArmedMove` in `tests/datapath/unmanaged_peer_test.cc`.

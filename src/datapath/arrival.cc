@@ -77,6 +77,8 @@ void Arrival::apply_batch(const wire::TransferBatch& batch) {
       event_count_ = moves_.shared.get_published_count();
     }
   }
+  std::vector<ValidatedFrame> admitted_frames;
+  bool has_flooded_copies = false;
   for (const wire::TransferBatch::ReceivedFrame& received : batch.received_frames()) {
     const std::optional<ValidatedFrame> frame = parse_frame(received.data(), wire::kMaxFrameSize);
     if (!frame || (!received.is_signal() && is_late(*frame, received.sender_mac()))) {
@@ -90,8 +92,21 @@ void Arrival::apply_batch(const wire::TransferBatch& batch) {
         continue;
       }
       moves_.shared.broadcast_copies.add_pulled_copy(vm_.key, frame->bytes, moves_.engine.now);
+      has_flooded_copies = true;
+    } else if (!received.is_signal() &&
+               moves_.find_unmanaged_sender(vm_, frame->bytes, received.sender_mac()) != 0 &&
+               !moves_.shared.unicast_copies.admit_pulled_copy(vm_.key, frame->bytes,
+                                                               moves_.engine.now)) {
+      continue;
     }
-    moves_.ports.deliver(*vm_.port, moves_.ports.copy_frame(*frame));
+    admitted_frames.push_back(*frame);
+  }
+  if (has_flooded_copies) {
+    moves_.shared.broadcast_copies.record_copies(
+        vm_.key, epoch_, *moves_.engine.config.runtime_record, moves_.engine.now);
+  }
+  for (const ValidatedFrame& frame : admitted_frames) {
+    moves_.ports.deliver(*vm_.port, moves_.ports.copy_frame(frame));
   }
   // These VMs may have got the broadcasts as shared copies, which the old host could not know.
   std::set<wire::MacAddress> restarted_macs;

@@ -2,7 +2,9 @@
 
 #include <string_view>
 
+#include "protocol/move_state.pb.h"
 #include "protocol/move_timer.h"
+#include "protocol/state_fields.h"
 
 namespace overlay::datapath {
 namespace {
@@ -13,12 +15,46 @@ constexpr protocol::Duration kMaxDirectCopyLag = std::chrono::milliseconds(500);
 constexpr protocol::Duration kMaxRepeatedCopyLag = std::chrono::milliseconds(5);
 /// About 20 MiB. Beyond this, a broadcast may be delivered twice.
 constexpr size_t kMaxCopyCount = size_t{1} << 18;
+/// Bounds the size of a record entry.
+constexpr int kMaxRecordedCopyCount = 1024;
+
+}  // namespace
 
 size_t hash_frame(wire::Bytes frame) {
   return std::hash<std::string_view>()({reinterpret_cast<const char*>(frame.data()), frame.size()});
 }
 
-}  // namespace
+void BroadcastCopies::record_copies(VmKey vm, uint64_t epoch, protocol::RuntimeRecord& record,
+                                    protocol::Time now) {
+  state::PulledCopies entry;
+  {
+    const std::scoped_lock lock(mutex_);
+    for (auto copy = copies_.lower_bound({vm, 0});
+         copy != copies_.end() && copy->first.first == vm &&
+         entry.copies_size() < kMaxRecordedCopyCount;
+         ++copy) {
+      if (now - copy->second <= kMaxDirectCopyLag) {
+        state::PulledCopies::Copy& recorded = *entry.add_copies();
+        recorded.set_hash(copy->first.second);
+        recorded.set_pulled_at(protocol::write_time(copy->second));
+      }
+    }
+  }
+  record.put_entry(make_direct_flood_key(vm, epoch, 0), entry.SerializeAsString());
+}
+
+void BroadcastCopies::load_copies(const protocol::RuntimeRecord& record) {
+  const std::scoped_lock lock(mutex_);
+  copies_.clear();
+  for (const auto& [key, value] : record.list_entries(protocol::RecordKind::kDirectFlood)) {
+    if (state::PulledCopies entry; entry.ParseFromString(value)) {
+      const VmKey vm = {static_cast<uint32_t>(key.first >> 32), key.second};
+      for (const state::PulledCopies::Copy& copy : entry.copies()) {
+        copies_.emplace(std::pair(vm, copy.hash()), protocol::read_time(copy.pulled_at()));
+      }
+    }
+  }
+}
 
 void BroadcastCopies::add_pulled_copy(VmKey vm, wire::Bytes frame, protocol::Time now) {
   const std::scoped_lock lock(mutex_);

@@ -170,15 +170,7 @@ void Departure::update_transfer() {
     engine.counters[kRelayed] += batch.unsent_frames_size() + batch.received_frames_size();
     writer_.write_batch(std::move(batch));
   }
-  const protocol::Duration resend_interval =
-      moves_.tables.get_or_add_peer(vm_.host).get_session().get_round_trip().get_timeout(
-          0, engine.now);
-  for (wire::TransferChunk& chunk : writer_.poll_chunks(resend_interval, engine.now)) {
-    wire::MoveMessage message = make_move_message(
-        vm_, nullptr, std::max(pull_attempt_, writer_.is_resending() ? kRandomPathAttempt : 0));
-    *message.mutable_chunk() = std::move(chunk);
-    moves_.send_message(vm_.host, std::move(message));
-  }
+  moves_.send_chunks(vm_, writer_, pull_attempt_);
 }
 
 }  // namespace overlay::datapath

@@ -91,9 +91,12 @@ void MoveContext::release_frames_for(const Vm& vm) {
 
 wire::Ipv4Address MoveContext::find_flooding_host(const Vm& vm, wire::Bytes frame,
                                                   wire::MacAddress sender) const {
-  if (!wire::is_multicast(wire::load_mac(frame.data()))) {
-    return 0;
-  }
+  return wire::is_multicast(wire::load_mac(frame.data())) ? find_unmanaged_sender(vm, frame, sender)
+                                                          : 0;
+}
+
+wire::Ipv4Address MoveContext::find_unmanaged_sender(const Vm& vm, wire::Bytes frame,
+                                                     wire::MacAddress sender) const {
   const Vm* source = tables.find_vm({vm.key.vni, sender != 0 ? sender : wire::load_mac(&frame[6])});
   return source != nullptr && source->peer != nullptr && source->peer->is_unmanaged() ? source->host
                                                                                       : 0;
@@ -131,6 +134,18 @@ void MoveContext::send_notice(const Vm& vm, wire::Ipv4Address host, unsigned att
   wire::MoveMessage notice = make_move_message(vm, source, attempt);
   notice.set_location_nonce(engine.now.time_since_epoch().count());
   send_message(host, std::move(notice));
+}
+
+void MoveContext::send_chunks(const Vm& vm, protocol::TransferWriter& writer,
+                              unsigned pull_attempt) {
+  const protocol::Duration resend_interval =
+      tables.get_or_add_peer(vm.host).get_session().get_round_trip().get_timeout(0, engine.now);
+  for (wire::TransferChunk& chunk : writer.poll_chunks(resend_interval, engine.now)) {
+    wire::MoveMessage message = make_move_message(
+        vm, nullptr, std::max(pull_attempt, writer.is_resending() ? kRandomPathAttempt : 0));
+    *message.mutable_chunk() = std::move(chunk);
+    send_message(vm.host, std::move(message));
+  }
 }
 
 void MoveContext::send_reply(wire::Ipv4Address host, wire::MoveMessage reply) {

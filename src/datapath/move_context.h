@@ -4,6 +4,7 @@
 #include <random>
 
 #include "datapath/tables.h"
+#include "protocol/transfer.h"
 
 namespace overlay::datapath {
 
@@ -68,8 +69,11 @@ struct MoveContext {
   void direct_held_broadcasts(const Vm& member, wire::Ipv4Address host);
   /// Moves the frames for `vm` from its host's hold queues to `released`.
   void release_frames_for(const Vm& vm);
-  /// The unmanaged host that has sent the queued `frame` for `vm`, if that is a broadcast, or else
-  /// 0. `sender` is its VM, or 0 if it is from a primary address.
+  /// The unmanaged host that has sent the queued `frame` for `vm`, or 0. `sender` is its VM, or 0
+  /// if it is from a primary address.
+  wire::Ipv4Address find_unmanaged_sender(const Vm& vm, wire::Bytes frame,
+                                          wire::MacAddress sender) const;
+  /// The same, but 0 unless `frame` is a broadcast.
   wire::Ipv4Address find_flooding_host(const Vm& vm, wire::Bytes frame,
                                        wire::MacAddress sender) const;
   void schedule_update(protocol::Time time) { deadline = std::min(deadline, time); }
@@ -90,6 +94,8 @@ struct MoveContext {
   /// A non-null `source` also tells `host` that it lacks the grant of the route from there.
   void send_notice(const Vm& vm, wire::Ipv4Address host, unsigned attempt,
                    const Vm* source = nullptr);
+  /// Sends the chunks that are due from `writer` to the host of `vm`.
+  void send_chunks(const Vm& vm, protocol::TransferWriter& writer, unsigned pull_attempt);
   /// Sends `reply` once every worker has applied what has been published so far.
   void send_reply(wire::Ipv4Address host, wire::MoveMessage reply);
   /// Sends what is batched, and the replies that need not wait any more.

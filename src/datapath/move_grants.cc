@@ -62,6 +62,10 @@ bool MoveGrants::admits_frame(wire::Ipv4Address sender, const Vm& source, const 
     return role == PortRole::kCurrent && placement.is_settled();
   }
   if (const Peer* peer = moves_.tables.find_peer(sender); !uses_routes(peer)) {
+    // Unicast from an unmanaged host precedes the guest only as the second copy of a flood.
+    if (role == PortRole::kArmed && guest_state != GuestState::kAttached && peer->is_unmanaged()) {
+      return false;
+    }
     // An unmanaged host may not flood to the VM's new host yet.
     return !is_shared || role == PortRole::kCurrent ||
            (role == PortRole::kDeparted && peer->is_unmanaged());

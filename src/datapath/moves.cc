@@ -31,6 +31,22 @@ bool has_had_member(const Network& network, wire::Ipv4Address host, protocol::Ti
                              [&](const auto& entry) { return entry.second->host == host; });
 }
 
+/// True if the retired `old_host` may still have this worker's last frames for the moved VM.
+bool may_have_taken_frames(const Peer& old_host, protocol::Time now) {
+  const protocol::PeerSession& session = old_host.get_session();
+  if (!old_host.has_recent_frames() && session.get_last_sent() <= now - kMaxHoldTime) {
+    return false;
+  }
+  // The live move shows that the host has been adopted. Frames without a lease prove nothing else.
+  if (old_host.is_unmanaged()) {
+    return true;
+  }
+  // An old host that knows of the move answers no lease request before it has told the sender.
+  const protocol::Time used_at = old_host.has_held_frames() ? now : session.get_last_sent();
+  return uses_routes(&old_host) && session.get_newest_lease_reply() != protocol::kDistantPast &&
+         session.get_newest_lease_reply() + kMissedHostTimeout > used_at;
+}
+
 /// Call before the live move of `vm` to `location` is applied. If its old host has been retired in
 /// its silence, that host may have gone on to queue frames for the guest.
 void record_missed_move(MoveContext& moves, const Vm& vm, const protocol::Location& location) {
@@ -42,9 +58,7 @@ void record_missed_move(MoveContext& moves, const Vm& vm, const protocol::Locati
   }
   if (vm.host == moves.get_address() && vm.port != nullptr) {
     moves.missed_moves[vm.key] = {vm.host, location.epoch, now + kMaxHoldTime};
-  } else if (vm.peer != nullptr && uses_routes(vm.peer) && vm.peer->has_recent_frames() &&
-             vm.peer->get_session().get_newest_lease_reply() > now - kMissedHostTimeout) {
-    // An old host that knows of the move answers no lease request before it has told the sender.
+  } else if (vm.peer != nullptr && may_have_taken_frames(*vm.peer, now)) {
     moves.missed_moves[vm.key] = {vm.host, location.epoch, now + kMissedHostTimeout};
   }
 }
@@ -108,6 +122,9 @@ void Moves::on_placement_changing(Vm& vm, const protocol::Placement& placement) 
       vm.placement.get_unordered_host() == 0 &&
       (placement.get_current().previous_host != moves_.get_address() || !vm.port->has_had_guest)) {
     reclaim_frames(vm, /*includes_broadcasts=*/!discards_broadcasts);
+  }
+  if (role == PortRole::kNone && old_role != role) {
+    removed_ports_.retain_queue(vm, placement);
   }
   const bool is_new_port =
       role != old_role &&
@@ -302,6 +319,7 @@ void Moves::on_message(Peer& peer, const InboundPacket& /*packet*/,
 void Moves::load_record() {
   const EngineConfig& config = moves_.engine.config;
   moves_.shared.add_worker(config.worker_index, config.incarnation);
+  moves_.shared.broadcast_copies.load_copies(*config.runtime_record);
   for (const RecordKind kind : {RecordKind::kMove, RecordKind::kMoveRoute}) {
     for (const auto& [key, value] : config.runtime_record->list_entries(kind)) {
       apply_event({0, std::make_shared<wire::MoveMessage>(parse_entry(value))});
@@ -383,6 +401,9 @@ void Moves::dispatch_message(wire::Ipv4Address sender, const wire::MoveMessage& 
     if (message.has_source()) {
       answer_location(sender, message, message.source());
     }
+    if (message.has_pull_request()) {
+      removed_ports_.answer_pull(sender, message);
+    }
   }
   for (auto port = ports_.lower_bound({message.vni(), 0});
        port != ports_.end() && port->first.vni == message.vni(); ++port) {
@@ -417,6 +438,7 @@ void Moves::update_moves() {
     notices_.send_notices();
   }
   unmanaged_senders_.send_requests();
+  removed_ports_.expire_frames();
   for (auto& [key, port] : ports_) {
     port.update_moves();
   }

@@ -7,6 +7,7 @@
 #include "datapath/message_handler.h"
 #include "datapath/move_notices.h"
 #include "datapath/moving_port.h"
+#include "datapath/removed_ports.h"
 #include "datapath/unmanaged_senders.h"
 
 namespace overlay::datapath {
@@ -54,6 +55,7 @@ class Moves final : public VmListener, public MessageHandler {
     moves_.send_message(host, std::move(request));
   }
   MoveNotices& get_notices() { return notices_; }
+  RemovedPorts& get_removed_ports() { return removed_ports_; }
 
   void on_message(Peer& peer, const InboundPacket& packet,
                   const wire::ControlMessage& message) override;
@@ -100,6 +102,7 @@ class Moves final : public VmListener, public MessageHandler {
   MoveGrants grants_{moves_};
   MoveNotices notices_{moves_, grants_};
   UnmanagedSenders unmanaged_senders_{moves_};
+  RemovedPorts removed_ports_{moves_};
   std::set<VmKey> moving_vms_;
   std::map<VmKey, MovingPort> ports_;
   /// The networks of which a VM has changed since follow_tables().

@@ -834,6 +834,15 @@ Vm* Pipeline::check_gateway_notice(Peer& peer, const InboundPacket& packet, cons
     moves.on_misdirected_frame(packet.source, destination);
     const bool is_late =
         destination != nullptr && destination->placement.has_left(context.config.address);
+    if (is_late && frame.source == source->key.mac && packet.ecn != kEcnCongestionExperienced) {
+      const Policy& policy = source->network->policy;
+      if (policy.allows_match(match_source_rules(*source, tags.option),
+                              policy.match_destination(destination->tags)) &&
+          moves.get_removed_ports().retain_frame(packet.source, *source, *destination,
+                                                 frame.bytes)) {
+        return;
+      }
+    }
     ++context.counters[is_late ? kDropLateAfterMove : kDropUnknownDestination];
     return;
   }

@@ -11,6 +11,8 @@
 #include <mutex>
 
 #include "datapath/broadcast_copies.h"
+#include "datapath/retained_frames.h"
+#include "datapath/unicast_copies.h"
 #include "wire/move_message.h"
 
 namespace overlay::datapath {
@@ -40,6 +42,8 @@ class SharedMoveState {
   bool is_applied(uint64_t count) const;
 
   BroadcastCopies broadcast_copies;
+  UnicastCopies unicast_copies;
+  RetainedFrames retained_frames;
 
  private:
   struct Worker {

@@ -13,6 +13,13 @@ bool UnmanagedSenders::has_old_host(const Vm* vm) const {
          vm->placement.get_current().previous_host != 0;
 }
 
+bool UnmanagedSenders::admit_direct_copy(VmKey vm, const ValidatedFrame& frame,
+                                         protocol::Time arrived_at) {
+  return wire::is_multicast(frame.destination)
+             ? moves_.shared.broadcast_copies.admit_direct_copy(vm, frame.bytes, arrived_at)
+             : moves_.shared.unicast_copies.admit_direct_copy(vm, frame.bytes, arrived_at);
+}
+
 bool UnmanagedSenders::take_frame(wire::Ipv4Address sender, const Vm& destination,
                                   wire::Bytes frame) {
   if (!has_old_host(&destination)) {
@@ -24,8 +31,7 @@ bool UnmanagedSenders::take_frame(wire::Ipv4Address sender, const Vm& destinatio
   const auto [entry, is_new] = streams_.try_emplace({destination.key, sender, is_broadcast});
   Stream& stream = entry->second;
   if (stream.is_open) {
-    return is_broadcast &&
-           !moves_.shared.broadcast_copies.admit_direct_copy(destination.key, frame, engine.now);
+    return !admit_direct_copy(destination.key, validated, engine.now);
   }
   if (is_new) {
     stream.started_at = engine.now;
@@ -48,8 +54,7 @@ void UnmanagedSenders::release_frames(const Vm* vm, Stream& stream) {
   while (!stream.queue.empty()) {
     HeldFrame* held = pool.pop(stream.queue);
     const ValidatedFrame frame = ValidatedFrame::from_bytes(held->get_bytes());
-    if (!wire::is_multicast(frame.destination) ||
-        moves_.shared.broadcast_copies.admit_direct_copy(vm->key, frame.bytes, held->enqueued_at)) {
+    if (admit_direct_copy(vm->key, frame, held->enqueued_at)) {
       moves_.ports.deliver(*vm->port, moves_.ports.copy_frame(frame));
     }
     pool.free(held);

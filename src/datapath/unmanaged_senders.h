@@ -34,6 +34,8 @@ class UnmanagedSenders {
   };
 
   bool has_old_host(const Vm* vm) const;
+  /// Returns false if `vm` has got `frame` from its old host.
+  bool admit_direct_copy(VmKey vm, const ValidatedFrame& frame, protocol::Time arrived_at);
   /// `vm` may be null.
   void release_frames(const Vm* vm, Stream& stream);
 

@@ -81,13 +81,15 @@ class RoundTripEstimator {
     }
     if (now - std::min(sample, kMaxRoundDuration) >= round_started_at_) {
       sample_limit_ = std::max(2 * get_timeout(0, now), round_minimum_);
+      // The timeout also follows the other peers, which say nothing about this one's route.
+      peak_limit_ = std::max(2 * kMaxTimeout, round_minimum_);
       round_started_at_ = now;
       round_minimum_ = sample;
     }
     round_minimum_ = std::min(round_minimum_, sample);
     sample = std::min(sample, sample_limit_);
     host_.add_sample(sample, slow_at_, now);
-    update_peak(sample, now);
+    update_peak(std::min(sample, peak_limit_), now);
     latest_ = sample;
     sampled_at_ = now;
     sample = std::min(sample, kMaxTimeout);
@@ -171,6 +173,7 @@ class RoundTripEstimator {
   /// Since when all samples have been much shorter than `peak_`.
   Time peak_ended_at_ = kNever;
   Duration sample_limit_{};
+  Duration peak_limit_{};
   /// A round ends after one round trip or kMaxRoundDuration.
   Duration round_minimum_{};
   Time round_started_at_ = kDistantPast;

@@ -510,6 +510,15 @@ class MissedMoveTest : public MoveTest {
       send_to_vm();
     }
   }
+
+  void remove_old_port() {
+    for (int step = 0; step < 2; ++step) {
+      ASSERT_TRUE(protocol::advance_move(entry, {get_progress()}));
+    }
+    const schema::TableUpdate update = make_update();
+    fleet.get_engine(kNewHost).apply_tables(update);
+    fleet.get_engine(kOldHost).apply_tables(update);
+  }
 };
 
 TEST_F(MissedMoveTest, TheNewHostPullsAgainIfTheOldHostLearnsFirst) {
@@ -525,6 +534,39 @@ TEST_F(MissedMoveTest, TheNewHostPullsAgainIfTheSenderLearnsFirst) {
   send_frames(50);
   set_connected(kNewHost, kOldHost, true);
   send_frames(50);
+  expect_all_delivered();
+}
+
+TEST_F(MissedMoveTest, TheNewHostPullsAgainIfTheSenderIsIdle) {
+  fleet.advance(3s);
+  set_connected(kNewHost, kPeerHost, true);
+  set_connected(kNewHost, kOldHost, true);
+  fleet.advance(1s);
+  send_frames(10);
+  expect_all_delivered();
+}
+
+TEST_F(MissedMoveTest, TheNewHostPullsAgainIfTheOldHostHasRemovedThePort) {
+  remove_old_port();
+  send_frames(20);
+  set_connected(kNewHost, kPeerHost, true);
+  set_connected(kNewHost, kOldHost, true);
+  send_frames(50);
+  expect_all_delivered();
+}
+
+TEST_F(MissedMoveTest, AnOldHostWithoutThePortKeepsNoDeniedFrame) {
+  remove_old_port();
+  schema::TableUpdate update = make_update();
+  schema::Network& network = *update.add_networks();
+  network.set_vni(kVni);
+  network.add_rules()->set_allow(false);
+  fleet.get_engine(kOldHost).apply_tables(update);
+  fleet.send_frame(peer, peer.make_frame(old_port.mac));
+  fleet.advance(10ms);
+  set_connected(kNewHost, kPeerHost, true);
+  set_connected(kNewHost, kOldHost, true);
+  fleet.advance(1s);
   expect_all_delivered();
 }
 

@@ -233,6 +233,42 @@ TEST_F(UnmanagedPeer, IdenticalBroadcastsAllArriveWhenTheFloodListChanges) {
   EXPECT_EQ(new_port.received_frames.size(), 40);
 }
 
+TEST_F(UnmanagedPeer, FloodedUnicastArrivesOnce) {
+  send_stream(new_port.mac, {kOldHost, kNewHost});
+  ASSERT_EQ(old_port.received_frames, std::exchange(sent_frames, {}));
+  record_arrival();
+  send_stream(new_port.mac, {kOldHost});
+  send_stream(new_port.mac, {kOldHost, kNewHost});
+  send_stream(new_port.mac, {kNewHost});
+  advance_time(100ms);
+  expect_all_delivered();
+}
+
+TEST_F(UnmanagedPeer, IdenticalUnicastFramesAllArriveWhenTheEntryChanges) {
+  record_arrival();
+  for (const int host : {kOldHost, kNewHost}) {
+    for (int count = 0; count < 20; ++count, advance_time(20ms)) {
+      sent_frames.clear();
+      send_from_kernel(new_port.mac, {host});
+    }
+  }
+  EXPECT_EQ(new_port.received_frames.size(), 40);
+}
+
+TEST_F(UnmanagedPeer, ARestartBetweenABroadcastsTwoCopiesDoesNotRepeatIt) {
+  record_arrival();
+  send_from_kernel(wire::kBroadcastMac, {kOldHost});
+  advance_time(50ms);
+  expect_all_delivered();
+  fleet.restart_host(kNewHost);
+  fleet.set_stage(kNewHost, STAGE_LEGACY);
+  advance_time(50ms);
+  sent_frames.clear();
+  send_from_kernel(wire::kBroadcastMac, {kNewHost});
+  advance_time(200ms);
+  expect_all_delivered();
+}
+
 TEST_F(UnmanagedPeer, TheNewHostsFramesFollowThoseOnASlowPath) {
   old_link.delay = 80ms;
   EXPECT_LT(send_across_move(), 110ms);

@@ -1,0 +1,49 @@
+#include "datapath/retained_frames.h"
+
+namespace overlay::datapath {
+namespace {
+
+constexpr size_t kMaxQueueSize = size_t{8} << 20;
+constexpr size_t kMaxTotalSize = 4 * kMaxQueueSize;
+
+}  // namespace
+
+bool RetainedFrames::add_frame(VmKey vm, uint64_t epoch, wire::Bytes frame,
+                               protocol::Time expires_at) {
+  const std::scoped_lock lock(mutex_);
+  Queue& queue = queues_[{vm, epoch}];
+  if (queue.memory_size >= kMaxQueueSize || memory_size_ >= kMaxTotalSize) {
+    return false;
+  }
+  const size_t size =
+      queue.frames.emplace_back(Frame{expires_at, {frame.begin(), frame.end()}}).get_memory_size();
+  queue.memory_size += size;
+  memory_size_ += size;
+  return true;
+}
+
+void RetainedFrames::take_frames(VmKey vm, uint64_t epoch, wire::TransferBatch& batch) {
+  const std::scoped_lock lock(mutex_);
+  if (const auto entry = queues_.extract({vm, epoch})) {
+    memory_size_ -= entry.mapped().memory_size;
+    for (Frame& frame : entry.mapped().frames) {
+      batch.add_received_frames()->set_data(std::move(frame.bytes));
+    }
+  }
+}
+
+size_t RetainedFrames::discard_expired_frames(protocol::Time now) {
+  const std::scoped_lock lock(mutex_);
+  size_t discard_count = 0;
+  for (auto& [key, queue] : queues_) {
+    for (; !queue.frames.empty() && queue.frames.front().expires_at <= now; ++discard_count) {
+      queue.memory_size -= queue.frames.front().get_memory_size();
+      memory_size_ -= queue.frames.front().get_memory_size();
+      queue.frames.pop_front();
+    }
+  }
+  std::erase_if(queues_, [](const auto& entry) { return entry.second.frames.empty(); });
+  return discard_count;
+}
+
+}  // namespace overlay::datapath

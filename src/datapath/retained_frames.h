@@ -1,0 +1,42 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <mutex>
+#include <string>
+
+#include "datapath/vm_key.h"
+#include "protocol/time.h"
+#include "wire/move_message.h"
+
+namespace overlay::datapath {
+
+/// The frames that a retired old host has for VMs without a port. All workers share one instance.
+class RetainedFrames {
+ public:
+  /// Returns false if the memory limit of `vm` or of the host is reached.
+  bool add_frame(VmKey vm, uint64_t epoch, wire::Bytes frame, protocol::Time expires_at);
+  /// Moves the frames for `vm` in its stay of `epoch` to `batch`.
+  void take_frames(VmKey vm, uint64_t epoch, wire::TransferBatch& batch);
+  /// Returns the number of frames that it has discarded.
+  size_t discard_expired_frames(protocol::Time now);
+
+ private:
+  struct Frame {
+    size_t get_memory_size() const { return sizeof(Frame) + bytes.size(); }
+
+    protocol::Time expires_at;
+    std::string bytes;
+  };
+  struct Queue {
+    std::deque<Frame> frames;
+    size_t memory_size = 0;
+  };
+
+  std::mutex mutex_;
+  /// By VM and epoch.
+  std::map<std::pair<VmKey, uint64_t>, Queue> queues_;
+  size_t memory_size_ = 0;
+};
+
+}  // namespace overlay::datapath
