@@ -50,6 +50,7 @@ Gate::Gate(Netlink& netlink, Steering& steering)
       "enable offloads on the hold queue");
   const int ifindex = static_cast<int>(if_nametoindex(request.ifr_name));
   steering.attach_hold_queue(ifindex);
+  netlink.remove_qdisc(ifindex);
   netlink.set_queue_length(ifindex, kCapacityPackets);
   netlink.set_link_up(ifindex, true);
 }

@@ -25,6 +25,7 @@ HoldDevice::HoldDevice(Netlink& netlink, Steering& steering, std::string_view na
         "enable offloads on a TAP device");
   }
   ifindex_ = static_cast<int>(if_nametoindex(request.ifr_name));
+  netlink.remove_qdisc(ifindex_);
   io::tap::configure_new_interface(request.ifr_name);
   netlink.set_queue_length(ifindex_, kQueuePackets);
 }

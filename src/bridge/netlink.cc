@@ -324,6 +324,16 @@ void Netlink::set_queue_length(int ifindex, uint32_t packet_count) {
               [&](rtnl_link* changes) { rtnl_link_set_txqlen(changes, packet_count); });
 }
 
+void Netlink::remove_qdisc(int ifindex) {
+  const std::unique_ptr<rtnl_qdisc, decltype(&rtnl_qdisc_put)> qdisc(rtnl_qdisc_alloc(),
+                                                                     rtnl_qdisc_put);
+  rtnl_tc_set_ifindex(TC_CAST(qdisc.get()), ifindex);
+  rtnl_tc_set_parent(TC_CAST(qdisc.get()), TC_H_ROOT);
+  rtnl_tc_set_kind(TC_CAST(qdisc.get()), "noqueue");
+  check_netlink_result(rtnl_qdisc_add(socket_.get(), qdisc.get(), NLM_F_CREATE | NLM_F_REPLACE),
+                       fmt::format("set the qdisc of device {} to noqueue", ifindex));
+}
+
 void Netlink::set_mac(int ifindex, uint64_t mac) {
   const uint64_t bytes = htobe64(mac << 16);
   const std::unique_ptr<nl_addr, decltype(&nl_addr_put)> address(

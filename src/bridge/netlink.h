@@ -108,6 +108,8 @@ class Netlink {
   void set_link_up(int ifindex, bool is_up);
   void set_queue_length(int ifindex, uint32_t packet_count);
   void set_mac(int ifindex, uint64_t mac);
+  /// The device then has each packet by the time that its transmission returns.
+  void remove_qdisc(int ifindex);
   void set_mtu(int ifindex, uint32_t mtu);
   /// Makes a bridge port a permanent multicast router port.
   void set_multicast_router(int ifindex);

@@ -37,9 +37,6 @@ void NewPortHold::prepare_slots() {
     }
   }
   if (is_new_owner) {
-    for (auto& [port_ifindex, backlog] : backlogs_) {
-      backlog.read_count = 0;
-    }
     for (const auto& [other_ifindex, device] : steering_.list_devices()) {
       if (device.role == kRoleNewPortHold) {
         steering_.forget_device(other_ifindex);
@@ -71,7 +68,6 @@ void NewPortHold::read_frames() {
       continue;
     }
     Backlog& backlog = backlogs_[static_cast<int>(outer_tag << 16 | (inner_tag & 0xffff))];
-    backlog.read_count += outer_tag >> 16 != kUncountedTagProtocol ? 1 : 0;
     if (stored_byte_count_ >= kMaxStoredByteCount) {
       count_drops(1);
       continue;
@@ -123,12 +119,9 @@ void NewPortHold::release_port(uint32_t slot_index, int ifindex) {
       stored_byte_count_ -= frame.size();
     }
     uint64_t value = gate;
-    // A segmented packet is counted once and read as several frames, so the counts prove less than
-    // an empty device does.
     read_frames();
-    if (is_last_round ||
-        (backlog.frames.empty() && value < kGateBacklogIncrement &&
-         value / kGateIncrement <= backlog.read_count && gate.compare_exchange_strong(value, 0))) {
+    if (is_last_round || (backlog.frames.empty() && value < kGateBacklogIncrement &&
+                          gate.compare_exchange_strong(value, 0))) {
       break;
     }
   }

@@ -27,8 +27,6 @@ class NewPortHold {
   struct Backlog {
     Clock::time_point start_time = Clock::now();
     std::deque<std::vector<uint8_t>> frames;
-    /// The frames read so far that the port's gate has counted.
-    uint64_t read_count = 0;
   };
 
   void read_frames();

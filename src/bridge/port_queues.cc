@@ -15,7 +15,7 @@ using Clock = std::chrono::steady_clock;
 /// Lets a frame that passed the classifier just before the hold reach its device.
 constexpr auto kClassifierExitDelay = 200us;
 constexpr auto kShaperTimeout = 20ms;
-/// Ends a release that a sender keeps up with, or whose frames were dropped on the way.
+/// Ends a release that a sender keeps up with.
 constexpr auto kReleaseTimeout = 500ms;
 
 }  // namespace
@@ -31,10 +31,10 @@ bool PortQueues::set_queue_length(int ifindex, uint32_t packet_count) {
       device_.get_ifindex(),
       {.role = kRolePortHold, .tunnel_ifindex = static_cast<uint32_t>(ifindex)});
   // A process that died in a change has left the gate closed.
-  store_shared(hold_->gate, 0);
+  std::atomic_ref(hold_->gate) &= ~kGateClosed;
   store_shared(hold_->port_ifindex, ifindex);
   steering_.set_hold_device(kPortHoldDevice, device_.get_ifindex());
-  store_shared(hold_->gate, kGateClosed);
+  std::atomic_ref(hold_->gate) |= kGateClosed;
   const absl::Cleanup release = [this] { release_frames(); };
   std::this_thread::sleep_for(kClassifierExitDelay);
   if (!wait_for_shaper(ifindex)) {
@@ -58,19 +58,18 @@ void PortQueues::release_frames() {
   std::vector<uint8_t> buffer(HoldDevice::kMaxPacketSize);
   std::atomic_ref gate(hold_->gate);
   uint64_t released_count = 0;
-  const uint64_t backlog_count = gate / kGateIncrement;
   for (auto deadline = Clock::now() + kReleaseTimeout;;) {
     if (Clock::now() > deadline) {
-      gate = 0;
+      gate &= ~kGateClosed;
     }
     uint64_t gate_value = gate;
     if (const std::span<uint8_t> packet = device_.read_packet(buffer); !packet.empty()) {
       device_.write_packet(packet);
-      if (++released_count <= std::min<uint64_t>(backlog_count, HoldDevice::kQueuePackets)) {
+      if (++released_count <= HoldDevice::kQueuePackets) {
         deadline = Clock::now() + kReleaseTimeout;
       }
-    } else if ((gate_value & kGateClosed) == 0 || (released_count >= gate_value / kGateIncrement &&
-                                                   gate.compare_exchange_strong(gate_value, 0))) {
+    } else if (gate_value < kGateBacklogIncrement && gate.compare_exchange_strong(gate_value, 0)) {
+      // No frame was on its way to the device when that was found empty, and none has come since.
       return;
     }
   }

@@ -165,15 +165,32 @@ bool consume_released_mark_on_ingress(__sk_buff* skb, State& state) {
   return true;
 }
 
+/// If this returns true, the caller must call finish_hold().
+bool begin_hold(volatile uint64_t& gate, uint64_t packet_count) {
+  if ((__sync_fetch_and_add(&gate, packet_count * kGateIncrement + kGateBacklogIncrement) &
+       kGateClosed) != 0) {
+    return true;
+  }
+  __sync_fetch_and_add(&gate, -kGateBacklogIncrement);
+  return false;
+}
+
+/// A hold queue has no qdisc, so it has every segment of the clone before the gate can open.
+int finish_hold(__sk_buff* skb, volatile uint64_t& gate, uint32_t hold_ifindex, uint32_t tag) {
+  if (push_vlan(skb, swap_big_endian(kEtherTypeVlan), tag) == 0) {
+    send_clone(skb, hold_ifindex);
+  }
+  __sync_fetch_and_add(&gate, -kGateBacklogIncrement);
+  return kDrop;
+}
+
 bool claim_hold(State& state, uint64_t packet_count) {
   return (state.gate & kGateClosed) != 0 && get_time_ns() < state.gate_deadline_ns &&
-         (__sync_fetch_and_add(&state.gate, packet_count * kGateIncrement) & kGateClosed) != 0;
+         begin_hold(state.gate, packet_count);
 }
 
 int hold_packet(__sk_buff* skb, State& state, uint32_t tag) {
-  return push_vlan(skb, swap_big_endian(kEtherTypeVlan), tag) == 0
-             ? redirect_packet(state.hold_queue_ifindex, 0)
-             : kDrop;
+  return finish_hold(skb, state.gate, state.hold_queue_ifindex, tag);
 }
 
 int return_to_device(uint32_t slot_index) {
@@ -214,31 +231,39 @@ volatile uint64_t* find_new_port_gate(uint32_t slot_index) {
   return gates != nullptr ? &gates->gates[slot_index & kSlotMask] : nullptr;
 }
 
-int hold_new_port_frame(__sk_buff* skb, uint32_t port_ifindex, uint16_t tag_protocol) {
-  const uint32_t hold_ifindex = find_hold_device(kNewPortHoldDevice);
-  return hold_ifindex != 0 &&
-                 push_vlan(skb, swap_big_endian(kEtherTypeVlan), port_ifindex & 0xffff) == 0 &&
-                 push_vlan(skb, swap_big_endian(tag_protocol), port_ifindex >> 16) == 0
-             ? redirect_packet(hold_ifindex, 0)
-             : kDrop;
+/// The caller pushes the upper half of `port_ifindex`.
+bool push_inner_port_tag(__sk_buff* skb, uint32_t port_ifindex) {
+  return push_vlan(skb, swap_big_endian(kEtherTypeVlan), port_ifindex & 0xffff) == 0;
 }
 
-/// Returns true if the frame has to wait for the identification of its port, or behind those that
-/// do.
-bool claim_new_port_hold(__sk_buff* skb, uint32_t slot_index) {
+/// Returns kContinue unless the frame has to wait for the identification of its port, or behind
+/// those that do.
+int hold_if_new_port(__sk_buff* skb, uint32_t slot_index) {
   volatile uint64_t* gate = find_new_port_gate(slot_index);
   if (gate == nullptr) {
-    return false;
+    return kContinue;
   }
   if (skb->mark == kNewPortMark) {
     skb->mark = 0;
     if (*gate >= kGateBacklogIncrement) {
       __sync_fetch_and_add(gate, -kGateBacklogIncrement);
     }
-    return false;
+    return kContinue;
   }
-  return (*gate & kGateClosed) != 0 && find_hold_device(kNewPortHoldDevice) != 0 &&
-         (__sync_fetch_and_add(gate, kGateIncrement) & kGateClosed) != 0;
+  const uint32_t hold_ifindex =
+      (*gate & kGateClosed) != 0 ? find_hold_device(kNewPortHoldDevice) : 0;
+  if (hold_ifindex == 0 || !begin_hold(*gate, 1)) {
+    return kContinue;
+  }
+  return finish_hold(skb, *gate, push_inner_port_tag(skb, skb->ifindex) ? hold_ifindex : 0,
+                     skb->ifindex >> 16);
+}
+
+/// The tag of a held frame has the lower half of its port's ifindex.
+int return_to_held_port(__sk_buff* skb, uint32_t port_ifindex) {
+  return skb->vlan_present != 0 && skb->vlan_tci == (port_ifindex & 0xffff) && pop_vlan(skb) == 0
+             ? redirect_packet(port_ifindex, 0)
+             : kDrop;
 }
 
 int return_to_new_port(__sk_buff* skb) {
@@ -549,8 +574,8 @@ int receive_from_guest(__sk_buff* skb, State& state, const SteeringDevice& devic
       slot->claimed_mac = addresses.source;
     }
   }
-  if (state.owner == kOwnerDaemon && claim_new_port_hold(skb, device.slot)) {
-    return hold_new_port_frame(skb, skb->ifindex, kEtherTypeVlan);
+  if (state.owner == kOwnerDaemon && hold_if_new_port(skb, device.slot) != kContinue) {
+    return kDrop;
   }
   if (is_own_address && (slot->is_confirmed == 0 || slot->location == kArriving)) {
     slot->is_confirmed = 1;
@@ -901,12 +926,16 @@ int send_or_hold_for_guest(__sk_buff* skb, State& state, const SteeringDevice& d
   if (action != kContinue || (hold->gate & kGateClosed) == 0) {
     return action;
   }
-  // The port is read again after the gate, which may have closed for another port since.
   const uint32_t hold_ifindex = find_hold_device(kPortHoldDevice);
-  return hold_ifindex != 0 && hold->port_ifindex == skb->ifindex &&
-                 (__sync_fetch_and_add(&hold->gate, kGateIncrement) & kGateClosed) != 0
-             ? redirect_packet(hold_ifindex, 0)
-             : action;
+  if (hold_ifindex == 0 || !begin_hold(hold->gate, 1)) {
+    return action;
+  }
+  // The gate may have closed for another port since the first check. It cannot from here on.
+  if (hold->port_ifindex != skb->ifindex) {
+    __sync_fetch_and_add(&hold->gate, -kGateBacklogIncrement);
+    return action;
+  }
+  return finish_hold(skb, hold->gate, hold_ifindex, skb->ifindex & 0xffff);
 }
 
 /// True if the frame has entered the bridge through a port without the ingress program.
@@ -937,8 +966,11 @@ int hold_unattached_port_frame(__sk_buff* skb, State& state, uint32_t vni) {
     }
   }
   CurrentFrame* frame = get_current_frame(skb, state);
-  return frame != nullptr && claim_frame(skb, *frame)
-             ? hold_new_port_frame(skb, skb->ingress_ifindex, kUncountedTagProtocol)
+  const uint32_t hold_ifindex = find_hold_device(kNewPortHoldDevice);
+  return hold_ifindex != 0 && frame != nullptr && claim_frame(skb, *frame) &&
+                 push_inner_port_tag(skb, skb->ingress_ifindex) &&
+                 push_vlan(skb, swap_big_endian(kEtherTypeVlan), skb->ingress_ifindex >> 16) == 0
+             ? redirect_packet(hold_ifindex, 0)
              : kDrop;
 }
 
@@ -963,7 +995,7 @@ extern "C" [[gnu::section("tc")]] int overlay_ingress(__sk_buff* skb) {
     case kRoleHoldQueue:
       return release_packet(skb, *state);
     case kRolePortHold:
-      return redirect_packet(device->tunnel_ifindex, 0);
+      return return_to_held_port(skb, device->tunnel_ifindex);
     case kRoleNewPortHold:
       return return_to_new_port(skb);
     case kRoleSegmenter:

@@ -23,7 +23,8 @@ inline constexpr uint64_t kGateClosed = 1;
 /// Added to SteeringState::gate for each held packet.
 inline constexpr uint64_t kGateIncrement = 2;
 /// Added to SteeringState::gate while a released packet is on its way back to its device's ingress.
-/// With receive packet steering, it waits in another CPU's backlog.
+/// With receive packet steering, it waits in another CPU's backlog. Also added while a packet is on
+/// its way to a hold queue, which can get it as any number of segments.
 inline constexpr uint64_t kGateBacklogIncrement = uint64_t{1} << 40;
 
 /// The forwarder that gets the host's tunnel traffic.
@@ -191,14 +192,11 @@ struct PortHold {
   uint32_t port_ifindex;
 };
 
-/// By slot, as SteeringState::gate. A closed one holds the frames from the port.
+/// By slot, as SteeringState::gate. A closed one holds the frames from the port, each with the
+/// port's ifindex in two VLAN tags.
 struct NewPortGates {
   uint64_t gates[kSlotCount + 1];
 };
-
-/// A held frame of a new port has that port's ifindex in two VLAN tags. The outer one has this
-/// protocol, that of 802.1ad, if no gate has counted the frame.
-inline constexpr uint16_t kUncountedTagProtocol = 0x88a8;
 
 enum SteeringCounter : uint32_t { kSpoofedSource, kDeniedByRules, kNoPort, kSteeringCounterCount };
 

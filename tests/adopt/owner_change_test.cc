@@ -455,6 +455,25 @@ TEST_P(OwnerChangeTest, AHoldDeviceEndsWithItsDescriptor) {
   EXPECT_EQ(read_sequences(guest_), Sequences{1});
 }
 
+TEST_P(OwnerChangeTest, AHeldFrameReturnsOnlyToItsOwnPort) {
+  const std::shared_ptr<PortHold> hold = steering_.map_port_hold();
+  HoldDevice device(netlink_, steering_, "hold", /*has_offloads=*/false);
+  steering_.set_hold_device(kPortHoldDevice, device.get_ifindex());
+  *hold = {.gate = kGateClosed, .port_ifindex = if_nametoindex("guest")};
+  write_frame(uplink_, make_vxlan_packet(0));
+  *hold = {};
+  Buffer buffer(HoldDevice::kMaxPacketSize);
+  const std::span<uint8_t> packet = device.read_packet(buffer);
+  ASSERT_FALSE(packet.empty());
+  for (const char* port_name : {"uplink", "guest"}) {
+    steering_.attach_device(device.get_ifindex(),
+                            {.role = kRolePortHold, .tunnel_ifindex = if_nametoindex(port_name)});
+    device.write_packet(packet);
+  }
+  EXPECT_THAT(read_sequences(uplink_), IsEmpty());
+  EXPECT_EQ(read_sequences(guest_), Sequences{0});
+}
+
 // SetUp() has added the clsact qdiscs, so this holds for both hooks.
 TEST_P(OwnerChangeTest, DetachingAndAttachingUnderTrafficLosesNothing) {
   const Sequences sent = run_under_traffic([&] {
