@@ -11,5 +11,10 @@ then on, but the lanes that have just sent VXLAN hold their frames until 2 s aft
 **Considered, not built:** An earlier fence discards the frames of a path that is only slow, which turns this delay into loss. Copies do not help: the new
 overlayd does not know which frames its kernel delivered, so sending them again would repeat some.
 
+**Attempt, not kept:** fencing at once while the whole format is unreachable. Seeds 25, 7116177 and 7143659 then pass, as do the datapath tests and
+2,800 directed seeds. But the simulated kernel stops 2 s before `overlayd` starts. After a real take-over the receiver refuses that fence for 2 s
+(`FenceHandler::fence_paths`), so only the simulation would gain. Elsewhere the rule would discard frames without copies whenever a whole format is slow.
+A fix needs the classifier to record each path's last frame before the take-over, and the sender to keep copies for an unmanaged host.
+
 **Test:** `simulation_open_adoption_delay`, an expected failure (seed 25 with `--faults filter`). Seed 368 with
 `--faults partition,black-hole,filter` shows it too.
