@@ -12,6 +12,8 @@ a cold one. The same held for hosts that were added after a backup. An `apply` c
 **Fix:** the store keeps the reports of such hosts until the recovery ends. They need no expiry, because no tables change meanwhile.
 The `apply` waits until each host of the file has reported, or 3 s after the replica has loaded the store.
 
-**Cost:** that wait. A move whose hosts cannot report [stays open](rebuild-cuts-off-move-of-absent-hosts.md).
+If both hosts of a move are absent or run 0.3.0, the network's other hosts report it, and must agree.
 
-**Tests:** `rebuild-cuts-off-migrating-vm.py` and `early-rebuild-cuts-off-migrating-vm.py` in `tests/regression/control`.
+**Cost:** that wait. A move that no host can report [stays open](rebuild-cuts-off-unreported-move.md).
+
+**Tests:** `rebuild-cuts-off-migrating-vm.py`, `early-rebuild-cuts-off-migrating-vm.py` and `rebuild-cuts-off-move-of-absent-hosts.py` in `tests/regression/control`.

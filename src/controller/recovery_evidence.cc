@@ -74,11 +74,24 @@ std::vector<schema::Vm> find_armed_vms(const FleetState& state, const Presence& 
                     other.next_epoch() == vm.next_epoch();
            });
   };
+  const auto is_contradicted_by_member = [&](const schema::Vm& vm) {
+    return std::ranges::any_of(reports, [&](const auto& entry) {
+      return std::ranges::count(entry.second->networks(), vm.vni(), &schema::Network::vni) != 0 &&
+             is_contradicted(vm, entry.first);
+    });
+  };
+  std::set<std::pair<uint32_t, uint64_t>> judged_keys;
   std::vector<schema::Vm> vms;
   for (const auto& [address, report] : reports) {
     for (const schema::Vm& vm : report->armed_moves().vms()) {
-      if ((vm.host_address() == address || vm.next_host_address() == address) &&
-          !is_contradicted(vm, vm.host_address()) && !is_contradicted(vm, vm.next_host_address())) {
+      if (vm.host_address() == address || vm.next_host_address() == address) {
+        if (!is_contradicted(vm, vm.host_address()) &&
+            !is_contradicted(vm, vm.next_host_address())) {
+          vms.push_back(vm);
+        }
+      } else if (!reports.contains(vm.host_address()) &&
+                 !reports.contains(vm.next_host_address()) &&
+                 judged_keys.emplace(vm.vni(), vm.mac()).second && !is_contradicted_by_member(vm)) {
         vms.push_back(vm);
       }
     }

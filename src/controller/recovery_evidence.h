@@ -7,7 +7,8 @@
 
 namespace overlay::controller {
 
-/// The moves that one of their hosts still has armed, and that the other does not contradict.
+/// The moves that one of their hosts still has armed, and that the other does not contradict. If
+/// neither has reported, every other host of the network that has must agree.
 std::vector<schema::Vm> find_armed_vms(const FleetState& state, const Presence& presence);
 
 /// Throws RequestError if `change` gives a VNI to another network while a host may have the old

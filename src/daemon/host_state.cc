@@ -111,8 +111,7 @@ void HostState::fill_hello(schema::Hello& hello) const {
   hello.set_table_revision(tables_.get_revision());
   schema::ArmedMoves& armed_moves = *hello.mutable_armed_moves();
   for (const auto& [key, vm] : tables_.get_vms()) {
-    if (vm.next_host_address() != 0 &&
-        (vm.host_address() == address_ || vm.next_host_address() == address_)) {
+    if (vm.next_host_address() != 0) {
       *armed_moves.add_vms() = vm;
     }
   }

@@ -32,7 +32,8 @@ def test_restore(fleet, is_control):
     for number in (1, 2) if is_control else (2,) if "--absent" in sys.argv else (2, 1):
         fleet.start_host(f"h{number}", number)
         time.sleep(0.5)
-    has_switched = wait_until(lambda: "assigned stage switched" in fleet.read_log("h2"), timeout=6)
+    has_switched = wait_until(lambda: "assigned stage switched" in fleet.read_log("h2"),
+                              timeout=30 if "--absent" in sys.argv else 6)
     return has_switched, f"h2 was assigned stage switched: {has_switched}"
 
 

@@ -3,7 +3,8 @@
 
 vm1 is to move from h1 to h3, and its guest still runs on h1. etcd is lost without a backup, and the
 current export is applied. With --control, etcd is restored from a backup that has the hosts.
-With --early, the apply follows at once. With --absent, h1 and h3 reach no controller before it.
+With --early, the apply follows at once. With --absent, h1 and h3 reach no controller before it, and
+with --all-absent no host does.
 """
 import sys
 import time
@@ -27,8 +28,10 @@ def test_recovery(fleet, is_control):
     fleet.run_ctl("vm", "move", "vm1", "h3", "--interface", "vm1-new", "--wait")
     current_inventory = fleet.export_inventory()
 
-    if "--absent" in sys.argv:
-        fleet.disconnect_hosts("h1", "h3")
+    absent_hosts = (["h1", "h2", "h3"] if "--all-absent" in sys.argv
+                    else ["h1", "h3"] if "--absent" in sys.argv else [])
+    if absent_hosts:
+        fleet.disconnect_hosts(*absent_hosts)
     fleet.destroy_etcd()
     if is_control:
         fleet.restore_backup()
@@ -41,7 +44,7 @@ def test_recovery(fleet, is_control):
         if count_delivered_frames(peer, guest) != 50:
             raise SetupError("vm1 is unreachable before the apply")
     result = fleet.apply_inventory(current_inventory, "--wait", "--skip-absent", check=False)
-    if "--absent" in sys.argv:
+    if absent_hosts:
         fleet.disconnect_hosts()
         fleet.run_ctl("wait", check=False, timeout=10)
     if result.returncode == 0:
