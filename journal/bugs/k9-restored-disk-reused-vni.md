@@ -20,7 +20,7 @@ that a crash made the tables trusted. Now `state-copy`, which grants that trust,
 A test that failed by chance under load showed a third. A witness also answered the request in 0.2.0's format, which has no
 provisional mark, so after 100 ms its confirmation counted as final. That answer is now provisional unless it comes from 0.2.0.
 
-**Remaining gaps:** only the witnesses protect a peer of 0.3.0, an unmanaged one, and one that was outdated too at first contact. The digest
+**Remaining gaps:** only the witnesses protect a peer of 0.3.0 or an [unmanaged one](restored-disk-reaches-unmanaged-peer.md). The digest
 covers names of networks, addresses and tags, but no rules.
 
 **Cost:** a rebooted host that reaches no controller also stops if a returning witness knows of a harmless

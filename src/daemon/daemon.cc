@@ -400,8 +400,13 @@ void Daemon::start_witness_watch(Worker& worker) {
 
 // During a handover the objection is left to the new process, or to its repetition.
 void Daemon::on_witness_objection(const protocol::WitnessCheck::Objection& objection) {
-  if (table_source_ == TableSource::kController || handover_.is_active() ||
-      objection_timer_.is_pending()) {
+  if (table_source_ == TableSource::kController || handover_.is_active()) {
+    return;
+  }
+  if (objection.is_urgent) {
+    provisional_tables_.suspend_forwarding(*host_.data_plane);
+  }
+  if (objection_timer_.is_pending()) {
     return;
   }
   spdlog::warn("the saved tables have revision {}, and witness {} requires {}",
@@ -414,7 +419,12 @@ void Daemon::on_witness_objection(const protocol::WitnessCheck::Objection& objec
 }
 
 void Daemon::abandon_outdated_tables() {
-  if (table_source_ == TableSource::kController || handover_.is_active()) {
+  if (table_source_ == TableSource::kController) {
+    return;
+  }
+  // If the handover fails, a host that has suspended forwarding hears no further objection.
+  if (handover_.is_active()) {
+    objection_timer_.start(kRejoinTimeout);
     return;
   }
   spdlog::error("no controller has replaced the outdated tables; forwarding stops until one does");

@@ -38,6 +38,11 @@ void ProvisionalTables::start_watch(
   }
 }
 
+void ProvisionalTables::suspend_forwarding(DataPlane& data_plane) {
+  is_forwarding_suspended_ = true;
+  data_plane.stop_forwarding();
+}
+
 void ProvisionalTables::mark_current(DataPlane* data_plane) {
   if (!std::exchange(required_revision_, std::nullopt)) {
     return;
@@ -46,6 +51,11 @@ void ProvisionalTables::mark_current(DataPlane* data_plane) {
   if (data_plane != nullptr) {
     data_plane->run_on_workers(
         [](Worker& worker) { worker.get_engine().get_witnesses().stop_watch(); });
+    if (std::exchange(is_forwarding_suspended_, false)) {
+      // A reopened uplink or an aborted handover may have resumed it in part.
+      data_plane->stop_forwarding();
+      data_plane->start_forwarding();
+    }
   }
 }
 

@@ -19,6 +19,8 @@ class ProvisionalTables {
   /// Does nothing unless the tables are provisional. `on_objection` runs on the worker's thread.
   void start_watch(Worker& worker, const TableSet& tables,
                    const datapath::Witnesses::ObjectionHandler& on_objection) const;
+  /// Frames wait in the devices until mark_current().
+  void suspend_forwarding(DataPlane& data_plane);
   /// Call when a controller has sent tables. `data_plane` may be null.
   void mark_current(DataPlane* data_plane);
   void record_objection(uint64_t required_revision) { set_required_revision(required_revision); }
@@ -36,6 +38,7 @@ class ProvisionalTables {
   std::optional<uint64_t> required_revision_;
   /// Absent if an earlier process made the check.
   std::optional<std::set<wire::Ipv4Address>> silent_witnesses_;
+  bool is_forwarding_suspended_ = false;
 };
 
 }  // namespace overlay::daemon

@@ -14,30 +14,55 @@ uint64_t hash_number(uint64_t number, uint64_t seed) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 
-/// See TableSummary::digest. Both hosts have every VM of a shared network, so the result depends
-/// only on the revision.
-uint64_t compute_table_digest(const Tables& tables, wire::Ipv4Address requester,
-                              wire::Ipv4Address responder) {
-  uint64_t digest = 0;
+uint32_t hash_name(const Network& network) {
+  return static_cast<uint32_t>(XXH3_64bits(network.name.data(), network.name.size()));
+}
+
+protocol::TableSummary::Vm summarize_vm(const Vm& vm) {
+  uint64_t tags_hash = 0;
+  for (const uint32_t tag : vm.tags) {
+    tags_hash = hash_number(tag, tags_hash);
+  }
+  return {vm.key.vni, vm.key.mac, hash_name(*vm.network), static_cast<uint32_t>(tags_hash)};
+}
+
+/// Both hosts have every VM of a shared network, so the result depends only on the revision.
+protocol::TableSummary summarize_tables(const Tables& tables, wire::Ipv4Address requester,
+                                        wire::Ipv4Address responder) {
+  std::vector<protocol::TableSummary::Vm> vms;
   for (const auto& [vni, network] : tables.get_networks()) {
-    uint64_t hash =
-        XXH3_64bits_withSeed(network->name.data(), network->name.size(), hash_number(vni, digest));
-    bool has_requester = false;
+    const size_t earlier_count = vms.size();
     bool has_responder = false;
     for (const auto& [mac, vm] : network->vms) {
       const wire::Ipv4Address host = vm->placement.get_listed().host;
       has_responder |= host == responder;
       if (host == requester) {
-        has_requester = true;
-        hash = hash_number(vm->tags.size(), hash_number(mac, hash));
-        for (const uint32_t tag : vm->tags) {
-          hash = hash_number(tag, hash);
-        }
+        vms.push_back(summarize_vm(*vm));
       }
     }
-    digest = has_requester && has_responder ? hash : digest;
+    vms.resize(has_responder ? vms.size() : earlier_count);
   }
-  return digest;
+  uint64_t digest = 0;
+  for (const auto& vm : vms) {
+    digest = hash_number(uint64_t{vm.network_name_hash} << 32 | vm.tags_hash,
+                         hash_number(vm.mac, hash_number(vm.vni, digest)));
+  }
+  return {tables.get_revision(), digest, std::move(vms)};
+}
+
+/// `tables` drop the frames of a network or a VM that they lack, so that is no conflict.
+bool has_conflict(const Tables& tables, const protocol::TableSummary::Vm& summary) {
+  const Network* network = tables.find_network(summary.vni);
+  const Vm* vm = tables.find_vm({summary.vni, summary.mac});
+  return (network != nullptr && hash_name(*network) != summary.network_name_hash) ||
+         (vm != nullptr && summarize_vm(*vm).tags_hash != summary.tags_hash);
+}
+
+/// False for an unmanaged host or an earlier release, neither of which reads a TableSummary.
+bool can_judge_tables(const Peer& peer) {
+  return !peer.is_unmanaged() &&
+         wire::has_capability(peer.get_capabilities().value_or(wire::kLocalCapabilities),
+                              wire::Capability::kAliases);
 }
 
 }  // namespace
@@ -57,28 +82,41 @@ void Witnesses::start_watch(const protocol::WitnessWatch& watch, ObjectionHandle
 }
 
 bool Witnesses::admit_message(Peer& peer, const wire::ControlMessage& message) {
-  if (!watch_ || !watch_->is_blocked(peer.get_address()) ||
-      message.type == protocol::kWitnessReply || message.type == protocol::kWitnessRequest ||
-      protocol::is_legacy_witness_request(message)) {
+  if (!watch_ || message.type == protocol::kWitnessReply ||
+      message.type == protocol::kWitnessRequest || protocol::is_legacy_witness_request(message)) {
     return true;
   }
   const wire::Ipv4Address address = peer.get_address();
-  if (watch_->is_witness(address)) {
-    watch_->hasten_attempt(context_.now);
+  const bool is_blocked = watch_->is_blocked(address);
+  if (watch_->has_objection() &&
+      !wire::has_capability(message.capabilities, wire::Capability::kAliases)) {
     return false;
+  }
+  if (watch_->is_witness(address)) {
+    if (is_blocked) {
+      watch_->hasten_attempt(context_.now);
+    }
+    return !is_blocked;
   }
   // Release 0.2.0 would not answer.
   if (!wire::has_capability(message.capabilities, wire::Capability::kPayloads)) {
     return true;
   }
   if (const auto attempt = watch_->start_peer_attempt(address, context_.now)) {
-    peer.send_message(protocol::kWitnessRequest,
-                      protocol::encode_table_summary(
-                          {tables_.get_revision(),
-                           compute_table_digest(tables_, context_.config.address, address)}),
-                      context_.now, *attempt);
+    send_request(peer, *attempt);
   }
-  return false;
+  return !is_blocked;
+}
+
+void Witnesses::send_request(Peer& peer, unsigned attempt) {
+  std::vector<uint8_t> payload;
+  if (watch_) {
+    protocol::TableSummary summary =
+        summarize_tables(tables_, context_.config.address, peer.get_address());
+    summary.is_for_witness = watch_->is_witness(peer.get_address());
+    payload = protocol::encode_table_summary(summary);
+  }
+  peer.send_message(protocol::kWitnessRequest, std::move(payload), context_.now, attempt);
 }
 
 void Witnesses::send_requests() {
@@ -101,7 +139,7 @@ void Witnesses::ask_witnesses(const std::set<wire::Ipv4Address>& addresses,
     if (peer == nullptr) {
       continue;
     }
-    peer->send_message(protocol::kWitnessRequest, {}, context_.now, *attempt);
+    send_request(*peer, *attempt);
     // A silent witness may run release 0.2.0.
     for (const wire::Format format : wire::kFormats) {
       if (*attempt > 0 && wire::has_format(context_.policy.build_formats, format)) {
@@ -121,33 +159,50 @@ void Witnesses::answer_legacy_request(const Peer& peer, const wire::ControlMessa
                          protocol::make_legacy_witness_reply(request, revision));
 }
 
-uint64_t Witnesses::find_required_revision(wire::Ipv4Address requester,
-                                           wire::Bytes request_payload) const {
+std::vector<uint8_t> Witnesses::make_answer(wire::Ipv4Address requester,
+                                            wire::Bytes request_payload) const {
+  uint64_t revision = protocol::find_required_revision(tables_.get_witness_list(), requester);
+  const bool is_provisional =
+      context_.config.is_starting || (watch_ && !watch_->get_pending_witnesses().empty());
+  uint8_t flags = is_provisional ? protocol::kProvisionalAnswer : 0;
   const auto summary = protocol::decode_table_summary(request_payload);
-  if (summary && summary->revision < tables_.get_revision() &&
-      summary->digest != compute_table_digest(tables_, requester, context_.config.address)) {
-    return summary->revision + 1;
+  if (summary && summary->revision < tables_.get_revision()) {
+    const bool is_equal =
+        summary->digest == summarize_tables(tables_, requester, context_.config.address).digest;
+    if (!is_equal && (!summary->is_for_witness || revision == protocol::kUnknownRevision)) {
+      revision = std::max(revision, summary->revision + 1);
+    }
+    const auto is_in_conflict = [&](const auto& vm) { return has_conflict(tables_, vm); };
+    if (is_equal || (summary->vms && std::ranges::none_of(*summary->vms, is_in_conflict))) {
+      flags |= protocol::kCompatibleTables;
+    }
   }
-  return protocol::find_required_revision(tables_.get_witness_list(), requester);
+  return protocol::encode_witness_reply(revision, flags);
 }
 
 void Witnesses::on_message(Peer& peer, const InboundPacket& /*packet*/,
                            const wire::ControlMessage& message) {
   const wire::Ipv4Address address = peer.get_address();
   if (message.type == protocol::kWitnessRequest) {
-    const bool is_provisional =
-        context_.config.is_starting || (watch_ && !watch_->get_pending_witnesses().empty());
-    peer.send_reply(message, protocol::encode_witness_reply(
-                                 find_required_revision(address, message.payload), is_provisional));
+    peer.send_reply(message, make_answer(address, message.payload));
     return;
   }
   const uint64_t revision = protocol::decode_witness_reply(message.payload);
   revision_check_.on_answer(address, revision, context_.now);
+  // The reply in the format of release 0.2.0 lacks the flags of the one that it accompanies.
+  const bool is_redundant =
+      message.nonce == protocol::kLegacyWitnessNonce && can_judge_tables(peer);
   if (check_ != nullptr) {
     check_->on_answer(address, revision, context_.now);
-  } else if (watch_ && watch_->on_answer(address, revision,
-                                         protocol::is_provisional_witness_reply(message.payload))) {
-    on_objection_({address, revision});
+  } else if (watch_ && !is_redundant &&
+             watch_->on_answer(address, revision,
+                               protocol::decode_witness_flags(message.payload))) {
+    // A block stops no frame under a lease that was granted before.
+    const bool is_urgent = watch_->is_blocked(address) ||
+                           !std::ranges::all_of(tables_.get_peers(), [](const auto& entry) {
+                             return can_judge_tables(*entry.second);
+                           });
+    on_objection_({address, revision, is_urgent});
   }
 }
 

@@ -36,7 +36,8 @@ class Witnesses final : private MessageHandler {
 
  private:
   void ask_witnesses(const std::set<wire::Ipv4Address>& addresses, std::optional<unsigned> attempt);
-  uint64_t find_required_revision(wire::Ipv4Address requester, wire::Bytes request_payload) const;
+  void send_request(Peer& peer, unsigned attempt);
+  std::vector<uint8_t> make_answer(wire::Ipv4Address requester, wire::Bytes request_payload) const;
   void on_message(Peer& peer, const InboundPacket& packet,
                   const wire::ControlMessage& message) override;
 

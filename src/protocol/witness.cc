@@ -12,6 +12,11 @@ constexpr Duration kRetryStep = 2ms;
 constexpr Duration kMaxRetryInterval = 25ms;
 constexpr Duration kWatchInterval = 100ms;
 
+constexpr size_t kHasVmsOffset = 16;
+constexpr size_t kIsForWitnessOffset = 17;
+constexpr size_t kVmsOffset = 18;
+constexpr size_t kVmSize = 18;
+
 }  // namespace
 
 std::set<wire::Ipv4Address> list_other_witnesses(const schema::WitnessList& list,
@@ -25,18 +30,42 @@ std::set<wire::Ipv4Address> list_other_witnesses(const schema::WitnessList& list
 }
 
 std::vector<uint8_t> encode_table_summary(const TableSummary& summary) {
-  std::vector<uint8_t> payload(2 * sizeof(uint64_t));
+  const bool has_vms =
+      summary.vms && kVmsOffset + summary.vms->size() * kVmSize <= wire::kMaxPayloadSize;
+  std::vector<uint8_t> payload(has_vms ? kVmsOffset + summary.vms->size() * kVmSize : kVmsOffset);
+  payload[kHasVmsOffset] = has_vms ? 1 : 0;
+  payload[kIsForWitnessOffset] = summary.is_for_witness ? 1 : 0;
   wire::store_big_endian(payload.data(), summary.revision);
   wire::store_big_endian(payload.data() + sizeof(uint64_t), summary.digest);
+  for (size_t index = 0; has_vms && index < summary.vms->size(); ++index) {
+    const TableSummary::Vm& vm = (*summary.vms)[index];
+    uint8_t* entry = &payload[kVmsOffset + index * kVmSize];
+    wire::store_big_endian(entry, vm.vni);
+    wire::store_big_endian(entry + 4, vm.network_name_hash);
+    wire::store_big_endian(entry + 8, vm.tags_hash);
+    wire::store_mac(entry + 12, vm.mac);
+  }
   return payload;
 }
 
 std::optional<TableSummary> decode_table_summary(wire::Bytes payload) {
-  if (payload.size() < 2 * sizeof(uint64_t)) {
+  if (payload.size() < kVmsOffset) {
     return std::nullopt;
   }
-  return TableSummary{wire::load_big_endian<uint64_t>(payload.data()),
-                      wire::load_big_endian<uint64_t>(payload.data() + sizeof(uint64_t))};
+  TableSummary summary = {wire::load_big_endian<uint64_t>(payload.data()),
+                          wire::load_big_endian<uint64_t>(payload.data() + sizeof(uint64_t)),
+                          std::nullopt, payload[kIsForWitnessOffset] != 0};
+  if (payload[kHasVmsOffset] != 0) {
+    std::vector<TableSummary::Vm>& vms = summary.vms.emplace();
+    for (size_t offset = kVmsOffset; offset + kVmSize <= payload.size(); offset += kVmSize) {
+      const uint8_t* entry = &payload[offset];
+      vms.push_back({.vni = wire::load_big_endian<uint32_t>(entry),
+                     .mac = wire::load_mac(entry + 12),
+                     .network_name_hash = wire::load_big_endian<uint32_t>(entry + 4),
+                     .tags_hash = wire::load_big_endian<uint32_t>(entry + 8)});
+    }
+  }
+  return summary;
 }
 
 uint64_t find_required_revision(const schema::WitnessList& list, wire::Ipv4Address requester) {
@@ -44,8 +73,8 @@ uint64_t find_required_revision(const schema::WitnessList& list, wire::Ipv4Addre
   return entry != list.witnesses().end() ? entry->required_revision() : kUnknownRevision;
 }
 
-std::vector<uint8_t> encode_witness_reply(uint64_t required_revision, bool is_provisional) {
-  std::vector<uint8_t> payload(sizeof(required_revision) + (is_provisional ? 1 : 0), 1);
+std::vector<uint8_t> encode_witness_reply(uint64_t required_revision, uint8_t flags) {
+  std::vector<uint8_t> payload(sizeof(required_revision) + (flags != 0 ? 1 : 0), flags);
   wire::store_big_endian(payload.data(), required_revision);
   return payload;
 }
@@ -55,8 +84,8 @@ uint64_t decode_witness_reply(wire::Bytes payload) {
                                             : kUnknownRevision;
 }
 
-bool is_provisional_witness_reply(wire::Bytes payload) {
-  return payload.size() > sizeof(uint64_t) && payload[sizeof(uint64_t)] != 0;
+uint8_t decode_witness_flags(wire::Bytes payload) {
+  return payload.size() > sizeof(uint64_t) ? payload[sizeof(uint64_t)] : 0;
 }
 
 WitnessCheck::WitnessCheck(const schema::WitnessList& list, wire::Ipv4Address own_address,
@@ -113,24 +142,25 @@ std::optional<unsigned> WitnessWatch::advance_time(Time now) {
   return attempt_count_++;
 }
 
-bool WitnessWatch::on_answer(wire::Ipv4Address peer, uint64_t required_revision,
-                             bool is_provisional) {
+bool WitnessWatch::on_answer(wire::Ipv4Address peer, uint64_t required_revision, uint8_t flags) {
+  const bool is_objection = required_revision > revision_;
+  const bool is_compatible = !is_objection || (flags & kCompatibleTables) != 0;
+  const bool is_provisional = (flags & kProvisionalAnswer) != 0;
   if (const auto check = peer_checks_.find(peer); check != peer_checks_.end()) {
-    check->second.is_confirmed = required_revision <= revision_;
-    return !check->second.is_confirmed;
-  }
-  if (!pending_witnesses_.contains(peer)) {
+    check->second.is_confirmed = is_compatible;
+    check->second.is_provisional = is_provisional;
+  } else if (!pending_witnesses_.contains(peer)) {
     return false;
-  }
-  if (required_revision > revision_) {
+  } else if (!is_compatible) {
     blocked_witnesses_.insert(peer);
-    return true;
+  } else {
+    blocked_witnesses_.erase(peer);
+    if (!is_provisional && !is_objection) {
+      pending_witnesses_.erase(peer);
+    }
   }
-  blocked_witnesses_.erase(peer);
-  if (!is_provisional) {
-    pending_witnesses_.erase(peer);
-  }
-  return false;
+  has_objection_ |= is_objection;
+  return is_objection;
 }
 
 bool WitnessWatch::is_blocked(wire::Ipv4Address peer) const {
@@ -143,7 +173,8 @@ bool WitnessWatch::is_blocked(wire::Ipv4Address peer) const {
 
 std::optional<unsigned> WitnessWatch::start_peer_attempt(wire::Ipv4Address peer, Time now) {
   PeerCheck& check = peer_checks_[peer];
-  if (now < check.asked_at + kRetryStep) {
+  if ((check.is_confirmed && !check.is_provisional) ||
+      now < check.asked_at + (check.is_confirmed ? kWatchInterval : kRetryStep)) {
     return std::nullopt;
   }
   check.asked_at = now;

@@ -12,11 +12,17 @@
 
 namespace overlay::protocol {
 
-/// The payload is empty or, toward a peer that is no witness, a TableSummary.
+/// The payload is empty or, from a live host with provisional tables, a TableSummary.
 inline constexpr wire::MessageType kWitnessRequest{16};
-/// The payload is the required revision, in 8 bytes. A further byte marks it as provisional: the
-/// witness's own tables may be outdated.
+/// The payload is the required revision, in 8 bytes, and optionally a byte of WitnessFlag bits.
 inline constexpr wire::MessageType kWitnessReply{17};
+
+enum WitnessFlag : uint8_t {
+  /// The witness's own tables may be outdated.
+  kProvisionalAnswer = 1,
+  /// Whatever the requester has missed, no frame between the two changes its network or its tags.
+  kCompatibleTables = 2,
+};
 
 /// The answer of a host that is not a witness of the requester.
 inline constexpr uint64_t kUnknownRevision = 0;
@@ -24,9 +30,20 @@ inline constexpr uint64_t kUnknownRevision = 0;
 /// Lets any peer judge the requester's tables: if its own are newer and give another digest, the
 /// requester has missed a change.
 struct TableSummary {
+  struct Vm {
+    uint32_t vni = 0;
+    wire::MacAddress mac = 0;
+    uint32_t network_name_hash = 0;
+    uint32_t tags_hash = 0;
+  };
+
   uint64_t revision = 0;
   /// Of the requester's VMs in the networks that the two hosts share.
   uint64_t digest = 0;
+  /// Those VMs. Absent if they do not fit a message.
+  std::optional<std::vector<Vm>> vms;
+  /// The responder is a witness of the requester, so only its WitnessList decides on an objection.
+  bool is_for_witness = false;
 };
 
 std::set<wire::Ipv4Address> list_other_witnesses(const schema::WitnessList& list,
@@ -34,9 +51,9 @@ std::set<wire::Ipv4Address> list_other_witnesses(const schema::WitnessList& list
 std::vector<uint8_t> encode_table_summary(const TableSummary& summary);
 std::optional<TableSummary> decode_table_summary(wire::Bytes payload);
 uint64_t find_required_revision(const schema::WitnessList& list, wire::Ipv4Address requester);
-std::vector<uint8_t> encode_witness_reply(uint64_t required_revision, bool is_provisional = false);
+std::vector<uint8_t> encode_witness_reply(uint64_t required_revision, uint8_t flags = 0);
 uint64_t decode_witness_reply(wire::Bytes payload);
-bool is_provisional_witness_reply(wire::Bytes payload);
+uint8_t decode_witness_flags(wire::Bytes payload);
 
 class WitnessCheck {
  public:
@@ -45,6 +62,9 @@ class WitnessCheck {
   struct Objection {
     wire::Ipv4Address witness = 0;
     uint64_t required_revision = 0;
+    /// A peer may take this host's frames for another tenant's, and cannot be kept from getting
+    /// them.
+    bool is_urgent = false;
   };
 
   /// A witness may be outdated itself, so after the first confirmation the others get
@@ -74,8 +94,8 @@ class WitnessCheck {
 };
 
 /// Continues the check on a host that went live without a controller, because the witnesses that
-/// confirmed its tables may have been outdated too. Each other peer is asked once, at first
-/// contact.
+/// confirmed its tables may have been outdated too. Each other peer is asked at first contact,
+/// and again while its answers are provisional.
 class WitnessWatch {
  public:
   /// `silent_witnesses` are those of `list` that have not answered yet. Absent: all of them.
@@ -85,13 +105,15 @@ class WitnessWatch {
   /// Returns the attempt's number if get_pending_witnesses() must be asked now.
   std::optional<unsigned> advance_time(Time now);
   /// Returns true for an objection.
-  bool on_answer(wire::Ipv4Address peer, uint64_t required_revision, bool is_provisional);
+  bool on_answer(wire::Ipv4Address peer, uint64_t required_revision, uint8_t flags);
+  bool has_objection() const { return has_objection_; }
   bool is_witness(wire::Ipv4Address peer) const { return witnesses_.contains(peer); }
   /// Nothing else may be exchanged with such a peer, whose tables may give a VNI to another tenant.
   bool is_blocked(wire::Ipv4Address peer) const;
   /// Call for a message from a blocked witness, which can therefore answer now.
   void hasten_attempt(Time now);
-  /// The same for a peer that is no witness. Returns the attempt's number if it must be asked now.
+  /// Call for any message from a peer that is no witness. Returns the attempt's number if it must
+  /// be asked now.
   std::optional<unsigned> start_peer_attempt(wire::Ipv4Address peer, Time now);
 
   Time get_deadline() const { return pending_witnesses_.empty() ? kNever : retry_at_; }
@@ -101,6 +123,7 @@ class WitnessWatch {
  private:
   struct PeerCheck {
     bool is_confirmed = false;
+    bool is_provisional = false;
     unsigned attempt_count = 0;
     Time asked_at = kDistantPast;
   };
@@ -110,6 +133,7 @@ class WitnessWatch {
   std::set<wire::Ipv4Address> pending_witnesses_;
   std::set<wire::Ipv4Address> blocked_witnesses_;
   std::map<wire::Ipv4Address, PeerCheck> peer_checks_;
+  bool has_objection_ = false;
   unsigned attempt_count_ = 0;
   Time asked_at_ = kDistantPast;
   Time retry_at_ = kDistantPast;

@@ -51,10 +51,6 @@ def test_only_a_current_disk_forwards_after_a_reboot(tmp_path, uplink):
         lab.run_step(action="power_loss", hosts="h0-h7", duration_s=0.1)
         assert count_replies(lab) > 0
         lab.run_step(action="end", fault="first")
-        # An earlier edit would outdate the tables of the hosts that have not rejoined.
-        wait_until(lambda: sum(path.read_text().count("joined controller") > 1 for path in
-                               (tmp_path / "output").rglob("h[0-7].log")) == 8,
-                   "every host has rejoined")
 
         reuse_vni_and_interface(lab)
         assert count_replies(lab) == 0

@@ -1,0 +1,79 @@
+#!/usr/bin/env -S python3 -B
+"""A host on a restored disk must stop sending to an unmanaged peer once a witness objects.
+
+Network red is removed and blue reuses its VNI. While the controller is down, h0 and h1 reboot on
+disks from before that. For 2 s they reach the unmanaged h3 but not h2, which is current. Frames of
+red count from 350 ms after that, or with --any from the start. --control has no partition.
+"""
+
+import socket
+import sys
+import time
+
+from cluster import (BROADCAST, CLONE_NEWNET, LIBC, MAGIC, Cluster, Guest, SetupError, get_time,
+                     run_isolated, start_thread)
+
+
+class MixedCluster(Cluster):
+    def format_inventory(self):
+        network = next(iter(self.networks))
+        return super().format_inventory() + (
+            f'[[host]]\nname = "h3"\naddress = "{self.addresses["h3"]}"\nmanaged = false\n'
+            f'[[vm]]\nname = "{network}3"\nnetwork = "{network}"\nhost = "h3"\n'
+            'mac = "02:00:00:00:00:03"\n')
+
+
+def record_arrivals(arrival_times):
+    with open("/run/netns/h3") as namespace:
+        LIBC.setns(namespace.fileno(), CLONE_NEWNET)
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as receiver:
+        receiver.bind(("", 4789))
+        while True:
+            if MAGIC in receiver.recv(2048):
+                arrival_times.append(get_time())
+
+
+def main():
+    is_control = "--control" in sys.argv
+    old_guest = Guest("red0", "red", 1, "h0")
+    cluster = MixedCluster(3, {"red": "vni = 100"}, [old_guest], replica_count=1)
+    cluster.addresses["h3"] = "10.64.0.4"
+    cluster.start()
+    backups = {host: cluster.get_state_path(host).read_bytes() for host in ("h0", "h1")}
+    old_guest.stop()
+    cluster.check_ctl("network", "remove", "red", "--with-vms", "--wait")
+    cluster.networks = {"blue": "vni = 100"}
+    cluster.guests.clear()
+    cluster.guests["blue0"] = Guest("blue0", "blue", 1, "h0")
+    cluster.apply_inventory("--wait")
+    time.sleep(1)
+
+    cluster.kill_node("c0")
+    for host, state in backups.items():
+        cluster.power_off(host)
+        cluster.get_state_path(host).write_bytes(state)
+    time.sleep(2.2)
+    arrival_times = []
+    start_thread(record_arrivals, arrival_times)
+    rule = None if is_control else cluster.add_partition(list(backups), ["h2"])
+    for host in backups:
+        cluster.start_node(host, timeout_s=0.1)
+    cluster.guests["red0"] = old_guest
+    old_guest.start()
+    cluster.traffic.add_flow("red0", BROADCAST, frames_per_s=500)
+    time.sleep(2)
+    if rule:
+        cluster.remove_rule(rule)
+    reach_time = get_time()
+    time.sleep(2)
+    if "--any" not in sys.argv and not is_control and not arrival_times:
+        raise SetupError("h0 sent no frame from its restored tables")
+    start_time = 0 if "--any" in sys.argv else reach_time + 0.35
+    leak_count = sum(arrival_time > start_time for arrival_time in arrival_times)
+    print(f"{'FAILED' if leak_count else 'PASSED'}: blue's host got {leak_count} frames of red, "
+          f"the last {(max(arrival_times, default=reach_time) - reach_time) * 1000:.0f} ms after "
+          "a current witness was in reach")
+    return int(leak_count != 0)
+
+
+run_isolated(main)
