@@ -1,7 +1,5 @@
 #include "tests/simulation/fate_checker.h"
 
-#include <ranges>
-
 #include "tests/simulation/fault_log.h"
 #include "tests/simulation/world.h"
 
@@ -110,9 +108,11 @@ class FateChecker {
                                   frame.size_loss ? make_signal(frame, vm) : make_copy(frame, vm),
                                   edit.started_at.count()) <= 0;
       }
-      return frame.sent_at <= edit.finished_at ||
-             std::ranges::any_of(std::views::iota(0, world_.fleet.get_host_count()),
-                                 [&](int host) { return is_outdated(host, edit.revision); });
+      bool is_unfinished = frame.sent_at <= edit.finished_at;
+      for (int host = 0; host < world_.fleet.get_host_count(); ++host) {
+        is_unfinished = is_unfinished || is_outdated(host, edit.revision);
+      }
+      return is_unfinished;
     };
     return std::ranges::any_of(history.edits[source_vm], overlaps) ||
            std::ranges::any_of(history.edits[vm], overlaps);
