@@ -99,13 +99,17 @@ std::optional<TunnelPacket> parse_tunnel_packet(Bytes payload, bool is_geneve) {
   if (payload.size() < traffic::kBaseTunnelHeaderSize) {
     return std::nullopt;
   }
-  const auto first_word = load_big_endian<uint32_t>(payload.data());
   TunnelPacket packet = {.vni = load_big_endian<uint32_t>(&payload[4]) >> 8};
+  // Only a tenant frame's sequence number, which is never 0, may use reserved bits.
+  const bool is_numbered = packet.vni != kManagementVni && ((payload[1] & 0x1F) | payload[7]) != 0;
+  const auto first_word =
+      load_big_endian<uint32_t>(payload.data()) & ~(is_numbered ? 0x3F0000U : 0);
   const size_t end = traffic::kBaseTunnelHeaderSize + (is_geneve ? (payload[0] & 0x3FU) * 4 : 0);
   const bool is_valid =
       is_geneve ? first_word >> 30 == 0 && (first_word & 0x3FFFFF) == kTransparentEthernetBridging
                 : first_word == kVxlanFlags;
-  if (!is_valid || payload[7] != 0 || payload.size() < end + wire::kEthernetHeaderSize) {
+  if (!is_valid || (payload[7] != 0 && !is_numbered) ||
+      payload.size() < end + wire::kEthernetHeaderSize) {
     return std::nullopt;
   }
   for (size_t offset = traffic::kBaseTunnelHeaderSize; offset < end;) {

@@ -14,6 +14,9 @@ constexpr Nanoseconds kRepeatHistory = 3 * kSecond;
 /// A path with this round trip can outlast the copies, and a repair takes up to this long.
 constexpr Nanoseconds kRepairTime = kSecond;
 
+/// The longest that a receiver holds a frame behind missing ones.
+constexpr Nanoseconds kGapTimeout = 500 * kMillisecond;
+
 /// By then, every host has given up a silent old host.
 constexpr Nanoseconds kMaxMoveWait = 4900 * kMillisecond;
 
@@ -392,14 +395,22 @@ std::optional<std::string_view> find_loss_cause_at(const FaultLog& log, const Co
   }
   const Interval stay = {arrival.start, std::min(due_time, location.departure_time)};
 
+  // Behind a gap in its path's sequence numbers, a frame also waits for its previous hop.
+  Interval crash_window = stay;
+  if (location.previous_host) {
+    crash_window.end =
+        std::max(stay.end, std::min({find_latest_departure(way.list_faults()),
+                                     arrival.end + kGapTimeout, location.departure_time}));
+  }
+
   FaultList local_faults;
-  log.list_host_faults(location.host, stay, local_faults);
+  log.list_host_faults(location.host, crash_window, local_faults);
   for (const uint32_t vm : {copy.source_vm, copy.receiver_vm}) {
     log.list_guest_faults(vm, stay, local_faults);
   }
   sort_faults(local_faults);
   for (const Fault& fault : local_faults) {
-    if (fault.effect == Effect::kCrash && fault.interval.overlaps(stay)) {
+    if (fault.effect == Effect::kCrash && fault.interval.overlaps(crash_window)) {
       return fault.cause;
     }
   }

@@ -368,10 +368,12 @@ class Adoption {
     change.host_address = view_.address;
     change.peers = view_.list_peers();
     change.is_forced = options_.is_forced;
-    change.path_delay_spread =
+    const PathDelaySpread spread =
         options_.path_delay_spread_us
-            ? std::chrono::microseconds(*options_.path_delay_spread_us)
+            ? PathDelaySpread{std::chrono::microseconds(*options_.path_delay_spread_us)}
             : measure_path_delay_spread(view_.address, change.peers, kMinPathDelaySpread);
+    change.path_delay_spread = spread.estimate;
+    change.has_unmeasured_path = spread.has_unmeasured_path;
     steering.get_state().holds_at_guest_ports =
         steering.get_owner() == bridge::kOwnerPreviousClassifier;
     return change_owner(netlink_, steering, change);

@@ -31,6 +31,10 @@ constexpr size_t kVirtioHeaderSize = 10;
 
 uint64_t get_time_ns() { return std::chrono::nanoseconds(Clock::now().time_since_epoch()).count(); }
 
+uint64_t decode_held_count(uint64_t gate_value) {
+  return gate_value % bridge::kGateBacklogIncrement / bridge::kGateIncrement;
+}
+
 }  // namespace
 
 Gate::Gate(Netlink& netlink, Steering& steering)
@@ -69,6 +73,10 @@ void Gate::extend_deadline(std::chrono::nanoseconds duration) {
 
 std::chrono::nanoseconds Gate::get_hold_duration() const {
   return std::chrono::nanoseconds(state_.open_time_ns - state_.close_time_ns);
+}
+
+uint64_t Gate::get_held_count() const {
+  return decode_held_count(std::atomic_ref(state_.gate).load());
 }
 
 void Gate::inject_packet(uint32_t slot, uint64_t destination_mac, wire::Bytes packet) {
@@ -139,7 +147,7 @@ void Gate::release_packets() {
     // Newer packets in the same backlog would find the gate open, and overtake the released ones.
     is_backlog_moving = is_backlog_moving && wait_for_backlog(0);
     state_.open_time_ns = get_time_ns();
-    const uint64_t held_count = gate_value % bridge::kGateBacklogIncrement / bridge::kGateIncrement;
+    const uint64_t held_count = decode_held_count(gate_value);
     if (state_.released_count >= held_count) {
       enqueue_deadline = Clock::time_point::max();
       gate.compare_exchange_strong(gate_value, 0);

@@ -27,6 +27,8 @@ class Gate {
   /// Makes the uplink of `slot` receive an IPv4 packet for `destination_mac`.
   void inject_packet(uint32_t slot, uint64_t destination_mac, wire::Bytes packet);
   std::chrono::nanoseconds get_hold_duration() const;
+  /// Since the gate was closed.
+  uint64_t get_held_count() const;
   uint64_t get_released_count() const { return state_.released_count; }
 
  private:

@@ -10,6 +10,7 @@
 #include "adopt/echo_prober.h"
 #include "adopt/gate.h"
 #include "common/system_error.h"
+#include "protocol/time.h"
 
 namespace overlay::adopt {
 namespace {
@@ -24,6 +25,20 @@ constexpr std::chrono::milliseconds kMaxTimeout = 512ms;
 constexpr std::chrono::milliseconds kOpenGateFlushTimeout = 5s;
 /// Lets a packet that passed the classifier just before the gate closed reach its queue.
 constexpr auto kClassifierExitDelay = 100us;
+
+/// For an unmeasured path it waits a packet's lifetime, unless that would risk held packets.
+void wait_for_spread(Gate& gate, const OwnerChange& change) {
+  // The default queue of a guest's TAP device on an unmanaged peer, which may get the whole burst.
+  constexpr uint64_t kMaxHeldCount = 1000;
+  constexpr auto kCheckInterval = 1ms;
+  const auto deadline = std::chrono::steady_clock::now() + protocol::kMaxPacketLifetime;
+  std::this_thread::sleep_for(change.path_delay_spread);
+  while (change.has_unmeasured_path && gate.get_held_count() < kMaxHeldCount &&
+         std::chrono::steady_clock::now() < deadline) {
+    gate.extend_deadline(kCheckInterval);
+    std::this_thread::sleep_for(kCheckInterval);
+  }
+}
 
 /// Returns true if the old paths are empty. The gate is closed afterwards.
 bool drain_old_paths(Gate& gate, EchoProber& prober, const OwnerChange& change,
@@ -51,7 +66,7 @@ bool drain_old_paths(Gate& gate, EchoProber& prober, const OwnerChange& change,
     }
   }
   spdlog::debug("the peers have answered");
-  std::this_thread::sleep_for(change.path_delay_spread);
+  wait_for_spread(gate, change);
   return true;
 }
 

@@ -25,6 +25,8 @@ struct OwnerChange {
   uint32_t host_address = 0;
   std::set<uint32_t> peers;
   std::chrono::microseconds path_delay_spread{};
+  /// See PathDelaySpread.
+  bool has_unmeasured_path = false;
   /// Lets the last attempt proceed without the echo of a peer that has answered before the hold.
   bool is_forced = false;
   /// Called before and during each hold. Returns within `timeout`. False cancels the attempt.

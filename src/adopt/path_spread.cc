@@ -118,9 +118,8 @@ class PathProber {
 
 }  // namespace
 
-std::chrono::microseconds measure_path_delay_spread(uint32_t host_address,
-                                                    const std::set<uint32_t>& peers,
-                                                    std::chrono::microseconds minimum) {
+PathDelaySpread measure_path_delay_spread(uint32_t host_address, const std::set<uint32_t>& peers,
+                                          std::chrono::microseconds minimum) {
   PathProber prober(host_address);
   const auto is_measured = [&](uint32_t peer) {
     return prober.get_answered_port_count(peer) == kProbesPerPeer;
@@ -146,12 +145,12 @@ std::chrono::microseconds measure_path_delay_spread(uint32_t host_address,
   }
   if (const auto count = std::ranges::count_if(uneven_peers, std::not_fn(is_measured))) {
     spdlog::warn(
-        "paths to {} of {} peers drop TCP probes; assuming a delay spread of {} ms, which "
+        "paths to {} of {} peers drop TCP probes; assuming a delay spread of {} ms to 2 s, which "
         "--path-delay-spread-us replaces",
         count, peers.size(), kUnmeasuredSpread.count());
-    spread = std::max<std::chrono::microseconds>(spread, kUnmeasuredSpread);
+    return {std::max<std::chrono::microseconds>(spread, kUnmeasuredSpread), true};
   }
-  return spread;
+  return {spread};
 }
 
 }  // namespace overlay::adopt

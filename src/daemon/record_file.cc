@@ -87,10 +87,12 @@ std::optional<size_t> replay_changes(std::string_view log,
       entries.erase(key);
     }
     if (!change.has_checksum()) {
-      // Release 0.3.0 wrote the change. Its leases end the peers' aliases, but it keeps the
-      // entries.
-      entries.erase(entries.lower_bound({RecordKind::kInboundAliases}),
-                    entries.upper_bound({RecordKind::kInboundAliases, UINT64_MAX, UINT64_MAX}));
+      // Release 0.3.0 wrote the change. Its leases end the peers' aliases, and its frames
+      // outdate the crash log, but it keeps the entries.
+      for (const RecordKind kind : {RecordKind::kInboundAliases, RecordKind::kInboundSnapshots}) {
+        entries.erase(entries.lower_bound({kind}),
+                      entries.upper_bound({kind, UINT64_MAX, UINT64_MAX}));
+      }
     }
     complete_size = input.CurrentPosition();
   }

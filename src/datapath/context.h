@@ -14,6 +14,7 @@
 #include "protocol/lane_record.h"
 #include "protocol/round_trip.h"
 #include "protocol/send_policy.h"
+#include "wire/sequence_number.h"
 
 namespace overlay::datapath {
 
@@ -61,6 +62,11 @@ struct Context {
   void update_time() { now = std::max(clock.now(), now + protocol::Duration(1)); }
 
   bool are_aliases_suspended() const { return now < aliases_suspended_until; }
+  /// Linux drops numbered VXLAN packets, so a host whose kernel may receive them asks for none.
+  wire::CapabilitySet get_sequence_capabilities() const {
+    return wire::to_set(wire::Capability::kGeneveSequenceNumbers) |
+           (config.shares_kernel_port ? 0 : wire::to_set(wire::Capability::kVxlanSequenceNumbers));
+  }
   uint16_t get_link_mtu() const { return config.underlay_mtu; }
   /// The sum over the formats of the counters that begin with `first`.
   uint64_t sum_format_counters(Counter first) const {
@@ -68,6 +74,8 @@ struct Context {
   }
 
   EngineConfig config;
+  /// Those in which received packets can have sequence numbers.
+  const wire::FormatSet numbered_formats = wire::get_numbered_formats(get_sequence_capabilities());
   Clock& clock;
   protocol::Time now = protocol::kDistantPast;
   protocol::SendPolicy policy;

@@ -29,7 +29,8 @@ bool is_answered_while_starting(const ControlMessage& request) {
 
 ControlHandler::ControlHandler(Context& context, Transmitter& transmitter, Uplink& uplink,
                                Tables& tables, Moves& moves, protocol::Responder& responder,
-                               FencedFrames& fenced_frames, EngineObserver& observer)
+                               FencedFrames& fenced_frames, ReorderBuffer& reorder_buffer,
+                               EngineObserver& observer)
     : context_(context),
       transmitter_(transmitter),
       uplink_(uplink),
@@ -37,7 +38,10 @@ ControlHandler::ControlHandler(Context& context, Transmitter& transmitter, Uplin
       moves_(moves),
       responder_(responder),
       fenced_frames_(fenced_frames),
+      reorder_buffer_(reorder_buffer),
       observer_(observer) {
+  register_handler(protocol::kRetransmissionRequest, MessageRole::kNotice, reorder_buffer_);
+  register_handler(protocol::kRetransmissionEnd, MessageRole::kRequest, reorder_buffer_);
   register_handler(protocol::kPathFenceRequest, MessageRole::kRequest, fences_);
   register_handler(protocol::kPathFenceReply, MessageRole::kReply, fences_);
   register_handler(protocol::kEpochFenceRequest, MessageRole::kRequest, fences_);
@@ -153,11 +157,16 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
     ++context_.counters[kDropControlInvalid];
     return;
   }
+  if (request.type == MessageType::kMarker &&
+      !reorder_buffer_.admit_marker(peer, packet, request)) {
+    return;
+  }
   const EngineConfig& config = context_.config;
   if (request.type == MessageType::kLeaseRequest &&
       config.worker_index !=
           wire::select_receive_worker(packet.source, packet.source_port, config.worker_count)) {
-    requested_reads_.push_back({.time = context_.now, .backlog_token = uplink_.mark_backlog()});
+    requested_reads_.push_back(
+        {.time = context_.now, .backlog_token = uplink_.mark_backlog(), .source = packet.source});
     return;
   }
   ++context_.counters[kControlReceived];
@@ -241,7 +250,8 @@ void ControlHandler::handle_request_after_take_over(const InboundPacket& packet,
       observer_.on_redirect(worker, packet);
     }
   }
-  requested_reads_.push_back({.time = context_.now, .backlog_token = request.backlog_token});
+  requested_reads_.push_back(
+      {.time = context_.now, .backlog_token = request.backlog_token, .source = packet.source});
   take_over_requests_.push_back(std::move(request));
 }
 
@@ -254,6 +264,7 @@ bool ControlHandler::have_all_workers_read(protocol::Time time) const {
 void ControlHandler::release_take_over_requests() {
   for (; !requested_reads_.empty() && is_backlog_read(requested_reads_.front().backlog_token);
        requested_reads_.pop_front()) {
+    reorder_buffer_.abandon_gaps(requested_reads_.front().source);
     publish_read_time(requested_reads_.front().time);
   }
   for (; !take_over_requests_.empty(); take_over_requests_.pop_front()) {
@@ -298,6 +309,7 @@ bool ControlHandler::has_uplink_overflowed() {
 }
 
 void ControlHandler::run_deferred() {
+  reorder_buffer_.run_timers();
   fenced_frames_.run_timers();
   witnesses_.send_requests();
   release_take_over_requests();
@@ -326,6 +338,8 @@ void ControlHandler::run_deferred() {
         fenced_frames_.on_fence_request(*peer, request);
       } else if (!fenced_frames_.admit_lease_request(*peer, request)) {
         continue;
+      } else {
+        reorder_buffer_.on_lease_request(*peer, request);
       }
       protocol::InboundPeer& inbound = peer->get_inbound();
       if (context_.is_unmanaged) {
@@ -355,6 +369,7 @@ void ControlHandler::run_deferred() {
     deferred_close_ = {.time = context_.now, .backlog_token = uplink_.mark_backlog()};
   }
   if (deferred_close_ && is_backlog_read(deferred_close_->backlog_token)) {
+    reorder_buffer_.abandon_gaps();
     responder_.close_formats(deferred_close_->time);
     deferred_close_.reset();
   }
@@ -376,7 +391,8 @@ protocol::Time ControlHandler::get_deadline() const {
     return context_.now;
   }
   return std::min({responder_.get_close_time(), take_over_check_at_, witnesses_.get_deadline(),
-                   lease_releases_.get_deadline(), fenced_frames_.get_deadline()});
+                   lease_releases_.get_deadline(), fenced_frames_.get_deadline(),
+                   reorder_buffer_.get_deadline()});
 }
 
 }  // namespace overlay::datapath

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "datapath/vm_key.h"
-#include "protocol/time.h"
+#include "protocol/inbound_peer.h"
 #include "wire/frame_digest.h"
 
 namespace overlay::datapath {
@@ -50,7 +50,7 @@ class EntryRing {
 /// shared memory instead, which is initially zero. A reader validates them.
 struct CrashLog {
   /// Part of the file's name. Increment it with any change to the layout or the hashes.
-  static constexpr int kVersion = 1;
+  static constexpr int kVersion = 2;
 
   /// As in HeaderRecord.
   struct LargeFrame {
@@ -83,6 +83,9 @@ struct CrashLog {
   EntryRing<LargeFrame, 1024> large_frames;
   EntryRing<Receipt, 4096> receipts;
   EntryRing<FirstFragment, 1024> first_fragments;
+  /// They are valid while the worker has a protocol::RecordKind::kInboundSnapshots entry.
+  uint64_t snapshot_count;
+  std::array<protocol::InboundSnapshot, 1024> snapshots;
 };
 
 }  // namespace overlay::datapath

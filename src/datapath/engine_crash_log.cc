@@ -1,12 +1,14 @@
 // Engine's recovery from its predecessor's CrashLog.
 #include "datapath/crash_log.h"
 #include "datapath/engine_implementation.h"
+#include "datapath/inbound_snapshots.h"
 
 namespace overlay::datapath {
 
 void Engine::replay_crash_log() {
   Pipeline& pipeline = implementation_->begin_operation();
   Context& context = pipeline.context;
+  restore_snapshots(context, pipeline.tables);
   CrashLog* log = context.config.crash_log.get();
   if (log == nullptr) {
     return;

@@ -10,13 +10,15 @@ constexpr size_t kMaxRequestCount = 8192;
 
 FenceHandler::FenceHandler(Context& context, Transmitter& transmitter, Uplink& uplink,
                            Tables& tables, protocol::Responder& responder,
-                           FencedFrames& fenced_frames, EngineObserver& observer)
+                           FencedFrames& fenced_frames, ReorderBuffer& reorder_buffer,
+                           EngineObserver& observer)
     : context_(context),
       transmitter_(transmitter),
       uplink_(uplink),
       tables_(tables),
       responder_(responder),
       fenced_frames_(fenced_frames),
+      reorder_buffer_(reorder_buffer),
       observer_(observer) {}
 
 bool FenceHandler::is_receiver_of(wire::Ipv4Address source, uint32_t worker) const {
@@ -65,6 +67,8 @@ void FenceHandler::answer_requests() {
     if (peer == nullptr) {
       continue;
     }
+    // The sender may lack copies of frames that have already arrived.
+    reorder_buffer_.abandon_gaps(source);
     fenced_frames_.on_fence_request(*peer, request);
     if (request.type == protocol::kEpochFenceRequest) {
       fence_earlier_epochs(*peer, request);

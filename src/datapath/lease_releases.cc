@@ -51,6 +51,12 @@ void LeaseReleases::complete_lease_reply(wire::Ipv4Address requester,
       wire::has_capability(request.capabilities, wire::Capability::kLeaseRelease) &&
       !holders_.is_closing(request.format);
   holders_.on_grant({request.format, requester, request.worker}, can_release, context_.now);
+  if (request.format == wire::kOldFormat && !context_.is_unmanaged &&
+      wire::has_format(context_.numbered_formats, request.format)) {
+    protocol::extend_recorded_time(
+        *context_.config.runtime_record, {protocol::RecordKind::kNumberedVxlanUntil},
+        context_.now + protocol::kFormatCloseDelay, numbered_vxlan_until_);
+  }
   if (wire::has_capability(request.capabilities, wire::Capability::kAliases) &&
       !context_.is_unmanaged && !context_.are_aliases_suspended() &&
       has_further_addresses(tables_)) {

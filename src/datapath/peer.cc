@@ -64,6 +64,7 @@ void Peer::configure(const schema::Host& host) {
     }
   }
   if (is_unmanaged_) {
+    numbered_formats_ = 0;
     update_unleased_gate();
   } else {
     unleased_gate_.close_gate();
@@ -251,6 +252,11 @@ void Peer::send_request(const wire::ControlMessage& request) {
     }
     large_frames_.on_lease_request_sent();
   }
+  if (message.type == MessageType::kMarker) {
+    auto marker = protocol::parse_payload<paths::Marker>(message);
+    marker.set_next_number(get_next_number(protocol::make_path_id(message.format, message.lane)));
+    protocol::set_payload(message, marker);
+  }
   if (message.type == protocol::kPathFenceRequest || message.type == protocol::kEpochFenceRequest) {
     unleased_gate_.on_fence_request(context_.now);
   }
@@ -297,6 +303,7 @@ void Peer::send_stage_notice(uint8_t worker_index, PathId path, wire::Cookie coo
 void Peer::on_stage_notice(const wire::ControlMessage& notice) {
   session_.on_stage_notice(context_.now);
   accepts_aliases_ &= !notice.is_unmanaged;
+  numbered_formats_ &= wire::get_numbered_formats(notice.capabilities);
   const bool is_about_fence = notice.cookie.incarnation != 0;
   if (is_about_fence) {
     notice_cookie_ = notice.cookie;
@@ -344,6 +351,7 @@ void Peer::on_lease_reply(wire::ControlMessage reply, const paths::Status& statu
   notice_cookie_.reset();
   notice_count_ = 0;
   session_.on_owner_report(reply.is_unmanaged);
+  numbered_formats_ = is_unmanaged_ ? 0 : wire::get_numbered_formats(reply.capabilities);
   accepts_aliases_ =
       !reply.is_unmanaged && wire::has_capability(reply.capabilities, wire::Capability::kAliases) &&
       // The peer requires aliases until it has a request from the suspension.
@@ -358,6 +366,15 @@ void Peer::on_lease_reply(wire::ControlMessage reply, const paths::Status& statu
   session_.on_lease_reply(reply, context_.now);
   lanes_.on_lease_reply(reply, status, session_, context_.now);
   if (request_time >= session_.get_newest_lease_reply()) {
+    // A receiver that has begun anew expects the first number on each path that it has not used.
+    if (status.digest_seed() != resend_log_.get_digest_seed()) {
+      protocol::visit_paths(protocol::kAllPaths, [&](PathId path) {
+        if (!resend_log_.has_frames(path) &&
+            std::ranges::count(status.last_frames(), path, &paths::LastFrame::path) == 0) {
+          next_numbers_[path] = protocol::kFirstSequenceNumbers[path];
+        }
+      });
+    }
     const protocol::PathSet incomplete_paths = resend_log_.on_lease_reply(status);
     protocol::visit_paths(status.is_overloaded() ? 0 : incomplete_paths, [&](PathId path) {
       lanes_.edit_path(path).on_last_frame_mismatch(request_time, session_, context_.now);

@@ -5,6 +5,7 @@
 
 #include "datapath/aliases.h"
 #include "datapath/backlog.h"
+#include "datapath/inbound_snapshots.h"
 #include "datapath/large_frames.h"
 #include "datapath/resend_log.h"
 #include "datapath/transmitter.h"
@@ -130,6 +131,14 @@ class alignas(64) Peer final : private protocol::RequestSink {
     worker.paths.on_frame(
         path, worker.paths.needs_identities() ? wire::identify_frame(frame) : wire::FrameIdentity{},
         context_.now);
+    if (!worker.snapshot) [[unlikely]] {
+      write_snapshot(context_, address_, port_offset / wire::kLaneCount, worker);
+    }
+    if (protocol::InboundSnapshot* snapshot = worker.snapshot.value_or(nullptr)) {
+      snapshot->last_frames[path] = worker.paths.get_last_frame(path);
+      snapshot->next_numbers[path] = wire::advance_sequence_number(
+          wire::load_sequence_field(packet.payload.data()) & wire::kMaxSequenceNumber);
+    }
     const size_t outer_size = wire::kOuterHeaderSize + packet.payload.size();
     if (outer_size > protocol::kBasePathMtu && frame.size() >= wire::kDigestedSize) {
       const uint64_t hash = wire::hash_large_frame(frame.data(), outer_size);
@@ -140,6 +149,9 @@ class alignas(64) Peer final : private protocol::RequestSink {
     }
     return true;
   }
+
+  /// Returns false unless the receiver has exactly the frames before those of `request`.
+  bool retransmit_frames(const paths::Retransmission& request);
 
   void on_batch_sent();
   void on_agent_message(const wire::ControlMessage& message);
@@ -228,6 +240,14 @@ class alignas(64) Peer final : private protocol::RequestSink {
     return classes.empty() ? hash : classes.apply_to_hash(hash, flow.dscp);
   }
 
+  /// wire::kNoSequenceNumber unless the peer has asked for numbers in the format of `path`.
+  uint16_t get_next_number(protocol::PathId path) const {
+    return wire::has_format(numbered_formats_, protocol::get_format(path)) &&
+                   !session_.is_unleased()
+               ? next_numbers_[path]
+               : wire::kNoSequenceNumber;
+  }
+
   /// Gives `frame` the addresses that the peer can decode. Returns false if it needs no such frame.
   bool encode_addresses(VmKey source, ValidatedFrame& frame) const;
   /// The size of `frame` after encode_addresses().
@@ -252,7 +272,8 @@ class alignas(64) Peer final : private protocol::RequestSink {
       const PrebuiltHeader& header, const ValidatedFrame& frame, uint8_t ecn) {
     const protocol::PathId path = admissions_[lane].path;
     transmitter_.add_frame(address_, protocol::get_port_index(path), protocol::get_format(path),
-                           header, frame, ecn, session_.is_unleased());
+                           header, frame, ecn, session_.is_unleased(), get_next_number(path));
+    next_numbers_[path] = wire::advance_sequence_number(next_numbers_[path]);
     if (unstamped_lanes_ == 0) {
       transmitter_.notify_after_flush(*this);
       session_.prefetch_for_sent();
@@ -306,10 +327,8 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// How long a frame may wait for an MTU measurement. That takes many round trips, so on a slow
   /// pair it exceeds kMaxHoldTime, which is for a silent peer.
   protocol::Duration get_size_timeout() const;
-  /// Lanes do not pause then, because their frames may only be delayed, and would be evicted.
-  bool is_pool_half_full() const {
-    return context_.hold_pool.get_used_bytes() > context_.config.hold_capacity_bytes / 2;
-  }
+  /// Paused frames may only be delayed. They therefore get the pool's extended capacity for a
+  /// packet's lifetime, and are sent before that is full.
   void update_pausing();
   protocol::LaneDemand get_lane_demand() const;
   void select_paths();
@@ -341,6 +360,9 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// A lease reply has reported on the frames sent up to this time.
   protocol::Time checked_until_ = protocol::kDistantPast;
   alignas(64) std::array<Admission, wire::kLaneCount> admissions_;
+  protocol::SequenceNumbers next_numbers_ = protocol::kFirstSequenceNumbers;
+  /// By the peer's latest lease reply or notice.
+  wire::FormatSet numbered_formats_ = 0;
   bool may_be_unmanaged_ = false;
   protocol::InboundPeer inbound_;
 

@@ -85,10 +85,11 @@ void Peer::hold_frame(HeldFrame* frame, uint32_t flow_hash, uint32_t broadcast_i
   frame->broadcast_id = broadcast_id;
   ++context_.counters[kHeld];
   // Behind other held frames, this one changes little that run_protocol() acts on.
-  const bool must_resume = context_.hold_pool.is_nearly_full() &&
-                           (lanes_.get_lane(lane).get_phase() == protocol::Lane::Phase::kHolding ||
-                            lanes_.get_lane_path(lane).is_fence_postponed(context_.now));
-  if (backlog_.get_queue(lane).empty() || must_resume || (may_pause_ && is_pool_half_full())) {
+  const bool must_resume =
+      context_.hold_pool.is_nearly_full() &&
+      (may_pause_ || lanes_.get_lane(lane).get_phase() == protocol::Lane::Phase::kHolding ||
+       lanes_.get_lane_path(lane).is_fence_postponed(context_.now));
+  if (backlog_.get_queue(lane).empty() || must_resume) {
     schedule_now();
   }
   admissions_[lane].max_outer_size = 0;
@@ -116,12 +117,15 @@ protocol::Duration Peer::get_size_timeout() const {
 
 void Peer::update_pausing() {
   const Time now = context_.now;
-  if (may_pause_ && is_pool_half_full() && (lanes_.is_paused() || lanes_.has_suspect_path())) {
-    pause_abandoned_at_ = now;
-    // The backlog leaves in windows, and grows between them.
-    context_.hold_pool.extend_capacity(now + std::chrono::seconds(1));
+  HoldPool& pool = context_.hold_pool;
+  if (may_pause_ && has_held_frames() && (lanes_.is_paused() || lanes_.has_suspect_path())) {
+    pause_abandoned_at_ = pool.is_nearly_full() ? now : pause_abandoned_at_;
+    if (pool.is_nearly_full() || !session_.is_silent(protocol::kSilenceDuration, now)) {
+      // The backlog leaves in windows, and grows between them.
+      pool.extend_capacity(now + std::chrono::seconds(1));
+    }
   }
-  may_pause_ = resend_log_.has_marker_reports() && !is_pool_half_full() &&
+  may_pause_ = resend_log_.has_marker_reports() && !pool.is_nearly_full() &&
                now - pause_abandoned_at_ > protocol::kLeaseDuration;
 }
 
@@ -313,6 +317,49 @@ size_t Peer::resend_frames(protocol::PathId path,
     }
   }
   return max_size;
+}
+
+bool Peer::retransmit_frames(const paths::Retransmission& request) {
+  const protocol::PathId path = request.path();
+  const wire::Format format = protocol::get_format(path);
+  const std::vector<const SentFrame*> copies =
+      resend_log_.list_frames_after(path, request.digest());
+  if (copies.empty() || !session_.can_send(format, context_.now) ||
+      wire::advance_sequence_number(request.first_number(), copies.size()) !=
+          get_next_number(path) ||
+      (request.has_held_hash() &&
+       (request.held_offset() >= copies.size() ||
+        copies[request.held_offset()]->identity.hash != request.held_hash())) ||
+      copies.front()->sent_at <= lanes_.get_path(path).get_drained_until(session_)) {
+    return false;
+  }
+  // A flush can free `copies`, so all are read before the first is sent.
+  std::vector<std::tuple<HeldFrame*, const PrebuiltHeader*, uint16_t>> frames;
+  for (const uint32_t offset : request.offsets()) {
+    const SentFrame* copy = offset < copies.size() ? copies[offset] : nullptr;
+    if (copy == nullptr || context_.now - copy->sent_at >= kMaxHoldTime ||
+        context_.sent_frames.is_forgotten(copy->encapsulation->source.vni, copy->sent_at)) {
+      continue;
+    }
+    const Encapsulation& encapsulation = *copy->encapsulation;
+    const bool has_tags =
+        copy->outer_size == wire::kOuterHeaderSize + encapsulation.tagged[format].size + copy->size;
+    frames.emplace_back(
+        context_.hold_pool.allocate(ValidatedFrame::from_bytes(copy->get_bytes()),
+                                    copy->encapsulation, encapsulation.source, context_.now),
+        &(has_tags ? encapsulation.tagged : encapsulation.untagged)[format],
+        wire::advance_sequence_number(request.first_number(), offset));
+  }
+  for (const auto& [frame, header, number] : frames) {
+    ++context_.counters[kResent];
+    transmitter_.add_frame(address_, protocol::get_port_index(path), format, *header,
+                           ValidatedFrame::from_bytes(frame->get_bytes()),
+                           wire::classify_flow(frame->get_bytes()).ecn, /*is_unleased=*/false,
+                           number | wire::kRetransmissionFlag);
+    transmitter_.free_after_flush(frame);
+    transmitter_.flush_if_full();
+  }
+  return true;
 }
 
 void Peer::take_frames(const HoldPool::Predicate& predicate, HoldQueue& output) {

@@ -31,6 +31,8 @@ void Peer::save(state::Peer& saved, HeldFrameCodec& codec) const {
   session_.save(*saved.mutable_session());
   inbound_.save(saved);
   saved.set_accepts_aliases(accepts_aliases_);
+  saved.set_numbered_formats(numbered_formats_);
+  saved.mutable_next_numbers()->Add(next_numbers_.begin(), next_numbers_.end());
   inbound_aliases_.save(saved);
   lanes_.save(saved);
   large_frames_.save(saved);
@@ -55,6 +57,8 @@ void Peer::restore(const state::Peer& saved, HeldFrameCodec& codec, bool has_oth
   }
   inbound_.restore(saved, context_.now);
   accepts_aliases_ = saved.accepts_aliases();
+  numbered_formats_ = saved.numbered_formats() & wire::get_numbered_formats(UINT32_MAX);
+  protocol::read_sequence_numbers(saved.next_numbers(), next_numbers_);
   inbound_aliases_.restore(saved, context_.now);
   heartbeat_countdown_ = std::clamp<uint32_t>(saved.heartbeat_countdown(), 1, heartbeat_countdown_);
   if (has_other_flow_hash) {

@@ -138,6 +138,23 @@ PathSet ResendLog::on_lease_reply(const paths::Status& status) {
   return incomplete_paths;
 }
 
+std::vector<const SentFrame*> ResendLog::list_frames_after(PathId path, uint32_t digest) {
+  const SentQueue& queue = get_queue(path);
+  const SentFrame* copy = queue.base_digest ? queue.head : nullptr;
+  for (uint32_t sum = queue.base_digest.value_or(0); copy != nullptr && sum != digest;
+       copy = copy->next) {
+    sum += copy->identity.hash;
+  }
+  std::vector<const SentFrame*> copies;
+  for (; copy != nullptr; copy = copy->next) {
+    if (copies.size() == wire::kMaxSequenceNumber) {
+      return {};
+    }
+    copies.push_back(copy);
+  }
+  return copies;
+}
+
 PathSet ResendLog::get_unrepeatable_paths(const protocol::LaneTable& lanes) const {
   PathSet paths = uncopied_paths_ | unidentified_paths_;
   size_t held_bytes = context_.hold_pool.get_used_bytes();

@@ -27,12 +27,20 @@ class ResendLog {
   /// True if the peer's marker replies name the last frame, which release 0.3.0's do not.
   bool has_marker_reports() const { return digest_seed_ != 0; }
 
+  uint32_t get_digest_seed() const { return digest_seed_; }
+  bool has_frames(protocol::PathId path) const {
+    return path < queues_.size() && queues_[path] && queues_[path]->head != nullptr;
+  }
+
   void add_frame(protocol::PathId path, uint8_t lane,
                  const std::shared_ptr<const Encapsulation>& encapsulation,
                  const ValidatedFrame& frame, size_t outer_size);
 
   /// Frees the copies that `status` acknowledges. Returns the paths whose last frame it lacks.
   protocol::PathSet on_lease_reply(const paths::Status& status);
+  /// The copies that follow the frames whose hashes add up to `digest`. Empty if no frames do, or
+  /// if there are more copies than sequence numbers.
+  std::vector<const SentFrame*> list_frames_after(protocol::PathId path, uint32_t digest);
   /// The paths on which a fence could discard a frame that would not be sent again.
   protocol::PathSet get_unrepeatable_paths(const protocol::LaneTable& lanes) const;
   /// Protects the copies of `paths`, and of no others, from eviction.

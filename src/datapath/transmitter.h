@@ -17,7 +17,7 @@ class Transmitter {
   /// `frame.bytes` must stay readable until flush(). Call flush_if_full() next.
   void add_frame(wire::Ipv4Address destination, uint8_t lane, wire::Format format,
                  const PrebuiltHeader& header, const ValidatedFrame& frame, uint8_t ecn,
-                 bool is_unleased) {
+                 bool is_unleased, uint16_t sequence_field) {
     OutboundPacket& packet = batch_[batch_size_++];
     packet.body = frame.bytes.subspan(ValidatedFrame::kAddressesSize);
     packet.destination = destination;
@@ -27,6 +27,7 @@ class Transmitter {
     packet.traffic_class = context_.config.dscp_classes.get_port_dscp(lane) << 2 | ecn;
     packet.header_size = header.size + ValidatedFrame::kAddressesSize;
     std::memcpy(packet.header.data(), header.bytes.data(), header.bytes.size());
+    wire::store_sequence_field(packet.header.data(), sequence_field);
     frame.copy_addresses(&packet.header[header.size]);
     ++context_.counters[get_format_counter(kSentVxlan, format)];
   }

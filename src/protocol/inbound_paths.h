@@ -16,6 +16,13 @@ namespace overlay::protocol {
 /// are fenced. A fence is recorded before it is granted, and only a marker lifts it.
 class InboundPaths {
  public:
+  struct LastFrame {
+    uint32_t ticks;
+    uint32_t fingerprint;
+    uint32_t hash;
+    uint32_t digest;
+  };
+
   /// Nothing is known about arrivals before `start_time`.
   InboundPaths(RuntimeRecord& record, wire::Ipv4Address peer, uint8_t worker, Time start_time);
 
@@ -54,6 +61,11 @@ class InboundPaths {
     frame = {to_ticks(now), identity.fingerprint, identity.hash,
              frame.digest + (identity.hash | 1)};
   }
+  const LastFrame& get_last_frame(PathId path) const { return last_frames_[path]; }
+  uint32_t get_digest_seed() const { return digest_seed_; }
+  /// These two restore what a crashed process had recorded.
+  void set_last_frame(PathId path, const LastFrame& frame) { last_frames_[path] = frame; }
+  void set_digest_seed(uint32_t digest_seed) { digest_seed_ = digest_seed; }
   /// Call for each frame that a fence holds or discards.
   void on_fenced_frame(PathId path, uint32_t fingerprint) {
     first_fenced_frames_.try_emplace(path, fingerprint);
@@ -90,13 +102,6 @@ class InboundPaths {
   void restore(const state::Inbound& saved, Time now);
 
  private:
-  struct LastFrame {
-    uint32_t ticks;
-    uint32_t fingerprint;
-    uint32_t hash;
-    uint32_t digest;
-  };
-
   /// An idle time wraps after 78 hours, to a shorter one, which is always the safe side.
   static constexpr int kTickShift = 16;
   static uint32_t to_ticks(Time time) { return time.time_since_epoch().count() >> kTickShift; }

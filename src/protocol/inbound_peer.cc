@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "wire/sequence_number.h"
+
 namespace overlay::protocol {
 
 bool InboundWorker::needs_reply_sweep(const wire::ControlMessage& request, Time now) {
@@ -15,6 +17,13 @@ bool InboundWorker::needs_reply_sweep(const wire::ControlMessage& request, Time 
   }
   echoed_since = now;
   return true;
+}
+
+void read_sequence_numbers(const google::protobuf::RepeatedField<uint32_t>& saved,
+                           SequenceNumbers& numbers) {
+  for (int path = 0; path < std::min<int>(saved.size(), kPathCount); ++path) {
+    numbers[path] = std::clamp<uint32_t>(saved[path], 1, wire::kMaxSequenceNumber);
+  }
 }
 
 void InboundPeer::add_workers(size_t count, Time now) {
@@ -83,6 +92,8 @@ void InboundPeer::save(state::Peer& saved) const {
     state::Inbound& inbound = *saved.add_inbound();
     worker.receipts.save(inbound);
     worker.paths.save(inbound);
+    inbound.mutable_next_numbers()->Add(worker.next_numbers.begin(), worker.next_numbers.end());
+    inbound.set_answered_incarnation(worker.answered_incarnation);
     inbound.set_reply_path(worker.reply_path);
     for (Time time : worker.last_heard) {
       inbound.add_last_heard(write_time(time));
@@ -98,6 +109,8 @@ void InboundPeer::restore(const state::Peer& saved, Time now) {
     InboundWorker& worker = get_worker(workers_.size(), now);
     worker.receipts.restore(inbound);
     worker.paths.restore(inbound, now);
+    read_sequence_numbers(inbound.next_numbers(), worker.next_numbers);
+    worker.answered_incarnation = inbound.answered_incarnation();
     worker.reply_path = inbound.reply_path() % kPathCount;
     read_format_times(inbound.last_heard(), worker.last_heard);
     for (wire::Format format : wire::kFormats) {

@@ -7,10 +7,27 @@
 
 namespace overlay::protocol {
 
+/// The part of an InboundWorker that its next process needs after a crash.
+struct InboundSnapshot {
+  wire::Ipv4Address peer;
+  uint32_t worker;
+  uint32_t digest_seed;
+  uint64_t answered_incarnation;
+  std::array<InboundPaths::LastFrame, kPathCount> last_frames;
+  SequenceNumbers next_numbers;
+};
+
 /// The receiver's view of one worker of a peer.
 struct InboundWorker {
   InboundPaths paths;
+  SequenceNumbers next_numbers = kFirstSequenceNumbers;
+  /// Empty until it is needed. Null if the crash log is absent or full.
+  std::optional<InboundSnapshot*> snapshot = std::nullopt;
+  /// The process whose lease request was last answered, or 0.
+  uint64_t answered_incarnation = 0;
   ReceiptLog receipts = {};
+  /// When the worker last refused a retransmission for lack of capacity.
+  Time overloaded_at = kDistantPast;
   /// When a request last arrived in each format.
   std::array<Time, wire::kFormatCount> last_heard = {};
   /// When the worker was last told that a fence discards its frames.
@@ -25,6 +42,10 @@ struct InboundWorker {
   /// so that this one should leave from every source port.
   bool needs_reply_sweep(const wire::ControlMessage& request, Time now);
 };
+
+/// Paths that `saved` lacks keep their number.
+void read_sequence_numbers(const google::protobuf::RepeatedField<uint32_t>& saved,
+                           SequenceNumbers& numbers);
 
 /// The receiver's view of one peer.
 class InboundPeer {

@@ -12,6 +12,10 @@ inline constexpr wire::MessageType kPathFenceReply{65};
 /// replies.
 inline constexpr wire::MessageType kEpochFenceRequest{66};
 inline constexpr wire::MessageType kEpochFenceReply{67};
+/// A receiver's notice of a gap in a path's sequence numbers, and the message that follows the
+/// requested frames on that path.
+inline constexpr wire::MessageType kRetransmissionRequest{68};
+inline constexpr wire::MessageType kRetransmissionEnd{70};
 
 inline void set_payload(wire::ControlMessage& message,
                         const google::protobuf::MessageLite& payload) {

@@ -43,6 +43,8 @@ enum class RecordKind : uint8_t {
   kHandBack = 27,
   kDirectFlood = 28,
   kInboundAliases = 40,
+  kInboundSnapshots = 50,
+  kNumberedVxlanUntil = 51,
   kSocketGuest = 60,
   kDeviceNamespace = 61,
 };

@@ -21,6 +21,9 @@ enum class Capability : uint8_t {
   kEcho = 9,
   /// Decodes the aliases of wire/address_alias.h.
   kAliases = 14,
+  /// Reads the sequence numbers of wire/sequence_number.h in that format.
+  kVxlanSequenceNumbers = 20,
+  kGeneveSequenceNumbers = 21,
 };
 
 using CapabilitySet = uint32_t;
@@ -32,7 +35,7 @@ constexpr bool has_capability(CapabilitySet capabilities, Capability capability)
   return (capabilities & to_set(capability)) != 0;
 }
 
-/// What this release announces.
+/// What this release announces, apart from sequence numbers, which depend on the host.
 inline constexpr CapabilitySet kLocalCapabilities =
     to_set(Capability::kPayloads) | to_set(Capability::kLeaseRelease) |
     to_set(Capability::kPathFences) | to_set(Capability::kRoutes) |

@@ -65,7 +65,7 @@ TEST_F(Lease, CountsFromTheRequestAndNotFromTheGrant) {
   fleet.advance(150us);
   return_link.blocked_formats = wire::kAllFormats;
   // A smaller stream would pause while the peer is silent.
-  send_stream(5s, 1ms, 1000);
+  send_stream(5s, 100us, 1000);
   const std::vector<Datagram> frames = find_tenant_frames(kGeneve);
   ASSERT_THAT(frames, ::testing::Not(IsEmpty()));
   EXPECT_GT(frames.back().sent_at, request_time + 2900ms);

@@ -109,6 +109,41 @@ TEST_F(ResendWithDefaultMemory, DeadPathLosesNoFrameAtAHighRate) {
   expect_all_delivered();
 }
 
+TEST_F(ResendTest, PartitionThatFillsTheHoldPoolLosesNoFrame) {
+  packet_size = 400;
+  send_stream(500ms, 1);
+  link.blocked_formats = wire::kAllFormats;
+  send_stream(2s, 1);
+  link.blocked_formats = 0;
+  send_stream(500ms, 1);
+  expect_all_delivered();
+}
+
+TEST_F(ResendTest, LongPartitionLosesOnlyFramesThatAreCounted) {
+  packet_size = 400;
+  send_stream(500ms, 1);
+  link.blocked_formats = wire::kAllFormats;
+  send_stream(4s, 1);
+  link.blocked_formats = 0;
+  advance(4s);
+  EXPECT_GT(received_count, sent_count / 2);
+  EXPECT_EQ(received_count + fleet.get_counter(0, Counter::kDropHoldOverflow), sent_count);
+}
+
+TEST_F(ResendTest, BacklogForADeadHostEndsNoPauseOfAnotherPair) {
+  const Buffer bulk_frame = sender.make_frame(fleet.add_vm(2).mac, 1100);
+  fleet.get_link(0, 2).blocked_formats = wire::kAllFormats;
+  for (int count = 0; count < 600; ++count) {
+    fleet.send_frame(sender, bulk_frame);
+  }
+  send_stream(500ms, 1);
+  link.blocked_formats = wire::kAllFormats;
+  send_stream(500ms, 1);
+  link.blocked_formats = 0;
+  send_stream(500ms, 1);
+  expect_all_delivered();
+}
+
 TEST_F(ResendTest, BulkStreamToADeadHostDisplacesNoCopyOfAnotherPair) {
   const Buffer bulk_frame = sender.make_frame(fleet.add_vm(2).mac, 1100);
   fleet.send_frame(sender, bulk_frame);

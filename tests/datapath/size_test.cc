@@ -1,9 +1,15 @@
 #include <random>
 
 #include "tests/datapath/pair_test.h"
+#include "wire/sequence_number.h"
 
 namespace overlay::testing {
 namespace {
+
+/// As a filter, it makes a loss final once a later frame has passed.
+bool is_first_transmission(const Datagram& datagram) {
+  return (wire::load_sequence_field(datagram.payload.data()) & wire::kRetransmissionFlag) == 0;
+}
 
 class Size : public PairTest<STAGE_SWITCHED> {
  protected:
@@ -75,6 +81,7 @@ TEST_F(Size, AFrameLostToABriefMtuDropIsSentAgain) {
 }
 
 TEST_F(Size, AnOvertakenFrameLostToABriefMtuDropGetsASuspectedEvent) {
+  forward_link.filter = is_first_transmission;
   send_frame(1450);
   fleet.advance(10ms);
   forward_link.mtu = 1500;
@@ -97,7 +104,8 @@ class SizeAmidLoss : public Size {
     fleet.advance(10ms);
     forward_link.mtu = 1500;
     forward_link.filter = [this](const Datagram& datagram) {
-      return !datagram.is_tenant_frame() || ++passed_count_ % 7 != 0;
+      return !datagram.is_tenant_frame() ||
+             (is_first_transmission(datagram) && ++passed_count_ % 7 != 0);
     };
     for (size_t index = 0; index < frame_count; ++index) {
       send_frame(index % 3 == 0 ? 1450 : 1250 + index % 100);
@@ -158,6 +166,7 @@ TEST_F(SizeAmidLoss, ADeliveredFrameGetsNoSignal) {
 }
 
 TEST_F(Size, ABriefMtuDropJustAfterTheReceiverRestartedIsReported) {
+  forward_link.filter = is_first_transmission;
   send_frame(1450);
   fleet.advance(10ms);
   fleet.restart_host(1);
@@ -281,7 +290,7 @@ TEST_F(Size, ALaneDoesNotTryOutdatedMeasurementsOneByOne) {
   send_frame(1450);
   fleet.advance(12 * (forward_link.delays[kGeneve] + return_link.delays[kGeneve]));
   EXPECT_THAT(get_signals(), SizeIs(2));
-  EXPECT_THAT(find_tenant_frames(kGeneve), SizeIs(3));
+  EXPECT_EQ(std::ranges::count_if(find_tenant_frames(kGeneve), is_first_transmission), 3);
   EXPECT_EQ(fleet.get_counter(0, datapath::kLaneReroutes), 1);
 }
 

@@ -8,6 +8,8 @@ from running_lab import format_fleet, format_vm, start_lab, wait_until
 TAGS = [0x0A0B0C0D, 7]
 TAG_DATA = "".join(f"{tag:08x}" for tag in TAGS)
 FULL_TAG_DATA = "".join(f"{tag:08x}" for tag in range(15))
+# The bits of the flags that belong to the sequence number.
+SEQUENCE_MASK = 0x3F
 PING_COUNT = 20
 SCENARIO = (format_fleet(3) + 'rules = [{ source_tag = 666, allow = false }]\n'
             '[[hosts]]\nselect = "h2"\npresent = false\n'
@@ -36,13 +38,14 @@ def test_tshark_dissects_tenant_and_control_packets_of_both_formats(tmp_path):
             assert send_pings(lab, "a", "192.168.7.2", "-W10") == PING_COUNT
         lab.stop()
     path = lab.capture_path
-    assert dissect_capture(path, "vxlan.vni == 7 && icmp", "vxlan.flags", "vxlan.vni") == [
-        "0x0800\t7"] * 2 * PING_COUNT
+    assert [int(flags, 16) & ~SEQUENCE_MASK
+            for flags in dissect_capture(path, "vxlan.vni == 7 && icmp", "vxlan.flags")] == [
+        0x0800] * 2 * PING_COUNT
     assert dissect_capture(
-        path, "geneve.vni == 7 && icmp", "geneve.version", "geneve.flags", "geneve.proto_type",
-        "geneve.option.class", "geneve.option.type", "geneve.option.unknown.data") == [
-        f"0\t0x00\t0x6558\t0xff01\t0x01\t{data}"
-        for data in (TAG_DATA, FULL_TAG_DATA)] * PING_COUNT
+        path, f"geneve.vni == 7 && icmp && geneve.flags <= {SEQUENCE_MASK}", "geneve.version",
+        "geneve.proto_type", "geneve.option.class", "geneve.option.type",
+        "geneve.option.unknown.data") == [
+        f"0\t0x6558\t0xff01\t0x01\t{data}" for data in (TAG_DATA, FULL_TAG_DATA)] * PING_COUNT
     assert dissect_capture(path, "vxlan.vni == 16777215", "frame.number")
     assert dissect_capture(path, "geneve.vni == 16777215", "frame.number")
     assert dissect_capture(path, "geneve.flags.oam == 1", "frame.number") == []

@@ -42,7 +42,7 @@ add_simulation_test(pause_beside_slow_peer --seed 7137978)
 add_simulation_test(epochs --count 300 --faults worker-change,mtu)
 add_simulation_test(determinism --count 40 --check-determinism)
 # An expected failure: journal/bugs/k27-brief-outage-loss.md.
-add_simulation_test(open_outage_loss --require-resend --expect "P6 lost" --count 1000)
+add_simulation_test(open_outage_loss --require-resend --expect "P6 lost" --count 5000)
 # An expected failure: journal/bugs/adoption-behind-filter-holds-frames.md.
 add_simulation_test(open_adoption_delay --seed 25 --faults filter --expect "P7 uncontained delay"
   --count 5000)

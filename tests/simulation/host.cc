@@ -1,5 +1,6 @@
 #include "tests/simulation/host.h"
 
+#include "datapath/crash_log.h"
 #include "protocol/paths.pb.h"
 #include "protocol/safeguard.h"
 #include "protocol/stage.h"
@@ -121,6 +122,7 @@ void Host::start_if_ready() {
     } else {
       worker->get_engine().restore_assignment(*assignment);
     }
+    worker->get_engine().replay_crash_log();
     worker->wake();
   }
   world_.record_connectivity();
@@ -195,6 +197,13 @@ void Host::lose_power() {
   recorded_open_formats_.reset();
   state_copy_.reset();
   runtime_record_ = std::make_shared<protocol::RuntimeRecord>();
+  crash_logs_.clear();
+}
+
+std::shared_ptr<datapath::CrashLog> Host::get_crash_log(uint32_t worker) {
+  std::shared_ptr<datapath::CrashLog>& log = crash_logs_[worker];
+  log = log ? log : std::make_shared<datapath::CrashLog>();
+  return log;
 }
 
 void Host::change_worker_count() {

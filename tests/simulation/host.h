@@ -59,6 +59,7 @@ class Host {
   void on_move_progress();
   void wake_worker(uint32_t index);
   const auto& get_runtime_record() const { return runtime_record_; }
+  std::shared_ptr<datapath::CrashLog> get_crash_log(uint32_t worker);
 
   // The checkers.
 
@@ -116,6 +117,8 @@ class Host {
   std::optional<daemon::HostState> state_;
   std::map<int, GuestPort> ports_;
   std::shared_ptr<datapath::SharedState> shared_state_;
+  /// By worker.
+  std::map<uint32_t, std::shared_ptr<datapath::CrashLog>> crash_logs_;
   /// Empty until the host is live.
   std::vector<std::shared_ptr<Worker>> workers_;
   std::shared_ptr<StartCheckDriver> start_check_;

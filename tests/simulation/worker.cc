@@ -18,6 +18,7 @@ datapath::EngineConfig make_engine_config(World& world, int host, uint32_t worke
                                    .shared_state = world.hosts[host]->get_shared_state(),
                                    .runtime_record = world.hosts[host]->get_runtime_record(),
                                    .shares_kernel_port = world.shares_kernel_port};
+  config.crash_log = world.hosts[host]->get_crash_log(worker);
   for (wire::Format format : wire::kFormats) {
     config.codecs[format] = wire::has_format(build_formats, format) ? kAllCodecs[format] : nullptr;
   }

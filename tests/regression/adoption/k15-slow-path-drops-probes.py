@@ -3,11 +3,13 @@
 
 Packets from h1 to h2 with an odd source port take a path of 60 ms, which drops TCP. A guest on h1
 sends 32 UDP flows while h1 is adopted. With --control, the slow path carries TCP too.
+--delay-ms=N replaces its delay.
 """
 
 import os
 import socket
 import struct
+import sys
 import threading
 import time
 
@@ -15,7 +17,8 @@ from adoption_fleet import SetupError, parse_mac, run_scenario, wait_for_deliver
 from delay_line import DelayLine, get_protocol, get_source_port
 
 FLOW_COUNT = 32
-SLOW_PATH_DELAY_S = 0.06
+SLOW_PATH_DELAY_S = next((int(argument.split("=")[1]) / 1000 for argument in sys.argv
+                          if argument.startswith("--delay-ms=")), 0.06)
 
 
 def build_frame(sender, receiver, flow_index, number):

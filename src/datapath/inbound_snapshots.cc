@@ -1,0 +1,107 @@
+#include "datapath/inbound_snapshots.h"
+
+#include "datapath/crash_log.h"
+#include "datapath/tables.h"
+
+namespace overlay::datapath {
+namespace {
+
+using protocol::InboundSnapshot;
+using protocol::PathId;
+using protocol::RecordKind;
+
+/// The entry's value is the worker count, which decides the worker that receives a path.
+protocol::RecordKey get_record_key(const Context& context) {
+  return {RecordKind::kInboundSnapshots, context.config.worker_index};
+}
+
+bool are_snapshots_valid(const Context& context) {
+  return protocol::decode_number(context.config.runtime_record->find_entry(
+             get_record_key(context))) == context.config.worker_count;
+}
+
+std::span<InboundSnapshot> get_snapshots(CrashLog& log) {
+  return std::span(log.snapshots).first(std::min(log.snapshot_count, log.snapshots.size()));
+}
+
+void restore_snapshot(Context& context, const InboundSnapshot& snapshot,
+                      protocol::InboundWorker& worker) {
+  // The kernel may have delivered old-format frames since. Their paths begin anew, with a new seed.
+  const bool is_complete = !context.config.shares_kernel_port;
+  if (is_complete) {
+    worker.paths.set_digest_seed(snapshot.digest_seed);
+  }
+  worker.answered_incarnation = snapshot.answered_incarnation;
+  protocol::visit_paths(
+      is_complete ? protocol::kAllPaths : protocol::get_format_paths(wire::kNewFormat),
+      [&](PathId path) {
+        if (is_complete || snapshot.last_frames[path].fingerprint > wire::kNoFrameFingerprint) {
+          worker.paths.set_last_frame(path, snapshot.last_frames[path]);
+          worker.next_numbers[path] =
+              std::clamp<uint16_t>(snapshot.next_numbers[path], 1, wire::kMaxSequenceNumber);
+        }
+      });
+}
+
+}  // namespace
+
+void write_snapshot(Context& context, wire::Ipv4Address peer, uint8_t worker_index,
+                    protocol::InboundWorker& worker) {
+  CrashLog* log = context.config.crash_log.get();
+  protocol::RuntimeRecord& record = *context.config.runtime_record;
+  worker.snapshot = nullptr;
+  if (log == nullptr) {
+    record.erase_entry(get_record_key(context));
+    return;
+  }
+  if (!are_snapshots_valid(context)) {
+    log->snapshot_count = 0;
+    record.put_entry(get_record_key(context), protocol::encode_number(context.config.worker_count));
+  }
+  const std::span<InboundSnapshot> snapshots = get_snapshots(*log);
+  const size_t index =
+      std::ranges::find_if(snapshots,
+                           [&](const InboundSnapshot& other) {
+                             return other.peer == peer && other.worker == worker_index;
+                           }) -
+      snapshots.begin();
+  if (index == log->snapshots.size()) {
+    return;
+  }
+  InboundSnapshot& snapshot = log->snapshots[index];
+  // A process that is killed here leaves an entry for no peer.
+  snapshot.peer = 0;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  snapshot.worker = worker_index;
+  snapshot.digest_seed = worker.paths.get_digest_seed();
+  snapshot.answered_incarnation = worker.answered_incarnation;
+  snapshot.next_numbers = worker.next_numbers;
+  protocol::visit_paths(protocol::kAllPaths, [&](PathId path) {
+    snapshot.last_frames[path] = worker.paths.get_last_frame(path);
+  });
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  snapshot.peer = peer;
+  log->snapshot_count = std::max(snapshots.size(), index + 1);
+  worker.snapshot = &snapshot;
+}
+
+void restore_snapshots(Context& context, Tables& tables) {
+  CrashLog* log = context.config.crash_log.get();
+  protocol::RuntimeRecord& record = *context.config.runtime_record;
+  for (uint64_t index = context.config.worker_count; index < wire::kMaxWorkerCount; ++index) {
+    record.erase_entry({RecordKind::kInboundSnapshots, index});
+  }
+  if (log == nullptr || context.is_unmanaged || !are_snapshots_valid(context)) {
+    record.erase_entry(get_record_key(context));
+    return;
+  }
+  for (const InboundSnapshot& snapshot : get_snapshots(*log)) {
+    Peer* peer = tables.find_peer(snapshot.peer);
+    if (peer != nullptr && snapshot.worker < wire::kMaxWorkerCount) {
+      restore_snapshot(context, snapshot,
+                       peer->get_inbound().get_worker(snapshot.worker, context.now));
+    }
+  }
+}
+
+}  // namespace overlay::datapath

@@ -1,0 +1,397 @@
+#include "datapath/reorder_buffer.h"
+
+namespace overlay::datapath {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::Duration;
+using protocol::Time;
+
+/// A number that is further ahead counts as an earlier one.
+constexpr uint16_t kWindowSize = wire::kMaxSequenceNumber / 2;
+constexpr size_t kMaxHeldBytes = size_t{8} << 20;
+/// The wait counts toward protocol::kMaxPacketLifetime.
+constexpr Duration kGapTimeout = 500ms;
+/// One request costs its receiver about a millisecond, and fits protocol::kMinPathMtu.
+constexpr int kMaxRequestedFrameCount = 128;
+/// Retransmissions must not sustain the congestion that has caused a loss.
+constexpr double kRetransmissionRate = 16384;
+constexpr double kRetransmissionBurstSize = 32768;
+/// For this long after a sign of overload, gaps are skipped at once.
+constexpr Duration kOverloadDuration = 200ms;
+constexpr size_t kMaxRetransmittedFrameCount = 131072;
+
+InboundPacket to_inbound_packet(const state::HeldPacket& held) {
+  return {
+      .payload = {reinterpret_cast<const uint8_t*>(held.payload().data()), held.payload().size()},
+      .source = held.source(),
+      .source_port = static_cast<uint16_t>(held.source_port()),
+      .format = protocol::read_format(held.format()),
+      .ecn = static_cast<uint8_t>(held.ecn())};
+}
+
+const auto& find_oldest_packet(const std::multimap<uint32_t, state::HeldPacket>& packets) {
+  return *std::ranges::min_element(packets, {},
+                                   [](const auto& entry) { return entry.second.serial_number(); });
+}
+
+}  // namespace
+
+ReorderBuffer::ReorderBuffer(Context& context, Transmitter& transmitter, Uplink& uplink,
+                             Tables& tables, PacketHandler handle_packets)
+    : context_(context),
+      transmitter_(transmitter),
+      uplink_(uplink),
+      tables_(tables),
+      handle_packets_(std::move(handle_packets)),
+      overflow_count_(uplink.get_overflow_count()) {
+  budget_.set_rate(kRetransmissionRate, kRetransmissionBurstSize);
+}
+
+bool ReorderBuffer::admit_unexpected_frame(Peer& peer, const InboundPacket& packet,
+                                           wire::Bytes frame, uint16_t field) {
+  const PathKey key = get_key(packet);
+  const uint16_t number = field & wire::kMaxSequenceNumber;
+  state::HeldPacket held;
+  held.set_number(number);
+  held.set_hash(wire::identify_frame(frame).hash);
+  held.set_is_retransmission(field != number);
+  const FrameKey frame_key = {key, number, held.hash()};
+  if (!held.is_retransmission()) {
+    if (const auto entry = retransmitted_frames_.extract(frame_key);
+        entry && context_.now - entry.mapped() < kMaxHoldTime) {
+      ++context_.counters[kDuplicates];
+      return false;
+    }
+    return admit_packet(peer, packet, std::move(held));
+  }
+  const auto gap = gaps_.find(key);
+  const uint16_t distance = wire::get_sequence_distance(get_next_number(peer, key), number);
+  if (gap != gaps_.end() && !gap->second.packets.empty() && number != wire::kNoSequenceNumber) {
+    const auto& packets = gap->second.packets;
+    const uint32_t index = 2 * (gap->second.next_position + distance) + 1;
+    if (index < packets.rbegin()->first && !packets.contains(index) && may_hold(peer, key)) {
+      retransmitted_frames_[frame_key] = context_.now;
+      return admit_packet(peer, packet, std::move(held));
+    }
+  }
+  ++context_.counters[kDuplicates];
+  return false;
+}
+
+bool ReorderBuffer::admit_marker(Peer& peer, const InboundPacket& packet,
+                                 const wire::ControlMessage& marker) {
+  const uint64_t incarnation = get_worker(peer, get_key(packet)).answered_incarnation;
+  // Before a process has had a lease reply, its numbers may still begin anew.
+  state::HeldPacket held;
+  held.set_is_marker(true);
+  held.set_number(marker.incarnation == incarnation
+                      ? protocol::parse_payload<paths::Marker>(marker).next_number() &
+                            wire::kMaxSequenceNumber
+                      : wire::kNoSequenceNumber);
+  return is_releasing_ || admit_packet(peer, packet, std::move(held));
+}
+
+bool ReorderBuffer::may_hold(Peer& peer, const PathKey& key) {
+  const Time now = context_.now;
+  const protocol::InboundWorker& worker = get_worker(peer, key);
+  if (worker.answered_incarnation == 0 ||
+      protocol::has_path(worker.paths.get_fenced_paths(), get_path(key)) ||
+      now - std::max(overflowed_at_, worker.overloaded_at) < kOverloadDuration) {
+    return false;
+  }
+  if (now - pruned_at_ > protocol::kMaxPacketLifetime) {
+    pruned_at_ = now;
+    absl::erase_if(retransmitted_frames_,
+                   [&](const auto& entry) { return now - entry.second > kMaxHoldTime; });
+  }
+  const uint64_t overflow_count =
+      gaps_.contains(key) ? overflow_count_ : uplink_.get_overflow_count();
+  if (std::exchange(overflow_count_, overflow_count) != overflow_count ||
+      held_bytes_ > kMaxHeldBytes || retransmitted_frames_.size() > kMaxRetransmittedFrameCount) {
+    overflowed_at_ = now;
+    return false;
+  }
+  return true;
+}
+
+bool ReorderBuffer::admit_packet(Peer& peer, const InboundPacket& packet, state::HeldPacket held) {
+  const PathKey key = get_key(packet);
+  const uint16_t number = held.number();
+  const bool is_marker = held.is_marker();
+  uint16_t& next_number = get_next_number(peer, key);
+  const uint16_t distance = wire::get_sequence_distance(next_number, number);
+  const bool is_numbered = number != wire::kNoSequenceNumber;
+  // A marker that later frames have overtaken says nothing about the next one.
+  const bool is_late_marker = is_marker && is_numbered && distance > kWindowSize;
+  auto entry = gaps_.find(key);
+  const bool is_in_order =
+      is_late_marker || (is_numbered && distance <= kWindowSize &&
+                         ((distance == 0 && entry == gaps_.end()) || may_hold(peer, key)));
+  if (entry == gaps_.end() && is_in_order && !is_late_marker && distance != 0) {
+    entry = gaps_.emplace(key, Gap{.opened_at = context_.now}).first;
+    // No two gaps of a path may have the same time.
+    context_.update_time();
+  }
+  const uint16_t following_number = wire::advance_sequence_number(number, is_marker ? 0 : 1);
+  if (entry == gaps_.end()) {
+    next_number = is_numbered && !is_late_marker ? following_number : next_number;
+    return true;
+  }
+
+  Gap& gap = entry->second;
+  held.set_payload(packet.payload.data(), packet.payload.size());
+  held.set_source(packet.source);
+  held.set_source_port(packet.source_port);
+  held.set_format(packet.format);
+  held.set_ecn(packet.ecn);
+  held.set_serial_number(held_count_++);
+  held.set_held_at(protocol::write_time(context_.now));
+  deadline_ = context_.now;
+  if (!is_in_order) {
+    abandon_gap(gap, next_number);
+    next_number = is_numbered ? following_number : next_number;
+    released_packets_.push_back(std::move(held));
+    return false;
+  }
+  uint32_t index = 2 * (gap.next_position + (is_late_marker ? 0 : distance)) + (is_marker ? 0 : 1);
+  if (is_marker && !gap.packets.empty()) {
+    // A restarted sender's numbers are unrelated, and its marker must not overtake.
+    index = std::max(index, (gap.packets.rbegin()->first + 1) & ~1U);
+  }
+  held_bytes_ += packet.payload.size();
+  gap.packets.emplace(index, std::move(held));
+  // Without a gap before it, a packet follows only released ones.
+  if (gap.is_confirmed || gap.packets.size() == 1) {
+    advance_gap(gap, next_number);
+  }
+  return false;
+}
+
+void ReorderBuffer::advance_gap(Gap& gap, uint16_t& next_number) {
+  uint32_t position = std::max(gap.next_position, gap.skipped_until);
+  while (!gap.packets.empty() && gap.packets.begin()->first / 2 <= position) {
+    auto node = gap.packets.extract(gap.packets.begin());
+    position = std::max(position, (node.key() + 1) / 2);
+    held_bytes_ -= node.mapped().payload().size();
+    released_packets_.push_back(std::move(node.mapped()));
+  }
+  next_number = wire::advance_sequence_number(next_number, position - gap.next_position);
+  gap.next_position = position;
+  gap.is_confirmed &= !gap.packets.empty();
+}
+
+void ReorderBuffer::abandon_gap(Gap& gap, uint16_t& next_number) {
+  if (gap.packets.empty()) {
+    return;
+  }
+  const bool is_confirmed = gap.is_confirmed;
+  const auto first_index = std::ssize(released_packets_);
+  gap.skipped_until = gap.packets.rbegin()->first / 2;
+  advance_gap(gap, next_number);
+  if (is_confirmed) {
+    return;
+  }
+  const auto is_discarded = [&](const state::HeldPacket& held) {
+    if (held.is_retransmission()) {
+      retransmitted_frames_.erase({get_key(to_inbound_packet(held)), held.number(), held.hash()});
+    }
+    return held.is_retransmission();
+  };
+  released_packets_.erase(std::remove_if(released_packets_.begin() + first_index,
+                                         released_packets_.end(), is_discarded),
+                          released_packets_.end());
+  std::ranges::sort(released_packets_.begin() + first_index, released_packets_.end(), {},
+                    &state::HeldPacket::serial_number);
+}
+
+void ReorderBuffer::on_lease_request(Peer& peer, const wire::ControlMessage& request) {
+  if (peer.get_inbound().get_worker(request.worker, context_.now).answered_incarnation ==
+      request.incarnation) {
+    return;
+  }
+  // A new process has no copies of its predecessor's frames, and begins with the first number.
+  abandon_gaps(peer.get_address());
+  protocol::InboundWorker& worker = peer.get_inbound().get_worker(request.worker, context_.now);
+  if (std::exchange(worker.answered_incarnation, request.incarnation) != 0) {
+    worker.next_numbers = protocol::kFirstSequenceNumbers;
+  }
+  write_snapshot(context_, peer.get_address(), request.worker, worker);
+}
+
+void ReorderBuffer::abandon_gaps(std::optional<wire::Ipv4Address> source) {
+  for (auto& [key, gap] : gaps_) {
+    Peer* peer = tables_.find_peer(std::get<0>(key));
+    if (peer != nullptr && source.value_or(peer->get_address()) == peer->get_address()) {
+      abandon_gap(gap, get_next_number(*peer, key));
+    }
+  }
+  release_packets();
+}
+
+void ReorderBuffer::release_packets() {
+  const std::vector<state::HeldPacket> released = std::exchange(released_packets_, {});
+  std::vector<InboundPacket> packets;
+  std::ranges::transform(released, std::back_inserter(packets), to_inbound_packet);
+  is_releasing_ = true;
+  for (size_t index = 0; index < packets.size(); index += kBatchSize) {
+    handle_packets_(
+        std::span(packets).subspan(index, std::min(kBatchSize, packets.size() - index)));
+  }
+  is_releasing_ = false;
+  std::erase_if(gaps_, [](const auto& entry) { return entry.second.packets.empty(); });
+}
+
+void ReorderBuffer::run_timers() {
+  const Time now = context_.now;
+  if (now < deadline_) {
+    return;
+  }
+  for (auto& [key, gap] : gaps_) {
+    Peer* peer = tables_.find_peer(std::get<0>(key));
+    uint16_t unused_number = 1;
+    if (peer == nullptr) {
+      abandon_gap(gap, unused_number);
+    } else if (now >= gap.request_at && !gap.packets.empty() &&
+               now >= protocol::read_time(find_oldest_packet(gap.packets).second.held_at()) +
+                          kGapTimeout) {
+      abandon_gap(gap, get_next_number(*peer, key));
+    }
+  }
+  // A request has the digest of the frames before the gap, so they are delivered first.
+  release_packets();
+  deadline_ = protocol::kNever;
+  for (auto& [key, gap] : gaps_) {
+    if (now >= gap.request_at) {
+      send_request(*tables_.find_peer(std::get<0>(key)), key, gap);
+    }
+    deadline_ = std::min(deadline_, gap.request_at);
+  }
+}
+
+void ReorderBuffer::send_request(Peer& peer, const PathKey& key, Gap& gap) {
+  const protocol::InboundWorker& worker = get_worker(peer, key);
+  paths::Retransmission request;
+  request.set_path(get_path(key));
+  request.set_digest(worker.paths.get_last_frame(get_path(key)).digest);
+  request.set_first_number(get_next_number(peer, key));
+  request.set_gap_id(protocol::write_time(gap.opened_at));
+  uint32_t position = gap.next_position;
+  for (; position < gap.packets.rbegin()->first / 2 &&
+         request.offsets_size() < kMaxRequestedFrameCount;
+       ++position) {
+    if (!gap.packets.contains(2 * position + 1)) {
+      request.add_offsets(position - gap.next_position);
+    }
+  }
+  request.set_end_position(position);
+  const auto& [index, first] = find_oldest_packet(gap.packets);
+  if (!gap.is_confirmed && !first.is_marker()) {
+    request.set_held_hash(first.hash());
+    request.set_held_offset(index / 2 - gap.next_position);
+  }
+  wire::ControlMessage message = {.type = protocol::kRetransmissionRequest,
+                                  .worker = get_worker_index(key)};
+  protocol::set_payload(message, request);
+  // The route of the peer's last request is tried first, then other ports in both formats.
+  const unsigned attempt = gap.request_count++;
+  const wire::FormatSet formats =
+      context_.policy.build_formats &
+      (attempt == 0 ? wire::to_set(protocol::get_format(worker.reply_path)) : wire::kAllFormats);
+  for (const wire::Format format : wire::kFormats) {
+    if (wire::has_format(formats, format)) {
+      transmitter_.add_control_message(
+          peer.get_address(), (worker.reply_path + attempt) % wire::kLaneCount, format, message);
+    }
+  }
+  gap.request_at = std::min(
+      context_.now + peer.get_session().get_round_trip().get_timeout(attempt / 4, context_.now),
+      protocol::read_time(first.held_at()) + kGapTimeout);
+}
+
+void ReorderBuffer::answer_request(Peer& peer, paths::Retransmission request) {
+  if (request.path() >= protocol::kPathCount || request.offsets_size() > kMaxRequestedFrameCount) {
+    return;
+  }
+  request.set_is_overloaded(context_.is_uplink_stalled ||
+                            !budget_.try_consume(request.offsets_size(), context_.now, {}));
+  request.set_is_refused(request.is_overloaded() || !peer.retransmit_frames(request));
+  request.clear_offsets();
+  wire::ControlMessage end = {.type = protocol::kRetransmissionEnd};
+  protocol::set_payload(end, request);
+  transmitter_.add_control_message(peer.get_address(), protocol::get_port_index(request.path()),
+                                   protocol::get_format(request.path()), std::move(end));
+}
+
+void ReorderBuffer::on_message(Peer& peer, const InboundPacket& packet,
+                               const wire::ControlMessage& message) {
+  auto payload = protocol::parse_payload<paths::Retransmission>(message);
+  if (message.type == protocol::kRetransmissionRequest) {
+    answer_request(peer, std::move(payload));
+    return;
+  }
+  const PathKey key = get_key(packet);
+  const auto entry = gaps_.find(key);
+  if (entry == gaps_.end() || protocol::write_time(entry->second.opened_at) != payload.gap_id() ||
+      payload.end_position() <= entry->second.skipped_until) {
+    return;
+  }
+  Gap& gap = entry->second;
+  if (payload.is_overloaded()) {
+    get_worker(peer, key).overloaded_at = context_.now;
+  }
+  if (!payload.is_refused()) {
+    gap.is_confirmed = true;
+    gap.skipped_until = payload.end_position();
+    advance_gap(gap, get_next_number(peer, key));
+  } else if (payload.end_position() > gap.next_position) {
+    abandon_gap(gap, get_next_number(peer, key));
+  }
+  gap.request_at = deadline_ = context_.now;
+  gap.request_count = 0;
+}
+
+void ReorderBuffer::save(state::Engine& saved) const {
+  for (const auto& [key, gap] : gaps_) {
+    for (const auto& [index, packet] : gap.packets) {
+      state::HeldPacket& saved_packet = *saved.add_reordered_packets() = packet;
+      saved_packet.set_index(index - 2 * gap.next_position);
+      saved_packet.set_is_gap_confirmed(gap.is_confirmed);
+    }
+  }
+  for (const auto& [frame_key, received_at] : retransmitted_frames_) {
+    if (context_.now - received_at < protocol::kFenceDuration) {
+      const auto& [key, number, hash] = frame_key;
+      state::RetransmittedFrame& frame = *saved.add_retransmitted_frames();
+      frame.set_source(std::get<0>(key));
+      frame.set_source_port(std::get<1>(key));
+      frame.set_format(std::get<2>(key));
+      frame.set_number(number);
+      frame.set_hash(hash);
+    }
+  }
+}
+
+void ReorderBuffer::restore(const state::Engine& saved) {
+  for (const state::HeldPacket& held : saved.reordered_packets()) {
+    protocol::check_state(wire::is_lane_port(held.source_port()), "reordered packet");
+    // A format that the build lacks is closed, so only its markers can be held.
+    if (!wire::has_format(context_.policy.build_formats, protocol::read_format(held.format()))) {
+      continue;
+    }
+    Gap& gap = gaps_.try_emplace(get_key(to_inbound_packet(held)), Gap{.opened_at = context_.now})
+                   .first->second;
+    gap.is_confirmed = held.is_gap_confirmed();
+    gap.packets.emplace(held.index(), held);
+    held_bytes_ += held.payload().size();
+    held_count_ = std::max(held_count_, held.serial_number() + 1);
+    deadline_ = context_.now;
+  }
+  for (const state::RetransmittedFrame& frame : saved.retransmitted_frames()) {
+    const PathKey key = {frame.source(), frame.source_port(),
+                         protocol::read_format(frame.format())};
+    retransmitted_frames_[{key, frame.number(), frame.hash()}] = context_.now;
+  }
+}
+
+}  // namespace overlay::datapath

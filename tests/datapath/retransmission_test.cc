@@ -1,0 +1,174 @@
+// Gaps in a path's sequence numbers.
+#include "tests/datapath/pair_test.h"
+#include "wire/sequence_number.h"
+
+namespace overlay::testing {
+namespace {
+
+/// The parameter is the stage, which selects the format.
+class RetransmissionTest : public PairTest<STAGE_EXPANDED>,
+                           public ::testing::WithParamInterface<schema::Stage> {
+ protected:
+  RetransmissionTest() {
+    fleet.get_host(1).shares_kernel_port = false;
+    restart_receiver();
+    fleet.set_stage(0, GetParam());
+    forward_link.delays = return_link.delays = {2ms, 2ms};
+    send_stream(300ms, 2ms);
+  }
+
+  void restart_receiver() {
+    fleet.restart_host(1);
+    fleet.set_stage(1, GetParam());
+    fleet.get_engine(1).replay_crash_log();
+  }
+
+  void set_partitioned(bool is_partitioned) {
+    forward_link.blocked_formats = return_link.blocked_formats =
+        is_partitioned ? wire::kAllFormats : 0;
+  }
+
+  void send_into_outage(Duration duration, Duration interval = 2ms, size_t packet_size = 100) {
+    set_partitioned(true);
+    send_stream(duration, interval, packet_size);
+    set_partitioned(false);
+  }
+
+  /// Returns while the receiver holds the second of two frames, because the first was lost.
+  void open_gap() {
+    const size_t earlier_count = sent_frames.size();
+    send_into_outage(1ms);
+    send_frame();
+    fleet.advance(3ms);
+    ASSERT_THAT(receiver.received_frames, SizeIs(earlier_count));
+  }
+};
+
+TEST_P(RetransmissionTest, BriefOutagesLoseNoFrame) {
+  for (const size_t packet_size : {100, 1000, 1400}) {
+    for (const Duration outage : {1ms, 10ms, 50ms, 100ms, 130ms}) {
+      send_into_outage(outage, 2ms, packet_size);
+      send_stream(300ms, 2ms, packet_size);
+    }
+  }
+  expect_all_delivered();
+  EXPECT_THAT(fleet.get_host(0).too_big_events, IsEmpty());
+}
+
+TEST_P(RetransmissionTest, GapOfSeveralRequestsIsFilledWhileTheNumbersWrap) {
+  for (int round = 0; round < 3; ++round) {
+    send_into_outage(30ms, 50us);
+    send_stream(200ms, 50us);
+  }
+  ASSERT_GT(sent_frames.size(), wire::kMaxSequenceNumber);
+  expect_all_delivered();
+}
+
+TEST_P(RetransmissionTest, EqualFramesArriveExactlyOnce) {
+  for (int index = 0; index < 300; ++index) {
+    set_partitioned(index % 100 < 10);
+    sent_frames.push_back(sender.make_frame(receiver.mac));
+    fleet.send_frame(sender, sent_frames.back());
+    fleet.advance(2ms);
+  }
+  expect_all_delivered();
+}
+
+TEST_P(RetransmissionTest, EndOfABriefDetourNeitherRepeatsNorReordersFrames) {
+  for (const Duration later_traffic : {0ms, 50ms}) {
+    forward_link.delays = {300ms, 300ms};
+    send_stream(20ms, 2ms);
+    forward_link.delays = {2ms, 2ms};
+    forward_link.last_arrivals = {};
+    send_stream(later_traffic, 2ms);
+    expect_all_delivered();
+  }
+  EXPECT_EQ(fleet.get_counter(1, Counter::kDuplicates), 20);
+}
+
+TEST_P(RetransmissionTest, ReceiversCrashInAnOutageLosesNoFrame) {
+  for (const Duration outage : {20ms, 1000ms}) {
+    // The acknowledgements of these frames are lost.
+    return_link.blocked_formats = wire::kAllFormats;
+    send_stream(20ms, 2ms);
+    send_into_outage(outage);
+    restart_receiver();
+    send_stream(300ms, 2ms);
+    expect_all_delivered();
+  }
+}
+
+TEST_P(RetransmissionTest, CrashLogThatTheRecordDoesNotConfirmRepeatsNoFrame) {
+  const auto outdated_log = std::make_shared<datapath::CrashLog>(*fleet.get_host(1).crash_log);
+  return_link.blocked_formats = wire::kAllFormats;
+  send_stream(20ms, 2ms);
+  fleet.advance(10ms);
+  fleet.get_host(1).crash_log = outdated_log;
+  fleet.get_host(1).runtime_record->erase_entry({protocol::RecordKind::kInboundSnapshots});
+  restart_receiver();
+  set_partitioned(false);
+  send_stream(300ms, 2ms);
+  expect_all_delivered();
+}
+
+TEST_P(RetransmissionTest, HandoverOfEitherHostKeepsAGap) {
+  for (const int host : {0, 1}) {
+    open_gap();
+    fleet.hand_over(host);
+    send_stream(100ms, 2ms);
+  }
+  expect_all_delivered();
+}
+
+TEST_P(RetransmissionTest, FramesBehindAGapArriveIfTheSenderStops) {
+  open_gap();
+  sent_frames.erase(sent_frames.end() - 2);
+  fleet.get_host(0).is_paused = true;
+  expect_all_delivered();
+}
+
+TEST_P(RetransmissionTest, FramesBehindAGapPrecedeThoseOfARestartedSender) {
+  open_gap();
+  sent_frames.erase(sent_frames.end() - 2);
+  fleet.restart_host(0);
+  fleet.set_stage(0, GetParam());
+  send_stream(50ms, 2ms);
+  EXPECT_GT(receiver.received_frames.size(), sent_frames.size() - 3);
+  expect_all_delivered();
+}
+
+TEST_P(RetransmissionTest, GapDelaysNothingWhileTheUplinkOverflows) {
+  ++fleet.get_host(1).overflow_count;
+  send_into_outage(1ms);
+  const Buffer frame = send_frame();
+  fleet.advance(3ms);
+  EXPECT_EQ(receiver.received_frames.back(), frame);
+}
+
+INSTANTIATE_TEST_SUITE_P(Formats, RetransmissionTest,
+                         ::testing::Values(STAGE_EXPANDED, STAGE_SWITCHED));
+
+using KernelReceiverTest = PairTest<STAGE_EXPANDED>;
+
+TEST_F(KernelReceiverTest, VxlanThatAKernelMayReceiveHasNoReservedBitSet) {
+  const auto count_numbered_frames = [&] {
+    fleet.advance(10ms);
+    fleet.sent_datagrams.clear();
+    send_stream(50ms, 10ms);
+    EXPECT_THAT(find_tenant_frames(kVxlan), SizeIs(5));
+    return std::ranges::count_if(find_tenant_frames(kVxlan), [](const Datagram& datagram) {
+      return wire::load_sequence_field(datagram.payload.data()) != wire::kNoSequenceNumber;
+    });
+  };
+  EXPECT_EQ(count_numbered_frames(), 0);
+  fleet.get_host(1).shares_kernel_port = false;
+  fleet.restart_host(1);
+  fleet.set_stage(1, STAGE_EXPANDED);
+  send_stream(1s, 10ms);
+  EXPECT_EQ(count_numbered_frames(), 5);
+  fleet.apply_tables(make_host_update(1, /*is_unmanaged=*/true));
+  EXPECT_EQ(count_numbered_frames(), 0);
+}
+
+}  // namespace
+}  // namespace overlay::testing
