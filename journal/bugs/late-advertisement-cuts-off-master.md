@@ -8,6 +8,6 @@ Status: fixed. Severity 2. Found by an independent tester of the kernel connecto
 
 **Fix:** `SharedAddressMonitor` compares the two every 50 ms, and removes such an entry, whatever has caused it. Letting the frames return through overlayd was rejected: they would bypass isolated ports and the filters between two guests.
 
-**Cost:** The neighbors lose their frames for up to 50 ms more. The bridge then floods them until the owner sends again. A host whose guests list a shared address has one more timer.
+**Cost:** The neighbors lose their frames for up to 50 ms more, and while another process holds the kernel's RTNL lock. With many namespaces being created and deleted, waits of 2.9 s were measured, and 7 of about 700 failovers took over 1 s. The bridge then floods them until the owner sends again. A host whose guests list a shared address has one more timer.
 
-**Test:** `tests/regression/adoption/late-advertisement-cuts-off-master.py`.
+**Test:** `tests/regression/adoption/late-advertisement-cuts-off-master.py` (Extended), and `late-advertisement-keeps-stale-entry.py` beside it.

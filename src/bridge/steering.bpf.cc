@@ -69,6 +69,8 @@ extern "C" {
 /// The unattached port that has last sent from the address of a VM without a port. The keys have
 /// slot 0.
 [[gnu::section(".maps")]] Map<BPF_MAP_TYPE_LRU_HASH, AddressKey, uint32_t, 4096, 0> early_map;
+/// skb->tc_index of the frame that a VXLAN device has last received on this CPU.
+[[gnu::section(".maps")]] Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, uint32_t, 1, 0> tc_index_map;
 /// The destinations that replace_destination() has replaced. A key's `mac` is the address's index.
 [[gnu::section(".maps")]] Map<BPF_MAP_TYPE_LRU_HASH, AddressKey, MacAddress, 32768, 0> replaced_map;
 }
@@ -620,11 +622,13 @@ bool is_bridged_to(const SteeringDevice& device, MacAddress source_mac) {
 }
 
 /// True if the bridge has learned the shared address `mac` on the port of a guest whose frames for
-/// the guest of `relay` pass through overlayd. Those must not move it to the VXLAN device.
+/// the guest of `relay` pass through overlayd. Those must not move it to the VXLAN device, nor
+/// must the older frames that follow that guest itself after a move. overlayd of release 0.3.0
+/// needs the latter, because it writes no owner change frame.
 bool is_diverted_shared_source(const SteeringDevice& relay, MacAddress mac) {
   const uint32_t* learned = find_value(learned_map, {mac, relay.vni, 0});
   const uint32_t slot_index = learned != nullptr ? *learned : 0;
-  if (slot_index == 0 || slot_index == relay.slot ||
+  if (slot_index == 0 || (slot_index == relay.slot && !reads_dynamic_indexes()) ||
       find_value(address_map, {mac, relay.vni, slot_index}) == nullptr) {
     return false;
   }
@@ -648,14 +652,26 @@ bool is_local_gateway_source(uint32_t vni, MacAddress mac) {
 /// overlayd sends a too-big reply from the oversize frame's destination `mac`, which a local guest
 /// may share. Returns true if such a reply would teach the bridge that `mac` is remote.
 bool would_too_big_reply_move_address(const __sk_buff* skb, uint32_t vni, MacAddress mac) {
+  constexpr int kMaxInnerTagCount = 8;
+  constexpr uint32_t kVlanTagSize = 4;
+  // Linux has removed only the outer VLAN tag.
+  uint16_t protocol = skb->protocol;
+  uint32_t offset = kEthernetHeaderSize;
+  for (int count = 0;
+       count < kMaxInnerTagCount && (protocol == swap_big_endian(kEtherTypeVlan) ||
+                                     protocol == swap_big_endian(kEtherTypeServiceVlan));
+       ++count) {
+    offset += kVlanTagSize;
+    load_bytes(skb, offset - sizeof protocol, &protocol, sizeof protocol);
+  }
   alignas(8) uint8_t ip[kIpv6HeaderSize + kIcmpHeaderSize];
-  if (load_bytes(skb, kEthernetHeaderSize, ip, sizeof ip) != 0) {
+  if (load_bytes(skb, offset, ip, sizeof ip) != 0) {
     return false;
   }
-  const bool is_reply = skb->protocol == swap_big_endian(kEtherTypeIpv4)
+  const bool is_reply = protocol == swap_big_endian(kEtherTypeIpv4)
                             ? ip[9] == kProtocolIcmp && ip[kIpv4HeaderSize] == kIcmpUnreachable &&
                                   ip[kIpv4HeaderSize + 1] == kIcmpCodeFragmentationNeeded
-                            : skb->protocol == swap_big_endian(kEtherTypeIpv6) &&
+                            : protocol == swap_big_endian(kEtherTypeIpv6) &&
                                   ip[6] == kProtocolIcmpv6 &&
                                   ip[kIpv6HeaderSize] == kIcmpv6PacketTooBig;
   if (!is_reply) {
@@ -866,8 +882,20 @@ const SteeringDevice* find_origin(const __sk_buff* skb, const SteeringDevice& de
   return origin != nullptr && origin->vni == device.vni ? origin : nullptr;
 }
 
+/// A filter on a VXLAN device's ingress overwrites tc_index with its class. The frame then crosses
+/// the bridge on the same CPU.
+void restore_tc_index(__sk_buff* skb, State& state, const SteeringDevice* origin) {
+  if ((skb->tc_index & kDeliveryFlag) == 0 && origin != nullptr && origin->role == kRoleTunnel &&
+      state.owner == kOwnerDaemon) {
+    if (const uint32_t* tc_index = find_value(tc_index_map, 0)) {
+      skb->tc_index = *tc_index;
+    }
+  }
+}
+
 int send_to_guest(__sk_buff* skb, State& state, const SteeringDevice& device,
                   const SteeringDevice* origin) {
+  restore_tc_index(skb, state, origin);
   // The bridge may flood a frame from overlayd to guests that it is not for.
   const bool has_no_ingress = skb->ingress_ifindex == 0;
   if ((skb->tc_index & kDeliveryFlag) != 0 &&
@@ -990,6 +1018,11 @@ extern "C" [[gnu::section("tc")]] int overlay_ingress(__sk_buff* skb) {
       return receive_from_guest(skb, *state, *device);
     case kRoleRelay:
       return receive_from_relay(skb, *state, *device);
+    case kRoleTunnel:
+      if (uint32_t* tc_index = find_value(tc_index_map, 0)) {
+        *tc_index = skb->tc_index;
+      }
+      return kContinue;
     case kRoleBridge:
       return state->owner == kOwnerKernel ? kContinue : kDrop;
     case kRoleHoldQueue:

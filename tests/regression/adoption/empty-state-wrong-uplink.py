@@ -1,14 +1,17 @@
 #!/usr/bin/env python3
 """A host that was adopted with `--uplink` reboots with an empty state directory.
 
-Its address is on a device without traffic, as on a routed host. It must forward again, or name the
-problem in its error. With --control, the state directory is kept.
+Its address is on a device without traffic, as on a routed host. It must forward again. With
+--control, the state directory is kept.
 """
 
 import shutil
 import time
 
-from adoption_fleet import TapGuest, count_delivered, run_scenario, wait_for_delivery
+from adoption_fleet import (TapGuest, count_delivered, poll_until, run_scenario, wait_for_delivery,
+                            wait_until)
+
+ADOPTION_TIMEOUT_S = 20
 
 
 def move_address(host):
@@ -35,10 +38,14 @@ def check_reboot(fleet, is_control):
     host.create_network(100)
     host.start_daemon()
     local = TapGuest(host, 100, local.mac, local.port)
-    time.sleep(8)
+    # The kernel forwards until overlayd has attached the classifier.
+    wait_until((host.state_directory / "adoption.json").exists, "h1 has an adoption record")
+    time.sleep(5)
+    poll_until(lambda: count_delivered(remote, local) == count_delivered(local, remote) == 20,
+               ADOPTION_TIMEOUT_S)
     counts = [count_delivered(remote, local), count_delivered(local, remote)]
     error = host.get_status()["error"]
-    return counts != [20, 20] and not error, (
+    return counts != [20, 20], (
         f"{counts} of 20 frames arrived inbound and outbound; h1's error: {error!r}; "
         f"adoption.json: {(host.state_directory / 'adoption.json').read_text()}")
 
