@@ -1,10 +1,12 @@
 #include "daemon/device_keeper.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sched.h>
 #include <spawn.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/un.h>
 #include <sys/wait.h>
 
@@ -90,11 +92,18 @@ void start_keeper(int listener) {
   std::thread([pid] { ::waitpid(pid, nullptr, 0); }).detach();
 }
 
-bool has_socket_file() {
+/// The inode number of the file at the listener's path, or 0 if there is none.
+ino_t get_socket_inode() {
   sockaddr_un address = {};
   socklen_t size = sizeof(address);
   ::getsockname(STDIN_FILENO, reinterpret_cast<sockaddr*>(&address), &size);
-  return ::access(address.sun_path, F_OK) == 0 || errno != ENOENT;
+  struct stat status = {};
+  return ::stat(address.sun_path, &status) == 0 ? status.st_ino : 0;
+}
+
+bool has_writer(int pipe) {
+  pollfd entry = {.fd = pipe};
+  return ::poll(&entry, 1, 0) <= 0;
 }
 
 class DeviceKeeper {
@@ -131,8 +140,8 @@ class DeviceKeeper {
     set_timeouts(connection);
     Message request = receive_message(connection);
     if (request.state == kFetchRequest) {
-      for (const auto& [name, descriptor] : descriptors_) {
-        if (!send_message(connection, name, {&descriptor, 1})) {
+      for (const auto& [name, descriptors] : descriptors_) {
+        if (!send_message(connection, name, std::span(descriptors).first(1))) {
           return;
         }
       }
@@ -147,7 +156,7 @@ class DeviceKeeper {
     } else if (request.state.starts_with(kCheckpointPrefix)) {
       add_checkpoint(std::move(request));
     } else {
-      descriptors_[request.state] = std::move(request.descriptors[0]);
+      descriptors_[request.state] = std::move(request.descriptors);
     }
   }
 
@@ -169,21 +178,25 @@ class DeviceKeeper {
     timer_.start(kCheckInterval);
     link_watch_.update_isolation();
     std::erase_if(descriptors_, [](const auto& entry) {
-      return !io::tap::is_in_other_namespace(entry.second.get());
+      return !io::tap::is_in_other_namespace(entry.second[0].get());
     });
     std::erase_if(checkpoints_, [now = get_monotonic_time()](const Checkpoint& checkpoint) {
       return checkpoint.expiry <= now;
     });
+    const ino_t inode = get_socket_inode();
     // Without its runtime directory, the tables alone must not keep the network namespace alive.
     is_finished_ = !std::exchange(has_recent_request_, false) && descriptors_.empty() &&
-                   checkpoints_.empty() && !(link_watch_.may_have_rules() && has_socket_file());
+                   checkpoints_.empty() && !(link_watch_.may_have_rules() && inode != 0);
+    // Nobody can fetch the descriptors any more. overlayd stores them again once they are closed.
+    is_finished_ |= inode != 0 && inode != socket_inode_;
   }
 
   EventLoop loop_;
   LinkWatch link_watch_{loop_, io::tap::PersistentIsolation(/*has_owned_copy=*/true), [] {}, [] {}};
   EventLoop::Timer timer_{loop_, [this] { release_resources(); }};
   io::Poller::Watch watch_ = loop_.watch_descriptor(STDIN_FILENO, [this] { accept_request(); });
-  NamedDescriptors descriptors_;
+  const ino_t socket_inode_ = get_socket_inode();
+  std::map<std::string, std::vector<common::FileDescriptor>> descriptors_;
   std::list<Checkpoint> checkpoints_;
   bool has_recent_request_ = true;
   bool is_finished_ = false;
@@ -226,15 +239,23 @@ void DeviceKeeperClient::send_request(const Message& request, std::string_view c
 }
 
 void DeviceKeeperClient::store_descriptor(const std::string& name, int descriptor) {
-  if (can_enter_namespaces()) {
+  common::FileDescriptor& guard_pipe = guard_pipes_[name];
+  std::array<int, 2> ends = {};
+  // The next call repeats a failed attempt.
+  if ((guard_pipe && has_writer(guard_pipe.get())) || can_enter_namespaces() ||
+      ::pipe2(ends.data(), O_CLOEXEC) != 0) {
     return;
   }
+  guard_pipe.reset(ends[0]);
+  common::FileDescriptor writer(ends[1]);
   Message request = {name};
   request.descriptors.push_back(common::duplicate_descriptor(descriptor));
+  request.descriptors.push_back(std::move(writer));
   send_request(request, name + " will need CAP_SYS_ADMIN after a stop");
 }
 
-void DeviceKeeperClient::remove_descriptor(const std::string& name) const {
+void DeviceKeeperClient::remove_descriptor(const std::string& name) {
+  guard_pipes_.erase(name);
   if (const common::FileDescriptor connection = connect_to_keeper()) {
     send_message(connection.get(), name);
   }

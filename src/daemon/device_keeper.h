@@ -4,13 +4,12 @@
 //   again, and systemd's descriptor store is emptied when the service stops.
 // - nftables tables that close guests' bridges, and that `nft flush ruleset` leaves.
 // - The checkpoints of vhost-user sessions, until 2 to 3 s after a crash. A front end's next
-// request
-//   blocks for as long.
+//   request blocks for as long.
 //
 // It listens on RUNTIME_DIRECTORY/devices.sock. Under systemd that is overlay-devices.socket, and
 // otherwise overlayd starts it. Each connection has at most one request:
 //
-//   NAME with a descriptor            keep a TAP device
+//   NAME, descriptors                 keep a TAP device, and the write end of a pipe with it
 //   NAME                              close it
 //   "?"                               get all TAP devices
 //   "+" NAME "\n" STATE, descriptors  keep a checkpoint
@@ -33,9 +32,10 @@ class DeviceKeeperClient {
   explicit DeviceKeeperClient(const std::filesystem::path& runtime_directory)
       : socket_path_(runtime_directory / "devices.sock") {}
 
-  /// Does nothing in a process that may enter other network namespaces.
+  /// Does nothing if the keeper still has `name` from this object, or in a process that may enter
+  /// other network namespaces.
   void store_descriptor(const std::string& name, int descriptor);
-  void remove_descriptor(const std::string& name) const;
+  void remove_descriptor(const std::string& name);
   /// The keeper retains its copies.
   NamedDescriptors fetch_descriptors() const;
 
@@ -54,11 +54,14 @@ class DeviceKeeperClient {
   std::vector<io::ExportedDevice> fetch_messages(std::string_view request) const;
 
   std::filesystem::path socket_path_;
+  /// The read ends of the stored descriptors' pipes. One hangs up when the keeper loses its copy.
+  NamedDescriptors guard_pipes_;
   bool has_failed_ = false;
 };
 
 /// Serves the listening socket on standard input. It closes the descriptor of a device that is
-/// deleted or back in this network namespace, and returns once it has nothing to keep.
+/// deleted or back in this network namespace, and returns once it has nothing to keep or
+/// another socket has replaced its own.
 void run_device_keeper();
 
 }  // namespace overlay::daemon

@@ -185,12 +185,13 @@ void TapDevices::follow_device(const bridge::TapOwner& owner, const io::Port& po
   if (namespace_id < 0) {
     return forget_descriptor(get_descriptor_name(owner));
   }
-  if (const std::string name = get_descriptor_name(owner); stored_names_.insert(name).second) {
+  const std::string name = get_descriptor_name(owner);
+  if (stored_names_.insert(name).second) {
     // After a handover systemd has it already, and ignores the duplicate.
     const std::string message = "FDSTORE=1\nFDPOLL=0\nFDNAME=" + name;
     ::sd_pid_notify_with_fds(0, 0, message.c_str(), &descriptor, 1);
-    keeper_.store_descriptor(name, descriptor);
   }
+  keeper_.store_descriptor(name, descriptor);
 }
 
 void TapDevices::forget_device(const bridge::TapOwner& owner) {
