@@ -6,8 +6,11 @@
 namespace overlay::controller {
 namespace {
 
-/// By format. A host gives up 400 silent peers a second.
-constexpr std::array kEchoTimeouts = {std::chrono::seconds(5), std::chrono::seconds(25)};
+/// A host gives up 400 silent peers a second.
+constexpr Clock::duration kMaxEchoTimeout = std::chrono::seconds(25);
+/// In a rollback all hosts ask their peers at once, so the timeout grows with the fleet.
+constexpr Clock::duration kMinRollbackTimeout = std::chrono::seconds(5);
+constexpr Clock::duration kRollbackTimeoutPerHost = std::chrono::milliseconds(25);
 /// Enough to tell a rack from a host, and few enough to repeat on all lanes in one batch.
 constexpr size_t kMaxSuspectCount = 256;
 /// Hosts that ask their peers in the new format at one time. Each awaits up to 192 echoes.
@@ -36,7 +39,7 @@ PathCheck::Result PathCheck::run_round(const std::function<bool()>& is_cancelled
       errors_.clear();
     }
   }
-  echo_untested_hosts(kEchoTimeouts[format_], is_cancelled);
+  echo_untested_hosts(get_echo_timeout(), is_cancelled);
   if (!has_skipped_commands_) {
     echo_doubtful_pairs(is_cancelled);
   }
@@ -77,6 +80,12 @@ void PathCheck::read_hosts() {
   std::erase_if(doubtful_pairs_, [&](const auto& pair) {
     return !hosts_.contains(pair.first) || !hosts_.contains(pair.second);
   });
+}
+
+Clock::duration PathCheck::get_echo_timeout() const {
+  return format_ == wire::kNewFormat ? kMaxEchoTimeout
+                                     : std::clamp(kRollbackTimeoutPerHost * std::ssize(hosts_),
+                                                  kMinRollbackTimeout, kMaxEchoTimeout);
 }
 
 // Only the peers with which `name` forms a pair that the check covers.
@@ -139,7 +148,7 @@ bool PathCheck::can_echo(const Pair& pair) const {
 std::map<std::string, schema::RemoteResult> PathCheck::run_echo_commands(
     const std::map<std::string, schema::Command>& commands, Clock::duration timeout,
     const std::function<bool()>& is_cancelled) {
-  // In a rollback each host asks only a sample of its peers, and must not wait for other hosts.
+  // In a rollback a host must not wait for other hosts.
   const size_t batch_size = format_ == wire::kNewFormat ? kMaxEchoBatchSize : commands.size();
   std::map<std::string, schema::RemoteResult> results;
   for (auto command = commands.begin(); command != commands.end() && !has_skipped_commands_;) {
@@ -216,8 +225,7 @@ void PathCheck::echo_doubtful_pairs(const std::function<bool()>& is_cancelled) {
       command.add_peer_addresses(hosts_.at(pair.second).address);
     }
   }
-  for (const auto& [name, result] :
-       run_echo_commands(commands, kEchoTimeouts[format_], is_cancelled)) {
+  for (const auto& [name, result] : run_echo_commands(commands, get_echo_timeout(), is_cancelled)) {
     const auto& silent_peers = result.reachability().answering_formats();
     for (const uint32_t address : commands.at(name).reachability().peer_addresses()) {
       if (!silent_peers.contains(address) || !is_failure(silent_peers.at(address))) {

@@ -14,8 +14,7 @@ class Replica;
 ///
 /// The new format must pass on every pair. The old format is needed for a rollback, which must work
 /// during a failure, so there a pair fails only if the rollback is what would cut it off: it
-/// answers in the new format and not in the old one. A host with many idle peers then asks a
-/// sample of them, and no host waits for a slow one.
+/// answers in the new format and not in the old one. No host then waits for a slow one.
 class PathCheck {
  public:
   struct Result {
@@ -53,6 +52,7 @@ class PathCheck {
   };
 
   void read_hosts();
+  Clock::duration get_echo_timeout() const;
   std::vector<std::string> find_peers(const std::string& name) const;
   std::vector<api::Blocker> find_absent_hosts() const;
   std::vector<api::Blocker> find_fallbacks() const;

@@ -1,6 +1,7 @@
 #include "daemon/reachability_check.h"
 
 #include <bit>
+#include <set>
 
 namespace overlay::daemon {
 namespace {
@@ -16,8 +17,6 @@ constexpr std::array<uint8_t, 4> kPortBounds = {
     0, 1, datapath::kFirstSweepingEchoIndex, datapath::kFirstSweepingEchoIndex + wire::kLaneCount};
 /// It uses both formats, which tells a filtered port from a peer that is down.
 constexpr unsigned kCrossCheckAttempt = 1;
-/// Enough to find a filter at any host or rack.
-constexpr size_t kSampleSize = 32;
 
 /// True for exactly one order of two addresses, and for about half of a host's peers.
 bool is_asking_end(wire::Ipv4Address address, wire::Ipv4Address peer) {
@@ -42,21 +41,15 @@ std::set<wire::Ipv4Address> find_peers(const TableSet& tables, wire::Ipv4Address
 
 std::vector<wire::Ipv4Address> select_echo_peers(const schema::ReachabilityCommand& command,
                                                  const TableSet& tables,
-                                                 wire::Ipv4Address own_address,
-                                                 const std::set<wire::Ipv4Address>& active_peers) {
+                                                 wire::Ipv4Address own_address) {
   if (!command.peer_addresses().empty()) {
     return {command.peer_addresses().begin(), command.peer_addresses().end()};
   }
   const std::set<wire::Ipv4Address> all_peers = find_peers(tables, own_address);
-  // Each host starts elsewhere, so that no host is asked by all at once, and every host by some.
+  // Each host starts elsewhere, so that no host is asked by all at once.
   std::vector<wire::Ipv4Address> peers(all_peers.upper_bound(own_address), all_peers.end());
   peers.insert(peers.end(), all_peers.begin(), all_peers.upper_bound(own_address));
-  const size_t stride = std::max<size_t>(peers.size() / kSampleSize, 1);
-  size_t index = 0;
   std::erase_if(peers, [&](wire::Ipv4Address peer) {
-    if (command.is_urgent()) {
-      return index++ % stride != 0 && !active_peers.contains(peer);
-    }
     return command.is_shared() && !is_asking_end(own_address, peer);
   });
   return peers;

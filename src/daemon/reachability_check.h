@@ -1,8 +1,6 @@
 // Finds the peers with which a format does not pass, with one echo for each with which it does.
 #pragma once
 
-#include <set>
-
 #include "daemon/table_set.h"
 #include "datapath/echo_handler.h"
 #include "schema/host_api.pb.h"
@@ -11,8 +9,7 @@ namespace overlay::daemon {
 
 std::vector<wire::Ipv4Address> select_echo_peers(const schema::ReachabilityCommand& command,
                                                  const TableSet& tables,
-                                                 wire::Ipv4Address own_address,
-                                                 const std::set<wire::Ipv4Address>& active_peers);
+                                                 wire::Ipv4Address own_address);
 
 class ReachabilityCheck {
  public:

@@ -67,20 +67,17 @@ TEST(ReachabilityCheck, OneEndOfEachPairAsksInASharedCheck) {
   command.set_is_shared(true);
   std::set<std::pair<Ipv4Address, Ipv4Address>> pairs;
   for (Ipv4Address address = 1; address <= 100; ++address) {
-    for (const Ipv4Address peer : select_echo_peers(command, tables, address, {})) {
+    for (const Ipv4Address peer : select_echo_peers(command, tables, address)) {
       EXPECT_TRUE(peer > 100 || pairs.insert(std::minmax(address, peer)).second);
     }
   }
   EXPECT_EQ(pairs.size(), 100 * 99 / 2);
 }
 
-TEST(ReachabilityCheck, ARollbackAsksTheActivePeersAndASample) {
+TEST(ReachabilityCheck, ARollbackAsksEveryPeer) {
   schema::ReachabilityCommand command;
   command.set_is_urgent(true);
-  const std::vector<Ipv4Address> peers =
-      select_echo_peers(command, make_spanning_tables(), 5, {7, 8, 9});
-  EXPECT_THAT(peers, ::testing::IsSupersetOf({7, 8, 9}));
-  EXPECT_EQ(peers.size(), 36);
+  EXPECT_THAT(select_echo_peers(command, make_spanning_tables(), 5), ::testing::SizeIs(999));
 }
 
 TEST(ReachabilityCheck, OneOpenSourcePortIsEnough) {
