@@ -38,8 +38,7 @@ class DelayLine:
         name = f"delay-{source.name}"
         fcntl.ioctl(self._descriptor, TUNSETIFF,
                     struct.pack("16sH22x", name.encode(), IFF_TAP_NO_PI))
-        self._socket = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, 0)
-        self._socket.bind((f"to-{destination.name}", 0))
+        self.bind_destination(destination)
         for function in (self._read_packets, self._send_delayed_packets):
             threading.Thread(target=function, daemon=True).start()
         run_command(
@@ -48,6 +47,11 @@ class DelayLine:
             f"tc qdisc add dev to-{source.name} ingress; "
             f"tc filter add dev to-{source.name} ingress protocol ip u32 "
             f"match ip dst {destination.address} action mirred egress redirect dev {name}")
+
+    def bind_destination(self, destination):
+        """Call it again after `destination` has rebooted."""
+        self._socket = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, 0)
+        self._socket.bind((f"to-{destination.name}", 0))
 
     def _read_packets(self):
         while True:

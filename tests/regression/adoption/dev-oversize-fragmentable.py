@@ -1,0 +1,30 @@
+#!/usr/bin/env python3
+"""Oversize IPv4 without DF toward a VXLAN device with `dev` must arrive in fragments.
+
+With --control, the device has no `dev`.
+"""
+
+from adoption_fleet import LinuxGuest, run_scenario, wait_until
+
+
+def check_delivery(fleet, is_control):
+    guests = []
+    for index, host in enumerate(fleet.create_hosts(2), 1):
+        host.create_network(100, "" if is_control else "dev eth0")
+        guests.append(LinuxGuest(host, 100, f"52:54:00:00:00:0{index}", f"vnet{index}", index))
+    sender, receiver = guests
+    fleet.apply_guests(*guests)
+    fleet.adopt_hosts(*fleet.hosts)
+    for guest in guests:
+        # br_netfilter would fragment the packets itself.
+        guest.host.run_shell(f"ip link set {guest.port} mtu 9000; "
+                             "sysctl -qew net.bridge.bridge-nf-call-iptables=0")
+        guest.run_shell("ip link set eth0 mtu 9000")
+    wait_until(lambda: "bytes from" in sender.run_shell(f"ping -c1 -W1 {receiver.ipv4} || true"),
+               "the guests communicate")
+    output = sender.run_shell(f"ping -c3 -W3 -s8000 -Mdont {receiver.ipv4} || true")
+    reply_count = output.count("bytes from")
+    return reply_count < 3, f"{reply_count} of 3 packets of 8,028 bytes were answered"
+
+
+run_scenario(check_delivery)
