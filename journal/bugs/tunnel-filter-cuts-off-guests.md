@@ -6,9 +6,10 @@ Status: fixed. Severity 3. Found by an independent tester of the kernel connecto
 
 **Cause:** The filter's class overwrote `skb->tc_index`, which names the receivers of a frame from overlayd.
 
-**Fix:** The classifier also runs on a VXLAN device's ingress, before the filters, and saves the value for its CPU. The guests' ports restore it, so the filter keeps applying.
-By the code, this does not cover a class from `:8000`, or IPv6 fragments that connection tracking has reassembled behind such a filter.
+**Fix:** The classifier also runs on a VXLAN device's ingress, before the filters, and copies the value into `skb->priority`. The guests' ports restore both, so the filter keeps applying.
 
-**Cost:** One more run of the ingress program for each inbound frame.
+**Failed attempt:** A per-CPU copy, used if `tc_index` had lost its flag, delivered 0 of 20 frames with a class from `:8000`, and 0 of 2 IPv6 fragments under connection tracking.
 
-**Test:** `tests/regression/adoption/tunnel-filter-cuts-off-guests.py`.
+**Cost:** One more run of the ingress program for each inbound frame. A bridge's netfilter rules see that priority, and a host that also overwrites the priority still loses the frames.
+
+**Test:** `tests/regression/adoption/tunnel-filter-cuts-off-guests.py`, and `tunnel-filter-drops-fragments.py` beside it.

@@ -69,8 +69,6 @@ extern "C" {
 /// The unattached port that has last sent from the address of a VM without a port. The keys have
 /// slot 0.
 [[gnu::section(".maps")]] Map<BPF_MAP_TYPE_LRU_HASH, AddressKey, uint32_t, 4096, 0> early_map;
-/// skb->tc_index of the frame that a VXLAN device has last received on this CPU.
-[[gnu::section(".maps")]] Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, uint32_t, 1, 0> tc_index_map;
 /// The destinations that replace_destination() has replaced. A key's `mac` is the address's index.
 [[gnu::section(".maps")]] Map<BPF_MAP_TYPE_LRU_HASH, AddressKey, MacAddress, 32768, 0> replaced_map;
 }
@@ -103,6 +101,8 @@ constexpr uint32_t kReplacedDestinationFlag = 0x2000;
 constexpr uint32_t kMaskedFragmentFlags = kReceiverSetFlag | kReplacedDestinationFlag;
 /// Beside kDeliveryFlag, if the source address is XOR kSourceMask.
 constexpr uint32_t kMaskedSourceFlag = 0x4000;
+/// skb->priority of such a frame in its bridge, with its tc_index in bits 0-15.
+constexpr uint32_t kSavedIndexPriority = 0x4f570000;
 /// Keeps the address unicast.
 constexpr MacAddress kSourceMask = 0x024f564c0000;
 /// skb->tc_index of a frame from a guest, with its port's slot.
@@ -882,20 +882,23 @@ const SteeringDevice* find_origin(const __sk_buff* skb, const SteeringDevice& de
   return origin != nullptr && origin->vni == device.vni ? origin : nullptr;
 }
 
-/// A filter on a VXLAN device's ingress overwrites tc_index with its class. The frame then crosses
-/// the bridge on the same CPU.
-void restore_tc_index(__sk_buff* skb, State& state, const SteeringDevice* origin) {
-  if ((skb->tc_index & kDeliveryFlag) == 0 && origin != nullptr && origin->role == kRoleTunnel &&
-      state.owner == kOwnerDaemon) {
-    if (const uint32_t* tc_index = find_value(tc_index_map, 0)) {
-      skb->tc_index = *tc_index;
-    }
+/// A filter on a VXLAN device's ingress overwrites tc_index with its class, so a frame from
+/// overlayd crosses the bridge with a copy in its priority.
+void save_tc_index(__sk_buff* skb) {
+  if ((skb->tc_index & kDeliveryFlag) != 0) {
+    skb->priority = kSavedIndexPriority | skb->tc_index;
+  }
+}
+
+void restore_tc_index(__sk_buff* skb) {
+  if (skb->priority >> 16 == kSavedIndexPriority >> 16) {
+    skb->tc_index = skb->priority & 0xffff;
+    skb->priority = 0;
   }
 }
 
 int send_to_guest(__sk_buff* skb, State& state, const SteeringDevice& device,
                   const SteeringDevice* origin) {
-  restore_tc_index(skb, state, origin);
   // The bridge may flood a frame from overlayd to guests that it is not for.
   const bool has_no_ingress = skb->ingress_ifindex == 0;
   if ((skb->tc_index & kDeliveryFlag) != 0 &&
@@ -1019,9 +1022,7 @@ extern "C" [[gnu::section("tc")]] int overlay_ingress(__sk_buff* skb) {
     case kRoleRelay:
       return receive_from_relay(skb, *state, *device);
     case kRoleTunnel:
-      if (uint32_t* tc_index = find_value(tc_index_map, 0)) {
-        *tc_index = skb->tc_index;
-      }
+      save_tc_index(skb);
       return kContinue;
     case kRoleBridge:
       return state->owner == kOwnerKernel ? kContinue : kDrop;
@@ -1044,6 +1045,7 @@ extern "C" [[gnu::section("tc")]] int overlay_egress(__sk_buff* skb) {
   if (state == nullptr || device == nullptr) {
     return kContinue;
   }
+  restore_tc_index(skb);
   const SteeringDevice* origin = find_origin(skb, *device);
   if (device->role != kRoleSegmenter && is_from_unattached_port(skb, *state, origin)) {
     return hold_unattached_port_frame(skb, *state, device->vni);
