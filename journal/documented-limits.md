@@ -16,7 +16,7 @@ table is a file in [bugs/](bugs) and, with few exceptions, a script in `tests/re
 | 9 | The underlay must be IPv4, translate no ports and pass the lanes' source ports | A requirement. Hosts that cannot exchange packets are not connected, and `status` names the pair | |
 | 10 | An unmanaged host's flows are reordered when their source port changes, and suffer in a move | No fix exists for its own kernel's ports. Lanes toward it keep theirs. Moves are fixed, except for a late `sync` or a slower path | `kernel-changes-source-port`, `k8-unmanaged-receiver-move-reorder`, `k8-unmanaged-sender-move-loss`, [fences.md](fences.md#unmanaged-peers) |
 | 11 | An owner change keeps order only if path delays differ by under 4 ms | Fixed by a measurement | `known-k15-path-delay-spread`, `k15-slow-path-drops-probes` |
-| 12 | Order needs FIFO paths, one DSCP class, one run of the guest, and a fragment within 64 datagrams of the first | The last is open. The formats have no sequence number with which to undo the underlay's reordering, or that of its priority queues. A guest's next run continues no flow | `interleaved-fragments-reordered`, `long-route-change-repeats-frames` |
+| 12 | Order needs FIFO paths, one DSCP class, one run of the guest, and a fragment within 64 datagrams of the first | The last is open. Sequence numbers undo the underlay's reordering between current hosts. Priority queues exist to let one class overtake another. A guest's next run continues no flow | `interleaved-fragments-reordered`, `long-route-change-repeats-frames` |
 | 13 | A host without a valid state file waits, and an early change hides a restore | The second is fixed. Without tables a host cannot tell networks apart | `change-hides-restore`, `export-without-hosts-prints-backup` |
 | 14 | A restarted host accepts only its build's formats, and waits for a witness or a controller | The start gate covers the first. Without the wait it would have limit 2 | [daemon-witnesses.md](daemon-witnesses.md) |
 | 15 | Behind a VXLAN device with `dev`, oversize frames vanish | They get their signal. IPv4 without DF is not fragmented, which is open | `known-k10-dev-oversize`, `dev-oversize-multicast`, `dev-oversize-fragmentable` |
@@ -27,7 +27,7 @@ table is a file in [bugs/](bugs) and, with few exceptions, a script in `tests/re
 | 20 | With 15 tags, 1,500 bytes do not fit an underlay of 1,600 | Arithmetic. The frame gets its signal | |
 | 21 | An adoption loses frames before Linux 6.6 or if both its processes are killed, and can hold them for 2.4 s | Open | `k26-clsact-adoption-loss`, `killed-commands-lose-held-frames`, `adoption-behind-filter-holds-frames` |
 | 22 | A move loses a `tap` port's downtime, and some frames of an adopted VM. A dead old host stalls it | See below. A slow host cannot be told from a dead one before a timeout | `k3-tap-move-downtime` |
-| 23 | An unmanaged host before its next `sync`, or a sender that missed a forced move, loses frames | Fixed, unless a `nolearning` host runs no `sync` for 6 s | `k8-unmanaged-sender-move-loss`, `k1-forced-move-missed`, the script `late-sync-loses-frames` |
+| 23 | An unmanaged host before its next `sync`, or a sender that missed a forced move, loses frames | Fixed, unless a `nolearning` host runs no `sync` for 6 s | `k8-unmanaged-sender-move-loss`, `k1-forced-move-missed`, `late-sync-loses-frames` |
 | 24 | Waiting frames are dropped after 6 s or 16 MiB, or after 1 s in an uplink. A fast flow's frames are not sent again | Memory is finite. The stopped link and the fast flow are fixed. ARP toward an unmanaged host is open. Release 0.2.0 cannot fence a path | `k26-stopped-link-loss`, `k26-dead-path-above-copy-limit`, `unmanaged-peer-outage-loses-frames` |
 | 25 | An overloaded worker drops every tenant's packets, and epochs and stacked faults delay frames | Partly fixed. The epoch's delay has no test | `k14-uplink-overflow-drops-other-tenant`, `arrival-epoch-delays-other-worker`, `stacked-faults-delay-frames` |
 | 26 | Exempt hosts keep VXLAN, and their frames have no tags | The purpose of an exemption. Receivers use the inventory's tags | `k18-previous-release-sender-tags` |

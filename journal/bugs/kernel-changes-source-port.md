@@ -6,7 +6,7 @@ Status: open, and no fix exists. Severity 2. A documented limit, reproduced by a
 
 **Observed:** 16 of 16 flows are reordered, and none without fragments.
 
-**Why no fix exists:** No program of Overlay is in the sender's path, and VXLAN has no sequence number. The receiver sees the same packets at the same times
+**Why no fix exists:** No program of Overlay is in the sender's path, so its packets have no sequence number. The receiver sees the same packets at the same times
 whether the small datagram was sent first on equal paths or second on a faster one, so any order that it picks is wrong in one of the two cases. Two kernel hosts have the same
 reordering, and an adoption of the sender ends it.
 

@@ -6,7 +6,7 @@ Status: open, with no attempt in code. Severity 2. A documented limit, reproduce
 
 **Observed:** The original arrives too, in 3 of 3 runs. Without the reboot it does not.
 
-**Cause:** Fences are in the runtime record, which a reboot empties. Neither format has a sequence number, so nothing in the frame shows its age.
+**Cause:** Fences are in the runtime record, which a reboot empties. Nothing in the frame shows its age to a new receiver.
 
 **Considered:** Saving each fence on disk before its answer would put an `fsync` into every path failover, and fail with a hung or restored disk. A rebooted
 receiver could instead treat every path as fenced until a marker arrives on it. That needs a new capability, as earlier releases and kernels send no such marker, and

@@ -11,7 +11,7 @@ Status: fixed. Severity 2. A documented limit, reproduced by the model that fixe
 **Fix:** It asks every peer. Replies clock the requests, and hosts that have passed still proceed alone. The last round's timeout grows from 5 s at 200
 hosts to 25 s at 1,000, so that an overloaded host can finish.
 
-**Cost:** A rollback in a network that spans 1,000 hosts sends about 30 times the echoes. That has not been measured at this size. An earlier
-check of all pairs took 3.2 s there, against 1.8 s with the sample. Hosts of release 0.3.0 still ask a sample, so a pair of two of them can be missed.
+**Cost:** A rollback in a network that spans 1,000 hosts sends about 30 times the echoes. With 130 real hosts on a loaded machine, three rollbacks took 0.45 to 0.58 s, and 0.56 to 1.27 s before.
+It has not been measured at 1,000, where an earlier check of all pairs took 3.2 s, against 1.8 s with the sample. Hosts of release 0.3.0 still ask a sample, so a pair of two of them can be missed.
 
 **Tests:** `tests/regression/control/rollback-cuts-off-idle-pair.py`, and `ReachabilityCheck.ARollbackAsksEveryPeer`.
