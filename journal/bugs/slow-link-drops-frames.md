@@ -16,6 +16,6 @@ no bound (at 1,800 frames/s they would drain in 4.6 s).
 
 **Fix:** behind a stalled link, a port waits as soon as a batch has frames for other hosts.
 
-**Cost:** such a port's local frames wait with it, so [full-link-delays-local-frames](full-link-delays-local-frames.md) is open again for it.
+**Cost:** such a port's local frames wait with it, which [full-link-delays-local-frames](full-link-delays-local-frames.md) has since confined to ports with 256 held frames.
 
 **Tests:** `tests/regression/stress/slow-link-drops-frames.py`.

@@ -126,6 +126,16 @@ void DataPlane::attach_port(Worker& worker, datapath::VmKey vm) const {
 }
 
 void DataPlane::apply_changes(HostState::Changes changes, const TableSet& tables) {
+  // An update with fewer VMs takes about a millisecond.
+  constexpr int kMinStagedVmCount = 1000;
+  if (changes.tables != nullptr && changes.tables->vms_size() >= kMinStagedVmCount) {
+    run_on_workers([&](Worker& worker) { worker.get_engine().start_staging(*changes.tables); });
+    const auto stage_slice = [&](Worker& worker) {
+      return int{worker.get_engine().stage_tables(*changes.tables)};
+    };
+    while (std::ranges::count(collect_from_workers(stage_slice), 0) != 0) {
+    }
+  }
   // Between two rounds the workers forward, and pass on the packets that belong to others.
   for (std::vector<char> is_read(workers_.size(), changes.tables == nullptr);
        std::ranges::count(is_read, false) != 0;) {

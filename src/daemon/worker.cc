@@ -287,16 +287,30 @@ uint64_t Worker::count_outbound_frames() const {
          counters[datapath::kHeld];
 }
 
+// A full link is backpressure for all ports. Once it stalls, only those that send much to other
+// hosts wait, so that local traffic continues. They also wait while the link's ring delays a reply,
+// because the lanes then pause, and the uplink's own queue runs empty.
+bool Worker::must_wait_for_link(const PortSlot& slot) const {
+  if (uplink_->is_congested() && !uplink_->is_stalled()) {
+    return true;
+  }
+  return slot.has_sent_outbound_frames &&
+         ((uplink_->is_congested() &&
+           (slot.account.is_backlogged || !engine_.has_link_allowance(slot.id))) ||
+          (uplink_->is_saturated() && engine_.is_waiting_for_link(slot.id)));
+}
+
 // A backlogged uplink gets one batch for each port batch, because it carries the input of all ports
 // and drops packets when it is full, whereas a guest waits.
 size_t Worker::poll_ports() {
   size_t frame_count = 0;
   protocol::Time start_time = polled_ports_.empty() ? round_time_ : now();
+  has_waiting_port_ = false;
   port_scheduler_.run_round(polled_ports_, [&](PortSlot& slot) -> PortScheduler::Turn {
-    // A full link is backpressure for all ports. Once it stalls, only those that send to other
-    // hosts wait, so that local traffic continues.
-    if (uplink_->is_congested() && (!uplink_->is_stalled() || slot.has_sent_outbound_frames)) {
-      return {.is_backlogged = slot.account.is_backlogged, .ends_round = !uplink_->is_stalled()};
+    if (must_wait_for_link(slot)) {
+      has_waiting_port_ = true;
+      return {.is_backlogged = slot.account.is_backlogged,
+              .ends_round = uplink_->is_congested() && !uplink_->is_stalled()};
     }
     const uint64_t earlier_count = count_outbound_frames();
     const size_t port_count = engine_.poll_port(slot.id);
@@ -323,9 +337,9 @@ size_t Worker::poll_ports() {
 // Tasks run in dispatch_events() and may stop the worker, so that call comes last.
 void Worker::wait_for_input(size_t frame_count) {
   const bool is_coalescing = coalesce_interval_ > Duration{};
+  const bool is_link_full = has_waiting_port_ || uplink_->is_congested();
   const bool is_busy = frame_count >= datapath::kBatchSize || is_uplink_backlogged_ ||
-                       is_engine_backlogged_ ||
-                       (port_scheduler_.is_contended() && !uplink_->is_congested());
+                       is_engine_backlogged_ || (port_scheduler_.is_contended() && !is_link_full);
   if (is_busy || (!is_coalescing && poll_budget_.allows_polling())) {
     if (round_time_ - last_dispatch_time_ >= kDispatchInterval) {
       last_dispatch_time_ = round_time_;
@@ -337,7 +351,7 @@ void Worker::wait_for_input(size_t frame_count) {
 
   arm_idle_devices(kIdleIntervalCount * coalesce_interval_);
   const bool has_polled_device =
-      uplink_source_.is_polled || (!polled_ports_.empty() && !uplink_->is_congested());
+      uplink_source_.is_polled || (!polled_ports_.empty() && !is_link_full);
   const protocol::Time deadline = engine_.get_next_deadline();
   const protocol::Time wait_start_time = now();
   Duration timeout =
@@ -346,7 +360,7 @@ void Worker::wait_for_input(size_t frame_count) {
     timeout = {};
   } else if (!flushes_.empty()) {
     timeout = std::min(timeout, kFlushCheckInterval);
-  } else if (!polled_ports_.empty() && uplink_->is_congested()) {
+  } else if (!polled_ports_.empty() && is_link_full) {
     timeout = std::min(timeout, kStallCheckInterval);
   }
   if (has_polled_device) {

@@ -110,6 +110,8 @@ class Worker final : private datapath::Clock, private datapath::EngineObserver {
   void run_loop();
   void run_iteration();
   size_t poll_ports();
+  /// True if a full link is backpressure for the port now.
+  bool must_wait_for_link(const PortSlot& slot) const;
   /// The frames that the engine has sent or held so far.
   uint64_t count_outbound_frames() const;
   /// Reads one batch or, if the worker has other work that the uplink's queue has waited behind,
@@ -148,6 +150,8 @@ class Worker final : private datapath::Clock, private datapath::EngineObserver {
   bool is_uplink_backlogged_ = false;
   /// The engine's timers left work that is due at once, such as deferred deliveries.
   bool is_engine_backlogged_ = false;
+  /// The last round skipped a port because of must_wait_for_link().
+  bool has_waiting_port_ = false;
   /// The time of the last round of polls.
   protocol::Time round_time_;
   protocol::Time last_dispatch_time_;

@@ -96,6 +96,10 @@ Time Backlog::get_release_time(Time answered_until) const {
 }
 
 bool Backlog::start_release(Time answered_until) {
+  for (LaneQueue& lane : lanes_) {
+    lane.queue.reachable_until =
+        can_reply_ ? answered_until + protocol::kLeaseDuration : protocol::kNever;
+  }
   if (context_.is_uplink_stalled && get_holding_lanes() != 0) {
     stalled_since_ = std::min(stalled_since_, context_.now);
     added_count_ = 0;
@@ -117,7 +121,8 @@ bool Backlog::start_release(Time answered_until) {
 
 HeldFrame* Backlog::release_frame(size_t lane) {
   --window_budget_;
-  --step_budget_;
+  // A further frame could expire in the queue of a stalled uplink.
+  step_budget_ = context_.is_uplink_stalled ? 0 : step_budget_ - 1;
   context_.release_quota -= context_.release_quota != 0 ? 1 : 0;
   HeldFrame* frame = context_.hold_pool.pop(lanes_[lane].queue);
   resent_at_ = frame->enqueued_at <= lanes_[lane].lost_before ? context_.now : resent_at_;
@@ -125,6 +130,7 @@ HeldFrame* Backlog::release_frame(size_t lane) {
 }
 
 bool Backlog::finish_release(bool can_reply) {
+  can_reply_ = can_reply;
   is_releasing_ = std::exchange(step_budget_, 0) == 0;
   const auto is_old = [&](const LaneQueue& lane) {
     return !lane.queue.empty() && context_.now - lane.queue.front()->enqueued_at > kMinPausedAge;

@@ -74,6 +74,8 @@ class Backlog {
   protocol::LaneSet switch_lanes_ = 0;
   /// The last step ended because of its budget.
   bool is_releasing_ = false;
+  /// As given to the last finish_release().
+  bool can_reply_ = true;
 };
 
 }  // namespace overlay::datapath

@@ -97,6 +97,11 @@ void ControlHandler::handle_packet(const InboundPacket& packet, wire::Bytes fram
   if (role == MessageRole::kReply && !is_own_reply(*message)) {
     return;
   }
+  // It would end a pause, and the held frames would overtake those that have expired since.
+  if (message->type == MessageType::kLeaseReply &&
+      protocol::get_request_time(*message) < uplink_.get_expired_until()) {
+    return;
+  }
   peer->set_capabilities(message->capabilities);
   if (wire::is_payload_type(message->type)) {
     if (MessageHandler* handler = registrations_[static_cast<uint8_t>(message->type)].handler) {

@@ -128,6 +128,14 @@ bool Engine::read_backlog() {
   return is_read;
 }
 
+void Engine::start_staging(const schema::TableUpdate& update) {
+  implementation_->begin_operation().tables.start_staging(update);
+}
+
+bool Engine::stage_tables(const schema::TableUpdate& update) {
+  return implementation_->begin_operation().tables.stage_slice(update);
+}
+
 void Engine::apply_tables(const schema::TableUpdate& update) {
   Pipeline& pipeline = implementation_->begin_operation();
   pipeline.finish_broadcasts();
@@ -291,6 +299,17 @@ bool Engine::has_unsent_frames(PortId id) const {
 
 bool Engine::needs_poll(PortId id) const {
   return has_unsent_frames(id) || implementation_->attached_ports[id]->input.needs_read();
+}
+
+bool Engine::has_link_allowance(PortId id) const {
+  return implementation_->pipeline.context.hold_pool.has_link_allowance(
+      implementation_->attached_ports[id]->key);
+}
+
+bool Engine::is_waiting_for_link(PortId id) const {
+  const Context& context = implementation_->pipeline.context;
+  return !has_link_allowance(id) && context.hold_pool.is_waiting_for_reachable_peer(
+                                        implementation_->attached_ports[id]->key, context.now);
 }
 
 void Engine::finish_broadcasts() {

@@ -101,6 +101,10 @@ class Engine {
   /// worker before apply_tables() on any, because the update may retire their sender. Returns
   /// false if some packets are still with another worker: call it again after that one has run.
   bool read_backlog();
+  /// Optional before apply_tables(), which then takes less time: call stage_tables() until it
+  /// returns true. The worker can forward between the calls, with its old tables.
+  void start_staging(const schema::TableUpdate& update);
+  bool stage_tables(const schema::TableUpdate& update);
   void apply_tables(const schema::TableUpdate& update);
   /// Uses the assignment read from disk. It only chooses which format to ask for first: until
   /// set_assignment(), the host accepts every format in its build and sends only under leases.
@@ -139,6 +143,10 @@ class Engine {
   bool has_unsent_frames(PortId id) const;
   /// True if poll_port() must be called again before the worker waits for the device.
   bool needs_poll(PortId id) const;
+  /// True if the port may be polled behind a stalled uplink, although it sends to other hosts.
+  bool has_link_allowance(PortId id) const;
+  /// True if the port has no such allowance, and its newest held frame is for a reachable peer.
+  bool is_waiting_for_link(PortId id) const;
   /// A broadcast to many hosts takes several polls. Call this on every worker before export_state()
   /// on any.
   void finish_broadcasts();

@@ -15,6 +15,9 @@ constexpr size_t kEvictionBytes = size_t{32} << 10;
 constexpr protocol::Duration kStartDuration = std::chrono::seconds(2);
 constexpr size_t kExtensionFactor = 16;
 constexpr size_t kRetainedBytes = size_t{256} << 10;
+/// For each VM, while the pool has less than kLinkAllowanceBytes.
+constexpr size_t kLinkAllowanceFrameCount = 256;
+constexpr size_t kLinkAllowanceBytes = size_t{1} << 20;
 
 size_t get_allocation_size(const HeldFrame& frame) { return sizeof(HeldFrame) + frame.size; }
 
@@ -89,6 +92,18 @@ size_t HoldPool::get_capacity(protocol::Time now) const {
 
 bool HoldPool::is_nearly_full() const {
   return used_bytes_ > capacity_bytes_ * kExtensionFactor / 2;
+}
+
+bool HoldPool::has_link_allowance(VmKey owner) const {
+  const auto share = shares_.find(owner);
+  return used_bytes_ < kLinkAllowanceBytes &&
+         (share == shares_.end() || share->second.frames.size() < kLinkAllowanceFrameCount);
+}
+
+bool HoldPool::is_waiting_for_reachable_peer(VmKey owner, protocol::Time now) const {
+  const auto share = shares_.find(owner);
+  return share != shares_.end() && !share->second.frames.empty() &&
+         now < share->second.frames.rbegin()->second->queue->reachable_until;
 }
 
 void HoldPool::link_to_queue(HoldQueue& queue, HeldFrame* frame) {

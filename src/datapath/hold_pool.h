@@ -56,6 +56,8 @@ class HoldQueue {
 
   /// If false, the frames stay beyond kMaxHoldTime.
   bool can_expire = true;
+  /// Until this time, the frames wait for a peer that counts as reachable.
+  protocol::Time reachable_until = protocol::kDistantPast;
 
  private:
   friend class HoldPool;
@@ -91,6 +93,12 @@ class HoldPool {
   }
   /// True if more than half of the extended capacity is in use.
   bool is_nearly_full() const;
+
+  /// True if `owner` may add frames that wait for a full link. The allowance is so small that a
+  /// slow link sends them before kMaxHoldTime.
+  bool has_link_allowance(VmKey owner) const;
+  /// True if the newest frame of `owner` waits for a reachable peer.
+  bool is_waiting_for_reachable_peer(VmKey owner, protocol::Time now) const;
 
   /// Copies a frame. The caller passes it to push() or free().
   HeldFrame* allocate(const ValidatedFrame& frame,

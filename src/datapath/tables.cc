@@ -14,6 +14,7 @@ void Tables::apply(const schema::TableUpdate& update, VmListener& listener) {
   const schema::TableUpdate snapshot_removals =
       update.is_snapshot() ? get_removals(update) : schema::TableUpdate();
   const schema::TableUpdate& removals = update.is_snapshot() ? snapshot_removals : update;
+  commit_staged_entries(update);
   remove_entries(removals, listener);
   if (update.is_snapshot() || update.has_witness_list()) {
     witness_list_ = update.witness_list();
@@ -27,7 +28,7 @@ void Tables::apply(const schema::TableUpdate& update, VmListener& listener) {
     }
     std::unique_ptr<Peer>& peer = peers_[host.address()];
     if (!peer) {
-      peer = std::make_unique<Peer>(context_, transmitter_, schedule_, *this, host.address());
+      peer = create_peer(host.address());
       have_peers_changed = true;
     }
     host.set_unmanaged(has_missed_hand_back(host.address()) || host.unmanaged());
@@ -35,13 +36,20 @@ void Tables::apply(const schema::TableUpdate& update, VmListener& listener) {
     peer->configure(host);
   }
   if (have_peers_changed) {
-    link_peers();
+    link_peers(/*skips_staged_networks=*/removals.removed_hosts().empty());
   }
+  const std::unique_ptr<StagedEntries> staged = std::move(staged_);
   for (const schema::Network& network : update.networks()) {
-    set_network(network, listener);
+    if (!staged->networks.contains(network.vni())) {
+      set_network(network, listener);
+    }
   }
-  for (const schema::Vm& vm : update.vms()) {
-    set_vm(vm, listener);
+  for (int index = 0; index < update.vms_size(); ++index) {
+    const schema::Vm& vm = update.vms(index);
+    if (!staged->is_vm_staged[index] ||
+        (!learned_locations_.empty() && learned_locations_.contains({vm.vni(), vm.mac()}))) {
+      set_vm(vm, listener);
+    }
   }
   absl::erase_if(learned_locations_,
                  [&](const auto& entry) { return !is_plausible(entry.first, entry.second); });
@@ -68,7 +76,9 @@ schema::TableUpdate Tables::get_removals(const schema::TableUpdate& snapshot) co
     vnis.insert(network.vni());
   }
   for (const schema::Vm& vm : snapshot.vms()) {
-    keys.insert({vm.vni(), vm.mac()});
+    if (networks_.contains(vm.vni())) {
+      keys.insert({vm.vni(), vm.mac()});
+    }
   }
 
   schema::TableUpdate removals;
@@ -115,8 +125,7 @@ Peer& Tables::get_or_add_peer(wire::Ipv4Address address) {
   if (Peer* peer = find_peer(address)) {
     return *peer;
   }
-  Peer& peer = *(peers_[address] =
-                     std::make_unique<Peer>(context_, transmitter_, schedule_, *this, address));
+  Peer& peer = *(peers_[address] = create_peer(address));
   peer.configure({});
   link_peers();
   return peer;
@@ -319,9 +328,12 @@ void Tables::learn_owner(Peer& peer, bool is_unmanaged, uint64_t revision) {
   link_peers();
 }
 
-void Tables::link_peers() {
+void Tables::link_peers(bool skips_staged_networks) {
   for (const auto& [vni, network] : networks_) {
     network->are_members_current = false;
+    if (skips_staged_networks && staged_->networks.contains(vni)) {
+      continue;
+    }
     for (const auto& [mac, vm] : network->vms) {
       vm->peer = find_peer(vm->host);
     }

@@ -73,6 +73,10 @@ class Tables {
 
   /// No packet or frame may be batched.
   void apply(const schema::TableUpdate& update, VmListener& listener);
+  /// Optional before apply(): builds the update's new networks aside, which changes no lookup. Call
+  /// stage_slice() until it returns true.
+  void start_staging(const schema::TableUpdate& update);
+  bool stage_slice(const schema::TableUpdate& update);
   /// False for a location that the tables contradict.
   bool is_plausible(VmKey key, const protocol::Location& location) const;
   /// True if `location` is plausible, and newer than any that has been learned.
@@ -140,6 +144,25 @@ class Tables {
     }
   };
 
+  using VmIndex = absl::flat_hash_map<VmKey, Vm*, KeyHash>;
+
+  struct StagedEntries {
+    uint64_t revision = 0;
+    /// The progress through the update's `hosts` and `vms`.
+    int host_count = 0;
+    std::vector<bool> is_vm_staged;
+    absl::btree_map<wire::Ipv4Address, std::unique_ptr<Peer>> peers;
+    absl::btree_map<uint32_t, std::unique_ptr<Network>> networks;
+    /// The successor of `vm_index_`.
+    VmIndex vm_index;
+  };
+
+  /// Returns false if set_vm() must add the VM.
+  bool stage_vm(const schema::Vm& entry);
+  /// Adds the staged networks, whose VNIs stay in `staged_`. It is left empty unless it is complete
+  /// for `update`.
+  void commit_staged_entries(const schema::TableUpdate& update);
+  std::unique_ptr<Peer> create_peer(wire::Ipv4Address address);
   void update_boot_revision();
   /// True if the host `address` has reported a hand-back that is newer than the tables.
   bool has_missed_hand_back(wire::Ipv4Address address) const;
@@ -153,7 +176,7 @@ class Tables {
   void remove_vm(Vm& vm, VmListener& listener);
   void set_local(Vm& vm, bool is_local);
   void set_unmanaged(bool is_unmanaged);
-  void link_peers();
+  void link_peers(bool skips_staged_networks = false);
 
   Context& context_;
   Transmitter& transmitter_;
@@ -161,7 +184,8 @@ class Tables {
   LocalPorts& ports_;
   absl::btree_map<wire::Ipv4Address, std::unique_ptr<Peer>> peers_;
   absl::btree_map<uint32_t, std::unique_ptr<Network>> networks_;
-  absl::flat_hash_map<VmKey, Vm*, KeyHash> vm_index_;
+  VmIndex vm_index_;
+  std::unique_ptr<StagedEntries> staged_;
   schema::WitnessList witness_list_;
   uint64_t revision_ = 0;
   /// The lowest revision with which this host has forwarded since its boot.

@@ -3,6 +3,7 @@
 #include <array>
 #include <span>
 
+#include "protocol/time.h"
 #include "wire/format.h"
 
 namespace overlay::datapath {
@@ -70,6 +71,13 @@ class Uplink {
   /// True while a further packet would join a long queue, or that of a link that is down. It could
   /// expire there, so the engine holds tenant frames, and sends only control messages.
   virtual bool is_stalled() const { return false; }
+  /// True while is_congested(), and then for as long as the link may need to empty its own ring. A
+  /// peer's replies can be late for that reason alone.
+  virtual bool is_saturated() const { return false; }
+
+  /// Packets that were given to send() up to this time may have expired in the queue of a full
+  /// link.
+  virtual protocol::Time get_expired_until() const { return protocol::kDistantPast; }
 
   /// Returns pending ICMP errors, readable until the next call. Cheap when there are none.
   virtual std::span<const UplinkError> receive_errors() = 0;

@@ -99,6 +99,7 @@ class TestFleet final : public datapath::Clock {
       return fleet.sent_datagrams.size() > congestion_threshold;
     }
     bool is_stalled() const override { return fleet.sent_datagrams.size() > stall_threshold; }
+    protocol::Time get_expired_until() const override { return expired_until; }
     uint64_t mark_backlog() override { return read_count + inbox.size(); }
     bool is_backlog_read(uint64_t token) const override {
       return read_count >= token && !is_other_worker_stopped;
@@ -125,6 +126,7 @@ class TestFleet final : public datapath::Clock {
     size_t congestion_threshold = SIZE_MAX;
     /// The same for a stall.
     size_t stall_threshold = SIZE_MAX;
+    protocol::Time expired_until = protocol::kDistantPast;
     /// An Ethernet uplink's backlog is read only once every worker has read its part.
     bool is_other_worker_stopped = false;
     /// The engine does not run, and `inbox` grows.

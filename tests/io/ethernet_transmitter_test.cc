@@ -75,6 +75,23 @@ TEST_F(EthernetTransmitter, OnlyUnleasedPacketsSurviveALinkThatStopsForSeconds) 
   EXPECT_EQ(link_.free_count, 10);
 }
 
+TEST_F(EthernetTransmitter, ASlowLinkIsSaturatedUntilItsRingCanBeEmpty) {
+  send_packets(10);
+  EXPECT_TRUE(transmitter_.is_saturated());
+  free_buffers_after(4ms, 10);
+  free_buffers_after(1s, 0);
+  EXPECT_TRUE(transmitter_.is_saturated());
+  free_buffers_after(1s, 0);
+  EXPECT_FALSE(transmitter_.is_saturated());
+}
+
+TEST_F(EthernetTransmitter, AFastLinkIsSaturatedForLessThan10Ms) {
+  send_packets(1000);
+  free_buffers_after(1ms, 1000);
+  free_buffers_after(9ms, 0);
+  EXPECT_FALSE(transmitter_.is_saturated());
+}
+
 TEST_F(EthernetTransmitter, ALongQueueIsAStall) {
   send_packets(datapath::kBatchSize);
   EXPECT_FALSE(transmitter_.is_stalled());

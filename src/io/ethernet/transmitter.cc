@@ -34,6 +34,9 @@ constexpr auto kNeighborLifetime = 30s;
 constexpr auto kRefreshRetryInterval = 1s;
 constexpr auto kIcmpInterval = 200us;
 constexpr int kIcmpBurstSize = 1000;
+/// The most frames that a link is assumed to queue beyond the backlog.
+constexpr double kMaxRingFrameCount = 4096;
+constexpr auto kRateMeasurementDuration = 100ms;
 
 uint32_t get_frame_size(const OutboundPacket& packet) {
   return kOuterSize + packet.header_size + packet.body.size();
@@ -162,7 +165,10 @@ void Transmitter::send_backlog() {
   const Time limit = now - kMaxQueueTime;
   is_link_down_ |= !backlog_.is_empty() && blocked_since_ < limit;
   while (true) {
-    link_timeout_count_ += backlog_.remove_older_than(limit);
+    if (const size_t expired_count = backlog_.remove_older_than(limit); expired_count != 0) {
+      link_timeout_count_ += expired_count;
+      expired_until_ = limit;
+    }
     std::array<wire::Bytes, datapath::kBatchSize> frames;
     const size_t max_count = std::min(frames.size(), backlog_.get_frame_count());
     size_t count = 0;
@@ -175,9 +181,24 @@ void Transmitter::send_backlog() {
       return;
     }
     backlog_.remove_oldest(sent_count);
+    measure_link_rate(sent_count, now);
     blocked_since_ = now;
     is_link_down_ = false;
   }
+}
+
+void Transmitter::measure_link_rate(size_t frame_count, Time now) {
+  measured_frame_count_ += static_cast<double>(frame_count);
+  measured_duration_ += now - std::clamp(blocked_since_, now - kMaxQueueTime, now);
+  while (measured_frame_count_ > kMaxRingFrameCount ||
+         measured_duration_ > kRateMeasurementDuration) {
+    measured_frame_count_ /= 2;
+    measured_duration_ /= 2;
+  }
+  const auto ring_duration = std::chrono::duration_cast<protocol::Duration>(
+      measured_duration_ * (kMaxRingFrameCount / measured_frame_count_));
+  saturated_until_ =
+      now + std::min<protocol::Duration>(ring_duration, protocol::kMaxPacketLifetime);
 }
 
 wire::Ipv4Address Transmitter::get_next_hop(wire::Ipv4Address destination) const {

@@ -65,6 +65,11 @@ class Transmitter {
            (is_link_down_ || backlog_.get_frame_count() > kMaxPromptFrameCount ||
             read_clock_() - std::min(blocked_since_, backlog_.get_queue_time(0)) >= kMaxPromptTime);
   }
+  /// As in datapath::Uplink.
+  bool is_saturated() const {
+    return !is_link_down_ && (!backlog_.is_empty() || read_clock_() < saturated_until_);
+  }
+  protocol::Time get_expired_until() const { return expired_until_; }
   bool has_queued_frames() const { return !backlog_.is_empty() || !unresolved_.empty(); }
   void run_timers();
 
@@ -101,6 +106,8 @@ class Transmitter {
   /// Null if the backlog is full, which counts as a drop.
   uint8_t* append_to_backlog(size_t size, protocol::Time time, bool is_unleased = false);
   void send_backlog();
+  /// The full link has taken `frame_count` frames since `blocked_since_`.
+  void measure_link_rate(size_t frame_count, protocol::Time now);
 
   EthernetConfig config_;
   HostIdentity host_;
@@ -118,6 +125,11 @@ class Transmitter {
   /// The link has taken no frame of `backlog_` since this time.
   protocol::Time blocked_since_ = protocol::kDistantPast;
   bool is_link_down_ = false;
+  /// The full link took this many frames in this time. Both decay.
+  double measured_frame_count_ = 0;
+  protocol::Duration measured_duration_{};
+  protocol::Time saturated_until_ = protocol::kDistantPast;
+  protocol::Time expired_until_ = protocol::kDistantPast;
   protocol::Time next_icmp_time_ = protocol::kDistantPast;
 
   uint64_t link_drop_count_ = 0;

@@ -64,6 +64,8 @@ class EthernetUplink final : public Uplink {
   void reopen_device() override;
   bool is_congested() const override { return transmitter_.is_congested(); }
   bool is_stalled() const override { return transmitter_.is_stalled(); }
+  bool is_saturated() const override { return transmitter_.is_saturated(); }
+  protocol::Time get_expired_until() const override { return transmitter_.get_expired_until(); }
 
   size_t receive(std::span<InboundPacket> packets) override;
   bool has_backlog() const override {

@@ -3,7 +3,7 @@
 
 The driver of h1's vhost-user uplink returns no buffers, while v1 sends to a VM on h2 and to the
 local v2. With --control, the driver keeps returning them.
-With --other-port, v4 sends to h2 instead.
+With --other-port, v4 sends to h2 instead. With --bulk, v1 sends 1,000 frames/s to h2, not 100.
 """
 import sys
 import time
@@ -32,7 +32,8 @@ def test_full_link(fleet):
     remote_sender = TapGuest(4) if "--other-port" in sys.argv else sender
     with FrameStream(sender, TapGuest(2), 500) as stream:
         for sequence in range(200):
-            remote_sender.send_frame(make_mac(3), sequence)
+            for _ in range(10 if "--bulk" in sys.argv else 1):
+                remote_sender.send_frame(make_mac(3), sequence)
             if IS_CONTROL:
                 driver.receive_frames()
             time.sleep(0.01)

@@ -2,8 +2,9 @@
 """A table update for one tenant must not delay another tenant's frames beyond P7's 10 ms.
 
 h1 gains a VM in a network of 100,000 VMs (10 with --control), while another tenant sends from h1
-to h2.
+to h2. With --remove, h1 loses that VM, and with it the network.
 """
+import sys
 import time
 
 from stress_fleet import IS_CONTROL, FrameStream, TapGuest, make_mac, make_vm, run_test
@@ -22,10 +23,14 @@ def test_update(fleet):
     fleet.apply_inventory(HOST_COUNT, networks, vms)
     fleet.add_host(1).start_daemon()
     fleet.add_host(2).start_daemon()
+    command = ["vm", "add", "v3", "--network", "large", "--host", "h1", "--mac",
+               make_mac(3).hex(":")]
+    if "--remove" in sys.argv:
+        fleet.run_ctl(*command, "--wait", "--skip-absent")
+        command = ["vm", "remove", "v3"]
     with FrameStream(TapGuest(1), TapGuest(2), 2000) as stream:
         time.sleep(0.5)
-        fleet.run_ctl("vm", "add", "v3", "--network", "large", "--host", "h1", "--mac",
-                      make_mac(3).hex(":"), "--wait", "--skip-absent")
+        fleet.run_ctl(*command, "--wait", "--skip-absent")
         time.sleep(0.5)
     has_bug = stream.get_lost_count() > 0 or stream.get_max_delay_ms() > MAX_DELAY_MS
     return has_bug, f"{'BUG' if has_bug else 'OK'}: the other tenant had {stream.format_summary()}"
