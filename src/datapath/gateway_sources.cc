@@ -13,8 +13,11 @@ constexpr protocol::Duration kAnswerLifetime = 1s;
 constexpr protocol::Duration kIdleTimeout = 300s;
 /// In each network. A gateway can send from any number of addresses.
 constexpr size_t kMaxSourceCount = 4096;
+/// Bounds the cost of the passes over a network that has kMaxSourceCount sources.
+constexpr protocol::Duration kEvictionInterval = 10ms;
 /// Bounds the cost of the passes over the pending sources.
 constexpr protocol::Duration kPassTimePerSource = 2us;
+constexpr protocol::Duration kExpiryPollInterval = 100ms;
 
 }  // namespace
 
@@ -45,12 +48,13 @@ GatewaySources::Source* GatewaySources::find_source(VmKey address) {
 
 void GatewaySources::erase_idle_sources(Sources& sources) {
   const protocol::Time now = context_.now;
-  if (now - kAnswerLifetime < erased_at_) {
+  const bool is_full = sources.size() >= kMaxSourceCount;
+  protocol::Time& last_pass_at = is_full ? sources.evicted_at : erased_at_;
+  if (now - (is_full ? kEvictionInterval : kAnswerLifetime) < last_pass_at) {
     return;
   }
-  erased_at_ = now;
-  const protocol::Duration timeout =
-      sources.size() < kMaxSourceCount ? kIdleTimeout : kAnswerLifetime;
+  last_pass_at = now;
+  const protocol::Duration timeout = is_full ? kAnswerLifetime : kIdleTimeout;
   std::erase_if(sources, [&](const auto& entry) {
     const Source& source = entry.second;
     return source.queue.empty() && now >= source.blocked_until && now - source.used_at > timeout;
@@ -96,6 +100,15 @@ GatewaySources::Verdict GatewaySources::check_source(const Peer& sender, VmKey a
     schedule_pass();
   }
   return {.is_dropped = is_blocked, .queue = is_held ? &source.queue : nullptr};
+}
+
+HoldQueue* GatewaySources::find_blocking_queue(const Peer& sender, VmKey address) {
+  Source* source = pending_addresses_.contains(address) ? find_source(address) : nullptr;
+  if (source == nullptr || source->queue.empty()) {
+    return nullptr;
+  }
+  source->latest_host = sender.get_address();
+  return &source->queue;
 }
 
 void GatewaySources::hold_frame(HoldQueue& queue, const Vm& destination, wire::Bytes frame) {
@@ -165,9 +178,15 @@ void GatewaySources::on_location_reply(wire::Ipv4Address sender, const wire::Mov
 
 void GatewaySources::release_frames(Source& source, protocol::Time end_time) {
   HoldPool& pool = context_.hold_pool;
-  while (!source.queue.empty() && source.queue.front()->enqueued_at <= end_time) {
+  while (!source.queue.empty()) {
+    const protocol::Time enqueued_at = source.queue.front()->enqueued_at;
+    const bool needs_confirmation = enqueued_at <= source.used_at;
+    if (needs_confirmation && enqueued_at > end_time) {
+      return;
+    }
     HeldFrame* held = pool.pop(source.queue);
-    on_release_(source.host, held->encapsulation->source, held->get_bytes());
+    on_release_(needs_confirmation ? source.host : source.latest_host, held->encapsulation->source,
+                held->get_bytes());
     pool.free(held);
   }
 }
@@ -177,10 +196,17 @@ bool GatewaySources::advance_source(VmKey address, Source& source) {
   if (source.unwitnessed_since <= check_.get_confirmed_at()) {
     source.unwitnessed_since = kDistantPast;
   }
-  if (now < source.blocked_until) {
-    context_.hold_pool.clear(source.queue, kDropUnknownSource);
-  } else if (source.unwitnessed_since == kDistantPast) {
-    release_frames(source, get_answer_expiry(source));
+  const bool is_blocked = now < source.blocked_until;
+  while (is_blocked && !source.queue.empty() &&
+         source.queue.front()->enqueued_at <= source.used_at) {
+    context_.hold_pool.free(context_.hold_pool.pop(source.queue));
+    ++context_.counters[kDropUnknownSource];
+  }
+  release_frames(
+      source, source.unwitnessed_since == kDistantPast ? get_answer_expiry(source) : kDistantPast);
+  if (!source.queue.empty()) {
+    // The hold pool drops unconfirmed frames without notice, which unblocks those behind them.
+    deadline_ = std::min(deadline_, now + kExpiryPollInterval);
   }
   if (needs_answer(source)) {
     if (source.timer.poll(now, pending_addresses_.size())) {

@@ -28,6 +28,9 @@ class GatewaySources {
 
   /// For a frame from the unlisted `address`, which `sender` has sent without an alias or tags.
   Verdict check_source(const Peer& sender, VmKey address);
+  /// For any other frame from `address`. Returns the queue of the frames that it must not
+  /// overtake, or null if there are none.
+  HoldQueue* find_blocking_queue(const Peer& sender, VmKey address);
   void hold_frame(HoldQueue& queue, const Vm& destination, wire::Bytes frame);
 
   /// Call before `vm` is removed, or loses a further address.
@@ -48,7 +51,10 @@ class GatewaySources {
  private:
   struct Source {
     wire::Ipv4Address host = 0;
+    /// The time of the latest check_source(). Later frames in `queue` wait only for their order.
     protocol::Time used_at;
+    /// The sender of those later frames.
+    wire::Ipv4Address latest_host = 0;
     /// The witnesses must confirm the tables as of this time. kDistantPast once they have.
     protocol::Time unwitnessed_since = protocol::kNever;
     /// The time of the latest request that `host` has answered.
@@ -58,7 +64,10 @@ class GatewaySources {
     protocol::MoveTimer timer;
     HoldQueue queue;
   };
-  using Sources = std::map<wire::MacAddress, Source>;
+  struct Sources : std::map<wire::MacAddress, Source> {
+    /// The time of the last pass of erase_idle_sources() that found the map full.
+    protocol::Time evicted_at = protocol::kDistantPast;
+  };
 
   Source* find_source(VmKey address);
   void erase_idle_sources(Sources& sources);
@@ -68,7 +77,7 @@ class GatewaySources {
   bool needs_answer(const Source& source) const;
   /// Returns false once the source waits for nothing.
   bool advance_source(VmKey address, Source& source);
-  /// Those that arrived up to `end_time`.
+  /// Those that arrived up to `end_time`, and then those that wait only for their order.
   void release_frames(Source& source, protocol::Time end_time);
   void schedule_pass();
 

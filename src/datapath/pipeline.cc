@@ -830,8 +830,13 @@ Vm* Pipeline::check_gateway_notice(Peer& peer, const InboundPacket& packet, cons
   } else if (frame.source != source->key.mac) [[unlikely]] {
     tables.claim_address(*source, frame.source);
   }
-  if (frame.source != source->key.mac && wire::is_multicast(frame.destination)) [[unlikely]] {
-    source->network->extra_addresses.announce_owner(frame.source);
+  if (frame.source != source->key.mac) [[unlikely]] {
+    if (tags.hold_queue == nullptr) {
+      tags.hold_queue = gateway_sources.find_blocking_queue(*peer, {header.vni, frame.source});
+    }
+    if (wire::is_multicast(frame.destination)) {
+      source->network->extra_addresses.announce_owner(frame.source);
+    }
   }
   if (!is_broadcast && (destination == nullptr || destination->port == nullptr)) [[unlikely]] {
     if (destination == nullptr && accept_for_extra_address(packet, tags, *source, frame)) {

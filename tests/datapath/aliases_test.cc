@@ -440,6 +440,40 @@ TEST_P(GatewayWithoutAliases, HeldFramesKeepTheirOrderAcrossAHandover) {
   EXPECT_EQ(client.received_frames, frames);
 }
 
+TEST_P(GatewayWithoutAliases, AFrameWithAnAliasDoesNotOvertakeHeldFrames) {
+  const schema::TableUpdate update = make_witness_update();
+  fleet.get_engine(kSpareHost).apply_tables(update);
+  const std::vector<Buffer> frames = {inject_frame(kUnlistedMac),
+                                      make_frame(kUnlistedMac, client.mac, 200)};
+  fleet.advance(100ms);
+  fleet.send_frame(first, frames[1]);
+  fleet.advance(100ms);
+  fleet.get_engine(kClientHost).apply_tables(update);
+  fleet.advance(1s);
+  EXPECT_EQ(client.received_frames, frames);
+}
+
+TEST_P(GatewayWithoutAliases, AFrameWithAnAliasOutlastsUnconfirmedFrames) {
+  fleet.get_engine(kSpareHost).apply_tables(make_witness_update());
+  inject_frame(kUnlistedMac);
+  fleet.advance(2s);
+  const Buffer frame = make_frame(kUnlistedMac, client.mac, 200);
+  fleet.send_frame(first, frame);
+  fleet.advance(7s);
+  EXPECT_THAT(client.received_frames, ElementsAre(frame));
+}
+
+TEST_P(GatewayWithoutAliases, IdleAddressesMakeRoomForNewOnes) {
+  constexpr size_t kAddressCount = 9000;
+  unmanage_router();
+  for (size_t index = 0; index < kAddressCount; ++index) {
+    inject_frame(kNewVmMac + index);
+    fleet.advance(300us);
+  }
+  fleet.advance(1s);
+  EXPECT_EQ(client.received_frames.size(), kAddressCount);
+}
+
 TEST_P(GatewayWithoutAliases, WithSilentWitnessesAControllerIsNeeded) {
   unmanage_router();
   fleet.get_host(kSpareHost).is_paused = true;
