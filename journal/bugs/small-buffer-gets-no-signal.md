@@ -8,7 +8,7 @@ Status: fixed for IP unicast. Severity 3. Found by an independent model tester o
 
 **Fix:** the port acts as a router before a smaller link. It fragments IPv4 without DF, and answers other unicast IP packets with ICMP in the guest's name.
 
-**Cost:** the rules judge that answer as the guest's frame, and a handover drops one that is not yet read. Fragments that find too few buffers are dropped and counted.
+**Cost:** the rules judge that answer as the guest's frame, and a handover drops one that is not yet read.
 
 **Remains:** [small-buffer-gets-no-event](small-buffer-gets-no-event.md).
 

@@ -8,6 +8,11 @@ namespace {
 
 using NetHeader = std::array<uint8_t, kNetHeaderSize>;
 
+/// The limit keeps a guest with tiny buffers from demanding a fragment for every 8 bytes.
+constexpr uint32_t kMinFragmentFrameSize = 576;
+/// Ethernet with two VLAN tags, IPv4 with options, and the payload's rounding to 8 bytes.
+constexpr uint32_t kMaxFragmentOverhead = 22 + 60 + 7;
+
 constexpr NetHeader make_net_header(uint16_t buffer_count) {
   NetHeader header = {};
   header[kLegacyNetHeaderSize] = buffer_count & 0xFF;
@@ -24,7 +29,9 @@ ReceiveQueue::ReceiveQueue(const GuestMemory& memory, const QueueConfig& config,
       on_oversize_(std::move(on_oversize)) {}
 
 size_t ReceiveQueue::reserve_frames(std::span<const uint32_t> frame_sizes, uint8_t** buffers) {
+  const uint16_t first_index = next_index_;
   size_t count = reserve_in_place(frame_sizes, buffers);
+  max_available_count_ = std::max<uint16_t>(max_available_count_, available_index_ - first_index);
   // Once a frame has needed the slow path, the rest of its batch takes it too.
   for (; count < frame_sizes.size() && next_index_ != available_index_ && !oversize_frame_;
        ++count) {
@@ -94,14 +101,29 @@ uint8_t* ReceiveQueue::reserve_chains(uint32_t frame_size) {
     write_used_element(index, head, written_size);
     remaining_size -= written_size;
   }
+  const uint32_t max_frame_size = frame_size - std::min(remaining_size, frame_size);
+  if (remaining_size > 0 && must_wait_for_fragment_buffers(frame_size, max_frame_size)) {
+    return nullptr;
+  }
   uint8_t* frame = arena_.allocate_frame(frame_size);
   if (remaining_size > 0) {
-    oversize_frame_ = {{frame, frame_size}, frame_size - std::min(remaining_size, frame_size)};
+    oversize_frame_ = {{frame, frame_size}, max_frame_size};
   } else {
     scattered_frames_.push_back({{frame, frame_size}, first_segment, buffer_count});
     next_index_ += buffer_count;
   }
   return frame;
+}
+
+bool ReceiveQueue::must_wait_for_fragment_buffers(uint32_t frame_size, uint32_t max_frame_size) {
+  if (!on_oversize_ || max_frame_size < kMinFragmentFrameSize) {
+    return false;
+  }
+  // The frame is not written yet, so its header size and its DF flag are unknown.
+  const size_t buffer_count = std::min<size_t>(
+      frame_size / (max_frame_size - kMaxFragmentOverhead) + 1, max_available_count_);
+  // The fragments also need space in `arena_`, which the next batch starts with empty.
+  return !scattered_frames_.empty() || count_available(buffer_count) < buffer_count;
 }
 
 void ReceiveQueue::scatter_frame(const ScatteredFrame& scattered) {
@@ -126,8 +148,6 @@ void ReceiveQueue::scatter_frame(const ScatteredFrame& scattered) {
 }
 
 bool ReceiveQueue::reserve_fragments(OversizeFrame oversize) {
-  // The limit keeps a guest with tiny buffers from demanding a fragment for every 8 bytes.
-  constexpr uint32_t kMinFragmentFrameSize = 576;
   if (oversize.max_frame_size < kMinFragmentFrameSize || !wire::is_fragmentable(oversize.frame)) {
     return false;
   }

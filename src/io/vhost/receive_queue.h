@@ -44,6 +44,8 @@ class ReceiveQueue : public Virtqueue {
   size_t reserve_in_place(std::span<const uint32_t> frame_sizes, uint8_t** buffers);
   /// Null if the frame must wait for buffers.
   uint8_t* reserve_chains(uint32_t frame_size);
+  /// For a frame that exceeds `max_frame_size`, the capacity of the next buffer.
+  bool must_wait_for_fragment_buffers(uint32_t frame_size, uint32_t max_frame_size);
   void scatter_frame(const ScatteredFrame& scattered);
   /// Returns false unless the guest gets all fragments.
   bool reserve_fragments(OversizeFrame oversize);
@@ -56,6 +58,8 @@ class ReceiveQueue : public Virtqueue {
   OversizeHandler on_oversize_;
   /// It ends its batch, so that its fragments keep their order with the later frames.
   std::optional<OversizeFrame> oversize_frame_;
+  /// The most buffers that the guest has offered at once. No frame waits for more.
+  uint16_t max_available_count_ = 0;
   FrameArena arena_;
 };
 
