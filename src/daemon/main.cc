@@ -187,6 +187,10 @@ int run_command_line(int argc, char** argv) {
   CLI::App* keep_devices = app.add_subcommand(
       "keep-devices",
       "Keep guests' devices while overlayd is down; overlayd or systemd starts this");
+  // The empty group omits it from the help.
+  CLI::App* write_state = app.add_subcommand("write-state")->group("");
+  std::string state_path;
+  write_state->add_option("path", state_path)->required();
 
   return common::run_program(app, argc, argv, [&] {
     if (is_handover && !app.get_subcommands().empty()) {
@@ -194,6 +198,10 @@ int run_command_line(int argc, char** argv) {
     }
     if (*keep_devices) {
       run_device_keeper();
+      return 0;
+    }
+    if (*write_state) {
+      write_state_from_standard_input(state_path);
       return 0;
     }
     if (*gate) {

@@ -1,8 +1,11 @@
 #include "daemon/state_file.h"
 
 #include <fcntl.h>
+#include <spawn.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
 #include <xxhash.h>
 
 #include "common/file.h"
@@ -42,7 +45,42 @@ void create_directories_durably(const std::filesystem::path& directory) {
   }
 }
 
+void write_durably(const std::filesystem::path& path, std::string_view content) {
+  create_directories_durably(path.parent_path());
+  common::write_file_atomically(path, content, 0600);
+}
+
+/// Runs `overlayd write-state`, which inherits `lock`. Returns false after any failure.
+bool write_in_child_process(std::string path, std::string_view content, int lock) {
+  const common::FileDescriptor input =
+      common::check_descriptor(::memfd_create("state", MFD_CLOEXEC), "memfd_create");
+  common::write_all(input.get(), content, "the state's memory file");
+  posix_spawn_file_actions_t actions;
+  ::posix_spawn_file_actions_init(&actions);
+  ::posix_spawn_file_actions_adddup2(&actions, input.get(), STDIN_FILENO);
+  // This clears FD_CLOEXEC.
+  ::posix_spawn_file_actions_adddup2(&actions, lock, lock);
+  ::posix_spawn_file_actions_addopen(&actions, STDERR_FILENO, "/dev/null", O_WRONLY, 0);
+  std::string program = "overlayd";
+  std::string command = "write-state";
+  std::string separator = "--";
+  const std::array<char*, 5> arguments = {program.data(), command.data(), separator.data(),
+                                          path.data(), nullptr};
+  pid_t pid = 0;
+  const int error =
+      ::posix_spawn(&pid, "/proc/self/exe", &actions, nullptr, arguments.data(), environ);
+  ::posix_spawn_file_actions_destroy(&actions);
+  int status = 0;
+  return error == 0 &&
+         common::retry_on_interrupt([&] { return ::waitpid(pid, &status, 0); }) == pid &&
+         status == 0;
+}
+
 }  // namespace
+
+void write_state_from_standard_input(const std::filesystem::path& path) {
+  write_durably(path, common::read_file("/proc/self/fd/0"));
+}
 
 StateRecord StateFile::decode_record(std::string_view content) const {
   if (content.size() < kHeaderSize || !content.starts_with(kMagic)) {
@@ -160,8 +198,12 @@ void StateFile::write_files(StateRecord record, uint64_t sequence) {
         ::open(config_.runtime_directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), operation);
     common::check_system_call(
         common::retry_on_interrupt([&] { return ::flock(lock.get(), LOCK_EX); }), operation);
-    create_directories_durably(config_.state_directory);
-    common::write_file_atomically(get_path(), content, 0600);
+    // The thread also keeps the address space, whose ring mappings keep AF_XDP sockets bound. If
+    // the child fails, the write here throws the cause.
+    if (!std::holds_alternative<io::XdpUplinkConfig>(config_.uplink.device) ||
+        !write_in_child_process(get_path(), content, lock.get())) {
+      write_durably(get_path(), content);
+    }
   }).get();
 }
 

@@ -17,6 +17,9 @@ namespace overlay::daemon {
 
 class StateRecord;
 
+/// The subcommand `write-state`, which a save on an AF_XDP host runs. Throws std::system_error.
+void write_state_from_standard_input(const std::filesystem::path& path);
+
 class StateFile {
  public:
   /// Without a copy, nothing has been saved since the boot, so the state file may be a backup.
