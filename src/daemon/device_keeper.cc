@@ -18,17 +18,12 @@
 #include "common/unix_socket.h"
 #include "daemon/link_watch.h"
 #include "io/tap/interface.h"
-#include "io/vhost/checkpoint.h"
 
 namespace overlay::daemon {
 namespace {
 
 constexpr std::string_view kFetchRequest = "?";
-constexpr std::string_view kTakeRequest = "!";
-constexpr char kCheckpointPrefix = '+';
 constexpr protocol::Duration kCheckInterval = std::chrono::seconds(1);
-/// The next check closes a checkpoint that has been orphaned for this long.
-constexpr protocol::Duration kCheckpointTimeout = std::chrono::seconds(2);
 constexpr timeval kSocketTimeout = {.tv_sec = 2};
 
 void set_timeouts(int connection) {
@@ -52,7 +47,7 @@ bool send_message(int connection, std::string_view text,
 
 /// It is empty after an error or at the end of the connection.
 Message receive_message(int connection) {
-  std::array<uint8_t, 8192> text;
+  std::array<uint8_t, 256> text;
   std::vector<common::FileDescriptor> descriptors;
   const ssize_t size = common::receive_with_descriptors(connection, text, descriptors);
   return size <= 0 ? Message()
@@ -116,12 +111,6 @@ class DeviceKeeper {
   }
 
  private:
-  struct Checkpoint {
-    Message message;
-    io::Poller::Watch watch;
-    protocol::Time expiry = protocol::kNever;
-  };
-
   void accept_request() {
     const common::FileDescriptor connection(::accept(STDIN_FILENO, nullptr, nullptr));
     if (connection) {
@@ -145,33 +134,11 @@ class DeviceKeeper {
           return;
         }
       }
-    } else if (request.state == kTakeRequest) {
-      for (const Checkpoint& checkpoint : std::exchange(checkpoints_, {})) {
-        if (!send_message(connection, checkpoint.message.state, checkpoint.message.descriptors)) {
-          return;
-        }
-      }
     } else if (request.descriptors.empty()) {
       descriptors_.erase(request.state);
-    } else if (request.state.starts_with(kCheckpointPrefix)) {
-      add_checkpoint(std::move(request));
     } else {
       descriptors_[request.state] = std::move(request.descriptors);
     }
-  }
-
-  void add_checkpoint(Message message) {
-    const auto checkpoint = checkpoints_.insert(checkpoints_.end(), {std::move(message)});
-    checkpoint->watch =
-        loop_.watch_descriptor(checkpoint->message.descriptors.back().get(), [this, checkpoint] {
-          if (io::vhost::get_checkpoint_state(checkpoint->message) ==
-              io::vhost::CheckpointState::kOrphaned) {
-            checkpoint->expiry = get_monotonic_time() + kCheckpointTimeout;
-            checkpoint->watch = {};
-          } else {
-            checkpoints_.erase(checkpoint);
-          }
-        });
   }
 
   void release_resources() {
@@ -180,13 +147,10 @@ class DeviceKeeper {
     std::erase_if(descriptors_, [](const auto& entry) {
       return !io::tap::is_in_other_namespace(entry.second[0].get());
     });
-    std::erase_if(checkpoints_, [now = get_monotonic_time()](const Checkpoint& checkpoint) {
-      return checkpoint.expiry <= now;
-    });
     const ino_t inode = get_socket_inode();
     // Without its runtime directory, the tables alone must not keep the network namespace alive.
     is_finished_ = !std::exchange(has_recent_request_, false) && descriptors_.empty() &&
-                   checkpoints_.empty() && !(link_watch_.may_have_rules() && inode != 0);
+                   !(link_watch_.may_have_rules() && inode != 0);
     // Nobody can fetch the descriptors any more. overlayd stores them again once they are closed.
     is_finished_ |= inode != 0 && inode != socket_inode_;
   }
@@ -197,7 +161,6 @@ class DeviceKeeper {
   io::Poller::Watch watch_ = loop_.watch_descriptor(STDIN_FILENO, [this] { accept_request(); });
   const ino_t socket_inode_ = get_socket_inode();
   std::map<std::string, std::vector<common::FileDescriptor>> descriptors_;
-  std::list<Checkpoint> checkpoints_;
   bool has_recent_request_ = true;
   bool is_finished_ = false;
 };
@@ -261,41 +224,16 @@ void DeviceKeeperClient::remove_descriptor(const std::string& name) {
   }
 }
 
-std::vector<Message> DeviceKeeperClient::fetch_messages(std::string_view request) const {
-  std::vector<Message> messages;
-  const common::FileDescriptor connection = connect_to_keeper();
-  if (connection && send_message(connection.get(), request)) {
-    for (Message message = receive_message(connection.get()); !message.descriptors.empty();
-         message = receive_message(connection.get())) {
-      messages.push_back(std::move(message));
-    }
-  }
-  return messages;
-}
-
 NamedDescriptors DeviceKeeperClient::fetch_descriptors() const {
   NamedDescriptors descriptors;
-  for (Message& message : fetch_messages(kFetchRequest)) {
-    descriptors[message.state] = std::move(message.descriptors[0]);
-  }
-  return descriptors;
-}
-
-void DeviceKeeperClient::store_checkpoint(const std::string& name, io::ExportedDevice checkpoint) {
-  checkpoint.state = kCheckpointPrefix + name + '\n' + checkpoint.state;
-  send_request(checkpoint, "a crash will disconnect the vhost-user guests");
-}
-
-NamedCheckpoints DeviceKeeperClient::take_checkpoints() const {
-  NamedCheckpoints checkpoints;
-  for (Message& message : fetch_messages(kTakeRequest)) {
-    if (io::vhost::get_checkpoint_state(message) != io::vhost::CheckpointState::kObsolete) {
-      const size_t name_end = message.state.find('\n');
-      checkpoints[message.state.substr(1, name_end - 1)] = {message.state.substr(name_end + 1),
-                                                            std::move(message.descriptors)};
+  const common::FileDescriptor connection = connect_to_keeper();
+  if (connection && send_message(connection.get(), kFetchRequest)) {
+    for (Message message = receive_message(connection.get()); !message.descriptors.empty();
+         message = receive_message(connection.get())) {
+      descriptors[message.state] = std::move(message.descriptors[0]);
     }
   }
-  return checkpoints;
+  return descriptors;
 }
 
 void DeviceKeeperClient::request_isolation() {

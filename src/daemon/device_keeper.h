@@ -3,8 +3,6 @@
 // - The descriptors of moved TAP devices. Without CAP_SYS_ADMIN such a device cannot be opened
 //   again, and systemd's descriptor store is emptied when the service stops.
 // - nftables tables that close guests' bridges, and that `nft flush ruleset` leaves.
-// - The checkpoints of vhost-user sessions, until 2 to 3 s after a crash. A front end's next
-//   request blocks for as long.
 //
 // It listens on RUNTIME_DIRECTORY/devices.sock. Under systemd that is overlay-devices.socket, and
 // otherwise overlayd starts it. Each connection has at most one request:
@@ -12,8 +10,6 @@
 //   NAME, descriptors                 keep a TAP device, and the write end of a pipe with it
 //   NAME                              close it
 //   "?"                               get all TAP devices
-//   "+" NAME "\n" STATE, descriptors  keep a checkpoint
-//   "!"                               take all checkpoints, in that format
 #pragma once
 
 #include <filesystem>
@@ -24,7 +20,6 @@
 namespace overlay::daemon {
 
 using NamedDescriptors = std::map<std::string, common::FileDescriptor>;
-using NamedCheckpoints = std::map<std::string, io::ExportedDevice>;
 
 /// Its functions log their failures.
 class DeviceKeeperClient {
@@ -39,10 +34,6 @@ class DeviceKeeperClient {
   /// The keeper retains its copies.
   NamedDescriptors fetch_descriptors() const;
 
-  void store_checkpoint(const std::string& name, io::ExportedDevice checkpoint);
-  /// Call it before the first store_checkpoint(). The keeper closes its copies.
-  NamedCheckpoints take_checkpoints() const;
-
   /// Starts the keeper unless it runs. It finds the guests' bridges itself.
   void request_isolation();
 
@@ -51,7 +42,6 @@ class DeviceKeeperClient {
   common::FileDescriptor connect_to_keeper() const;
   /// Starts the keeper if necessary. `consequence` is for the warning after a failure.
   void send_request(const io::ExportedDevice& request, std::string_view consequence);
-  std::vector<io::ExportedDevice> fetch_messages(std::string_view request) const;
 
   std::filesystem::path socket_path_;
   /// The read ends of the stored descriptors' pipes. One hangs up when the keeper loses its copy.

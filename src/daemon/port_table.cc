@@ -62,8 +62,6 @@ std::string PortTable::check_ports() {
       error = fmt::format("the port of VM '{}' is down: {}", entry.vm.name(), health.error);
     } else if (entry.vm.port_type() == schema::PORT_TYPE_TAP) {
       tap_devices_.follow_device(get_tap_owner(entry.vm, entry.network_name), *entry.port);
-    } else if (entry.vm.port_type() == schema::PORT_TYPE_VHOST_USER) {
-      session_checkpoints_.store_session(key, entry.network_name, *entry.port);
     }
   }
   return error;
@@ -152,7 +150,6 @@ std::vector<datapath::VmKey> PortTable::create_missing_ports(const TableSet& tab
   }
   error_ = error;
   sockets_.update_directory();
-  session_checkpoints_.finish_round();
   tap_devices_.finish_round(!error.empty());
   may_lack_ports_ = !error.empty();
   return created_ports;
@@ -194,7 +191,6 @@ std::unique_ptr<io::Port> PortTable::create_port(const schema::Vm& vm,
       std::unique_ptr<io::Port> port =
           io::create_vhost_user_port(sockets_.get_path(vm.name()), vm.mac(), make_peer_filter(key));
       sockets_.add_socket(key, {vm.name(), network_name});
-      session_checkpoints_.restore_session(key, network_name, *port);
       return port;
     }
     case schema::PORT_TYPE_TAP:

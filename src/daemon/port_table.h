@@ -7,7 +7,6 @@
 #include "bridge/guest_directory.h"
 #include "daemon/config.h"
 #include "daemon/port_sockets.h"
-#include "daemon/session_checkpoints.h"
 #include "daemon/table_set.h"
 #include "daemon/tap_devices.h"
 #include "datapath/engine.h"
@@ -29,8 +28,7 @@ class PortTable {
       : config_(config),
         record_(record),
         sockets_(config.runtime_directory / "ports", record),
-        tap_devices_(record, config.runtime_directory),
-        session_checkpoints_(config.runtime_directory) {}
+        tap_devices_(record, config.runtime_directory) {}
 
   const std::map<datapath::VmKey, Entry>& get_entries() const { return entries_; }
   bridge::GuestDirectory& get_guests() const { return *guests_; }
@@ -76,7 +74,6 @@ class PortTable {
   std::unique_ptr<bridge::GuestDirectory> guests_ = std::make_unique<bridge::GuestDirectory>();
   PortSockets sockets_;
   TapDevices tap_devices_;
-  SessionCheckpoints session_checkpoints_;
   std::map<datapath::VmKey, Entry> entries_;
   std::string error_;
   std::vector<std::string> failed_vms_;

@@ -29,7 +29,6 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -109,11 +108,6 @@ class Port : public Device, public datapath::Port {
   /// Removes what outlives the process, such as the socket file. Call on a stopped port whose VM
   /// has left this host, and not at exit or after a handover.
   virtual void remove_endpoint() {}
-  /// For a vhost-user port: a new vhost/checkpoint.h, if its guest needs one and no process keeps a
-  /// current one. The thread of check_health() may call it. Throws std::system_error.
-  virtual std::optional<ExportedDevice> create_checkpoint() { return std::nullopt; }
-  /// Continues the session of a crashed process on a new port. Throws std::runtime_error.
-  virtual void restore_checkpoint(ExportedDevice&& /*checkpoint*/) {}
   /// For a relay: the current name of its device. Empty once that has been deleted.
   virtual std::string get_interface_name() const { return {}; }
   /// For a relay: where take_unread_frames() reads. Any thread may call it.

@@ -43,14 +43,11 @@ Backend::Backend(const state::VhostBackend& state, ExportReader& reader, size_t 
       max_frame_size_(max_frame_size),
       listener_(reader.take_descriptor(state.listener())) {
   prepare_interrupts();
-  if (state.has_session()) {
-    import_session(state.session(), reader);
+  if (!state.has_session()) {
+    return;
   }
-}
-
-void Backend::import_session(const state::VhostSession& state, ExportReader& reader) {
   try {
-    session_.emplace(state, reader);
+    session_.emplace(state.session(), reader);
     for (uint32_t index = 0; index < kQueueCount; ++index) {
       if (session_->is_queue_running(index)) {
         Virtqueue::prefault_rings(session_->get_memory(), session_->get_queue(index));
@@ -82,29 +79,6 @@ void Backend::export_state(state::VhostBackend& state, ExportWriter& writer) con
   }
 }
 
-std::optional<ExportedDevice> Backend::create_checkpoint() {
-  const std::lock_guard lock(mutex_);
-  // QEMU, which is known by this feature, reports a closed connection to its guest as a loss of
-  // carrier. Other front ends keep their frames in the ring.
-  if (!transmit_queue_ || !is_attached_ ||
-      (session_->get_protocol_features() & kProtocolFeatureRarp) == 0 ||
-      (checkpoint_guard_ && checkpoint_guard_->is_kept())) {
-    return std::nullopt;
-  }
-  ExportWriter writer;
-  session_->export_state(
-      *writer.get_state().mutable_vhost_user_port()->mutable_backend()->mutable_session(), writer);
-  ExportedDevice checkpoint = writer.finish_export();
-  checkpoint_guard_.emplace(checkpoint);
-  return checkpoint;
-}
-
-void Backend::restore_checkpoint(ExportedDevice checkpoint) {
-  ExportReader reader(std::move(checkpoint), state::Device::kVhostUserPort);
-  import_session(reader.get_state().vhost_user_port().backend().session(), reader);
-  is_restored_ = true;
-}
-
 void Backend::start(Poller& poller, DeviceCallbacks callbacks) {
   poller_ = &poller;
   callbacks_ = std::move(callbacks);
@@ -113,9 +87,6 @@ void Backend::start(Poller& poller, DeviceCallbacks callbacks) {
   }
   watch_socket();
   reconfigure_queues([] {});
-  if (std::exchange(is_restored_, false)) {
-    send_interrupts();
-  }
 }
 
 void Backend::stop() {
@@ -162,19 +133,15 @@ void Backend::serve_message() {
       }
     }
   });
-  // An earlier process may have died between publishing buffers and announcing them.
-  send_interrupts();
-  callbacks_.on_readable();
-  callbacks_.on_state_changed();
-}
-
-void Backend::send_interrupts() {
   if (transmit_queue_) {
+    // An earlier process may have died between publishing buffers and announcing them.
     transmit_queue_->send_interrupt();
   }
   if (const std::lock_guard lock(mutex_); receive_queue_) {
     receive_queue_->send_interrupt();
   }
+  callbacks_.on_readable();
+  callbacks_.on_state_changed();
 }
 
 void Backend::reconfigure_queues(const std::function<void()>& change) {
@@ -234,7 +201,6 @@ void Backend::schedule_discard() {
 }
 
 void Backend::destroy_queues() {
-  checkpoint_guard_.reset();
   is_discarding_ = false;
   discard_watch_ = {};
   kick_watches_ = {};

@@ -7,7 +7,6 @@
 #include "io/copy.h"
 #include "io/link.h"
 #include "io/peer_filter.h"
-#include "io/vhost/checkpoint.h"
 #include "io/vhost/receive_queue.h"
 #include "io/vhost/session.h"
 #include "io/vhost/transmit_queue.h"
@@ -27,9 +26,6 @@ class Backend final : public Link {
   /// `handler` runs on any worker, and on_readable follows it.
   void set_oversize_handler(ReceiveQueue::OversizeHandler handler);
   void export_state(state::VhostBackend& state, ExportWriter& writer) const;
-  /// As in io::Port.
-  std::optional<ExportedDevice> create_checkpoint();
-  void restore_checkpoint(ExportedDevice checkpoint);
 
   void start(Poller& poller, DeviceCallbacks callbacks) override;
   void stop() override;
@@ -70,12 +66,10 @@ class Backend final : public Link {
   const std::filesystem::path& get_socket_path() const { return socket_path_; }
 
  private:
-  void import_session(const state::VhostSession& state, ExportReader& reader);
   void watch_socket();
   bool admit_connection(int connection, int memory_file = -1) const;
   void accept_connection();
   void serve_message();
-  void send_interrupts();
   /// Runs `change` without the queues and rebuilds them. If either throws, the session ends.
   void reconfigure_queues(const std::function<void()>& change);
   void create_queues();
@@ -93,9 +87,6 @@ class Backend final : public Link {
   PeerFilter admit_peer_;
   ReceiveQueue::OversizeHandler on_oversize_;
   std::optional<Session> session_;
-  std::optional<CheckpointGuard> checkpoint_guard_;
-  /// The session is from a process that may have died between publishing and announcing buffers.
-  bool is_restored_ = false;
   std::atomic<uint64_t> generation_ = 0;
   std::atomic<bool> is_attached_ = false;
   std::atomic<uint64_t> full_ring_count_ = 0;

@@ -52,13 +52,6 @@ class VhostUserPort final : public Port {
     return writer.finish_export();
   }
 
-  std::optional<ExportedDevice> create_checkpoint() override {
-    return backend_.create_checkpoint();
-  }
-  void restore_checkpoint(ExportedDevice&& checkpoint) override {
-    backend_.restore_checkpoint(std::move(checkpoint));
-  }
-
   std::vector<DeviceCounter> get_counters() const override {
     std::vector<DeviceCounter> counters;
     backend_.append_counters(counters);

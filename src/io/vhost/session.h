@@ -29,7 +29,6 @@ class Session {
 
   int get_connection() const { return connection_.get(); }
   uint64_t get_features() const { return features_; }
-  uint64_t get_protocol_features() const { return protocol_features_; }
   const GuestMemory& get_memory() const { return memory_; }
   QueueConfig& get_queue(uint64_t queue_index);
   bool is_queue_started(uint32_t queue_index) const { return queues_[queue_index].kick.is_valid(); }

@@ -1,0 +1,14 @@
+# A migration that starts within 3 s after a crash of overlayd aborts QEMU
+
+Status: fixed. Severity 1. A regression of 821d275, never released. Found by an independent model tester of ports and uplinks.
+
+**Observed:** QEMU 7.2 ended with SIGABRT after `vhost_set_log_base failed`, in 4 of 4 runs.
+
+**Cause:** the device keeper held the connection, answered nothing, and closed it at its timeout. In QEMU's hw/virtio/vhost.c, `vhost_log_global_start` and
+`vhost_log_global_stop` call `abort()` if a request fails while the device counts as started. It counts as started until QEMU's main loop has seen the hangup.
+
+**Fix:** the keeper holds no vhost-user connection. By QEMU's source, a crash in the instant of such a request still aborts it, as with any backend.
+
+**Cost:** [qemu-crash-loses-over-64](qemu-crash-loses-over-64.md) is open again.
+
+**Tests:** `tests/regression/devices/kept-connection-aborts-qemu.py`, `tests/regression/devices/crash-closes-connection.py`.

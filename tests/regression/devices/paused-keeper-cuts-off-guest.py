@@ -1,0 +1,46 @@
+#!/usr/bin/env python3
+"""A paused device keeper must not keep QEMU from reconnecting after a restart of overlayd.
+
+The keeper gets SIGSTOP, and h1's overlayd is stopped with SIGTERM and started again. --control
+leaves the keeper running.
+"""
+
+import contextlib
+import os
+import signal
+import time
+from pathlib import Path
+
+from device_fleet import (Fleet, SetupError, count_ping_replies, format_vm,
+                          run_in_private_namespaces)
+from qemu_vm import QemuVm
+
+
+def pause_keepers():
+    # The fleet has its own PID namespace.
+    for path in Path("/proc").glob("[0-9]*/comm"):
+        with contextlib.suppress(OSError):
+            if path.read_text().strip() == "overlay-devices":
+                os.kill(int(path.parent.name), signal.SIGSTOP)
+
+
+def run_test(is_control):
+    fleet = Fleet(2, [format_vm(1, 1, port="vhost-user"), format_vm(2, 2)])
+    fleet.start_hosts()
+    fleet.attach_guest(2, 2)
+    QemuVm(fleet, 1, 1)
+    if count_ping_replies(2, 1) == 0:
+        raise SetupError("vm2 does not reach vm1")
+    time.sleep(2)  # Exceeds the 1 s interval of overlayd's port checks.
+    if not is_control:
+        pause_keepers()
+    fleet.stop_host(1, signal.SIGTERM)
+    fleet.start_host(1)
+    time.sleep(6)
+    reply_count = count_ping_replies(2, 1)
+    print(f"{'OK' if reply_count else 'BUG'}: {reply_count} ping replies 6 s after the restart; "
+          f"h1's error: {fleet.get_status(1).get('error')!r}")
+    return int(reply_count == 0)
+
+
+run_in_private_namespaces(run_test)
