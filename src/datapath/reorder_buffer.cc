@@ -17,8 +17,11 @@ constexpr int kMaxRequestedFrameCount = 128;
 /// Retransmissions must not sustain the congestion that has caused a loss.
 constexpr double kRetransmissionRate = 16384;
 constexpr double kRetransmissionBurstSize = 32768;
-/// For this long after a sign of overload, gaps are skipped at once.
+/// For this long after a sign of overload, the gaps of heavy senders are skipped at once.
 constexpr Duration kOverloadDuration = 200ms;
+/// A sender is heavy if one of its paths is this many frames ahead of a gap. The others have not
+/// caused the overload, and their frames cost little to repeat.
+constexpr uint16_t kMaxOverloadDistance = 512;
 constexpr size_t kMaxRetransmittedFrameCount = 131072;
 
 InboundPacket to_inbound_packet(const state::HeldPacket& held) {
@@ -70,7 +73,8 @@ bool ReorderBuffer::admit_unexpected_frame(Peer& peer, const InboundPacket& pack
   if (gap != gaps_.end() && !gap->second.packets.empty() && number != wire::kNoSequenceNumber) {
     const auto& packets = gap->second.packets;
     const uint32_t index = 2 * (gap->second.next_position + distance) + 1;
-    if (index < packets.rbegin()->first && !packets.contains(index) && may_hold(peer, key)) {
+    if (index < packets.rbegin()->first && !packets.contains(index) &&
+        may_hold(peer, key, distance)) {
       retransmitted_frames_[frame_key] = context_.now;
       return admit_packet(peer, packet, std::move(held));
     }
@@ -92,12 +96,19 @@ bool ReorderBuffer::admit_marker(Peer& peer, const InboundPacket& packet,
   return is_releasing_ || admit_packet(peer, packet, std::move(held));
 }
 
-bool ReorderBuffer::may_hold(Peer& peer, const PathKey& key) {
+void ReorderBuffer::check_overflow() {
+  const uint64_t overflow_count = uplink_.get_overflow_count();
+  if (std::exchange(overflow_count_, overflow_count) != overflow_count) {
+    overflowed_at_ = context_.now;
+  }
+}
+
+bool ReorderBuffer::may_hold(Peer& peer, const PathKey& key, uint16_t distance) {
   const Time now = context_.now;
-  const protocol::InboundWorker& worker = get_worker(peer, key);
+  protocol::InboundWorker& worker = get_worker(peer, key);
   if (worker.answered_incarnation == 0 ||
       protocol::has_path(worker.paths.get_fenced_paths(), get_path(key)) ||
-      now - std::max(overflowed_at_, worker.overloaded_at) < kOverloadDuration) {
+      now - worker.overloaded_at < kOverloadDuration) {
     return false;
   }
   if (now - pruned_at_ > protocol::kMaxPacketLifetime) {
@@ -105,14 +116,16 @@ bool ReorderBuffer::may_hold(Peer& peer, const PathKey& key) {
     absl::erase_if(retransmitted_frames_,
                    [&](const auto& entry) { return now - entry.second > kMaxHoldTime; });
   }
-  const uint64_t overflow_count =
-      gaps_.contains(key) ? overflow_count_ : uplink_.get_overflow_count();
-  if (std::exchange(overflow_count_, overflow_count) != overflow_count ||
-      held_bytes_ > kMaxHeldBytes || retransmitted_frames_.size() > kMaxRetransmittedFrameCount) {
-    overflowed_at_ = now;
+  if (!gaps_.contains(key)) {
+    check_overflow();
+  }
+  overflowed_at_ = held_bytes_ > kMaxHeldBytes ? now : overflowed_at_;
+  if (now - overflowed_at_ < kOverloadDuration && distance > kMaxOverloadDistance) {
+    worker.overloaded_at = now;
     return false;
   }
-  return true;
+  return held_bytes_ <= 2 * kMaxHeldBytes &&
+         retransmitted_frames_.size() <= kMaxRetransmittedFrameCount;
 }
 
 bool ReorderBuffer::admit_packet(Peer& peer, const InboundPacket& packet, state::HeldPacket held) {
@@ -126,8 +139,9 @@ bool ReorderBuffer::admit_packet(Peer& peer, const InboundPacket& packet, state:
   const bool is_late_marker = is_marker && is_numbered && distance > kWindowSize;
   auto entry = gaps_.find(key);
   const bool is_in_order =
-      is_late_marker || (is_numbered && distance <= kWindowSize &&
-                         ((distance == 0 && entry == gaps_.end()) || may_hold(peer, key)));
+      is_late_marker ||
+      (is_numbered && distance <= kWindowSize &&
+       ((distance == 0 && entry == gaps_.end()) || may_hold(peer, key, distance)));
   if (entry == gaps_.end() && is_in_order && !is_late_marker && distance != 0) {
     entry = gaps_.emplace(key, Gap{.opened_at = context_.now}).first;
     // No two gaps of a path may have the same time.
@@ -342,8 +356,15 @@ void ReorderBuffer::on_message(Peer& peer, const InboundPacket& packet,
   }
   if (!payload.is_refused()) {
     gap.is_confirmed = true;
-    gap.skipped_until = payload.end_position();
+    // What this host's own uplink may have dropped again is requested again, until kGapTimeout.
+    check_overflow();
+    const bool is_overloaded = context_.now - overflowed_at_ < kOverloadDuration;
+    gap.skipped_until = is_overloaded ? gap.skipped_until : payload.end_position();
     advance_gap(gap, get_next_number(peer, key));
+    if (gap.next_position < payload.end_position()) {
+      deadline_ = context_.now;
+      return;
+    }
   } else if (payload.end_position() > gap.next_position) {
     abandon_gap(gap, get_next_number(peer, key));
   }

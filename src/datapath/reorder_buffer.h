@@ -110,8 +110,11 @@ class ReorderBuffer final : public MessageHandler {
                               uint16_t field);
   /// `held` describes the packet, and gets its contents if it has to wait.
   bool admit_packet(Peer& peer, const InboundPacket& packet, state::HeldPacket held);
-  /// False if waiting is of no use, or would add to an overload.
-  bool may_hold(Peer& peer, const PathKey& key);
+  /// False if waiting is of no use, or would add to an overload. The packet is `distance` numbers
+  /// ahead of the next one.
+  bool may_hold(Peer& peer, const PathKey& key, uint16_t distance);
+  /// Updates `overflowed_at_`. It can take a system call.
+  void check_overflow();
   /// Moves the packets that no longer wait for a frame to `released_packets_`.
   void advance_gap(Gap& gap, uint16_t& next_number);
   void abandon_gap(Gap& gap, uint16_t& next_number);

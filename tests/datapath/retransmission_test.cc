@@ -137,9 +137,21 @@ TEST_P(RetransmissionTest, FramesBehindAGapPrecedeThoseOfARestartedSender) {
   expect_all_delivered();
 }
 
-TEST_P(RetransmissionTest, GapDelaysNothingWhileTheUplinkOverflows) {
+TEST_P(RetransmissionTest, LightSenderLosesNothingWhileTheUplinkOverflows) {
   ++fleet.get_host(1).overflow_count;
-  send_into_outage(1ms);
+  open_gap();
+  // The first retransmission is lost too, but not the message that ends it.
+  int drop_count = 0;
+  forward_link.filter = [&](const Datagram& datagram) {
+    return !datagram.is_tenant_frame() || drop_count++ != 0;
+  };
+  expect_all_delivered();
+  EXPECT_GT(drop_count, 1);
+}
+
+TEST_P(RetransmissionTest, HeavySendersGapDelaysNothingWhileTheUplinkOverflows) {
+  ++fleet.get_host(1).overflow_count;
+  send_into_outage(1ms, 1us);
   const Buffer frame = send_frame();
   fleet.advance(3ms);
   EXPECT_EQ(receiver.received_frames.back(), frame);
