@@ -11,6 +11,7 @@ Status: fixed. Severity 2. Found by an independent model tester of a whole clust
 **Fix:** those frames wait 6 s for the link, as held frames do. The limit of 1 s keeps a packet from outliving its lease, and they have none.
 The link's ring holds earlier frames for as long. VXLAN closes no sooner than 7.2 s after the last unleased frame.
 
-**Not covered:** a frame that waits for ARP still expires after 1 s. So do frames for release 0.2.0 or 0.3.0, which are sent again only after a fence.
+**Not covered:** frames for release 0.2.0 or 0.3.0 still expire after 1 s, and are sent again only after a fence. The wait for ARP is
+[a bug of its own](unmanaged-peer-outage-loses-frames.md).
 
 **Tests:** `EthernetTransmitter.OnlyUnleasedPacketsSurviveALinkThatStopsForSeconds`, `tests/regression/record/k26-stopped-link-loss.py`.

@@ -75,6 +75,24 @@ TEST_F(EthernetTransmitter, OnlyUnleasedPacketsSurviveALinkThatStopsForSeconds) 
   EXPECT_EQ(link_.free_count, 10);
 }
 
+TEST_F(EthernetTransmitter, OnlyUnleasedPacketsSurviveAnArpReplyThatTakesSeconds) {
+  constexpr wire::Ipv4Address kPeer = 9;
+  Transmitter transmitter({}, {.mac = 2, .address = 1}, 0, link_, [] { return current_time; });
+  std::vector<datapath::OutboundPacket> packets(5);
+  for (datapath::OutboundPacket& packet : packets) {
+    packet.destination = kPeer;
+  }
+  packets[1].is_unleased = packets[3].is_unleased = true;
+  link_.free_count = 10;
+  transmitter.send_packets(packets);
+  current_time += 5s;
+  transmitter.run_timers();
+  link_.free_count = 10;
+  transmitter.learn_neighbor({kArpReply, 4, kPeer, 2, 1});
+  EXPECT_EQ(link_.free_count, 8);
+  EXPECT_FALSE(transmitter.has_queued_frames());
+}
+
 TEST_F(EthernetTransmitter, ASlowLinkIsSaturatedUntilItsRingCanBeEmpty) {
   send_packets(10);
   EXPECT_TRUE(transmitter_.is_saturated());

@@ -42,6 +42,11 @@ uint32_t get_frame_size(const OutboundPacket& packet) {
   return kOuterSize + packet.header_size + packet.body.size();
 }
 
+/// A queued frame expires kMaxQueueTime after this.
+Time compute_queue_time(Time now, bool is_unleased) {
+  return is_unleased ? now + Transmitter::kMaxUnleasedQueueTime - Transmitter::kMaxQueueTime : now;
+}
+
 void export_queue(const FrameQueue& queue, wire::Ipv4Address next_hop,
                   state::EthernetPosition& position) {
   for (size_t index = 0; index < queue.get_frame_count(); ++index) {
@@ -154,10 +159,9 @@ uint8_t* Transmitter::append_to_backlog(size_t size, Time time, bool is_unleased
     return nullptr;
   }
   if (backlog_.is_empty()) {
-    protocol::advance_time(blocked_since_, time);
+    protocol::advance_time(blocked_since_, std::min(time, read_clock_()));
   }
-  return backlog_.append_frame(size,
-                               is_unleased ? time + kMaxUnleasedQueueTime - kMaxQueueTime : time);
+  return backlog_.append_frame(size, compute_queue_time(time, is_unleased));
 }
 
 void Transmitter::send_backlog() {
@@ -229,7 +233,9 @@ wire::MacAddress Transmitter::resolve_or_queue(const OutboundPacket& packet, Tim
   if (entry->second.get_byte_count() >= limit) {
     ++unresolved_drop_count_;
   } else {
-    write_frame(packet, 0, entry->second.append_frame(get_frame_size(packet), now));
+    write_frame(packet, 0,
+                entry->second.append_frame(get_frame_size(packet),
+                                           compute_queue_time(now, packet.is_unleased)));
     unresolved_byte_count_ += get_frame_size(packet);
   }
   return 0;

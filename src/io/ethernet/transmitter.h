@@ -25,8 +25,8 @@ class Transmitter {
  public:
   /// Shorter than protocol::kMaxPacketLifetime, on which the order of frames depends.
   static constexpr protocol::Duration kMaxQueueTime = std::chrono::seconds(1);
-  /// How long an OutboundPacket::is_unleased waits for the link: as long as the engine holds a
-  /// frame.
+  /// How long an OutboundPacket::is_unleased waits for ARP or the link: as long as the engine holds
+  /// a frame.
   static constexpr protocol::Duration kMaxUnleasedQueueTime = std::chrono::seconds(6);
   /// Call run_timers() at this interval while has_queued_frames().
   static constexpr protocol::Duration kTimerInterval = std::chrono::milliseconds(100);
