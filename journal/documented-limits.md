@@ -21,14 +21,14 @@ table is a file in [bugs/](bugs) and, with few exceptions, a script in `tests/re
 | 14 | A restarted host accepts only its build's formats, and waits for a witness or a controller | The start gate covers the first. Without the wait it would have limit 2 | [daemon-witnesses.md](daemon-witnesses.md) |
 | 15 | Behind a VXLAN device with `dev`, oversize frames vanish | They get their signal. IPv4 without DF is not fragmented, which is open | `known-k10-dev-oversize`, `dev-oversize-multicast`, `dev-oversize-fragmentable` |
 | 16 | Some frames get only an event, which a restart or a full queue loses | Events survive a stop, and `lost` counts the rest. RFC 1122 and RFC 4443 forbid ICMP for most of those frames, and memory is finite | `k12-restart-drops-queued-events`, `event-flood-loses-signals`, `small-buffer-gets-no-event` |
-| 17 | No signal on a path below 1,200 bytes, on a narrow path to an unmanaged host, or for a frame over 64 KiB | The first is fixed down to 576 bytes. The second is open. The third is no valid packet | `k13-path-below-1200`, `unmanaged-path-below-configured-mtu` |
+| 17 | No signal on a path below 1,200 bytes, on a narrow path to an unmanaged host, or for a frame over 64 KiB | The first is fixed down to 576 bytes. The second is fixed if the router sends ICMP. The third is no valid packet | `k13-path-below-1200`, `unmanaged-path-below-configured-mtu`, `unmanaged-path-without-icmp` |
 | 18 | IPv4 without DF is fragmented, a signal is late or lost in a crash, and `omit_tags_to_fit` omits tags | The crash is fixed. Fragments and untagged frames are delivered | `k12-too-big-signals`, `falling-mtu-loses-fragmentable` |
 | 19 | Loss behind an MTU search at a round trip near 2 s | Fixed | `k4-long-round-trip-mtu` |
 | 20 | With 15 tags, 1,500 bytes do not fit an underlay of 1,600 | Arithmetic. The frame gets its signal | |
 | 21 | An adoption loses frames before Linux 6.6 or if both its processes are killed, and can hold them for 2.4 s | Open | `k26-clsact-adoption-loss`, `killed-commands-lose-held-frames`, `adoption-behind-filter-holds-frames` |
 | 22 | A move loses a `tap` port's downtime, and some frames of an adopted VM. A dead old host stalls it | See below. A slow host cannot be told from a dead one before a timeout | `k3-tap-move-downtime` |
 | 23 | An unmanaged host before its next `sync`, or a sender that missed a forced move, loses frames | Fixed, unless a `nolearning` host runs no `sync` for 6 s | `k8-unmanaged-sender-move-loss`, `k1-forced-move-missed`, `late-sync-loses-frames` |
-| 24 | Waiting frames are dropped after 6 s or 16 MiB, or after 1 s in an uplink. A fast flow's frames are not sent again | Memory is finite. The stopped link and the fast flow are fixed. ARP toward an unmanaged host is open. Release 0.2.0 cannot fence a path | `k26-stopped-link-loss`, `k26-dead-path-above-copy-limit`, `unmanaged-peer-outage-loses-frames` |
+| 24 | Waiting frames are dropped after 6 s or 16 MiB, or after 1 s in an uplink. A fast flow's frames are not sent again | Memory is finite. The stopped link and the fast flow are fixed. ARP toward an unmanaged host is open on the UDP uplink. Release 0.2.0 cannot fence a path | `k26-stopped-link-loss`, `k26-dead-path-above-copy-limit`, `unmanaged-peer-outage-loses-frames` |
 | 25 | An overloaded worker drops every tenant's packets, and epochs and stacked faults delay frames | Partly fixed. The epoch's delay has no test | `k14-uplink-overflow-drops-other-tenant`, `arrival-epoch-delays-other-worker`, `stacked-faults-delay-frames` |
 | 26 | Exempt hosts keep VXLAN, and their frames have no tags | The purpose of an exemption. Receivers use the inventory's tags | `k18-previous-release-sender-tags` |
 | 27 | Few runs at scale, and an adopted VM is slower | Limits of the evidence and of speed | [scale.md](scale.md) |

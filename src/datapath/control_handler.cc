@@ -25,6 +25,25 @@ bool is_answered_while_starting(const ControlMessage& request) {
   return request.type == protocol::kWitnessRequest || protocol::is_legacy_witness_request(request);
 }
 
+/// For the frame that `error` quotes. Only an IP header shows the size of the whole frame.
+TooBigSignal make_too_big_signal(const UplinkError& error, const wire::TunnelHeader& header) {
+  const wire::LinkHeader link = wire::parse_link_header(header.frame);
+  const wire::Bytes packet = header.frame.subspan(link.size);
+  const uint32_t max_frame_size =
+      error.mtu - wire::kOuterHeaderSize - (error.quoted_payload.size() - header.frame.size());
+  size_t frame_size = 0;
+  if (link.ether_type == wire::kEtherTypeIpv4 && packet.size() >= wire::kIpv4HeaderSize) {
+    frame_size = link.size + wire::load_big_endian<uint16_t>(&packet[2]);
+  } else if (link.ether_type == wire::kEtherTypeIpv6 && packet.size() >= wire::kIpv6HeaderSize) {
+    frame_size = link.size + wire::kIpv6HeaderSize + wire::load_big_endian<uint16_t>(&packet[4]);
+  }
+  return {.vni = header.vni,
+          .headers = {header.frame.begin(), header.frame.end()},
+          .frame_size = std::max<uint32_t>(frame_size, max_frame_size + 1),
+          .max_frame_size = max_frame_size,
+          .is_suspected = frame_size <= max_frame_size};
+}
+
 }  // namespace
 
 ControlHandler::ControlHandler(Context& context, Transmitter& transmitter, Uplink& uplink,
@@ -293,10 +312,16 @@ void ControlHandler::handle_error(const UplinkError& error) {
   std::optional<ControlMessage> request;
   wire::TunnelHeader header;
   const wire::Codec* codec = transmitter_.get_control_codec(error.format);
-  if (codec != nullptr &&
-      codec->decode_header(error.quoted_payload, header) == wire::DecodeResult::kOk) {
+  const bool has_header = codec != nullptr && codec->decode_header(error.quoted_payload, header) ==
+                                                  wire::DecodeResult::kOk;
+  if (has_header) {
     request = wire::decode_control_frame(header.frame, config.address, error.destination,
                                          config.control_keys);
+  }
+  if (error.kind == UplinkError::Kind::kTooBig && peer->lower_unleased_mtu(error.mtu) &&
+      has_header && header.frame.size() >= wire::kEthernetHeaderSize) {
+    ++context_.counters[kTooBig];
+    context_.too_big_signals.push_back(make_too_big_signal(error, header));
   }
   if (request && (request->incarnation != config.incarnation || request->format != error.format)) {
     request.reset();

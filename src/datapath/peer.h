@@ -160,6 +160,9 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// `request` is the quoted message if it is ours and authentic. Otherwise the error is a hint.
   void on_uplink_error(const UplinkError& error,
                        const std::optional<wire::ControlMessage>& request);
+  /// Applies the MTU of a router's ICMP error, if the peer is unmanaged and so answers no probe.
+  /// Returns false if the error is ignored.
+  bool lower_unleased_mtu(uint16_t mtu);
   /// The peer calls itself managed in a request or notice, which may be outdated or replayed. A
   /// sender without a lease asks it, because only a lease reply has the revision of that claim.
   void check_adoption();
@@ -342,6 +345,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
   void hold_frame(HeldFrame* frame, uint32_t flow_hash, uint32_t broadcast_id);
   protocol::LaneTable::Fit check_size(uint8_t lane, size_t outer_size, protocol::Time enqueued_at);
   void release_frames();
+  uint16_t get_unleased_mtu() const;
   /// Sends, fragments or refuses the lane's first frame. Returns false if it has to wait.
   bool release_first_frame(uint8_t lane);
   void handle_oversize_frame(uint8_t lane, const HeldFrame& frame, const PrebuiltHeader& header);
@@ -374,6 +378,9 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// The notices since the last lease reply. Each is answered on another route.
   uint8_t notice_count_ = 0;
   uint16_t unmanaged_mtu_ = 0;
+  /// From ICMP.
+  uint16_t reported_mtu_ = 0;
+  protocol::Time reported_mtu_expiry_ = protocol::kDistantPast;
   std::optional<wire::CapabilitySet> capabilities_;
   /// By its latest lease reply or notice.
   bool accepts_aliases_ = false;

@@ -43,6 +43,8 @@ struct UplinkError {
   wire::Format format;
   /// As much of the UDP payload as the error quotes.
   wire::Bytes quoted_payload;
+  /// For kTooBig, the next hop's MTU, or 0 if the error has none.
+  uint16_t mtu = 0;
 };
 
 /// One worker's connection to the underlay.

@@ -19,8 +19,8 @@ inline std::optional<wire::Format> find_format(uint16_t udp_port) {
   return matches == 0 ? std::nullopt : std::optional(wire::Format(std::countr_zero(matches)));
 }
 
-/// ICMP errors that wait for Uplink::receive_errors(). The protocol never depends on ICMP, so
-/// errors beyond the capacity are discarded.
+/// ICMP errors that wait for Uplink::receive_errors(). Routers limit their rate anyway, so
+/// those beyond the capacity are discarded.
 class ErrorList {
  public:
   static constexpr size_t kCapacity = 64;
@@ -34,6 +34,7 @@ class ErrorList {
     uint16_t destination_port;
     uint8_t lane;
     wire::Bytes quoted_payload;
+    uint16_t mtu;
   };
 
   /// Ignores other errors than port-unreachable and fragmentation-needed for a tunnel port.
@@ -50,7 +51,11 @@ class ErrorList {
     uint8_t* quote = batch.quotes[count_].data();
     copy_bytes(quote, report.quoted_payload.first(size));
     batch.errors[count_++] = {is_too_big ? Kind::kTooBig : Kind::kPortUnreachable,
-                              report.destination, report.lane, *format, wire::Bytes(quote, size)};
+                              report.destination,
+                              report.lane,
+                              *format,
+                              wire::Bytes(quote, size),
+                              report.mtu};
   }
 
   bool is_empty() const { return count_ == 0; }

@@ -319,6 +319,34 @@ TEST_F(Size, FramesLostBeforeThePeerBecomesUnmanagedGetTheirSignalsAtOnce) {
   EXPECT_THAT(get_signals(), ElementsAre(std::pair(1450, 1)));
 }
 
+TEST_F(Size, IcmpLowersOnlyTheMtuOfAnUnmanagedPeerAndForTenMinutes) {
+  const auto send_and_refuse_frame = [&] {
+    fleet.sent_datagrams.clear();
+    send_frame(1500);
+    fleet.advance(100ms);
+    fleet.inject_error(datapath::UplinkError::Kind::kTooBig, find_tenant_frames(kVxlan).at(0),
+                       1400);
+    fleet.advance(10ms);
+  };
+  fleet.set_stage(0, STAGE_LEGACY);
+  send_and_refuse_frame();
+  EXPECT_THAT(get_signals(), IsEmpty());
+
+  fleet.apply_tables(make_host_update(1, /*is_unmanaged=*/true));
+  fleet.advance(6s);
+  send_and_refuse_frame();
+  send_frame(1351);
+  send_frame(1350);
+  fleet.advance(10ms);
+  EXPECT_THAT(get_signals(), ElementsAre(std::pair(1350, 1), std::pair(1350, 2)));
+  EXPECT_THAT(find_tenant_frames(kVxlan), SizeIs(2));
+
+  fleet.advance(601s);
+  send_frame(1500);
+  fleet.advance(100ms);
+  EXPECT_THAT(find_tenant_frames(kVxlan), SizeIs(3));
+}
+
 TEST_F(Size, AFrameThatAKernelDeliveredIsNotReportedAfterTheTakeOver) {
   fleet.set_stage(0, STAGE_LEGACY);
   send_frame(1500);

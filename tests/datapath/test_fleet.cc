@@ -225,12 +225,13 @@ void TestFleet::inject_datagram(const Datagram& datagram) {
   run_engines();
 }
 
-void TestFleet::inject_error(datapath::UplinkError::Kind kind, const Datagram& datagram) {
+void TestFleet::inject_error(datapath::UplinkError::Kind kind, const Datagram& datagram,
+                             uint16_t mtu) {
   const Buffer quote = datagram.payload;
   get_host(datagram.source)
       .queued_errors.push_back({kind, get_address(datagram.destination),
                                 static_cast<uint8_t>(datagram.source_port % wire::kLaneCount),
-                                datagram.format, quote});
+                                datagram.format, quote, mtu});
   get_engine(datagram.source).poll_uplink();
 }
 

@@ -173,7 +173,7 @@ class TestFleet final : public datapath::Clock {
   /// The datagram arrives at once.
   void inject_datagram(const Datagram& datagram);
   /// An ICMP error that quotes `datagram` reaches its source.
-  void inject_error(datapath::UplinkError::Kind kind, const Datagram& datagram);
+  void inject_error(datapath::UplinkError::Kind kind, const Datagram& datagram, uint16_t mtu = 0);
   void advance(Duration duration);
 
   /// Everything that the engines sent, whether or not it arrived.

@@ -423,7 +423,7 @@ void EthernetUplink::handle_icmp(wire::Bytes frame, wire::Bytes icmp) {
   if (worker_index == worker_index_) {
     errors_.add_error({icmp[0], icmp[1], ip->destination, load_big_endian<uint16_t>(&udp[2]),
                        static_cast<uint8_t>(port_index % wire::kLaneCount),
-                       udp.subspan(wire::kUdpHeaderSize)});
+                       udp.subspan(wire::kUdpHeaderSize), load_big_endian<uint16_t>(&icmp[6])});
   } else if (worker_index < worker_count_) {
     staged_frames_[worker_index].append_copy(frame);
   }

@@ -191,7 +191,8 @@ void UdpUplink::read_errors(uint8_t lane) {
     }
     if (error.ee_origin == SO_EE_ORIGIN_ICMP) {
       errors_.add_error({error.ee_type, error.ee_code, ntohl(destination.sin_addr.s_addr),
-                         ntohs(destination.sin_port), lane, std::span(quote).first(size)});
+                         ntohs(destination.sin_port), lane, std::span(quote).first(size),
+                         static_cast<uint16_t>(error.ee_info)});
     }
   }
 }
