@@ -1,6 +1,6 @@
 # K18: tag rules judge a shared or gateway address by the wrong VM if the sender runs 0.3.0
 
-Status: fixed. Severity 1. Found by an independent model tester of a whole cluster under load.
+Status: fixed, except for [two cases](kernel-vm-passes-as-gateway.md). Severity 1. Found by an independent model tester of a whole cluster under load.
 
 **Trigger:** The sender's host runs `$RELEASE_0_3_0/overlayd`. A denied VM sends from an address that it shares. In another network, a VM is added beside the gateway while the receiver reaches no controller.
 

@@ -16,5 +16,12 @@ devices until the controller's tables arrive. A peer with provisional tables is 
 disks. A kernel knows no network names. So a host that sent nothing here would also send nothing there, until a controller returns, which breaks P6. It asks every 100 ms, and
 a shorter interval would shrink only the last part of that time.
 
+**Attempt:** a build in which a host with provisional tables and an unmanaged peer held its frames until a controller's tables arrived. The leak fell from 893 frames to 0. But after a power loss
+of all three hosts on current disks, without a controller, the unmanaged peer got 0 frames in 4 s instead of 1,988. That breaks P6, and the runbook's promise that hosts forward across restarts
+without controllers. The build lacked a release by a witness with current tables, which changes neither run: every witness in reach had rebooted. It was not kept.
+
+**Rejected without an attempt:** never reusing a VNI. The operator chooses VNIs, which must match the kernel hosts', and 0.3.0 accepts one again after its quarantine, so inventories that it accepts would be refused.
+A removed VM's address on the unmanaged host would leak in the same way.
+
 **Tests:** `restored-disk-forwards-after-objection.py` in `tests/regression/record`, and `tests/datapath/witness_watch_test.cc`.
 `restored-disk-reaches-unmanaged-peer.py` is the expected failure of the rest.

@@ -181,10 +181,29 @@ void Decision::renew_epochs_of_withdrawn_steps() {
   rollout.edit().renew_epochs(names);
 }
 
+void Decision::advance_rollout() {
+  const auto has_passed_gate = [&](const std::string& name) {
+    return checked_hosts.contains(name);
+  };
+  if (may_raise_stages || is_rollout_command(change)) {
+    rollout.edit().advance(has_passed_gate, may_commit);
+    return;
+  }
+  // The barriers permit each of the steps without the others.
+  protocol::Rollout advanced = *rollout;
+  advanced.advance(has_passed_gate, may_commit);
+  for (auto& [name, host] : rollout.edit().hosts) {
+    if (const protocol::HostRollout& next = advanced.hosts.at(name); next.stage < host.stage) {
+      host = next;
+      rollout.edit().epoch = advanced.epoch;
+    }
+  }
+  rollout.edit().is_rollback_forced = advanced.is_rollback_forced;
+}
+
 void Decision::finish_rollout() {
-  if (may_advance || !change.requests().empty()) {
-    rollout.edit().advance([&](const std::string& name) { return checked_hosts.contains(name); },
-                           may_commit);
+  if (may_advance || is_rollout_command(change)) {
+    advance_rollout();
   }
   std::map<schema::Stage, std::vector<std::string>> assigned_hosts;
   for (const auto& [name, host] : rollout->hosts) {

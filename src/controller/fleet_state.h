@@ -24,6 +24,11 @@ std::string get_format_name(uint32_t format);
 api::Blocker make_blocker(const std::string& host, const std::string& reason,
                           const std::string& detail);
 
+/// True if `change` results from an operator's request that edits no inventory.
+inline bool is_rollout_command(const schema::StateChange& change) {
+  return !change.requests().empty() && change.inventory().revision() == 0;
+}
+
 struct FleetState {
   store::LogPosition position;
   inventory::Inventory inventory;
@@ -77,8 +82,10 @@ struct Decision {
   std::set<std::string> checked_hosts;
   /// Every managed host is connected, which the step to `committed` needs.
   bool may_commit = false;
-  /// If false, only an operator's request assigns stages.
+  /// If false, only a rollout command assigns stages.
   bool may_advance = true;
+  /// If false, only a rollout command assigns higher stages.
+  bool may_raise_stages = true;
   /// Callers write the inventory, the processes and the requests. finish() writes the rest.
   schema::StateChange change;
   std::string actor = "controller";
@@ -88,6 +95,7 @@ struct Decision {
   /// A pause or a withdrawn target changes no stage, so without a new epoch no host could reveal
   /// that a restore has lost it.
   void renew_epochs_of_withdrawn_steps();
+  void advance_rollout();
   void finish_rollout();
 };
 

@@ -10,6 +10,7 @@
 #include "controller/restore.h"
 #include "controller/status.h"
 #include "controller/trace.h"
+#include "inventory/edit.h"
 #include "inventory/inventory_size.h"
 #include "inventory/request_error.h"
 
@@ -235,6 +236,9 @@ grpc::Status OperatorService::GetInventory(grpc::ServerContext* context,
       return request->allows_stale() || state.lost_revision != 0 ||
              (replica_.was_store_empty() && state.inventory.get_revision() != 0);
     });
+    const std::vector<std::string> pending_hosts = replica_.get_pending_hosts();
+    // A host may have revealed a restore to another replica meanwhile.
+    replica_.synchronize();
     if (replica_.read_state([&](const FleetState& state) {
           return reveals_restore(state, request->held_inventory());
         })) {
@@ -247,6 +251,14 @@ grpc::Status OperatorService::GetInventory(grpc::ServerContext* context,
         throw RequestError(RequestError::kRefused,
                            "the store was restored and its inventory is older than the hosts' "
                            "tables; overlayctl export --stale prints it");
+      }
+      if (!pending_hosts.empty() && !request->allows_stale()) {
+        throw RequestError(
+            RequestError::kRefused,
+            fmt::format(
+                "the store was restored, and {} may hold later changes and must first "
+                "rejoin or be evicted; overlayctl export --stale prints the store's inventory",
+                inventory::describe_names("host", pending_hosts)));
       }
       schema::InventorySpec spec = state.inventory.make_spec();
       if (request->has_held_inventory()) {

@@ -59,6 +59,7 @@ Replica::Replica(store::EtcdClient& client, const ReplicaOptions& options)
     : client_(client),
       options_(options),
       log_(client, options.key_prefix),
+      restore_detector_(client, options.key_prefix),
       broker_(
           directory_, std::bind_front(&HostSessions::find_stream, &sessions_),
           [this](const store::EphemeralStore::Values& values) {
@@ -227,6 +228,11 @@ void Replica::admit_candidates(const HostSessions::Streams& candidates) {
 }
 
 void Replica::update_rejoin_wait() {
+  restore_detector_.update_wait(state_, directory_);
+  if (are_targets_unverified_ && get_pending_hosts().empty()) {
+    are_targets_unverified_ = false;
+    may_advance_rollout_ = true;
+  }
   if (is_waiting_for_rejoins_ && (Clock::now() >= rejoin_deadline_.load() ||
                                   std::ranges::all_of(state_.processes, [&](const auto& entry) {
                                     return sessions_.find_stream(entry.first) != nullptr;
@@ -257,6 +263,7 @@ void Replica::on_store_failure(const std::string& cause) {
     spdlog::warn("the store is unavailable: {}", cause);
   }
   may_advance_rollout_ = needs_new_history_ = true;
+  restore_detector_.on_store_failure();
   health_.reset_absences();
   wave_driver_.reset_timer();
   if (Clock::now() - read_time_ >= kStoreLossTimeout) {
@@ -266,6 +273,8 @@ void Replica::on_store_failure(const std::string& cause) {
 }
 
 bool Replica::read_log() {
+  const bool is_first_load = rejoin_deadline_.load() == Clock::time_point();
+  const bool is_snapshot_restored = is_first_load && restore_detector_.is_snapshot_restored();
   const store::LogUpdate update = log_.read_after(state_.position);
   needs_new_history_ |= update.is_reset || Clock::now() - read_time_ > kMaxReadInterval;
   const ReplacedState previous_state(state_);
@@ -290,7 +299,11 @@ bool Replica::read_log() {
       dirty_keys_ = {};
     }
   }
-  if (update.is_reset || rejoin_deadline_.load() == Clock::time_point()) {
+  if (is_snapshot_restored) {
+    restore_detector_.start_wait(state_);
+    are_targets_unverified_ = true;
+  }
+  if (update.is_reset || is_first_load) {
     was_store_empty_ = state_.inventory.get_revision() == 0;
     rejoin_deadline_ = Clock::now() + kRejoinTimeout;
     is_waiting_for_rejoins_ = true;
@@ -318,6 +331,9 @@ void Replica::apply_change(const schema::StateChange& change, store::LogPosition
     may_advance_rollout_ = is_path_gate_stale_ = true;
     sessions_.on_hosts_changed();
   }
+  if (is_rollout_command(change) && std::exchange(are_targets_unverified_, false)) {
+    may_advance_rollout_ = true;
+  }
   state_.position = position;
   log_size_since_checkpoint_ += std::max(change.ByteSizeLong(), kMinEntrySize);
 }
@@ -333,6 +349,7 @@ void Replica::commit_decision(const std::function<void(Decision&)>& decide) {
     const Clock::time_point start_time = Clock::now();
     Decision decision(state_);
     decision.may_advance = !is_waiting_for_rejoins_;
+    decision.may_raise_stages = !are_targets_unverified_;
     decide(decision);
     if (!decision.finish()) {
       return;

@@ -13,6 +13,7 @@
 #include "controller/inventory_driver.h"
 #include "controller/path_gate.h"
 #include "controller/restore.h"
+#include "controller/restore_detector.h"
 #include "controller/waves.h"
 
 namespace overlay::controller {
@@ -42,9 +43,13 @@ class Replica : public HostStreamListener {
     return read(state_);
   }
 
-  /// Every running host has tried to join by this time, and has revealed a restore if it can. It
+  /// A running host that meets no silent replica has tried to join by this time. It
   /// follows the replica's last load of the whole store.
   Clock::time_point get_rejoin_deadline() const { return rejoin_deadline_; }
+  /// The hosts that have not rejoined since this replica started on a restored snapshot.
+  std::vector<std::string> get_pending_hosts() const {
+    return restore_detector_.get_pending_hosts();
+  }
   /// True if the store had no inventory at that load.
   bool was_store_empty() const { return was_store_empty_; }
 
@@ -102,6 +107,7 @@ class Replica : public HostStreamListener {
   store::EtcdClient& client_;
   const ReplicaOptions options_;
   store::ChangeLog log_;
+  RestoreDetector restore_detector_;
 
   std::mutex inbox_mutex_;
   std::condition_variable_any is_inbox_signalled_;
@@ -124,6 +130,8 @@ class Replica : public HostStreamListener {
   bool may_advance_rollout_ = true;
   /// A host that has not rejoined may yet reveal that the rollout is that of a backup.
   bool is_waiting_for_rejoins_ = false;
+  /// The targets are those of a restored snapshot, and a pending host may know of lower ones.
+  bool are_targets_unverified_ = false;
   /// The rollout has changed since the path gate last saw it.
   bool is_path_gate_stale_ = true;
   /// Set from the reload that found a restore until the store has recorded it.

@@ -5,6 +5,7 @@
 #include <chrono>
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <stdexcept>
 #include <stop_token>
@@ -34,6 +35,13 @@ etcd::RequestOp make_put(const std::string& key, std::string value, int64_t leas
 etcd::RequestOp make_range(const std::string& key, const std::string& range_end = {});
 etcd::RequestOp make_delete(const std::string& key, const std::string& range_end = {});
 
+/// Bounds on the Raft index less the revision. Each revision takes a Raft entry, so the difference
+/// never falls, except that a snapshot restore keeps the revision and starts a new Raft log.
+struct IndexOffset {
+  int64_t lower_bound = 0;
+  int64_t upper_bound = 0;
+};
+
 /// Sends each request to one member, and moves on to the next member after a failure. Thread-safe.
 /// Every call throws StoreUnavailable if it fails.
 class EtcdClient {
@@ -44,6 +52,8 @@ class EtcdClient {
   /// Linearizable. Tries each member once, so `request` must be safe to repeat.
   etcd::TxnResponse run_transaction(const etcd::TxnRequest& request);
   void compact_history(int64_t revision);
+  /// Empty if etcd denies this client its status. `key` is any key that the client may read.
+  std::optional<IndexOffset> measure_index_offset(const std::string& key);
 
   int64_t grant_lease(std::chrono::seconds time_to_live);
   /// Returns false if the lease has expired.
@@ -62,6 +72,7 @@ class EtcdClient {
     std::unique_ptr<etcd::KV::Stub> key_values;
     std::unique_ptr<etcd::Watch::Stub> watches;
     std::unique_ptr<etcd::Lease::Stub> leases;
+    std::unique_ptr<etcd::Maintenance::Stub> maintenance;
   };
 
   void call_member(const std::function<grpc::Status(Member&, grpc::ClientContext&)>& call);

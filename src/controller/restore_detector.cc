@@ -1,0 +1,81 @@
+#include "controller/restore_detector.h"
+
+#include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
+
+namespace overlay::controller {
+
+RestoreDetector::RestoreDetector(store::EtcdClient& client, const std::string& key_prefix)
+    : client_(client), offset_key_(key_prefix + "index-offset") {}
+
+bool RestoreDetector::is_snapshot_restored() const {
+  store::etcd::TxnRequest request;
+  *request.add_success() = store::make_range(offset_key_);
+  const store::etcd::TxnResponse response = client_.run_transaction(request);
+  const auto& entries = response.responses(0).range().kvs();
+  int64_t saved_offset = 0;
+  // Without the key, a restore may be one that an earlier release has recovered from long ago.
+  if (entries.empty() || !absl::SimpleAtoi(entries[0].value(), &saved_offset)) {
+    return false;
+  }
+  const auto offset = client_.measure_index_offset(offset_key_);
+  return offset && offset->upper_bound < saved_offset;
+}
+
+void RestoreDetector::start_wait(const FleetState& state) {
+  spdlog::warn("the store was restored from a snapshot; any absent host may hold a later change");
+  const absl::MutexLock lock(&mutex_);
+  for (const auto& [name, host] : state.rollout.hosts) {
+    if (host.is_managed) {
+      pending_hosts_.push_back(name);
+    }
+  }
+}
+
+void RestoreDetector::update_wait(const FleetState& state, const HostDirectory& directory) {
+  if (!pending_hosts_.empty()) {
+    std::set<std::string, std::less<>> running_replicas;
+    for (const auto& [id, heartbeat] : directory.get_heartbeats()) {
+      if (first_heartbeat_counts_.try_emplace(id, heartbeat.count()).first->second !=
+          heartbeat.count()) {
+        running_replicas.insert(id);
+      }
+    }
+    const std::shared_ptr<const Presence> presence = directory.get_presence();
+    const absl::MutexLock lock(&mutex_);
+    std::erase_if(pending_hosts_, [&](const std::string& name) {
+      const auto host = state.rollout.hosts.find(name);
+      const auto entry = presence->find(name);
+      // With a lost revision, the recovery takes over.
+      return state.lost_revision != 0 || host == state.rollout.hosts.end() ||
+             !host->second.is_managed ||
+             (entry && running_replicas.contains(entry->second.replica_id));
+    });
+    if (pending_hosts_.empty()) {
+      spdlog::info("every host of the snapshot has rejoined or left, or a recovery has begun");
+    }
+  }
+  if (pending_hosts_.empty() && std::exchange(needs_offset_save_, false)) {
+    save_offset();
+  }
+}
+
+void RestoreDetector::save_offset() {
+  try {
+    if (const auto offset = client_.measure_index_offset(offset_key_)) {
+      store::etcd::TxnRequest request;
+      *request.add_success() = store::make_put(offset_key_, std::to_string(offset->lower_bound));
+      client_.run_transaction(request);
+    }
+  } catch (const store::StoreUnavailable& error) {
+    // A full etcd must still serve reads.
+    spdlog::warn("cannot write {}: {}", offset_key_, error.what());
+  }
+}
+
+std::vector<std::string> RestoreDetector::get_pending_hosts() const {
+  const absl::MutexLock lock(&mutex_);
+  return pending_hosts_;
+}
+
+}  // namespace overlay::controller

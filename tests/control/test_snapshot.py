@@ -1,0 +1,56 @@
+"""Replicas that start on a restored snapshot, where no host reveals a lost change."""
+import time
+
+import pytest
+from control_cluster import wait_until
+from test_recovery import REJOIN_TIMEOUT_S
+from test_restore import start_controllers, start_hosts, stop_hosts_and_controllers
+
+
+def restart_on_snapshot(cluster, *host_names):
+    stop_hosts_and_controllers(cluster)
+    cluster.restore_backup()
+    start_controllers(cluster)
+    start_hosts(cluster, *host_names)
+
+
+@pytest.mark.parametrize("is_evicted", [False, True])
+def test_export_from_a_snapshot_needs_every_host_once(cluster, is_evicted):
+    cluster.save_backup()
+    restart_on_snapshot(cluster, "h1", "h2", "h3")
+    wait_until(lambda: "(h4) may hold" in cluster.run_ctl("export", status=3))
+    cluster.run_ctl("export", "--stale")
+    if is_evicted:
+        cluster.run_ctl("evict", "h4")
+    else:
+        start_hosts(cluster, "h4")
+    for controller in cluster.controllers:
+        wait_until(lambda: "has rejoined or left" in controller.log_path.read_text())
+    cluster.run_ctl("export")
+    stop_hosts_and_controllers(cluster)
+    start_controllers(cluster)
+    cluster.run_ctl("export")
+
+
+@pytest.mark.parametrize("has_command", [False, True])
+def test_step_up_from_a_snapshot_needs_every_host_or_a_command(cluster, has_command):
+    cluster.hosts["h4"].stop()
+    cluster.run_ctl("stage", "switched", "--all")
+    cluster.save_backup()
+    restart_on_snapshot(cluster, "h4")
+    time.sleep(REJOIN_TIMEOUT_S + 1)
+    assert cluster.hosts["h4"].stage != "switched"
+    if has_command:
+        cluster.run_ctl("stage", "switched", "--all")
+    else:
+        start_hosts(cluster, "h1", "h2", "h3")
+    wait_until(lambda: cluster.hosts["h4"].stage == "switched")
+
+
+def test_step_down_from_a_snapshot_needs_no_other_host(cluster):
+    cluster.run_ctl("stage", "switched", "--all", "--wait")
+    cluster.hosts["h4"].stop()
+    cluster.run_ctl("rollback", "legacy", "--force")
+    cluster.save_backup()
+    restart_on_snapshot(cluster, "h4")
+    wait_until(lambda: cluster.hosts["h4"].stage == "legacy")
