@@ -3,8 +3,10 @@
 
 `overlay-adopt sync` makes the same request. The controllers restart with etcd, and the host that
 has the lost change joins 0.5 s after the request. With --absent it does not join, and with
---control it joins before.
+--control it joins before. With --copy the backup is a copy of etcd's data directory.
 """
+import shutil
+import signal
 import subprocess
 import sys
 import time
@@ -17,12 +19,21 @@ def test_export(fleet, is_control):
     fleet.apply_inventory(format_host("h1", 1) + format_network("red", 100))
     fleet.start_host("h1", 1)
     fleet.run_ctl("wait")
-    fleet.save_backup()
+    if "--copy" in sys.argv:
+        fleet.etcd.send_signal(signal.SIGSTOP)
+        shutil.copytree(fleet.directory / "etcd", fleet.directory / "etcd-copy")
+        fleet.etcd.send_signal(signal.SIGCONT)
+    else:
+        fleet.save_backup()
     fleet.add_vm("vm1", "red", "h1", 1, "--wait")
     fleet.kill_controllers()
     fleet.kill_host("h1")
     fleet.destroy_etcd()
-    fleet.restore_backup()
+    if "--copy" in sys.argv:
+        (fleet.directory / "etcd-copy").rename(fleet.directory / "etcd")
+        fleet.start_etcd()
+    else:
+        fleet.restore_backup()
     fleet.start_controllers()
     wait_until(fleet.get_status, description="a controller answers")
     if is_control:
