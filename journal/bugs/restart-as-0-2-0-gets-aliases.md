@@ -1,8 +1,14 @@
-# A host that restarts as 0.2.0 is sent aliases under its earlier lease
+# A host that restarts as 0.2.0 loses the frames from further addresses
 
-Status: open. Severity 2. The rest of [restart-as-previous-release-gets-aliases](restart-as-previous-release-gets-aliases.md). The script loses 100 of 100 frames from a further address.
+Status: open, and no fix is possible. Severity 2. The script loses 100 of 100 frames from a further address.
 
-**Why that fix does not carry over:** the only start gate of 0.2.0's build with both formats is the file `fenced-until`, and it ignores a time more than 2.1 s ahead. A lease lasts 3 s.
-Writing that file would shorten the loss, and was not attempted. A restart as 0.3.0 first avoids it.
+**Wrong guess:** this was taken for the rest of [restart-as-previous-release-gets-aliases](restart-as-previous-release-gets-aliases.md), to be fixed with 0.2.0's start gate, the file `fenced-until`.
+
+**Measured:** with no frame before the restart and 6 s of waiting after it, no lease of the earlier process exists. Release 0.2.0 then delivers 101 of 101 frames from the
+primary address, and drops 100 of 100 from the further one as `drop_unknown_source`. A start gate therefore changes nothing.
+
+**Argument:** 4fbdbdc has no further addresses. Its `Pipeline` drops each frame whose source is no VM's `mac`, with or without an alias. To pass that check, the sender would have to
+falsify the guest's source address, or the tables would have to list the address as a VM on one host, which a shared address and a gateway's addresses are not.
+docs/inventory.md states the limit.
 
 **Test:** `tests/regression/tenants/restart-as-0-2-0-gets-aliases.py`, an expected failure.

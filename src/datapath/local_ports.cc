@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "datapath/tables.h"
+
 namespace overlay::datapath {
 namespace {
 
@@ -48,6 +50,17 @@ size_t get_memory_size(std::span<const wire::Bytes> frames) {
     size += frame.size();
   }
   return size;
+}
+
+/// The VM in the network of `port` that sends from `mac`. If that is unknown, the key has `mac`.
+VmKey get_sender_key(const LocalPort& port, wire::MacAddress mac) {
+  if (port.vm != nullptr && !port.vm->network->vms.contains(mac)) {
+    if (const auto owners = port.vm->network->extra_addresses.get_receivers(mac);
+        owners.size() == 1) {
+      return owners.front()->key;
+    }
+  }
+  return {port.key.vni, mac};
 }
 
 }  // namespace
@@ -253,6 +266,12 @@ void LocalPorts::count_deliveries(LocalPort& port, std::span<const wire::Bytes> 
   port.counters[kVmReceivedFrames] += frame_count;
   port.counters[kVmReceivedBytes] += byte_count - discards.byte_count - discards.held_byte_change;
   port.counters[kVmReceivedDrops] += discards.frame_count;
+  if (discards.frame_count != 0) [[unlikely]] {
+    for (const OversizeFrameReport& report : port.device->take_oversize_reports()) {
+      observer_.on_too_big(get_sender_key(port, wire::load_mac(&report.headers[6])), report.headers,
+                           report.frame_size, report.ip_mtu);
+    }
+  }
   if (port.observer) [[unlikely]] {
     port.observer->on_frames(frames);
   }

@@ -18,6 +18,14 @@ inline constexpr size_t kMaxGuestFrameSize = (size_t{64} << 10) + 64;
 
 using OwnedFrame = std::vector<uint8_t>;
 
+/// A frame that exceeded its receiver's buffers, and that ICMP cannot answer.
+struct OversizeFrameReport {
+  /// The frame's first bytes, at most wire::kDigestedSize.
+  OwnedFrame headers;
+  uint32_t frame_size;
+  uint32_t ip_mtu;
+};
+
 enum class GuestState : uint8_t { kUnknown, kAttached, kDetached };
 
 /// A VM's network interface. Frames are complete and checksummed. Those from the guest have at most
@@ -38,6 +46,8 @@ class Port {
   virtual size_t send(std::span<const wire::Bytes> frames) = 0;
   /// Those frames, since the previous call. Call it after send().
   virtual Discards take_output_discards() { return {}; }
+  /// Those of the discards that need a too-big event.
+  virtual std::vector<OversizeFrameReport> take_oversize_reports() { return {}; }
   /// The number of the guest's frames that receive() has discarded since the previous call.
   virtual uint64_t take_input_discard_count() { return 0; }
   /// The same, but it may also stop after any frame once `timeout` has passed.

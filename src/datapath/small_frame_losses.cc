@@ -1,42 +1,92 @@
 #include "datapath/small_frame_losses.h"
 
-#include <set>
+#include <bitset>
 
 namespace overlay::datapath {
 namespace {
 
 constexpr size_t kMaxLossCount = 16384;
-/// Bounds the work for one gap.
-constexpr size_t kMaxThresholdCount = 64;
+/// Bounds the work of find_interval().
+constexpr size_t kMaxIntervalStepCount = size_t{1} << 16;
+/// Keeps its chance of a false match of the 32-bit sum below 1/256.
+constexpr size_t kMaxIntervalCount = size_t{1} << 24;
+
+using Frames = std::span<const SentFrame* const>;
+
+/// The lost frames are those of `frames` with an `outer_size` of at least `min_size`.
+struct SizeLoss {
+  Frames frames;
+  uint16_t min_size;
+};
+
+/// Finds a loss that lasts until the end of `frames`. `sizes` are the thresholds, ascending.
+std::optional<SizeLoss> find_suffix(Frames frames, std::span<const uint16_t> sizes,
+                                    uint32_t missing_sum) {
+  std::vector<uint32_t> sums(sizes.size());
+  for (size_t start = frames.size(); start-- > 0;) {
+    const SentFrame& frame = *frames[start];
+    for (size_t index = 0; index < sizes.size() && sizes[index] <= frame.outer_size; ++index) {
+      if ((sums[index] += frame.identity.hash) == missing_sum) {
+        return SizeLoss{frames.subspan(start), sizes[index]};
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+/// Finds a loss that begins and ends anywhere in `frames`.
+std::optional<SizeLoss> find_interval(Frames frames, std::span<const uint16_t> sizes,
+                                      uint32_t missing_sum) {
+  const size_t max_size_count = std::min(kMaxIntervalStepCount / frames.size(),
+                                         2 * kMaxIntervalCount / frames.size() / frames.size());
+  for (const uint16_t min_size : sizes.first(std::min(sizes.size(), max_size_count))) {
+    absl::flat_hash_map<uint32_t, size_t> suffix_starts = {{0, frames.size()}};
+    uint32_t suffix_sum = 0;
+    for (size_t start = frames.size(); start-- > 0;) {
+      suffix_sum += frames[start]->outer_size >= min_size ? frames[start]->identity.hash : 0;
+      if (const auto end = suffix_starts.find(suffix_sum - missing_sum);
+          end != suffix_starts.end()) {
+        return SizeLoss{frames.subspan(start, end->second - start), min_size};
+      }
+      suffix_starts.emplace(suffix_sum, start);
+    }
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
 void SmallFrameLosses::on_gap(protocol::PathId path, const SentFrame& first, const SentFrame& last,
                               uint32_t missing_sum) {
   std::vector<const SentFrame*> frames;
-  std::set<uint16_t> sizes;
+  std::bitset<protocol::kBasePathMtu + 1> has_size;
   for (const SentFrame* frame = &first; frame != &last; frame = frame->next) {
-    frames.push_back(frame);
-    // The last frame has arrived, so the MTU is at least its size.
-    if (frame->outer_size > last.outer_size && is_in_size_range(*frame) &&
-        sizes.size() < kMaxThresholdCount) {
-      sizes.insert(frame->outer_size);
+    if (frame->outer_size > protocol::kMinPathMtu) {
+      frames.push_back(frame);
+    }
+    if (is_in_size_range(*frame)) {
+      has_size.set(frame->outer_size);
     }
   }
-  for (const uint16_t min_size : sizes) {
-    uint32_t sum = 0;
-    auto oldest = frames.end();
-    while (oldest != frames.begin() && sum != missing_sum) {
-      --oldest;
-      sum += (*oldest)->outer_size >= min_size ? (*oldest)->identity.hash : 0;
+  if (has_size.none()) {
+    return;
+  }
+  std::vector<uint16_t> sizes;
+  for (uint16_t size = protocol::kMinPathMtu; size <= protocol::kBasePathMtu; ++size) {
+    if (has_size[size]) {
+      sizes.push_back(size);
     }
-    if (sum == missing_sum) {
-      for (const SentFrame* frame : std::span(oldest, frames.end())) {
-        if (frame->outer_size >= min_size) {
-          add_loss(path, *frame);
-        }
-      }
-      return;
+  }
+  std::optional<SizeLoss> loss = find_suffix(frames, sizes, missing_sum);
+  if (!loss) {
+    loss = find_interval(frames, sizes, missing_sum);
+  }
+  if (!loss) {
+    return;
+  }
+  for (const SentFrame* frame : loss->frames) {
+    if (frame->outer_size >= loss->min_size) {
+      add_loss(path, *frame);
     }
   }
 }
@@ -65,21 +115,25 @@ void SmallFrameLosses::add_loss(protocol::PathId path, const SentFrame& frame) {
 
 void SmallFrameLosses::settle_losses(protocol::LaneTable& lanes) {
   std::erase_if(losses_, [&](Loss& loss) {
-    protocol::PathMtu& mtu = lanes.edit_path(loss.path).get_mtu();
-    if (context_.now - loss.sent_at > kMaxHoldTime ||
-        context_.sent_frames.is_forgotten(loss.signal.vni, loss.sent_at)) {
+    protocol::Path& path = lanes.edit_path(loss.path);
+    protocol::PathMtu& mtu = path.get_mtu();
+    if (context_.sent_frames.is_forgotten(loss.signal.vni, loss.sent_at)) {
       return true;
     }
     if (!mtu.is_confirmed() || mtu.get_measured_at() < loss.sent_at) {
+      // On a slow path, a measurement outlasts kMaxHoldTime.
+      const protocol::Time progress_time =
+          mtu.needs_round() ? std::max(loss.sent_at, path.get_marked_until()) : loss.sent_at;
+      if (context_.now - progress_time > kMaxHoldTime) {
+        return true;
+      }
       mtu.start_check();
       return false;
     }
-    if (loss.outer_size > mtu.get_limit()) {
-      loss.signal.max_frame_size = mtu.get_limit() - loss.min_overhead;
-      loss.signal.is_suspected = loss.signal.frame_size <= loss.signal.max_frame_size;
-      ++context_.counters[loss.signal.is_suspected ? kTooBigSuspected : kTooBigLate];
-      context_.too_big_signals.push_back(std::move(loss.signal));
-    }
+    loss.signal.max_frame_size = mtu.get_limit() - loss.min_overhead;
+    loss.signal.is_suspected = loss.signal.frame_size <= loss.signal.max_frame_size;
+    ++context_.counters[loss.signal.is_suspected ? kTooBigSuspected : kTooBigLate];
+    context_.too_big_signals.push_back(std::move(loss.signal));
     return true;
   });
 }

@@ -17,10 +17,11 @@ class SmallFrameLosses {
   /// `frame` was lost and is not sent again. It is ignored unless is_in_size_range().
   void add_loss(protocol::PathId path, const SentFrame& frame);
   /// The receiver lacks some of the copies from `first` to `last`, whose hashes add up to
-  /// `missing_sum`. They are kept if they are all frames above some size since some time.
+  /// `missing_sum`. They are kept if they are all frames above some size in some interval.
   void on_gap(protocol::PathId path, const SentFrame& first, const SentFrame& last,
               uint32_t missing_sum);
-  /// Signals the frames that exceed a new measurement, and starts one for the others.
+  /// Signals the frames whose path has a new measurement, as suspected if they fit it, and starts
+  /// one for the others.
   void settle_losses(protocol::LaneTable& lanes);
   /// The paths that must be measured.
   protocol::PathSet get_paths() const;

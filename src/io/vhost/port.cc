@@ -86,6 +86,9 @@ class VhostUserPort final : public Port {
   }
 
   datapath::Discards take_output_discards() override { return backend_.take_output_discards(); }
+  std::vector<datapath::OversizeFrameReport> take_oversize_reports() override {
+    return too_big_replies_.take_reports();
+  }
   uint64_t take_input_discard_count() override {
     const uint64_t count = backend_.get_input_discard_count();
     return count - std::exchange(taken_discard_count_, count);

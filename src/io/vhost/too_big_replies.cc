@@ -1,5 +1,8 @@
 #include "io/vhost/too_big_replies.h"
 
+#include <utility>
+
+#include "wire/frame_digest.h"
 #include "wire/inner_frame.h"
 
 namespace overlay::io::vhost {
@@ -12,16 +15,25 @@ constexpr size_t kMaxReplyCount = 1024;
 
 void TooBigReplies::add_reply(wire::Bytes frame, uint32_t max_frame_size) {
   const uint32_t link_header_size = wire::get_link_header_size(frame);
-  if (wire::is_multicast(wire::load_mac(frame.data())) || max_frame_size <= link_header_size) {
-    return;
-  }
+  const uint32_t ip_mtu = max_frame_size - std::min(link_header_size, max_frame_size);
   std::array<uint8_t, wire::kMaxTooBigReplySize> buffer;
-  const size_t size = wire::build_too_big_reply(frame, max_frame_size - link_header_size, buffer);
+  const size_t size = wire::is_multicast(wire::load_mac(frame.data())) || ip_mtu == 0
+                          ? 0
+                          : wire::build_too_big_reply(frame, ip_mtu, buffer);
   const std::scoped_lock lock(mutex_);
   if (size != 0 && replies_.size() < kMaxReplyCount) {
     replies_.emplace_back(buffer.begin(), buffer.begin() + size);
     has_replies_ = true;
+  } else {
+    const wire::Bytes headers = frame.first(std::min(frame.size(), wire::kDigestedSize));
+    reports_.push_back(
+        {{headers.begin(), headers.end()}, static_cast<uint32_t>(frame.size()), ip_mtu});
   }
+}
+
+std::vector<datapath::OversizeFrameReport> TooBigReplies::take_reports() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(reports_, {});
 }
 
 size_t TooBigReplies::move_replies(std::span<wire::Bytes> frames) {

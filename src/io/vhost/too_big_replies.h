@@ -11,8 +11,10 @@ namespace overlay::io::vhost {
 
 class TooBigReplies {
  public:
-  /// Any worker. It ignores a multicast frame, and one that ICMP cannot answer.
+  /// Any worker. A multicast frame, and one that ICMP cannot answer, gets a report instead.
   void add_reply(wire::Bytes frame, uint32_t max_frame_size);
+  /// Any worker.
+  std::vector<datapath::OversizeFrameReport> take_reports();
   bool has_replies() const { return has_replies_.load(std::memory_order_acquire); }
   /// As datapath::Port::receive(). The frames are valid until the next call.
   size_t take_replies(std::span<wire::Bytes> frames) {
@@ -26,6 +28,7 @@ class TooBigReplies {
   std::vector<datapath::OwnedFrame> taken_replies_;
   std::mutex mutex_;
   std::vector<datapath::OwnedFrame> replies_;
+  std::vector<datapath::OversizeFrameReport> reports_;
 };
 
 }  // namespace overlay::io::vhost

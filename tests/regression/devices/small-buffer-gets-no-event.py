@@ -4,16 +4,19 @@
 --control sends a frame that exceeds the path instead.
 """
 
+import json
 import os
 import select
 import socket
 
-from device_fleet import get_vm_mac, open_socket, run_command, run_in_private_namespaces
+from device_fleet import (SetupError, get_vm_mac, open_socket, run_command,
+                          run_in_private_namespaces)
 from small_buffers import IP_PMTUDISC_DO, SmallBufferFleet
 
 
 def run_test(is_control):
-    SmallBufferFleet(IP_PMTUDISC_DO)
+    # The guest disconnects when this object is freed.
+    fleet = SmallBufferFleet(IP_PMTUDISC_DO)
     subscribers = [socket.socket(socket.AF_UNIX) for _ in range(2)]
     for number, subscriber in enumerate(subscribers, 1):
         subscriber.connect(f"{os.environ['FLEET_DIRECTORY']}/h{number}/run/events.sock")
@@ -22,9 +25,14 @@ def run_test(is_control):
     header = bytes.fromhex(f"{get_vm_mac(2)}{get_vm_mac(1)}88b6".replace(":", ""))
     open_socket("vm1", socket.AF_PACKET, socket.SOCK_RAW).sendto(
         header.ljust(9200 if is_control else 8000, b"x"), ("eth0", 0))
-    has_event = bool(select.select(subscribers, [], [], 3)[0])
-    print("OK: the frame has an event" if has_event else "BUG: neither host has an event")
-    return int(not has_event)
+    events = [json.loads(subscriber.makefile().readline())
+              for subscriber in select.select(subscribers, [], [], 3)[0]]
+    is_bug = [(event["vm"], event["frame_size"], event["headers"][:28]) for event in events] != [
+        ("vm1", 9200 if is_control else 8000, header.hex())]
+    print(f"{'BUG' if is_bug else 'OK'}: the hosts have the events {events}")
+    if not fleet.is_delivered(100):
+        raise SetupError("vm2 has disconnected")
+    return int(is_bug)
 
 
 run_in_private_namespaces(run_test)
