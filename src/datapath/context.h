@@ -29,6 +29,9 @@ struct TooBigSignal {
   bool is_suspected = false;
   /// The primary address of the frame's VM. If it is 0, `headers` are as they were on the wire.
   wire::MacAddress sender = 0;
+  /// The frame's last 6 bytes if it may be a directed copy with a trailer, or 0 if they are
+  /// unknown.
+  wire::MacAddress trailer = 0;
 };
 
 /// What all parts of one engine share.

@@ -50,7 +50,7 @@ class EntryRing {
 /// shared memory instead, which is initially zero. A reader validates them.
 struct CrashLog {
   /// Part of the file's name. Increment it with any change to the layout or the hashes.
-  static constexpr int kVersion = 2;
+  static constexpr int kVersion = 3;
 
   /// As in HeaderRecord.
   struct LargeFrame {
@@ -63,6 +63,7 @@ struct CrashLog {
     uint16_t min_overhead;
     uint16_t path;
     std::array<uint8_t, wire::kDigestedSize> headers;
+    wire::MacAddress trailer;
   };
 
   struct Receipt {

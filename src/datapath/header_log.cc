@@ -312,6 +312,7 @@ void HeaderLog::save(state::HeaderLog& saved) const {
     saved_record.set_frame_size(record->frame_size);
     saved_record.set_min_overhead(record->min_overhead);
     saved_record.set_headers(record->headers.data(), record->headers.size());
+    saved_record.set_trailer(record->trailer);
   }
 }
 
@@ -332,6 +333,7 @@ void HeaderLog::restore(HeaderRecordPool& pool, const state::HeaderLog& saved) {
     record->outer_size = saved_record.outer_size();
     record->frame_size = saved_record.frame_size();
     record->min_overhead = saved_record.min_overhead();
+    record->trailer = saved_record.trailer();
     record->is_received = false;
     std::ranges::copy(saved_record.headers(), record->headers.begin());
     link(record);

@@ -35,6 +35,8 @@ struct HeaderRecord {
   /// An audit has found the frame's receipt.
   bool is_received;
   std::array<uint8_t, kHeadersSize> headers;
+  /// See TooBigSignal.
+  wire::MacAddress trailer;
 
   uint64_t get_hash() const { return wire::hash_large_frame(headers.data(), outer_size); }
   /// Keeps the next process from judging the frame again.
@@ -162,6 +164,7 @@ class HeaderLog {
     record->min_overhead = frame.min_overhead;
     record->is_received = false;
     record->headers = frame.headers;
+    record->trailer = frame.trailer;
     sent_digest_ += record->get_hash();
     record->digest = sent_digest_;
     link(record);

@@ -1,5 +1,7 @@
 #include "datapath/large_frames.h"
 
+#include "wire/directed_copy.h"
+
 namespace overlay::datapath {
 namespace {
 
@@ -59,7 +61,10 @@ bool LargeFrames::add_frame(PathId path, uint8_t lane, const Encapsulation& enca
       .outer_size = static_cast<uint16_t>(outer_size),
       .frame_size = static_cast<uint16_t>(frame.bytes.size()),
       .min_overhead = static_cast<uint16_t>(wire::kOuterHeaderSize + smallest.size),
-      .path = path};
+      .path = path,
+      .trailer = wire::is_multicast(frame.source)
+                     ? wire::load_mac(frame.bytes.last(wire::kDirectedTrailerSize).data())
+                     : 0};
   frame.copy_to(record.headers.data(), record.headers.size());
   append_record(record, 1U << lane);
   if (++count_since_request_ < (context_.header_records.is_filling() ? kEarlyConfirmationFrameCount
@@ -198,7 +203,8 @@ HeaderLog::LossHandler LargeFrames::get_loss_handler() {
                                         .headers = {record.headers.begin(), record.headers.end()},
                                         .frame_size = record.frame_size,
                                         .max_frame_size = mtu - record.min_overhead,
-                                        .is_suspected = is_suspected});
+                                        .is_suspected = is_suspected,
+                                        .trailer = record.trailer});
   };
 }
 

@@ -930,7 +930,13 @@ void Pipeline::route_too_big_signal(TooBigSignal& signal) {
     source = decoded.sender;
   }
   if (wire::is_directed_copy(signal.headers)) {
+    const bool has_trailer = wire::has_directed_trailer(signal.headers);
     restore_directed_frame(tables, signal.vni, signal.headers, /*is_complete=*/false);
+    if (has_trailer && signal.trailer != 0) {
+      wire::store_mac(signal.headers.data(), signal.trailer | wire::kGroupBit);
+      signal.frame_size -= wire::kDirectedTrailerSize;
+      signal.max_frame_size -= wire::kDirectedTrailerSize;
+    }
   }
   const ValidatedFrame frame = ValidatedFrame::from_bytes(signal.headers);
   if (source == nullptr && signal.sender == 0) {

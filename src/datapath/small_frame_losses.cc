@@ -2,6 +2,8 @@
 
 #include <bitset>
 
+#include "wire/directed_copy.h"
+
 namespace overlay::datapath {
 namespace {
 
@@ -106,7 +108,9 @@ void SmallFrameLosses::add_loss(protocol::PathId path, const SentFrame& frame) {
   const wire::Bytes headers = frame.get_bytes().first(HeaderRecord::kHeadersSize);
   losses_.push_back({.signal = {.vni = encapsulation.source.vni,
                                 .headers = {headers.begin(), headers.end()},
-                                .frame_size = frame.size},
+                                .frame_size = frame.size,
+                                .trailer = wire::load_mac(
+                                    frame.get_bytes().last(wire::kDirectedTrailerSize).data())},
                      .sent_at = frame.sent_at,
                      .outer_size = frame.outer_size,
                      .min_overhead = static_cast<uint16_t>(wire::kOuterHeaderSize + smallest.size),

@@ -52,11 +52,13 @@ def run_test(is_control):
     run_command("ip link set uplink2 mtu 1300; ip link set uplink3 mtu 1300")
     send_frame(1400)
     send_frame(100)
-    headers = bytes.fromhex(json.loads(subscriber.makefile().readline())["headers"])
+    event = json.loads(subscriber.makefile().readline())
+    headers = bytes.fromhex(event["headers"])
     if headers[6:14] != HEADER[6:]:
         raise SetupError(f"the event is for another frame: {headers.hex()}")
-    is_bug = not headers.startswith(HEADER)
-    print(f"{'BUG' if is_bug else 'OK'}: the event names the group {headers[:6].hex(':')}")
+    is_bug = not headers.startswith(HEADER) or event["frame_size"] != 1400
+    print(f"{'BUG' if is_bug else 'OK'}: the event names the group {headers[:6].hex(':')} "
+          f"and {event['frame_size']} bytes")
     return int(is_bug)
 
 
