@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "datapath/stale_entry_relay.h"
 #include "protocol/move_timer.h"
 #include "wire/directed_copy.h"
 
@@ -12,8 +13,6 @@ namespace {
 constexpr protocol::Duration kPortTimeout = protocol::kMoveTimeout / 4;
 /// Applies if the control thread is late in lifting a shaper. The port has a shorter one from then.
 constexpr protocol::Duration kShaperTimeout = protocol::kMoveTimeout * 2 / 3;
-/// The documented interval of `overlay-adopt sync`, and a second for it to run.
-constexpr protocol::Duration kSyncTimeout = std::chrono::seconds(6);
 constexpr protocol::Duration kShaperPollInterval = std::chrono::milliseconds(1);
 
 }  // namespace

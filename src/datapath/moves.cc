@@ -77,6 +77,7 @@ Moves::~Moves() {
 }
 
 void Moves::on_placement_changing(Vm& vm, const protocol::Placement& placement) {
+  relay_.on_placement_changing(vm, placement);
   const wire::Ipv4Address new_host = placement.get_current().host;
   // The VM may also have returned to its host, which then needs a grant as well.
   const bool has_new_route =

@@ -8,6 +8,7 @@
 #include "datapath/move_notices.h"
 #include "datapath/moving_port.h"
 #include "datapath/removed_ports.h"
+#include "datapath/stale_entry_relay.h"
 #include "datapath/unmanaged_senders.h"
 
 namespace overlay::datapath {
@@ -55,6 +56,7 @@ class Moves final : public VmListener, public MessageHandler {
     moves_.send_message(host, std::move(request));
   }
   MoveNotices& get_notices() { return notices_; }
+  StaleEntryRelay& get_relay() { return relay_; }
   RemovedPorts& get_removed_ports() { return removed_ports_; }
 
   void on_message(Peer& peer, const InboundPacket& packet,
@@ -102,6 +104,7 @@ class Moves final : public VmListener, public MessageHandler {
   MoveGrants grants_{moves_};
   MoveNotices notices_{moves_, grants_};
   UnmanagedSenders unmanaged_senders_{moves_};
+  StaleEntryRelay relay_{moves_};
   RemovedPorts removed_ports_{moves_};
   std::set<VmKey> moving_vms_;
   std::map<VmKey, MovingPort> ports_;

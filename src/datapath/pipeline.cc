@@ -760,9 +760,66 @@ Vm* Pipeline::check_gateway_notice(Peer& peer, const InboundPacket& packet, cons
   return sender;
 }
 
+[[gnu::always_inline]] inline bool Pipeline::admit_peer_frame(Peer& peer,
+                                                              const InboundPacket& packet,
+                                                              const wire::TunnelHeader& header) {
+  if (!responder.accepts(peer.get_inbound(), packet.format)) [[unlikely]] {
+    ++context.counters[kDropFormatMismatch];
+    return false;
+  }
+  if (!peer.on_frame_received(packet, header.frame)) [[unlikely]] {
+    if (!fenced_frames.admit_frame(peer, packet, header)) {
+      return false;
+    }
+    peer.on_frame_received(packet, header.frame);
+  }
+  ++context.counters[get_format_counter(kReceivedVxlan, packet.format)];
+  return true;
+}
+
+bool Pipeline::handle_relay_frame(const InboundPacket& packet, const wire::TunnelHeader& header,
+                                  const Vm* source, const Vm* destination) {
+  StaleEntryRelay& relay = moves.get_relay();
+  Peer* peer = tables.find_peer(packet.source);
+  if (peer == nullptr || context.is_unmanaged) {
+    return false;
+  }
+  if (peer->is_unmanaged()) {
+    if (!responder.accepts(peer->get_inbound(), packet.format)) {
+      return false;
+    }
+    const bool has_port = destination != nullptr && destination->port != nullptr;
+    return relay.relay_frame(packet, header.vni, header.frame, has_port) ||
+           (has_port && source != nullptr && source->host == packet.source &&
+            !relay.admit_frame(*source, *destination, header.frame, /*is_relayed=*/false));
+  }
+  const auto relayed = relay.decode_frame(packet.source, header.vni, header.frame);
+  if (!relayed) {
+    return false;
+  }
+  if (admit_peer_frame(*peer, packet, header)) {
+    const ValidatedFrame frame = ValidatedFrame::from_bytes(
+        ports.copy_frame({header.frame, relayed->destination->key.mac, relayed->source->key.mac}));
+    InboundPacket original = packet;
+    original.source = relayed->source->host;
+    if (relay.admit_frame(*relayed->source, *relayed->destination, frame.bytes,
+                          /*is_relayed=*/true)) {
+      accept_frame(original, {}, *relayed->source, relayed->destination, frame);
+    } else {
+      ++context.counters[kDropLateAfterMove];
+    }
+  }
+  return true;
+}
+
 [[gnu::always_inline]] inline void Pipeline::receive_frame(const InboundPacket& packet,
                                                            const wire::TunnelHeader& header,
                                                            Vm* source, Vm* destination) {
+  if (!moves.get_relay().empty() &&
+      (source == nullptr || (source->peer != nullptr && source->peer->is_unmanaged())) &&
+      handle_relay_frame(packet, header, source, destination)) [[unlikely]] {
+    return;
+  }
   ValidatedFrame frame = ValidatedFrame::from_bytes(header.frame);
   bool is_broadcast = wire::is_multicast(frame.destination);
   bool is_source_inferred = false;
@@ -793,17 +850,9 @@ Vm* Pipeline::check_gateway_notice(Peer& peer, const InboundPacket& packet, cons
       return;
     }
   }
-  if (!responder.accepts(peer->get_inbound(), packet.format)) [[unlikely]] {
-    ++context.counters[kDropFormatMismatch];
+  if (!admit_peer_frame(*peer, packet, header)) [[unlikely]] {
     return;
   }
-  if (!peer->on_frame_received(packet, header.frame)) [[unlikely]] {
-    if (!fenced_frames.admit_frame(*peer, packet, header)) {
-      return;
-    }
-    peer->on_frame_received(packet, header.frame);
-  }
-  ++context.counters[get_format_counter(kReceivedVxlan, packet.format)];
   if (needs_notice) [[unlikely]] {
     source = check_gateway_notice(*peer, packet, *source, header);
     if (source == nullptr) {

@@ -120,6 +120,11 @@ class Pipeline final : private MoveForwarder {
   /// `source` and `destination` are the VMs with the frame's MAC addresses, or null.
   void receive_frame(const InboundPacket& packet, const wire::TunnelHeader& header, Vm* source,
                      Vm* destination);
+  /// The StaleEntryRelay's part of receive_frame(). Returns false if the frame is not its concern.
+  bool handle_relay_frame(const InboundPacket& packet, const wire::TunnelHeader& header,
+                          const Vm* source, const Vm* destination);
+  /// Returns false if the frame's format is closed or its path is fenced.
+  bool admit_peer_frame(Peer& peer, const InboundPacket& packet, const wire::TunnelHeader& header);
   /// For a frame whose source is no VM's primary address.
   ResolvedFrame resolve_frame(const InboundPacket& packet, uint32_t vni, ValidatedFrame frame);
   /// Returns the VM that the path's latest notice names for the frame, or null if the frame is a

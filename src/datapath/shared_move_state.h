@@ -11,6 +11,7 @@
 #include <mutex>
 
 #include "datapath/broadcast_copies.h"
+#include "datapath/relay_filter.h"
 #include "datapath/retained_frames.h"
 #include "datapath/unicast_copies.h"
 #include "wire/move_message.h"
@@ -43,6 +44,7 @@ class SharedMoveState {
 
   BroadcastCopies broadcast_copies;
   UnicastCopies unicast_copies;
+  RelayFilter relay_filter;
   RetainedFrames retained_frames;
 
  private:

@@ -22,6 +22,9 @@ enum class AliasKind : uint8_t {
   /// Both addresses of a directed copy that does without its trailer, masked for its receiver. The
   /// destination is the group address without its group bit.
   kCopyReceiver = 5,
+  /// Both addresses of an unmanaged host's frame that a moved VM's old host relays. The source is
+  /// masked with 0 as the VM, and the destination with the unmanaged host's IPv4 address.
+  kRelayed = 6,
 };
 
 /// Converts the unicast `address` to its alias, which is unicast too, or an alias to its address.

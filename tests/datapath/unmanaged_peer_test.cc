@@ -172,6 +172,68 @@ TEST_F(UnmanagedPeer, TheOldHostPassesOnItsFramesForOneSyncInterval) {
   EXPECT_GE(get_progress(), schema::MOVE_PROGRESS_RETIRED);
 }
 
+TEST_F(UnmanagedPeer, AStreamThroughTheOldHostContinuesAcrossItsRetirement) {
+  record_arrival();
+  advance_time(5800ms);
+  for (int round = 0; round < 20; ++round) {
+    send_stream(new_port.mac, {kOldHost});
+  }
+  ASSERT_TRUE(protocol::advance_move(entry, {get_progress()}));
+  fleet.apply_tables(make_update());
+  send_stream(new_port.mac, {kOldHost});
+  advance_time(100ms);
+  expect_all_delivered();
+}
+
+class RetiredOldHost : public UnmanagedPeer {
+ protected:
+  RetiredOldHost() {
+    record_arrival();
+    advance_time(7s);
+    EXPECT_TRUE(protocol::advance_move(entry, {get_progress()}));
+    fleet.apply_tables(make_update());
+    advance_time(10s);
+  }
+};
+
+TEST_F(RetiredOldHost, RelaysUnicastUntilTheEntryChanges) {
+  send_stream(new_port.mac, {kOldHost});
+  advance_time(100ms);
+  send_stream(new_port.mac, {kNewHost});
+  expect_all_delivered();
+}
+
+TEST_F(RetiredOldHost, FloodedFramesArriveOnce) {
+  send_stream(new_port.mac, {kOldHost, kNewHost});
+  advance_time(100ms);
+  expect_all_delivered();
+}
+
+TEST_F(RetiredOldHost, DirectCopyThatFollowsTheRelayedOneIsDiscarded) {
+  send_stream(new_port.mac, {kOldHost});
+  advance_time(100ms);
+  expect_all_delivered();
+  send_from_kernel(new_port.mac, {kOldHost});
+  advance_time(2ms);
+  expect_all_delivered();
+  Datagram copy = encapsulate_frame(kPeerHost, kNewHost, kVxlan, kVni, sent_frames.back());
+  copy.source_port = kKernelPort;
+  fleet.inject_datagram(copy);
+  advance_time(100ms);
+  expect_all_delivered();
+}
+
+TEST_F(RetiredOldHost, RelayedFrameWithAnotherHostsSourceAddressIsDropped) {
+  const TestVm& other = fleet.add_vm(kNewHost);
+  Datagram datagram =
+      encapsulate_frame(kPeerHost, kOldHost, kVxlan, kVni, other.make_frame(new_port.mac, 100, 0));
+  datagram.source_port = kKernelPort;
+  fleet.inject_datagram(datagram);
+  advance_time(100ms);
+  EXPECT_EQ(fleet.get_counter(kNewHost, datapath::kDropUnknownSource), 1);
+  EXPECT_THAT(new_port.received_frames, IsEmpty());
+}
+
 TEST_F(UnmanagedPeer, DirectFramesFollowThoseThroughTheOldHost) {
   record_arrival();
   send_stream(new_port.mac, {kOldHost});

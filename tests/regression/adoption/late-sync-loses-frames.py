@@ -12,7 +12,7 @@ from adoption_fleet import TapGuest, count_delivered, run_scenario, wait_for_del
 FRAME_COUNT = 20
 
 
-def check_migration(fleet, is_control):
+def check_migration(fleet, is_control, destination_mac=None):
     mover, client = fleet.create_guests(1, 3)
     client.host.run_shell("ip link set vxlan100 type vxlan nolearning")
     fleet.apply_guests(mover, client)
@@ -26,8 +26,9 @@ def check_migration(fleet, is_control):
     time.sleep(10)
     if is_control:
         client.host.run_adopt("sync")
-    lost_count = FRAME_COUNT - count_delivered(client, arrived, FRAME_COUNT)
+    lost_count = FRAME_COUNT - count_delivered(client, arrived, FRAME_COUNT, destination_mac)
     return lost_count != 0, f"{lost_count} of {FRAME_COUNT} frames were lost"
 
 
-run_scenario(check_migration)
+if __name__ == "__main__":
+    run_scenario(check_migration)
