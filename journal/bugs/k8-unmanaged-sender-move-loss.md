@@ -20,8 +20,8 @@ VXLAN device discards a frame that contradicts a `permanent` entry (`vxlan_snoop
 the old host wait up to 10 ms for a pull. A guest on an unmanaged host can again divert another VM's frames within its own network by forging that
 address, as before the first `sync`; `nolearning` prevents it.
 
-**What remains.** A `nolearning` host that runs no `sync` for 6 s loses its frames for the VM until the next one. Only that host can change its entry,
-and it reports to nobody. A frame that takes longer to the old host than a later one needs to the new host, plus a pull, is reordered.
+**What remains.** A later `sync` is [late-sync-loses-frames](late-sync-loses-frames.md).
+A frame that takes longer to the old host than a later one needs to the new host, plus a pull, is reordered.
 
 **A race in the script.** Under load it lost the VM's first 23 to 157 frames. The new TAP device had existed for a fixed 1.5 s, overlayd had not identified it yet, and
 such a port is blocked (`drop_no_adopted_port`). The migration scripts now also wait for the port's `txqueuelen` of 32,767, which overlayd sets

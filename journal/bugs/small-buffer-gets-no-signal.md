@@ -10,6 +10,6 @@ Status: fixed for IP unicast. Severity 3. Found by an independent model tester o
 
 **Cost:** the rules judge that answer as the guest's frame, and a handover drops one that is not yet read.
 
-**Remains:** [small-buffer-gets-no-event](small-buffer-gets-no-event.md).
+Other frames: [small-buffer-gets-no-event](small-buffer-gets-no-event.md).
 
 **Test:** `tests/regression/devices/small-buffer-gets-no-signal.py`.

@@ -8,7 +8,7 @@ Status: fixed for frames that are refused before they are sent. Severity 3. Foun
 
 **Fix.** `Peer::handle_oversize_frame` has the whole copy, and writes the original addresses into the signal.
 
-**Not fixed.** A gateway's copy keeps its trailer on the wire, and its header record lacks it. If a falling MTU drops such a copy, the late event still has the implied group.
+The late event for a gateway's copy is [late-event-names-wrong-group](late-event-names-wrong-group.md).
 
 **Cost.** None.
 

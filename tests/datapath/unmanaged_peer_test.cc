@@ -223,13 +223,18 @@ TEST_F(RetiredOldHost, DirectCopyThatFollowsTheRelayedOneIsDiscarded) {
   expect_all_delivered();
 }
 
-TEST_F(RetiredOldHost, RelayedFrameWithAnotherHostsSourceAddressIsDropped) {
-  const TestVm& other = fleet.add_vm(kNewHost);
-  Datagram datagram =
-      encapsulate_frame(kPeerHost, kOldHost, kVxlan, kVni, other.make_frame(new_port.mac, 100, 0));
-  datagram.source_port = kKernelPort;
-  fleet.inject_datagram(datagram);
+TEST_F(RetiredOldHost, FramesWithForeignSourceAddressesAreDropped) {
+  for (const wire::MacAddress source :
+       {fleet.add_vm(kNewHost).mac, wire::MacAddress{0x02EE00000001}}) {
+    Buffer frame = peer.make_frame(new_port.mac, 100, 0);
+    wire::store_mac(&frame[6], source);
+    Datagram datagram = encapsulate_frame(kPeerHost, kOldHost, kVxlan, kVni, frame);
+    datagram.source_port = kKernelPort;
+    fleet.inject_datagram(datagram);
+  }
   advance_time(100ms);
+  // The old host drops the address of a managed host's VM, and relays the unknown one.
+  EXPECT_EQ(fleet.get_counter(kOldHost, datapath::kDropUnknownSource), 1);
   EXPECT_EQ(fleet.get_counter(kNewHost, datapath::kDropUnknownSource), 1);
   EXPECT_THAT(new_port.received_frames, IsEmpty());
 }
