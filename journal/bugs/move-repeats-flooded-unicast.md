@@ -11,8 +11,9 @@ and discards the other.
 
 **Rejected.** Discarding all pulled unicast once direct frames arrive, as for broadcasts. One address may be flooded while another still goes to the old host.
 
-**Cost.** A hash and a table entry for each such frame until the retirement. When the host changes its entry, a direct frame is lost if an identical one was pulled up to 5 ms before it.
+**Cost.** A hash and a table entry for each such frame until the retirement.
 
 **What remains.** A direct copy that follows the pulled one by over 5 ms, or a restart of the new host between the two, repeats the frame.
+So does [a first flood after the arrival](move-repeats-first-flooded-unicast.md).
 
 **Tests.** `tests/regression/adoption/move-repeats-flooded-unicast.py`, `UnmanagedPeer.FloodedUnicastArrivesOnce` and `IdenticalUnicastFrames*`.

@@ -8,7 +8,7 @@ address, and from an unlisted one.
 **Cause:** The nftables table dropped only the frames from a VM's `mac`.
 
 **Fix:** Such a frame also blocks its port in both directions, until the host's set of VMs changes or overlayd restarts and the port has to send one again. The `extra_macs` of a
-network without a bridge on this host are dropped too. [One case](untied-bridge-passes-unlisted-source.md) remains.
+network without a bridge on this host are dropped too. [One case](renamed-bridge-passes-unlisted-source.md) remains.
 
 **Cost:** On a host-only bridge, another owner's guest with one of those addresses is cut off.
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <set>
 #include <span>
@@ -18,6 +19,8 @@ struct AdoptionRecord {
   /// The devices on which VXLAN arrives. Empty selects the one that has the host's address.
   std::vector<std::string> uplink_names;
   HookType hook_type = HookType::kTcx;
+  /// By VNI, the bridge that last had the network's VXLAN device. overlayd writes them.
+  std::map<uint32_t, std::string> bridge_names;
 
   /// Returns those that exist, and adds one sentence to `problems` for each other.
   std::vector<int> find_uplinks(std::span<const Link> links, uint32_t host_address,

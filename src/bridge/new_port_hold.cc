@@ -14,6 +14,8 @@ constexpr auto kReleaseTimeout = 500ms;
 constexpr size_t kMaxStoredByteCount = 64 << 20;
 constexpr size_t kAddressesSize = 12;
 constexpr size_t kTagSize = 4;
+/// The upper and lower halves of the port's ifindex, then those of the VNI.
+constexpr size_t kTagCount = 4;
 
 }  // namespace
 
@@ -58,23 +60,27 @@ void NewPortHold::read_frames() {
     if (packet.empty()) {
       return;
     }
-    if (packet.size() < wire::kEthernetHeaderSize + 2 * kTagSize) {
+    if (packet.size() < wire::kEthernetHeaderSize + kTagCount * kTagSize) {
       continue;
     }
-    const auto outer_tag = wire::load_big_endian<uint32_t>(&packet[kAddressesSize]);
-    const auto inner_tag = wire::load_big_endian<uint32_t>(&packet[kAddressesSize + kTagSize]);
+    const auto load_tag = [&](size_t index) {
+      return wire::load_big_endian<uint32_t>(&packet[kAddressesSize + index * kTagSize]);
+    };
     // The host's own stack can send on the device.
-    if (inner_tag >> 16 != wire::kEtherTypeVlan) {
+    if (load_tag(1) >> 16 != wire::kEtherTypeVlan) {
       continue;
     }
-    Backlog& backlog = backlogs_[static_cast<int>(outer_tag << 16 | (inner_tag & 0xffff))];
+    Backlog& backlog = backlogs_[static_cast<int>(load_tag(0) << 16 | (load_tag(1) & 0xffff))];
     if (stored_byte_count_ >= kMaxStoredByteCount) {
       count_drops(1);
       continue;
     }
-    // The inner tag stays, and gets the port's slot in release_port().
-    std::vector<uint8_t>& frame = backlog.frames.emplace_back(packet.begin(), packet.end());
-    frame.erase(frame.begin() + kAddressesSize, frame.begin() + kAddressesSize + kTagSize);
+    // The innermost tag stays, and gets the port's slot in release_port().
+    backlog.frames.push_back({.vni = load_tag(2) << 16 | (load_tag(3) & 0xffff),
+                              .bytes = {packet.begin(), packet.end()}});
+    std::vector<uint8_t>& frame = backlog.frames.back().bytes;
+    frame.erase(frame.begin() + kAddressesSize,
+                frame.begin() + kAddressesSize + (kTagCount - 1) * kTagSize);
     stored_byte_count_ += frame.size();
   }
 }
@@ -109,13 +115,21 @@ void NewPortHold::release_frames() {
 
 void NewPortHold::release_port(uint32_t slot_index, int ifindex) {
   std::atomic_ref gate(gates_->gates[slot_index]);
+  std::optional<uint32_t> port_vni;
   for (const auto deadline = Clock::now() + kReleaseTimeout;;) {
     const bool is_last_round = Clock::now() > deadline;
     read_frames();
     Backlog& backlog = backlogs_[ifindex];
-    for (std::vector<uint8_t>& frame : std::exchange(backlog.frames, {})) {
-      wire::store_big_endian<uint16_t>(&frame[kAddressesSize + 2], slot_index);
-      device_.write_packet(frame);
+    if (!port_vni && !backlog.frames.empty()) {
+      port_vni = steering_.list_devices()[ifindex].vni;
+    }
+    for (auto& [vni, frame] : std::exchange(backlog.frames, {})) {
+      if (vni == port_vni) {
+        wire::store_big_endian<uint16_t>(&frame[kAddressesSize + 2], slot_index);
+        device_.write_packet(frame);
+      } else {
+        count_drops(1);
+      }
       stored_byte_count_ -= frame.size();
     }
     uint64_t value = gate;
@@ -132,8 +146,8 @@ void NewPortHold::release_port(uint32_t slot_index, int ifindex) {
 void NewPortHold::drop_backlog(int ifindex) {
   if (const auto backlog = backlogs_.extract(ifindex)) {
     count_drops(backlog.mapped().frames.size());
-    for (const std::vector<uint8_t>& frame : backlog.mapped().frames) {
-      stored_byte_count_ -= frame.size();
+    for (const Frame& frame : backlog.mapped().frames) {
+      stored_byte_count_ -= frame.bytes.size();
     }
   }
 }

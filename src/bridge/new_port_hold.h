@@ -24,9 +24,15 @@ class NewPortHold {
  private:
   using Clock = std::chrono::steady_clock;
 
+  struct Frame {
+    /// The network on whose bridge the guest has sent it.
+    uint32_t vni;
+    std::vector<uint8_t> bytes;
+  };
+
   struct Backlog {
     Clock::time_point start_time = Clock::now();
-    std::deque<std::vector<uint8_t>> frames;
+    std::deque<Frame> frames;
   };
 
   void read_frames();

@@ -127,6 +127,9 @@ void add_other_ports(std::span<const Link> links, std::span<const VxlanNetwork> 
     for (const Link& port : links) {
       if (port.master_ifindex == link.ifindex) {
         contents.other_ifindexes.insert(port.ifindex);
+        if (port.kind != "tun") {
+          contents.trunk_ifindexes.insert(port.ifindex);
+        }
       }
     }
   }
@@ -145,6 +148,7 @@ std::vector<std::string> PortBinder::bind_ports(std::span<const Link> links,
   devices_ = steering_.list_devices();
   used_ifindexes_.clear();
   awaited_claims_.clear();
+  awaited_entries_.clear();
   problems_ = list_layout_problems(links);
   std::vector<VxlanNetwork> vxlan_networks = find_vxlan_networks(links, fdb_entries);
   if (steering_.get_owner() == kOwnerDaemon) {
@@ -179,6 +183,7 @@ std::vector<std::string> PortBinder::bind_ports(std::span<const Link> links,
   remove_addresses([&](const AddressKey& key) {
     return std::ranges::count(vxlan_networks, key.vni, &VxlanNetwork::vni) == 0;
   });
+  remove_obsolete_pins();
   remove_unchecked_entries(links);
   remove_outdated_entries(vxlan_networks, networks);
   detach_unused_devices(links);
@@ -206,9 +211,11 @@ void PortBinder::add_bridges_without_tunnel(std::span<const Link> links,
     VxlanNetwork bridge = read_bridge(link, keeps_vni ? device->second.vni : 0, links);
     // Tenants reuse addresses and names, so the ports of a new bridge do not tell its network.
     if (!networks.contains(bridge.vni) && std::ranges::none_of(networks, [&](const auto& network) {
-          return (is_known ||
-                  (!tunnel_vnis.contains(network.first) && has_only_local_ports(bridge))) &&
-                 has_guest_of(bridge, network.second);
+          const bool is_candidate =
+              !tunnel_vnis.contains(network.first) && has_only_local_ports(bridge);
+          return (is_candidate && link.name == network.second.bridge_name &&
+                  !bridge.guest_ports.empty()) ||
+                 ((is_known || is_candidate) && has_guest_of(bridge, network.second));
         })) {
       continue;
     }
@@ -241,6 +248,8 @@ void PortBinder::attach_ports(std::span<const VxlanNetwork> vxlan_networks,
     const bool has_bridge = std::ranges::count(vxlan_networks, vni, &VxlanNetwork::vni) != 0;
     for (const auto& [mac, vm] : network.vms_by_mac) {
       contents.guest_macs.insert(mac);
+      contents.listed_macs.insert(mac);
+      contents.listed_macs.insert(vm.extra_macs.begin(), vm.extra_macs.end());
       if (!has_bridge) {
         contents.further_macs.insert(vm.extra_macs.begin(), vm.extra_macs.end());
       }
@@ -450,15 +459,32 @@ void PortBinder::set_identity(SteeringSlot& slot, const PortEvidence& port,
 void PortBinder::pin_awaited_addresses(const Link& tunnel, const AdoptedNetwork& network,
                                        const std::map<uint64_t, uint32_t>& slots) {
   for (const auto& [mac, vm] : network.vms_by_mac) {
-    if (vm.location != kArriving || slots.contains(mac)) {
+    if (vm.location != kArriving) {
       continue;
     }
-    // The entries expire if the move is canceled.
     for (const uint64_t exclusive_mac : list_exclusive_macs(network, mac)) {
-      netlink_.add_fdb_entry(
-          {.ifindex = tunnel.ifindex, .mac = exclusive_mac, .kind = FdbEntry::Kind::kLearned});
+      awaited_entries_.emplace(tunnel.ifindex, exclusive_mac);
+      if (!slots.contains(mac)) {
+        pinned_entries_.emplace(tunnel.ifindex, exclusive_mac);
+        netlink_.add_fdb_entry(
+            {.ifindex = tunnel.ifindex, .mac = exclusive_mac, .kind = FdbEntry::Kind::kLearned});
+      }
     }
   }
+}
+
+void PortBinder::remove_obsolete_pins() {
+  if (std::ranges::includes(awaited_entries_, pinned_entries_)) {
+    return;
+  }
+  for (const FdbEntry& entry : netlink_.list_fdb_entries()) {
+    if (const std::pair key(entry.ifindex, entry.mac);
+        entry.kind == FdbEntry::Kind::kLearned && !entry.remote_address && !entry.is_movable &&
+        pinned_entries_.contains(key) && !awaited_entries_.contains(key)) {
+      remove_entry_if_present(netlink_, entry.ifindex, entry.mac);
+    }
+  }
+  std::erase_if(pinned_entries_, [&](const auto& key) { return !awaited_entries_.contains(key); });
 }
 
 bool PortBinder::has_sent_early(SteeringSlot& slot, uint32_t vni, uint64_t mac) {

@@ -36,6 +36,8 @@ struct AdoptedNetwork {
   /// The addresses of each of its VMs on all hosts. Needed only if one of `vms_by_mac` is a gateway
   /// or has `extra_macs`.
   std::multiset<uint64_t> listed_macs;
+  /// The bridge that last had its VXLAN device. Empty if that is unknown.
+  std::string bridge_name;
 };
 
 /// By VNI.
@@ -90,6 +92,9 @@ class PortBinder {
   /// it forwards nothing.
   void pin_awaited_addresses(const Link& tunnel, const AdoptedNetwork& network,
                              const std::map<uint64_t, uint32_t>& slots);
+  /// Removes the `pinned_entries_` that are not in `awaited_entries_`. A sticky entry does not
+  /// expire while its address is in use on any port.
+  void remove_obsolete_pins();
   /// True if the guest has sent from `mac` before its port was identified.
   bool has_sent_early(SteeringSlot& slot, uint32_t vni, uint64_t mac);
   void clear_identity(SteeringSlot& slot);
@@ -126,6 +131,9 @@ class PortBinder {
   AddressMap addresses_ = steering_.get_addresses().list_entries();
   /// The networks whose addresses have not changed since remove_outdated_entries().
   std::set<uint32_t> checked_vnis_;
+  /// The VXLAN device's ifindex and the address, for each entry of pin_awaited_addresses(). The
+  /// next process calls make_tunnel_entries_movable() instead.
+  std::set<std::pair<int, uint64_t>> pinned_entries_;
   /// By slot.
   std::map<uint32_t, uint64_t> awaited_claims_;
 
@@ -134,6 +142,7 @@ class PortBinder {
   std::set<int> used_ifindexes_;
   std::map<int, uint32_t> slot_by_ifindex_;
   std::set<int> new_ifindexes_;
+  std::set<std::pair<int, uint64_t>> awaited_entries_;
   std::vector<std::string> problems_;
 };
 

@@ -233,14 +233,16 @@ volatile uint64_t* find_new_port_gate(uint32_t slot_index) {
   return gates != nullptr ? &gates->gates[slot_index & kSlotMask] : nullptr;
 }
 
-/// The caller pushes the upper half of `port_ifindex`.
-bool push_inner_port_tag(__sk_buff* skb, uint32_t port_ifindex) {
-  return push_vlan(skb, swap_big_endian(kEtherTypeVlan), port_ifindex & 0xffff) == 0;
+/// Pushes three VLAN tags. The caller pushes the upper half of `port_ifindex`.
+bool push_inner_port_tags(__sk_buff* skb, uint32_t port_ifindex, uint32_t vni) {
+  return push_vlan(skb, swap_big_endian(kEtherTypeVlan), vni & 0xffff) == 0 &&
+         push_vlan(skb, swap_big_endian(kEtherTypeVlan), vni >> 16) == 0 &&
+         push_vlan(skb, swap_big_endian(kEtherTypeVlan), port_ifindex & 0xffff) == 0;
 }
 
 /// Returns kContinue unless the frame has to wait for the identification of its port, or behind
 /// those that do.
-int hold_if_new_port(__sk_buff* skb, uint32_t slot_index) {
+int hold_if_new_port(__sk_buff* skb, uint32_t slot_index, uint32_t vni) {
   volatile uint64_t* gate = find_new_port_gate(slot_index);
   if (gate == nullptr) {
     return kContinue;
@@ -257,7 +259,7 @@ int hold_if_new_port(__sk_buff* skb, uint32_t slot_index) {
   if (hold_ifindex == 0 || !begin_hold(*gate, 1)) {
     return kContinue;
   }
-  return finish_hold(skb, *gate, push_inner_port_tag(skb, skb->ifindex) ? hold_ifindex : 0,
+  return finish_hold(skb, *gate, push_inner_port_tags(skb, skb->ifindex, vni) ? hold_ifindex : 0,
                      skb->ifindex >> 16);
 }
 
@@ -576,7 +578,7 @@ int receive_from_guest(__sk_buff* skb, State& state, const SteeringDevice& devic
       slot->claimed_mac = addresses.source;
     }
   }
-  if (state.owner == kOwnerDaemon && hold_if_new_port(skb, device.slot) != kContinue) {
+  if (state.owner == kOwnerDaemon && hold_if_new_port(skb, device.slot, device.vni) != kContinue) {
     return kDrop;
   }
   if (is_own_address && (slot->is_confirmed == 0 || slot->location == kArriving)) {
@@ -832,18 +834,21 @@ int divert_if_moving(__sk_buff* skb, State& state, const SteeringDevice& device,
     return kContinue;
   }
   // overlayd needs only one copy of a unicast frame that the bridge floods.
-  if (is_broadcast ? !is_annotated
-                   : (addresses.destination != destination.mac &&
-                      !is_further_address(device, destination, addresses.destination)) ||
-                         !claim_frame(skb, *frame)) {
+  if (!is_broadcast && ((addresses.destination != destination.mac &&
+                         !is_further_address(device, destination, addresses.destination)) ||
+                        !claim_frame(skb, *frame))) {
     return kDrop;
   }
+  // overlayd cannot count a frame without an annotation, so the diversion outlasts its round.
+  const uint64_t diversion = __sync_fetch_and_add(&source.diversion, kDivertedIncrement);
+  if (is_bridged(source, destination, diversion)) {
+    return kContinue;
+  }
   if (is_annotated) {
-    const uint64_t diversion = __sync_fetch_and_add(&source.diversion, kDivertedIncrement);
-    if (is_bridged(source, destination, diversion)) {
-      return kContinue;
-    }
     annotate_frame(skb, annotation | make_diversion_bits(diversion, device.slot));
+  } else if (is_broadcast) {
+    // overlayd delivers the tunnel's copy.
+    return kDrop;
   }
   return send_to_relay(state, source);
 }
@@ -999,7 +1004,7 @@ int hold_unattached_port_frame(__sk_buff* skb, State& state, uint32_t vni) {
   CurrentFrame* frame = get_current_frame(skb, state);
   const uint32_t hold_ifindex = find_hold_device(kNewPortHoldDevice);
   return hold_ifindex != 0 && frame != nullptr && claim_frame(skb, *frame) &&
-                 push_inner_port_tag(skb, skb->ingress_ifindex) &&
+                 push_inner_port_tags(skb, skb->ingress_ifindex, vni) &&
                  push_vlan(skb, swap_big_endian(kEtherTypeVlan), skb->ingress_ifindex >> 16) == 0
              ? redirect_packet(hold_ifindex, 0)
              : kDrop;

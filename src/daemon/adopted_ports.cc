@@ -1,6 +1,7 @@
 #include "daemon/adopted_ports.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
@@ -198,6 +199,28 @@ void AdoptedPorts::restore_record(Classifier& classifier) {
   bridge::save_adoption_record(config_.state_directory, *record_);
 }
 
+void AdoptedPorts::save_bridge_names(Classifier& classifier) {
+  if (!record_ || classifier.steering.get_owner() != bridge::kOwnerDaemon) {
+    return;
+  }
+  std::map<uint32_t, std::string> names = record_->bridge_names;
+  for (const bridge::VxlanNetwork& network : bridge::find_vxlan_networks(classifier.links, {})) {
+    std::erase_if(names, [&](const auto& entry) { return entry.second == network.bridge.name; });
+    // JSON takes only UTF-8, and a device's name can have any bytes.
+    if (std::ranges::all_of(network.bridge.name, absl::ascii_isascii)) {
+      names[network.vni] = network.bridge.name;
+    }
+  }
+  if (std::exchange(record_->bridge_names, names) == names) {
+    return;
+  }
+  // overlay-adopt may have changed the file since `record_` was read.
+  if (auto record = bridge::load_adoption_record(config_.state_directory)) {
+    record->bridge_names = std::move(names);
+    bridge::save_adoption_record(config_.state_directory, *record);
+  }
+}
+
 void AdoptedPorts::refresh_links(Classifier& classifier) {
   needs_links_ |= classifier.monitor.consume_changes();
   if (!needs_links_) {
@@ -225,7 +248,10 @@ void AdoptedPorts::refresh_links(Classifier& classifier) {
       classifier.has_movable_entries = true;
     });
   }
-  record_failure("save the adoption record", [&] { restore_record(classifier); });
+  record_failure("save the adoption record", [&] {
+    restore_record(classifier);
+    save_bridge_names(classifier);
+  });
   needs_links_ = false;
 }
 
@@ -262,6 +288,9 @@ bridge::AdoptedNetworks AdoptedPorts::collect_networks() const {
     const auto [adopted, is_new] = networks.try_emplace(key.vni);
     if (is_new) {
       adopted->second.policy = datapath::Policy(network->second);
+      if (record_ && record_->bridge_names.contains(key.vni)) {
+        adopted->second.bridge_name = record_->bridge_names.at(key.vni);
+      }
     }
     adopted->second.vms_by_mac[key.mac] = {
         .interface = vm->second.interface(),
@@ -359,6 +388,11 @@ void AdoptedPorts::update_ports() {
       refresh_links(*classifier_);
       bind_ports(*classifier_, {});
     } else {
+      if (host_.data_plane) {
+        for (const auto& [key, entry] : host_.data_plane->get_ports().get_entries()) {
+          entry.port->set_guest_queues({});
+        }
+      }
       set_problems({});
     }
     needs_update_ = false;

@@ -66,6 +66,7 @@ class AdoptedPorts {
   /// True if only a new classifier can serve the adopted VMs.
   bool should_adopt() const;
   void restore_record(Classifier& classifier);
+  void save_bridge_names(Classifier& classifier);
   void refresh_links(Classifier& classifier);
   void attach_uplinks(Classifier& classifier);
   /// Returns the problem if the frames of new ports cannot be held.

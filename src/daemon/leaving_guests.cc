@@ -65,6 +65,7 @@ std::vector<std::string> LeavingGuests::follow_tables(bridge::Steering& steering
   restore_saved_shapers();
   std::vector<std::string> problems;
   std::set<int> moving_ifindexes;
+  std::set<datapath::VmKey> leaving_vms;
   int change_count = 0;
   for (const bridge::Link& link : links) {
     const auto device = devices.find(link.ifindex);
@@ -105,10 +106,16 @@ std::vector<std::string> LeavingGuests::follow_tables(bridge::Steering& steering
       guest.has_left = bridge::load_shared(steering.get_slots()[device->second.slot].location) !=
                        bridge::kResident;
       port->second.port->set_guest_queues(guest.queues);
+      leaving_vms.insert(key);
       if (!guest.error.empty()) {
         problems.push_back(fmt::format("a migration of VM '{}' will lose frames: {}",
                                        vm->second.name(), guest.error));
       }
+    }
+  }
+  for (const auto& [key, entry] : ports) {
+    if (!leaving_vms.contains(key)) {
+      entry.port->set_guest_queues({});
     }
   }
   std::erase_if(raised_queues_,

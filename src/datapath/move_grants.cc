@@ -64,6 +64,9 @@ bool MoveGrants::admits_frame(wire::Ipv4Address sender, const Vm& source, const 
   if (const Peer* peer = moves_.tables.find_peer(sender); !uses_routes(peer)) {
     // Unicast from an unmanaged host precedes the guest only as the second copy of a flood.
     if (role == PortRole::kArmed && guest_state != GuestState::kAttached && peer->is_unmanaged()) {
+      if (!wire::is_multicast(wire::load_mac(frame.data()))) {
+        moves_.shared.unicast_copies.record_flood(destination.key, frame, moves_.engine.now);
+      }
       return false;
     }
     // An unmanaged host may not flood to the VM's new host yet.

@@ -30,6 +30,11 @@ bool is_bridged(const Vm& source, const Vm& destination, wire::MacAddress source
   return source_mac != source.key.mac && source.port->is_adopted && destination.port->is_adopted;
 }
 
+/// True while the classifier gives the frames from `source` for `destination` to overlayd.
+bool is_diverted(const Vm& source, const Vm& destination) {
+  return source.port->has_bridge() && source.port->device->bridge->is_diverted(destination.key.mac);
+}
+
 /// False for a frame that the host's own stack can have sent. A gateway's port accepts any source
 /// address, and a device above it sends MLD, IGMP, LLDP and the like as soon as it is up.
 bool is_from_guest(const Vm& source, const ValidatedFrame& frame) {
@@ -413,8 +418,7 @@ void Pipeline::deliver_locally(const Vm& source, const Vm& destination,
   const ExtraAddresses& addresses = source.network->extra_addresses;
   // The classifier cannot tell a second copy from a shared address from another host's frame.
   if (!is_bridged(source, destination, frame.source) || addresses.is_exclusive(frame.source) ||
-      (source.port->has_bridge() &&
-       source.port->device->bridge->is_diverted(destination.key.mac))) {
+      is_diverted(source, destination)) {
     deliver(source, {}, destination, ports.copy_frame(frame));
   }
 }
@@ -525,7 +529,8 @@ void Pipeline::deliver_broadcast(wire::Ipv4Address sender, const Vm& source, con
   for (const Vm* destination : source.network->local_vms) {
     if (destination != &source && !has_bridge_copy(source, *destination) &&
         !(sender == context.config.address && annotation_ == 0 &&
-          is_bridged(source, *destination, wire::load_mac(&frame[6]))) &&
+          is_bridged(source, *destination, wire::load_mac(&frame[6])) &&
+          !is_diverted(source, *destination)) &&
         (!(source.is_moving || destination->is_moving) ||
          moves.admit_frame(sender, source, *destination, frame, /*is_shared=*/true)) &&
         (allows_all || check_policy(source_rules, tags, *destination))) {

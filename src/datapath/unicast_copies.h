@@ -2,6 +2,7 @@
 
 #include <map>
 #include <mutex>
+#include <optional>
 
 #include "datapath/vm_key.h"
 #include "protocol/time.h"
@@ -13,8 +14,12 @@ namespace overlay::datapath {
 /// for their address floods them to both hosts of the move. All workers share one instance.
 class UnicastCopies {
  public:
+  /// Call if `frame` shows that its source's host floods the unicast for `vm`.
+  void record_flood(VmKey vm, wire::Bytes frame, protocol::Time now);
   /// Each returns false if `vm` has got `frame` by the other way.
   bool admit_pulled_copy(VmKey vm, wire::Bytes frame, protocol::Time now);
+  /// Pairs only the frames of a source that floods, because a host that changes its entry sends
+  /// equal frames in this order too.
   bool admit_direct_copy(VmKey vm, wire::Bytes frame, protocol::Time arrived_at);
 
  private:
@@ -22,10 +27,14 @@ class UnicastCopies {
   using Copies = std::multimap<std::pair<VmKey, size_t>, protocol::Time>;
 
   /// Pairs `frame` with one of `others` that is at most `max_lag` older, or else adds it to `own`.
+  /// The caller of these two holds `mutex_`.
   bool admit_copy(VmKey vm, wire::Bytes frame, protocol::Time time, Copies& own, Copies& others,
-                  protocol::Duration max_lag);
+                  std::optional<protocol::Duration> max_lag);
+  void prune_entries(protocol::Time now);
 
   std::mutex mutex_;
+  /// When a flood was last seen, by VM and source address.
+  std::map<std::pair<VmKey, wire::MacAddress>, protocol::Time> flood_times_;
   Copies pulled_copies_;
   Copies direct_copies_;
   protocol::Time pruned_at_ = protocol::kDistantPast;

@@ -28,6 +28,8 @@ constexpr const char* kOtherPortSet = "other_ports";
 constexpr const char* kGuestPortSet = "guest_ports";
 constexpr const char* kGuestMacSet = "guest_macs";
 constexpr const char* kFurtherMacSet = "further_macs";
+constexpr const char* kListedMacSet = "listed_macs";
+constexpr const char* kTrunkPortSet = "trunk_ports";
 /// The destinations of the frames with which every IP stack announces itself.
 constexpr const char* kFloodMacSet = "flood_macs";
 constexpr uint64_t kBroadcastMac = 0xffffffffffff;
@@ -197,6 +199,14 @@ void add_forward_chain_commands(std::vector<Message>& commands) {
     add_rule({is_guest_frame, is_from_unexempt, is_to_unexempt}, NF_DROP);
   }
 
+  // A port stays in kOtherPortSet if it moves to an adopted bridge while overlayd is down.
+  for (const Field port : {kInputPort, kOutputPort}) {
+    add_rule({{kSourceMac, kIsIn, kListedMacSet},
+              {port, kIsNotIn, kOtherPortSet},
+              {kInputPort, kIsNotIn, kTrunkPortSet},
+              {kOutputPort, kIsNotIn, kTrunkPortSet}},
+             NF_DROP);
+  }
   add_rule({{kOutputPort, kIsIn, kOtherPortSet}, {kInputPort, kAddTo, kOtherPortSet}}, NF_ACCEPT);
   add_rule({{kInputPort, kIsIn, kOtherPortSet}, {kOutputPort, kAddTo, kOtherPortSet}}, NF_ACCEPT);
   add_rule({{kInputPort, kIsNotIn, kOtherPortSet}, {kOutputPort, kIsNotIn, kOtherPortSet}},
@@ -253,6 +263,8 @@ void BridgePortFilter::write_table(const Contents& contents) {
   }
   add_set_commands(commands, kGuestMacSet, contents.guest_macs);
   add_set_commands(commands, kFurtherMacSet, contents.further_macs);
+  add_set_commands(commands, kListedMacSet, contents.listed_macs);
+  add_set_commands(commands, kTrunkPortSet, contents.trunk_ifindexes);
   add_set_commands(commands, kFloodMacSet, std::set{kBroadcastMac, kMldReportMac});
   add_forward_chain_commands(commands);
   add_input_chain_commands(commands);

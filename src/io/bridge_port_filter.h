@@ -27,6 +27,11 @@ class BridgePortFilter {
     std::set<uint64_t> guest_macs;
     /// Only the frames from these are dropped, because other owners' guests use them too.
     std::set<uint64_t> further_macs;
+    /// Those of `other_ifindexes` that are no TAP devices, such as a firewall bridge's veth device.
+    std::set<int> trunk_ifindexes;
+    /// A frame from one of these passes only if both its ports are known to be on another bridge,
+    /// or one is in `trunk_ifindexes`.
+    std::set<uint64_t> listed_macs;
 
     bool operator==(const Contents&) const = default;
   };

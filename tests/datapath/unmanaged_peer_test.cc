@@ -322,6 +322,18 @@ TEST_F(UnmanagedPeer, IdenticalUnicastFramesAllArriveWhenTheEntryChanges) {
   EXPECT_EQ(new_port.received_frames.size(), 40);
 }
 
+TEST_F(UnmanagedPeer, IdenticalUnicastFramesAllArriveAtAHighRate) {
+  record_arrival();
+  for (const int host : {kOldHost, kNewHost}) {
+    for (int count = 0; count < 20; ++count, advance_time(1ms)) {
+      sent_frames.clear();
+      send_from_kernel(new_port.mac, {host});
+    }
+  }
+  advance_time(100ms);
+  EXPECT_EQ(new_port.received_frames.size(), 40);
+}
+
 TEST_F(UnmanagedPeer, ARestartBetweenABroadcastsTwoCopiesDoesNotRepeatIt) {
   record_arrival();
   send_from_kernel(wire::kBroadcastMac, {kOldHost});

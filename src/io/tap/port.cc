@@ -100,6 +100,7 @@ class TapPort final : public Port {
   void set_guest_queues(const std::weak_ptr<const tap::GuestQueues>& queues) override {
     const std::scoped_lock lock(guest_queues_mutex_);
     guest_queues_ = queues;
+    are_guest_queues_known_ = true;
   }
   std::vector<datapath::OwnedFrame> take_unread_frames() override {
     const std::scoped_lock lock(guest_queues_mutex_);
@@ -109,7 +110,8 @@ class TapPort final : public Port {
   bool has_frames_in_shaper() override {
     const std::scoped_lock lock(guest_queues_mutex_);
     const auto queues = guest_queues_.lock();
-    return queues && queues->has_frames_in_shaper();
+    // A new process forwards before its control thread has examined the guests' ports.
+    return are_guest_queues_known_ ? queues && queues->has_frames_in_shaper() : bridge != nullptr;
   }
 
  private:
@@ -146,6 +148,7 @@ class TapPort final : public Port {
 
   std::mutex guest_queues_mutex_;
   std::weak_ptr<const tap::GuestQueues> guest_queues_;
+  bool are_guest_queues_known_ = false;
 
   uint64_t invalid_count_ = 0;
   std::atomic<uint64_t> write_failure_count_ = 0;

@@ -1,0 +1,35 @@
+#!/usr/bin/env python3
+"""A live move must not repeat the unicast of an unmanaged host that floods only after the arrival.
+
+The VM moves from h1 to h2. The unmanaged h3 has `nolearning` and no entry for the VM. With
+--control, it has also flooded a frame before the arrival.
+"""
+
+import time
+
+from adoption_fleet import BROADCAST_MAC, TapGuest, run_scenario, wait_for_delivery
+
+
+def check_unicast(fleet, is_control):
+    mover, client, *neighbors = fleet.create_guests(1, 3, 1, 2)
+    client.host.run_shell("ip link set vxlan100 type vxlan nolearning")
+    fleet.apply_guests(mover, client, *neighbors)
+    fleet.adopt_hosts(*fleet.hosts[:2])
+    fleet.run_overlayctl("vm", "move", mover.port, "h2", "--wait")
+    client.host.run_adopt("sync")
+    arrived = TapGuest(fleet.hosts[1], 100, mover.mac, "vnet9")
+    arrived.wait_for_arrival_port()
+    wait_for_delivery(client, mover)
+    client.host.run_command("bridge", "fdb", "del", mover.mac, "dev", "vxlan100", "self")
+    if is_control:
+        wait_for_delivery(client, mover)
+    mover.stop_guest()
+    arrived.send_frame(BROADCAST_MAC, 0)
+    time.sleep(0.5)
+    client.send_frame(mover.mac, 1)
+    time.sleep(1)
+    count = arrived.read_sequence_numbers().count(1)
+    return count != 1, f"the frame arrived {count} times"
+
+
+run_scenario(check_unicast)
