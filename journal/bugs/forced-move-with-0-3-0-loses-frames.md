@@ -1,0 +1,11 @@
+# An idle sender that missed a forced move loses frames if a host runs 0.3.0
+
+Status: open. Severity 2. Found by a developer who read the code. The rest of [k1-forced-move-missed](k1-forced-move-missed.md).
+
+**How it shows:** With 0.3.0 on the old host, all of about 150 frames were lost, in 4 of 4 runs. So they were in one run each with 0.3.0 on the new host and on the sender's (`--program` of `k1-forced-move-missed.py`). Without 0.3.0, none was.
+
+**Cause:** The fix needs all three hosts: the old one keeps its queue, the sender names it in its request, and the new one pulls again.
+
+**Not tried:** A sender that keeps the frames which it gave the old host, and sends them to the new one if no second pull is confirmed. That cannot help a sender that runs 0.3.0.
+
+**Test:** `tests/regression/record/forced-move-with-0-3-0-loses-frames.py`, an expected failure.
