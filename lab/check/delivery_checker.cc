@@ -87,6 +87,30 @@ void check_ring_progress(const Run& run, const Channel& channel, Findings& findi
   }
 }
 
+/// A host that is ever unmanaged counts as adopted at all other times, and Linux receives its
+/// VXLAN.
+bool may_read_numbers(const History& history, const NumberedPackets& packets) {
+  const uint32_t host = packets.destination_host;
+  if (host == kNoIndex) {
+    return false;
+  }
+  return !history.may_be_unmanaged(host, {-kNever, kNever}) ||
+         (packets.format == kGeneve && history.may_run(host, packets.interval, [](Build build) {
+           return build != Build::kUnmanaged;
+         }));
+}
+
+void check_reserved_bits(const Run& run, Findings& findings) {
+  for (const NumberedPackets& packets : run.evidence.numbered_packets) {
+    if (!may_read_numbers(run.history, packets)) {
+      findings.add_violation(kCorrupted, packets.count, packets.interval.start, [&] {
+        return fmt::format("{} packets for an unmanaged or adopted host had reserved bits set",
+                           packets.count);
+      });
+    }
+  }
+}
+
 }  // namespace
 
 void check_delivery(const Run& run, const MtuModel& mtu_model, const Accounting& accounting,
@@ -99,6 +123,7 @@ void check_delivery(const Run& run, const MtuModel& mtu_model, const Accounting&
       check_tags(run, mtu_model, channel, track, findings);
     }
   }
+  check_reserved_bits(run, findings);
   const Evidence& evidence = run.evidence;
   findings.add_violation(kCorrupted, evidence.unidentified_count, evidence.origin, [&] {
     return fmt::format("{} frames are too damaged to identify; {}", evidence.unidentified_count,

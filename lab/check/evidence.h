@@ -101,6 +101,15 @@ struct PathSpan {
   Interval interval;
 };
 
+/// Packets with a sequence number in bits that RFC 7348 and RFC 8926 reserve.
+struct NumberedPackets {
+  /// kNoIndex for an address that is no host's.
+  uint32_t destination_host;
+  Format format;
+  Interval interval;
+  uint64_t count;
+};
+
 class Evidence {
  public:
   explicit Evidence(const Plan& plan);
@@ -126,6 +135,7 @@ class Evidence {
   std::array<uint64_t, 2> tenant_packet_counts = {};
   uint64_t control_packet_count = 0;
   uint64_t malformed_packet_count = 0;
+  std::vector<NumberedPackets> numbered_packets;
   uint64_t unidentified_count = 0;
   std::vector<std::string> unidentified_examples;
   uint64_t fabric_overflow_count = 0;

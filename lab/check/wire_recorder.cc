@@ -90,6 +90,7 @@ std::optional<OuterPacket> parse_outer_packet(Bytes ip_packet) {
 
 struct TunnelPacket {
   uint32_t vni;
+  bool is_numbered;
   Bytes tags;
   Bytes frame;
 };
@@ -102,6 +103,7 @@ std::optional<TunnelPacket> parse_tunnel_packet(Bytes payload, bool is_geneve) {
   TunnelPacket packet = {.vni = load_big_endian<uint32_t>(&payload[4]) >> 8};
   // Only a tenant frame's sequence number, which is never 0, may use reserved bits.
   const bool is_numbered = packet.vni != kManagementVni && ((payload[1] & 0x1F) | payload[7]) != 0;
+  packet.is_numbered = is_numbered;
   const auto first_word =
       load_big_endian<uint32_t>(payload.data()) & ~(is_numbered ? 0x3F0000U : 0);
   const size_t end = traffic::kBaseTunnelHeaderSize + (is_geneve ? (payload[0] & 0x3FU) * 4 : 0);
@@ -207,6 +209,9 @@ class WireRecorder::Implementation {
       return;
     }
     tenant_packet_counts_[path.is_geneve] += outcome != WireOutcome::kDuplicated;
+    if (packet->is_numbered) {
+      record_numbered_packet(path, time);
+    }
     const TrackKey key = {path,
                           header ? header->channel : 0,
                           packet->vni,
@@ -256,6 +261,9 @@ class WireRecorder::Implementation {
       store_path(path, message);
       message.mutable_spans()->Add(spans.begin(), spans.end());
     }
+    for (const auto& [key, packets] : numbered_packets_) {
+      *record.add_numbered_packets() = packets;
+    }
     record.set_control_packet_count(control_packet_count_);
     record.set_vxlan_packet_count(tenant_packet_counts_[0]);
     record.set_geneve_packet_count(tenant_packet_counts_[1]);
@@ -264,6 +272,18 @@ class WireRecorder::Implementation {
   }
 
  private:
+  void record_numbered_packet(const PathKey& path, Nanoseconds time) {
+    records::NumberedPackets& packets =
+        numbered_packets_[{path.destination_address, path.is_geneve, time / traffic::kSecond}];
+    if (packets.count() == 0) {
+      packets.set_destination_address(path.destination_address);
+      packets.set_is_geneve(path.is_geneve);
+      packets.set_first_ns(time);
+    }
+    packets.set_last_ns(time);
+    packets.set_count(packets.count() + 1);
+  }
+
   void record_later_fragment(const TrackKey& key, const TunnelPacket& packet, Nanoseconds time) {
     records::LaterFragment& fragment = later_fragments_.emplace_back();
     records::Track& track = *fragment.mutable_track();
@@ -314,6 +334,9 @@ class WireRecorder::Implementation {
   uint32_t nominal_mtu_;
   absl::flat_hash_map<TrackKey, Track> tracks_;
   absl::flat_hash_map<PathKey, std::vector<records::MtuSpan>> mtu_spans_;
+  /// By destination address, whether the format is Geneve, and second.
+  absl::flat_hash_map<std::tuple<uint32_t, bool, int64_t>, records::NumberedPackets>
+      numbered_packets_;
   std::deque<std::vector<uint32_t>> tag_lists_;
   std::deque<records::LaterFragment> later_fragments_;
   std::deque<records::Lateness> latenesses_;

@@ -959,6 +959,15 @@ TEST_F(DeliveryPromise, ReservedVxlanBitIsCorruption) {
             (Counts{{"corrupted", 1}}));
 }
 
+TEST_F(DeliveryPromise, SequenceNumberInVxlanIsCorruptionTowardAnUnmanagedOrAdoptedHost) {
+  const auto add_number = change_frame(5, [](Frame& frame) { frame.vxlan_flags |= 0x10000; });
+  EXPECT_EQ(judge(add_number), Counts{});
+  add_outage("h1", -20, -19, "stock");
+  EXPECT_EQ(judge(add_number), (Counts{{"corrupted", 1}}));
+  add_record("host_live", -10, {{"host", "h1"}, {"build", "overlayd"}});
+  EXPECT_EQ(judge(add_number), (Counts{{"corrupted", 1}}));
+}
+
 TEST_F(DeliveryPromise, DamagedTestHeaderIsCorruptionAndLoss) {
   EXPECT_EQ(judge(change_frame(5, [](Frame& frame) { frame.bytes[46] ^= 1; })),
             (Counts{{"corrupted", 1}, {"unexplained_loss", 1}}));
