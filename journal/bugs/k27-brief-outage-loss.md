@@ -18,9 +18,16 @@ The lab's header check and the tshark test now accept those bits on tenant frame
 - A receiver that had just started held frames for numbers that it could not know, and a fence discarded held frames. Both lost frames. It now holds only after a lease reply, and a fence request releases them.
 
 **Cost:** a loss delays its path's later frames by a round trip, or by 500 ms if the sender is silent, and a crash of the receiver in that time can lose them. `overlayd gate` also waits for VXLAN leases.
-A frame that exceeds a fallen MTU is sent once more. Throughput was not measured.
+A frame that exceeds a fallen MTU is sent once more. In three alternating runs of bench/compare on an idle machine, the rates of commits 8fe968e and 19968de overlapped in vhost-64, vhost-size-mix, vhost-1400 and adopted-64.
 
-**Still open:** with `--require-resend`, 20 of 4,000 seeds fail, against 57 of 1,000 before. In most, a host rebooted, restarted or changed its workers shortly before or during the outage, so that the digests
-differ. In others a second fault kept the request from the sender for 500 ms. A few are not traced. The default run therefore still excuses frames that the underlay drops.
+**Second fix:** 21 of 4,000 seeds still failed with `--require-resend`. Three causes were removed:
+- A restarted sender assumed that each path's digest was at its seed. It now takes the digest from a reply, until it has used the path.
+- After a receiver's reboot, one copy of unknown fate made the sender refuse the whole gap. It now gives up only the copies from before it learned of the reboot.
+- One frame that was lost twice changed the digest, and cost the rest of a gap of over 128 frames. A confirmed gap now needs no digest.
 
-**Tests:** `RetransmissionTest`, `tests/regression/record/k27-brief-outage-loss.py`. `simulation_open_outage_loss` is an expected failure.
+**Still open:** about 0.3% of seeds fail with `--require-resend`. A receiver that reboots or changes its workers around the outage cannot say which unacknowledged frames it had
+delivered, and sending them again would repeat some. A second fault can keep a request unanswered for 500 ms. `--check-resend` excuses only these two cases,
+and still fails about 1 of 1,000 seeds: in one, both hosts handed over to a Geneve-only build during a partition. The others are not traced. With only partitions and stage changes, 3 of 1,000 fail, and with only dead paths and stage changes, 3 of 4,000.
+It is therefore not the default. The lab still excuses every frame that one of its rules drops.
+
+**Tests:** `RetransmissionTest`, `tests/regression/record/k27-brief-outage-loss.py`. `simulation_outages` uses `--check-resend`, and `simulation_open_outage_loss` is an expected failure.

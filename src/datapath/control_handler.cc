@@ -399,7 +399,8 @@ void ControlHandler::run_deferred() {
     deferred_close_ = {.time = context_.now, .backlog_token = uplink_.mark_backlog()};
   }
   if (deferred_close_ && is_backlog_read(deferred_close_->backlog_token)) {
-    reorder_buffer_.abandon_gaps();
+    reorder_buffer_.abandon_gaps(std::nullopt,
+                                 wire::kAllFormats & ~responder_.get_offered_formats());
     responder_.close_formats(deferred_close_->time);
     deferred_close_.reset();
   }

@@ -74,6 +74,16 @@ struct CrashLog {
     uint32_t port_offset;
   };
 
+  /// A delivered copy of a frame, whose original may only be late.
+  struct Retransmission {
+    protocol::Time received_at;
+    wire::Ipv4Address peer;
+    uint32_t hash;
+    uint16_t source_port;
+    uint16_t number;
+    uint32_t format;
+  };
+
   struct FirstFragment {
     protocol::Time sent_at;
     VmKey source;
@@ -83,6 +93,7 @@ struct CrashLog {
 
   EntryRing<LargeFrame, 1024> large_frames;
   EntryRing<Receipt, 4096> receipts;
+  EntryRing<Retransmission, 8192> retransmissions;
   EntryRing<FirstFragment, 1024> first_fragments;
   /// They are valid while the worker has a protocol::RecordKind::kInboundSnapshots entry.
   uint64_t snapshot_count;

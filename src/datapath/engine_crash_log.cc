@@ -34,6 +34,11 @@ void Engine::replay_crash_log() {
           .receipts.add(receipt.port_offset % wire::kLaneCount, receipt.hash);
     }
   }
+  for (const CrashLog::Retransmission& frame : log->retransmissions.list_entries()) {
+    if (is_recent(frame.received_at, kMaxHoldTime)) {
+      pipeline.reorder_buffer.restore_retransmission(frame);
+    }
+  }
   // The frames get new entries, which are cleared when they are settled.
   for (const CrashLog::LargeFrame& frame : log->large_frames.take_entries()) {
     Peer* peer = pipeline.tables.find_peer(frame.peer);

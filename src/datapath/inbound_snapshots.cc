@@ -50,6 +50,10 @@ void write_snapshot(Context& context, wire::Ipv4Address peer, uint8_t worker_ind
   CrashLog* log = context.config.crash_log.get();
   protocol::RuntimeRecord& record = *context.config.runtime_record;
   worker.snapshot = nullptr;
+  // The engine of a start check delivers no frame, so the snapshots stay valid.
+  if (context.config.is_starting) {
+    return;
+  }
   if (log == nullptr) {
     record.erase_entry(get_record_key(context));
     return;

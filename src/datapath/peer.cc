@@ -244,6 +244,7 @@ void Peer::send_request(const wire::ControlMessage& request) {
     epoch.set_uses_aliases(!context_.are_aliases_suspended() && !is_unmanaged_ &&
                            !session_.is_unleased() &&
                            (accepts_aliases_ || !session_.has_any_lease(context_.now)));
+    epoch.set_digest_seed(resend_log_.get_digest_seed());
     epoch.set_is_unanswered(session_.is_silent(protocol::kShortSilence, context_.now));
     protocol::set_payload(message, epoch);
     // A request in another format says nothing about the port that the frames take.

@@ -138,8 +138,8 @@ void Peer::update_pausing() {
   HoldPool& pool = context_.hold_pool;
   if (may_pause_ && has_held_frames() && (lanes_.is_paused() || lanes_.has_suspect_path())) {
     pause_abandoned_at_ = pool.is_nearly_full() ? now : pause_abandoned_at_;
-    if (pool.is_nearly_full() || !session_.is_silent(protocol::kSilenceDuration, now)) {
-      // The backlog leaves in windows, and grows between them.
+    if (pool.is_nearly_full() || !session_.is_silent(kMaxHoldTime, now)) {
+      // The paused frames may still be delivered. They leave in windows, and grow between them.
       pool.extend_capacity(now + std::chrono::seconds(1));
     }
   }
@@ -340,15 +340,18 @@ size_t Peer::resend_frames(protocol::PathId path,
 bool Peer::retransmit_frames(const paths::Retransmission& request) {
   const protocol::PathId path = request.path();
   const wire::Format format = protocol::get_format(path);
-  const std::vector<const SentFrame*> copies =
-      resend_log_.list_frames_after(path, request.digest());
-  if (copies.empty() || !session_.can_send(format, context_.now) ||
-      wire::advance_sequence_number(request.first_number(), copies.size()) !=
-          get_next_number(path) ||
+  if (get_next_number(path) == wire::kNoSequenceNumber ||
+      !session_.can_send(format, context_.now)) {
+    return false;
+  }
+  const std::vector<const SentFrame*> copies = resend_log_.list_requested_frames(
+      request, wire::get_sequence_distance(request.first_number(), get_next_number(path)));
+  const auto first_copy = std::ranges::find_if(copies, std::identity());
+  if (first_copy == copies.end() ||
       (request.has_held_hash() &&
-       (request.held_offset() >= copies.size() ||
+       (request.held_offset() >= copies.size() || copies[request.held_offset()] == nullptr ||
         copies[request.held_offset()]->identity.hash != request.held_hash())) ||
-      copies.front()->sent_at <= lanes_.get_path(path).get_drained_until(session_)) {
+      (*first_copy)->sent_at <= lanes_.get_path(path).get_drained_until(session_)) {
     return false;
   }
   // A flush can free `copies`, so all are read before the first is sent.

@@ -14,6 +14,8 @@ constexpr size_t kMaxHeldBytes = size_t{8} << 20;
 constexpr Duration kGapTimeout = 500ms;
 /// One request costs its receiver about a millisecond, and fits protocol::kMinPathMtu.
 constexpr int kMaxRequestedFrameCount = 128;
+/// What a request may add to those, if a round trip is long enough for kRetransmissionRate.
+constexpr uint32_t kMaxFurtherFrameCount = 896;
 /// Retransmissions must not sustain the congestion that has caused a loss.
 constexpr double kRetransmissionRate = 16384;
 constexpr double kRetransmissionBurstSize = 32768;
@@ -220,23 +222,29 @@ void ReorderBuffer::abandon_gap(Gap& gap, uint16_t& next_number) {
 }
 
 void ReorderBuffer::on_lease_request(Peer& peer, const wire::ControlMessage& request) {
-  if (peer.get_inbound().get_worker(request.worker, context_.now).answered_incarnation ==
-      request.incarnation) {
+  protocol::InboundWorker& worker = peer.get_inbound().get_worker(request.worker, context_.now);
+  if (worker.answered_incarnation == request.incarnation) {
+    return;
+  }
+  // A sender that knows only an earlier process of this host continues the numbers for that one.
+  const uint32_t digest_seed = protocol::parse_payload<paths::SenderEpoch>(request).digest_seed();
+  if (worker.answered_incarnation == 0 && digest_seed != 0 &&
+      digest_seed != worker.paths.get_digest_seed()) {
     return;
   }
   // A new process has no copies of its predecessor's frames, and begins with the first number.
   abandon_gaps(peer.get_address());
-  protocol::InboundWorker& worker = peer.get_inbound().get_worker(request.worker, context_.now);
   if (std::exchange(worker.answered_incarnation, request.incarnation) != 0) {
     worker.next_numbers = protocol::kFirstSequenceNumbers;
   }
   write_snapshot(context_, peer.get_address(), request.worker, worker);
 }
 
-void ReorderBuffer::abandon_gaps(std::optional<wire::Ipv4Address> source) {
+void ReorderBuffer::abandon_gaps(std::optional<wire::Ipv4Address> source, wire::FormatSet formats) {
   for (auto& [key, gap] : gaps_) {
     Peer* peer = tables_.find_peer(std::get<0>(key));
-    if (peer != nullptr && source.value_or(peer->get_address()) == peer->get_address()) {
+    if (peer != nullptr && source.value_or(peer->get_address()) == peer->get_address() &&
+        wire::has_format(formats, std::get<2>(key))) {
       abandon_gap(gap, get_next_number(*peer, key));
     }
   }
@@ -247,6 +255,17 @@ void ReorderBuffer::release_packets() {
   const std::vector<state::HeldPacket> released = std::exchange(released_packets_, {});
   std::vector<InboundPacket> packets;
   std::ranges::transform(released, std::back_inserter(packets), to_inbound_packet);
+  CrashLog* log = context_.config.crash_log.get();
+  for (const state::HeldPacket& held : released) {
+    if (log != nullptr && held.is_retransmission()) {
+      log->retransmissions.append({.received_at = context_.now,
+                                   .peer = held.source(),
+                                   .hash = held.hash(),
+                                   .source_port = static_cast<uint16_t>(held.source_port()),
+                                   .number = static_cast<uint16_t>(held.number()),
+                                   .format = held.format()});
+    }
+  }
   is_releasing_ = true;
   for (size_t index = 0; index < packets.size(); index += kBatchSize) {
     handle_packets_(
@@ -298,7 +317,15 @@ void ReorderBuffer::send_request(Peer& peer, const PathKey& key, Gap& gap) {
       request.add_offsets(position - gap.next_position);
     }
   }
+  // Repeated requests may all be answered, so they stay small.
+  const uint32_t end_position =
+      std::min(gap.packets.rbegin()->first / 2,
+               position + (gap.request_count == 0 ? kMaxFurtherFrameCount : 0));
+  for (; position < end_position && !gap.packets.contains(2 * position + 1); ++position) {
+    request.set_further_count(request.further_count() + 1);
+  }
   request.set_end_position(position);
+  request.set_is_confirmed(gap.is_confirmed);
   const auto& [index, first] = find_oldest_packet(gap.packets);
   if (!gap.is_confirmed && !first.is_marker()) {
     request.set_held_hash(first.hash());
@@ -327,6 +354,15 @@ void ReorderBuffer::answer_request(Peer& peer, paths::Retransmission request) {
   if (request.path() >= protocol::kPathCount || request.offsets_size() > kMaxRequestedFrameCount) {
     return;
   }
+  const std::chrono::duration<double> round_trip = peer.get_session().get_round_trip().get_latest();
+  const double max_count = std::min<double>(kRetransmissionRate * round_trip.count(),
+                                            kMaxRequestedFrameCount + kMaxFurtherFrameCount);
+  uint32_t unsent_count = request.further_count();
+  for (; unsent_count > 0 && !request.offsets().empty() && request.offsets_size() < max_count;
+       --unsent_count) {
+    request.add_offsets(*request.offsets().rbegin() + 1);
+  }
+  request.set_end_position(request.end_position() - unsent_count);
   request.set_is_overloaded(context_.is_uplink_stalled ||
                             !budget_.try_consume(request.offsets_size(), context_.now, {}));
   request.set_is_refused(request.is_overloaded() || !peer.retransmit_frames(request));
@@ -412,6 +448,13 @@ void ReorderBuffer::restore(const state::Engine& saved) {
     const PathKey key = {frame.source(), frame.source_port(),
                          protocol::read_format(frame.format())};
     retransmitted_frames_[{key, frame.number(), frame.hash()}] = context_.now;
+  }
+}
+
+void ReorderBuffer::restore_retransmission(const CrashLog::Retransmission& frame) {
+  if (frame.format < wire::kFormatCount) {
+    const PathKey key = {frame.peer, frame.source_port, protocol::read_format(frame.format)};
+    retransmitted_frames_[{key, frame.number, frame.hash}] = frame.received_at;
   }
 }
 

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 
+#include "datapath/crash_log.h"
 #include "datapath/message_handler.h"
 #include "datapath/rate_limiter.h"
 #include "datapath/tables.h"
@@ -59,15 +60,18 @@ class ReorderBuffer final : public MessageHandler {
 
   /// Releases packets and sends requests. Call after each batch.
   void run_timers();
-  /// Releases the packets from `source`, or all. Call it between batches, before anything that
-  /// requires the uplink's backlog to be delivered.
-  void abandon_gaps(std::optional<wire::Ipv4Address> source = std::nullopt);
+  /// Releases the packets in `formats` from `source`, or from all peers. Call it between batches,
+  /// before anything that requires the uplink's backlog to be delivered.
+  void abandon_gaps(std::optional<wire::Ipv4Address> source,
+                    wire::FormatSet formats = wire::kAllFormats);
   /// Call between batches, before `request` is answered.
   void on_lease_request(Peer& peer, const wire::ControlMessage& request);
   protocol::Time get_deadline() const { return deadline_; }
 
   void save(state::Engine& saved) const;
   void restore(const state::Engine& saved);
+  /// Discards the late original of a frame that a crashed process has delivered.
+  void restore_retransmission(const CrashLog::Retransmission& frame);
 
  private:
   /// A peer's address, its source port and the format.

@@ -21,6 +21,12 @@ bool is_same_frame(wire::FrameIdentity identity, const paths::LastFrame& last_fr
          (last_frame.hash() == 0 || identity.hash == last_frame.hash());
 }
 
+/// Makes the next frame of an empty `queue` follow `last_frame`.
+void set_base_frame(SentQueue& queue, const paths::LastFrame& last_frame) {
+  queue.last_acknowledged = {last_frame.fingerprint(), last_frame.hash()};
+  queue.base_digest = last_frame.digest();
+}
+
 }  // namespace
 
 Time get_last_delivery(protocol::Duration idle_time, Time now) {
@@ -39,7 +45,8 @@ ResendLog::~ResendLog() {
 SentQueue& ResendLog::get_queue(PathId path) {
   queues_.resize(protocol::kPathCount);
   if (!queues_[path]) {
-    queues_[path] = std::make_unique<SentQueue>(SentQueue{.base_digest = digest_seed_});
+    queues_[path] =
+        std::make_unique<SentQueue>(SentQueue{.base_digest = digest_seed_, .is_unused = true});
   }
   SentQueue& queue = *queues_[path];
   if (protocol::has_path(uncopied_paths_, path)) {
@@ -55,6 +62,7 @@ void ResendLog::add_frame(PathId path, uint8_t lane,
                           const ValidatedFrame& frame, size_t outer_size) {
   SentFrames& sent_frames = context_.sent_frames;
   SentQueue& queue = get_queue(path);
+  queue.is_unused = false;
   sent_frames.add_frame(queue, encapsulation, frame, lane, outer_size, context_.now);
   while (!session_.can_fence() && sent_frames.get_used_bytes() > kSmallCapacityBytes &&
          queue.byte_count > kSmallCapacityBytes / wire::kLaneCount) {
@@ -105,6 +113,7 @@ bool ResendLog::acknowledge_frames(SentQueue& queue, const paths::LastFrame& las
 
 PathSet ResendLog::on_lease_reply(const paths::Status& status) {
   if (std::exchange(digest_seed_, status.digest_seed()) != status.digest_seed()) {
+    digest_seed_received_at_ = context_.now;
     for (const std::unique_ptr<SentQueue>& queue : queues_) {
       if (queue) {
         // The digest may include earlier frames, which can only make more of them seem delivered.
@@ -128,6 +137,9 @@ PathSet ResendLog::on_lease_reply(const paths::Status& status) {
     const PathId path = last_frame.path();
     unidentified_paths_ &= ~to_path_set(path);
     SentQueue& queue = get_queue(path);
+    if (queue.is_unused && last_frame.hash() != 0) {
+      set_base_frame(queue, last_frame);
+    }
     acknowledge_frames(queue, last_frame, get_last_delivery(get_idle_time(path), context_.now),
                        /*is_final=*/false);
     if (queue.tail != nullptr &&
@@ -138,20 +150,47 @@ PathSet ResendLog::on_lease_reply(const paths::Status& status) {
   return incomplete_paths;
 }
 
-std::vector<const SentFrame*> ResendLog::list_frames_after(PathId path, uint32_t digest) {
-  const SentQueue& queue = get_queue(path);
+bool ResendLog::discard_ambiguous_frames(SentQueue& queue, uint32_t digest) {
+  if (!has_marker_reports() || digest != digest_seed_) {
+    return false;
+  }
+  if (!queue.base_digest) {
+    const SentFrame* first = queue.head;
+    while (first != nullptr && first->sent_at <= digest_seed_received_at_) {
+      first = first->next;
+    }
+    context_.sent_frames.free_frames(queue, first);
+    queue.base_digest = digest;
+  }
+  return queue.base_digest == digest;
+}
+
+std::vector<const SentFrame*> ResendLog::list_requested_frames(const paths::Retransmission& request,
+                                                               size_t frame_count) {
+  SentQueue& queue = get_queue(request.path());
+  const bool is_first_gap = discard_ambiguous_frames(queue, request.digest());
   const SentFrame* copy = queue.base_digest ? queue.head : nullptr;
-  for (uint32_t sum = queue.base_digest.value_or(0); copy != nullptr && sum != digest;
+  for (uint32_t sum = queue.base_digest.value_or(0); copy != nullptr && sum != request.digest();
        copy = copy->next) {
     sum += copy->identity.hash;
   }
+  // After an eviction, the numbers may have wrapped since the gap was confirmed.
+  const bool is_confirmed =
+      request.is_confirmed() && queue.uncopied_until == protocol::kDistantPast;
   std::vector<const SentFrame*> copies;
-  for (; copy != nullptr; copy = copy->next) {
+  for (copy = copy == nullptr && is_confirmed ? queue.head : copy; copy != nullptr;
+       copy = copy->next) {
     if (copies.size() == wire::kMaxSequenceNumber) {
       return {};
     }
     copies.push_back(copy);
   }
+  if (copies.size() > frame_count && is_confirmed) {
+    copies.erase(copies.begin(), copies.end() - static_cast<ptrdiff_t>(frame_count));
+  } else if (copies.size() < frame_count && !copies.empty() && (is_confirmed || is_first_gap)) {
+    copies.insert(copies.begin(), frame_count - copies.size(), nullptr);
+  }
+  copies.resize(copies.size() == frame_count ? frame_count : 0);
   return copies;
 }
 
@@ -208,9 +247,13 @@ std::optional<protocol::MissingFrame> ResendLog::take_overtaken_frames(
     const paths::LastFrame& last_frame, Time marker_time, Time drained_until, size_t path_mtu,
     const LossHandler& on_loss) {
   SentQueue& queue = get_queue(last_frame.path());
+  if (queue.is_unused && last_frame.hash() != 0) {
+    set_base_frame(queue, last_frame);
+  }
   if (queue.tail == nullptr || queue.tail->sent_at > marker_time || marker_time <= drained_until) {
     return std::nullopt;
   }
+  discard_ambiguous_frames(queue, last_frame.digest());
   const bool is_found = acknowledge_frames(queue, last_frame, marker_time, /*is_final=*/true);
   if (is_found && !queue.is_repeating) {
     const SentFrame* missing = queue.head;
@@ -233,8 +276,7 @@ std::optional<protocol::MissingFrame> ResendLog::take_overtaken_frames(
   take_frames(last_frame.path(), is_found ? queue.head : nullptr,
               is_repeated ? drained_until : protocol::kNever, on_loss);
   // Whatever the path has delivered, the next frame follows it.
-  queue.last_acknowledged = {last_frame.fingerprint(), last_frame.hash()};
-  queue.base_digest = last_frame.digest();
+  set_base_frame(queue, last_frame);
   return std::nullopt;
 }
 
@@ -303,10 +345,12 @@ void ResendLog::save(state::Peer& saved, HeldFrameCodec& codec) const {
 void ResendLog::restore(const state::Peer& saved, const HeldFrameCodec& codec) {
   const state::ResendLog& saved_log = saved.resend_log();
   digest_seed_ = saved_log.digest_seed();
+  digest_seed_received_at_ = context_.now;
   unidentified_paths_ = saved_log.unidentified_paths();
   for (const state::SentQueue& saved_queue : saved_log.queues()) {
     protocol::check_state(saved_queue.path() < protocol::kPathCount, "path");
     SentQueue& queue = get_queue(saved_queue.path());
+    queue.is_unused = false;
     queue.uncopied_until = protocol::read_time(saved_queue.uncopied_until());
     queue.base_digest =
         saved_queue.has_base_digest() ? std::optional(saved_queue.base_digest()) : std::nullopt;

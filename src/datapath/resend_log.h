@@ -38,9 +38,10 @@ class ResendLog {
 
   /// Frees the copies that `status` acknowledges. Returns the paths whose last frame it lacks.
   protocol::PathSet on_lease_reply(const paths::Status& status);
-  /// The copies that follow the frames whose hashes add up to `digest`. Empty if no frames do, or
-  /// if there are more copies than sequence numbers.
-  std::vector<const SentFrame*> list_frames_after(protocol::PathId path, uint32_t digest);
+  /// The copies of the path's last `frame_count` frames, of which the first ones may be null. Empty
+  /// unless `request` proves that none of the copies has been delivered.
+  std::vector<const SentFrame*> list_requested_frames(const paths::Retransmission& request,
+                                                      size_t frame_count);
   /// The paths on which a fence could discard a frame that would not be sent again.
   protocol::PathSet get_unrepeatable_paths(const protocol::LaneTable& lanes) const;
   /// Protects the copies of `paths`, and of no others, from eviction.
@@ -74,6 +75,9 @@ class ResendLog {
 
  private:
   SentQueue& get_queue(protocol::PathId path);
+  /// If `digest` shows that the receiver's process has had no frame of the path, frees the copies
+  /// that its predecessor may have delivered. Returns true if no other copy has been delivered.
+  bool discard_ambiguous_frames(SentQueue& queue, uint32_t digest);
   /// The copies from `first` on are lost. Those after `drained_until` go to `on_loss`. Later frames
   /// may have overtaken the others, which can only get a too-big signal.
   void take_frames(protocol::PathId path, const SentFrame* first, protocol::Time drained_until,
@@ -87,6 +91,8 @@ class ResendLog {
   protocol::PathSet uncopied_paths_ = 0;
   /// Identifies the receiver's digests, which all begin at this value.
   uint32_t digest_seed_ = 0;
+  /// Later frames have reached no process with an earlier seed.
+  protocol::Time digest_seed_received_at_ = protocol::kDistantPast;
   /// The receiver cannot name their last frames.
   protocol::PathSet unidentified_paths_ = 0;
   const protocol::PeerSession& session_;

@@ -48,6 +48,8 @@ struct SentQueue {
   /// Frames were sent again after a marker, and none has been acknowledged since. One that the path
   /// always drops must not be repeated for ever.
   bool is_repeating = false;
+  /// This process has sent no frame on the path, so all that the receiver reports are earlier ones.
+  bool is_unused = false;
   ListIndex<SentFrame, SentFrame::get_hash> hash_index = {};
   /// For the replies of release 0.3.0, which have no hash.
   ListIndex<SentFrame, SentFrame::get_fingerprint> fingerprint_index = {};

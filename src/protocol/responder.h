@@ -29,6 +29,7 @@ class Responder {
   wire::FormatSet get_open_formats() const;
   /// Formats that are still open, but no longer offered.
   wire::FormatSet get_closing_formats() const { return open_formats_ & ~offered_formats_; }
+  wire::FormatSet get_offered_formats() const { return offered_formats_; }
   /// Every lease for the closing `format` has been released or has expired.
   void on_format_released(wire::Format format) { last_granted_[format] = kDistantPast; }
   /// When the next format may close.

@@ -119,6 +119,18 @@ TEST_F(ResendTest, PartitionThatFillsTheHoldPoolLosesNoFrame) {
   expect_all_delivered();
 }
 
+TEST_F(ResendTest, PauseThatOutlastsTheLeaseLosesNoFrame) {
+  packet_size = 400;
+  for (TestLink* blocked_link : {&link, &fleet.get_link(1, 0)}) {
+    send_stream(500ms, 1);
+    blocked_link->blocked_formats = wire::kAllFormats;
+    send_stream(5500ms, 1);
+    blocked_link->blocked_formats = 0;
+    send_stream(500ms, 1);
+    expect_all_delivered();
+  }
+}
+
 TEST_F(ResendTest, LongPartitionLosesOnlyFramesThatAreCounted) {
   packet_size = 400;
   send_stream(500ms, 1);

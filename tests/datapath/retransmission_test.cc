@@ -98,6 +98,73 @@ TEST_P(RetransmissionTest, ReceiversCrashInAnOutageLosesNoFrame) {
   }
 }
 
+TEST_P(RetransmissionTest, ReceiversCrashAfterADetourRepeatsNoFrame) {
+  forward_link.delays = {300ms, 300ms};
+  send_stream(20ms, 2ms);
+  forward_link.delays = {2ms, 2ms};
+  forward_link.last_arrivals = {};
+  send_stream(50ms, 2ms);
+  fleet.advance(10ms);
+  ASSERT_THAT(receiver.received_frames, SizeIs(sent_frames.size()));
+  restart_receiver();
+  expect_all_delivered();
+}
+
+TEST_P(RetransmissionTest, FramesThatAStartCheckReadsAreSentAgain) {
+  auto& host = fleet.get_host(1);
+  fleet.advance(10ms);
+  const auto crash_log = std::exchange(host.crash_log, nullptr);
+  host.is_starting = true;
+  // Unlike a start check's, this engine has ports, which must deliver nothing.
+  receiver.is_stalled = true;
+  fleet.restart_host(1);
+  send_stream(10ms, 2ms);
+  host.crash_log = crash_log;
+  host.is_starting = false;
+  restart_receiver();
+  receiver.is_stalled = false;
+  send_stream(100ms, 2ms);
+  expect_all_delivered();
+}
+
+TEST_P(RetransmissionTest, OutageJustAfterTheSendersRestartLosesNoFrame) {
+  fleet.advance(10ms);
+  fleet.restart_host(0);
+  fleet.set_stage(0, GetParam());
+  const size_t earlier_count = receiver.received_frames.size();
+  send_frame();
+  for (int step = 0; step < 1000 && receiver.received_frames.size() == earlier_count; ++step) {
+    fleet.advance(1ms);
+  }
+  send_into_outage(10ms);
+  send_stream(100ms, 2ms);
+  expect_all_delivered();
+}
+
+TEST_P(RetransmissionTest, LongGapIsFilledAtALongRoundTrip) {
+  forward_link.delays = return_link.delays = {150ms, 150ms};
+  send_stream(5s, 2ms);
+  send_into_outage(80ms, 200us);
+  send_stream(1s, 2ms);
+  expect_all_delivered();
+}
+
+TEST_P(RetransmissionTest, FrameThatIsLostAgainCostsNoLaterFrameOfItsGap) {
+  const size_t earlier_count = sent_frames.size();
+  send_into_outage(20ms, 100us);
+  send_frame();
+  // The first 128 copies leave 4 ms later, and only their end message arrives.
+  forward_link.filter = [](const Datagram& datagram) {
+    return !datagram.is_tenant_frame() ||
+           (wire::load_sequence_field(datagram.payload.data()) & wire::kRetransmissionFlag) == 0;
+  };
+  fleet.advance(5ms);
+  forward_link.filter = nullptr;
+  const auto first_lost = sent_frames.begin() + static_cast<ptrdiff_t>(earlier_count);
+  sent_frames.erase(first_lost, first_lost + 128);
+  expect_all_delivered();
+}
+
 TEST_P(RetransmissionTest, CrashLogThatTheRecordDoesNotConfirmRepeatsNoFrame) {
   const auto outdated_log = std::make_shared<datapath::CrashLog>(*fleet.get_host(1).crash_log);
   return_link.blocked_formats = wire::kAllFormats;
@@ -161,6 +228,24 @@ INSTANTIATE_TEST_SUITE_P(Formats, RetransmissionTest,
                          ::testing::Values(STAGE_EXPANDED, STAGE_SWITCHED));
 
 using KernelReceiverTest = PairTest<STAGE_EXPANDED>;
+
+TEST_F(KernelReceiverTest, ClosingOfAnotherFormatKeepsAGap) {
+  fleet.get_host(1).shares_kernel_port = false;
+  fleet.restart_host(1);
+  fleet.set_stage(1, STAGE_EXPANDED);
+  forward_link.delays = return_link.delays = {20ms, 20ms};
+  send_stream(6s, 10ms);
+  // Every other frame is lost once, so that a gap is open whenever Geneve closes.
+  forward_link.filter = [is_passed = true](const Datagram& datagram) mutable {
+    return !datagram.is_tenant_frame() ||
+           (wire::load_sequence_field(datagram.payload.data()) & wire::kRetransmissionFlag) != 0 ||
+           std::exchange(is_passed, !is_passed);
+  };
+  send_stream(200ms, 10ms);
+  fleet.set_stage(1, STAGE_LEGACY);
+  send_stream(6s, 10ms);
+  expect_all_delivered();
+}
 
 TEST_F(KernelReceiverTest, VxlanThatAKernelMayReceiveHasNoReservedBitSet) {
   const auto count_numbered_frames = [&] {

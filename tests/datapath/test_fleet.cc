@@ -191,6 +191,7 @@ void TestFleet::restart_host(int host, wire::CodecTable codecs) {
                              .hold_capacity_bytes = hold_capacity_bytes_,
                              .runtime_record = state.runtime_record,
                              .crash_log = state.crash_log,
+                             .is_starting = state.is_starting,
                              .shares_kernel_port = state.shares_kernel_port},
       *this, state, state);
   // As in a snapshot, each VM appears only with its last entry.

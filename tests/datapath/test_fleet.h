@@ -140,6 +140,7 @@ class TestFleet final : public datapath::Clock {
     /// For the next restart_host().
     wire::DscpClasses dscp_classes;
     bool shares_kernel_port = true;
+    bool is_starting = false;
     std::unique_ptr<datapath::Engine> engine;
   };
 
