@@ -14,9 +14,6 @@ constexpr Nanoseconds kRepeatHistory = 3 * kSecond;
 /// A path with this round trip can outlast the copies, and a repair takes up to this long.
 constexpr Nanoseconds kRepairTime = kSecond;
 
-/// The longest that a receiver holds a frame behind missing ones.
-constexpr Nanoseconds kGapTimeout = 500 * kMillisecond;
-
 /// By then, every host has given up a silent old host.
 constexpr Nanoseconds kMaxMoveWait = 4900 * kMillisecond;
 

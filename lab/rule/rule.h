@@ -33,6 +33,8 @@ inline constexpr size_t kMinPathMtu = 1200;
 /// The least allowance of a too-big signal for a frame that a path dropped.
 inline constexpr Nanoseconds kMaxSignalDelay = 2 * kSecond;
 
+/// The longest that a receiver holds a frame behind missing ones.
+inline constexpr Nanoseconds kGapTimeout = 500 * kMillisecond;
 /// The documented timeouts: of the outage of a held frame, a silent host of a move, and a
 /// silent path.
 inline constexpr Nanoseconds kHoldTimeout = 6 * kSecond;

@@ -75,13 +75,20 @@ CASES = {
     "lost in a flood": (LOST, [send()], [], [make_event("flood", 9, 11, host=SOURCE.host)]),
     "lost without controllers": (LOST, [send()], [],
                                  [make_event("control", 9, 11, names=["etcd"])]),
-    "lost in a partition": (None, [send()], [], [make_event("partition", 9, 11, pairs=FORWARD)]),
+    "lost in a partition": (LOST, [send()], [], [make_event("partition", 9, 11, pairs=FORWARD)]),
+    "lost in a partition before a reverse cut": (None, [send()], [], [
+        make_event("partition", 9, 11, pairs=FORWARD),
+        make_event("partition", 11, 12, pairs=REVERSE)]),
     "lost beside a reverse cut": (LOST, [send()], [],
                                   [make_event("partition", 9, 11, pairs=REVERSE)]),
-    "lost on a new dead path": (None, [send()], [],
+    "lost on a new dead path": (LOST, [send()], [],
                                 [make_event("dead_path", 9, 13, pairs=FORWARD)]),
-    "lost on an old dead path": (LOST, [send()], [],
-                                 [make_event("dead_path", 7, 11, pairs=FORWARD)]),
+    "lost on a new dead path before a reverse cut": (None, [send()], [], [
+        make_event("dead_path", 9, 13, pairs=FORWARD),
+        make_event("partition", 13, 14, pairs=REVERSE)]),
+    "lost on an old dead path": (LOST, [send()], [], [
+        make_event("dead_path", 7, 11, pairs=FORWARD),
+        make_event("partition", 6, 7, pairs=REVERSE)]),
     "lost without a fallback": (LOST, [send()], [], [
         make_event("stage", 1, 2, stage="contracted"), make_event("filter", 7, 11, pairs=FORWARD)]),
     "lost in a move": (LOST, [send()], [], [make_move(9.9, 10.1)]),

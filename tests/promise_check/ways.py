@@ -12,6 +12,7 @@ GUEST_RECOVERY_NS = SECOND_NS // 10
 DETECTION_NS = 2 * SECOND_NS
 # The shortest documented timeout that discards frames is 4 s, for a move's old host.
 MIN_TIMEOUT_NS = 4 * SECOND_NS
+GAP_TIMEOUT_NS = SECOND_NS // 2
 RETIREMENT_NS = SECOND_NS
 SLOW_RETIREMENT_NS = 6 * SECOND_NS
 MTU_RISE_NS = 3 * SECOND_NS
@@ -34,6 +35,13 @@ def merge_intervals(intervals, max_gap_ns=0):
 
 def has_overlap(intervals, start_ns, end_ns):
     return any(first <= end_ns and start_ns <= last for first, last, *_ in intervals)
+
+
+def select_stacked_faults(faults, blockers):
+    """Returns the `faults` whose dropped frames another of `blockers` can keep from a resend."""
+    return [(start_ns, end_ns, cause) for start_ns, end_ns, cause in faults
+            if has_overlap([other for other in blockers if other[1] != end_ns],
+                           start_ns, end_ns + GAP_TIMEOUT_NS)]
 
 
 def select_events(events, *types):
@@ -87,7 +95,7 @@ class Way:
         self._destinations = list_residences(events, destination)
         self._geneve_intervals = list_stage_intervals(events, "switched")
         self._small_mtus, self.crashes, self._losses = [], [], []
-        outages, delays, path_faults = [], [], []
+        outages, delays, path_faults, partitions, blockers = [], [], [], [], []
         for event in events:
             for start_ns, is_forward in self._find_contacts(event):
                 interval = (start_ns, event["end_ns"])
@@ -95,18 +103,23 @@ class Way:
                     outages.append(interval)
                 if event["type"] in (*OUTAGE_TYPES, *PATH_FAULT_TYPES, "delay"):
                     delays.append((start_ns, event["end_ns"] + RECOVERY_NS))
+                if event["type"] in (*OUTAGE_TYPES, *PATH_FAULT_TYPES):
+                    blockers.append(interval)
                 if event["type"] in CRASH_TYPES:
                     self.crashes.append(interval)
                 if is_forward and event["type"] == "mtu":
                     self._small_mtus.append((start_ns, event["end_ns"] + MTU_RISE_NS, event["mtu"]))
                 if is_forward and event["type"] in PATH_FAULT_TYPES:
                     path_faults.append((*interval, event["type"]))
-                if is_forward and (event["type"] in (*CRASH_TYPES, "partition")
+                if is_forward and event["type"] == "partition":
+                    partitions.append((*interval, event["type"]))
+                if is_forward and (event["type"] in CRASH_TYPES
                                    or self._may_lose_to_overflow(event)):
                     self._losses.append((*interval, event["type"]))
         downtimes = [(move["stop_ns"], move["end_ns"]) for move in select_events(events, "move")
                      if move["vm"] in (source.index, destination.index)]
-        self._add_path_losses(path_faults, outages + downtimes)
+        self._losses += select_stacked_faults(partitions, blockers)
+        self._add_path_losses(select_stacked_faults(path_faults, blockers), outages + downtimes)
         self._losses += [(start_ns, end_ns, "timeout")
                          for start_ns, end_ns in merge_intervals(outages, GUEST_RECOVERY_NS)
                          if end_ns - start_ns >= MIN_TIMEOUT_NS]

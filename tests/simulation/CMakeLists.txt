@@ -39,6 +39,9 @@ add_simulation_test(adopted_hosts --count 300 --share-kernel-port
 add_simulation_test(open_stacked_faults --seed 7116177 --expect "P7 uncontained delay")
 # A peer resumes from a pause while another is slow, and an outage then drops a frame for it.
 add_simulation_test(pause_beside_slow_peer --seed 7137978)
+add_simulation_test(outages --count 100 --check-resend --faults stage,black-hole)
+# A sender continues its sequence numbers, because the replies of a restarted receiver are late.
+add_simulation_test(numbers_after_worker_change --seed 8203284)
 add_simulation_test(epochs --count 300 --faults worker-change,mtu)
 add_simulation_test(determinism --count 40 --check-determinism)
 # An expected failure: journal/bugs/k27-brief-outage-loss.md.

@@ -1,5 +1,6 @@
 #include "tests/simulation/fate_checker.h"
 
+#include "protocol/round_trip.h"
 #include "tests/simulation/fault_log.h"
 #include "tests/simulation/world.h"
 
@@ -153,7 +154,7 @@ class FateChecker {
   /// A managed pair sends again what the underlay has dropped. The frame is therefore still in its
   /// sender, and the record of what has arrived is in its receiver.
   Cause find_drop_cause(const rule::Copy& copy, const FrameRecord::Drop& drop) const {
-    if (!world_.requires_resend ||
+    if (!world_.checks_resend ||
         (drop.cause != kBlockedPathCause && drop.cause != kBlackHoleCause) ||
         may_be_unmanaged(drop.source) || may_be_unmanaged(drop.destination)) {
       return drop.cause;
@@ -165,7 +166,46 @@ class FateChecker {
         return cause;
       }
     }
-    return std::nullopt;
+    if (world_.requires_resend) {
+      return std::nullopt;
+    }
+    if (has_receiver_lost_crash_log(copy, drop)) {
+      return "excused: receiver lost its last frames";
+    }
+    return has_gap_timed_out(copy, drop) ? Cause("excused: silent sender of a gap") : std::nullopt;
+  }
+
+  /// True if that loss came before the copy was due, or the pair had not recovered from it.
+  bool has_receiver_lost_crash_log(const rule::Copy& copy, const FrameRecord::Drop& drop) const {
+    return std::ranges::any_of(
+        world_.history.hosts[drop.destination].crash_log_loss_times, [&](Instant time) {
+          rule::Copy earlier = copy;
+          earlier.send_time.start = earlier.send_time.end =
+              std::min(copy.send_time.start, time.count());
+          return rule::get_lateness(log_, earlier, std::max(time, drop.time).count()) <= 0;
+        });
+  }
+
+  /// True if the receiver requested frames before the copy was due, and faults of the pair then
+  /// prevented an answer for rule::kGapTimeout, less the time for a repeated request.
+  bool has_gap_timed_out(const rule::Copy& copy, const FrameRecord::Drop& drop) const {
+    const auto is_unanswerable = [&](Instant request_time) {
+      if (request_time < drop.time || rule::get_lateness(log_, copy, request_time.count()) > 0) {
+        return false;
+      }
+      const rule::Interval wait = {request_time.count(), request_time.count() + rule::kGapTimeout};
+      rule::FaultList faults;
+      log_.list_link_faults(drop.source, drop.destination, wait, faults);
+      rule::Nanoseconds round_trip = 0;
+      for (const rule::Fault& fault : faults) {
+        round_trip = std::max(round_trip, fault.round_trip);
+      }
+      return rule::get_blocked_time(log_, copy, wait) + round_trip +
+                 protocol::RoundTripEstimator::kMaxTimeout.count() >=
+             rule::kGapTimeout;
+    };
+    return std::ranges::any_of(
+        world_.history.pairs[drop.source][drop.destination].gap_request_times, is_unanswerable);
   }
 
   Cause find_loss_cause(const FrameRecord& frame, int vm) const {

@@ -72,6 +72,8 @@ struct HostHistory {
   Timeline<uint64_t> table_revision;
   std::vector<Instant> handover_times;
   Instant last_reboot_time = kLongAgo;
+  /// Its reboots and changes of the worker count, which lose each inbound path's last frame.
+  std::vector<Instant> crash_log_loss_times;
 };
 
 /// One direction between two hosts.
@@ -89,6 +91,8 @@ struct PairHistory {
   Timeline<bool> has_dead_route;
   /// The receiver's build lacks a format that the sender's has.
   Timeline<bool> has_unbound_port;
+  /// When the receiver sent a protocol::kRetransmissionRequest.
+  std::vector<Instant> gap_request_times;
 };
 
 /// What one host has to do with one VM.

@@ -198,6 +198,7 @@ void Host::lose_power() {
   state_copy_.reset();
   runtime_record_ = std::make_shared<protocol::RuntimeRecord>();
   crash_logs_.clear();
+  world_.history.hosts[index_].crash_log_loss_times.push_back(world_.scheduler.now());
 }
 
 std::shared_ptr<datapath::CrashLog> Host::get_crash_log(uint32_t worker) {
@@ -213,6 +214,7 @@ void Host::change_worker_count() {
     sockets_.pop_back();
   }
   world_.fleet.hosts[index_].worker_count = sockets_.size();
+  world_.history.hosts[index_].crash_log_loss_times.push_back(world_.scheduler.now());
   world_.scheduler.trace("h{} gets {} workers", index_, sockets_.size());
 }
 

@@ -136,6 +136,7 @@ RunResult run_seed(uint64_t seed, const RunOptions& options) {
   protocol::disabled_safeguards = options.disabled_safeguards;
   World world(seed, options.is_tracing);
   world.shares_kernel_port = options.shares_kernel_port;
+  world.checks_resend = options.checks_resend || options.requires_resend;
   world.requires_resend = options.requires_resend;
   RunResult result = {};
   std::vector<Fault> faults = select_faults(world.scheduler.random, options.fault_names);

@@ -17,7 +17,9 @@ struct RunOptions {
   bool is_tracing = false;
   /// Each engine assumes that a kernel receives its VXLAN while its host is unmanaged.
   bool shares_kernel_port = false;
-  /// Between managed hosts, a drop by a partition, a filter or a dead path excuses no loss.
+  /// Between managed hosts, a drop by a partition, a filter or a dead path is itself no excuse.
+  bool checks_resend = false;
+  /// A dropped frame must be sent again also where docs/protocol.md lets a receiver skip its gap.
   bool requires_resend = false;
 };
 

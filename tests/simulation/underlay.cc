@@ -171,6 +171,10 @@ void Underlay::send_packet(Packet packet) {
   } else if (header.is_control) {
     ++control_packet_count_;
     world_.stage_checker.on_control_message_sent(packet, header.frame);
+    if (wire::peek_message_type(header.frame) == protocol::kRetransmissionRequest) {
+      world_.history.pairs[packet.destination][packet.source].gap_request_times.push_back(
+          scheduler.now());
+    }
     while (auto trigger = triggers_.extract(wire::peek_message_type(header.frame).value())) {
       scheduler.run_after({}, std::bind_front(trigger.mapped(), packet.source, packet.destination));
     }
