@@ -86,15 +86,6 @@ std::string select_interface(const schema::Vm& vm, const HostEntry& host) {
   return name;
 }
 
-/// The entry of `inventory` that `vm` replaces. One that starts to move may have been renamed.
-const schema::Vm* find_previous_vm(const Inventory& inventory, const schema::Vm& vm) {
-  const schema::Vm* same_address = inventory.find_vm(vm.vni(), vm.mac());
-  return same_address != nullptr && vm.next_host_address() != 0 &&
-                 get_final_location(*same_address) != get_final_location(vm)
-             ? same_address
-             : inventory.find_vm(vm.name());
-}
-
 class ChangePlanner {
  public:
   ChangePlanner(const Inventory& inventory, uint64_t revision, ReplaceMode mode,
@@ -257,10 +248,8 @@ class ChangePlanner {
     }
     for (const schema::VmSpec& vm_spec : spec.vms()) {
       const std::string& name = vm_spec.vm().name();
-      check_is_new("vm", name, listed_vms_.emplace(name, &vm_spec).second,
+      check_is_new("vm", name, listed_vms_.insert(name).second,
                    inventory_.find_vm(name) != nullptr);
-    }
-    for (const schema::VmSpec& vm_spec : spec.vms()) {
       write_vm(resolve_vm(vm_spec));
     }
   }
@@ -281,14 +270,6 @@ class ChangePlanner {
     return *current;
   }
 
-  /// `spec` has the MAC address of `current`. False if that passes to it from a VM that stays in
-  /// the network.
-  bool is_same_vm(const schema::Vm& current, const schema::VmSpec& spec) const {
-    const auto entry = listed_vms_.find(current.name());
-    return entry == listed_vms_.end() || entry->second == &spec ||
-           entry->second->network() != spec.network();
-  }
-
   schema::Vm resolve_vm(const schema::VmSpec& spec) {
     schema::Vm vm = spec.vm();
     const HostEntry* current_host = inventory_.find_host(spec.host());
@@ -301,13 +282,13 @@ class ChangePlanner {
     copy_placement({}, vm);
     vm.set_host_address(host.address());
 
-    // The hosts know a VM by its VNI and MAC, so a renamed one keeps its placement.
+    // The hosts know a VM by its VNI and MAC, so one that is only renamed keeps its placement.
     const schema::Vm* current = inventory_.find_vm(vm.vni(), vm.mac());
     const auto is_host_kept = [&](uint32_t address) {
       return listed_hosts_.contains(inventory_.find_host(address)->host.name());
     };
     if (current != nullptr && is_replacement_ && !is_recovery_ &&
-        (is_same_vm(*current, spec) || get_final_location(*current) == host.address()) &&
+        (current->name() == vm.name() || get_final_location(*current) == host.address()) &&
         std::ranges::all_of(get_locations(*current), is_host_kept)) {
       copy_placement(*current, vm);
       erase_former_hosts(vm, std::not_fn(is_host_kept));
@@ -504,7 +485,7 @@ class ChangePlanner {
   absl::flat_hash_map<std::string, const schema::Host*> listed_hosts_;
   absl::flat_hash_map<std::string, const schema::Network*> listed_networks_;
   absl::flat_hash_map<uint32_t, const schema::Network*> listed_vnis_;
-  absl::flat_hash_map<std::string, const schema::VmSpec*> listed_vms_;
+  absl::flat_hash_set<std::string> listed_vms_;
   AddressSet listed_addresses_;
   /// By VNI and MAC.
   absl::flat_hash_map<std::pair<uint32_t, uint64_t>, const schema::Vm*> armed_vms_;
@@ -537,7 +518,7 @@ std::string describe_change(const Inventory& inventory, const schema::InventoryC
         network.name());
   }
   for (const schema::Vm& vm : change.vms()) {
-    const schema::Vm* current = find_previous_vm(inventory, vm);
+    const schema::Vm* current = inventory.find_vm(vm.name());
     std::string_view verb = "added";
     if (current != nullptr && get_final_location(*current) == get_final_location(vm)) {
       verb = "changed";
@@ -545,9 +526,16 @@ std::string describe_change(const Inventory& inventory, const schema::InventoryC
       verb = vm.next_host_address() != 0 ? "started moving" : "relocated";
     }
     groups[{verb, "VM"}].push_back(vm.name());
+    // The file does not say whether this is a renamed VM or its replacement.
+    if (const schema::Vm* owner = inventory.find_vm(vm.vni(), vm.mac());
+        owner != nullptr && owner != current &&
+        get_final_location(*owner) != get_final_location(vm)) {
+      groups[{"gave another host, without a live move,", "MAC"}].push_back(
+          fmt::format("from VM {} to VM {}", owner->name(), vm.name()));
+    }
   }
   for (const schema::Vm& vm : change.vms()) {
-    const schema::Vm* current = find_previous_vm(inventory, vm);
+    const schema::Vm* current = inventory.find_vm(vm.name());
     if (current != nullptr && get_final_location(*current) != get_final_location(vm) &&
         current->interface() != vm.interface()) {
       groups[{"chose", "new interface"}].push_back(

@@ -105,16 +105,6 @@ TEST_F(MoveEditTest, ARenamedVmKeepsItsEpochAndItsMove) {
   EXPECT_EQ(inventory_.get_moves().at("r9").revision(), expected.next_epoch());
 }
 
-TEST_F(MoveEditTest, AFileThatChangesNameAndHostStartsALiveMove) {
-  const uint64_t run_epoch = get_entry("r2").run_epoch();
-  replace_inventory(absl::StrReplaceAll(kSampleInventory,
-                                        {{"\"r2\"", "\"r9\""}, {"host = \"b\"", "host = \"c\""}}));
-  EXPECT_EQ(get_entry("r9").host_address(), get_address("b"));
-  EXPECT_EQ(get_entry("r9").next_host_address(), get_address("c"));
-  EXPECT_EQ(get_entry("r9").run_epoch(), run_epoch);
-  EXPECT_TRUE(inventory_.get_moves().contains("r9"));
-}
-
 TEST_F(MoveEditTest, AnotherDeviceForTheNewHostLeavesThatOfTheOldHost) {
   apply_edit("move_vm { name: 'r1' host: 'b' }");
   apply_edit("move_vm { name: 'r1' host: 'b' interface: 't7' }");

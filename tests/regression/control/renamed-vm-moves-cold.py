@@ -1,11 +1,14 @@
 #!/usr/bin/env python3
-"""An `apply` that renames a VM and changes its host must start a live move.
+"""An `apply` that gives a VM's MAC to another name on another host must say that it is no move.
 
-The guest keeps running on its old host. With --control, the VM keeps its name.
+The removed VM must lose its network. With --control, one `apply` renames the VM and the next
+changes its host, which must be a live move.
 """
 
 from control_fleet import (Guest, count_delivered_frames, format_host, format_network, format_vm,
                            run_test)
+
+NOTICE = "gave another host, without a live move, 1 MAC (from VM vm1 to VM web)"
 
 
 def test_apply(fleet, is_control):
@@ -14,20 +17,24 @@ def test_apply(fleet, is_control):
     fleet.start_control_plane()
     for number in (1, 2):
         fleet.start_host(f"h{number}", number)
-    fleet.apply_inventory(common_entries + format_vm("vm1", "shop", "h1", 1), "--wait")
-    mover, client = Guest("vm1", 1), Guest("vm2", 2)
-    # The hosts share a network namespace, so the new port needs another interface name.
-    moved_entry = format_vm("web", "shop", "h2", 1)
+    old_entry = format_vm("vm1", "shop", "h1", 1)
+    fleet.apply_inventory(common_entries + old_entry, "--wait")
+    old_guest, client = Guest("vm1", 1), Guest("vm2", 2)
     if is_control:
-        moved_entry = moved_entry.replace('name = "web"', 'name = "vm1"')
-    output = fleet.apply_inventory(common_entries + moved_entry, "--wait").stdout
-    old_count = count_delivered_frames(client, mover)
-    arrived = Guest("web", 1)
-    count_delivered_frames(arrived, client, frame_count=1)
+        fleet.apply_inventory(
+            common_entries + old_entry.replace('name = "vm1"', 'name = "web"'), "--wait")
+    # The hosts share a network namespace, so the new port needs another interface name.
+    inventory = common_entries + format_vm("web", "shop", "h2", 1)
+    notice_count = sum(NOTICE in fleet.apply_inventory(inventory, option).stdout
+                       for option in ("--dry-run", "--wait"))
+    old_count = count_delivered_frames(client, old_guest)
+    new_guest = Guest("web", 1)
+    count_delivered_frames(new_guest, client, frame_count=1)
     fleet.run_ctl("wait", "--moves")
-    new_count = count_delivered_frames(client, arrived)
-    return ((old_count, new_count) != (50, 50) or "started moving" not in output,
-            f"of 50 frames each, {old_count} arrived before the migration and {new_count} after it")
+    new_count = count_delivered_frames(client, new_guest)
+    return ((notice_count, old_count, new_count) != ((0, 50, 50) if is_control else (2, 0, 50)),
+            f"{notice_count} notices; of 50 frames each, the old guest got {old_count} and the "
+            f"new one {new_count}")
 
 
 run_test(test_apply)
