@@ -10,4 +10,6 @@ Status: open. Severity 2. A documented limit, reproduced by a model that reviewe
 case, and a larger one only moves it. Linux itself discards an IPv4 datagram after 64 other fragments from the same source address (`ipfrag_max_dist`).
 The stateless alternative is to hash all packets without their ports, which would put all flows of two VMs on one lane, and change every lane in an upgrade.
 
+**Review:** An independent model reviewer rejected this argument: a host could hash without ports only for a VM whose table overflows. That fix was **not tried**.
+
 **Test:** `tests/regression/adoption/interleaved-fragments-reordered.py`, an expected failure.

@@ -10,4 +10,6 @@ frame. The part that can be fixed is: one kill loses at most one packet, and tra
 
 **Not tried:** A queue that belongs to no process, such as a `plug` qdisc. Nothing would release it after the kills, so the traffic would stop until the next command.
 
+**Review:** An independent model reviewer rejected this argument: a running `overlayd` or keeper could also hold the descriptor. That fix was **not tried**.
+
 **Test:** `tests/regression/adoption/killed-commands-lose-held-frames.py`, an expected failure.

@@ -6,4 +6,6 @@ Status: open, and no safe fix is possible. Severity 3. The rest of [dynamic-addr
 the same advertisement, byte for byte. Any rule that accepts the LAN's therefore accepts the guest's, which is the leak of [router-advertisement-opens-bridge](router-advertisement-opens-bridge.md).
 Only the operator can tell them apart, and does so with any configured address on the bridge.
 
+**Review:** An independent model reviewer accepted this argument.
+
 **Test:** `tests/regression/devices/veth-lan-port-gets-no-slaac.py`, an expected failure.
