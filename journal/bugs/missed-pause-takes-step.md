@@ -1,6 +1,6 @@
 # After a restore, a host that missed a lost pause or rollback takes the withdrawn step
 
-Status: fixed for the documented restore, from a snapshot. Severity 2. Found while fixing other restore bugs.
+Status: fixed for the documented restore, from a snapshot, except for [a step that the snapshot has already assigned](snapshot-assigns-withdrawn-step.md). Severity 2. Found while fixing other restore bugs.
 
 **Observed:** a host was absent at a rollback to `expanded`, which the backup lacks. It rejoined 0.5 s before the others, and was assigned `switched`.
 

@@ -26,7 +26,8 @@ api::Blocker make_blocker(const std::string& host, const std::string& reason,
 
 /// True if `change` results from an operator's request that edits no inventory.
 inline bool is_rollout_command(const schema::StateChange& change) {
-  return !change.requests().empty() && change.inventory().revision() == 0;
+  return !change.requests().empty() && !change.requests(0).is_edit() &&
+         change.inventory().revision() == 0;
 }
 
 struct FleetState {

@@ -486,6 +486,7 @@ ChangeResult decide_request(const api::ChangeRequest& request, const HostDirecto
     // Recorded even if nothing changed: a delayed copy could otherwise undo a later command.
     schema::RequestRecord& record = *decision.change.add_requests();
     record.set_request_id(request.request_id());
+    record.set_is_edit(request.has_edit());
     api::ChangeResponse& response = *record.mutable_response() = result.response;
     response.clear_mtu_reductions();
     if (request.has_edit() &&

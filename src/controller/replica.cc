@@ -274,7 +274,9 @@ void Replica::on_store_failure(const std::string& cause) {
 
 bool Replica::read_log() {
   const bool is_first_load = rejoin_deadline_.load() == Clock::time_point();
-  const bool is_snapshot_restored = is_first_load && restore_detector_.is_snapshot_restored();
+  const bool is_snapshot_restored = (is_first_load || !is_store_available_) &&
+                                    get_pending_hosts().empty() &&
+                                    restore_detector_.is_snapshot_restored();
   const store::LogUpdate update = log_.read_after(state_.position);
   needs_new_history_ |= update.is_reset || Clock::now() - read_time_ > kMaxReadInterval;
   const ReplacedState previous_state(state_);
@@ -300,10 +302,10 @@ bool Replica::read_log() {
     }
   }
   if (is_snapshot_restored) {
-    restore_detector_.start_wait(state_);
+    restore_detector_.start_wait(state_, is_first_load);
     are_targets_unverified_ = true;
   }
-  if (update.is_reset || is_first_load) {
+  if (update.is_reset || is_first_load || is_snapshot_restored) {
     was_store_empty_ = state_.inventory.get_revision() == 0;
     rejoin_deadline_ = Clock::now() + kRejoinTimeout;
     is_waiting_for_rejoins_ = true;

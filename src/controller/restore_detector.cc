@@ -22,8 +22,11 @@ bool RestoreDetector::is_snapshot_restored() const {
   return offset && offset->upper_bound < saved_offset;
 }
 
-void RestoreDetector::start_wait(const FleetState& state) {
+void RestoreDetector::start_wait(const FleetState& state, bool is_first_load) {
   spdlog::warn("the store was restored from a snapshot; any absent host may hold a later change");
+  heartbeat_counts_.clear();
+  // The directory of a running replica may still have a heartbeat from before the restore.
+  required_heartbeat_count_ = is_first_load ? 2 : 3;
   const absl::MutexLock lock(&mutex_);
   for (const auto& [name, host] : state.rollout.hosts) {
     if (host.is_managed) {
@@ -36,8 +39,11 @@ void RestoreDetector::update_wait(const FleetState& state, const HostDirectory& 
   if (!pending_hosts_.empty()) {
     std::set<std::string, std::less<>> running_replicas;
     for (const auto& [id, heartbeat] : directory.get_heartbeats()) {
-      if (first_heartbeat_counts_.try_emplace(id, heartbeat.count()).first->second !=
-          heartbeat.count()) {
+      std::set<uint64_t>& counts = heartbeat_counts_[id];
+      if (counts.size() < required_heartbeat_count_) {
+        counts.insert(heartbeat.count());
+      }
+      if (counts.size() == required_heartbeat_count_) {
         running_replicas.insert(id);
       }
     }

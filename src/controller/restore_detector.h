@@ -1,4 +1,4 @@
-// Tells a replica that starts on a restored snapshot so, although no host has revealed a lost
+// Tells a replica that connects to a restored snapshot so, although no host has revealed a lost
 // change. Any managed host that has not rejoined may then hold one.
 #pragma once
 
@@ -18,11 +18,11 @@ class RestoreDetector {
   /// Whether etcd's store::IndexOffset is below the saved one. Throws StoreUnavailable.
   bool is_snapshot_restored() const;
   /// Makes the managed hosts of `state` pending.
-  void start_wait(const FleetState& state);
+  void start_wait(const FleetState& state, bool is_first_load);
   /// Removes the pending hosts that have rejoined or left `state`. Once none remains, it saves the
   /// offset, so that later replicas do not wait.
   void update_wait(const FleetState& state, const HostDirectory& directory);
-  /// etcd may have been restored under this replica, which then notices a lost change itself.
+  /// etcd may have been restored under this replica, which lowers the offset.
   void on_store_failure() { needs_offset_save_ = true; }
 
   std::vector<std::string> get_pending_hosts() const;
@@ -34,7 +34,9 @@ class RestoreDetector {
   const std::string offset_key_;
   bool needs_offset_save_ = true;
   /// By replica ID. The snapshot includes the presence of replicas that no longer run.
-  std::map<std::string, uint64_t> first_heartbeat_counts_;
+  std::map<std::string, std::set<uint64_t>> heartbeat_counts_;
+  /// The number of distinct heartbeats that show that a replica runs.
+  size_t required_heartbeat_count_ = 0;
   mutable absl::Mutex mutex_;
   std::vector<std::string> pending_hosts_;
 };
