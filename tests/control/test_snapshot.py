@@ -54,3 +54,16 @@ def test_step_down_from_a_snapshot_needs_no_other_host(cluster):
     cluster.save_backup()
     restart_on_snapshot(cluster, "h4")
     wait_until(lambda: cluster.hosts["h4"].stage == "legacy")
+
+
+def test_apply_without_changes_takes_no_step_from_a_snapshot(cluster, tmp_path):
+    inventory_path = tmp_path / "export.toml"
+    inventory_path.write_text(cluster.run_ctl("export"))
+    cluster.hosts["h4"].stop()
+    cluster.run_ctl("stage", "switched", "--all")
+    cluster.save_backup()
+    restart_on_snapshot(cluster, "h4")
+    time.sleep(REJOIN_TIMEOUT_S + 1)
+    assert "no change" in cluster.run_ctl("apply", str(inventory_path))
+    time.sleep(2)
+    assert cluster.hosts["h4"].stage != "switched"
