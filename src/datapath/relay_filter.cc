@@ -12,6 +12,8 @@ bool RelayFilter::admit_relayed_frame(const Key& key, uint64_t epoch, wire::Byte
     return false;
   }
   stream.relayed_at = now;
+  // The sender may flood any relayed frame, so that a direct copy follows.
+  copies_.record_flood(key.first, frame, now);
   return copies_.admit_pulled_copy(key.first, frame, now);
 }
 
