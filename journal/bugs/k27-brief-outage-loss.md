@@ -25,7 +25,7 @@ A frame that exceeds a fallen MTU is sent once more. In three alternating runs o
 - After a receiver's reboot, one copy of unknown fate made the sender refuse the whole gap. It now gives up only the copies from before it learned of the reboot.
 - One frame that was lost twice changed the digest, and cost the rest of a gap of over 128 frames. A confirmed gap now needs no digest.
 
-**Still open:** about 0.3% of seeds fail with `--require-resend`. A receiver that reboots or changes its workers around the outage cannot say which unacknowledged frames it had
+**Still open:** 15 of 4,000 seeds fail with `--require-resend`. A receiver that reboots or changes its workers around the outage cannot say which unacknowledged frames it had
 delivered, and sending them again would repeat some. A second fault can keep a request unanswered for 500 ms. `--check-resend` excuses only these two cases,
 and still fails about 1 of 1,000 seeds: in one, both hosts handed over to a Geneve-only build during a partition. The others are not traced. With only partitions and stage changes, 3 of 1,000 fail, and with only dead paths and stage changes, 3 of 4,000.
 It is therefore not the default. The lab still excuses every frame that one of its rules drops.
