@@ -12,7 +12,7 @@ table is a file in [bugs/](bugs) and, with few exceptions, a script in `tests/re
 | 5 | No tag rules on an unmanaged host, or while an adopted host's `overlayd` is down | An unmanaged host runs nothing that could enforce them. The rest is fixed, except on a bridge that nothing ties to a network | `guests-before-tables`, `known-k11-new-port-hears-floods`, `untied-bridge-passes-unlisted-source` |
 | 6 | A packet outlives 2 s and also a reboot, a hand-back or its lease; clocks drift by 1% | Open. A silent holder's lease can end only by a clock, so some drift defeats every margin; that has no test | `late-frame-repeated-after-reboot`, `k7-late-frame-repeated-after-hand-back` |
 | 7 | A pair whose needed format is filtered loses every frame | The rollback check is fixed. Preflight's sample costs no frame: a pair falls back at `switched`, and `contracted` tests all pairs. A port that is closed after `finalize` is a partition, as VXLAN may be gone | `rollback-cuts-off-idle-pair` |
-| 8 | A return to kernel VXLAN needs the operator to enable the gate | Fixed for a boot | `gate-needs-enabling` |
+| 8 | A return to kernel VXLAN needs the operator to enable the gate | Open, with no test. Enabling the gate at installation was tried and undone | `gate-needs-enabling` |
 | 9 | The underlay must be IPv4, translate no ports and pass the lanes' source ports | A requirement. Hosts that cannot exchange packets are not connected, and `status` names the pair | |
 | 10 | An unmanaged host's flows are reordered when their source port changes, and suffer in a move | No fix exists for its own kernel's ports. Lanes toward it keep theirs. Moves are fixed, except for a late `sync` or a slower path | `kernel-changes-source-port`, `k8-unmanaged-receiver-move-reorder`, `k8-unmanaged-sender-move-loss`, [fences.md](fences.md#unmanaged-peers) |
 | 11 | An owner change keeps order only if path delays differ by under 4 ms | Fixed by a measurement | `known-k15-path-delay-spread`, `k15-slow-path-drops-probes` |

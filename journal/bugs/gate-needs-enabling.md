@@ -1,15 +1,11 @@
 # A host that boots as kernel VXLAN passes no start gate unless the operator has enabled it
 
-Status: fixed. Severity 2. A documented limit. The loss itself was not reproduced: it needs guests to run within 5.1 s of the last grant.
+Status: open, with no test. Severity 2. A documented limit. The loss was not reproduced: it needs a reboot after which guests run within 5.1 s of the last grant.
 
-**Cause:** Peers send Geneve under their leases, and the kernel does not receive it. `overlay-gate.service` waits for those leases, but was off by default.
+**Cause:** Peers send Geneve under their leases, and the kernel does not receive it. `overlay-gate.service` waits for those leases, but is off by default.
 
-**Fix:** The installation links the unit to `multi-user.target`. It runs on a host that has `overlayd.toml` or a saved state. `Also=` in
-`overlayd.service` would not do, because disabling `overlayd` would disable the gate just when it is needed.
+**Failed attempt:** Commit 209a3c4 linked the unit to `multi-user.target`. That broke the promise that an installation enables no service, as an independent model tester noted,
+and delayed the network of every boot by 5.1 s. It is undone. `Also=` in `overlayd.service` would not do, because disabling `overlayd` would disable the gate just when it is needed.
 
-**Cost:** The network of such a host starts 5.1 s later in every boot. `systemctl mask overlay-gate` avoids that.
-
-**What remains:** An operator who stops `overlayd` and creates VXLAN devices without a reboot or a hand-back must run `overlayd gate`. No program of
+An operator who stops `overlayd` and creates VXLAN devices without a reboot or a hand-back must run `overlayd gate` in any case. No program of
 Overlay takes part in that change.
-
-**Test:** `packaging/verify-package-guest`.

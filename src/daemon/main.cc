@@ -27,7 +27,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::chrono::milliseconds kAdminTimeout = 5s;
+/// The daemon's main thread can wait for the kernel's RTNL lock for several seconds.
+constexpr std::chrono::milliseconds kAdminTimeout = 15s;
 
 std::string get_program_name() {
   const wire::FormatSet formats = wire::get_formats(kBuildCodecs);

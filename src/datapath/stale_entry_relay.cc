@@ -46,6 +46,11 @@ bool StaleEntryRelay::relay_frame(const InboundPacket& packet, uint32_t vni, wir
       (has_port && moves_.engine.now < move->second.sync_deadline)) {
     return false;
   }
+  // The VM has been removed, and its address may now be another VM's further address.
+  if (moves_.tables.find_network(vni) != nullptr && moves_.tables.find_vm(move->first) == nullptr) {
+    last_moves_.erase(move);
+    return false;
+  }
   Peer* peer = moves_.tables.find_peer(move->second.new_host);
   if (peer == nullptr || peer->is_unmanaged() || wire::is_multicast(original.source)) {
     return false;

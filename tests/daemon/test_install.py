@@ -34,10 +34,7 @@ def test_completion_file_registers_its_program(prefix, program):
 def test_systemd_accepts_the_units(prefix):
     # The units name programs without a directory. This mount is private to the test.
     subprocess.run(["mount", "--bind", prefix / "bin", "/usr/local/sbin"], check=True)
-    unit_directory = prefix / "lib" / "systemd" / "system"
-    gate_link = unit_directory / "multi-user.target.wants" / "overlay-gate.service"
-    assert gate_link.resolve() == unit_directory / "overlay-gate.service"
-    units = sorted(set(unit_directory.iterdir()) - {gate_link.parent})
+    units = sorted((prefix / "lib" / "systemd" / "system").iterdir())
     result = subprocess.run(["systemd-analyze", "verify", *units], capture_output=True, text=True)
     subprocess.run(["umount", "/usr/local/sbin"], check=True)
     assert len(units) == 5 and result.returncode == 0 and "overlay" not in result.stderr
