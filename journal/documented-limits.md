@@ -9,7 +9,7 @@ table is a file in [bugs/](bugs) and, with few exceptions, a script in `tests/re
 | 2 | A host on a restored disk forwards from old tables | Fixed toward current peers, open toward others | `k9-restored-disk-reused-vni`, `restored-disk-reaches-unmanaged-peer` |
 | 3 | A removed host keeps forwarding, no single certificate can be revoked, and the control key is shared | Threat model | |
 | 4 | The group `overlay` can open any unused port socket | Threat model. Accidents with a reused name are fixed | `reused-name-joins-other-network` |
-| 5 | No tag rules on an unmanaged host, or while an adopted host's `overlayd` is down | An unmanaged host runs nothing that could enforce them. The rest is fixed, except on a bridge that nothing ties to a network | `guests-before-tables`, `known-k11-new-port-hears-floods`, `untied-bridge-passes-unlisted-source` |
+| 5 | No tag rules on an unmanaged host, or while an adopted host's `overlayd` is down | An unmanaged host runs nothing that could enforce them. The rest is fixed, except for unlisted addresses on a renamed bridge or a moved port | `guests-before-tables`, `known-k11-new-port-hears-floods`, `renamed-bridge-passes-unlisted-source`, `moved-port-passes-unlisted-source` |
 | 6 | A packet outlives 2 s and also a reboot, a hand-back or its lease; clocks drift by 1% | Open. A silent holder's lease can end only by a clock, so some drift defeats every margin; that has no test | `late-frame-repeated-after-reboot`, `k7-late-frame-repeated-after-hand-back` |
 | 7 | A pair whose needed format is filtered loses every frame | The rollback check is fixed. Preflight's sample costs no frame: a pair falls back at `switched`, and `contracted` tests all pairs. A port that is closed after `finalize` is a partition, as VXLAN may be gone | `rollback-cuts-off-idle-pair` |
 | 8 | A return to kernel VXLAN needs the operator to enable the gate | Open, with no test. Enabling the gate at installation was tried and undone | `gate-needs-enabling` |
@@ -27,9 +27,9 @@ table is a file in [bugs/](bugs) and, with few exceptions, a script in `tests/re
 | 20 | With 15 tags, 1,500 bytes do not fit an underlay of 1,600 | Arithmetic. The frame gets its signal | |
 | 21 | An adoption loses frames before Linux 6.6 or if both its processes are killed, and can hold them for 2.4 s | Open | `k26-clsact-adoption-loss`, `killed-commands-lose-held-frames`, `adoption-behind-filter-holds-frames` |
 | 22 | A move loses a `tap` port's downtime, and some frames of an adopted VM. A dead old host stalls it | See below. A slow host cannot be told from a dead one before a timeout | `k3-tap-move-downtime` |
-| 23 | An unmanaged host before its next `sync`, or a sender that missed a forced move, loses frames | Fixed, unless a `nolearning` host runs no `sync` for 6 s | `k8-unmanaged-sender-move-loss`, `k1-forced-move-missed`, `late-sync-loses-frames` |
+| 23 | An unmanaged host before its next `sync`, or a sender that missed a forced move, loses frames | Fixed, except for the broadcasts of a `nolearning` host that runs no `sync` for 6 s, across a handover, and beside 0.3.0 | `k8-unmanaged-sender-move-loss`, `k1-forced-move-missed`, `late-sync-loses-broadcasts`, `old-host-handover-loses-kept-frames` |
 | 24 | Waiting frames are dropped after 6 s or 16 MiB, or after 1 s in an uplink. A fast flow's frames are not sent again | Memory is finite. The stopped link and the fast flow are fixed. ARP toward an unmanaged host is open on the UDP uplink. Release 0.2.0 cannot fence a path | `k26-stopped-link-loss`, `k26-dead-path-above-copy-limit`, `unmanaged-peer-outage-loses-frames` |
-| 25 | An overloaded worker drops every tenant's packets, and epochs and stacked faults delay frames | Partly fixed. The epoch's delay has no test | `k14-uplink-overflow-drops-other-tenant`, `arrival-epoch-delays-other-worker`, `stacked-faults-delay-frames` |
+| 25 | An overloaded worker drops every tenant's packets, and epochs and stacked faults delay frames | Partly fixed | `k14-uplink-overflow-drops-other-tenant`, `arrival-epoch-delays-other-worker`, `stacked-faults-delay-frames` |
 | 26 | Exempt hosts keep VXLAN, and their frames have no tags | The purpose of an exemption. Receivers use the inventory's tags | `k18-previous-release-sender-tags` |
 | 27 | Few runs at scale, and an adopted VM is slower | Limits of the evidence and of speed | [scale.md](scale.md) |
 

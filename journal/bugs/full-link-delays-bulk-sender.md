@@ -9,3 +9,5 @@ keep an ever larger number of those, drop them, or stop reading. Memory and the 
 [slow-link-drops-frames](slow-link-drops-frames.md) measured. Some allowance is therefore always exceeded. The host reads ahead by 256 frames.
 
 **Test.** `tests/regression/stress/full-link-delays-bulk-sender.py`, an expected failure.
+
+**Review:** an independent model reviewer accepted the argument for a sustained excess. The test's 2.8 MB would fit a larger read-ahead, bounded by bytes and by what the link drains within the hold time. That was not tried.

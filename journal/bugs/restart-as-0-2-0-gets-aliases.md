@@ -1,6 +1,6 @@
 # A host that restarts as 0.2.0 loses the frames from further addresses
 
-Status: open, and no fix is possible. Severity 2. The script loses 100 of 100 frames from a further address.
+Status: open. No fix is possible for a shared or a gateway's address, and none was attempted for others. Severity 2. The script loses 100 of 100 frames from a further address.
 
 **Wrong guess:** this was taken for the rest of [restart-as-previous-release-gets-aliases](restart-as-previous-release-gets-aliases.md), to be fixed with 0.2.0's start gate, the file `fenced-until`.
 
@@ -12,3 +12,5 @@ falsify the guest's source address, or the tables would have to list the address
 docs/inventory.md states the limit.
 
 **Test:** `tests/regression/tenants/restart-as-0-2-0-gets-aliases.py`, an expected failure.
+
+**Review:** an independent model reviewer accepted that for shared and gateway addresses only. An address that one VM lists could be sent to a 0.2.0 host as a VM of its own, with senders omitting the alias.

@@ -36,6 +36,7 @@ add_simulation_test(informed_old_host --seed 704203 --faults
 add_simulation_test(receipts_after_handover --seed 197 --faults filter)
 add_simulation_test(adopted_hosts --count 300 --share-kernel-port
   --faults stage,adopt,unmanage,filter,busy-filter,delay)
+# An expected failure: journal/bugs/stacked-faults-delay-frames.md.
 add_simulation_test(open_stacked_faults --seed 7116177 --expect "P7 uncontained delay")
 # A peer resumes from a pause while another is slow, and an outage then drops a frame for it.
 add_simulation_test(pause_beside_slow_peer --seed 7137978)
