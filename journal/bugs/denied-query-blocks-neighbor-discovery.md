@@ -1,6 +1,6 @@
 # With a guest's MLD querier, tag rules break neighbor discovery between guests that may talk
 
-Status: fixed. Severity 2. A lead of an independent tester of the kernel connectors.
+Status: fixed. Severity 2. A lead of an independent model tester of the kernel connectors.
 
 **How it showed:** Once the bridge's memberships had expired, a client could not resolve the IPv6 address of its neighbor.
 

@@ -1,6 +1,6 @@
 # With a guest's IGMP querier, an adopted bridge drops multicast that one-way tag rules allow
 
-Status: fixed. Severity 2. Found by an independent tester of the kernel connectors.
+Status: fixed. Severity 2. Found by an independent model tester of the kernel connectors.
 
 **How it showed:** After the first query, a member on another host got 0 of 20 datagrams.
 

@@ -1,6 +1,6 @@
 # After a reboot with an empty state directory, a host adopted with `--uplink` receives nothing
 
-Status: fixed. Severity 2. Found by an independent tester of the kernel connectors.
+Status: fixed. Severity 2. Found by an independent model tester of the kernel connectors.
 
 **How it showed:** No frame arrived, the host had no error, and further reboots kept it so.
 

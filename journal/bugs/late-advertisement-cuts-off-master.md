@@ -1,6 +1,6 @@
 # After a VRRP failover in a pause of overlayd, an adopted bridge's guests reach neither owner
 
-Status: fixed. Severity 2. Found by an independent tester of the kernel connectors.
+Status: fixed. Severity 2. Found by an independent model tester of the kernel connectors.
 
 **How it showed:** The remote master's last advertisement and the local backup's announcement came during a pause of 60 ms. A neighbor's frames then reached neither VM until the new master sent again.
 

@@ -1,6 +1,6 @@
 # A too-big reply with two VLAN tags takes a shared address from its local owner
 
-Status: fixed. Severity 2. Found by an independent tester of the kernel connectors.
+Status: fixed. Severity 2. Found by an independent model tester of the kernel connectors.
 
 **How it showed:** After a restart of overlayd and one QinQ jumbo frame, the remote backup got the client's frames instead of the local master.
 

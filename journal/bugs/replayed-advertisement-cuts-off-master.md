@@ -1,6 +1,6 @@
 # A VRRP backup that takes over right after its migration is unreachable from its new host's guests
 
-Status: fixed. Severity 2. Found by an independent tester of the kernel connectors.
+Status: fixed. Severity 2. Found by an independent model tester of the kernel connectors.
 
 **How it showed:** 3 s after the move, a guest of the new host reached neither the new master nor the former one.
 

@@ -1,6 +1,6 @@
 # The output of `nft list ruleset` does not load while overlayd runs
 
-Status: fixed. Severity 3. A lead of an independent tester of the kernel connectors.
+Status: fixed. Severity 3. A lead of an independent model tester of the kernel connectors.
 
 **How it showed:** `nft -f` failed with "Operation not permitted", so none of the operator's rules were loaded.
 

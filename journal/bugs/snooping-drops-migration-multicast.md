@@ -1,6 +1,6 @@
 # In a network with an IGMP querier, a migrating adopted guest loses the multicast of its downtime
 
-Status: fixed. Severity 2. Found by an independent tester of the kernel connectors.
+Status: fixed. Severity 2. Found by an independent model tester of the kernel connectors.
 
 **How it showed:** 200 of 300 datagrams arrived if the guest repeated its report 20 ms or more after its RARP.
 

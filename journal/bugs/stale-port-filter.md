@@ -1,6 +1,6 @@
 # A flushed or reloaded table `bridge overlayd` is never repaired
 
-Status: fixed. Severity 2. A lead of an independent tester of the kernel connectors.
+Status: fixed. Severity 2. A lead of an independent model tester of the kernel connectors.
 
 **How it showed:** After `nft -f` with a ruleset that was saved before a guest started, that guest got no frames. After `nft flush table`, new ports were not blocked.
 

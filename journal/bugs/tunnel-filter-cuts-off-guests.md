@@ -1,6 +1,6 @@
 # An ingress filter with a `flowid` on an adopted VXLAN device drops every inbound frame
 
-Status: fixed. Severity 3. Found by an independent tester of the kernel connectors.
+Status: fixed. Severity 3. Found by an independent model tester of the kernel connectors.
 
 **How it showed:** 0 of 20 frames arrived, with no error and no counter.
 
