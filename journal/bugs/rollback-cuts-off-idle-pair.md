@@ -12,6 +12,6 @@ Status: fixed. Severity 2. A documented limit, reproduced by the model that fixe
 hosts to 25 s at 1,000, so that an overloaded host can finish.
 
 **Cost:** A rollback in a network that spans 1,000 hosts sends about 30 times the echoes. With 130 real hosts on a loaded machine, three rollbacks took 0.45 to 0.58 s, and 0.56 to 1.27 s before.
-It has not been measured at 1,000, where an earlier check of all pairs took 3.2 s, against 1.8 s with the sample. Hosts of release 0.3.0 still ask a sample, so a pair of two of them can be missed.
+With 1,000 hosts on one idle 32-core machine (`thousand-local.toml`), one run's rollbacks to `expanded` and `legacy` took 8.8 and 11.4 s. Two runs with the sample took 1.9 to 3.5 s and 4.6 to 5.1 s. Hosts of release 0.3.0 still ask a sample, so a pair of two of them can be missed.
 
 **Tests:** `tests/regression/control/rollback-cuts-off-idle-pair.py`, and `ReachabilityCheck.ARollbackAsksEveryPeer`.
