@@ -243,5 +243,16 @@ TEST(ArpQueueTest, SmallSubnetGetsMoreRequestsWithinTheSameTime) {
   EXPECT_EQ(read_settings(0x0A010001, "second"), "3\n300\n");
 }
 
+TEST(ArpQueueTest, SubnetOfAnotherAddressGetsNoMoreRequests) {
+  const NetworkNamespace host_namespace;
+  host_namespace.run_shell(
+      "ip link add first type veth peer name second; ip link set lo up; ip link set first up\n"
+      "ip address add 10.0.0.1/32 dev lo; ip address add 10.1.0.1/31 dev first\n"
+      "ip route add 10.0.0.0/16 dev first");
+  io::create_uplinks({.address = 0x0A000001});
+  EXPECT_EQ(common::read_file("/proc/sys/net/ipv4/neigh/first/mcast_solicit"), "3\n");
+  EXPECT_EQ(common::read_file("/proc/sys/net/ipv4/neigh/first/retrans_time_ms"), "300\n");
+}
+
 }  // namespace
 }  // namespace overlay::testing

@@ -64,8 +64,10 @@ void configure_neighbors(const std::filesystem::path& directory) {
 void configure_arp(const std::string& interface, const SendingInterfaces& interfaces) {
   const std::filesystem::path directory = "/proc/sys/net/ipv4/neigh/" + interface;
   const auto subnet = interfaces.subnet_sizes.find(interface);
+  // A routed host's on-link peers are not in the interface's subnet, so their number is unknown.
   // An operator who has turned broadcast requests off resolves by other means.
-  if (subnet != interfaces.subnet_sizes.end() && read_setting(directory / "mcast_solicit") != 0) {
+  if (!interfaces.is_routed && subnet != interfaces.subnet_sizes.end() &&
+      read_setting(directory / "mcast_solicit") != 0) {
     clamp_setting(
         directory / "mcast_solicit",
         static_cast<int>(std::min(kSubnetRequestCount / subnet->second, kMaxRequestCount)),
