@@ -12,7 +12,16 @@ devices until the controller's tables arrive. A peer with provisional tables is 
 
 **Cost:** on a host with such a peer, a harmless edit before it has rejoined holds all its frames until then.
 
-**Why the rest cannot be fixed:** until a current witness answers, the host's disk and all that it hears are the same as after a power loss of it and its witnesses on current
+**Fix for restored files:** the state file holds the birth time of the inode that it was written to. `cp`, `tar` and `rsync` put the content into another inode, while a
+power loss, `chown` and `touch` keep it. A rebooted host with such a file and an unmanaged peer waits for a controller. The leak fell from 897 frames to 0, and a host
+on its own disk forwards as before.
+
+**Cost:** a host with an unmanaged peer whose current state file was copied to a new disk also needs a controller for its first start, or the runbook's `cp`.
+
+**Not covered:** a disk image or file system snapshot, a file of 0.3.0, and a file system without birth times. Peers of 0.3.0 are not covered either, because the
+tables do not say which release a peer runs.
+
+**Why an image cannot be fixed:** until a current witness answers, the host's disk and all that it hears are the same as after a power loss of it and its witnesses on current
 disks. A kernel knows no network names. So a host that sent nothing here would also send nothing there, until a controller returns, which breaks P6. It asks every 100 ms, and
 a shorter interval would shrink only the last part of that time.
 
@@ -24,4 +33,5 @@ without controllers. The build lacked a release by a witness with current tables
 A removed VM's address on the unmanaged host would leak in the same way.
 
 **Tests:** `restored-disk-forwards-after-objection.py` in `tests/regression/record`, and `tests/datapath/witness_watch_test.cc`.
-`restored-disk-reaches-unmanaged-peer.py` is the expected failure of the rest.
+`restored-file-reaches-unmanaged-peer.py` and `tests/daemon/test_reboot.py` restore files.
+`restored-disk-reaches-unmanaged-peer.py` restores the inodes too, and is the expected failure of the rest.

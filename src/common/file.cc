@@ -37,6 +37,14 @@ void write_all(int descriptor, std::string_view content, std::string_view name) 
 
 void write_file_atomically(const std::filesystem::path& path, std::string_view content, mode_t mode,
                            Durability durability) {
+  write_file_atomically(
+      path, [&](int descriptor) { write_all(descriptor, content, path.string() + ".tmp"); }, mode,
+      durability);
+}
+
+void write_file_atomically(const std::filesystem::path& path,
+                           const std::function<void(int descriptor)>& write_content, mode_t mode,
+                           Durability durability) {
   const std::string temporary_path = path.string() + ".tmp";
   // A leftover file would keep its previous mode.
   ::unlink(temporary_path.c_str());
@@ -44,7 +52,7 @@ void write_file_atomically(const std::filesystem::path& path, std::string_view c
       ::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode),
       "create " + temporary_path);
   try {
-    write_all(file.get(), content, temporary_path);
+    write_content(file.get());
     if (durability == Durability::kFsync) {
       check_system_call(::fsync(file.get()), "fsync " + temporary_path);
     }

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -23,6 +24,10 @@ enum class Durability : bool { kPageCache, kFsync };
 /// kFsync the new content survives a power loss once the call returns. A path has one writer.
 void write_file_atomically(const std::filesystem::path& path, std::string_view content,
                            mode_t mode = 0644, Durability durability = Durability::kFsync);
+/// The same, but `write_content` writes to the descriptor of the new file.
+void write_file_atomically(const std::filesystem::path& path,
+                           const std::function<void(int descriptor)>& write_content, mode_t mode,
+                           Durability durability);
 
 /// Makes the entries of `directory` durable.
 void sync_directory(const std::filesystem::path& directory);

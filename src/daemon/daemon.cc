@@ -124,6 +124,8 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
   if (copy_status == StateFile::CopyStatus::kMissing &&
       !host_.state.get_tables().is_unmanaged(config.uplink.address)) {
     table_source_ = TableSource::kEarlierBoot;
+    needs_controller_tables_ =
+        host_.state.get_tables().has_unmanaged_peer() && state_file_.is_restored();
   }
   host_.events->load_events();
   if (const auto delay = gate_.compute_fence_delay(); delay > 0s) {
@@ -278,7 +280,7 @@ bool Daemon::may_trust_tables() const {
     case TableSource::kThisBoot:
       return has_tried_controllers || is_confirmed;
     case TableSource::kEarlierBoot:
-      return has_tried_controllers && is_confirmed &&
+      return has_tried_controllers && is_confirmed && !needs_controller_tables_ &&
              !provisional_tables_.is_outdated(host_.state.get_tables().get_revision());
   }
   return false;
@@ -302,6 +304,12 @@ void Daemon::begin_start_check() {
             : fmt::runtime(
                   "waiting for a controller, or for a witness to confirm table revision {}"),
         tables.get_revision());
+    if (needs_controller_tables_) {
+      start_error_ = fmt::format(
+          "waiting for a controller: table revision {} is from a restored state file, and has an "
+          "unmanaged peer",
+          tables.get_revision());
+    }
     spdlog::info("{}", start_error_);
   }
   const auto start_runner = [&](wire::FormatSet formats) {

@@ -92,6 +92,13 @@ bool TableSet::is_repeated_by(const schema::TableUpdate& update) const {
                      [](const schema::Vm& vm) { return VmIdentifier(vm.vni(), vm.mac()); });
 }
 
+bool TableSet::has_unmanaged_peer() const {
+  return std::ranges::any_of(vms_, [&](const auto& entry) {
+    return is_unmanaged(entry.second.host_address()) ||
+           is_unmanaged(entry.second.previous_host_address());
+  });
+}
+
 const schema::Host* TableSet::find_exempt_peer() const {
   for (const auto& [address, host] : hosts_) {
     if (host.exempt() && std::ranges::any_of(vms_, [&, address = address](const auto& entry) {

@@ -34,6 +34,8 @@ class TableSet {
   }
   /// An exempt host that has a VM in one of the networks, or null.
   const schema::Host* find_exempt_peer() const;
+  /// True if an unmanaged host has a VM in one of the networks.
+  bool has_unmanaged_peer() const;
   const schema::WitnessList& get_witness_list() const { return witness_list_; }
 
  private:

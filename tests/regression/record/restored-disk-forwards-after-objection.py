@@ -4,8 +4,12 @@
 Network red is removed and blue reuses its VNI. While the controller is down, h0 and h1 reboot on
 disks from before that. For 2 s they reach the unmanaged h3 but not h2, which is current. Frames of
 red count from 350 ms after that, or with --any from the start. --control has no partition.
+
+The state files get their earlier inodes back, as in a disk image, or with --files only their
+earlier content.
 """
 
+import os
 import socket
 import sys
 import time
@@ -39,7 +43,9 @@ def main():
     cluster = MixedCluster(3, {"red": "vni = 100"}, [old_guest], replica_count=1)
     cluster.addresses["h3"] = "10.64.0.4"
     cluster.start()
-    backups = {host: cluster.get_state_path(host).read_bytes() for host in ("h0", "h1")}
+    backups = {host: cluster.get_state_path(host).with_name("backup") for host in ("h0", "h1")}
+    for host, backup_path in backups.items():
+        os.link(cluster.get_state_path(host), backup_path)
     old_guest.stop()
     cluster.check_ctl("network", "remove", "red", "--with-vms", "--wait")
     cluster.networks = {"blue": "vni = 100"}
@@ -49,9 +55,12 @@ def main():
     time.sleep(1)
 
     cluster.kill_node("c0")
-    for host, state in backups.items():
+    for host, backup_path in backups.items():
         cluster.power_off(host)
-        cluster.get_state_path(host).write_bytes(state)
+        if "--files" in sys.argv:
+            cluster.get_state_path(host).write_bytes(backup_path.read_bytes())
+        else:
+            backup_path.replace(cluster.get_state_path(host))
     time.sleep(2.2)
     arrival_times = []
     start_thread(record_arrivals, arrival_times)
