@@ -83,6 +83,24 @@ api::Blocker make_blocker(const std::string& host, const std::string& reason,
   return blocker;
 }
 
+void RequestedStages::add_requests(const schema::StateChange& change) {
+  for (const schema::RequestRecord& record : change.requests()) {
+    if (record.is_for_selected_hosts()) {
+      for (const std::string& name : record.response().affected_hosts()) {
+        host_stages_[name] = record.requested_stage();
+      }
+    } else if (record.has_requested_stage()) {
+      fleet_stage_ = record.requested_stage();
+      host_stages_.clear();
+    }
+  }
+}
+
+schema::Stage RequestedStages::get_stage(const std::string& host_name) const {
+  const auto entry = host_stages_.find(host_name);
+  return entry != host_stages_.end() ? entry->second : fleet_stage_;
+}
+
 void FleetState::apply_change(const schema::StateChange& change, inventory::DirtyKeys& dirty_keys) {
   inventory.apply_change(change.inventory(), dirty_keys);
   if (change.has_fleet()) {
@@ -185,15 +203,19 @@ void Decision::advance_rollout() {
   const auto has_passed_gate = [&](const std::string& name) {
     return checked_hosts.contains(name);
   };
-  if (may_raise_stages || is_rollout_command(change)) {
+  if (stage_limits == nullptr) {
     rollout.edit().advance(has_passed_gate, may_commit);
     return;
   }
+  RequestedStages limits = *stage_limits;
+  limits.add_requests(change);
   // The barriers permit each of the steps without the others.
   protocol::Rollout advanced = *rollout;
   advanced.advance(has_passed_gate, may_commit);
   for (auto& [name, host] : rollout.edit().hosts) {
-    if (const protocol::HostRollout& next = advanced.hosts.at(name); next.stage < host.stage) {
+    if (const protocol::HostRollout& next = advanced.hosts.at(name);
+        next.stage < host.stage ||
+        (next.stage > host.stage && next.stage <= limits.get_stage(name))) {
       host = next;
       rollout.edit().epoch = advanced.epoch;
     }

@@ -30,6 +30,18 @@ inline bool is_rollout_command(const schema::StateChange& change) {
          change.inventory().revision() == 0;
 }
 
+/// The stages that operators have requested since a snapshot was restored. A lost command may have
+/// withdrawn any higher target of the snapshot.
+class RequestedStages {
+ public:
+  void add_requests(const schema::StateChange& change);
+  schema::Stage get_stage(const std::string& host_name) const;
+
+ private:
+  schema::Stage fleet_stage_ = schema::STAGE_LEGACY;
+  std::map<std::string, schema::Stage> host_stages_;
+};
+
 struct FleetState {
   store::LogPosition position;
   inventory::Inventory inventory;
@@ -85,8 +97,8 @@ struct Decision {
   bool may_commit = false;
   /// If false, only a rollout command assigns stages.
   bool may_advance = true;
-  /// If false, only a rollout command assigns higher stages.
-  bool may_raise_stages = true;
+  /// If not null, no host steps up beyond its stage in it, or in a request of this decision.
+  const RequestedStages* stage_limits = nullptr;
   /// Callers write the inventory, the processes and the requests. finish() writes the rest.
   schema::StateChange change;
   std::string actor = "controller";

@@ -96,6 +96,12 @@ grpc::Status decide_join(const schema::Hello& hello, Decision& decision) {
     const bool is_uncertain = !decision.rollout->is_finalized && decision.rollout->is_frozen();
     return {is_uncertain ? grpc::UNAVAILABLE : grpc::FAILED_PRECONDITION, error.what()};
   }
+  if (decision.stage_limits != nullptr) {
+    // An absent host is assigned its next stage at once, so a snapshot can hold that step.
+    decision.rollout.edit().withdraw_step(
+        hello.host_name(), std::max(hello.saved_assignment().stage(),
+                                    decision.stage_limits->get_stage(hello.host_name())));
+  }
   schema::HostProcess process = make_process(hello, decision);
   const auto current = state.processes.find(hello.host_name());
   if (current == state.processes.end() ||

@@ -487,6 +487,12 @@ ChangeResult decide_request(const api::ChangeRequest& request, const HostDirecto
     schema::RequestRecord& record = *decision.change.add_requests();
     record.set_request_id(request.request_id());
     record.set_is_edit(request.has_edit());
+    if (request.has_set_stage()) {
+      record.set_requested_stage(request.set_stage().stage());
+      record.set_is_for_selected_hosts(!request.set_stage().selector().is_all());
+    } else if (request.has_start_rollout() || request.has_resume_rollout()) {
+      record.set_requested_stage(decision.plan->options().target());
+    }
     api::ChangeResponse& response = *record.mutable_response() = result.response;
     response.clear_mtu_reductions();
     if (request.has_edit() &&

@@ -229,8 +229,8 @@ void Replica::admit_candidates(const HostSessions::Streams& candidates) {
 
 void Replica::update_rejoin_wait() {
   restore_detector_.update_wait(state_, directory_);
-  if (are_targets_unverified_ && get_pending_hosts().empty()) {
-    are_targets_unverified_ = false;
+  if (stage_limits_ && get_pending_hosts().empty()) {
+    stage_limits_.reset();
     may_advance_rollout_ = true;
   }
   if (is_waiting_for_rejoins_ && (Clock::now() >= rejoin_deadline_.load() ||
@@ -303,7 +303,10 @@ bool Replica::read_log() {
   }
   if (is_snapshot_restored) {
     restore_detector_.start_wait(state_, is_first_load);
-    are_targets_unverified_ = true;
+  }
+  // A reload repeats the requests from before the snapshot.
+  if (is_snapshot_restored || (update.is_reset && stage_limits_)) {
+    stage_limits_.emplace();
   }
   if (update.is_reset || is_first_load || is_snapshot_restored) {
     was_store_empty_ = state_.inventory.get_revision() == 0;
@@ -333,7 +336,8 @@ void Replica::apply_change(const schema::StateChange& change, store::LogPosition
     may_advance_rollout_ = is_path_gate_stale_ = true;
     sessions_.on_hosts_changed();
   }
-  if (is_rollout_command(change) && std::exchange(are_targets_unverified_, false)) {
+  if (stage_limits_ && is_rollout_command(change)) {
+    stage_limits_->add_requests(change);
     may_advance_rollout_ = true;
   }
   state_.position = position;
@@ -351,7 +355,7 @@ void Replica::commit_decision(const std::function<void(Decision&)>& decide) {
     const Clock::time_point start_time = Clock::now();
     Decision decision(state_);
     decision.may_advance = !is_waiting_for_rejoins_;
-    decision.may_raise_stages = !are_targets_unverified_;
+    decision.stage_limits = stage_limits_ ? &*stage_limits_ : nullptr;
     decide(decision);
     if (!decision.finish()) {
       return;

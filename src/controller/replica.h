@@ -130,8 +130,9 @@ class Replica : public HostStreamListener {
   bool may_advance_rollout_ = true;
   /// A host that has not rejoined may yet reveal that the rollout is that of a backup.
   bool is_waiting_for_rejoins_ = false;
-  /// The targets are those of a restored snapshot, and a pending host may know of lower ones.
-  bool are_targets_unverified_ = false;
+  /// Set while the targets are those of a restored snapshot, and a pending host may know of lower
+  /// ones.
+  std::optional<RequestedStages> stage_limits_;
   /// The rollout has changed since the path gate last saw it.
   bool is_path_gate_stale_ = true;
   /// Set from the reload that found a restore until the store has recorded it.

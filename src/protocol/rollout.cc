@@ -420,6 +420,15 @@ void Rollout::renew_epochs(std::span<const std::string> names) {
   }
 }
 
+void Rollout::withdraw_step(const std::string& name, Stage stage) {
+  HostRollout& host = get_host(*this, name);
+  stage = std::max(stage, host.lowest);
+  if (stage < host.stage && !is_finalized && !is_frozen() &&
+      stage >= get_floor(compute_bounds(*this).highest_possible)) {
+    assign_stage(host, stage, ++epoch);
+  }
+}
+
 // The backup's targets may have been reversed since, so every host stays in its current stage.
 void Rollout::start_recovery(uint64_t lost_epoch) {
   epoch = is_recovering() ? std::max(epoch, skip_recovery_gap(lost_epoch))

@@ -139,6 +139,9 @@ struct Rollout {
   /// Repeats a managed host's assignment under a new epoch, and keeps its confirmation. The host's
   /// Hello then reveals a restore to a backup from before this call.
   void renew_epochs(std::span<const std::string> names);
+  /// Takes back an unconfirmed step up, as far as `stage` and the barriers permit. Keeps the
+  /// target.
+  void withdraw_step(const std::string& name, schema::Stage stage);
   /// Makes each host's stage its target, and waits for every managed host to join. Later epochs
   /// are above `lost_epoch`.
   void start_recovery(uint64_t lost_epoch = 0);

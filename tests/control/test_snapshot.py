@@ -67,3 +67,35 @@ def test_apply_without_changes_takes_no_step_from_a_snapshot(cluster, tmp_path):
     assert "no change" in cluster.run_ctl("apply", str(inventory_path))
     time.sleep(2)
     assert cluster.hosts["h4"].stage != "switched"
+
+
+def restart_on_snapshot_with_assigned_step(cluster, *command):
+    """The snapshot assigns `switched` to h3 and h4, which are at `expanded`. Only they rejoin."""
+    cluster.run_ctl("stage", "expanded", "--all", "--wait")
+    for name in ("h3", "h4"):
+        cluster.hosts[name].stop()
+    cluster.run_ctl(*command)
+    wait_until(lambda: cluster.hosts["h1"].stage == "switched")
+    cluster.save_backup()
+    restart_on_snapshot(cluster, "h3", "h4")
+
+
+def test_stage_command_releases_only_the_steps_of_its_hosts(cluster):
+    restart_on_snapshot_with_assigned_step(cluster, "stage", "switched", "--all")
+    cluster.run_ctl("stage", "switched", "--hosts", "h3")
+    wait_until(lambda: cluster.hosts["h3"].stage == "switched")
+    time.sleep(REJOIN_TIMEOUT_S + 1)
+    assert "switched" not in cluster.hosts["h4"].assignments
+    start_hosts(cluster, "h1", "h2")
+    wait_until(lambda: cluster.hosts["h4"].stage == "switched")
+
+
+def test_pause_releases_no_step_of_a_snapshot_and_resume_does(cluster):
+    restart_on_snapshot_with_assigned_step(
+        cluster, "rollout", "start", "--to", "switched", "--canary", 4, "--bake", "1h",
+        "--max-lost-hosts", 4, "--skip-preflight")
+    cluster.run_ctl("rollout", "pause")
+    time.sleep(REJOIN_TIMEOUT_S + 1)
+    assert "switched" not in cluster.hosts["h4"].assignments
+    cluster.run_ctl("rollout", "resume")
+    wait_until(lambda: cluster.hosts["h4"].stage == "switched")
