@@ -198,7 +198,7 @@ class Vm:
 
     def open_socket(self, protocol=ETH_P_ALL):
         with self.host.enter_namespace():
-            run_command(f"ip link set {self.interface} txqueuelen 20000 mtu 9500")
+            run_command(f"ip link set {self.interface} mtu 9500")
             connection = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, 0)
             connection.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 64 << 20)
             connection.setsockopt(SOL_PACKET, PACKET_IGNORE_OUTGOING, 1)
