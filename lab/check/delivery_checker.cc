@@ -94,6 +94,14 @@ bool may_read_numbers(const History& history, const NumberedPackets& packets) {
   if (host == kNoIndex) {
     return false;
   }
+  // A grant that announced numbers outlives the process that gave it.
+  const Interval grant_window = packets.interval.widen(kLeaseDuration + kMaxPacketLifetime, 0);
+  if (std::ranges::none_of(history.hosts[host].is_previous_release,
+                           [&](const Period<bool>& period) {
+                             return !period.value && period.interval.overlaps(grant_window);
+                           })) {
+    return false;
+  }
   return !history.may_be_unmanaged(host, {-kNever, kNever}) ||
          (packets.format == kGeneve && history.may_run(host, packets.interval, [](Build build) {
            return build != Build::kUnmanaged;
@@ -104,8 +112,10 @@ void check_reserved_bits(const Run& run, Findings& findings) {
   for (const NumberedPackets& packets : run.evidence.numbered_packets) {
     if (!may_read_numbers(run.history, packets)) {
       findings.add_violation(kCorrupted, packets.count, packets.interval.start, [&] {
-        return fmt::format("{} packets for an unmanaged or adopted host had reserved bits set",
-                           packets.count);
+        return fmt::format(
+            "{} packets had reserved bits set toward an unmanaged or adopted host, or one of the "
+            "previous release",
+            packets.count);
       });
     }
   }

@@ -83,6 +83,8 @@ struct HostHistory {
   uint64_t stack_packet_count = 0;
   std::vector<Outage> outages;
   std::vector<Period<Build>> builds;
+  /// True while the host runs the previous release.
+  std::vector<Period<bool>> is_previous_release;
   std::vector<Interval> upgrades;
   std::vector<Interval> controller_faults;
   std::vector<ReceiveOverflow> receive_overflows;

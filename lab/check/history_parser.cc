@@ -37,13 +37,33 @@ class HistoryBuilder {
 
   void add_record(const Json& record) {
     traffic::reject_unknown_keys(record, "a record",
-                                 {"type",       "time_ns",    "end_ns",          "note",
-                                  "host",       "hosts",      "sources",         "destinations",
-                                  "vm",         "build",      "cause",           "format",
-                                  "delay_ms",   "tags",       "stage",           "assigned",
-                                  "confirmed",  "epoch",      "confirmed_epoch", "packet_count",
-                                  "ecn",        "is_partial", "drops_arp",       "samples",
-                                  "started_ns", "probability"});
+                                 {"type",
+                                  "time_ns",
+                                  "end_ns",
+                                  "note",
+                                  "host",
+                                  "hosts",
+                                  "sources",
+                                  "destinations",
+                                  "vm",
+                                  "build",
+                                  "cause",
+                                  "format",
+                                  "delay_ms",
+                                  "tags",
+                                  "stage",
+                                  "assigned",
+                                  "confirmed",
+                                  "epoch",
+                                  "confirmed_epoch",
+                                  "packet_count",
+                                  "ecn",
+                                  "is_partial",
+                                  "drops_arp",
+                                  "samples",
+                                  "started_ns",
+                                  "probability",
+                                  "is_previous_release"});
     const std::string type = record.at("type");
     const Interval interval = {record.at("time_ns"),
                                find_number<Nanoseconds>(record, "end_ns").value_or(kNever)};
@@ -185,7 +205,8 @@ class HistoryBuilder {
       return history_.hosts[plan_.host_names.get_index(record.at("host"))];
     };
     if (type == "host_live") {
-      add_live_record(get_host(), read_choice<Build>(record, "build", kBuildNames), time);
+      add_live_record(get_host(), read_choice<Build>(record, "build", kBuildNames),
+                      record.value("is_previous_release", false), time);
     } else if (type == "host_down") {
       std::vector<Outage>& outages = get_host().outages;
       if (!outages.empty()) {
@@ -234,7 +255,8 @@ class HistoryBuilder {
     samples.push_back(sample);
   }
 
-  static void add_live_record(HostHistory& host, Build build, Nanoseconds time) {
+  static void add_live_record(HostHistory& host, Build build, bool is_previous_release,
+                              Nanoseconds time) {
     // The new build took over at some time during the outage or the upgrade.
     Interval change = {time, time};
     if (!host.outages.empty() && host.outages.back().interval.end == kNever) {
@@ -251,6 +273,7 @@ class HistoryBuilder {
       }
     }
     add_period(host.builds, change, build);
+    add_period(host.is_previous_release, change, is_previous_release);
   }
 
   const Plan& plan_;

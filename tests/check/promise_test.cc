@@ -968,6 +968,18 @@ TEST_F(DeliveryPromise, SequenceNumberInVxlanIsCorruptionTowardAnUnmanagedOrAdop
   EXPECT_EQ(judge(add_number), (Counts{{"corrupted", 1}}));
 }
 
+TEST_F(DeliveryPromise, SequenceNumberIsCorruptionTowardThePreviousRelease) {
+  const auto add_number = change_frame(5, [](Frame& frame) { frame.vxlan_flags |= 0x10000; });
+  const auto add_release = [&](double time_s, bool is_previous) {
+    add_record("host_live", time_s,
+               {{"host", "h1"}, {"build", "overlayd"}, {"is_previous_release", is_previous}});
+  };
+  add_release(-20, true);
+  EXPECT_EQ(judge(add_number), (Counts{{"corrupted", 1}}));
+  add_release(-10, false);
+  EXPECT_EQ(judge(add_number), Counts{});
+}
+
 TEST_F(DeliveryPromise, DamagedTestHeaderIsCorruptionAndLoss) {
   EXPECT_EQ(judge(change_frame(5, [](Frame& frame) { frame.bytes[46] ^= 1; })),
             (Counts{{"corrupted", 1}, {"unexplained_loss", 1}}));

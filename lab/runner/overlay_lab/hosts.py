@@ -123,7 +123,8 @@ class HostNode(Node):
                    else monotonic_ns + environment.clock_offset_ns)
         self._is_recorded_down = False
         environment.add_record("host_live", time_ns, host=self.name,
-                               build="stock" if self.is_unmanaged else self.build, **keys)
+                               build="stock" if self.is_unmanaged else self.build,
+                               is_previous_release=self.release == "previous", **keys)
 
     def begin_owner_change(self) -> None:
         self._is_changing_owner = True
