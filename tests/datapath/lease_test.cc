@@ -72,6 +72,22 @@ TEST_F(Lease, CountsFromTheRequestAndNotFromTheGrant) {
   EXPECT_LE(frames.back().sent_at, request_time + protocol::kLeaseDuration);
 }
 
+TEST_F(Lease, ASmallStreamSendsNothingAfterItsLeaseAndLosesNothing) {
+  const Time request_time = fleet.now();
+  return_link.delays = {1s, 1s};
+  send_frame();
+  fleet.advance(150us);
+  return_link.blocked_formats = wire::kAllFormats;
+  send_stream(5s, 10ms);
+  const std::vector<Datagram> frames = find_tenant_frames(kGeneve);
+  ASSERT_THAT(frames, ::testing::Not(IsEmpty()));
+  EXPECT_LE(frames.back().sent_at, request_time + protocol::kLeaseDuration);
+  return_link.delays = forward_link.delays;
+  return_link.blocked_formats = 0;
+  fleet.advance(2s);
+  EXPECT_EQ(receiver.received_frames, sent_frames);
+}
+
 TEST_F(Lease, RenewalNeverDelaysASteadyFlow) {
   send_stream(10ms, 1ms);
   for (int index = 0; index < 200; ++index) {
@@ -181,6 +197,20 @@ TEST_F(Lease, ASilentHoldersFormatClosesOnlyAfterItsLastGrantAndThePacketLifetim
   fleet.inject_datagram(encapsulate_frame(0, 1, kGeneve, kVni, frame));
   EXPECT_THAT(receiver.received_frames, SizeIs(2));
   EXPECT_EQ(fleet.get_counter(1, Counter::kDropFormatMismatch), 1);
+}
+
+TEST_F(Lease, ALostFrameIsSentAgainOnlyWithinTheHoldTime) {
+  for (const auto& [outage, expected_count] : {std::pair(5950ms, 2), std::pair(7000ms, 1)}) {
+    receiver.received_frames.clear();
+    send_frame();
+    fleet.advance(10ms);
+    forward_link.blocked_formats = wire::kAllFormats;
+    send_frame();
+    fleet.advance(outage);
+    forward_link.blocked_formats = 0;
+    fleet.advance(10s);
+    EXPECT_EQ(receiver.received_frames.size(), expected_count);
+  }
 }
 
 TEST_F(Lease, AFrameForASilentPeerIsDroppedAndCountedAfterTheHoldTime) {

@@ -235,7 +235,7 @@ TEST_F(Size, AFrameWhoseSearchOutlastsTheHoldTimeGetsItsSignal) {
   forward_link.delays = return_link.delays = {600ms, 600ms};
   forward_link.mtu = 1555;
   send_frame(1450);
-  fleet.advance(12s);
+  fleet.advance(7s);
   EXPECT_THAT(fleet.get_host(0).too_big_events, IsEmpty());
   EXPECT_THAT(get_signals(), ElementsAre(std::pair(1441, 0)));
 }
@@ -291,6 +291,7 @@ TEST_F(Size, ALaneDoesNotTryOutdatedMeasurementsOneByOne) {
   fleet.advance(12 * (forward_link.delays[kGeneve] + return_link.delays[kGeneve]));
   EXPECT_THAT(get_signals(), SizeIs(2));
   EXPECT_EQ(std::ranges::count_if(find_tenant_frames(kGeneve), is_first_transmission), 3);
+  EXPECT_THAT(find_tenant_frames(kGeneve), SizeIs(4)) << "expected one retransmission";
   EXPECT_EQ(fleet.get_counter(0, datapath::kLaneReroutes), 1);
 }
 

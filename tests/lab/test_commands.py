@@ -111,15 +111,18 @@ def is_alive(process):
         return False
 
 
-def test_unrecorded_outage_is_a_violation(tmp_path):
+# The frames of the short outage are held or sent again.
+@pytest.mark.parametrize("duration_s, violation",
+                         [(1, "uncontained_delay"), (8, "unexplained_loss")])
+def test_unrecorded_outage_is_a_violation(tmp_path, duration_s, violation):
     with start_lab(tmp_path, FLEET) as (process, run_command):
         run_command("exec", "h1", "tc", "qdisc", "add", "dev", "eth0", "root", "pfifo", "limit",
                     "0").check_returncode()
-        time.sleep(8)  # The frames of a shorter outage are held or sent again.
+        time.sleep(duration_s)
         run_command("exec", "h1", "tc", "qdisc", "del", "dev", "eth0", "root").check_returncode()
         run_command("down")
         assert process.wait(TIMEOUT_S) == 1
-    assert json.loads((tmp_path / "report.json").read_text())["violations"]["unexplained_loss"] > 0
+    assert json.loads((tmp_path / "report.json").read_text())["violations"][violation] > 0
 
 
 def test_unexpected_exit_of_a_host_fails_the_run(tmp_path):
@@ -190,14 +193,17 @@ def test_two_machines_merge_into_one_report(tmp_path):
     assert first["frames_delivered"] > 0 and set(first["violations"].values()) == {0}
 
 
-def test_receive_overflow_of_a_paused_host_is_recorded_and_voids_nothing(tmp_path):
-    scenario = write_scenario(tmp_path, """
-        timeline = [{ action = "pause", hosts = "h1", duration_s = 3, after_s = 0.5 }]
-        # A managed sender would stop sending to the paused host.
-        hosts = [{ select = "h0", build = "stock" }]
-        fleet = { hosts = 2, vms = 2, networks = 1, controllers = 1, uplink = "af-xdp" }
-        background = { fps = 4000 }""")
+# A managed sender stops sending to the paused host before its uplink overflows.
+@pytest.mark.parametrize("sender_build, expected_hosts", [("stock", {"h1"}), ("overlayd", set())])
+def test_receive_overflow_of_a_paused_host_is_recorded_and_voids_nothing(
+        tmp_path, sender_build, expected_hosts):
+    scenario = write_scenario(tmp_path, f"""
+        timeline = [{{ action = "pause", hosts = "h1", duration_s = 3, after_s = 0.5 }}]
+        hosts = [{{ select = "h0", build = "{sender_build}" }}]
+        fleet = {{ hosts = 2, vms = 2, networks = 1, controllers = 1, uplink = "af-xdp" }}
+        background = {{ fps = 4000 }}""")
     result = run_lab("run", scenario, "--output-directory", tmp_path / "output")
     assert result.returncode == 0, result.stdout
     records = map(json.loads, (tmp_path / "output" / "history.jsonl").read_text().splitlines())
-    assert {record["host"] for record in records if record["type"] == "receive_overflow"} == {"h1"}
+    assert {record["host"] for record in records
+            if record["type"] == "receive_overflow"} == expected_hosts
