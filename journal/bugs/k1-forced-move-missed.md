@@ -16,6 +16,6 @@ At first any reply counted. A restarted sender then waited 1 s for an old host t
 That left two gaps. An idle sender now measures that second from its last frame. An old host whose tables remove the port keeps the queue, and the
 frames that still arrive, in `RemovedPorts`, which answers the pull. It keeps them for 6 s, up to 8 MiB for a VM and 32 MiB in all.
 
-**What remains.** A handover or crash of the old host loses what it keeps without a port. model/moves has no rule for the second pull.
+**What remains.** A crash of the old host loses what it keeps without a port. model/moves has no rule for the second pull.
 
 **Tests.** `tests/regression/record/k1-forced-move-missed.py` and `k1-forced-move-idle-sender.py`, and `MissedMoveTest` in `tests/datapath/move_test.cc`.

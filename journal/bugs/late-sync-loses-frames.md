@@ -12,7 +12,7 @@ remembers only the VM's new host, and masks the addresses so that the new host c
 **Failed attempts.** Relaying only once the old port was gone lost 33 to 52 of them, between the last pull and the retirement. Keeping the network in the old host's tables
 was rejected, because the controller sends a network's changes only to its members.
 
-**Cost.** A relayed frame that a direct one overtakes is dropped. On the VM's new host, its frames from unmanaged hosts take a lock. Each such move leaves a small entry on both hosts.
+**Cost.** A relayed frame that a direct one overtook [was dropped](relay-drops-overtaken-unicast.md). On the VM's new host, its frames from unmanaged hosts take a lock. Each such move leaves a small entry on both hosts.
 
 **Remains.** [late-sync-loses-broadcasts](late-sync-loses-broadcasts.md).
 

@@ -32,7 +32,10 @@ size_t Engine::estimate_state_size() const {
   const size_t peer_count =
       std::ranges::count_if(pipeline.tables.get_peers(),
                             [](const auto& entry) { return entry.second->needs_handover(); });
-  return pipeline.context.hold_pool.get_used_bytes() + kPeerSize * peer_count +
+  const EngineConfig& config = pipeline.context.config;
+  const size_t retained_size =
+      config.worker_index == 0 ? config.shared_state->moves.retained_frames.get_memory_size() : 0;
+  return pipeline.context.hold_pool.get_used_bytes() + retained_size + kPeerSize * peer_count +
          kPortSize * pipeline.ports.get_all().size();
 }
 

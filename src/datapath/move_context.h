@@ -23,6 +23,10 @@ class MoveForwarder {
   /// Handles the packets that had arrived at the first of consecutive calls with `token`. Returns
   /// false if the rest is up to another worker, which may have stopped for a handover.
   virtual bool read_uplink_backlog(std::optional<uint64_t>& token) = 0;
+  /// Checks a frame that the host `sender` sent earlier against the current tables, and delivers
+  /// it.
+  virtual void deliver_released_frame(wire::Ipv4Address sender, VmKey destination_key,
+                                      wire::Bytes frame) = 0;
   virtual void on_location_reply(wire::Ipv4Address sender, const wire::MoveMessage& reply) = 0;
 };
 

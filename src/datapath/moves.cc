@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "datapath/move_state_fields.h"
 #include "protocol/safeguard.h"
 #include "wire/directed_copy.h"
 
@@ -391,6 +392,7 @@ void Moves::dispatch_message(wire::Ipv4Address sender, const wire::MoveMessage& 
   }
   if (message.has_location_reply()) {
     notices_.on_reply(sender, message);
+    relay_.on_location_reply(sender, message);
     // The guest has not arrived on its next host, so it has not run elsewhere since it ran here.
     const Vm* vm = moves_.tables.find_vm({message.vni(), message.vm().mac()});
     if (vm != nullptr && vm->host == moves_.get_address() &&
@@ -438,6 +440,7 @@ void Moves::update_moves() {
   if (engine.config.worker_index == 0) {
     notices_.send_notices();
   }
+  relay_.release_direct_frames();
   unmanaged_senders_.send_requests();
   removed_ports_.expire_frames();
   for (auto& [key, port] : ports_) {
@@ -468,6 +471,15 @@ void Moves::save(state::Engine& saved, HeldFrameCodec& codec) {
   backlog_token_.reset();
   request_update();
   unmanaged_senders_.save(saved);
+  relay_.save(saved);
+  removed_ports_.save(saved);
+  for (const auto& [key, move] : moves_.missed_moves) {
+    state::MissedMove& saved_move = *saved.add_missed_moves();
+    write_vm_key(key, *saved_move.mutable_key());
+    saved_move.set_old_host(move.old_host);
+    saved_move.set_epoch(move.epoch);
+    saved_move.set_expires_at(protocol::write_time(move.expires_at));
+  }
   for (const auto& [vni, network] : moves_.tables.get_networks()) {
     for (const auto& [host, time] : network->departure_times) {
       if (time > moves_.engine.now - kMaxHoldTime) {
@@ -493,6 +505,17 @@ void Moves::restore(const state::Engine& saved, HeldFrameCodec& codec) {
   }
   load_record();
   unmanaged_senders_.restore(saved);
+  relay_.restore(saved);
+  removed_ports_.restore(saved);
+  for (const state::MissedMove& move : saved.missed_moves()) {
+    const VmKey key = read_vm_key(move.key());
+    moves_.missed_moves[key] = {move.old_host(), move.epoch(),
+                                protocol::read_time(move.expires_at())};
+    // This starts the departure, whose writer is restored below.
+    if (const auto port = ports_.find(key); port != ports_.end()) {
+      port->second.follow_tables();
+    }
+  }
   for (const auto& [key, time] : saved.departure_times()) {
     if (Network* network = moves_.tables.find_network(key >> 32)) {
       network->departure_times[static_cast<wire::Ipv4Address>(key)] = protocol::read_time(time);

@@ -786,14 +786,18 @@ bool Pipeline::handle_relay_frame(const InboundPacket& packet, const wire::Tunne
                                   const Vm* source, const Vm* destination) {
   StaleEntryRelay& relay = moves.get_relay();
   Peer* peer = tables.find_peer(packet.source);
-  if (peer == nullptr || context.is_unmanaged) {
+  if (context.is_unmanaged) {
     return false;
   }
-  if (peer->is_unmanaged()) {
+  const bool has_port = destination != nullptr && destination->port != nullptr;
+  if (peer == nullptr && packet.format == wire::kOldFormat &&
+      relay.relay_frame(packet, header.vni, header.frame, has_port)) {
+    return true;
+  }
+  if (peer != nullptr && peer->is_unmanaged()) {
     if (!responder.accepts(peer->get_inbound(), packet.format)) {
       return false;
     }
-    const bool has_port = destination != nullptr && destination->port != nullptr;
     return relay.relay_frame(packet, header.vni, header.frame, has_port) ||
            (has_port && source != nullptr && source->host == packet.source &&
             !relay.admit_frame(*source, *destination, header.frame, /*is_relayed=*/false));
@@ -802,7 +806,7 @@ bool Pipeline::handle_relay_frame(const InboundPacket& packet, const wire::Tunne
   if (!relayed) {
     return false;
   }
-  if (admit_peer_frame(*peer, packet, header)) {
+  if (admit_peer_frame(tables.get_or_add_peer(packet.source), packet, header)) {
     const ValidatedFrame frame = ValidatedFrame::from_bytes(
         ports.copy_frame({header.frame, relayed->destination->key.mac, relayed->source->key.mac}));
     InboundPacket original = packet;
@@ -820,10 +824,16 @@ bool Pipeline::handle_relay_frame(const InboundPacket& packet, const wire::Tunne
 [[gnu::always_inline]] inline void Pipeline::receive_frame(const InboundPacket& packet,
                                                            const wire::TunnelHeader& header,
                                                            Vm* source, Vm* destination) {
+  SourceTags tags = {.option = header.tags};
   if (!moves.get_relay().empty() &&
-      (source == nullptr || (source->peer != nullptr && source->peer->is_unmanaged())) &&
-      handle_relay_frame(packet, header, source, destination)) [[unlikely]] {
-    return;
+      (source == nullptr || (source->peer != nullptr && source->peer->is_unmanaged())))
+      [[unlikely]] {
+    if (handle_relay_frame(packet, header, source, destination)) {
+      return;
+    }
+    if (source != nullptr && destination != nullptr) {
+      tags.hold_queue = moves.get_relay().find_hold_queue({destination->key, packet.source});
+    }
   }
   ValidatedFrame frame = ValidatedFrame::from_bytes(header.frame);
   bool is_broadcast = wire::is_multicast(frame.destination);
@@ -864,7 +874,6 @@ bool Pipeline::handle_relay_frame(const InboundPacket& packet, const wire::Tunne
       return;
     }
   }
-  SourceTags tags = {.option = header.tags};
   if (is_source_inferred) [[unlikely]] {
     source->network->extra_addresses.claim_address_for_host(packet.source, frame.source);
     if (header.tags.empty() && !source->network->policy.allows_all()) {

@@ -20,7 +20,7 @@ struct SourceTags {
   /// For a frame that does not identify its VM: Policy::match_source() of each possible sender. All
   /// of them must be allowed.
   std::span<const Policy::RuleSet> possible_senders = {};
-  /// See GatewaySources::Verdict.
+  /// See GatewaySources::Verdict and StaleEntryRelay::find_hold_queue().
   HoldQueue* hold_queue = nullptr;
 };
 
@@ -85,7 +85,8 @@ class Pipeline final : private MoveForwarder {
     gateway_sources.on_location_reply(sender, reply);
   }
   /// A GatewaySources::ReleaseHandler.
-  void deliver_released_frame(wire::Ipv4Address sender, VmKey destination_key, wire::Bytes frame);
+  void deliver_released_frame(wire::Ipv4Address sender, VmKey destination_key,
+                              wire::Bytes frame) override;
 
   /// Forwards one batch from a port, and leaves peers that need service scheduled. The batch ends
   /// before the frame that would raise its cost above that of `max_copy_count` unicast frames.

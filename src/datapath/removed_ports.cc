@@ -1,5 +1,7 @@
 #include "datapath/removed_ports.h"
 
+#include "datapath/move_state_fields.h"
+
 namespace overlay::datapath {
 namespace {
 
@@ -77,6 +79,29 @@ void RemovedPorts::expire_frames() {
     }
   }
   moves_.schedule_update(next_expiry_at_);
+}
+
+void RemovedPorts::save(state::Engine& saved) const {
+  if (moves_.engine.config.worker_index == 0) {
+    moves_.shared.retained_frames.save(saved);
+  }
+  for (const auto& [key, writer] : writers_) {
+    state::RetainedTransfer& transfer = *saved.add_retained_transfers();
+    write_vm_key(key.first, *transfer.mutable_key());
+    transfer.set_epoch(key.second);
+    *transfer.mutable_writer() = writer.get_state();
+  }
+}
+
+void RemovedPorts::restore(const state::Engine& saved) {
+  moves_.shared.retained_frames.restore(saved);
+  for (const state::RetainedTransfer& transfer : saved.retained_transfers()) {
+    writers_.try_emplace({read_vm_key(transfer.key()), transfer.epoch()}, 0)
+        .first->second.restore(transfer.writer());
+  }
+  if (!saved.retained_queues().empty() || !writers_.empty()) {
+    extend_expiry();
+  }
 }
 
 }  // namespace overlay::datapath

@@ -21,6 +21,9 @@ class RemovedPorts {
   void answer_pull(wire::Ipv4Address sender, const wire::MoveMessage& message);
   void expire_frames();
 
+  void save(state::Engine& saved) const;
+  void restore(const state::Engine& saved);
+
  private:
   bool is_retired(const protocol::Placement& placement) const;
   bool add_frame(VmKey vm, uint64_t epoch, wire::Bytes frame, protocol::Time received_at);

@@ -1,5 +1,7 @@
 #include "datapath/retained_frames.h"
 
+#include "datapath/move_state_fields.h"
+
 namespace overlay::datapath {
 namespace {
 
@@ -44,6 +46,36 @@ size_t RetainedFrames::discard_expired_frames(protocol::Time now) {
   }
   std::erase_if(queues_, [](const auto& entry) { return entry.second.frames.empty(); });
   return discard_count;
+}
+
+size_t RetainedFrames::get_memory_size() const {
+  const std::scoped_lock lock(mutex_);
+  return memory_size_;
+}
+
+void RetainedFrames::save(state::Engine& saved) const {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [key, queue] : queues_) {
+    state::RetainedQueue& saved_queue = *saved.add_retained_queues();
+    write_vm_key(key.first, *saved_queue.mutable_key());
+    saved_queue.set_epoch(key.second);
+    for (const Frame& frame : queue.frames) {
+      saved_queue.add_frames(frame.bytes);
+      saved_queue.add_expiry_times(protocol::write_time(frame.expires_at));
+    }
+  }
+}
+
+void RetainedFrames::restore(const state::Engine& saved) {
+  for (const state::RetainedQueue& queue : saved.retained_queues()) {
+    protocol::check_state(queue.frames_size() == queue.expiry_times_size(), "retained queue");
+    for (int index = 0; index < queue.frames_size(); ++index) {
+      const std::string& frame = queue.frames(index);
+      add_frame(read_vm_key(queue.key()), queue.epoch(),
+                {reinterpret_cast<const uint8_t*>(frame.data()), frame.size()},
+                protocol::read_time(queue.expiry_times(index)));
+    }
+  }
 }
 
 }  // namespace overlay::datapath

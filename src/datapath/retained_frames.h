@@ -6,7 +6,7 @@
 #include <string>
 
 #include "datapath/vm_key.h"
-#include "protocol/time.h"
+#include "protocol/state_fields.h"
 #include "wire/move_message.h"
 
 namespace overlay::datapath {
@@ -20,6 +20,10 @@ class RetainedFrames {
   void take_frames(VmKey vm, uint64_t epoch, wire::TransferBatch& batch);
   /// Returns the number of frames that it has discarded.
   size_t discard_expired_frames(protocol::Time now);
+  size_t get_memory_size() const;
+
+  void save(state::Engine& saved) const;
+  void restore(const state::Engine& saved);
 
  private:
   struct Frame {
@@ -33,7 +37,7 @@ class RetainedFrames {
     size_t memory_size = 0;
   };
 
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   /// By VM and epoch.
   std::map<std::pair<VmKey, uint64_t>, Queue> queues_;
   size_t memory_size_ = 0;

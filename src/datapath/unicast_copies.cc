@@ -49,6 +49,12 @@ bool UnicastCopies::admit_direct_copy(VmKey vm, wire::Bytes frame, protocol::Tim
   return false;
 }
 
+bool UnicastCopies::is_repeated_frame(VmKey vm, wire::Bytes frame) {
+  const std::scoped_lock lock(mutex_);
+  const auto [copy, end] = pulled_copies_.equal_range({vm, hash_frame(frame)});
+  return copy != end && std::next(copy) != end;
+}
+
 void UnicastCopies::prune_entries(protocol::Time now) {
   if (now - protocol::kMoveTimeout > pruned_at_) {
     const auto has_expired = [&](const auto& entry) {

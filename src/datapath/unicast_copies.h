@@ -21,6 +21,8 @@ class UnicastCopies {
   /// Pairs only the frames of a source that floods, because a host that changes its entry sends
   /// equal frames in this order too.
   bool admit_direct_copy(VmKey vm, wire::Bytes frame, protocol::Time arrived_at);
+  /// True if `vm` has got `frame` through its old host more than once, and no direct copy of it.
+  bool is_repeated_frame(VmKey vm, wire::Bytes frame);
 
  private:
   /// The times of the unpaired copies, by VM and hash.

@@ -1,5 +1,7 @@
 #include "datapath/unmanaged_senders.h"
 
+#include "datapath/move_state_fields.h"
+
 namespace overlay::datapath {
 
 UnmanagedSenders::~UnmanagedSenders() {
@@ -115,24 +117,16 @@ void UnmanagedSenders::send_requests() {
 void UnmanagedSenders::save(state::Engine& saved) const {
   for (const auto& [key, stream] : streams_) {
     for (const HeldFrame* frame = stream.queue.front(); frame != nullptr; frame = frame->next) {
-      state::UnmanagedFrame& saved_frame = *saved.add_unmanaged_frames();
-      saved_frame.mutable_destination()->set_vni(frame->owner.vni);
-      saved_frame.mutable_destination()->set_mac(frame->owner.mac);
-      saved_frame.set_sender(std::get<wire::Ipv4Address>(key));
-      saved_frame.set_data(frame->get_bytes().data(), frame->size);
+      write_unmanaged_frame(frame->owner, std::get<wire::Ipv4Address>(key), frame->get_bytes(),
+                            *saved.add_unmanaged_frames());
     }
   }
 }
 
 void UnmanagedSenders::restore(const state::Engine& saved) {
   for (const state::UnmanagedFrame& saved_frame : saved.unmanaged_frames()) {
-    const wire::Bytes frame(reinterpret_cast<const uint8_t*>(saved_frame.data().data()),
-                            saved_frame.data().size());
-    protocol::check_state(
-        frame.size() >= wire::kEthernetHeaderSize && frame.size() <= wire::kMaxFrameSize,
-        "unmanaged host's frame");
-    const VmKey key = {saved_frame.destination().vni(), saved_frame.destination().mac()};
-    if (const Vm* vm = moves_.tables.find_vm(key)) {
+    const wire::Bytes frame = read_unmanaged_frame(saved_frame);
+    if (const Vm* vm = moves_.tables.find_vm(read_vm_key(saved_frame.destination()))) {
       take_frame(saved_frame.sender(), *vm, frame);
     }
   }

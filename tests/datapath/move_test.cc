@@ -555,6 +555,30 @@ TEST_F(MissedMoveTest, TheNewHostPullsAgainIfTheOldHostHasRemovedThePort) {
   expect_all_delivered();
 }
 
+TEST_F(MissedMoveTest, TheFramesForARemovedPortSurviveAHandover) {
+  remove_old_port();
+  send_frames(20);
+  const std::string state = fleet.get_engine(kOldHost).export_state();
+  fleet.restart_host(kOldHost);
+  fleet.get_engine(kOldHost).apply_tables(make_update());
+  fleet.get_engine(kOldHost).import_state(state);
+  send_frames(20);
+  set_connected(kNewHost, kPeerHost, true);
+  set_connected(kNewHost, kOldHost, true);
+  send_frames(50);
+  expect_all_delivered();
+}
+
+TEST_F(MissedMoveTest, TheFramesForADepartedPortSurviveAHandover) {
+  set_connected(kNewHost, kOldHost, true);
+  send_frames(50);
+  fleet.hand_over(kOldHost);
+  send_frames(20);
+  set_connected(kNewHost, kPeerHost, true);
+  send_frames(50);
+  expect_all_delivered();
+}
+
 TEST_F(MissedMoveTest, AnOldHostWithoutThePortKeepsNoDeniedFrame) {
   remove_old_port();
   schema::TableUpdate update = make_update();

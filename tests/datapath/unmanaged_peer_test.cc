@@ -194,12 +194,106 @@ class RetiredOldHost : public UnmanagedPeer {
     fleet.apply_tables(make_update());
     advance_time(10s);
   }
+
+  void set_relay_delay(Duration delay) {
+    fleet.get_link(kOldHost, kNewHost).delays = {delay, delay};
+  }
 };
 
 TEST_F(RetiredOldHost, RelaysUnicastUntilTheEntryChanges) {
   send_stream(new_port.mac, {kOldHost});
   advance_time(100ms);
   send_stream(new_port.mac, {kNewHost});
+  expect_all_delivered();
+}
+
+TEST_F(RetiredOldHost, DirectFramesWaitForTheLastRelayedOnes) {
+  set_relay_delay(10ms);
+  for (int round = 0; round < 4; ++round) {
+    send_stream(new_port.mac, {kOldHost});
+  }
+  send_stream(new_port.mac, {kNewHost});
+  expect_all_delivered();
+}
+
+TEST_F(RetiredOldHost, IdenticalFramesAllArriveWhenTheEntryChanges) {
+  set_relay_delay(3ms);
+  for (const int host : {kOldHost, kNewHost}) {
+    for (int count = 0; count < 50; ++count, advance_time(1ms)) {
+      sent_frames.clear();
+      send_from_kernel(new_port.mac, {host});
+    }
+  }
+  EXPECT_EQ(new_port.received_frames.size(), 100);
+}
+
+TEST_F(RetiredOldHost, AFloodThatFollowsRelayedFramesArrivesOnceAndInOrder) {
+  set_relay_delay(3ms);
+  send_stream(new_port.mac, {kOldHost});
+  send_stream(new_port.mac, {kOldHost});
+  send_stream(new_port.mac, {kOldHost, kNewHost});
+  advance_time(100ms);
+  expect_all_delivered();
+}
+
+TEST_F(RetiredOldHost, DirectFramesLeaveIfTheOldHostIsSilent) {
+  send_stream(new_port.mac, {kOldHost});
+  advance_time(10ms);
+  fleet.get_host(kOldHost).is_paused = true;
+  send_stream(new_port.mac, {kNewHost});
+  advance_time(200ms);
+  expect_all_delivered();
+}
+
+TEST_F(RetiredOldHost, TheRelayContinuesAfterAHandoverOfEitherHost) {
+  for (const int host : {kOldHost, kNewHost}) {
+    send_stream(new_port.mac, {kOldHost});
+    fleet.hand_over(host);
+  }
+  send_stream(new_port.mac, {kOldHost});
+  advance_time(100ms);
+  expect_all_delivered();
+}
+
+TEST_F(RetiredOldHost, TheRelayContinuesIfTheTablesLoseTheOtherHosts) {
+  const auto remove_hosts = [&](int host, const std::vector<int>& removed_hosts) {
+    schema::TableUpdate update;
+    update.set_revision(revision);
+    for (const int removed_host : removed_hosts) {
+      update.add_removed_hosts(get_address(removed_host));
+    }
+    if (host == kOldHost) {
+      update.add_removed_networks(kVni);
+    }
+    fleet.get_engine(host).apply_tables(update);
+  };
+  remove_hosts(kOldHost, {kPeerHost, kNewHost});
+  remove_hosts(kNewHost, {kOldHost});
+  send_stream(new_port.mac, {kOldHost});
+  advance_time(1s);
+  remove_hosts(kNewHost, {kOldHost});
+  send_stream(new_port.mac, {kOldHost});
+  advance_time(1s);
+  expect_all_delivered();
+}
+
+TEST_F(RetiredOldHost, WaitingDirectFramesSurviveAHandover) {
+  set_relay_delay(10ms);
+  for (int round = 0; round < 4; ++round) {
+    send_stream(new_port.mac, {kOldHost});
+  }
+  send_from_kernel(new_port.mac, {kNewHost});
+  advance_time(1ms);
+  fleet.hand_over(kNewHost);
+  send_stream(new_port.mac, {kNewHost});
+  expect_all_delivered();
+}
+
+TEST_F(RetiredOldHost, AHandoverOfTheNewHostRepeatsNoFloodedFrame) {
+  set_relay_delay(10ms);
+  send_stream(new_port.mac, {kOldHost, kNewHost});
+  fleet.hand_over(kNewHost);
+  advance_time(100ms);
   expect_all_delivered();
 }
 
