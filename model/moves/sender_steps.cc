@@ -119,15 +119,17 @@ void add_transmission(Expansion& expansion, int host, int target, Copy copy, int
       last, last + 1);
 }
 
-/// True if the copies of the broadcast `frame` for the VMs on `target` take one packet. Once one
-/// of them has left by itself, so do the others.
+/// True if the copies of the broadcast `frame` for the VMs on `target` take one packet. An edit
+/// can end the need for routes: if one copy has left by itself before that, so do the others.
 bool shares_copies(const Expansion& expansion, int host, int frame, int target) {
   const State& state = expansion.state;
   const int source = state.frames.items[frame].source;
   for (int vm = 0; vm < expansion.bounds.vm_count; ++vm) {
-    const bool has_left = std::ranges::none_of(
-        state.hosts[host].ports[source].unsent,
-        [&](const Copy& copy) { return copy.frame == frame && copy.destination == vm; });
+    const bool has_left =
+        state.edit_count != 0 &&
+        std::ranges::none_of(state.hosts[host].ports[source].unsent, [&](const Copy& copy) {
+          return copy.frame == frame && copy.destination == vm;
+        });
     if (vm != source && (has_left || state.needs_route(host, source, vm)) &&
         (state.get_location(host, vm).host == target ||
          state.get_previous_host(host, vm) == target) &&

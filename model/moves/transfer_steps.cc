@@ -186,8 +186,9 @@ void add_new_host_steps(Expansion& expansion, int host, int vm) {
   }
   const Port& old_port = state.hosts[old_host].ports[vm];
   const bool has_locations = std::ranges::any_of(old_port.logged_locations, std::identity());
-  // A pull names its epoch, so it takes nothing from the log of a later departure.
+  // A pull names its epoch, so it takes nothing from the log of a departure after an edit.
   const bool has_later_log =
+      state.edit_count != 0 &&
       get_epoch(state.get_version(old_host, vm)) > get_epoch(state.get_version(host, vm)) &&
       state.is_departed(old_host, vm);
   if (!state.is_silent(old_host) && !has_later_log && (has_locations || old_port.log.size != 0)) {
