@@ -8,7 +8,6 @@
 #include <algorithm>
 
 #include "adopt/echo_prober.h"
-#include "adopt/gate.h"
 #include "adopt/probe_socket.h"
 #include "common/address.h"
 #include "wire/checksum.h"

@@ -33,6 +33,8 @@ struct OwnerChange {
   std::function<bool(std::chrono::milliseconds timeout)> flush_old_owner;
   /// Called last, and must not wait. False cancels the change.
   std::function<bool()> is_new_owner_running = [] { return true; };
+  /// Called with the hold queue's descriptor before the first hold.
+  std::function<void(int hold_queue)> on_hold_queue_created = [](int) {};
   /// Called before the held packets are released.
   std::function<void()> on_owner_changed = [] {};
 };

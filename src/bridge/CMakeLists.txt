@@ -15,6 +15,6 @@ set_source_files_properties(steering.cc PROPERTIES OBJECT_DEPENDS ${steering_obj
 add_library(overlay_bridge STATIC
   adoption_record.cc bpf_map.cc device_identity.cc guest_directory.cc netlink.cc port_binder.cc
   port_identity.cc residency.cc steering.cc vxlan_network.cc tap_marks.cc tc_hook.cc tunnel_settings.cc
-  hold_device.cc new_port_hold.cc port_queues.cc)
+  gate.cc hold_device.cc new_port_hold.cc port_queues.cc)
 target_link_libraries(overlay_bridge PUBLIC
   overlay_io overlay_schema absl::strings nlohmann_json::nlohmann_json PkgConfig::xxhash)

@@ -109,6 +109,8 @@ constexpr MacAddress kSourceMask = 0x024f564c0000;
 constexpr uint32_t kGuestFlag = 0x4000;
 /// In the VLAN tag of a held frame that has crossed its bridge, beside its guest port's slot.
 constexpr uint32_t kBridgedFlag = 0x2000;
+/// The VLAN tag of a held packet that had kTransmitHoldMark.
+constexpr uint32_t kTransmitTag = 0x4000;
 /// Packets that have not left the segmenter after this time were dropped in it.
 constexpr uint64_t kSegmenterTimeoutNs = 1'000'000'000;
 /// A bridge gives frames to 01:80:c2:00:00:01-0f to the host's stack, on the port itself.
@@ -205,11 +207,25 @@ int send_to_relay(State& state, Slot& source) {
   return relay_ifindex != 0 ? redirect_packet(relay_ifindex, 0) : count_drop(state, kNoPort);
 }
 
-int release_packet(__sk_buff* skb, State& state) {
+/// For a packet whose device is about to get its clsact qdisc.
+int hold_or_transmit(__sk_buff* skb, State& state) {
+  const SteeringDevice* hold_queue = find_value(device_map, state.hold_queue_ifindex);
+  if (hold_queue == nullptr) {
+    return kDrop;
+  }
+  skb->mark = 0;
+  return claim_hold(state, 1) ? hold_packet(skb, state, kTransmitTag)
+                              : redirect_packet(hold_queue->tunnel_ifindex, 0);
+}
+
+int release_packet(__sk_buff* skb, State& state, const SteeringDevice& hold_queue) {
   const uint32_t tag = skb->vlan_tci;
   Slot* slot = find_value(slot_map, tag & kSlotMask);
   if (slot == nullptr || skb->vlan_present == 0 || pop_vlan(skb) != 0) {
     return kDrop;
+  }
+  if (tag == kTransmitTag) {
+    return redirect_packet(hold_queue.tunnel_ifindex, 0);
   }
   if ((tag & kBridgedFlag) != 0 && state.owner != kOwnerKernel) {
     return send_to_relay(state, *slot);
@@ -1032,7 +1048,7 @@ extern "C" [[gnu::section("tc")]] int overlay_ingress(__sk_buff* skb) {
     case kRoleBridge:
       return state->owner == kOwnerKernel ? kContinue : kDrop;
     case kRoleHoldQueue:
-      return release_packet(skb, *state);
+      return release_packet(skb, *state, *device);
     case kRolePortHold:
       return return_to_held_port(skb, device->tunnel_ifindex);
     case kRoleNewPortHold:
@@ -1049,6 +1065,9 @@ extern "C" [[gnu::section("tc")]] int overlay_egress(__sk_buff* skb) {
   const SteeringDevice* device = find_value(device_map, skb->ifindex);
   if (state == nullptr || device == nullptr) {
     return kContinue;
+  }
+  if (device->role == kRoleSegmenter && skb->mark == kTransmitHoldMark) {
+    return hold_or_transmit(skb, *state);
   }
   restore_tc_index(skb);
   const SteeringDevice* origin = find_origin(skb, *device);

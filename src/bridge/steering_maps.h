@@ -27,6 +27,9 @@ inline constexpr uint64_t kGateIncrement = 2;
 /// its way to a hold queue, which can get it as any number of segments.
 inline constexpr uint64_t kGateBacklogIncrement = uint64_t{1} << 40;
 
+/// skb->mark of a packet that nftables forwards to the segmenter. See adopt/clsact_qdiscs.h.
+inline constexpr uint32_t kTransmitHoldMark = 0x4f564c54;
+
 /// The forwarder that gets the host's tunnel traffic.
 enum SteeringOwner : uint32_t {
   kOwnerKernel,
@@ -60,6 +63,7 @@ struct SteeringDevice {
   uint32_t vni;
   /// Of a relay or a bridge: the VXLAN device of its network, or 0. Of kRolePortHold: the port.
   /// Of a VXLAN device: its MTU if a lower device limits that, or 0.
+  /// Of kRoleHoldQueue: the device for the packets with kTransmitHoldMark.
   uint32_t tunnel_ifindex;
   /// Of a VXLAN device whose MTU was raised.
   uint32_t original_mtu;

@@ -88,12 +88,21 @@ FileDescriptor find_program_on_any_device(const ProgramSite& site) {
   return {};
 }
 
+bool add_clsact_qdisc(int ifindex) {
+  bpf_tc_hook hook = make_clsact_hook(ifindex, kIngressSite);
+  const int result = bpf_tc_hook_create(&hook);
+  if (result != -EEXIST) {
+    check_system_call(result, fmt::format("add a clsact qdisc to device {}", ifindex));
+  }
+  return result == 0;
+}
+
 bool attach_program(int program, int ifindex, const ProgramSite& site, HookType type) {
   const std::string operation = fmt::format("attach the classifier to device {}", ifindex);
   const auto is_other = [&](const FileDescriptor& present) {
     return get_program_info(present.get()).id != get_program_info(program).id;
   };
-  bpf_tc_hook clsact_hook = make_clsact_hook(ifindex, site);
+  const bpf_tc_hook clsact_hook = make_clsact_hook(ifindex, site);
   bpf_tc_opts filter = make_clsact_filter(site);
   filter.prog_fd = program;
   if (const FileDescriptor present = find_on_tcx(ifindex, site)) {
@@ -120,9 +129,8 @@ bool attach_program(int program, int ifindex, const ProgramSite& site, HookType 
     }
     return true;
   }
-  if (const int result = bpf_tc_hook_create(&clsact_hook); result != -EEXIST) {
-    check_system_call(result, operation);
-  } else if (site.is_egress && std::ranges::count(Netlink().list_qdiscs(ifindex), "ingress") != 0) {
+  if (!add_clsact_qdisc(ifindex) && site.is_egress &&
+      std::ranges::count(Netlink().list_qdiscs(ifindex), "ingress") != 0) {
     // That qdisc would accept the filter and run it on ingress.
     throw std::runtime_error(operation + ": its ingress qdisc excludes --clsact");
   }

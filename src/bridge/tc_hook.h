@@ -12,7 +12,7 @@ enum class HookType : uint8_t {
   /// Needs Linux 6.6.
   kTcx,
   /// For older kernels only. Linux deactivates a device while it adds the qdisc, which drops the
-  /// packets sent meanwhile (journal/adoption.md).
+  /// packets sent meanwhile (adopt/clsact_qdiscs.h).
   kClsact,
 };
 
@@ -33,6 +33,8 @@ inline constexpr ProgramSite kPreviousSite = {"overlay_steer", false, 0x4f56};
 common::FileDescriptor find_program(int ifindex, const ProgramSite& site);
 /// Returns the program on any device, or an invalid descriptor.
 common::FileDescriptor find_program_on_any_device(const ProgramSite& site);
+/// Returns false if the device has a clsact or an ingress qdisc already.
+bool add_clsact_qdisc(int ifindex);
 /// Puts it before the device's other programs, or atomically replaces another program of the same
 /// name. Returns true if the device had no program of that name.
 bool attach_program(int program, int ifindex, const ProgramSite& site, HookType type);

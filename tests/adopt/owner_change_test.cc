@@ -15,7 +15,7 @@
 #include <numeric>
 #include <thread>
 
-#include "adopt/gate.h"
+#include "adopt/clsact_qdiscs.h"
 #include "bridge/device_identity.h"
 #include "bridge/hold_device.h"
 #include "bridge/port_binder.h"
@@ -165,6 +165,15 @@ class OwnerChangeTest : public PrivateNetworkTest, public ::testing::WithParamIn
     Sequences sequences(sent_count);
     std::iota(sequences.begin(), sequences.end(), 0);
     return sequences;
+  }
+
+  /// Returns the hold queue of a closed gate whose object no longer exists.
+  FileDescriptor abandon_gate_with_packet(uint32_t sequence) {
+    Gate gate(netlink_, steering_);
+    gate.close_gate();
+    gate.extend_deadline(60s);
+    write_frame(uplink_, make_vxlan_packet(sequence));
+    return common::duplicate_descriptor(gate.get_descriptor());
   }
 
   static void expect_split(const Sequences& expected, const FileDescriptor& old_owner,
@@ -350,6 +359,27 @@ TEST_P(OwnerChangeTest, FailedFlushLeavesEveryPacketToOldOwner) {
   EXPECT_EQ(read_sequences(socket_), sent);
 }
 
+TEST_P(OwnerChangeTest, UnmeasuredPathHoldsThousandsOfPacketsAndPacesTheirRelease) {
+  Sequences sent(2000);
+  std::iota(sent.begin(), sent.end(), 0);
+  const auto send_during_hold = [&](auto) {
+    if ((steering_.get_state().gate & kGateClosed) != 0) {
+      for (const uint32_t sequence : sent) {
+        write_frame(guest_, make_payload(sequence).add_ethernet(kRemoteMac, kGuestMac).build());
+      }
+    }
+    return true;
+  };
+  const OwnerChangeResult result = change_owner(netlink_, steering_,
+                                                {.new_owner = kOwnerDaemon,
+                                                 .host_address = kHostAddress,
+                                                 .has_unmeasured_path = true,
+                                                 .flush_old_owner = send_during_hold});
+  // After 2 s, all but 500 packets leave at four times their arrival rate.
+  EXPECT_GE(result.hold_duration, 2350ms);
+  EXPECT_EQ(read_sequences(relay_), sent);
+}
+
 TEST_P(OwnerChangeTest, OwnerThatCannotFlushCausesNoHold) {
   steering_.set_owner(kOwnerDaemon);
   const OwnerChange change = {.host_address = kHostAddress,
@@ -381,6 +411,31 @@ TEST_P(OwnerChangeTest, AbandonedGateOpensAtItsDeadline) {
   std::this_thread::sleep_for(1100ms);
   write_frame(uplink_, make_vxlan_packet(5));
   EXPECT_EQ(read_sequences(guest_), Sequences{5});
+}
+
+TEST_P(OwnerChangeTest, AbandonedQueueIsReleasedThroughACopyOfItsDescriptor) {
+  FileDescriptor hold_queue = abandon_gate_with_packet(1);
+  write_frame(uplink_, make_vxlan_packet(2));
+  EXPECT_THAT(read_sequences(guest_), IsEmpty());
+  Gate::release_abandoned_queue(std::move(hold_queue));
+  write_frame(uplink_, make_vxlan_packet(3));
+  EXPECT_EQ(read_sequences(guest_), (Sequences{1, 2, 3}));
+}
+
+TEST_P(OwnerChangeTest, AbandonedQueueIsNotReleasedBehindNewerPackets) {
+  FileDescriptor hold_queue = abandon_gate_with_packet(1);
+  steering_.get_state().gate_deadline_ns = 0;
+  write_frame(uplink_, make_vxlan_packet(2));
+  Gate::release_abandoned_queue(std::move(hold_queue));
+  EXPECT_EQ(read_sequences(guest_), Sequences{2});
+}
+
+TEST_P(OwnerChangeTest, AbandonedQueueDoesNotOpenTheGateOfALaterCommand) {
+  FileDescriptor first_queue = abandon_gate_with_packet(1);
+  const FileDescriptor second_queue = abandon_gate_with_packet(2);
+  Gate::release_abandoned_queue(std::move(first_queue));
+  write_frame(uplink_, make_vxlan_packet(3));
+  EXPECT_THAT(read_sequences(guest_), IsEmpty());
 }
 
 TEST_P(OwnerChangeTest, ClosedGateHoldsTenantPacketsAndPassesControlMessages) {
@@ -489,6 +544,42 @@ TEST_P(OwnerChangeTest, DetachingAndAttachingUnderTrafficLosesNothing) {
   EXPECT_EQ(read_sequences(guest_), sent);
 }
 
+class ClsactQdiscTest : public OwnerChangeTest {
+ protected:
+  void SetUp() override {
+    OwnerChangeTest::SetUp();
+    run_shell("for name in uplink guest vx7; do tc qdisc delete dev $name clsact; done");
+  }
+
+  void add_qdiscs(const std::vector<const char*>& names) {
+    std::vector<int> ifindexes;
+    std::ranges::transform(names, std::back_inserter(ifindexes), if_nametoindex);
+    Gate gate(netlink_, steering_);
+    add_clsact_qdiscs(netlink_, steering_, gate, ifindexes);
+    for (const int ifindex : ifindexes) {
+      EXPECT_THAT(netlink_.list_qdiscs(ifindex), ::testing::Contains("clsact"));
+    }
+  }
+};
+
+TEST_P(ClsactQdiscTest, AddingThemUnderTrafficKeepsEveryPacketInOrder) {
+  const Sequences sent = run_under_traffic([&] { add_qdiscs({"uplink", "vx7", "guest"}); });
+  EXPECT_EQ(read_sequences(uplink_), sent);
+  EXPECT_EQ(read_sequences(guest_), sent);
+}
+
+TEST_P(ClsactQdiscTest, BacklogOfAShaperIsDeliveredFirst) {
+  run_shell("tc qdisc add dev guest root tbf rate 200kbit burst 1600 limit 1mb");
+  Sequences sent(200);
+  std::iota(sent.begin(), sent.end(), 0);
+  for (const uint32_t sequence : sent) {
+    write_frame(uplink_, make_vxlan_packet(sequence));
+  }
+  add_qdiscs({"guest"});
+  EXPECT_EQ(read_sequences(guest_), sent);
+}
+
+INSTANTIATE_TEST_SUITE_P(Clsact, ClsactQdiscTest, ::testing::Values(HookType::kClsact));
 INSTANTIATE_TEST_SUITE_P(BothHooks, OwnerChangeTest,
                          ::testing::Values(HookType::kTcx, HookType::kClsact));
 

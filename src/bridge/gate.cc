@@ -1,4 +1,4 @@
-#include "adopt/gate.h"
+#include "bridge/gate.h"
 
 #include <fcntl.h>
 #include <linux/if_tun.h>
@@ -9,11 +9,12 @@
 #include <atomic>
 #include <cstring>
 #include <thread>
+#include <utility>
 
 #include "common/system_error.h"
 #include "wire/headers.h"
 
-namespace overlay::adopt {
+namespace overlay::bridge {
 namespace {
 
 using namespace std::chrono_literals;
@@ -32,7 +33,7 @@ constexpr size_t kVirtioHeaderSize = 10;
 uint64_t get_time_ns() { return std::chrono::nanoseconds(Clock::now().time_since_epoch()).count(); }
 
 uint64_t decode_held_count(uint64_t gate_value) {
-  return gate_value % bridge::kGateBacklogIncrement / bridge::kGateIncrement;
+  return gate_value % kGateBacklogIncrement / kGateIncrement;
 }
 
 }  // namespace
@@ -59,11 +60,31 @@ Gate::Gate(Netlink& netlink, Steering& steering)
   netlink.set_link_up(ifindex, true);
 }
 
+void Gate::release_abandoned_queue(common::FileDescriptor hold_queue) {
+  try {
+    const std::optional<Steering> steering = Steering::find_classifier();
+    if (!steering) {
+      return;
+    }
+    SteeringState& state = steering->get_state();
+    ifreq request{};
+    common::check_system_call(ioctl(hold_queue.get(), TUNGETIFF, &request), "query the hold queue");
+    if (if_nametoindex(request.ifr_name) == state.hold_queue_ifindex &&
+        (std::atomic_ref(state.gate).load() & kGateClosed) != 0 &&
+        get_time_ns() < std::atomic_ref(state.gate_deadline_ns).load()) {
+      spdlog::warn("overlay-adopt has ended during a hold; releasing its packets");
+      Gate(state, std::move(hold_queue)).release_packets();
+    }
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("cannot release the packets that overlay-adopt has held: {}", error.what());
+  }
+}
+
 void Gate::close_gate() {
   state_.released_count = 0;
   state_.close_time_ns = get_time_ns();
   extend_deadline({});
-  std::atomic_ref(state_.gate).store(bridge::kGateClosed);
+  std::atomic_ref(state_.gate).store(kGateClosed);
 }
 
 void Gate::extend_deadline(std::chrono::nanoseconds duration) {
@@ -73,6 +94,10 @@ void Gate::extend_deadline(std::chrono::nanoseconds duration) {
 
 std::chrono::nanoseconds Gate::get_hold_duration() const {
   return std::chrono::nanoseconds(state_.open_time_ns - state_.close_time_ns);
+}
+
+std::chrono::nanoseconds Gate::get_time_since_close() const {
+  return std::chrono::nanoseconds(get_time_ns() - state_.close_time_ns);
 }
 
 uint64_t Gate::get_held_count() const {
@@ -112,7 +137,7 @@ bool Gate::release_packet(wire::MutableBytes buffer) {
 bool Gate::wait_for_backlog(uint64_t max_count) const {
   const auto is_exceeded = [&] {
     const uint64_t gate = std::atomic_ref(state_.gate).load();
-    return (gate & bridge::kGateClosed) != 0 && gate / bridge::kGateBacklogIncrement > max_count;
+    return (gate & kGateClosed) != 0 && gate / kGateBacklogIncrement > max_count;
   };
   for (const auto deadline = Clock::now() + kEnqueueTimeout; is_exceeded();) {
     if (Clock::now() > deadline) {
@@ -124,15 +149,35 @@ bool Gate::wait_for_backlog(uint64_t max_count) const {
   return true;
 }
 
-void Gate::release_packets() {
+void Gate::release_at_pace(const ReleasePace& pace, wire::MutableBytes buffer) {
+  constexpr auto kMaxLag = 1ms;
+  const uint64_t first_count = get_held_count();
+  const auto is_paced = [&] {
+    const auto count = static_cast<int64_t>(get_held_count() - state_.released_count);
+    return std::cmp_greater(count, pace.burst_count) &&
+           std::cmp_less(count, first_count + pace.burst_count) &&
+           state_.released_count < 2 * first_count;
+  };
+  for (auto due_time = Clock::now();
+       is_paced() && release_packet(buffer) && wait_for_backlog(kMaxBacklogCount);) {
+    extend_deadline({});
+    due_time = std::max(due_time, Clock::now() - kMaxLag) + pace.interval;
+    std::this_thread::sleep_until(due_time);
+  }
+}
+
+void Gate::release_packets(std::optional<ReleasePace> pace) {
   std::vector<uint8_t> buffer(kMaxPacketSize);
+  if (pace) {
+    release_at_pace(*pace, buffer);
+  }
   std::atomic_ref gate(state_.gate);
   auto enqueue_deadline = Clock::time_point::max();
   bool is_backlog_moving = true;
   for (const auto release_deadline = Clock::now() + kReleaseTimeout;;) {
     extend_deadline({});
     auto gate_value = gate.load();
-    const bool is_closed = (gate_value & bridge::kGateClosed) != 0;
+    const bool is_closed = (gate_value & kGateClosed) != 0;
     if (is_closed && Clock::now() > release_deadline) {
       spdlog::warn("packets arrive faster than they are released; some will be reordered");
       gate.store(0);
@@ -163,4 +208,4 @@ void Gate::release_packets() {
   }
 }
 
-}  // namespace overlay::adopt
+}  // namespace overlay::bridge
