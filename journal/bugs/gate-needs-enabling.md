@@ -1,6 +1,8 @@
 # A host that boots as kernel VXLAN passes no start gate unless the operator has enabled it
 
-Status: open, with no test. Severity 2. A documented limit. The loss was not reproduced: it needs a reboot after which guests run within 5.1 s of the last grant.
+Status: open. Severity 2. A documented limit.
+
+**How it shows:** a guest runs within 3 s of the last grant before the reboot, and the operator then runs `host unmanage --force`. 1 of 50 frames for it is lost. With `overlayd gate` in the boot, none is.
 
 **Cause:** Peers send Geneve under their leases, and the kernel does not receive it. `overlay-gate.service` waits for those leases, but is off by default.
 
@@ -9,3 +11,5 @@ and delayed the network of every boot by 5.1 s. It is undone. `Also=` in `overla
 
 An operator who stops `overlayd` and creates VXLAN devices without a reboot or a hand-back must run `overlayd gate` in any case. No program of
 Overlay takes part in that change.
+
+**Test:** `tests/regression/adoption/gate-needs-enabling.py`, an expected failure.
