@@ -11,6 +11,10 @@ Status: open. Severity 3. The remainder of [dead-bystander-evicts-moving-frames]
 - `Departure::take_unsent_frames` skipped silent peers: 572 to 812 ms in 3 runs. A trace showed that the second and third move still passed on about 11,150 frames, all from the routes' queues.
 - It also skipped the route queues of silent peers with frames older than 200 ms: 559 and 749 ms. Whether that emptied the transfer was not traced.
 
+A third experiment measured what a transfer for each route could gain. The old host discarded every directed copy older than 50 ms instead of passing it on.
+The longest delay fell from 628 ms to 54 and 60 ms, against 3 ms without the dead host, at a load average of about 40. So the transfer is most of the delay, but even
+none misses P7's 10 ms. The rest was not traced. By reading, the old host copies all held frames twice in one step (`direct_held_broadcasts`, `renew_entry`).
+
 Frames left behind could also be lost if the bystander returns within 6 s. A transfer for each route would avoid that, but changes the move protocol.
 
 **Test.** `tests/regression/tenants/dead-bystander-delays-moving-frames.py`, an expected failure.

@@ -8,4 +8,7 @@ Status: open. Severity 2. Found by a developer who read the code. The rest of [k
 
 **Not tried:** A sender that keeps the frames which it gave the old host, and sends them to the new one if no second pull is confirmed. That cannot help a sender that runs 0.3.0.
 
+It would also need a copy of every frame of the last 6 s for such a host, because the sender knows of no move when it sends them. And it could not tell which of them
+the guest read before it left: an old host of 0.3.0 reports no position, so the sender would repeat frames or still lose some.
+
 **Test:** `tests/regression/record/forced-move-with-0-3-0-loses-frames.py`, an expected failure.

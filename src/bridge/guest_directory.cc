@@ -184,7 +184,8 @@ class GuestDirectory::Port final : public datapath::BridgePort {
   protocol::Time get_resume_time(protocol::Time now) override {
     const auto snapshot = directory_.get_snapshot();
     SteeringSlot* slot = snapshot->find_slot(vm_);
-    if (slot == nullptr || list_diverted_destinations(*snapshot, *slot).empty()) {
+    if (slot == nullptr ||
+        (list_diverted_destinations(*snapshot, *slot).empty() && !diverts_later_guests(*slot))) {
       return protocol::kNever;
     }
     if (now >= round_end_) {
@@ -219,6 +220,13 @@ class GuestDirectory::Port final : public datapath::BridgePort {
     }
     const std::scoped_lock lock(directory_.update_mutex_);
     return directory_.get_snapshot();
+  }
+
+  /// True from the guest's arrival until its first round ends, even if it has no neighbor yet.
+  static bool diverts_later_guests(SteeringSlot& slot) {
+    const GuestLocation location = load_shared(slot.location);
+    return location == kArrived ||
+           (location == kResident && !is_bridged(slot, slot, load_shared(slot.diversion)));
   }
 
   std::vector<wire::MacAddress> list_diverted_destinations(const Snapshot& snapshot,
