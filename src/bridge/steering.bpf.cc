@@ -573,6 +573,25 @@ void copy_if_oversize(__sk_buff* skb, const SteeringDevice& device, Slot& source
   store_bytes(skb, kUnlistedAddressOffset, payload, sizeof payload, 0);
 }
 
+/// True for multicast from an unlisted address of a gateway, other than
+/// wire::is_address_resolution(). The host's own stack sends that through a firewall bridge before
+/// the guest arrives.
+bool may_be_from_host(const __sk_buff* skb, uint32_t vni, const Addresses& addresses) {
+  constexpr uint16_t kEtherTypeRarp = 0x8035;
+  constexpr uint8_t kNeighborSolicitation = 135;
+  if (!is_group_address(addresses.destination) ||
+      find_value(address_map, {addresses.source, vni, 0}) != nullptr ||
+      skb->protocol == swap_big_endian(kEtherTypeArp) ||
+      skb->protocol == swap_big_endian(kEtherTypeRarp)) {
+    return false;
+  }
+  alignas(8) uint8_t ip[kIpv6HeaderSize + 1];
+  return skb->protocol != swap_big_endian(kEtherTypeIpv6) ||
+         load_bytes(skb, kEthernetHeaderSize, ip, sizeof ip) != 0 || ip[6] != kProtocolIcmpv6 ||
+         ip[kIpv6HeaderSize] != kNeighborSolicitation ||
+         (load_big_endian<uint64_t>(ip + 8) | load_big_endian<uint64_t>(ip + 16)) == 0;
+}
+
 /// The source address is checked before the bridge learns it.
 int receive_from_guest(__sk_buff* skb, State& state, const SteeringDevice& device) {
   // The previous classifier takes frames here. Later frames wait behind those that it has held.
@@ -597,7 +616,10 @@ int receive_from_guest(__sk_buff* skb, State& state, const SteeringDevice& devic
   if (state.owner == kOwnerDaemon && hold_if_new_port(skb, device.slot, device.vni) != kContinue) {
     return kDrop;
   }
-  if (is_own_address && (slot->is_confirmed == 0 || slot->location == kArriving)) {
+  if (is_own_address &&
+      (slot->location == kArriving
+           ? addresses.source == mac || !may_be_from_host(skb, device.vni, addresses)
+           : slot->is_confirmed == 0)) {
     slot->is_confirmed = 1;
     __sync_val_compare_and_swap(reinterpret_cast<volatile uint32_t*>(&slot->location), kArriving,
                                 kArrived);
