@@ -24,9 +24,10 @@ wire::Format get_target_format(const FleetState& state, const schema::Vm& vm) {
 struct NetworkChange {
   /// Null if the network's own entry stays.
   const schema::Network* network = nullptr;
-  /// By name. Null for a VM that leaves the network.
+  /// By the name before the change. Null for a VM that leaves the network.
   std::map<std::string_view, const schema::Vm*> vms;
-  bool has_relocation = false;
+  /// A VM changes its host, or a host its MTU.
+  bool has_path_change = false;
 };
 
 std::map<uint32_t, NetworkChange> group_by_network(const inventory::Inventory& inventory,
@@ -37,18 +38,29 @@ std::map<uint32_t, NetworkChange> group_by_network(const inventory::Inventory& i
       networks[network.vni()].network = &network;
     }
   }
-  for (const schema::Vm& vm : change.vms()) {
-    if (const schema::Vm* old_vm = inventory.find_vm(vm.name())) {
-      NetworkChange& network = networks[old_vm->vni()];
-      network.vms[vm.name()] = old_vm->vni() == vm.vni() ? &vm : nullptr;
-      network.has_relocation |=
+  const auto add_successor = [&](const schema::Vm* old_vm, const schema::Vm& vm) {
+    if (old_vm == nullptr) {
+      return;
+    }
+    NetworkChange& network = networks[old_vm->vni()];
+    if (network.vms.try_emplace(old_vm->name(), old_vm->vni() == vm.vni() ? &vm : nullptr).second) {
+      network.has_path_change |=
           inventory::get_final_location(*old_vm) != inventory::get_final_location(vm);
+    }
+  };
+  // A renamed VM keeps its guest, so the address takes precedence over the name.
+  for (const schema::Vm& vm : change.vms()) {
+    add_successor(inventory.find_vm(vm.vni(), vm.mac()), vm);
+  }
+  for (const schema::Vm& vm : change.vms()) {
+    if (inventory.find_vm(vm.vni(), vm.mac()) == nullptr) {
+      add_successor(inventory.find_vm(vm.name()), vm);
     }
   }
   for (const std::string& name : change.removed_vms()) {
     if (const auto network = networks.find(inventory.find_vm(name)->vni());
         network != networks.end()) {
-      network->second.vms[name] = nullptr;
+      network->second.vms.try_emplace(name, nullptr);
     }
   }
   return networks;
@@ -109,20 +121,34 @@ inventory::MtuReductions check_change_mtu(const FleetState& state,
                                           const schema::InventoryChange& change) {
   absl::flat_hash_map<uint32_t, uint32_t> listed_mtus;
   for (const schema::Host& host : change.hosts()) {
-    if (host.underlay_mtu() != 0 && state.inventory.find_host(host.address()) == nullptr) {
+    const inventory::HostEntry* entry = state.inventory.find_host(host.address());
+    if (host.underlay_mtu() != 0 &&
+        (entry == nullptr ||
+         (host.unmanaged() && host.underlay_mtu() != entry->host.underlay_mtu()))) {
       listed_mtus[host.address()] = host.underlay_mtu();
     }
   }
-  const auto get_host_mtu = [&](uint32_t address) {
-    return listed_mtus.contains(address) ? listed_mtus[address] : get_underlay_mtu(state, address);
+  const auto get_old_mtu = [&](uint32_t address) { return get_underlay_mtu(state, address); };
+  const auto get_new_mtu = [&](uint32_t address) {
+    return listed_mtus.contains(address) ? listed_mtus[address] : get_old_mtu(address);
   };
+  std::map<uint32_t, NetworkChange> networks = group_by_network(state.inventory, change);
+  if (!listed_mtus.empty()) {
+    for (const auto& [vni, entry] : state.inventory.get_networks()) {
+      if (std::ranges::any_of(entry.port_counts, [&](const auto& port_count) {
+            return listed_mtus.contains(port_count.first);
+          })) {
+        networks[vni].has_path_change = true;
+      }
+    }
+  }
 
   inventory::MtuReductions reductions;
-  for (auto& [vni, edited] : group_by_network(state.inventory, change)) {
+  for (auto& [vni, edited] : networks) {
     const inventory::NetworkEntry& entry = *state.inventory.find_network(vni);
     inventory::AddressSet old_hosts;
     inventory::AddressSet new_hosts;
-    if (edited.network != nullptr || edited.has_relocation) {
+    if (edited.network != nullptr || edited.has_path_change) {
       for (const auto& [mac, old_vm] : entry.vms_by_mac) {
         old_hosts.insert(inventory::get_final_location(*old_vm));
         if (const schema::Vm* vm = edited.vms.try_emplace(old_vm->name(), old_vm).first->second) {
@@ -135,13 +161,13 @@ inventory::MtuReductions check_change_mtu(const FleetState& state,
       }
       new_hosts = old_hosts;
     }
-    const std::optional<uint32_t> old_mtu = find_tunnel_mtu(old_hosts, get_host_mtu);
-    const std::optional<uint32_t> new_mtu = find_tunnel_mtu(new_hosts, get_host_mtu);
+    const std::optional<uint32_t> old_mtu = find_tunnel_mtu(old_hosts, get_old_mtu);
+    const std::optional<uint32_t> new_mtu = find_tunnel_mtu(new_hosts, get_new_mtu);
     for (const auto& [name, vm] : edited.vms) {
       if (vm == nullptr || !new_mtu) {
         continue;
       }
-      const schema::Vm& old_vm = *state.inventory.find_vm(vm->name());
+      const schema::Vm& old_vm = *state.inventory.find_vm(std::string(name));
       const uint32_t current_mtu =
           old_mtu ? inventory::get_usable_mtu(old_vm, entry.network,
                                               get_target_format(state, old_vm), *old_mtu)

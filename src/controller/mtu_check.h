@@ -14,7 +14,8 @@ uint32_t get_underlay_mtu(const FleetState& state, const inventory::NetworkEntry
 /// For the VMs on `host_addresses`, if those hosts change to the new format.
 inventory::MtuReductions check_switch_mtu(const FleetState& state,
                                           const inventory::AddressSet& host_addresses);
-/// For existing VMs that `change` alters, and the peers of those that it moves.
+/// For existing VMs that `change` alters, and the peers of those that it moves or whose host gets
+/// another MTU.
 inventory::MtuReductions check_change_mtu(const FleetState& state,
                                           const schema::InventoryChange& change);
 

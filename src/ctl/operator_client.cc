@@ -181,6 +181,7 @@ api::ChangeResponse OperatorClient::make_change(api::ChangeRequest request, bool
       request.edit().has_replace() ? kLongCallTimeout : kShortCallTimeout;
   if (request.edit().has_replace()) {
     check_capacity(request.edit().replace());
+    request.set_knows_all_settings(true);
   }
   while (true) {
     try {
