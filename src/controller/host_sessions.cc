@@ -27,6 +27,8 @@ constexpr Clock::duration kMaxWitnessPause = std::chrono::milliseconds(500);
 constexpr int kMaxFailedVmCount = 64;
 constexpr size_t kMaxFurtherFailedVmCount = 2048;
 constexpr size_t kMaxUrgentTelemetryKeyCount = 16;
+/// This many hosts of each replica receive a revision that changes no managed host's tables.
+constexpr size_t kRevisionHolderCount = 4;
 
 size_t select_shard(const std::string& host_name) {
   return std::hash<std::string>()(host_name) % kShardCount;
@@ -59,6 +61,14 @@ inventory::AddressSet find_witnesses(const inventory::Inventory& inventory,
     }
   }
   return witnesses;
+}
+
+bool has_managed_host(const inventory::Inventory& inventory,
+                      const inventory::AddressSet& addresses) {
+  return std::ranges::any_of(addresses, [&](uint32_t address) {
+    const inventory::HostEntry* entry = inventory.find_host(address);
+    return entry != nullptr && !entry->host.unmanaged();
+  });
 }
 
 /// For a host that joined before the recovery began. This store has replaced its tables since its
@@ -229,6 +239,9 @@ void HostSessions::send_updates(const FleetState& state, inventory::DirtyKeys& d
   if (can_send_tables && !dirty_keys.is_empty()) {
     // The affected hosts of a host's own change are not listed.
     needs_full_update_ |= !dirty_keys.hosts.empty();
+    if (!has_managed_host(state.inventory, dirty_keys.affected_hosts)) {
+      select_revision_holders();
+    }
     unwitnessed_hosts_.insert(dirty_keys.affected_hosts.begin(), dirty_keys.affected_hosts.end());
     queue_.push_changes(std::exchange(dirty_keys, {}), queued_revision_);
   }
@@ -250,6 +263,14 @@ void HostSessions::send_updates(const FleetState& state, inventory::DirtyKeys& d
     queued_revision_ = revision;
     published_revision_ = queue_.get_complete_revision().value_or(revision);
   }
+}
+
+void HostSessions::select_revision_holders() {
+  auto entry = sessions_.begin();
+  for (size_t count = 0; count < kRevisionHolderCount && entry != sessions_.end(); ++count) {
+    (entry++)->second.needs_revision = true;
+  }
+  needs_full_update_ = true;
 }
 
 void HostSessions::send_queued_updates(const FleetState& state) {
@@ -314,6 +335,11 @@ void HostSessions::send_update(const FleetState& state, const inventory::DirtyKe
     tables = encoder_.value().encode_snapshot(host, session.sent_keys);
   } else if (state.lost_revision == 0) {
     tables = encoder_.value().encode_delta(host, dirty_keys, session.sent_keys);
+  }
+  if (std::exchange(session.needs_revision, false) && !tables) {
+    schema::TableUpdate update;
+    update.set_revision(state.inventory.get_revision());
+    tables = update.SerializeAsString();
   }
 
   schema::ControllerMessage message;

@@ -56,6 +56,8 @@ class HostSessions {
     /// Of the last update that changed the host's own tables. 0: no snapshot has been sent.
     uint64_t sent_revision = 0;
     inventory::SentKeys sent_keys;
+    /// The next update is sent even if it has nothing but the revision.
+    bool needs_revision = false;
     /// The last telemetry had a pair that fell back or is unreachable.
     bool has_failures = false;
     /// The received count at the last tick, and the ticks since it changed.
@@ -68,6 +70,8 @@ class HostSessions {
   bool collect_report(const FleetState& state, Sessions::iterator entry);
   void erase_session(Sessions::iterator entry);
   Sessions::iterator find_session(const FleetState& state, uint32_t address);
+  /// Only a host that holds a revision can reveal that a restore has lost it.
+  void select_revision_holders();
   /// Encodes as many updates as `sender_` takes.
   void send_queued_updates(const FleetState& state);
   bool is_queued(uint32_t address) const {

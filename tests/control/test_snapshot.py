@@ -99,3 +99,15 @@ def test_pause_releases_no_step_of_a_snapshot_and_resume_does(cluster):
     assert "switched" not in cluster.hosts["h4"].assignments
     cluster.run_ctl("rollout", "resume")
     wait_until(lambda: cluster.hosts["h4"].stage == "switched")
+
+
+@pytest.mark.parametrize("command", [
+    ["network", "add", "new", "--vni", 4], ["network", "remove", "empty"],
+    ["host", "add", "kernel", "--address", "192.0.2.99", "--unmanaged"]])
+def test_hosts_reveal_a_lost_change_to_none_of_their_tables(cluster, command):
+    cluster.run_ctl("network", "add", "empty", "--vni", 3)
+    cluster.save_backup()
+    revision = int(cluster.read_json(*command)["revision"])
+    wait_until(lambda: all(host.revision == revision for host in cluster.hosts.values()), 10)
+    restart_on_snapshot(cluster, "h1")
+    assert cluster.get_status()["is_inventory_stale"]
