@@ -54,6 +54,7 @@ schema::FleetRecord encode_fleet(const protocol::Rollout& rollout, uint64_t lost
   record.set_fleet_target(rollout.fleet_target);
   record.set_is_finalized(rollout.is_finalized);
   record.set_is_rollback_forced(rollout.is_rollback_forced);
+  record.set_forced_stage(rollout.forced_stage);
   record.set_generation(rollout.generation);
   record.set_lost_revision(lost_revision);
   return record;
@@ -108,6 +109,7 @@ void FleetState::apply_change(const schema::StateChange& change, inventory::Dirt
     rollout.fleet_target = change.fleet().fleet_target();
     rollout.is_finalized = change.fleet().is_finalized();
     rollout.is_rollback_forced = change.fleet().is_rollback_forced();
+    rollout.forced_stage = change.fleet().forced_stage();
     rollout.generation = change.fleet().generation();
     lost_revision = change.fleet().lost_revision();
     rollout.is_host_list_stale = lost_revision != 0;

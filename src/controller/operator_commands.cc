@@ -431,6 +431,7 @@ class CommandHandler {
                            : static_cast<schema::Stage>(std::max(highest_target - 1, 0));
     decision_.rollout.edit().fleet_target = std::min(decision_.rollout->fleet_target, stage);
     decision_.rollout.edit().is_rollback_forced = command.is_forced();
+    decision_.rollout.edit().forced_stage = command.is_forced() ? stage : schema::STAGE_LEGACY;
     std::vector<std::string> names;
     for (auto& [name, host] : decision_.rollout.edit().hosts) {
       if (std::max(host.target, host.highest) > stage) {

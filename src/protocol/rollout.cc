@@ -80,7 +80,8 @@ std::optional<wire::Format> find_gate_format(const Rollout& rollout, Stage stage
   const StageInfo& after = kStageInfo[next];
   const bool gives_up_format = (before.sent_formats & ~after.sent_formats) != 0 ||
                                (before.accepted_formats & ~after.accepted_formats) != 0;
-  if (!gives_up_format || (next < stage && rollout.is_rollback_forced)) {
+  if (!gives_up_format ||
+      (next < stage && rollout.is_rollback_forced && next >= rollout.forced_stage)) {
     return std::nullopt;
   }
   return wire::select_newest_format(after.sent_formats);

@@ -107,8 +107,10 @@ struct Rollout {
   /// The target of hosts added later.
   schema::Stage fleet_target = schema::STAGE_LEGACY;
   bool is_finalized = false;
-  /// No step down is gated. Ends once no host is above its target.
+  /// No step down to `forced_stage` or a higher one is gated. Ends once no host is above its
+  /// target.
   bool is_rollback_forced = false;
+  schema::Stage forced_stage = schema::STAGE_LEGACY;
   /// The store was restored, and `hosts` may lack some or misstate whether they are managed.
   bool is_host_list_stale = false;
   /// See wire::kGeneration. Only begin_next_cutover() may be called while it differs.
