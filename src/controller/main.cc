@@ -97,7 +97,8 @@ int run_controller(const Options& options) {
   common::validate_tls_files(files);
   const auto server_credentials = common::load_server_credentials(files);
   store::EtcdClient client(options.etcd_endpoints, load_etcd_credentials(options));
-  Replica replica(client, {options.etcd_prefix, !options.skips_etcd_compaction});
+  Replica replica(client,
+                  {options.etcd_prefix, !options.skips_etcd_compaction, options.state_directory});
   std::optional<HttpServer> http_server;
   if (const auto endpoint = common::parse_endpoint(options.http_endpoint)) {
     http_server.emplace(replica, *endpoint, directory);

@@ -29,6 +29,7 @@ void read_config_file(const CLI::App& app, Options& options) {
     }
   }
   for (const auto& [key, path] : {std::pair("credentials", &options.credentials_directory),
+                                  {"state-directory", &options.state_directory},
                                   {"etcd-ca-file", &options.etcd_ca_file},
                                   {"etcd-certificate-file", &options.etcd_certificate_file},
                                   {"etcd-key-file", &options.etcd_key_file}}) {
@@ -71,6 +72,9 @@ void add_options(CLI::App& app, Options& options) {
       ->check(is_endpoint);
   app.add_option("--credentials", options.credentials_directory,
                  "The controller directory from overlayctl credentials");
+  app.add_option("--state-directory", options.state_directory,
+                 "Where the replica notes how far it has read, to recognize a restore of etcd")
+      ->check(CLI::ExistingDirectory);
   app.add_option("--etcd", options.etcd_endpoints, "etcd members")
       ->delimiter(',')
       ->check(is_endpoint);

@@ -17,6 +17,7 @@ struct Options {
   bool allows_etcd_plaintext = false;
   std::string etcd_prefix = "/overlay/";
   bool skips_etcd_compaction = false;
+  std::string state_directory;
 };
 
 void add_options(CLI::App& app, Options& options);

@@ -59,7 +59,7 @@ Replica::Replica(store::EtcdClient& client, const ReplicaOptions& options)
     : client_(client),
       options_(options),
       log_(client, options.key_prefix),
-      restore_detector_(client, options.key_prefix),
+      restore_detector_(client, options.key_prefix, options.state_directory),
       broker_(
           directory_, std::bind_front(&HostSessions::find_stream, &sessions_),
           [this](const store::EphemeralStore::Values& values) {
@@ -175,6 +175,7 @@ void Replica::process_inbox(Inbox& inbox) {
     path_gate_.update_check(state_, Clock::now());
   }
   sessions_.publish_presence(ephemeral_store_);
+  restore_detector_.save_position(state_);
 }
 
 void Replica::commit_changes(std::vector<PendingChange>& changes, bool is_state_current) {
@@ -274,9 +275,9 @@ void Replica::on_store_failure(const std::string& cause) {
 
 bool Replica::read_log() {
   const bool is_first_load = rejoin_deadline_.load() == Clock::time_point();
-  const bool is_snapshot_restored = (is_first_load || !is_store_available_) &&
-                                    get_pending_hosts().empty() &&
-                                    restore_detector_.is_snapshot_restored();
+  bool is_snapshot_restored = (is_first_load || !is_store_available_) &&
+                              get_pending_hosts().empty() &&
+                              restore_detector_.is_snapshot_restored();
   const store::LogUpdate update = log_.read_after(state_.position);
   needs_new_history_ |= update.is_reset || Clock::now() - read_time_ > kMaxReadInterval;
   const ReplacedState previous_state(state_);
@@ -301,6 +302,7 @@ bool Replica::read_log() {
       dirty_keys_ = {};
     }
   }
+  is_snapshot_restored |= is_first_load && restore_detector_.is_saved_position_lost(state_);
   if (is_snapshot_restored) {
     restore_detector_.start_wait(state_, is_first_load);
   }

@@ -21,6 +21,8 @@ namespace overlay::controller {
 struct ReplicaOptions {
   std::string key_prefix;
   bool compacts_history = true;
+  /// Empty: the replica writes no file.
+  std::filesystem::path state_directory;
 };
 
 class Replica : public HostStreamListener {

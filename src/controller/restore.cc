@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <sstream>
+
 #include "controller/waves.h"
 #include "inventory/validation.h"
 
@@ -39,6 +41,19 @@ ReplacedState::ReplacedState(const FleetState& state)
       revision_history_id_(state.histories.find_revision_id(revision_)),
       epoch_(state.rollout.epoch),
       epoch_history_id_(state.histories.find_epoch_id(epoch_)) {}
+
+std::string ReplacedState::encode_text() const {
+  return fmt::format("{:20} {:20} {:20} {:20} {:20}\n", sequence_, revision_, revision_history_id_,
+                     epoch_, epoch_history_id_);
+}
+
+std::optional<ReplacedState> ReplacedState::decode_text(const std::string& text) {
+  ReplacedState state;
+  std::istringstream stream(text);
+  stream >> state.sequence_ >> state.revision_ >> state.revision_history_id_ >> state.epoch_ >>
+      state.epoch_history_id_;
+  return stream ? std::optional(state) : std::nullopt;
+}
 
 bool ReplacedState::is_inventory_lost(const FleetState& state) const {
   return revision_ > state.lost_revision &&

@@ -20,19 +20,25 @@ class ReplacedState {
  public:
   explicit ReplacedState(const FleetState& state);
 
+  /// Every encoding has the same size.
+  std::string encode_text() const;
+  static std::optional<ReplacedState> decode_text(const std::string& text);
+
   /// Whether `state` lacks some of it, and no recovery has begun since.
   bool is_lost(const FleetState& state) const;
   void decide_restore(Decision& decision) const;
 
  private:
+  ReplacedState() = default;
+
   bool is_inventory_lost(const FleetState& state) const;
   bool is_rollout_lost(const FleetState& state) const;
 
-  uint64_t sequence_;
-  uint64_t revision_;
-  uint64_t revision_history_id_;
-  uint64_t epoch_;
-  uint64_t epoch_history_id_;
+  uint64_t sequence_ = 0;
+  uint64_t revision_ = 0;
+  uint64_t revision_history_id_ = 0;
+  uint64_t epoch_ = 0;
+  uint64_t epoch_history_id_ = 0;
 };
 
 }  // namespace overlay::controller

@@ -1,12 +1,60 @@
 #include "controller/restore_detector.h"
 
 #include <absl/strings/numbers.h>
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+
+#include "common/file.h"
+#include "common/system_error.h"
+#include "controller/restore.h"
 
 namespace overlay::controller {
 
-RestoreDetector::RestoreDetector(store::EtcdClient& client, const std::string& key_prefix)
-    : client_(client), offset_key_(key_prefix + "index-offset") {}
+RestoreDetector::RestoreDetector(store::EtcdClient& client, const std::string& key_prefix,
+                                 const std::filesystem::path& state_directory)
+    : client_(client),
+      offset_key_(key_prefix + "index-offset"),
+      position_path_(state_directory.empty() ? "" : state_directory / "position") {}
+
+bool RestoreDetector::is_saved_position_lost(const FleetState& state) const {
+  try {
+    if (std::filesystem::exists(position_path_)) {
+      if (const auto saved = ReplacedState::decode_text(common::read_file(position_path_))) {
+        return saved->is_lost(state);
+      }
+      spdlog::warn("ignoring {}: it does not hold five numbers", position_path_.string());
+    }
+  } catch (const std::system_error& error) {
+    spdlog::warn("ignoring the saved position: {}", error.what());
+  }
+  return false;
+}
+
+// One write in place, so that a power loss leaves an earlier position and not an empty file.
+void RestoreDetector::save_position(const FleetState& state) {
+  if (position_path_.empty() || !pending_hosts_.empty() ||
+      (position_save_.valid() &&
+       position_save_.wait_for(Clock::duration()) != std::future_status::ready)) {
+    return;
+  }
+  const std::string position = ReplacedState(state).encode_text();
+  if (std::exchange(saved_position_, position) == position) {
+    return;
+  }
+  position_save_ = std::async(std::launch::async, [this, position] {
+    try {
+      const common::FileDescriptor file = common::check_descriptor(
+          ::open(position_path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600),
+          "open " + position_path_.string());
+      common::write_all(file.get(), position, position_path_.string());
+      has_save_error_ = false;
+    } catch (const std::system_error& error) {
+      if (!std::exchange(has_save_error_, true)) {
+        spdlog::warn("cannot save the position: {}", error.what());
+      }
+    }
+  });
+}
 
 bool RestoreDetector::is_snapshot_restored() const {
   store::etcd::TxnRequest request;
@@ -23,7 +71,7 @@ bool RestoreDetector::is_snapshot_restored() const {
 }
 
 void RestoreDetector::start_wait(const FleetState& state, bool is_first_load) {
-  spdlog::warn("the store was restored from a snapshot; any absent host may hold a later change");
+  spdlog::warn("the store was restored from a backup; any absent host may hold a later change");
   heartbeat_counts_.clear();
   // The directory of a running replica may still have a heartbeat from before the restore.
   required_heartbeat_count_ = is_first_load ? 2 : 3;

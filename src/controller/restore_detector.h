@@ -4,6 +4,9 @@
 
 #include <absl/synchronization/mutex.h>
 
+#include <filesystem>
+#include <future>
+
 #include "controller/fleet_state.h"
 #include "controller/host_directory.h"
 #include "store/etcd_client.h"
@@ -13,10 +16,16 @@ namespace overlay::controller {
 /// Only get_pending_hosts() is thread-safe.
 class RestoreDetector {
  public:
-  RestoreDetector(store::EtcdClient& client, const std::string& key_prefix);
+  RestoreDetector(store::EtcdClient& client, const std::string& key_prefix,
+                  const std::filesystem::path& state_directory);
 
   /// Whether etcd's store::IndexOffset is below the saved one. Throws StoreUnavailable.
   bool is_snapshot_restored() const;
+  /// Whether `state` lacks something that an earlier process of this replica had read. This also
+  /// finds a copy of etcd's data directory, which keeps the offset.
+  bool is_saved_position_lost(const FleetState& state) const;
+  /// Does not wait for the disk. Keeps the earlier position while a host is pending.
+  void save_position(const FleetState& state);
   /// Makes the managed hosts of `state` pending.
   void start_wait(const FleetState& state, bool is_first_load);
   /// Removes the pending hosts that have rejoined or left `state`. Once none remains, it saves the
@@ -33,6 +42,12 @@ class RestoreDetector {
   store::EtcdClient& client_;
   const std::string offset_key_;
   bool needs_offset_save_ = true;
+  /// Empty without a state directory.
+  const std::filesystem::path position_path_;
+  std::string saved_position_;
+  /// Used by the thread of `position_save_`.
+  bool has_save_error_ = false;
+  std::future<void> position_save_;
   /// By replica ID. The snapshot includes the presence of replicas that no longer run.
   std::map<std::string, std::set<uint64_t>> heartbeat_counts_;
   /// The number of distinct heartbeats that show that a replica runs.

@@ -62,6 +62,17 @@ TEST(RolloutTest, UnconfirmedAssignmentBlocksTheRollback) {
   EXPECT_EQ(rollout.find_blockers()[0].host, "c");
 }
 
+TEST(RolloutTest, ForcedRollbackWaivesNoGateBelowItsStage) {
+  for (const Stage forced_stage : {STAGE_SWITCHED, STAGE_EXPANDED}) {
+    Rollout rollout = make_fleet(STAGE_SWITCHED);
+    rollout.is_rollback_forced = true;
+    rollout.forced_stage = forced_stage;
+    rollout.set_fleet_target(STAGE_EXPANDED);
+    rollout.advance([](const std::string&) { return false; });
+    EXPECT_EQ(rollout.hosts["a"].stage, forced_stage);
+  }
+}
+
 TEST(RolloutTest, NewHostThatNeverJoinedBlocksTheNextBarrier) {
   Rollout rollout = make_fleet(STAGE_COMMITTED);
   rollout.add_host("new", /*is_managed=*/true);

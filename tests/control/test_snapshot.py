@@ -1,4 +1,5 @@
 """Replicas that start on a restored snapshot, where no host reveals a lost change."""
+import shutil
 import time
 
 import pytest
@@ -111,3 +112,28 @@ def test_hosts_reveal_a_lost_change_to_none_of_their_tables(cluster, command):
     wait_until(lambda: all(host.revision == revision for host in cluster.hosts.values()), 10)
     restart_on_snapshot(cluster, "h1")
     assert cluster.get_status()["is_inventory_stale"]
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_state_directory_tells_a_copied_store_from_an_intact_one(cluster, is_restored):
+    (member,) = cluster.members
+    controller = cluster.add_controller(options=["--state-directory", cluster.directory])
+    position_path = cluster.directory / "position"
+    member.kill()
+    copy_directory = shutil.copytree(member.data_directory, cluster.directory / "etcd-copy")
+    member.start()
+    cluster.wait_for_store()
+    revision = cluster.read_json("vm", "set-tags", "v1", 66)["revision"]
+    wait_until(lambda: position_path.read_text().split()[1] == str(revision))
+    stop_hosts_and_controllers(cluster)
+    member.kill()
+    if is_restored:
+        shutil.rmtree(member.data_directory)
+        copy_directory.rename(member.data_directory)
+    member.start()
+    for _ in range(2):
+        controller.start()
+        cluster.wait_for_store()
+        output = cluster.run_ctl("export", controllers=[controller], status=3 if is_restored else 0)
+        assert ("may hold later changes" if is_restored else "66") in output
+        controller.kill()

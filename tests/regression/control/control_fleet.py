@@ -95,6 +95,8 @@ class Fleet:
         self.directory = Path(directory)
         self.controller_count = 2
         self.controllers = {}
+        # The packaged service has a state directory. Without it, only the hosts reveal a restore.
+        self.has_controller_state = False
         self.hosts = {}
         self.host_numbers = {}
         self.etcd = None
@@ -207,6 +209,8 @@ class Fleet:
         self.start_etcd()
 
     def start_controller(self, index):
+        state_directory = self.directory / f"controller-{index}"
+        state_directory.mkdir(exist_ok=True)
         self.controllers[index] = self.start_process(
             f"controller-{index}",
             [
@@ -215,6 +219,7 @@ class Fleet:
                 f"0.0.0.0:{7400 + index}",
                 "--credentials",
                 self.credentials / "controller",
+                *(["--state-directory", state_directory] if self.has_controller_state else []),
                 *(f"--etcd={endpoint}" for endpoint in self.etcd_endpoints),
             ],
         )

@@ -3,7 +3,8 @@
 
 `overlay-adopt sync` makes the same request. The controllers restart with etcd, and the host that
 has the lost change joins 0.5 s after the request. With --absent it does not join, and with
---control it joins before. With --copy the backup is a copy of etcd's data directory.
+--control it joins before. With --copy the backup is a copy of etcd's data directory. With
+--controller-state the controllers keep their state directories, as the packaged service does.
 """
 import shutil
 import signal
@@ -15,6 +16,7 @@ from control_fleet import format_host, format_network, run_test, wait_until
 
 
 def test_export(fleet, is_control):
+    fleet.has_controller_state = "--controller-state" in sys.argv
     fleet.start_control_plane()
     fleet.apply_inventory(format_host("h1", 1) + format_network("red", 100))
     fleet.start_host("h1", 1)

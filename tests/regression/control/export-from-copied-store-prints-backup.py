@@ -7,4 +7,4 @@ from pathlib import Path
 
 SCRIPT_PATH = Path(__file__).with_name("export-before-rejoin-prints-backup.py")
 
-os.execv(SCRIPT_PATH, [SCRIPT_PATH, "--absent", "--copy", *sys.argv[1:]])
+os.execv(SCRIPT_PATH, [SCRIPT_PATH, "--absent", "--copy", "--controller-state", *sys.argv[1:]])
