@@ -1,16 +1,21 @@
 # A recovery cuts off a guest whose move is newer than the backup, if no host can report it
 
-Status: open. Severity 2. Predicted by an independent model tester of restores.
+Status: fixed, unless the first host of the network to rejoin runs 0.3.0. Severity 2. Predicted by an independent model tester of restores.
 
 **Observed:** no host of the VM's network reaches a controller at the `apply`. Once they rejoin, 0 of 50 frames reach the guest. By the code, the same
 holds if they all run 0.3.0, whose Hello lists no moves.
 
 **Cause:** the file lists the VM on its new host, and nothing else that the controller has tells that from a finished move.
 
-**Attempt:** every host of the network now reports the move, not only its two hosts. That took the case with both of those absent from 0 to 50 of 50 frames, and
-leaves this one. Here the controller's input is the same as for a VM that has arrived.
+**First fix:** every host of the network reports the move, not only its two hosts. That took the case with both of those absent from 0 to 50 of 50 frames.
 
-**Not attempted:** `export` could name the old host and device in new keys, which 0.3.0 cannot read and a hand-kept file lacks. Or the `apply` could be refused while any
-VM's host is absent, which would let one dead host block a recovery.
+**Fix:** the recovery lists the networks that no connected host has. No host has their new tables yet, so the first one to rejoin can still report their moves, which are armed in
+the transaction of its join. A later host whose newer tables lack such a move ends it again.
 
-**Test:** `tests/regression/control/rebuild-cuts-off-unreported-move.py`, an expected failure.
+**Failed attempt:** without that last rule, an old host that had missed the end of its move revived it. The guest on the new host then got 0 of 50 frames, where it had got 50 before.
+
+**Cost:** one field in the log.
+
+**Remaining gaps:** a host of 0.3.0 or with an empty disk can neither report a move nor contradict one. A network in which a VM is added or moved before any of its hosts has rejoined keeps the file's locations.
+
+**Tests:** `rebuild-cuts-off-unreported-move.py` and `rebuild-revives-finished-move.py` in `tests/regression/control`, and `tests/control/test_recovery.py`.

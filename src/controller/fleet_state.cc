@@ -127,8 +127,17 @@ void FleetState::apply_change(const schema::StateChange& change, inventory::Dirt
   for (const auto& [address, process] : change.unlisted_processes()) {
     unlisted_processes[address] = process;
   }
+  for (const auto& [vni, revision] : change.unreported_networks()) {
+    if (revision != 0) {
+      unreported_networks[vni] = revision;
+    } else {
+      unreported_networks.erase(vni);
+    }
+  }
   if (lost_revision == 0) {
     unlisted_processes.clear();
+  } else {
+    unreported_networks.clear();
   }
   if (change.has_plan()) {
     plan = change.plan();
@@ -153,6 +162,8 @@ schema::StateChange FleetState::make_snapshot() const {
   }
   snapshot.mutable_unlisted_processes()->insert(unlisted_processes.begin(),
                                                 unlisted_processes.end());
+  snapshot.mutable_unreported_networks()->insert(unreported_networks.begin(),
+                                                 unreported_networks.end());
   *snapshot.mutable_plan() = plan;
   snapshot.mutable_requests()->Add(requests.get_records().begin(), requests.get_records().end());
   snapshot.mutable_histories()->Add(histories.get_records().begin(), histories.get_records().end());

@@ -49,6 +49,8 @@ struct FleetState {
   std::map<std::string, schema::HostProcess> processes;
   /// See StateChange.unlisted_processes.
   std::map<uint32_t, schema::HostProcess> unlisted_processes;
+  /// See StateChange.unreported_networks.
+  std::map<uint32_t, uint64_t> unreported_networks;
   schema::WavePlan plan;
   /// See FleetRecord.lost_revision. While it is set, no tables are sent.
   uint64_t lost_revision = 0;

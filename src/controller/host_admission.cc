@@ -4,6 +4,7 @@
 
 #include "common/address.h"
 #include "controller/exempt_hosts.h"
+#include "controller/recovery_evidence.h"
 #include "controller/restore.h"
 #include "controller/waves.h"
 
@@ -119,6 +120,7 @@ std::vector<grpc::Status> decide_joins(const std::vector<std::shared_ptr<HostStr
     compare_tables(stream->get_hello(), decision);
   }
   std::vector<grpc::Status> statuses;
+  std::vector<const schema::Hello*> accepted_hellos;
   for (const auto& stream : candidates) {
     grpc::Status status =
         stream->is_closed() ? grpc::Status::CANCELLED : decide_join(stream->get_hello(), decision);
@@ -129,8 +131,13 @@ std::vector<grpc::Status> decide_joins(const std::vector<std::shared_ptr<HostStr
       }
       status = {grpc::DATA_LOSS, "the store was restored, and " + status.error_message()};
     }
+    if (status.ok()) {
+      accepted_hellos.push_back(&stream->get_hello());
+    }
     statuses.push_back(std::move(status));
   }
+  recover_unreported_moves(accepted_hellos, decision);
+  end_contradicted_moves(accepted_hellos, decision);
   return statuses;
 }
 

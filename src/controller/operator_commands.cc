@@ -299,6 +299,9 @@ class CommandHandler {
     }
     if (is_recovery) {
       recover_rollout_hosts(change);
+      for (const uint32_t vni : find_unreported_vnis(state_, presence_, change)) {
+        (*decision_.change.mutable_unreported_networks())[vni] = change.revision();
+      }
       // Every host's tables were withheld.
       for (const auto& [name, host] : decision_.rollout->hosts) {
         response_.add_affected_hosts(name);

@@ -1,9 +1,12 @@
 #include "controller/recovery_evidence.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
+#include "inventory/edit.h"
 #include "inventory/request_error.h"
 #include "inventory/validation.h"
+#include "protocol/move_steps.h"
 
 namespace overlay::controller {
 namespace {
@@ -62,17 +65,17 @@ std::map<uint32_t, uint64_t> find_required_revisions(const inventory::Inventory&
   return revisions;
 }
 
-}  // namespace
+bool has_move(const schema::ArmedMoves& moves, const schema::Vm& vm) {
+  return std::ranges::any_of(moves.vms(), [&](const schema::Vm& other) {
+    return other.vni() == vm.vni() && other.mac() == vm.mac() &&
+           other.next_epoch() == vm.next_epoch();
+  });
+}
 
-std::vector<schema::Vm> find_armed_vms(const FleetState& state, const Presence& presence) {
-  const ReportsByAddress reports = collect_reports(state, presence);
+std::vector<schema::Vm> select_armed_vms(const ReportsByAddress& reports) {
   const auto is_contradicted = [&](const schema::Vm& vm, uint32_t address) {
     const auto report = reports.find(address);
-    return report != reports.end() &&
-           std::ranges::none_of(report->second->armed_moves().vms(), [&](const schema::Vm& other) {
-             return other.vni() == vm.vni() && other.mac() == vm.mac() &&
-                    other.next_epoch() == vm.next_epoch();
-           });
+    return report != reports.end() && !has_move(report->second->armed_moves(), vm);
   };
   const auto is_contradicted_by_member = [&](const schema::Vm& vm) {
     return std::ranges::any_of(reports, [&](const auto& entry) {
@@ -97,6 +100,122 @@ std::vector<schema::Vm> find_armed_vms(const FleetState& state, const Presence& 
     }
   }
   return vms;
+}
+
+/// True if no VM of the network has been added or moved since `revision`. That would have given
+/// its tables to a connected host, which then holds later epochs than those of an armed move.
+bool are_locations_unchanged(const inventory::Inventory& inventory, uint32_t vni,
+                             uint64_t revision) {
+  const inventory::NetworkEntry* network = inventory.find_network(vni);
+  return network != nullptr && std::ranges::all_of(network->vms_by_mac, [&](const auto& entry) {
+           return entry.second->epoch() == revision && entry.second->next_host_address() == 0;
+         });
+}
+
+}  // namespace
+
+std::vector<schema::Vm> find_armed_vms(const FleetState& state, const Presence& presence) {
+  return select_armed_vms(collect_reports(state, presence));
+}
+
+std::set<uint32_t> find_unreported_vnis(const FleetState& state, const Presence& presence,
+                                        const schema::InventoryChange& change) {
+  inventory::AddressSet connected_addresses;
+  for (const schema::Host& host : change.hosts()) {
+    if (presence.contains(host.name())) {
+      connected_addresses.insert(host.address());
+    }
+  }
+  std::set<uint32_t> vnis;
+  for (const schema::Vm& vm : change.vms()) {
+    vnis.insert(vm.vni());
+  }
+  for (const schema::Vm& vm : change.vms()) {
+    if (connected_addresses.contains(vm.host_address())) {
+      vnis.erase(vm.vni());
+    }
+  }
+  for (const auto& [address, report] : collect_reports(state, presence)) {
+    for (const schema::Network& network : report->networks()) {
+      vnis.erase(network.vni());
+    }
+  }
+  return vnis;
+}
+
+void recover_unreported_moves(const std::vector<const schema::Hello*>& hellos, Decision& decision) {
+  const FleetState& state = decision.state;
+  if (state.unreported_networks.empty() || decision.lost_revision != 0) {
+    return;
+  }
+  auto& removals = *decision.change.mutable_unreported_networks();
+  std::map<uint32_t, schema::HostProcess> processes;
+  ReportsByAddress reports;
+  for (const schema::Hello* hello : hellos) {
+    for (const uint32_t vni : state.inventory.find_host(hello->host_name())->vnis) {
+      if (state.unreported_networks.contains(vni)) {
+        removals[vni] = 0;
+      }
+    }
+    if (hello->has_armed_moves() && hello->table_revision() != 0) {
+      schema::HostProcess& process = processes[hello->address()];
+      *process.mutable_armed_moves() = hello->armed_moves();
+      *process.mutable_networks() = hello->networks();
+      reports[hello->address()] = &process;
+    }
+  }
+  std::vector<schema::Vm> vms = select_armed_vms(reports);
+  std::erase_if(vms, [&](const schema::Vm& vm) {
+    const auto entry = state.unreported_networks.find(vm.vni());
+    return entry == state.unreported_networks.end() ||
+           !are_locations_unchanged(state.inventory, vm.vni(), entry->second);
+  });
+  try {
+    schema::InventoryChange change =
+        inventory::plan_armed_moves(state.inventory, decision.get_next_revision(), vms);
+    if (change.revision() == 0) {
+      return;
+    }
+    std::vector<std::string> names;
+    for (const schema::Vm& vm : change.vms()) {
+      removals[vm.vni()] = 0;
+      names.push_back(vm.name());
+    }
+    decision.record_event("move-vm",
+                          "recovered the move of " + inventory::describe_names("VM", names));
+    *decision.change.mutable_inventory() = std::move(change);
+  } catch (const RequestError& error) {
+    spdlog::warn("cannot recover a move that a host reports: {}", error.what());
+  }
+}
+
+void end_contradicted_moves(const std::vector<const schema::Hello*>& hellos, Decision& decision) {
+  if (decision.lost_revision != 0) {
+    return;
+  }
+  const inventory::Inventory& inventory = decision.state.inventory;
+  for (const auto& [name, move] : inventory.get_moves()) {
+    const schema::Vm& armed = *inventory.find_vm(name);
+    // A recovered move keeps its epoch, which is a revision of the lost history.
+    const uint64_t recovery_revision = protocol::skip_recovery_gap(armed.next_epoch());
+    const auto has_later_tables = [&](const schema::Hello* hello) {
+      return hello->table_revision() > armed.next_epoch() &&
+             hello->table_revision() < recovery_revision &&
+             std::ranges::count(hello->networks(), armed.vni(), &schema::Network::vni) != 0 &&
+             !has_move(hello->armed_moves(), armed);
+    };
+    if (armed.next_epoch() == 0 || move.revision() < recovery_revision ||
+        std::ranges::none_of(hellos, has_later_tables)) {
+      continue;
+    }
+    schema::InventoryChange& change = *decision.change.mutable_inventory();
+    change.set_revision(decision.get_next_revision());
+    schema::Vm& vm = *change.add_vms() = armed;
+    protocol::relocate_vm(vm, armed.next_host_address(), change.revision());
+    vm.clear_old_interface();
+    vm.clear_old_port_type();
+    decision.record_event("move-vm", fmt::format("ended the outdated move of VM {}", name));
+  }
 }
 
 void check_recovered_vnis(const FleetState& state, const Presence& presence,

@@ -10,6 +10,14 @@ namespace overlay::controller {
 /// The moves that one of their hosts still has armed, and that the other does not contradict. If
 /// neither has reported, every other host of the network that has must agree.
 std::vector<schema::Vm> find_armed_vms(const FleetState& state, const Presence& presence);
+/// The networks of `change`, which ends a recovery, that no connected host has or will get.
+std::set<uint32_t> find_unreported_vnis(const FleetState& state, const Presence& presence,
+                                        const schema::InventoryChange& change);
+/// Arms the moves that `hellos` report for those networks, before any host gets tables without
+/// them.
+void recover_unreported_moves(const std::vector<const schema::Hello*>& hellos, Decision& decision);
+/// Ends each recovered move that one of `hellos` knows to be over. Its reporter was outdated.
+void end_contradicted_moves(const std::vector<const schema::Hello*>& hellos, Decision& decision);
 
 /// Throws RequestError if `change` gives a VNI to another network while a host may have the old
 /// one.

@@ -112,6 +112,23 @@ class ChangePlanner {
     return std::move(change_);
   }
 
+  schema::InventoryChange plan_armed_moves() && {
+    for (const auto& [name, entry] : inventory_.get_hosts()) {
+      listed_addresses_.insert(entry.host.address());
+    }
+    for (const auto& [key, armed] : armed_vms_) {
+      if (const schema::Vm* current = inventory_.find_vm(key.first, key.second)) {
+        schema::Vm vm = *current;
+        if (recover_move(vm, inventory_.find_host(vm.host_address())->host)) {
+          *change_.add_vms() = std::move(vm);
+          change_.set_revision(revision_);
+        }
+      }
+    }
+    validate_change(inventory_, change_);
+    return std::move(change_);
+  }
+
  private:
   schema::InventoryChange get_written_entries() const {
     schema::InventoryChange written = change_;
@@ -498,6 +515,11 @@ schema::InventoryChange plan_change(const Inventory& inventory, const InventoryE
                                     uint64_t revision, ReplaceMode mode,
                                     std::span<const schema::Vm> armed_vms) {
   return ChangePlanner(inventory, revision, mode, armed_vms).plan(edit);
+}
+
+schema::InventoryChange plan_armed_moves(const Inventory& inventory, uint64_t revision,
+                                         std::span<const schema::Vm> armed_vms) {
+  return ChangePlanner(inventory, revision, ReplaceMode::kNormal, armed_vms).plan_armed_moves();
 }
 
 std::string describe_names(std::string_view noun, const std::vector<std::string>& names) {

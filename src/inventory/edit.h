@@ -19,6 +19,10 @@ enum class ReplaceMode : bool {
 schema::InventoryChange plan_change(const Inventory& inventory, const schema::InventoryEdit& edit,
                                     uint64_t revision, ReplaceMode mode = ReplaceMode::kNormal,
                                     std::span<const schema::Vm> armed_vms = {});
+/// Arms those of `armed_vms` that `inventory` lists on their new host. The revision is 0 if there
+/// is none. Throws RequestError.
+schema::InventoryChange plan_armed_moves(const Inventory& inventory, uint64_t revision,
+                                         std::span<const schema::Vm> armed_vms);
 
 /// Such as "added 2 hosts (a, b); removed 1 VM (c)".
 std::string describe_change(const Inventory& inventory, const schema::InventoryChange& change);

@@ -128,3 +128,40 @@ def test_recovery_reuses_a_vni_once_its_hosts_have_shown_newer_tables(cluster):
         "apply", current_inventory, "--timeout", 3, status=3)
     start_hosts(cluster, "h2")
     cluster.run_ctl("apply", current_inventory, "--wait")
+
+
+def report_moves_in_hello(host):
+    """Like overlayd, unlike release 0.3.0 and the plain mock."""
+    def make_hello(incarnation, make_plain_hello=host.make_hello):
+        message = make_plain_hello(incarnation)
+        message.hello.networks.extend(host.networks.values())
+        message.hello.armed_moves.SetInParent()
+        message.hello.armed_moves.vms.extend(vm for vm in host.vms.values() if vm.next_host_address)
+        return message
+
+    host.make_hello = make_hello
+
+
+@pytest.mark.parametrize("is_move_over", [False, True])
+def test_hosts_that_rejoin_after_the_recovery_decide_on_a_move(cluster, is_move_over):
+    hosts = cluster.hosts
+    cluster.save_backup()
+    cluster.run_ctl("vm", "move", "p1", "h3", "--wait")
+    wait_until(lambda: hosts["h2"].find_vm("p1").next_host_address)
+    for name in ("h1", "h2", "h3"):
+        if name == "h2" and is_move_over:
+            cluster.run_ctl("vm", "move", "p1", "h3", "--cold")
+            wait_until(lambda: not hosts["h2"].find_vm("p1").next_host_address)
+        hosts[name].stop()
+        report_moves_in_hello(hosts[name])
+    export_path = save_export(cluster)
+    cluster.restore_backup()
+    wait_until(lambda: (status := cluster.get_status())["is_inventory_stale"]
+               and status["absent_hosts"] == ["h1", "h2", "h3"])
+    cluster.run_ctl("apply", export_path)
+    start_hosts(cluster, "h1")
+    assert hosts["h1"].find_vm("p1").host_address == hosts["h1"].address
+    start_hosts(cluster, "h2")
+    vm = hosts["h2"].find_vm("p1")
+    assert (vm.host_address, vm.next_host_address) == (
+        (hosts["h3"].address, 0) if is_move_over else (hosts["h1"].address, hosts["h3"].address))
