@@ -185,10 +185,11 @@ class MockHost:
             self.cluster.violations.append(f"{self.name}: {description}")
 
     def _handle_message(self, message):
+        previous_revision = self.revision
         if message.HasField("tables"):
             self._apply_tables(message.tables)
         if message.HasField("assignment"):
-            self._check_assignment(message.assignment, message.HasField("tables"))
+            self._check_assignment(message.assignment, self.revision > previous_revision)
             self.assignment = message.assignment
             self.assignments.append(STAGES[message.assignment.stage])
         if message.HasField("command"):
@@ -199,12 +200,12 @@ class MockHost:
             self._outgoing.put(host_api_pb2.HostMessage(result=result))
         self.update()
 
-    def _check_assignment(self, assignment, has_tables):
+    def _check_assignment(self, assignment, has_new_revision):
         if self.assignment:
             expected = tables_pb2.Assignment()
             expected.CopyFrom(self.assignment)
-            # revision_history_id describes the tables, so it may change together with them.
-            if has_tables:
+            # revision_history_id belongs to the revision, so only a later one may have another.
+            if has_new_revision and assignment.revision_history_id:
                 expected.revision_history_id = assignment.revision_history_id
             self._require(assignment.epoch > self.assignment.epoch or assignment == expected,
                           f"epoch {assignment.epoch} follows {self.assignment.epoch}")

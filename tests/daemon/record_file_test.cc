@@ -26,6 +26,16 @@ constexpr RecordKey kFirstKey = {RecordKind::kMove, 1, 2, 3};
 constexpr RecordKey kSecondKey = {RecordKind::kMove, 4};
 constexpr RecordKey kOpenFormatsKey = {RecordKind::kOpenFormats};
 
+std::string put_and_get_error(RecordFile& record, const RecordKey& key, const std::string& value) {
+  record.put_entry(key, value);
+  return record.get_error();
+}
+
+std::string erase_and_get_error(RecordFile& record, const RecordKey& key) {
+  record.erase_entry(key);
+  return record.get_error();
+}
+
 class RecordFileTest : public ::testing::Test {
  protected:
   RecordFileTest() { record_.take_ownership(); }
@@ -38,10 +48,10 @@ class RecordFileTest : public ::testing::Test {
 };
 
 TEST_F(RecordFileTest, NextProcessFindsTheLastValueOfEachEntry) {
-  record_.put_entry(kFirstKey, "old");
-  record_.put_entry(kSecondKey, "erased");
-  record_.put_entry(kFirstKey, "");
-  record_.erase_entry(kSecondKey);
+  ASSERT_EQ(put_and_get_error(record_, kFirstKey, "old"), "");
+  ASSERT_EQ(put_and_get_error(record_, kSecondKey, "erased"), "");
+  ASSERT_EQ(put_and_get_error(record_, kFirstKey, ""), "");
+  ASSERT_EQ(erase_and_get_error(record_, kSecondKey), "");
   RecordFile next = open_record();
   next.take_ownership();
   EXPECT_THAT(next.list_entries(RecordKind::kMove),
@@ -51,16 +61,16 @@ TEST_F(RecordFileTest, NextProcessFindsTheLastValueOfEachEntry) {
 }
 
 TEST_F(RecordFileTest, WriteThatWasInterruptedAtAnyByteHasNoEffect) {
-  record_.put_entry(kFirstKey, "old");
+  ASSERT_EQ(put_and_get_error(record_, kFirstKey, "old"), "");
   const size_t complete_size = std::filesystem::file_size(get_log_path());
-  record_.put_entry(kFirstKey, std::string(200, '\0'));
+  ASSERT_EQ(put_and_get_error(record_, kFirstKey, std::string(200, '\0')), "");
   const std::string log = common::read_file(get_log_path());
   for (size_t size = complete_size; size < log.size(); ++size) {
     common::write_file_atomically(get_log_path(), log.substr(0, size), 0600,
                                   common::Durability::kPageCache);
     RecordFile next = open_record();
     next.take_ownership();
-    next.put_entry(kSecondKey, "new");
+    ASSERT_EQ(put_and_get_error(next, kSecondKey, "new"), "");
     EXPECT_THAT(open_record().list_entries(RecordKind::kMove),
                 ::testing::ElementsAre(std::pair(kFirstKey, "old"), std::pair(kSecondKey, "new")));
   }
@@ -68,7 +78,7 @@ TEST_F(RecordFileTest, WriteThatWasInterruptedAtAnyByteHasNoEffect) {
 
 TEST_F(RecordFileTest, InvertedBitYieldsNoEntryThatWasNotWritten) {
   const size_t start_size = std::filesystem::file_size(get_log_path());
-  record_.put_entry(kFirstKey, "value");
+  ASSERT_EQ(put_and_get_error(record_, kFirstKey, "value"), "");
   const std::string log = common::read_file(get_log_path());
   for (size_t bit = start_size * 8; bit < log.size() * 8; ++bit) {
     std::string damaged_log = log;
@@ -83,9 +93,9 @@ TEST_F(RecordFileTest, InvertedBitYieldsNoEntryThatWasNotWritten) {
 
 TEST_F(RecordFileTest, DamagedSizeCountsAsALostRecord) {
   const size_t first_offset = std::filesystem::file_size(get_log_path());
-  record_.put_entry(kFirstKey, "value");
+  ASSERT_EQ(put_and_get_error(record_, kFirstKey, "value"), "");
   const size_t second_offset = std::filesystem::file_size(get_log_path());
-  record_.put_entry(kSecondKey, "value");
+  ASSERT_EQ(put_and_get_error(record_, kSecondKey, "value"), "");
   const std::string log = common::read_file(get_log_path());
   for (const size_t offset : {first_offset, second_offset}) {
     for (int bit = 0; bit < 8; ++bit) {
@@ -101,11 +111,11 @@ TEST_F(RecordFileTest, DamagedSizeCountsAsALostRecord) {
 
 TEST_F(RecordFileTest, HandoverKeepsOnlyTheChangesMadeAfterTheFreeze) {
   RecordFile next = open_record();
-  next.put_entry(kFirstKey, "while preparing");
-  record_.put_entry(kFirstKey, "final");
+  ASSERT_EQ(put_and_get_error(next, kFirstKey, "while preparing"), "");
+  ASSERT_EQ(put_and_get_error(record_, kFirstKey, "final"), "");
   next.catch_up();
   EXPECT_EQ(next.find_entry(kFirstKey), "final");
-  next.put_entry(kSecondKey, "imported");
+  ASSERT_EQ(put_and_get_error(next, kSecondKey, "imported"), "");
   EXPECT_EQ(open_record().find_entry(kSecondKey), std::nullopt);
   next.take_ownership();
   EXPECT_THAT(
@@ -124,6 +134,8 @@ TEST_F(RecordFileTest, CompactionKeepsTheChangesThatAWorkerMakesMeanwhile) {
     is_finished = true;
   });
   while (!is_finished) {
+    // A compaction would repair a failed write, and clear its error.
+    EXPECT_EQ(record_.get_error(), "");
     record_.compact_log();
   }
   worker.join();
@@ -150,14 +162,15 @@ class FileSizeLimit {
 };
 
 TEST_F(RecordFileTest, FailedWriteTakesEffectAndNextProcessTrustsNoEntry) {
-  record_.put_entry(kOpenFormatsKey, "1");
-  record_.put_entry(kFirstKey, "old");
+  ASSERT_EQ(put_and_get_error(record_, kOpenFormatsKey, "1"), "");
+  ASSERT_EQ(put_and_get_error(record_, kFirstKey, "old"), "");
   {
     const FileSizeLimit limit(std::filesystem::file_size(get_log_path()) + 2);
     record_.put_entry(kFirstKey, "too long");
   }
   EXPECT_EQ(record_.find_entry(kFirstKey), "too long");
   EXPECT_THAT(record_.get_error(), ::testing::HasSubstr("File too large"));
+  EXPECT_EQ(std::filesystem::file_size(get_log_path()), 0);
   const protocol::Time start_time = get_monotonic_time();
   const RecordFile next = open_record();
   EXPECT_EQ(next.find_entry(kFirstKey), std::nullopt);
@@ -168,7 +181,7 @@ TEST_F(RecordFileTest, FailedWriteTakesEffectAndNextProcessTrustsNoEntry) {
 }
 
 TEST_F(RecordFileTest, RecordIsWrittenAgainOnceThereIsSpace) {
-  record_.put_entry(kSecondKey, "erased");
+  ASSERT_EQ(put_and_get_error(record_, kSecondKey, "erased"), "");
   {
     const FileSizeLimit limit(1);
     record_.put_entry(kFirstKey, "new");
@@ -198,8 +211,8 @@ TEST_F(RecordFileTest, HandoverPassesOnTheEntriesThatTheFileLacks) {
 }
 
 TEST_F(RecordFileTest, IncompleteLogOfRelease030KeepsItsEntriesButProvesNothing) {
-  record_.put_entry(kOpenFormatsKey, "1");
-  record_.put_entry(kFirstKey, "kept");
+  ASSERT_EQ(put_and_get_error(record_, kOpenFormatsKey, "1"), "");
+  ASSERT_EQ(put_and_get_error(record_, kFirstKey, "kept"), "");
   std::string log = common::read_file(get_log_path());
   log[log.find('\n') - 1] = '1';
   common::write_file_atomically(get_log_path(), log);
@@ -211,8 +224,8 @@ TEST_F(RecordFileTest, IncompleteLogOfRelease030KeepsItsEntriesButProvesNothing)
 
 TEST_F(RecordFileTest, ChangeByRelease030DiscardsEarlierAliasEntries) {
   constexpr RecordKey kAliasKey = {RecordKind::kInboundAliases, 1, 2};
-  record_.put_entry(kAliasKey, "1");
-  record_.put_entry(kFirstKey, "kept");
+  ASSERT_EQ(put_and_get_error(record_, kAliasKey, "1"), "");
+  ASSERT_EQ(put_and_get_error(record_, kFirstKey, "kept"), "");
   EXPECT_EQ(open_record().find_entry(kAliasKey), "1");
   RecordChange change;
   change.set_kind(static_cast<uint32_t>(RecordKind::kLeaseHolder));
@@ -224,7 +237,7 @@ TEST_F(RecordFileTest, ChangeByRelease030DiscardsEarlierAliasEntries) {
   EXPECT_EQ(next.find_entry(kAliasKey), std::nullopt);
   EXPECT_EQ(next.find_entry(kFirstKey), "kept");
   next.take_ownership();
-  next.put_entry(kAliasKey, "2");
+  ASSERT_EQ(put_and_get_error(next, kAliasKey, "2"), "");
   EXPECT_EQ(open_record().find_entry(kAliasKey), "2");
 }
 
@@ -239,7 +252,7 @@ TEST_F(RecordFileTest, AliasLeaseDelaysOnlyTheStartOfRelease030) {
 }
 
 TEST_F(RecordFileTest, FilesOfThePreviousReleaseReplaceAnOlderRecord) {
-  record_.put_entry(kFirstKey, "outdated");
+  ASSERT_EQ(put_and_get_error(record_, kFirstKey, "outdated"), "");
   const std::string boot_id = common::read_file("/proc/sys/kernel/random/boot_id");
   for (const auto& [name, content] : std::map<std::string, std::string>{
            {"open-formats", fmt::format("1 {} 3\n", boot_id.substr(0, 36))},

@@ -17,7 +17,9 @@ def remove_owner_marks(lab, vm_name, host):
     """overlayd gives a TAP device to no other VM or network while it has these names."""
     interface = lab.info["vms"][vm_name]["interface"]
     (link,) = json.loads(lab.run_command(host, "ip", "-json", "link", "show", interface).stdout)
-    for mark in link["altnames"]:
+    address_mark, network_mark = sorted(link["altnames"], reverse=True)
+    assert address_mark.startswith("overlay-vni") and network_mark.startswith("overlay-net")
+    for mark in (address_mark, network_mark):
         lab.run_command(host, "ip", "link", "property", "del", "dev", interface, "altname", mark)
 
 

@@ -72,7 +72,12 @@ TEST_F(ResponderTest, ADelayedRequestOfAnEndedEpochDoesNotFenceItsSuccessor) {
   inbound.on_lease_request(first_epoch, now);
   const Time early_issue_time = now;
   ASSERT_TRUE(fence_epoch(3, now));
+  const auto read_recorded_fences = [&] {
+    return InboundPaths(record, 1, 0, now).get_fenced_paths();
+  };
+  ASSERT_EQ(read_recorded_fences(), kAllPaths);
   inbound.lift_fences(kAllPaths);
+  ASSERT_EQ(read_recorded_fences(), 0);
 
   EXPECT_FALSE(fence_epoch(2, early_issue_time));
   EXPECT_EQ(inbound.get_fenced_paths(), 0);
