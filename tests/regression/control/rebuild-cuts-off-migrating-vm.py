@@ -4,7 +4,7 @@
 vm1 is to move from h1 to h3, and its guest still runs on h1. etcd is lost without a backup, and the
 current export is applied. With --control, etcd is restored from a backup that has the hosts.
 With --early, the apply follows at once. With --absent, h1 and h3 reach no controller before it, and
-with --all-absent no host does.
+with --all-absent no host does. --build names the hosts' program.
 """
 import sys
 import time
@@ -14,13 +14,14 @@ from control_fleet import (Guest, SetupError, count_delivered_frames, format_hos
 
 
 def test_recovery(fleet, is_control):
+    build = sys.argv[sys.argv.index("--build") + 1] if "--build" in sys.argv else "overlayd"
     fleet.start_control_plane()
     fleet.apply_inventory(
         "".join(format_host(f"h{number}", number) for number in (1, 2, 3))
         + format_network("red", 100) + format_vm("vm1", "red", "h1", 1)
         + format_vm("vm2", "red", "h2", 2))
     for number in (1, 2, 3):
-        fleet.start_host(f"h{number}", number)
+        fleet.start_host(f"h{number}", number, build)
     fleet.run_ctl("wait")
     fleet.save_backup()
     guest, peer = Guest("vm1", 1), Guest("vm2", 2)
