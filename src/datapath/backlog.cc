@@ -23,6 +23,12 @@ uint64_t get_flow_bit(VmKey source, uint32_t flow_hash) {
 
 }  // namespace
 
+Backlog::Backlog(Context& context) : context_(context) {
+  for (LaneQueue& lane : lanes_) {
+    lane.queue.group = &group_;
+  }
+}
+
 Backlog::~Backlog() {
   for (LaneQueue& lane : lanes_) {
     context_.hold_pool.clear(lane.queue, kDropUnknownDestination);

@@ -14,13 +14,17 @@ namespace overlay::datapath {
 /// between which the worker serves its ports and its other peers, also on a congested uplink.
 class Backlog {
  public:
-  explicit Backlog(Context& context) : context_(context) {}
+  explicit Backlog(Context& context);
   ~Backlog();
 
   const HoldQueue& get_queue(size_t lane) const { return lanes_[lane].queue; }
   /// A frame that is added through this may belong to any flow.
   HoldQueue& edit_queue(size_t lane);
   protocol::LaneSet get_holding_lanes() const;
+  /// True if this backlog, with `added_bytes`, is one of those that nearly fill the pool.
+  bool is_nearly_full(size_t added_bytes = 0) const {
+    return context_.hold_pool.is_nearly_full(group_, added_bytes);
+  }
   /// Lanes whose queue has had a frame that not every path carries.
   protocol::LaneSet get_large_frame_lanes() const { return large_frame_lanes_; }
   /// False if no frame of the flow waits, so that its next one may pass the lane's queue.
@@ -60,6 +64,7 @@ class Backlog {
   };
 
   Context& context_;
+  HoldGroup group_;
   std::array<LaneQueue, wire::kLaneCount> lanes_;
   protocol::Time paused_at_ = protocol::kDistantPast;
   protocol::Time resent_at_ = protocol::kDistantPast;

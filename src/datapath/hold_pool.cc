@@ -90,8 +90,10 @@ size_t HoldPool::get_capacity(protocol::Time now) const {
   return capacity_bytes_ * (now < extended_until_ ? kExtensionFactor : 1);
 }
 
-bool HoldPool::is_nearly_full() const {
-  return used_bytes_ > capacity_bytes_ * kExtensionFactor / 2;
+bool HoldPool::is_nearly_full(const HoldGroup& group, size_t added_bytes) const {
+  return used_bytes_ + added_bytes > capacity_bytes_ * kExtensionFactor / 2 &&
+         (largest_group_ == nullptr ||
+          2 * (group.byte_count + added_bytes) >= largest_group_->byte_count);
 }
 
 bool HoldPool::has_link_allowance(VmKey owner) const {
@@ -110,6 +112,12 @@ void HoldPool::link_to_queue(HoldQueue& queue, HeldFrame* frame) {
   if (queue.empty()) {
     queue.index_ = queues_.size();
     queues_.push_back(&queue);
+  }
+  if (queue.group != nullptr) {
+    queue.group->byte_count += get_allocation_size(*frame);
+    if (largest_group_ == nullptr || queue.group->byte_count > largest_group_->byte_count) {
+      largest_group_ = queue.group;
+    }
   }
   frame->queue = &queue;
   frame->next = nullptr;
@@ -132,6 +140,12 @@ HeldFrame* HoldPool::unlink(HeldFrame* frame) {
   share.frames.erase(get_share_key(*frame));
 
   HoldQueue& queue = *frame->queue;
+  if (queue.group != nullptr) {
+    queue.group->byte_count -= get_allocation_size(*frame);
+    if (queue.group == largest_group_ && queue.group->byte_count == 0) {
+      largest_group_ = nullptr;
+    }
+  }
   (frame->previous != nullptr ? frame->previous->next : queue.head_) = frame->next;
   (frame->next != nullptr ? frame->next->previous : queue.tail_) = frame->previous;
   if (queue.empty()) {

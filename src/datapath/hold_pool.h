@@ -44,6 +44,11 @@ struct HeldFrame {
   wire::Bytes get_bytes() const { return {reinterpret_cast<const uint8_t*>(this + 1), size}; }
 };
 
+/// The queues for one peer.
+struct HoldGroup {
+  size_t byte_count = 0;
+};
+
 /// A FIFO of held frames. It must be cleared through its pool before it is destroyed.
 class HoldQueue {
  public:
@@ -58,6 +63,8 @@ class HoldQueue {
   bool can_expire = true;
   /// Until this time, the frames wait for a peer that counts as reachable.
   protocol::Time reachable_until = protocol::kDistantPast;
+  /// May be null. It must not change while the queue has frames.
+  HoldGroup* group = nullptr;
 
  private:
   friend class HoldPool;
@@ -91,8 +98,10 @@ class HoldPool {
   void extend_capacity(protocol::Time end_time) {
     extended_until_ = std::max(extended_until_, end_time);
   }
-  /// True if more than half of the extended capacity is in use.
-  bool is_nearly_full() const;
+  /// True if, with `added_bytes` in `group`, more than half of the extended capacity is in use and
+  /// `group` has at least half the bytes of the largest one. An overflow evicts from large holders,
+  /// so a smaller group can keep its frames.
+  bool is_nearly_full(const HoldGroup& group, size_t added_bytes = 0) const;
 
   /// True if `owner` may add frames that wait for a full link. The allowance is so small that a
   /// slow link sends them before kMaxHoldTime.
@@ -146,6 +155,8 @@ class HoldPool {
   uint64_t allocation_count_ = 0;
   std::pmr::unsynchronized_pool_resource memory_;
   std::vector<HoldQueue*> queues_;
+  /// Null, or a non-empty group. Once it shrinks, a larger one replaces it at its next frame.
+  const HoldGroup* largest_group_ = nullptr;
   /// By owner.
   std::map<VmKey, HoldShare> shares_;
 };

@@ -433,11 +433,11 @@ protocol::LaneDemand Peer::get_lane_demand() const {
           .unconfirmed_paths =
               large_frames_.get_unconfirmed_paths() | resend_log_.get_small_losses().get_paths(),
           .probed_paths = probed_paths_,
-          .unrepeatable_paths = resend_log_.get_unrepeatable_paths(lanes_),
+          .unrepeatable_paths = resend_log_.get_unrepeatable_paths(lanes_, backlog_),
           .flush_time = flush_time_,
           .flushed_formats = flushed_formats_,
           .is_moving = context_.now - flush_polled_at_ < protocol::kMaxFlushRetryInterval,
-          .may_hold = !context_.hold_pool.is_nearly_full(),
+          .may_hold = !backlog_.is_nearly_full(),
           .may_pause = may_pause_};
 }
 

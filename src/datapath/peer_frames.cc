@@ -88,7 +88,7 @@ void Peer::hold_frame(HeldFrame* frame, uint32_t flow_hash, uint32_t broadcast_i
   ++context_.counters[kHeld];
   // Behind other held frames, this one changes little that run_protocol() acts on.
   const bool must_resume =
-      context_.hold_pool.is_nearly_full() &&
+      backlog_.is_nearly_full() &&
       (may_pause_ || lanes_.get_lane(lane).get_phase() == protocol::Lane::Phase::kHolding ||
        lanes_.get_lane_path(lane).is_fence_postponed(context_.now));
   if (backlog_.get_queue(lane).empty() || must_resume) {
@@ -135,15 +135,15 @@ protocol::Duration Peer::get_size_timeout() const {
 
 void Peer::update_pausing() {
   const Time now = context_.now;
-  HoldPool& pool = context_.hold_pool;
+  const bool is_nearly_full = backlog_.is_nearly_full();
   if (may_pause_ && has_held_frames() && (lanes_.is_paused() || lanes_.has_suspect_path())) {
-    pause_abandoned_at_ = pool.is_nearly_full() ? now : pause_abandoned_at_;
-    if (pool.is_nearly_full() || !session_.is_silent(kMaxHoldTime, now)) {
+    pause_abandoned_at_ = is_nearly_full ? now : pause_abandoned_at_;
+    if (is_nearly_full || !session_.is_silent(kMaxHoldTime, now)) {
       // The paused frames may still be delivered. They leave in windows, and grow between them.
-      pool.extend_capacity(now + std::chrono::seconds(1));
+      context_.hold_pool.extend_capacity(now + std::chrono::seconds(1));
     }
   }
-  may_pause_ = resend_log_.has_marker_reports() && !pool.is_nearly_full() &&
+  may_pause_ = resend_log_.has_marker_reports() && !is_nearly_full &&
                now - pause_abandoned_at_ > protocol::kLeaseDuration;
 }
 

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "datapath/backlog.h"
 #include "datapath/held_frame_codec.h"
 
 namespace overlay::datapath {
@@ -194,11 +195,12 @@ std::vector<const SentFrame*> ResendLog::list_requested_frames(const paths::Retr
   return copies;
 }
 
-PathSet ResendLog::get_unrepeatable_paths(const protocol::LaneTable& lanes) const {
+PathSet ResendLog::get_unrepeatable_paths(const protocol::LaneTable& lanes,
+                                          const Backlog& backlog) const {
   PathSet paths = uncopied_paths_ | unidentified_paths_;
-  size_t held_bytes = context_.hold_pool.get_used_bytes();
+  size_t copied_bytes = 0;
   for (size_t path = 0; path < queues_.size(); ++path) {
-    held_bytes += queues_[path] ? queues_[path]->byte_count : 0;
+    copied_bytes += queues_[path] ? queues_[path]->byte_count : 0;
     if (queues_[path] &&
         queues_[path]->uncopied_until > std::max(lanes.get_path(path).get_drained_until(session_),
                                                  context_.now - kMaxHoldTime)) {
@@ -206,9 +208,7 @@ PathSet ResendLog::get_unrepeatable_paths(const protocol::LaneTable& lanes) cons
     }
   }
   // The copies would have to wait in the hold pool, whose capacity is extended meanwhile.
-  return held_bytes > context_.hold_pool.get_capacity(protocol::kDistantPast) / 2
-             ? protocol::kAllPaths
-             : paths;
+  return backlog.is_nearly_full(copied_bytes) ? protocol::kAllPaths : paths;
 }
 
 void ResendLog::pin_paths(PathSet paths) {

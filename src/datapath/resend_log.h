@@ -8,6 +8,7 @@
 
 namespace overlay::datapath {
 
+class Backlog;
 class HeldFrameCodec;
 
 /// The frames toward one peer that are not yet acknowledged. A dead path and a slow one look the
@@ -43,7 +44,8 @@ class ResendLog {
   std::vector<const SentFrame*> list_requested_frames(const paths::Retransmission& request,
                                                       size_t frame_count);
   /// The paths on which a fence could discard a frame that would not be sent again.
-  protocol::PathSet get_unrepeatable_paths(const protocol::LaneTable& lanes) const;
+  protocol::PathSet get_unrepeatable_paths(const protocol::LaneTable& lanes,
+                                           const Backlog& backlog) const;
   /// Protects the copies of `paths`, and of no others, from eviction.
   void pin_paths(protocol::PathSet paths);
   /// Passes the frames of a fenced path that certainly were not delivered to `on_loss`, oldest

@@ -40,6 +40,38 @@ INSTANTIATE_TEST_SUITE_P(Outages, PartitionTest,
                          ::testing::Combine(::testing::Values(200, 500, 1000, 2000, 2900, 4500),
                                             ::testing::Values(100, 1400)));
 
+using DeadPeerTest = PairTest<STAGE_SWITCHED>;
+
+TEST_F(DeadPeerTest, ItsBacklogCostsAnotherPeerNoFrameOfAPartition) {
+  fleet.set_network(kVni + 1);
+  TestVm& bulk_sender = fleet.add_vm(0, {}, kVni + 1);
+  const Buffer bulk_frame = bulk_sender.make_frame(fleet.add_vm(2, {}, kVni + 1).mac, 1400);
+  // The backlog reaches 8 MiB, which is half of the extended capacity, after 4.5 s.
+  const auto send_both_streams = [&](Duration duration) {
+    for (const Time end = fleet.now() + duration; fleet.now() < end; fleet.advance(5ms)) {
+      for (int count = 0; count < 6; ++count) {
+        fleet.send_frame(bulk_sender, bulk_frame);
+      }
+      send_frame();
+    }
+  };
+  send_both_streams(500ms);
+  fleet.get_link(0, 2).blocked_formats = fleet.get_link(2, 0).blocked_formats = wire::kAllFormats;
+  send_both_streams(5s);
+  forward_link.blocked_formats = return_link.blocked_formats = wire::kAllFormats;
+  send_both_streams(1s);
+  EXPECT_EQ(std::ranges::count_if(find_tenant_frames(kGeneve),
+                                  [&](const Datagram& datagram) {
+                                    return datagram.destination == 1 &&
+                                           datagram.sent_at > fleet.now() - 700ms;
+                                  }),
+            0)
+      << "the lanes did not pause";
+  forward_link.blocked_formats = return_link.blocked_formats = 0;
+  send_both_streams(200ms);
+  expect_all_delivered();
+}
+
 class MtuFallTest : public PairTest<STAGE_SWITCHED> {
  protected:
   size_t count_signals() {
