@@ -1,13 +1,15 @@
-# IPv4 without DF that is lost to a falling MTU and overtaken is not fragmented and sent again
+# IPv4 without DF that is lost to a falling MTU and overtaken is not sent again
 
-Status: open. Severity 2. Found by an independent model tester of tenants and guests. The frame gets a too-big event.
+Status: fixed where frames have sequence numbers. Severity 2. Found by an independent model tester of tenants and guests. The frame got only a too-big event.
 
-**Measured:** a lost frame that nothing has overtaken is fragmented and sent again. The script's first version had only that frame, and passed.
+**Cause:** the receiver waited behind the gap, but the sender repeated the frame unchanged, and it was lost again.
 
-**Without sequence numbers, no fix keeps the order:** the MTU falls without a signal, so the sender learns of the loss a round trip later at best. By then a later, smaller frame of the flow has arrived, and sending
-the lost one again would reorder the flow. Preventing that means holding every frame for a round trip behind each large one.
+**Fix:** a request names the largest packet that has arrived behind the gap. A larger frame that may be fragmented is retransmitted in control messages of under 576 bytes, from which the receiver
+restores the packet. It keeps its number, digest and receipt, which IP fragments would not, and needs no measurement first. The sender measures the path meanwhile, and fragments later frames.
 
-**With them,** the receiver waits behind the gap, but the sender repeats the frame unchanged, and it is lost again. Its fragments would have to share one number, replace
-the frame in both hosts' digests and receipts, and follow a measurement within the receiver's 500 ms. That was not attempted in code.
+**Without sequence numbers, no fix keeps the order:** the sender learns of the loss a round trip later at best, when a smaller frame of the flow has already arrived. Toward 0.3.0, and
+toward an adopted host in VXLAN, such a frame still gets the event.
 
-**Test:** `tests/regression/devices/falling-mtu-loses-fragmentable.py`, an expected failure.
+**Cost:** a frame of 1,500 bytes takes four signed packets. That also applies after an outage if no frame as large follows the gap.
+
+**Tests:** `RetransmissionTest.OvertakenPacketsWithoutDf…` and `SegmentsOfTwoPackets…`, `tests/regression/devices/falling-mtu-loses-fragmentable.py`.

@@ -1,6 +1,6 @@
 # A brief outage loses frames if its gap needs several long round trips
 
-Status: fixed, except [at a round trip over 500 ms](distant-sender-outage-loss.md). Severity 2. Found by an independent model tester of the sequence numbers.
+Status: fixed, and later also [at a round trip over 500 ms](distant-sender-outage-loss.md). Severity 2. Found by an independent model tester of the sequence numbers.
 
 **How it showed:** at a round trip of 300 ms and 5,100 frames/s, each outage of 80 ms lost about 330 frames.
 

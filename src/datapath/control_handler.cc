@@ -61,6 +61,7 @@ ControlHandler::ControlHandler(Context& context, Transmitter& transmitter, Uplin
       observer_(observer) {
   register_handler(protocol::kRetransmissionRequest, MessageRole::kNotice, reorder_buffer_);
   register_handler(protocol::kRetransmissionEnd, MessageRole::kRequest, reorder_buffer_);
+  register_handler(protocol::kRetransmissionSegment, MessageRole::kRequest, reorder_buffer_);
   register_handler(protocol::kPathFenceRequest, MessageRole::kRequest, fences_);
   register_handler(protocol::kPathFenceReply, MessageRole::kReply, fences_);
   register_handler(protocol::kEpochFenceRequest, MessageRole::kRequest, fences_);
@@ -182,7 +183,8 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
     return;
   }
   if (request.type == MessageType::kMarker &&
-      !reorder_buffer_.admit_marker(peer, packet, request)) {
+      !reorder_buffer_.admit_marker(peer, packet, request,
+                                    responder_.accepts(peer.get_inbound(), packet.format))) {
     return;
   }
   const EngineConfig& config = context_.config;

@@ -68,20 +68,24 @@ void FenceHandler::answer_requests() {
       continue;
     }
     // The sender may lack copies of frames that have already arrived.
-    reorder_buffer_.abandon_gaps(source);
-    fenced_frames_.on_fence_request(*peer, request);
     if (request.type == protocol::kEpochFenceRequest) {
+      reorder_buffer_.abandon_gaps(source);
+      fenced_frames_.on_fence_request(*peer, request);
       fence_earlier_epochs(*peer, request);
     } else {
-      fence_paths(*peer, request);
+      const protocol::PathSet active_paths = reorder_buffer_.abandon_silent_gaps(
+          *peer, request.worker, protocol::parse_payload<paths::FenceRequest>(request).paths());
+      fenced_frames_.on_fence_request(*peer, request);
+      fence_paths(*peer, request, active_paths);
     }
   }
 }
 
-void FenceHandler::fence_paths(Peer& peer, wire::ControlMessage request) {
+void FenceHandler::fence_paths(Peer& peer, wire::ControlMessage request,
+                               protocol::PathSet refused_paths) {
   const protocol::Time now = context_.now;
-  if (!context_.is_unmanaged &&
-      protocol::parse_payload<paths::FenceRequest>(request).reported_paths() != 0) {
+  auto payload = protocol::parse_payload<paths::FenceRequest>(request);
+  if (!context_.is_unmanaged && payload.reported_paths() != 0) {
     // The sender will repeat frames that may still be in flight.
     peer.get_inbound().get_worker(request.worker, now).paths.extend_fences(now);
   }
@@ -95,19 +99,17 @@ void FenceHandler::fence_paths(Peer& peer, wire::ControlMessage request) {
       kernel_paths &=
           ~peer.get_inbound().get_worker(request.worker, now).paths.get_fingerprinted_paths();
     }
-    auto payload = protocol::parse_payload<paths::FenceRequest>(request);
-    payload.set_reported_paths(payload.reported_paths() |
-                               (kernel_paths & ~payload.expired_paths()));
-    protocol::set_payload(request, payload);
+    refused_paths |= kernel_paths & ~payload.expired_paths();
   }
+  payload.set_reported_paths(payload.reported_paths() | refused_paths);
+  protocol::set_payload(request, payload);
   wire::ControlMessage reply = responder_.answer_path_fence(peer.get_inbound(), request, now);
   if (may_kernel_receive) {
     // The kernel delivers frames that overlayd never sees, and the sender must not repeat those.
     auto status = protocol::parse_payload<paths::Status>(reply);
     peer.get_inbound()
         .get_worker(request.worker, now)
-        .paths.hide_last_frames(protocol::parse_payload<paths::FenceRequest>(request),
-                                responder_.get_issue_time(request.cookie, now), status);
+        .paths.hide_last_frames(payload, responder_.get_issue_time(request.cookie, now), status);
     protocol::set_payload(reply, status);
   }
   transmitter_.add_reply(peer.get_address(), reply);

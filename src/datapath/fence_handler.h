@@ -34,7 +34,7 @@ class FenceHandler final : public MessageHandler {
 
   /// True if this worker receives the packets of `worker` on the host `source`.
   bool is_receiver_of(wire::Ipv4Address source, uint32_t worker) const;
-  void fence_paths(Peer& peer, wire::ControlMessage request);
+  void fence_paths(Peer& peer, wire::ControlMessage request, protocol::PathSet refused_paths);
   void fence_earlier_epochs(Peer& peer, const wire::ControlMessage& request);
 
   Context& context_;

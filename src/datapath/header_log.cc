@@ -233,9 +233,9 @@ void HeaderLog::finish_audit(HeaderRecordPool& pool, protocol::Time now,
     }
   }
   for (const HeaderRecord* record = head_; record != end; record = record->next) {
-    if (!record->is_received &&
-        (record->sent_at > std::max(audit->unknown_until, audit->receiver_started_at) ||
-         audit->measurement.is_exceeded_by(*record))) {
+    if (!record->is_received && (std::max(record->sent_at, record->retransmitted_at) >
+                                     std::max(audit->unknown_until, audit->receiver_started_at) ||
+                                 audit->measurement.is_exceeded_by(*record))) {
       on_loss(*record, audit->measurement);
     }
   }
@@ -279,6 +279,14 @@ void HeaderLog::remove_newest(HeaderRecordPool& pool, size_t count) {
   }
   if (empty()) {
     audit_.reset();
+  }
+}
+
+void HeaderLog::on_retransmission(const absl::flat_hash_set<uint64_t>& hashes, protocol::Time now) {
+  for (HeaderRecord* record = head_; record != nullptr; record = record->next) {
+    if (hashes.contains(record->get_hash())) {
+      record->retransmitted_at = now;
+    }
   }
 }
 
@@ -328,6 +336,7 @@ void HeaderLog::restore(HeaderRecordPool& pool, const state::HeaderLog& saved) {
     protocol::check_state(record != nullptr, "header record count");
     record->crash_entry = nullptr;
     record->sent_at = sent_at;
+    record->retransmitted_at = protocol::kDistantPast;
     record->digest = saved_record.digest();
     record->vni = saved_record.vni();
     record->outer_size = saved_record.outer_size();

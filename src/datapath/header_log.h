@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <array>
 #include <functional>
 #include <memory>
@@ -25,6 +27,8 @@ struct HeaderRecord {
   /// Null, or the frame's entry, unless a newer frame has replaced that.
   CrashLog::LargeFrame* crash_entry;
   protocol::Time sent_at;
+  /// When the frame was last sent again under its sequence number, or protocol::kDistantPast.
+  protocol::Time retransmitted_at;
   /// The path's digest after this frame.
   uint64_t digest;
   uint32_t vni;
@@ -158,6 +162,7 @@ class HeaderLog {
     }
     record->crash_entry = crash_log != nullptr ? &crash_log->large_frames.append(frame) : nullptr;
     record->sent_at = frame.sent_at;
+    record->retransmitted_at = protocol::kDistantPast;
     record->vni = frame.vni;
     record->outer_size = frame.outer_size;
     record->frame_size = frame.frame_size;
@@ -177,6 +182,9 @@ class HeaderLog {
   void align(uint64_t received_digest, uint64_t receiver_incarnation, protocol::Time request_time);
   /// Frees the newest `count` records, as if their frames had not been sent.
   void remove_newest(HeaderRecordPool& pool, size_t count);
+  /// The receiver has requested the frames with these hashes, so no earlier process of it has
+  /// delivered them, and a missing receipt proves their loss.
+  void on_retransmission(const absl::flat_hash_set<uint64_t>& hashes, protocol::Time now);
   /// Settles the records before the measurement's marker, or starts an audit of them.
   void settle(HeaderRecordPool& pool, const Measurement& measurement, protocol::Time now,
               const LossHandler& on_loss);

@@ -26,6 +26,12 @@ class LargeFrames {
                  const ValidatedFrame& frame, size_t outer_size, protocol::Time next_service);
   /// The path's newest `count` frames were lost, and are sent again.
   void remove_newest_frames(protocol::PathId path, size_t count);
+  /// The receiver has requested the frames with these wire::hash_large_frame() values.
+  void on_retransmission(protocol::PathId path, const absl::flat_hash_set<uint64_t>& hashes) {
+    if (!hashes.empty()) {
+      get_log(path).on_retransmission(hashes, context_.now);
+    }
+  }
   void on_lease_request_sent() { count_since_request_ = 0; }
   void on_lease_reply(const wire::ControlMessage& reply);
   /// `reply` completed a round. `is_measured` is true if that completed a measurement.

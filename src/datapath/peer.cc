@@ -245,6 +245,7 @@ void Peer::send_request(const wire::ControlMessage& request) {
                            !session_.is_unleased() &&
                            (accepts_aliases_ || !session_.has_any_lease(context_.now)));
     epoch.set_digest_seed(resend_log_.get_digest_seed());
+    epoch.set_round_trip_ms(session_.get_round_trip().get_latest() / 1ms);
     epoch.set_is_unanswered(session_.is_silent(protocol::kShortSilence, context_.now));
     protocol::set_payload(message, epoch);
     // A request in another format says nothing about the port that the frames take.

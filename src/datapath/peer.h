@@ -325,6 +325,10 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// largest outer size among them.
   size_t resend_frames(protocol::PathId path,
                        const std::function<void(const ResendLog::LossHandler&)>& take_frames);
+  /// Retransmits a frame in control messages. They fit every path, and need no lease because they
+  /// only fill an open gap. IP fragments would not match the frame's number, digest and receipt.
+  void send_segments(protocol::PathId path, const PrebuiltHeader& header, wire::Bytes frame,
+                     uint16_t sequence_field);
   /// The largest outer size that the lane sends without a measurement.
   uint16_t get_admitted_size(uint8_t lane) const;
   /// How long a frame may wait for an MTU measurement. That takes many round trips, so on a slow

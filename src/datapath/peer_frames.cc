@@ -16,6 +16,8 @@ constexpr int kTurnFrameCount = 16;
 constexpr size_t kMaxQuoteSize = 1000;
 /// For a lease, a drain, a search on the lane's path and a scan of the others.
 constexpr int kMaxMeasurementRoundCount = 16;
+/// With the message around it, a segment fits protocol::kMinPathMtu.
+constexpr size_t kSegmentSize = 400;
 /// RFC 1191 section 6.3.
 constexpr protocol::Duration kReportedMtuLifetime = std::chrono::minutes(10);
 
@@ -340,8 +342,7 @@ size_t Peer::resend_frames(protocol::PathId path,
 bool Peer::retransmit_frames(const paths::Retransmission& request) {
   const protocol::PathId path = request.path();
   const wire::Format format = protocol::get_format(path);
-  if (get_next_number(path) == wire::kNoSequenceNumber ||
-      !session_.can_send(format, context_.now)) {
+  if (get_next_number(path) == wire::kNoSequenceNumber) {
     return false;
   }
   const std::vector<const SentFrame*> copies = resend_log_.list_requested_frames(
@@ -371,16 +372,55 @@ bool Peer::retransmit_frames(const paths::Retransmission& request) {
         &(has_tags ? encapsulation.tagged : encapsulation.untagged)[format],
         wire::advance_sequence_number(request.first_number(), offset));
   }
+  absl::flat_hash_set<uint64_t> large_frame_hashes;
   for (const auto& [frame, header, number] : frames) {
     ++context_.counters[kResent];
-    transmitter_.add_frame(address_, protocol::get_port_index(path), format, *header,
-                           ValidatedFrame::from_bytes(frame->get_bytes()),
-                           wire::classify_flow(frame->get_bytes()).ecn, /*is_unleased=*/false,
-                           number | wire::kRetransmissionFlag);
+    const wire::Bytes bytes = frame->get_bytes();
+    const size_t outer_size = wire::kOuterHeaderSize + header->size + bytes.size();
+    const uint16_t field = number | wire::kRetransmissionFlag;
+    if (outer_size > protocol::kBasePathMtu) {
+      large_frame_hashes.insert(wire::hash_large_frame(bytes.data(), outer_size));
+    }
+    // The MTU may have fallen, and no too-big signal makes a guest send such a frame again.
+    const bool may_exceed_mtu =
+        outer_size > std::max<size_t>(request.passed_size(), protocol::kMinPathMtu) &&
+        wire::is_fragmentable(bytes);
+    if (may_exceed_mtu) {
+      lanes_.edit_path(path).get_mtu().start_check();
+      schedule_now();
+    }
+    if (may_exceed_mtu || !session_.can_send(format, context_.now)) {
+      send_segments(path, *header, bytes, field);
+    } else {
+      transmitter_.add_frame(address_, protocol::get_port_index(path), format, *header,
+                             ValidatedFrame::from_bytes(bytes), wire::classify_flow(bytes).ecn,
+                             /*is_unleased=*/false, field);
+    }
     transmitter_.free_after_flush(frame);
     transmitter_.flush_if_full();
   }
+  large_frames_.on_retransmission(path, large_frame_hashes);
   return true;
+}
+
+void Peer::send_segments(protocol::PathId path, const PrebuiltHeader& header, wire::Bytes frame,
+                         uint16_t sequence_field) {
+  std::vector<uint8_t> payload(header.size + frame.size());
+  std::ranges::copy(frame, std::copy_n(header.bytes.begin(), header.size, payload.begin()));
+  wire::store_sequence_field(payload.data(), sequence_field);
+  paths::Segment segment;
+  segment.set_packet_size(payload.size());
+  segment.set_header_size(header.size);
+  segment.set_ecn(wire::classify_flow(frame).ecn);
+  segment.set_hash(wire::identify_frame(frame).hash);
+  for (size_t offset = 0; offset < payload.size(); offset += kSegmentSize) {
+    segment.set_offset(offset);
+    segment.set_data(&payload[offset], std::min(kSegmentSize, payload.size() - offset));
+    wire::ControlMessage message = {.type = protocol::kRetransmissionSegment};
+    protocol::set_payload(message, segment);
+    transmitter_.add_control_message(address_, protocol::get_port_index(path),
+                                     protocol::get_format(path), std::move(message));
+  }
 }
 
 void Peer::take_frames(const HoldPool::Predicate& predicate, HoldQueue& output) {

@@ -1,5 +1,7 @@
 #include "datapath/reorder_buffer.h"
 
+#include "wire/directed_copy.h"
+
 namespace overlay::datapath {
 namespace {
 
@@ -10,8 +12,7 @@ using protocol::Time;
 /// A number that is further ahead counts as an earlier one.
 constexpr uint16_t kWindowSize = wire::kMaxSequenceNumber / 2;
 constexpr size_t kMaxHeldBytes = size_t{8} << 20;
-/// The wait counts toward protocol::kMaxPacketLifetime.
-constexpr Duration kGapTimeout = 500ms;
+constexpr Duration kMinGapTimeout = 500ms;
 /// One request costs its receiver about a millisecond, and fits protocol::kMinPathMtu.
 constexpr int kMaxRequestedFrameCount = 128;
 /// What a request may add to those, if a round trip is long enough for kRetransmissionRate.
@@ -25,6 +26,8 @@ constexpr Duration kOverloadDuration = 200ms;
 /// caused the overload, and their frames cost little to repeat.
 constexpr uint16_t kMaxOverloadDistance = 512;
 constexpr size_t kMaxRetransmittedFrameCount = 131072;
+/// These bytes contain the sequence number.
+constexpr size_t kMinTunnelHeaderSize = 8;
 
 InboundPacket to_inbound_packet(const state::HeldPacket& held) {
   return {
@@ -33,6 +36,12 @@ InboundPacket to_inbound_packet(const state::HeldPacket& held) {
       .source_port = static_cast<uint16_t>(held.source_port()),
       .format = protocol::read_format(held.format()),
       .ecn = static_cast<uint8_t>(held.ecn())};
+}
+
+/// The wait and the packet's transit together stay within protocol::kMaxPacketLifetime.
+Duration get_gap_timeout(Duration round_trip) {
+  const Duration timeout = std::min(round_trip * 5 / 4, protocol::kMaxPacketLifetime - round_trip);
+  return timeout > round_trip ? std::max(timeout, kMinGapTimeout) : kMinGapTimeout;
 }
 
 const auto& find_oldest_packet(const std::multimap<uint32_t, state::HeldPacket>& packets) {
@@ -86,7 +95,7 @@ bool ReorderBuffer::admit_unexpected_frame(Peer& peer, const InboundPacket& pack
 }
 
 bool ReorderBuffer::admit_marker(Peer& peer, const InboundPacket& packet,
-                                 const wire::ControlMessage& marker) {
+                                 const wire::ControlMessage& marker, bool is_format_open) {
   const uint64_t incarnation = get_worker(peer, get_key(packet)).answered_incarnation;
   // Before a process has had a lease reply, its numbers may still begin anew.
   state::HeldPacket held;
@@ -95,6 +104,10 @@ bool ReorderBuffer::admit_marker(Peer& peer, const InboundPacket& packet,
                       ? protocol::parse_payload<paths::Marker>(marker).next_number() &
                             wire::kMaxSequenceNumber
                       : wire::kNoSequenceNumber);
+  if (!is_format_open && held.number() != wire::kNoSequenceNumber &&
+      !gaps_.contains(get_key(packet))) {
+    get_next_number(peer, get_key(packet)) = held.number();
+  }
   return is_releasing_ || admit_packet(peer, packet, std::move(held));
 }
 
@@ -162,6 +175,7 @@ bool ReorderBuffer::admit_packet(Peer& peer, const InboundPacket& packet, state:
   held.set_format(packet.format);
   held.set_ecn(packet.ecn);
   held.set_serial_number(held_count_++);
+  gap.last_arrival = context_.now;
   held.set_held_at(protocol::write_time(context_.now));
   deadline_ = context_.now;
   if (!is_in_order) {
@@ -223,11 +237,13 @@ void ReorderBuffer::abandon_gap(Gap& gap, uint16_t& next_number) {
 
 void ReorderBuffer::on_lease_request(Peer& peer, const wire::ControlMessage& request) {
   protocol::InboundWorker& worker = peer.get_inbound().get_worker(request.worker, context_.now);
+  const auto epoch = protocol::parse_payload<paths::SenderEpoch>(request);
+  worker.round_trip = std::chrono::milliseconds(epoch.round_trip_ms());
   if (worker.answered_incarnation == request.incarnation) {
     return;
   }
   // A sender that knows only an earlier process of this host continues the numbers for that one.
-  const uint32_t digest_seed = protocol::parse_payload<paths::SenderEpoch>(request).digest_seed();
+  const uint32_t digest_seed = epoch.digest_seed();
   if (worker.answered_incarnation == 0 && digest_seed != 0 &&
       digest_seed != worker.paths.get_digest_seed()) {
     return;
@@ -249,6 +265,24 @@ void ReorderBuffer::abandon_gaps(std::optional<wire::Ipv4Address> source, wire::
     }
   }
   release_packets();
+}
+
+protocol::PathSet ReorderBuffer::abandon_silent_gaps(Peer& peer, uint8_t worker_index,
+                                                     protocol::PathSet paths) {
+  protocol::PathSet active_paths = 0;
+  for (auto& [key, gap] : gaps_) {
+    if (std::get<0>(key) != peer.get_address() || get_worker_index(key) != worker_index ||
+        !protocol::has_path(paths, get_path(key))) {
+      continue;
+    }
+    if (context_.now - gap.last_arrival > protocol::kPathTimeout / 2) {
+      abandon_gap(gap, get_next_number(peer, key));
+    } else {
+      active_paths |= protocol::to_path_set(get_path(key));
+    }
+  }
+  release_packets();
+  return active_paths;
 }
 
 void ReorderBuffer::release_packets() {
@@ -287,7 +321,7 @@ void ReorderBuffer::run_timers() {
       abandon_gap(gap, unused_number);
     } else if (now >= gap.request_at && !gap.packets.empty() &&
                now >= protocol::read_time(find_oldest_packet(gap.packets).second.held_at()) +
-                          kGapTimeout) {
+                          get_gap_timeout(get_worker(*peer, key).round_trip)) {
       abandon_gap(gap, get_next_number(*peer, key));
     }
   }
@@ -307,6 +341,8 @@ void ReorderBuffer::send_request(Peer& peer, const PathKey& key, Gap& gap) {
   paths::Retransmission request;
   request.set_path(get_path(key));
   request.set_digest(worker.paths.get_last_frame(get_path(key)).digest);
+  request.set_idle_ms(
+      std::min(worker.paths.get_idle_time(get_path(key), context_.now), 2 * kMaxHoldTime) / 1ms);
   request.set_first_number(get_next_number(peer, key));
   request.set_gap_id(protocol::write_time(gap.opened_at));
   uint32_t position = gap.next_position;
@@ -325,6 +361,13 @@ void ReorderBuffer::send_request(Peer& peer, const PathKey& key, Gap& gap) {
     request.set_further_count(request.further_count() + 1);
   }
   request.set_end_position(position);
+  for (auto entry = gap.packets.lower_bound(2 * position); entry != gap.packets.end(); ++entry) {
+    // A retransmitted frame may have arrived in segments.
+    if (!entry->second.is_retransmission()) {
+      request.set_passed_size(std::max<uint32_t>(
+          request.passed_size(), wire::kOuterHeaderSize + entry->second.payload().size()));
+    }
+  }
   request.set_is_confirmed(gap.is_confirmed);
   const auto& [index, first] = find_oldest_packet(gap.packets);
   if (!gap.is_confirmed && !first.is_marker()) {
@@ -347,7 +390,7 @@ void ReorderBuffer::send_request(Peer& peer, const PathKey& key, Gap& gap) {
   }
   gap.request_at = std::min(
       context_.now + peer.get_session().get_round_trip().get_timeout(attempt / 4, context_.now),
-      protocol::read_time(first.held_at()) + kGapTimeout);
+      protocol::read_time(first.held_at()) + get_gap_timeout(worker.round_trip));
 }
 
 void ReorderBuffer::answer_request(Peer& peer, paths::Retransmission request) {
@@ -373,8 +416,42 @@ void ReorderBuffer::answer_request(Peer& peer, paths::Retransmission request) {
                                    protocol::get_format(request.path()), std::move(end));
 }
 
+void ReorderBuffer::add_segment(Peer& peer, InboundPacket packet, const paths::Segment& segment) {
+  const auto entry = gaps_.find(get_key(packet));
+  if (entry == gaps_.end() || segment.header_size() < kMinTunnelHeaderSize ||
+      segment.header_size() >= segment.packet_size() ||
+      segment.packet_size() > wire::kMaxTunnelHeaderSize + wire::kMaxDirectedCopySize) {
+    return;
+  }
+  std::vector<uint8_t>& partial_payload = entry->second.partial_payload;
+  if (segment.offset() != partial_payload.size()) {
+    partial_payload.clear();
+    if (segment.offset() != 0) {
+      return;
+    }
+  }
+  partial_payload.insert(partial_payload.end(), segment.data().begin(), segment.data().end());
+  if (partial_payload.size() < segment.packet_size()) {
+    return;
+  }
+  const std::vector<uint8_t> payload = std::exchange(partial_payload, {});
+  packet.payload = payload;
+  packet.ecn = segment.ecn();
+  const wire::Bytes frame = packet.payload.subspan(segment.header_size());
+  const uint16_t field = wire::load_sequence_field(payload.data());
+  // After a loss, the segments can be those of two frames.
+  if (wire::identify_frame(frame).hash == segment.hash() &&
+      (field & wire::kRetransmissionFlag) != 0) {
+    admit_unexpected_frame(peer, packet, frame, field);
+  }
+}
+
 void ReorderBuffer::on_message(Peer& peer, const InboundPacket& packet,
                                const wire::ControlMessage& message) {
+  if (message.type == protocol::kRetransmissionSegment) {
+    add_segment(peer, packet, protocol::parse_payload<paths::Segment>(message));
+    return;
+  }
   auto payload = protocol::parse_payload<paths::Retransmission>(message);
   if (message.type == protocol::kRetransmissionRequest) {
     answer_request(peer, std::move(payload));
@@ -392,7 +469,7 @@ void ReorderBuffer::on_message(Peer& peer, const InboundPacket& packet,
   }
   if (!payload.is_refused()) {
     gap.is_confirmed = true;
-    // What this host's own uplink may have dropped again is requested again, until kGapTimeout.
+    // What this host's own uplink may have dropped again is requested again, until the timeout.
     check_overflow();
     const bool is_overloaded = context_.now - overflowed_at_ < kOverloadDuration;
     gap.skipped_until = is_overloaded ? gap.skipped_until : payload.end_position();

@@ -51,10 +51,12 @@ class ReorderBuffer final : public MessageHandler {
     }
     return admit_unexpected_frame(*peer, packet, frame, field);
   }
-  /// Returns false if the marker or probe is held.
-  bool admit_marker(Peer& peer, const InboundPacket& packet, const wire::ControlMessage& marker);
+  /// Returns false if the marker or probe is held. It opens no gap in a closed format, whose frames
+  /// the sender must repeat in another.
+  bool admit_marker(Peer& peer, const InboundPacket& packet, const wire::ControlMessage& marker,
+                    bool is_format_open);
 
-  /// Takes protocol::kRetransmissionRequest and protocol::kRetransmissionEnd.
+  /// Takes protocol::kRetransmissionRequest, kRetransmissionSegment and kRetransmissionEnd.
   void on_message(Peer& peer, const InboundPacket& packet,
                   const wire::ControlMessage& message) override;
 
@@ -64,6 +66,9 @@ class ReorderBuffer final : public MessageHandler {
   /// before anything that requires the uplink's backlog to be delivered.
   void abandon_gaps(std::optional<wire::Ipv4Address> source,
                     wire::FormatSet formats = wire::kAllFormats);
+  /// The same for those of the `paths` of a peer's worker on which nothing has just arrived.
+  /// Returns the others that have a gap. They work, and must not be fenced while they hold packets.
+  protocol::PathSet abandon_silent_gaps(Peer& peer, uint8_t worker_index, protocol::PathSet paths);
   /// Call between batches, before `request` is answered.
   void on_lease_request(Peer& peer, const wire::ControlMessage& request);
   protocol::Time get_deadline() const { return deadline_; }
@@ -89,6 +94,9 @@ class ReorderBuffer final : public MessageHandler {
     uint32_t skipped_until = 0;
     /// By twice the position, plus 1 for a frame, which follows the markers with its number.
     std::multimap<uint32_t, state::HeldPacket> packets = {};
+    /// The segments so far of one retransmitted packet.
+    std::vector<uint8_t> partial_payload = {};
+    protocol::Time last_arrival = protocol::kDistantPast;
     protocol::Time request_at = protocol::kDistantPast;
     unsigned request_count = 0;
     bool is_confirmed = false;
@@ -125,6 +133,8 @@ class ReorderBuffer final : public MessageHandler {
   void release_packets();
   void send_request(Peer& peer, const PathKey& key, Gap& gap);
   void answer_request(Peer& peer, paths::Retransmission request);
+  /// `packet` has carried the segment. The last one of a frame puts that frame into its gap.
+  void add_segment(Peer& peer, InboundPacket packet, const paths::Segment& segment);
 
   Context& context_;
   Transmitter& transmitter_;

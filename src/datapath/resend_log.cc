@@ -22,6 +22,14 @@ bool is_same_frame(wire::FrameIdentity identity, const paths::LastFrame& last_fr
          (last_frame.hash() == 0 || identity.hash == last_frame.hash());
 }
 
+bool has_copy(const SentQueue& queue, uint32_t hash) {
+  const SentFrame* copy = queue.head;
+  while (copy != nullptr && copy->identity.hash != hash) {
+    copy = copy->next;
+  }
+  return copy != nullptr;
+}
+
 /// Makes the next frame of an empty `queue` follow `last_frame`.
 void set_base_frame(SentQueue& queue, const paths::LastFrame& last_frame) {
   queue.last_acknowledged = {last_frame.fingerprint(), last_frame.hash()};
@@ -104,7 +112,7 @@ bool ResendLog::acknowledge_frames(SentQueue& queue, const paths::LastFrame& las
       small_losses_.on_gap(last_frame.path(), *queue.head, *last, missing_sum);
     }
     queue.last_acknowledged = last->identity;
-    queue.is_repeating = false;
+    queue.repeated_hash = 0;
     queue.uncopied_until = protocol::kDistantPast;
     queue.base_digest = has_digest ? std::optional(last_frame.digest()) : std::nullopt;
     context_.sent_frames.free_frames(queue, last->next);
@@ -131,6 +139,15 @@ PathSet ResendLog::on_lease_reply(const paths::Status& status) {
     unidentified_paths_ |= get_idle_time(path) < protocol::kLeaseDuration ? to_path_set(path) : 0;
   });
   PathSet incomplete_paths = 0;
+  // The reply omits the last frame of an idle path, and its idle time hides the loss of a frame
+  // that closely followed that one.
+  protocol::visit_paths(
+      has_marker_reports() ? protocol::kAllPaths & ~unidentified_paths_ : 0, [&](PathId path) {
+        if (has_frames(path) &&
+            context_.now - queues_[path]->tail->sent_at > protocol::kLeaseDuration / 2) {
+          incomplete_paths |= to_path_set(path);
+        }
+      });
   for (const paths::LastFrame& last_frame : status.last_frames()) {
     if (last_frame.path() >= protocol::kPathCount) {
       continue;
@@ -169,7 +186,14 @@ bool ResendLog::discard_ambiguous_frames(SentQueue& queue, uint32_t digest) {
 std::vector<const SentFrame*> ResendLog::list_requested_frames(const paths::Retransmission& request,
                                                                size_t frame_count) {
   SentQueue& queue = get_queue(request.path());
-  const bool is_first_gap = discard_ambiguous_frames(queue, request.digest());
+  bool is_first_gap = discard_ambiguous_frames(queue, request.digest());
+  // The gap can begin with frames whose copies have expired, and then no digest matches.
+  if (queue.head != nullptr && queue.uncopied_until != protocol::kDistantPast &&
+      queue.head->sent_at >
+          get_last_delivery(std::chrono::milliseconds(request.idle_ms()), context_.now)) {
+    queue.base_digest = request.digest();
+    is_first_gap = true;
+  }
   const SentFrame* copy = queue.base_digest ? queue.head : nullptr;
   for (uint32_t sum = queue.base_digest.value_or(0); copy != nullptr && sum != request.digest();
        copy = copy->next) {
@@ -255,7 +279,8 @@ std::optional<protocol::MissingFrame> ResendLog::take_overtaken_frames(
   }
   discard_ambiguous_frames(queue, last_frame.digest());
   const bool is_found = acknowledge_frames(queue, last_frame, marker_time, /*is_final=*/true);
-  if (is_found && !queue.is_repeating) {
+  const bool is_lost_again = has_copy(queue, queue.repeated_hash);
+  if (is_found && !is_lost_again) {
     const SentFrame* missing = queue.head;
     while (missing != nullptr && missing->sent_at <= drained_until) {
       missing = missing->next;
@@ -271,8 +296,8 @@ std::optional<protocol::MissingFrame> ResendLog::take_overtaken_frames(
                                     .outer_size = missing->outer_size};
     }
   }
-  const bool is_repeated =
-      is_found && queue.head != nullptr && !std::exchange(queue.is_repeating, true);
+  const bool is_repeated = is_found && queue.head != nullptr && !is_lost_again;
+  queue.repeated_hash = is_repeated ? queue.head->identity.hash : queue.repeated_hash;
   take_frames(last_frame.path(), is_found ? queue.head : nullptr,
               is_repeated ? drained_until : protocol::kNever, on_loss);
   // Whatever the path has delivered, the next frame follows it.

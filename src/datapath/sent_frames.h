@@ -40,14 +40,14 @@ struct SentQueue {
   /// The receiver's digest once it has every frame before `head`, if that is known.
   std::optional<uint32_t> base_digest;
   wire::FrameIdentity last_acknowledged;
+  /// The hash of the first frame that was sent again after a marker, or 0 if a frame has been
+  /// acknowledged since. One that the path always drops must not be repeated for ever.
+  uint32_t repeated_hash = 0;
   uint32_t byte_count = 0;
   /// Its position among the non-empty queues.
   uint32_t index = 0;
   /// A fence may discard the frames, so the copies must not be evicted.
   bool is_pinned = false;
-  /// Frames were sent again after a marker, and none has been acknowledged since. One that the path
-  /// always drops must not be repeated for ever.
-  bool is_repeating = false;
   /// This process has sent no frame on the path, so all that the receiver reports are earlier ones.
   bool is_unused = false;
   ListIndex<SentFrame, SentFrame::get_hash> hash_index = {};

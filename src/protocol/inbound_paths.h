@@ -62,6 +62,8 @@ class InboundPaths {
              frame.digest + (identity.hash | 1)};
   }
   const LastFrame& get_last_frame(PathId path) const { return last_frames_[path]; }
+  /// Never longer than the true one.
+  Duration get_idle_time(PathId path, Time now) const;
   uint32_t get_digest_seed() const { return digest_seed_; }
   /// These two restore what a crashed process had recorded.
   void set_last_frame(PathId path, const LastFrame& frame) { last_frames_[path] = frame; }
@@ -106,8 +108,6 @@ class InboundPaths {
   static constexpr int kTickShift = 16;
   static uint32_t to_ticks(Time time) { return time.time_since_epoch().count() >> kTickShift; }
 
-  /// Never longer than the true one.
-  Duration get_idle_time(PathId path, Time now) const;
   /// wire::kUnknownFingerprint if no frame has met the path's fence.
   uint32_t find_first_fenced_frame(PathId path) const;
   bool has_epoch(uint64_t epoch) const;

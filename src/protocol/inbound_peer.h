@@ -28,6 +28,8 @@ struct InboundWorker {
   ReceiptLog receipts = {};
   /// When the worker last refused a retransmission for lack of capacity.
   Time overloaded_at = kDistantPast;
+  /// From its last lease request.
+  Duration round_trip{};
   /// When a request last arrived in each format.
   std::array<Time, wire::kFormatCount> last_heard = {};
   /// When the worker was last told that a fence discards its frames.

@@ -16,6 +16,8 @@ inline constexpr wire::MessageType kEpochFenceReply{67};
 /// requested frames on that path.
 inline constexpr wire::MessageType kRetransmissionRequest{68};
 inline constexpr wire::MessageType kRetransmissionEnd{70};
+/// A part of a requested frame that may exceed the path's MTU.
+inline constexpr wire::MessageType kRetransmissionSegment{72};
 
 inline void set_payload(wire::ControlMessage& message,
                         const google::protobuf::MessageLite& payload) {

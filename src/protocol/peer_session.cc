@@ -29,6 +29,9 @@ constexpr Duration kSlowPollInterval = 100ms;
 constexpr Duration kMaxSchedulingDelay = 150ms;
 /// How often an unreachable format is tried while another one works.
 constexpr Duration kRetestInterval = 1s;
+/// An older frame is not sent again.
+constexpr Duration kMaxResendAge = 6500ms;
+static_assert(kMaxResendAge > kFormatCloseDelay);
 
 /// Attempt n leaves from the nth source port after the one that last worked. With these two steps,
 /// 512 attempts combine each source port with each reply port and reply format.
@@ -603,8 +606,9 @@ void PeerSession::on_lease_reply(const wire::ControlMessage& reply, Time now) {
       advance_time(leases_[format].drained_until,
                    request_time - (is_open ? kSilenceDuration : Duration{}));
     } else if (!wire::has_format(reply.build_formats, format) &&
-               leases_[format].last_sent < request_time - kFormatCloseDelay) {
-      // The peer's next build may have the format, so frames under a recent lease need a fence.
+               leases_[format].last_sent < request_time - kMaxResendAge) {
+      // The peer's next build may have the format, so frames under a recent lease need a fence. Its
+      // reply also tells which frames to send again.
       advance_time(leases_[format].drained_until, request_time);
     }
     if (!wire::has_format(reply.build_formats, format) &&

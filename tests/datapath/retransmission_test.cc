@@ -149,6 +149,128 @@ TEST_P(RetransmissionTest, LongGapIsFilledAtALongRoundTrip) {
   expect_all_delivered();
 }
 
+TEST_P(RetransmissionTest, GapIsFilledAtARoundTripOverHalfASecond) {
+  for (const Duration delay : {260ms, 300ms, 420ms}) {
+    forward_link.delays = return_link.delays = {delay, delay};
+    send_stream(8s, 5ms);
+    send_into_outage(80ms, 5ms);
+    send_stream(3s, 5ms);
+    expect_all_delivered();
+  }
+}
+
+TEST_P(RetransmissionTest, OvertakenPacketsWithoutDfArriveAfterAFallOfTheMtu) {
+  const Ipv4Fields fields = {.fragment_field = 0};
+  for (const auto& [mtu, packet_size] : {std::pair(1300, 1400), std::pair(576, 1000)}) {
+    send_frame(packet_size, fields);
+    fleet.advance(1s);
+    forward_link.mtu = mtu;
+    for (int count = 0; count < 3; ++count) {
+      send_frame(packet_size, fields);
+      send_frame(100, fields);
+    }
+    fleet.advance(2s);
+    expect_all_delivered();
+  }
+  EXPECT_THAT(fleet.get_host(0).too_big_events, IsEmpty());
+  // The sender has measured the path meanwhile.
+  send_frame(1000, fields);
+  fleet.advance(100ms);
+  EXPECT_EQ(fleet.get_counter(0, Counter::kFragmented), 1);
+}
+
+TEST_P(RetransmissionTest, SegmentsOfTwoPacketsAreNotCombined) {
+  const Ipv4Fields fields = {.fragment_field = 0};
+  send_frame(1400, fields);
+  fleet.advance(1s);
+  forward_link.mtu = 1300;
+  // Each packet has 4 segments. Only the first half of one and the second of the next arrive.
+  int segment_count = 0;
+  forward_link.filter = [&](const Datagram& datagram) {
+    segment_count += datagram.is_message(protocol::kRetransmissionSegment) ? 1 : 0;
+    return !datagram.is_message(protocol::kRetransmissionSegment) || segment_count < 3 ||
+           segment_count > 6;
+  };
+  for (const uint8_t last_byte : {1, 2}) {
+    Buffer frame = sender.make_frame(receiver.mac, 1400, last_byte, fields);
+    frame.back() = last_byte;
+    fleet.send_frame(sender, frame);
+  }
+  send_frame(100, fields);
+  expect_all_delivered();
+  EXPECT_EQ(segment_count, 8);
+}
+
+TEST_P(RetransmissionTest, FrameThatAnMtuDipDropsAgainAfterTheReceiversCrashGetsAnEvent) {
+  send_stream(100ms, 2ms, 1400);
+  fleet.advance(1s);
+  forward_link.mtu = 1300;
+  send_frame(1400);
+  sent_frames.pop_back();
+  fleet.advance(5ms);
+  restart_receiver();
+  send_frame();
+  fleet.advance(8ms);
+  ASSERT_GT(fleet.get_counter(0, Counter::kResent), 0);
+  forward_link.mtu = 1600;
+  fleet.advance(1s);
+  expect_all_delivered();
+  EXPECT_EQ(fleet.get_counter(0, Counter::kTooBigSuspected), 1);
+}
+
+TEST_P(RetransmissionTest, GapIsFilledAfterTheLeaseHasExpired) {
+  // One of these idle times ends the lease between the frames and their request.
+  for (Duration idle_time = 2950ms; idle_time < 3100ms; idle_time += 2ms) {
+    fleet.advance(idle_time);
+    send_into_outage(1ms);
+    send_frame();
+    send_stream(200ms, 20ms);
+  }
+  expect_all_delivered();
+}
+
+TEST_P(RetransmissionTest, FenceRequestKeepsTheGapOfAWorkingPath) {
+  return_link.filter = [](const Datagram& datagram) {
+    return !datagram.is_message(protocol::kRetransmissionRequest);
+  };
+  open_gap();
+  fleet.advance(170ms);
+  ASSERT_FALSE(find_messages(protocol::kPathFenceRequest).empty());
+  return_link.filter = nullptr;
+  expect_all_delivered();
+}
+
+TEST_P(RetransmissionTest, GapThatBeginsWithExpiredFramesIsFilled) {
+  fleet.advance(100ms);
+  send_into_outage(10ms);
+  sent_frames.resize(sent_frames.size() - 5);
+  set_partitioned(true);
+  fleet.advance(5s);
+  send_stream(2s, 10ms);
+  // The backlog leaves after the first lease reply, into a second outage.
+  forward_link.filter = [](const Datagram& datagram) {
+    return datagram.is_message(MessageType::kLeaseRequest);
+  };
+  set_partitioned(false);
+  fleet.sent_datagrams.clear();
+  for (int step = 0; step < 1000 && find_datagrams(&Datagram::is_tenant_frame).empty(); ++step) {
+    fleet.advance(1ms);
+  }
+  fleet.advance(5ms);
+  forward_link.filter = nullptr;
+  send_frame();
+  expect_all_delivered();
+}
+
+TEST_P(RetransmissionTest, LastFrameOfABurstSurvivesALongPartition) {
+  send_frame();
+  set_partitioned(true);
+  send_frame();
+  fleet.advance(4500ms);
+  set_partitioned(false);
+  expect_all_delivered();
+}
+
 TEST_P(RetransmissionTest, FrameThatIsLostAgainCostsNoLaterFrameOfItsGap) {
   const size_t earlier_count = sent_frames.size();
   send_into_outage(20ms, 100us);
@@ -227,6 +349,39 @@ TEST_P(RetransmissionTest, HeavySendersGapDelaysNothingWhileTheUplinkOverflows) 
 INSTANTIATE_TEST_SUITE_P(Formats, RetransmissionTest,
                          ::testing::Values(STAGE_EXPANDED, STAGE_SWITCHED));
 
+class ContractingReceiverTest : public RetransmissionTest {
+ protected:
+  /// Returns once the receiver has closed VXLAN, in which the sender's last frames were lost.
+  void contract_in_partition() {
+    fleet.set_stage(1, STAGE_SWITCHED);
+    send_stream(100ms, 2ms);
+    set_partitioned(true);
+    send_stream(20ms, 2ms);
+    fleet.set_stage(0, STAGE_CONTRACTED);
+    fleet.set_stage(1, STAGE_CONTRACTED);
+    fleet.advance(5200ms);
+    send_stream(100ms, 10ms);
+  }
+};
+
+TEST_P(ContractingReceiverTest, FramesOfAClosedFormatAreSentAgainInTheOther) {
+  contract_in_partition();
+  set_partitioned(false);
+  expect_all_delivered();
+  EXPECT_EQ(fleet.get_counter(1, Counter::kDropFormatMismatch), 0);
+}
+
+TEST_P(ContractingReceiverTest, FramesOfAFormatThatItsBuildLacksAreSentAgainInTheOther) {
+  contract_in_partition();
+  fleet.restart_host(1, {nullptr, &wire::kGeneveCodec});
+  fleet.set_stage(1, STAGE_CONTRACTED);
+  fleet.get_engine(1).replay_crash_log();
+  set_partitioned(false);
+  expect_all_delivered();
+}
+
+INSTANTIATE_TEST_SUITE_P(Vxlan, ContractingReceiverTest, ::testing::Values(STAGE_EXPANDED));
+
 using KernelReceiverTest = PairTest<STAGE_EXPANDED>;
 
 TEST_F(KernelReceiverTest, ClosingOfAnotherFormatKeepsAGap) {
@@ -244,6 +399,19 @@ TEST_F(KernelReceiverTest, ClosingOfAnotherFormatKeepsAGap) {
   send_stream(200ms, 10ms);
   fleet.set_stage(1, STAGE_LEGACY);
   send_stream(6s, 10ms);
+  expect_all_delivered();
+}
+
+TEST_F(KernelReceiverTest, FrameThatWasLostTwiceDoesNotPreventTheResendOfAnother) {
+  send_frame();
+  fleet.advance(100ms);
+  forward_link.filter = std::not_fn(&Datagram::is_tenant_frame);
+  send_frame(200);
+  sent_frames.pop_back();
+  fleet.advance(1s);
+  send_frame();
+  fleet.advance(10ms);
+  forward_link.filter = nullptr;
   expect_all_delivered();
 }
 
