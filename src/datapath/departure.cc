@@ -61,10 +61,10 @@ void Departure::take_unsent_frames(wire::TransferBatch& batch) {
     }
     moves_.engine.hold_pool.free(frame);
   }
-  for (const auto& [key, flow_hash] : moves_.engine.fragments.get_datagrams(vm_.key)) {
+  for (const FragmentCache::Datagram& known : moves_.engine.fragments.get_datagrams(vm_.key)) {
     wire::TransferBatch::Datagram& datagram = *batch.add_datagrams();
-    datagram.set_key(key);
-    datagram.set_flow_hash(flow_hash);
+    datagram.set_key(known.key);
+    datagram.set_flow_hash(known.flow_hash);
   }
 }
 

@@ -15,11 +15,15 @@ FragmentCache::Source& FragmentCache::get_source(VmKey key, protocol::Time now) 
 
 uint32_t FragmentCache::get_flow_hash(VmKey source, const wire::FlowInfo& fragment,
                                       protocol::Time now) {
-  const std::vector<Datagram>& datagrams = get_source(source, now).datagrams;
+  std::vector<Datagram>& datagrams = get_source(source, now).datagrams;
   const auto known = std::ranges::find(datagrams.rbegin(), datagrams.rend(), fragment.datagram_key,
                                        &Datagram::key);
   if (fragment.part == wire::FlowInfo::Part::kLaterFragment) {
-    return known != datagrams.rend() ? known->flow_hash : fragment.hash;
+    if (known == datagrams.rend()) {
+      return fragment.hash;
+    }
+    known->has_last_fragment |= fragment.is_last_fragment;
+    return known->flow_hash;
   }
   // A broadcast comes here once for each peer.
   const bool is_newest =
@@ -39,8 +43,10 @@ std::span<const FragmentCache::Datagram> FragmentCache::get_datagrams(VmKey sour
 void FragmentCache::add_datagram(VmKey source, Datagram datagram, protocol::Time now) {
   std::vector<Datagram>& datagrams = get_source(source, now).datagrams;
   std::erase_if(datagrams, [&](const Datagram& known) { return known.key == datagram.key; });
-  if (datagrams.size() == kDatagramCount) {
-    datagrams.erase(datagrams.begin());
+  if (datagrams.size() == kDatagramCount + kOlderDatagramCount) {
+    const auto older = std::span(datagrams).first(kOlderDatagramCount + 1);
+    const auto finished = std::ranges::find_if(older, &Datagram::has_last_fragment);
+    datagrams.erase(datagrams.begin() + (finished != older.end() ? finished - older.begin() : 0));
   }
   datagrams.push_back(datagram);
 }

@@ -18,6 +18,8 @@ class FragmentCache {
  public:
   /// A guest sends a datagram's fragments back to back, on each of its CPUs.
   static constexpr size_t kDatagramCount = 64;
+  /// Beside those newest datagrams, older ones stay until their last fragment, up to this count.
+  static constexpr size_t kOlderDatagramCount = 64;
   /// Linux gives up the reassembly of a datagram after 30 s for IPv4, and after 60 s for IPv6.
   static constexpr protocol::Duration kLifetime = std::chrono::seconds(60);
 
@@ -27,6 +29,7 @@ class FragmentCache {
   struct Datagram {
     uint64_t key;
     uint32_t flow_hash;
+    bool has_last_fragment = false;
   };
 
   /// Oldest first.

@@ -35,6 +35,7 @@ FlowInfo classify_ipv6_flow(Bytes packet) {
     if (protocol == kFragmentHeader) {
       const bool is_first = load_big_endian<uint16_t>(&rest[2]) >> 3 == 0;
       flow.part = is_first ? FlowInfo::Part::kFirstFragment : FlowInfo::Part::kLaterFragment;
+      flow.is_last_fragment = !is_first && (rest[3] & 1) == 0;
       flow.datagram_key = mix_bits(addresses) ^ load_big_endian<uint32_t>(&rest[4]);
       size = is_first ? kExtensionUnit : rest.size();
     }

@@ -20,6 +20,8 @@ struct FlowInfo {
   uint8_t dscp = 0;
   /// A later fragment has no ports, so its `hash` is not its flow's.
   enum class Part : uint8_t { kWhole, kFirstFragment, kLaterFragment } part = Part::kWhole;
+  /// A later fragment with the end of its datagram.
+  bool is_last_fragment = false;
   /// Equal for the fragments of one datagram.
   uint64_t datagram_key = 0;
 };
@@ -62,8 +64,11 @@ FlowInfo classify_ipv6_flow(Bytes packet);
       return {hash_ip_flow(addresses, packet[9], transport), ecn, dscp};
     }
     const bool is_first = (fragment_field & kFragmentOffsetMask) == 0;
-    return {hash_ip_flow(addresses, packet[9], is_first ? transport : Bytes()), ecn, dscp,
+    return {hash_ip_flow(addresses, packet[9], is_first ? transport : Bytes()),
+            ecn,
+            dscp,
             is_first ? FlowInfo::Part::kFirstFragment : FlowInfo::Part::kLaterFragment,
+            (fragment_field & kMoreFragments) == 0,
             mix_bits(addresses) ^ load_big_endian<uint16_t>(&packet[4]) << 8 ^ packet[9]};
   }
   if (link.ether_type == kEtherTypeIpv6 && packet.size() >= kIpv6HeaderSize) {

@@ -1,0 +1,14 @@
+# A fragment leaves its flow if its VM has meanwhile left over 64 other datagrams unfinished
+
+Status: open. Severity 2. Found by a developer. The rest of [interleaved-fragments-reordered](interleaved-fragments-reordered.md).
+
+**Trigger:** Between the first and the last fragment of a datagram, a VM begins at least 128 others, and leaves over 64 of them unfinished. The underlay's paths differ in delay.
+After a handover, a crash or a move, the datagrams from before it count as unfinished.
+
+**Why it stays:** A guest can leave any number of datagrams incomplete, so every finite table has this case. Linux itself discards an IPv4 datagram after 64 other fragments from the same
+source address (`ipfrag_max_dist`).
+
+**Not tried:** An independent model reviewer proposed to hash without ports for a VM whose table overflows. That change of lanes would itself reorder all the VM's flows, unless every lane to
+every peer is drained first.
+
+**Test:** `tests/regression/adoption/unfinished-fragments-reordered.py`, an expected failure.
