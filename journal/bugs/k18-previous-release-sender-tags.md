@@ -1,6 +1,6 @@
 # K18: tag rules judge a shared or gateway address by the wrong VM if the sender runs 0.3.0
 
-Status: fixed, except for [two cases](kernel-vm-passes-as-gateway.md). Severity 1. Found by an independent model tester of a whole cluster under load.
+Status: fixed, except for [one case](kernel-vm-passes-as-gateway.md). Severity 1. Found by an independent model tester of a whole cluster under load.
 
 **Trigger:** The sender's host runs `$RELEASE_0_3_0/overlayd`. A denied VM sends from an address that it shares. In another network, a VM is added beside the gateway while the receiver reaches no controller.
 
@@ -28,7 +28,7 @@ often ahead of a current receiver's, because a host gets only the changes that c
 - If an allowed and a denied VM share an address on one such host, the allowed one's VXLAN frames from it are dropped too.
 
 **What a receiver cannot know**, like any change of tags or rules that it has missed: a kernel host's VM is new and no witness that answers
-has heard of it yet, or it takes an address that the gateway used in the last 5 minutes (1 s on 0.3.0). With silent witnesses, a dead connection to a controller counts for up to 5 s.
+has heard of it yet, or it takes an address that the gateway has just used (1 s on 0.3.0; for a kernel, [until the next answer](kernel-vm-takes-gateway-address.md)). With silent witnesses, a dead connection to a controller counts for up to 5 s.
 
 **Tests:** `tests/regression/record/k18-previous-release-sender-tags.py`, and `GatewayWithoutAliases` and
 `Aliases.AFrameWithoutAnAliasPassesOnlyIfEveryPossibleSenderMay` in `tests/datapath/aliases_test.cc`.

@@ -27,7 +27,9 @@ GatewaySources::GatewaySources(Context& context, Tables& tables, Moves& moves,
       tables_(tables),
       moves_(moves),
       check_(check),
-      on_release_(std::move(on_release)) {}
+      on_release_(std::move(on_release)) {
+  check_.on_address_taken = std::bind_front(&GatewaySources::revoke_confirmation, this);
+}
 
 GatewaySources::~GatewaySources() {
   for (auto& [vni, sources] : networks_) {
@@ -86,6 +88,9 @@ GatewaySources::Verdict GatewaySources::check_source(const Peer& sender, VmKey a
     source.unwitnessed_since = kNever;
     source.answered_at = kDistantPast;
   }
+  if (!uses_routes(&sender)) {
+    check_.extend_polling(now + kIdleTimeout);
+  }
   const bool is_blocked = now < source.blocked_until;
   if (source.unwitnessed_since != kDistantPast && !is_blocked) {
     source.unwitnessed_since = std::min(source.unwitnessed_since, now);
@@ -124,6 +129,28 @@ void GatewaySources::block_source(Source& source) {
   // The lease and a packet's lifetime.
   source.blocked_until = context_.now + protocol::kFormatCloseDelay;
   source.unwitnessed_since = kNever;
+}
+
+void GatewaySources::revoke_confirmation(const schema::TakenAddress& address) {
+  const auto revoke = [&](Source& source) {
+    if (uses_routes(tables_.find_peer(source.host))) {
+      return;
+    }
+    source.unwitnessed_since = kNever;
+    if (!source.queue.empty()) {
+      source.unwitnessed_since = context_.now;
+      check_.request_confirmation(context_.now, context_.now + kMaxHoldTime);
+    }
+  };
+  if (address.mac() == 0) {
+    for (auto& [vni, sources] : networks_) {
+      for (auto& [mac, source] : sources) {
+        revoke(source);
+      }
+    }
+  } else if (Source* source = find_source({address.vni(), address.mac()})) {
+    revoke(*source);
+  }
 }
 
 void GatewaySources::on_vm_changing(const Vm& vm) {
@@ -255,6 +282,9 @@ void GatewaySources::restore(const state::Engine& saved) {
     source.used_at = context_.now;
     source.unwitnessed_since = saved_source.is_witnessed() ? kDistantPast : kNever;
     source.blocked_until = protocol::read_time(saved_source.blocked_until());
+    if (saved_source.is_witnessed() && !uses_routes(tables_.find_peer(source.host))) {
+      check_.extend_polling(context_.now + kIdleTimeout);
+    }
     protocol::check_state(saved_source.frames_size() == saved_source.destinations_size(),
                           "number of a gateway's frames");
     const Peer* sender = tables_.find_peer(source.host);

@@ -3,6 +3,7 @@
 //
 // Where the rules could tell the two apart, the first frames of each address wait. The witnesses
 // must confirm this host's tables, and a managed sender that it has no VM with that address.
+// An unmanaged sender cannot, so the witnesses report the addresses that its VMs take later.
 #pragma once
 
 #include "datapath/moves.h"
@@ -72,6 +73,8 @@ class GatewaySources {
   Source* find_source(VmKey address);
   void erase_idle_sources(Sources& sources);
   void block_source(Source& source);
+  /// The next frames from that address wait for the witnesses again.
+  void revoke_confirmation(const schema::TakenAddress& address);
   /// The host's answer covers the frames up to this time. kNever if the host cannot be asked.
   protocol::Time get_answer_expiry(const Source& source) const;
   bool needs_answer(const Source& source) const;

@@ -127,6 +127,13 @@ void Witnesses::send_requests() {
   }
   ask_witnesses(revision_check_.get_pending_witnesses(),
                 revision_check_.advance_time(context_.now));
+  if (const std::optional<unsigned> attempt = revision_check_.start_poll(context_.now)) {
+    for (const wire::Ipv4Address address : revision_check_.get_witnesses()) {
+      if (Peer* peer = tables_.find_peer(address); peer != nullptr && can_judge_tables(*peer)) {
+        send_request(*peer, *attempt);
+      }
+    }
+  }
 }
 
 void Witnesses::ask_witnesses(const std::set<wire::Ipv4Address>& addresses,
@@ -177,7 +184,9 @@ std::vector<uint8_t> Witnesses::make_answer(wire::Ipv4Address requester,
       flags |= protocol::kCompatibleTables;
     }
   }
-  return protocol::encode_witness_reply(revision, flags);
+  std::vector<uint8_t> payload = protocol::encode_witness_reply(revision, flags);
+  protocol::append_taken_addresses(tables_.get_witness_list(), requester, payload);
+  return payload;
 }
 
 void Witnesses::on_message(Peer& peer, const InboundPacket& /*packet*/,
@@ -189,6 +198,7 @@ void Witnesses::on_message(Peer& peer, const InboundPacket& /*packet*/,
   }
   const uint64_t revision = protocol::decode_witness_reply(message.payload);
   revision_check_.on_answer(address, revision, context_.now);
+  revision_check_.on_taken_addresses(address, protocol::decode_taken_addresses(message.payload));
   // The reply in the format of release 0.2.0 lacks the flags of the one that it accompanies.
   const bool is_redundant =
       message.nonce == protocol::kLegacyWitnessNonce && can_judge_tables(peer);

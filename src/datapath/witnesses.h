@@ -28,7 +28,7 @@ class Witnesses final : private MessageHandler {
   protocol::Time get_deadline() const {
     return std::min({check_ != nullptr ? check_->get_deadline() : protocol::kNever,
                      watch_ ? watch_->get_deadline() : protocol::kNever,
-                     revision_check_.get_deadline()});
+                     revision_check_.get_deadline(), revision_check_.get_poll_deadline()});
   }
   protocol::RevisionCheck& get_revision_check() { return revision_check_; }
   void send_requests();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/move_steps.h"
+#include "protocol/witness.h"
 
 namespace overlay::inventory {
 namespace {
@@ -75,6 +76,7 @@ void Inventory::apply_change(const schema::InventoryChange& change, DirtyKeys& d
   revision_ = std::max(revision_, change.revision());
   // A snapshot or a recovery that fills an empty inventory brings its own required revisions.
   const AddressSet affected_hosts = hosts_.empty() ? AddressSet() : find_affected_hosts(change);
+  const auto new_addresses = list_new_addresses(change);
   former_host_names_.insert(change.former_host_names().begin(), change.former_host_names().end());
   for (const std::string& name : change.removed_vms()) {
     erase_vm(name, dirty_keys);
@@ -136,6 +138,9 @@ void Inventory::apply_change(const schema::InventoryChange& change, DirtyKeys& d
   for (const schema::Vm& vm : change.vms()) {
     insert_vm(vm, dirty_keys);
   }
+  for (const auto& [host_address, address] : new_addresses) {
+    record_taken_address(host_address, address);
+  }
   for (const schema::Move& move : change.moves()) {
     moves_[move.vm_name()] = move;
   }
@@ -146,6 +151,60 @@ void Inventory::apply_change(const schema::InventoryChange& change, DirtyKeys& d
       networks_.at(history.vni())
           .all_time_members.insert(history.host_addresses().begin(),
                                    history.host_addresses().end());
+    }
+  }
+}
+
+std::vector<std::pair<uint32_t, schema::TakenAddress>> Inventory::list_new_addresses(
+    const schema::InventoryChange& change) const {
+  std::vector<std::pair<uint32_t, schema::TakenAddress>> addresses;
+  for (const schema::Vm& vm : change.vms()) {
+    if (vm.is_gateway() || !networks_.contains(vm.vni())) {
+      continue;
+    }
+    const schema::Vm* old_vm = find_vm(vm.vni(), vm.mac());
+    for (const uint32_t host_address : get_locations(vm)) {
+      const bool was_on_host =
+          old_vm != nullptr && std::ranges::count(get_locations(*old_vm), host_address) != 0;
+      const auto add_address = [&](uint64_t mac) {
+        schema::TakenAddress& address =
+            addresses.emplace_back(host_address, schema::TakenAddress()).second;
+        address.set_vni(vm.vni());
+        address.set_mac(mac);
+        address.set_revision(revision_);
+      };
+      if (!was_on_host) {
+        add_address(vm.mac());
+      }
+      for (const uint64_t mac : vm.extra_macs()) {
+        if (!was_on_host || std::ranges::count(old_vm->extra_macs(), mac) == 0) {
+          add_address(mac);
+        }
+      }
+    }
+  }
+  return addresses;
+}
+
+void Inventory::record_taken_address(uint32_t host_address, const schema::TakenAddress& address) {
+  const NetworkEntry& network = networks_.at(address.vni());
+  const auto is_gateway_on_host = [&](const schema::Vm* vm) {
+    return vm->is_gateway() && std::ranges::count(get_locations(*vm), host_address) != 0;
+  };
+  if (!hosts_by_address_.at(host_address)->host.unmanaged() ||
+      (!network.network.default_deny() &&
+       std::ranges::all_of(network.network.rules(), &schema::Rule::allow)) ||
+      std::ranges::none_of(network.vms_with_extra_addresses, is_gateway_on_host)) {
+    return;
+  }
+  for (const auto& [member_address, port_count] : network.port_counts) {
+    std::vector<schema::TakenAddress>& addresses =
+        hosts_by_address_.at(member_address)->taken_addresses;
+    addresses.push_back(address);
+    if (addresses.size() > protocol::kMaxTakenAddressCount) {
+      addresses.erase(addresses.begin());
+      addresses.front().clear_vni();
+      addresses.front().clear_mac();
     }
   }
 }
@@ -339,7 +398,10 @@ Witnesses Inventory::find_witnesses(const HostEntry& host) const {
 schema::WitnessList Inventory::make_witness_list(const HostEntry& host) const {
   schema::WitnessList list;
   for (const HostEntry* witness : find_witnesses(host)) {
-    set_witness(*list.add_witnesses(), *witness);
+    schema::Witness& entry = *list.add_witnesses();
+    set_witness(entry, *witness);
+    entry.mutable_taken_addresses()->Add(witness->taken_addresses.begin(),
+                                         witness->taken_addresses.end());
   }
   return list;
 }

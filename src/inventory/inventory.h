@@ -29,6 +29,8 @@ struct HostEntry {
   absl::flat_hash_map<std::string, const schema::Vm*> interfaces;
   /// The revision of the last change to the host's networks, VMs or peers.
   uint64_t required_revision = 1;
+  /// See schema::Witness. A snapshot lacks them.
+  std::vector<schema::TakenAddress> taken_addresses;
 };
 
 using Witnesses = absl::InlinedVector<const HostEntry*, 5>;
@@ -117,6 +119,11 @@ class Inventory {
   const schema::Vm* find_vm(uint32_t vni, uint64_t mac) const;
 
  private:
+  /// The addresses that the VMs of `change` do not have on their hosts yet, with those hosts.
+  std::vector<std::pair<uint32_t, schema::TakenAddress>> list_new_addresses(
+      const schema::InventoryChange& change) const;
+  /// Does nothing unless the host at `host_address` is unmanaged and has the network's gateway.
+  void record_taken_address(uint32_t host_address, const schema::TakenAddress& address);
   void insert_vm(const schema::Vm& vm, DirtyKeys& dirty_keys);
   void erase_vm(const std::string& name, DirtyKeys& dirty_keys);
   void erase_network(uint32_t vni, DirtyKeys& dirty_keys);

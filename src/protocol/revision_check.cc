@@ -10,12 +10,13 @@ using namespace std::chrono_literals;
 /// After the first confirmation, the other witnesses get its round trip again and this margin.
 constexpr Duration kObjectionMargin = 5ms;
 constexpr Duration kSilenceTimeout = 300ms;
+constexpr Duration kPollInterval = 200ms;
 
 }  // namespace
 
 void RevisionCheck::set_tables(const schema::WitnessList& list, wire::Ipv4Address own_address,
                                uint64_t revision) {
-  revision_ = revision;
+  revision_ = reported_revision_ = revision;
   witnesses_ = list_other_witnesses(list, own_address);
   if (std::exchange(has_objection_, false)) {
     started_at_ = kNever;
@@ -76,6 +77,30 @@ void RevisionCheck::on_answer(wire::Ipv4Address witness, uint64_t required_revis
   pending_witnesses_.erase(witness);
   has_objection_ |= required_revision > revision_;
   first_confirmation_at_ = std::min(first_confirmation_at_, now);
+}
+
+std::optional<unsigned> RevisionCheck::start_poll(Time now) {
+  if (now < get_poll_deadline()) {
+    return std::nullopt;
+  }
+  poll_at_ = now + kPollInterval;
+  return unanswered_poll_count_++;
+}
+
+void RevisionCheck::on_taken_addresses(wire::Ipv4Address witness,
+                                       std::span<const schema::TakenAddress> addresses) {
+  if (!witnesses_.contains(witness)) {
+    return;
+  }
+  unanswered_poll_count_ = 0;
+  const uint64_t known_revision = reported_revision_;
+  for (const schema::TakenAddress& address : addresses) {
+    if (address.revision() > known_revision) {
+      has_objection_ = true;
+      reported_revision_ = std::max(reported_revision_, address.revision());
+      on_address_taken(address);
+    }
+  }
 }
 
 }  // namespace overlay::protocol

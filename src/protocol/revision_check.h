@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "protocol/move_timer.h"
 #include "protocol/witness.h"
 
@@ -20,7 +22,18 @@ class RevisionCheck {
   std::optional<unsigned> advance_time(Time now);
   void on_answer(wire::Ipv4Address witness, uint64_t required_revision, Time now);
 
+  /// Asks all witnesses at intervals until `end_time`, in order to hear of taken addresses.
+  void extend_polling(Time end_time) { polling_end_ = end_time; }
+  /// Returns the attempt's number if get_witnesses() must be asked now.
+  std::optional<unsigned> start_poll(Time now);
+  /// Calls `on_address_taken` for each of a reply's `addresses` that is news to this host.
+  void on_taken_addresses(wire::Ipv4Address witness,
+                          std::span<const schema::TakenAddress> addresses);
+  std::function<void(const schema::TakenAddress&)> on_address_taken;
+
   Time get_deadline() const;
+  Time get_poll_deadline() const { return poll_at_ < polling_end_ ? poll_at_ : kNever; }
+  const std::set<wire::Ipv4Address>& get_witnesses() const { return witnesses_; }
   const std::set<wire::Ipv4Address>& get_pending_witnesses() const { return pending_witnesses_; }
   /// The tables have every change that the witnesses knew of at this time.
   Time get_confirmed_at() const { return confirmed_at_; }
@@ -37,6 +50,11 @@ class RevisionCheck {
   Time requested_at_ = kDistantPast;
   Time expires_at_ = kDistantPast;
   Time confirmed_at_ = kDistantPast;
+  /// The tables or the witnesses have shown every address that was taken up to this revision.
+  uint64_t reported_revision_ = 0;
+  Time polling_end_ = kDistantPast;
+  Time poll_at_ = kDistantPast;
+  unsigned unanswered_poll_count_ = 0;
 
   // The current round, unless `started_at_` is kNever.
   Time started_at_ = kNever;

@@ -17,6 +17,11 @@ constexpr size_t kIsForWitnessOffset = 17;
 constexpr size_t kVmsOffset = 18;
 constexpr size_t kVmSize = 18;
 
+constexpr size_t kTakenAddressesOffset = 9;
+constexpr size_t kTakenAddressSize = 18;
+static_assert(kTakenAddressesOffset + kMaxTakenAddressCount * kTakenAddressSize <=
+              wire::kMaxPayloadSize);
+
 }  // namespace
 
 std::set<wire::Ipv4Address> list_other_witnesses(const schema::WitnessList& list,
@@ -77,6 +82,35 @@ std::vector<uint8_t> encode_witness_reply(uint64_t required_revision, uint8_t fl
   std::vector<uint8_t> payload(sizeof(required_revision) + (flags != 0 ? 1 : 0), flags);
   wire::store_big_endian(payload.data(), required_revision);
   return payload;
+}
+
+void append_taken_addresses(const schema::WitnessList& list, wire::Ipv4Address requester,
+                            std::vector<uint8_t>& payload) {
+  const auto witness = std::ranges::find(list.witnesses(), requester, &schema::Witness::address);
+  if (witness == list.witnesses().end()) {
+    return;
+  }
+  const size_t count = std::min<size_t>(witness->taken_addresses_size(), kMaxTakenAddressCount);
+  for (size_t index = 0; index < count; ++index) {
+    const schema::TakenAddress& address = witness->taken_addresses(static_cast<int>(index));
+    const size_t offset = kTakenAddressesOffset + index * kTakenAddressSize;
+    payload.resize(offset + kTakenAddressSize);
+    wire::store_big_endian(&payload[offset], address.vni());
+    wire::store_mac(&payload[offset + 4], address.mac());
+    wire::store_big_endian(&payload[offset + 10], address.revision());
+  }
+}
+
+std::vector<schema::TakenAddress> decode_taken_addresses(wire::Bytes payload) {
+  std::vector<schema::TakenAddress> addresses;
+  for (size_t offset = kTakenAddressesOffset; offset + kTakenAddressSize <= payload.size();
+       offset += kTakenAddressSize) {
+    schema::TakenAddress& address = addresses.emplace_back();
+    address.set_vni(wire::load_big_endian<uint32_t>(&payload[offset]));
+    address.set_mac(wire::load_mac(&payload[offset + 4]));
+    address.set_revision(wire::load_big_endian<uint64_t>(&payload[offset + 10]));
+  }
+  return addresses;
 }
 
 uint64_t decode_witness_reply(wire::Bytes payload) {

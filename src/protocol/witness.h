@@ -14,7 +14,8 @@ namespace overlay::protocol {
 
 /// The payload is empty or, from a live host with provisional tables, a TableSummary.
 inline constexpr wire::MessageType kWitnessRequest{16};
-/// The payload is the required revision, in 8 bytes, and optionally a byte of WitnessFlag bits.
+/// The payload is the required revision, in 8 bytes, and optionally a byte of WitnessFlag bits and
+/// then the requester's taken addresses, each with 4 bytes of VNI, 6 of MAC and 8 of revision.
 inline constexpr wire::MessageType kWitnessReply{17};
 
 enum WitnessFlag : uint8_t {
@@ -26,6 +27,9 @@ enum WitnessFlag : uint8_t {
 
 /// The answer of a host that is not a witness of the requester.
 inline constexpr uint64_t kUnknownRevision = 0;
+
+/// The limit of schema::Witness::taken_addresses. They fit one reply.
+inline constexpr size_t kMaxTakenAddressCount = 48;
 
 /// Lets any peer judge the requester's tables: if its own are newer and give another digest, the
 /// requester has missed a change.
@@ -52,6 +56,10 @@ std::vector<uint8_t> encode_table_summary(const TableSummary& summary);
 std::optional<TableSummary> decode_table_summary(wire::Bytes payload);
 uint64_t find_required_revision(const schema::WitnessList& list, wire::Ipv4Address requester);
 std::vector<uint8_t> encode_witness_reply(uint64_t required_revision, uint8_t flags = 0);
+/// Appends the taken addresses of `requester` in `list` to the `payload` of a reply.
+void append_taken_addresses(const schema::WitnessList& list, wire::Ipv4Address requester,
+                            std::vector<uint8_t>& payload);
+std::vector<schema::TakenAddress> decode_taken_addresses(wire::Bytes payload);
 uint64_t decode_witness_reply(wire::Bytes payload);
 uint8_t decode_witness_flags(wire::Bytes payload);
 

@@ -142,6 +142,41 @@ TEST_F(TableEncoderTest, ChangeReachesOnlyItsHostsAndTheirWitnesses) {
   EXPECT_EQ(addresses, expected_addresses);
 }
 
+TEST_F(TableEncoderTest, WitnessesHearOfTheAddressesTakenBesideAnUnmanagedGateway) {
+  apply_edit(R"(add {
+    hosts { name: 'kernel' address: 167772200 unmanaged: true }
+    networks { name: 'ruled' vni: 900 default_deny: true }
+    vms { vm { name: 'gateway' mac: 2 guest_mtu: 1400 is_gateway: true }
+          network: 'ruled' host: 'kernel' } })");
+  const auto add_vm = [&](uint64_t mac, std::string_view host) {
+    apply_edit(
+        fmt::format("add {{ vms {{ vm {{ name: 'v{0}' mac: {0} guest_mtu: 1400 }} network: 'ruled' "
+                    "host: '{1}' }} }}",
+                    mac, host));
+  };
+  const auto list_addresses = [&] {
+    const HostEntry& host = *inventory_.find_host("a");
+    const schema::WitnessList list = inventory_.make_witness_list(*inventory_.find_host("c"));
+    return std::ranges::find(list.witnesses(), host.host.address(), &schema::Witness::address)
+        ->taken_addresses();
+  };
+  add_vm(3, "a");
+  EXPECT_TRUE(list_addresses().empty());
+  add_vm(4, "kernel");
+  ASSERT_EQ(list_addresses().size(), 1);
+  EXPECT_EQ(list_addresses()[0].vni(), 900);
+  EXPECT_EQ(list_addresses()[0].mac(), 4);
+  EXPECT_EQ(list_addresses()[0].revision(), inventory_.get_revision());
+
+  for (uint64_t mac = 5; mac < 100; ++mac) {
+    add_vm(mac, "kernel");
+  }
+  ASSERT_EQ(list_addresses().size(), 48);
+  EXPECT_EQ(list_addresses()[0].mac(), 0);
+  EXPECT_EQ(list_addresses()[0].revision(), inventory_.get_revision() - 47);
+  EXPECT_EQ(list_addresses()[1].mac(), 53);
+}
+
 TEST_F(TableEncoderTest, StoreSnapshotKeepsTheRequiredRevisions) {
   apply_edit("remove_vm: 'b1'");
   apply_edit("remove_vm: 'r1'");

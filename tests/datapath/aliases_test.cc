@@ -356,6 +356,15 @@ class GatewayWithoutAliases : public Aliases {
     return update;
   }
 
+  static void add_taken_address(schema::TableUpdate& update, MacAddress mac) {
+    for (schema::Witness& witness : *update.mutable_witness_list()->mutable_witnesses()) {
+      schema::TakenAddress& address = *witness.add_taken_addresses();
+      address.set_vni(kVni);
+      address.set_mac(mac);
+      address.set_revision(update.revision());
+    }
+  }
+
   void unmanage_router() {
     fleet.apply_tables(make_host_update(kRouterHost, /*is_unmanaged=*/true, ++revision));
     fleet.advance(6s);
@@ -406,6 +415,38 @@ TEST_P(GatewayWithoutAliases, ALaggingReceiverHoldsOnlyNewAddressesUntilItsTable
   EXPECT_THAT(collect_receivers(frame), IsEmpty());
   fleet.get_engine(kClientHost).apply_tables(update);
   EXPECT_THAT(collect_receivers(frame), ElementsAre(&client));
+}
+
+TEST_P(GatewayWithoutAliases, AWitnessReportsThatAVmHasTakenAKnownAddress) {
+  unmanage_router();
+  EXPECT_EQ(count_frames_from(kUnlistedMac) + count_frames_from(kNewVmMac), 4);
+  // An objection for an unrelated change must not end the polls.
+  fleet.get_engine(kSpareHost).apply_tables(make_witness_update());
+  EXPECT_EQ(count_frames_from(kUnlistedMac + 1), 0);
+  fleet.advance(10s);
+  fleet.hand_over(kClientHost);
+
+  schema::TableUpdate update = make_new_vm_update({kDeniedTag});
+  add_taken_address(update, kNewVmMac);
+  fleet.get_engine(kSpareHost).apply_tables(update);
+  fleet.advance(250ms);
+  EXPECT_EQ(count_frames_from(kNewVmMac), 0);
+  EXPECT_EQ(count_frames_from(kUnlistedMac), 2);
+}
+
+TEST_P(GatewayWithoutAliases, AnOverflowOfTakenAddressesHoldsAllUntilTheTablesArrive) {
+  unmanage_router();
+  EXPECT_EQ(count_frames_from(kUnlistedMac), 2);
+  schema::TableUpdate update = make_witness_update();
+  add_taken_address(update, 0);
+  fleet.get_engine(kSpareHost).apply_tables(update);
+  fleet.advance(250ms);
+  const Buffer frame = inject_frame(kUnlistedMac);
+  EXPECT_THAT(collect_receivers(frame), IsEmpty());
+  fleet.get_engine(kClientHost).apply_tables(update);
+  EXPECT_THAT(collect_receivers(frame), ElementsAre(&client));
+  fleet.advance(1s);
+  EXPECT_EQ(count_frames_from(kUnlistedMac), 2);
 }
 
 TEST_P(GatewayWithoutAliases, TheHeldFramesOfAnAllowedVmAreDelivered) {
