@@ -3,6 +3,7 @@
 #include <netlink/attr.h>
 #include <netlink/msg.h>
 
+#include <algorithm>
 #include <array>
 
 #include "io/nftables.h"
@@ -30,6 +31,10 @@ constexpr const char* kGuestMacSet = "guest_macs";
 constexpr const char* kFurtherMacSet = "further_macs";
 constexpr const char* kListedMacSet = "listed_macs";
 constexpr const char* kTrunkPortSet = "trunk_ports";
+/// The ports that overlayd has put into kOtherPortSet and not into kTrunkPortSet.
+constexpr const char* kOtherTapSet = "other_taps";
+/// The rules fill it with the unknown ports that have lost a frame to or from kOtherTapSet.
+constexpr const char* kProbedPortSet = "probed_ports";
 /// The destinations of the frames with which every IP stack announces itself.
 constexpr const char* kFloodMacSet = "flood_macs";
 constexpr uint64_t kBroadcastMac = 0xffffffffffff;
@@ -207,6 +212,16 @@ void add_forward_chain_commands(std::vector<Message>& commands) {
               {kOutputPort, kIsNotIn, kTrunkPortSet}},
              NF_DROP);
   }
+  // A bridge floods to its newest port first. If the TAP device has moved, the later copies of the
+  // dropped frame put its sender into kNewPortSet.
+  for (const auto& [tap, port] :
+       {std::pair(kInputPort, kOutputPort), std::pair(kOutputPort, kInputPort)}) {
+    add_rule({{tap, kIsIn, kOtherTapSet},
+              {port, kIsNotIn, kOtherPortSet},
+              {port, kIsNotIn, kProbedPortSet},
+              {port, kAddTo, kProbedPortSet}},
+             NF_DROP);
+  }
   add_rule({{kOutputPort, kIsIn, kOtherPortSet}, {kInputPort, kAddTo, kOtherPortSet}}, NF_ACCEPT);
   add_rule({{kInputPort, kIsIn, kOtherPortSet}, {kOutputPort, kAddTo, kOtherPortSet}}, NF_ACCEPT);
   add_rule({{kInputPort, kIsNotIn, kOtherPortSet}, {kOutputPort, kIsNotIn, kOtherPortSet}},
@@ -265,6 +280,11 @@ void BridgePortFilter::write_table(const Contents& contents) {
   add_set_commands(commands, kFurtherMacSet, contents.further_macs);
   add_set_commands(commands, kListedMacSet, contents.listed_macs);
   add_set_commands(commands, kTrunkPortSet, contents.trunk_ifindexes);
+  std::set<int> tap_ifindexes;
+  std::ranges::set_difference(contents.other_ifindexes, contents.trunk_ifindexes,
+                              std::inserter(tap_ifindexes, tap_ifindexes.end()));
+  add_set_commands(commands, kOtherTapSet, tap_ifindexes);
+  add_set_commands(commands, kProbedPortSet, std::set<int>(), NFT_SET_EVAL);
   add_set_commands(commands, kFloodMacSet, std::set{kBroadcastMac, kMldReportMac});
   add_forward_chain_commands(commands);
   add_input_chain_commands(commands);

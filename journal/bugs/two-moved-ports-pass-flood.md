@@ -1,0 +1,13 @@
+# While overlayd is down, one flood passes between two ports that come from other bridges
+
+Status: open. Severity 1. Found by a developer. The rest of [moved-port-passes-unlisted-source](moved-port-passes-unlisted-source.md).
+
+**Trigger:** overlayd is down, and two ports move from unrelated bridges to an adopted one. 1 of 20 denied frames arrives. By reading, the same holds for one moved port that is no TAP device,
+or that was itself created while overlayd was down.
+
+**Cause:** Without `CONFIG_NFT_BRIDGE_META`, a rule sees only a frame and its two ports. A bridge floods to its newest port first, so that copy looks like a frame between two ports that have
+stayed on an unrelated bridge, which must pass. Dropping the first frame of a port that is no TAP device would cost a guest [behind a firewall bridge](firewall-bridge-cuts-off-guest.md) that frame.
+
+**Not tried:** `meta ibrname` would close it on the kernels that have that option. The test machines' kernel lacks it.
+
+**Test:** `tests/regression/adoption/two-moved-ports-pass-flood.py`, an expected failure.
