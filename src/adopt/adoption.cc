@@ -182,6 +182,10 @@ class Adoption {
   /// A repeated command keeps the uplinks of the first, also if that was of release 0.2.0.
   AdoptionRecord select_record(const std::optional<AdoptionRecord>& saved_record) const {
     AdoptionRecord record = options_.record;
+    if (saved_record) {
+      record.bridge_names = saved_record->bridge_names;
+      record.foreign_bridge_names = saved_record->foreign_bridge_names;
+    }
     if (record.uplink_names.empty() && saved_record) {
       record.uplink_names = saved_record->uplink_names;
     }

@@ -1,9 +1,6 @@
 #include "adopt/host_view.h"
 
-#include <linux/netdevice.h>
-
 #include <algorithm>
-#include <fstream>
 #include <unordered_map>
 
 #include "adopt/refusal_error.h"
@@ -43,14 +40,6 @@ std::map<int, uint64_t> NetworkView::identify_ports(const VxlanNetwork& network,
   }
   return bridge::identify_ports(bridge::collect_evidence(network.guest_ports, network.fdb_entries),
                                 interfaces, needs_strong_evidence);
-}
-
-bool has_derived_address(const Link& port) {
-  int assign_type = NET_ADDR_SET;
-  std::ifstream("/sys/class/net/" + port.name + "/addr_assign_type") >> assign_type;
-  // Xen gives every port this address.
-  constexpr uint64_t kConstantAddress = 0xfeffffffffff;
-  return port.mac >> 40 == 0xfe && port.mac != kConstantAddress && assign_type != NET_ADDR_RANDOM;
 }
 
 const Link& get_address_holder(std::span<const Link> links, uint32_t address) {

@@ -66,10 +66,6 @@ struct HostView {
 /// Throws common::InputError if `inventory` has no host `host_name`.
 HostView build_host_view(const schema::InventorySpec& inventory, const std::string& host_name);
 
-/// True if `port` has an address that a hypervisor has derived from its guest's, with the first
-/// byte fe. One in 64 of the addresses that Linux chooses at random also begins with fe.
-bool has_derived_address(const Link& port);
-
 /// Returns the device that has `address`. Throws RefusalError if this is another machine.
 const Link& get_address_holder(std::span<const Link> links, uint32_t address);
 

@@ -57,7 +57,7 @@ uint64_t select_mac(const ImportOptions& options, const VxlanNetwork& network, c
       return mac;
     }
   }
-  if (macs.size() == 1 && has_derived_address(port)) {
+  if (macs.size() == 1 && bridge::has_derived_address(port)) {
     throw InputError(fmt::format(
         "bridge {0} has only the MAC address {1} on port {2}, whose own address {3} belongs to "
         "another; pass --mac {2}=MAC",

@@ -11,6 +11,7 @@
 #include "adopt/refusal_error.h"
 #include "adopt/vxlan_settings.h"
 #include "bridge/port_identity.h"
+#include "bridge/tunnel_settings.h"
 #include "common/address.h"
 
 namespace overlay::adopt {
@@ -75,7 +76,7 @@ class NetworkCheck {
     if (tunnel.port_settings.get_integer(IFLA_BRPORT_UNICAST_FLOOD) == 0) {
       settings.emplace_back("flood off");
     }
-    if (tunnel.root_qdisc != "noqueue" && tunnel.root_qdisc != "noop") {
+    if (bridge::has_root_qdisc(tunnel)) {
       settings.push_back("the qdisc " + tunnel.root_qdisc);
     }
     if (std::ranges::any_of(
@@ -108,7 +109,7 @@ class NetworkCheck {
       const auto is_derived_from = [&](uint64_t vm_mac) {
         return bridge::get_port_address(vm_mac) == port.mac;
       };
-      if (has_derived_address(port) && !is_derived_from(vm.mac) &&
+      if (bridge::has_derived_address(port) && !is_derived_from(vm.mac) &&
           std::ranges::none_of(vm.extra_macs, is_derived_from)) {
         add_problem("port {} has the address {}, so its guest has an address that VM {} lacks",
                     port.name, format_mac(port.mac), vm.name);

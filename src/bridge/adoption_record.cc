@@ -106,7 +106,8 @@ std::optional<AdoptionRecord> load_adoption_record(const fs::path& directory) {
     const auto document = nlohmann::json::parse(common::read_file(path));
     return AdoptionRecord{document.at("uplinks"),
                           document.at("uses_clsact") ? HookType::kClsact : HookType::kTcx,
-                          document.value("bridges", std::map<uint32_t, std::string>())};
+                          document.value("bridges", std::map<uint32_t, std::string>()),
+                          document.value("foreign_bridges", std::set<std::string>())};
   } catch (const nlohmann::json::exception& error) {
     throw std::runtime_error(fmt::format("{}: {}", path.string(), error.what()));
   }
@@ -115,7 +116,8 @@ std::optional<AdoptionRecord> load_adoption_record(const fs::path& directory) {
 void save_adoption_record(const fs::path& state_directory, const AdoptionRecord& record) {
   const nlohmann::json document{{"uplinks", record.uplink_names},
                                 {"uses_clsact", record.hook_type == HookType::kClsact},
-                                {"bridges", record.bridge_names}};
+                                {"bridges", record.bridge_names},
+                                {"foreign_bridges", record.foreign_bridge_names}};
   common::write_file_atomically(state_directory / kFileName, document.dump());
 }
 

@@ -30,6 +30,13 @@ HoldDevice::HoldDevice(Netlink& netlink, Steering& steering, std::string_view na
   netlink.set_queue_length(ifindex_, kQueuePackets);
 }
 
+HoldDevice::HoldDevice(Steering& steering, common::FileDescriptor device)
+    : steering_(steering), device_(std::move(device)) {
+  ifreq request{};
+  common::check_system_call(ioctl(device_.get(), TUNGETIFF, &request), "query a TAP device");
+  ifindex_ = static_cast<int>(if_nametoindex(request.ifr_name));
+}
+
 std::span<uint8_t> HoldDevice::read_packet(std::span<uint8_t> buffer) {
   return buffer.first(std::max<ssize_t>(read(device_.get(), buffer.data(), buffer.size()), 0));
 }

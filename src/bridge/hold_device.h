@@ -18,9 +18,12 @@ class HoldDevice {
   /// With `has_offloads`, each packet has a virtio-net header and is not segmented.
   HoldDevice(Netlink& netlink, Steering& steering, std::string_view name_pattern,
              bool has_offloads);
+  /// Continues with the `device` of the previous process, and with the frames in its queue.
+  HoldDevice(Steering& steering, common::FileDescriptor device);
   ~HoldDevice() { steering_.forget_device(ifindex_); }
 
   int get_ifindex() const { return ifindex_; }
+  int get_descriptor() const { return device_.get(); }
   /// Returns the part of `buffer` that has the oldest packet, which is empty if there is none.
   std::span<uint8_t> read_packet(std::span<uint8_t> buffer);
   /// Returns after the classifier has redirected `packet`.

@@ -453,9 +453,12 @@ std::optional<uint64_t> Netlink::get_shaper_backlog(int ifindex) {
   return packet_count;
 }
 
-std::vector<uint32_t> Netlink::list_filter_handles(int ifindex) {
+std::vector<uint32_t> Netlink::list_filter_handles(int ifindex, bool includes_ingress) {
   std::vector<uint32_t> handles;
   for (const uint32_t direction : {TC_H_MIN_INGRESS, TC_H_MIN_EGRESS}) {
+    if (direction == TC_H_MIN_INGRESS && !includes_ingress) {
+      continue;
+    }
     visit_objects<rtnl_tc>(
         [&](nl_cache** cache) {
           return rtnl_cls_alloc_cache(socket_.get(), ifindex, TC_H_MAKE(TC_H_CLSACT, direction),

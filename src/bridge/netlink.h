@@ -122,8 +122,8 @@ class Netlink {
   /// Returns the number of packets in the device's qdiscs, or nothing if none of them delays
   /// packets that the device would accept.
   std::optional<uint64_t> get_shaper_backlog(int ifindex);
-  /// Returns the handles of the device's tc ingress and egress filters.
-  std::vector<uint32_t> list_filter_handles(int ifindex);
+  /// Returns the handles of the device's tc egress filters, and by default its ingress filters.
+  std::vector<uint32_t> list_filter_handles(int ifindex, bool includes_ingress = true);
 
   std::vector<FdbEntry> list_fdb_entries();
   /// Replaces the entry for a unicast MAC address, or appends a destination for MAC address 0.

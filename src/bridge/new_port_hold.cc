@@ -25,6 +25,27 @@ NewPortHold::NewPortHold(Netlink& netlink, Steering& steering)
       device_(netlink, steering, "ovnew%d", /*has_offloads=*/false),
       buffer_(HoldDevice::kMaxPacketSize) {}
 
+NewPortHold::NewPortHold(Steering& steering, State state)
+    : steering_(steering),
+      gates_(steering.map_new_port_gates()),
+      device_(steering, std::move(state.device)),
+      buffer_(HoldDevice::kMaxPacketSize) {
+  for (auto& [ifindex, frames] : state.frames) {
+    for (const Frame& frame : frames) {
+      stored_byte_count_ += frame.bytes.size();
+    }
+    backlogs_[ifindex].frames = std::move(frames);
+  }
+}
+
+NewPortHold::State NewPortHold::export_state() const {
+  State state = {.device = common::duplicate_descriptor(device_.get_descriptor())};
+  for (const auto& [ifindex, backlog] : backlogs_) {
+    state.frames[ifindex] = backlog.frames;
+  }
+  return state;
+}
+
 void NewPortHold::prepare_slots() {
   const int ifindex = device_.get_ifindex();
   // Another process has used the gates before this one, or during a handover that has failed.

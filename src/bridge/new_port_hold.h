@@ -12,7 +12,24 @@ namespace overlay::bridge {
 /// Every function throws std::runtime_error.
 class NewPortHold {
  public:
+  struct Frame {
+    /// The network on whose bridge the guest has sent it.
+    uint32_t vni;
+    std::vector<uint8_t> bytes;
+  };
+
+  /// What passes to the next process in a handover. The device's queue has the later frames.
+  struct State {
+    common::FileDescriptor device;
+    /// By the port's ifindex.
+    std::map<int, std::deque<Frame>> frames;
+  };
+
   NewPortHold(Netlink& netlink, Steering& steering);
+  NewPortHold(Steering& steering, State state);
+
+  /// The result is outdated by the next call of any other function.
+  State export_state() const;
 
   /// Call before slots are assigned to ports.
   void prepare_slots();
@@ -23,12 +40,6 @@ class NewPortHold {
 
  private:
   using Clock = std::chrono::steady_clock;
-
-  struct Frame {
-    /// The network on whose bridge the guest has sent it.
-    uint32_t vni;
-    std::vector<uint8_t> bytes;
-  };
 
   struct Backlog {
     Clock::time_point start_time = Clock::now();

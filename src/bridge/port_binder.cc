@@ -101,24 +101,32 @@ bool has_only_local_ports(const VxlanNetwork& bridge) {
          });
 }
 
-/// Adds the ports of each bridge without the classifier. They are exempt if an adopted VM's address
-/// is no sign of that VM there: tenants reuse addresses, and a firewall bridge lies between a guest
-/// and its port.
-void add_other_ports(std::span<const Link> links, std::span<const VxlanNetwork> vxlan_networks,
-                     io::BridgePortFilter::Contents& contents) {
+/// True if an adopted VM's address is no sign of that VM on `bridge`: tenants reuse addresses, and
+/// a firewall bridge lies between a guest and its port.
+bool is_exempt_bridge(const VxlanNetwork& bridge, std::span<const Link> links) {
   const auto leads_to_other_network = [&](const Link& port) {
     const Link* peer = port.kind == "veth" ? find_link(links, port.parent_ifindex) : nullptr;
     return has_tap_mark(port) || (peer != nullptr && peer->master_ifindex != 0);
   };
+  return !has_only_local_ports(bridge) ||
+         std::ranges::any_of(bridge.guest_ports, leads_to_other_network);
+}
+
+bool is_other_bridge(const Link& link, std::span<const VxlanNetwork> vxlan_networks) {
+  return link.kind == "bridge" && std::ranges::none_of(vxlan_networks, [&](const auto& network) {
+           return network.bridge.ifindex == link.ifindex;
+         });
+}
+
+/// Adds the ports of each bridge without the classifier.
+void add_other_ports(std::span<const Link> links, std::span<const VxlanNetwork> vxlan_networks,
+                     io::BridgePortFilter::Contents& contents) {
   for (const Link& link : links) {
-    if (link.kind != "bridge" || std::ranges::any_of(vxlan_networks, [&](const auto& network) {
-          return network.bridge.ifindex == link.ifindex;
-        })) {
+    if (!is_other_bridge(link, vxlan_networks)) {
       continue;
     }
     const VxlanNetwork bridge = read_bridge(link, 0, links);
-    const bool is_exempt = !has_only_local_ports(bridge) ||
-                           std::ranges::any_of(bridge.guest_ports, leads_to_other_network);
+    const bool is_exempt = is_exempt_bridge(bridge, links);
     for (const Link& port : bridge.guest_ports) {
       if (is_exempt) {
         contents.exempt_ifindexes.insert(port.ifindex);
@@ -153,6 +161,7 @@ std::vector<std::string> PortBinder::bind_ports(std::span<const Link> links,
   std::vector<VxlanNetwork> vxlan_networks = find_vxlan_networks(links, fdb_entries);
   if (steering_.get_owner() == kOwnerDaemon) {
     add_bridges_without_tunnel(links, networks, vxlan_networks);
+    add_possible_replacements(links, networks, vxlan_networks);
   }
 
   // A port that has left its network gives up its VM before any other port takes it.
@@ -224,6 +233,46 @@ void PortBinder::add_bridges_without_tunnel(std::span<const Link> links,
                                       link.name, bridge.vni != 0 ? "no other host" : "nothing"));
     }
     vxlan_networks.push_back(std::move(bridge));
+  }
+}
+
+void PortBinder::add_possible_replacements(std::span<const Link> links,
+                                           const AdoptedNetworks& networks,
+                                           std::vector<VxlanNetwork>& vxlan_networks) {
+  const auto without_bridge = std::ranges::find_if(networks, [&](const auto& entry) {
+    const auto& [vni, network] = entry;
+    return !network.policy.allows_all() && network.vms_by_mac.size() > 1 &&
+           !network.bridge_name.empty() && find_link(links, network.bridge_name) == nullptr &&
+           std::ranges::count(vxlan_networks, vni, &VxlanNetwork::vni) == 0;
+  });
+  std::set<std::string> foreign_names;
+  for (const Link& link : links) {
+    if (!is_other_bridge(link, vxlan_networks)) {
+      continue;
+    }
+    if (foreign_bridge_names_.contains(link.name)) {
+      foreign_names.insert(link.name);
+      continue;
+    }
+    VxlanNetwork bridge = read_bridge(link, 0, links);
+    // has_guest_of() has judged the ports with a derived address.
+    if (is_exempt_bridge(bridge, links) ||
+        std::ranges::all_of(bridge.guest_ports, has_derived_address)) {
+      continue;
+    }
+    if (without_bridge == networks.end()) {
+      foreign_names.insert(link.name);
+      continue;
+    }
+    problems_.push_back(fmt::format(
+        "bridge {} has no VXLAN device and may replace the missing bridge {} of VNI {}, so its "
+        "guests reach nothing",
+        link.name, without_bridge->second.bridge_name, without_bridge->first));
+    vxlan_networks.push_back(std::move(bridge));
+  }
+  // After a reboot, the foreign bridges may not exist yet either.
+  if (without_bridge == networks.end()) {
+    foreign_bridge_names_ = std::move(foreign_names);
   }
 }
 

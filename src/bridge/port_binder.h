@@ -67,12 +67,22 @@ class PortBinder {
   /// True if such a frame has come since bind_ports().
   bool has_new_evidence() const;
   const AddressMap& get_addresses() const { return addresses_; }
+  /// The host-only bridges that had guests while each network had its own bridge. No network's
+  /// missing bridge is taken to be one of them.
+  const std::set<std::string>& get_foreign_bridge_names() const { return foreign_bridge_names_; }
+  void set_foreign_bridge_names(std::set<std::string> names) {
+    foreign_bridge_names_ = std::move(names);
+  }
 
  private:
   /// A bridge stays under the classifier without a VXLAN device. It keeps its VNI unless another
   /// bridge has that one. Otherwise its VNI is 0, which blocks its ports.
   void add_bridges_without_tunnel(std::span<const Link> links, const AdoptedNetworks& networks,
                                   std::vector<VxlanNetwork>& vxlan_networks);
+  /// While the bridge of a network with rules is missing, its guests may be on any new host-only
+  /// bridge. Adds those with VNI 0.
+  void add_possible_replacements(std::span<const Link> links, const AdoptedNetworks& networks,
+                                 std::vector<VxlanNetwork>& vxlan_networks);
   /// Attaches the guests' ports, and only then lets their bridges forward to them.
   void attach_ports(std::span<const VxlanNetwork> vxlan_networks, std::span<const Link> links,
                     const AdoptedNetworks& networks);
@@ -134,6 +144,7 @@ class PortBinder {
   /// The VXLAN device's ifindex and the address, for each entry of pin_awaited_addresses(). The
   /// next process calls make_tunnel_entries_movable() instead.
   std::set<std::pair<int, uint64_t>> pinned_entries_;
+  std::set<std::string> foreign_bridge_names_;
   /// By slot.
   std::map<uint32_t, uint64_t> awaited_claims_;
 

@@ -1,6 +1,9 @@
 #include "bridge/port_identity.h"
 
+#include <linux/netdevice.h>
+
 #include <algorithm>
+#include <fstream>
 #include <optional>
 #include <tuple>
 
@@ -47,6 +50,14 @@ uint64_t get_port_address(uint64_t guest_mac) {
   const uint64_t first_byte =
       guest_mac >> kFirstByteShift == kPortFirstByte ? kAlternativeFirstByte : kPortFirstByte;
   return first_byte << kFirstByteShift | (guest_mac & ((uint64_t{1} << kFirstByteShift) - 1));
+}
+
+bool has_derived_address(const Link& port) {
+  int assign_type = NET_ADDR_SET;
+  std::ifstream("/sys/class/net/" + port.name + "/addr_assign_type") >> assign_type;
+  // Xen gives every port this address.
+  constexpr uint64_t kConstantAddress = 0xfeffffffffff;
+  return port.mac >> 40 == 0xfe && port.mac != kConstantAddress && assign_type != NET_ADDR_RANDOM;
 }
 
 std::map<int, uint64_t> identify_ports(std::span<const PortEvidence> ports,

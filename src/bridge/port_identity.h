@@ -36,6 +36,10 @@ using InterfaceByMac = std::map<uint64_t, std::string>;
 /// Returns the address that libvirt gives the host's end of the interface with `guest_mac`.
 uint64_t get_port_address(uint64_t guest_mac);
 
+/// True if `port` has an address that a hypervisor has derived from its guest's, with the first
+/// byte fe. One in 64 of the addresses that Linux chooses at random also begins with fe.
+bool has_derived_address(const Link& port);
+
 /// Returns the MAC address of each identified port's VM, by ifindex. No VM has two ports.
 std::map<int, uint64_t> identify_ports(std::span<const PortEvidence> ports,
                                        const InterfaceByMac& vms, bool has_tag_rules);

@@ -24,6 +24,13 @@ void flood_multicast_to_tunnel(Netlink& netlink, const VxlanNetwork& network);
 /// Lets the bridges learn the addresses of their VXLAN ports' static entries on a guest port.
 void make_tunnel_entries_movable(Netlink& netlink, std::span<const Link> links);
 
+/// True if the VXLAN device `tunnel` has a root qdisc other than its default.
+bool has_root_qdisc(const Link& tunnel);
+
+/// Returns the names of the VXLAN devices with a root qdisc or an egress filter. The classifier
+/// redirects each frame before those.
+std::vector<std::string> list_bypassed_tunnels(Netlink& netlink, std::span<const Link> links);
+
 /// Undoes the change of the VXLAN devices' MTUs.
 void restore_tunnel_mtus(Netlink& netlink, const Steering& steering);
 

@@ -83,7 +83,7 @@ AdoptedPorts::Classifier::Classifier(bridge::Steering steering, AdoptedPorts& ow
         owner.timer_.start({});
       })) {}
 
-AdoptedPorts::AdoptedPorts(const Config& config, EventLoop& loop, const HostResources& host,
+AdoptedPorts::AdoptedPorts(const Config& config, EventLoop& loop, HostResources& host,
                            std::function<bool()> is_paused)
     : config_(config),
       loop_(loop),
@@ -130,6 +130,9 @@ void AdoptedPorts::open_classifier() {
     steering->get_state().receive_port = receive_port;
     classifier_ = std::make_unique<Classifier>(*std::move(steering), *this);
     classifier_->is_new = is_new;
+    if (record_) {
+      classifier_->binder.set_foreign_bridge_names(record_->foreign_bridge_names);
+    }
   }
   needs_classifier_ = false;
   needs_links_ = true;
@@ -221,6 +224,24 @@ void AdoptedPorts::save_bridge_names(Classifier& classifier) {
   }
 }
 
+void AdoptedPorts::save_foreign_bridge_names(const Classifier& classifier) {
+  const std::set<std::string>& names = classifier.binder.get_foreign_bridge_names();
+  if (!record_ || std::exchange(record_->foreign_bridge_names, names) == names) {
+    return;
+  }
+  try {
+    if (auto record = bridge::load_adoption_record(config_.state_directory)) {
+      record->foreign_bridge_names = names;
+      std::erase_if(record->foreign_bridge_names, [](const std::string& name) {
+        return !std::ranges::all_of(name, absl::ascii_isascii);
+      });
+      bridge::save_adoption_record(config_.state_directory, *record);
+    }
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("cannot save the adoption record: {}", error.what());
+  }
+}
+
 void AdoptedPorts::refresh_links(Classifier& classifier) {
   needs_links_ |= classifier.monitor.consume_changes();
   if (!needs_links_) {
@@ -309,13 +330,19 @@ bridge::AdoptedNetworks AdoptedPorts::collect_networks() const {
 }
 
 std::optional<std::string> AdoptedPorts::prepare_new_port_hold(Classifier& classifier) {
+  auto inherited_state = std::exchange(host_.inherited_port_hold, std::nullopt);
   if (classifier.steering.get_owner() != bridge::kOwnerDaemon) {
     classifier.new_port_hold.reset();
     return std::nullopt;
   }
   try {
     if (!classifier.new_port_hold) {
-      classifier.new_port_hold.emplace(classifier.netlink, classifier.steering);
+      classifier.new_port_hold =
+          inherited_state
+              ? std::make_shared<bridge::NewPortHold>(classifier.steering,
+                                                      *std::move(inherited_state))
+              : std::make_shared<bridge::NewPortHold>(classifier.netlink, classifier.steering);
+      host_.new_port_hold = classifier.new_port_hold;
     }
     classifier.new_port_hold->prepare_slots();
     return std::nullopt;
@@ -351,6 +378,7 @@ void AdoptedPorts::bind_ports(Classifier& classifier,
     std::ranges::move(
         classifier.leaving_guests.follow_tables(classifier.steering, classifier.links),
         std::back_inserter(problems));
+    save_foreign_bridge_names(classifier);
   } else if (classifier.is_new) {
     // After a reboot, no guest may send before its rules are known.
     std::ranges::move(classifier.binder.bind_ports(classifier.links, {}),
@@ -388,6 +416,7 @@ void AdoptedPorts::update_ports() {
       refresh_links(*classifier_);
       bind_ports(*classifier_, {});
     } else {
+      host_.inherited_port_hold.reset();
       if (host_.data_plane) {
         for (const auto& [key, entry] : host_.data_plane->get_ports().get_entries()) {
           entry.port->set_guest_queues({});
@@ -413,11 +442,25 @@ void AdoptedPorts::handle_timer() {
   }
 }
 
+void AdoptedPorts::check_tunnel_hooks(Classifier& classifier) {
+  try {
+    classifier.bypassed_tunnel_names =
+        classifier.steering.get_owner() == bridge::kOwnerDaemon
+            ? bridge::list_bypassed_tunnels(classifier.netlink, classifier.links)
+            : std::vector<std::string>();
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("cannot check the VXLAN devices' tc filters: {}", error.what());
+  }
+}
+
 void AdoptedPorts::verify_kernel_state() {
   const std::chrono::nanoseconds start_time = get_thread_cpu_time();
   if (classifier_ || !failed_vms_.empty()) {
     needs_links_ = true;
     update_ports();
+  }
+  if (classifier_) {
+    check_tunnel_hooks(*classifier_);
   }
   verification_timer_.start(std::max<protocol::Duration>(
       kVerificationInterval, (get_thread_cpu_time() - start_time) * kVerificationIntervalFactor));
@@ -470,6 +513,17 @@ std::string AdoptedPorts::get_error() const {
   return fmt::format(
       "{}{}", fmt::join(std::span(problems_).first(count), "; "),
       count < problems_.size() ? fmt::format("; and {} more", problems_.size() - count) : "");
+}
+
+std::string AdoptedPorts::get_warning() const {
+  if (!classifier_ || classifier_->bypassed_tunnel_names.empty()) {
+    return {};
+  }
+  const std::span names(classifier_->bypassed_tunnel_names);
+  return fmt::format(
+      "a qdisc or an egress filter has no effect on an adopted VXLAN device; move it from {} to "
+      "the guests' ports or to nftables",
+      fmt::join(names.first(std::min(names.size(), kMaxReportedProblemCount)), ", "));
 }
 
 void AdoptedPorts::add_counters(CounterMap& counters) const {

@@ -19,7 +19,7 @@ namespace overlay::daemon {
 class AdoptedPorts {
  public:
   /// `is_paused` is true while another process may be taking over.
-  AdoptedPorts(const Config& config, EventLoop& loop, const HostResources& host,
+  AdoptedPorts(const Config& config, EventLoop& loop, HostResources& host,
                std::function<bool()> is_paused);
 
   /// Call after the tables or the ports have changed.
@@ -30,6 +30,8 @@ class AdoptedPorts {
 
   /// Empty if all is well.
   std::string get_error() const;
+  /// Names the VXLAN devices whose qdisc or egress filter has no effect. Empty if there are none.
+  std::string get_warning() const;
   /// The names of the adopted VMs of a managed host whose traffic no classifier gives to overlayd.
   const std::vector<std::string>& get_failed_vms() const { return failed_vms_; }
   /// Adds the frames that the classifier has dropped.
@@ -44,7 +46,7 @@ class AdoptedPorts {
     LeavingGuests leaving_guests;
     SharedAddressMonitor shared_addresses;
     /// While overlayd is the owner.
-    std::optional<bridge::NewPortHold> new_port_hold;
+    std::shared_ptr<bridge::NewPortHold> new_port_hold;
     bridge::PortBinder binder{
         netlink, steering, [this](int ifindex) { leaving_guests.on_guest_arrival(ifindex); },
         [this](int ifindex) { return new_port_hold && new_port_hold->has_frames(ifindex); }};
@@ -53,6 +55,7 @@ class AdoptedPorts {
     std::vector<bridge::Link> links;
     /// Of the programs, the segmenter, the uplinks and the record.
     std::vector<std::string> host_problems;
+    std::vector<std::string> bypassed_tunnel_names;
     /// `overlay-adopt sync` writes sticky ones while the kernel is the owner.
     bool has_movable_entries = false;
     /// This process has installed it, so no port has an identity from an earlier one.
@@ -67,20 +70,22 @@ class AdoptedPorts {
   bool should_adopt() const;
   void restore_record(Classifier& classifier);
   void save_bridge_names(Classifier& classifier);
+  void save_foreign_bridge_names(const Classifier& classifier);
   void refresh_links(Classifier& classifier);
   void attach_uplinks(Classifier& classifier);
   /// Returns the problem if the frames of new ports cannot be held.
-  static std::optional<std::string> prepare_new_port_hold(Classifier& classifier);
+  std::optional<std::string> prepare_new_port_hold(Classifier& classifier);
   void bind_ports(Classifier& classifier, std::span<const bridge::FdbEntry> fdb_entries);
   bridge::AdoptedNetworks collect_networks() const;
   void publish_slots();
   void set_problems(std::vector<std::string> problems);
   void handle_timer();
+  static void check_tunnel_hooks(Classifier& classifier);
   void verify_kernel_state();
 
   const Config& config_;
   EventLoop& loop_;
-  const HostResources& host_;
+  HostResources& host_;
   std::function<bool()> is_paused_;
   std::optional<bridge::AdoptionRecord> record_;
   std::unique_ptr<Classifier> classifier_;

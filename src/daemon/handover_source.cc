@@ -81,6 +81,20 @@ void add_unsaved_record(Message& message, const RecordFile& record) {
   }
 }
 
+admin::NewPortHold encode_port_hold(bridge::NewPortHold::State state, DescriptorList& descriptors) {
+  admin::NewPortHold message;
+  message.set_device_descriptor(descriptors.add(std::move(state.device)));
+  for (const auto& [ifindex, frames] : state.frames) {
+    for (const auto& [vni, bytes] : frames) {
+      admin::NewPortHold::Frame& frame = *message.add_frames();
+      frame.set_ifindex(ifindex);
+      frame.set_vni(vni);
+      frame.set_data(bytes.data(), bytes.size());
+    }
+  }
+  return message;
+}
+
 void set_vm_key(schema::VmKey& key, datapath::VmKey vm) {
   key.set_vni(vm.vni);
   key.set_mac(vm.mac);
@@ -234,6 +248,9 @@ void HandoverSource::handle_prepare(const admin::PrepareRequest& request,
   preparation.set_has_long_queues(has_long_queues());
   add_unsaved_record(preparation, *host_.record);
   export_devices(*attempt, preparation, descriptors);
+  if (const auto hold = host_.new_port_hold.lock()) {
+    *preparation.mutable_new_port_hold() = encode_port_hold(hold->export_state(), descriptors);
+  }
   if (send_response(connection, response, descriptors)) {
     spdlog::info("preparing a handover to process {}", pid);
     attempt_ = std::move(attempt);

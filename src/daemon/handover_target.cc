@@ -77,6 +77,16 @@ std::vector<std::unique_ptr<io::Uplink>> import_uplinks(const io::UplinkConfig& 
   }
 }
 
+bridge::NewPortHold::State decode_port_hold(const admin::NewPortHold& message,
+                                            DescriptorList& descriptors) {
+  bridge::NewPortHold::State state = {.device = descriptors.take(message.device_descriptor())};
+  for (const admin::NewPortHold::Frame& frame : message.frames()) {
+    state.frames[frame.ifindex()].push_back(
+        {frame.vni(), {frame.data().begin(), frame.data().end()}});
+  }
+  return state;
+}
+
 // Not on the workers' threads, which have the priority and the CPUs of those that still forward.
 void load_tables(DataPlane& data_plane, const schema::TableUpdate& tables) {
   std::vector<std::future<void>> results;
@@ -117,6 +127,9 @@ HostResources import_preparation(const DataPlane::Dependencies& dependencies, Ev
   load_tables(*host.data_plane, preparation.tables());
   for (const admin::Port& port : preparation.ports()) {
     import_port(host, port, descriptors);
+  }
+  if (preparation.has_new_port_hold()) {
+    host.inherited_port_hold = decode_port_hold(preparation.new_port_hold(), descriptors);
   }
   return host;
 }

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "bridge/new_port_hold.h"
 #include "daemon/data_plane.h"
 #include "daemon/event_stream.h"
 #include "daemon/host_state.h"
@@ -20,6 +21,10 @@ struct HostResources {
   std::unique_ptr<DataPlane> data_plane;
   /// The connection to the old process, from the commit until complete_handover().
   std::optional<AdminChannel> previous_process;
+  /// AdoptedPorts owns it.
+  std::weak_ptr<const bridge::NewPortHold> new_port_hold;
+  /// That of the old process, until AdoptedPorts continues with it.
+  std::optional<bridge::NewPortHold::State> inherited_port_hold;
 };
 
 }  // namespace overlay::daemon
