@@ -60,6 +60,23 @@ class NetworkCheck {
     }
   }
 
+  void check_upper_devices(std::span<const FdbEntry> secondary_addresses) {
+    const Link& bridge = network_.bridge;
+    std::ranges::move(bridge::list_upper_guest_problems(bridge, context_.links),
+                      std::back_inserter(problems_));
+    for (const FdbEntry& entry : secondary_addresses) {
+      if (entry.ifindex == bridge.ifindex &&
+          std::ranges::none_of(context_.links, [&](const Link& link) {
+            return link.parent_ifindex == bridge.ifindex && link.mac == entry.mac;
+          })) {
+        add_problem(
+            "a device of another namespace above bridge {} has the address {}, which is not "
+            "supported; use a port of the bridge",
+            bridge.name, format_mac(entry.mac));
+      }
+    }
+  }
+
   void check_tunnel() {
     const Link& tunnel = network_.vxlan_device;
     std::vector<std::string> settings = list_unsupported_settings(tunnel.settings);
@@ -229,9 +246,11 @@ std::vector<std::string> list_take_over_problems(const TakeOverContext& context,
   });
   std::vector<std::string> problems =
       list_other_port_problems(networks.empty() ? context.links : inventory_tunnels);
+  const std::vector<FdbEntry> secondary_addresses = context.netlink.list_secondary_addresses();
   for (const VxlanNetwork& network : networks) {
     NetworkCheck check(context, network, problems);
     check.check_bridge();
+    check.check_upper_devices(secondary_addresses);
     check.check_tunnel();
     check.check_guest_ports();
     if (!context.previous_guest_ports) {

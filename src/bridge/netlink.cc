@@ -213,6 +213,19 @@ int append_fdb_entry(nl_msg* message, void* entries) {
   return NL_OK;
 }
 
+int append_secondary_address(nl_msg* message, void* entries) {
+  nlmsghdr* header = nlmsg_hdr(message);
+  const nlattr* address = nlmsg_find_attr(header, sizeof(ndmsg), NDA_LLADDR);
+  const auto* neighbor = static_cast<const ndmsg*>(nlmsg_data(header));
+  if (address == nullptr || nla_len(address) != ETH_ALEN || (neighbor->ndm_flags & NTF_SELF) == 0 ||
+      (*static_cast<const uint8_t*>(nla_data(address)) & 1) != 0) {
+    return NL_SKIP;
+  }
+  static_cast<std::vector<FdbEntry>*>(entries)->push_back(
+      {.ifindex = neighbor->ndm_ifindex, .mac = load_big_endian(nla_data(address), ETH_ALEN)});
+  return NL_OK;
+}
+
 int send_fdb_request(nl_sock* socket, int type, int flags, const FdbEntry& entry) {
   ndmsg neighbor{.ndm_family = AF_BRIDGE, .ndm_ifindex = entry.ifindex};
   neighbor.ndm_state = entry.remote_address ? NUD_PERMANENT : NUD_NOARP;
@@ -478,6 +491,11 @@ std::vector<uint32_t> Netlink::list_filter_handles(int ifindex, bool includes_in
 std::vector<FdbEntry> Netlink::list_fdb_entries() {
   return dump_entries<FdbEntry>(socket_.get(), RTM_GETNEIGH, ndmsg{.ndm_family = AF_BRIDGE},
                                 append_fdb_entry, "list forwarding entries");
+}
+
+std::vector<FdbEntry> Netlink::list_secondary_addresses() {
+  return dump_entries<FdbEntry>(socket_.get(), RTM_GETNEIGH, ndmsg{.ndm_family = AF_BRIDGE},
+                                append_secondary_address, "list secondary addresses");
 }
 
 void Netlink::add_fdb_entry(const FdbEntry& entry) {

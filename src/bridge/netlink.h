@@ -126,6 +126,8 @@ class Netlink {
   std::vector<uint32_t> list_filter_handles(int ifindex, bool includes_ingress = true);
 
   std::vector<FdbEntry> list_fdb_entries();
+  /// The further unicast addresses that devices accept for those above them, in any namespace.
+  std::vector<FdbEntry> list_secondary_addresses();
   /// Replaces the entry for a unicast MAC address, or appends a destination for MAC address 0.
   void add_fdb_entry(const FdbEntry& entry);
   void remove_fdb_entry(const FdbEntry& entry);

@@ -281,10 +281,14 @@ void PortBinder::attach_ports(std::span<const VxlanNetwork> vxlan_networks,
   slot_by_ifindex_.clear();
   new_ifindexes_.clear();
   std::set<int> ifindexes;
+  std::set<std::pair<uint32_t, uint64_t>> running_vms;
   for (const VxlanNetwork& network : vxlan_networks) {
     ifindexes.insert(network.vxlan_device.ifindex);
     for (const Link& port : network.guest_ports) {
       slot_by_ifindex_[port.ifindex] = assign_slot(port, network.vni);
+      if (port.has_carrier) {
+        running_vms.emplace(network.vni, steering_.get_slots()[slot_by_ifindex_[port.ifindex]].mac);
+      }
       if (attached_ifindexes_.contains(port.ifindex)) {
         ifindexes.insert(port.ifindex);
       }
@@ -297,6 +301,9 @@ void PortBinder::attach_ports(std::span<const VxlanNetwork> vxlan_networks,
     const bool has_bridge = std::ranges::count(vxlan_networks, vni, &VxlanNetwork::vni) != 0;
     for (const auto& [mac, vm] : network.vms_by_mac) {
       contents.guest_macs.insert(mac);
+      if (!running_vms.contains({vni, mac})) {
+        contents.absent_macs.insert(mac);
+      }
       contents.listed_macs.insert(mac);
       contents.listed_macs.insert(vm.extra_macs.begin(), vm.extra_macs.end());
       if (!has_bridge) {
@@ -381,6 +388,11 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
     attach_tunnel(vxlan_network, links);
   } else {
     attach_device(vxlan_network.bridge, {.role = kRoleBridge, .vni = vni});
+  }
+
+  if (steering_.get_owner() == kOwnerDaemon) {
+    std::ranges::move(list_upper_guest_problems(vxlan_network.bridge, links),
+                      std::back_inserter(problems_));
   }
 
   std::vector<PortEvidence> ports =

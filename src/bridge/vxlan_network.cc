@@ -88,6 +88,21 @@ std::vector<std::string> list_layout_problems(std::span<const Link> links) {
   return problems;
 }
 
+std::vector<std::string> list_upper_guest_problems(const Link& bridge,
+                                                   std::span<const Link> links) {
+  std::vector<std::string> problems;
+  for (const Link& link : links) {
+    if (link.parent_ifindex == bridge.ifindex &&
+        (link.kind.starts_with("macv") || link.kind.starts_with("ipv"))) {
+      problems.push_back(fmt::format(
+          "{} device {} above bridge {} is not supported: its guest would reach no other host, and "
+          "no tag rule would apply to it; use a port of the bridge",
+          link.kind, link.name, bridge.name));
+    }
+  }
+  return problems;
+}
+
 bool needs_static_entries(const Link& port) {
   return port.port_settings.get_integer(IFLA_BRPORT_LEARNING) == 0 ||
          port.port_settings.get_integer(IFLA_BRPORT_UNICAST_FLOOD) == 0 ||

@@ -25,8 +25,11 @@ constexpr const char* kExemptSet = "exempt_ports";
 constexpr const char* kNewPortSet = "new_ports";
 /// The rules add the new ports of other bridges to it.
 constexpr const char* kOtherPortSet = "other_ports";
-/// The rules fill it with the unattached ports that have sent from an address in kGuestMacSet.
+/// The rules fill it with the unattached ports that have sent from an address in kAbsentMacSet.
 constexpr const char* kGuestPortSet = "guest_ports";
+/// The same for kGuestMacSet, and the ports that overlayd has not listed yet.
+constexpr const char* kNewGuestPortSet = "new_guest_ports";
+constexpr const char* kAbsentMacSet = "absent_macs";
 constexpr const char* kGuestMacSet = "guest_macs";
 constexpr const char* kFurtherMacSet = "further_macs";
 constexpr const char* kListedMacSet = "listed_macs";
@@ -194,10 +197,17 @@ void add_forward_chain_commands(std::vector<Message>& commands) {
 
   const SetExpression is_from_unexempt = {kInputPort, kIsNotIn, kExemptSet};
   const SetExpression is_to_unexempt = {kOutputPort, kIsNotIn, kExemptSet};
-  const SetExpression is_from_guest_mac = {kSourceMac, kIsIn, kGuestMacSet};
-  add_rule({is_from_guest_mac, is_from_unexempt, {kInputPort, kAddTo, kGuestPortSet}},
+  const SetExpression is_from_absent_mac = {kSourceMac, kIsIn, kAbsentMacSet};
+  add_rule({is_from_absent_mac, is_from_unexempt, {kInputPort, kAddTo, kGuestPortSet}},
            NFT_CONTINUE);
-  for (const SetExpression& is_guest_frame : {is_from_guest_mac,
+  add_rule({{kSourceMac, kIsIn, kGuestMacSet},
+            {kInputPort, kIsNotIn, kOtherTapSet},
+            {kInputPort, kIsNotIn, kTrunkPortSet},
+            {kInputPort, kAddTo, kNewGuestPortSet}},
+           NFT_CONTINUE);
+  for (const SetExpression& is_guest_frame : {is_from_absent_mac,
+                                              {kInputPort, kIsIn, kNewGuestPortSet},
+                                              {kOutputPort, kIsIn, kNewGuestPortSet},
                                               {kSourceMac, kIsIn, kFurtherMacSet},
                                               {kInputPort, kIsIn, kGuestPortSet},
                                               {kOutputPort, kIsIn, kGuestPortSet}}) {
@@ -273,9 +283,12 @@ void BridgePortFilter::write_table(const Contents& contents) {
   add_set_commands(commands, kExemptSet, contents.exempt_ifindexes);
   add_set_commands(commands, kNewPortSet, std::set<int>(), NFT_SET_EVAL);
   add_set_commands(commands, kOtherPortSet, contents.other_ifindexes, NFT_SET_EVAL);
-  if (!contents_ || contents_->guest_macs != contents.guest_macs || !is_present) {
+  if (!contents_ || !std::ranges::includes(contents.absent_macs, contents_->absent_macs) ||
+      !is_present) {
     add_set_commands(commands, kGuestPortSet, std::set<int>(), NFT_SET_EVAL);
   }
+  add_set_commands(commands, kNewGuestPortSet, std::set<int>(), NFT_SET_EVAL);
+  add_set_commands(commands, kAbsentMacSet, contents.absent_macs);
   add_set_commands(commands, kGuestMacSet, contents.guest_macs);
   add_set_commands(commands, kFurtherMacSet, contents.further_macs);
   add_set_commands(commands, kListedMacSet, contents.listed_macs);

@@ -23,8 +23,10 @@ class BridgePortFilter {
     std::set<int> other_ifindexes;
     /// Those of them that may forward frames from `guest_macs` and `further_macs`.
     std::set<int> exempt_ifindexes;
-    /// A frame from one of these blocks its port.
+    /// A frame from one of these blocks a port that is not in `other_ifindexes`.
     std::set<uint64_t> guest_macs;
+    /// Those of them whose VM has no running guest on its own bridge. They block the others too.
+    std::set<uint64_t> absent_macs;
     /// Only the frames from these are dropped, because other owners' guests use them too.
     std::set<uint64_t> further_macs;
     /// Those of `other_ifindexes` that are no TAP devices, such as a firewall bridge's veth device.
