@@ -62,8 +62,13 @@ class NetworkCheck {
 
   void check_upper_devices(std::span<const FdbEntry> secondary_addresses) {
     const Link& bridge = network_.bridge;
-    std::ranges::move(bridge::list_upper_guest_problems(bridge, context_.links),
-                      std::back_inserter(problems_));
+    for (const Link& link : context_.links) {
+      // check_bridge() names the others.
+      if (link.address_texts.empty()) {
+        std::ranges::move(bridge::list_upper_guest_problems(bridge, {&link, 1}),
+                          std::back_inserter(problems_));
+      }
+    }
     for (const FdbEntry& entry : secondary_addresses) {
       if (entry.ifindex == bridge.ifindex &&
           std::ranges::none_of(context_.links, [&](const Link& link) {
