@@ -1,11 +1,13 @@
 # An egress filter or qdisc that is added to an adopted VXLAN device is bypassed with no error
 
-Status: open. Severity 3. Found by a developer who read the code.
+Status: the missing error is fixed. [The filter still has no effect](late-vxlan-filter-not-applied.md). Severity 3. Found by a developer who read the code.
 
-**How it shows:** A filter that discards every frame passed 20 of 20 after the adoption, and `status` had no error for 12 s, in 3 of 3 runs. So did a qdisc (`--qdisc`). On a host that the kernel owns, neither passed any.
+**How it showed:** A filter that discards every frame passed 20 of 20 after the adoption, and `status` had no error for 12 s, in 3 of 3 runs. So did a qdisc (`--qdisc`). On a host that the kernel owns, neither passed any.
 
-**Cause:** The classifier redirects a frame before the device's filters and qdisc. `take-over` refuses them, but `overlayd` does not repeat that check.
+**Cause:** `take-over` refuses them, but `overlayd` did not repeat that check.
 
-**Not tried:** Repeat the check on tc events and report the device. Applying the filter needs a redirect behind the device's qdisc.
+**Fix:** Its periodic verification names each such device in the host's error. That error delays no rollout, because `take-over --force` accepts such a device.
 
-**Test:** `tests/regression/adoption/late-vxlan-filter-bypassed.py`, an expected failure.
+**Cost:** One netlink dump for each VXLAN device in each verification.
+
+**Test:** `tests/regression/adoption/late-vxlan-filter-bypassed.py`.

@@ -235,7 +235,8 @@ schema::HostStatus Daemon::get_host_status() const {
     status.set_error(build_refusal_);
   }
   if (status.error().empty()) {
-    status.set_error(host_.record->get_error());
+    const std::string record_error = host_.record->get_error();
+    status.set_error(record_error.empty() ? adopted_ports_.get_warning() : record_error);
     status.set_is_error_nonblocking(!status.error().empty());
   }
   if (host_.data_plane) {
