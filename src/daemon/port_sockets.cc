@@ -21,6 +21,13 @@ SocketGuest parse_guest(const std::string& value) {
   return guest;
 }
 
+/// True if the name that `guest` has used leads it to `owner`, the VM that has its address.
+bool can_follow_vm(const protocol::RecordKey& key, const SocketGuest& guest,
+                   const PortSockets::Owner& owner) {
+  return !GuestProcesses::is_foreign(key.third) && !guest.is_vm_removed() &&
+         guest.network_name() == owner.network_name;
+}
+
 /// A failure leaves one VM without its socket, and must not stop the others.
 void log_failure(const std::filesystem::path& path, const std::error_code& error) {
   if (error) {
@@ -88,6 +95,18 @@ void PortSockets::rename_sockets(const std::map<datapath::VmKey, std::string>& n
   }
 }
 
+void PortSockets::mark_removed_vms(const std::function<bool(datapath::VmKey)>& has_vm) {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [key, value] : record_.list_entries(RecordKind::kSocketGuest)) {
+    if (SocketGuest guest = parse_guest(value);
+        !guest.is_vm_removed() && !has_vm({guest.vni(), guest.mac()})) {
+      guest.set_is_vm_removed(true);
+      record_.put_entry(key, guest.SerializeAsString());
+      is_directory_current_ = false;
+    }
+  }
+}
+
 bool PortSockets::has_reached_vm(datapath::VmKey vm, uint64_t process_id) const {
   return std::ranges::any_of(
       record_.list_entries(RecordKind::kSocketGuest), [&](const auto& entry) {
@@ -107,7 +126,7 @@ bool PortSockets::is_reserved_for_other_process(datapath::VmKey vm, uint64_t pro
         return false;
       }
       has_earlier_name |=
-          !GuestProcesses::is_foreign(key.third) && guest.vm_name() != owners_.at(vm).vm_name;
+          can_follow_vm(key, guest, owners_.at(vm)) && guest.vm_name() != owners_.at(vm).vm_name;
     }
   }
   return has_earlier_name;
@@ -219,8 +238,7 @@ void PortSockets::update_directory() {
   for (const auto& [key, value] : record_.list_entries(RecordKind::kSocketGuest)) {
     const SocketGuest guest = parse_guest(value);
     const auto owner = owners_.find({guest.vni(), guest.mac()});
-    if (GuestProcesses::is_foreign(key.third) || owner == owners_.end() ||
-        owner->second.network_name != guest.network_name()) {
+    if (owner == owners_.end() || !can_follow_vm(key, guest, owner->second)) {
       continue;
     }
     const std::filesystem::path target = get_path(owner->second.vm_name).filename();

@@ -8,6 +8,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <mutex>
 
@@ -38,6 +39,8 @@ class PortSockets {
   void remove_socket(datapath::VmKey vm);
   /// Moves listening sockets to their VMs' new names, which may be each other's old ones.
   void rename_sockets(const std::map<datapath::VmKey, std::string>& new_names);
+  /// The guests of the VMs for which `has_vm` is false no longer follow that address to a new name.
+  void mark_removed_vms(const std::function<bool(datapath::VmKey)>& has_vm);
 
   /// False if the peer of `connection` is the guest of another VM that had the name of `vm`.
   /// The other arguments are those of io::PeerFilter.

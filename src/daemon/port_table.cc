@@ -149,6 +149,9 @@ std::vector<datapath::VmKey> PortTable::create_missing_ports(const TableSet& tab
     spdlog::error("{}", error);
   }
   error_ = error;
+  sockets_.mark_removed_vms([&](datapath::VmKey vm) {
+    return tables.get_vms().contains({vm.vni, vm.mac});
+  });
   sockets_.update_directory();
   tap_devices_.finish_round(!error.empty());
   may_lack_ports_ = !error.empty();

@@ -87,6 +87,21 @@ def test_guest_of_renamed_vm_stays_connected_and_can_reconnect(fleet, vhost_host
         assert next_guest.is_served(new_path)
 
 
+def test_address_of_a_removed_vm_is_not_reserved_for_its_running_guest(fleet, vhost_host):
+    old_path, new_path = (vhost_host.runtime_directory / "ports" / f"{name}.sock"
+                          for name in ("vm-1", "successor"))
+    with GuestProcess() as guest, GuestProcess() as next_guest:
+        assert guest.is_served(old_path)
+        vm = fleet.controller.tables.vms.pop(0)
+        publish_tables(fleet)
+        restart_daemon(vhost_host)
+        vm.name = "successor"
+        fleet.controller.tables.vms.append(vm)
+        publish_tables(fleet)
+        assert not guest.is_served(old_path)
+        assert next_guest.is_served(new_path)
+
+
 @pytest.mark.parametrize("is_daemon_down", [False, True])
 def test_name_leads_a_running_guest_to_no_other_network(fleet, vhost_host, is_daemon_down):
     path = vhost_host.runtime_directory / "ports" / "vm-1.sock"
