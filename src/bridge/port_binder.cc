@@ -503,6 +503,10 @@ void PortBinder::set_identity(SteeringSlot& slot, const PortEvidence& port,
   const std::vector<uint64_t> exclusive_macs = list_exclusive_macs(network, mac);
   store_shared(slot.is_gateway, vm.is_gateway);
   const bool is_new_arrival = slot.mac == 0 && vm.location == kArriving;
+  // Each identification consumes the entry, or else it would count at the VM's next arrival.
+  const bool is_early_sender =
+      slot.mac == 0 && std::cmp_equal(steering_.take_early_sender(vni, mac), slot.ifindex) &&
+      port.link->has_carrier;
   if (is_new_arrival) {
     purge_tap_queues(netlink_, *port.link);
   }
@@ -511,7 +515,8 @@ void PortBinder::set_identity(SteeringSlot& slot, const PortEvidence& port,
   if (port.source_macs.contains(mac)) {
     store_shared(slot.is_confirmed, 1);
   }
-  if (is_new_arrival && has_sent_early(slot, vni, mac) && !has_held_frames_(port.link->ifindex)) {
+  if (is_new_arrival && (is_early_sender || has_sent_early(slot, mac)) &&
+      !has_held_frames_(port.link->ifindex)) {
     store_shared(slot.location, kArrived);
     set_location(slot, exclusive_macs, vm);
   }
@@ -548,10 +553,9 @@ void PortBinder::remove_obsolete_pins() {
   std::erase_if(pinned_entries_, [&](const auto& key) { return !awaited_entries_.contains(key); });
 }
 
-bool PortBinder::has_sent_early(SteeringSlot& slot, uint32_t vni, uint64_t mac) {
+bool PortBinder::has_sent_early(SteeringSlot& slot, uint64_t mac) {
   // Before the port was attached, only the bridge and its other ports have seen the frames.
-  return std::cmp_equal(steering_.take_early_sender(vni, mac), slot.ifindex) ||
-         load_shared(slot.claimed_mac) == mac ||
+  return load_shared(slot.claimed_mac) == mac ||
          std::ranges::any_of(netlink_.list_fdb_entries(), [&](const FdbEntry& entry) {
            return std::cmp_equal(entry.ifindex, slot.ifindex) && entry.mac == mac &&
                   entry.kind == FdbEntry::Kind::kLearned;

@@ -106,7 +106,7 @@ class PortBinder {
   /// expire while its address is in use on any port.
   void remove_obsolete_pins();
   /// True if the guest has sent from `mac` before its port was identified.
-  bool has_sent_early(SteeringSlot& slot, uint32_t vni, uint64_t mac);
+  bool has_sent_early(SteeringSlot& slot, uint64_t mac);
   void clear_identity(SteeringSlot& slot);
   void write_addresses(uint32_t vni, const AdoptedNetwork& network,
                        const std::map<uint64_t, uint32_t>& slots);
