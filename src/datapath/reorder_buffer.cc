@@ -20,6 +20,8 @@ constexpr uint32_t kMaxFurtherFrameCount = 896;
 /// Retransmissions must not sustain the congestion that has caused a loss.
 constexpr double kRetransmissionRate = 16384;
 constexpr double kRetransmissionBurstSize = 32768;
+/// A lost answer is repeated after this long at the latest, which is well within kMinGapTimeout.
+constexpr Duration kMaxAnswerInterval = 150ms;
 /// For this long after a sign of overload, the gaps of heavy senders are skipped at once.
 constexpr Duration kOverloadDuration = 200ms;
 /// A sender is heavy if one of its paths is this many frames ahead of a gap. The others have not
@@ -397,7 +399,20 @@ void ReorderBuffer::answer_request(Peer& peer, paths::Retransmission request) {
   if (request.path() >= protocol::kPathCount || request.offsets_size() > kMaxRequestedFrameCount) {
     return;
   }
-  const std::chrono::duration<double> round_trip = peer.get_session().get_round_trip().get_latest();
+  const Duration latest_round_trip = peer.get_session().get_round_trip().get_latest();
+  if (context_.now - answers_pruned_at_ > kMaxAnswerInterval) {
+    answers_pruned_at_ = context_.now;
+    absl::erase_if(answered_requests_,
+                   [&](const auto& entry) { return entry.second <= context_.now; });
+  }
+  // The receiver repeats a request until its answer arrives.
+  const RequestKey key = {peer.get_address(), request.path(), request.gap_id(),
+                          request.first_number()};
+  if (const auto entry = answered_requests_.find(key);
+      entry != answered_requests_.end() && context_.now < entry->second) {
+    return;
+  }
+  const std::chrono::duration<double> round_trip = latest_round_trip;
   const double max_count = std::min<double>(kRetransmissionRate * round_trip.count(),
                                             kMaxRequestedFrameCount + kMaxFurtherFrameCount);
   uint32_t unsent_count = request.further_count();
@@ -409,6 +424,9 @@ void ReorderBuffer::answer_request(Peer& peer, paths::Retransmission request) {
   request.set_is_overloaded(context_.is_uplink_stalled ||
                             !budget_.try_consume(request.offsets_size(), context_.now, {}));
   request.set_is_refused(request.is_overloaded() || !peer.retransmit_frames(request));
+  if (!request.is_refused()) {
+    answered_requests_[key] = context_.now + std::min(latest_round_trip, kMaxAnswerInterval);
+  }
   request.clear_offsets();
   wire::ControlMessage end = {.type = protocol::kRetransmissionEnd};
   protocol::set_payload(end, request);

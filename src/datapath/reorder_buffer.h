@@ -83,6 +83,8 @@ class ReorderBuffer final : public MessageHandler {
   using PathKey = std::tuple<wire::Ipv4Address, uint16_t, wire::Format>;
   /// Adds the frame's sequence number and hash.
   using FrameKey = std::tuple<PathKey, uint16_t, uint32_t>;
+  /// A peer's address, and the path, `gap_id` and `first_number` of its request.
+  using RequestKey = std::tuple<wire::Ipv4Address, uint32_t, int64_t, uint32_t>;
 
   /// Positions count a path's frames since its gap opened, and do not wrap.
   struct Gap {
@@ -153,6 +155,9 @@ class ReorderBuffer final : public MessageHandler {
   protocol::Time pruned_at_ = protocol::kDistantPast;
   uint64_t overflow_count_;
   protocol::Time overflowed_at_ = protocol::kDistantPast;
+  /// Until when a copy of each request is ignored.
+  absl::flat_hash_map<RequestKey, protocol::Time> answered_requests_;
+  protocol::Time answers_pruned_at_ = protocol::kDistantPast;
   /// The frames that this worker retransmits.
   RateLimiter budget_;
 };

@@ -271,6 +271,16 @@ TEST_P(RetransmissionTest, LastFrameOfABurstSurvivesALongPartition) {
   expect_all_delivered();
 }
 
+TEST_P(RetransmissionTest, RepeatedRequestIsAnsweredOnceInARoundTrip) {
+  forward_link.delays = return_link.delays = {50ms, 50ms};
+  send_stream(3s, 2ms);
+  send_into_outage(20ms);
+  send_stream(500ms, 2ms);
+  expect_all_delivered();
+  ASSERT_GT(find_messages(protocol::kRetransmissionRequest).size(), 5);
+  EXPECT_EQ(fleet.get_counter(0, Counter::kResent), 10);
+}
+
 TEST_P(RetransmissionTest, FrameThatIsLostAgainCostsNoLaterFrameOfItsGap) {
   const size_t earlier_count = sent_frames.size();
   send_into_outage(20ms, 100us);
