@@ -22,6 +22,10 @@ constexpr double kRetransmissionRate = 16384;
 constexpr double kRetransmissionBurstSize = 32768;
 /// A lost answer is repeated after this long at the latest, which is well within kMinGapTimeout.
 constexpr Duration kMaxAnswerInterval = 150ms;
+/// A timer that is this late shows that the worker was paused. It then reads its uplink's backlog
+/// within kBacklogReadTime.
+constexpr Duration kMinPauseDuration = 100ms;
+constexpr Duration kBacklogReadTime = 50ms;
 /// For this long after a sign of overload, the gaps of heavy senders are skipped at once.
 constexpr Duration kOverloadDuration = 200ms;
 /// A sender is heavy if one of its paths is this many frames ahead of a gap. The others have not
@@ -311,19 +315,27 @@ void ReorderBuffer::release_packets() {
   std::erase_if(gaps_, [](const auto& entry) { return entry.second.packets.empty(); });
 }
 
+Time ReorderBuffer::get_expiry(const Gap& gap, const protocol::InboundWorker& worker) const {
+  const Time held_at = protocol::read_time(find_oldest_packet(gap.packets).second.held_at());
+  const Duration timeout = get_gap_timeout(worker.round_trip);
+  // After a pause, an answer may be in the uplink's backlog, and further frames not yet requested.
+  return std::max(held_at + timeout,
+                  resumed_at_ + std::min(kBacklogReadTime + worker.round_trip, timeout));
+}
+
 void ReorderBuffer::run_timers() {
   const Time now = context_.now;
   if (now < deadline_) {
     return;
   }
+  resumed_at_ = now - kMinPauseDuration > next_request_at_ ? now : resumed_at_;
   for (auto& [key, gap] : gaps_) {
     Peer* peer = tables_.find_peer(std::get<0>(key));
     uint16_t unused_number = 1;
     if (peer == nullptr) {
       abandon_gap(gap, unused_number);
     } else if (now >= gap.request_at && !gap.packets.empty() &&
-               now >= protocol::read_time(find_oldest_packet(gap.packets).second.held_at()) +
-                          get_gap_timeout(get_worker(*peer, key).round_trip)) {
+               now >= get_expiry(gap, get_worker(*peer, key))) {
       abandon_gap(gap, get_next_number(*peer, key));
     }
   }
@@ -336,6 +348,7 @@ void ReorderBuffer::run_timers() {
     }
     deadline_ = std::min(deadline_, gap.request_at);
   }
+  next_request_at_ = deadline_;
 }
 
 void ReorderBuffer::send_request(Peer& peer, const PathKey& key, Gap& gap) {
@@ -392,7 +405,7 @@ void ReorderBuffer::send_request(Peer& peer, const PathKey& key, Gap& gap) {
   }
   gap.request_at = std::min(
       context_.now + peer.get_session().get_round_trip().get_timeout(attempt / 4, context_.now),
-      protocol::read_time(first.held_at()) + get_gap_timeout(worker.round_trip));
+      get_expiry(gap, worker));
 }
 
 void ReorderBuffer::answer_request(Peer& peer, paths::Retransmission request) {

@@ -132,6 +132,8 @@ class ReorderBuffer final : public MessageHandler {
   /// Moves the packets that no longer wait for a frame to `released_packets_`.
   void advance_gap(Gap& gap, uint16_t& next_number);
   void abandon_gap(Gap& gap, uint16_t& next_number);
+  /// When a gap that has packets is skipped.
+  protocol::Time get_expiry(const Gap& gap, const protocol::InboundWorker& worker) const;
   void release_packets();
   void send_request(Peer& peer, const PathKey& key, Gap& gap);
   void answer_request(Peer& peer, paths::Retransmission request);
@@ -150,6 +152,9 @@ class ReorderBuffer final : public MessageHandler {
   size_t held_bytes_ = 0;
   uint64_t held_count_ = 0;
   protocol::Time deadline_ = protocol::kNever;
+  /// The deadline that run_timers() last set, and when it last found that long overdue.
+  protocol::Time next_request_at_ = protocol::kNever;
+  protocol::Time resumed_at_ = protocol::kDistantPast;
   /// When each retransmitted frame arrived. Its original may only be late, and is then discarded.
   absl::flat_hash_map<FrameKey, protocol::Time> retransmitted_frames_;
   protocol::Time pruned_at_ = protocol::kDistantPast;

@@ -281,6 +281,18 @@ TEST_P(RetransmissionTest, RepeatedRequestIsAnsweredOnceInARoundTrip) {
   EXPECT_EQ(fleet.get_counter(0, Counter::kResent), 10);
 }
 
+TEST_P(RetransmissionTest, PausedReceiverReadsTheAnswerBeforeItSkipsAGap) {
+  open_gap();
+  fleet.get_host(1).is_paused = true;
+  // More than a batch of frames precedes the retransmission.
+  for (int count = 0; count < 200; ++count) {
+    send_frame();
+  }
+  fleet.advance(700ms);
+  fleet.get_host(1).is_paused = false;
+  expect_all_delivered();
+}
+
 TEST_P(RetransmissionTest, FrameThatIsLostAgainCostsNoLaterFrameOfItsGap) {
   const size_t earlier_count = sent_frames.size();
   send_into_outage(20ms, 100us);
