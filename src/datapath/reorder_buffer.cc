@@ -498,6 +498,11 @@ void ReorderBuffer::on_message(Peer& peer, const InboundPacket& packet,
   if (payload.is_overloaded()) {
     get_worker(peer, key).overloaded_at = context_.now;
   }
+  // The digest of a request that an answer has outdated may match no copies any more.
+  if (payload.is_refused() && !payload.is_overloaded() &&
+      payload.first_number() != get_next_number(peer, key)) {
+    return;
+  }
   if (!payload.is_refused()) {
     gap.is_confirmed = true;
     // What this host's own uplink may have dropped again is requested again, until the timeout.

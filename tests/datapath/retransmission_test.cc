@@ -293,6 +293,20 @@ TEST_P(RetransmissionTest, PausedReceiverReadsTheAnswerBeforeItSkipsAGap) {
   expect_all_delivered();
 }
 
+TEST_P(RetransmissionTest, SteadyLossAtALongRoundTripLosesNoFrame) {
+  return_link.delays = {200ms, 200ms};
+  send_stream(3s, 1ms);
+  forward_link.filter = [count = 0](const Datagram& datagram) mutable {
+    return !datagram.is_tenant_frame() ||
+           (wire::load_sequence_field(datagram.payload.data()) & wire::kRetransmissionFlag) != 0 ||
+           ++count % 10 != 0;
+  };
+  send_stream(5s, 1ms);
+  forward_link.filter = nullptr;
+  expect_all_delivered();
+  EXPECT_LT(fleet.get_counter(0, Counter::kResent), 4 * 500);
+}
+
 TEST_P(RetransmissionTest, FrameThatIsLostAgainCostsNoLaterFrameOfItsGap) {
   const size_t earlier_count = sent_frames.size();
   send_into_outage(20ms, 100us);
