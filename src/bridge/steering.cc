@@ -28,8 +28,8 @@ extern "C" const char steering_object_begin[], steering_object_end[];
 namespace overlay::bridge {
 namespace {
 
-/// The two ends of a veth pair. The output has both programs, so later processes find them there.
-constexpr const char* kSegmenterInputName = "ovsegment0";
+/// The veth peer of the segmenter's input. It has both programs, so later processes find them
+/// there.
 constexpr const char* kSegmenterOutputName = "ovsegment1";
 constexpr uint32_t kSegmenterMtu = 65535;
 

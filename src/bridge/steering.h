@@ -13,6 +13,9 @@
 
 namespace overlay::bridge {
 
+/// This device exists while the classifier is installed.
+inline constexpr const char* kSegmenterInputName = "ovsegment0";
+
 using AddressMap = std::map<AddressKey, uint32_t>;
 using UnlistedAddresses = HashMap<AddressKey, uint64_t>;
 

@@ -17,6 +17,7 @@
 #include "common/system_error.h"
 #include "common/unix_socket.h"
 #include "daemon/link_watch.h"
+#include "io/table_backup.h"
 #include "io/tap/interface.h"
 
 namespace overlay::daemon {
@@ -141,16 +142,28 @@ class DeviceKeeper {
     }
   }
 
+  void update_port_filter_backup() {
+    try {
+      port_filter_backup_.update_backup(link_watch_.is_host_adopted());
+      backup_error_.clear();
+    } catch (const std::runtime_error& error) {
+      if (std::exchange(backup_error_, error.what()) != error.what()) {
+        spdlog::error("{}", backup_error_);
+      }
+    }
+  }
+
   void release_resources() {
     timer_.start(kCheckInterval);
     link_watch_.update_isolation();
+    update_port_filter_backup();
     std::erase_if(descriptors_, [](const auto& entry) {
       return !io::tap::is_in_other_namespace(entry.second[0].get());
     });
     const ino_t inode = get_socket_inode();
     // Without its runtime directory, the tables alone must not keep the network namespace alive.
     is_finished_ = !std::exchange(has_recent_request_, false) && descriptors_.empty() &&
-                   !(link_watch_.may_have_rules() && inode != 0);
+                   !((link_watch_.may_have_rules() || link_watch_.is_host_adopted()) && inode != 0);
     // Nobody can fetch the descriptors any more. overlayd stores them again once they are closed.
     is_finished_ |= inode != 0 && inode != socket_inode_;
   }
@@ -159,6 +172,10 @@ class DeviceKeeper {
   LinkWatch link_watch_{loop_, io::tap::PersistentIsolation(/*has_owned_copy=*/true), [] {}, [] {}};
   EventLoop::Timer timer_{loop_, [this] { release_resources(); }};
   io::Poller::Watch watch_ = loop_.watch_descriptor(STDIN_FILENO, [this] { accept_request(); });
+  io::TableBackup port_filter_backup_{"overlayd"};
+  io::Poller::Watch ruleset_watch_ = loop_.watch_descriptor(
+      port_filter_backup_.get_descriptor(), [this] { update_port_filter_backup(); });
+  std::string backup_error_;
   const ino_t socket_inode_ = get_socket_inode();
   std::map<std::string, std::vector<common::FileDescriptor>> descriptors_;
   bool has_recent_request_ = true;

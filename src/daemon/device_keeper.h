@@ -3,6 +3,7 @@
 // - The descriptors of moved TAP devices. Without CAP_SYS_ADMIN such a device cannot be opened
 //   again, and systemd's descriptor store is emptied when the service stops.
 // - nftables tables that close guests' bridges, and that `nft flush ruleset` leaves.
+// - A backup of an adopted host's table `bridge overlayd`, which it restores after that command.
 //
 // It listens on RUNTIME_DIRECTORY/devices.sock. Under systemd that is overlay-devices.socket, and
 // otherwise overlayd starts it. Each connection has at most one request:

@@ -2,6 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
+#include "bridge/steering.h"
+
 namespace overlay::daemon {
 namespace {
 
@@ -33,12 +37,18 @@ void LinkWatch::check_links() {
   next_check_time_ = end_time + kPauseFactor * (end_time - start_time);
 }
 
+bool LinkWatch::is_host_adopted() const {
+  return std::ranges::any_of(links_.get_links(), [](const auto& entry) {
+    return entry.second.name == bridge::kSegmenterInputName;
+  });
+}
+
 void LinkWatch::update_isolation() {
   try {
     if (links_.refresh_links()) {
       follow_devices_();
     }
-    if (isolation_.update_tables(links_)) {
+    if (isolation_.update_tables(links_) || is_host_adopted()) {
       on_rules_written_();
     }
     error_.clear();

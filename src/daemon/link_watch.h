@@ -9,13 +9,14 @@ namespace overlay::daemon {
 class LinkWatch {
  public:
   /// `follow_devices` runs after each change, and `on_rules_written` after each update that leaves
-  /// rules.
+  /// rules or finds the host adopted.
   LinkWatch(EventLoop& loop, io::tap::PersistentIsolation isolation, Task follow_devices,
             Task on_rules_written);
 
   /// Call it about once a second.
   void update_isolation();
   bool may_have_rules() const { return isolation_.may_have_rules(); }
+  bool is_host_adopted() const;
 
  private:
   void schedule_check();
