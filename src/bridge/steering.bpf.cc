@@ -1012,6 +1012,13 @@ int send_or_hold_for_guest(__sk_buff* skb, State& state, const SteeringDevice& d
   return finish_hold(skb, hold->gate, hold_ifindex, skb->ifindex & 0xffff);
 }
 
+/// An ifb device returns a frame to the egress whose filter has redirected it. That filter runs
+/// after this program, which has therefore accepted the frame already.
+bool is_from_shaper(const __sk_buff* skb) {
+  const SteeringDevice* ingress = find_value(device_map, skb->ingress_ifindex);
+  return ingress != nullptr && ingress->role == kRoleShaper;
+}
+
 /// True if the frame has entered the bridge through a port without the ingress program.
 bool is_from_unattached_port(const __sk_buff* skb, State& state, const SteeringDevice* origin) {
   if (state.owner != kOwnerDaemon) {
@@ -1093,6 +1100,9 @@ extern "C" [[gnu::section("tc")]] int overlay_egress(__sk_buff* skb) {
   }
   restore_tc_index(skb);
   const SteeringDevice* origin = find_origin(skb, *device);
+  if (device->role == kRoleGuest && origin == nullptr && is_from_shaper(skb)) {
+    return kContinue;
+  }
   if (device->role != kRoleSegmenter && is_from_unattached_port(skb, *state, origin)) {
     return hold_unattached_port_frame(skb, *state, device->vni);
   }

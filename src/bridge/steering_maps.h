@@ -51,6 +51,8 @@ enum SteeringRole : uint32_t {
   kRolePortHold,
   /// See new_port_hold.h.
   kRoleNewPortHold,
+  /// An ifb device.
+  kRoleShaper,
 };
 
 /// The keys of hold_device_map.

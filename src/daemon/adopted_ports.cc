@@ -71,6 +71,19 @@ std::vector<int> select_uplinks(const bridge::AdoptionRecord& record,
   return ifindexes;
 }
 
+void attach_shapers(bridge::Steering& steering, std::span<const bridge::Link> links) {
+  for (const auto& [ifindex, device] : steering.list_devices()) {
+    if (device.role == bridge::kRoleShaper && find_link(links, ifindex) == nullptr) {
+      steering.forget_device(ifindex);
+    }
+  }
+  for (const bridge::Link& link : links) {
+    if (link.kind == "ifb" && link.master_ifindex == 0) {
+      steering.attach_device(link.ifindex, {.role = bridge::kRoleShaper});
+    }
+  }
+}
+
 }  // namespace
 
 AdoptedPorts::Classifier::Classifier(bridge::Steering steering, AdoptedPorts& owner)
@@ -263,6 +276,7 @@ void AdoptedPorts::refresh_links(Classifier& classifier) {
   record_failure("restore the segmenter",
                  [&] { steering.restore_segmenter(classifier.netlink, classifier.links); });
   record_failure("attach the uplinks", [&] { attach_uplinks(classifier); });
+  record_failure("attach the ifb devices", [&] { attach_shapers(steering, classifier.links); });
   if (!classifier.has_movable_entries && steering.get_owner() == bridge::kOwnerDaemon) {
     record_failure("change the forwarding entries", [&] {
       bridge::make_tunnel_entries_movable(classifier.netlink, classifier.links);
