@@ -83,14 +83,51 @@ void remove_further_entry(Netlink& netlink, const Steering& steering, const Addr
   }
 }
 
-/// True if a port of `bridge` has the port address or the interface name of a VM of `network`.
-bool has_guest_of(const VxlanNetwork& bridge, const AdoptedNetwork& network) {
-  const auto is_guest = [&](const Link& port) {
-    return std::ranges::any_of(network.vms_by_mac, [&](const auto& vm) {
+bool is_linked_to_bridge(const Link& port, std::span<const Link> links) {
+  const Link* peer = port.kind == "veth" ? find_link(links, port.parent_ifindex) : nullptr;
+  return peer != nullptr && peer->master_ifindex != 0;
+}
+
+bool leads_to_other_network(const VxlanNetwork& bridge, std::span<const Link> links) {
+  return std::ranges::any_of(bridge.guest_ports, [&](const Link& port) {
+    return has_tap_mark(port) || is_linked_to_bridge(port, links);
+  });
+}
+
+/// True if a port of `bridge` has the port address or the interface name of a VM of `network`, and
+/// no port of `own_bridge` has. `own_bridge` has the network's VXLAN device, or is null. Where
+/// `bridge` leads to another network, only a port that links two bridges counts.
+bool has_guest_of(const VxlanNetwork& bridge, const AdoptedNetwork& network,
+                  const VxlanNetwork* own_bridge, std::span<const Link> links) {
+  const bool needs_link = leads_to_other_network(bridge, links);
+  return std::ranges::any_of(network.vms_by_mac, [&](const auto& vm) {
+    const auto is_guest = [&](const Link& port) {
       return port.mac == get_port_address(vm.first) || port.name == vm.second.interface;
-    });
-  };
-  return std::ranges::any_of(bridge.guest_ports, is_guest);
+    };
+    const auto is_running_guest = [&](const Link& port) {
+      return port.has_carrier && is_guest(port);
+    };
+    return std::ranges::any_of(bridge.guest_ports,
+                               [&](const Link& port) {
+                                 return is_guest(port) &&
+                                        (!needs_link || is_linked_to_bridge(port, links));
+                               }) &&
+           (own_bridge == nullptr ||
+            std::ranges::none_of(own_bridge->guest_ports, is_running_guest));
+  });
+}
+
+/// A source that the VM with the port's name may use is no sign of another VM.
+void remove_further_sources(const AdoptedNetwork& network, PortEvidence& port) {
+  for (const auto& [mac, vm] : network.vms_by_mac) {
+    if (vm.interface == port.link->name) {
+      std::erase_if(port.source_macs, [&, &named_vm = vm](uint64_t source) {
+        return std::ranges::count(named_vm.extra_macs, source) != 0 ||
+               (named_vm.is_gateway && !network.listed_macs.contains(source) &&
+                !network.vms_by_mac.contains(source));
+      });
+    }
+  }
 }
 
 /// Blocking any other new bridge could cut the host off.
@@ -104,12 +141,7 @@ bool has_only_local_ports(const VxlanNetwork& bridge) {
 /// True if an adopted VM's address is no sign of that VM on `bridge`: tenants reuse addresses, and
 /// a firewall bridge lies between a guest and its port.
 bool is_exempt_bridge(const VxlanNetwork& bridge, std::span<const Link> links) {
-  const auto leads_to_other_network = [&](const Link& port) {
-    const Link* peer = port.kind == "veth" ? find_link(links, port.parent_ifindex) : nullptr;
-    return has_tap_mark(port) || (peer != nullptr && peer->master_ifindex != 0);
-  };
-  return !has_only_local_ports(bridge) ||
-         std::ranges::any_of(bridge.guest_ports, leads_to_other_network);
+  return !has_only_local_ports(bridge) || leads_to_other_network(bridge, links);
 }
 
 bool is_other_bridge(const Link& link, std::span<const VxlanNetwork> vxlan_networks) {
@@ -222,9 +254,12 @@ void PortBinder::add_bridges_without_tunnel(std::span<const Link> links,
     if (!networks.contains(bridge.vni) && std::ranges::none_of(networks, [&](const auto& network) {
           const bool is_candidate =
               !tunnel_vnis.contains(network.first) && has_only_local_ports(bridge);
+          const auto own = std::ranges::find(vxlan_networks, network.first, &VxlanNetwork::vni);
+          const VxlanNetwork* own_bridge = tunnel_vnis.contains(network.first) ? &*own : nullptr;
           return (is_candidate && link.name == network.second.bridge_name &&
                   !bridge.guest_ports.empty()) ||
-                 ((is_known || is_candidate) && has_guest_of(bridge, network.second));
+                 ((is_known || is_candidate) &&
+                  has_guest_of(bridge, network.second, own_bridge, links));
         })) {
       continue;
     }
@@ -409,6 +444,7 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
     port.source_macs.insert(
         {awaited_claims_[slot_index], load_shared(slot.is_confirmed) != 0 ? slot.mac : 0});
     port.source_macs.erase(0);
+    remove_further_sources(network, port);
   }
   std::erase_if(ports, [&](const auto& port) { return slot_by_ifindex_[port.link->ifindex] == 0; });
   InterfaceByMac interfaces;
@@ -727,6 +763,15 @@ void PortBinder::attach_tunnel(const VxlanNetwork& network, std::span<const Link
   // A device that follows the MTU of its lower device keeps its first value.
   if (tunnel.mtu < max_mtu && (raised_from_mtu == 0 || max_mtu == tunnel.max_mtu)) {
     device.original_mtu = tunnel.mtu;
+  }
+  if (raised_from_mtu != 0 && device.original_mtu != raised_from_mtu &&
+      network.bridge.mtu == raised_from_mtu) {
+    // The bridge would have followed the operator's new MTU if its own were not fixed.
+    uint32_t bridge_mtu = tunnel.mtu;
+    for (const Link& port : network.guest_ports) {
+      bridge_mtu = std::min(bridge_mtu, port.mtu);
+    }
+    record_failure(network.bridge, [&] { netlink_.set_mtu(network.bridge.ifindex, bridge_mtu); });
   }
   device.tunnel_ifindex = max_mtu < tunnel.max_mtu ? std::max(tunnel.mtu, max_mtu) : 0;
   attach_device(tunnel, device);
