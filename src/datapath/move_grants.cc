@@ -61,11 +61,12 @@ bool MoveGrants::admits_frame(wire::Ipv4Address sender, const Vm& source, const 
     // Every other VM gets a copy of its own.
     return role == PortRole::kCurrent && placement.is_settled();
   }
-  if (const Peer* peer = moves_.tables.find_peer(sender); !uses_routes(peer)) {
+  if (Peer* peer = moves_.tables.find_peer(sender); !uses_routes(peer)) {
     // Unicast from an unmanaged host precedes the guest only as the second copy of a flood.
     if (role == PortRole::kArmed && guest_state != GuestState::kAttached && peer->is_unmanaged()) {
       if (!wire::is_multicast(wire::load_mac(frame.data()))) {
         moves_.shared.unicast_copies.record_flood(destination.key, frame, moves_.engine.now);
+        peer->measure_unleased_round_trip();
       }
       return false;
     }

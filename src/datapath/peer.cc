@@ -112,6 +112,12 @@ void Peer::send_unleased_probe() {
   }
 }
 
+void Peer::measure_unleased_round_trip() {
+  if (unleased_gate_.poll_round_trip_probe(context_.now)) {
+    send_unleased_probe();
+  }
+}
+
 void Peer::check_adoption() {
   if (session_.is_unleased() && has_recent_frames() &&
       context_.now - adoption_checked_at_ >= kPathCheckInterval) {

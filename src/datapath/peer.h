@@ -194,6 +194,9 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// Asks the peer for a sign of life, even if no frame is for it.
   /// With `do_frames_wait`, the peer is polled even if it has sent no request.
   void request_answer(bool do_frames_wait);
+  /// For an unmanaged peer. The result is 0 if it answers no probe.
+  void measure_unleased_round_trip();
+  protocol::Duration get_unleased_round_trip() const { return unleased_gate_.get_round_trip(); }
   /// Appends the matching held frames to `output`, each lane's in order.
   void take_frames(const HoldPool::Predicate& predicate, HoldQueue& output);
   /// Replaces each held plain broadcast of the network `vni` with a directed copy for each of

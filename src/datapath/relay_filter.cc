@@ -40,7 +40,7 @@ RelayFilter::Verdict RelayFilter::check_direct_frame(const Key& key, uint64_t ep
   }
   // If the guest itself repeats `frame`, an equal one is no evidence of a flood.
   if (!is_idle && !copies_.is_repeated_frame(key.first, frame) &&
-      !copies_.admit_direct_copy(key.first, frame, now)) {
+      !copies_.admit_direct_copy(key.first, frame, now, /*round_trip=*/{})) {
     return Verdict::kDiscard;
   }
   return now < stream.ends_at ? Verdict::kHold : Verdict::kDeliver;

@@ -36,13 +36,16 @@ bool UnicastCopies::admit_pulled_copy(VmKey vm, wire::Bytes frame, protocol::Tim
   return false;
 }
 
-bool UnicastCopies::admit_direct_copy(VmKey vm, wire::Bytes frame, protocol::Time arrived_at) {
+bool UnicastCopies::admit_direct_copy(VmKey vm, wire::Bytes frame, protocol::Time arrived_at,
+                                      protocol::Duration round_trip) {
+  const protocol::Duration max_lag =
+      kMaxDirectCopyLag + (is_repeated_frame(vm, frame) ? protocol::Duration() : round_trip);
   const std::scoped_lock lock(mutex_);
   const auto flood = flood_times_.find(make_flood_key(vm, frame));
   const bool is_flooded =
       flood != flood_times_.end() && arrived_at - flood->second <= protocol::kMoveTimeout;
   if (admit_copy(vm, frame, arrived_at, direct_copies_, pulled_copies_,
-                 is_flooded ? std::optional(kMaxDirectCopyLag) : std::nullopt)) {
+                 is_flooded ? std::optional(max_lag) : std::nullopt)) {
     return true;
   }
   flood->second = std::max(flood->second, arrived_at);

@@ -19,8 +19,9 @@ class UnicastCopies {
   /// Each returns false if `vm` has got `frame` by the other way.
   bool admit_pulled_copy(VmKey vm, wire::Bytes frame, protocol::Time now);
   /// Pairs only the frames of a source that floods, because a host that changes its entry sends
-  /// equal frames in this order too.
-  bool admit_direct_copy(VmKey vm, wire::Bytes frame, protocol::Time arrived_at);
+  /// equal frames in this order too. `round_trip` is that to the host, and bounds a copy's lag.
+  bool admit_direct_copy(VmKey vm, wire::Bytes frame, protocol::Time arrived_at,
+                         protocol::Duration round_trip);
   /// True if `vm` has got `frame` through its old host more than once, and no direct copy of it.
   bool is_repeated_frame(VmKey vm, wire::Bytes frame);
 

@@ -15,11 +15,14 @@ bool UnmanagedSenders::has_old_host(const Vm* vm) const {
          vm->placement.get_current().previous_host != 0;
 }
 
-bool UnmanagedSenders::admit_direct_copy(VmKey vm, const ValidatedFrame& frame,
-                                         protocol::Time arrived_at) {
+bool UnmanagedSenders::admit_direct_copy(VmKey vm, wire::Ipv4Address sender,
+                                         const ValidatedFrame& frame, protocol::Time arrived_at) {
+  const Peer* peer = moves_.tables.find_peer(sender);
+  const auto round_trip = peer != nullptr ? peer->get_unleased_round_trip() : protocol::Duration();
   return wire::is_multicast(frame.destination)
              ? moves_.shared.broadcast_copies.admit_direct_copy(vm, frame.bytes, arrived_at)
-             : moves_.shared.unicast_copies.admit_direct_copy(vm, frame.bytes, arrived_at);
+             : moves_.shared.unicast_copies.admit_direct_copy(vm, frame.bytes, arrived_at,
+                                                              round_trip);
 }
 
 bool UnmanagedSenders::take_frame(wire::Ipv4Address sender, const Vm& destination,
@@ -33,9 +36,10 @@ bool UnmanagedSenders::take_frame(wire::Ipv4Address sender, const Vm& destinatio
   const auto [entry, is_new] = streams_.try_emplace({destination.key, sender, is_broadcast});
   Stream& stream = entry->second;
   if (stream.is_open) {
-    return !admit_direct_copy(destination.key, validated, engine.now);
+    return !admit_direct_copy(destination.key, sender, validated, engine.now);
   }
   if (is_new) {
+    stream.sender = sender;
     stream.started_at = engine.now;
     moves_.schedule_update(engine.now);
   }
@@ -56,7 +60,7 @@ void UnmanagedSenders::release_frames(const Vm* vm, Stream& stream) {
   while (!stream.queue.empty()) {
     HeldFrame* held = pool.pop(stream.queue);
     const ValidatedFrame frame = ValidatedFrame::from_bytes(held->get_bytes());
-    if (admit_direct_copy(vm->key, frame, held->enqueued_at)) {
+    if (admit_direct_copy(vm->key, stream.sender, frame, held->enqueued_at)) {
       moves_.ports.deliver(*vm->port, moves_.ports.copy_frame(frame));
     }
     pool.free(held);

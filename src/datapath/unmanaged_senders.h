@@ -27,6 +27,7 @@ class UnmanagedSenders {
 
  private:
   struct Stream {
+    wire::Ipv4Address sender;
     protocol::Time started_at;
     bool is_open = false;
     protocol::MoveTimer timer;
@@ -35,7 +36,8 @@ class UnmanagedSenders {
 
   bool has_old_host(const Vm* vm) const;
   /// Returns false if `vm` has got `frame` from its old host.
-  bool admit_direct_copy(VmKey vm, const ValidatedFrame& frame, protocol::Time arrived_at);
+  bool admit_direct_copy(VmKey vm, wire::Ipv4Address sender, const ValidatedFrame& frame,
+                         protocol::Time arrived_at);
   /// `vm` may be null.
   void release_frames(const Vm* vm, Stream& stream);
 

@@ -99,6 +99,10 @@ bool UnleasedGate::poll_drain_probe(Time sent_at, Time now) {
   return true;
 }
 
+bool UnleasedGate::poll_round_trip_probe(Time now) {
+  return poll_drain_probe(now - kProbeInterval, now);
+}
+
 void UnleasedGate::on_probe_answer(Time request_time) {
   advance_time(answered_at_, request_time);
   probe_timeout_at_ = answered_at_ >= probed_at_ ? kNever : probe_timeout_at_;

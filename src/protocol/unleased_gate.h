@@ -54,6 +54,10 @@ class UnleasedGate {
   bool are_frames_drained(Time sent_at, Time now) const;
   /// Call while are_frames_drained() is false. Returns true if a lease request is due.
   bool poll_drain_probe(Time sent_at, Time now);
+  /// True if a lease request is due to keep get_round_trip() current.
+  bool poll_round_trip_probe(Time now);
+  /// That of the last answered request, or 0.
+  Duration get_round_trip() const { return round_trip_; }
   Time get_answered_at() const { return answered_at_; }
   /// True if frames must wait for the answer to a probe.
   bool is_awaiting_probe(Time now) const {

@@ -405,6 +405,37 @@ TEST_F(UnmanagedPeer, FloodedUnicastArrivesOnce) {
   expect_all_delivered();
 }
 
+TEST_F(UnmanagedPeer, FloodedUnicastArrivesOnceIfItsDirectPathIsSlow) {
+  new_link.delay = 100ms;
+  advance_time(3s);
+  send_from_kernel(new_port.mac, {kOldHost, kNewHost});
+  advance_time(200ms);
+  sent_frames.clear();
+  record_arrival();
+  send_stream(new_port.mac, {kOldHost});
+  advance_time(50ms);
+  expect_all_delivered();
+  sent_frames.clear();
+  send_stream(new_port.mac, {kNewHost});
+  advance_time(100ms);
+  expect_all_delivered();
+}
+
+TEST_F(UnmanagedPeer, IdenticalUnicastFramesAllArriveAfterAFloodOnASlowPath) {
+  new_link.delay = 100ms;
+  advance_time(3s);
+  send_from_kernel(new_port.mac, {kOldHost, kNewHost});
+  advance_time(200ms);
+  record_arrival();
+  for (const int host : {kOldHost, kNewHost}) {
+    for (int count = 0; count < 20; ++count, advance_time(20ms)) {
+      sent_frames.clear();
+      send_from_kernel(new_port.mac, {host});
+    }
+  }
+  EXPECT_EQ(new_port.received_frames.size(), 40);
+}
+
 TEST_F(UnmanagedPeer, IdenticalUnicastFramesAllArriveWhenTheEntryChanges) {
   record_arrival();
   for (const int host : {kOldHost, kNewHost}) {
