@@ -1,20 +1,20 @@
 # K26: `take-over --clsact` and its `hand-back` lose frames
 
-Status: open. Severity 2. Found by an independent model tester of adoption.
+Status: fixed from Linux 5.16, which includes Debian 12. Severity 2. Found by an independent model tester of adoption.
 
-**Trigger:** Six cycles of both commands under up to 10,000 frames/s in each direction.
+**How it showed:** in six cycles of both commands under up to 10,000 frames/s in each direction, 0 to 100 inbound and 9 to 21 outbound frames were lost, in 3 of 3 runs.
 
-**Observed:** 0 to 100 inbound and 9 to 21 outbound frames are lost, in 3 of 3 runs.
+**Cause:** Linux deactivates a device while it adds a `clsact` qdisc, and drops what is queued on it or sent to it meanwhile. The qdisc stays, so only a device's first attachment lost frames.
 
-**Cause:** Linux deactivates a device while it adds a `clsact` qdisc, and drops what is sent to it meanwhile. The qdisc stays, so only a device's first
-attachment loses frames: with the qdiscs added before the traffic, 3 of 3 runs of the script lost none.
+**Failed attempt:** a prototype forwarded a device's frames to an `ifb` device whose `tbf` qdisc was nearly stopped, and fixed sleeps ordered the release. 1 of 16 runs lost 46 frames.
 
-**Attempt, not kept:** a prototype in `attach_program` ran `ip`, `tc` and `nft` to hold a device's frames while its qdisc was added. An nftables egress rule forwarded them to
-an `ifb` device whose `tbf` qdisc was nearly stopped, and fixed sleeps ordered the release. In single cycles on a loaded machine, 15 of 16 runs lost nothing and one lost 46 frames,
-for an unknown reason. None reordered a frame. Without it, 4 of 4 runs lost 10 to 137.
+**Fix:** `take-over` adds the qdiscs before any program is attached, one device at a time. An nftables egress rule forwards the device's packets to the segmenter, whose classifier puts them behind the gate
+of the owner change. The command waits for the device's own qdisc to empty, adds the new one, and releases the packets. The gate opens atomically, so the order is kept. The rule's table belongs to
+the command's socket, so a crash removes it, and `overlayd` then releases the packets.
 
-**What a fix still needs:** a release that waits for the queue instead of sleeping, a queue that leaks nothing (`tbf` does, and `sch_plug` is optional), and recovery from a
-crash during the hold. `overlayd` attaches too, and the prototype blocked it for over 120 ms per device. The hook exists from Linux 5.16; on 5.14 and 5.15, the
-frames would have to be held at the ingress of every other device.
+**Cost:** each device's packets wait once, for as long as the qdisc takes and a shaper needs for its backlog. They lose their `skb->mark`. A backlog of over 2 s is still dropped, with a warning.
 
-**Test:** `tests/regression/adoption/k26-clsact-adoption-loss.py`, an expected failure.
+**Still open:** Linux 5.14 and 5.15 have no egress hook. The command warns there and adds the qdisc as before. Their frames would have to be held at the ingress of every other device, which was not tried,
+and no test runs those kernels. A device that appears later gets its qdisc from `overlayd`, without a hold.
+
+**Tests:** `ClsactQdiscTest`, which also passed on Debian 12's Linux 6.1, and `tests/regression/adoption/k26-clsact-adoption-loss.py`.

@@ -1,15 +1,18 @@
 # Held frames are lost if both processes of `take-over` or `hand-back` are killed
 
-Status: open. Severity 2. A documented limit, reproduced by a model that reviewed those.
+Status: fixed while `overlayd` runs. Severity 2. A documented limit, reproduced by a model that reviewed those.
 
-**Observed:** 50 of 50 held frames are lost. With only the command killed, none.
+**How it showed:** 50 of 50 held frames were lost. With only the command killed, none.
 
-**Why it stays:** The frames are in a TAP device's queue, which Linux frees with its last descriptor. Each further holder survives one more kill, and
-no number of them survives all. `overlayd` cannot be the last one, because a hand-back must work while it is down. It is the case of a crash of whatever has a
-frame. The part that can be fixed is: one kill loses at most one packet, and traffic resumes after two.
+**Cause:** the frames are in a TAP device's queue, which Linux frees with its last descriptor.
 
-**Not tried:** A queue that belongs to no process, such as a `plug` qdisc. Nothing would release it after the kills, so the traffic would stop until the next command.
+**Wrong guess:** that `overlayd` could not be a holder, because a hand-back must work while it is down. An independent model reviewer rejected that: it can be one whenever it runs.
 
-**Review:** An independent model reviewer rejected this argument: a running `overlayd` or keeper could also hold the descriptor. That fix was **not tried**.
+**Fix:** the command sends `overlayd` a copy of the descriptor, and does not wait for an answer. When that connection closes with the gate still closed, `overlayd` releases the packets to the current owner.
+It leaves a later command's gate alone.
 
-**Test:** `tests/regression/adoption/killed-commands-lose-held-frames.py`, an expected failure.
+**Cost:** that release runs on the control thread, for at most 10 s, and is not paced.
+
+**Still open:** [without a running `overlayd`](killed-commands-without-daemon.md).
+
+**Tests:** `OwnerChangeTest.AbandonedQueue*`, `tests/regression/adoption/killed-commands-lose-held-frames.py`.

@@ -11,6 +11,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "adopt/clsact_qdiscs.h"
 #include "adopt/daemon_client.h"
 #include "adopt/fdb_sync.h"
 #include "adopt/path_spread.h"
@@ -228,10 +229,27 @@ class Adoption {
     if (steering.get_owner() != bridge::kOwnerDaemon && previous_ && previous_->is_active()) {
       steering.set_owner(bridge::kOwnerPreviousClassifier);
     }
+    if (record.hook_type == bridge::HookType::kClsact &&
+        steering.get_owner() == bridge::kOwnerKernel) {
+      prepare_clsact_hooks(steering, uplinks);
+    }
     for (const int ifindex : uplinks) {
       steering.attach_uplink(ifindex);
     }
     return steering;
+  }
+
+  void prepare_clsact_hooks(Steering& steering, std::span<const int> uplinks) {
+    std::vector<int> ifindexes(uplinks.begin(), uplinks.end());
+    for (const VxlanNetwork& network : networks_) {
+      ifindexes.push_back(network.vxlan_device.ifindex);
+      std::ranges::transform(network.guest_ports, std::back_inserter(ifindexes), &Link::ifindex);
+    }
+    // An interrupted command of release 0.3.0 leaves programs that cannot hold these packets.
+    steering.update_programs(netlink_);
+    Gate gate(netlink_, steering);
+    const auto channel = share_hold_queue(options_.paths.runtime_directory, gate.get_descriptor());
+    add_clsact_qdiscs(netlink_, steering, gate, ifindexes);
   }
 
   /// The caller reports the failure that has caused this, so a further one is only logged.
@@ -380,6 +398,10 @@ class Adoption {
     change.has_unmeasured_path = spread.has_unmeasured_path;
     steering.get_state().holds_at_guest_ports =
         steering.get_owner() == bridge::kOwnerPreviousClassifier;
+    std::optional<daemon::AdminChannel> channel;
+    change.on_hold_queue_created = [&](int hold_queue) {
+      channel = share_hold_queue(options_.paths.runtime_directory, hold_queue);
+    };
     return change_owner(netlink_, steering, change);
   }
 

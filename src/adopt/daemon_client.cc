@@ -89,6 +89,22 @@ bool is_daemon_running(const std::filesystem::path& runtime_directory) {
   return find_daemon(runtime_directory).has_value();
 }
 
+std::optional<daemon::AdminChannel> share_hold_queue(const std::filesystem::path& runtime_directory,
+                                                     int hold_queue) {
+  try {
+    auto channel = daemon::AdminChannel::connect_to_daemon(runtime_directory);
+    daemon::DescriptorList descriptors;
+    daemon::admin::Request request;
+    request.set_version(daemon::kAdminVersion);
+    request.set_hold_queue_descriptor(descriptors.add_duplicate(hold_queue));
+    channel.send_message(request, descriptors);
+    return channel;
+  } catch (const std::runtime_error& error) {
+    spdlog::debug("overlayd does not get the hold queue: {}", error.what());
+    return std::nullopt;
+  }
+}
+
 bool flush_daemon(const std::filesystem::path& runtime_directory,
                   std::chrono::milliseconds timeout) {
   auto channel = find_daemon(runtime_directory);

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <set>
 
 #include "daemon/admin_channel.h"
@@ -37,6 +38,12 @@ nlohmann::json read_daemon_status(const std::filesystem::path& runtime_directory
 
 /// True for a paused overlayd too.
 bool is_daemon_running(const std::filesystem::path& runtime_directory);
+
+/// Gives overlayd a copy of the descriptor `hold_queue`. It releases that queue's packets when
+/// every process has closed the returned channel. Does not wait for it, and returns nothing if it
+/// does not run.
+std::optional<daemon::AdminChannel> share_hold_queue(const std::filesystem::path& runtime_directory,
+                                                     int hold_queue);
 
 /// True once overlayd has delivered every frame that has reached it, or if it does not run.
 bool flush_daemon(const std::filesystem::path& runtime_directory,

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "bridge/gate.h"
 #include "common/unix_socket.h"
 #include "daemon/exit_status.h"
 #include "daemon/format_names.h"
@@ -83,7 +84,8 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
                          [this] {
                            handover_.on_connection_closed();
                            captures_.end_closed_captures(host_.data_plane.get());
-                         }}),
+                         },
+                     .on_hold_queue_abandoned = bridge::Gate::release_abandoned_queue}),
       commands_(loop_, host_,
                 [this](schema::CommandResult result) {
                   schema::HostMessage message;
@@ -719,6 +721,7 @@ void Daemon::handle_admin_request(const admin::Request& request,
       reload_control_keys();
       break;
     case admin::Request::kComplete:
+    case admin::Request::kHoldQueueDescriptor:
     case admin::Request::KIND_NOT_SET:
       response.set_error("overlayd " OVERLAY_VERSION " did not expect this request");
   }

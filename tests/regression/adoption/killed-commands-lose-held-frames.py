@@ -1,11 +1,13 @@
 #!/usr/bin/env python3
 """The frames that `take-over` holds must survive the death of both of its processes.
 
-With --control, only the command is killed, and its child lives.
+With --control, only the command is killed, and its child lives. With --pause-daemon, overlayd is
+paused meanwhile.
 """
 
 import os
 import signal
+import sys
 import time
 
 from adoption_fleet import (BIN_DIRECTORY, SetupError, count_delivered, run_scenario,
@@ -31,6 +33,8 @@ def check_loss(fleet, is_control):
         child_pids = [int(word) for word in file.read().split()]
     if not child_pids:
         raise SetupError("the command has no child")
+    if "--pause-daemon" in sys.argv:
+        host.daemon.send_signal(signal.SIGSTOP)
     for pid in ([] if is_control else child_pids) + [command.pid]:
         os.kill(pid, signal.SIGSTOP)
     for pid in ([] if is_control else child_pids) + [command.pid]:
