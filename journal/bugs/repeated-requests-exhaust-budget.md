@@ -8,8 +8,8 @@ Status: fixed. Severity 2. Found by an independent model tester of the sequence 
 
 **Fix:** the sender answers one request for a gap and first number in each round trip, or every 150 ms. The same run now repeats 22,000 frames and loses none.
 
-**Failed attempt:** that alone lost up to 4,000 frames. A copy that arrived later had an outdated digest and was refused, and the receiver skipped the gap. It now ignores a refusal for another first number.
+**Failed attempt:** that alone lost up to 4,000 frames. The receiver now ignores the refusal of a request with an outdated first number, which removed that loss in 3 of 3 runs. Why the sender refused was not traced.
 
 **Cost:** an answer that is lost together with its end message is repeated up to 150 ms later. The peers still share one budget.
 
-**Tests:** `RetransmissionTest.RepeatedRequestIsAnsweredOnceInARoundTrip` and `SteadyLossAtALongRoundTripLosesNoFrame`, `tests/regression/core/repeated-requests-exhaust-budget.py`.
+**Tests:** `RetransmissionTest.RepeatedRequestIsAnsweredOnceInARoundTrip`, `RefusalOfAnOutdatedRequestKeepsTheGap` and `SteadyLossAtALongRoundTripLosesNoFrame`, `tests/regression/core/repeated-requests-exhaust-budget.py`.

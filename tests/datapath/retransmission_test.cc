@@ -307,6 +307,37 @@ TEST_P(RetransmissionTest, SteadyLossAtALongRoundTripLosesNoFrame) {
   EXPECT_LT(fleet.get_counter(0, Counter::kResent), 4 * 500);
 }
 
+TEST_P(RetransmissionTest, RefusalOfAnOutdatedRequestKeepsTheGap) {
+  open_gap();
+  forward_link.blocked_formats = wire::kAllFormats;
+  send_frame();
+  forward_link.blocked_formats = 0;
+  send_frame();
+  // The first answer fills only the first of two holes, and later requests are lost.
+  return_link.filter = [](const Datagram& datagram) {
+    return !datagram.is_message(protocol::kRetransmissionRequest);
+  };
+  fleet.advance(60ms);
+  Datagram request = find_messages(protocol::kRetransmissionRequest).front();
+  wire::ControlMessage message = request.decode_message().value();
+  auto payload = protocol::parse_payload<paths::Retransmission>(message);
+  payload.set_end_position(4);
+  payload.set_digest(payload.digest() + 1);
+  protocol::set_payload(message, payload);
+  const size_t header_size = request.payload.size() - request.decode_header().frame.size();
+  request.payload.resize(header_size + wire::kMaxControlFrameSize);
+  request.payload.resize(
+      header_size + wire::encode_control_frame(message, get_address(1), get_address(0), kKey,
+                                               std::span(request.payload).subspan(header_size)));
+  fleet.inject_datagram(request);
+  fleet.advance(5ms);
+  ASSERT_TRUE(protocol::parse_payload<paths::Retransmission>(
+                  find_messages(protocol::kRetransmissionEnd).back().decode_message().value())
+                  .is_refused());
+  return_link.filter = nullptr;
+  expect_all_delivered();
+}
+
 TEST_P(RetransmissionTest, FrameThatIsLostAgainCostsNoLaterFrameOfItsGap) {
   const size_t earlier_count = sent_frames.size();
   send_into_outage(20ms, 100us);
