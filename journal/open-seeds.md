@@ -120,3 +120,4 @@ runtime record, and backlogs leave [in windows](lanes.md#releasing-a-backlog).
 | 9300063: a frame is 0.6 s overdue | A sender that had held frames for over 6 s made no lease request for 2 s after the faults ended. The cause is not traced |
 | 8213485: a frame is 1 s overdue | The receiver was unmanaged, and restarted as a managed host. The VXLAN path answered no marker, and was [fenced only after 2 s](bugs/adoption-behind-filter-holds-frames.md) |
 | 8204847: a frame is 2.5 ms overdue, and 8215390: a signal is 1.9 s overdue | The first waited 17 ms just after its receiver's stage notices. The second had a round trip of 600 ms and a dead route. Neither is traced further |
+| 12309466: a frame is lost | Its VXLAN path had 1.95 s of delay and was fenced after the receiver's restart. The fence discarded the frame, and it was not sent again. The cause is not traced |
