@@ -26,18 +26,18 @@ PortQueues::PortQueues(Netlink& netlink, Steering& steering)
       hold_(steering.map_port_hold()),
       device_(netlink, steering, "ovport%d", /*has_offloads=*/true) {}
 
-bool PortQueues::set_queue_length(int ifindex, uint32_t packet_count) {
+bool PortQueues::set_queue_length(int port_ifindex, int ifindex, uint32_t packet_count) {
   steering_.attach_device(
       device_.get_ifindex(),
-      {.role = kRolePortHold, .tunnel_ifindex = static_cast<uint32_t>(ifindex)});
+      {.role = kRolePortHold, .tunnel_ifindex = static_cast<uint32_t>(port_ifindex)});
   // A process that died in a change has left the gate closed.
   std::atomic_ref(hold_->gate) &= ~kGateClosed;
-  store_shared(hold_->port_ifindex, ifindex);
+  store_shared(hold_->port_ifindex, port_ifindex);
   steering_.set_hold_device(kPortHoldDevice, device_.get_ifindex());
   std::atomic_ref(hold_->gate) |= kGateClosed;
   const absl::Cleanup release = [this] { release_frames(); };
   std::this_thread::sleep_for(kClassifierExitDelay);
-  if (!wait_for_shaper(ifindex)) {
+  if ((port_ifindex != ifindex && !wait_for_shaper(port_ifindex)) || !wait_for_shaper(ifindex)) {
     return false;
   }
   netlink_.set_queue_length(ifindex, packet_count);

@@ -12,9 +12,10 @@ class PortQueues {
   /// Creates the TAP device, which exists for as long as this object does.
   PortQueues(Netlink& netlink, Steering& steering);
 
-  /// Returns false and changes nothing if the port's shaper still has frames after a short wait,
-  /// because Linux would discard them.
-  bool set_queue_length(int ifindex, uint32_t packet_count);
+  /// Changes the TAP device `ifindex`, which is the port `port_ifindex` or lies behind it. Returns
+  /// false and changes nothing if its shaper still has frames after a short wait, because Linux
+  /// would discard them.
+  bool set_queue_length(int port_ifindex, int ifindex, uint32_t packet_count);
 
  private:
   bool wait_for_shaper(int ifindex);

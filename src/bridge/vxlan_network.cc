@@ -109,6 +109,25 @@ bool needs_static_entries(const Link& port) {
          port.port_settings.get_integer(IFLA_BRPORT_LOCKED) != 0;
 }
 
+std::vector<const Link*> list_guest_taps(std::span<const Link> links, const Link& port) {
+  if (port.kind == "tun") {
+    return {&port};
+  }
+  std::vector<const Link*> taps;
+  const Link* peer = port.kind == "veth" && port.parent_ifindex != 0
+                         ? find_link(links, port.parent_ifindex)
+                         : nullptr;
+  if (peer == nullptr || peer->master_ifindex == 0) {
+    return taps;
+  }
+  for (const Link& link : links) {
+    if (link.kind == "tun" && link.master_ifindex == peer->master_ifindex) {
+      taps.push_back(&link);
+    }
+  }
+  return taps;
+}
+
 const Link* find_link(std::span<const Link> links, int ifindex) {
   return find_link_if(links, [&](const Link& link) { return link.ifindex == ifindex; });
 }

@@ -39,6 +39,10 @@ std::vector<std::string> list_upper_guest_problems(const Link& bridge, std::span
 /// True if the bridge does not learn the addresses of `port`, or does not flood to it.
 bool needs_static_entries(const Link& port);
 
+/// Returns `port` if it is a TAP device, and the TAP devices on its peer's bridge if it is a veth
+/// pair to a firewall bridge.
+std::vector<const Link*> list_guest_taps(std::span<const Link> links, const Link& port);
+
 /// Each returns null if there is no such device.
 const Link* find_link(std::span<const Link> links, int ifindex);
 const Link* find_link(std::span<const Link> links, std::string_view name);

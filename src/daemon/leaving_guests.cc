@@ -12,8 +12,9 @@
 namespace overlay::daemon {
 namespace {
 
-/// The hypervisor can exit before the new host has asked for the frames. Its device then stays for
-/// one or two of these intervals, and keeps a restarted guest's port from being identified.
+/// The hypervisor can exit or close its device before the new host has asked for the frames. The
+/// device then stays for one or two of these intervals, and keeps the guest's next port from being
+/// identified.
 constexpr protocol::Duration kExitCheckInterval = std::chrono::seconds(1);
 /// Holds 50,000 packets a second for QEMU's default downtime of 300 ms.
 constexpr uint32_t kQueuePackets = 16384;
@@ -67,12 +68,17 @@ std::vector<std::string> LeavingGuests::follow_tables(bridge::Steering& steering
   std::set<int> moving_ifindexes;
   std::set<datapath::VmKey> leaving_vms;
   int change_count = 0;
-  for (const bridge::Link& link : links) {
-    const auto device = devices.find(link.ifindex);
-    if (link.kind != "tun" || device == devices.end() ||
-        device->second.role != bridge::kRoleGuest) {
+  firewall_ports_.clear();
+  for (const bridge::Link& port_link : links) {
+    const auto device = devices.find(port_link.ifindex);
+    if (device == devices.end() || device->second.role != bridge::kRoleGuest) {
       continue;
     }
+    const std::vector<const bridge::Link*> taps = list_guest_taps(links, port_link);
+    if (taps.empty()) {
+      continue;
+    }
+    const bridge::Link& link = *taps.front();
     const datapath::VmKey key = {device->second.vni, steering.get_slots()[device->second.slot].mac};
     const auto vm = vms.find({key.vni, key.mac});
     const auto port = ports.find(key);
@@ -83,11 +89,23 @@ std::vector<std::string> LeavingGuests::follow_tables(bridge::Steering& steering
         is_moving &&
         (vm->second.previous_host_address() == address ||
          (vm->second.host_address() == address && vm->second.next_host_address() != 0));
+    if (taps.size() > 1) {
+      if (is_leaving) {
+        problems.push_back(fmt::format(
+            "a migration of VM '{}' will lose frames: the bridge behind port {} has {} TAP "
+            "devices, expected 1",
+            vm->second.name(), port_link.name, taps.size()));
+      }
+      continue;
+    }
+    if (&link != &port_link) {
+      firewall_ports_[link.ifindex] = port_link.ifindex;
+    }
     try {
       if (is_moving) {
         moving_ifindexes.insert(link.ifindex);
         raise_queue(steering, link, is_leaving ? kQueuePackets : kArrivalQueuePackets);
-      } else if (is_identified && link.queue_length < kMinQueuePackets &&
+      } else if (is_identified && &link == &port_link && link.queue_length < kMinQueuePackets &&
                  steering.get_owner() == bridge::kOwnerDaemon && change_count < kMaxChangeCount &&
                  netlink_.get_shaper_backlog(link.ifindex).value_or(0) == 0) {
         ++change_count;
@@ -149,7 +167,10 @@ std::shared_ptr<io::ShaperOverride> LeavingGuests::override_shaper(int ifindex) 
   return shaper_override;
 }
 
-void LeavingGuests::on_guest_arrival(int ifindex) {
+void LeavingGuests::on_guest_arrival(int port_ifindex) {
+  const auto tap = std::ranges::find(firewall_ports_, port_ifindex,
+                                     &decltype(firewall_ports_)::value_type::second);
+  const int ifindex = tap != firewall_ports_.end() ? tap->first : port_ifindex;
   try {
     if (netlink_.get_shaper_backlog(ifindex)) {
       arrivals_[ifindex] = {std::chrono::steady_clock::now(), override_shaper(ifindex)};
@@ -203,7 +224,9 @@ bool LeavingGuests::set_queue_length(bridge::Steering& steering, int ifindex, ui
   if (!port_queues_) {
     port_queues_ = std::make_unique<bridge::PortQueues>(netlink_, steering);
   }
-  return port_queues_->set_queue_length(ifindex, length);
+  const auto port = firewall_ports_.find(ifindex);
+  return port_queues_->set_queue_length(port != firewall_ports_.end() ? port->second : ifindex,
+                                        ifindex, length);
 }
 
 LeavingGuests::Guest LeavingGuests::open_guest(const bridge::Link& link) {
@@ -247,7 +270,7 @@ void LeavingGuests::release_exited_guests() {
     } else if (guest.queues) {
       guest.queues->refresh_header_size();
     }
-    guest.has_exited = guest.queues && guest.queues->has_process_exited();
+    guest.has_exited = guest.queues && !guest.queues->is_open_in_other_process();
   }
   check_shapers(/*is_poll=*/false);
   if (!guests_.empty()) {

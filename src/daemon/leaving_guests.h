@@ -30,12 +30,12 @@ class LeavingGuests {
   std::vector<std::string> follow_tables(bridge::Steering& steering,
                                          std::span<const bridge::Link> links);
   /// Lifts the rate of the port's shaper, whose queue would not take the frames of the downtime.
-  void on_guest_arrival(int ifindex);
+  void on_guest_arrival(int port_ifindex);
 
  private:
   struct Guest {
-    /// Null after `error`, or once the hypervisor has exited.
-    std::shared_ptr<const io::tap::GuestQueues> queues;
+    /// Null after `error`, or once the hypervisor has exited or closed the device.
+    std::shared_ptr<io::tap::GuestQueues> queues;
     std::string error;
     bool has_exited = false;
     /// The bridge gives the port no further frame.
@@ -82,6 +82,8 @@ class LeavingGuests {
   bool has_restored_shapers_ = false;
   /// By ifindex. Guests can share an ifb device.
   std::map<int, std::weak_ptr<io::ShaperOverride>> shaper_overrides_;
+  /// The ifindex of the port, by that of each TAP device behind a firewall bridge.
+  std::map<int, int> firewall_ports_;
   /// By the ifindex of the TAP device.
   std::map<int, Arrival> arrivals_;
   std::map<int, Guest> guests_;

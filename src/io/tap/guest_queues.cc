@@ -91,38 +91,56 @@ void append_frames(const OffloadHeader& header, wire::MutableBytes packet,
   }
 }
 
-}  // namespace
-
-GuestQueues::GuestQueues(const std::string& interface) {
+/// Returns copies of the first other process's descriptors for `interface`, and sets `fdinfo_path`
+/// to the fdinfo file of one of them.
+std::vector<common::FileDescriptor> duplicate_queues(const std::string& interface,
+                                                     fs::path& fdinfo_path) {
+  std::vector<common::FileDescriptor> queues;
   for (const int pid : list_numbered_entries("/proc")) {
     const fs::path directory = fmt::format("/proc/{}", pid);
     if (pid == ::getpid() || !is_own_namespace(directory / "ns/net")) {
       continue;
     }
-    process_ = common::FileDescriptor(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)));
+    const common::FileDescriptor process(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)));
     for (const int number : list_numbered_entries(directory / "fdinfo")) {
-      if (names_interface(directory / "fdinfo" / std::to_string(number), interface)) {
+      const fs::path path = directory / "fdinfo" / std::to_string(number);
+      if (names_interface(path, interface)) {
         common::FileDescriptor queue(
-            static_cast<int>(::syscall(SYS_pidfd_getfd, process_.get(), number, 0)));
+            static_cast<int>(::syscall(SYS_pidfd_getfd, process.get(), number, 0)));
         if (is_queue_of(queue, interface)) {
-          queues_.push_back(std::move(queue));
+          queues.push_back(std::move(queue));
+          fdinfo_path = path;
         }
       }
     }
-    if (!queues_.empty()) {
-      refresh_header_size();
-      return;
+    if (!queues.empty()) {
+      break;
     }
   }
-  throw std::runtime_error(fmt::format(
-      "found no process with TAP device {} open; overlayd needs CAP_SYS_PTRACE", interface));
+  return queues;
+}
+
+}  // namespace
+
+GuestQueues::GuestQueues(const std::string& interface) : interface_(interface) {
+  queues_ = duplicate_queues(interface, fdinfo_path_);
+  if (queues_.empty()) {
+    throw std::runtime_error(fmt::format(
+        "found no process with TAP device {} open; overlayd needs CAP_SYS_PTRACE", interface));
+  }
+  refresh_header_size();
 }
 
 void GuestQueues::refresh_header_size() const { header_size_ = get_header_size(queues_.front()); }
 
-bool GuestQueues::has_process_exited() const {
-  pollfd entry = {.fd = process_.get(), .events = POLLIN};
-  return ::poll(&entry, 1, 0) > 0;
+bool GuestQueues::is_open_in_other_process() {
+  // The device may have been renamed.
+  if (ifreq request = {}; ::ioctl(queues_.front().get(), TUNGETIFF, &request) == 0) {
+    interface_ = request.ifr_name;
+  }
+  // libvirt closes its descriptor once it has passed it to the hypervisor.
+  return names_interface(fdinfo_path_, interface_) ||
+         !duplicate_queues(interface_, fdinfo_path_).empty();
 }
 
 bool GuestQueues::has_frames() const {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <atomic>
 #include <chrono>
+#include <filesystem>
 #include <string>
 #include <vector>
 
@@ -23,7 +24,8 @@ class GuestQueues {
   /// Follows the guest's negotiation of features. It waits for the RTNL lock, so no worker calls
   /// it.
   void refresh_header_size() const;
-  bool has_process_exited() const;
+  /// True if another process still has the device open. Control thread only.
+  bool is_open_in_other_process();
   bool has_frames() const;
   /// Whether the device's qdisc has frames now, or may have some when the guest leaves.
   void set_shaper_backlogged(bool is_backlogged) const { is_shaper_backlogged_ = is_backlogged; }
@@ -43,7 +45,9 @@ class GuestQueues {
  private:
   using Clock = std::chrono::steady_clock;
 
-  common::FileDescriptor process_;
+  std::string interface_;
+  /// The fdinfo file of the other process's descriptor that was last found.
+  std::filesystem::path fdinfo_path_;
   std::vector<common::FileDescriptor> queues_;
   mutable std::atomic<size_t> header_size_ = 0;
   mutable std::atomic<bool> is_shaper_backlogged_ = false;
