@@ -18,7 +18,9 @@ wire::MacAddress get_alias(const Vm& vm, wire::MacAddress mac) {
 void notify_bridge(std::span<Vm* const> vms, wire::MacAddress mac, wire::MacAddress owner) {
   Port* relay = nullptr;
   for (const Vm* vm : vms) {
-    if (vm->port == nullptr || !vm->port->has_bridge()) {
+    // A VM also has a port on the hosts that it moves to and from.
+    if (vm->port == nullptr || !vm->port->has_bridge() ||
+        (vm->peer != nullptr && !vm->port->device->bridge->has_arrived())) {
       continue;
     }
     if (vm->key.mac == owner) {
