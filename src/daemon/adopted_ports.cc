@@ -8,6 +8,8 @@
 #include <atomic>
 #include <ctime>
 
+#include "protocol/stage.h"
+
 namespace overlay::daemon {
 namespace {
 
@@ -82,6 +84,16 @@ void attach_shapers(bridge::Steering& steering, std::span<const bridge::Link> li
       steering.attach_device(link.ifindex, {.role = bridge::kRoleShaper});
     }
   }
+}
+
+/// True if the kernel has a VXLAN device on port 4789 that a classifier could cut off.
+bool has_kernel_vxlan_users() {
+  const std::vector<bridge::Link> links = bridge::Netlink().list_links();
+  return !bridge::list_layout_problems(links).empty() ||
+         std::ranges::any_of(
+             bridge::find_vxlan_networks(links, {}), [](const bridge::VxlanNetwork& network) {
+               return !network.guest_ports.empty() || !network.bridge.address_texts.empty();
+             });
 }
 
 }  // namespace
@@ -166,9 +178,23 @@ void AdoptedPorts::load_record() {
   }
 }
 
+bool AdoptedPorts::is_managed() const {
+  return host_.data_plane && !host_.state.get_tables().is_unmanaged(config_.uplink.address);
+}
+
+bool AdoptedPorts::needs_port_rewrite() const {
+  const auto* uplink = std::get_if<io::UdpUplinkConfig>(&config_.uplink.device);
+  const std::optional<schema::Assignment>& assignment = host_.state.get_assignment();
+  return uplink != nullptr && uplink->vxlan_receive_port != bridge::kVxlanUdpPort && assignment &&
+         wire::has_format(
+             protocol::kStageInfo.at(assignment->stage()).accepted_formats & config_.uplink.formats,
+             wire::kOldFormat) &&
+         is_managed() && !host_.data_plane->get_ports().get_entries().empty();
+}
+
 std::vector<std::string> AdoptedPorts::list_adopted_vms() const {
   std::vector<std::string> names;
-  if (host_.data_plane && !host_.state.get_tables().is_unmanaged(config_.uplink.address)) {
+  if (is_managed()) {
     for (const auto& [key, entry] : host_.data_plane->get_ports().get_entries()) {
       if (entry.vm.port_type() == schema::PORT_TYPE_ADOPTED) {
         names.push_back(entry.vm.name());
@@ -181,13 +207,13 @@ std::vector<std::string> AdoptedPorts::list_adopted_vms() const {
 bool AdoptedPorts::should_adopt() const {
   // Saved tables may predate a hand-back during which overlayd was stopped.
   return host_.state.has_rejoined() && !has_seen_hand_back_ && !has_previous_classifier_ &&
-         !list_adopted_vms().empty();
+         (!list_adopted_vms().empty() || (needs_port_rewrite() && !has_kernel_vxlan_users()));
 }
 
 /// take-over saves the record before the host becomes managed, and hand-back removes it after the
 /// kernel has become the owner.
 void AdoptedPorts::restore_record(Classifier& classifier) {
-  if (classifier.steering.get_owner() != bridge::kOwnerDaemon || list_adopted_vms().empty()) {
+  if (classifier.steering.get_owner() != bridge::kOwnerDaemon || !is_managed()) {
     return;
   }
   const std::optional<bridge::AdoptionRecord> previous_record = record_;
@@ -469,7 +495,7 @@ void AdoptedPorts::check_tunnel_hooks(Classifier& classifier) {
 
 void AdoptedPorts::verify_kernel_state() {
   const std::chrono::nanoseconds start_time = get_thread_cpu_time();
-  if (classifier_ || !failed_vms_.empty()) {
+  if (classifier_ || !failed_vms_.empty() || needs_port_rewrite()) {
     needs_links_ = true;
     update_ports();
   }
@@ -513,6 +539,11 @@ void AdoptedPorts::set_problems(std::vector<std::string> problems) {
         "the host is managed, but no classifier gives overlayd the frames of its {} adopted VMs, "
         "such as '{}'; run `overlay-adopt take-over`",
         failed_vms_.size(), failed_vms_.front()));
+  } else if (!is_served && !classifier_ && needs_port_rewrite()) {
+    problems.push_back(fmt::format(
+        "the host is managed, but no classifier redirects UDP port {} to its vxlan_receive_port; "
+        "run `overlay-adopt take-over`",
+        bridge::kVxlanUdpPort));
   }
   for (const std::string& problem : problems) {
     if (std::ranges::count(problems_, problem) == 0) {

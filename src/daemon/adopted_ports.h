@@ -64,9 +64,13 @@ class AdoptedPorts {
 
   void open_classifier();
   void load_record();
+  /// False also until the data plane exists.
+  bool is_managed() const;
+  /// True if the host's VMs, of any port type, receive VXLAN only through a classifier.
+  bool needs_port_rewrite() const;
   /// Empty unless the host is managed.
   std::vector<std::string> list_adopted_vms() const;
-  /// True if only a new classifier can serve the adopted VMs.
+  /// True if only a new classifier can serve the host's VMs.
   bool should_adopt() const;
   void restore_record(Classifier& classifier);
   void save_bridge_names(Classifier& classifier);
