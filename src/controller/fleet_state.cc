@@ -60,11 +60,12 @@ schema::FleetRecord encode_fleet(const protocol::Rollout& rollout, uint64_t lost
   return record;
 }
 
-/// Whether a backup with plan `before` could start a wave that `after` does not permit.
+/// Whether a backup with plan `before` could start or undo a wave, which `after` does not permit.
 bool is_plan_restricted(const schema::WavePlan& before, const schema::WavePlan& after) {
   return before.state() == schema::WavePlan::STATE_RUNNING &&
          (after.state() == schema::WavePlan::STATE_PAUSED ||
           after.state() == schema::WavePlan::STATE_ABORTED ||
+          after.state() == schema::WavePlan::STATE_COMPLETED ||
           !MessageDifferencer::Equals(before.options().gates(), after.options().gates()));
 }
 

@@ -36,6 +36,7 @@ class RequestedStages {
  public:
   void add_requests(const schema::StateChange& change);
   schema::Stage get_stage(const std::string& host_name) const;
+  schema::Stage get_fleet_stage() const { return fleet_stage_; }
 
  private:
   schema::Stage fleet_stage_ = schema::STAGE_LEGACY;

@@ -178,6 +178,22 @@ class CommandHandler {
     require_current_inventory();
   }
 
+  /// A host that has not rejoined a restored snapshot may have any VNI that the snapshot lacks.
+  void check_new_networks(const schema::InventoryChange& change) const {
+    for (const schema::Network& network : change.networks()) {
+      if (decision_.stage_limits != nullptr &&
+          state_.inventory.find_network(network.vni()) == nullptr) {
+        inventory::reject_entry(
+            "network", network.name(),
+            fmt::format("the store was restored, and an absent host may have another network with "
+                        "VNI {}; the hosts that overlayctl export names must first rejoin or be "
+                        "evicted",
+                        network.vni()),
+            RequestError::kRetryLater);
+      }
+    }
+  }
+
   void require_no_waves() const {
     if (is_active(state_.plan)) {
       throw RequestError(RequestError::kRefused,
@@ -286,6 +302,7 @@ class CommandHandler {
         check_recovered_moves(state_, presence_, change);
       }
     } else {
+      check_new_networks(change);
       check_exempt_peers(state_, change);
       check_new_settings(state_, change);
       check_new_moves(state_, presence_, change);
@@ -480,6 +497,7 @@ ChangeResult decide_request(const api::ChangeRequest& request, const HostDirecto
   }
   Decision scratch(decision.state);
   scratch.actor = decision.actor;
+  scratch.stage_limits = decision.stage_limits;
   try {
     result =
         CommandHandler(request, directory, request.is_dry_run() ? scratch : decision).run(health);

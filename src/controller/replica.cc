@@ -159,7 +159,12 @@ void Replica::process_inbox(Inbox& inbox) {
       // These steps take time in proportion to the fleet.
       if (has_rollout_event) {
         sessions_.decide_reports(decision);
-        wave_driver_.decide(decision, health_, directory_, Clock::now());
+        // A snapshot's rollout may have ended since, so its gates must not undo it.
+        if (stage_limits_ && stage_limits_->get_fleet_stage() < state_.plan.options().target()) {
+          wave_driver_.reset_timer();
+        } else {
+          wave_driver_.decide(decision, health_, directory_, Clock::now());
+        }
         decision.checked_hosts = path_gate_.get_passed_hosts(state_);
         decision.may_commit = decision.rollout->is_commit_pending() &&
                               find_absent_hosts(state_, *directory_.get_presence()).empty();

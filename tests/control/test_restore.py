@@ -118,7 +118,7 @@ def test_changes_before_the_hosts_rejoin_do_not_hide_a_restore(cluster, change_c
     cluster.restore_backup()
     start_controllers(cluster)
     for index in range(change_count):
-        cluster.run_ctl("network", "add", f"n{index}", "--vni", 100 + index)
+        cluster.run_ctl("vm", "set-tags", "v2", 100 + index)
     start_hosts(cluster, "h1", "h2", "h3")
     assert cluster.get_status()["is_inventory_stale"]
 

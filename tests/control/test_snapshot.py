@@ -137,3 +137,20 @@ def test_state_directory_tells_a_copied_store_from_an_intact_one(cluster, is_res
         output = cluster.run_ctl("export", controllers=[controller], status=3 if is_restored else 0)
         assert ("may hold later changes" if is_restored else "66") in output
         controller.kill()
+
+
+def test_new_network_needs_every_host_of_a_snapshot(cluster):
+    cluster.save_backup()
+    restart_on_snapshot(cluster, "h1", "h2", "h3")
+    command = ["network", "add", "new", "--vni", 3]
+    assert "another network with VNI 3" in cluster.run_ctl(*command, "--timeout", 2, status=3)
+    start_hosts(cluster, "h4")
+    for controller in cluster.controllers:
+        wait_until(lambda: "has rejoined or left" in controller.log_path.read_text())
+    cluster.run_ctl(*command)
+
+
+def test_completion_of_a_rollout_repeats_the_assignments(cluster):
+    cluster.run_ctl("rollout", "start", "--canary", 4, "--bake", "1s", "--skip-preflight")
+    wait_until(lambda: cluster.get_status()["rollout"]["state"] == "completed")
+    wait_until(lambda: cluster.hosts["h4"].assignments[-2:] == ["switched"] * 2, 10)
