@@ -19,7 +19,7 @@ host after every start would make one dead host block `export` in a fleet that w
 
 **Cost:** one more key. After a snapshot restore, a dead host blocks `export` (not `--stale`) and `sync` until it is evicted, even if nothing was lost.
 
-**Not recognized**, so that only the 3 s apply: a [copy of etcd's data directory](export-from-copied-store-prints-backup.md) without the replica's state, a snapshot taken before any controller of this release ran, and an etcd that denies
+**Not recognized**, so that only the 3 s apply: a [copy of etcd's data directory](export-from-copied-store-prints-backup.md) without the replica's state, and an etcd that denies
 the controller its status.
 
 **Tests:** `export-before-rejoin-prints-backup.py` and `export-without-hosts-prints-backup.py` in `tests/regression/control`, and

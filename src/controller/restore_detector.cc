@@ -61,9 +61,9 @@ bool RestoreDetector::is_snapshot_restored() const {
   *request.add_success() = store::make_range(offset_key_);
   const store::etcd::TxnResponse response = client_.run_transaction(request);
   const auto& entries = response.responses(0).range().kvs();
+  // Earlier releases saved no offset, but only a restore makes it negative.
   int64_t saved_offset = 0;
-  // Without the key, a restore may be one that an earlier release has recovered from long ago.
-  if (entries.empty() || !absl::SimpleAtoi(entries[0].value(), &saved_offset)) {
+  if (!entries.empty() && !absl::SimpleAtoi(entries[0].value(), &saved_offset)) {
     return false;
   }
   const auto offset = client_.measure_index_offset(offset_key_);
