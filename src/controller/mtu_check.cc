@@ -20,6 +20,9 @@ wire::Format get_target_format(const FleetState& state, const schema::Vm& vm) {
   return target >= schema::STAGE_SWITCHED ? wire::kNewFormat : wire::kOldFormat;
 }
 
+/// By host address.
+using HostMtus = absl::flat_hash_map<uint32_t, uint32_t>;
+
 /// What a change does to the VMs that a network keeps.
 struct NetworkChange {
   /// Null if the network's own entry stays.
@@ -31,8 +34,18 @@ struct NetworkChange {
 };
 
 std::map<uint32_t, NetworkChange> group_by_network(const inventory::Inventory& inventory,
-                                                   const schema::InventoryChange& change) {
+                                                   const schema::InventoryChange& change,
+                                                   const HostMtus& listed_mtus) {
   std::map<uint32_t, NetworkChange> networks;
+  if (!listed_mtus.empty()) {
+    for (const auto& [vni, entry] : inventory.get_networks()) {
+      if (std::ranges::any_of(entry.port_counts, [&](const auto& port_count) {
+            return listed_mtus.contains(port_count.first);
+          })) {
+        networks[vni].has_path_change = true;
+      }
+    }
+  }
   for (const schema::Network& network : change.networks()) {
     if (inventory.find_network(network.vni()) != nullptr) {
       networks[network.vni()].network = &network;
@@ -119,7 +132,7 @@ inventory::MtuReductions check_switch_mtu(const FleetState& state,
 
 inventory::MtuReductions check_change_mtu(const FleetState& state,
                                           const schema::InventoryChange& change) {
-  absl::flat_hash_map<uint32_t, uint32_t> listed_mtus;
+  HostMtus listed_mtus;
   for (const schema::Host& host : change.hosts()) {
     const inventory::HostEntry* entry = state.inventory.find_host(host.address());
     if (host.underlay_mtu() != 0 &&
@@ -132,19 +145,9 @@ inventory::MtuReductions check_change_mtu(const FleetState& state,
   const auto get_new_mtu = [&](uint32_t address) {
     return listed_mtus.contains(address) ? listed_mtus[address] : get_old_mtu(address);
   };
-  std::map<uint32_t, NetworkChange> networks = group_by_network(state.inventory, change);
-  if (!listed_mtus.empty()) {
-    for (const auto& [vni, entry] : state.inventory.get_networks()) {
-      if (std::ranges::any_of(entry.port_counts, [&](const auto& port_count) {
-            return listed_mtus.contains(port_count.first);
-          })) {
-        networks[vni].has_path_change = true;
-      }
-    }
-  }
 
   inventory::MtuReductions reductions;
-  for (auto& [vni, edited] : networks) {
+  for (auto& [vni, edited] : group_by_network(state.inventory, change, listed_mtus)) {
     const inventory::NetworkEntry& entry = *state.inventory.find_network(vni);
     inventory::AddressSet old_hosts;
     inventory::AddressSet new_hosts;
