@@ -10,8 +10,8 @@ Severity 2. Promises: MV1, AD19.
 
 **Cause:** `LeavingGuests::follow_tables` skipped every port that is no TAP device.
 
-**Fix:** it follows the veth pair to the TAP device on the peer's bridge. It reads that device's queue, lengthens it for the time of the move and lifts its shaper. The classifier holds the frames at the veth port while the length changes.
+**Fix:** it follows the veth pair to the TAP device on the peer's bridge. It reads that device's queue, lengthens it for the time of the move and lifts its shaper and the port's. The classifier holds the frames at the veth port while the length changes.
 
-**What remains:** if that bridge has several TAP devices, overlayd does not know the guest's, and the host's error says that the migration will lose frames. A shaper on the veth pair itself is not emptied.
+**What remains:** if that bridge has several TAP devices and none has the VM's `fe` address, overlayd does not know the guest's, and the host's error says that the migration will lose frames.
 
-**Test:** `tests/regression/adoption/firewall-bridge-migration-loss.py`.
+**Tests:** `firewall-bridge-migration-loss.py` and `firewall-bridge-shaper-loss.py` in `tests/regression/adoption`.

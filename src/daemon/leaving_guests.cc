@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "bridge/port_identity.h"
 #include "bridge/residency.h"
 #include "bridge/vxlan_network.h"
 #include "io/filter_redirects.h"
@@ -78,8 +79,10 @@ std::vector<std::string> LeavingGuests::follow_tables(bridge::Steering& steering
     if (taps.empty()) {
       continue;
     }
-    const bridge::Link& link = *taps.front();
     const datapath::VmKey key = {device->second.vni, steering.get_slots()[device->second.slot].mac};
+    const auto own_tap =
+        std::ranges::find(taps, bridge::get_port_address(key.mac), &bridge::Link::mac);
+    const bridge::Link& link = own_tap != taps.end() ? **own_tap : *taps.front();
     const auto vm = vms.find({key.vni, key.mac});
     const auto port = ports.find(key);
     auto previous = previous_guests.extract(link.ifindex);
@@ -89,11 +92,11 @@ std::vector<std::string> LeavingGuests::follow_tables(bridge::Steering& steering
         is_moving &&
         (vm->second.previous_host_address() == address ||
          (vm->second.host_address() == address && vm->second.next_host_address() != 0));
-    if (taps.size() > 1) {
+    if (taps.size() > 1 && own_tap == taps.end()) {
       if (is_leaving) {
         problems.push_back(fmt::format(
             "a migration of VM '{}' will lose frames: the bridge behind port {} has {} TAP "
-            "devices, expected 1",
+            "devices, and none has the VM's fe address",
             vm->second.name(), port_link.name, taps.size()));
       }
       continue;
@@ -103,7 +106,7 @@ std::vector<std::string> LeavingGuests::follow_tables(bridge::Steering& steering
     }
     try {
       if (is_moving) {
-        moving_ifindexes.insert(link.ifindex);
+        moving_ifindexes.insert({link.ifindex, port_link.ifindex});
         raise_queue(steering, link, is_leaving ? kQueuePackets : kArrivalQueuePackets);
       } else if (is_identified && &link == &port_link && link.queue_length < kMinQueuePackets &&
                  steering.get_owner() == bridge::kOwnerDaemon && change_count < kMaxChangeCount &&
@@ -168,15 +171,20 @@ std::shared_ptr<io::ShaperOverride> LeavingGuests::override_shaper(int ifindex) 
 }
 
 void LeavingGuests::on_guest_arrival(int port_ifindex) {
-  const auto tap = std::ranges::find(firewall_ports_, port_ifindex,
-                                     &decltype(firewall_ports_)::value_type::second);
-  const int ifindex = tap != firewall_ports_.end() ? tap->first : port_ifindex;
-  try {
-    if (netlink_.get_shaper_backlog(ifindex)) {
-      arrivals_[ifindex] = {std::chrono::steady_clock::now(), override_shaper(ifindex)};
+  std::vector<int> ifindexes = {port_ifindex};
+  for (const auto& [tap_ifindex, firewall_port_ifindex] : firewall_ports_) {
+    if (firewall_port_ifindex == port_ifindex) {
+      ifindexes.push_back(tap_ifindex);
     }
-  } catch (const std::runtime_error& error) {
-    spdlog::warn("cannot lift the shaper of device {}: {}", ifindex, error.what());
+  }
+  for (const int ifindex : ifindexes) {
+    try {
+      if (netlink_.get_shaper_backlog(ifindex)) {
+        arrivals_[ifindex] = {std::chrono::steady_clock::now(), override_shaper(ifindex)};
+      }
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("cannot lift the shaper of device {}: {}", ifindex, error.what());
+    }
   }
 }
 
@@ -243,10 +251,17 @@ void LeavingGuests::read_shapers(const bridge::Link& link, std::span<const bridg
                                  Guest& guest) {
   try {
     guest.ifb_ifindexes = io::list_redirect_targets(link.ifindex);
+    const auto port = firewall_ports_.find(link.ifindex);
+    if (port != firewall_ports_.end()) {
+      guest.ifb_ifindexes.merge(io::list_redirect_targets(port->second));
+    }
     std::erase_if(guest.ifb_ifindexes, [&](int ifindex) {
       const bridge::Link* target = find_link(links, ifindex);
       return target == nullptr || target->kind != "ifb";
     });
+    if (port != firewall_ports_.end()) {
+      guest.ifb_ifindexes.insert(port->second);
+    }
     if (guest.queues) {
       guest.queues->set_shaper_backlogged(get_shaper_backlog(link.ifindex, guest).has_value());
     }

@@ -40,7 +40,8 @@ class LeavingGuests {
     bool has_exited = false;
     /// The bridge gives the port no further frame.
     bool has_left = false;
-    /// The ifb devices to which the port's filters redirect its frames.
+    /// The ifb devices to which the port's filters redirect its frames, and the port itself if the
+    /// TAP device is behind a firewall bridge.
     std::set<int> ifb_ifindexes;
     /// The shapers had no frames at the last poll.
     bool were_shapers_empty = false;

@@ -291,6 +291,22 @@ class TapGuest:
         ]
 
 
+class FirewalledGuest(TapGuest):
+    """A TAP guest of VNI 100 on its own bridge, behind the veth pair `bridge_port`."""
+
+    bridge_port = "fwpr7"
+
+    def __init__(self, host, mac="52:54:00:00:00:07"):
+        host.run_shell(
+            "sysctl -qw net.ipv6.conf.default.disable_ipv6=1; "
+            "ip link add br900 up type bridge mcast_snooping 0; "
+            f"ip link add {self.bridge_port} address fe{mac[2:]} master br100 up "
+            "type veth peer name fwln7; ip link set fwln7 master br900 up"
+        )
+        super().__init__(host, 900, mac, "vnet7")
+        self.vni = 100
+
+
 class LinuxGuest(Namespace):
     """A guest with a Linux network stack, behind a veth pair with libvirt's port address."""
 

@@ -1,13 +1,13 @@
 #!/usr/bin/env python3
 """MV1, AD19: the unread frames of a guest behind a firewall bridge must follow it in a migration.
 
-With --control, its TAP device is on the adopted bridge itself.
+That bridge has a second TAP device. With --control, the guest is on the adopted bridge itself.
 """
 
 import time
 
-from adoption_fleet import (ARRIVAL_QUEUE_LENGTH, BROADCAST_MAC, TapGuest, poll_until, run_scenario,
-                            wait_for_delivery)
+from adoption_fleet import (ARRIVAL_QUEUE_LENGTH, BROADCAST_MAC, FirewalledGuest, TapGuest,
+                            poll_until, run_scenario, wait_for_delivery)
 
 GUEST_MAC = "52:54:00:00:00:07"
 # Exceeds a TAP device's default txqueuelen.
@@ -16,14 +16,11 @@ FRAME_COUNT = 1500
 
 def check_migration(fleet, is_control):
     def start_guest(host):
-        if not is_control:
-            host.run_shell(
-                "sysctl -qw net.ipv6.conf.default.disable_ipv6=1; "
-                "ip link add br900 up type bridge mcast_snooping 0; "
-                f"ip link add fwpr7 address fe{GUEST_MAC[2:]} master br100 up "
-                "type veth peer name fwln7; ip link set fwln7 master br900 up")
-        guest = TapGuest(host, 100 if is_control else 900, GUEST_MAC, "vnet7")
-        guest.vni = 100
+        if is_control:
+            return TapGuest(host, 100, GUEST_MAC, "vnet7")
+        host.run_shell("ip tuntap add other0 mode tap")
+        guest = FirewalledGuest(host, GUEST_MAC)
+        host.run_shell("ip link set other0 master br900")
         return guest
 
     first_neighbor, second_neighbor, client = fleet.create_guests(1, 2, 3)
