@@ -1,6 +1,6 @@
 # A macvtap guest above an adopted bridge is cut off, and its frames bypass the tag rules
 
-Status: fixed for `take-over`; [a device that is added later](late-macvlan-bypasses-rules.md) is open. Severity 1. Found by an independent model tester of adoption.
+Status: fixed, as is [a device that is added later](late-macvlan-bypasses-rules.md). Severity 1. Found by an independent model tester of adoption.
 
 **How it showed:** `take-over` exited 0. The guest then exchanged 0 of 20 frames with a remote VM, while 20 of 20 denied ones reached a local guest.
 

@@ -1098,6 +1098,12 @@ extern "C" [[gnu::section("tc")]] int overlay_egress(__sk_buff* skb) {
   if (device->role == kRoleSegmenter && skb->mark == kTransmitHoldMark) {
     return hold_or_transmit(skb, *state);
   }
+  // At a guest's port, a frame from a macvlan device above the bridge would look like the reply of
+  // a `reject` rule. Those replies and the bridge's own queries do not pass this hook.
+  if (device->role == kRoleBridge) {
+    // Ifindex 0 discards the frame. kDrop would also fail the sender's system call.
+    return state->owner == kOwnerDaemon ? redirect_packet(0, 0) : kContinue;
+  }
   restore_tc_index(skb);
   const SteeringDevice* origin = find_origin(skb, *device);
   if (device->role == kRoleGuest && origin == nullptr && is_from_shaper(skb)) {

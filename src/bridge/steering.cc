@@ -223,6 +223,10 @@ bool Steering::attach_device(int ifindex, const SteeringDevice& device) {
     is_new |= attach_program(egress_program_.get(), ifindex, kEgressSite, hook_type);
   }
   is_new |= attach_program(ingress_program_.get(), ifindex, kIngressSite, hook_type);
+  // Last, because an ingress qdisc can make it fail, and the host's stack must stay closed.
+  if (device.role == kRoleBridge) {
+    is_new |= attach_program(egress_program_.get(), ifindex, kEgressSite, hook_type);
+  }
   return is_new;
 }
 

@@ -95,8 +95,8 @@ std::vector<std::string> list_upper_guest_problems(const Link& bridge,
     if (link.parent_ifindex == bridge.ifindex &&
         (link.kind.starts_with("macv") || link.kind.starts_with("ipv"))) {
       problems.push_back(fmt::format(
-          "{} device {} above bridge {} is not supported: its guest would reach no other host, and "
-          "no tag rule would apply to it; use a port of the bridge",
+          "{} device {} above bridge {} is not supported: its guest would reach no VM; use "
+          "a port of the bridge",
           link.kind, link.name, bridge.name));
     }
   }
