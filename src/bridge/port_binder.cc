@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <bitset>
 #include <utility>
 
@@ -16,6 +17,15 @@ namespace {
 
 /// Takes the burst that the gate releases while overlayd waits for a lease or for the CPU.
 constexpr uint32_t kRelayQueuePackets = 16384;
+
+/// In SteeringSlot::claimed_mac until the guest's next frame. The claim still identifies the port,
+/// but shows no arrival.
+constexpr uint64_t kStaleClaimFlag = kMacMask + 1;
+
+void mark_claim_stale(SteeringSlot& slot, uint64_t mac) {
+  uint64_t expected = mac;
+  std::atomic_ref(slot.claimed_mac).compare_exchange_strong(expected, mac | kStaleClaimFlag);
+}
 
 /// A new port gets the bridge's floods until the classifier is attached, and a migrating guest has
 /// had those on its old host. Linux discards the frames that exceed a TAP device's new queue
@@ -290,12 +300,12 @@ void PortBinder::add_possible_replacements(std::span<const Link> links,
       continue;
     }
     VxlanNetwork bridge = read_bridge(link, 0, links);
-    // has_guest_of() has judged the ports with a derived address.
-    if (is_exempt_bridge(bridge, links) ||
-        std::ranges::all_of(bridge.guest_ports, has_derived_address)) {
+    if (bridge.guest_ports.empty() || leads_to_other_network(bridge, links)) {
       continue;
     }
-    if (without_bridge == networks.end()) {
+    // has_guest_of() has judged the ports with a derived address.
+    if (without_bridge == networks.end() || !has_only_local_ports(bridge) ||
+        std::ranges::all_of(bridge.guest_ports, has_derived_address)) {
       foreign_names.insert(link.name);
       continue;
     }
@@ -306,9 +316,10 @@ void PortBinder::add_possible_replacements(std::span<const Link> links,
     vxlan_networks.push_back(std::move(bridge));
   }
   // After a reboot, the foreign bridges may not exist yet either.
-  if (without_bridge == networks.end()) {
-    foreign_bridge_names_ = std::move(foreign_names);
+  if (without_bridge != networks.end()) {
+    foreign_names.merge(foreign_bridge_names_);
   }
+  foreign_bridge_names_ = std::move(foreign_names);
 }
 
 void PortBinder::attach_ports(std::span<const VxlanNetwork> vxlan_networks,
@@ -332,11 +343,12 @@ void PortBinder::attach_ports(std::span<const VxlanNetwork> vxlan_networks,
   ifindexes.erase(0);
   io::BridgePortFilter::Contents contents = {.attached_ifindexes = std::move(ifindexes)};
   add_other_ports(links, vxlan_networks, contents);
+  update_excluded_vms(links, contents, running_vms);
   for (const auto& [vni, network] : networks) {
     const bool has_bridge = std::ranges::count(vxlan_networks, vni, &VxlanNetwork::vni) != 0;
     for (const auto& [mac, vm] : network.vms_by_mac) {
       contents.guest_macs.insert(mac);
-      if (!running_vms.contains({vni, mac})) {
+      if (!running_vms.contains({vni, mac}) && !excluded_vms_.contains({vni, mac})) {
         contents.absent_macs.insert(mac);
       }
       contents.listed_macs.insert(mac);
@@ -354,6 +366,30 @@ void PortBinder::attach_ports(std::span<const VxlanNetwork> vxlan_networks,
     }
   } catch (const std::runtime_error& error) {
     problems_.emplace_back(error.what());
+  }
+}
+
+void PortBinder::update_excluded_vms(std::span<const Link> links,
+                                     const io::BridgePortFilter::Contents& contents,
+                                     const std::set<std::pair<uint32_t, uint64_t>>& running_vms) {
+  std::set<std::pair<int, int>> running_ports;
+  bool has_new_or_idle_port = false;
+  for (const Link& port : links) {
+    if (contents.other_ifindexes.contains(port.ifindex) &&
+        !contents.exempt_ifindexes.contains(port.ifindex)) {
+      const std::pair key(port.master_ifindex, port.ifindex);
+      has_new_or_idle_port |= !port.has_carrier || !other_running_ports_.contains(key);
+      if (port.has_carrier) {
+        running_ports.insert(key);
+      }
+    }
+  }
+  other_running_ports_ = std::move(running_ports);
+  if (has_new_or_idle_port || other_running_ports_.empty()) {
+    excluded_vms_.clear();
+  }
+  if (!other_running_ports_.empty()) {
+    excluded_vms_.insert(running_vms.begin(), running_vms.end());
   }
 }
 
@@ -439,10 +475,15 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
     if (!port.link->has_carrier) {
       store_shared(slot.claimed_mac, 0);
     }
+    // A guest can still send after its VM has left this host.
+    if (const auto previous = previous_macs_.find(&slot);
+        previous != previous_macs_.end() && !network.vms_by_mac.contains(previous->second)) {
+      mark_claim_stale(slot, previous->second);
+    }
     port.current_mac = slot.mac;
     awaited_claims_[slot_index] = load_shared(slot.claimed_mac);
-    port.source_macs.insert(
-        {awaited_claims_[slot_index], load_shared(slot.is_confirmed) != 0 ? slot.mac : 0});
+    port.source_macs.insert({awaited_claims_[slot_index] & kMacMask,
+                             load_shared(slot.is_confirmed) != 0 ? slot.mac : 0});
     port.source_macs.erase(0);
     remove_further_sources(network, port);
   }
@@ -519,6 +560,7 @@ uint32_t PortBinder::assign_slot(const Link& port, uint32_t vni) {
                                       port.name, kSlotCount - kFirstGuestSlot));
     } else {
       *slot = {.ifindex = static_cast<uint32_t>(port.ifindex)};
+      previous_macs_.erase(&*slot);
       slot_index = slot - slots.begin();
     }
   }
@@ -605,6 +647,8 @@ void PortBinder::clear_identity(SteeringSlot& slot) {
     if (load_shared(slot.location) != kResident) {
       store_shared(slot.claimed_mac, 0);
     }
+    mark_claim_stale(slot, slot.mac);
+    previous_macs_[&slot] = slot.mac;
     set_location(slot, {slot.mac}, {.location = kAway});
     store_shared(slot.mac, 0);
     store_shared(slot.relay_ifindex, 0);

@@ -67,8 +67,8 @@ class PortBinder {
   /// True if such a frame has come since bind_ports().
   bool has_new_evidence() const;
   const AddressMap& get_addresses() const { return addresses_; }
-  /// The host-only bridges that had guests while each network had its own bridge. No network's
-  /// missing bridge is taken to be one of them.
+  /// The other bridges that have had ports while they could replace no network's bridge. No
+  /// network's missing bridge is taken to be one of them.
   const std::set<std::string>& get_foreign_bridge_names() const { return foreign_bridge_names_; }
   void set_foreign_bridge_names(std::set<std::string> names) {
     foreign_bridge_names_ = std::move(names);
@@ -86,6 +86,11 @@ class PortBinder {
   /// Attaches the guests' ports, and only then lets their bridges forward to them.
   void attach_ports(std::span<const VxlanNetwork> vxlan_networks, std::span<const Link> links,
                     const AdoptedNetworks& networks);
+  /// A guest of another bridge that has run at the same time as a VM is not that VM, even after the
+  /// VM has stopped. A new port or one without a carrier may be that of any stopped VM.
+  void update_excluded_vms(std::span<const Link> links,
+                           const io::BridgePortFilter::Contents& contents,
+                           const std::set<std::pair<uint32_t, uint64_t>>& running_vms);
   /// A port can have taught its bridge any address before it was attached.
   void remove_unchecked_entries(std::span<const Link> links);
   /// Removes the bridges' entries that contradict the VMs' addresses, after those have changed.
@@ -137,6 +142,12 @@ class PortBinder {
   std::map<const SteeringSlot*, std::vector<uint64_t>> static_macs_;
   /// The slots whose entries it has written since invalidate_cache().
   std::set<const SteeringSlot*> written_slots_;
+  /// The VM address that this process has last removed from each port's slot.
+  std::map<const SteeringSlot*, uint64_t> previous_macs_;
+  /// The bridge's and the port's ifindex for each unexempt port of another bridge with a carrier.
+  std::set<std::pair<int, int>> other_running_ports_;
+  /// The VNI and address of each VM that has run on its own bridge beside all those ports.
+  std::set<std::pair<uint32_t, uint64_t>> excluded_vms_;
   /// A copy of the classifier's map.
   AddressMap addresses_ = steering_.get_addresses().list_entries();
   /// The networks whose addresses have not changed since remove_outdated_entries().

@@ -1,0 +1,27 @@
+#!/usr/bin/env python3
+"""A guest that starts on an unrelated host-only bridge while an adopted VM is stopped must work.
+
+It has that VM's MAC address. With --control, the VM keeps running.
+"""
+
+import time
+
+from adoption_fleet import TapGuest, count_delivered, run_scenario
+
+
+def check_delivery(fleet, is_control):
+    adopted, = fleet.create_guests(1)
+    host = adopted.host
+    host.run_shell("ip link add br900 up type bridge")
+    second = TapGuest(host, 900, "52:54:00:00:09:02", "private2", "06:00:00:00:09:02")
+    fleet.apply_guests(adopted)
+    fleet.adopt_hosts(host)
+    if not is_control:
+        adopted.stop_guest()
+    first = TapGuest(host, 900, adopted.mac, "private1", "06:00:00:00:09:01")
+    time.sleep(2)
+    count = count_delivered(first, second)
+    return count != 20, f"{count} of 20 frames crossed br900"
+
+
+run_scenario(check_delivery)
