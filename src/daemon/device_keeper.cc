@@ -5,6 +5,7 @@
 #include <sched.h>
 #include <spawn.h>
 #include <spdlog/spdlog.h>
+#include <sys/inotify.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/un.h>
@@ -24,6 +25,8 @@ namespace overlay::daemon {
 namespace {
 
 constexpr std::string_view kFetchRequest = "?";
+constexpr std::string_view kStartRequest = "+";
+constexpr protocol::Duration kLocalDeviceTimeout = std::chrono::seconds(6);
 constexpr protocol::Duration kCheckInterval = std::chrono::seconds(1);
 constexpr timeval kSocketTimeout = {.tv_sec = 2};
 
@@ -88,16 +91,25 @@ void start_keeper(int listener) {
   std::thread([pid] { ::waitpid(pid, nullptr, 0); }).detach();
 }
 
-/// The inode number of the file at the listener's path, or 0 if there is none.
-ino_t get_socket_inode() {
+std::filesystem::path get_socket_path() {
   sockaddr_un address = {};
   socklen_t size = sizeof(address);
   ::getsockname(STDIN_FILENO, reinterpret_cast<sockaddr*>(&address), &size);
-  struct stat status = {};
-  return ::stat(address.sun_path, &status) == 0 ? status.st_ino : 0;
+  return address.sun_path;
 }
 
-bool has_writer(int pipe) {
+/// The inode number of the file at the listener's path, or 0 if there is none.
+ino_t get_socket_inode() {
+  struct stat status = {};
+  return ::stat(get_socket_path().c_str(), &status) == 0 ? status.st_ino : 0;
+}
+
+common::FileDescriptor open_directory(const std::filesystem::path& path) {
+  return common::FileDescriptor(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+}
+
+/// Whether the pipe's other end is open.
+bool is_connected(int pipe) {
   pollfd entry = {.fd = pipe};
   return ::poll(&entry, 1, 0) <= 0;
 }
@@ -105,6 +117,19 @@ bool has_writer(int pipe) {
 class DeviceKeeper {
  public:
   void serve_requests() {
+    const std::filesystem::path path = get_socket_path().parent_path();
+    if (::inotify_add_watch(inotify_.get(), path.c_str(), IN_OPEN | IN_DELETE | IN_MOVE_SELF) >=
+        0) {
+      directory_watch_ =
+          loop_.watch_descriptor(inotify_.get(), [this] { read_directory_events(); });
+    } else {
+      spdlog::warn("cannot watch {}, so tap ports will lose frames in a restart: {}", path.string(),
+                   std::strerror(errno));
+    }
+    // The lock tells resume_keeper() the ID of this process.
+    const common::FileDescriptor directory = open_directory(path);
+    const struct flock lock = {.l_type = F_RDLCK};
+    ::fcntl(directory.get(), F_SETLK, &lock);
     release_resources();
     while (!is_finished_) {
       loop_.run_once();
@@ -112,7 +137,45 @@ class DeviceKeeper {
   }
 
  private:
+  struct LocalDevice {
+    /// The device and the write end of its pipe.
+    std::vector<common::FileDescriptor> descriptors;
+    /// The last time at which the process that stored it was running.
+    protocol::Time owner_time;
+
+    bool has_owner() const { return is_connected(descriptors.back().get()); }
+  };
+
+  static bool has_pending_request() {
+    pollfd entry = {.fd = STDIN_FILENO, .events = POLLIN};
+    return ::poll(&entry, 1, 0) > 0;
+  }
+
+  void read_directory_events() {
+    alignas(inotify_event) std::array<char, 4096> buffer;
+    const ssize_t size = ::read(inotify_.get(), buffer.data(), buffer.size());
+    for (ssize_t offset = 0; offset < size;) {
+      const auto& event = *reinterpret_cast<const inotify_event*>(buffer.data() + offset);
+      offset += static_cast<ssize_t>(sizeof(event) + event.len);
+      const std::string_view name = event.len == 0 ? "" : event.name;
+      const bool is_start = name == "lock" && (event.mask & IN_OPEN) != 0;
+      while (is_start && !is_start_announced_ && has_pending_request()) {
+        accept_request();
+      }
+      const bool is_socket_lost =
+          (event.mask & IN_MOVE_SELF) != 0 || name == get_socket_path().filename();
+      if (is_socket_lost) {
+        local_devices_.clear();
+      } else if (is_start && !std::exchange(is_start_announced_, false)) {
+        std::erase_if(local_devices_, [](const auto& entry) { return !entry.second.has_owner(); });
+      }
+    }
+  }
+
   void accept_request() {
+    if (!has_pending_request()) {
+      return;
+    }
     const common::FileDescriptor connection(::accept(STDIN_FILENO, nullptr, nullptr));
     if (connection) {
       has_recent_request_ = true;
@@ -135,8 +198,22 @@ class DeviceKeeper {
           return;
         }
       }
+      std::erase_if(local_devices_, [&](const auto& entry) {
+        const auto& [name, device] = entry;
+        return !device.has_owner() &&
+               send_message(connection, name, std::span(device.descriptors).first(1));
+      });
+    } else if (request.state == kStartRequest) {
+      is_start_announced_ = true;
     } else if (request.descriptors.empty()) {
       descriptors_.erase(request.state);
+      local_devices_.erase(request.state);
+    } else if (request.state.starts_with(kLocalDevicePrefix)) {
+      // The announced process may have opened the lock file before this one started.
+      is_start_announced_ = false;
+      if (directory_watch_) {
+        local_devices_[request.state] = {std::move(request.descriptors), get_monotonic_time()};
+      }
     } else {
       descriptors_[request.state] = std::move(request.descriptors);
     }
@@ -160,9 +237,17 @@ class DeviceKeeper {
     std::erase_if(descriptors_, [](const auto& entry) {
       return !io::tap::is_in_other_namespace(entry.second[0].get());
     });
+    const protocol::Time now = get_monotonic_time();
+    for (auto& [name, device] : local_devices_) {
+      device.owner_time = device.has_owner() ? now : device.owner_time;
+    }
+    std::erase_if(local_devices_, [&](const auto& entry) {
+      return now - entry.second.owner_time >= kLocalDeviceTimeout;
+    });
     const ino_t inode = get_socket_inode();
     // Without its runtime directory, the tables alone must not keep the network namespace alive.
     is_finished_ = !std::exchange(has_recent_request_, false) && descriptors_.empty() &&
+                   local_devices_.empty() &&
                    !((link_watch_.may_have_rules() || link_watch_.is_host_adopted()) && inode != 0);
     // Nobody can fetch the descriptors any more. overlayd stores them again once they are closed.
     is_finished_ |= inode != 0 && inode != socket_inode_;
@@ -178,6 +263,10 @@ class DeviceKeeper {
   std::string backup_error_;
   const ino_t socket_inode_ = get_socket_inode();
   std::map<std::string, std::vector<common::FileDescriptor>> descriptors_;
+  std::map<std::string, LocalDevice> local_devices_;
+  common::FileDescriptor inotify_{::inotify_init1(IN_NONBLOCK)};
+  std::optional<io::Poller::Watch> directory_watch_;
+  bool is_start_announced_ = false;
   bool has_recent_request_ = true;
   bool is_finished_ = false;
 };
@@ -222,7 +311,8 @@ void DeviceKeeperClient::store_descriptor(const std::string& name, int descripto
   common::FileDescriptor& guard_pipe = guard_pipes_[name];
   std::array<int, 2> ends = {};
   // The next call repeats a failed attempt.
-  if ((guard_pipe && has_writer(guard_pipe.get())) || can_enter_namespaces() ||
+  if ((guard_pipe && is_connected(guard_pipe.get())) ||
+      (!name.starts_with(kLocalDevicePrefix) && can_enter_namespaces()) ||
       ::pipe2(ends.data(), O_CLOEXEC) != 0) {
     return;
   }
@@ -231,13 +321,39 @@ void DeviceKeeperClient::store_descriptor(const std::string& name, int descripto
   Message request = {name};
   request.descriptors.push_back(common::duplicate_descriptor(descriptor));
   request.descriptors.push_back(std::move(writer));
-  send_request(request, name + " will need CAP_SYS_ADMIN after a stop");
+  send_request(request, name + (name.starts_with(kLocalDevicePrefix)
+                                    ? " will lose frames in a restart"
+                                    : " will need CAP_SYS_ADMIN after a stop"));
 }
 
 void DeviceKeeperClient::remove_descriptor(const std::string& name) {
   guard_pipes_.erase(name);
   if (const common::FileDescriptor connection = connect_to_keeper()) {
     send_message(connection.get(), name);
+  }
+}
+
+void DeviceKeeperClient::resume_keeper() const {
+  struct flock lock = {.l_type = F_WRLCK};
+  if (::fcntl(open_directory(socket_path_.parent_path()).get(), F_GETLK, &lock) == 0 &&
+      lock.l_type != F_UNLCK && lock.l_pid > 0) {
+    ::kill(lock.l_pid, SIGCONT);
+  }
+}
+
+void DeviceKeeperClient::close_descriptor(const std::string& name) {
+  guard_pipes_.erase(name);
+  resume_keeper();
+  if (const common::FileDescriptor connection = connect_to_keeper();
+      connection && send_message(connection.get(), name)) {
+    receive_message(connection.get());
+  }
+}
+
+void DeviceKeeperClient::announce_start() const {
+  resume_keeper();
+  if (const common::FileDescriptor connection = connect_to_keeper()) {
+    send_message(connection.get(), kStartRequest);
   }
 }
 

@@ -88,6 +88,9 @@ int run_daemon(Config config, Daemon::StartMode mode, bool should_detach) {
     }
   };
   while (true) {
+    if (mode == Daemon::StartMode::kColdStart) {
+      DeviceKeeperClient(config.runtime_directory).announce_start();
+    }
     try {
       Daemon(config, kBuildCodecs, mode, report_ready).run_forever();
     } catch (const RestartRequest&) {

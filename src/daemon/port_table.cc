@@ -97,7 +97,9 @@ void PortTable::remove_port(datapath::VmKey vm) {
   if (entry.vm.port_type() == schema::PORT_TYPE_VHOST_USER) {
     sockets_.remove_socket(vm);
   } else {
-    tap_devices_.forget_device(get_tap_owner(entry.vm, entry.network_name));
+    if (entry.vm.port_type() == schema::PORT_TYPE_TAP) {
+      tap_devices_.forget_device(get_tap_owner(entry.vm, entry.network_name));
+    }
     entry.port->remove_endpoint();
   }
 }

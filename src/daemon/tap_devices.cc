@@ -22,6 +22,10 @@ std::string get_descriptor_name(const bridge::TapOwner& owner) {
   return fmt::format("tap-{}-{:012x}", owner.vni, owner.mac);
 }
 
+std::string get_local_descriptor_name(const bridge::TapOwner& owner) {
+  return std::string(kLocalDevicePrefix) + get_descriptor_name(owner);
+}
+
 protocol::RecordKey make_namespace_key(const bridge::TapOwner& owner) {
   return make_name_key(
       protocol::RecordKind::kDeviceNamespace,
@@ -95,16 +99,37 @@ std::optional<int64_t> TapDevices::find_trusted_namespace(const bridge::TapOwner
 }
 
 void TapDevices::fetch_descriptors() {
-  if (!std::exchange(has_fetched_descriptors_, true)) {
-    inherited_descriptors_.merge(keeper_.fetch_descriptors());
+  if (std::exchange(has_fetched_descriptors_, true)) {
+    return;
   }
+  for (auto& [name, descriptor] : keeper_.fetch_descriptors()) {
+    if (!name.starts_with(kLocalDevicePrefix)) {
+      inherited_descriptors_.try_emplace(name, std::move(descriptor));
+    } else if (ifreq request = {}; ::ioctl(descriptor.get(), TUNGETIFF, &request) == 0 &&
+                                   !io::tap::is_in_other_namespace(descriptor.get())) {
+      local_descriptors_[request.ifr_name] = std::move(descriptor);
+    }
+  }
+}
+
+std::unique_ptr<io::Port> TapDevices::open_local_port(const bridge::TapOwner& owner,
+                                                      const std::string& name) {
+  auto kept = local_descriptors_.extract(name);
+  return io::create_tap_port(
+      owner.interface,
+      kept ? io::tap::OpenDevice{std::move(kept.mapped()), io::tap::is_own_interface(name)}
+           : io::tap::open_device(name));
+}
+
+void TapDevices::store_local_descriptor(const bridge::TapOwner& owner, const io::Port& port) {
+  keeper_.store_descriptor(get_local_descriptor_name(owner),
+                           port.export_device().descriptors.at(0).get());
 }
 
 const bridge::MarkedDevice* TapDevices::find_device(const bridge::TapOwner& owner, bool had_port) {
   if (::if_nametoindex(owner.interface.c_str()) != 0) {
     return nullptr;
   }
-  fetch_descriptors();
   const auto namespace_id = find_trusted_namespace(owner);
   if (!is_starting_ && namespace_id.value_or(-1) < 0) {
     return nullptr;
@@ -130,13 +155,15 @@ const bridge::MarkedDevice* TapDevices::find_device(const bridge::TapOwner& owne
 }
 
 std::unique_ptr<io::Port> TapDevices::open_port(const bridge::TapOwner& owner, bool had_port) {
+  fetch_descriptors();
   const bridge::MarkedDevice* device = find_device(owner, had_port);
   if (device == nullptr) {
-    forget_device(owner);
+    forget_moved_device(owner);
     // A device of another VM is not even opened. A new one can be marked only afterwards.
     bridge::claim_tap_device(owner);
-    std::unique_ptr<io::Port> port = io::create_tap_port(owner.interface);
+    std::unique_ptr<io::Port> port = open_local_port(owner, owner.interface);
     bridge::claim_tap_device(owner);
+    store_local_descriptor(owner, *port);
     return port;
   }
   if (auto inherited = inherited_descriptors_.extract(get_descriptor_name(owner))) {
@@ -145,7 +172,7 @@ std::unique_ptr<io::Port> TapDevices::open_port(const bridge::TapOwner& owner, b
   }
   const std::string& name = device->link.name;
   if (!device->namespace_id) {
-    return io::create_tap_port(owner.interface, io::tap::open_device(name));
+    return open_local_port(owner, name);
   }
   try {
     return io::create_tap_port(owner.interface, open_in_namespace(*device->namespace_id, name));
@@ -156,6 +183,7 @@ std::unique_ptr<io::Port> TapDevices::open_port(const bridge::TapOwner& owner, b
 
 void TapDevices::finish_round(bool has_failed) {
   marked_devices_.reset();
+  local_descriptors_.clear();
   is_starting_ &= has_failed;
   // A keeper that has not answered gets another request.
   has_fetched_descriptors_ &= !has_failed;
@@ -176,17 +204,20 @@ void TapDevices::release_descriptor(const std::string& name) {
 void TapDevices::follow_device(const bridge::TapOwner& owner, const io::Port& port) {
   // An earlier release could not attach to a local device while systemd holds it.
   if (::if_nametoindex(owner.interface.c_str()) != 0) {
-    return forget_device(owner);
+    forget_moved_device(owner);
+    return store_local_descriptor(owner, port);
   }
   const io::ExportedDevice exported = port.export_device();
   const int descriptor = exported.descriptors.at(0).get();
   const int namespace_id = get_namespace_id(descriptor);
   record_.put_entry(make_namespace_key(owner), protocol::encode_number(namespace_id));
   if (namespace_id < 0) {
-    return forget_descriptor(get_descriptor_name(owner));
+    forget_descriptor(get_descriptor_name(owner));
+    return store_local_descriptor(owner, port);
   }
   const std::string name = get_descriptor_name(owner);
   if (stored_names_.insert(name).second) {
+    keeper_.remove_descriptor(get_local_descriptor_name(owner));
     // After a handover systemd has it already, and ignores the duplicate.
     const std::string message = "FDSTORE=1\nFDPOLL=0\nFDNAME=" + name;
     ::sd_pid_notify_with_fds(0, 0, message.c_str(), &descriptor, 1);
@@ -195,6 +226,12 @@ void TapDevices::follow_device(const bridge::TapOwner& owner, const io::Port& po
 }
 
 void TapDevices::forget_device(const bridge::TapOwner& owner) {
+  forget_moved_device(owner);
+  // Another VM may get the interface name at once.
+  keeper_.close_descriptor(get_local_descriptor_name(owner));
+}
+
+void TapDevices::forget_moved_device(const bridge::TapOwner& owner) {
   record_.erase_entry(make_namespace_key(owner));
   forget_descriptor(get_descriptor_name(owner));
 }
@@ -212,6 +249,17 @@ void TapDevices::forget_other_devices(const std::vector<bridge::TapOwner>& owner
     }
   }
   fetch_descriptors();
+  // An open device has a carrier, and would not be deleted as abandoned.
+  std::erase_if(local_descriptors_, [&](const auto& entry) {
+    try {
+      const bridge::MarkedDevice device = {std::nullopt, bridge::Netlink().get_link(entry.first)};
+      return std::ranges::none_of(owners, [&](const bridge::TapOwner& owner) {
+        return bridge::is_device_of(device, owner);
+      });
+    } catch (const std::runtime_error&) {
+      return true;  // It has been deleted.
+    }
+  });
   std::erase_if(inherited_descriptors_, [&](const auto& entry) {
     const bool is_abandoned = !names.contains(entry.first);
     if (is_abandoned) {

@@ -3,7 +3,8 @@
 // An operator may rename a device or move it into its guest's network namespace. After a restart it
 // is found by its marks, but only in the namespace that the runtime record names: a guest can put
 // any mark on a device of its own. Entering that namespace needs CAP_SYS_ADMIN, which the service
-// lacks, so systemd and the device keeper hold a descriptor of each such device.
+// lacks, so systemd and the device keeper hold a descriptor of each such device. The keeper also
+// holds those of local devices across a restart, so that their frames stay queued.
 #pragma once
 
 #include <map>
@@ -39,6 +40,9 @@ class TapDevices {
   const bridge::MarkedDevice* find_device(const bridge::TapOwner& owner, bool had_port);
   std::optional<int64_t> find_trusted_namespace(const bridge::TapOwner& owner);
   void fetch_descriptors();
+  std::unique_ptr<io::Port> open_local_port(const bridge::TapOwner& owner, const std::string& name);
+  void store_local_descriptor(const bridge::TapOwner& owner, const io::Port& port);
+  void forget_moved_device(const bridge::TapOwner& owner);
   void forget_descriptor(const std::string& name);
   /// Tells systemd and the keeper to close theirs.
   void release_descriptor(const std::string& name);
@@ -53,6 +57,8 @@ class TapDevices {
   std::optional<std::vector<bridge::MarkedDevice>> marked_devices_;
   /// From systemd or the keeper. One without a port stays, unless the tables are current.
   NamedDescriptors inherited_descriptors_;
+  /// From the keeper, by interface name, until the end of the round.
+  NamedDescriptors local_descriptors_;
   /// The names of the descriptors that this process has stored.
   std::set<std::string> stored_names_;
 };
