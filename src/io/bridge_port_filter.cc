@@ -2,6 +2,7 @@
 
 #include <netlink/attr.h>
 #include <netlink/msg.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <array>
@@ -12,6 +13,7 @@
 // These conflict with the C library's headers unless they come after them.
 #include <linux/netfilter.h>
 #include <linux/netfilter/nf_tables.h>
+#include <linux/netfilter/nfnetlink.h>
 
 namespace overlay::io {
 namespace {
@@ -58,6 +60,7 @@ constexpr uint32_t kMacSize = 6;
 /// A message has one page.
 constexpr size_t kElementsPerMessage = 200;
 constexpr int kSocketBufferSize = 1 << 20;
+constexpr int kMonitorBufferSize = 4 << 20;
 
 /// The first attribute of every command is the table's name.
 nl_msg* add_command(std::vector<Message>& commands, int command, int flags) {
@@ -271,9 +274,36 @@ bool BridgePortFilter::has_table() {
   return ::nl_wait_for_ack(get_socket()) >= 0 && ::nl_wait_for_ack(get_socket()) >= 0;
 }
 
+bool BridgePortFilter::read_foreign_changes() {
+  if (!monitor_) {
+    NetlinkSocket monitor = open_netlink_socket(NETLINK_NETFILTER);
+    ::nl_socket_disable_seq_check(monitor.get());
+    ::nl_socket_set_nonblocking(monitor.get());
+    // An overflow costs only a rewrite.
+    ::setsockopt(::nl_socket_get_fd(monitor.get()), SOL_SOCKET, SO_RCVBUFFORCE, &kMonitorBufferSize,
+                 sizeof kMonitorBufferSize);
+    check_netlink_result(::nl_socket_add_membership(monitor.get(), NFNLGRP_NFTABLES),
+                         "subscribe to nftables changes");
+    monitor_ = std::move(monitor);
+  }
+  const uint32_t own_port = ::nl_socket_get_local_port(get_socket());
+  bool is_changed = false;
+  const auto read_notification = [&](nlmsghdr* header) {
+    const nlattr* table = ::nlmsg_find_attr(header, sizeof(nfgenmsg), NFTA_TABLE_NAME);
+    is_changed |=
+        header->nlmsg_pid != own_port &&
+        static_cast<const nfgenmsg*>(::nlmsg_data(header))->nfgen_family == NFPROTO_BRIDGE &&
+        table != nullptr && ::nla_strcmp(table, kTableName) == 0;
+  };
+  int result = 0;
+  while (result >= 0) {
+    result = receive_messages(monitor_.get(), read_notification);
+  }
+  return is_changed || result != -NLE_AGAIN;
+}
+
 void BridgePortFilter::write_table(const Contents& contents) {
-  const uint32_t generation = get_generation(get_socket());
-  if (contents_ == contents && generation == generation_) {
+  if (!read_foreign_changes() && contents_ == contents) {
     return;
   }
   const bool is_present = has_table();
@@ -308,11 +338,11 @@ void BridgePortFilter::write_table(const Contents& contents) {
   }
   check_netlink_result(result, "write the nftables table that keeps frames from new bridge ports");
   contents_ = contents;
-  generation_ = generation + 1;
 }
 
 void BridgePortFilter::remove_table() {
   contents_.reset();
+  monitor_.reset();
   if (has_table()) {
     std::vector<Message> commands;
     add_command(commands, NFT_MSG_DELTABLE, 0);

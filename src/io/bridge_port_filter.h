@@ -38,19 +38,21 @@ class BridgePortFilter {
     bool operator==(const Contents&) const = default;
   };
 
-  /// Also repairs the table if any other transaction has run since the last call.
+  /// Also repairs the table if another writer has changed it. Otherwise equal `contents` cause no
+  /// transaction, because ebtables 1.8.9 fails if one is concurrent.
   void write_table(const Contents& contents);
   void remove_table();
 
  private:
   nl_sock* get_socket();
   bool has_table();
+  /// True if another socket may have changed the table since the last call.
+  bool read_foreign_changes();
 
   NetlinkSocket socket_{nullptr, ::nl_socket_free};
   /// What this object has last written.
   std::optional<Contents> contents_;
-  /// The ruleset's generation after that write, unless another transaction was concurrent.
-  uint32_t generation_ = 0;
+  NetlinkSocket monitor_{nullptr, ::nl_socket_free};
 };
 
 }  // namespace overlay::io
